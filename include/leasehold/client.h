@@ -1,0 +1,146 @@
+// The Leasehold client. It is safe across threads and fork(), and connects lazily.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "leasehold/lease.h"
+#include "leasehold/result.h"
+#include "leasehold/types.h"
+
+namespace leasehold {
+
+namespace client {
+class PerProcess;
+}
+
+enum class Transport : uint8_t {
+  kAuto,  // Shared memory for nodes on this host, TCP for the rest.
+  kShm,   // Shared memory, or an error.
+  kTcp,
+};
+
+struct ClientOptions {
+  Transport transport = Transport::kAuto;
+  // How long a call retries without progress before kUnavailable. A `wait` is added to it.
+  Duration timeout = std::chrono::seconds(10);
+  // The shared secret, or a file that holds it. With neither, $LEASEHOLD_SECRET_FILE is read.
+  std::string secret;
+  std::string secret_file;
+  // Names this client in a node's statistics. The default is program:pid@host.
+  std::string name;
+  // False makes a client that never releases, so that only expiry ends its leases.
+  bool release = true;
+  // Polled on the calling thread while a call blocks. True ends the call with kInterrupted.
+  std::function<bool()> interrupted;
+};
+
+struct PutOptions {
+  Retention retention;
+  bool if_absent = false;
+  Duration wait{0};  // How long to queue for room, first come first served.
+};
+
+struct PutItem {
+  std::string_view key;
+  Bytes data;
+  PutOptions options;
+  Bytes header;  // Stored in front of `data`, so that a caller need not join the two.
+};
+
+// A range of a leased object, and where to copy it.
+struct ReadItem {
+  const Lease* lease = nullptr;
+  MutableBytes buffer;
+  uint64_t offset = 0;
+};
+
+// Asks the caller for `size` bytes to hold the value of key number `index`.
+struct BufferRequest {
+  size_t index = 0;
+  uint64_t size = 0;
+  std::byte* data = nullptr;  // Set by the caller. Null with a non-zero size fails that key.
+};
+
+// Called with many keys at a time, and again for a key whose read is retried.
+using BufferSource = std::function<void(std::span<BufferRequest>)>;
+
+struct ObjectInfo {
+  std::string key;
+  uint64_t size = 0;
+  Version version = 0;
+  bool keep = false;
+  uint32_t reads_left = 0;
+};
+
+struct ListPage {
+  std::vector<ObjectInfo> objects;
+  std::optional<uint64_t> next;  // The cursor of the next page, if there is one.
+};
+
+struct NodeStats {
+  std::string address;
+  std::string json;  // One JSON object. docs/operations.md lists its fields.
+};
+
+template <typename T>
+using Maybe = Result<std::optional<T>>;  // Empty on a miss.
+
+using Keys = std::span<const std::string_view>;
+
+// Batch calls give one result for each item, in order. A `wait` on a read is how long to wait for
+// missing keys to appear.
+class Client {
+ public:
+  // `addresses` is HOST:PORT[,HOST:PORT...]. Any one node of a cluster is enough.
+  static Result<Client> open(std::string_view addresses, ClientOptions options = {});
+
+  // Gives the new version, or nothing if `if_absent` was set and the key exists.
+  Maybe<Version> put(std::string_view key, Bytes data, const PutOptions& options = {}) const;
+  std::vector<Maybe<Version>> put_many(std::span<const PutItem> items) const;
+
+  // Each get leases, copies, checks and releases, and retries a read that fails its check.
+  Maybe<std::string> get(std::string_view key, Duration wait = {}) const;
+  std::vector<Maybe<std::string>> get_many(Keys keys, Duration wait = {}) const;
+  // These give the number of bytes read: the buffer's size, or less where the object ends.
+  Maybe<uint64_t> get_into(std::string_view key, MutableBytes buffer, uint64_t offset = 0,
+                           Duration wait = {}) const;
+  std::vector<Maybe<uint64_t>> get_many_into(Keys keys, std::span<const MutableBytes> buffers,
+                                             Duration wait = {}) const;
+  std::vector<Maybe<uint64_t>> get_many_with(Keys keys, const BufferSource& buffers,
+                                             Duration wait = {}) const;
+
+  Maybe<Lease> lease(std::string_view key, Duration wait = {}) const;
+  std::vector<Maybe<Lease>> lease_many(Keys keys, Duration wait = {}) const;
+  // Lease::read_into and Lease::release for many of this client's leases at once.
+  std::vector<Result<uint64_t>> read_many(std::span<const ReadItem> items) const;
+  void release_many(std::span<Lease> leases) const;
+  // Sends any token, from any client, any number of times. A damaged one releases nothing.
+  void release(std::string_view token) const;
+
+  // These take no lease.
+  Result<bool> contains(std::string_view key) const;
+  std::vector<Result<bool>> contains_many(Keys keys) const;
+  // A key that exists throughout a listing is on exactly one page, in no particular order.
+  Result<ListPage> list(std::string_view prefix, uint64_t cursor = 0, size_t limit = 1000) const;
+
+  // These say whether the key existed, or how many did. A lease never blocks them.
+  Result<bool> remove(std::string_view key) const;
+  std::vector<Result<bool>> remove_many(Keys keys) const;
+  Result<uint64_t> remove_prefix(std::string_view prefix) const;
+
+  // One entry for each member. That of a node which is down has "up": false.
+  Result<std::vector<NodeStats>> stats() const;
+  // Sends an operator's JSON request, such as drain or forget, to one node that is up.
+  Result<std::string> admin(std::string_view request) const;
+
+ private:
+  explicit Client(std::shared_ptr<client::PerProcess> cores) : cores_(std::move(cores)) {}
+  std::shared_ptr<client::PerProcess> cores_;
+};
+
+}  // namespace leasehold

@@ -1,0 +1,65 @@
+// A lease keeps one version of an object in place, so that its holder can read it directly.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "leasehold/result.h"
+#include "leasehold/types.h"
+
+namespace leasehold {
+
+namespace client {
+class Holding;
+class Core;
+struct ViewState;
+}  // namespace client
+
+// An object's verified bytes. While any copy of a View exists, its memory stays mapped and its
+// lease is held and renewed, even after Lease::release().
+class View {
+ public:
+  Bytes bytes() const;
+  // False if the bytes are a private copy: the node is remote, or the extents cannot be mapped.
+  bool zero_copy() const;
+  // Succeeds only if bytes() has been the stored value from the view's creation until now.
+  Result<> check() const;
+
+ private:
+  friend class Lease;
+  explicit View(std::shared_ptr<const client::ViewState> state) : state_(std::move(state)) {}
+  std::shared_ptr<const client::ViewState> state_;
+};
+
+// Releases itself when it leaves scope. It may be used from any thread, and may outlive its Client.
+// In a forked child it is invalid and releases nothing.
+class Lease {
+ public:
+  Lease(Lease&&) noexcept = default;
+  Lease& operator=(Lease&& other) noexcept;
+  ~Lease();
+
+  std::string token() const;  // Opaque bytes. A renewal changes them.
+  std::string node() const;   // The address of the node that granted the lease.
+  std::span<const Extent> address() const;
+  uint64_t size() const;
+  Version version() const;
+  Duration remaining() const;  // Zero once expired or released.
+
+  // Verified reads. They fail with kLeaseInvalid, and never take a new lease.
+  Result<std::string> read() const;
+  Result<uint64_t> read_into(MutableBytes buffer, uint64_t offset = 0) const;
+  Result<View> view() const;
+
+  Result<> renew();
+  void release();  // Does not wait. Repeating it is harmless.
+  void abandon();  // Forgets the lease without releasing it, as a crashed reader would.
+
+ private:
+  friend class Client;
+  explicit Lease(std::shared_ptr<client::Holding> holding) : holding_(std::move(holding)) {}
+  std::shared_ptr<client::Holding> holding_;
+};
+
+}  // namespace leasehold

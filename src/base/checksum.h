@@ -1,0 +1,30 @@
+// A value has one CRC-32C for each chunk, so that any range of it can be verified.
+#pragma once
+
+#include "base/units.h"
+#include "leasehold/types.h"
+
+namespace leasehold {
+
+inline constexpr uint64_t kChunkSize = 64 * kKiB;
+
+constexpr uint64_t chunk_count(uint64_t size) { return divide_up(size, kChunkSize); }
+
+// The CRC-32C of the bytes that gave `crc`, followed by `bytes`. That of no bytes is 0.
+uint32_t crc32c(Bytes bytes, uint32_t crc = 0);
+
+// Who will read the destination of a copy next.
+enum class Reuse : uint8_t { kSoon, kLater };
+
+// Copies `from` to `to` and extends `crc` over the bytes as they were written.
+uint32_t copy_and_crc32c(std::byte* to, Bytes from, uint32_t crc, Reuse reuse);
+
+// One number for a whole value: the CRC-32C of its chunks' checksums.
+inline uint32_t digest_of(std::span<const uint32_t> checksums) {
+  return crc32c(std::as_bytes(checksums));
+}
+
+// The digest of the value that `parts` make when joined.
+uint32_t digest_of_value(std::span<const Bytes> parts);
+
+}  // namespace leasehold
