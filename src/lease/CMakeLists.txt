@@ -1,0 +1,1 @@
+leasehold_library(lease USES leasehold_base)
