@@ -1,0 +1,45 @@
+// What a node's membership logic needs from the part that holds data. Any thread may call it.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/clock.h"
+#include "wire/partition_map.h"
+
+namespace leasehold::control {
+
+struct PartitionTerm {
+  PartitionId partition = 0;
+  Term term = 0;
+  bool operator==(const PartitionTerm&) const = default;
+  LH_FIELDS(m.partition, m.term)
+};
+
+// An entry holds only while its partition is still in that term.
+struct Report {
+  std::vector<PartitionTerm> filled;    // This node has filled the joining copy that follows it.
+  std::vector<PartitionTerm> restored;  // This node has restored the newest dormant layer.
+  std::vector<PartitionTerm> no_room;   // Such work is stuck, because the receiver is full.
+  std::vector<NodeId> unreachable;      // Peers that have left writes unanswered for a while.
+
+  bool operator==(const Report&) const = default;
+  LH_FIELDS(m.filled, m.restored, m.no_room, m.unreachable)
+};
+
+class DataPlane {
+ public:
+  virtual ~DataPlane() = default;
+
+  // Once this returns, nothing is answered under an older map. The node serves a partition only
+  // if the map lists it as up, with its present incarnation. If the map lists that incarnation,
+  // the node erases each partition in whose chain and dormant layers it does not appear.
+  virtual void adopt(std::shared_ptr<const PartitionMap> map) = 0;
+
+  // The node answers clients only while its clock reads less than `deadline`.
+  virtual void serve_until(Time deadline) = 0;
+
+  virtual Report report() = 0;
+};
+
+}  // namespace leasehold::control

@@ -1,0 +1,23 @@
+// How a node joins a cluster.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "leasehold/types.h"
+
+namespace leasehold::control {
+
+struct ClusterOptions {
+  std::vector<std::string> etcd;  // URLs. Empty for a node on its own.
+  std::string name = "default";   // Keeps clusters that share an etcd apart.
+  int copies = 2;
+  std::string host;  // The failure domain. The default is the machine's host name.
+  std::string etcd_ca_file;
+  std::string etcd_cert_file;
+  std::string etcd_key_file;
+  std::string etcd_user;
+  std::string etcd_password;
+};
+
+}  // namespace leasehold::control

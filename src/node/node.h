@@ -1,0 +1,53 @@
+// A running cache node: its segment, its threads and its listening sockets.
+#pragma once
+
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "base/clock.h"
+#include "control/options.h"
+#include "leasehold/result.h"
+
+namespace leasehold::node {
+
+struct NodeOptions {
+  std::string listen = "127.0.0.1:7400";
+  std::string advertise;  // The default is the address listened on.
+  uint64_t memory = 0;
+  uint64_t max_objects = 0;  // The default is one for each 64 bytes of memory.
+  Duration lease_ttl = 30s;
+  Duration max_clock_skew = 1s;
+  std::string segment;  // The default is an unnamed file in /dev/shm, which ends with the node.
+  std::string secret;
+  bool allow_unauthenticated = false;  // Permits listening beyond loopback without a secret.
+  std::string eviction = "unread-first";
+  std::string eviction_log;  // A file that gets "HEXKEY VERSION" before each eviction. For audits.
+  unsigned threads = 0;      // The defaults follow the number of cores.
+  unsigned fetch_threads = 0;
+  unsigned max_connections = 65536;
+  Duration stall_timeout = 10s;                // How long a silent writer may hold room.
+  uint64_t repair_rate = uint64_t{512} << 20;  // Bytes a second that repair may send.
+  control::ClusterOptions cluster;
+};
+
+class Node {
+ public:
+  // Returns once the node listens. Destroying it stops it.
+  static Result<std::unique_ptr<Node>> start(const NodeOptions& options);
+  virtual ~Node() = default;
+
+  virtual std::string address() const = 0;
+  // Whether it answers clients now: always when alone, and in a cluster while it is a member.
+  virtual bool ready() const = 0;
+  // An error that the node cannot recover from, such as options that contradict its cluster's.
+  virtual Result<> health() const = 0;
+  virtual nlohmann::json stats() const = 0;
+  // Holds every control thread still for `duration`. Fetches do not depend on them.
+  virtual void block_control_threads(Duration duration) = 0;
+};
+
+// Frees a segment that no node is using, even if clients still map it.
+Result<> wipe(const std::string& segment);
+
+}  // namespace leasehold::node

@@ -1,0 +1,1 @@
+leasehold_library(wire USES leasehold_base)

@@ -1,0 +1,25 @@
+#include "wire/partition_map.h"
+
+namespace leasehold {
+
+PartitionMap lone_map(Member self) {
+  self.up = true;
+  PartitionMap map{.epoch = 1, .members = {std::move(self)}};
+  map.partitions.assign(kPartitions, Partition{.chain = {Copy{.since = 1}}});
+  return map;
+}
+
+bool well_formed(const PartitionMap& map) {
+  const auto known = [&](const std::vector<Copy>& copies) {
+    return std::all_of(copies.begin(), copies.end(), [&](const Copy& copy) {
+      return copy.member < map.members.size() && copy.state <= CopyState::kJoining;
+    });
+  };
+  return map.partitions.size() == kPartitions &&
+         std::all_of(map.partitions.begin(), map.partitions.end(), [&](const Partition& partition) {
+           return known(partition.chain) &&
+                  std::all_of(partition.dormant.begin(), partition.dormant.end(), known);
+         });
+}
+
+}  // namespace leasehold

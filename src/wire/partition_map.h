@@ -1,0 +1,99 @@
+// The partition map says which nodes hold each partition. One editor changes it in etcd, and nodes
+// hand it to clients.
+//
+// A partition's writes pass along its `chain` from the head, and are acknowledged from the end.
+// The in-sync copies come first, then those that are still being filled. Survivors keep their
+// order, new copies are added at the end, and every change to a partition starts a new term.
+//
+// When a chain loses its last in-sync copy, those copies become the newest of the `dormant` layers
+// and the rest of the chain, or a fresh one, carries on above them. Such a chain knows only the
+// keys written since; the others are unavailable until the layers are restored or declared lost.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/key.h"
+#include "wire/codec.h"
+
+namespace leasehold {
+
+using NodeId = uint64_t;  // Chosen at random when a segment is made, and stored in it.
+using Term = uint32_t;
+
+// A version is (term << kTermShift) + sequence.
+inline constexpr int kTermShift = 44;
+inline constexpr Term kMaxTerm = (1U << (64 - kTermShift)) - 1;
+constexpr Version first_version(Term term) { return Version{term} << kTermShift; }
+
+struct Member {
+  NodeId id = 0;
+  uint64_t incarnation = 0;  // Chosen at random by each process.
+  uint64_t boots = 0;        // How many processes have opened its segment.
+  std::string address;
+  std::string host;  // Copies of a partition go to different hosts where they can.
+  uint64_t memory = 0;
+  bool up = false;
+  bool draining = false;
+
+  bool operator==(const Member&) const = default;
+  LH_FIELDS(m.id, m.incarnation, m.boots, m.address, m.host, m.memory, m.up, m.draining)
+};
+
+enum class CopyState : uint8_t {
+  kInSync,
+  kLeaving,  // In sync and in the chain, but answers no reads, so that it can be taken out.
+  kJoining,  // Takes every write, while the copy before it fills it.
+};
+
+struct Copy {
+  uint16_t member = 0;  // An index into PartitionMap::members.
+  CopyState state = CopyState::kInSync;
+  Term since = 0;  // The term in which it joined, never 0. What it held before then is void.
+
+  bool operator==(const Copy&) const = default;
+  LH_FIELDS(m.member, m.state, m.since)
+};
+
+// Copies that were in sync when they stopped. Any one of them holds the whole layer.
+using Layer = std::vector<Copy>;
+
+struct Partition {
+  Term term = 0;
+  std::vector<Copy> chain;
+  // Newest first. While there is a chain, the first holder of the newest layer restores that layer
+  // into it, if that holder is up. No member is in more than one of the chain and the layers.
+  std::vector<Layer> dormant;
+
+  bool operator==(const Partition&) const = default;
+  LH_FIELDS(m.term, m.chain, m.dormant)
+};
+
+struct PartitionMap {
+  uint64_t cluster = 0;  // Chosen at random with the first map. 0 for a node on its own.
+  uint32_t epoch = 0;    // Rises with each edit.
+  uint8_t copies = 1;
+  uint64_t lost_partitions = 0;  // How many times a partition's old keys were declared lost.
+  std::vector<Member> members;
+  std::vector<Partition> partitions;  // kPartitions of them.
+
+  std::optional<uint16_t> find(NodeId id) const {
+    const auto member = std::find_if(members.begin(), members.end(),
+                                     [id](const Member& each) { return each.id == id; });
+    if (member == members.end()) return std::nullopt;
+    return static_cast<uint16_t>(member - members.begin());
+  }
+
+  bool operator==(const PartitionMap&) const = default;
+  LH_FIELDS(m.cluster, m.epoch, m.copies, m.lost_partitions, m.members, m.partitions)
+};
+
+// The map of a node on its own: it heads every partition, in term 0.
+PartitionMap lone_map(Member self);
+
+// Whether a decoded map has every partition, and names only members that it lists.
+bool well_formed(const PartitionMap& map);
+
+}  // namespace leasehold
