@@ -1,0 +1,45 @@
+// A node's part in its cluster, on a real etcd: it keeps the node's membership fresh, hands each
+// new partition map to the data plane, and edits the map when elected. The decisions are made by
+// Controller; this adds the threads, the clock (boot_clock) and the network.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <string_view>
+
+#include "control/data_plane.h"
+#include "control/options.h"
+#include "leasehold/result.h"
+
+namespace leasehold::control {
+
+// Delivers `json` to Agent::handle on the node at `address`. It blocks, for `timeout` at most, and
+// several threads call it at once.
+using PeerCall = std::function<Result<std::string>(const std::string& address,
+                                                   std::string_view json, Duration timeout)>;
+
+class Agent {
+ public:
+  // Fails on bad options, but not because etcd is down. `data` must outlive the agent, which calls
+  // it from one thread of its own, possibly before this returns.
+  static Result<std::unique_ptr<Agent>> start(const ClusterOptions& options, Member self,
+                                              DataPlane& data, PeerCall call_peer);
+
+  // Stops the node's service, then ends its membership, so that the others take over at once.
+  virtual ~Agent() = default;
+
+  // Answers an operator's {"op": "drain"|"undrain"|"forget", "node": ADDRESS_OR_ID}, which waits a
+  // few seconds at most for etcd, or a peer's {"op": "vouch", ...}, which does not wait for it.
+  // An id is 16 hexadecimal digits.
+  virtual Result<std::string> handle(std::string_view json) = 0;
+
+  // The "cluster" object of a node's statistics.
+  virtual nlohmann::json status() const = 0;
+
+  // An error that retrying will not cure, such as a wrong password.
+  virtual Result<> health() const = 0;
+};
+
+}  // namespace leasehold::control
