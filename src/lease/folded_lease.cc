@@ -12,6 +12,14 @@ void set_expiry(FoldedLease& lease, Time expiry) {
   lease.expiry_ns.store(expiry.count(), std::memory_order_relaxed);
 }
 
+// A count that reaches its limit stays there, and its window is left to expire.
+void count_up(uint32_t& count) { count += count == UINT32_MAX ? 0 : 1; }
+
+uint32_t count_down(uint32_t& count) {
+  LH_CHECK(count > 0);
+  return count -= count == UINT32_MAX ? 0 : 1;
+}
+
 }  // namespace
 
 void LeaseBook::reset(FoldedLease& lease) const {
@@ -42,7 +50,7 @@ uint64_t LeaseBook::grant(FoldedLease& lease, Time now) {
   }
   // An inherited expiry lies further out if the TTL was longer before the restart.
   if (lease.count == 0) set_expiry(lease, std::max(expiry, lease.expiry()));
-  ++lease.count;
+  count_up(lease.count);
   return spent_.issue(lease.expiry());
 }
 
@@ -52,14 +60,13 @@ Released LeaseBook::release(FoldedLease& lease, uint64_t token, Time now) {
   if (!spent_.spend(token)) return Released::kDuplicate;
 
   if (lease.sealed == 0 || token > window(lease.sealed).last) {
-    LH_CHECK(lease.count > 0);
-    --lease.count;
+    count_down(lease.count);
   } else {
     uint32_t id = lease.sealed;
     while (window(id).older != lease.sealed && token <= window(window(id).older).last) {
       id = window(id).older;
     }
-    if (--window(id).count == 0) discard(lease, id);
+    if (count_down(window(id).count) == 0) discard(lease, id);
   }
   settle(lease);
   return Released::kCounted;

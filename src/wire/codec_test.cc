@@ -1,0 +1,67 @@
+#include "wire/codec.h"
+
+#include <gtest/gtest.h>
+
+#include "wire/partition_map.h"
+
+namespace leasehold::wire {
+namespace {
+
+using namespace std::string_view_literals;
+
+struct Sample {
+  uint16_t number = 0;
+  bool flag = false;
+  std::string text;
+  std::vector<Extent> extents;
+  std::vector<Copy> copies;
+
+  bool operator==(const Sample&) const = default;
+  LH_FIELDS(m.number, m.flag, m.text, m.extents, m.copies)
+};
+
+Sample sample() { return {0x0102, true, "hi", {{3, 4}}, {{5, CopyState::kJoining, 6}}}; }
+
+TEST(Codec, FieldsAreLittleEndianAndUnpadded) {
+  EXPECT_EQ(encode(sample()),
+            "\2\1\1\2\0\0\0hi"
+            "\1\0\0\0\3\0\0\0\0\0\0\0\4\0\0\0\0\0\0\0"
+            "\1\0\0\0\5\0\2\6\0\0\0"sv);
+}
+
+TEST(Codec, DecodingReplacesWhatWasThere) {
+  Sample decoded{9, false, "old", {{1, 1}, {2, 2}}, {}};
+  ASSERT_TRUE(decode(encode(sample()), decoded));
+  EXPECT_EQ(decoded, sample());
+}
+
+TEST(Codec, RefusesEveryTruncationAndTrailingBytes) {
+  const std::string whole = encode(sample());
+  Sample decoded;
+  for (size_t size = 0; size < whole.size(); ++size) {
+    EXPECT_FALSE(decode(whole.substr(0, size), decoded)) << size;
+  }
+  EXPECT_FALSE(decode(whole + '\0', decoded));
+}
+
+TEST(Codec, AFalseCountCostsNoMoreMemoryThanTheInputBacks) {
+  std::vector<uint64_t> numbers;
+  EXPECT_FALSE(decode("\xff\xff\xff\xff" + std::string(80, 'x'), numbers));
+  EXPECT_LE(numbers.capacity(), 32U);
+  std::string text;
+  EXPECT_FALSE(decode("\xff\xff\xff\xffxyz", text));
+  EXPECT_EQ(text, "");
+}
+
+TEST(Codec, AMapThatNamesAnUnknownMemberIsNotWellFormed) {
+  PartitionMap map;
+  ASSERT_TRUE(decode(encode(lone_map({.id = 7, .address = "127.0.0.1:1"})), map));
+  EXPECT_TRUE(well_formed(map));
+  map.partitions.back().dormant = {{Copy{.member = 1}}};
+  EXPECT_FALSE(well_formed(map));
+  map.partitions.pop_back();
+  EXPECT_FALSE(well_formed(map));
+}
+
+}  // namespace
+}  // namespace leasehold::wire
