@@ -11,6 +11,7 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 
 option(LEASEHOLD_TESTS "Build the tests" ON)
+option(LEASEHOLD_PYTHON "Build the Python extension" OFF)
 set(LEASEHOLD_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as thread or address,undefined")
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers
@@ -32,3 +33,6 @@ foreach(list IN LISTS folders test_folders)
   get_filename_component(folder ${list} DIRECTORY)
   add_subdirectory(${folder})
 endforeach()
+if(LEASEHOLD_PYTHON)
+  add_subdirectory(python)
+endif()

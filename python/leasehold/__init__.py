@@ -1,0 +1,27 @@
+"""The client of Leasehold, a cache cluster for rollouts and model weights.
+
+See also `leasehold.tensors`, `leasehold.weights`, `leasehold.aio` and `leasehold.transfer_queue`.
+"""
+
+from leasehold._errors import Error, Full, InvalidArgument, LeaseInvalid, Unauthorized, Unavailable
+from leasehold._listing import ObjectInfo, Page
+from leasehold._native import Client, Lease, View, __version__
+
+__all__ = [
+    "Client",
+    "Error",
+    "Full",
+    "InvalidArgument",
+    "Lease",
+    "LeaseInvalid",
+    "ObjectInfo",
+    "Page",
+    "Unauthorized",
+    "Unavailable",
+    "View",
+    "__version__",
+]
+
+# Tracebacks and pickles then use the public names.
+for _class in (Client, Lease, View, ObjectInfo, Page, Error, *Error.__subclasses__()):
+    _class.__module__ = __name__

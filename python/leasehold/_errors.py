@@ -1,0 +1,30 @@
+"""The package's exceptions. A failure is never reported as a miss."""
+
+from typing import Any
+
+
+class Error(Exception):
+    """The base of every error that a call can raise, except `TypeError`."""
+
+    results: list[Any] | None = None
+    """From a batch call: each item's result in order, with an `Error` for each that failed."""
+
+
+class Full(Error):
+    """There is no room, and nothing was stored. The message says what holds the memory."""
+
+
+class LeaseInvalid(Error):
+    """The lease ended, or its node did. Discard what was read under it."""
+
+
+class Unavailable(Error):
+    """No answer came within the timeout. A write may or may not have happened."""
+
+
+class InvalidArgument(Error, ValueError):
+    """The call can never succeed as made."""
+
+
+class Unauthorized(Error):
+    """The client and the node do not hold the same secret."""

@@ -1,0 +1,155 @@
+#include "arguments.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "base/error.h"
+#include "errors.h"
+
+namespace leasehold::python {
+namespace {
+
+// Keys that are not UTF-8 appear as str the way file names do.
+constexpr const char* kKeyErrors = "surrogateescape";
+// Longer times, infinity included, become this, which is safe to add to a clock reading.
+constexpr double kLongestSeconds = 10 * 365 * 86400.0;
+
+// A memoryview, which stops its source from being resized or freed.
+nb::object export_memory(nb::handle source) {
+  if (PyObject_CheckBuffer(source.ptr()) == 0) {
+    raise_type_error("expected a bytes-like object (for tensors, see leasehold.tensors)", source);
+  }
+  nb::object memory = own(PyMemoryView_FromObject(source.ptr()));
+  // A format's field names lie between colons, and its types outside them.
+  bool in_name = false;
+  for (const char code : std::string_view(PyMemoryView_GET_BUFFER(memory.ptr())->format)) {
+    if (code == ':') in_name = !in_name;
+    if (code == 'O' && !in_name) throw nb::type_error("the array holds Python objects, not bytes");
+  }
+  return memory;
+}
+
+}  // namespace
+
+Key::Key(nb::handle key) : owner_(nb::borrow(key)) {
+  if (PyUnicode_Check(key.ptr())) {
+    Py_ssize_t size = 0;
+    if (const char* text = PyUnicode_AsUTF8AndSize(key.ptr(), &size)) {
+      text_ = {text, static_cast<size_t>(size)};
+      return;
+    }
+    PyErr_Clear();
+    owner_ = nb::steal(PyUnicode_AsEncodedString(key.ptr(), "utf-8", kKeyErrors));
+    if (!owner_.is_valid()) {
+      PyErr_Clear();
+      raise({Errc::kInvalidArgument, "a key has a lone surrogate, so it has no UTF-8 form"});
+    }
+  } else if (!PyBytes_Check(key.ptr())) {
+    raise_type_error("a key must be str or bytes", key);
+  }
+  text_ = as_text(contents(owner_));
+}
+
+nb::object key_text(std::string_view key) {
+  return own(PyUnicode_DecodeUTF8(key.data(), std::ssize(key), kKeyErrors));
+}
+
+KeyList::KeyList(nb::handle keys) {
+  const nb::tuple items = to_tuple(keys);
+  owners_.reserve(items.size());
+  texts_.reserve(items.size());
+  for (const nb::handle key : items) texts_.push_back(owners_.emplace_back(key).text());
+}
+
+Buffer Buffer::to_read(nb::handle source) {
+  PyObject* object = source.ptr();
+  if (PyBytes_Check(object)) {
+    return {nb::borrow(source), PyBytes_AS_STRING(object), PyBytes_GET_SIZE(object)};
+  }
+  const nb::object memory = export_memory(source);
+  const Py_buffer* view = PyMemoryView_GET_BUFFER(memory.ptr());
+  if (PyBuffer_IsContiguous(view, 'C') != 0) return {memory, view->buf, view->len};
+  const nb::object copy = own(PyBytes_FromObject(memory.ptr()));
+  return {copy, PyBytes_AS_STRING(copy.ptr()), view->len};
+}
+
+Buffer Buffer::to_write(nb::handle target) {
+  const nb::object memory = export_memory(target);
+  const Py_buffer* view = PyMemoryView_GET_BUFFER(memory.ptr());
+  if (view->readonly != 0) raise_type_error("the buffer must be writable", target);
+  if (PyBuffer_IsContiguous(view, 'C') == 0) {
+    raise({Errc::kInvalidArgument, "the buffer must be contiguous, in C order"});
+  }
+  return {memory, view->buf, view->len};
+}
+
+Value::Value(nb::handle value) {
+  if (PyTuple_Check(value.ptr()) && PyTuple_GET_SIZE(value.ptr()) == 2) {
+    header = Buffer::to_read(PyTuple_GET_ITEM(value.ptr(), 0));
+    data = Buffer::to_read(PyTuple_GET_ITEM(value.ptr(), 1));
+  } else {
+    data = Buffer::to_read(value);
+  }
+}
+
+nb::tuple to_tuple(nb::handle items) {
+  if (PyUnicode_Check(items.ptr()) || PyBytes_Check(items.ptr())) {
+    raise_type_error("a batch call takes a list or another iterable", items);
+  }
+  return nb::borrow<nb::tuple>(own(PySequence_Tuple(items.ptr())));
+}
+
+nb::tuple to_tuple(nb::handle items, size_t count, const char* name) {
+  nb::tuple tuple = to_tuple(items);
+  if (tuple.size() != count) {
+    raise(fail(Errc::kInvalidArgument, "expected {} {}, not {}", count, name, tuple.size()));
+  }
+  return tuple;
+}
+
+Duration to_duration(double seconds, const char* name) {
+  if (std::isnan(seconds) || seconds < 0) {
+    raise(fail(Errc::kInvalidArgument, "{} must be 0 or more seconds, not {}", name, seconds));
+  }
+  const std::chrono::duration<double> bounded(std::min(seconds, kLongestSeconds));
+  return std::chrono::ceil<Duration>(bounded);
+}
+
+Duration to_positive_duration(double seconds, const char* name) {
+  if (std::isnan(seconds) || seconds <= 0) {
+    raise(fail(Errc::kInvalidArgument, "{} must be more than 0 seconds, not {}", name, seconds));
+  }
+  return to_duration(seconds, name);
+}
+
+uint64_t to_unsigned(int64_t number, const char* name) {
+  if (number < 0) raise(fail(Errc::kInvalidArgument, "{} must be 0 or more, not {}", name, number));
+  return static_cast<uint64_t>(number);
+}
+
+PutOptions to_put_options(double wait, bool keep, std::optional<int64_t> reads,
+                          std::optional<double> ttl, bool if_absent) {
+  PutOptions options{.if_absent = if_absent, .wait = to_duration(wait, "wait")};
+  options.retention.keep = keep;
+  if (ttl) options.retention.ttl = to_positive_duration(*ttl, "ttl");
+  if (reads) {
+    constexpr int64_t kMost = std::numeric_limits<uint32_t>::max();
+    if (*reads < 1 || *reads > kMost) {
+      raise(fail(Errc::kInvalidArgument, "reads must be from 1 to {}, not {}", kMost, *reads));
+    }
+    options.retention.reads = static_cast<uint32_t>(*reads);
+  }
+  return options;
+}
+
+nb::object new_bytes(uint64_t size) {
+  return own(PyBytes_FromStringAndSize(nullptr, static_cast<Py_ssize_t>(size)));
+}
+
+MutableBytes contents(nb::handle bytes) {
+  return std::as_writable_bytes(
+      std::span(PyBytes_AS_STRING(bytes.ptr()), PyBytes_GET_SIZE(bytes.ptr())));
+}
+
+}  // namespace leasehold::python

@@ -1,0 +1,81 @@
+// Python arguments as the client's types. Each class keeps what it points into alive and in place,
+// whatever other threads do while the GIL is released. Make and destroy them with the GIL.
+#pragma once
+
+#include <nanobind/nanobind.h>
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "leasehold/client.h"
+
+namespace leasehold::python {
+
+namespace nb = nanobind;
+
+// A str (as UTF-8) or bytes. It is the inverse of key_text() for every key.
+class Key {
+ public:
+  explicit Key(nb::handle key);
+  std::string_view text() const { return text_; }
+
+ private:
+  nb::object owner_;
+  std::string_view text_;
+};
+
+nb::object key_text(std::string_view key);
+
+class KeyList {
+ public:
+  explicit KeyList(nb::handle keys);
+  Keys keys() const { return texts_; }
+  size_t size() const { return texts_.size(); }
+
+ private:
+  std::vector<Key> owners_;
+  std::vector<std::string_view> texts_;
+};
+
+// An object's memory, through the buffer protocol.
+class Buffer {
+ public:
+  Buffer() = default;
+  // The bytes in C order. Only a source that is not contiguous is copied.
+  static Buffer to_read(nb::handle source);
+  static Buffer to_write(nb::handle target);
+
+  MutableBytes bytes() const { return bytes_; }
+
+ private:
+  Buffer(nb::object owner, void* data, Py_ssize_t size)
+      : owner_(std::move(owner)), bytes_(static_cast<std::byte*>(data), size) {}
+
+  nb::object owner_;
+  MutableBytes bytes_;
+};
+
+// What a put stores: one buffer, or the two of a (header, data) tuple, end to end.
+struct Value {
+  explicit Value(nb::handle value);
+  Buffer header;
+  Buffer data;
+};
+
+// A snapshot of an iterable. A lone str or bytes is refused rather than split into characters.
+nb::tuple to_tuple(nb::handle items);
+// The same, with one item for each of `count` others.
+nb::tuple to_tuple(nb::handle items, size_t count, const char* name);
+
+Duration to_duration(double seconds, const char* name);
+Duration to_positive_duration(double seconds, const char* name);
+uint64_t to_unsigned(int64_t number, const char* name);
+PutOptions to_put_options(double wait, bool keep, std::optional<int64_t> reads,
+                          std::optional<double> ttl, bool if_absent);
+
+// A bytes object whose contents the caller fills in before Python sees it.
+nb::object new_bytes(uint64_t size);
+MutableBytes contents(nb::handle bytes);
+
+}  // namespace leasehold::python

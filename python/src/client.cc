@@ -1,0 +1,112 @@
+// Making a client, and its calls about the cluster as a whole.
+#include "client.h"
+
+#include <nanobind/stl/filesystem.h>
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
+
+#include "arguments.h"
+#include "base/error.h"
+#include "errors.h"
+
+namespace leasehold::python {
+namespace {
+
+using namespace nb::literals;
+
+Transport to_transport(const std::string& name) {
+  if (name == "auto") return Transport::kAuto;
+  if (name == "shm") return Transport::kShm;
+  if (name == "tcp") return Transport::kTcp;
+  raise(fail(Errc::kInvalidArgument, "transport must be 'auto', 'shm' or 'tcp', not '{}'", name));
+}
+
+std::string to_secret(nb::handle secret) {
+  if (secret.is_none()) return {};
+  if (!nb::isinstance<nb::str>(secret) && !nb::isinstance<nb::bytes>(secret)) {
+    raise_type_error("secret must be str or bytes", secret);
+  }
+  return std::string(Key(secret).text());
+}
+
+void construct(PyClient* self, const std::string& addresses, const std::string& transport,
+               double timeout, nb::handle secret,
+               const std::optional<std::filesystem::path>& secret_file,
+               const std::optional<std::string>& name, bool release) {
+  const ClientOptions options{.transport = to_transport(transport),
+                              .timeout = to_positive_duration(timeout, "timeout"),
+                              .secret = to_secret(secret),
+                              .secret_file = secret_file.value_or("").string(),
+                              .name = name.value_or(""),
+                              .release = release,
+                              .interrupted = Unlocked::interrupted};
+  Client client = unwrap(Unlocked::run([&] { return Client::open(addresses, options); }));
+  new (self) PyClient(std::move(client), nb::make_tuple(addresses, transport, timeout, secret,
+                                                        secret_file, name, release));
+}
+
+nb::object json_function(const char* name) { return nb::module_::import_("json").attr(name); }
+
+nb::list stats(const PyClient& self) {
+  nb::list nodes;
+  for (const NodeStats& node : unwrap(self.run([](const Client& c) { return c.stats(); }))) {
+    nodes.append(json_function("loads")(node.json));
+  }
+  return nodes;
+}
+
+nb::object admin(const PyClient& self, const nb::dict& request) {
+  const auto text = nb::cast<std::string>(json_function("dumps")(request));
+  return json_function("loads")(unwrap(self.run([&](const Client& c) { return c.admin(text); })));
+}
+
+nb::object list(const PyClient& self, nb::handle prefix, uint64_t cursor, int64_t limit) {
+  const Key start(prefix);
+  const uint64_t most = to_unsigned(limit, "limit");
+  const ListPage page =
+      unwrap(self.run([&](const Client& c) { return c.list(start.text(), cursor, most); }));
+  const nb::module_ listing = nb::module_::import_("leasehold._listing");
+  const nb::object info = listing.attr("ObjectInfo");
+  nb::list objects;
+  for (const ObjectInfo& object : page.objects) {
+    objects.append(
+        info(key_text(object.key), object.size, object.version, object.keep, object.reads_left));
+  }
+  return listing.attr("Page")(objects, page.next);
+}
+
+nb::object scan(nb::handle self, nb::handle prefix) {
+  return nb::module_::import_("leasehold._listing").attr("scan")(self, prefix);
+}
+
+}  // namespace
+
+const Client& PyClient::open() const {
+  if (!client_) raise({Errc::kInvalidArgument, "the client is closed"});
+  return *client_;
+}
+
+ClientClass bind_client(nb::module_& module) {
+  return ClientClass(module, "Client", nb::is_weak_referenceable(),
+                     "A client of a node or a cluster. It is safe across threads and fork.")
+      .def("__init__", construct, "addresses"_a, "transport"_a = "auto", "timeout"_a = 10.0,
+           "secret"_a = nb::none(), "secret_file"_a = nb::none(), "name"_a = nb::none(),
+           "release"_a = true)
+      .def("stats", stats, "One dict for each node.")
+      .def("admin", admin, "request"_a, "Sends an operator's request, such as drain or forget.")
+      .def("list", list, "prefix"_a = "", "cursor"_a = 0, "limit"_a = 1000,
+           "One Page of the objects whose keys start with `prefix`, in no particular order.")
+      .def("scan", scan, "prefix"_a = "", "Iterates over the objects of every page of list().")
+      .def("close", &PyClient::close, "Disconnects, once running calls and leases have ended.")
+      .def("__enter__", [](nb::handle self) { return nb::borrow(self); })
+      .def("__exit__", [](PyClient& self, const nb::args& /*raised*/) { self.close(); })
+      .def("__reduce__",
+           [](const PyClient& self) {
+             return nb::make_tuple(nb::find(self).type(), self.arguments());
+           })
+      .def("__repr__", [](const PyClient& self) {
+        return nb::str("<leasehold.Client of {}>").format(self.arguments()[0]);
+      });
+}
+
+}  // namespace leasehold::python

@@ -1,0 +1,45 @@
+// leasehold.Client. Python calls land here directly: arguments are pinned, the C++ client runs
+// without the GIL, and results are built once it is back.
+#pragma once
+
+#include <nanobind/nanobind.h>
+
+#include <optional>
+
+#include "gil.h"
+#include "leasehold/client.h"
+
+namespace leasehold::python {
+
+class PyClient {
+ public:
+  PyClient(Client client, nanobind::tuple arguments)
+      : client_(std::move(client)), arguments_(std::move(arguments)) {}
+
+  // Runs call(client) without the GIL, on a copy that another thread's close() leaves alone.
+  template <typename Call>
+  auto run(Call call) const {
+    const Client client = open();
+    return Unlocked::run([&] { return call(client); });
+  }
+
+  const Client& open() const;  // Raises InvalidArgument once closed.
+  void close() { client_.reset(); }
+  // The constructor's arguments, from which another process makes a client of its own.
+  const nanobind::tuple& arguments() const { return arguments_; }
+
+ private:
+  std::optional<Client> client_;
+  nanobind::tuple arguments_;
+};
+
+using ClientClass = nanobind::class_<PyClient>;
+
+ClientClass bind_client(nanobind::module_& module);
+void bind_reads(ClientClass& client);
+void bind_writes(ClientClass& client);
+
+// For unwrap_batch, where nanobind knows the conversion.
+inline constexpr auto kCast = [](size_t /*index*/, auto value) { return nanobind::cast(value); };
+
+}  // namespace leasehold::python

@@ -1,0 +1,50 @@
+// Every call that can block runs without the GIL. A Python exception never unwinds through the
+// client: one raised in a callback stops the call, and is raised when the call has returned.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <nanobind/nanobind.h>
+
+#include <exception>
+
+namespace leasehold::python {
+
+// The calling thread's time without the GIL.
+class Unlocked {
+ public:
+  template <typename Call>
+  static auto run(Call call) {
+    std::exception_ptr raised;
+    auto result = [&] {
+      const Unlocked scope(raised);
+      return call();
+    }();
+    if (raised) std::rethrow_exception(raised);
+    return result;
+  }
+
+  // From inside run(): calls back with the GIL. False if this or an earlier callback raised.
+  static bool call_python(absl::FunctionRef<void()> callback);
+
+  // For ClientOptions::interrupted: runs signal handlers, and looks for an asyncio cancellation.
+  static bool interrupted();
+
+  Unlocked(const Unlocked&) = delete;
+  Unlocked& operator=(const Unlocked&) = delete;
+
+ private:
+  explicit Unlocked(std::exception_ptr& raised) : raised_(&raised) { leave_python(); }
+  ~Unlocked() { enter_python(); }
+
+  void leave_python();
+  void enter_python();
+
+  std::exception_ptr* raised_;
+  PyThreadState* thread_ = nullptr;
+};
+
+// Defines `on_blocked`, a context variable. Its value, if set, is called whenever a call is
+// blocked, and ends the call by raising.
+void bind_on_blocked(nanobind::module_& module);
+
+}  // namespace leasehold::python

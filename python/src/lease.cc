@@ -1,0 +1,105 @@
+#include "lease.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+#include <nanobind/stl/string.h>
+
+#include "arguments.h"
+#include "errors.h"
+#include "gil.h"
+#include "view.h"
+
+namespace leasehold::python {
+namespace {
+
+using namespace nb::literals;
+
+nb::object read(PyLease& self) {
+  nb::object bytes = new_bytes(self.lease().size());
+  const MutableBytes target = contents(bytes);
+  unwrap(Unlocked::run([&] { return self.lease().read_into(target); }));
+  return bytes;
+}
+
+uint64_t read_into(PyLease& self, nb::handle buffer, int64_t offset) {
+  const Buffer target = Buffer::to_write(buffer);
+  const uint64_t start = to_unsigned(offset, "offset");
+  return unwrap(Unlocked::run([&] { return self.lease().read_into(target.bytes(), start); }));
+}
+
+void renew(PyLease& self) {
+  unwrap(Unlocked::run([&] { return self.lease().renew(); }));
+}
+
+nb::bytes token(PyLease& self) {
+  const std::string token = self.lease().token();
+  return nb::bytes(token.data(), token.size());
+}
+
+nb::tuple address(PyLease& self) {
+  nb::list extents;
+  for (const Extent& extent : self.lease().address()) {
+    extents.append(nb::make_tuple(extent.offset, extent.length));
+  }
+  return nb::tuple(extents);
+}
+
+double remaining(PyLease& self) {
+  return std::chrono::duration<double>(self.lease().remaining()).count();
+}
+
+std::string describe(PyLease& self) {
+  return fmt::format("<leasehold.Lease on {} bytes at {}, {:.1f} s left>", self.lease().size(),
+                     self.lease().node(), remaining(self));
+}
+
+}  // namespace
+
+nb::object PyLease::view() {
+  nb::object view = nb::cast(PyView(unwrap(Unlocked::run([&] { return lease_.view(); }))));
+  if (!entered_) return view;
+  // The new view's check covers those that the caller has dropped, since they share a lease.
+  std::erase_if(views_, [](const nb::object& old) { return Py_REFCNT(old.ptr()) == 1; });
+  views_.push_back(view);
+  return view;
+}
+
+void PyLease::leave(nb::handle raised) {
+  entered_ = false;
+  const std::vector<nb::object> views = std::exchange(views_, {});
+  const absl::Cleanup let_go = [&] {
+    for (const nb::object& view : views) nb::inst_ptr<PyView>(view)->close();
+    lease_.release();
+  };
+  for (const nb::object& view : views) nb::inst_ptr<PyView>(view)->leave(raised);
+}
+
+void bind_lease(nb::module_& module) {
+  nb::class_<PyLease>(module, "Lease", "Keeps one version of an object in place for its holder.")
+      .def_prop_ro("token", token, "Opaque bytes for Client.release. A renewal changes them.")
+      .def_prop_ro("node", [](PyLease& self) { return self.lease().node(); })
+      .def_prop_ro("address", address, "The (offset, length) extents in the node's segment.")
+      .def_prop_ro("size", [](PyLease& self) { return self.lease().size(); })
+      .def_prop_ro("version", [](PyLease& self) { return self.lease().version(); })
+      .def_prop_ro("remaining", remaining, "Seconds left; 0 once expired or released.")
+      .def("read", read, "The verified bytes. Raises LeaseInvalid, and never takes a new lease.")
+      .def("read_into", read_into, "buffer"_a.none(), "offset"_a = 0,
+           "Reads a verified range, and gives the number of bytes read.")
+      .def("view", &PyLease::view, "A read-only View, zero-copy on the node's host.")
+      .def("renew", renew, "Starts the TTL again, on the same version.")
+      .def(
+          "release", [](PyLease& self) { self.lease().release(); },
+          "Ends the lease without waiting. Repeating it is harmless.")
+      .def(
+          "abandon", [](PyLease& self) { self.lease().abandon(); },
+          "Forgets the lease without releasing it, as a crashed reader would.")
+      .def("__repr__", describe)
+      .def("__enter__",
+           [](PyLease& self) {
+             self.enter();
+             return nb::find(self);
+           })
+      .def("__exit__", [](PyLease& self, const nb::args& raised) { self.leave(raised[0]); });
+}
+
+}  // namespace leasehold::python

@@ -1,0 +1,31 @@
+// leasehold.Lease. Like the C++ Lease, it releases itself when its last reference goes.
+#pragma once
+
+#include <nanobind/nanobind.h>
+
+#include <vector>
+
+#include "leasehold/lease.h"
+
+namespace leasehold::python {
+
+class PyLease {
+ public:
+  explicit PyLease(Lease lease) : lease_(std::move(lease)) {}
+  PyLease(PyLease&&) = default;
+
+  Lease& lease() { return lease_; }
+  nanobind::object view();
+  void enter() { entered_ = true; }
+  // Checks and closes the views made inside the `with` block, and releases.
+  void leave(nanobind::handle raised);
+
+ private:
+  Lease lease_;
+  bool entered_ = false;
+  std::vector<nanobind::object> views_;
+};
+
+void bind_lease(nanobind::module_& module);
+
+}  // namespace leasehold::python

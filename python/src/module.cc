@@ -1,0 +1,20 @@
+// leasehold._native, the compiled part of the package. Its stubs are in leasehold/_native.pyi.
+#include <nanobind/nanobind.h>
+
+#include "client.h"
+#include "gil.h"
+#include "lease.h"
+#include "view.h"
+
+NB_MODULE(_native, module) {
+  using namespace leasehold::python;
+  // A daemon thread or a forked child may well hold a client at exit.
+  nanobind::set_leak_warnings(false);
+  module.attr("__version__") = LEASEHOLD_PYTHON_VERSION;
+  bind_on_blocked(module);
+  bind_view(module);
+  bind_lease(module);
+  ClientClass client = bind_client(module);
+  bind_reads(client);
+  bind_writes(client);
+}
