@@ -1,0 +1,61 @@
+// The commands, apart from how they are spelled on the command line. Each throws Failure to fail.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/settings.h"
+#include "leasehold/client.h"
+
+namespace leasehold::cli {
+
+// What every command that talks to nodes is given.
+struct Session {
+  Client client;
+  bool quiet = false;  // No progress.
+};
+
+void serve(const Settings& settings);
+
+struct UpArgs {
+  unsigned nodes = 3;
+  unsigned port = 0;  // Of the first node. The others follow it. 0 picks free ports.
+  std::optional<unsigned> metrics_port;
+  Flags flags;  // For every node.
+};
+void up(UpArgs args);
+
+struct PutArgs {
+  std::string key;
+  std::string file = "-";
+  std::optional<std::string> value;
+  PutOptions options;
+};
+void put(const Session& session, const PutArgs& args);
+
+struct GetArgs {
+  std::string key;
+  std::string file = "-";
+  uint64_t offset = 0;
+  uint64_t length = UINT64_MAX;
+  Duration wait{0};
+};
+void get(const Session& session, const GetArgs& args);
+
+void exists(const Session& session, const std::string& key);
+void remove_keys(const Session& session, const std::vector<std::string>& keys);
+void remove_prefix(const Session& session, const std::string& prefix);
+
+enum class ListFormat : uint8_t { kKeys, kLong, kJson };
+void list(const Session& session, const std::string& prefix, ListFormat format);
+
+void show_stats(const Session& session, bool json);
+// `frames` is 0 for no end.
+void top(const Session& session, Duration interval, unsigned frames);
+
+// `op` is drain, undrain or forget.
+void change_member(const Session& session, const std::string& op, const std::string& node);
+void wait_until_drained(const Session& session, const std::string& node);
+
+}  // namespace leasehold::cli

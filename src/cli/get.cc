@@ -1,0 +1,94 @@
+// `get` streams an object through a small buffer. Every byte is verified before it is written, all
+// of them come from one version, and the read counts towards `reads` only once they are written.
+#include <algorithm>
+
+#include "base/units.h"
+#include "cli/commands.h"
+#include "cli/failure.h"
+#include "cli/output.h"
+#include "cli/progress.h"
+#include "cli/signals.h"
+
+namespace leasehold::cli {
+namespace {
+
+constexpr uint64_t kBufferSize = 4 * kMiB;
+constexpr int kMaxLeasesForOneRead = 8;
+
+class Download {
+ public:
+  Download(const Client& client, const GetArgs& args) : client_(client), args_(args) {
+    lease_again();
+  }
+
+  // Reads the next part of the range into `buffer`, which is empty only if the range is.
+  Bytes next(MutableBytes buffer) {
+    for (int attempt = 1;; ++attempt) {
+      const MutableBytes part = buffer.first(std::min<uint64_t>(buffer.size(), total() - done_));
+      const uint64_t offset = std::min(args_.offset, lease_->size()) + done_;
+      const Result<uint64_t> count = lease_->read_into(part, offset);
+      if (count.ok()) {
+        done_ += *count;
+        return part.first(*count);
+      }
+      if (count.error().code != Errc::kLeaseInvalid) quit(count.error());
+      if (attempt == kMaxLeasesForOneRead) quit(Exit::kUnavailable, "{}", count.error().message);
+      lease_again();
+    }
+  }
+
+  uint64_t done() const { return done_; }
+  uint64_t total() const {
+    return std::min(args_.length, lease_->size() - std::min(args_.offset, lease_->size()));
+  }
+
+  // A release would use up one of the object's `reads` for bytes that reached nobody.
+  void undo() {
+    if (done_ == lease_->size()) lease_->abandon();
+  }
+
+ private:
+  void lease_again() {
+    std::optional<Lease> fresh = must(client_.lease(args_.key, done_ == 0 ? args_.wait : 0s));
+    if (done_ == 0 && !fresh) quit(Exit::kMiss, "no such key: '{}'", printable(args_.key));
+    if (done_ > 0 && (!fresh || fresh->version() != lease_->version())) {
+      quit(Exit::kChanged, "the lease ended after {} and '{}' has since changed",
+           format_size(done_), printable(args_.key));
+    }
+    renewer_.reset();
+    lease_ = std::move(fresh);
+    // Writing can block for longer than a lease lasts. A failed renewal shows in the next read.
+    renewer_.emplace(std::max<Duration>(lease_->remaining() / 3, 1ms),
+                     [this] { std::ignore = lease_->renew(); });
+  }
+
+  const Client& client_;
+  const GetArgs& args_;
+  uint64_t done_ = 0;
+  std::optional<Lease> lease_;
+  std::optional<Ticker> renewer_;
+};
+
+}  // namespace
+
+void get(const Session& session, const GetArgs& args) {
+  Output output(args.file);
+  const bool to_terminal = args.file == "-" && isatty(STDOUT_FILENO) != 0;
+  Progress progress(session.quiet || to_terminal, "waiting for the key");
+  Download download(session.client, args);
+  const auto buffer = std::make_unique_for_overwrite<std::byte[]>(kBufferSize);
+  do {
+    quit_if_stop_requested();
+    const Bytes part = download.next({buffer.get(), kBufferSize});
+    progress.set(format_size(download.done()) + " of " + format_size(download.total()));
+    try {
+      output.write(part);
+      if (download.done() == download.total()) output.commit();
+    } catch (const Failure&) {
+      download.undo();
+      throw;
+    }
+  } while (download.done() < download.total());
+}
+
+}  // namespace leasehold::cli

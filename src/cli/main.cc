@@ -1,0 +1,353 @@
+// How the commands are spelled. This is the only file here that knows the option parser.
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "base/units.h"
+#include "bench/command.h"
+#include "cli/commands.h"
+#include "cli/failure.h"
+#include "cli/signals.h"
+
+namespace leasehold::cli {
+namespace {
+
+constexpr const char* kExitCodes =
+    "Exit codes: 0 done, 1 no such key, 2 invalid, 3 full, 4 unavailable, 5 unauthorized,\n"
+    "6 exists, 7 changed during the read, 8 local failure, 130 interrupted.";
+
+template <typename T, typename Parse>
+CLI::Option* add_parsed(CLI::App& command, const char* name, T& to, Parse parse, const char* help) {
+  const auto set = [name, &to, parse](const std::string& text) {
+    const auto parsed = parse(text);
+    if (!parsed.ok()) quit(Exit::kInvalid, "{}: {}", name, parsed.error().message);
+    to = *parsed;
+  };
+  return command.add_option_function<std::string>(name, set, help);
+}
+
+CLI::Option* add_time(CLI::App& command, const char* name, Duration& to, const char* help) {
+  return add_parsed(command, name, to, parse_duration, help)
+      ->type_name("TIME")
+      ->default_str(to > 0s ? format_duration(to) : "");
+}
+
+CLI::Option* add_size(CLI::App& command, const char* name, uint64_t& to, const char* help) {
+  return add_parsed(command, name, to, parse_size, help)->type_name("SIZE");
+}
+
+template <typename T>
+CLI::Option* add_count(CLI::App& command, const char* name, T& to, uint32_t least, uint32_t most,
+                       const char* help) {
+  const auto parse = [least, most](const std::string& text) -> Result<uint32_t> {
+    uint32_t value = 0;
+    if (absl::SimpleAtoi(text, &value) && value >= least && value <= most) return value;
+    return fail(Errc::kInvalidArgument, "'{}' is not a whole number from {} to {}", printable(text),
+                least, most);
+  };
+  return add_parsed(command, name, to, parse, help)->type_name("N");
+}
+
+CLI::Option* add_switch(CLI::App& command, const char* name, const char* help) {
+  return command.add_flag(name)->description(help)->disable_flag_override();
+}
+
+// A command that talks to nodes. It has the options that say how to reach them.
+class ClientCommand {
+ public:
+  ClientCommand(CLI::App& app, const char* name, const char* help)
+      : command(*app.add_subcommand(name, help)) {
+    constexpr const char* kGroup = "Connection";
+    command.add_option("-a,--address", address_, "Any node of the cluster")
+        ->envname("LEASEHOLD_ADDRESS")
+        ->type_name("HOST:PORT[,...]")
+        ->capture_default_str()
+        ->group(kGroup);
+    command.add_option("--secret-file", options_.secret_file, "Holds the cluster's secret")
+        ->envname("LEASEHOLD_SECRET_FILE")
+        ->type_name("PATH")
+        ->group(kGroup);
+    add_time(command, "--timeout", options_.timeout, "How long to retry")->group(kGroup);
+    command.add_option("--transport", transport_, "How bytes travel")
+        ->check(CLI::IsMember({"auto", "shm", "tcp"}))
+        ->capture_default_str()
+        ->group(kGroup);
+    command.add_flag("-q,--quiet", quiet_, "Show no progress");
+    command.footer(kExitCodes);
+  }
+
+  void takes_keys() {
+    command.add_flag("-e,--escaped", escaped_, "Keys are written as `ls` prints them, like \\x00");
+  }
+
+  std::string key(const std::string& text) const {
+    std::string bytes = text;
+    if (escaped_ && !absl::CUnescape(text, &bytes)) {
+      quit(Exit::kInvalid, "'{}' has a broken escape", printable(text));
+    }
+    return bytes;
+  }
+
+  void on_run(std::function<void(const Session&)> run) {
+    command.callback([this, run = std::move(run)] {
+      if (transport_ != "auto") {
+        options_.transport = transport_ == "shm" ? Transport::kShm : Transport::kTcp;
+      }
+      options_.interrupted = stop_requested;
+      catch_stop_signals();
+      run({must(Client::open(address_, options_)), quiet_});
+    });
+  }
+
+  CLI::App& command;
+
+ private:
+  std::string address_ = node::NodeOptions().listen;
+  std::string transport_ = "auto";
+  ClientOptions options_;
+  bool quiet_ = false;
+  bool escaped_ = false;
+};
+
+// The parser writes into these during the run, so they last as long as the program.
+template <typename T, typename... Args>
+T& lasting(Args&&... args) {
+  static std::vector<std::shared_ptr<void>> all;
+  return *static_cast<T*>(all.emplace_back(std::make_shared<T>(std::forward<Args>(args)...)).get());
+}
+
+void add_settings(CLI::App& command, Flags& flags, bool only_shared) {
+  Settings defaults;
+  for (const Setting& setting : describe(defaults)) {
+    if (only_shared && setting.scope != Scope::kShared) continue;
+    const std::string flag = "--" + setting.name;
+    const auto set = [&flags, name = setting.name](const std::string& text) { flags[name] = text; };
+    if (setting.field.kind.empty()) {
+      const auto toggle = [set](int64_t count) { set(count > 0 ? "true" : "false"); };
+      command.add_flag_function(flag, toggle, setting.help);
+    } else {
+      command.add_option_function<std::string>(flag, set, setting.help)
+          ->type_name(setting.field.kind)
+          ->default_str(setting.field.initial);
+    }
+  }
+}
+
+void add_serve(CLI::App& app) {
+  auto& flags = lasting<Flags>();
+  auto& config = lasting<std::string>();
+  CLI::App& command = *app.add_subcommand("serve", "Run a node");
+  command.add_option("-c,--config", config, "A TOML file of settings")
+      ->envname("LEASEHOLD_CONFIG")
+      ->type_name("PATH");
+  add_settings(command, flags, false);
+  command.footer(
+      "Each setting can also be a variable (LEASEHOLD_LEASE_TTL=30s) or a line of the file\n"
+      "(lease-ttl = \"30s\"). A flag overrides a variable, which overrides the file.");
+  command.callback([&] { serve(load_settings(flags, config)); });
+}
+
+void add_up(CLI::App& app) {
+  constexpr uint32_t kMaxNodes = 1000;
+  constexpr uint32_t kMaxPort = UINT16_MAX;
+  auto& args = lasting<UpArgs>();
+  CLI::App& command = *app.add_subcommand("up", "Run a cluster on this machine, etcd included");
+  add_count(command, "--nodes", args.nodes, 1, kMaxNodes, "How many nodes")
+      ->default_str(std::to_string(args.nodes));
+  add_count(command, "--port", args.port, 0, kMaxPort, "The first node's port. Default: free ones");
+  add_count(command, "--metrics-port", args.metrics_port, 0, kMaxPort,
+            "The first node's port for metrics. 0 picks free ones");
+  add_settings(command, args.flags, true);
+  command.callback([&] { up(args); });
+}
+
+void add_put(CLI::App& app) {
+  auto& args = lasting<PutArgs>();
+  auto& client = lasting<ClientCommand>(app, "put", "Store a file or standard input under a key");
+  CLI::App& command = client.command;
+  command.add_option("key", args.key)->required();
+  CLI::Option* file = command.add_option("file", args.file, "Default: standard input");
+  command
+      .add_option_function<std::string>(
+          "--value", [&](const std::string& text) { args.value = text; }, "Store this text")
+      ->excludes(file);
+  Retention& retention = args.options.retention;
+  command.add_flag("--keep", retention.keep, "Never evict it");
+  add_count(command, "--reads", retention.reads, 1, UINT32_MAX,
+            "Keep it for this many whole reads, then free it");
+  add_time(command, "--ttl", retention.ttl, "Remove it after this long");
+  add_time(command, "--wait", args.options.wait, "Queue this long for room");
+  command.add_flag("--if-absent", args.options.if_absent, "Leave an existing key alone");
+  client.takes_keys();
+  client.on_run([&](const Session& session) {
+    args.key = client.key(args.key);
+    put(session, args);
+  });
+}
+
+void add_get(CLI::App& app) {
+  auto& args = lasting<GetArgs>();
+  auto& client = lasting<ClientCommand>(app, "get", "Write an object to a file or standard output");
+  CLI::App& command = client.command;
+  command.add_option("key", args.key)->required();
+  command.add_option("file,-o,--output", args.file, "Default: standard output");
+  add_size(command, "--offset", args.offset, "Start here");
+  add_size(command, "--length", args.length, "Read this much at most");
+  add_time(command, "--wait", args.wait, "Wait this long for the key to appear");
+  client.takes_keys();
+  client.on_run([&](const Session& session) {
+    args.key = client.key(args.key);
+    get(session, args);
+  });
+}
+
+void add_exists(CLI::App& app) {
+  auto& key = lasting<std::string>();
+  auto& client = lasting<ClientCommand>(app, "exists", "Exit with 0 if a key exists, 1 if not");
+  client.command.add_option("key", key)->required();
+  client.takes_keys();
+  client.on_run([&](const Session& session) { exists(session, client.key(key)); });
+}
+
+void add_rm(CLI::App& app) {
+  auto& prefix = lasting<std::string>();
+  auto& client = lasting<ClientCommand>(app, "rm", "Remove objects");
+  CLI::App& command = client.command;
+  // The parser would read "[a,b]" as two keys if it filled a list, so later keys are extras.
+  CLI::Option* first = command.allow_extras()->add_option("key")->description("One or more");
+  CLI::Option* by_prefix =
+      command.add_option("--prefix", prefix, "Every key that starts with this");
+  CLI::Option* all = add_switch(command, "--all", "Every key")->excludes(by_prefix);
+  client.takes_keys();
+  client.on_run([&, first, by_prefix, all](const Session& session) {
+    std::vector<std::string> keys;
+    if (*first) keys.push_back(client.key(first->results().front()));
+    bool options_ended = false;
+    for (const std::string& word : command.remaining()) {
+      if (!options_ended && word.starts_with('-')) {
+        options_ended = word == "--";
+        if (!options_ended) quit(Exit::kInvalid, "rm has no option {}", printable(word));
+      } else {
+        keys.push_back(client.key(word));
+      }
+    }
+    if (keys.empty() != (*by_prefix || *all)) quit(Exit::kInvalid, "give keys, --prefix or --all");
+    if (*by_prefix && prefix.empty()) quit(Exit::kInvalid, "the prefix is empty; --all means all");
+    keys.empty() ? remove_prefix(session, client.key(prefix)) : remove_keys(session, keys);
+  });
+}
+
+void add_ls(CLI::App& app) {
+  auto& prefix = lasting<std::string>();
+  auto& client = lasting<ClientCommand>(app, "ls", "List keys, in no particular order");
+  client.command.add_option("prefix,--prefix", prefix, "Only keys that start with this");
+  CLI::Option* full = add_switch(client.command, "-l,--long", "With size, version and retention");
+  CLI::Option* json = add_switch(client.command, "--json", "The same, as a JSON array");
+  client.takes_keys();
+  client.on_run([&, full, json](const Session& session) {
+    const ListFormat text = *full ? ListFormat::kLong : ListFormat::kKeys;
+    list(session, client.key(prefix), *json ? ListFormat::kJson : text);
+  });
+}
+
+void add_stat(CLI::App& app) {
+  auto& client = lasting<ClientCommand>(app, "stat", "Show nodes, their memory, and repair");
+  CLI::Option* json =
+      add_switch(client.command, "--json", "Every figure, one object for each node");
+  client.on_run([json](const Session& session) { show_stats(session, json->count() > 0); });
+}
+
+void add_top(CLI::App& app) {
+  auto& interval = lasting<Duration>(1s);
+  auto& frames = lasting<unsigned>(0);
+  auto& client = lasting<ClientCommand>(app, "top", "Show the same live, with rates");
+  add_time(client.command, "--interval", interval, "Between frames");
+  add_count(client.command, "--count", frames, 1, UINT32_MAX, "Stop after this many frames");
+  client.on_run([&](const Session& session) {
+    if (interval < 10ms) quit(Exit::kInvalid, "--interval must be 10ms or more");
+    top(session, interval, frames);
+  });
+}
+
+void add_drain(CLI::App& app) {
+  auto& node = lasting<std::string>();
+  auto& client = lasting<ClientCommand>(app, "drain", "Move every copy off a node");
+  client.command.add_option("node", node, "Its address or id")->required();
+  CLI::Option* undo = add_switch(client.command, "--undo", "Let it take copies again");
+  CLI::Option* no_wait =
+      add_switch(client.command, "--no-wait", "Return once the drain is recorded");
+  client.on_run([&, undo, no_wait](const Session& session) {
+    change_member(session, *undo ? "undrain" : "drain", node);
+    if (!*undo && !*no_wait) wait_until_drained(session, node);
+  });
+}
+
+void add_forget(CLI::App& app) {
+  auto& node = lasting<std::string>();
+  auto& client = lasting<ClientCommand>(
+      app, "forget", "Give up on a node that is down, and on objects that only it held");
+  client.command.add_option("node", node, "Its address or id")->required();
+  client.on_run([&](const Session& session) { change_member(session, "forget", node); });
+}
+
+void add_wipe(CLI::App& app) {
+  auto& segment = lasting<std::string>();
+  CLI::App& command = *app.add_subcommand("wipe", "Free a stopped node's segment, and its objects");
+  command.add_option("path,--segment", segment, "The file given to serve --segment")->required();
+  command.callback([&] { must(node::wipe(segment)); });
+}
+
+int run(int argc, char** argv) {
+  CLI::App app("A cache cluster whose readers lease objects and copy them directly.", "leasehold");
+  app.set_version_flag("--version", "leasehold " LEASEHOLD_VERSION);
+  app.require_subcommand(0, 1);
+  app.get_formatter()->column_width(34);
+  for (const auto add : {add_serve, add_up, add_put, add_get, add_exists, add_rm, add_ls, add_stat,
+                         add_top, add_drain, add_forget, add_wipe, bench::add_command}) {
+    add(app);
+  }
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  } catch (const CLI::ParseError& error) {
+    quit(Exit::kInvalid, "{}; see --help", error.what());
+  }
+  if (app.get_subcommands().empty()) quit(Exit::kInvalid, "name a command\n{}", app.help());
+  return 0;
+}
+
+// Otherwise a socket would get the number of a closed standard stream, and be written to as one.
+void hold_standard_descriptors() {
+  for (const int fd : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(fd, F_GETFD) < 0) open("/dev/null", fd == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
+}  // namespace
+}  // namespace leasehold::cli
+
+int main(int argc, char** argv) {
+  using namespace leasehold::cli;
+  hold_standard_descriptors();
+  std::signal(SIGPIPE, SIG_IGN);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("leasehold"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %P %l: %v");
+  Failure failure;
+  try {
+    return run(argc, argv);
+  } catch (const Failure& thrown) {
+    failure = thrown;
+  } catch (const std::exception& error) {
+    failure = {Exit::kLocal, error.what()};
+  }
+  if (!failure.message.empty()) std::fprintf(stderr, "leasehold: %s\n", failure.message.c_str());
+  return static_cast<int>(failure.exit);
+}

@@ -1,0 +1,82 @@
+// The commands that watch nodes, and that take them out of a cluster.
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/units.h"
+#include "cli/commands.h"
+#include "cli/failure.h"
+#include "cli/output.h"
+#include "cli/progress.h"
+#include "cli/signals.h"
+#include "cli/status.h"
+
+namespace leasehold::cli {
+namespace {
+
+using nlohmann::json;
+
+constexpr const char* kClearScreen = "\033[H\033[2J";
+constexpr Duration kDrainPoll = 200ms;
+
+// The entry of the member with this address or id. Null if there is none.
+json find_member(const json& cluster, const std::string& node) {
+  json found;
+  for (const json& member : cluster.at("members")) {
+    const bool named = member.at("address") == node || member.at("id") == node;
+    // A member that is down may have left its address to a new one.
+    if (named && (found.is_null() || member.at("up") == true)) found = member;
+  }
+  return found;
+}
+
+}  // namespace
+
+void show_stats(const Session& session, bool as_json) {
+  const json nodes = fetch_stats(session.client);
+  print(as_json ? nodes.dump(2, ' ', /*ensure_ascii=*/true) + "\n" : describe_stats(nodes, {}));
+}
+
+void top(const Session& session, Duration interval, unsigned frames) {
+  const char* separator = isatty(STDOUT_FILENO) != 0 ? kClearScreen : "\n";
+  json before = fetch_stats(session.client);
+  Duration pause = std::min<Duration>(interval, 250ms);  // The first frame comes soon.
+  for (unsigned frame = 0; frames == 0 || frame < frames; ++frame) {
+    if (!pause_unless_stopped(std::exchange(pause, interval))) return;
+    try {
+      json nodes = fetch_stats(session.client);
+      print(separator + describe_stats(nodes, before));
+      before = std::move(nodes);
+    } catch (const Failure& failure) {
+      if (failure.exit != Exit::kUnavailable) throw;
+      print(separator + failure.message + "\n");
+    }
+  }
+}
+
+void change_member(const Session& session, const std::string& op, const std::string& node) {
+  must(session.client.admin(json{{"op", op}, {"node", printable(node)}}.dump()));
+}
+
+void wait_until_drained(const Session& session, const std::string& node) {
+  Progress progress(session.quiet, "draining");
+  bool seen_draining = false;
+  do {
+    const json cluster = newest_cluster(fetch_stats(session.client));
+    if (cluster.is_null()) continue;
+    const json member = find_member(cluster, node);
+    if (member.is_null()) return;
+    const bool draining = member.at("draining").get<bool>();
+    if (seen_draining && !draining) quit(Exit::kInterrupted, "the drain was undone");
+    seen_draining = draining;
+    const auto left = member.at("partitions").get<uint64_t>();
+    if (draining && left == 0) return;
+    const auto no_room = cluster.at("partitions_no_room").get<uint64_t>();
+    progress.set(
+        fmt::format("draining: {} partitions left{}", left,
+                    no_room > 0 ? fmt::format(", no room elsewhere for {}", no_room) : ""));
+  } while (pause_unless_stopped(kDrainPoll));
+  quit(Exit::kInterrupted, "no longer waiting; the drain goes on");
+}
+
+}  // namespace leasehold::cli

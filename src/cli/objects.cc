@@ -1,0 +1,118 @@
+// The commands that write, find, list and remove objects.
+#include <absl/strings/escaping.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/units.h"
+#include "cli/commands.h"
+#include "cli/failure.h"
+#include "cli/input.h"
+#include "cli/output.h"
+#include "cli/progress.h"
+#include "cli/signals.h"
+#include "cli/status.h"
+
+namespace leasehold::cli {
+namespace {
+
+// An input that no node could hold is refused while it is still arriving, or an endless pipe would
+// take all of this machine's memory. Smaller inputs than this are not worth the question.
+constexpr uint64_t kAskForLimitFrom = 64 * kMiB;
+
+uint64_t largest_node(const Client& client) {
+  uint64_t largest = 0;
+  for (const nlohmann::json& node : fetch_stats(client)) {
+    largest = std::max(largest, node.value("memory_bytes", uint64_t{0}));
+  }
+  return largest;
+}
+
+std::string json_of(const ObjectInfo& object) {
+  nlohmann::ordered_json entry{{"key", object.key},
+                               {"size", object.size},
+                               {"version", object.version},
+                               {"keep", object.keep},
+                               {"reads_left", object.reads_left}};
+  if (printable(object.key) != object.key) entry["key_hex"] = absl::BytesToHexString(object.key);
+  return entry.dump(-1, ' ', /*ensure_ascii=*/true, nlohmann::json::error_handler_t::replace);
+}
+
+std::string retention_of(const ObjectInfo& object) {
+  if (object.reads_left > 0) return fmt::format("reads={}", object.reads_left);
+  return object.keep ? "keep" : "evictable";
+}
+
+}  // namespace
+
+void put(const Session& session, const PutArgs& args) {
+  Progress progress(session.quiet, "");
+  std::optional<uint64_t> limit;
+  std::optional<Input> input;
+  if (!args.value) {
+    input.emplace(args.file, [&](uint64_t size) {
+      if (size < kMiB) return;
+      progress.set("read " + format_size(size));
+      if (size >= kAskForLimitFrom && !limit) limit = largest_node(session.client);
+      if (limit && size > *limit) {
+        quit(Exit::kInvalid, "the input is larger than the {} of the largest node",
+             format_size(*limit));
+      }
+    });
+  }
+  const Bytes value = input ? input->bytes() : as_bytes(*args.value);
+  progress.set(fmt::format("{}storing {}", args.options.wait > 0s ? "waiting for room, or " : "",
+                           format_size(value.size())));
+  if (!must(session.client.put(args.key, value, args.options))) {
+    quit(Exit::kExists, "'{}' exists already, and is unchanged", printable(args.key));
+  }
+}
+
+void exists(const Session& session, const std::string& key) {
+  if (!must(session.client.contains(key))) throw Failure{Exit::kMiss, ""};
+}
+
+void remove_keys(const Session& session, const std::vector<std::string>& keys) {
+  const std::vector<std::string_view> names(keys.begin(), keys.end());
+  const std::vector<Result<bool>> results = session.client.remove_many(names);
+  std::string missing;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (must(results[i])) continue;
+    missing += fmt::format("{}'{}'", missing.empty() ? "" : ", ", printable(keys[i]));
+  }
+  if (!missing.empty()) quit(Exit::kMiss, "no such key: {}", missing);
+}
+
+void remove_prefix(const Session& session, const std::string& prefix) {
+  const uint64_t removed = [&] {
+    const Progress progress(session.quiet, "removing");
+    return must(session.client.remove_prefix(prefix));
+  }();
+  print(fmt::format("removed {}\n", removed));
+}
+
+void list(const Session& session, const std::string& prefix, ListFormat format) {
+  Progress progress(session.quiet || isatty(STDOUT_FILENO) != 0, "listing");
+  uint64_t listed = 0;
+  for (std::optional<uint64_t> cursor = 0; cursor;) {
+    const ListPage page = must(session.client.list(prefix, *cursor));
+    std::string text;
+    for (const ObjectInfo& object : page.objects) {
+      if (format == ListFormat::kJson) {
+        text += (listed == 0 ? "[\n" : ",\n") + json_of(object);
+      } else if (format == ListFormat::kLong) {
+        text += fmt::format("{:>12} {:>16} {:<9} {}\n", object.size, object.version,
+                            retention_of(object), printable(object.key));
+      } else {
+        text += printable(object.key) + "\n";
+      }
+      ++listed;
+    }
+    print(text);
+    progress.set(fmt::format("listed {} keys", listed));
+    quit_if_stop_requested();
+    cursor = page.next;
+  }
+  if (format == ListFormat::kJson) print(listed == 0 ? "[]\n" : "\n]\n");
+}
+
+}  // namespace leasehold::cli

@@ -1,0 +1,66 @@
+#include "cli/output.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include "base/random.h"
+#include "base/units.h"
+#include "cli/failure.h"
+#include "cli/signals.h"
+
+namespace leasehold::cli {
+namespace {
+
+constexpr const char* kStandardOutput = "standard output";
+
+void write_all(int fd, Bytes bytes, std::string_view name) {
+  while (!bytes.empty()) {
+    const ssize_t count = write(fd, bytes.data(), bytes.size());
+    if (count < 0) quit_with_errno("write", name);
+    bytes = bytes.subspan(count);
+    if (!bytes.empty()) quit_if_stop_requested();
+  }
+}
+
+}  // namespace
+
+Output::Output(const std::string& path) : path_(path) {
+  struct stat old {};
+  const bool exists = stat(path.c_str(), &old) == 0;
+  if (path == "-" || path == "/dev/stdout") {
+    path_ = kStandardOutput;
+    file_ = Fd(dup(STDOUT_FILENO));
+  } else if (exists && !S_ISREG(old.st_mode)) {
+    file_ = Fd(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  } else {
+    if (exists && access(path.c_str(), W_OK) != 0) quit_with_errno("write", path_);
+    const std::filesystem::path target = std::filesystem::weakly_canonical(path);
+    path_ = target;
+    partial_ = target.parent_path() / fmt::format(".leasehold-{:x}", random_value<uint64_t>());
+    file_ = Fd(open(partial_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, DEFFILEMODE));
+    if (file_ && exists) fchmod(file_.get(), old.st_mode & ACCESSPERMS);
+  }
+  if (!file_) quit_with_errno("write", path_);
+  fcntl(file_.get(), F_SETPIPE_SZ, kMiB);
+}
+
+Output::~Output() {
+  if (!partial_.empty()) unlink(partial_.c_str());
+}
+
+void Output::write(Bytes bytes) { write_all(file_.get(), bytes, path_); }
+
+void Output::commit() {
+  if (partial_.empty()) return;
+  // Network file systems report a failed write when a descriptor is closed.
+  if (close(dup(file_.get())) != 0 || rename(partial_.c_str(), path_.c_str()) != 0) {
+    quit_with_errno("write", path_);
+  }
+  partial_.clear();
+}
+
+void print(std::string_view text) { write_all(STDOUT_FILENO, as_bytes(text), kStandardOutput); }
+
+}  // namespace leasehold::cli

@@ -1,0 +1,31 @@
+// Where a command's result goes. A regular file is replaced whole or not at all.
+#pragma once
+
+#include <string>
+
+#include "base/fd.h"
+#include "leasehold/types.h"
+
+namespace leasehold::cli {
+
+class Output {
+ public:
+  // The path "-" is standard output.
+  explicit Output(const std::string& path);
+  Output(const Output&) = delete;
+  Output& operator=(const Output&) = delete;
+  ~Output();
+
+  void write(Bytes bytes);
+  void commit();
+
+ private:
+  std::string path_;
+  std::string partial_;  // Gets the bytes until commit(). Empty for a pipe or a device.
+  Fd file_;
+};
+
+// Writes to standard output, unbuffered.
+void print(std::string_view text);
+
+}  // namespace leasehold::cli

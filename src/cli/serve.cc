@@ -1,0 +1,66 @@
+// Runs one node until it is told to stop, or can no longer be trusted to serve.
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "cli/commands.h"
+#include "cli/failure.h"
+#include "cli/output.h"
+#include "cli/signals.h"
+#include "metrics/server.h"
+#include "wire/secret.h"
+
+namespace leasehold::cli {
+namespace {
+
+constexpr Duration kReadyPoll = 2ms;
+constexpr Duration kHealthPoll = 200ms;
+
+// Each connection is a descriptor, and the usual soft limit is 1,024.
+void raise_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  if (setrlimit(RLIMIT_NOFILE, &limit) != 0) quit_with_errno("raise", "the file limit");
+  spdlog::debug("up to {} open files", limit.rlim_cur);
+}
+
+node::NodeOptions with_secrets(const Settings& settings) {
+  node::NodeOptions options = settings.node;
+  if (!settings.secret_file.empty()) options.secret = must(read_secret_file(settings.secret_file));
+  if (!settings.etcd_password_file.empty()) {
+    options.cluster.etcd_password = must(read_secret_file(settings.etcd_password_file));
+  }
+  return options;
+}
+
+}  // namespace
+
+void serve(const Settings& settings) {
+  spdlog::set_level(spdlog::level::from_str(settings.log_level));
+  raise_file_limit();
+  const node::NodeOptions options = with_secrets(settings);
+
+  // Reserving a large segment takes minutes. Probes are answered meanwhile, and a signal ends the
+  // process as a crash would, which a segment survives at any instant.
+  std::unique_ptr<node::Node> node;
+  std::unique_ptr<metrics::Server> metrics;
+  if (!settings.metrics.empty()) {
+    metrics = must(metrics::Server::start(settings.metrics));
+    spdlog::info("metrics at http://{}/metrics", metrics->address());
+  }
+  node = must(node::Node::start(options));
+  if (metrics) metrics->watch(*node);
+  catch_stop_signals();
+
+  bool announced = false;
+  do {
+    must(node->health());
+    if (!announced && node->ready()) {
+      print("ready " + node->address() + "\n");
+      announced = true;
+    }
+  } while (pause_unless_stopped(announced ? kHealthPoll : kReadyPoll));
+  spdlog::info("stopping");
+}
+
+}  // namespace leasehold::cli

@@ -1,0 +1,19 @@
+// Nodes' statistics, fetched and put into words. Each node's are one JSON object in an array.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "leasehold/client.h"
+
+namespace leasehold::cli {
+
+nlohmann::json fetch_stats(const Client& client);
+
+// The "cluster" object of the node with the newest map. Null for a node on its own.
+nlohmann::json newest_cluster(const nlohmann::json& nodes);
+
+// With `before`, an earlier fetch, counters are shown as rates. With null they are totals.
+std::string describe_stats(const nlohmann::json& nodes, const nlohmann::json& before);
+
+}  // namespace leasehold::cli

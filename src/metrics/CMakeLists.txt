@@ -1,0 +1,3 @@
+pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
+leasehold_library(metrics USES leasehold_base leasehold_wire nlohmann_json::nlohmann_json
+                  PkgConfig::httplib PkgConfig::prometheus)

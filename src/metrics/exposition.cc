@@ -1,0 +1,184 @@
+#include "metrics/exposition.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <limits>
+#include <nlohmann/json.hpp>
+#include <span>
+
+#include "base/units.h"
+
+namespace leasehold::metrics {
+namespace {
+
+using nlohmann::json;
+using prometheus::ClientMetric;
+using prometheus::MetricFamily;
+using prometheus::MetricType;
+
+// A field of the statistics. Its metric is leasehold_FIELD, with _total added for a counter.
+struct Figure {
+  const char* field;
+  const char* help;
+};
+
+constexpr Figure kGauges[] = {
+    {"ready", "1 while the node answers clients."},
+    {"uptime_seconds", "Time since the process started."},
+    {"memory_bytes", "Room for object bytes."},
+    {"payload_bytes", "Sizes of all objects that hold memory."},
+    {"free_bytes", "Memory that holds nothing."},
+    {"evictable_bytes", "Memory that a put may take at once."},
+    {"unread_bytes", "The part of evictable memory that was never read."},
+    {"leased_bytes", "Memory under a lease."},
+    {"awaiting_expiry_bytes", "The part of leased memory last granted over a second ago."},
+    {"kept_bytes", "Memory held by keep or reads."},
+    {"writing_bytes", "Memory reserved for puts under way."},
+    {"metadata_bytes", "Memory used by the index and object table."},
+    {"resident_bytes", "Resident memory of the process."},
+    {"objects", "Objects stored."},
+    {"sealed_windows", "Lease windows that take no more grants and still have holders."},
+    {"room_waiters", "Puts queued for room."},
+    {"key_waiters", "Gets waiting for a key."},
+    {"connections", "Open connections."},
+    {"lease_ttl_seconds", "How long an unreleased lease lasts."},
+    {"max_clock_skew_seconds", "The configured bound on clock skew."},
+    {"recovered_objects", "Objects found in the segment at start."},
+    {"recovery_seconds", "Time taken to find them."},
+};
+
+constexpr Figure kCounters[] = {
+    {"cpu_seconds", "Processor time used."},
+    {"puts", "Objects stored."},
+    {"put_bytes", "Bytes stored."},
+    {"puts_refused", "Puts refused for lack of room."},
+    {"grants", "Leases granted."},
+    {"misses", "Lookups of absent keys."},
+    {"renewals", "Leases renewed."},
+    {"releases", "Leases released."},
+    {"stale_releases", "Releases that came after their lease had ended."},
+    {"duplicate_releases", "Releases of a lease that was already released."},
+    {"damaged_releases", "Releases whose token failed its check."},
+    {"expired_leases", "Leases that ended without a release."},
+    {"sealed_pool_overflows", "Windows kept open because no sealed record was free."},
+    {"evictions", "Objects evicted."},
+    {"evicted_bytes", "Bytes evicted."},
+    {"evicted_unread", "Objects evicted before their first read."},
+    {"eviction_candidates", "Objects that the evictor examined."},
+    {"removes", "Objects removed."},
+    {"consumed", "Objects freed by the last of their reads."},
+    {"ttl_expired", "Objects removed by their ttl."},
+    {"fetched_bytes", "Bytes read over TCP."},
+    {"protocol_errors", "Connections closed for a malformed message."},
+    {"repair_objects", "Objects copied by repair."},
+    {"repair_bytes", "Bytes copied by repair."},
+};
+
+constexpr Figure kClusterGauges[] = {
+    {"epoch", "The number of the partition map that this node has."},
+    {"copies", "Copies wanted of each partition."},
+    {"editor", "1 on the node that edits the map."},
+    {"etcd_reachable", "1 while this node reaches etcd."},
+    {"copies_missing", "Copies of partitions that are wanted and not in sync."},
+    {"partitions_repairing", "Partitions being copied to a node."},
+    {"partitions_no_room", "Partitions whose repair has no room."},
+    {"partitions_unavailable", "Partitions with old keys on no node that is up."},
+};
+
+constexpr Figure kClusterCounters[] = {
+    {"lost_partitions", "Times that a partition's old keys were declared lost."},
+};
+
+constexpr Figure kClientCounters[] = {
+    {"grants", "Leases granted to each of the clients that hold the most."},
+    {"releases", "Leases released by each of those clients."},
+};
+
+ClientMetric sample(const json& value, std::vector<ClientMetric::Label> labels = {}) {
+  ClientMetric metric;
+  metric.label = std::move(labels);
+  metric.gauge.value = value.is_boolean() ? (value == true ? 1 : 0) : value.get<double>();
+  metric.counter.value = metric.gauge.value;
+  return metric;
+}
+
+class Families {
+ public:
+  MetricFamily& add(const std::string& name, const char* help, MetricType type) {
+    const char* suffix = type == MetricType::Counter ? "_total" : "";
+    return all_.emplace_back(MetricFamily{"leasehold_" + name + suffix, help, type, {}});
+  }
+
+  void add_all(const std::string& prefix, std::span<const Figure> figures, MetricType type,
+               const json& source) {
+    for (const Figure& figure : figures) {
+      if (!source.contains(figure.field)) continue;
+      add(prefix + figure.field, figure.help, type).metric = {sample(source[figure.field])};
+    }
+  }
+
+  std::string text() const { return prometheus::TextSerializer().Serialize(all_); }
+
+ private:
+  std::vector<MetricFamily> all_;
+};
+
+ClientMetric histogram(const json& source) {
+  ClientMetric metric;
+  const json& bounds = source.at("bounds_seconds");
+  const json& counts = source.at("counts");
+  for (size_t i = 0; i < counts.size(); ++i) {
+    metric.histogram.sample_count += counts[i].get<uint64_t>();
+    metric.histogram.bucket.push_back(
+        {metric.histogram.sample_count,
+         i < bounds.size() ? bounds[i].get<double>() : std::numeric_limits<double>::infinity()});
+  }
+  metric.histogram.sample_sum = source.at("sum_seconds").get<double>();
+  return metric;
+}
+
+// Counts by state, since a series for each member on each node would grow as their square.
+void add_members(Families& families, const json& members) {
+  std::map<std::string, int> counts{{"up", 0}, {"draining", 0}, {"down", 0}};
+  for (const json& member : members) {
+    ++counts[member.at("draining") == true ? "draining" : member.at("up") == true ? "up" : "down"];
+  }
+  MetricFamily& family = families.add("cluster_members", "Members by state.", MetricType::Gauge);
+  for (const auto& [state, count] : counts) {
+    family.metric.push_back(sample(count, {{"state", state}}));
+  }
+}
+
+}  // namespace
+
+std::string exposition(const json& stats) {
+  Families families;
+  std::vector<ClientMetric::Label> identity;
+  for (const char* field : {"id", "incarnation", "address", "version"}) {
+    identity.push_back({field, printable(stats.value(field, ""))});
+  }
+  families.add("info", "Names this node.", MetricType::Gauge).metric = {sample(1, identity)};
+  families.add_all("", kGauges, MetricType::Gauge, stats);
+  families.add_all("", kCounters, MetricType::Counter, stats);
+  families
+      .add("release_to_free_seconds", "From a release's arrival until its memory can be reused.",
+           MetricType::Histogram)
+      .metric = {histogram(stats.at("release_to_free"))};
+  for (const Figure& figure : kClientCounters) {
+    MetricFamily& family =
+        families.add(std::string("client_") + figure.field, figure.help, MetricType::Counter);
+    for (const json& client : stats.at("clients")) {
+      family.metric.push_back(sample(client.at(figure.field), {{"client", client.at("name")}}));
+    }
+  }
+  if (stats.contains("cluster")) {
+    const json& cluster = stats["cluster"];
+    families.add_all("cluster_", kClusterGauges, MetricType::Gauge, cluster);
+    families.add_all("cluster_", kClusterCounters, MetricType::Counter, cluster);
+    add_members(families, cluster.at("members"));
+  }
+  return families.text();
+}
+
+}  // namespace leasehold::metrics
