@@ -1,0 +1,259 @@
+"""The faults of a run on one machine. The seed decides their order, targets and lengths.
+
+Each is a generator: it injects its fault, yields, and then undoes it. The next one starts when the
+cluster is whole again, so that no more than `copies - 1` machines are ever lost by accident.
+"""
+
+import random
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import asdict
+from functools import partial
+
+from .network import Host
+from .record import Fault, Lines
+from .testbed import Node, Program, Testbed, end_all, wait_until
+
+Injection = Iterator[None]
+
+
+def _ips(programs: Sequence[Program]) -> list[str]:
+    return [program.host.ip for program in programs]
+
+
+class Injector:
+    def __init__(self, bed: Testbed, rng: random.Random, fault: Fault) -> None:
+        self.bed, self.rng, self.fault = bed, rng, fault
+        self.order = rng.sample(bed.nodes, len(bed.nodes))
+
+    def _name(self, programs: Sequence[Program], note: str = "") -> None:
+        self.fault.detail += " ".join([*(program.name for program in programs), note])
+
+    def _down(self, nodes: Sequence[Node], number: int = signal.SIGKILL) -> Injection:
+        self._name(nodes)
+        self.fault.killed += _ips(nodes)
+        end_all(nodes, number)
+        yield
+        for node in nodes:
+            node.start()
+
+    def kill(self, count: int | None = 1) -> Injection:
+        return self._down(self.order[:count])
+
+    def _editor(self) -> Node:
+        def editors() -> list[str]:
+            return [s["address"] for s in self.bed.stats() if s.get("cluster", {}).get("editor")]
+
+        wait_until("an editor", lambda: bool(editors()))
+        return next((node for node in self.order if node.address in editors()), self.order[0])
+
+    def kill_editor(self) -> Injection:
+        return self._down([self._editor()])
+
+    def pause_editor(self) -> Injection:
+        return self._pause([self._editor()])
+
+    def wipe(self, count: int = 1) -> Injection:
+        nodes = self.order[:count]
+        self.fault.erased += _ips(nodes)
+        self.fault.loss = count > 1 or not self.bed.etcd
+        for _ in self._down(nodes):
+            for node in nodes:
+                node.wipe()
+            yield
+
+    def old_segment(self) -> Injection:
+        """A node comes back with its segment as it was some seconds, and a restart, earlier."""
+        node = self.order[0]
+        old = node.segment.with_suffix(".old")
+        self.fault.erased.append(node.host.ip)
+        end_all([node])
+        subprocess.run(["cp", "--preserve=mode", node.segment, old], check=True)
+        node.start()
+        self.bed.wait_until_whole()
+        time.sleep(1)
+        for _ in self._down([node]):
+            old.replace(node.segment)
+            yield
+
+    def _admin(self, op: str, node: Node) -> None:
+        self.order[1].client(timeout=10).admin({"op": op, "node": node.address})
+
+    def _wait_for_member(self, node: Node, what: str, condition: Callable[..., bool]) -> None:
+        def reached() -> bool:
+            views = [s["cluster"] for s in self.bed.stats(self.order[1]) if s["up"]]
+            members = [m for view in views for m in view["members"] if m["address"] == node.address]
+            return bool(views) and all(map(condition, members))
+
+        wait_until(f"{node.name} to be {what}", reached)
+
+    def replace(self, drains: bool) -> Injection:
+        """A machine leaves for good, and an empty one joins."""
+        node = self.order[0]
+        if drains:
+            self._admin("drain", node)
+            self._wait_for_member(node, "drained", lambda member: not member["partitions"])
+        self.fault.erased.append(node.host.ip)
+        for _ in self._down([node], signal.SIGTERM if drains else signal.SIGKILL):
+            node.wipe()
+            yield
+            self._wait_for_member(node, "seen down", lambda member: not member["up"])
+            self._admin("forget", node)
+            self._wait_for_member(node, "forgotten", lambda _: False)
+
+    def rolling_restart(self) -> Injection:
+        self.fault.killed += _ips(self.order)
+        for node in self.order:
+            end_all([node], signal.SIGTERM)
+            node.start()
+            self.bed.wait_until_whole()
+        yield
+
+    def _pause(self, programs: Sequence[Program]) -> Injection:
+        self._name(programs)
+        self.fault.silenced += _ips(programs)
+        for program in programs:
+            program.signal(signal.SIGSTOP)
+        yield
+        for program in programs:
+            program.signal(signal.SIGCONT)
+
+    def pause(self) -> Injection:
+        return self._pause(self.order[:1])
+
+    def cut(self, away: str, directions: str = "both", count: int = 1) -> Injection:
+        """Cuts nodes off from `away`: some of peers, peer, etcd and clients."""
+        nodes, rest = self.order[:count], self.order[count:]
+        groups = {
+            "peers": [node.host for node in rest],
+            "peer": [node.host for node in rest[:1]],
+            "etcd": [member.host for member in self.bed.etcd],
+            "clients": [self.bed.outside],
+        }
+        near = [node.host for node in nodes]
+        far: list[Host] = [host for name in away.split() for host in groups[name]]
+        self._name(nodes, f"from {away}")
+        if away != "etcd":
+            self.fault.silenced += _ips(nodes)
+        for host in near if directions != "out" else ():
+            host.ignore(far)
+        for host in far if directions != "in" else ():
+            host.ignore(near)
+        yield
+        for host in near + far:
+            host.heal()
+
+    def slow_link(self) -> Injection:
+        node, mbit, loss = self.order[0], self.rng.choice((5, 50)), self.rng.choice((1, 10))
+        self._name([node], f"{mbit} Mbit/s, {loss}% loss")
+        self.fault.silenced.append(node.host.ip)
+        node.host.slow(mbit, loss)
+        yield
+        node.host.unslow()
+
+    def clock_step(self) -> Injection:
+        """Steps one node's clocks within the skew bound, and another's wall clock by a day."""
+        sign = self.rng.choice((-1, 1))
+        self.fault.detail, self.fault.harmless = "forward" if sign > 0 else "back", True
+        for node in self.bed.nodes:
+            node.set_clock(sign * (0.4 * self.bed.args.skew if node.boot_clock_faked else 86400))
+        yield
+        for node in self.bed.nodes:
+            node.set_clock(0)
+
+    def etcd_kill(self, count: int) -> Injection:
+        members = self.rng.sample(self.bed.etcd, count)
+        self._name(members)
+        self.fault.harmless = count == 1
+        end_all(members)
+        yield
+        for member in members:
+            member.start()
+        for member in members:
+            url = f"http://{member.host.ip}:2379"
+            wait_until(member.name, partial(_etcd_is_healthy, url))
+
+    def etcd_pause(self) -> Injection:
+        self.fault.harmless = True
+        return self._pause([self.rng.choice(self.bed.etcd)])
+
+    def client_crash(self) -> Injection:
+        clients = self.rng.sample(self.bed.clients, (len(self.bed.clients) + 1) // 2)
+        self._name(clients)
+        end_all(clients)
+        yield
+        for client in clients:
+            client.start()
+
+    def client_stall(self) -> Injection:
+        return self._pause([self.rng.choice(self.bed.clients)])
+
+    def pair(self) -> Injection:
+        """Two faults that lose no memory, on different nodes, the second during the failover."""
+        first, second = self.rng.sample(("kill", "pause", "isolate", "cut-etcd", "etcd-all"), 2)
+        for _ in FAULTS[first](self):
+            time.sleep(self.rng.uniform(0, 3))
+            self.order.reverse()
+            self.fault.detail += f"({first}), then {second} "
+            yield from FAULTS[second](self)
+
+
+def _etcd_is_healthy(url: str) -> bool:
+    command = ["etcdctl", "--endpoints", url, "endpoint", "health"]
+    return subprocess.run(command, capture_output=True, check=False).returncode == 0
+
+
+FAULTS: dict[str, Callable[[Injector], Injection]] = {
+    "kill": Injector.kill,
+    "bounce": Injector.kill,
+    "pause": Injector.pause,
+    "wipe": Injector.wipe,
+    "cut-clients": partial(Injector.cut, away="clients"),
+    "slow-link": Injector.slow_link,
+    "clock-step": Injector.clock_step,
+    "client-crash": Injector.client_crash,
+    "client-stall": Injector.client_stall,
+    # The rest need a cluster.
+    "kill-two": partial(Injector.kill, count=2),
+    "restart-all": partial(Injector.kill, count=None),
+    "rolling-restart": Injector.rolling_restart,
+    "kill-editor": Injector.kill_editor,
+    "pause-editor": Injector.pause_editor,
+    "wipe-two": partial(Injector.wipe, count=2),
+    "old-segment": Injector.old_segment,
+    "drain-and-join": partial(Injector.replace, drains=True),
+    "lose-and-join": partial(Injector.replace, drains=False),
+    "isolate": partial(Injector.cut, away="peers etcd clients"),
+    "cut-cluster": partial(Injector.cut, away="peers etcd"),
+    "cut-in": partial(Injector.cut, away="peers etcd", directions="in"),
+    "cut-out": partial(Injector.cut, away="peers etcd", directions="out"),
+    "cut-peers": partial(Injector.cut, away="peers"),
+    "cut-one-peer": partial(Injector.cut, away="peer", directions="out"),
+    "cut-etcd": partial(Injector.cut, away="etcd"),
+    "split": partial(Injector.cut, away="peers etcd", count=2),
+    "etcd-one": partial(Injector.etcd_kill, count=1),
+    "etcd-pause": Injector.etcd_pause,
+    "etcd-all": partial(Injector.etcd_kill, count=3),
+    "pair": Injector.pair,
+}
+SINGLE_NODE_FAULTS = list(FAULTS)[: list(FAULTS).index("kill-two")]
+# These are undone at once. The others are held past the membership lease.
+_BRIEF = ("bounce", "restart-all", "rolling-restart", "client-crash", "drain-and-join")
+
+
+def inject(bed: Testbed, kind: str, rng: random.Random, log: Lines) -> Fault:
+    """Injects one fault, undoes it, and waits until the cluster is whole."""
+    hold = 0 if kind in _BRIEF else rng.uniform(3.5, bed.args.longest_fault)
+    fault = Fault(kind, time.time())
+    try:
+        for _ in FAULTS[kind](Injector(bed, rng, fault)):
+            fault.landed = time.time()
+            time.sleep(hold)
+        fault.end = time.time()
+        bed.wait_until_whole()
+        fault.healed = time.time()
+    finally:
+        log.add(asdict(fault))
+    return fault

@@ -1,0 +1,106 @@
+"""A whole run on one machine: fill the nodes, inject faults under load, audit, and empty them.
+
+It runs in namespaces of its own, so it cannot reach the machine's network, and no process, link or
+segment outlives it however it ends.
+"""
+
+import argparse
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from .faults import FAULTS, SINGLE_NODE_FAULTS, inject
+from .record import Lines, Violation
+from .testbed import StuckError, Testbed, end_all, wait_until
+
+_SHORT = ("kill", "pause-editor", "cut-cluster", "wipe", "restart-all", "client-crash")
+_SHORT_SINGLE = ("bounce", "client-crash")
+_SCRATCH = Path("/dev/shm")
+_FULL = 0.8
+
+
+def run_isolated(nodes: int, seed: int, records: Path) -> None:
+    """Repeats this process's command line inside fresh namespaces."""
+    shutil.rmtree(records, ignore_errors=True)
+    records.mkdir(parents=True)
+    unshare = ["unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
+    if os.geteuid() != 0:
+        unshare.append("--map-root-user")
+    inside = ["--isolated", f"--nodes={nodes}", f"--seed={seed}", f"--records={records}"]
+    path = os.pathsep.join((os.environ["PATH"], "/usr/sbin"))
+    subprocess.run(
+        [*unshare, *sys.orig_argv, *inside], check=True, env={**os.environ, "PATH": path}
+    )
+
+
+def _schedule(args: argparse.Namespace) -> list[str]:
+    kinds = list(FAULTS) if args.nodes > 1 else SINGLE_NODE_FAULTS
+    if args.faults or args.short:
+        kinds = args.faults or list(_SHORT if args.nodes > 1 else _SHORT_SINGLE)
+    rng = random.Random(args.seed)
+    return [kind for _ in range(args.rounds) for kind in rng.sample(kinds, len(kinds))]
+
+
+def _fill(bed: Testbed) -> None:
+    def full() -> bool:
+        return len(bed.nodes) == sum(
+            stats["up"] and stats["evictions"] > 0 and stats["payload_bytes"] > _FULL * size
+            for stats in bed.stats()
+        )
+
+    size = bed.args.mib << 20
+    wait_until("the nodes to be full", full)
+
+
+def _inject_all(bed: Testbed, schedule: list[str]) -> Iterator[Violation]:
+    log = Lines(bed.records / "driver.faults")
+    for place, kind in enumerate(schedule):
+        time.sleep(bed.args.gap)
+        lost = bed.lost_partitions()
+        print(f"{time.strftime('%T')} fault {place + 1} of {len(schedule)}: {kind}", flush=True)
+        fault = inject(bed, kind, random.Random(f"{bed.args.seed}/{place}"), log)
+        counted = bed.lost_partitions() - lost
+        if bed.etcd and fault.loss != (counted > 0):
+            yield Violation("P7", f"{counted} partitions were counted lost after {kind}")
+    time.sleep(bed.args.gap)
+
+
+def _audit_and_empty(bed: Testbed) -> None:
+    end_all([*bed.clients, bed.prober], signal.SIGTERM)
+    ended = time.monotonic()
+    auditor = bed.make_client("audit", bed.outside, "audit")
+    auditor.start()
+    auditor.join()
+    bed.nodes[0].client(timeout=10).remove_prefix("chaos/")
+
+    def empty() -> bool:
+        held = ("payload_bytes", "leased_bytes", "kept_bytes", "writing_bytes", "objects")
+        return len(bed.nodes) == sum(all(s.get(name) == 0 for name in held) for s in bed.stats())
+
+    limit = bed.args.lease_ttl + bed.args.skew
+    wait_until("all memory to be free (P3)", empty, limit)
+    print(f"All memory was free {time.monotonic() - ended:.1f} s after the load ended.")
+
+
+def drive(args: argparse.Namespace) -> None:
+    """Runs inside the namespaces. What it sees go wrong goes to driver.violations."""
+    assert os.getpid() == 1, "only run_isolated may start this"
+    subprocess.run(["mount", "-t", "tmpfs", "chaos", _SCRATCH], check=True)
+    schedule = _schedule(args)
+    violations = Lines(args.records / "driver.violations")
+    bed = Testbed(args, _SCRATCH, fakes_clocks="clock-step" in schedule)
+    try:
+        bed.start()
+        _fill(bed)
+        for violation in _inject_all(bed, schedule):
+            violations.add(vars(violation))
+        _audit_and_empty(bed)
+    except StuckError as error:
+        violations.add(vars(Violation("service", f"{error}; see stats.json and the logs")))
+    bed.save_stats("stats.json")

@@ -1,0 +1,198 @@
+"""A Leasehold client whose every call and result is recorded, with the bytes identified."""
+
+import itertools
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import leasehold
+
+from . import values
+from .record import Fields, Recorder
+
+_STATUSES: dict[type, str] = {
+    leasehold.Full: "full",
+    leasehold.LeaseInvalid: "invalid",
+    leasehold.Unavailable: "unavailable",
+}
+
+
+def value_numbers(client_number: int) -> Iterator[int]:
+    return itertools.count(client_number << 40)
+
+
+def _failure(error: Exception) -> Fields:
+    return {"status": _STATUSES.get(type(error), "error"), "error": repr(error)[:200]}
+
+
+def _stored(version: int | None) -> Fields:
+    return {"status": "exists"} if version is None else {"status": "ok", "version": version}
+
+
+def _fetched(data: bytes | None) -> Fields:
+    return {"status": "miss"} if data is None else values.identify(data)
+
+
+def _existed(existed: bool) -> Fields:
+    return {"status": "ok" if existed else "miss"}
+
+
+def _leased(lease: leasehold.Lease | None) -> Fields:
+    if lease is None:
+        return {"status": "miss"}
+    return {"status": "ok", "version": lease.version, "size": lease.size, "node": lease.node}
+
+
+def _done(_: object) -> Fields:
+    return {"status": "ok"}
+
+
+@dataclass
+class Held:
+    """A lease, and what each later record about it must say."""
+
+    key: str
+    lease: leasehold.Lease
+    facts: Fields
+    verified: bool = False
+
+
+class Session:
+    def __init__(self, client: leasehold.Client, recorder: Recorder, numbers: Iterator[int]):
+        self.client = client
+        self._recorder = recorder
+        self._numbers = numbers
+
+    def _batch(
+        self,
+        kind: str,
+        arguments: dict[str, Fields],
+        call: Callable[[], Sequence[Any]],
+        describe: Callable[[Any], Fields],
+    ) -> Sequence[Any]:
+        """Makes and records a call on the keys of `arguments`. Errors come back as values."""
+        number = self._recorder.begin(kind, list(arguments), list(arguments.values()))
+        try:
+            answers = call()
+        except leasehold.Error as error:
+            answers = [error] * len(arguments)
+        ended = time.time()
+        results = [_failure(a) if isinstance(a, Exception) else describe(a) for a in answers]
+        self._recorder.end(number, ended, results)
+        return answers
+
+    def _single(
+        self,
+        kind: str,
+        key: str,
+        arguments: Fields,
+        call: Callable[[], Any],
+        describe: Callable[[Any], Fields],
+    ) -> Any:
+        return self._batch(kind, {key: arguments}, lambda: [call()], describe)[0]
+
+    def put(self, sizes: dict[str, int], **options: Any) -> list[str]:
+        """Puts a new value at each key, and gives the keys that were acknowledged."""
+        arguments = {k: {"value": next(self._numbers), "size": n} for k, n in sizes.items()}
+        data = {key: values.make(given["value"], given["size"]) for key, given in arguments.items()}
+
+        def call() -> Sequence[Any]:
+            if len(data) > 1:
+                return self.client.put_many(data, return_exceptions=True, **options)
+            return [self.client.put(*next(iter(data.items())), **options)]
+
+        answers = self._batch("put", {k: a | options for k, a in arguments.items()}, call, _stored)
+        return [key for key, answer in zip(sizes, answers, strict=True) if isinstance(answer, int)]
+
+    def _keyed(
+        self, kind: str, keys: Sequence[str], describe: Callable[[Any], Fields], **options: Any
+    ) -> Sequence[Any]:
+        """Calls the client's method `kind` for one key, or its batch form for several."""
+
+        def call() -> Any:
+            if len(keys) > 1:
+                return getattr(self.client, f"{kind}_many")(keys, return_exceptions=True, **options)
+            return [getattr(self.client, kind)(key, **options) for key in keys]
+
+        return self._batch(kind, dict.fromkeys(keys, options), call, describe)
+
+    def get(self, keys: Sequence[str], **options: Any) -> None:
+        self._keyed("get", keys, _fetched, **options)
+
+    def contains(self, keys: Sequence[str]) -> None:
+        self._keyed("contains", keys, _existed)
+
+    def remove(self, keys: Sequence[str]) -> None:
+        self._keyed("remove", keys, _existed)
+
+    def sweep(self, prefix: str) -> bool:
+        answer = self._single("sweep", prefix, {}, lambda: self.client.remove_prefix(prefix), _done)
+        return not isinstance(answer, Exception)
+
+    def scan(self, prefix: str, keys: Sequence[str]) -> None:
+        """Records a listing as a `contains` of each of `keys`."""
+
+        def call() -> Sequence[int]:
+            listed = Counter(entry.key for entry in self.client.scan(prefix))
+            return [listed[key] for key in keys]
+
+        def describe(times: int) -> Fields:
+            return _existed(times == 1) if times < 2 else _failure(ValueError("listed twice"))
+
+        self._batch("contains", {key: {} for key in keys}, call, describe)
+
+    def get_range(self, key: str, offset: int, length: int) -> None:
+        buffer = bytearray(length)
+        self._single(
+            "range",
+            key,
+            {"offset": offset, "length": length},
+            lambda: self.client.get_into(key, buffer, offset=offset),
+            lambda size: _fetched(None) if size is None else values.identify(buffer[:size], offset),
+        )
+
+    def lease(self, keys: Sequence[str]) -> Sequence[Held]:
+        asked = time.time()
+        answers = self._keyed("lease", keys, _leased)
+        times = {"asked": asked, "granted": time.time()}
+        return [
+            Held(key, lease, {"version": lease.version, "node": lease.node, **times})
+            for key, lease in zip(keys, answers, strict=True)
+            if isinstance(lease, leasehold.Lease)
+        ]
+
+    def read(self, held: Held) -> None:
+        answer = self._single("read", held.key, held.facts, held.lease.read, values.identify)
+        held.verified |= not isinstance(answer, Exception)
+
+    def view(self, held: Held, seconds: float) -> None:
+        """Opens a view, and looks at its bytes only after `seconds`."""
+
+        def call() -> Fields:
+            seen: Fields = {}
+            try:
+                with held.lease.view() as view:
+                    held.verified = True
+                    time.sleep(seconds)
+                    seen = values.identify(view.tobytes())
+            except leasehold.LeaseInvalid:
+                if seen.get("status") != "corrupt":
+                    raise
+                return {"status": "torn"}
+            return seen
+
+        self._single("view", held.key, held.facts, call, dict)
+
+    def renew(self, held: Held) -> None:
+        asked = time.time()
+        answer = self._single("renew", held.key, held.facts, held.lease.renew, _done)
+        held.facts["granted"] = time.time()  # A renewal that failed may yet have been granted.
+        if not isinstance(answer, Exception):
+            held.facts["asked"] = asked
+
+    def release(self, held: Held) -> None:
+        arguments = held.facts | {"reads": int(held.verified)}
+        self._single("release", held.key, arguments, held.lease.release, _done)
+        held.facts["released"] = True

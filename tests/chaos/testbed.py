@@ -1,0 +1,223 @@
+"""The processes of a run on one machine: etcd, nodes and clients, each on a host of the network."""
+
+import argparse
+import itertools
+import json
+import secrets
+import signal
+import subprocess
+import sys
+import sysconfig
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any
+
+import leasehold
+
+from .network import Host, Network
+
+_PORT = 7400
+_PATIENCE_SECONDS = 60
+_FAKETIME = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}/faketime/libfaketimeMT.so.1"
+# The share of each copy's room that clients may fill with kept rollouts.
+_KEPT_SHARE = 0.12
+
+Stats = dict[str, Any]
+
+
+class StuckError(Exception):
+    """Something that must happen by itself did not."""
+
+
+def wait_until(what: str, condition: Callable[[], bool], limit: float = _PATIENCE_SECONDS) -> None:
+    deadline = time.monotonic() + limit
+    while not condition():
+        if time.monotonic() > deadline:
+            raise StuckError(f"waited {limit:.0f} s for {what}")
+        time.sleep(0.05)
+
+
+class Program:
+    """A process on a host, which can be ended and started again with the same log."""
+
+    def __init__(
+        self, name: str, host: Host, folder: Path, command: Callable[[], Sequence[object]]
+    ):
+        self.name, self.host, self._command = name, host, command
+        self.log = folder / f"{name}.log"
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def start(self) -> None:
+        with self.log.open("a") as log:
+            command = [*self.host.enter, *map(str, self._command())]
+            self._process = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def signal(self, number: int) -> None:
+        assert self._process
+        self._process.send_signal(number)
+
+    def check(self) -> None:
+        if self._process and self._process.poll() is not None:
+            raise StuckError(f"{self.name} ended by itself with {self._process.returncode}")
+
+    def join(self, expected: int = 0) -> None:
+        assert self._process
+        process, self._process = self._process, None
+        wait_until(f"{self.name} to end", lambda: process.poll() is not None)
+        if process.returncode != expected:
+            raise StuckError(f"{self.name} ended with {process.returncode}")
+
+
+def end_all(programs: Sequence[Program], number: int = signal.SIGKILL) -> None:
+    for program in programs:
+        program.signal(number)
+    for program in programs:
+        program.join(-number if number == signal.SIGKILL else 0)
+
+
+class Node(Program):
+    def __init__(self, bed: "Testbed", number: int) -> None:
+        name, self._bed = f"cache{number}", bed
+        super().__init__(name, bed.network.add_host(), bed.records, self._serve)
+        self.address = f"{self.host.ip}:{_PORT}"
+        self.segment = bed.scratch / f"{name}.segment"
+        self.evictions = bed.records / f"{name}.evictions"
+        # Node 0 has every clock faked, and node 1 only its wall clock.
+        self._clock = bed.scratch / f"{name}.clock" if number < 2 else None
+        self.boot_clock_faked = number == 0
+        self.set_clock(0)
+
+    def set_clock(self, offset: float) -> None:
+        if self._clock:
+            fresh = self._clock.with_suffix(".next")
+            fresh.write_text(f"{offset:+.3f}\n")
+            fresh.replace(self._clock)
+
+    def _serve(self) -> list[object]:
+        bed, args = self._bed, self._bed.args
+        faked = [
+            *("env", f"LD_PRELOAD={_FAKETIME}", f"FAKETIME_TIMESTAMP_FILE={self._clock}"),
+            *("FAKETIME_CACHE_DURATION=1", "NO_FAKE_STAT=1", "FAKETIME_DISABLE_SHM=1"),
+            f"FAKETIME_DONT_FAKE_MONOTONIC={int(not self.boot_clock_faked)}",
+        ]
+        urls = ",".join(f"http://{member.host.ip}:2379" for member in bed.etcd)
+        return [
+            *(faked if self._clock and bed.fakes_clocks else ()),
+            *(args.leasehold, "serve", "--listen", self.address, "--memory", f"{args.mib}MiB"),
+            *("--lease-ttl", f"{args.lease_ttl}s", "--max-clock-skew", f"{args.skew}s"),
+            *("--segment", self.segment, "--secret-file", bed.secret),
+            *("--eviction-log", self.evictions, "--threads", 2, "--fetch-threads", 2),
+            *(("--etcd", urls, "--host", self.name) if urls else ()),
+        ]
+
+    def wipe(self) -> None:
+        command = [self._bed.args.leasehold, "wipe", "--segment", self.segment]
+        subprocess.run(command, check=True, capture_output=True)
+
+    def client(self, timeout: float) -> leasehold.Client:
+        secret = self._bed.secret
+        return leasehold.Client(self.address, transport="tcp", timeout=timeout, secret_file=secret)
+
+
+class Testbed:
+    def __init__(self, args: argparse.Namespace, scratch: Path, fakes_clocks: bool) -> None:
+        self.args, self.scratch, self.fakes_clocks = args, scratch, fakes_clocks
+        self.records: Path = args.records
+        self.secret = scratch / "secret"
+        self.secret.touch(0o600)
+        self.secret.write_text(secrets.token_hex())
+        self.network = Network(scratch)
+        self.nodes = [Node(self, number) for number in range(args.nodes)]
+        self.etcd = self._make_etcd(3) if args.nodes > 1 else []
+        self.outside = self.network.add_host()  # It has clients only.
+        self._client_numbers = itertools.count(1)
+        # A client on a node's host reads that node by shared memory, and shares its partitions.
+        hosts = itertools.cycle([self.outside, *(node.host for node in self.nodes)])
+        self.clients = [
+            self.make_client(f"client{n}", next(hosts), "relay,shared") for n in range(args.clients)
+        ]
+        self.prober = self.make_client("probe", self.outside, "probe")
+        self.last_stats: list[Stats] = []
+        self._markers: list[subprocess.Popen[bytes]] = []
+        self._observers = [node.client(timeout=0.5) for node in self.nodes]
+
+    def _make_etcd(self, count: int) -> list[Program]:
+        hosts = {f"etcd{number}": self.network.add_host() for number in range(count)}
+        peers = ",".join(f"{name}=http://{host.ip}:2380" for name, host in hosts.items())
+
+        def member(name: str, host: Host) -> Program:
+            command = ["etcd", "--name", name, "--data-dir", str(self.scratch / name)]
+            command += ["--initial-cluster", peers]
+            for flag in ("--listen-peer-urls", "--initial-advertise-peer-urls"):
+                command += [flag, f"http://{host.ip}:2380"]
+            for flag in ("--listen-client-urls", "--advertise-client-urls"):
+                command += [flag, f"http://{host.ip}:2379"]
+            return Program(name, host, self.records, lambda: command)
+
+        return [member(name, host) for name, host in hosts.items()]
+
+    def make_client(self, slot: str, host: Host, roles: str) -> Program:
+        args = self.args
+        room = (args.mib << 20) * args.nodes // min(2, args.nodes)
+        command = [
+            *(sys.executable, "-m", __package__, "client", self.records, "--roles", roles),
+            *("--address", ",".join(node.address for node in self.nodes), "--host", host.ip),
+            *("--secret-file", self.secret, "--slot", slot, "--seed", args.seed),
+            *("--transport", "tcp" if host is self.outside else "auto"),
+            *("--rate", args.rate / args.clients, "--lease-ttl", args.lease_ttl),
+            *("--keep-bytes", int(room * _KEPT_SHARE / args.clients), "--seconds", 24 * 3600),
+        ]
+        return Program(
+            slot, host, self.records, lambda: [*command, "--number", next(self._client_numbers)]
+        )
+
+    def start(self) -> None:
+        for node in self.nodes:
+            node.evictions.touch()
+            command = [sys.executable, "-m", str(__package__), "mark", str(node.evictions)]
+            self._markers.append(subprocess.Popen(command))
+        for program in (*self.etcd, *self.nodes):
+            program.start()
+        self.wait_until_whole()
+        for program in (*self.clients, self.prober):
+            program.start()
+
+    def check_processes(self) -> None:
+        for program in (*self.etcd, *self.nodes, *self.clients, self.prober):
+            program.check()
+
+    def stats(self, through: Node | None = None) -> list[Stats]:
+        """Each member's statistics, or none if the node that is asked does not answer."""
+        self.check_processes()
+        try:
+            self.last_stats = self._observers[self.nodes.index(through or self.nodes[0])].stats()
+        except leasehold.Unavailable:
+            return []
+        return self.last_stats
+
+    def wait_until_whole(self) -> None:
+        """Waits until every node serves, and every partition has all its copies in place."""
+
+        def whole(stats: Stats) -> bool:
+            if not stats.get("ready") or not self.etcd:
+                return bool(stats.get("ready"))
+            cluster = stats["cluster"]
+            members = cluster["members"]
+            troubles = ("copies_missing", "partitions_repairing", "partitions_unavailable")
+            return (
+                cluster["etcd_reachable"]
+                and not any(cluster[trouble] for trouble in troubles)
+                and len(members) == len(self.nodes)
+                and all(m["up"] and m["partitions"] and not m["draining"] for m in members)
+            )
+
+        wait_until(
+            "the cluster to be whole", lambda: sum(map(whole, self.stats())) == len(self.nodes)
+        )
+
+    def lost_partitions(self) -> int:
+        return int(max(s.get("cluster", {}).get("lost_partitions", 0) for s in self.last_stats))
+
+    def save_stats(self, name: str) -> None:
+        (self.records / name).write_text(json.dumps(self.last_stats, indent=1))

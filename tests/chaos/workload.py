@@ -1,0 +1,261 @@
+"""The load: each role is one thread of a client process, and runs until told to stop.
+
+GROUP/hot/ERA/N      a few keys that every client of the group fights over
+GROUP/cold/N         many keys that change rarely, so that they live through several faults
+GROUP/relay/SLOT/... rollouts that one client writes once, reads, audits and sweeps
+GROUP/probe/...      see report.py
+"""
+
+import heapq
+import itertools
+import random
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any
+
+from . import values
+from .report import PROBE_MARK
+from .session import Held, Session
+
+_HOT_KEYS = 12
+_COLD_KEYS = 1500
+# A write in doubt can excuse one later answer. Fresh hot keys keep such excuses from piling up.
+_ERA_SECONDS = 15
+_PROBES = 12
+_PROBE_PAUSE = 0.025
+_MIN_SHARED_SIZE = 64
+_BATCH = 64
+_STEPS_ALIVE = 4
+
+
+@dataclass
+class Load:
+    writer: Session
+    reader: Session  # Another connection, on the other transport if there are two.
+    group: str
+    slot: str  # A client that replaces a crashed one has the same slot.
+    rate: float  # Rollouts a second. The other roles scale with it.
+    keep_bytes: int
+    lease_ttl: float
+    stop: threading.Event
+
+    def paced(self, per_second: float) -> Iterator[None]:
+        while not self.stop.wait(1 / per_second):
+            yield
+
+    def session(self, rng: random.Random) -> Session:
+        return rng.choice((self.writer, self.reader))
+
+    def hot_prefix(self, eras_ago: int = 0) -> str:
+        return f"{self.group}/hot/{int(time.time() / _ERA_SECONDS) - eras_ago}/"
+
+    def hot_keys(self) -> list[str]:
+        prefix = self.hot_prefix()
+        return [f"{prefix}{n}" for n in range(_HOT_KEYS)]
+
+    def cold_keys(self) -> list[str]:
+        return [f"{self.group}/cold/{n}" for n in range(_COLD_KEYS)]
+
+
+def _pick(rng: random.Random, weights: dict[str, float]) -> str:
+    return rng.choices(list(weights), list(weights.values()))[0]
+
+
+def _retention(rng: random.Random, **weights: float) -> dict[str, Any]:
+    choices: dict[str, dict[str, Any]] = {
+        "plain": {},
+        "keep": {"keep": True},
+        "ttl": {"keep": rng.random() < 0.5, "ttl": round(rng.uniform(0.2, 4), 3)},
+        "reads": {"reads": rng.randint(1, 3)},
+    }
+    return choices[_pick(rng, weights)]
+
+
+def _shared_call(session: Session, rng: random.Random, keys: list[str], largest: int) -> None:
+    some = rng.sample(keys, rng.choice((1, 1, 1, 4)))
+    sizes = {key: _MIN_SHARED_SIZE + values.rollout_size(rng) % largest for key in some}
+    retention = _retention(rng, plain=3, keep=6, ttl=0.5, reads=0.5)
+    calls: dict[str, Callable[[], object]] = {
+        "put": lambda: session.put(sizes, wait=0.5, **retention),
+        "add": lambda: session.put(sizes, if_absent=True, **retention),
+        "remove": lambda: session.remove(some),
+        "get": lambda: session.get(some),
+        "wait": lambda: session.get(some[:1], wait=0.1),
+        "has": lambda: session.contains(some),
+        "range": lambda: session.get_range(some[0], rng.randrange(48), rng.randint(8, largest)),
+    }
+    weights = {"put": 18, "add": 8, "remove": 9, "get": 45, "wait": 1, "has": 10, "range": 9}
+    calls[_pick(rng, dict(weights))]()
+
+
+def hot(load: Load, rng: random.Random) -> None:
+    for _ in load.paced(load.rate):
+        _shared_call(load.session(rng), rng, load.hot_keys(), 200_000)
+        if rng.random() < 0.002:
+            load.writer.sweep(load.hot_prefix(rng.choice((0, 1, 2, 2))))
+
+
+def cold(load: Load, rng: random.Random) -> None:
+    keys = load.cold_keys()
+    for _ in load.paced(load.rate / 5):
+        _shared_call(load.session(rng), rng, keys, 1000)
+        load.session(rng).get(rng.sample(keys, 4))
+
+
+def audit(load: Load, _: random.Random) -> None:
+    """Lists and reads every cold key once, and ends."""
+    keys = load.cold_keys()
+    load.reader.scan(f"{load.group}/cold/", keys)
+    load.reader.get(keys + load.hot_keys())
+
+
+def _let_go(load: Load, session: Session, rng: random.Random, held: Held) -> None:
+    """Ends a lease as a good client would, or as a bad one."""
+    token = held.lease.token
+    ending = _pick(rng, {"release": 6, "never": 1, "repeat": 3})
+    if ending == "never":
+        held.lease.abandon()
+        return
+    damaged = bytearray(token)
+    damaged[rng.randrange(len(token))] ^= 1 << rng.randrange(8)
+    session.release(held)
+    if ending == "repeat":
+        held.lease.release()
+        for again in (token, token, bytes(damaged)):
+            load.session(rng).client.release(again)
+        session.read(held)
+
+
+def holder(load: Load, rng: random.Random) -> None:
+    """Holds leases while others overwrite, remove and evict, and reads them late."""
+    due: list[tuple[float, int, Session, Held]] = []
+    order = itertools.count()
+    for _ in load.paced(load.rate / 10):
+        session = load.session(rng)
+        keys = rng.sample(load.hot_keys(), rng.choice((1, 2)))
+        # Two leases of one version: a repeated release of the first must not end the second.
+        for held in [*session.lease(keys), *session.lease(keys[:1])]:
+            hold = load.lease_ttl * rng.choice((0, 0.1, 1, 1.6)) * rng.random()
+            heapq.heappush(due, (time.time() + hold, next(order), session, held))
+        while due and due[0][0] <= time.time():
+            *_, session, held = heapq.heappop(due)
+            session.read(held)
+            if rng.random() < 0.2:
+                session.renew(held)
+                hold = load.lease_ttl * rng.random()
+                heapq.heappush(due, (time.time() + hold, next(order), session, held))
+            else:
+                _let_go(load, session, rng, held)
+    for *_, held in due:
+        held.lease.abandon()
+
+
+def viewer(load: Load, rng: random.Random) -> None:
+    for _ in load.paced(20):
+        for held in load.writer.lease([rng.choice(load.hot_keys())]):
+            load.writer.view(held, load.lease_ttl * rng.choice((0.1, 0.3, 1.5)) * rng.random())
+            load.writer.release(held)
+
+
+@dataclass
+class _Step:
+    """Rollouts under one prefix. It is audited and swept when it is the oldest of a few."""
+
+    prefix: str
+    audited: list[str] = field(default_factory=list)
+    kept_bytes: int = 0
+
+
+class _Relay:
+    def __init__(self, load: Load, rng: random.Random) -> None:
+        self.load, self.rng = load, rng
+        self.names = (f"{rng.getrandbits(24):x}-{n}" for n in itertools.count())
+        self.root = f"{load.group}/relay/{load.slot}/"
+        self.steps = deque([_Step(f"{self.root}{next(self.names)}/")])
+        self.due: list[tuple[float, list[tuple[str, int]]]] = []
+
+    def write(self) -> int:
+        rng, step = self.rng, self.steps[-1]
+        count = rng.choice((1, 1, 1, 8, _BATCH))
+        sizes = {step.prefix + next(self.names): values.rollout_size(rng) for _ in range(count)}
+        # Kept rollouts fill a step in a few seconds at any rate.
+        keep = min(2, self.load.keep_bytes / self.load.rate / 50_000)
+        options = _retention(rng, plain=6, keep=keep, ttl=keep / 2, reads=3)
+        stored = self.load.writer.put(sizes, wait=rng.choice((0, 1, 1, 1)), **options)
+        if options.get("keep"):
+            step.kept_bytes += sum(sizes.values())
+        step.audited += [key for key in sizes if options.get("keep") or rng.random() < 0.2]
+        for _ in range(options.get("reads") or rng.randint(1, 2)):
+            rollouts = [(key, sizes[key]) for key in stored]
+            heapq.heappush(self.due, (time.time() + rng.uniform(0, 0.5), rollouts))
+        return count
+
+    def read(self, rollouts: list[tuple[str, int]]) -> None:
+        rng, session = self.rng, self.load.session(self.rng)
+        whole = []
+        for key, size in rollouts:
+            draw = rng.random()
+            if draw < 0.02:
+                for held in session.lease([key]):
+                    session.read(held)
+                    if draw < 0.01:
+                        held.lease.abandon()
+                    else:
+                        _let_go(self.load, session, rng, held)
+                continue
+            if draw < 0.04:
+                session.get_range(key, rng.randint(1, size - 8), rng.randint(8, size))
+            whole.append(key)
+        session.get(whole)
+
+    def retire(self, step: _Step) -> None:
+        for at in range(0, len(step.audited), _BATCH):
+            self.load.reader.get(step.audited[at : at + _BATCH])
+        self.sweep(step.prefix)
+        self.load.reader.contains(step.audited[:_BATCH])
+
+    def sweep(self, prefix: str) -> None:
+        while not self.load.writer.sweep(prefix) and not self.load.stop.wait(0.1):
+            pass
+
+    def run(self) -> None:
+        self.sweep(self.root)  # Whatever a crashed client left.
+        next_write = time.time()
+        while not self.load.stop.wait(min(0.01, next_write - time.time())):
+            if next_write <= time.time():
+                next_write = max(next_write, time.time() - 0.5) + self.write() / self.load.rate
+            while self.due and self.due[0][0] <= time.time():
+                self.read(heapq.heappop(self.due)[1])
+            if self.steps[-1].kept_bytes > self.load.keep_bytes / _STEPS_ALIVE:
+                self.steps.append(_Step(f"{self.root}{next(self.names)}/"))
+            if len(self.steps) > _STEPS_ALIVE:
+                self.retire(self.steps.popleft())
+        for step in self.steps:
+            self.retire(step)
+
+
+def relay(load: Load, rng: random.Random) -> None:
+    _Relay(load, rng).run()
+
+
+def _probe(writes: bool, load: Load, rng: random.Random) -> None:
+    key = f"{load.group}{PROBE_MARK}{rng.getrandbits(32):x}"
+    stored = False
+    for _ in load.paced(1 / _PROBE_PAUSE):
+        if writes or not stored:
+            stored = bool(load.writer.put({key: 1024}, keep=True, wait=1))
+        else:
+            load.writer.get([key])
+
+
+Role = Callable[[Load, random.Random], None]
+ROLES: dict[str, list[Role]] = {
+    "relay": [relay],
+    "shared": [hot, hot, cold, holder, viewer],
+    "probe": [partial(_probe, True), partial(_probe, False)] * _PROBES,
+    "audit": [audit],
+}
