@@ -96,34 +96,34 @@ class Client:
         if_absent: bool = False,
         return_exceptions: bool = False,
     ) -> builtins.list[int | Any | None]: ...
-    def get(self, key: _Key, wait: float = 0.0) -> bytes | None: ...
+    def get(self, key: _Key, *, wait: float = 0.0) -> bytes | None: ...
     @overload
     def get_many(
-        self, keys: Iterable[_Key], wait: float = 0.0, *, return_exceptions: bool = False
+        self, keys: Iterable[_Key], *, wait: float = 0.0, return_exceptions: bool = False
     ) -> builtins.list[bytes | Any | None]: ...
     @overload
     def get_many(
         self,
         keys: Iterable[_Key],
-        wait: float = 0.0,
         *,
+        wait: float = 0.0,
         allocate: Callable[[int], _B],
         return_exceptions: bool = False,
     ) -> builtins.list[_B | Any | None]: ...
     def get_into(
-        self, key: _Key, buffer: _Buffer, offset: int = 0, wait: float = 0.0
+        self, key: _Key, buffer: _Buffer, offset: int = 0, *, wait: float = 0.0
     ) -> int | None: ...
     def get_many_into(
         self,
         keys: Iterable[_Key],
         buffers: Iterable[_Buffer],
-        wait: float = 0.0,
         *,
+        wait: float = 0.0,
         return_exceptions: bool = False,
     ) -> builtins.list[int | Any | None]: ...
-    def lease(self, key: _Key, wait: float = 0.0) -> Lease | None: ...
+    def lease(self, key: _Key, *, wait: float = 0.0) -> Lease | None: ...
     def lease_many(
-        self, keys: Iterable[_Key], wait: float = 0.0, *, return_exceptions: bool = False
+        self, keys: Iterable[_Key], *, wait: float = 0.0, return_exceptions: bool = False
     ) -> builtins.list[Lease | Any | None]: ...
     def read_many(
         self,

@@ -170,20 +170,22 @@ void release(const PyClient& self, nb::handle token) {
 
 void bind_reads(ClientClass& client) {
   client
-      .def("get", get, "key"_a.none(), "wait"_a = 0.0,
+      .def("get", get, "key"_a.none(), nb::kw_only(), "wait"_a = 0.0,
            "The verified bytes, or None on a miss. Waits up to `wait` seconds for the key.")
-      .def("get_many", get_many, "keys"_a, "wait"_a = 0.0, nb::kw_only(), "allocate"_a = nb::none(),
+      .def("get_many", get_many, "keys"_a, nb::kw_only(), "wait"_a = 0.0, "allocate"_a = nb::none(),
            "return_exceptions"_a = false,
            "get() for each key. Values go into bytes, or into what allocate(size) gives.")
-      .def("get_into", get_into, "key"_a.none(), "buffer"_a.none(), "offset"_a = 0, "wait"_a = 0.0,
+      .def("get_into", get_into, "key"_a.none(), "buffer"_a.none(), "offset"_a = 0, nb::kw_only(),
+           "wait"_a = 0.0,
            "Fills `buffer` from `offset` in the object. Gives the bytes read, or None on a miss.")
-      .def("get_many_into", get_many_into, "keys"_a, "buffers"_a, "wait"_a = 0.0, nb::kw_only(),
+      .def("get_many_into", get_many_into, "keys"_a, "buffers"_a, nb::kw_only(), "wait"_a = 0.0,
            "return_exceptions"_a = false, "get_into() for each key.")
       .def("contains", contains, "key"_a.none(), "Whether the key exists. Takes no lease.")
       .def("contains_many", contains_many, "keys"_a, nb::kw_only(), "return_exceptions"_a = false,
            "contains() for each key.")
-      .def("lease", lease, "key"_a.none(), "wait"_a = 0.0, "A Lease, or None on a miss.")
-      .def("lease_many", lease_many, "keys"_a, "wait"_a = 0.0, nb::kw_only(),
+      .def("lease", lease, "key"_a.none(), nb::kw_only(), "wait"_a = 0.0,
+           "A Lease, or None on a miss.")
+      .def("lease_many", lease_many, "keys"_a, nb::kw_only(), "wait"_a = 0.0,
            "return_exceptions"_a = false, "lease() for each key.")
       .def("read_many", read_many, "leases"_a, "buffers"_a, "offsets"_a = nb::none(), nb::kw_only(),
            "return_exceptions"_a = false, "Lease.read_into() for each lease.")
