@@ -154,14 +154,14 @@ class Injector:
         node.host.unslow()
 
     def clock_step(self) -> Injection:
-        """Steps one node's clocks within the skew bound, and another's wall clock by a day."""
+        """Steps one node's lease clock within the skew bound, and another's wall clock by a day."""
         sign = self.rng.choice((-1, 1))
         self.fault.detail, self.fault.harmless = "forward" if sign > 0 else "back", True
-        for node in self.bed.nodes:
-            node.set_clock(sign * (0.4 * self.bed.args.skew if node.boot_clock_faked else 86400))
+        for clock, seconds in zip(self.bed.clocks, (0.4 * self.bed.args.skew, 86400), strict=True):
+            clock.shift(sign * seconds)
         yield
-        for node in self.bed.nodes:
-            node.set_clock(0)
+        for clock in self.bed.clocks:
+            clock.shift(0)
 
     def etcd_kill(self, count: int) -> Injection:
         members = self.rng.sample(self.bed.etcd, count)

@@ -7,7 +7,6 @@ import secrets
 import signal
 import subprocess
 import sys
-import sysconfig
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -15,11 +14,11 @@ from typing import Any
 
 import leasehold
 
+from .clocks import BootClock, WallClock
 from .network import Host, Network
 
 _PORT = 7400
 _PATIENCE_SECONDS = 60
-_FAKETIME = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}/faketime/libfaketimeMT.so.1"
 # The share of each copy's room that clients may fill with kept rollouts.
 _KEPT_SHARE = 0.12
 
@@ -83,27 +82,13 @@ class Node(Program):
         self.address = f"{self.host.ip}:{_PORT}"
         self.segment = bed.scratch / f"{name}.segment"
         self.evictions = bed.records / f"{name}.evictions"
-        # Node 0 has every clock faked, and node 1 only its wall clock.
-        self._clock = bed.scratch / f"{name}.clock" if number < 2 else None
-        self.boot_clock_faked = number == 0
-        self.set_clock(0)
-
-    def set_clock(self, offset: float) -> None:
-        if self._clock:
-            fresh = self._clock.with_suffix(".next")
-            fresh.write_text(f"{offset:+.3f}\n")
-            fresh.replace(self._clock)
+        self.wrapper: list[str] = []
 
     def _serve(self) -> list[object]:
         bed, args = self._bed, self._bed.args
-        faked = [
-            *("env", f"LD_PRELOAD={_FAKETIME}", f"FAKETIME_TIMESTAMP_FILE={self._clock}"),
-            *("FAKETIME_CACHE_DURATION=1", "NO_FAKE_STAT=1", "FAKETIME_DISABLE_SHM=1"),
-            f"FAKETIME_DONT_FAKE_MONOTONIC={int(not self.boot_clock_faked)}",
-        ]
         urls = ",".join(f"http://{member.host.ip}:2379" for member in bed.etcd)
         return [
-            *(faked if self._clock and bed.fakes_clocks else ()),
+            *self.wrapper,
             *(args.leasehold, "serve", "--listen", self.address, "--memory", f"{args.mib}MiB"),
             *("--lease-ttl", f"{args.lease_ttl}s", "--max-clock-skew", f"{args.skew}s"),
             *("--segment", self.segment, "--secret-file", bed.secret),
@@ -122,13 +107,18 @@ class Node(Program):
 
 class Testbed:
     def __init__(self, args: argparse.Namespace, scratch: Path, fakes_clocks: bool) -> None:
-        self.args, self.scratch, self.fakes_clocks = args, scratch, fakes_clocks
+        self.args, self.scratch = args, scratch
         self.records: Path = args.records
         self.secret = scratch / "secret"
         self.secret.touch(0o600)
         self.secret.write_text(secrets.token_hex())
         self.network = Network(scratch)
         self.nodes = [Node(self, number) for number in range(args.nodes)]
+        self.clocks: list[BootClock | WallClock] = []
+        if fakes_clocks:
+            self.clocks = [BootClock(scratch), WallClock(scratch)]
+        for node, clock in zip(self.nodes, self.clocks, strict=False):
+            node.wrapper = clock.wrapper
         self.etcd = self._make_etcd(3) if args.nodes > 1 else []
         self.outside = self.network.add_host()  # It has clients only.
         self._client_numbers = itertools.count(1)
