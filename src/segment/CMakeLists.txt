@@ -1,0 +1,1 @@
+leasehold_library(segment USES leasehold_base)

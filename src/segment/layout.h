@@ -1,0 +1,75 @@
+// Where everything lies in a segment. docs/segment.md describes the format.
+//
+//   | header | node state | write logs | arena | slot tables | record heaps |
+//
+// The first four are reserved at start. The last two are sparse, and are reserved as they grow.
+#pragma once
+
+#include <pthread.h>
+
+#include <array>
+#include <atomic>
+
+#include "base/units.h"
+
+namespace leasehold::segment {
+
+inline constexpr std::array<char, 8> kMagic{'L', 'E', 'A', 'S', 'H', 'O', 'L', 'D'};
+inline constexpr uint32_t kFormat = 1;
+inline constexpr uint32_t kShards = 32;
+inline constexpr uint64_t kSlotSize = 64;  // A slot begins with its 32-bit stamp.
+inline constexpr uint64_t kLogEntrySize = 16;
+inline constexpr uint64_t kStateOffset = 4 * kKiB;
+inline constexpr uint64_t kStateSize = 124 * kKiB;
+inline constexpr uint64_t kHugePage = 2 * kMiB;
+inline constexpr uint64_t kMinMemory = 4 * kKiB;
+inline constexpr uint64_t kMaxMemory = 2048 * kGiB;
+
+// Sizes of the parts. All but `memory` are for one shard.
+struct Geometry {
+  uint64_t memory = 0;
+  uint64_t slots = 0;
+  uint64_t heap_bytes = 0;
+  uint64_t log_entries = 0;
+
+  // `max_objects` of 0 picks the default.
+  static Geometry for_memory(uint64_t memory, uint64_t max_objects);
+
+  uint64_t log_offset(uint32_t shard) const {
+    return kStateOffset + kStateSize + shard * log_entries * kLogEntrySize;
+  }
+  uint64_t arena_offset() const { return round_up(log_offset(kShards), kHugePage); }
+  uint64_t arena_end() const { return arena_offset() + memory; }
+  uint64_t slots_offset(uint32_t shard) const {
+    return round_up(arena_end(), kHugePage) + shard * slots * kSlotSize;
+  }
+  uint64_t heap_offset(uint32_t shard) const { return slots_offset(kShards) + shard * heap_bytes; }
+  uint64_t total() const { return heap_offset(kShards); }
+
+  bool in_arena(uint64_t offset, uint64_t length) const {
+    return offset >= arena_offset() && offset <= arena_end() && length <= arena_end() - offset;
+  }
+  bool is_stamp(uint64_t offset) const {
+    return offset >= slots_offset(0) && offset < slots_offset(kShards) && offset % kSlotSize == 0;
+  }
+
+  bool operator==(const Geometry&) const = default;
+};
+
+struct Header {
+  // Fixed when the segment is made. `check` is the CRC-32C of `geometry` and `node_id`.
+  std::array<char, 8> magic;
+  uint32_t format;
+  uint32_t check;
+  Geometry geometry;
+  uint64_t node_id;
+
+  uint64_t boots;
+  std::atomic<uint64_t> incarnation;
+  // A robust mutex that the node holds while it runs. The kernel marks it when the node dies.
+  alignas(64) pthread_mutex_t liveness;
+  std::atomic<uint32_t> formatted;  // 0 until the first start has reserved every page.
+};
+static_assert(offsetof(Header, incarnation) == 64 && offsetof(Header, liveness) == 128);
+
+}  // namespace leasehold::segment

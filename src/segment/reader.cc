@@ -1,0 +1,109 @@
+#include "segment/reader.h"
+
+#include <linux/futex.h>
+#include <sys/stat.h>
+
+#include "base/checksum.h"
+#include "base/error.h"
+
+namespace leasehold::segment {
+namespace {
+
+constexpr size_t kMaxJoinedExtents = 1024;
+
+}  // namespace
+
+Mapping map_segment(int fd, uint64_t size, int protection) {
+  Mapping room =
+      map_memory(size + kHugePage, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE);
+  if (!room) return room;
+  const uint64_t lead = -reinterpret_cast<uintptr_t>(room.get()) % kHugePage;
+  std::byte* base = room.get() + lead;
+  if (mmap(base, size, protection, MAP_SHARED | MAP_FIXED, fd, 0) == MAP_FAILED) return nullptr;
+  munmap(room.release(), lead);
+  munmap(base + size, kHugePage - lead);
+  madvise(base, size, MADV_DONTDUMP);
+  return {base, Unmap{size}};
+}
+
+uint32_t header_check(const Header& header) {
+  return crc32c(std::as_bytes(std::span(&header.node_id, 1)),
+                crc32c(std::as_bytes(std::span(&header.geometry, 1))));
+}
+
+Result<Geometry> read_geometry(int fd) {
+  Header header{};
+  struct stat status {};
+  if (fstat(fd, &status) != 0 || pread(fd, &header, sizeof header, 0) != sizeof header ||
+      header.magic != kMagic) {
+    return fail(Errc::kInvalidArgument, "it is not a Leasehold segment");
+  }
+  if (header.format != kFormat) {
+    return fail(Errc::kInvalidArgument, "it has format {}, and this version reads format {}",
+                header.format, kFormat);
+  }
+  if (header.check != header_check(header)) {
+    return fail(Errc::kInvalidArgument, "it is damaged: the header's checksum is wrong");
+  }
+  if (header.formatted != 0 && static_cast<uint64_t>(status.st_size) != header.geometry.total()) {
+    return fail(Errc::kInvalidArgument, "it is damaged: it has {} bytes, and its header says {}",
+                status.st_size, header.geometry.total());
+  }
+  return header.geometry;
+}
+
+Result<std::shared_ptr<const Reader>> Reader::open(Fd file) {
+  const Result<Geometry> geometry = read_geometry(file.get());
+  if (!geometry.ok()) {
+    return fail(Errc::kUnavailable, "cannot use the node's segment: {}", geometry.error().message);
+  }
+  auto reader = std::make_shared<Reader>();
+  reader->geometry_ = *geometry;
+  reader->mapping_ = map_segment(file.get(), geometry->total(), PROT_READ);
+  if (!reader->mapping_) {
+    return fail(Errc::kUnavailable, "cannot map the node's segment: {}", errno_text());
+  }
+  reader->file_ = std::move(file);
+  return std::shared_ptr<const Reader>(std::move(reader));
+}
+
+// A new process changes the incarnation before it takes the mutex, so the order here matters.
+bool Reader::alive(uint64_t incarnation) const {
+  const auto* header = reinterpret_cast<const Header*>(base());
+  const auto owner =
+      static_cast<uint32_t>(__atomic_load_n(&header->liveness.__data.__lock, __ATOMIC_ACQUIRE));
+  return (owner & FUTEX_TID_MASK) != 0 && (owner & FUTEX_OWNER_DIED) == 0 &&
+         header->incarnation.load(std::memory_order_acquire) == incarnation;
+}
+
+uint32_t Reader::stamp(uint64_t offset) const {
+#ifndef __SANITIZE_THREAD__  // ThreadSanitizer rejects fences, and cannot see this mapping's
+                             // writer.
+  std::atomic_thread_fence(std::memory_order_acquire);
+#endif
+  return reinterpret_cast<const std::atomic<uint32_t>*>(base() + offset)
+      ->load(std::memory_order_acquire);
+}
+
+Mapping Reader::join(std::span<const Extent> extents) const {
+  if (extents.empty() || extents.size() > kMaxJoinedExtents) return nullptr;
+  uint64_t size = extents.front().offset % kPageSize;
+  for (const Extent& extent : extents) {
+    const bool first = &extent == &extents.front();
+    if (!first && (extent.offset % kPageSize != 0 || size % kPageSize != 0)) return nullptr;
+    size += extent.length;
+  }
+  Mapping joined = map_memory(size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE);
+  std::byte* next = joined.get();
+  for (const Extent& extent : extents) {
+    const uint64_t lead = extent.offset % kPageSize;
+    if (!joined || mmap(next, lead + extent.length, PROT_READ, MAP_SHARED | MAP_FIXED, file_.get(),
+                        static_cast<off_t>(extent.offset - lead)) == MAP_FAILED) {
+      return nullptr;
+    }
+    next += lead + extent.length;
+  }
+  return joined;
+}
+
+}  // namespace leasehold::segment

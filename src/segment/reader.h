@@ -1,0 +1,41 @@
+// A read-only mapping of a segment, as a same-host client or the fetch server has it.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/fd.h"
+#include "leasehold/result.h"
+#include "segment/layout.h"
+
+namespace leasehold::segment {
+
+// Maps `size` bytes of a segment file at an address where its huge pages can be used.
+Mapping map_segment(int fd, uint64_t size, int protection);
+
+// Checks a segment file's header and length, and gives its geometry or what is wrong with it.
+Result<Geometry> read_geometry(int fd);
+uint32_t header_check(const Header& header);
+
+class Reader {
+ public:
+  static Result<std::shared_ptr<const Reader>> open(Fd file);
+
+  const std::byte* base() const { return mapping_.get(); }
+  const Geometry& geometry() const { return geometry_; }
+
+  // Whether that process still runs. A mapping outlives its node with every old byte intact.
+  bool alive(uint64_t incarnation) const;
+  // Reads a stamp, after all the reads that come before it in program order.
+  uint32_t stamp(uint64_t offset) const;
+  // Maps extents side by side. Null unless they are few and meet at page boundaries. The value
+  // starts at the first extent's offset within its page.
+  Mapping join(std::span<const Extent> extents) const;
+
+ private:
+  Fd file_;
+  Geometry geometry_;
+  Mapping mapping_;
+};
+
+}  // namespace leasehold::segment

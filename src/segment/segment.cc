@@ -1,0 +1,201 @@
+#include "segment/segment.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/error.h"
+#include "base/random.h"
+#include "segment/reader.h"
+
+namespace leasehold::segment {
+namespace {
+
+constexpr const char* kDefaultFolder = "/dev/shm";
+constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which older C libraries do not name.
+
+// A killed node keeps its lock until the kernel has torn down its mappings, so this waits a while.
+Result<> lock(const Fd& file) {
+  for (const Time deadline = boot_time() + 2s; flock(file.get(), LOCK_EX | LOCK_NB) != 0;) {
+    if (boot_time() > deadline) return fail(Errc::kInvalidArgument, "it is in use by another node");
+    std::this_thread::sleep_for(5ms);
+  }
+  return {};
+}
+
+Result<struct stat> own_file(const Fd& file) {
+  struct stat status {};
+  if (!file || fstat(file.get(), &status) != 0) return Error{Errc::kInvalidArgument, errno_text()};
+  if (!S_ISREG(status.st_mode)) return fail(Errc::kInvalidArgument, "it is not a regular file");
+  if (status.st_uid != geteuid()) return fail(Errc::kInvalidArgument, "it belongs to another user");
+  LH_TRY(lock(file));
+  fstat(file.get(), &status);
+  return status;
+}
+
+void free_pages(const Fd& file, uint64_t offset, uint64_t length) {
+  fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+            static_cast<off_t>(length));
+}
+
+Error refusal(const std::string& path, const Error& cause) {
+  return fail(cause.code, "cannot use the segment {}: {}",
+              path.empty() ? fmt::format("in {}", kDefaultFolder) : path, cause.message);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Segment>> Segment::open(const std::string& path, const Geometry& geometry) {
+  auto segment = std::make_unique<Segment>();
+  segment->path_ = path;
+  segment->geometry_ = geometry;
+  segment->file_ = Fd(path.empty() ? ::open(kDefaultFolder, O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)
+                                   : ::open(path.c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0600));
+  if (const Result<> attached = segment->attach(); !attached.ok()) {
+    return refusal(path, attached.error());
+  }
+  segment->come_alive();
+  return segment;
+}
+
+Result<> Segment::attach() {
+  const Result<struct stat> status = own_file(file_);
+  LH_TRY(status);
+  if (status->st_size > 0) {
+    const Result<Geometry> found = read_geometry(file_.get());
+    LH_TRY(found);
+    uint32_t formatted = 0;
+    const bool used =
+        pread(file_.get(), &formatted, sizeof formatted, offsetof(Header, formatted)) > 0 &&
+        formatted != 0;
+    if (used && *found != geometry_) {
+      return fail(Errc::kInvalidArgument,
+                  "it was made with --memory {} and --max-objects {}; use those, or wipe it",
+                  found->memory, found->slots * kShards);
+    }
+    if (used) {
+      fchmod(file_.get(), 0600);
+      return reserve_fixed_parts();
+    }
+  }
+  Result<> formatted = format();
+  if (!formatted.ok() && !path_.empty()) unlink(path_.c_str());
+  return formatted;
+}
+
+Result<> Segment::format() {
+  Header header{.magic = kMagic,
+                .format = kFormat,
+                .geometry = geometry_,
+                .node_id = random_value<uint64_t>()};
+  header.check = header_check(header);
+  if (fchmod(file_.get(), 0600) != 0 || ftruncate(file_.get(), 0) != 0 ||
+      pwrite(file_.get(), &header, sizeof header, 0) != sizeof header ||
+      ftruncate(file_.get(), static_cast<off_t>(geometry_.total())) != 0) {
+    return Error{Errc::kFull, errno_text()};
+  }
+  LH_TRY(reserve_fixed_parts());
+  at<Header>(0)->formatted = 1;
+  return {};
+}
+
+// Huge pages make the first write six times faster, and spare every reader its page faults and most
+// of its page tables. Where the kernel has none to give, the small pages are reserved all the same.
+Result<> Segment::reserve_fixed_parts() {
+  const uint64_t size = geometry_.arena_end();
+  struct stat status {};
+  struct statvfs space {};
+  fstat(file_.get(), &status);
+  fstatvfs(file_.get(), &space);
+  const uint64_t available = space.f_bavail * space.f_frsize + status.st_blocks * 512;
+  const Error too_small = fail(Errc::kFull,
+                               "it needs {}, and its file system has {} free; lower --memory, "
+                               "enlarge {}, or put --segment elsewhere",
+                               format_size(size), format_size(available), kDefaultFolder);
+  if (space.f_blocks > 0 && available < size) return too_small;
+
+  mapping_ = map_segment(file_.get(), geometry_.total(), PROT_READ | PROT_WRITE);
+  if (!mapping_) return fail(Errc::kFull, "cannot map it: {}", errno_text());
+
+  std::atomic<uint64_t> next{0};
+  std::atomic<bool> failed{false};
+  const auto work = [&] {
+    for (uint64_t offset = 0; !failed && (offset = next.fetch_add(kHugePage)) < size;) {
+      const uint64_t length = std::min(kHugePage, size - offset);
+      if (reserve(offset, kPageSize)) madvise(base() + offset, length, kMadviseCollapse);
+      if (!reserve(offset, length)) failed = true;
+      madvise(base() + offset, length, MADV_POPULATE_WRITE);
+    }
+  };
+  std::vector<std::jthread> threads(
+      std::min<uint64_t>(std::thread::hardware_concurrency(), divide_up(size, 256 * kMiB)));
+  for (std::jthread& thread : threads) thread = std::jthread(work);
+  threads.clear();
+  if (failed) return too_small;
+  return {};
+}
+
+// A robust mutex belongs to a thread, so one thread does nothing but hold it.
+void Segment::come_alive() {
+  Header& header = *at<Header>(0);
+  ++header.boots;
+  header.incarnation = random_value<uint64_t>();
+  pthread_mutexattr_t attributes;
+  pthread_mutexattr_init(&attributes);
+  pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
+  pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+  pthread_mutex_init(&header.liveness, &attributes);
+
+  std::promise<void> holding;
+  const std::future<void> held = holding.get_future();
+  liveness_holder_ =
+      std::thread([&header, holding = std::move(holding), stop = stopping_.get_future()]() mutable {
+        pthread_mutex_lock(&header.liveness);
+        holding.set_value();
+        stop.wait();
+        pthread_mutex_unlock(&header.liveness);
+      });
+  held.wait();
+}
+
+Segment::~Segment() {
+  if (!liveness_holder_.joinable()) return;
+  stopping_.set_value();
+  liveness_holder_.join();
+  // A stalled client's mapping would otherwise keep all of an unnamed segment in RAM.
+  if (path_.empty()) free_pages(file_, kStateOffset, geometry_.total());
+}
+
+bool Segment::reserve(uint64_t offset, uint64_t length) {
+  int result = 0;
+  do {
+    result = posix_fallocate(file_.get(), static_cast<off_t>(offset), static_cast<off_t>(length));
+  } while (result == EINTR);
+  return result == 0;
+}
+
+Result<Fd> Segment::open_read_only() const {
+  Fd file(::open(fmt::format("/proc/self/fd/{}", file_.get()).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return fail(Errc::kUnavailable, "cannot reopen the segment: {}", errno_text());
+  return file;
+}
+
+Result<> Segment::wipe(const std::string& path) {
+  const Fd file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  const Result<struct stat> status = own_file(file);
+  if (!status.ok()) return refusal(path, status.error());
+  std::array<char, 8> magic{};
+  if (status->st_size > 0 && (pread(file.get(), &magic, sizeof magic, 0) < 0 || magic != kMagic)) {
+    return refusal(path, {Errc::kInvalidArgument, "it is not a Leasehold segment"});
+  }
+  if (unlink(path.c_str()) != 0) return refusal(path, {Errc::kInvalidArgument, errno_text()});
+  free_pages(file, kStateOffset, status->st_size);
+  return {};
+}
+
+}  // namespace leasehold::segment

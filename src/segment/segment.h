@@ -1,0 +1,46 @@
+// The shared-memory file of a node. One process at a time owns it, and a segment that cannot be
+// used as it is gets refused with the cause, never wiped.
+#pragma once
+
+#include <future>
+#include <memory>
+#include <string>
+#include <thread>
+
+#include "leasehold/result.h"
+#include "segment/memory.h"
+
+namespace leasehold::segment {
+
+class Segment final : public Memory {
+ public:
+  // Opens or makes the segment at `path`, under a new incarnation. An empty path makes an unnamed
+  // one in /dev/shm.
+  static Result<std::unique_ptr<Segment>> open(const std::string& path, const Geometry& geometry);
+  // Frees the pages of the segment at `path`, even if clients still map them, and unlinks it.
+  static Result<> wipe(const std::string& path);
+  ~Segment() override;
+
+  std::byte* base() const override { return mapping_.get(); }
+  const Geometry& geometry() const override { return geometry_; }
+  bool reserve(uint64_t offset, uint64_t length) override;
+
+  const Header& header() const { return *at<Header>(0); }
+  // A descriptor through which the segment can be read, and never written.
+  Result<Fd> open_read_only() const;
+
+ private:
+  Result<> attach();
+  Result<> format();
+  Result<> reserve_fixed_parts();
+  void come_alive();
+
+  std::string path_;
+  Fd file_;
+  Geometry geometry_;
+  Mapping mapping_;
+  std::promise<void> stopping_;
+  std::thread liveness_holder_;
+};
+
+}  // namespace leasehold::segment
