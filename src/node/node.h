@@ -21,7 +21,7 @@ struct NodeOptions {
   std::string segment;  // The default is an unnamed file in /dev/shm, which ends with the node.
   std::string secret;
   bool allow_unauthenticated = false;  // Permits listening beyond loopback without a secret.
-  std::string eviction = "unread-first";
+  std::string eviction = "keep-unread";
   std::string eviction_log;  // A file that gets "HEXKEY VERSION" before each eviction. For audits.
   unsigned threads = 0;      // The defaults follow the number of cores.
   unsigned fetch_threads = 0;

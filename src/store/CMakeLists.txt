@@ -1,0 +1,1 @@
+leasehold_library(store USES leasehold_lease leasehold_segment absl::btree)

@@ -1,0 +1,121 @@
+#include "store/arena.h"
+
+#include <algorithm>
+
+#include "base/fd.h"
+#include "base/probe.h"
+
+namespace leasehold::store {
+namespace {
+
+constexpr uint64_t kMaxRegions = 16;
+constexpr uint64_t kMinRegion = 256 * kMiB;
+constexpr uint64_t kTiny = kKiB;
+// From this size on, pieces are cut at page boundaries so that a view can map them side by side.
+constexpr uint64_t kAlignedObject = kMiB;
+constexpr uint64_t kAlignedPiece = 64 * kKiB;
+
+Extent whole_pages(Extent hole) {
+  const uint64_t start = round_up(hole.offset, kPageSize);
+  return {start, (hole.offset + hole.length) / kPageSize * kPageSize - start};
+}
+
+}  // namespace
+
+Arena::Arena(Extent bounds)
+    : bounds_(bounds),
+      region_size_(
+          round_up(divide_up(bounds.length,
+                             std::clamp<uint64_t>(bounds.length / kMinRegion, 1, kMaxRegions)),
+                   2 * kMiB)),
+      regions_(divide_up(bounds.length, region_size_)) {}
+
+size_t Arena::region_of(uint64_t offset) const {
+  return (offset - bounds_.offset) / region_size_ % regions_.size();
+}
+
+Arena::Region& Arena::roomiest() {
+  return *std::max_element(regions_.begin(), regions_.end(), [](const Region& a, const Region& b) {
+    return a.largest.load(std::memory_order_relaxed) < b.largest.load(std::memory_order_relaxed);
+  });
+}
+
+void Arena::note_largest(Region& region) {
+  const uint64_t largest = region.space.largest().length;
+  if (largest != region.largest.load(std::memory_order_relaxed)) region.largest = largest;
+}
+
+bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out) {
+  if (length == 0) return true;
+  uint64_t available = free_bytes_.load();
+  do {
+    if (available < length) return false;
+  } while (!free_bytes_.compare_exchange_weak(available, available - length));
+
+  const size_t first = region_of(near);
+  for (size_t i = 0; i < regions_.size() && length <= kMaxExtent; ++i) {
+    if (take_whole(regions_[(first + i) % regions_.size()], length, out)) return true;
+  }
+  uint64_t missing = length;
+  while (fit == Fit::kPieces && missing > 0 && out.size() < max_extents(length)) {
+    missing -= take_pieces(roomiest(), missing, length >= kAlignedObject, out);
+  }
+  if (missing == 0 && out.size() <= max_extents(length)) return true;
+
+  if (fit == Fit::kPieces) LH_PROBE("arena.too_many_pieces");
+  free_bytes_ += missing;
+  for (const Extent& extent : out) free(extent);
+  out.clear();
+  return false;
+}
+
+bool Arena::take_whole(Region& region, uint64_t length, Extents& out) {
+  if (region.largest.load(std::memory_order_relaxed) < length) return false;
+  const Lock lock(region.mutex);
+  const std::optional<Extent> hole = region.space.best_fit(length);
+  if (!hole) return false;
+  // Tiny objects gather at the far ends of holes, apart from the rest.
+  const uint64_t skip = length < kTiny ? hole->length - length : 0;
+  region.space.remove(out.emplace_back(Extent{hole->offset + skip, length}));
+  note_largest(region);
+  return true;
+}
+
+// Takes the region's larger holes, a bounded number at a time, and gives their total.
+uint64_t Arena::take_pieces(Region& region, uint64_t wanted, bool align, Extents& out) {
+  const Lock lock(region.mutex);
+  const uint64_t worthwhile = std::max(region.space.largest().length / 2, kGranule);
+  uint64_t taken = 0;
+  for (int i = 0; i < 64 && taken < wanted && region.space.largest().length >= worthwhile; ++i) {
+    const uint64_t missing = std::min(wanted - taken, kMaxExtent);
+    const std::optional<Extent> fitting = region.space.best_fit(missing + (align ? kPageSize : 0));
+    Extent piece = fitting.value_or(region.space.largest());
+    if (align && (fitting || piece.length >= kAlignedPiece)) {
+      piece = fitting ? Extent{round_up(piece.offset, kPageSize), missing} : whole_pages(piece);
+    }
+    piece.length = std::min(piece.length, missing);
+    region.space.remove(piece);
+    out.push_back(piece);
+    taken += piece.length;
+  }
+  note_largest(region);
+  return taken;
+}
+
+void Arena::free(Extent extent) {
+  while (extent.length > 0) {
+    const size_t index = region_of(extent.offset);
+    const uint64_t region_end = bounds_.offset + (index + 1) * region_size_;
+    const uint64_t length = std::min(extent.length, region_end - extent.offset);
+    {
+      Region& region = regions_[index];
+      const Lock lock(region.mutex);
+      region.space.add({extent.offset, length});
+      note_largest(region);
+    }
+    free_bytes_ += length;
+    extent = {extent.offset + length, extent.length - length};
+  }
+}
+
+}  // namespace leasehold::store

@@ -1,0 +1,87 @@
+// Hands out the bytes of the arena. An address may be several extents, so freed bytes serve any put
+// wherever they lie. The arena is cut into regions, each with its own lock.
+//
+// Invariant: free_bytes() never exceeds what the regions hold, so an allocation that has taken its
+// bytes from that counter is sure to find them.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <atomic>
+#include <deque>
+
+#include "base/mutex.h"
+#include "base/units.h"
+#include "store/free_space.h"
+
+namespace leasehold::store {
+
+using Extents = absl::InlinedVector<Extent, 4>;
+
+inline constexpr uint64_t kGranule = 16;
+inline constexpr uint64_t kMaxExtent = kGiB;
+
+constexpr uint64_t footprint(uint64_t size) { return round_up(size, kGranule); }
+constexpr uint64_t max_extents(uint64_t size) { return std::min(size / kKiB + 64, kMiB); }
+
+enum class Fit : uint8_t { kWhole, kPieces };
+
+class Arena {
+ public:
+  // Starts with nothing free: free() what is not in use.
+  explicit Arena(Extent bounds);
+
+  // `length` is a multiple of kGranule. The region that holds offset `near` is tried first.
+  bool allocate(uint64_t length, Fit fit, uint64_t near, Extents& out);
+  void free(Extent extent);
+
+  uint64_t free_bytes() const { return free_bytes_.load(); }
+  uint64_t capacity() const { return bounds_.length; }
+
+ private:
+  struct alignas(64) Region {
+    Mutex mutex;
+    FreeSpace space ABSL_GUARDED_BY(mutex);
+    alignas(64) std::atomic<uint64_t> largest{0};  // A hint that is read without the lock.
+  };
+
+  size_t region_of(uint64_t offset) const;
+  Region& roomiest();
+  static void note_largest(Region& region) ABSL_EXCLUSIVE_LOCKS_REQUIRED(region.mutex);
+  static bool take_whole(Region& region, uint64_t length, Extents& out);
+  static uint64_t take_pieces(Region& region, uint64_t wanted, bool align, Extents& out);
+
+  Extent bounds_;
+  uint64_t region_size_;
+  std::deque<Region> regions_;
+  alignas(64) std::atomic<uint64_t> free_bytes_{0};
+};
+
+// Bytes taken from the arena for an object that is not stored yet. They go back unless kept.
+class Room {
+ public:
+  Room(Arena& arena, Extents extents, uint64_t size)
+      : arena_(&arena), extents_(std::move(extents)), size_(size) {}
+  Room(Room&& other) noexcept
+      : arena_(other.arena_), extents_(std::exchange(other.extents_, {})), size_(other.size_) {}
+  Room& operator=(Room&& other) noexcept {
+    std::swap(arena_, other.arena_);
+    std::swap(extents_, other.extents_);
+    size_ = other.size_;
+    return *this;
+  }
+  ~Room() {
+    for (const Extent& extent : extents_) arena_->free(extent);
+  }
+
+  uint64_t size() const { return size_; }
+  const Extents& extents() const { return extents_; }  // They add up to footprint(size()).
+  void keep() { extents_.clear(); }
+
+ private:
+  Arena* arena_;
+  Extents extents_;
+  uint64_t size_;
+};
+
+}  // namespace leasehold::store

@@ -1,0 +1,136 @@
+// Makes room. The choice of victim reads the shards' occupancy without a lock, as a filter; the
+// claim is made under the shard's lock, which grants also take.
+#include <algorithm>
+
+#include "base/probe.h"
+#include "store/store.h"
+
+namespace leasehold::store {
+namespace {
+
+constexpr auto kRelaxed = std::memory_order_relaxed;
+
+// If every put took the scraps that were just freed, objects would end up in ever smaller pieces.
+// So a put whose room is in pieces may evict a few more victims first, while little is free.
+constexpr int kExtraVictims = 8;
+constexpr uint64_t kSlackShare = 200;
+
+// A survey of all the shards is good for one victim in this many objects, up to a limit.
+constexpr uint64_t kObjectsPerCredit = 4096;
+constexpr uint64_t kMaxCredit = 64;
+constexpr int kSamples = 3;
+
+uint64_t next_random(Evictor& evictor) {
+  evictor.random = evictor.random * 6364136223846793005 + 1442695040888963407;
+  return evictor.random >> 32;
+}
+
+// Finds which of the shards that it is shown has the oldest front in one queue.
+struct Oldest {
+  void show(uint32_t candidate, const Occupancy& occupancy, size_t queue) {
+    if (occupancy.objects[queue].load(kRelaxed) == 0) return;
+    const uint32_t queued = occupancy.oldest[queue].load(kRelaxed);
+    if (shard && static_cast<int32_t>(queued - time) >= 0) return;
+    shard = candidate;
+    time = queued;
+  }
+
+  std::optional<uint32_t> shard;
+  uint32_t time = 0;
+};
+
+}  // namespace
+
+std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor) {
+  if (size > capacity()) return std::nullopt;
+  const uint64_t length = footprint(size);
+  uint64_t near = bounds_.offset + (next_random(evictor) << 12) % bounds_.length;
+  bool may_evict = true;
+  bool checked = false;
+  Extents extents;
+  for (int extra = 0;;) {
+    const uint64_t free = arena_.free_bytes();
+    if (free >= length) {
+      const bool settle =
+          !may_evict || extra++ >= kExtraVictims || free >= length + capacity() / kSlackShare;
+      if (arena_.allocate(length, settle ? Fit::kPieces : Fit::kWhole, near, extents)) {
+        return Room(arena_, std::move(extents), size);
+      }
+      // What is free is dust, so look again only when a good deal more has been freed.
+      for (uint64_t more = settle && may_evict ? length / (64 * kKiB) : 0; more > 0; --more) {
+        if (!evict_one(evictor)) break;
+      }
+    }
+    if (!may_evict) return std::nullopt;
+    if (!std::exchange(checked, true) && !could_fit(length, next_random(evictor) % kShards)) {
+      return std::nullopt;
+    }
+    const std::optional<uint64_t> freed = evict_one(evictor);
+    may_evict = freed.has_value();
+    near = freed.value_or(near);
+  }
+}
+
+bool Store::could_fit(uint64_t length, uint32_t first_shard) const {
+  uint64_t evictable = 0;
+  for (uint32_t i = 0; i < kShards; ++i) {
+    const Occupancy& shard = occupancy((first_shard + i) % kShards);
+    for (size_t queue = 0; queue < kQueues; ++queue) evictable += shard.bytes[queue].load(kRelaxed);
+    if (evictable >= length) return true;
+  }
+  return evictable + arena_.free_bytes() >= length;
+}
+
+// Lets the policy pick a queue, and gives the shard where that queue's front is oldest.
+std::optional<uint32_t> Store::survey(Evictor& evictor) const {
+  Survey survey;
+  std::array<Oldest, kQueues> oldest;
+  for (uint32_t shard = 0; shard < kShards; ++shard) {
+    for (size_t queue = 0; queue < kQueues; ++queue) {
+      survey[queue].objects += occupancy(shard).objects[queue].load(kRelaxed);
+      survey[queue].share += static_cast<double>(occupancy(shard).bytes[queue].load(kRelaxed));
+      oldest[queue].show(shard, occupancy(shard), queue);
+    }
+  }
+  const uint32_t now = queue_time(clock_.now());
+  std::optional<uint32_t> chosen;
+  double highest = 0;
+  for (size_t queue = 0; queue < kQueues; ++queue) {
+    if (!oldest[queue].shard) continue;
+    survey[queue].share /= static_cast<double>(capacity());
+    survey[queue].age = now - oldest[queue].time;
+    const double urgency = options_.policy->urgency(static_cast<Place>(queue), survey[queue]);
+    if (chosen && urgency < highest) continue;
+    chosen = oldest[queue].shard;
+    highest = urgency;
+    evictor.queue = static_cast<Place>(queue);
+    evictor.credit = std::min(survey[queue].objects / kObjectsPerCredit, kMaxCredit);
+  }
+  return chosen;
+}
+
+std::optional<uint32_t> Store::sample(Evictor& evictor) const {
+  Oldest oldest;
+  for (int i = 0; i < kSamples; ++i) {
+    const uint32_t shard = next_random(evictor) % kShards;
+    oldest.show(shard, occupancy(shard), static_cast<size_t>(evictor.queue));
+  }
+  return oldest.shard;
+}
+
+std::optional<uint64_t> Store::evict_one(Evictor& evictor) {
+  for (uint32_t tries = 0; tries < 4 * kShards; ++tries) {
+    std::optional<uint32_t> shard;
+    if (evictor.credit > 0) {
+      --evictor.credit;
+      shard = sample(evictor);
+    }
+    if (!shard) shard = survey(evictor);
+    if (!shard) break;
+    if (const auto freed = Guard(*this).lock(*shard).evict(evictor.queue)) return freed;
+    LH_PROBE("evictor.lost_race");
+  }
+  return std::nullopt;
+}
+
+}  // namespace leasehold::store

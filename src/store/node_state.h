@@ -1,0 +1,41 @@
+// What a segment remembers besides its objects. All zeros is the state of a new segment.
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "base/key.h"
+#include "store/object.h"
+
+namespace leasehold::store {
+
+using segment::kShards;
+
+constexpr uint32_t shard_of(PartitionId partition) { return partition % kShards; }
+
+struct alignas(64) ShardState {
+  std::atomic<uint64_t> slots_used;  // High-water marks. Pages below them are reserved.
+  std::atomic<uint64_t> heap_used;
+  std::atomic<uint64_t> log_next;
+  // While this is set, a restart erases log entry `intent_entry` if slot `intent - 1` is in state
+  // `intent_undone`. That makes a write and its log entry one step.
+  std::atomic<uint64_t> intent;
+  uint64_t intent_entry;
+  State intent_undone;
+};
+
+struct PartitionState {
+  Version last_version;
+  Version horizon;              // The write log may have forgotten writes up to this version.
+  std::atomic<uint32_t> since;  // The term in which this copy began, or 0 while it is void.
+};
+
+struct NodeState {
+  uint64_t cluster;      // The cluster that the objects belong to, or 0.
+  int64_t longest_span;  // The longest that any process has let a lease run, in nanoseconds.
+  std::array<ShardState, kShards> shards;
+  std::array<PartitionState, kPartitions> partitions;
+};
+static_assert(sizeof(NodeState) <= segment::kStateSize);
+
+}  // namespace leasehold::store

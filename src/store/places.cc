@@ -1,0 +1,105 @@
+#include "store/places.h"
+
+namespace leasehold::store {
+namespace {
+
+template <typename T>
+void add(std::atomic<T>& counter, int64_t delta) {
+  counter.store(counter.load(std::memory_order_relaxed) + delta, std::memory_order_relaxed);
+}
+
+bool is_queue(Place place) { return static_cast<size_t>(place) < kQueues; }
+
+}  // namespace
+
+Places::Places(const Table& table, Duration tick) : table_(table), tick_(tick) {
+  for (size_t queue = 0; queue < kQueues; ++queue) new_head();
+}
+
+Links& Places::links(uint32_t link) {
+  return link >= kHead ? heads_[link - kHead].links : table_.at(link - 1).slot().links;
+}
+
+uint32_t Places::new_head() {
+  if (spare_heads_.empty()) {
+    spare_heads_.push_back(static_cast<uint32_t>(heads_.size()));
+    heads_.emplace_back();
+  }
+  const uint32_t head = spare_heads_.back();
+  spare_heads_.pop_back();
+  heads_[head] = {{kHead + head, kHead + head}};
+  return head;
+}
+
+uint32_t Places::timer_for(Time wake) {
+  const Time rings = (wake + tick_ - 1ns) / tick_ * tick_;
+  if (!timers_.empty() && timers_.rbegin()->first == rings) return timers_.rbegin()->second;
+  const auto [timer, added] = timers_.try_emplace(rings);
+  if (added) timer->second = new_head();
+  return timer->second;
+}
+
+void Places::account(Object object, int64_t sign) {
+  if (object.place() == Place::kNowhere) return;
+  const int64_t bytes = sign * static_cast<int64_t>(footprint(object.size()));
+  const size_t place = object.slot().place;
+  add(occupancy_.bytes[place], bytes);
+  if (object.place() == Place::kLeased) heads_[object.slot().queued].leased_bytes += bytes;
+  if (!is_queue(object.place())) return;
+  add(occupancy_.objects[place], sign);
+  const Links& own = object.slot().links;
+  if (own.previous < kHead) return;
+  const uint32_t front = sign > 0 ? object.id() + 1 : own.next;
+  if (front < kHead) {
+    occupancy_.oldest[place].store(table_.at(front - 1).slot().queued, std::memory_order_relaxed);
+  }
+}
+
+void Places::move(Object object, Place place, Time wake, Time now) {
+  Slot& slot = object.slot();
+  const bool listed = is_queue(place) || wake != kNever;
+  const uint32_t head = !listed           ? 0
+                        : is_queue(place) ? static_cast<uint32_t>(place)
+                                          : timer_for(wake);
+  if (place == Place::kLeased && object.place() == place && slot.queued == head) return;
+
+  account(object, -1);
+  if (slot.links.next != 0) {
+    links(slot.links.previous).next = slot.links.next;
+    links(slot.links.next).previous = slot.links.previous;
+    slot.links = {};
+  }
+  slot.place = static_cast<uint8_t>(place);
+  if (listed) {
+    slot.queued = is_queue(place) ? queue_time(now) : head;
+    slot.links = {heads_[head].links.previous, kHead + head};
+    links(slot.links.previous).next = object.id() + 1;
+    heads_[head].links.previous = object.id() + 1;
+  }
+  account(object, 1);
+}
+
+Object Places::front(Place queue) const {
+  const uint32_t first = heads_[static_cast<size_t>(queue)].links.next;
+  return first >= kHead ? Object{} : table_.at(first - 1);
+}
+
+Object Places::due(Time now) {
+  while (!timers_.empty() && timers_.begin()->first <= now) {
+    const uint32_t head = timers_.begin()->second;
+    if (const uint32_t first = heads_[head].links.next; first < kHead) return table_.at(first - 1);
+    spare_heads_.push_back(head);
+    timers_.erase(timers_.begin());
+  }
+  return {};
+}
+
+uint64_t Places::leased_bytes_waking_before(Time time) const {
+  uint64_t bytes = 0;
+  for (auto timer = timers_.begin(); timer != timers_.end() && timer->first < time; ++timer) {
+    bytes += heads_[timer->second].leased_bytes;
+  }
+  return bytes;
+}
+
+}  // namespace leasehold::store

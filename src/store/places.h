@@ -1,0 +1,64 @@
+// Where a shard's objects wait: in an eviction queue, on a timer, or on neither.
+//
+// Invariant: an object is on at most one list, and only an object that can be evicted right now is
+// in a queue. So the evictor never meets a leased or kept object, and never scans.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <atomic>
+#include <vector>
+
+#include "store/table.h"
+
+namespace leasehold::store {
+
+// Queue ages are kept in steps of 65 microseconds, and wrap after three days.
+constexpr uint32_t queue_time(Time now) { return static_cast<uint32_t>(now.count() >> 16); }
+
+// Written under the shard's lock, and read without it by the evictor and by statistics.
+struct alignas(64) Occupancy {
+  std::array<std::atomic<uint64_t>, kPlaces - 1> bytes{};
+  std::array<std::atomic<uint32_t>, kQueues> objects{};
+  std::array<std::atomic<uint32_t>, kQueues> oldest{};  // The queue_time of each queue's front.
+};
+static_assert(sizeof(Occupancy) == 64);
+
+class Places {
+ public:
+  // Timers ring up to `tick` late.
+  Places(const Table& table, Duration tick);
+
+  // Moves an object to the back of a queue, or to another place with a timer unless kNever.
+  void move(Object object, Place place, Time wake, Time now);
+
+  Object front(Place queue) const;
+  Object due(Time now);  // An object whose timer has rung. The caller must move it.
+  uint64_t leased_bytes_waking_before(Time time) const;
+  const Occupancy& occupancy() const { return occupancy_; }
+
+ private:
+  // Lists are rings through a head. A link is 0, a slot's id plus one, or kHead plus a head's
+  // index.
+  static constexpr uint32_t kHead = 1U << 31;
+
+  struct Head {
+    Links links;
+    uint64_t leased_bytes = 0;
+  };
+
+  Links& links(uint32_t link);
+  uint32_t new_head();
+  uint32_t timer_for(Time wake);
+  void account(Object object, int64_t sign);
+
+  Occupancy occupancy_;
+  const Table& table_;
+  Duration tick_;
+  std::vector<Head> heads_;
+  std::vector<uint32_t> spare_heads_;
+  absl::btree_map<Time, uint32_t> timers_;
+};
+
+}  // namespace leasehold::store

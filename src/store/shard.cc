@@ -1,0 +1,276 @@
+#include "store/shard.h"
+
+#include "base/probe.h"
+
+namespace leasehold::store {
+namespace {
+
+constexpr int kTimersPerTurn = 256;
+constexpr int kEvictionsForASlot = 64;
+
+Time deadline_of(Object object) {
+  return object.has(kHasTerms) && object.terms().deadline != 0
+             ? Time(int64_t{object.terms().deadline})
+             : kNever;
+}
+
+}  // namespace
+
+Shard::Shard(segment::Memory& memory, uint32_t number, Arena& arena, const Clock& clock,
+             const Options& options)
+    : clock_(clock),
+      number_(number),
+      arena_(arena),
+      options_(options),
+      table_(memory, number),
+      log_(memory, number),
+      leases_(options.timing),
+      places_(table_, options.tick()) {}
+
+size_t Shard::index_of(uint64_t hash, bool mirror) const {
+  return mirror ? kOwnPartitions : partition_of(hash) / kShards;
+}
+
+Object Shard::find(const Key& key, bool mirror) const {
+  const auto id = indexes_[index_of(key.hash, mirror)].find(
+      position_of(key.hash), [&](uint32_t slot) { return table_.at(slot).key() == key.text; });
+  return id ? table_.at(*id) : Object{};
+}
+
+bool Shard::readable(Object entry) const {
+  return entry && entry.state() == State::kLive && now_ < deadline_of(entry);
+}
+
+uint64_t Shard::scan(PartitionId partition, uint64_t from, size_t count,
+                     std::vector<Object>& entries) const {
+  std::vector<uint32_t> ids;
+  const uint64_t next = indexes_[partition / kShards].scan(from, count, ids);
+  for (const uint32_t id : ids) entries.push_back(table_.at(id));
+  return next;
+}
+
+Object Shard::create(const Description& description, uint64_t size,
+                     std::span<const Extent> extents) {
+  for (int evicted = 0; evicted < kEvictionsForASlot; ++evicted) {
+    if (const Object object = table_.create(description, size, extents)) {
+      leases_.reset(object.slot().lease);
+      return object;
+    }
+    LH_PROBE("store.table_full");
+    if (!evict(Place::kRead) && !evict(Place::kUnread) && !evict(Place::kHot)) break;
+  }
+  return {};
+}
+
+Object Shard::stage(const Key& key, const Description& description, Room& room, uint64_t id) {
+  const Object object = create(description, room.size(), room.extents());
+  if (!object) return {};
+  room.keep();
+  counters_[kPayloadBytes] += object.size();
+  if (!object.has(kMirror)) log_.add(key.partition(), id, description.version, object);
+  object.slot().state.store(State::kStaged, std::memory_order_release);
+  log_.end();
+  return object;
+}
+
+void Shard::publish(const Key& key, Object staged) {
+  if (const Object old = find(key, staged.has(kMirror))) retire(old, key.hash, false);
+  staged.slot().state.store(State::kLive, std::memory_order_release);
+  indexes_[index_of(key.hash, staged.has(kMirror))].insert(position_of(key.hash), staged.id());
+  ++counters_[kObjects];
+  refile(staged);
+}
+
+void Shard::abandon(const Key& key, Object staged, uint64_t id) {
+  log_.take_back(key.partition(), id, staged);
+  staged.slot().state = State::kFree;
+  free_bytes(staged);
+  table_.destroy(staged);
+}
+
+bool Shard::remove(const Key& key, Version version, uint64_t id) {
+  const bool leave_tombstone = tombstones_[index_of(key.hash, false)];
+  Object entry = find(key);
+  if (!entry && leave_tombstone) {
+    entry = create({.key = key.text, .version = version}, 0, {});
+    if (!entry) return false;
+    indexes_[index_of(key.hash, false)].insert(position_of(key.hash), entry.id());
+  }
+  const bool changes_state =
+      entry && (entry.state() == State::kLive || entry.state() == State::kFree);
+  log_.add(key.partition(), id, version, changes_state ? entry : Object{});
+  if (entry && entry.state() == State::kFree) {
+    entry.slot().state = State::kTombstone;
+  } else if (entry) {
+    retire(entry, key.hash, leave_tombstone);
+  }
+  log_.end();
+  if (entry && leave_tombstone) entry.slot().version = std::max(entry.version(), version);
+  return true;
+}
+
+void Shard::erase(Object entry) { retire(entry, hash_key(entry.key()), false); }
+
+void Shard::retire(Object entry, uint64_t hash, bool leave_tombstone) {
+  if (entry.state() == State::kLive) --counters_[kObjects];
+  if (!leave_tombstone)
+    indexes_[index_of(hash, entry.has(kMirror))].erase(position_of(hash), entry.id());
+  if (entry.holds_bytes()) {
+    entry.slot().state.store(leave_tombstone ? State::kBuried : State::kHidden,
+                             std::memory_order_release);
+    refile(entry);
+  } else if (!leave_tombstone) {
+    table_.destroy(entry);
+  }
+}
+
+void Shard::retire_value(Object entry) {
+  const uint64_t hash = hash_key(entry.key());
+  retire(entry, hash, tombstones_[index_of(hash, entry.has(kMirror))]);
+}
+
+void Shard::pin(Object object, bool pinned) {
+  object.slot().pinned = pinned ? 1 : 0;
+  refile(object);
+}
+
+void Shard::refile(Object object) {
+  Slot& slot = object.slot();
+  leases_.expire(slot.lease, now_);
+  const bool live = object.state() == State::kLive;
+  if (slot.pinned != 0) {
+    places_.move(object, Place::kNowhere, kNever, now_);
+  } else if (live && now_ >= deadline_of(object)) {
+    ++counters_[kTtlExpired];
+    retire_value(object);
+  } else if (slot.lease.held(now_)) {
+    places_.move(object, Place::kLeased,
+                 std::min(slot.lease.expiry(), live ? deadline_of(object) : kNever), now_);
+  } else if (live) {
+    file_live(object);
+  } else {
+    places_.move(object, Place::kNowhere, kNever, now_);
+    const bool buried = object.state() == State::kBuried;
+    slot.state.store(buried ? State::kTombstone : State::kFree, std::memory_order_release);
+    free_bytes(object);
+    if (!buried) table_.destroy(object);
+  }
+}
+
+// An evictable object with a ttl waits in a queue, where no timer reaches it. It is unreadable from
+// its deadline on, and its memory serves any put that needs it.
+void Shard::file_live(Object object) {
+  bool kept = object.has(kKeep);
+  Time wake = deadline_of(object);
+  if (object.counted() && !kept) {
+    // With no lease left here, every read granted was either verified, or expired or voided.
+    const Terms& terms = object.terms();
+    const bool all_granted = terms.granted >= static_cast<int64_t>(terms.reads);
+    const Time hold_until(int64_t{terms.hold_until});
+    kept = !all_granted || now_ < hold_until;
+    if (all_granted) wake = std::min(wake, hold_until);
+  }
+  places_.move(object, kept ? Place::kKept : options_.policy->queue_for(object.slot().heat), wake,
+               now_);
+}
+
+void Shard::free_bytes(Object object) {
+  object.slot().stamp.fetch_add(1);
+  counters_[kPayloadBytes] -= object.size();
+  for (const PackedExtent& extent : object.extents())
+    arena_.free(extent.unpack(table_.arena_offset()));
+}
+
+uint64_t Shard::add_holder(Object object) {
+  if (object.counted()) ++object.terms().granted;
+  const Time before = object.slot().lease.expiry();
+  const uint64_t sequence = leases_.grant(object.slot().lease, now_);
+  if (object.slot().lease.expiry() != before) refile(object);
+  return sequence;
+}
+
+uint64_t Shard::grant(Object object) {
+  ++counters_[kGrants];
+  if (object.slot().heat < kMaxHeat) ++object.slot().heat;
+  return add_holder(object);
+}
+
+Object Shard::holder_of(uint32_t id, uint32_t generation) const {
+  if (id >= table_.slots_used()) return {};
+  const Object object = table_.at(id);
+  return object.holds_bytes() && object.slot().stamp.load(std::memory_order_relaxed) == generation
+             ? object
+             : Object{};
+}
+
+lease::Released Shard::release(Object object, uint64_t sequence, bool whole_read) {
+  const Time before = object.slot().lease.expiry();
+  const lease::Released released = leases_.release(object.slot().lease, sequence, now_);
+  if (released == lease::Released::kCounted) {
+    ++counters_[kReleases];
+    if (object.counted() && !whole_read) --object.terms().granted;
+  } else {
+    ++counters_[released == lease::Released::kStale ? kStaleReleases : kDuplicateReleases];
+  }
+  if (object.slot().lease.expiry() != before) refile(object);
+  return released;
+}
+
+// A lease that live() finds expired is on a timer that is due, so nothing needs refiling then.
+std::optional<uint64_t> Shard::renew(Object object, uint64_t sequence) {
+  if (!leases_.live(object.slot().lease, sequence, now_)) return std::nullopt;
+  ++counters_[kRenewals];
+  return add_holder(object);
+}
+
+void Shard::note_remote_lease(Object object, int change) {
+  if (change > 0 && object.slot().heat < kMaxHeat) ++object.slot().heat;
+  if (object.counted()) {
+    object.terms().granted += change;
+    if (change > 0) object.terms().hold_until = (now_ + options_.timing.span()).count();
+  }
+  refile(object);
+}
+
+std::optional<uint64_t> Shard::evict(Place queue) {
+  const Object victim = places_.front(queue);
+  if (!victim) return std::nullopt;
+  ++counters_[kEvictionCandidates];
+  LH_CHECK(!victim.slot().lease.held(now_));
+  if (!victim.has(kMirror)) report_eviction(victim.key(), victim.version());
+  ++counters_[kEvictions];
+  counters_[kEvictedBytes] += victim.size();
+  if (victim.slot().heat == 0) ++counters_[kEvictedUnread];
+  const uint64_t offset =
+      victim.size() == 0 ? 0 : victim.extents()[0].unpack(table_.arena_offset()).offset;
+  retire_value(victim);
+  return offset;
+}
+
+void Shard::report_eviction(std::string_view key, Version version) const {
+  if (options_.before_eviction) options_.before_eviction(key, version);
+}
+
+bool Shard::expire() {
+  leases_.trim(now_);
+  for (int i = 0; i < kTimersPerTurn; ++i) {
+    const Object object = places_.due(now_);
+    if (!object) return false;
+    refile(object);
+  }
+  return true;
+}
+
+Counters Shard::snapshot() const {
+  Counters counters = counters_;
+  counters[kExpiredLeases] = leases_.expired_holders();
+  counters[kSealedWindows] = leases_.sealed_windows();
+  counters[kSealedPoolOverflows] = leases_.pool_overflows();
+  counters[kAwaitingExpiryBytes] =
+      places_.leased_bytes_waking_before(now_ + options_.timing.span() - 1s);
+  counters[kMetadataBytes] = table_.bytes();
+  for (const Index& index : indexes_) counters[kMetadataBytes] += index.bytes();
+  return counters;
+}
+
+}  // namespace leasehold::store

@@ -1,0 +1,110 @@
+// The objects of one shard, through their whole life. It is reached only through a store::Guard,
+// which holds its lock.
+//
+// Invariant: after every change, refile() has put the object where its state, leases and retention
+// say that it belongs, and has freed whatever nothing needs any more. It is the only code that
+// frees a published object's bytes, and it changes the stamp first.
+#pragma once
+
+#include <bitset>
+#include <functional>
+
+#include "store/counters.h"
+#include "store/index.h"
+#include "store/places.h"
+#include "store/policy.h"
+#include "store/write_log.h"
+
+namespace leasehold::store {
+
+struct Options {
+  lease::Timing timing;
+  const Policy* policy = &kKeepUnread;
+  std::function<void(std::string_view key, Version)> before_eviction;
+
+  // How often Shard::expire() must run, and how coarse its timers are.
+  Duration tick() const { return std::min<Duration>(timing.skew / 16, 20ms); }
+};
+
+class Shard {
+ public:
+  Shard(segment::Memory& memory, uint32_t number, Arena& arena, const Clock& clock,
+        const Options& options);
+
+  // Takes over what an earlier process left, and adds the extents in use to `used`.
+  Result<> recover(Duration longest_span, std::vector<Extent>& used);
+
+  uint32_t number() const { return number_; }
+  Time now() const { return now_; }  // Read once the lock was held. It never goes back.
+  WriteLog& log() { return log_; }
+  const Table& table() const { return table_; }
+  Counters& counters() { return counters_; }
+  Counters snapshot() const;
+
+  // The key's entry, which may be a tombstone.
+  Object find(const Key& key, bool mirror = false) const;
+  bool readable(Object entry) const;
+  // Adds about `count` entries from position `from`, and gives the next position.
+  uint64_t scan(PartitionId partition, uint64_t from, size_t count,
+                std::vector<Object>& entries) const;
+  bool empty(PartitionId partition) const { return indexes_[partition / kShards].size() == 0; }
+  // While this is on, a key that loses its value keeps a tombstone.
+  void keep_tombstones(PartitionId partition, bool on) { tombstones_[partition / kShards] = on; }
+
+  // Writes an object that no lookup finds yet, as write `id`. Null if no slot can be had.
+  Object stage(const Key& key, const Description& description, Room& room, uint64_t id);
+  void publish(const Key& key, Object staged);
+  void abandon(const Key& key, Object staged, uint64_t id);
+  // Takes away the key's value, if it has one, as write `id`. False if a tombstone found no slot.
+  bool remove(const Key& key, Version version, uint64_t id);
+  // Drops an entry without a trace.
+  void erase(Object entry);
+  void pin(Object object, bool pinned);
+
+  uint64_t grant(Object object);
+  // The object that a token of this shard names, unless its bytes have been freed.
+  Object holder_of(uint32_t id, uint32_t generation) const;
+  // `object` may be gone afterwards. A release without a `whole_read` uses up none of its `reads`.
+  lease::Released release(Object object, uint64_t sequence, bool whole_read);
+  std::optional<uint64_t> renew(Object object, uint64_t sequence);
+  // Notes that another copy granted (1) or took back (-1) a lease.
+  void note_remote_lease(Object object, int change);
+
+  // Evicts the front of a queue, and gives where its bytes began.
+  std::optional<uint64_t> evict(Place queue);
+  void report_eviction(std::string_view key, Version version) const;
+  // Handles a bounded number of timers, and says whether more are due.
+  bool expire();
+
+ private:
+  friend class Guard;
+  friend class Store;
+
+  size_t index_of(uint64_t hash, bool mirror) const;
+  Object create(const Description& description, uint64_t size, std::span<const Extent> extents);
+  void recover_entry(Object object);
+  void retire(Object entry, uint64_t hash, bool leave_tombstone);
+  void retire_value(Object entry);
+  void refile(Object object);
+  void file_live(Object object);
+  void free_bytes(Object object);
+  uint64_t add_holder(Object object);
+
+  static constexpr size_t kOwnPartitions = kPartitions / kShards;
+
+  alignas(64) Mutex mutex_;
+  ForwardTime clock_;
+  Time now_{0};
+  uint32_t number_;
+  Arena& arena_;
+  const Options& options_;
+  Table table_;
+  WriteLog log_;
+  lease::LeaseBook leases_;
+  Counters counters_{};
+  Places places_;
+  std::bitset<kOwnPartitions + 1> tombstones_;
+  std::array<Index, kOwnPartitions + 1> indexes_;  // The last is for mirrors.
+};
+
+}  // namespace leasehold::store

@@ -1,0 +1,71 @@
+// Rebuilds a shard from its slots. Where a key has several, the highest version wins, so a write
+// that was staged is published: another copy may already have served it.
+#include "base/error.h"
+#include "base/probe.h"
+#include "store/shard.h"
+
+namespace leasehold::store {
+
+Result<> Shard::recover(Duration longest_span, std::vector<Extent>& used) {
+  LH_TRY(table_.recover());
+  log_.recover(table_);
+  for (uint32_t id = 0; id < table_.slots_used(); ++id) {
+    const Object object = table_.at(id);
+    if (object.state() == State::kFree) continue;
+    Slot& slot = object.slot();
+    slot.links = {};
+    slot.place = static_cast<uint8_t>(Place::kNowhere);
+    slot.pinned = 0;
+    // After a reboot the clock starts again, and old readings would lie far in the future.
+    const Time latest = now_ + longest_span;
+    if (slot.lease.held(now_) && object.holds_bytes()) {
+      leases_.inherit(slot.lease, std::min(slot.lease.expiry(), latest));
+    } else {
+      leases_.reset(slot.lease);
+    }
+    if (object.has(kHasTerms))
+      object.terms().hold_until = std::min(int64_t{object.terms().hold_until}, latest.count());
+    if (shard_of(partition_of(hash_key(object.key()))) != number_) {
+      return fail(Errc::kInvalidArgument, "the key '{}' is in the wrong table",
+                  printable(object.key()));
+    }
+    recover_entry(object);
+    if (!object.holds_bytes()) continue;
+    counters_[kPayloadBytes] += object.size();
+    for (const PackedExtent& extent : object.extents())
+      used.push_back(extent.unpack(table_.arena_offset()));
+  }
+  return {};
+}
+
+// Frees no bytes, since the arena is not built yet. Every object is put on a timer that is due, and
+// the first expire() does the rest.
+void Shard::recover_entry(Object object) {
+  const Key key(object.key());
+  Index& index = indexes_[index_of(key.hash, false)];
+  const auto lose = [&](Object loser) {
+    if (!loser.holds_bytes()) return table_.destroy(loser);
+    loser.slot().state = State::kHidden;
+    places_.move(loser, Place::kKept, Time(0), now_);
+  };
+  if (object.state() == State::kHidden || object.has(kMirror)) return lose(object);
+  if (const Object rival = find(key)) {
+    LH_PROBE("recovery.two_versions");
+    if (rival.version() > object.version() ||
+        (rival.version() == object.version() && rival.state() == State::kLive)) {
+      return lose(object);
+    }
+    if (rival.state() == State::kLive) --counters_[kObjects];
+    index.erase(position_of(key.hash), rival.id());
+    lose(rival);
+  }
+  index.insert(position_of(key.hash), object.id());
+  if (object.state() == State::kStaged) {
+    LH_PROBE("recovery.staged_write");
+    object.slot().state = State::kLive;
+  }
+  if (object.state() == State::kLive) ++counters_[kObjects];
+  if (object.holds_bytes()) places_.move(object, Place::kKept, Time(0), now_);
+}
+
+}  // namespace leasehold::store

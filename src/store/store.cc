@@ -1,0 +1,119 @@
+#include "store/store.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/error.h"
+
+namespace leasehold::store {
+namespace {
+
+// Runs `work` for each shard number.
+void for_each_shard(unsigned threads, const std::function<void(uint32_t)>& work) {
+  std::atomic<uint32_t> next{0};
+  const auto run = [&] {
+    for (uint32_t shard = 0; (shard = next++) < kShards;) work(shard);
+  };
+  std::vector<std::jthread> others(std::clamp(threads, 1U, kShards) - 1);
+  for (std::jthread& thread : others) thread = std::jthread(run);
+  run();
+}
+
+}  // namespace
+
+Store::Store(segment::Memory& memory, const Clock& clock, Options options)
+    : base_(memory.base()),
+      clock_(clock),
+      options_(std::move(options)),
+      state_(*memory.at<NodeState>(segment::kStateOffset)),
+      bounds_{memory.geometry().arena_offset(), memory.geometry().memory},
+      arena_(bounds_) {
+  for (uint32_t number = 0; number < kShards; ++number) {
+    shards_[number] = std::make_unique<Shard>(memory, number, arena_, clock, options_);
+  }
+}
+
+Result<std::unique_ptr<Store>> Store::open(segment::Memory& memory, const Clock& clock,
+                                           Options options, unsigned threads) {
+  auto store = std::make_unique<Store>(memory, clock, std::move(options));
+  LH_TRY(store->recover(threads));
+  return store;
+}
+
+Result<> Store::recover(unsigned threads) {
+  const Duration longest =
+      std::clamp<Duration>(Duration(state_.longest_span), options_.timing.span(), 24h * 365);
+  state_.longest_span = longest.count();
+  const auto by_offset = [](const Extent& a, const Extent& b) { return a.offset < b.offset; };
+  std::array<std::vector<Extent>, kShards> used;
+  std::array<Result<>, kShards> results;
+  for_each_shard(threads, [&](uint32_t number) {
+    results[number] = Guard(*this).lock(number).recover(longest, used[number]);
+    std::sort(used[number].begin(), used[number].end(), by_offset);
+  });
+  for (const Result<>& result : results) LH_TRY(result);
+  for (uint32_t step = 1; step < kShards; step *= 2) {
+    for_each_shard(threads, [&](uint32_t number) {
+      if (number % (2 * step) != 0) return;
+      const auto left = std::exchange(used[number], {});
+      const auto right = std::exchange(used[number + step], {});
+      used[number].resize(left.size() + right.size());
+      std::merge(left.begin(), left.end(), right.begin(), right.end(), used[number].begin(),
+                 by_offset);
+    });
+  }
+  uint64_t end = bounds_.offset;
+  for (const Extent& extent : used[0]) {
+    if (extent.offset < end) return fail(Errc::kInvalidArgument, "two objects share bytes");
+    arena_.free({end, extent.offset - end});
+    end = extent.offset + extent.length;
+  }
+  arena_.free({end, bounds_.offset + bounds_.length - end});
+
+  // Until the map says otherwise, any partition may need the tombstone of a value whose ttl ends.
+  for_each_shard(threads, [&](uint32_t number) {
+    Guard guard(*this);
+    Shard& shard = guard.lock(number);
+    for (uint32_t partition = number; partition < kPartitions; partition += kShards) {
+      shard.keep_tombstones(partition, state_.cluster != 0);
+    }
+    while (shard.expire()) {
+    }
+  });
+  return {};
+}
+
+void Store::expire() {
+  for (uint32_t number = 0; number < kShards; ++number) {
+    while (Guard(*this).lock(number).expire()) {
+    }
+  }
+}
+
+Usage Store::usage() const {
+  std::array<uint64_t, kPlaces - 1> bytes{};
+  for (uint32_t shard = 0; shard < kShards; ++shard) {
+    for (size_t place = 0; place < bytes.size(); ++place)
+      bytes[place] += occupancy(shard).bytes[place];
+  }
+  const auto in = [&](Place place) { return bytes[static_cast<size_t>(place)]; };
+  Usage usage{.free = arena_.free_bytes(),
+              .evictable = in(Place::kUnread) + in(Place::kRead) + in(Place::kHot),
+              .unread = in(Place::kUnread),
+              .leased = in(Place::kLeased),
+              .kept = in(Place::kKept)};
+  usage.writing =
+      capacity() - std::min(capacity(), usage.free + usage.evictable + usage.leased + usage.kept);
+  return usage;
+}
+
+Counters Store::counters() {
+  Counters total{};
+  for (uint32_t number = 0; number < kShards; ++number) {
+    const Counters counters = Guard(*this).lock(number).snapshot();
+    for (size_t i = 0; i < total.size(); ++i) total[i] += counters[i];
+  }
+  return total;
+}
+
+}  // namespace leasehold::store

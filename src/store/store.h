@@ -1,0 +1,97 @@
+// A node's objects: shards that each have a lock, over one arena. It does no I/O.
+//
+// Locks are taken in the order shard, then arena region, and never two shards at once.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "store/shard.h"
+
+namespace leasehold::store {
+
+struct Usage {
+  uint64_t free = 0;
+  uint64_t evictable = 0;
+  uint64_t unread = 0;
+  uint64_t leased = 0;
+  uint64_t kept = 0;
+  uint64_t writing = 0;
+};
+
+// What one thread remembers between evictions, so that it need not survey every shard for each.
+struct Evictor {
+  uint64_t random = 0x9e3779b97f4a7c15;
+  Place queue = Place::kRead;
+  uint32_t credit = 0;  // How many more victims `queue` may give before the next survey.
+};
+
+class Store {
+ public:
+  // Recovers whatever `memory` holds, on `threads` threads. An error means that it is damaged.
+  static Result<std::unique_ptr<Store>> open(segment::Memory& memory, const Clock& clock,
+                                             Options options, unsigned threads = 1);
+  Store(segment::Memory& memory, const Clock& clock, Options options);
+
+  // Finds room for a value, evicting only as needed, and nothing if it cannot fit. No shard may be
+  // locked by the caller.
+  std::optional<Room> reserve(uint64_t size, Evictor& evictor);
+  // Handles the timers that are due. Call it every options().tick().
+  void expire();
+
+  Usage usage() const;
+  Counters counters();
+  std::byte* base() const { return base_; }
+  uint64_t capacity() const { return arena_.capacity(); }
+  NodeState& state() const { return state_; }
+  const Options& options() const { return options_; }
+
+ private:
+  friend class Guard;
+
+  Result<> recover(unsigned threads);
+  const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
+  bool could_fit(uint64_t length, uint32_t first_shard) const;
+  std::optional<uint32_t> survey(Evictor& evictor) const;
+  std::optional<uint32_t> sample(Evictor& evictor) const;
+  std::optional<uint64_t> evict_one(Evictor& evictor);
+
+  std::byte* base_;
+  const Clock& clock_;
+  Options options_;
+  NodeState& state_;
+  Extent bounds_;
+  Arena arena_;
+  std::array<std::unique_ptr<Shard>, kShards> shards_;
+};
+
+// Holds at most one shard's lock, and keeps it while the same shard is asked for, so that a run of
+// requests for one hot key takes the lock once. The clock is read each time a lock is taken.
+class Guard {
+ public:
+  explicit Guard(Store& store) : store_(store) {}
+  Guard(const Guard&) = delete;
+  Guard& operator=(const Guard&) = delete;
+  ~Guard() { unlock(); }
+
+  Shard& lock(uint32_t number) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    Shard* wanted = store_.shards_[number].get();
+    if (wanted != held_) {
+      unlock();
+      wanted->mutex_.lock();
+      wanted->now_ = wanted->clock_.now();
+      held_ = wanted;
+    }
+    return *wanted;
+  }
+
+  void unlock() ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    if (held_ != nullptr) std::exchange(held_, nullptr)->mutex_.unlock();
+  }
+
+ private:
+  Store& store_;
+  Shard* held_ = nullptr;
+};
+
+}  // namespace leasehold::store

@@ -1,0 +1,152 @@
+#include "store/table.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/error.h"
+
+namespace leasehold::store {
+namespace {
+
+constexpr uint64_t kSlotStep = 256;
+constexpr uint64_t kHeapStep = 16 * kKiB;
+
+}  // namespace
+
+Table::Table(segment::Memory& memory, uint32_t shard)
+    : memory_(memory),
+      state_(memory.at<NodeState>(segment::kStateOffset)->shards[shard]),
+      slots_offset_(memory.geometry().slots_offset(shard)),
+      heap_offset_(memory.geometry().heap_offset(shard)),
+      arena_offset_(memory.geometry().arena_offset()),
+      slots_(memory.at<Slot>(slots_offset_)),
+      heap_(memory.base() + heap_offset_) {}
+
+Object Table::create(const Description& description, uint64_t size,
+                     std::span<const Extent> extents) {
+  if (first_free_ == 0 && !grow_slots()) return {};
+  const Object object = at(first_free_ - 1);
+  Slot& slot = object.slot();
+  slot.version = description.version;
+  slot.size_low = static_cast<uint32_t>(size);
+  slot.size_high = static_cast<uint8_t>(size >> 32);
+  slot.key_size = static_cast<uint16_t>(description.key.size());
+  slot.flags = description.flags;
+  const uint64_t record_size = object.extents_at() + extents.size() * sizeof(PackedExtent);
+  const std::optional<uint64_t> record = allocate_record(record_size);
+  if (!record) return {};
+
+  first_free_ = slot.links.next;
+  slot.record = static_cast<uint32_t>(*record / 4);
+  slot.links = {};
+  slot.place = static_cast<uint8_t>(Place::kNowhere);
+  slot.heat = std::min(description.heat, kMaxHeat);
+  slot.pinned = 0;
+  std::memcpy(object.record(), description.key.data(), description.key.size());
+  if (object.has(kHasTerms)) object.terms() = description.terms;
+  LH_CHECK(description.checksums.size() == object.checksums().size());
+  std::copy(description.checksums.begin(), description.checksums.end(), object.checksums().begin());
+  auto* packed = reinterpret_cast<PackedExtent*>(object.record() + object.extents_at());
+  for (const Extent& extent : extents) *packed++ = PackedExtent::pack(extent, arena_offset_);
+  slot.check = object.compute_check();
+  return object;
+}
+
+void Table::destroy(Object object) {
+  Slot& slot = object.slot();
+  slot.state = State::kFree;
+  const uint64_t size = object.record_size();
+  if (size / 4 < kCachedSizes && cached_records_[size / 4].size() < kCachedRecords) {
+    cached_records_[size / 4].push_back(slot.record);
+  } else {
+    heap_space_.add({uint64_t{slot.record} * 4, size});
+  }
+  slot.links.next = std::exchange(first_free_, object.id() + 1);
+}
+
+bool Table::grow_slots() {
+  const uint32_t used = slots_used();
+  if (used + kSlotStep > memory_.geometry().slots ||
+      !memory_.reserve(stamp_offset(used), kSlotStep * sizeof(Slot))) {
+    return false;
+  }
+  for (uint32_t id = used + kSlotStep; id-- > used;) {
+    slots_[id].state = State::kFree;
+    slots_[id].links.next = std::exchange(first_free_, id + 1);
+  }
+  state_.slots_used = used + kSlotStep;
+  return true;
+}
+
+std::optional<uint64_t> Table::allocate_record(uint64_t size) {
+  if (size / 4 < kCachedSizes && !cached_records_[size / 4].empty()) {
+    const uint64_t record = cached_records_[size / 4].back();
+    cached_records_[size / 4].pop_back();
+    return record * 4;
+  }
+  if (heap_space_.largest().length < size) {
+    const Extent more{state_.heap_used, round_up(size, kHeapStep)};
+    if (more.offset + more.length > memory_.geometry().heap_bytes ||
+        !memory_.reserve(heap_offset_ + more.offset, more.length)) {
+      return std::nullopt;
+    }
+    state_.heap_used += more.length;
+    heap_space_.add(more);
+  }
+  const uint64_t offset = heap_space_.best_fit(size).value_or(Extent{}).offset;
+  heap_space_.remove({offset, size});
+  return offset;
+}
+
+// Trusts nothing: each bound is checked before the bytes behind it are read.
+bool Table::well_formed(Object object) const {
+  const Slot& slot = object.slot();
+  if (object.state() > State::kTombstone || slot.key_size == 0) return false;
+  uint64_t end = uint64_t{slot.record} * 4 + object.extents_at();
+  uint64_t covered = 0;
+  for (; covered < object.size(); end += sizeof(PackedExtent)) {
+    if (end + sizeof(PackedExtent) > state_.heap_used) return false;
+    const Extent extent = reinterpret_cast<PackedExtent*>(heap_ + end)->unpack(arena_offset_);
+    if (extent.length == 0 || !memory_.geometry().in_arena(extent.offset, extent.length)) {
+      return false;
+    }
+    covered += extent.length;
+  }
+  return end <= state_.heap_used && covered == footprint(object.size()) &&
+         slot.check == object.compute_check();
+}
+
+Result<> Table::recover() {
+  const segment::Geometry& geometry = memory_.geometry();
+  if (state_.slots_used > geometry.slots || state_.heap_used > geometry.heap_bytes ||
+      state_.heap_used % 4 != 0) {
+    return fail(Errc::kInvalidArgument, "a table is larger than its part of the file");
+  }
+  // A copied segment may have holes where the original had zeros.
+  if ((slots_used() > 0 && !memory_.reserve(slots_offset_, slots_used() * sizeof(Slot))) ||
+      (state_.heap_used > 0 && !memory_.reserve(heap_offset_, state_.heap_used))) {
+    return fail(Errc::kFull, "its file system is full");
+  }
+  std::vector<std::pair<uint32_t, uint32_t>> records;  // (start, length), in units of 4 bytes.
+  for (uint32_t id = slots_used(); id-- > 0;) {
+    const Object object = at(id);
+    if (object.state() == State::kFree) {
+      object.slot().links.next = std::exchange(first_free_, id + 1);
+    } else if (well_formed(object)) {
+      records.emplace_back(object.slot().record, object.record_size() / 4);
+    } else {
+      return fail(Errc::kInvalidArgument, "the slot at offset {} is not valid", stamp_offset(id));
+    }
+  }
+  std::sort(records.begin(), records.end());
+  uint64_t end = 0;
+  for (const auto& [start, length] : records) {
+    if (start < end) return fail(Errc::kInvalidArgument, "two objects share a record");
+    if (start > end) heap_space_.add({end * 4, (start - end) * 4});
+    end = uint64_t{start} + length;
+  }
+  if (end * 4 < state_.heap_used) heap_space_.add({end * 4, state_.heap_used - end * 4});
+  return {};
+}
+
+}  // namespace leasehold::store

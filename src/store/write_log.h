@@ -1,0 +1,48 @@
+// The identities of a shard's recent writes, in a ring in the segment, so that a retry takes effect
+// once even across a restart. Only retries search it.
+//
+// Invariant: every write to a partition with a version above its horizon is in the ring.
+#pragma once
+
+#include "segment/memory.h"
+#include "store/table.h"
+
+namespace leasehold::store {
+
+class WriteLog {
+ public:
+  WriteLog(segment::Memory& memory, uint32_t shard);
+
+  // Undoes the entry of a write that the last process did not finish.
+  void recover(const Table& table);
+
+  // Logs a write. If it changes the state of `object`, call end() once it has: a restart in between
+  // keeps the entry only if the state had changed. An `id` of 0 is not logged.
+  void add(PartitionId partition, uint64_t id, Version version, Object object = {});
+  void end() { state_.intent.store(0, std::memory_order_release); }
+  // Takes back the write that staged `object`, and marks its slot free, as one step.
+  void take_back(PartitionId partition, uint64_t id, Object object);
+
+  // The version of that write, or 0.
+  Version find(PartitionId partition, uint64_t id) const;
+
+ private:
+  // The partition takes the place of the identity's low bits.
+  struct Entry {
+    std::atomic<uint64_t> tag;
+    Version version;
+  };
+  static_assert(sizeof(Entry) == segment::kLogEntrySize);
+
+  static uint64_t tag_of(PartitionId partition, uint64_t id) {
+    return id * kPartitions + partition;
+  }
+  Entry* search(uint64_t tag) const;
+  void intend(const Entry& entry, Object object, State undone);
+
+  NodeState& node_;
+  ShardState& state_;
+  std::span<Entry> entries_;
+};
+
+}  // namespace leasehold::store
