@@ -3,7 +3,8 @@
 //
 // A partition's writes pass along its `chain` from the head, and are acknowledged from the end.
 // The in-sync copies come first, then those that are still being filled. Survivors keep their
-// order, new copies are added at the end, and every change to a partition starts a new term.
+// order, new copies are added at the end, and every change to a partition starts a new term,
+// except marking a copy as leaving and the editor's notes.
 //
 // When a chain loses its last in-sync copy, those copies become the newest of the `dormant` layers
 // and the rest of the chain, or a fresh one, carries on above them. Such a chain knows only the
@@ -38,8 +39,16 @@ struct Member {
   bool up = false;
   bool draining = false;
 
+  // The editor's own notes.
+  uint32_t changed = 0;  // The epoch in which `up` last changed.
+  bool shunned = false;  // Down because it and its peers cannot reach each other.
+  uint8_t shuns = 0;     // How often that has happened lately.
+  bool full = false;     // Had no room for a copy, and gets no more for a while.
+  uint8_t refusals = 0;  // How often that has happened in a row.
+
   bool operator==(const Member&) const = default;
-  LH_FIELDS(m.id, m.incarnation, m.boots, m.address, m.host, m.memory, m.up, m.draining)
+  LH_FIELDS(m.id, m.incarnation, m.boots, m.address, m.host, m.memory, m.up, m.draining, m.changed,
+            m.shunned, m.shuns, m.full, m.refusals)
 };
 
 enum class CopyState : uint8_t {
@@ -49,12 +58,13 @@ enum class CopyState : uint8_t {
 };
 
 struct Copy {
-  uint16_t member = 0;  // An index into PartitionMap::members.
+  uint16_t member = 0;  // An index into PartitionMap::members, which may differ in the next map.
   CopyState state = CopyState::kInSync;
-  Term since = 0;  // The term in which it joined, never 0. What it held before then is void.
+  Term since = 0;         // The term in which it joined, never 0. What it held before then is void.
+  bool replaced = false;  // Will leave once a newer copy is in sync. Only the editor reads this.
 
   bool operator==(const Copy&) const = default;
-  LH_FIELDS(m.member, m.state, m.since)
+  LH_FIELDS(m.member, m.state, m.since, m.replaced)
 };
 
 // Copies that were in sync when they stopped. Any one of them holds the whole layer.
@@ -66,14 +76,16 @@ struct Partition {
   // Newest first. While there is a chain, the first holder of the newest layer restores that layer
   // into it, if that holder is up. No member is in more than one of the chain and the layers.
   std::vector<Layer> dormant;
+  bool no_room = false;  // Its repair is stuck on a full node. For statistics only.
 
   bool operator==(const Partition&) const = default;
-  LH_FIELDS(m.term, m.chain, m.dormant)
+  LH_FIELDS(m.term, m.chain, m.dormant, m.no_room)
 };
 
 struct PartitionMap {
   uint64_t cluster = 0;  // Chosen at random with the first map. 0 for a node on its own.
   uint32_t epoch = 0;    // Rises with each edit.
+  NodeId author = 0;     // Who made this epoch.
   uint8_t copies = 1;
   uint64_t lost_partitions = 0;  // How many times a partition's old keys were declared lost.
   std::vector<Member> members;
@@ -87,7 +99,7 @@ struct PartitionMap {
   }
 
   bool operator==(const PartitionMap&) const = default;
-  LH_FIELDS(m.cluster, m.epoch, m.copies, m.lost_partitions, m.members, m.partitions)
+  LH_FIELDS(m.cluster, m.epoch, m.author, m.copies, m.lost_partitions, m.members, m.partitions)
 };
 
 // The map of a node on its own: it heads every partition, in term 0.

@@ -1,0 +1,142 @@
+// The Controller is touched only by the one thread of `loop_`, which never waits for the network.
+#include "control/agent.h"
+
+#include <absl/strings/ascii.h>
+#include <unistd.h>
+
+#include <climits>
+#include <csignal>
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "control/controller.h"
+#include "control/gateway.h"
+
+namespace leasehold::control {
+namespace {
+
+constexpr int kMaxCopies = 8;
+constexpr size_t kPeerThreads = 4;
+constexpr Duration kFarewellTimeout = 1s;
+constexpr Duration kHandleTimeout = 2 * kOrderTimeout;
+
+Result<> check_options(const ClusterOptions& options) {
+  if (options.copies < 1 || options.copies > kMaxCopies) {
+    return fail(Errc::kInvalidArgument, "--copies must be from 1 to {}", kMaxCopies);
+  }
+  const auto allowed = [](char c) {
+    return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.';
+  };
+  if (options.name.empty() || !std::all_of(options.name.begin(), options.name.end(), allowed)) {
+    return fail(Errc::kInvalidArgument, "a cluster's name is letters, digits, '.', '-' and '_'");
+  }
+  return check_etcd_options(options);
+}
+
+std::string host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
+class ThreadedAgent final : public Agent, private Peers {
+ public:
+  ThreadedAgent(const ClusterOptions& options, const Member& self, DataPlane& data,
+                PeerCall call_peer)
+      : call_peer_(std::move(call_peer)),
+        gateway_(options, self.incarnation, [this](auto task) { post(std::move(task)); }),
+        controller_(options, self, boot_clock(), gateway_, *this, data),
+        status_(controller_.status()),
+        ticker_([this, stop = stop_ticking_.get_future()] {
+          do {
+            run<std::monostate>([this](const auto& done) {
+              controller_.tick();
+              done({});
+            }).wait();
+          } while (stop.wait_for(kTick) == std::future_status::timeout);
+        }) {}
+
+  ~ThreadedAgent() override {
+    stop_ticking_.set_value();
+    ticker_.join();
+    run<std::monostate>([this](const auto& done) {
+      controller_.stop([done] { done({}); });
+    }).wait_for(kFarewellTimeout);
+    loop_.shutdown();
+    closing_ = true;
+    callers_.shutdown();
+  }
+
+  Result<std::string> handle(std::string_view json) override {
+    auto answer = run<Result<std::string>>([this, request = std::string(json)](const auto& done) {
+      controller_.handle(request, done);
+    });
+    if (answer.wait_for(kHandleTimeout) == std::future_status::ready) return answer.get();
+    return fail(Errc::kUnavailable, "no answer from etcd");
+  }
+
+  nlohmann::json status() const override { return describe(snapshot()); }
+  Result<> health() const override { return snapshot().health; }
+
+ private:
+  Status snapshot() const {
+    const Lock lock(mutex_);
+    return status_;
+  }
+
+  void post(std::function<void()> task) {
+    loop_.enqueue([this, task = std::move(task)] {
+      task();
+      const Lock lock(mutex_);
+      status_ = controller_.status();
+    });
+  }
+
+  // Runs `task` on the loop, and gives it a function to call with its result.
+  template <typename T, typename Task>
+  std::future<T> run(Task task) {
+    const auto promise = std::make_shared<std::promise<T>>();
+    std::future<T> result = promise->get_future();
+    post([task = std::move(task), promise] {
+      task([promise](T value) { promise->set_value(std::move(value)); });
+    });
+    return result;
+  }
+
+  // The timeout counts from now, so that calls queued behind silent peers do not add up.
+  void call(const std::string& address, std::string json, Callback<std::string> done) override {
+    const Time deadline = boot_time() + kPeerTimeout;
+    callers_.enqueue([this, address, json = std::move(json), done = std::move(done), deadline] {
+      const Duration left = std::min(deadline - boot_time(), kPeerTimeout);
+      Result<std::string> reply = fail(Errc::kUnavailable, "no time was left to call {}", address);
+      if (left > 0s && !closing_) reply = call_peer_(address, json, left);
+      post([done, reply = std::move(reply)] { done(reply); });
+    });
+  }
+
+  PeerCall call_peer_;
+  std::atomic<bool> closing_ = false;
+  httplib::ThreadPool loop_{1};
+  httplib::ThreadPool callers_{kPeerThreads};
+  Gateway gateway_;
+  Controller controller_;
+  mutable Mutex mutex_;
+  Status status_ ABSL_GUARDED_BY(mutex_);
+  std::promise<void> stop_ticking_;
+  std::thread ticker_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Agent>> Agent::start(const ClusterOptions& options, Member self,
+                                            DataPlane& data, PeerCall call_peer) {
+  LH_TRY(check_options(options));
+  if (self.host.empty()) self.host = options.host.empty() ? host_name() : options.host;
+  // cpp-httplib and OpenSSL write to sockets without MSG_NOSIGNAL.
+  static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
+  return std::unique_ptr<Agent>(
+      std::make_unique<ThreadedAgent>(options, self, data, std::move(call_peer)));
+}
+
+}  // namespace leasehold::control

@@ -1,0 +1,345 @@
+// Agents on real etcd processes, which the tests start on loopback.
+#include "control/agent.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <shared_mutex>
+#include <thread>
+
+#include "base/error.h"
+#include "base/fd.h"
+#include "base/mutex.h"
+#include "control/fake/ideal_cluster.h"
+#include "control/fake/map_rules.h"
+
+namespace leasehold::control {
+namespace {
+
+bool eventually(const std::function<bool()>& condition) {
+  for (const Time end = boot_time() + 60s; boot_time() < end; std::this_thread::sleep_for(10ms)) {
+    if (condition()) return true;
+  }
+  return false;
+}
+
+// A port that stays bound, so that no other test is given it, but on which etcd can listen.
+class Port {
+ public:
+  Port() {
+    const int on = 1;
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof address;
+    setsockopt(socket_.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+    EXPECT_EQ(bind(socket_.get(), reinterpret_cast<sockaddr*>(&address), size), 0);
+    getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&address), &size);
+    number_ = ntohs(address.sin_port);
+  }
+  std::string url(const char* scheme = "http") const {
+    return fmt::format("{}://127.0.0.1:{}", scheme, number_);
+  }
+
+ private:
+  Fd socket_{socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)};
+  int number_ = 0;
+};
+
+class Process {
+ public:
+  Process(const std::string& directory, const std::string& command) {
+    std::vector<std::string> words = absl::StrSplit(command, ' ', absl::SkipEmpty());
+    std::vector<char*> arguments(words.size() + 1);
+    std::transform(words.begin(), words.end(), arguments.begin(), [](auto& w) { return w.data(); });
+    pid_ = fork();
+    if (pid_ != 0) return;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    const int null = open("/dev/null", O_WRONLY);
+    dup2(null, STDOUT_FILENO);
+    dup2(null, STDERR_FILENO);
+    if (chdir(directory.c_str()) == 0) execvp(arguments[0], arguments.data());
+    _exit(127);
+  }
+  Process(const Process&) = delete;
+  Process& operator=(const Process&) = delete;
+  ~Process() {
+    if (pid_ <= 0) return;
+    send(SIGKILL);
+    succeeds();
+  }
+
+  void send(int signal) const { kill(pid_, signal); }
+  bool succeeds() {
+    int status = 1;
+    waitpid(std::exchange(pid_, 0), &status, 0);
+    return status == 0;
+  }
+
+ private:
+  pid_t pid_;
+};
+
+class InstantDataPlane final : public DataPlane {
+ public:
+  explicit InstantDataPlane(NodeId id) : id_(id) {}
+
+  void adopt(std::shared_ptr<const PartitionMap> map) override {
+    const Lock lock(mutex_);
+    report_ = finished_work(*map, id_);
+    map_ = std::move(map);
+  }
+  void serve_until(Time deadline) override { deadline_ = deadline; }
+  Report report() override {
+    const Lock lock(mutex_);
+    return report_;
+  }
+
+  Time deadline() const { return deadline_; }
+  std::shared_ptr<const PartitionMap> map() {
+    const Lock lock(mutex_);
+    return map_;
+  }
+
+ private:
+  NodeId id_;
+  std::atomic<Time> deadline_{};
+  Mutex mutex_;
+  Report report_;
+  std::shared_ptr<const PartitionMap> map_ = std::make_shared<PartitionMap>();
+};
+
+class AgentTest : public testing::Test {
+ protected:
+  struct Node {
+    explicit Node(NodeId id) : data(id) {}
+    InstantDataPlane data;
+    std::shared_mutex calls;  // Held shared while a peer calls the agent.
+    std::unique_ptr<Agent> agent;
+  };
+
+  AgentTest() {
+    EXPECT_NE(mkdtemp(directory_.data()), nullptr);
+    for (NodeId id = 0; id < 5; ++id) nodes_.push_back(std::make_unique<Node>(id));
+  }
+  ~AgentTest() override {
+    for (NodeId id = 0; id < nodes_.size(); ++id) stop(id);
+    etcd_.clear();
+    std::filesystem::remove_all(directory_);
+  }
+
+  bool run(const std::string& command) { return Process(directory_, command).succeeds(); }
+
+  void start_etcd(size_t members, const char* scheme = "http", const std::string& flags = "") {
+    std::string peers;
+    options_.etcd.clear();
+    for (size_t i = 0; i < members; ++i) {
+      peers += fmt::format("{}m{}={}", i > 0 ? "," : "", i, peer_ports_.at(i).url());
+      options_.etcd.push_back(client_ports_.at(i).url(scheme));
+    }
+    etcd_.clear();
+    for (size_t i = 0; i < members; ++i) {
+      etcd_.push_back(std::make_unique<Process>(
+          directory_, fmt::format("etcd --name m{0} --data-dir m{0} --listen-client-urls {1} "
+                                  "--advertise-client-urls {1} --listen-peer-urls {2} "
+                                  "--initial-advertise-peer-urls {2} --initial-cluster {3} {4}",
+                                  i, options_.etcd[i], peer_ports_.at(i).url(), peers, flags)));
+    }
+  }
+
+  void start(NodeId id) {
+    const auto call = [this](const std::string& address, std::string_view json, Duration) {
+      Node& peer = *nodes_.at(std::stoi(address));
+      const std::shared_lock lock(peer.calls);
+      return peer.agent ? peer.agent->handle(json) : fail(Errc::kUnavailable, "refused");
+    };
+    ++starts_;
+    Result<std::unique_ptr<Agent>> agent = Agent::start(
+        options_, {id, starts_, starts_, std::to_string(id), "", 1}, nodes_[id]->data, call);
+    ASSERT_TRUE(agent.ok()) << agent.error().message;
+    const std::unique_lock lock(nodes_[id]->calls);
+    nodes_[id]->agent = *std::move(agent);
+  }
+
+  void stop(NodeId id) {
+    std::unique_ptr<Agent> agent;
+    const std::unique_lock lock(nodes_[id]->calls);
+    agent = std::move(nodes_[id]->agent);
+  }
+
+  // Whether exactly these nodes are up, and all serve a map that needs no repair.
+  bool settles_on(const std::vector<NodeId>& ids) {
+    return eventually([&] {
+      return std::all_of(ids.begin(), ids.end(), [&](NodeId id) {
+        const auto map = nodes_[id]->data.map();
+        const auto as_wanted = [&](const Member& member) {
+          return member.up == (std::count(ids.begin(), ids.end(), member.id) > 0);
+        };
+        return nodes_[id]->data.deadline() > boot_time() && is_whole(*map) && map->find(id) &&
+               std::all_of(map->members.begin(), map->members.end(), as_wanted);
+      });
+    });
+  }
+
+  void start_cluster() {
+    for (const NodeId id : {1, 2, 3}) start(id);
+    ASSERT_TRUE(settles_on({1, 2, 3}));
+  }
+
+  Agent& agent(NodeId id) { return *nodes_[id]->agent; }
+
+  Result<std::string> order(const char* op, const char* node) {
+    return agent(1).handle(nlohmann::json{{"op", op}, {"node", node}}.dump());
+  }
+
+  std::string fatal_error_with(const ClusterOptions& options) {
+    const ClusterOptions usual = std::exchange(options_, options);
+    start(4);
+    options_ = usual;
+    const bool failed = eventually([&] { return !agent(4).health().ok(); });
+    std::string message = failed ? agent(4).health().error().message : "";
+    stop(4);
+    return message;
+  }
+
+  void start_secure_etcd();
+
+  std::string directory_ = std::filesystem::temp_directory_path() / "leasehold-etcd-XXXXXX";
+  std::array<Port, 3> client_ports_;
+  std::array<Port, 3> peer_ports_;
+  ClusterOptions options_;
+  std::vector<std::unique_ptr<Process>> etcd_;
+  std::vector<std::unique_ptr<Node>> nodes_;
+  uint64_t starts_ = 0;
+};
+
+void AgentTest::start_secure_etcd() {
+  for (const char* name : {"own", "other"}) {
+    ASSERT_TRUE(run(fmt::format(
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes -subj /O={0} "
+        "-addext subjectAltName=IP:127.0.0.1 -keyout {0}.key -out {0}.pem",
+        name)));
+  }
+  start_etcd(1, "https",
+             "--cert-file own.pem --key-file own.key --trusted-ca-file own.pem --client-cert-auth "
+             "--bcrypt-cost 4");
+  options_.etcd_ca_file = options_.etcd_cert_file = directory_ + "/own.pem";
+  options_.etcd_key_file = directory_ + "/own.key";
+  options_.etcd_user = "cache";
+  options_.etcd_password = "sesame";
+}
+
+TEST_F(AgentTest, NodesThatStartBeforeEtcdFormAClusterAndFollowOrders) {
+  options_.etcd = {client_ports_[0].url()};
+  for (const NodeId id : {1, 2, 3}) start(id);
+  EXPECT_EQ(agent(1).status()["etcd_reachable"], false);
+  start_etcd(1);
+  ASSERT_TRUE(settles_on({1, 2, 3}));
+
+  EXPECT_EQ(order("forget", "3").error().code, Errc::kInvalidArgument);
+  EXPECT_EQ(order("drain", "nobody").error().code, Errc::kInvalidArgument);
+  for (const char* bad : {"", "[]", "{}", R"({"op":7,"node":"3"})", R"({"op":"vouch"})"}) {
+    EXPECT_EQ(agent(1).handle(bad).error().code, Errc::kInvalidArgument) << bad;
+  }
+  ASSERT_TRUE(order("drain", "3").ok());
+  const size_t third = nodes_[1]->data.map()->find(3).value();
+  EXPECT_TRUE(eventually([&] { return agent(1).status()["members"][third]["partitions"] == 0; }));
+
+  stop(3);
+  EXPECT_EQ(nodes_[3]->data.deadline(), Time{0});
+  ASSERT_TRUE(settles_on({1, 2}));
+  ASSERT_TRUE(order("forget", "0000000000000003").ok());
+  EXPECT_TRUE(eventually([&] { return agent(2).status()["members"].size() == 2; }));
+
+  ClusterOptions contrary = options_;
+  contrary.copies = 3;
+  EXPECT_EQ(fatal_error_with(contrary), "this node has --copies 3, but its cluster has 2");
+}
+
+TEST_F(AgentTest, NodesServeWithoutEtcdAndPutTheMapBackIfItReturnsEmpty) {
+  start_etcd(1);
+  start_cluster();
+  const uint64_t cluster = nodes_[1]->data.map()->cluster;
+  etcd_.clear();
+  const Time beyond_etcd = boot_time() + 2s;
+  for (const NodeId id : {1, 2, 3}) {
+    EXPECT_TRUE(eventually([&] { return nodes_[id]->data.deadline() > beyond_etcd; }));
+  }
+  std::filesystem::remove_all(directory_ + "/m0");
+  start_etcd(1);
+  start(4);
+  ASSERT_TRUE(settles_on({1, 2, 3, 4}));
+  EXPECT_EQ(nodes_[4]->data.map()->cluster, cluster);
+}
+
+TEST_F(AgentTest, AClusterCarriesOnWhileOneEtcdMemberIsSilent) {
+  start_etcd(3);
+  start_cluster();
+  etcd_[0]->send(SIGSTOP);
+  stop(3);
+  start(4);
+  EXPECT_TRUE(settles_on({1, 2, 4}));
+}
+
+TEST_F(AgentTest, WorksWithCertificatesAndAPasswordAndRenewsItsToken) {
+  start_secure_etcd();
+  const std::string etcdctl = fmt::format(
+      "etcdctl --endpoints {} --cacert own.pem --cert own.pem --key own.key ", options_.etcd[0]);
+  ASSERT_TRUE(eventually([&] { return run(etcdctl + "get ready"); }));
+  for (const char* command :
+       {"user add root:secret", "user grant-role root root", "user add cache:sesame",
+        "role add cache", "role grant-permission cache --prefix readwrite /leasehold/default/",
+        "user grant-role cache cache", "auth enable"}) {
+    ASSERT_TRUE(run(etcdctl + command)) << command;
+  }
+  start_cluster();
+
+  const auto refusal = [&](std::string ClusterOptions::*field, const std::string& value) {
+    ClusterOptions wrong = options_;
+    wrong.*field = value;
+    return fatal_error_with(wrong);
+  };
+  const auto mentions = [](const std::string& text, const char* phrase) {
+    return text.find(phrase) != std::string::npos;
+  };
+  EXPECT_PRED2(mentions, refusal(&ClusterOptions::etcd_password, "no"), "authentication failed");
+  EXPECT_PRED2(mentions, refusal(&ClusterOptions::name, "another"), "permission denied");
+  EXPECT_PRED2(mentions, refusal(&ClusterOptions::etcd_ca_file, directory_ + "/other.pem"),
+               "cannot verify");
+
+  // Setting a password ends the user's tokens.
+  std::ofstream(directory_ + "/passwd.sh")
+      << "echo sesame | " << etcdctl << "--user root:secret user passwd cache --interactive=false";
+  ASSERT_TRUE(run("sh passwd.sh"));
+  start(4);
+  EXPECT_TRUE(settles_on({1, 2, 3, 4}));
+}
+
+TEST_F(AgentTest, BadOptionsAreRefusedAtOnce) {
+  const std::string url = client_ports_[0].url();
+  const std::string secure = client_ports_[0].url("https");
+  for (const ClusterOptions& options : std::vector<ClusterOptions>{
+           {},
+           {.etcd = {"127.0.0.1:1"}},
+           {.etcd = {url + "/v3"}},
+           {.etcd = {url}, .name = "a/b"},
+           {.etcd = {url}, .copies = 0},
+           {.etcd = {url}, .etcd_password = "alone"},
+           {.etcd = {url}, .etcd_ca_file = "/dev/null"},
+           {.etcd = {secure}, .etcd_ca_file = directory_ + "/absent"},
+           {.etcd = {secure}, .etcd_cert_file = "/dev/null"},
+           {.etcd = {secure}, .etcd_cert_file = "/dev/null", .etcd_key_file = "/dev/null"}}) {
+    const auto started = Agent::start(options, {}, nodes_[0]->data, {});
+    ASSERT_FALSE(started.ok());
+    EXPECT_EQ(started.error().code, Errc::kInvalidArgument);
+  }
+}
+
+}  // namespace
+}  // namespace leasehold::control

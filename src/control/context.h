@@ -1,0 +1,60 @@
+// What the parts of a Controller share: the node's identity, its view of the map, and the world.
+#pragma once
+
+#include <memory>
+
+#include "control/records.h"
+#include "control/timing.h"
+
+namespace leasehold::control {
+
+struct Context {
+  Time now() { return time.now(); }
+
+  // This very process's entry in the map, if it has one.
+  const Member* listed() const {
+    const auto index = map->find(self.id);
+    if (!index || map->members[*index].incarnation != self.incarnation) return nullptr;
+    return &map->members[*index];
+  }
+
+  const Member self;
+  const uint8_t copies;
+  const Keys keys;
+  Etcd& etcd;
+  Peers& peers;
+  ForwardTime time;
+  // The map that the data plane has adopted. Epoch 0 until there is one.
+  std::shared_ptr<const PartitionMap> map = std::make_shared<PartitionMap>();
+};
+
+// Paces a request that is made again and again, one at a time.
+class Pacer {
+ public:
+  // True if the request should be made now, in which case `finish` must follow.
+  bool start(Time now) {
+    if (busy_ || (now < next_ && !hurried_)) return false;
+    busy_ = true;
+    hurried_ = false;
+    return true;
+  }
+  void finish(Time next) {
+    busy_ = false;
+    next_ = next;
+  }
+  void hurry() { hurried_ = true; }
+
+ private:
+  bool busy_ = false;
+  bool hurried_ = false;
+  Time next_{0};
+};
+
+// The member that vouches for a map on behalf of all: its author, if that is up. A map without one
+// cannot be vouched for.
+inline const Member* spokesman(const PartitionMap& map) {
+  const auto index = map.find(map.author);
+  return index && map.members[*index].up ? &map.members[*index] : nullptr;
+}
+
+}  // namespace leasehold::control

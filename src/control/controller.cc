@@ -1,0 +1,253 @@
+#include "control/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "base/probe.h"
+#include "control/draft.h"
+#include "control/orders.h"
+
+namespace leasehold::control {
+namespace {
+
+constexpr size_t kMaxPendingOrders = 64;
+constexpr Duration kWarningPeriod = 10s;
+
+// The ranges of a poll.
+enum Read : uint8_t { kHead, kLog, kSeat, kSelf, kNodes, kOrders };
+
+Entry only(std::vector<Entry>& entries) {
+  return entries.empty() ? Entry{} : std::move(entries[0]);
+}
+
+}  // namespace
+
+Controller::Controller(const ClusterOptions& options, const Member& self, const Clock& clock,
+                       Etcd& etcd, Peers& peers, DataPlane& data)
+    : context_{self,
+               static_cast<uint8_t>(options.copies),
+               Keys(options.name),
+               etcd,
+               peers,
+               ForwardTime(clock)},
+      clock_(clock),
+      data_(data),
+      registration_(context_, [this](const Error& error) { note_failure(error); }),
+      editor_(context_, [this] { poll_soon(); }),
+      freshness_(context_, [this] { return editor_.may_have_edited(); }),
+      presence_{.member = self, .copies = context_.copies} {}
+
+void Controller::tick() {
+  for (auto pending = orders_.begin(); pending != orders_.end(); ++pending) submit(pending);
+  extend_service();
+  if (!active()) return;
+  const Time now = context_.now();
+  if (now - last_read_ > kFreshness) etcd_reachable_ = false;
+  if (now >= editor_.wake_time() && etcd_reachable_) polling_.hurry();
+  poll();
+  freshness_.tick();
+  if (now >= next_report_) {
+    next_report_ = now + (repairing_ ? 0s : kRetryPeriod);
+    presence_.report = data_.report();
+  }
+  publish();
+}
+
+void Controller::poll_soon() {
+  polling_.hurry();
+  poll();
+}
+
+void Controller::poll() {
+  const Time sent = context_.now();
+  if (!active() || !polling_.start(sent)) return;
+  const Keys& keys = context_.keys;
+  Transaction transaction{.reads = {{keys.head()},
+                                    keys.log_after(context_.map->epoch),
+                                    {keys.seat()},
+                                    {keys.node(context_.self)}}};
+  if (editor_.seated()) {
+    transaction.reads.insert(transaction.reads.end(), {keys.nodes(), keys.orders()});
+  }
+  context_.etcd.transact(std::move(transaction), [this, sent](Result<Outcome> outcome) {
+    if (!outcome.ok()) {
+      note_failure(outcome.error());
+      return polling_.finish(sent + kRetryPeriod);
+    }
+    if (active()) {
+      health_ = digest(sent, *std::move(outcome));
+      if (!health_.ok()) spdlog::critical("{}", health_.error().message);
+    }
+    // Changes that came meanwhile wait for the next tick, which bounds the rate of polls.
+    polling_.finish(sent + kPollPeriod);
+  });
+}
+
+Result<> Controller::digest(Time sent, Outcome outcome) {
+  if (contacted_ && !etcd_reachable_) spdlog::info("etcd answers again");
+  contacted_ = etcd_reachable_ = true;
+  last_read_ = context_.now();
+  registration_.observe(only(outcome.reads[kSelf]), outcome.revision);
+
+  Reading reading{.head = only(outcome.reads[kHead]), .seat = only(outcome.reads[kSeat])};
+  Head head;
+  if (reading.head.revision != 0 &&
+      (!wire::decode(reading.head.value, head) || head.format != kRecordFormat)) {
+    return fail(Errc::kInvalidArgument, "etcd's key {} is not in this version's format",
+                context_.keys.head());
+  }
+  LH_TRY(follow(head, outcome.reads[kLog]));
+  if (head.epoch < context_.map->epoch) {
+    put_map_back(reading.head);
+    return {};
+  }
+  reading.log_bytes = head.log_bytes;
+  reading.complete = outcome.reads.size() > kOrders;
+  if (reading.complete) {
+    reading.nodes = std::move(outcome.reads[kNodes]);
+    reading.orders = std::move(outcome.reads[kOrders]);
+  }
+  editor_.observe(reading);
+  if (head.epoch != 0) freshness_.read_from_etcd(sent, editor_.outsider_seated());
+  extend_service();
+  watch();
+  publish();
+  if (const auto age = registration_.age()) editor_.act(reading, registration_.lease(), *age);
+  return {};
+}
+
+Result<> Controller::follow(const Head& head, const std::vector<Entry>& log) {
+  const PartitionMap& held = *context_.map;
+  if (head.epoch != 0 && held.epoch != 0 && head.cluster != held.cluster) {
+    return fail(Errc::kInvalidArgument, "etcd now holds a different cluster under this name");
+  }
+  if (head.epoch <= held.epoch) return {};
+  Result<PartitionMap> map = replay(held, log);
+  LH_TRY(map);
+  if (map->epoch != head.epoch) return fail(Errc::kInvalidArgument, "the map in etcd is cut short");
+  if (map->copies != context_.copies) {
+    return fail(Errc::kInvalidArgument, "this node has --copies {}, but its cluster has {}",
+                context_.copies, map->copies);
+  }
+  adopt(*std::move(map));
+  return {};
+}
+
+// Also works out what the editor is waiting to hear from this node.
+void Controller::adopt(PartitionMap map) {
+  log_changes(*context_.map, map);
+  context_.map = std::make_shared<const PartitionMap>(std::move(map));
+  data_.adopt(context_.map);
+
+  const PartitionMap& adopted = *context_.map;
+  const Member* self = context_.listed();
+  presence_.leaving.clear();
+  repairing_ = false;
+  if (self == nullptr) return;
+  const auto index = static_cast<MemberIndex>(self - adopted.members.data());
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    const Partition& partition = adopted.partitions[id];
+    if (!holds(partition, index)) continue;
+    repairing_ |= !partition.dormant.empty();
+    for (const Copy& copy : partition.chain) {
+      const Member& member = adopted.members[copy.member];
+      repairing_ |= is_joining(copy);
+      if (!member.up) presence_.adopted = std::max(presence_.adopted, member.changed);
+      if (copy.member == index && copy.state == CopyState::kLeaving) {
+        presence_.leaving.push_back({id, partition.term});
+      }
+    }
+  }
+}
+
+// etcd has lost its data. Once every member has vouched for this map, no newer one ever existed.
+void Controller::put_map_back(const Entry& head) {
+  note_failure(fail(Errc::kUnavailable, "it has lost the cluster's map"));
+  if (context_.map->author != context_.self.id || !freshness_.vouched_lately()) return;
+  if (!reseeding_.start(context_.now())) return;
+  LH_PROBE("control.map_put_back");
+  Transaction transaction = store_map(context_.keys, {}, 0, *context_.map);
+  transaction.guards = {{.key = context_.keys.head(), .revision = head.revision}};
+  context_.etcd.transact(std::move(transaction),
+                         [this](const Result<Outcome>&) { reseeding_.finish(context_.now()); });
+}
+
+void Controller::watch() {
+  if (watching_all_ == editor_.seated()) return;
+  watching_all_ = editor_.seated();
+  context_.etcd.watch(editor_.seated() ? context_.keys.all() : context_.keys.map(),
+                      [this] { poll_soon(); });
+}
+
+// A node registers only once it has seen that its options suit the cluster.
+void Controller::publish() {
+  if (!contacted_) return;
+  presence_.reconnected = freshness_.reconnected();
+  registration_.maintain(presence_);
+  joined_ |= registration_.age().has_value();
+}
+
+// Worked out afresh from the data plane's clock each time, in case that clock has stepped back.
+void Controller::extend_service() {
+  const Time reading = clock_.now();
+  const Duration left = freshness_.serve_until() - context_.now();
+  const Member* self = context_.listed();
+  const Time deadline =
+      active() && self != nullptr && self->up && left > 0s ? reading + left : Time{0};
+  if (std::chrono::abs(deadline - deadline_) < 1ms) return;
+  deadline_ = deadline;
+  data_.serve_until(deadline);
+}
+
+// Wrong settings are fatal at the start. Later they are more likely etcd's, and may be put right.
+void Controller::note_failure(const Error& error) {
+  if (error.code != Errc::kUnavailable && !joined_) health_ = error;
+  if (context_.now() < next_warning_) return;
+  next_warning_ = context_.now() + kWarningPeriod;
+  spdlog::warn("etcd: {}", error.message);
+}
+
+void Controller::handle(std::string_view json, Callback<std::string> done) {
+  const auto request = nlohmann::json::parse(json, nullptr, false);
+  if (!request.is_object()) return done(fail(Errc::kInvalidArgument, "expected a JSON object"));
+  if (!active()) return done(fail(Errc::kUnavailable, "this node is stopping"));
+  if (request.contains("op") && request["op"] == "vouch") return done(freshness_.answer(request));
+  const Result<Order> order = parse_order(request, *context_.map);
+  if (!order.ok()) return done(order.error());
+  if (orders_.size() >= kMaxPendingOrders) {
+    return done(fail(Errc::kUnavailable, "too many requests are waiting for etcd"));
+  }
+  submit(orders_.insert(orders_.end(), {*order, context_.now() + kOrderTimeout, std::move(done)}));
+}
+
+void Controller::submit(std::list<PendingOrder>::iterator pending) {
+  if (!pending->pacer.start(context_.now())) return;
+  record_order(context_, pending->order, [this, pending](const Result<>& recorded) {
+    if (!recorded.ok() && recorded.error().code == Errc::kUnavailable &&
+        context_.now() < pending->deadline) {
+      return pending->pacer.finish(context_.now() + kRetryPeriod);
+    }
+    const Callback<std::string> done = std::move(pending->done);
+    orders_.erase(pending);
+    done(recorded.ok() ? Result<std::string>("{}") : recorded.error());
+  });
+}
+
+void Controller::stop(std::function<void()> done) {
+  stopped_ = true;
+  data_.serve_until(deadline_ = Time{0});
+  if (registration_.lease() == 0) return done();
+  Transaction transaction{.writes = {registration_.farewell(presence_)}};
+  editor_.resign(transaction);
+  context_.etcd.transact(std::move(transaction),
+                         [done = std::move(done)](const Result<Outcome>&) { done(); });
+}
+
+Status Controller::status() const {
+  return {context_.map, context_.copies, editor_.seated() && etcd_reachable_, etcd_reachable_,
+          health_};
+}
+
+}  // namespace leasehold::control

@@ -1,0 +1,78 @@
+// One node's control logic, with no thread, clock or I/O of its own, so that a simulator can run
+// it. It follows the map in etcd, and hands each map to the data plane before it extends the node's
+// time to serve. All calls and callbacks must come from one thread at a time.
+#pragma once
+
+#include <list>
+#include <string_view>
+
+#include "control/editor.h"
+#include "control/freshness.h"
+#include "control/options.h"
+#include "control/registration.h"
+#include "control/status.h"
+
+namespace leasehold::control {
+
+class Controller {
+ public:
+  // Of `options`, only `name` and `copies` are used. `clock` is the data plane's.
+  Controller(const ClusterOptions& options, const Member& self, const Clock& clock, Etcd& etcd,
+             Peers& peers, DataPlane& data);
+  Controller(const Controller&) = delete;
+  Controller& operator=(const Controller&) = delete;
+  ~Controller() = default;
+
+  // To be called every kTick.
+  void tick();
+  // See Agent::handle. A peer's request is answered before this returns.
+  void handle(std::string_view json, Callback<std::string> done);
+  // Stops serving for good, and tells the editor. `done` follows even if that fails.
+  void stop(std::function<void()> done);
+  Status status() const;
+
+ private:
+  struct PendingOrder {
+    Order order;
+    Time deadline;
+    Callback<std::string> done;
+    Pacer pacer;
+  };
+
+  bool active() const { return !stopped_ && health_.ok(); }
+  void poll();
+  void poll_soon();
+  Result<> digest(Time sent, Outcome outcome);
+  Result<> follow(const Head& head, const std::vector<Entry>& log);
+  void adopt(PartitionMap map);
+  void put_map_back(const Entry& head);
+  void watch();
+  void publish();
+  void extend_service();
+  void submit(std::list<PendingOrder>::iterator pending);
+  void note_failure(const Error& error);
+
+  Context context_;
+  const Clock& clock_;
+  DataPlane& data_;
+  Registration registration_;
+  Editor editor_;
+  Freshness freshness_;
+  Pacer polling_;
+  Pacer reseeding_;
+  Presence presence_;
+  std::list<PendingOrder> orders_;
+  std::optional<bool> watching_all_;
+  Time next_report_{0};
+  Time deadline_{0};
+  Time next_warning_{0};
+  Time last_read_{0};
+  bool repairing_ = false;  // Whether the map gives this node something to report on.
+  bool contacted_ = false;
+  bool joined_ = false;
+  bool etcd_reachable_ = false;
+  bool stopped_ = false;
+  Result<> health_;
+};
+
+}  // namespace leasehold::control

@@ -1,0 +1,70 @@
+// The next map while the planner works on it, and the planner's steps, in the order they run.
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "base/check.h"
+#include "control/planner.h"
+#include "control/timing.h"
+
+namespace leasehold::control {
+
+using MemberIndex = uint16_t;
+
+struct Draft {
+  Draft(const PartitionMap& current, const Situation& seen, Timers& editor_timers);
+
+  // Must accompany every change that the data plane acts on. Returns the new term.
+  Term new_term(PartitionId id) {
+    LH_CHECK(old.partitions[id].term < kMaxTerm);
+    map.partitions[id].no_room = false;
+    return map.partitions[id].term = old.partitions[id].term + 1;
+  }
+
+  // The newest running process with that id, if any.
+  const Presence* running(NodeId id) const;
+  // The registration of the very incarnation that the map lists, even if it has stopped.
+  const Presence* presence(const Member& member) const;
+  // For how long the stored map has shown the member as up, or as down.
+  Duration time_in_state(const Member& member) const;
+  bool is_up(const Copy& copy) const { return map.members[copy.member].up; }
+
+  const PartitionMap& old;
+  const Situation& situation;
+  Timers& timers;
+  PartitionMap map;
+  std::map<NodeId, const Presence*> newest;
+  std::map<std::pair<NodeId, uint64_t>, const Presence*> by_incarnation;
+  std::vector<PartitionId> stuck;  // Their first joiner has no room.
+};
+
+inline bool holds(const std::vector<Copy>& copies, MemberIndex member) {
+  return std::any_of(copies.begin(), copies.end(),
+                     [member](const Copy& copy) { return copy.member == member; });
+}
+
+inline bool holds(const Partition& partition, MemberIndex member) {
+  return holds(partition.chain, member) ||
+         std::any_of(partition.dormant.begin(), partition.dormant.end(),
+                     [member](const Layer& layer) { return holds(layer, member); });
+}
+
+inline bool is_joining(const Copy& copy) { return copy.state == CopyState::kJoining; }
+
+// A wait that doubles with each of `count` failures.
+inline Duration back_off(Duration first, uint8_t count) { return first * (1 << count) / 2; }
+inline void count_failure(uint8_t& count) { count = std::min<uint8_t>(count + 1, kMaxDoublings); }
+
+void apply_reports(Draft& draft);     // chains.cc
+void mark_departures(Draft& draft);   // members.cc
+void drop_down_copies(Draft& draft);  // chains.cc
+void remove_members(Draft& draft);    // members.cc
+void admit_members(Draft& draft);     // members.cc
+void place_copies(Draft& draft);      // placement.cc
+void retire_replaced(Draft& draft);   // chains.cc
+
+// Takes a member out of every dormant layer. A layer left with no holder is lost.
+void void_layers(Draft& draft, MemberIndex member);
+
+}  // namespace leasehold::control

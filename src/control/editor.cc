@@ -1,0 +1,156 @@
+#include "control/editor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace leasehold::control {
+namespace {
+
+constexpr size_t kMaxOrdersPerEdit = 32;  // etcd allows 128 operations in a transaction.
+// Every node reads every edit, so routine ones are spaced in proportion to the cluster's size.
+constexpr Duration kEditGapPerMember = 2ms;
+
+template <typename T>
+std::vector<T> decode_all(const std::vector<Entry>& entries) {
+  std::vector<T> records;
+  for (const Entry& entry : entries) {
+    if (T record; wire::decode(entry.value, record)) records.push_back(std::move(record));
+  }
+  return records;
+}
+
+bool is_carried_out(const Entry& entry, const PartitionMap& map, const Situation& situation) {
+  Order order;
+  if (!wire::decode(entry.value, order) || order.verb != Verb::kForget) return true;
+  return !map.find(order.node) ||
+         std::any_of(situation.nodes.begin(), situation.nodes.end(), [&](const Presence& node) {
+           return node.member.id == order.node && !node.stopped;
+         });
+}
+
+// Whether writes are waiting for a member to be dropped.
+bool is_failing_over(const PartitionMap& map) {
+  return std::any_of(map.partitions.begin(), map.partitions.end(), [&](const Partition& partition) {
+    return std::any_of(partition.chain.begin(), partition.chain.end(),
+                       [&](const Copy& copy) { return !map.members[copy.member].up; });
+  });
+}
+
+}  // namespace
+
+Editor::Standing Editor::standing_of(const Member& node) const {
+  const PartitionMap& map = *context_.map;
+  Standing standing = spokesman(map) == nullptr ? Standing::kSuccessor : Standing::kOutsider;
+  for (const Member& member : map.members) {
+    if (!member.up) continue;
+    if (member.id == node.id && member.incarnation == node.incarnation) return Standing::kMember;
+    if (member.id == node.id || member.address == node.address) standing = Standing::kSuccessor;
+  }
+  return standing;
+}
+
+void Editor::observe(const Reading& reading) {
+  wake_ = kNever;
+  if (attempt_ &&
+      (attempt_->epoch != context_.map->epoch || attempt_->seat != reading.seat.revision)) {
+    attempt_.reset();
+  }
+  holder_.emplace();
+  if (!wire::decode(reading.seat.value, *holder_)) holder_.reset();
+  if (holder_ != context_.self) {
+    seat_.reset();
+  } else if (!seat_ || seat_->revision != reading.seat.revision) {
+    seat_ = {reading.seat.revision, context_.now()};
+    timers_ = {};
+    spdlog::info("this node now edits the cluster's map");
+  }
+}
+
+bool Editor::should_campaign() const {
+  const Member& self = context_.self;
+  return !holder_ || standing_of(self) > standing_of(*holder_) ||
+         (holder_->id == self.id && holder_->boots < self.boots);
+}
+
+void Editor::act(const Reading& reading, LeaseId lease, Duration registered_for) {
+  if (!seated()) {
+    if (!should_campaign() || !sending_.start(context_.now())) return;
+    return send({.guards = {{.key = context_.keys.seat(), .revision = reading.seat.revision}},
+                 .writes = {{context_.keys.seat(), wire::encode(context_.self), lease}}});
+  }
+  if (!reading.complete) return look_again_();
+  const Situation situation{decode_all<Presence>(reading.nodes), decode_all<Order>(reading.orders),
+                            registered_for};
+  if (may_edit(situation)) edit(reading, situation);
+}
+
+bool Editor::may_edit(const Situation& situation) {
+  if (standing_of(context_.self) != Standing::kOutsider) return true;
+  LH_PROBE("control.outsider_seated");
+  const std::vector<Member>& members = context_.map->members;
+  const auto down_or_forgotten = [&](const Member& member) {
+    return !member.up ||
+           std::any_of(situation.orders.begin(), situation.orders.end(), [&](const Order& order) {
+             return order.node == member.id && order.verb == Verb::kForget;
+           });
+  };
+  return context_.now() - seat_->since >= kOutsiderWait ||
+         std::all_of(members.begin(), members.end(), down_or_forgotten);
+}
+
+void Editor::edit(const Reading& reading, const Situation& situation) {
+  const Time now = context_.now();
+  const PartitionMap blank{.cluster = context_.self.incarnation | 1, .copies = context_.copies};
+  const PartitionMap& map = context_.map->epoch == 0 ? blank : *context_.map;
+  timers_.begin_round(now);
+  PartitionMap next = plan(map, situation, timers_);
+  next.author = context_.self.id;
+  const bool urgent = next.epoch == 0 || is_failing_over(map) || is_failing_over(next);
+  if (urgent) wake_ = now + kRetryPeriod / 2;
+  if (next.epoch == 0) return;
+
+  std::vector<Entry> finished;
+  for (const Entry& order : reading.orders) {
+    if (finished.size() < kMaxOrdersPerEdit && is_carried_out(order, next, situation)) {
+      finished.push_back(order);
+    }
+  }
+  // An edit that changes nothing still settles an earlier attempt, or gives the map a spokesman.
+  const bool restores_vouching =
+      attempt_ || (spokesman(map) == nullptr && spokesman(next) != nullptr);
+  if (!differ(map, next) && finished.empty() && !restores_vouching) return;
+  const Time due = last_edit_ + kEditGapPerMember * static_cast<int64_t>(map.members.size());
+  if (!urgent && now < due) {
+    wake_ = due;
+    return;
+  }
+  if (!sending_.start(now)) return;
+
+  Transaction transaction = store_map(context_.keys, map, reading.log_bytes, next);
+  transaction.guards = {{.key = context_.keys.head(), .revision = reading.head.revision},
+                        reading.seat};
+  for (const Entry& order : finished) {
+    transaction.guards.push_back(order);
+    transaction.erases.push_back({order.key});
+  }
+  attempt_ = {map.epoch, seat_->revision};
+  last_edit_ = now;
+  send(std::move(transaction));
+}
+
+void Editor::send(Transaction transaction) {
+  context_.etcd.transact(std::move(transaction), [this](const Result<Outcome>& outcome) {
+    sending_.finish(context_.now() + (outcome.ok() ? 0s : kRetryPeriod));
+    if (outcome.ok()) return look_again_();
+    spdlog::warn("cannot write to etcd: {}", outcome.error().message);
+  });
+}
+
+void Editor::resign(Transaction& transaction) const {
+  if (!seated()) return;
+  transaction.guards.push_back({.key = context_.keys.seat(), .revision = seat_->revision});
+  transaction.erases.push_back({context_.keys.seat()});
+}
+
+}  // namespace leasehold::control

@@ -1,0 +1,73 @@
+// Competes for the editor's seat and, while it holds it, stores the planner's maps. Each edit is a
+// compare-and-swap on both the map and the seat, so a deposed editor changes nothing.
+//
+// Vouching (freshness.h) needs the next edit to come from a member whose word would be missed: one
+// that is up, or a later process at its id or address. Anyone else is an outsider. Members take the
+// seat from an outsider, which edits only once all vouching must have ended.
+#pragma once
+
+#include <optional>
+
+#include "control/context.h"
+#include "control/planner.h"
+
+namespace leasehold::control {
+
+// One linearizable read of etcd. An absent key has revision 0.
+struct Reading {
+  Entry head;
+  uint64_t log_bytes = 0;
+  Entry seat;
+  bool complete = false;  // Whether the following were read too.
+  std::vector<Entry> nodes;
+  std::vector<Entry> orders;
+};
+
+class Editor {
+ public:
+  // `look_again` asks for a new reading soon.
+  Editor(Context& context, std::function<void()> look_again)
+      : context_(context), look_again_(std::move(look_again)) {}
+
+  // Takes note of a reading whose map has been adopted. Readings must come in order.
+  void observe(const Reading& reading);
+  // Acts on the same reading. Only for a node that is registered.
+  void act(const Reading& reading, LeaseId lease, Duration registered_for);
+
+  bool seated() const { return seat_.has_value(); }
+  bool outsider_seated() const { return holder_ && standing_of(*holder_) == Standing::kOutsider; }
+  bool may_have_edited() const { return attempt_.has_value(); }
+  // Adds what it takes to give up the seat.
+  void resign(Transaction& transaction) const;
+  // When a reading is needed for an edit that was put off.
+  Time wake_time() const { return wake_; }
+
+ private:
+  enum class Standing : uint8_t { kOutsider, kSuccessor, kMember };
+  struct Seat {
+    Revision revision = 0;
+    Time since;
+  };
+  struct Attempt {
+    uint32_t epoch = 0;
+    Revision seat = 0;
+  };
+
+  Standing standing_of(const Member& node) const;
+  bool should_campaign() const;
+  bool may_edit(const Situation& situation);
+  void edit(const Reading& reading, const Situation& situation);
+  void send(Transaction transaction);
+
+  Context& context_;
+  std::function<void()> look_again_;
+  std::optional<Member> holder_;
+  std::optional<Seat> seat_;
+  std::optional<Attempt> attempt_;
+  Timers timers_;
+  Pacer sending_;
+  Time last_edit_{0};
+  Time wake_ = kNever;
+};
+
+}  // namespace leasehold::control

@@ -1,0 +1,75 @@
+// What the control logic asks of the outside world. Each callback runs exactly once, later, on the
+// thread that drives the Controller, unless that is destroyed first. An error leaves the outcome
+// unknown: the request may have taken effect, or may yet.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "leasehold/result.h"
+#include "leasehold/types.h"
+
+namespace leasehold::control {
+
+template <typename T = std::monostate>
+using Callback = std::function<void(Result<T>)>;
+
+using Revision = int64_t;
+using LeaseId = int64_t;
+
+// The keys from `first` up to but not including `end`, or just `first` if `end` is empty.
+struct KeyRange {
+  std::string first;
+  std::string end;
+};
+
+inline KeyRange with_prefix(const std::string& prefix) {
+  KeyRange range{prefix, prefix};
+  ++range.end.back();
+  return range;
+}
+
+struct Entry {
+  std::string key;
+  std::string value;
+  LeaseId lease = 0;
+  Revision revision = 0;  // Of its last change. 0 stands for an absent key.
+};
+
+// Linearizable. If every guard's key is at that guard's revision, it erases, writes, then reads.
+struct Transaction {
+  std::vector<Entry> guards;
+  std::vector<KeyRange> erases;
+  std::vector<Entry> writes;
+  std::vector<KeyRange> reads;
+};
+
+struct Outcome {
+  bool applied = false;
+  Revision revision = 0;
+  std::vector<std::vector<Entry>> reads;  // If applied, one list for each range, in key order.
+};
+
+// The errors kUnauthorized and kInvalidArgument mean that the node is set up wrongly.
+class Etcd {
+ public:
+  virtual ~Etcd() = default;
+
+  virtual void grant(Duration ttl, Callback<LeaseId> done) = 0;
+  // False if the lease has ended.
+  virtual void keep_alive(LeaseId lease, Callback<bool> done) = 0;
+  virtual void transact(Transaction transaction, Callback<Outcome> done) = 0;
+  // Replaces the previous watch. It is only a hint: calls of `changed` may be lost or needless.
+  virtual void watch(KeyRange range, std::function<void()> changed) = 0;
+};
+
+class Peers {
+ public:
+  virtual ~Peers() = default;
+
+  // Delivers `json` to Controller::handle at `address`, and fails after kPeerTimeout.
+  virtual void call(const std::string& address, std::string json, Callback<std::string> done) = 0;
+};
+
+}  // namespace leasehold::control

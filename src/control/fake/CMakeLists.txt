@@ -1,0 +1,1 @@
+leasehold_library(control_fake USES leasehold_control)

@@ -1,0 +1,137 @@
+#include "control/fake/fake_etcd.h"
+
+#include "base/error.h"
+
+namespace leasehold::control {
+namespace {
+
+std::string end_of(const KeyRange& range) {
+  return range.end.empty() ? range.first + '\0' : range.end;
+}
+
+}  // namespace
+
+LeaseId FakeEtcd::grant(Duration ttl) {
+  leases_[++last_lease_] = {ttl, clock_.now() + ttl};
+  return last_lease_;
+}
+
+bool FakeEtcd::keep_alive(LeaseId lease) {
+  const auto found = leases_.find(lease);
+  if (found == leases_.end() || found->second.end <= clock_.now()) return false;
+  found->second.end = clock_.now() + found->second.ttl;
+  return true;
+}
+
+std::vector<Entry> FakeEtcd::read(const KeyRange& range) const {
+  std::vector<Entry> found;
+  const auto end = entries_.lower_bound(end_of(range));
+  for (auto each = entries_.lower_bound(range.first); each != end; ++each) {
+    found.push_back(each->second);
+  }
+  return found;
+}
+
+Result<Outcome> FakeEtcd::transact(const Transaction& transaction) {
+  for (const Entry& guard : transaction.guards) {
+    const auto found = entries_.find(guard.key);
+    if (guard.revision != (found == entries_.end() ? 0 : found->second.revision)) {
+      return Outcome{.revision = revision_};
+    }
+  }
+  for (const Entry& write : transaction.writes) {
+    if (write.lease != 0 && !leases_.contains(write.lease)) {
+      return fail(Errc::kUnavailable, "requested lease not found");
+    }
+  }
+  if (!transaction.erases.empty() || !transaction.writes.empty()) ++revision_;
+  for (const KeyRange& range : transaction.erases) {
+    for (const Entry& entry : read(range)) {
+      entries_.erase(entry.key);
+      notify(entry.key);
+    }
+  }
+  for (const Entry& write : transaction.writes) {
+    entries_[write.key] = {write.key, write.value, write.lease, revision_};
+    bytes_written_ += write.key.size() + write.value.size();
+    notify(write.key);
+  }
+  Outcome outcome{.applied = true, .revision = revision_};
+  for (const KeyRange& range : transaction.reads) outcome.reads.push_back(read(range));
+  return outcome;
+}
+
+void FakeEtcd::expire_leases() {
+  revoke_if([this](const Lease& lease) { return lease.end <= clock_.now(); });
+}
+
+void FakeEtcd::refresh_leases() {
+  for (auto& [id, lease] : leases_) lease.end = clock_.now() + lease.ttl + 1s;
+}
+
+void FakeEtcd::revoke_leases() {
+  revoke_if([](const Lease&) { return true; });
+}
+
+void FakeEtcd::wipe() {
+  entries_.clear();
+  leases_.clear();
+  revision_ = 1;
+}
+
+void FakeEtcd::revoke_if(const std::function<bool(const Lease&)>& condition) {
+  if (std::erase_if(leases_, [&](const auto& lease) { return condition(lease.second); }) == 0) {
+    return;
+  }
+  ++revision_;
+  std::erase_if(entries_, [this](const auto& entry) {
+    const bool ended = entry.second.lease != 0 && !leases_.contains(entry.second.lease);
+    if (ended) notify(entry.first);
+    return ended;
+  });
+}
+
+void FakeEtcd::notify(const std::string& key) {
+  std::erase_if(watches_, [&](const std::weak_ptr<Watch>& each) {
+    const std::shared_ptr<Watch> watch = each.lock();
+    if (watch && key >= watch->range.first && key < end_of(watch->range)) watch->changed();
+    return !watch;
+  });
+}
+
+template <typename T>
+void FakeLink::exchange(std::function<Result<T>(FakeEtcd&)> serve, Callback<T> done) {
+  done = first_only(std::move(done));
+  wiring_.at_node(wiring_.timeout, [done] { done(fail(Errc::kUnavailable, "timed out")); });
+  const std::optional<Duration> out = wiring_.travel_time();
+  if (!out) return;
+  wiring_.at_etcd(*out, [server = &server_, wiring = wiring_, serve = std::move(serve), done] {
+    Result<T> result = serve(*server);
+    const std::optional<Duration> back = wiring.travel_time();
+    if (back) wiring.at_node(*back, [done, result = std::move(result)] { done(result); });
+  });
+}
+
+void FakeLink::grant(Duration ttl, Callback<LeaseId> done) {
+  exchange<LeaseId>([ttl](FakeEtcd& server) { return server.grant(ttl); }, std::move(done));
+}
+
+void FakeLink::keep_alive(LeaseId lease, Callback<bool> done) {
+  exchange<bool>([lease](FakeEtcd& server) { return server.keep_alive(lease); }, std::move(done));
+}
+
+void FakeLink::transact(Transaction transaction, Callback<Outcome> done) {
+  exchange<Outcome>([transaction = std::move(transaction)](
+                        FakeEtcd& server) { return server.transact(transaction); },
+                    std::move(done));
+}
+
+void FakeLink::watch(KeyRange range, std::function<void()> changed) {
+  auto ring = [wiring = wiring_, changed = std::move(changed)] {
+    if (const auto delay = wiring.travel_time()) wiring.at_node(*delay, changed);
+  };
+  watch_ = std::make_shared<FakeEtcd::Watch>(FakeEtcd::Watch{std::move(range), std::move(ring)});
+  server_.add_watch(watch_);
+}
+
+}  // namespace leasehold::control

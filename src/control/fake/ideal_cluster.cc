@@ -1,0 +1,130 @@
+#include "control/fake/ideal_cluster.h"
+
+#include "base/check.h"
+#include "base/error.h"
+#include "control/fake/map_rules.h"
+
+namespace leasehold::control {
+namespace {
+
+constexpr int kMaxSteps = 2000;
+constexpr int kStillSteps = 15;
+
+bool joining(const Copy& copy) { return copy.state == CopyState::kJoining; }
+
+}  // namespace
+
+Report finished_work(const PartitionMap& map, NodeId id) {
+  Report report;
+  const auto self = map.find(id);
+  for (PartitionId p = 0; self && p < kPartitions; ++p) {
+    const Partition& partition = map.partitions[p];
+    const std::vector<Copy>& chain = partition.chain;
+    if (chain.empty()) continue;
+    const auto joiner = std::find_if(chain.begin(), chain.end(), joining);
+    if (joiner != chain.end() && std::prev(joiner)->member == self) {
+      report.filled.push_back({p, partition.term});
+    }
+    if (!partition.dormant.empty() && partition.dormant[0][0].member == self) {
+      report.restored.push_back({p, partition.term});
+    }
+  }
+  return report;
+}
+
+NodeId IdealCluster::add(uint64_t memory, std::string host) {
+  const NodeId id = nodes_.size() + 1;
+  if (host.empty()) host = fmt::format("cache-{:03}.example.internal", id);
+  nodes_.push_back(
+      {.member = {id, id << 32, 1, fmt::format("{}:{}", host, 7400 + id), host, memory},
+       .copies = map_.copies});
+  running_.insert(id);
+  return id;
+}
+
+void IdealCluster::restart(NodeId id) {
+  ++node(id).member.incarnation;
+  ++node(id).member.boots;
+  running_.insert(id);
+}
+
+Presence IdealCluster::obey(Presence node) const {
+  const auto self = map_.find(node.member.id);
+  if (!self || deaf.contains(node.member.id)) return node;
+  node.adopted = map_.epoch;
+  const Report work = finished_work(map_, node.member.id);
+  node.report.restored = work.restored;
+  for (const PartitionTerm& fill : work.filled) {
+    const std::vector<Copy>& chain = map_.partitions[fill.partition].chain;
+    const NodeId receiver =
+        map_.members[std::find_if(chain.begin(), chain.end(), joining)->member].id;
+    if (!running_.contains(receiver) || deaf.contains(receiver)) continue;
+    (full.contains(receiver) ? node.report.no_room : node.report.filled).push_back(fill);
+  }
+  for (PartitionId p = 0; p < kPartitions; ++p) {
+    for (const Copy& copy : map_.partitions[p].chain) {
+      if (copy.member != self || copy.state != CopyState::kLeaving) continue;
+      node.leaving.push_back({p, map_.partitions[p].term});
+    }
+  }
+  return node;
+}
+
+bool IdealCluster::step(Duration elapsed) {
+  Situation situation{.orders = orders_, .registered_for = 1h};
+  for (const NodeId id : running_) situation.nodes.push_back(obey(node(id)));
+  timers_.begin_round(now_);
+  now_ += elapsed;
+  const Time began = boot_time();
+  PartitionMap next = plan(map_, situation, timers_);
+  costs_.longest_plan = std::max(costs_.longest_plan, boot_time() - began);
+  std::erase_if(orders_, [&](const Order& order) {
+    return order.verb != Verb::kForget || !next.find(order.node);
+  });
+  if (!differ(map_, next)) return false;
+  const Result<> lawful = check_step(map_, next);
+  if (!lawful.ok()) invariant_failed(lawful.error().message.c_str(), __FILE__, __LINE__);
+  count_costs(next);
+  map_ = std::move(next);
+  return true;
+}
+
+void IdealCluster::count_costs(const PartitionMap& next) {
+  ++costs_.edits;
+  const Transaction stored = store_map(Keys("default"), map_, log_bytes_, next);
+  for (const Entry& write : stored.writes) costs_.bytes += write.key.size() + write.value.size();
+  Head head;
+  LH_CHECK(wire::decode(stored.writes[0].value, head));
+  log_bytes_ = head.log_bytes;
+
+  std::vector<uint64_t> joiners(next.members.size());
+  for (PartitionId p = 0; p < kPartitions; ++p) {
+    for (const Copy& copy : next.partitions[p].chain) {
+      if (!joining(copy)) continue;
+      costs_.most_joiners = std::max(costs_.most_joiners, ++joiners[copy.member]);
+      costs_.recruits += copy.since > map_.partitions[p].term ? 1 : 0;
+    }
+  }
+}
+
+IdealCluster::Costs IdealCluster::settle() {
+  costs_ = {};
+  for (int steps = 0, still = 0; still < kStillSteps; ++steps) {
+    LH_CHECK(steps < kMaxSteps);
+    still = step() ? 0 : still + 1;
+  }
+  return costs_;
+}
+
+std::vector<int> IdealCluster::loads(bool heads_only) const {
+  std::vector<int> counts(map_.members.size());
+  for (const Partition& partition : map_.partitions) {
+    for (const Copy& copy : partition.chain) {
+      ++counts[copy.member];
+      if (heads_only) break;
+    }
+  }
+  return counts;
+}
+
+}  // namespace leasehold::control

@@ -1,0 +1,122 @@
+#include "control/fake/map_rules.h"
+
+#include <set>
+
+#include "base/error.h"
+
+namespace leasehold::control {
+namespace {
+
+// A copy, named so that it can be found in another map.
+struct Place {
+  size_t layer;  // 0 for the chain.
+  NodeId id;
+  uint64_t incarnation;
+  Term since;
+  bool joining;
+  bool operator==(const Place&) const = default;
+};
+
+std::vector<Place> places_of(const PartitionMap& map, PartitionId id) {
+  const Partition& partition = map.partitions[id];
+  std::vector<Place> places;
+  for (size_t layer = 0; layer <= partition.dormant.size(); ++layer) {
+    for (const Copy& copy : layer == 0 ? partition.chain : partition.dormant[layer - 1]) {
+      const Member& member = map.members[copy.member];
+      places.push_back(
+          {layer, member.id, member.incarnation, copy.since, copy.state == CopyState::kJoining});
+    }
+  }
+  return places;
+}
+
+const char* fault_in(const Partition& partition, const std::vector<Place>& places) {
+  std::set<NodeId> seen;
+  for (const Place& place : places) {
+    if (!seen.insert(place.id).second) return "a member holds it twice";
+    if (place.since == 0 || place.since > partition.term) return "a copy's `since` is impossible";
+    if (place.layer > 0 && place.joining) return "a layer has a joiner";
+  }
+  const auto in_sync = [](const Copy& copy) { return copy.state != CopyState::kJoining; };
+  const std::vector<Copy>& chain = partition.chain;
+  if (!chain.empty() && !in_sync(chain[0])) return "its head is joining";
+  if (!std::is_partitioned(chain.begin(), chain.end(), in_sync)) return "a joiner is not last";
+  const auto empty = [](const Layer& layer) { return layer.empty(); };
+  if (std::any_of(partition.dormant.begin(), partition.dormant.end(), empty)) {
+    return "a layer has no holder";
+  }
+  return nullptr;
+}
+
+const char* fault_in_arrivals(const std::vector<Place>& before, const std::vector<Place>& after,
+                              Term term) {
+  auto next_survivor = before.begin();
+  bool recruited = false;
+  for (const Place& place : after) {
+    if (place.layer > 0) break;
+    if (place.since == term) {
+      recruited = true;
+      if (!place.joining && after[0].since != term) return "a recruit is in sync at once";
+      continue;
+    }
+    next_survivor = std::find_if(next_survivor, before.end(), [&](const Place& old) {
+      return old.id == place.id && old.since == place.since;
+    });
+    if (next_survivor == before.end() || recruited) return "survivors did not keep their order";
+    if (next_survivor->layer > 0 && &place != after.data()) return "a revived copy is not the head";
+    if (next_survivor->layer == 0 && next_survivor->incarnation != place.incarnation) {
+      return "a restarted node stayed in the chain";
+    }
+  }
+  return nullptr;
+}
+
+const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
+  const Partition& partition = to.partitions[id];
+  const std::vector<Place> after = places_of(to, id);
+  if (const char* fault = fault_in(partition, after)) return fault;
+  if (from.partitions.empty()) return nullptr;
+  const std::vector<Place> before = places_of(from, id);
+  const Partition& old = from.partitions[id];
+  if (partition.term == old.term) return before == after ? nullptr : "it changed within a term";
+  if (partition.term != old.term + 1) return "its term did not rise by one";
+  for (size_t i = 0; i < old.chain.size(); ++i) {
+    const bool stays = std::any_of(after.begin(), after.end(), [&](const Place& place) {
+      return place.layer == 0 && place.id == before[i].id && place.since == before[i].since;
+    });
+    if (!stays && old.chain[i].state == CopyState::kInSync &&
+        from.members[old.chain[i].member].up) {
+      return "a copy that was answering reads left the chain";
+    }
+  }
+  return fault_in_arrivals(before, after, partition.term);
+}
+
+}  // namespace
+
+Result<> check_step(const PartitionMap& from, const PartitionMap& to) {
+  if (!well_formed(to) || to.epoch != from.epoch + 1) {
+    return fail(Errc::kInvalidArgument, "epoch {} is malformed", to.epoch);
+  }
+  const bool same_members = from.members == to.members;
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (same_members && from.partitions[id] == to.partitions[id]) continue;
+    if (const char* fault = fault_in_step(from, to, id)) {
+      return fail(Errc::kInvalidArgument, "epoch {}, partition {}: {}", to.epoch, id, fault);
+    }
+  }
+  return {};
+}
+
+bool is_whole(const PartitionMap& map) {
+  const auto whole = [&](const Partition& partition) {
+    return partition.dormant.empty() && partition.chain.size() == map.copies &&
+           std::all_of(partition.chain.begin(), partition.chain.end(), [&](const Copy& copy) {
+             return copy.state == CopyState::kInSync && map.members[copy.member].up;
+           });
+  };
+  return !map.partitions.empty() &&
+         std::all_of(map.partitions.begin(), map.partitions.end(), whole);
+}
+
+}  // namespace leasehold::control

@@ -1,0 +1,15 @@
+// What the data plane relies on in a map, and between one map and the next. It is written from
+// partition_map.h and shares nothing with the planner.
+#pragma once
+
+#include "leasehold/result.h"
+#include "wire/partition_map.h"
+
+namespace leasehold::control {
+
+Result<> check_step(const PartitionMap& from, const PartitionMap& to);
+
+// Whether every partition has exactly `copies` in-sync copies, all up, and no dormant layer.
+bool is_whole(const PartitionMap& map);
+
+}  // namespace leasehold::control

@@ -1,0 +1,57 @@
+// Prints what the planner does with simulated clusters: balance, movement, and the cost of the map.
+#include <fmt/core.h>
+
+#include <numeric>
+
+#include "base/units.h"
+#include "control/fake/ideal_cluster.h"
+
+namespace leasehold::control {
+namespace {
+
+// How far the highest count is above the mean of the members that take copies, in percent.
+double overshoot(const IdealCluster& cluster, bool heads_only) {
+  const std::vector<int> counts = cluster.loads(heads_only);
+  const std::vector<Member>& members = cluster.map().members;
+  const auto takers = std::count_if(members.begin(), members.end(),
+                                    [](const Member& each) { return each.up && !each.draining; });
+  const double mean =
+      std::accumulate(counts.begin(), counts.end(), 0.0) / static_cast<double>(takers);
+  return 100 * (*std::max_element(counts.begin(), counts.end()) / mean - 1);
+}
+
+void settle_and_print(IdealCluster& cluster, const char* event, double least_moves) {
+  const IdealCluster::Costs costs = cluster.settle();
+  fmt::print("| {} | {} | {:.1f}% | {:.1f}% | {} | {:.1f} | {} | {} | {:.1f} ms |\n",
+             cluster.map().members.size(), event, overshoot(cluster, false),
+             overshoot(cluster, true), costs.recruits, least_moves, costs.edits,
+             format_size(costs.bytes),
+             std::chrono::duration<double, std::milli>(costs.longest_plan).count());
+}
+
+void print_figures(int nodes) {
+  IdealCluster cluster(2);
+  for (int i = 0; i < nodes; ++i) cluster.add();
+  settle_and_print(cluster, "first map", 0);
+  cluster.add();
+  settle_and_print(cluster, "join", 2.0 * kPartitions / (nodes + 1));
+  cluster.kill(1);
+  settle_and_print(cluster, "loss", cluster.load(1));
+  cluster.order(2, Verb::kDrain);
+  settle_and_print(cluster, "drain", cluster.load(2));
+  cluster.restart(3);
+  settle_and_print(cluster, "restart", cluster.load(3));
+  fmt::print(stderr, "clients get a map of {} at {} nodes\n",
+             format_size(wire::encode(cluster.map()).size()), nodes);
+}
+
+}  // namespace
+}  // namespace leasehold::control
+
+int main() {
+  fmt::print(
+      "| Members | Event | Fullest over mean | Most heads over mean | Copies moved | Least "
+      "possible "
+      "| Edits | Map bytes written | Longest plan |\n|---|---|---|---|---|---|---|---|---|\n");
+  for (const int nodes : {6, 60, 600}) leasehold::control::print_figures(nodes);
+}

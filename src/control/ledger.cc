@@ -1,0 +1,82 @@
+#include "control/ledger.h"
+
+#include <cmath>
+
+namespace leasehold::control {
+namespace {
+
+// A member has an eighth of a mean share in flight at most, so a join takes about eight rounds.
+int move_limit(const PartitionMap& map, const Shares& shares) {
+  const size_t mean = size_t{kPartitions} * map.copies / std::max<size_t>(shares.takers, 1);
+  return std::max(4, static_cast<int>(mean / 8));
+}
+
+}  // namespace
+
+Ledger::Ledger(Draft& draft)
+    : draft_(draft),
+      shares_(shares_of(draft.map)),
+      tallies_(draft.map.members.size()),
+      move_limit_(move_limit(draft.map, shares_)),
+      random_(draft.map.cluster + draft.map.epoch) {
+  for (const Partition& partition : draft.map.partitions) count(partition.chain, 1);
+}
+
+void Ledger::count(const std::vector<Copy>& chain, int sign) {
+  bool head = true;
+  for (const Copy& copy : chain) {
+    Tally& tally = tallies_[copy.member];
+    (copy.replaced ? tally.outgoing : tally.load) += sign;
+    if (is_joining(copy)) tally.incoming += sign;
+    if (!copy.replaced && std::exchange(head, false)) tally.heads += sign;
+  }
+}
+
+void Ledger::change(PartitionId id, absl::FunctionRef<void(std::vector<Copy>&)> edit) {
+  std::vector<Copy>& chain = draft_.map.partitions[id].chain;
+  count(chain, -1);
+  edit(chain);
+  count(chain, 1);
+}
+
+void Ledger::append(PartitionId id, MemberIndex member, CopyState state) {
+  change(id, [&](auto& chain) { chain.push_back({member, state, draft_.new_term(id)}); });
+}
+
+bool Ledger::crowds_host(PartitionId id, MemberIndex member,
+                         std::optional<MemberIndex> without) const {
+  const std::vector<Copy>& chain = draft_.map.partitions[id].chain;
+  const size_t neighbours = std::count_if(chain.begin(), chain.end(), [&](const Copy& copy) {
+    return !copy.replaced && copy.member != without &&
+           shares_.host[copy.member] == shares_.host[member];
+  });
+  return neighbours >= shares_.per_host;
+}
+
+bool Ledger::fits(PartitionId id, MemberIndex member, Fit fit,
+                  std::optional<MemberIndex> donor) const {
+  return takes_copies(member) && !holds(draft_.map.partitions[id], member) &&
+         (fit >= Fit::kEvenIfFull || !draft_.map.members[member].full) &&
+         (fit >= Fit::kEvenOnSameHost || !crowds_host(id, member, donor));
+}
+
+std::optional<MemberIndex> Ledger::pick(PartitionId id, Fit fit, std::optional<MemberIndex> donor) {
+  std::optional<MemberIndex> drawn;
+  std::optional<MemberIndex> emptiest;
+  const auto fullness = [&](MemberIndex member) {
+    return (tallies_[member].load + 1) / shares_.target[member];
+  };
+  size_t lots = 0;
+  for (size_t i = 0; i < tallies_.size(); ++i) {
+    const auto member = static_cast<MemberIndex>(i);
+    if (!fits(id, member, fit, donor)) continue;
+    if (!emptiest || fullness(member) < fullness(*emptiest)) emptiest = member;
+    if (excess(member) > -1) continue;
+    const auto shortfall = static_cast<size_t>(-excess(member));
+    lots += shortfall;
+    if (draw(lots) < shortfall) drawn = member;
+  }
+  return drawn ? drawn : emptiest;
+}
+
+}  // namespace leasehold::control

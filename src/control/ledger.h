@@ -1,0 +1,62 @@
+// Counts what each member will hold once the moves in flight are done, and chooses where copies go.
+// Every change to a chain during placement passes through `change`, which keeps the counts true.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <random>
+
+#include "control/draft.h"
+#include "control/shares.h"
+
+namespace leasehold::control {
+
+class Ledger {
+ public:
+  explicit Ledger(Draft& draft);
+
+  // How particular to be about a receiver. Each level gives up one wish of the level before.
+  enum class Fit : uint8_t { kGood, kEvenIfFull, kEvenOnSameHost };
+
+  // Whether `member` could take a copy of the partition, in place of `donor`'s if that is given.
+  bool fits(PartitionId id, MemberIndex member, Fit fit, std::optional<MemberIndex> donor) const;
+  // A member that fits. Those short of their share are drawn by lot, which spreads each member's
+  // partners, and so the work of repairing it, over the whole cluster.
+  std::optional<MemberIndex> pick(PartitionId id, Fit fit, std::optional<MemberIndex> donor = {});
+
+  void change(PartitionId id, absl::FunctionRef<void(std::vector<Copy>& chain)> edit);
+  void append(PartitionId id, MemberIndex member, CopyState state);
+
+  bool takes_copies(MemberIndex member) const { return shares_.target[member] > 0; }
+  // Whether the other staying copies already use up the allowance of that member's host.
+  bool crowds_host(PartitionId id, MemberIndex member, std::optional<MemberIndex> without) const;
+  double excess(MemberIndex member) const { return tallies_[member].load - shares_.target[member]; }
+  double head_excess(MemberIndex member) const {
+    return tallies_[member].heads - shares_.target[member] / draft_.map.copies;
+  }
+  bool can_receive(MemberIndex member) const { return tallies_[member].incoming < move_limit_; }
+  bool can_give(MemberIndex member) const { return tallies_[member].outgoing < move_limit_; }
+  size_t draw(size_t bound) { return random_() % bound; }
+
+ private:
+  struct Tally {
+    int load = 0;
+    int heads = 0;
+    int incoming = 0;
+    int outgoing = 0;
+  };
+
+  void count(const std::vector<Copy>& chain, int sign);
+
+  Draft& draft_;
+  Shares shares_;
+  std::vector<Tally> tallies_;
+  int move_limit_;
+  std::mt19937_64 random_;
+};
+
+// Starts moves: off draining members and crowded hosts, then from fuller members to emptier ones.
+void start_moves(Draft& draft, Ledger& ledger);  // moves.cc
+
+}  // namespace leasehold::control

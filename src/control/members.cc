@@ -1,0 +1,206 @@
+// Who is in the cluster, and who is up. A member takes a new incarnation, or leaves the list, only
+// once it is in no chain, so a copy in a chain always belongs to the process that the map names.
+#include <set>
+
+#include "base/probe.h"
+#include "control/draft.h"
+
+namespace leasehold::control {
+namespace {
+
+void set_up(Draft& draft, Member& member, bool up) {
+  member.up = up;
+  member.changed = draft.map.epoch;
+}
+
+size_t count_up(const PartitionMap& map) {
+  return std::count_if(map.members.begin(), map.members.end(),
+                       [](const Member& member) { return member.up; });
+}
+
+struct Holdings {
+  bool in_chain = false;
+  bool in_layer = false;
+};
+
+std::vector<Holdings> holdings_of(const PartitionMap& map) {
+  std::vector<Holdings> holdings(map.members.size());
+  for (const Partition& partition : map.partitions) {
+    for (const Copy& copy : partition.chain) holdings[copy.member].in_chain = true;
+    for (const Layer& layer : partition.dormant) {
+      for (const Copy& copy : layer) holdings[copy.member].in_layer = true;
+    }
+  }
+  return holdings;
+}
+
+// Takes out the member with most complaints by or about it, preferring the accused.
+void shun_worst(Draft& draft) {
+  struct Score {
+    int involved = 0;
+    int accused = 0;
+    bool overdue = false;
+  };
+  PartitionMap& map = draft.map;
+  std::map<MemberIndex, Score> scores;
+  for (size_t from = 0; from < map.members.size(); ++from) {
+    const Presence* node = draft.presence(map.members[from]);
+    if (node == nullptr || !map.members[from].up) continue;
+    for (const NodeId id : node->report.unreachable) {
+      const auto about = map.find(id);
+      if (!about || !map.members[*about].up) continue;
+      const Duration age = draft.timers.age(Timers::Kind::kComplaint, node->member.id, id);
+      for (Score* score : {&scores[from], &scores[*about]}) {
+        ++score->involved;
+        score->overdue |= age >= kComplaintWait;
+      }
+      ++scores[*about].accused;
+    }
+  }
+  const auto worst = std::max_element(scores.begin(), scores.end(), [](auto& a, auto& b) {
+    return std::pair(a.second.involved, a.second.accused) <
+           std::pair(b.second.involved, b.second.accused);
+  });
+  // With no node to spare, shunning one would not let writes go on.
+  if (worst == scores.end() || !worst->second.overdue || count_up(map) <= map.copies) return;
+  LH_PROBE("control.shunned");
+  Member& member = map.members[worst->first];
+  set_up(draft, member, false);
+  member.shunned = true;
+  count_failure(member.shuns);
+}
+
+void update_notes(Draft& draft, Member& member) {
+  for (const Order& order : draft.situation.orders) {
+    if (order.node == member.id && order.verb != Verb::kForget) {
+      member.draining = order.verb == Verb::kDrain;
+    }
+  }
+  if (draft.time_in_state(member) >= kShunMemory && member.up) member.shuns = 0;
+  if (member.full && draft.timers.age(Timers::Kind::kFull, member.id, member.refusals) >=
+                         back_off(kFirstFullWait, member.refusals)) {
+    member.full = false;
+  }
+}
+
+// Whether the member's data is gone for good: an operator says so, or it came back without it.
+bool is_written_off(const Draft& draft, const Member& member) {
+  const auto& orders = draft.situation.orders;
+  return std::any_of(orders.begin(), orders.end(),
+                     [&](const Order& order) {
+                       return order.node == member.id && order.verb == Verb::kForget;
+                     }) ||
+         std::any_of(draft.newest.begin(), draft.newest.end(), [&](const auto& node) {
+           return node.second->member.address == member.address && !draft.map.find(node.first);
+         });
+}
+
+// Moves the last member into the place of one that holds nothing.
+void erase_member(Draft& draft, MemberIndex index) {
+  PartitionMap& map = draft.map;
+  const auto last = static_cast<MemberIndex>(map.members.size() - 1);
+  std::swap(map.members[index], map.members[last]);
+  map.members.pop_back();
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    const auto renumber = [&](std::vector<Copy>& copies) {
+      for (Copy& copy : copies) {
+        if (copy.member != last) continue;
+        copy.member = index;
+        draft.new_term(id);
+      }
+    };
+    renumber(map.partitions[id].chain);
+    for (Layer& layer : map.partitions[id].dormant) renumber(layer);
+  }
+}
+
+// After a stop of every node, the first ones back would otherwise be given all the data.
+bool awaits_slower_nodes(const Draft& draft, const std::vector<Holdings>& holdings) {
+  if (count_up(draft.map) > 0 || draft.situation.registered_for >= kColdStartWait) return false;
+  for (size_t i = 0; i < holdings.size(); ++i) {
+    const bool absent = draft.running(draft.map.members[i].id) == nullptr;
+    if (holdings[i].in_chain || (holdings[i].in_layer && absent)) return true;
+  }
+  return false;
+}
+
+Member newcomer(const Member& self) {
+  return {self.id, self.incarnation, self.boots, self.address, self.host, self.memory};
+}
+
+void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chain) {
+  Member& member = draft.map.members[index];
+  if (node.member.incarnation != member.incarnation) {
+    if (in_chain) return;
+    if (node.member.boots <= member.boots) {
+      LH_PROBE("control.old_snapshot_returned");
+      void_layers(draft, index);
+    }
+    const bool draining = member.draining;
+    member = newcomer(node.member);
+    member.draining = draining;
+  } else if (member.shunned) {
+    if (node.reconnected != member.changed ||
+        draft.time_in_state(member) < back_off(kFirstShunWait, member.shuns)) {
+      return;
+    }
+    member.shunned = false;
+  } else if (in_chain) {
+    LH_PROBE("control.returned_before_drop");
+  }
+  set_up(draft, member, true);
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (holds(draft.map.partitions[id], index)) draft.new_term(id);
+  }
+}
+
+}  // namespace
+
+void mark_departures(Draft& draft) {
+  for (Member& member : draft.map.members) {
+    update_notes(draft, member);
+    const Presence* listed = draft.presence(member);
+    const Presence* running = draft.running(member.id);
+    if (!member.up || (running != nullptr && running == listed)) continue;
+    // An etcd leader that stalls can end every lease at once, the editor's too.
+    const bool merely_absent = listed == nullptr && running == nullptr;
+    if (merely_absent && draft.situation.registered_for < kReregisterTime) continue;
+    set_up(draft, member, false);
+  }
+  shun_worst(draft);
+}
+
+void remove_members(Draft& draft) {
+  const std::vector<Holdings> holdings = holdings_of(draft.map);
+  for (auto index = static_cast<MemberIndex>(holdings.size()); index-- > 0;) {
+    const Member& member = draft.map.members[index];
+    if (member.up || holdings[index].in_chain || draft.running(member.id) != nullptr) continue;
+    const Duration away = draft.time_in_state(member);
+    if (is_written_off(draft, member) || (!holdings[index].in_layer && away >= kMemberRetention)) {
+      void_layers(draft, index);
+      erase_member(draft, index);
+    } else if (draft.map.copies == 1 && holdings[index].in_layer && away >= kLoneCopyGrace) {
+      void_layers(draft, index);
+    }
+  }
+}
+
+void admit_members(Draft& draft) {
+  PartitionMap& map = draft.map;
+  const std::vector<Holdings> holdings = holdings_of(map);
+  if (awaits_slower_nodes(draft, holdings)) return;
+  std::set<NodeId> ids;
+  std::set<std::string> addresses;
+  for (size_t i = 0; i < holdings.size(); ++i) {
+    const Presence* node = draft.running(map.members[i].id);
+    if (node != nullptr && !map.members[i].up) readmit(draft, i, *node, holdings[i].in_chain);
+    ids.insert(map.members[i].id);
+    addresses.insert(map.members[i].address);
+  }
+  for (const auto& [id, node] : draft.newest) {
+    if (ids.contains(id) || !addresses.insert(node->member.address).second) continue;
+    set_up(draft, map.members.emplace_back(newcomer(node->member)), true);
+  }
+}
+
+}  // namespace leasehold::control

@@ -1,0 +1,136 @@
+// A move adds a joiner and marks the copy that it replaces. A partition has one move at a time.
+// Each move for balance lowers the sum of the members' squared excesses, so moving comes to an end.
+#include <numeric>
+
+#include "control/ledger.h"
+
+namespace leasehold::control {
+namespace {
+
+constexpr double kRounding = 1e-6;
+
+bool is_quiet(const Draft& draft, PartitionId id) {
+  const Partition& partition = draft.map.partitions[id];
+  return partition.chain.size() == draft.map.copies &&
+         std::all_of(partition.chain.begin(), partition.chain.end(), [&](const Copy& copy) {
+           return copy.state == CopyState::kInSync && !copy.replaced && draft.is_up(copy);
+         });
+}
+
+void move(Ledger& ledger, PartitionId id, MemberIndex donor, MemberIndex receiver) {
+  ledger.change(id, [donor](auto& chain) {
+    for (Copy& copy : chain) copy.replaced = copy.member == donor;
+  });
+  ledger.append(id, receiver, CopyState::kJoining);
+}
+
+std::optional<MemberIndex> misplaced_copy(const Draft& draft, const Ledger& ledger,
+                                          PartitionId id) {
+  std::optional<MemberIndex> worst;
+  for (const Copy& copy : draft.map.partitions[id].chain) {
+    if (!ledger.takes_copies(copy.member)) return copy.member;
+    if (ledger.crowds_host(id, copy.member, copy.member) &&
+        (!worst || ledger.excess(copy.member) > ledger.excess(*worst))) {
+      worst = copy.member;
+    }
+  }
+  return worst;
+}
+
+void move_misplaced(Draft& draft, Ledger& ledger) {
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (!is_quiet(draft, id)) continue;
+    const auto donor = misplaced_copy(draft, ledger, id);
+    if (!donor || !ledger.can_give(*donor)) continue;
+    auto receiver = ledger.pick(id, Ledger::Fit::kGood, donor);
+    // A drain that is stuck for room is started all the same, so that the statistics say why.
+    if (!receiver && !ledger.takes_copies(*donor)) {
+      receiver = ledger.pick(id, Ledger::Fit::kEvenIfFull, donor);
+    }
+    if (receiver && ledger.can_receive(*receiver)) move(ledger, id, *donor, *receiver);
+  }
+}
+
+class Balancer {
+ public:
+  Balancer(Draft& draft, Ledger& ledger)
+      : draft_(draft), ledger_(ledger), held_(draft.map.members.size()) {
+    for (PartitionId id = 0; id < kPartitions; ++id) {
+      for (const Copy& copy : draft.map.partitions[id].chain) held_[copy.member].push_back(id);
+    }
+    for (size_t i = 0; i < held_.size(); ++i) {
+      if (!ledger.takes_copies(i)) continue;
+      (ledger.excess(i) < 0 ? receivers_ : donors_).push_back(i);
+    }
+  }
+
+  // Each turn starts a move or gives up on a receiver.
+  void run() {
+    while (!receivers_.empty()) {
+      const auto emptiest = std::min_element(
+          receivers_.begin(), receivers_.end(),
+          [&](MemberIndex a, MemberIndex b) { return ledger_.excess(a) < ledger_.excess(b); });
+      if (!feed(*emptiest)) receivers_.erase(emptiest);
+    }
+  }
+
+ private:
+  bool feed(MemberIndex receiver) {
+    if (!ledger_.can_receive(receiver) || ledger_.excess(receiver) >= 0) return false;
+    if (draft_.map.members[receiver].full) return false;
+    std::vector<MemberIndex> willing;
+    std::copy_if(donors_.begin(), donors_.end(), std::back_inserter(willing), [&](auto donor) {
+      return ledger_.can_give(donor) && ledger_.excess(donor) > 0 &&
+             ledger_.excess(donor) - ledger_.excess(receiver) > 1 + kRounding;
+    });
+    std::stable_sort(willing.begin(), willing.end(), [&](MemberIndex a, MemberIndex b) {
+      return ledger_.excess(a) > ledger_.excess(b);
+    });
+    return std::any_of(willing.begin(), willing.end(), [&](MemberIndex donor) {
+      const auto id = best_partition(donor, receiver);
+      if (id) move(ledger_, *id, donor, receiver);
+      return id.has_value();
+    });
+  }
+
+  // When a head leaves, the next copy takes its place. This is the only way to even out heads.
+  double head_gain(const std::vector<Copy>& chain, MemberIndex donor) const {
+    if (chain.size() < 2 || chain[0].member != donor) return 0;
+    return ledger_.head_excess(donor) - ledger_.head_excess(chain[1].member) - 1;
+  }
+
+  std::optional<PartitionId> best_partition(MemberIndex donor, MemberIndex receiver) {
+    const std::vector<PartitionId>& held = held_[donor];
+    std::optional<PartitionId> best;
+    double best_gain = 0;
+    const size_t start = ledger_.draw(held.size());
+    for (size_t i = 0; i < held.size(); ++i) {
+      const PartitionId id = held[(start + i) % held.size()];
+      const double gain = head_gain(draft_.map.partitions[id].chain, donor);
+      if (best && gain <= best_gain) continue;
+      if (!is_quiet(draft_, id) || !ledger_.fits(id, receiver, Ledger::Fit::kGood, donor)) continue;
+      best = id;
+      best_gain = gain;
+    }
+    return best;
+  }
+
+  Draft& draft_;
+  Ledger& ledger_;
+  std::vector<std::vector<PartitionId>> held_;
+  std::vector<MemberIndex> donors_;
+  std::vector<MemberIndex> receivers_;
+};
+
+}  // namespace
+
+void start_moves(Draft& draft, Ledger& ledger) {
+  move_misplaced(draft, ledger);
+  // Copies that must move anyway go to the emptiest members, and balance comes after them.
+  for (size_t i = 0; i < draft.map.members.size(); ++i) {
+    if (!ledger.takes_copies(i) && ledger.excess(i) > 0) return;
+  }
+  Balancer(draft, ledger).run();
+}
+
+}  // namespace leasehold::control

@@ -1,0 +1,16 @@
+// Records an operator's request in etcd, where whichever node is the editor finds it.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "control/context.h"
+
+namespace leasehold::control {
+
+// The order that a request such as {"op": "drain", "node": ADDRESS_OR_ID} stands for.
+Result<Order> parse_order(const nlohmann::json& request, const PartitionMap& map);
+
+// Makes one attempt. To forget a node that is running is kInvalidArgument.
+void record_order(Context& context, Order order, Callback<> done);
+
+}  // namespace leasehold::control

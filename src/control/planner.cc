@@ -1,0 +1,77 @@
+#include "control/planner.h"
+
+#include "control/draft.h"
+
+namespace leasehold::control {
+namespace {
+
+bool ready_for_first_map(const Draft& draft) {
+  uint64_t arrivals = 0;
+  for (const auto& [id, node] : draft.newest) {
+    // That node outlived etcd's data, and the map that it holds is going to be put back.
+    if (node->cluster != 0) return false;
+    arrivals ^= node->member.incarnation;
+  }
+  return draft.timers.age(Timers::Kind::kArrivals, arrivals) >= kSettleTime &&
+         draft.newest.size() >= draft.map.copies;
+}
+
+}  // namespace
+
+Draft::Draft(const PartitionMap& current, const Situation& seen, Timers& editor_timers)
+    : old(current), situation(seen), timers(editor_timers), map(current) {
+  ++map.epoch;
+  for (const Presence& node : situation.nodes) {
+    if (node.copies != map.copies) continue;
+    by_incarnation[{node.member.id, node.member.incarnation}] = &node;
+    if (node.stopped) continue;
+    const Presence*& best = newest[node.member.id];
+    if (best == nullptr || node.member.boots > best->member.boots) best = &node;
+  }
+  // A process on a copy of a member's segment does not displace that member.
+  for (const Member& member : map.members) {
+    const Presence* listed = presence(member);
+    if (listed != nullptr && !listed->stopped && running(member.id)->member.boots == member.boots) {
+      newest[member.id] = listed;
+    }
+  }
+}
+
+const Presence* Draft::running(NodeId id) const {
+  const auto found = newest.find(id);
+  return found == newest.end() ? nullptr : found->second;
+}
+
+const Presence* Draft::presence(const Member& member) const {
+  const auto found = by_incarnation.find({member.id, member.incarnation});
+  return found == by_incarnation.end() ? nullptr : found->second;
+}
+
+Duration Draft::time_in_state(const Member& member) const {
+  if (member.changed == map.epoch) return 0s;
+  return timers.age(Timers::Kind::kMemberState, member.id, member.changed);
+}
+
+PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& timers) {
+  if (map.partitions.empty()) {
+    PartitionMap blank = map;
+    blank.partitions.resize(kPartitions);
+    Draft draft(blank, situation, timers);
+    if (!ready_for_first_map(draft)) return map;
+    admit_members(draft);
+    if (draft.map.members.size() < map.copies) return map;
+    place_copies(draft);
+    return std::move(draft.map);
+  }
+  Draft draft(map, situation, timers);
+  apply_reports(draft);
+  mark_departures(draft);
+  drop_down_copies(draft);
+  remove_members(draft);
+  admit_members(draft);
+  place_copies(draft);
+  retire_replaced(draft);
+  return std::move(draft.map);
+}
+
+}  // namespace leasehold::control

@@ -1,0 +1,102 @@
+#include "control/records.h"
+
+#include "base/error.h"
+#include "base/probe.h"
+#include "base/units.h"
+
+namespace leasehold::control {
+namespace {
+
+// About four whole maps, so that rewriting the map adds a quarter to the bytes written.
+constexpr uint64_t kMaxLogBytes = 512 * kKiB;
+constexpr uint64_t kEntryOverhead = 128;
+
+template <typename T>
+std::vector<Changed<T>> changes(const std::vector<T>& from, const std::vector<T>& to) {
+  std::vector<Changed<T>> changed;
+  for (size_t i = 0; i < to.size(); ++i) {
+    if (i >= from.size() || from[i] != to[i]) changed.push_back({static_cast<uint16_t>(i), to[i]});
+  }
+  return changed;
+}
+
+template <typename T>
+bool patch(std::vector<T>& list, size_t size, std::vector<Changed<T>>& changed) {
+  list.resize(size);
+  for (Changed<T>& change : changed) {
+    if (change.index >= size) return false;
+    list[change.index] = std::move(change.value);
+  }
+  return true;
+}
+
+std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
+  return wire::encode(Edit{.base = from.epoch,
+                           .scalars = {.cluster = to.cluster,
+                                       .epoch = to.epoch,
+                                       .author = to.author,
+                                       .copies = to.copies,
+                                       .lost_partitions = to.lost_partitions},
+                           .member_count = static_cast<uint16_t>(to.members.size()),
+                           .members = changes(from.members, to.members),
+                           .partitions = changes(from.partitions, to.partitions)});
+}
+
+bool apply(Edit& edit, PartitionMap& map) {
+  if (edit.base == 0) map = {};
+  if (edit.base != map.epoch) return false;
+  edit.scalars.members = std::move(map.members);
+  edit.scalars.partitions = std::move(map.partitions);
+  map = std::move(edit.scalars);
+  return patch(map.members, edit.member_count, edit.members) &&
+         patch(map.partitions, kPartitions, edit.partitions);
+}
+
+}  // namespace
+
+std::string id_text(NodeId id) { return fmt::format("{:016x}", id); }
+
+std::string Keys::log(uint32_t epoch) const {
+  return fmt::format("{}map/log/{:010}", root_, epoch);
+}
+
+KeyRange Keys::log_after(uint32_t epoch) const {
+  return {log(epoch + 1), with_prefix(root_ + "map/log/").end};
+}
+
+std::string Keys::node(const Member& member) const {
+  return incarnations(member.id).first + "-" + id_text(member.incarnation);
+}
+
+bool differ(const PartitionMap& a, const PartitionMap& b) {
+  return a.members != b.members || a.partitions != b.partitions;
+}
+
+Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_bytes,
+                      const PartitionMap& to) {
+  Transaction transaction;
+  std::string edit = encode_edit(from, to);
+  log_bytes += edit.size() + kEntryOverhead;
+  if (from.epoch == 0 || log_bytes > kMaxLogBytes) {
+    LH_PROBE("control.whole_map_written");
+    edit = encode_edit({}, to);
+    log_bytes = 0;
+    transaction.erases = {{keys.log(0), keys.log(to.epoch)}};
+  }
+  const Head head{.cluster = to.cluster, .epoch = to.epoch, .log_bytes = log_bytes};
+  transaction.writes = {{keys.head(), wire::encode(head)}, {keys.log(to.epoch), std::move(edit)}};
+  return transaction;
+}
+
+Result<PartitionMap> replay(PartitionMap map, const std::vector<Entry>& log) {
+  for (const Entry& entry : log) {
+    Edit edit;
+    if (!wire::decode(entry.value, edit) || !apply(edit, map)) {
+      return fail(Errc::kInvalidArgument, "etcd's key {} is damaged", printable(entry.key));
+    }
+  }
+  if (!well_formed(map)) return fail(Errc::kInvalidArgument, "the map in etcd is damaged");
+  return map;
+}
+
+}  // namespace leasehold::control

@@ -1,0 +1,99 @@
+// What a cluster keeps in etcd, under /leasehold/NAME/:
+//
+//   map/head              Head      the newest epoch; every edit is a compare-and-swap on it
+//   map/log/EPOCH         Edit      a whole map, then the changes since
+//   map/seat              Member    the editor, under its lease
+//   nodes/ID-INCARNATION  Presence  a running node, under its lease
+//   orders/ID             Order     an operator's request, until it is carried out
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "control/data_plane.h"
+#include "control/etcd.h"
+
+namespace leasehold::control {
+
+std::string id_text(NodeId id);
+
+class Keys {
+ public:
+  explicit Keys(const std::string& cluster) : root_("/leasehold/" + cluster + "/") {}
+
+  KeyRange all() const { return with_prefix(root_); }
+  KeyRange map() const { return with_prefix(root_ + "map/"); }
+  std::string head() const { return root_ + "map/head"; }
+  std::string seat() const { return root_ + "map/seat"; }
+  std::string log(uint32_t epoch) const;
+  KeyRange log_after(uint32_t epoch) const;
+  KeyRange nodes() const { return with_prefix(root_ + "nodes/"); }
+  KeyRange incarnations(NodeId id) const { return with_prefix(root_ + "nodes/" + id_text(id)); }
+  std::string node(const Member& member) const;
+  KeyRange orders() const { return with_prefix(root_ + "orders/"); }
+  std::string order(NodeId id) const { return root_ + "orders/" + id_text(id); }
+
+ private:
+  std::string root_;
+};
+
+// Each field stays true, or harmless, however late it is read.
+struct Presence {
+  Member member;
+  uint8_t copies = 0;
+  uint64_t cluster = 0;      // Of the map that it held when it registered.
+  bool stopped = false;      // It will never serve again.
+  uint32_t adopted = 0;      // An epoch that it has adopted. Raised only when the editor needs it.
+  uint32_t reconnected = 0;  // It has reached every peer since it was shunned in this epoch.
+  std::vector<PartitionTerm> leaving;  // It answers no more reads for these.
+  Report report;
+
+  LH_FIELDS(m.member, m.copies, m.cluster, m.stopped, m.adopted, m.reconnected, m.leaving, m.report)
+};
+
+enum class Verb : uint8_t { kDrain, kUndrain, kForget };
+
+struct Order {
+  NodeId node = 0;
+  Verb verb = Verb::kDrain;
+  LH_FIELDS(m.node, m.verb)
+};
+
+inline constexpr uint32_t kRecordFormat = 1;
+
+struct Head {
+  uint32_t format = kRecordFormat;
+  uint64_t cluster = 0;
+  uint32_t epoch = 0;
+  uint64_t log_bytes = 0;  // Of the changes since the last whole map.
+  LH_FIELDS(m.format, m.cluster, m.epoch, m.log_bytes)
+};
+
+template <typename T>
+struct Changed {
+  uint16_t index = 0;
+  T value;
+  LH_FIELDS(m.index, m.value)
+};
+
+struct Edit {
+  uint32_t base = 0;     // The epoch that it applies to. 0 for a whole map.
+  PartitionMap scalars;  // Without members or partitions.
+  uint16_t member_count = 0;
+  std::vector<Changed<Member>> members;
+  std::vector<Changed<Partition>> partitions;
+  LH_FIELDS(m.base, m.scalars, m.member_count, m.members, m.partitions)
+};
+
+// Whether two maps differ in more than their epoch and author.
+bool differ(const PartitionMap& a, const PartitionMap& b);
+
+// The writes that take etcd from `from`, whose head counts `log_bytes`, to `to`. From a map of
+// epoch 0, or once the log is long, they replace the log with a whole map.
+Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_bytes,
+                      const PartitionMap& to);
+
+// Applies log entries to a map.
+Result<PartitionMap> replay(PartitionMap map, const std::vector<Entry>& log);
+
+}  // namespace leasehold::control

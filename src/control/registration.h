@@ -1,0 +1,43 @@
+// Keeps the node's Presence in etcd, under a lease. The lease only tells the editor that the node
+// is alive. It gives no right to serve, so it is harmless for etcd to end it early.
+#pragma once
+
+#include <optional>
+
+#include "control/context.h"
+
+namespace leasehold::control {
+
+class Registration {
+ public:
+  using Failed = std::function<void(const Error&)>;
+  Registration(Context& context, Failed failed) : context_(context), failed_(std::move(failed)) {}
+
+  // Keeps the lease alive, and writes `presence` if etcd does not have it yet.
+  void maintain(Presence presence);
+  // Takes note of what a read at `revision` found under the node's key.
+  void observe(const Entry& stored, Revision revision);
+  // The write that tells the editor that the node has stopped for good.
+  Entry farewell(Presence presence) const;
+
+  LeaseId lease() const { return lease_; }
+  // How long the node has been registered under its present lease, if it is.
+  std::optional<Duration> age() const;
+
+ private:
+  void grant();
+  void keep_alive();
+  void write(std::string value);
+
+  Context& context_;
+  Failed failed_;
+  Pacer leasing_;
+  Pacer writing_;
+  LeaseId lease_ = 0;
+  uint64_t cluster_ = 0;
+  std::optional<Time> since_;
+  std::string stored_;
+  Revision written_ = 0;
+};
+
+}  // namespace leasehold::control

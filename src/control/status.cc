@@ -1,0 +1,98 @@
+#include "control/status.h"
+
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/units.h"
+#include "control/records.h"
+
+namespace leasehold::control {
+namespace {
+
+struct Totals {
+  uint64_t missing = 0;
+  uint64_t repairing = 0;
+  uint64_t no_room = 0;
+  uint64_t unavailable = 0;
+  std::vector<uint64_t> held;
+};
+
+void add(const PartitionMap& map, const Partition& partition, Totals& totals) {
+  int in_sync = 0;
+  bool changing = !partition.dormant.empty() && map.members[partition.dormant[0][0].member].up;
+  for (const Copy& copy : partition.chain) {
+    ++totals.held[copy.member];
+    in_sync += map.members[copy.member].up && copy.state != CopyState::kJoining ? 1 : 0;
+    changing |= copy.state != CopyState::kInSync;
+  }
+  for (const Layer& layer : partition.dormant) {
+    for (const Copy& copy : layer) ++totals.held[copy.member];
+  }
+  // Until a layer is restored, no copy holds the whole partition.
+  if (!partition.dormant.empty()) in_sync = 0;
+  totals.missing += std::max(0, map.copies - in_sync);
+  totals.repairing += changing ? 1 : 0;
+  totals.no_room += partition.no_room ? 1 : 0;
+  totals.unavailable += in_sync == 0 ? 1 : 0;
+}
+
+const char* state_of(const Member& member) {
+  if (member.up) return member.draining ? "draining" : "up";
+  return member.shunned ? "down: it and its peers cannot reach each other" : "down";
+}
+
+}  // namespace
+
+nlohmann::json describe(const Status& status) {
+  const PartitionMap& map = *status.map;
+  Totals totals{.held = std::vector<uint64_t>(map.members.size())};
+  for (const Partition& partition : map.partitions) add(map, partition, totals);
+  if (map.partitions.empty()) {
+    totals.missing = uint64_t{kPartitions} * status.copies;
+    totals.unavailable = kPartitions;
+  }
+  nlohmann::json members = nlohmann::json::array();
+  for (size_t i = 0; i < map.members.size(); ++i) {
+    const Member& member = map.members[i];
+    members.push_back({{"id", id_text(member.id)},
+                       {"address", member.address},
+                       {"host", member.host},
+                       {"up", member.up},
+                       {"draining", member.draining},
+                       {"memory_bytes", member.memory},
+                       {"partitions", totals.held[i]}});
+  }
+  return {{"epoch", map.epoch},
+          {"copies", status.copies},
+          {"editor", status.editor},
+          {"etcd_reachable", status.etcd_reachable},
+          {"members", std::move(members)},
+          {"copies_missing", totals.missing},
+          {"partitions_repairing", totals.repairing},
+          {"partitions_no_room", totals.no_room},
+          {"partitions_unavailable", totals.unavailable},
+          {"lost_partitions", map.lost_partitions}};
+}
+
+void log_changes(const PartitionMap& from, const PartitionMap& to) {
+  if (from.epoch == 0) {
+    return spdlog::info("epoch {}: the cluster has {} members", to.epoch, to.members.size());
+  }
+  for (size_t i = 0; i < to.members.size(); ++i) {
+    const Member& member = to.members[i];
+    if (i < from.members.size() && member.changed <= from.epoch &&
+        (from.members[i].id != member.id || from.members[i].draining == member.draining)) {
+      continue;
+    }
+    spdlog::info("epoch {}: node {} at {} is {}", to.epoch, id_text(member.id),
+                 printable(member.address), state_of(member));
+  }
+  if (to.lost_partitions > from.lost_partitions) {
+    spdlog::error(
+        "epoch {}: DATA LOST: every copy of {} partitions is gone; their old keys now miss",
+        to.epoch, to.lost_partitions - from.lost_partitions);
+  }
+}
+
+}  // namespace leasehold::control

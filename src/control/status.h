@@ -1,0 +1,26 @@
+// Describes the cluster to operators, from the map alone, so every node tells the same story.
+#pragma once
+
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+
+#include "leasehold/result.h"
+#include "wire/partition_map.h"
+
+namespace leasehold::control {
+
+struct Status {
+  std::shared_ptr<const PartitionMap> map = std::make_shared<PartitionMap>();
+  uint8_t copies = 0;
+  bool editor = false;
+  bool etcd_reachable = false;
+  Result<> health;
+};
+
+// The "cluster" object of a node's statistics.
+nlohmann::json describe(const Status& status);
+
+// Logs the members that came or went, and any loss.
+void log_changes(const PartitionMap& from, const PartitionMap& to);
+
+}  // namespace leasehold::control

@@ -1,0 +1,46 @@
+// Every period of the control plane. Safety rests on two pairs only: kFenceWait must outlast
+// kFreshness, and kOutsiderWait must outlast kVouchGrace, on any two nodes' clocks.
+#pragma once
+
+#include "base/clock.h"
+
+namespace leasehold::control {
+
+// A node serves for this long after an instant at which its map is known to have been the newest.
+inline constexpr Duration kFreshness = 1s;
+// A member that has not answered leaves its chains this long after the map marked it down.
+inline constexpr Duration kFenceWait = 1100ms;
+// Without etcd, nodes serve on each other's word for this long.
+inline constexpr Duration kVouchGrace = 5min;
+// A node that the others would not ask for its word holds the editor's seat this long first.
+inline constexpr Duration kOutsiderWait = kVouchGrace + kVouchGrace / 10;
+
+inline constexpr Duration kTick = 25ms;
+inline constexpr Duration kPollPeriod = 250ms;
+inline constexpr Duration kRetryPeriod = 100ms;
+inline constexpr Duration kVouchAfter = 400ms;  // The age of a confirmation at which to ask peers.
+inline constexpr Duration kPeerTimeout = 500ms;
+inline constexpr Duration kOrderTimeout = 4s;
+
+inline constexpr Duration kLeaseTtl = 2s;  // The least that etcd grants by default.
+inline constexpr Duration kKeepAlivePeriod = 400ms;
+
+// How long membership must stand still before the first map, and before data moves for balance.
+inline constexpr Duration kSettleTime = 500ms;
+// An editor that had to register again gives the others this long to do the same.
+inline constexpr Duration kReregisterTime = 1s;
+// When no node is up, those that are back wait this long for the rest.
+inline constexpr Duration kColdStartWait = 5s;
+// With one copy, a partition is declared lost once its holder has been away this long.
+inline constexpr Duration kLoneCopyGrace = 30s;
+// A member that is down and holds nothing is dropped from the list after this long.
+inline constexpr Duration kMemberRetention = 24h;
+
+// Outlasts a dead node's lease, so that what remains is a fault of the network.
+inline constexpr Duration kComplaintWait = 2500ms;
+inline constexpr Duration kFirstShunWait = 2s;  // Doubles each time.
+inline constexpr Duration kShunMemory = 10min;
+inline constexpr Duration kFirstFullWait = 30s;  // Doubles each time.
+inline constexpr uint8_t kMaxDoublings = 7;
+
+}  // namespace leasehold::control
