@@ -1,21 +1,94 @@
-# Each goal installs the Debian packages that it lacks. `make help` lists the goals.
+# Each goal first installs the Debian packages that it lacks. `make help` lists the goals.
 
 JOBS ?= $(shell nproc)
+PREFIX ?= /usr/local
 export CMAKE_BUILD_PARALLEL_LEVEL := $(JOBS)
 export CMAKE_CXX_COMPILER_LAUNCHER := ccache
 export CMAKE_GENERATOR := Ninja
+export PIP_DISABLE_PIP_VERSION_CHECK := 1
+
+folders := bench include python src tests
+sources = $(shell find $(folders) -name '*.cc' -o -name '*.h')
+compile_packages := packages.txt $(wildcard src/*/packages.txt bench/packages.txt)
+pip := .venv/bin/pip install --quiet
+ctest := ctest --output-on-failure --no-tests=error --timeout 600 --parallel $(JOBS) --test-dir
 
 .NOTPARALLEL:
-.PHONY: all cli demo
+.PHONY: all cli python demo install test test-setup test-cpp test-python asan tsan lint format \
+        chaos chaos-short clean help
 
-all: cli
+all: cli python ## Build build/leasehold, and .venv with the Python package
 
-build/build.ninja:
-	scripts/install-packages packages.txt $(wildcard src/*/packages.txt bench/packages.txt)
-	cmake -S . -B build
-
-cli: build/build.ninja
+cli: ## Build build/leasehold only
+	@scripts/install-packages $(compile_packages)
+	@test -f build/build.ninja || cmake -S . -B build --log-level=WARNING
 	cmake --build build --target leasehold
 
-demo: cli
+demo: cli ## Relay rollouts through a full node, with release on and off
 	build/leasehold bench demo
+
+.venv/build-tools: python/requirements-build.txt
+	@scripts/install-packages $(compile_packages) deploy/packages.txt python/packages.txt
+	python3 -m venv .venv
+	$(pip) -r $<
+	@touch $@
+
+.venv/test-tools: python/requirements-test.txt .venv/build-tools
+	$(pip) -r $<
+	@touch $@
+
+# This compiles with the same commands as `cli`, so ccache has all but the binding already.
+python: cli .venv/build-tools
+	SKBUILD_BUILD_DIR=build/wheel $(pip) --no-build-isolation .
+
+install: cli ## Install the command and the C++ library under PREFIX
+	cmake --build build --target leasehold_shared
+	cmake --install build --prefix $(PREFIX)
+
+test: test-cpp test-python chaos-short asan tsan lint ## Run every test and linter
+
+test-setup: all
+	@scripts/install-packages $(shell find . -name packages.txt -not -path './.*' -not -path './build*')
+	@$(MAKE) --silent .venv/test-tools
+
+test-cpp: test-setup ## Run the C++ tests, optimised
+	cmake --build build
+	$(ctest) build
+
+test-python: test-setup ## Run the tests of the Python package, the command line and packaging
+	.venv/bin/pytest
+
+asan: sanitizers := address,undefined
+tsan: sanitizers := thread
+asan tsan: test-setup ## Run the C++ tests under the sanitizers
+	@test -f build/$@/build.ninja || cmake -S . -B build/$@ --log-level=WARNING \
+	  -DLEASEHOLD_SANITIZE=$(sanitizers) -DCMAKE_BUILD_TYPE=Check -DCMAKE_CXX_FLAGS_CHECK=-Og
+	ninja -C build/$@ build.ninja
+	ninja -C build/$@ -t targets all | sed -n 's/^\([a-z_]*_test\): .*/\1/p' | \
+	  xargs cmake --build build/$@ --target
+	$(ctest) build/$@ --label-exclude release-only
+
+chaos: all ## Check the promises on a cluster under faults, for about ten minutes
+	@scripts/install-packages tests/chaos/packages.txt
+	.venv/bin/python -m tests.chaos run --leasehold build/leasehold
+
+chaos-short: test-setup
+	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short
+
+lint: test-setup ## Run the linters
+	@clang-format --dry-run --Werror $(sources)
+	.venv/bin/ruff format --check .
+	.venv/bin/ruff check .
+	.venv/bin/mypy
+	shellcheck .ci/run scripts/install-packages $(shell find $(folders) -name '*.sh')
+	scripts/tidy.py --jobs $(JOBS) build build/wheel
+
+format: test-setup ## Format the sources
+	@clang-format -i $(sources)
+	.venv/bin/ruff format .
+
+clean: ## Remove what was built
+	rm -rf build .venv
+
+help:
+	@sed -n 's/^\([a-z -]*\):.*## /\1\t/p' Makefile | expand -t 14

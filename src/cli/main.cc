@@ -180,11 +180,12 @@ void add_put(CLI::App& app) {
   command.add_flag("--keep", retention.keep, "Never evict it");
   add_count(command, "--reads", retention.reads, 1, UINT32_MAX,
             "Keep it for this many whole reads, then free it");
-  add_time(command, "--ttl", retention.ttl, "Remove it after this long");
+  CLI::Option* ttl = add_time(command, "--ttl", retention.ttl, "Remove it after this long");
   add_time(command, "--wait", args.options.wait, "Queue this long for room");
   command.add_flag("--if-absent", args.options.if_absent, "Leave an existing key alone");
   client.takes_keys();
-  client.on_run([&](const Session& session) {
+  client.on_run([&, ttl](const Session& session) {
+    if (*ttl && retention.ttl == 0s) quit(Exit::kInvalid, "--ttl must be above zero");
     args.key = client.key(args.key);
     put(session, args);
   });

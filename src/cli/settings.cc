@@ -21,7 +21,11 @@ namespace {
 constexpr const char* kVariablePrefix = "LEASEHOLD_";
 
 Field text(const char* kind, std::string& to) {
-  return {kind, to, [&to](const std::string& value) { to = value; }};
+  return {kind, to, [&to](const std::string& value) {
+            // Usually an unset shell variable, and the default would quietly differ from the plan.
+            if (value.empty()) quit(Exit::kInvalid, "it is empty; leave it out for the default");
+            to = value;
+          }};
 }
 
 Field size(uint64_t& to) {
@@ -138,7 +142,7 @@ class Loader {
   // The setting with this name, or else the closest that is within a slip of the hand.
   const Setting* nearest(const std::string& name) const {
     const Setting* best = nullptr;
-    size_t best_distance = name.size() < 6 ? 2 : 3;
+    size_t best_distance = name.size() < 6 ? 2 : 3;  // "port" is two letters from "host".
     for (const Setting& setting : all_) {
       const size_t distance = edit_distance(name, setting.name);
       if (distance < best_distance) std::tie(best, best_distance) = std::pair(&setting, distance);

@@ -1,0 +1,87 @@
+# Prometheus alert rules. They expect the nodes to be scraped as the job "leasehold".
+groups:
+  - name: leasehold
+    rules:
+      - alert: LeaseholdNodeDown
+        expr: up{job="leasehold"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          description: "Restart it on its segment. If it will not return, run `leasehold forget`."
+      - alert: LeaseholdNodeNotReady
+        expr: leasehold_ready == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs but serves nobody."
+          description: "Its membership has lapsed. Check its log and its route to etcd."
+      - alert: LeaseholdEtcdUnreachable
+        expr: leasehold_cluster_etcd_reachable == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach etcd."
+          description: "Failover and repair stop until etcd is back."
+      - alert: LeaseholdPutsRefused
+        expr: rate(leasehold_puts_refused_total[5m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses puts."
+          description: "`leasehold top` shows what holds its memory."
+      - alert: LeaseholdMemoryAwaitsExpiry
+        expr: leasehold_awaiting_expiry_bytes / leasehold_memory_bytes > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Unreleased leases hold over a quarter of {{ $labels.instance }}."
+          description: "`leasehold stat` names the clients that do not release."
+      - alert: LeaseholdMemoryKept
+        expr: leasehold_kept_bytes / leasehold_memory_bytes > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Kept objects hold over 90% of {{ $labels.instance }}."
+          description: "Readers are behind, or old objects were not removed. See `leasehold ls --long`."
+      - alert: LeaseholdEvictsUnread
+        expr: rate(leasehold_evicted_unread_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} evicts objects that nobody has read."
+          description: "Put with reads= or keep= what must not be lost, or add memory."
+      - alert: LeaseholdSlowRelease
+        expr: histogram_quantile(0.99, rate(leasehold_release_to_free_seconds_bucket[5m])) > 0.005
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Releases take over 5 ms to free memory on {{ $labels.instance }}."
+          description: "The node is short of processor time."
+      - alert: LeaseholdCopiesMissing
+        expr: max by (job) (leasehold_cluster_copies_missing) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Copies of {{ $value }} partitions are missing."
+          description: "`leasehold stat` shows the repair."
+      - alert: LeaseholdRepairHasNoRoom
+        expr: max by (job) (leasehold_cluster_partitions_no_room) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Repair has no room."
+          description: "Add a node, or remove kept objects."
+      - alert: LeaseholdPartitionsUnavailable
+        expr: max by (job) (leasehold_cluster_partitions_unavailable) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Some keys are only on nodes that are down."
+          description: "Bring those nodes back, or run `leasehold forget` to give the keys up."
+      - alert: LeaseholdDataLost
+        expr: delta(max by (job) (leasehold_cluster_lost_partitions_total)[15m:1m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Acknowledged objects were lost."
+          description: "More nodes were lost at once than there are copies. Their keys are now misses."

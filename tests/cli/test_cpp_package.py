@@ -1,0 +1,27 @@
+"""Builds the program in docs/cpp.md against an installed copy, outside the checkout."""
+
+import re
+import subprocess
+
+from .conftest import ROOT
+
+
+def output(*command):
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def test_the_manuals_program_builds_and_runs(node, tmp_path):
+    output("cmake", "--build", ROOT / "build", "--target", "leasehold_shared")
+    output("cmake", "--install", ROOT / "build", "--prefix", tmp_path / "staged")
+    prefix = (tmp_path / "staged").rename(tmp_path / "moved")
+    manual = (ROOT / "docs/cpp.md").read_text()
+    for name, language in {"CMakeLists.txt": "cmake", "main.cc": "cpp"}.items():
+        (tmp_path / name).write_text(re.search(rf"```{language}\n(.*?)```", manual, re.S)[1])
+    output("cmake", "-S", tmp_path, "-B", tmp_path / "build", f"-DCMAKE_PREFIX_PATH={prefix}")
+    output("cmake", "--build", tmp_path / "build")
+
+    assert output(tmp_path / "build/hello", node.address) == "read 'some bytes' in place\n"
+    assert output(prefix / "bin/leasehold", "ls", "-a", node.address) == "rollout/1\n"
+    library = next(prefix.rglob("libleasehold.so"))
+    symbols = output("nm", "-DC", "--defined-only", "--format=just-symbols", library).splitlines()
+    assert {symbol.split("::")[1] for symbol in symbols} == {"Client", "Lease", "View"}

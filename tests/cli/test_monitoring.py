@@ -1,0 +1,184 @@
+"""stat, top, the HTTP endpoints, and the files in deploy/ that depend on them."""
+
+import json
+import os
+import re
+import resource
+import signal
+import socket
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+import leasehold
+
+from .conftest import MIB, ROOT, complaint, wait_for
+
+METRICS = "--metrics=127.0.0.1:0"
+
+
+def promtool(*args, **kwargs):
+    subprocess.run(["promtool", *args], text=True, check=True, **kwargs)
+
+
+def samples(service):
+    lines = service.http("/metrics")[1].splitlines()
+    pairs = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
+    return {name: float(value) for name, value in pairs}
+
+
+def dashboard_queries():
+    panels = json.loads((ROOT / "deploy/dashboard.json").read_text())["panels"]
+    return [target["expr"] for panel in panels for target in panel["targets"]]
+
+
+@pytest.fixture
+def member(service):
+    return service("up", "--nodes=1", "--memory=16MiB", "--metrics-port=0")
+
+
+def test_they_say_why_puts_are_refused_and_who_is_to_blame(serve):
+    node = serve(METRICS, "--lease-ttl=10m")
+    hoarder = leasehold.Client(node.address, name='hoarder"\n\x1b[2J', release=False)
+    hoarder.put("leased", bytes(16 * MIB))
+    hoarder.get("leased")
+    hoarder.put("kept", bytes(8 * MIB), keep=True)
+    with pytest.raises(leasehold.Full):
+        hoarder.put("refused", bytes(16 * MIB))
+    wait_for(lambda: samples(node)["leasehold_awaiting_expiry_bytes"] >= 16 * MIB)
+
+    now = samples(node)
+    assert now["leasehold_puts_refused_total"] == 1
+    assert now["leasehold_kept_bytes"] == pytest.approx(8 * MIB, rel=0.01)
+    assert now[r'leasehold_client_grants_total{client="hoarder\\\"\\n\\x1b[2J"}'] == 1
+    promtool("check", "metrics", input=node.http("/metrics")[1])
+    text = node("stat").decode("ascii")
+    assert "1 puts refused, 0 waiting. Memory is 50% leased (50% overdue), 25% kept" in text
+    assert re.search(r"hoarder\S+ +1 +1\n", text)
+    assert "\x1b" not in text + node.log
+
+
+def test_the_histogram_counts_each_release_that_frees_memory(serve):
+    node = serve(METRICS)
+    node("put", "key", "--value", "x")
+    node("get", "key")
+    wait_for(lambda: samples(node)['leasehold_release_to_free_seconds_bucket{le="+Inf"}'] == 1)
+
+
+def test_top_shows_rates_and_outlasts_the_node(node, spawn):
+    node("put", "key", "--value", "x")
+    frames = node("top", "--count=2", "--interval=20ms").decode()
+    assert len(re.findall(rf"PER SECOND.*\n{node.address} +0 B +0 ", frames)) == 2
+    top = spawn("top", "-a", node.address, "--interval=20ms", "--timeout=1s", text=True)
+    assert any("PER SECOND" in line for line in top.stdout)
+    node.process.kill()
+    assert any(re.search("down|no answer", line) for line in top.stdout)
+    top.send_signal(signal.SIGINT)
+    assert top.wait() == 0
+
+
+def test_a_long_command_shows_progress_on_a_terminal(node, spawn):
+    ours, theirs = os.openpty()
+    spawn("get", "-a", node.address, "key", "--wait=1m", stderr=theirs)
+    os.close(theirs)
+    assert b"waiting for the key" in os.read(ours, 100)
+    os.close(ours)
+
+
+def test_a_node_without_its_etcd_is_healthy_but_not_ready(serve):
+    with socket.socket() as unanswered:
+        unanswered.bind(("127.0.0.1", 0))
+        node = serve(METRICS, f"--etcd=http://127.0.0.1:{unanswered.getsockname()[1]}", wait=False)
+        wait_for(lambda: node.http("/readyz") == (503, "not a member\n"))
+        assert node.http("/healthz") == (200, "ok\n")
+        assert samples(node)["leasehold_cluster_etcd_reachable"] == 0
+        node.process.terminate()
+        assert node.process.communicate()[0] == b""
+
+
+def test_endpoints_answer_beside_thousands_of_connections(serve):
+    hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+    node = serve(METRICS)
+    host, port = node.address.split(":")
+    with ExitStack() as connections:
+        for _ in range(2000):
+            connections.enter_context(socket.create_connection((host, int(port))))
+        wait_for(lambda: len(list(Path(f"/proc/{node.process.pid}/fd").iterdir())) > 2000)
+        assert node.http("/readyz") == (200, "ready\n")
+        assert node.http("/other")[0] == 404
+
+
+def test_two_nodes_cannot_share_a_metrics_port(serve):
+    taken = re.search(r"metrics at http://(\S+)/", serve(METRICS).log)[1]
+    flags = ["--listen=127.0.0.1:0", "--memory=16MiB", "--metrics", taken]
+    assert "in use" in complaint("serve", *flags)
+
+
+def test_every_statistic_is_exported_and_documented(member):
+    (stats,) = member.stats()
+    exported = set(re.findall(r"# TYPE leasehold_(\w+?)(?:_total)? ", member.http("/metrics")[1]))
+    numbers = {name for name, value in stats.items() if isinstance(value, int | float)} - {"up"}
+    assert numbers | {f"cluster_{name}" for name in stats["cluster"]} <= exported
+    documented = set(re.findall(r"`(\w+)`", (ROOT / "docs/operations.md").read_text()))
+    assert set(stats) | set(stats["cluster"]) <= documented
+
+
+def test_alerts_and_the_dashboard_use_metrics_that_exist(member):
+    holder = leasehold.Client(member.address, release=False)
+    holder.put("key", b"x")
+    holder.get("key")
+    used = (ROOT / "deploy/alerts.yml").read_text() + " ".join(dashboard_queries())
+    exported = {name.partition("{")[0] for name in samples(member)}
+    assert set(re.findall(r"leasehold_\w+", used)) <= exported
+
+
+def test_the_dashboards_queries_parse(tmp_path):
+    rules = [
+        {"record": f"query:{number}", "expr": query.replace("$__rate_interval", "1m")}
+        for number, query in enumerate(dashboard_queries())
+    ]
+    (tmp_path / "rules.yml").write_text(json.dumps({"groups": [{"name": "all", "rules": rules}]}))
+    promtool("check", "rules", tmp_path / "rules.yml")
+
+
+# For each alert, the series that should set it off. "0+60x30" rises by 60 a minute for 30 minutes.
+TROUBLE = {
+    "LeaseholdNodeDown": {"up": "0x30"},
+    "LeaseholdNodeNotReady": {"leasehold_ready": "0x30"},
+    "LeaseholdEtcdUnreachable": {"leasehold_cluster_etcd_reachable": "0x30"},
+    "LeaseholdPutsRefused": {"leasehold_puts_refused_total": "0+60x30"},
+    "LeaseholdMemoryAwaitsExpiry": {"leasehold_awaiting_expiry_bytes": "5000000x30"},
+    "LeaseholdMemoryKept": {"leasehold_kept_bytes": "16000000x30"},
+    "LeaseholdEvictsUnread": {"leasehold_evicted_unread_total": "0+60x30"},
+    "LeaseholdSlowRelease": {'leasehold_release_to_free_seconds_bucket{le="+Inf"}': "0+60x30"},
+    "LeaseholdCopiesMissing": {"leasehold_cluster_copies_missing": "7x30"},
+    "LeaseholdRepairHasNoRoom": {"leasehold_cluster_partitions_no_room": "7x30"},
+    "LeaseholdPartitionsUnavailable": {"leasehold_cluster_partitions_unavailable": "7x30"},
+    "LeaseholdDataLost": {"leasehold_cluster_lost_partitions_total": "0x25 7x5"},
+}
+
+
+def test_each_alert_fires_for_its_own_trouble_and_none_on_a_healthy_node(member, tmp_path):
+    rules = ROOT / "deploy/alerts.yml"
+    assert set(re.findall(r"alert: (\w+)", rules.read_text())) == set(TROUBLE)
+    healthy = {name: f"{value:f}x30" for name, value in (samples(member) | {"up": 1}).items()}
+
+    def scraped(name):
+        metric, _, labels = name.partition("{")
+        return metric + '{job="leasehold",' + (labels or "}")
+
+    def case(series, alerts):
+        firing = {
+            "expr": 'count by (alertname) (ALERTS{alertstate="firing"})',
+            "eval_time": "30m",
+            "exp_samples": [{"labels": f'{{alertname="{name}"}}', "value": 1} for name in alerts],
+        }
+        inputs = [{"series": scraped(name), "values": values} for name, values in series.items()]
+        return {"interval": "1m", "input_series": inputs, "promql_expr_test": [firing]}
+
+    cases = [case(healthy, [])] + [case(healthy | bad, [name]) for name, bad in TROUBLE.items()]
+    (tmp_path / "cases.yml").write_text(json.dumps({"rule_files": [str(rules)], "tests": cases}))
+    promtool("test", "rules", tmp_path / "cases.yml")
