@@ -20,3 +20,6 @@ else()
   set_target_properties(leasehold_python PROPERTIES
                         LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}/leasehold)
 endif()
+
+add_executable(native_batches EXCLUDE_FROM_ALL ../bench/python/native_batches.cc)
+target_link_libraries(native_batches leasehold_client)

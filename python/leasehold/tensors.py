@@ -1,0 +1,96 @@
+"""Stores NumPy arrays, PyTorch tensors and nested dicts of them under one key, without pickle.
+
+An object is the 4 bytes "LHT1", a little-endian uint32 length, that much JSON, and then each
+array's elements in C order, starting at a multiple of 64 bytes.
+"""
+
+import json
+import struct
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import numpy as np
+
+from leasehold import _arrays, _tree
+from leasehold._errors import Error, InvalidArgument
+from leasehold._native import Client
+
+__all__ = ["decode", "encode", "get", "get_many", "put", "put_many"]
+
+_MAGIC = b"LHT1"
+_PREFIX = struct.Struct("<4sI")
+_ALIGNMENT = 64
+
+
+def _padding(size: int) -> int:
+    return -size % _ALIGNMENT
+
+
+def encode(value: Any) -> tuple[bytes, _arrays.Raw]:
+    """A (header, data) pair for `Client.put`. A lone contiguous array is not copied."""
+    if value is None:
+        raise TypeError("None cannot be stored, since it would look like a miss")
+    layout, arrays = _tree.split(value)
+    text = json.dumps(layout, separators=(",", ":")).encode()
+    header = _PREFIX.pack(_MAGIC, len(text)) + text
+    header += bytes(_padding(len(header)))
+    pieces: list[_arrays.Raw] = []
+    for array in arrays.values():
+        if pieces:
+            pieces.append(np.zeros(_padding(len(pieces[-1])), np.uint8))
+        pieces.append(_arrays.to_raw(array))
+    if len(pieces) == 1:
+        return header, pieces[0]
+    return header, np.concatenate(pieces or [_arrays.allocate(0)])
+
+
+def decode(buffer: Any) -> Any:
+    """The value in `buffer`, whose memory its arrays share. Over a `View` they are read-only."""
+    raw = np.frombuffer(buffer, np.uint8)
+    if len(raw) < _PREFIX.size or raw[: len(_MAGIC)].tobytes() != _MAGIC:
+        raise InvalidArgument("the object was not stored by leasehold.tensors")
+    end = _PREFIX.size + _PREFIX.unpack_from(raw.data)[1]
+    try:
+        layout = _tree.Layout.from_json(json.loads(raw[_PREFIX.size : end].tobytes()))
+        arrays = []
+        for spec in layout.specs:
+            start = end + _padding(end)
+            end = start + spec.size
+            arrays.append(_arrays.from_raw(spec, raw[start:end]))
+        return layout.build(arrays)
+    except (AttributeError, LookupError, RuntimeError, SyntaxError, TypeError, ValueError) as error:
+        raise InvalidArgument(f"the object is not a well-formed tensor: {error}") from error
+
+
+def put(client: Client, key: str | bytes, value: Any, **options: Any) -> int | None:
+    """`Client.put`, with its options, for an array or a nest of dicts, lists and tuples."""
+    return client.put(key, encode(value), **options)
+
+
+def put_many(client: Client, items: Mapping[Any, Any], **options: Any) -> list[Any]:
+    """`put` for each item, in one batch."""
+    return client.put_many([(key, encode(value)) for key, value in items.items()], **options)
+
+
+def get(client: Client, key: str | bytes, *, wait: float = 0.0) -> Any:
+    """What was put, in writable memory on the CPU, or None on a miss."""
+    return get_many(client, [key], wait=wait)[0]
+
+
+def get_many(client: Client, keys: Iterable[str | bytes], *, wait: float = 0.0) -> list[Any]:
+    """`get` for each key, in one batch. An error carries the other values in `results`."""
+    found = client.get_many(keys, wait=wait, allocate=_arrays.allocate, return_exceptions=True)
+    results = [_try_decode(item) for item in found]
+    for index, result in enumerate(results):
+        if isinstance(result, Error):
+            error = type(result)(f"item {index} of {len(results)} failed: {result}")
+            error.results = results
+            raise error
+    return results
+
+
+def _try_decode(item: Any) -> Any:
+    try:
+        return decode(item) if isinstance(item, np.ndarray) else item
+    except InvalidArgument as error:
+        return error

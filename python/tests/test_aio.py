@@ -1,0 +1,100 @@
+import asyncio
+import threading
+
+import numpy as np
+import pytest
+
+import leasehold
+from leasehold import aio, weights
+from waiting import until_total
+
+
+@pytest.fixture
+def awaited(node):
+    return aio.AsyncClient(node.addresses)
+
+
+def test_every_blocking_call_has_a_coroutine():
+    def names(cls):
+        return {name for name in vars(cls) if not name.startswith("_")}
+
+    assert names(leasehold.Client) - names(aio.AsyncClient) == {"scan"}
+
+
+def test_results_and_errors_reach_the_awaiting_task(awaited):
+    async def main():
+        async with awaited:
+            await awaited.put_many({"a": b"1"}, keep=True)
+            assert await awaited.get_many(["a", "b"]) == [b"1", None]
+            with await awaited.lease("a") as lease:
+                assert await aio.call(lease.read) == b"1"
+            with pytest.raises(leasehold.InvalidArgument):
+                await awaited.get("k" * 1025)
+
+    asyncio.run(main())
+
+
+def test_many_waiting_gets_do_not_hold_up_the_puts_that_end_them(awaited):
+    keys = [str(i) for i in range(100)]
+
+    async def main():
+        gets = asyncio.gather(*[awaited.get(key, wait=100) for key in keys])
+        await asyncio.to_thread(until_total, awaited.client, "key_waiters", len(keys))
+        await asyncio.gather(*[awaited.put(key, key.encode()) for key in keys])
+        return await gets
+
+    assert asyncio.run(main()) == [key.encode() for key in keys]
+
+
+@pytest.mark.timeout(60)
+def test_a_cancelled_call_lets_go_of_its_buffer_and_consumes_nothing_later(awaited, client):
+    buffer = bytearray(1)
+
+    async def main():
+        get = asyncio.create_task(awaited.get_into("key", buffer, wait=200))
+        await asyncio.to_thread(until_total, client, "key_waiters", 1)
+        get.cancel()
+        with pytest.raises(asyncio.CancelledError):
+            await get
+
+    asyncio.run(main())
+    buffer.clear()
+    client.put("key", b"x", reads=1)
+    assert client.get("key") == b"x"
+    until_total(client, "objects", 0)
+
+
+def test_a_lease_granted_to_a_cancelled_call_is_released(client):
+    client.put("key", b"x")
+    granted, cancelled = threading.Event(), threading.Event()
+
+    def lease_slowly():
+        lease = client.lease("key")
+        granted.set()
+        cancelled.wait()
+        return lease
+
+    async def main():
+        task = asyncio.create_task(aio.call(lease_slowly))
+        await asyncio.to_thread(granted.wait)
+        task.cancel()
+        cancelled.set()
+        with pytest.raises(asyncio.CancelledError) as raised:
+            await task
+        return raised
+
+    kept_traceback = asyncio.run(main())
+    until_total(client, "releases", 1)
+    assert kept_traceback.type is asyncio.CancelledError
+
+
+@pytest.mark.timeout(60)
+def test_waiting_for_weights_can_be_awaited_and_timed_out(client):
+    async def main():
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(aio.call(weights.fetch, client, "policy", wait=200), 0.05)
+        fetch = asyncio.create_task(aio.call(weights.fetch, client, "policy", wait=200))
+        version = await aio.call(weights.publish, client, "policy", {"w": np.ones(2)})
+        assert (await fetch).version == version
+
+    asyncio.run(main())

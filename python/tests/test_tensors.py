@@ -1,0 +1,112 @@
+import numpy as np
+import pytest
+import torch
+
+import leasehold
+from leasehold import tensors
+
+GRID = np.arange(24.0).reshape(2, 3, 4)
+ARRAYS = [
+    GRID,
+    GRID.T,
+    GRID[::-1, :, ::2],
+    GRID[0, :, 0],
+    np.broadcast_to(np.int8(3), (2, 5)),
+    np.array(1.5, np.float16),
+    np.zeros((0, 3), np.int64),
+    np.arange(3, dtype=">u4"),
+    np.array([True, False]),
+    np.array(["a", "bcd"]),
+    np.array(["2020-01-01"], "datetime64[D]"),
+    np.ones(2, np.dtype([("id", "i1"), ("xy", "f8", (2,))], align=True)),
+    np.float64(2.5),
+]
+TENSORS = [
+    torch.randn(3, 5).bfloat16(),
+    torch.randn(3, 5).bfloat16().T,
+    torch.arange(12).reshape(3, 4)[:1, 1],
+    torch.arange(12)[3:7],
+    torch.ones(1).expand(2, 3),
+    torch.tensor(7, dtype=torch.int16),
+    torch.empty(0, 2),
+    torch.tensor([True, False]),
+    torch.randn(4, dtype=torch.complex64).conj(),
+    torch.randn(4).to(torch.float8_e4m3fn),
+    torch.nn.Parameter(torch.randn(2)),
+]
+
+
+def test_arrays_keep_their_type_shape_and_dtype(any_client):
+    tensors.put_many(any_client, {str(i): array for i, array in enumerate(ARRAYS)})
+    found = tensors.get_many(any_client, map(str, range(len(ARRAYS))))
+    for array, copy in zip(ARRAYS, found, strict=True):
+        assert (type(copy), copy.dtype, copy.shape) == (type(array), array.dtype, array.shape)
+        assert np.array_equal(copy, array)
+    assert found[0].flags.writeable
+    assert found[0].flags.aligned
+
+
+def test_tensors_keep_their_shape_and_dtype(client):
+    for tensor in TENSORS:
+        tensors.put(client, "key", tensor)
+        torch.testing.assert_close(tensors.get(client, "key"), tensor.detach(), rtol=0, atol=0)
+
+
+def test_model_and_optimizer_states_load_again(client):
+    def make():
+        model = torch.nn.Sequential(torch.nn.Linear(3, 5), torch.nn.BatchNorm1d(5))
+        return model, torch.optim.Adam(model.parameters())
+
+    (model, optimizer), (new_model, new_optimizer) = make(), make()
+    model(torch.randn(4, 3)).square().sum().backward()
+    optimizer.step()
+    tensors.put(client, "key", [model.state_dict(), optimizer.state_dict()])
+    model_state, optimizer_state = tensors.get(client, "key")
+    new_model.load_state_dict(model_state)
+    new_optimizer.load_state_dict(optimizer_state)
+    torch.testing.assert_close(new_model.state_dict(), model.state_dict(), rtol=0, atol=0)
+    assert optimizer_state["param_groups"] == optimizer.state_dict()["param_groups"]
+    torch.testing.assert_close(optimizer_state["state"], optimizer.state_dict()["state"])
+
+
+def test_plain_values_beside_arrays_come_back_unchanged(client):
+    value = {"text": "é", 3: (None, True, float("inf")), "raw": b"\0\xff", "array": [{}, b""]}
+    tensors.put(client, "key", value)
+    assert tensors.get(client, "key") == value
+    assert tensors.get(client, "other") is None
+
+
+def test_a_contiguous_array_is_neither_copied_to_put_nor_to_view(client):
+    tensor = torch.randn(1024, 64).bfloat16()
+    assert tensors.encode(tensor)[1].ctypes.data == tensor.data_ptr()
+    assert np.shares_memory(tensors.encode(GRID)[1], GRID)
+    tensors.put(client, "key", GRID)
+    with client.lease("key").view() as view:
+        array = tensors.decode(view)
+        assert np.shares_memory(array, np.frombuffer(view, np.uint8))
+        assert np.array_equal(array, GRID)
+
+
+def test_what_would_need_pickle_or_lose_something_is_refused(client):
+    for value in [
+        None,
+        {"a": object()},
+        {(1, 2): GRID},
+        np.array([None]),
+        np.ma.masked_array([1, 2], [0, 1]),
+        torch.eye(2).to_sparse(),
+    ]:
+        with pytest.raises(TypeError):
+            tensors.put(client, "key", value)
+    assert not client.contains("key")
+
+
+def test_a_foreign_or_cut_object_raises_and_costs_no_other_value(client):
+    header, data = tensors.encode(GRID)
+    whole = header + data.tobytes()
+    for damaged in [b"", b"plain bytes", whole[:20], whole[:-1], whole.replace(b"<f8", b"|O8")]:
+        client.put("bad", damaged)
+        tensors.put(client, "good", GRID, reads=1)
+        with pytest.raises(leasehold.InvalidArgument) as raised:
+            tensors.get_many(client, ["bad", "good"])
+        assert np.array_equal(raised.value.results[1], GRID)

@@ -1,0 +1,195 @@
+import os
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import torch
+
+import leasehold
+from leasehold import local, weights
+from waiting import total, until, until_total
+
+
+def state_of(step, arrays=8, size=1000):
+    return {"step": step, **{f"layer{i}": np.full(size, step) for i in range(arrays)}}
+
+
+def steps_in(state):
+    return {int(step) for value in state.values() for step in np.unique(value)}
+
+
+def sets_in(client):
+    return {info.key.split("/")[2] for info in client.scan("policy/.sets/")}
+
+
+class Meddling:
+    """A client that calls `before(name)` ahead of each of its calls."""
+
+    def __init__(self, client, before):
+        self.client, self.before = client, before
+
+    def __getattr__(self, name):
+        self.before(name)
+        return getattr(self.client, name)
+
+
+def once_before(client, call, action):
+    actions = [action]
+    return Meddling(client, lambda name: name == call and actions and actions.pop()())
+
+
+def test_a_model_is_filled_in_place_whatever_the_shard_size(any_client, monkeypatch):
+    monkeypatch.setattr(weights, "_SHARD_BYTES", 100)
+    monkeypatch.setattr(weights, "_BATCH_BYTES", 300)
+
+    def make():
+        model = torch.nn.Sequential(torch.nn.Conv2d(3, 8, 3), torch.nn.BatchNorm2d(8)).bfloat16()
+        model.register_buffer("empty", torch.empty(0))
+        return model.to(memory_format=torch.channels_last)
+
+    trainer, sampler = make(), make()
+    version = weights.publish(any_client, "policy", trainer.state_dict())
+    assert weights.fetch(any_client, "policy", into=sampler.state_dict()).version == version
+    for state in [sampler.state_dict(), weights.fetch(any_client, "policy").state]:
+        torch.testing.assert_close(state, trainer.state_dict(), rtol=0, atol=0)
+
+
+def test_into_may_be_a_part_and_must_match(client):
+    weights.publish(client, "policy", state_of(5, arrays=2))
+    part = {"layer1": np.zeros(1000, int)}
+    state = weights.fetch(client, "policy", into=part).state
+    assert (state["step"], state["layer0"], steps_in(part)) == (5, None, {5})
+    assert state["layer1"] is part["layer1"]
+    for wrong in [{"layer1": np.zeros(999, int)}, {"layer1": np.zeros(1000)}, {"x": np.zeros(1)}]:
+        with pytest.raises(leasehold.InvalidArgument):
+            weights.fetch(client, "policy", into=wrong)
+
+
+def test_a_reader_waits_for_a_newer_version(client):
+    assert weights.fetch(client, "policy", wait=0.01) is None
+    version = 0
+    with ThreadPoolExecutor() as pool:
+        for step in range(3):
+            fetch = pool.submit(weights.fetch, client, "policy", newer_than=version, wait=60)
+            until_total(client, "key_waiters", 1)
+            version = weights.publish(client, "policy", state_of(step))
+            assert (fetch.result().version, steps_in(fetch.result().state)) == (version, {step})
+    assert weights.fetch(client, "policy", newer_than=version) is None
+
+
+def test_readers_never_mix_versions_under_two_publishers(client):
+    weights.publish(client, "policy", state_of(0))
+    done = threading.Event()
+
+    def publish(steps):
+        for step in steps:
+            weights.publish(client, "policy", state_of(step))
+
+    def read():
+        version = 0
+        while not done.is_set():
+            found = weights.fetch(client, "policy")
+            assert len(steps_in(found.state)) == 1
+            assert found.version >= version
+            version = found.version
+
+    with ThreadPoolExecutor(4) as pool:
+        readers = [pool.submit(read) for _ in range(2)]
+        publishers = [pool.submit(publish, range(first, 200, 2)) for first in (1, 2)]
+        failures = [job.exception() for job in publishers]
+        done.set()
+        assert failures + [job.exception() for job in readers] == [None] * 4
+    assert len(sets_in(client)) == 1
+    weights.remove(client, "policy")
+    until_total(client, "objects", 0)
+
+
+@pytest.mark.parametrize(("overtaken_before", "step"), [("lease_many", 2), ("read_many", 1)])
+def test_an_overtaken_reader_gets_one_whole_set(client, overtaken_before, step):
+    weights.publish(client, "policy", state_of(1))
+    slow = once_before(
+        client, overtaken_before, lambda: weights.publish(client, "policy", state_of(2))
+    )
+    assert steps_in(weights.fetch(slow, "policy").state) == {step}
+
+
+def test_a_set_that_does_not_fit_leaves_the_old_one_and_nothing_else(client):
+    weights.publish(client, "policy", state_of(1, size=600_000))
+    with pytest.raises(leasehold.Full):
+        weights.publish(client, "policy", state_of(2, size=600_000))
+    assert len(sets_in(client)) == 1
+    assert steps_in(weights.fetch(client, "policy").state) == {1}
+
+
+def test_a_dead_publishers_shards_stay_unseen_and_make_way(client, monkeypatch):
+    monkeypatch.setattr(weights, "_SILENCE_SECONDS", 2.0)
+
+    def die_once_shards_are_stored(_):
+        if sets_in(client):
+            os._exit(0)
+
+    if (pid := os.fork()) == 0:
+        try:
+            dying = Meddling(client, die_once_shards_are_stored)
+            weights.publish(dying, "policy", state_of(1, size=600_000))
+        finally:
+            os._exit(1)
+    assert os.waitpid(pid, 0)[1] == 0
+    assert weights.fetch(client, "policy") is None
+    monkeypatch.undo()
+    until(lambda: not [*client.scan("policy/.writing/")])
+    weights.publish(client, "policy", state_of(2, size=600_000))
+    assert steps_in(weights.fetch(client, "policy").state) == {2}
+
+
+def test_a_publisher_that_outstays_its_claim_publishes_nothing(client, monkeypatch):
+    weights.publish(client, "policy", state_of(1))
+    monkeypatch.setattr(weights, "_SILENCE_SECONDS", 0.2)
+    stalled = once_before(
+        client, "put_many", lambda: until(lambda: not [*client.scan("policy/.writing/")])
+    )
+    with pytest.raises(leasehold.Unavailable, match="stalled"):
+        weights.publish(stalled, "policy", state_of(2))
+    assert steps_in(weights.fetch(client, "policy").state) == {1}
+
+
+def test_a_lost_shard_or_a_foreign_key_is_an_error(client):
+    weights.publish(client, "policy", state_of(1))
+    client.remove(next(client.scan("policy/.sets/")).key)
+    with pytest.raises(leasehold.Unavailable, match="lost a shard"):
+        weights.fetch(client, "policy")
+    client.put("other", b"something else")
+    with pytest.raises(leasehold.InvalidArgument):
+        weights.publish(client, "other", state_of(1))
+    assert client.get("other") == b"something else"
+
+
+def test_a_read_longer_than_the_ttl_renews_its_leases(monkeypatch):
+    monkeypatch.setattr(weights, "_BATCH_BYTES", 1)
+    with local.node("16MiB", lease_ttl="1s") as node:
+        client = leasehold.Client(node.addresses)
+        weights.publish(client, "policy", state_of(1))
+        calls = []
+
+        def dawdle(name):
+            calls.append(name)
+            if name == "read_many":
+                clock = client.lease("policy")
+                until(lambda: clock.remaining < 0.85)
+
+        assert steps_in(weights.fetch(Meddling(client, dawdle), "policy").state) == {1}
+        assert calls.count("lease_many") == 1
+        assert total(client, "renewals") > 0
+
+
+def test_a_fetch_survives_the_death_of_a_node_that_it_leased_from():
+    with local.cluster(3, "32MiB") as cluster:
+        client = leasehold.Client(cluster.addresses)
+        weights.publish(client, "policy", state_of(1, arrays=64))
+        unlucky = once_before(client, "read_many", lambda: os.kill(cluster.pids[0], signal.SIGKILL))
+        assert steps_in(weights.fetch(unlucky, "policy").state) == {1}
+        weights.publish(client, "policy", state_of(2, arrays=64))
+        assert steps_in(weights.fetch(client, "policy").state) == {2}
+        assert len(sets_in(client)) == 1

@@ -1,0 +1,26 @@
+"""Conditions that the tests wait for."""
+
+import os
+import signal
+import time
+
+
+def until(condition, seconds=20):
+    deadline = time.monotonic() + seconds
+    while not condition():
+        assert time.monotonic() < deadline, "the condition never held"
+        time.sleep(0.002)
+
+
+def total(client, name):
+    return sum(node.get(name, 0) for node in client.stats())
+
+
+def until_total(client, name, value):
+    until(lambda: total(client, name) == value)
+
+
+def kill(node):
+    """Kills a node started by `local.node`, and returns once it is dead."""
+    os.kill(node.pids[0], signal.SIGKILL)
+    os.waitid(os.P_PID, node.pids[0], os.WEXITED | os.WNOWAIT)

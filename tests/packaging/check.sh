@@ -1,0 +1,37 @@
+#!/bin/bash
+# Installs Leasehold as a user would, from a wheel and from a git URL (of the last commit), and runs
+# the main job with each, outside the checkout.
+set -euo pipefail
+root=$(realpath "$(dirname "$0")/../..")
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+cd "$work"
+export CMAKE_CXX_COMPILER_LAUNCHER=ccache
+
+install_and_run() {
+  python3 -m venv "$1"
+  "$1/bin/pip" install --quiet --disable-pip-version-check "$2"
+  "$1/bin/python" -I "$root/tests/packaging/main_job.py"
+  "$1/bin/leasehold" bench relay --seconds 1
+}
+
+# The wheel may ask of the system only what every manylinux system has.
+check_libraries() {
+  local files
+  files=$(find "$work/wheel-env" -type f -path '*/site-packages/leasehold*' \
+    \( -name '_native*.so' -o -path '*.scripts/leasehold' \))
+  [[ $(wc -l <<<"$files") == 2 ]]
+  if xargs -n 1 ldd <<<"$files" | grep '=>' | grep -v "$work" |
+    grep -Ev '^\s*lib(c|m|z|dl|rt|pthread|gcc_s|stdc\+\+)\.so'; then
+    echo "the wheel needs the libraries above, and does not carry them" >&2
+    return 1
+  fi
+}
+
+CCACHE_BASEDIR=$root "$root/tests/packaging/build-wheel.sh" dist
+install_and_run wheel-env dist/*.whl
+check_libraries
+
+# pip clones into TMPDIR. Relative paths there match the checkout's, so the compiler cache serves.
+TMPDIR=$work CCACHE_BASEDIR=$work install_and_run git-env "git+file://$root"
+echo "2 passed, 0 failed"
