@@ -2,19 +2,21 @@
 
 JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
+export CCACHE_BASEDIR := $(CURDIR)
 export CMAKE_BUILD_PARALLEL_LEVEL := $(JOBS)
 export CMAKE_CXX_COMPILER_LAUNCHER := ccache
 export CMAKE_GENERATOR := Ninja
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
-folders := bench include python src tests
+folders := $(wildcard bench examples include python src tests)
 sources = $(shell find $(folders) -name '*.cc' -o -name '*.h')
 compile_packages := packages.txt $(wildcard src/*/packages.txt bench/packages.txt)
-pip := .venv/bin/pip install --quiet
+package_files := pyproject.toml CMakeLists.txt $(wildcard cmake/* python/*/*.py* python/*/*/*.py) \
+                 $(filter-out tests/% %_test.cc,$(sources))
 ctest := ctest --output-on-failure --no-tests=error --timeout 600 --parallel $(JOBS) --test-dir
 
 .NOTPARALLEL:
-.PHONY: all cli python demo install test test-setup test-cpp test-python asan tsan lint format \
+.PHONY: all cli python demo install test test-packages test-setup test-cpp test-python asan tsan lint format \
         chaos chaos-short clean help
 
 all: cli python ## Build build/leasehold, and .venv with the Python package
@@ -27,19 +29,14 @@ cli: ## Build build/leasehold only
 demo: cli ## Relay rollouts through a full node, with release on and off
 	build/leasehold bench demo
 
-.venv/build-tools: python/requirements-build.txt
+# pip compiles with the same commands as `cli`, so ccache has all but the binding already.
+python: cli .venv/installed
+
+.venv/installed .venv/installed-for-tests: $(package_files)
 	@scripts/install-packages $(compile_packages) deploy/packages.txt python/packages.txt
-	python3 -m venv .venv
-	$(pip) -r $<
-	@touch $@
-
-.venv/test-tools: python/requirements-test.txt .venv/build-tools
-	$(pip) -r $<
-	@touch $@
-
-# This compiles with the same commands as `cli`, so ccache has all but the binding already.
-python: cli .venv/build-tools
-	SKBUILD_BUILD_DIR=build/wheel $(pip) --no-build-isolation .
+	@test -x .venv/bin/pip || python3 -m venv .venv
+	.venv/bin/pip install --quiet '.$(if $(findstring tests,$@),[test])'
+	@touch .venv/installed $@
 
 install: cli ## Install the command and the C++ library under PREFIX
 	cmake --build build --target leasehold_shared
@@ -47,11 +44,12 @@ install: cli ## Install the command and the C++ library under PREFIX
 
 test: test-cpp test-python chaos-short asan tsan lint ## Run every test and linter
 
-test-setup: all
-	@scripts/install-packages $(shell find . -name packages.txt -not -path './.*' -not -path './build*')
-	@$(MAKE) --silent .venv/test-tools
+test-packages:
+	@scripts/install-packages packages.txt $(shell find $(folders) deploy scripts -name packages.txt)
 
-test-cpp: test-setup ## Run the C++ tests, optimised
+test-setup: test-packages cli .venv/installed-for-tests
+
+test-cpp: test-packages cli ## Run the C++ tests, optimised
 	cmake --build build
 	$(ctest) build
 
@@ -60,7 +58,7 @@ test-python: test-setup ## Run the tests of the Python package, the command line
 
 asan: sanitizers := address,undefined
 tsan: sanitizers := thread
-asan tsan: test-setup ## Run the C++ tests under the sanitizers
+asan tsan: test-packages ## Run the C++ tests under the sanitizers
 	@test -f build/$@/build.ninja || cmake -S . -B build/$@ --log-level=WARNING \
 	  -DLEASEHOLD_SANITIZE=$(sanitizers) -DCMAKE_BUILD_TYPE=Check -DCMAKE_CXX_FLAGS_CHECK=-Og
 	ninja -C build/$@ build.ninja
@@ -81,7 +79,9 @@ lint: test-setup ## Run the linters
 	.venv/bin/ruff check .
 	.venv/bin/mypy
 	shellcheck .ci/run scripts/install-packages $(shell find $(folders) -name '*.sh')
-	scripts/tidy.py --jobs $(JOBS) build build/wheel
+	@cmake -S . -B build/tidy --log-level=WARNING -DLEASEHOLD_PYTHON=ON \
+	  -DPython_EXECUTABLE=$(CURDIR)/.venv/bin/python
+	.venv/bin/python scripts/tidy.py --jobs $(JOBS) build/tidy
 
 format: test-setup ## Format the sources
 	@clang-format -i $(sources)

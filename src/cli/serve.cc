@@ -26,9 +26,10 @@ void raise_file_limit() {
 
 node::NodeOptions with_secrets(const Settings& settings) {
   node::NodeOptions options = settings.node;
-  if (!settings.secret_file.empty()) options.secret = must(read_secret_file(settings.secret_file));
+  if (!settings.secret_file.empty())
+    options.secret = must(wire::read_secret_file(settings.secret_file));
   if (!settings.etcd_password_file.empty()) {
-    options.cluster.etcd_password = must(read_secret_file(settings.etcd_password_file));
+    options.cluster.etcd_password = must(wire::read_secret_file(settings.etcd_password_file));
   }
   return options;
 }
