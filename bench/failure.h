@@ -1,0 +1,23 @@
+// A benchmark that cannot go on throws, and the command prints the reason once.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <stdexcept>
+
+#include "leasehold/result.h"
+
+namespace leasehold::bench {
+
+template <typename... Args>
+[[noreturn]] void give_up(fmt::format_string<Args...> format, Args&&... args) {
+  throw std::runtime_error(fmt::format(format, std::forward<Args>(args)...));
+}
+
+template <typename T>
+T must(Result<T> result) {
+  if (!result.ok()) give_up("{}", result.error().message);
+  return *std::move(result);
+}
+
+}  // namespace leasehold::bench

@@ -1,0 +1,134 @@
+// Drives Leasehold through its public client alone.
+#include "base/units.h"
+#include "bench/failure.h"
+#include "bench/store.h"
+
+namespace leasehold::bench {
+namespace {
+
+// Lays the values of `ops` out in `buffer`, each from the start of a cache line.
+void place_values(std::span<const ReadOp> ops, std::vector<std::byte>& buffer,
+                  std::vector<MutableBytes>& places) {
+  constexpr uint64_t kLine = 64;
+  uint64_t total = kLine;
+  for (const ReadOp& op : ops) total += round_up(op.size, kLine);
+  std::byte* next = with_room(buffer, total);
+  next += -reinterpret_cast<uintptr_t>(next) % kLine;
+  places.clear();
+  for (const ReadOp& op : ops) {
+    places.emplace_back(next, op.size);
+    next += round_up(op.size, kLine);
+  }
+}
+
+class LeaseholdStore final : public Store {
+ public:
+  explicit LeaseholdStore(Client client) : client_(std::move(client)) {}
+
+  void put(std::span<PutOp> ops) override {
+    puts_.clear();
+    for (const PutOp& op : ops) puts_.push_back({op.key, op.body, op.options, op.header});
+    const auto results = client_.put_many(puts_);
+    for (size_t i = 0; i < ops.size(); ++i) {
+      ops[i].outcome = results[i].ok() ? Outcome::kDone : outcome_of(results[i].error());
+    }
+  }
+
+  void read(std::span<ReadOp> ops) override {
+    place_values(ops, buffer_, places_);
+    if (ops.size() == 1 && !ops[0].abandon) {
+      get(ops[0], places_[0]);
+    } else {
+      read_leased(ops);
+    }
+    keys_.clear();
+    for (const ReadOp& op : ops) {
+      if (op.remove) keys_.push_back(op.key);
+    }
+    if (keys_.empty()) return;
+    for (auto& removed : client_.remove_many(keys_)) must(std::move(removed));
+  }
+
+ private:
+  Outcome outcome_of(const Error& error) {
+    if (error.code == Errc::kFull) return Outcome::kFull;
+    if (error.code == Errc::kInvalidArgument || error.code == Errc::kUnauthorized) {
+      give_up("{}", error.message);
+    }
+    if (!std::exchange(warned_, true)) fmt::print(stderr, "first failure: {}\n", error.message);
+    return Outcome::kFailed;
+  }
+
+  void get(ReadOp& op, MutableBytes place) {
+    const auto size = client_.get_into(op.key, place);
+    if (!size.ok()) {
+      op.outcome = outcome_of(size.error());
+      return;
+    }
+    op.outcome = *size ? Outcome::kDone : Outcome::kMiss;
+    op.value = place.first(size->value_or(0));
+  }
+
+  void read_leased(std::span<ReadOp> ops) {
+    keys_.clear();
+    for (const ReadOp& op : ops) keys_.push_back(op.key);
+    auto granted = client_.lease_many(keys_);
+    leases_.clear();
+    leases_.reserve(ops.size());
+    reads_.clear();
+    leased_.clear();
+    for (size_t i = 0; i < ops.size(); ++i) {
+      ops[i].outcome = granted[i].ok() ? Outcome::kMiss : outcome_of(granted[i].error());
+      if (!granted[i].ok()) continue;
+      if (auto& lease = *granted[i]) {
+        reads_.push_back({&leases_.emplace_back(std::move(*lease)), places_[i]});
+        leased_.push_back(i);
+      }
+    }
+    const auto sizes = client_.read_many(reads_);
+    for (size_t n = 0; n < leased_.size(); ++n) {
+      ReadOp& op = ops[leased_[n]];
+      if (sizes[n].ok()) {
+        op.outcome = Outcome::kDone;
+        op.value = reads_[n].buffer.first(leases_[n].size() == op.size ? *sizes[n] : 0);
+        if (op.abandon) leases_[n].abandon();
+      } else {
+        get(op, reads_[n].buffer);  // The node went away under the lease, so ask again.
+      }
+    }
+    client_.release_many(leases_);
+  }
+
+  Client client_;
+  bool warned_ = false;
+  std::vector<PutItem> puts_;
+  std::vector<std::string_view> keys_;
+  std::vector<Lease> leases_;
+  std::vector<ReadItem> reads_;
+  std::vector<size_t> leased_;  // The op of each lease.
+  std::vector<MutableBytes> places_;
+  std::vector<std::byte> buffer_;
+};
+
+Transport transport_named(const std::string& name) {
+  if (name == "auto") return Transport::kAuto;
+  if (name == "shm") return Transport::kShm;
+  if (name == "tcp") return Transport::kTcp;
+  give_up("transport must be auto, shm or tcp, not '{}'", printable(name));
+}
+
+}  // namespace
+
+Client open_client(const Settings& settings) {
+  if (settings.text("store") != "leasehold") give_up("this workload runs only on Leasehold");
+  return must(Client::open(settings.text("address"),
+                           {.transport = transport_named(settings.text("transport")),
+                            .secret_file = settings.text("secret_file"),
+                            .release = settings.flag("release")}));
+}
+
+std::unique_ptr<Store> open_leasehold(const Settings& settings) {
+  return std::make_unique<LeaseholdStore>(open_client(settings));
+}
+
+}  // namespace leasehold::bench

@@ -1,0 +1,125 @@
+#include "bench/link.h"
+
+#include <absl/strings/numbers.h>
+#include <arpa/inet.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <climits>
+
+#include "base/error.h"
+#include "base/units.h"
+#include "bench/failure.h"
+#include "bench/store.h"
+
+namespace leasehold::bench {
+namespace {
+
+template <typename Address>
+Fd connect_to(const Address& address, int family, const std::string& name) {
+  Fd fd(socket(family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (connect(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+    give_up("cannot connect to {}: {}", printable(name), errno_text());
+  }
+  return fd;
+}
+
+Fd connect_to(const std::string& address) {
+  if (address.starts_with('/')) {
+    sockaddr_un local{.sun_family = AF_UNIX};
+    address.copy(local.sun_path, sizeof local.sun_path - 1);
+    Fd fd = connect_to(local, AF_UNIX, address);
+    // TCP grows its buffers by itself. A Unix socket would stay too small for a batch.
+    const int size = 4 * kMiB;
+    setsockopt(fd.get(), SOL_SOCKET, SO_SNDBUF, &size, sizeof size);
+    return fd;
+  }
+  const size_t colon = address.rfind(':');
+  sockaddr_in remote{.sin_family = AF_INET};
+  uint32_t port = 0;
+  if (inet_pton(AF_INET, address.substr(0, colon).c_str(), &remote.sin_addr) != 1 ||
+      !absl::SimpleAtoi(address.substr(colon + 1), &port) || port > UINT16_MAX) {
+    give_up("'{}' is neither IPV4:PORT nor the path of a socket", printable(address));
+  }
+  remote.sin_port = htons(port);
+  return connect_to(remote, AF_INET, address);
+}
+
+}  // namespace
+
+Link::Link(const std::string& address) : Link(connect_to(address)) {}
+
+Link::Link(Fd socket) : socket_(std::move(socket)) {
+  const int on = 1;
+  setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  const timeval patience{.tv_sec = 60};
+  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
+    setsockopt(socket_.get(), SOL_SOCKET, option, &patience, sizeof patience);
+  }
+}
+
+void Link::add_text(std::string_view text) {
+  if (pieces_.empty() || pieces_.back().iov_base != nullptr) pieces_.push_back({});
+  pieces_.back().iov_len += text.size();
+  text_ += text;
+}
+
+void Link::add_bytes(Bytes bytes) {
+  constexpr size_t kCheaperToCopy = 512;
+  if (bytes.size() <= kCheaperToCopy) {
+    add_text(as_text(bytes));
+  } else {
+    pieces_.push_back({const_cast<std::byte*>(bytes.data()), bytes.size()});
+  }
+}
+
+void Link::flush() {
+  char* text = text_.data();
+  for (iovec& piece : pieces_) {
+    if (piece.iov_base == nullptr) piece.iov_base = std::exchange(text, text + piece.iov_len);
+  }
+  for (std::span left(pieces_); !left.empty();) {
+    const msghdr message{.msg_iov = left.data(),
+                         .msg_iovlen = std::min<size_t>(left.size(), IOV_MAX)};
+    const ssize_t result = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+    if (result < 0) give_up("cannot send to the server: {}", errno_text());
+    auto sent = static_cast<size_t>(result);
+    for (; !left.empty() && sent >= left[0].iov_len; left = left.subspan(1))
+      sent -= left[0].iov_len;
+    if (!left.empty())
+      left[0] = {static_cast<char*>(left[0].iov_base) + sent, left[0].iov_len - sent};
+  }
+  pieces_.clear();
+  text_.clear();
+}
+
+void Link::expect(size_t size) {
+  if (taken_ != received_) give_up("the server sent a reply that nothing asked for");
+  taken_ = received_ = 0;
+  with_room(input_, size);
+}
+
+void Link::receive() {
+  if (received_ == input_.size()) give_up("the server's reply is longer than what was stored");
+  const ssize_t size = recv(socket_.get(), &input_[received_], input_.size() - received_, 0);
+  if (size <= 0) give_up("no reply from the server: {}", size == 0 ? "it hung up" : errno_text());
+  received_ += size;
+}
+
+Bytes Link::take(size_t size) {
+  while (received_ - taken_ < size) receive();
+  return Bytes(input_).subspan(std::exchange(taken_, taken_ + size), size);
+}
+
+std::string_view Link::take_line() {
+  for (;; receive()) {
+    const std::string_view waiting = as_text(Bytes(input_).subspan(taken_, received_ - taken_));
+    if (const size_t end = waiting.find("\r\n"); end != std::string_view::npos) {
+      taken_ += end + 2;
+      return waiting.substr(0, end);
+    }
+  }
+}
+
+}  // namespace leasehold::bench

@@ -1,0 +1,61 @@
+#include "bench/local_nodes.h"
+
+#include <absl/strings/str_split.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include "bench/crew.h"
+#include "bench/failure.h"
+
+namespace leasehold::bench {
+namespace {
+
+constexpr Duration kStartLimit = 10min;
+constexpr std::string_view kReady = "ready ";
+
+}  // namespace
+
+LocalNodes::LocalNodes(const Settings& settings) {
+  const auto add = [this](std::initializer_list<std::string> words) {
+    arguments_.insert(arguments_.end(), words);
+  };
+  if (settings.positive("nodes") == 1) {
+    add({"serve", "--listen", "127.0.0.1:0"});
+  } else {
+    add({"up", "--nodes", settings.text("nodes"), "--copies", settings.text("copies")});
+  }
+  add({"--memory", settings.text("memory"), "--lease-ttl", settings.text("lease_ttl")});
+  if (settings.count("node_threads") > 0) add({"--threads", settings.text("node_threads")});
+  if (!settings.text("secret_file").empty()) add({"--secret-file", settings.text("secret_file")});
+  if (settings.entries().contains("restart") && settings.flag("restart")) {
+    if (settings.count("nodes") != 1) give_up("restart needs nodes = 1");
+    segment_folder_ = std::make_unique<cli::Scratch>();
+    add({"--segment", segment_folder_->path() + "/segment"});
+  }
+  for (const auto word : absl::StrSplit(settings.text("node_options"), ' ', absl::SkipEmpty())) {
+    arguments_.emplace_back(word);
+  }
+  start();
+}
+
+void LocalNodes::crash_and_restart() {
+  kill(child_->pid(), SIGKILL);
+  child_.reset();
+  start();
+}
+
+void LocalNodes::start() {
+  child_ =
+      std::make_unique<cli::Child>(std::filesystem::read_symlink("/proc/self/exe"), arguments_);
+  const Time limit = boot_time() + kStartLimit;
+  for (Time now{}; now < limit && !child_->status(); now = wait_until(boot_time() + 1ms)) {
+    if (const auto line = child_->first_line(); line && line->starts_with(kReady)) {
+      address_ = line->substr(kReady.size());
+      return;
+    }
+  }
+  give_up("the node did not start");
+}
+
+}  // namespace leasehold::bench

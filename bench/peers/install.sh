@@ -1,0 +1,11 @@
+#!/bin/bash
+# Installs the peers. memcached comes from Debian. Valkey (from conda-forge, so micromamba must be
+# on PATH) and Mooncake Store (its makers' wheel) go into build/peers.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+
+scripts/install-packages bench/peers/packages.txt
+micromamba create --quiet --yes --prefix "$PWD/build/peers/valkey" --channel conda-forge \
+  valkey-server=9.1
+/usr/bin/python3 -m venv build/peers/venv
+build/peers/venv/bin/pip install --quiet matplotlib mooncake-transfer-engine-non-cuda==0.3.13.post1

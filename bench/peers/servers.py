@@ -1,0 +1,176 @@
+"""Starts each store at its best safe settings, and says how `leasehold bench` reaches it.
+
+Peers listen on fixed ports, and Mooncake on every address, so they run only in a network
+namespace that has nothing but loopback.
+"""
+
+import os
+import socket
+import subprocess
+import sys
+import sysconfig
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+MOONCAKE = Path(sysconfig.get_path("purelib")) / "mooncake"
+MOONCAKE_ENVIRONMENT = {
+    "MC_TCP_ENABLE_CONNECTION_POOL": "1",
+    "MC_STORE_MEMCPY": "1",
+    "MC_STORE_CLIENT_METRIC": "0",
+    "MC_YLT_LOG_LEVEL": "critical",
+    "MC_LOG_LEVEL": "ERROR",
+    "GLOG_minloglevel": "3",
+    "PYTHONPATH": f"{Path(__file__).parent}:{MOONCAKE.parent}",
+}
+
+Options = dict[str, object]
+
+
+@dataclass(frozen=True)
+class Setup:
+    """One way to run one store."""
+
+    store: str
+    same_host: bool  # Shared memory or Unix sockets, rather than TCP.
+    threads: int  # Of each server process; 0 for the store's default.
+    processes: int = 1
+    lease_ttl: str = "30s"
+    name: str = ""
+    relay: Options = field(default_factory=dict)  # What suits it best in `relay`.
+
+    @property
+    def label(self) -> str:
+        return f"{self.name or self.store} {'same host' if self.same_host else 'TCP'}"
+
+
+class Servers:
+    """Server processes that end when `stack` does."""
+
+    def __init__(self, stack: ExitStack) -> None:
+        if [name for _, name in socket.if_nameindex()] != ["lo"]:
+            raise RuntimeError("peers run only in a network namespace with nothing but loopback")
+        self.stack = stack
+        self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        self.pids: list[int] = []
+
+    def start(self, address: str, *command: object) -> str:
+        """Returns `address` once the server accepts connections there."""
+        log = self.folder / f"{len(self.pids)}.log"
+        with log.open("w") as output:
+            process = subprocess.Popen(
+                ["setpriv", "--pdeathsig", "KILL", *map(str, command)],
+                stdout=output,
+                stderr=output,
+                cwd=self.folder,
+            )
+        self.stack.callback(process.wait)
+        self.stack.callback(process.kill)
+        self.pids.append(process.pid)
+        deadline = time.monotonic() + 300
+        while not accepts(address):
+            if process.poll() is not None or time.monotonic() > deadline:
+                sys.exit(f"{command[0]} did not start:\n{log.read_text()[-2000:]}")
+            time.sleep(0.05)
+        return address
+
+    def address(self, same_host: bool) -> str:
+        index = len(self.pids)
+        return str(self.folder / f"{index}.sock") if same_host else f"127.0.0.1:{7000 + index}"
+
+
+def accepts(address: str) -> bool:
+    host, _, port = address.rpartition(":")
+    with socket.socket(socket.AF_INET if host else socket.AF_UNIX) as probe:
+        return probe.connect_ex((host, int(port)) if host else address) == 0
+
+
+def memcached(servers: Servers, setup: Setup, memory: int) -> str:
+    address = servers.address(setup.same_host)
+    return servers.start(
+        address,
+        "memcached",
+        "--user=root",
+        f"--unix-socket={address}" if setup.same_host else f"--listen={address}",
+        f"--memory-limit={memory >> 20}",
+        f"--threads={setup.threads}",
+        f"--max-item-size={min(memory >> 22, 256)}m",
+        "--max-reqs-per-event=1000",  # A whole batch is answered in one write.
+        "--conn-limit=16384",
+        "--enable-largepages",
+        "--disable-cas",
+        "--extended=hashpower=22,hash_algorithm=xxh3",
+    )
+
+
+def valkey(servers: Servers, setup: Setup, memory: int) -> str:
+    address = servers.address(setup.same_host)
+    settings = {
+        "bind": "127.0.0.1",
+        "port": 0 if setup.same_host else address.rpartition(":")[2],
+        "unixsocket": address if setup.same_host else "",
+        "maxmemory": memory,
+        "maxmemory-policy": "allkeys-lru",
+        "maxmemory-samples": 10,  # With the default of 5 it loses unread objects sooner.
+        "io-threads": setup.threads,
+        "save": "",
+        "disable-thp": "no",
+    }
+    words = [word for name, value in settings.items() for word in (f"--{name}", value)]
+    return servers.start(address, ROOT / "build/peers/valkey/bin/valkey-server", *words)
+
+
+def mooncake(servers: Servers, setup: Setup, memory: int) -> Options:
+    os.environ.update(MOONCAKE_ENVIRONMENT)
+    master = servers.start(
+        "127.0.0.1:7100",
+        MOONCAKE / "mooncake_master",
+        "--rpc_address=127.0.0.1",
+        "--rpc_port=7100",
+        "--rpc_thread_num=8",
+        "--metrics_host=127.0.0.1",
+        "--enable_metric_reporting=false",
+        f"--default_kv_lease_ttl={setup.lease_ttl}",
+    )
+    for port in range(7101, 7101 + setup.processes):
+        local = servers.start(
+            f"127.0.0.1:{port}",
+            MOONCAKE / "mooncake_client",
+            "--host=127.0.0.1",
+            f"--port={port}",
+            f"--master_server_address={master}",
+            "--metadata_server=P2PHANDSHAKE",
+            f"--global_segment_size={memory // setup.processes >> 20}MB",
+            f"--threads={setup.threads}",
+        )
+    library = Path(sysconfig.get_config_var("LIBDIR")) / sysconfig.get_config_var("LDLIBRARY")
+    return {
+        "store": "python",
+        "python_library": library,
+        "python_driver": "mooncake_driver",
+        "address": f"shm:{local}" if setup.same_host else f"tcp:{master}",
+        "fill": "unread",  # A read would lease the whole store for a TTL.
+    }
+
+
+@contextmanager
+def running(setup: Setup, memory: int) -> Iterator[Options]:
+    """Gives the options of `leasehold bench` for this store, with `memory` bytes in all."""
+    options: Options = {"memory": memory}
+    if setup.store == "leasehold":  # The benchmark starts these nodes itself.
+        transport = "shm" if setup.same_host else "tcp"
+        yield options | {"transport": transport, "node_threads": setup.threads}
+        return
+    with ExitStack() as stack:
+        servers = Servers(stack)
+        if setup.store == "mooncake":
+            options |= mooncake(servers, setup, memory)
+        else:
+            start = {"memcached": memcached, "valkey": valkey}[setup.store]
+            each = [start(servers, setup, memory // setup.processes) for _ in range(setup.processes)]
+            options |= {"store": setup.store, "address": ",".join(each)}
+        yield options | {"server_pids": ",".join(map(str, servers.pids))}

@@ -1,0 +1,106 @@
+// The main job. A rate is sustained only if puts wait little, readers keep up, and nothing is lost.
+#include <cmath>
+#include <cstdio>
+
+#include "bench/failure.h"
+#include "bench/relay_load.h"
+#include "bench/workload.h"
+
+namespace leasehold::bench {
+namespace {
+
+constexpr int kBisections = 4;
+constexpr double kStepDown = 0.93;
+
+Tally trial(Stage& stage, const Settings& settings, const Objects& objects) {
+  const RelayLoad load(stage, settings, objects);
+  Crew crew;
+  load.join(crew);
+  Tally tally = stage.measure(crew);
+  if (settings.count("rate") == 0) {
+    // Writers can outrun readers for a moment, so count only what both have done.
+    tally.values["relayed_per_second"] =
+        static_cast<double>(std::min(tally.count("puts"), tally.count("objects_finished"))) /
+        tally.values["seconds"];
+    return tally;
+  }
+  tally.counts["offered_per_second"] = settings.count("rate");
+  const bool missed = tally.count("wrong") + tally.count("failed") + tally.count("lost") > 0 ||
+                      tally.times["put_wait"].quantile(0.99) > settings.time("put_wait_limit") ||
+                      tally.times["read_wait"].quantile(0.99) > settings.time("read_wait_limit");
+  tally.values["missed_limits"] = missed ? 1 : 0;
+  return tally;
+}
+
+// Short trials bracket the rate. Only a run of the full duration confirms one.
+class Search {
+ public:
+  Search(Stage& stage, const Objects& objects) : stage_(stage), objects_(objects) {}
+
+  Rows run() && {
+    const Settings& full = stage_.settings();
+    const Settings brief = full.with("duration", full.text("trial"));
+    rows_.push_back({"closed loop", trial(stage_, brief.with("rate", "0"), objects_)});
+    double high = 1.1 * rows_.back().tally.values["relayed_per_second"];
+    double low = high * 0.6;
+    for (; low >= 1 && !sustains(brief, low, "trial"); low *= 0.6) high = low;
+    for (int step = 0; low >= 1 && step < kBisections; ++step) {
+      const double middle = std::sqrt(low * high);
+      (sustains(brief, middle, "trial") ? low : high) = middle;
+    }
+    double step = kStepDown;
+    for (uint64_t attempt = 0; low >= 1 && attempt < full.count("attempts"); ++attempt) {
+      if (sustains(full, low, "full run")) {
+        rows_.back().label = "sustained";
+        break;
+      }
+      low *= step;
+      step *= kStepDown;
+    }
+    return std::move(rows_);
+  }
+
+ private:
+  bool sustains(const Settings& settings, double rate, const char* label) {
+    const std::string whole = std::to_string(std::llround(rate));
+    Tally tally = trial(stage_, settings.with("rate", whole), objects_);
+    const bool held = tally.values["missed_limits"] == 0;
+    fmt::print(stderr, "{} at {}/s: {} (p99 put {:.2f} ms, p99 read {:.1f} ms, {} lost)\n", label,
+               whole, held ? "held" : "missed",
+               1e3 * seconds(tally.times["put_wait"].quantile(0.99)),
+               1e3 * seconds(tally.times["read_wait"].quantile(0.99)), tally.count("lost"));
+    rows_.push_back({label, std::move(tally)});
+    return held;
+  }
+
+  Stage& stage_;
+  const Objects& objects_;
+  Rows rows_;
+};
+
+}  // namespace
+
+Rows run_relay(const Settings& settings) {
+  Stage stage(settings);
+  const Objects objects = stage.objects();
+  stage.fill(objects);
+  if (settings.flag("search")) return Search(stage, objects).run();
+  return {{settings.count("rate") == 0 ? "closed loop" : "fixed rate",
+           trial(stage, stage.settings(), objects)}};
+}
+
+Rows run_demo(const Settings& settings) {
+  Rows rows;
+  for (const std::string transport : {"shm", "tcp"}) {
+    for (const bool release : {true, false}) {
+      const std::string label = transport + (release ? ", release" : ", expiry only");
+      fmt::print(stderr, "Relaying rollouts through a full node: {}\n", label);
+      const Settings chosen =
+          settings.with("transport", transport).with("release", release ? "true" : "false");
+      rows.push_back({label, run_relay(chosen).back().tally});
+    }
+  }
+  return rows;
+}
+
+}  // namespace leasehold::bench

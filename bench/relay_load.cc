@@ -1,0 +1,233 @@
+#include "bench/relay_load.h"
+
+#include <array>
+#include <cmath>
+#include <queue>
+
+#include "bench/failure.h"
+
+namespace leasehold::bench {
+namespace {
+
+// Purposes for Objects::draw.
+enum : uint8_t { kReads = 1, kSingle, kGap, kDelay, kLeak = kDelay + 2 };
+
+constexpr Duration kTick = 1ms;       // Reads fall due on a tick, so that they form batches.
+constexpr Duration kOverrun = 500ms;  // How long after the window late puts may still be made.
+constexpr Duration kThrottleLag =
+    50ms;                           // Without a rate, writers pass over readers this far behind.
+constexpr Duration kBlockLag = 2s;  // A reader this far behind takes no more work.
+
+uint32_t reads_of(const Objects& objects, ObjectId id) { return 1 + objects.draw(id, kReads) % 2; }
+
+}  // namespace
+
+PacedWriter::PacedWriter(const Settings& settings, const Objects& objects, ObjectId first,
+                         Tally& tally)
+    : objects_(objects),
+      session_(settings, objects, tally),
+      next_(first),
+      batch_(settings.positive("batch")),
+      single_share_(std::min(settings.number("single_share"), 1.0)),
+      calls_per_second_(settings.number("rate") / settings.number("writers") /
+                        std::lerp(static_cast<double>(batch_), 1, single_share_)),
+      counted_reads_(settings.flag("reads")),
+      room_wait_(settings.time("room_wait")),
+      puts_(tally.counts["puts"]),
+      bytes_(tally.counts["put_bytes"]),
+      unsent_(tally.counts["puts_never_accepted"]),
+      waits_(tally.times["put_wait"]) {}
+
+bool PacedWriter::put_next(Window window, OnStored stored) {
+  if (calls_per_second_ > 0) {
+    due_ += from_seconds(-std::log1p(-fraction(objects_.draw(next_, kGap))) / calls_per_second_);
+  } else {
+    due_ = boot_time();
+  }
+  if (due_ >= window.end) return false;
+  const uint64_t count = fraction(objects_.draw(next_, kSingle)) < single_share_ ? 1 : batch_;
+  const ObjectId first = std::exchange(next_, next_ + count);
+  uint64_t refused = count;
+  if (boot_time() < window.end + kOverrun) {
+    for (ObjectId id = first; id < next_; ++id) {
+      const Retention retention{.reads = counted_reads_ ? reads_of(objects_, id) : 0};
+      session_.add_put(id, {.retention = retention, .wait = room_wait_});
+    }
+    wait_until(due_);
+    refused = session_.put(window.end + kOverrun, [&](const Stored& run) {
+      stored(run);
+      if (window.holds(due_) || window.holds(run.time)) waits_.add(run.time - due_, run.count);
+      if (!window.holds(run.time)) return;
+      puts_ += run.count;
+      for (uint64_t i = 0; i < run.count; ++i) bytes_ += objects_.size(run.first + i);
+    });
+  }
+  if (refused > 0) waits_.add(boot_time() - due_, refused);
+  unsent_ += refused;
+  return true;
+}
+
+// A ring from all writers to one reader. A slot holds entry n once its `filled` is n + 1.
+struct RelayLoad::Inbox {
+  static constexpr uint64_t kSlots = 16384;
+  struct Slot {
+    std::atomic<uint64_t> filled;
+    Stored stored;
+  };
+
+  void push(const Stored& stored) {
+    const uint64_t entry = pushed.fetch_add(1);
+    while (entry - taken.load() >= kSlots) wait_until(boot_time() + kTick);
+    slots[entry % kSlots].stored = stored;
+    slots[entry % kSlots].filled = entry + 1;
+  }
+
+  bool pop(Stored& stored) {
+    const uint64_t entry = taken.load();
+    if (slots[entry % kSlots].filled != entry + 1) return false;
+    stored = slots[entry % kSlots].stored;
+    taken = entry + 1;
+    return true;
+  }
+
+  alignas(64) std::atomic<uint64_t> pushed;
+  alignas(64) std::atomic<uint64_t> taken;
+  std::atomic<Duration> lag;
+  std::array<Slot, kSlots> slots;
+};
+
+class RelayLoad::Reader {
+ public:
+  Reader(const RelayLoad& load, Tally& tally)
+      : objects_(load.objects_),
+        session_(load.settings_, objects_, tally),
+        batch_(load.settings_.positive("batch")),
+        max_delay_(load.settings_.time("read_delay")),
+        leak_share_(load.settings_.number("leak_share")),
+        deletes_(load.settings_.flag("delete")),
+        reads_(tally.counts["reads"]),
+        bytes_(tally.counts["read_bytes"]),
+        finished_(tally.counts["objects_finished"]),
+        lost_(tally.counts["lost"]),
+        waits_(tally.times["read_wait"]) {}
+
+  bool idle() const { return queue_.empty(); }
+  Duration lag(Time now) const { return idle() ? Duration{} : now - queue_.top().due; }
+
+  void schedule(const Stored& stored) {
+    for (ObjectId id = stored.first; id < stored.first + stored.count; ++id) {
+      const Time first = due(id, 0, stored.time);
+      if (reads_of(objects_, id) == 1) {
+        queue_.push({first, id, kNever});
+      } else {
+        const Time second = due(id, 1, stored.time);
+        queue_.push({std::min(first, second), id, std::max(first, second)});
+      }
+    }
+  }
+
+  // Reads one batch of what is due. False if nothing is.
+  bool read_due(Time now, Window window) {
+    taken_.clear();
+    for (; taken_.size() < batch_ && !idle() && queue_.top().due <= now; queue_.pop()) {
+      const Read& read = taken_.emplace_back(queue_.top());
+      ReadOp& op = session_.add_read(read.id);
+      op.abandon = fraction(objects_.draw(read.id, kLeak + read.is_last())) < leak_share_;
+      op.remove = deletes_ && read.is_last() && !op.abandon;
+    }
+    const auto ops = session_.read();
+    const Time done = session_.arrival();
+    for (size_t i = 0; i < ops.size(); ++i) {
+      const Read& read = taken_[i];
+      if (!read.is_last()) queue_.push({read.again, read.id, kNever});
+      if (ops[i].outcome == Outcome::kMiss) ++lost_;
+      if (window.holds(read.due)) waits_.add(done - read.due);
+      if (ops[i].outcome == Outcome::kDone && window.holds(done)) {
+        ++reads_;
+        bytes_ += ops[i].size;
+        finished_ += read.is_last();
+      }
+    }
+    return !ops.empty();
+  }
+
+ private:
+  struct Read {
+    Time due;
+    ObjectId id;
+    Time again;  // When its second read is due.
+    uint64_t is_last() const { return again == kNever ? 1 : 0; }
+    bool operator<(const Read& other) const { return due > other.due; }
+  };
+
+  Time due(ObjectId id, uint64_t pass, Time stored) const {
+    const double share = fraction(objects_.draw(id, kDelay + pass));
+    return ((stored + from_seconds(share * seconds(max_delay_))) / kTick + 1) * kTick;
+  }
+
+  const Objects& objects_;
+  Session session_;
+  uint64_t batch_;
+  Duration max_delay_;
+  double leak_share_;
+  bool deletes_;
+  uint64_t& reads_;
+  uint64_t& bytes_;
+  uint64_t& finished_;
+  uint64_t& lost_;
+  Histogram& waits_;
+  std::priority_queue<Read> queue_;
+  std::vector<Read> taken_;
+};
+
+RelayLoad::RelayLoad(Stage& stage, Settings settings, const Objects& objects)
+    : settings_(std::move(settings)),
+      objects_(objects),
+      writers_(settings_.positive("writers")),
+      readers_(settings_.positive("readers")),
+      warmup_(settings_.time("warmup")),
+      duration_(settings_.time("duration")),
+      first_(stage.take_lanes(writers_)),
+      inboxes_(readers_) {}
+
+void RelayLoad::join(Crew& crew) const {
+  crew.add(writers_, [this](Worker& worker) { write(worker); });
+  crew.add(readers_, [this](Worker& worker) { read(worker); });
+}
+
+Window RelayLoad::window(Time start) const {
+  return {start + warmup_, std::min(start + warmup_ + duration_, control_->stop.load())};
+}
+
+void RelayLoad::write(Worker& worker) const {
+  PacedWriter writer(settings_, objects_, first_ + worker.index * Stage::kLane, worker.tally);
+  const bool closed_loop = settings_.count("rate") == 0;
+  const Time start = worker.start();
+  writer.begin_at(start);
+  for (size_t call = worker.index;; ++call) {
+    Inbox& inbox = inboxes_[call % readers_];
+    if (closed_loop && inbox.lag.load() > kThrottleLag) {
+      wait_until(boot_time() + kTick / readers_);
+      continue;
+    }
+    if (!writer.put_next(window(start), [&](const Stored& run) { inbox.push(run); })) break;
+  }
+  worker.tally.values["seconds"] = seconds(window(start).end - window(start).begin);
+  ++control_->writers_done;
+}
+
+void RelayLoad::read(Worker& worker) const {
+  Reader reader(*this, worker.tally);
+  Inbox& inbox = inboxes_[worker.index];
+  const Time start = worker.start();
+  for (bool finished = false; !finished;) {
+    const bool writers_done = control_->writers_done == writers_;
+    const Time now = boot_time();
+    for (Stored stored; reader.lag(now) < kBlockLag && inbox.pop(stored);) reader.schedule(stored);
+    finished = writers_done && reader.idle();
+    inbox.lag = reader.lag(now);
+    if (!reader.read_due(now, window(start))) wait_until((now / kTick + 1) * kTick);
+  }
+}
+
+}  // namespace leasehold::bench

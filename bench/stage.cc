@@ -1,0 +1,135 @@
+#include "bench/stage.h"
+
+#include <absl/strings/str_split.h>
+#include <sched.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "base/units.h"
+#include "bench/failure.h"
+
+namespace leasehold::bench {
+namespace {
+
+constexpr double kOverfill = 1.1;
+constexpr uint64_t kLoadBatch = 64;
+
+// proc(5) numbers the fields from 1, and the second is a name in parentheses.
+void add_process(const std::string& pid, Stats& stats) {
+  std::string line;
+  std::getline(std::ifstream("/proc/" + pid + "/stat"), line);
+  if (line.empty()) give_up("server_pids: no process '{}'", printable(pid));
+  const std::vector<std::string> fields = absl::StrSplit(line.substr(line.rfind(')')), ' ');
+  const auto field = [&](size_t number) { return std::stod(fields.at(number - 2)); };
+  stats["cpu_seconds"] += (field(14) + field(15)) / static_cast<double>(sysconf(_SC_CLK_TCK));
+  stats["resident_bytes"] += field(24) * kPageSize;
+}
+
+}  // namespace
+
+Stats stats_of(const Client& client) {
+  Stats sums;
+  for (const NodeStats& node : must(client.stats())) {
+    const auto fields = nlohmann::json::parse(node.json);
+    for (const auto& field : fields.items()) {
+      if (field.value().is_number()) sums[field.key()] += field.value().get<double>();
+    }
+  }
+  return sums;
+}
+
+Stage::Stage(Settings settings) : settings_(std::move(settings)) {
+  if (!settings_.text("address").empty()) return;
+  if (settings_.text("store") != "leasehold")
+    give_up("a store other than leasehold needs an address");
+  settings_.choose("address", nodes_.emplace(settings_).address());
+}
+
+Objects Stage::objects(const std::string& sizes) const {
+  return {settings_.count("seed"), settings_.text("prefix"), sizes, settings_.count("max_size")};
+}
+
+ObjectId Stage::take_lanes(size_t count) {
+  return std::exchange(next_lane_, next_lane_ + count * kLane);
+}
+
+void Stage::fill(const Objects& objects) {
+  const std::string& mode = settings_.text("fill");
+  if (mode == "none") return;
+  if (mode != "read" && mode != "unread") give_up("fill must be read, unread or none");
+  const Stats now = stats();
+  const double memory =
+      now.contains("memory_bytes") ? now.at("memory_bytes") : settings_.number("memory");
+  const double bytes = kOverfill * memory / static_cast<double>(settings_.positive("machines"));
+  load(objects, take_lanes(1), static_cast<uint64_t>(bytes / objects.mean_size()), mode == "read");
+}
+
+Tally Stage::load(const Objects& objects, ObjectId first, uint64_t count, bool read_back) const {
+  const auto batch =
+      std::clamp<uint64_t>(4 * kMiB / static_cast<uint64_t>(objects.mean_size()), 1, kLoadBatch);
+  const Shared<std::atomic<uint64_t>> next;
+  Crew crew;
+  crew.add(settings_.positive("loaders"), [&](Worker& worker) {
+    Session session(settings_.with("release", "true"), objects, worker.tally);
+    Histogram& waits = worker.tally.times["load_batch"];
+    for (uint64_t from = 0; (from = next->fetch_add(batch)) < count;) {
+      const uint64_t to = std::min(from + batch, count);
+      for (uint64_t i = from; i < to; ++i) session.add_put(first + i);
+      const Time began = boot_time();
+      session.put_all();
+      waits.add(boot_time() - began);
+      for (uint64_t i = from; read_back && i < to; ++i) session.add_read(first + i);
+      session.read();
+    }
+  });
+  Tally tally = crew.run();
+  if (tally.count("wrong") + tally.count("failed") > 0) {
+    give_up("filling the store gave {} wrong and {} failed answers", tally.count("wrong"),
+            tally.count("failed"));
+  }
+  return tally;
+}
+
+Tally Stage::measure(const Crew& crew) {
+  Stats before = stats();
+  Time start{};
+  if (const double at = settings_.number("start_at"); at > 0) {
+    start = boot_time() + from_seconds(at) - std::chrono::system_clock::now().time_since_epoch();
+  }
+  Tally tally = crew.run(start);
+  Stats after = stats();
+  if (after.empty()) return tally;
+  const auto rise = [&](const char* name) { return after[name] - before[name]; };
+  tally.values["node_cpu_seconds"] = rise("cpu_seconds");
+  tally.values["node_resident_bytes"] = after["resident_bytes"];
+  if (!after.contains("memory_bytes")) return tally;
+  tally.values["node_memory_bytes"] = after["memory_bytes"];
+  tally.values["full_before"] = before["payload_bytes"] / before["memory_bytes"];
+  tally.values["full_after"] = after["payload_bytes"] / after["memory_bytes"];
+  if (rise("evictions") > 0) {
+    tally.values["candidates_per_eviction"] = rise("eviction_candidates") / rise("evictions");
+  }
+  return tally;
+}
+
+Stats Stage::stats() const {
+  if (settings_.text("store") == "leasehold") {
+    return run_alone(
+               [this](Worker& worker) { worker.tally.values = stats_of(open_client(settings_)); })
+        .values;
+  }
+  Stats stats;
+  for (const auto pid : absl::StrSplit(settings_.text("server_pids"), ',', absl::SkipEmpty())) {
+    add_process(std::string(pid), stats);
+  }
+  return stats;
+}
+
+void Stage::crash_and_restart() {
+  if (!nodes_) give_up("restart needs a node that the benchmark started");
+  nodes_->crash_and_restart();
+  settings_.choose("address", nodes_->address());
+}
+
+}  // namespace leasehold::bench

@@ -1,0 +1,45 @@
+// The store under test: an existing one if the settings give an address, otherwise fresh nodes.
+#pragma once
+
+#include <optional>
+
+#include "bench/local_nodes.h"
+#include "bench/session.h"
+
+namespace leasehold::bench {
+
+using Stats = std::map<std::string, double>;
+
+// The nodes' numeric statistics, summed.
+Stats stats_of(const Client& client);
+
+class Stage {
+ public:
+  explicit Stage(Settings settings);
+
+  // With the store's address.
+  const Settings& settings() const { return settings_; }
+  // Objects of the setting `sizes`, or of other sizes.
+  Objects objects() const { return objects(settings_.text("sizes")); }
+  Objects objects(const std::string& sizes) const;
+  // The first id of `count` lanes that nothing has used. A lane is one writer's run of ids.
+  ObjectId take_lanes(size_t count);
+  static constexpr ObjectId kLane = ObjectId{1} << 36;
+
+  // Puts more than the store holds, as the setting `fill` says.
+  void fill(const Objects& objects);
+  // Puts `count` objects from `first` on.
+  Tally load(const Objects& objects, ObjectId first, uint64_t count, bool read_back = false) const;
+  // Runs the crew, and adds what it cost the store.
+  Tally measure(const Crew& crew);
+  // For a peer, only the CPU time and resident memory of the setting `server_pids`.
+  Stats stats() const;
+  void crash_and_restart();
+
+ private:
+  Settings settings_;
+  std::optional<LocalNodes> nodes_;
+  ObjectId next_lane_ = 0;
+};
+
+}  // namespace leasehold::bench

@@ -1,0 +1,119 @@
+#include "bench/tally.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+namespace leasehold::bench {
+namespace {
+
+constexpr int kPrecision = 7;  // Each power of two has 2^7 buckets.
+
+size_t bucket_of(Duration time) {
+  const auto nanos = static_cast<uint64_t>(std::max<int64_t>(time.count(), 0));
+  const int shift = std::max(static_cast<int>(std::bit_width(nanos)) - kPrecision - 1, 0);
+  return (static_cast<size_t>(shift) << kPrecision) + (nanos >> shift);
+}
+
+Duration top_of(size_t bucket) {
+  const size_t shift = std::max<size_t>(bucket >> kPrecision, 1) - 1;
+  return Duration(((bucket - (shift << kPrecision) + 1) << shift) - 1);
+}
+
+double micros(Duration time) { return static_cast<double>(time.count()) / 1e3; }
+
+}  // namespace
+
+void Histogram::add(Duration time, uint64_t weight) {
+  const size_t bucket = bucket_of(time);
+  if (bucket >= buckets_.size()) buckets_.resize(bucket + 1);
+  buckets_[bucket] += weight;
+}
+
+uint64_t Histogram::total() const {
+  return std::accumulate(buckets_.begin(), buckets_.end(), uint64_t{0});
+}
+
+Duration Histogram::quantile(double share) const {
+  const auto rank = static_cast<uint64_t>(std::ceil(share * static_cast<double>(total())));
+  uint64_t seen = 0;
+  for (size_t bucket = 0; bucket < buckets_.size(); ++bucket) {
+    seen += buckets_[bucket];
+    if (seen >= rank) return top_of(bucket);
+  }
+  return {};
+}
+
+double Histogram::share_over(Duration limit) const {
+  const auto first = static_cast<ptrdiff_t>(std::min(bucket_of(limit), buckets_.size()));
+  return std::accumulate(buckets_.begin() + first, buckets_.end(), 0.0) /
+         static_cast<double>(std::max<uint64_t>(total(), 1));
+}
+
+nlohmann::json Histogram::to_json() const {
+  auto pairs = nlohmann::json::array();
+  for (size_t bucket = 0; bucket < buckets_.size(); ++bucket) {
+    if (buckets_[bucket] > 0) pairs.push_back({top_of(bucket).count(), buckets_[bucket]});
+  }
+  return pairs;
+}
+
+void Histogram::add_json(const nlohmann::json& pairs) {
+  for (const auto& pair : pairs) add(Duration(pair.at(0).get<int64_t>()), pair.at(1));
+}
+
+uint64_t Tally::count(const std::string& name) const {
+  const auto place = counts.find(name);
+  return place == counts.end() ? 0 : place->second;
+}
+
+nlohmann::json Tally::to_json() const {
+  auto histograms = nlohmann::json::object();
+  for (const auto& [name, histogram] : times) histograms[name] = histogram.to_json();
+  return {{"counts", counts}, {"values", values}, {"times", histograms}};
+}
+
+void Tally::add_json(const nlohmann::json& other) {
+  for (const auto& item : other.at("counts").items()) {
+    counts[item.key()] += item.value().get<uint64_t>();
+  }
+  for (const auto& item : other.at("values").items()) {
+    const double value = item.value().is_null() ? NAN : item.value().get<double>();
+    double& kept = values.try_emplace(item.key(), value).first->second;
+    kept = std::max(kept, value);
+  }
+  for (const auto& item : other.at("times").items()) times[item.key()].add_json(item.value());
+}
+
+nlohmann::ordered_json Tally::figures() const {
+  auto out = nlohmann::ordered_json::object();
+  const auto real = [this](const std::string& name) { return static_cast<double>(count(name)); };
+  if (values.contains("seconds")) {
+    for (const std::string kind : {"put", "read", "pair"}) {
+      if (!counts.contains(kind + "s")) continue;
+      out[kind + "s_per_second"] = real(kind + "s") / values.at("seconds");
+      if (!counts.contains(kind + "_bytes")) continue;
+      out[kind + "_gb_per_second"] = real(kind + "_bytes") / 1e9 / values.at("seconds");
+    }
+  }
+  for (const auto& [name, histogram] : times) {
+    for (const auto& [suffix, share] :
+         {std::pair{"_p50_us", 0.5}, {"_p99_us", 0.99}, {"_p999_us", 0.999}, {"_max_us", 1.0}}) {
+      out[name + suffix] = micros(histogram.quantile(share));
+    }
+  }
+  if (const double operations = real("operations"); operations > 0) {
+    out["client_cpu_us_per_op"] = real("client_cpu_us") / operations;
+    if (values.contains("node_cpu_seconds")) {
+      out["node_cpu_us_per_op"] = values.at("node_cpu_seconds") * 1e6 / operations;
+    }
+  }
+  for (const char* fault : {"wrong", "failed", "lost"}) out[fault] = count(fault);
+  for (const auto& [name, value] : values) out[name] = value;
+  for (const auto& [name, value] : counts) out[name] = value;
+  return out;
+}
+
+}  // namespace leasehold::bench
