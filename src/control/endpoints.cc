@@ -1,11 +1,10 @@
 #include "control/endpoints.h"
 
-#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 #include <httplib.h>
 
 #include <nlohmann/json.hpp>
-#include <regex>
 
 #include "base/clock.h"
 #include "base/error.h"
@@ -64,6 +63,16 @@ httplib::Headers headers_with(const std::string& token) {
   return headers;
 }
 
+bool is_url(absl::string_view url) {
+  if (!absl::ConsumePrefix(&url, "http://") && !absl::ConsumePrefix(&url, "https://")) return false;
+  absl::ConsumeSuffix(&url, "/");
+  const size_t colon = url.rfind(':');
+  uint32_t port = 0;
+  return colon != 0 && colon != absl::string_view::npos &&
+         url.find_first_of("/?#@+ ") == absl::string_view::npos &&
+         absl::SimpleAtoi(url.substr(colon + 1), &port) && port > 0 && port <= UINT16_MAX;
+}
+
 std::unique_ptr<httplib::Client> client_for(const std::string& url, const ClusterOptions& options) {
   return std::make_unique<httplib::Client>(std::string(absl::StripSuffix(url, "/")),
                                            options.etcd_cert_file, options.etcd_key_file);
@@ -86,9 +95,8 @@ Result<> check_etcd_options(const ClusterOptions& options) {
       return fail(kBad, "cannot read {}: {}", *file, errno_text());
     }
   }
-  const std::regex form(R"(https?://(\[[\da-fA-F:]+\]|[\w.-]+)(:\d{1,5})?/?)");
   for (const std::string& url : options.etcd) {
-    if (!std::regex_match(url, form)) {
+    if (!is_url(url)) {
       return fail(kBad, "the etcd URL \"{}\" is not of the form http[s]://HOST:PORT",
                   printable(url));
     }

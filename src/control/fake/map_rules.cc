@@ -63,10 +63,13 @@ const char* fault_in_arrivals(const std::vector<Place>& before, const std::vecto
       return old.id == place.id && old.since == place.since;
     });
     if (next_survivor == before.end() || recruited) return "survivors did not keep their order";
-    if (next_survivor->layer > 0 && &place != after.data()) return "a revived copy is not the head";
-    if (next_survivor->layer == 0 && next_survivor->incarnation != place.incarnation) {
-      return "a restarted node stayed in the chain";
+    // One edit may both make a layer and revive it.
+    const bool revived =
+        next_survivor->layer > 0 || next_survivor->incarnation != place.incarnation;
+    if (revived && (&place != after.data() || next_survivor->joining)) {
+      return "a revived copy is not the head, or was never in sync";
     }
+    if (revived) next_survivor = before.end();
   }
   return nullptr;
 }

@@ -1,0 +1,243 @@
+// Controllers in a simulated cluster. All times here are simulated.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "control/fake/sim_cluster.h"
+
+namespace leasehold::control {
+namespace {
+
+class ControllerTest : public testing::Test {
+ protected:
+  ControllerTest() { spdlog::set_level(spdlog::level::off); }
+  ~ControllerTest() override { spdlog::set_level(spdlog::level::info); }
+  void TearDown() override { EXPECT_EQ(sim_->violation(), ""); }
+
+  SimCluster& form(size_t nodes, uint8_t copies = 2, uint64_t seed = 1) {
+    nodes_ = nodes;
+    sim_ = std::make_unique<SimCluster>(nodes, copies, seed);
+    EXPECT_TRUE(heals());
+    sim_->run_for(kColdStartWait);
+    return *sim_;
+  }
+
+  bool heals(Duration limit = 60s) {
+    return sim_->run_until([&] { return sim_->healthy(); }, limit).has_value();
+  }
+  Duration time_to_writes() {
+    return sim_->run_until([&] { return sim_->writable(); }).value_or(kNever);
+  }
+  bool writes_go_on_for(Duration duration) {
+    return !sim_->run_until([&] { return !sim_->writable(); }, duration);
+  }
+  size_t follower(size_t nth = 1) { return (sim_->editor().value() + nth) % nodes_; }
+  uint64_t lost() { return sim_->stored_map().lost_partitions; }
+
+  void inject_fault(bool may_lose_data);
+
+  size_t nodes_ = 0;
+  std::unique_ptr<SimCluster> sim_;
+};
+
+TEST_F(ControllerTest, AnIdleClusterWritesNothingToEtcd) {
+  SimCluster& sim = form(4);
+  const Revision before = sim.etcd().revision();
+  EXPECT_TRUE(writes_go_on_for(20s));
+  EXPECT_EQ(sim.etcd().revision(), before);
+}
+
+TEST_F(ControllerTest, WritesResumeWithinFourSecondsOfAKillEvenOfTheEditor) {
+  SimCluster& sim = form(4);
+  for (size_t round = 0; round < 6; ++round) {
+    const size_t victim = follower(round % 2);
+    sim.run_for(1ms * sim.draw(1000));
+    sim.kill(victim);
+    EXPECT_LT(time_to_writes(), 4s);
+    sim.start(victim);
+    ASSERT_TRUE(heals());
+    sim.run_for(3s);
+  }
+}
+
+TEST_F(ControllerTest, ACleanStopFailsOverWithoutWaiting) {
+  SimCluster& sim = form(4);
+  for (const size_t nth : {1, 0}) {
+    sim.stop_cleanly(follower(nth));
+    EXPECT_LT(time_to_writes(), kFenceWait / 2);
+    ASSERT_TRUE(heals());
+  }
+}
+
+TEST_F(ControllerTest, EveryNodeRestartingAtOnceLosesNothing) {
+  SimCluster& sim = form(4);
+  for (size_t node = 0; node < 4; ++node) sim.kill(node);
+  for (size_t node = 0; node < 4; ++node) {
+    sim.start(node);
+    sim.run_for(1s);
+  }
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(lost(), 0);
+}
+
+TEST_F(ControllerTest, CopiesThatDieTogetherAreBothHolders) {
+  SimCluster& sim = form(4);
+  const size_t first = follower(1);
+  const size_t second = follower(2);
+  sim.kill(first);
+  sim.run_for(700ms);
+  sim.wipe(second);
+  ASSERT_LT(time_to_writes(), 5s);
+  sim.start(second);
+  sim.run_for(5s);
+  sim.start(first);
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(lost(), 0);
+}
+
+TEST_F(ControllerTest, NodesVouchForEachOtherWithoutEtcdUntilTheGraceEnds) {
+  SimCluster& sim = form(3);
+  sim.set_etcd_down(true);
+  EXPECT_TRUE(writes_go_on_for(kVouchGrace - 10s));
+  sim.run_for(20s);
+  for (size_t node = 0; node < 3; ++node) EXPECT_FALSE(sim.serving(node));
+  sim.heal();
+  EXPECT_TRUE(heals());
+  EXPECT_EQ(sim.stored_map().epoch, 1);
+}
+
+TEST_F(ControllerTest, VouchingStopsWhenOneMemberIsSilent) {
+  SimCluster& sim = form(3);
+  sim.set_etcd_down(true);
+  sim.pause(follower(), 10s);
+  sim.run_for(kFenceWait);
+  for (size_t node = 0; node < 3; ++node) EXPECT_FALSE(sim.serving(node));
+  EXPECT_TRUE(heals());
+}
+
+TEST_F(ControllerTest, EtcdEndingEveryLeaseEarlyChangesNothing) {
+  SimCluster& sim = form(4);
+  sim.etcd().revoke_leases();
+  EXPECT_TRUE(writes_go_on_for(10s));
+  EXPECT_EQ(sim.stored_map().epoch, 1);
+}
+
+TEST_F(ControllerTest, ANodeCutOffAsItsLeaseIsRevokedStopsBeforeItIsDropped) {
+  SimCluster& sim = form(4);
+  const size_t victim = follower();
+  const NodeId editor = sim.stored_map().author;
+  const Keys keys("default");
+  sim.cut_from_etcd(victim, true);
+  for (const Member& member : sim.stored_map().members) {
+    if (member.address != std::to_string(victim)) continue;
+    ASSERT_NE(member.id, editor);
+    ASSERT_TRUE(sim.etcd().transact({.erases = {{keys.node(member)}}}).ok());
+  }
+  sim.run_for(3s);
+  EXPECT_FALSE(sim.serving(victim));
+  EXPECT_TRUE(sim.writable());
+}
+
+TEST_F(ControllerTest, AnOutsiderEditsOnlyOnceTheMembersHaveStoppedVouching) {
+  SimCluster& sim = form(4, 1);
+  for (const size_t node : {2, 3}) sim.order(0, "drain", node);
+  sim.run_for(10s);
+  for (const size_t node : {2, 3}) sim.stop_cleanly(node);
+  sim.run_for(3s);
+  for (const size_t node : {0, 1}) sim.cut_from_etcd(node, true);
+  sim.run_for(3s);
+  sim.wipe(2);
+  sim.start(2);
+  const uint32_t epoch = sim.stored_map().epoch;
+  EXPECT_TRUE(writes_go_on_for(kVouchGrace - 20s));
+  ASSERT_TRUE(sim.run_until([&] { return sim.stored_map().epoch > epoch; }));
+  EXPECT_FALSE(sim.serving(0) || sim.serving(1));
+}
+
+TEST_F(ControllerTest, AnOutsiderTakesOverOnceTheMembersAreForgotten) {
+  SimCluster& sim = form(2, 1);
+  sim.stop_cleanly(1);
+  sim.run_for(1s);
+  sim.kill(0);
+  sim.start(1);
+  sim.run_for(20s);
+  EXPECT_FALSE(sim.serving(1));
+  sim.order(1, "forget", 0);
+  EXPECT_TRUE(heals());
+  EXPECT_GT(lost(), 0);
+}
+
+TEST_F(ControllerTest, ANodeCutFromItsPeersIsShunnedUntilItReachesThemAgain) {
+  SimCluster& sim = form(4);
+  for (const size_t nth : {1, 0}) {
+    const size_t victim = follower(nth);
+    for (size_t peer = 0; peer < 4; ++peer) {
+      if (peer != victim) sim.cut(victim, peer);
+    }
+    EXPECT_LT(time_to_writes(), 5s);
+    EXPECT_TRUE(writes_go_on_for(15s));
+    for (size_t node = 0; node < 4; ++node) EXPECT_EQ(sim.listed_up(node), node != victim);
+    sim.heal();
+    ASSERT_TRUE(heals());
+    sim.run_for(3s);
+  }
+}
+
+TEST_F(ControllerTest, ComplainingOfDyingNodesGetsNobodyShunned) {
+  SimCluster& sim = form(5, 1);
+  const uint64_t before = probe_counts()["control.shunned"];
+  for (const size_t node : {0, 1, 2}) sim.kill(node);
+  sim.run_for(10s);
+  EXPECT_TRUE(sim.serving(3) && sim.serving(4));
+  EXPECT_EQ(probe_counts()["control.shunned"], before);
+}
+
+void ControllerTest::inject_fault(bool may_lose_data) {
+  SimCluster& sim = *sim_;
+  const size_t node = sim.draw(3) == 0 ? sim.editor().value_or(0) : sim.draw(nodes_);
+  const size_t other = (node + 1 + sim.draw(nodes_ - 1)) % nodes_;
+  const std::vector<std::function<void()>> faults = {
+      [&] { sim.kill(node); },
+      [&] { sim.stop_cleanly(node); },
+      [&] { may_lose_data ? sim.wipe(node) : sim.kill(node); },
+      [&] { sim.pause(node, 1ms * sim.draw(6000)); },
+      [&] { sim.step_clock_back(node, 1ms * sim.draw(20000)); },
+      [&] { sim.cut(node, other); },
+      [&] { sim.cut_from_etcd(node, true); },
+      [&] { sim.set_etcd_down(true); },
+      [&] { sim.set_flakiness(0.3); },
+      [&] { sim.etcd().revoke_leases(); },
+      [&] { sim.order(other, sim.draw(2) == 0 ? "drain" : "undrain", node); },
+      [&] { sim.order(other, may_lose_data ? "forget" : "undrain", node); },
+  };
+  faults[sim.draw(faults.size())]();
+}
+
+// --gtest_random_seed with --gtest_shuffle and --gtest_repeat runs further histories.
+TEST_F(ControllerTest, RandomFaultsGiveNoStaleReadAndTheClusterHeals) {
+  constexpr uint64_t kHistories = 8;
+  const uint64_t batch =
+      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
+  for (uint64_t seed = batch * kHistories; seed < (batch + 1) * kHistories; ++seed) {
+    SCOPED_TRACE(seed);
+    const auto copies = static_cast<uint8_t>(std::array{2, 2, 3, 1}[seed % 4]);
+    const bool may_lose_data = seed % 8 >= 4 || copies == 1;
+    SimCluster& sim = form(copies + 1 + seed % 3, copies, seed);
+    for (int turn = 0; turn < 30; ++turn) {
+      inject_fault(may_lose_data);
+      sim.run_for(1ms * sim.draw(sim.draw(2) == 0 ? 200 : 3000));
+      if (sim.draw(4) == 0) sim.heal();
+      if (sim.draw(3) != 0) sim.start(sim.draw(nodes_));
+    }
+    sim.heal();
+    for (size_t node = 0; node < nodes_; ++node) sim.start(node);
+    sim.run_for(10s);
+    for (size_t node = 0; node < nodes_; ++node) sim.order(node, "undrain", node);
+    ASSERT_TRUE(heals(3min));
+    ASSERT_EQ(sim.violation(), "");
+    ASSERT_TRUE(may_lose_data || lost() == 0);
+  }
+}
+
+}  // namespace
+}  // namespace leasehold::control

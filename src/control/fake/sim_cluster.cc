@@ -1,0 +1,358 @@
+#include "control/fake/sim_cluster.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/check.h"
+#include "base/error.h"
+#include "control/draft.h"
+#include "control/fake/ideal_cluster.h"
+#include "control/fake/map_rules.h"
+
+namespace leasehold::control {
+namespace {
+
+constexpr Duration kRound = 25ms;
+constexpr Duration kPatience = 1s;  // Before a node complains of a peer.
+
+size_t place_of(const Member& member) { return std::stoul(member.address); }
+
+std::vector<Copy> all_copies(const Partition& partition) {
+  std::vector<Copy> copies = partition.chain;
+  for (const Layer& layer : partition.dormant) {
+    copies.insert(copies.end(), layer.begin(), layer.end());
+  }
+  return copies;
+}
+
+}  // namespace
+
+// One run of a node. Its clock has an origin of its own, and gains or loses up to 2%.
+class SimCluster::Process final : public DataPlane, public Peers, public Clock {
+ public:
+  Process(SimCluster& sim, size_t place)
+      : sim_(sim),
+        place_(place),
+        self_(sim.machines_[place].member),
+        origin_(1s * sim.draw(1000)),
+        permille_(980 + static_cast<int64_t>(sim.draw(41))),
+        link_(sim.etcd_, wiring()),
+        controller_(sim.options_, self_, *this, link_, *this, *this) {}
+
+  Time now() const override { return origin_ + sim_.clock_.now() / 1000 * permille_; }
+  void serve_until(Time deadline) override { deadline_ = deadline; }
+
+  void adopt(std::shared_ptr<const PartitionMap> map) override {
+    map_ = std::move(map);
+    work_ = finished_work(*map_, self_.id);
+    const auto index = map_->find(self_.id);
+    if (!index || map_->members[*index].incarnation != self_.incarnation) return;
+    for (PartitionId id = 0; id < kSample; ++id) {
+      Term since = 0;
+      for (const Copy& copy : all_copies(map_->partitions[id])) {
+        if (copy.member == *index) since = copy.since;
+      }
+      Held& held = sim_.machines_[place_].segment[id];
+      if (held.since != since) held = {since};
+    }
+  }
+
+  Report report() override {
+    Report report;
+    if (!serving()) return report;
+    for (const PartitionTerm& fill : work_.filled) {
+      const std::vector<Copy>& chain = map_->partitions[fill.partition].chain;
+      const Copy& joiner = *std::find_if(chain.begin(), chain.end(), is_joining);
+      if (send(fill.partition, {&joiner, 1})) report.filled.push_back(fill);
+    }
+    for (const PartitionTerm& restore : work_.restored) {
+      if (send(restore.partition, map_->partitions[restore.partition].chain)) {
+        report.restored.push_back(restore);
+      }
+    }
+    for (const Member& peer : map_->members) {
+      Time& answered = answered_.try_emplace(peer.id, now()).first->second;
+      if (!peer.up || sim_.connected(place_, place_of(peer))) answered = now();
+      if (now() - answered > kPatience) report.unreachable.push_back(peer.id);
+    }
+    return report;
+  }
+
+  void call(const std::string& address, std::string json, Callback<std::string> done) override {
+    sim_.call_peer(place_, std::stoul(address), std::move(json), std::move(done));
+  }
+
+  void tick() {
+    controller_.tick();
+    sim_.schedule_at_node(place_, self_.incarnation, kTick, [this] { tick(); });
+  }
+
+  void step_clock_back(Duration step) { origin_ -= step; }
+  bool serving() const { return now() < deadline_; }
+  const PartitionMap& map() const { return *map_; }
+  Controller& controller() { return controller_; }
+
+ private:
+  FakeLink::Wiring wiring() {
+    return {
+        .at_etcd =
+            [sim = &sim_](Duration delay, std::function<void()> task) {
+              sim->schedule(delay, [sim, task = std::move(task)] {
+                if (!sim->etcd_down_) task();
+                sim->follow_stored_map();
+              });
+            },
+        .at_node = std::bind_front(&SimCluster::schedule_at_node, &sim_, place_, self_.incarnation),
+        .travel_time = std::bind_front(&SimCluster::travel_to_etcd, &sim_, place_)};
+  }
+
+  // Gives all that this node holds of a partition to those copies.
+  bool send(PartitionId id, std::span<const Copy> copies) {
+    return std::all_of(copies.begin(), copies.end(), [&](const Copy& copy) {
+      Machine* to = sim_.partner(place_, *map_, id, copy);
+      if (to != nullptr && id < kSample) {
+        to->segment[id].writes |= sim_.machines_[place_].segment[id].writes;
+      }
+      return to != nullptr;
+    });
+  }
+
+  SimCluster& sim_;
+  size_t place_;
+  Member self_;
+  Time origin_;
+  int64_t permille_;
+  Time deadline_{0};
+  std::shared_ptr<const PartitionMap> map_ = std::make_shared<PartitionMap>();
+  Report work_;
+  std::map<NodeId, Time> answered_;
+  FakeLink link_;
+  Controller controller_;
+};
+
+SimCluster::SimCluster(size_t nodes, uint8_t copies, uint64_t seed)
+    : random_(seed), options_{.copies = copies}, machines_(nodes) {
+  for (size_t node = 0; node < nodes; ++node) {
+    wipe(node);
+    start(node);
+  }
+}
+
+SimCluster::~SimCluster() = default;
+
+void SimCluster::schedule(Duration delay, std::function<void()> task) {
+  events_.emplace(clock_.now() + delay, std::move(task));
+}
+
+void SimCluster::schedule_at_node(size_t node, uint64_t incarnation, Duration delay,
+                                  std::function<void()> task) {
+  schedule(delay, [this, node, incarnation, task = std::move(task)] {
+    const Machine& machine = machines_[node];
+    if (!machine.process || machine.member.incarnation != incarnation) return;
+    if (machine.paused_until <= clock_.now()) return task();
+    schedule_at_node(node, incarnation, machine.paused_until - clock_.now(), task);
+  });
+}
+
+std::optional<Duration> SimCluster::travel_to_etcd(size_t node) {
+  if (etcd_down_ || machines_[node].etcd_cut) return std::nullopt;
+  if (static_cast<double>(draw(1000)) >= 1000 * flakiness_) return 1us * (200 + draw(2000));
+  if (draw(2) == 0) return std::nullopt;
+  return 1ms * draw(3000);
+}
+
+void SimCluster::call_peer(size_t from, size_t to, std::string json, Callback<std::string> done) {
+  const auto reply = [this, from, incarnation = machines_[from].member.incarnation,
+                      done = first_only(std::move(done))](Duration delay,
+                                                          const Result<std::string>& result) {
+    schedule_at_node(from, incarnation, delay, [done, result] { done(result); });
+  };
+  reply(kPeerTimeout, fail(Errc::kUnavailable, "timed out"));
+  if (cuts_.contains({from, to})) return;
+  schedule_at_node(to, machines_[to].member.incarnation, 1us * draw(2000),
+                   [this, from, to, reply, json = std::move(json)] {
+                     machines_[to].process->controller().handle(json, [&](const auto& result) {
+                       if (!cuts_.contains({to, from})) reply(1us * draw(2000), result);
+                     });
+                   });
+}
+
+bool SimCluster::connected(size_t from, size_t to) const {
+  return running(to) && machines_[to].paused_until <= clock_.now() && !cuts_.contains({from, to}) &&
+         !cuts_.contains({to, from});
+}
+
+SimCluster::Machine* SimCluster::partner(size_t from, const PartitionMap& map, PartitionId id,
+                                         const Copy& copy) {
+  const Member& member = map.members[copy.member];
+  const size_t to = place_of(member);
+  Machine& machine = machines_[to];
+  const bool ready = member.up && connected(from, to) && serving(to) &&
+                     machine.member.incarnation == member.incarnation &&
+                     machine.process->map().partitions[id].term == map.partitions[id].term;
+  return ready ? &machine : nullptr;
+}
+
+void SimCluster::follow_stored_map() {
+  const std::vector<Entry> log = etcd_.read(Keys(options_.name).log_after(stored_.epoch));
+  if (log.empty()) return;
+  PartitionMap next = *replay(stored_, log);
+  const Result<> lawful = check_step(stored_, next);
+  if (!lawful.ok() && violation_.empty()) violation_ = lawful.error().message;
+  for (PartitionId id = 0; id < kSample && next.lost_partitions > stored_.lost_partitions; ++id) {
+    const Partition& old = stored_.partitions[id];
+    if (old.dormant.empty() && (old.chain.empty() || stored_.members[old.chain[0].member].up))
+      continue;
+    Writes remaining;
+    for (const Copy& copy : all_copies(next.partitions[id])) {
+      const Held& held = machines_[place_of(next.members[copy.member])].segment[id];
+      if (held.since == copy.since) remaining |= held.writes;
+    }
+    acknowledged_[id] &= remaining;
+  }
+  stored_ = std::move(next);
+}
+
+void SimCluster::write_sample() {
+  LH_CHECK(rounds_ < Writes().size());
+  std::bitset<kSample> written;
+  for (size_t head = 0; head < machines_.size(); ++head) {
+    if (!serving(head)) continue;
+    const PartitionMap& map = machines_[head].process->map();
+    for (PartitionId id = 0; id < kSample; ++id) {
+      const std::vector<Copy>& chain = map.partitions[id].chain;
+      if (chain.size() < map.copies || place_of(map.members[chain[0].member]) != head) continue;
+      const auto ready = [&](const Copy& copy) { return partner(head, map, id, copy) != nullptr; };
+      if (!std::all_of(chain.begin(), chain.end(), ready)) continue;
+      for (const Copy& copy : chain) partner(head, map, id, copy)->segment[id].writes.set(rounds_);
+      acknowledged_[id].set(rounds_);
+      written.set(id);
+    }
+  }
+  writable_ = written.all();
+}
+
+void SimCluster::check_reads() {
+  for (size_t node = 0; node < machines_.size() && violation_.empty(); ++node) {
+    if (!serving(node)) continue;
+    const Machine& machine = machines_[node];
+    const PartitionMap& map = machine.process->map();
+    for (PartitionId id = 0; id < kSample; ++id) {
+      const Partition& partition = map.partitions[id];
+      const bool answers =
+          std::any_of(partition.chain.begin(), partition.chain.end(), [&](const Copy& copy) {
+            return copy.member == map.find(machine.member.id) && copy.state == CopyState::kInSync;
+          });
+      if (answers && partition.dormant.empty() &&
+          (acknowledged_[id] & ~machine.segment[id].writes).any()) {
+        violation_ = fmt::format("node {} at epoch {} of {} lacks writes to partition {}", node,
+                                 map.epoch, stored_.epoch, id);
+      }
+    }
+  }
+}
+
+void SimCluster::run_for(Duration duration) {
+  run_until([] { return false; }, duration);
+}
+
+std::optional<Duration> SimCluster::run_until(const std::function<bool()>& condition,
+                                              Duration limit) {
+  const Time began = clock_.now();
+  while (clock_.now() - began < limit) {
+    const Time round_end = clock_.now() + kRound;
+    while (!events_.empty() && events_.begin()->first <= round_end) {
+      const auto event = events_.extract(events_.begin());
+      clock_.advance(event.key() - clock_.now());
+      event.mapped()();
+    }
+    clock_.advance(round_end - clock_.now());
+    if (++rounds_ % (500ms / kRound) == 0 && !etcd_down_) etcd_.expire_leases();
+    write_sample();
+    check_reads();
+    if (condition()) return clock_.now() - began;
+  }
+  return std::nullopt;
+}
+
+void SimCluster::start(size_t node) {
+  Machine& machine = machines_[node];
+  if (machine.process) return;
+  machine.member.incarnation = random_();
+  ++machine.member.boots;
+  machine.paused_until = {};
+  machine.process = std::make_unique<Process>(*this, node);
+  schedule_at_node(node, machine.member.incarnation, 1ms * draw(25),
+                   [&machine] { machine.process->tick(); });
+}
+
+void SimCluster::kill(size_t node) { machines_[node].process.reset(); }
+
+void SimCluster::stop_cleanly(size_t node) {
+  if (running(node)) machines_[node].process->controller().stop([] {});
+  kill(node);
+}
+
+void SimCluster::wipe(size_t node) {
+  kill(node);
+  const std::string address = std::to_string(node);
+  machines_[node].member = {.id = random_(), .address = address, .host = address, .memory = 1};
+  machines_[node].segment = {};
+}
+
+void SimCluster::pause(size_t node, Duration duration) {
+  machines_[node].paused_until = clock_.now() + duration;
+}
+
+void SimCluster::step_clock_back(size_t node, Duration step) {
+  if (!connected(node, node)) return;
+  machines_[node].process->controller().tick();
+  machines_[node].process->step_clock_back(step);
+  machines_[node].process->controller().tick();
+}
+
+void SimCluster::cut_from_etcd(size_t node, bool cut) { machines_[node].etcd_cut = cut; }
+
+void SimCluster::set_etcd_down(bool down) {
+  if (etcd_down_ && !down) etcd_.refresh_leases();
+  etcd_down_ = down;
+}
+
+void SimCluster::heal() {
+  cuts_.clear();
+  set_etcd_down(false);
+  flakiness_ = 0;
+  for (Machine& machine : machines_) machine.etcd_cut = false;
+}
+
+void SimCluster::order(size_t via, const std::string& op, size_t about) {
+  if (!connected(via, via)) return;
+  const nlohmann::json request{{"op", op}, {"node", std::to_string(about)}};
+  machines_[via].process->controller().handle(request.dump(), [](const auto&) {});
+}
+
+bool SimCluster::running(size_t node) const { return machines_[node].process != nullptr; }
+
+bool SimCluster::serving(size_t node) const {
+  return running(node) && machines_[node].process->serving();
+}
+
+bool SimCluster::listed_up(size_t node) const {
+  const auto index = stored_.find(machines_[node].member.id);
+  return index && stored_.members[*index].up;
+}
+
+std::optional<size_t> SimCluster::editor() const {
+  for (size_t node = 0; node < machines_.size(); ++node) {
+    if (running(node) && machines_[node].process->controller().status().editor) return node;
+  }
+  return std::nullopt;
+}
+
+bool SimCluster::healthy() const {
+  for (size_t node = 0; node < machines_.size(); ++node) {
+    if (running(node) != listed_up(node) || running(node) != serving(node)) return false;
+  }
+  return writable_ && is_whole(stored_);
+}
+
+}  // namespace leasehold::control

@@ -1,0 +1,96 @@
+// Real Controllers on a fake clock, etcd and network, over a model of the data plane. A seed fixes
+// the whole run. The model writes to a sample of partitions whenever their chains allow it, and
+// records a violation if a node that is entitled to answer reads lacks an acknowledged write.
+#pragma once
+
+#include <bitset>
+#include <random>
+#include <set>
+
+#include "control/controller.h"
+#include "control/fake/fake_etcd.h"
+
+namespace leasehold::control {
+
+class SimCluster {
+ public:
+  SimCluster(size_t nodes, uint8_t copies, uint64_t seed);
+  ~SimCluster();
+
+  void run_for(Duration duration);
+  // How long it took for the condition to hold, or nothing if `limit` passed first.
+  std::optional<Duration> run_until(const std::function<bool()>& condition, Duration limit = 60s);
+
+  // Nodes are named by their place, which fixes their address.
+  void start(size_t node);
+  void kill(size_t node);
+  void stop_cleanly(size_t node);
+  void wipe(size_t node);  // Kills it and gives it a new segment.
+  void pause(size_t node, Duration duration);
+  void step_clock_back(size_t node, Duration step);
+  void cut_from_etcd(size_t node, bool cut);
+  void cut(size_t from, size_t to) { cuts_.emplace(from, to); }
+  void set_etcd_down(bool down);
+  // Each message to or from etcd is lost, or held for seconds, with about this probability.
+  void set_flakiness(double probability) { flakiness_ = probability; }
+  void heal();
+  void order(size_t via, const std::string& op, size_t about);
+
+  FakeEtcd& etcd() { return etcd_; }
+  const PartitionMap& stored_map() const { return stored_; }
+  const std::string& violation() const { return violation_; }
+  bool running(size_t node) const;
+  bool serving(size_t node) const;
+  bool listed_up(size_t node) const;
+  std::optional<size_t> editor() const;
+  // Whether the last round of writes was acknowledged in every sampled partition.
+  bool writable() const { return writable_; }
+  // Whether all running nodes serve, all others are down, and no repair is left.
+  bool healthy() const;
+  size_t draw(size_t bound) { return random_() % bound; }
+
+ private:
+  static constexpr PartitionId kSample = 24;
+  using Writes = std::bitset<16384>;
+  class Process;
+  struct Held {
+    Term since = 0;
+    Writes writes;
+  };
+  struct Machine {
+    Member member;
+    std::array<Held, kSample> segment;
+    std::unique_ptr<Process> process;
+    Time paused_until{0};
+    bool etcd_cut = false;
+  };
+
+  void schedule(Duration delay, std::function<void()> task);
+  void schedule_at_node(size_t node, uint64_t incarnation, Duration delay,
+                        std::function<void()> task);
+  std::optional<Duration> travel_to_etcd(size_t node);
+  void call_peer(size_t from, size_t to, std::string json, Callback<std::string> done);
+  bool connected(size_t from, size_t to) const;
+  // The machine of a copy, if `from` can reach it and it serves the same term.
+  Machine* partner(size_t from, const PartitionMap& map, PartitionId id, const Copy& copy);
+  void follow_stored_map();
+  void write_sample();
+  void check_reads();
+
+  ManualClock clock_;
+  std::mt19937_64 random_;
+  std::multimap<Time, std::function<void()>> events_;
+  FakeEtcd etcd_{clock_};
+  ClusterOptions options_;
+  std::vector<Machine> machines_;
+  std::set<std::pair<size_t, size_t>> cuts_;
+  bool etcd_down_ = false;
+  double flakiness_ = 0;
+  uint64_t rounds_ = 0;
+  PartitionMap stored_;
+  std::array<Writes, kSample> acknowledged_;
+  bool writable_ = false;
+  std::string violation_;
+};
+
+}  // namespace leasehold::control

@@ -1,0 +1,297 @@
+// IdealCluster holds every step of these tests against the rules in fake/map_rules.h.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "control/fake/ideal_cluster.h"
+#include "control/fake/map_rules.h"
+#include "control/timing.h"
+
+namespace leasehold::control {
+namespace {
+
+IdealCluster cluster_of(int nodes, uint8_t copies = 2) {
+  IdealCluster cluster(copies);
+  for (int i = 0; i < nodes; ++i) cluster.add();
+  cluster.settle();
+  return cluster;
+}
+
+int highest(const std::vector<int>& counts) {
+  return *std::max_element(counts.begin(), counts.end());
+}
+
+template <typename Condition>
+size_t count_partitions(const IdealCluster& cluster, Condition condition) {
+  const std::vector<Partition>& partitions = cluster.map().partitions;
+  return std::count_if(partitions.begin(), partitions.end(), condition);
+}
+
+size_t dormant(const IdealCluster& cluster) {
+  return count_partitions(cluster, [](const Partition& each) { return !each.dormant.empty(); });
+}
+
+size_t on_one_host(const IdealCluster& cluster) {
+  const std::vector<Member>& members = cluster.map().members;
+  return count_partitions(cluster, [&](const Partition& each) {
+    return members[each.chain[0].member].host == members[each.chain[1].member].host;
+  });
+}
+
+// Four nodes, of which 1 and 2 have died together.
+IdealCluster after_double_failure() {
+  IdealCluster cluster = cluster_of(4);
+  cluster.kill(1);
+  cluster.kill(2);
+  cluster.settle();
+  EXPECT_GT(dormant(cluster), 0);
+  return cluster;
+}
+
+TEST(Planner, MakesNoMapUntilThereAreEnoughNodes) {
+  IdealCluster cluster = cluster_of(1);
+  EXPECT_EQ(cluster.map().epoch, 0);
+  cluster.add();
+  EXPECT_EQ(cluster.settle().edits, 1);
+  EXPECT_TRUE(is_whole(cluster.map()));
+}
+
+TEST(Planner, SixtyNodesAreEvenAndAJoinMovesLittle) {
+  IdealCluster cluster = cluster_of(60);
+  EXPECT_LE(highest(cluster.loads()), 1.01 * 2 * kPartitions / 60);
+  EXPECT_LE(highest(cluster.loads(true)), 1.03 * kPartitions / 60);
+  for (int nodes = 61; nodes < 64; ++nodes) {
+    cluster.add();
+    const IdealCluster::Costs costs = cluster.settle();
+    const double share = 2.0 * kPartitions / nodes;
+    EXPECT_LE(costs.recruits, 1.05 * share);
+    EXPECT_LE(costs.most_joiners, share / 8);
+    EXPECT_LE(highest(cluster.loads()), 1.01 * share);
+  }
+}
+
+TEST(Planner, TheRepairOfOneNodeIsSpreadOverMany) {
+  const IdealCluster cluster = cluster_of(60);
+  std::set<uint16_t> partners;
+  for (const Partition& partition : cluster.map().partitions) {
+    if (partition.chain[0].member == 0) partners.insert(partition.chain[1].member);
+    if (partition.chain[1].member == 0) partners.insert(partition.chain[0].member);
+  }
+  EXPECT_GE(partners.size(), 45);
+}
+
+TEST(Planner, SharesFollowMemoryUpToOneCopyOfEverything) {
+  IdealCluster cluster(2);
+  for (const uint64_t memory : {1, 1, 2, 4}) cluster.add(memory);
+  cluster.settle();
+  const auto expect_loads = [&](const std::vector<int>& shares) {
+    for (size_t i = 0; i < shares.size(); ++i) EXPECT_NEAR(cluster.load(i + 1), shares[i], 1);
+  };
+  expect_loads({1024, 1024, 2048, 4096});
+  cluster.add(1000);
+  cluster.settle();
+  expect_loads({512, 512, 1024, 2048, 4096});
+}
+
+TEST(Planner, CopiesMoveApartWhenASecondHostArrives) {
+  IdealCluster cluster(2);
+  for (int i = 0; i < 4; ++i) cluster.add(1, "a");
+  cluster.settle();
+  EXPECT_EQ(highest(cluster.loads()), 2048);
+  for (int i = 0; i < 2; ++i) cluster.add(1, "b");
+  cluster.settle();
+  EXPECT_EQ(on_one_host(cluster), 0);
+  EXPECT_EQ(cluster.loads(), (std::vector<int>{1024, 1024, 1024, 1024, 2048, 2048}));
+}
+
+TEST(Planner, ASilentNodeKeepsItsCopiesUntilTheFenceWaitHasPassed) {
+  IdealCluster cluster = cluster_of(3);
+  const int load = cluster.load(1);
+  cluster.kill(1);
+  cluster.step();
+  ASSERT_FALSE(cluster.member(1).up);
+  cluster.step(kFenceWait - 1ms);
+  cluster.step(1ms);
+  EXPECT_EQ(cluster.load(1), load);
+  cluster.step();
+  EXPECT_EQ(cluster.load(1), 0);
+  EXPECT_EQ(count_partitions(cluster, [](auto& each) { return each.chain.size() == 2; }),
+            kPartitions);
+}
+
+TEST(Planner, ANodeThatIsBackBeforeItIsDroppedKeepsItsCopies) {
+  IdealCluster cluster = cluster_of(3);
+  cluster.kill(1);
+  cluster.step();
+  cluster.restart(1);
+  cluster.node(1).member = cluster.member(1);
+  EXPECT_EQ(cluster.settle().recruits, 0);
+  EXPECT_TRUE(is_whole(cluster.map()));
+}
+
+TEST(Planner, ALiveCopyStaysUntilItsNodeAgreesToLeave) {
+  IdealCluster cluster = cluster_of(1, 1);
+  cluster.add();
+  while (cluster.loads().size() < 2 || cluster.load(2) == 0) cluster.step();
+  cluster.step();
+  cluster.deaf = {1};
+  cluster.settle();
+  EXPECT_EQ(cluster.load(1), kPartitions);
+  cluster.deaf = {};
+  cluster.settle();
+  EXPECT_EQ(cluster.load(1), kPartitions / 2);
+}
+
+TEST(Planner, ADrainedNodeStaysEmptyThroughARestartUntilUndrained) {
+  IdealCluster cluster = cluster_of(4);
+  cluster.order(1, Verb::kDrain);
+  EXPECT_EQ(cluster.settle().recruits, 2048);
+  cluster.restart(1);
+  cluster.settle();
+  EXPECT_EQ(cluster.load(1), 0);
+  cluster.order(1, Verb::kUndrain);
+  cluster.settle();
+  EXPECT_EQ(cluster.load(1), 2048);
+}
+
+TEST(Planner, ADrainWithNowhereToGoKeepsTheCopies) {
+  IdealCluster cluster = cluster_of(2);
+  cluster.order(1, Verb::kDrain);
+  cluster.settle();
+  EXPECT_TRUE(is_whole(cluster.map()));
+}
+
+TEST(Planner, OneHolderIsEnoughToRestoreALayer) {
+  for (const NodeId holder : {1, 2}) {
+    IdealCluster cluster = after_double_failure();
+    cluster.restart(holder);
+    cluster.settle();
+    EXPECT_TRUE(is_whole(cluster.map()));
+    EXPECT_EQ(cluster.map().lost_partitions, 0);
+  }
+}
+
+TEST(Planner, ALayerIsLostOnlyWhenItsLastHolderIsWrittenOff) {
+  IdealCluster cluster = after_double_failure();
+  const size_t layers = dormant(cluster);
+  cluster.step(1h);
+  cluster.order(1, Verb::kForget);
+  cluster.settle();
+  EXPECT_EQ(dormant(cluster), layers);
+  cluster.node(cluster.add()).member.address = cluster.member(2).address;
+  cluster.settle();
+  EXPECT_EQ(cluster.map().lost_partitions, layers);
+  EXPECT_EQ(cluster.map().members.size(), 3);
+  EXPECT_TRUE(is_whole(cluster.map()));
+}
+
+TEST(Planner, AnOldSnapshotCountsAsEmpty) {
+  IdealCluster cluster = after_double_failure();
+  const size_t layers = dormant(cluster);
+  for (const NodeId id : {1, 2}) {
+    cluster.restart(id);
+    cluster.node(id).member.boots = cluster.member(id).boots;
+  }
+  cluster.settle();
+  EXPECT_EQ(cluster.map().lost_partitions, layers);
+}
+
+TEST(Planner, ANewcomerAtTheAddressOfALiveMemberIsKeptOut) {
+  IdealCluster cluster = cluster_of(2);
+  cluster.node(cluster.add()).member.address = cluster.member(1).address;
+  EXPECT_EQ(cluster.settle().edits, 0);
+}
+
+TEST(Planner, ALoneCopyIsLostAfterAGrace) {
+  IdealCluster cluster = cluster_of(2, 1);
+  cluster.kill(1);
+  cluster.settle();
+  EXPECT_EQ(dormant(cluster), kPartitions / 2);
+  cluster.step(kLoneCopyGrace);
+  cluster.step();
+  EXPECT_EQ(cluster.map().lost_partitions, kPartitions / 2);
+  EXPECT_TRUE(is_whole(cluster.map()));
+}
+
+TEST(Planner, AFullReceiverIsTriedLessAndLessOften) {
+  IdealCluster cluster = cluster_of(3);
+  cluster.full = {cluster.add()};
+  cluster.settle();
+  EXPECT_TRUE(is_whole(cluster.map()));
+  int edits = 0;
+  for (int i = 0; i < 360; ++i) edits += cluster.step(10s) ? 1 : 0;
+  EXPECT_LE(edits, 14);
+  cluster.full = {};
+  cluster.step(1h);
+  cluster.settle();
+  EXPECT_EQ(cluster.load(4), 2048);
+}
+
+TEST(Planner, RepairAvoidsAFullNodeOrSaysThatItIsStuck) {
+  IdealCluster cluster = cluster_of(4);
+  const auto stuck = [&] {
+    return count_partitions(cluster, [](auto& each) { return each.no_room; });
+  };
+  cluster.full = {4};
+  cluster.kill(1);
+  cluster.settle();
+  EXPECT_TRUE(is_whole(cluster.map()));
+  cluster.kill(2);
+  cluster.settle();
+  EXPECT_GT(stuck(), 0);
+  cluster.full = {};
+  cluster.settle();
+  EXPECT_EQ(stuck(), 0);
+  EXPECT_TRUE(is_whole(cluster.map()));
+}
+
+TEST(Planner, RandomHistoriesEndWholeAndEvenWithNothingLost) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const auto copies = static_cast<uint8_t>(2 + seed % 2);
+    IdealCluster cluster(copies, seed);
+    NodeId last = 0;
+    while (last < copies + seed % 3) last = cluster.add();
+    cluster.settle();
+    for (int turn = 0; turn < 40; ++turn) {
+      const NodeId id = 1 + random() % last;
+      const std::vector<std::function<void()>> events = {
+          [&] { cluster.kill(id); },
+          [&] { cluster.restart(id); },
+          [&] { cluster.order(id, random() % 2 == 0 ? Verb::kDrain : Verb::kUndrain); },
+          [&] { cluster.deaf = {random() % 2 * id}; },
+          [&] { cluster.full = {random() % 2 * id}; },
+          [&] { last = last < 8 ? cluster.add() : last; }};
+      events[random() % events.size()]();
+      for (uint64_t steps = random() % 5; steps > 0; --steps) cluster.step(600ms);
+    }
+    cluster.deaf = cluster.full = {};
+    for (NodeId id = 1; id <= last; ++id) {
+      cluster.restart(id);
+      cluster.order(id, Verb::kUndrain);
+    }
+    cluster.settle();
+    EXPECT_TRUE(is_whole(cluster.map()));
+    EXPECT_EQ(cluster.map().lost_partitions, 0);
+    EXPECT_LE(highest(cluster.loads()), uint64_t{copies} * kPartitions / last + 1);
+  }
+}
+
+TEST(Records, TheLogReplaysFromAnyEpochAndRefusesDamage) {
+  IdealCluster cluster = cluster_of(3);
+  const PartitionMap first = cluster.map();
+  cluster.kill(2);
+  cluster.settle();
+  const Keys keys("test");
+  const Entry change = store_map(keys, first, 0, cluster.map()).writes[1];
+  const Transaction rewrite = store_map(keys, first, uint64_t{1} << 30, cluster.map());
+  EXPECT_EQ(*replay(first, {change}), cluster.map());
+  EXPECT_EQ(*replay({}, {rewrite.writes[1]}), cluster.map());
+  EXPECT_EQ(rewrite.erases.size(), 1);
+  EXPECT_FALSE(replay({}, {change}).ok());
+  EXPECT_FALSE(replay(first, {{change.key, change.value.substr(1)}}).ok());
+}
+
+}  // namespace
+}  // namespace leasehold::control
