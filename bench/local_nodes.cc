@@ -1,10 +1,12 @@
 #include "bench/local_nodes.h"
 
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 
 #include <csignal>
 #include <filesystem>
 
+#include "base/error.h"
 #include "bench/crew.h"
 #include "bench/failure.h"
 
@@ -30,8 +32,9 @@ LocalNodes::LocalNodes(const Settings& settings) {
   if (!settings.text("secret_file").empty()) add({"--secret-file", settings.text("secret_file")});
   if (settings.entries().contains("restart") && settings.flag("restart")) {
     if (settings.count("nodes") != 1) give_up("restart needs nodes = 1");
-    segment_folder_ = std::make_unique<cli::Scratch>();
-    add({"--segment", segment_folder_->path() + "/segment"});
+    segment_ = Fd(open("/dev/shm", O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+    if (!segment_) give_up("cannot make a file in /dev/shm: {}", errno_text());
+    add({"--segment", fmt::format("/proc/{}/fd/{}", getpid(), segment_.get())});
   }
   for (const auto word : absl::StrSplit(settings.text("node_options"), ' ', absl::SkipEmpty())) {
     arguments_.emplace_back(word);

@@ -25,7 +25,7 @@ class LocalNodes {
 
   std::vector<std::string> arguments_;
   std::string address_;
-  std::unique_ptr<cli::Scratch> segment_folder_;
+  Fd segment_;  // It has no name, so it cannot be left behind.
   std::unique_ptr<cli::Child> child_;
 };
 

@@ -40,6 +40,7 @@ class Setup:
     threads: int  # Of each server process; 0 for the store's default.
     processes: int = 1
     lease_ttl: str = "30s"
+    extra: str = ""  # More options for the server.
     name: str = ""
     relay: Options = field(default_factory=dict)  # What suits it best in `relay`.
 
@@ -104,6 +105,7 @@ def memcached(servers: Servers, setup: Setup, memory: int) -> str:
         "--enable-largepages",
         "--disable-cas",
         "--extended=hashpower=22,hash_algorithm=xxh3",
+        *setup.extra.split(),
     )
 
 
@@ -121,7 +123,7 @@ def valkey(servers: Servers, setup: Setup, memory: int) -> str:
         "disable-thp": "no",
     }
     words = [word for name, value in settings.items() for word in (f"--{name}", value)]
-    return servers.start(address, ROOT / "build/peers/valkey/bin/valkey-server", *words)
+    return servers.start(address, ROOT / "build/peers/valkey/bin/valkey-server", *words, *setup.extra.split())
 
 
 def mooncake(servers: Servers, setup: Setup, memory: int) -> Options:
@@ -135,6 +137,7 @@ def mooncake(servers: Servers, setup: Setup, memory: int) -> Options:
         "--metrics_host=127.0.0.1",
         "--enable_metric_reporting=false",
         f"--default_kv_lease_ttl={setup.lease_ttl}",
+        *setup.extra.split(),
     )
     for port in range(7101, 7101 + setup.processes):
         local = servers.start(
@@ -163,7 +166,7 @@ def running(setup: Setup, memory: int) -> Iterator[Options]:
     options: Options = {"memory": memory}
     if setup.store == "leasehold":  # The benchmark starts these nodes itself.
         transport = "shm" if setup.same_host else "tcp"
-        yield options | {"transport": transport, "node_threads": setup.threads}
+        yield options | {"transport": transport, "node_threads": setup.threads, "node_options": setup.extra}
         return
     with ExitStack() as stack:
         servers = Servers(stack)

@@ -1,0 +1,189 @@
+"""The parts of the comparison. Each yields a label and its figures for every line of its table."""
+
+import json
+import subprocess
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any
+
+import setups
+from servers import Options, Setup, running
+
+Figures = dict[str, Any]
+Lines = Iterator[tuple[str, Figures]]
+GIB = 1 << 30
+
+
+@dataclass
+class Context:
+    program: Path
+    memory: int  # For `relay`.
+    duration: str
+    only: str
+    raw: Path  # Every report is appended to this file.
+
+    def chosen(self, make: Callable[[bool], list[Setup]] = setups.best) -> list[Setup]:
+        wanted = self.only.split(",")
+        every = make(True) + make(False)
+        return [setup for setup in every if any(text in setup.label for text in wanted)]
+
+    def bench(self, workload: str, options: Options) -> list[tuple[str, Figures]]:
+        command = [str(self.program), "bench", workload, "--json"]
+        for name, value in options.items():
+            text = json.dumps(value) if isinstance(value, bool) else str(value)
+            command += [f"--{name.replace('_', '-')}", text]
+        # Wrong or failed answers make it exit with 1, and they belong in the table.
+        report = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False).stdout
+        with self.raw.open("a") as raw:
+            raw.write(report)
+        rows = json.loads(report)["rows"] if report else [{"label": "error", "figures": {}}]
+        for figures in (row["figures"] for row in rows if row["figures"]):
+            figures["faults"] = figures["wrong"] + figures["failed"] + figures["lost"]
+        return [(row["label"], row["figures"]) for row in rows]
+
+
+def tune(context: Context) -> Lines:
+    """The closed-loop relay rate of every candidate setting."""
+    for setup in context.chosen(setups.candidates):
+        with running(setup, context.memory // 2) as options:
+            rates = {}
+            for index, clients in enumerate(setups.CLIENT_CANDIDATES):
+                figures = context.bench("relay", options | clients | {"duration": "3s"})[0][1]
+                rates[f"clients_{index}"] = figures.get("relayed_per_second")
+                rates["faults"] = rates.get("faults", 0) + figures.get("faults", 0)
+                if setup.store != "leasehold":
+                    options["fill"] = "none"
+        shape = f"{setup.processes}x{setup.threads} {setup.lease_ttl} {setup.extra}"
+        yield f"{setup.label} {shape.strip()}", rates
+
+
+def relay(context: Context) -> Lines:
+    for setup in context.chosen():
+        for reads in (False, True) if setup.store == "leasehold" else (False,):
+            search = {"search": True, "duration": context.duration, "reads": reads}
+            with running(setup, context.memory) as options:
+                rows = context.bench("relay", options | setup.relay | search)
+            label, figures = rows[-1]
+            peak = {"closed_loop": rows[0][1].get("relayed_per_second")}
+            yield setup.label + (", reads=" if reads else ""), peak | (figures if label == "sustained" else {})
+
+
+def each_store(context: Context, workload: str, memory: int, extra: Options) -> Lines:
+    for setup in context.chosen():
+        if setup.name:  # A variant that matters only to `relay`.
+            continue
+        # Nothing here needs a short lease, and a large read may outlast one.
+        ttl = setup.lease_ttl if workload == "hot" else "30s"
+        with running(replace(setup, lease_ttl=ttl), min(memory, context.memory)) as options:
+            transport = {"transport": "shm" if setup.same_host else "tcp"}
+            rows = context.bench(workload, options | transport | extra)
+        for label, figures in rows:
+            if "share_of_limit" in figures or workload != "large":
+                yield setup.label + ("" if label == workload else f", {label}"), figures
+
+
+def leasehold_only(context: Context, workload: str, extra: Options) -> Lines:
+    for setup in context.chosen():
+        if setup.store == "leasehold":
+            transport = "shm" if setup.same_host else "tcp"
+            for label, figures in context.bench(workload, extra | {"transport": transport}):
+                yield transport + ("" if label == workload else f", {label}"), figures
+
+
+def squeeze_beside_relay(context: Context) -> Lines:
+    """Beside 80% of the rate that a short search finds."""
+    for transport in ("shm", "tcp"):
+        options: Options = {"memory": context.memory, "transport": transport}
+        peak = context.bench("relay", options | {"search": True, "duration": "5s"})[-1][1]
+        rate = int(0.8 * peak.get("offered_per_second", 0))
+        yield transport, context.bench("squeeze", options | {"rate": rate, "holders": 1000})[0][1]
+
+
+def cluster(context: Context) -> Lines:
+    for transport in ("shm", "tcp"):
+        for copies in (1, 2):
+            options: Options = {"nodes": 3, "copies": copies, "memory": context.memory // 3}
+            options |= {"transport": transport, "duration": "5s", "node_threads": setups.scaled(4)}
+            yield f"{transport}, copies {copies}", context.bench("relay", options)[0][1]
+
+
+@dataclass
+class Part:
+    run: Callable[[Context], Lines]
+    columns: dict[str, str]  # A heading for each figure.
+
+
+CPU = {"node_cpu_us_per_op": "Server CPU µs/op", "client_cpu_us_per_op": "Client CPU µs/op"}
+PUTS = {"puts_per_second": "Puts/s", "put_wait_p99_us": "Put p99 µs"}
+GETS = {"get_p50_us": "p50 µs", "get_p99_us": "p99 µs"}
+SQUEEZE = {
+    "release_to_put_p50_us": "p50 µs",
+    "release_to_put_p99_us": "p99 µs",
+    "release_to_put_p999_us": "p99.9 µs",
+    "release_to_put_max_us": "Max µs",
+    "share_over_5ms": "Share over 5 ms",
+}
+
+PARTS = {
+    "tune": Part(
+        tune,
+        {
+            f"clients_{index}": "{writers}+{readers}, delete {delete}".format_map(clients)
+            for index, clients in enumerate(setups.CLIENT_CANDIDATES)
+        },
+    ),
+    "relay": Part(
+        relay, PUTS | {"put_gb_per_second": "GB/s", "closed_loop": "Closed loop puts/s"} | CPU
+    ),
+    "get": Part(lambda c: each_store(c, "get", 4 * GIB, {}), GETS | {"reads_per_second": "Gets/s"}),
+    "large": Part(
+        lambda c: each_store(c, "large", 8 * GIB, {"size": "1MiB,16MiB", "working_set": "1GiB"}),
+        {"copy_mb_per_second": "MB/s", "share_of_limit": "Share of memcpy or plain TCP"},
+    ),
+    "hot": Part(
+        lambda c: each_store(c, "hot", 2 * GIB, {"operations": 2_000_000, "memory": 2 * GIB}),
+        {
+            "reads_per_second": "Reads/s",
+            "read_wait_p99_us": "p99 µs",
+            "hit_ratio": "Hit ratio",
+            "lru_hit_ratio": "LRU's",
+        },
+    ),
+    "holders": Part(
+        lambda c: leasehold_only(c, "holders", {}),
+        {"pairs_per_second": "Pairs/s", "grant_p50_us": "Grant p50 µs", "grant_p99_us": "p99 µs"},
+    ),
+    "squeeze": Part(lambda c: leasehold_only(c, "squeeze", {"rounds": 3000}), SQUEEZE),
+    "loaded": Part(squeeze_beside_relay, SQUEEZE | PUTS),
+    "sweep": Part(
+        lambda c: leasehold_only(c, "sweep", {}),
+        PUTS | {"refusals": "Refusals", "candidates_per_eviction": "Candidates per eviction"},
+    ),
+    "drift": Part(
+        lambda c: iter(c.bench("drift", {})),
+        {
+            "share_used_at_refusal": "Memory used at refusal",
+            "lowest_share_used": "Lowest while evicting",
+            "evicted_per_byte_put": "Bytes evicted per byte put",
+        },
+    ),
+    "weights": Part(
+        lambda c: leasehold_only(c, "weights", {}),
+        {"publish_seconds": "Publish s", "slowest_reader_seconds": "Slowest reader s"} | PUTS,
+    ),
+    "census": Part(
+        lambda c: iter(c.bench("census", {})),
+        {
+            "bytes_per_client": "Bytes per client",
+            "idle_share_of_core": "Idle share of a core",
+            "metadata_per_object_beyond_key": "Metadata B",
+            **GETS,
+            "load_batch_max_us": "Slowest put batch µs",
+            "restart_seconds": "Restart s",
+        },
+    ),
+    "cluster": Part(cluster, {"relayed_per_second": "Closed loop puts/s"} | CPU),
+}
+for part in PARTS.values():
+    part.columns["faults"] = "Wrong, failed or lost"

@@ -1,0 +1,49 @@
+"""The settings tried for each store, and the best of them on 32 cores."""
+
+import os
+from dataclasses import replace
+
+from servers import Options, Setup
+
+
+def scaled(count: int) -> int:
+    """`count` is for 32 cores."""
+    return max(1, round(count * len(os.sched_getaffinity(0)) / 32))
+
+
+def clients(writers: int, readers: int, delete: bool = False) -> Options:
+    return {"writers": scaled(writers), "readers": scaled(readers), "delete": delete}
+
+
+CLIENT_CANDIDATES = [clients(6, 10), clients(10, 16), clients(16, 24), clients(10, 16, delete=True)]
+FLAT_LRU = "--extended=no_lru_maintainer"
+
+
+def candidates(same_host: bool) -> list[Setup]:
+    return [
+        *(Setup("leasehold", same_host, scaled(threads)) for threads in (6, 10, 14)),
+        Setup("memcached", same_host, scaled(16)),
+        Setup("memcached", same_host, scaled(16), extra=FLAT_LRU),
+        Setup("memcached", same_host, scaled(24), extra=FLAT_LRU),
+        Setup("memcached", same_host, scaled(8), 2, extra=FLAT_LRU),
+        Setup("memcached", same_host, scaled(4), 4),
+        Setup("valkey", same_host, scaled(12)),
+        Setup("valkey", same_host, scaled(4), 4),
+        Setup("valkey", same_host, 1, scaled(14)),
+        *(
+            Setup("mooncake", same_host, threads, processes, lease_ttl)
+            for threads, processes in (((24, 1),) if same_host else ((1, 6), (1, 12)))
+            for lease_ttl in ("100ms", "1s")
+        ),
+    ]
+
+
+def best(same_host: bool) -> list[Setup]:
+    mooncake = Setup("mooncake", same_host, *((scaled(24), 1) if same_host else (1, scaled(6))))
+    return [
+        Setup("leasehold", same_host, 0),
+        Setup("memcached", same_host, scaled(16), relay=clients(10, 16)),
+        Setup("valkey", same_host, 1, scaled(14), relay=clients(10, 16, delete=True)),
+        replace(mooncake, lease_ttl="100ms", relay=clients(10, 16, delete=True)),
+        replace(mooncake, name="mooncake 30s", relay=clients(10, 16)),
+    ]
