@@ -1,0 +1,138 @@
+#include "segment/segment.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include "../../tests/support/scratch.h"
+#include "segment/reader.h"
+
+namespace leasehold::segment {
+namespace {
+
+class SegmentTest : public testing::Test {
+ protected:
+  // Leaves a closed segment with one known byte in its arena.
+  void SetUp() override { *(*Segment::open(path_, geometry_))->at<char>(first_byte_) = 'x'; }
+
+  std::string refusal(const Geometry& geometry) const {
+    const auto segment = Segment::open(path_, geometry);
+    return segment.ok() ? "" : segment.error().message;
+  }
+  char byte_at(uint64_t offset) const {
+    char byte = 0;
+    EXPECT_EQ(pread(Fd(open(path_.c_str(), O_RDONLY)).get(), &byte, 1, offset), 1);
+    return byte;
+  }
+  void set_byte(uint64_t offset, int byte) const {
+    EXPECT_EQ(pwrite(Fd(open(path_.c_str(), O_WRONLY)).get(), &byte, 1, offset), 1);
+  }
+  void expect_refused(const std::string& cause, const Geometry& geometry) const {
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, cause, refusal(geometry));
+    EXPECT_EQ(byte_at(first_byte_), 'x');
+  }
+
+  support::Scratch scratch_;
+  std::string path_ = scratch_.path("segment");
+  Geometry geometry_ = Geometry::for_memory(kMiB, 0);
+  uint64_t first_byte_ = geometry_.arena_offset();
+};
+
+TEST_F(SegmentTest, ReopensWithItsBytesAndIdentityUnderANewIncarnation) {
+  auto first = *Segment::open(path_, geometry_);
+  const uint64_t node = first->header().node_id;
+  const uint64_t incarnation = first->header().incarnation;
+  const auto reader = *Reader::open(*first->open_read_only());
+  EXPECT_TRUE(reader->alive(incarnation));
+  first.reset();
+  EXPECT_FALSE(reader->alive(incarnation));
+
+  const auto second = *Segment::open(path_, geometry_);
+  EXPECT_EQ(second->header().node_id, node);
+  EXPECT_EQ(*second->at<char>(first_byte_), 'x');
+  EXPECT_FALSE(reader->alive(incarnation));
+  EXPECT_TRUE(reader->alive(second->header().incarnation));
+}
+
+TEST_F(SegmentTest, OneInUseIsNeitherOpenedNorWiped) {
+  const auto owner = *Segment::open(path_, geometry_);
+  EXPECT_FALSE(Segment::wipe(path_).ok());
+  expect_refused("in use", geometry_);
+}
+
+TEST_F(SegmentTest, OneOfAnotherSizeIsRefused) {
+  expect_refused("--memory", Geometry::for_memory(2 * kMiB, 0));
+}
+
+TEST_F(SegmentTest, OneOfAnotherFormatIsRefused) {
+  set_byte(offsetof(Header, format), 99);
+  expect_refused("format 99", geometry_);
+}
+
+TEST_F(SegmentTest, OneThatWasCutShortIsRefused) {
+  std::filesystem::resize_file(path_, geometry_.arena_end());
+  expect_refused("damaged", geometry_);
+}
+
+TEST_F(SegmentTest, AForeignFileIsNeitherOpenedNorWiped) {
+  path_ = scratch_.write("notes", "somebody's notes");
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "not a Leasehold segment", refusal(geometry_));
+  EXPECT_FALSE(Segment::wipe(path_).ok());
+  EXPECT_EQ(scratch_.read("notes"), "somebody's notes");
+}
+
+TEST_F(SegmentTest, NoDamageToTheHeaderGetsItWiped) {
+  for (uint64_t offset = 0; offset < sizeof(Header); ++offset) {
+    const char before = byte_at(offset);
+    set_byte(offset, before ^ 1);
+    const bool refused = !refusal(geometry_).empty();
+    EXPECT_TRUE(refused || offset >= offsetof(Header, boots)) << "byte " << offset;
+    ASSERT_EQ(byte_at(first_byte_), 'x') << "byte " << offset;
+    set_byte(offset, before);
+  }
+}
+
+TEST_F(SegmentTest, OnlyItsOwnerCanReadItAndAClientCannotWrite) {
+  const auto segment = *Segment::open(path_, geometry_);
+  EXPECT_EQ(std::filesystem::status(path_).permissions(), std::filesystem::perms(0600));
+  const Fd file = *segment->open_read_only();
+  EXPECT_FALSE(map_memory(kPageSize, PROT_READ | PROT_WRITE, MAP_SHARED, file.get()));
+}
+
+TEST_F(SegmentTest, WipingFreesItsPagesThoughAClientStillMapsThem) {
+  const Fd file(open(path_.c_str(), O_RDONLY));
+  const auto reader = *Reader::open(Fd(dup(file.get())));
+  ASSERT_TRUE(Segment::wipe(path_).ok());
+  struct stat status {};
+  fstat(file.get(), &status);
+  EXPECT_EQ(status.st_nlink, 0U);
+  EXPECT_LE(static_cast<uint64_t>(status.st_blocks) * 512, kHugePage);
+}
+
+TEST_F(SegmentTest, ExtentsThatMeetAtPageBoundariesMapAsOne) {
+  set_byte(first_byte_ + 3 * kPageSize - 1, 'w');
+  const auto reader = *Reader::open(Fd(open(path_.c_str(), O_RDONLY)));
+  std::vector<Extent> extents{{first_byte_ + 3 * kPageSize - 16, 16}, {first_byte_, 16}};
+  const Mapping joined = reader->join(extents);
+  ASSERT_TRUE(joined);
+  EXPECT_EQ(as_text({joined.get() + kPageSize - 1, 2}), "wx");
+  extents[1].offset += 16;
+  EXPECT_FALSE(reader->join(extents));
+}
+
+TEST(Geometry, BoundsChecksDoNotWrapAtAnySize) {
+  for (const uint64_t memory : {kMinMemory, uint64_t{400'000'000'000}, kMaxMemory}) {
+    const Geometry geometry = Geometry::for_memory(memory, 0);
+    const uint64_t first = geometry.arena_offset();
+    EXPECT_TRUE(geometry.in_arena(first, memory));
+    EXPECT_FALSE(geometry.in_arena(first, memory + 1));
+    EXPECT_FALSE(geometry.in_arena(first - 1, 1));
+    EXPECT_FALSE(geometry.in_arena(first + 1, UINT64_MAX));
+    EXPECT_FALSE(geometry.in_arena(UINT64_MAX, 2));
+    EXPECT_FALSE(geometry.is_stamp(geometry.heap_offset(0)));
+    EXPECT_LE(geometry.heap_bytes / 4, uint64_t{1} << 32);
+  }
+}
+
+}  // namespace
+}  // namespace leasehold::segment

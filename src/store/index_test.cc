@@ -1,0 +1,60 @@
+#include "store/index.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <random>
+#include <utility>
+
+#include "base/key.h"
+
+namespace leasehold::store {
+namespace {
+
+// A quarter of the positions collide, at either end of the table.
+uint32_t random_position(std::mt19937& random) {
+  return random() % 4 == 0 ? static_cast<uint32_t>(random() % 16) - 8 : random();
+}
+
+TEST(Index, AgreesWithAMapAsItGrowsAndShrinks) {
+  std::mt19937 random(1);
+  Index index;
+  std::map<uint32_t, uint32_t> positions;
+  for (int step = 0; step < 40'000; ++step) {
+    const uint32_t id = random() % 1000;
+    const bool growing = step / 10'000 % 2 == 0;
+    const uint32_t position = positions.contains(id) ? positions[id] : random_position(random);
+    const auto found = index.find(position, [id](uint32_t slot) { return slot == id; });
+    ASSERT_EQ(found.has_value(), positions.contains(id));
+    if (found && (!growing || random() % 8 == 0)) {
+      index.erase(position, id);
+      positions.erase(id);
+    } else if (!found && growing) {
+      index.insert(positions[id] = position, id);
+    }
+    ASSERT_EQ(index.size(), positions.size());
+  }
+  EXPECT_LT(index.bytes(), 1000U);
+}
+
+TEST(Index, AScanSeesEachLastingEntryOnceThroughResizes) {
+  std::mt19937 random(2);
+  Index index;
+  constexpr uint32_t kLasting = 200;
+  for (uint32_t id = 0; id < kLasting; ++id) index.insert(random_position(random), id);
+  std::vector<uint32_t> seen;
+  std::map<uint32_t, uint32_t> passing;
+  for (uint64_t from = 0; from < kEndPosition;) {
+    const uint64_t next = index.scan(from, 10, seen);
+    ASSERT_GT(next, from);
+    from = next;
+    const uint32_t wanted = passing.empty() ? random() % 3000 : 0;
+    for (const auto& [id, position] : std::exchange(passing, {})) index.erase(position, id);
+    for (uint32_t id = kLasting; id < wanted; ++id) index.insert(passing[id] = random(), id);
+  }
+  for (uint32_t id = 0; id < kLasting; ++id) EXPECT_EQ(std::count(seen.begin(), seen.end(), id), 1);
+}
+
+}  // namespace
+}  // namespace leasehold::store
