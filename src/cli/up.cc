@@ -13,6 +13,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/key.h"
 #include "cli/child.h"
 #include "cli/commands.h"
 #include "cli/failure.h"
@@ -73,8 +74,10 @@ bool settled(const nlohmann::json& nodes, size_t expected) {
       return false;
     }
   }
+  // Nodes that came after the first map fill in waves, between which nothing is under repair.
+  const size_t share = kPartitions * cluster.at("copies").get<size_t>() / expected;
   for (const nlohmann::json& member : cluster.at("members")) {
-    if (member.at("partitions") == 0) return false;
+    if (member.at("partitions").get<size_t>() + 1 < share * 97 / 100) return false;
   }
   return cluster.at("copies_missing") == 0 && cluster.at("partitions_repairing") == 0 &&
          cluster.at("partitions_unavailable") == 0;
