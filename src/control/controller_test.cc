@@ -60,6 +60,16 @@ TEST_F(ControllerTest, WritesResumeWithinFourSecondsOfAKillEvenOfTheEditor) {
   }
 }
 
+TEST_F(ControllerTest, ANodeWhoseRepliesFromEtcdAreOftenLostStillBecomesTheEditor) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    sim_ = std::make_unique<SimCluster>(1, 1, seed);
+    sim_->set_flakiness(0.4);
+    sim_->run_for(3s);
+    sim_->heal();
+    ASSERT_TRUE(heals(10s)) << seed;
+  }
+}
+
 TEST_F(ControllerTest, ACleanStopFailsOverWithoutWaiting) {
   SimCluster& sim = form(4);
   for (const size_t nth : {1, 0}) {

@@ -14,8 +14,9 @@ void Registration::maintain(Presence presence) {
 
 void Registration::observe(const Entry& stored, Revision revision) {
   if (revision < written_) return;
-  // A write that was given up on can land after a newer one.
+  // A write that was given up on may have landed, even after a newer one.
   stored_ = stored.lease == lease_ ? stored.value : "";
+  if (!stored_.empty() && !since_) since_ = context_.now();
 }
 
 Entry Registration::farewell(Presence presence) const {
