@@ -125,6 +125,19 @@ TEST_F(ControllerTest, VouchingStopsWhenOneMemberIsSilent) {
   EXPECT_TRUE(heals());
 }
 
+TEST_F(ControllerTest, AnEditorThatMissedTheOutcomeOfItsEditDoesNotVouch) {
+  SimCluster& sim = form(3, 1);
+  sim.stop_cleanly(2);
+  sim.run_for(3s);
+  sim.on_next_edit([&] {
+    for (const size_t node : {0, 1}) sim.cut_from_etcd(node, true);
+  });
+  sim.start(2);
+  sim.run_for(10s);
+  EXPECT_TRUE(sim.serving(2));
+  EXPECT_FALSE(sim.serving(0) || sim.serving(1));
+}
+
 TEST_F(ControllerTest, EtcdEndingEveryLeaseEarlyChangesNothing) {
   SimCluster& sim = form(4);
   sim.etcd().revoke_leases();

@@ -119,6 +119,19 @@ TEST(Planner, ASilentNodeKeepsItsCopiesUntilTheFenceWaitHasPassed) {
             kPartitions);
 }
 
+TEST(Planner, ADeadCopyIsDroppedOnlyForOneThatIsKnownToHaveOutlivedIt) {
+  IdealCluster cluster = cluster_of(2);
+  cluster.kill(1);
+  cluster.deaf = {2};
+  cluster.settle();
+  cluster.kill(2);
+  cluster.settle();
+  for (const Partition& partition : cluster.map().partitions) {
+    ASSERT_EQ(partition.dormant.size(), 1);
+    ASSERT_EQ(partition.dormant[0].size(), 2);
+  }
+}
+
 TEST(Planner, ANodeThatIsBackBeforeItIsDroppedKeepsItsCopies) {
   IdealCluster cluster = cluster_of(3);
   cluster.kill(1);

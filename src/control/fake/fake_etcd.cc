@@ -107,8 +107,10 @@ void FakeLink::exchange(std::function<Result<T>(FakeEtcd&)> serve, Callback<T> d
   if (!out) return;
   wiring_.at_etcd(*out, [server = &server_, wiring = wiring_, serve = std::move(serve), done] {
     Result<T> result = serve(*server);
-    const std::optional<Duration> back = wiring.travel_time();
-    if (back) wiring.at_node(*back, [done, result = std::move(result)] { done(result); });
+    wiring.at_etcd(0s, [wiring, done, result = std::move(result)] {
+      const std::optional<Duration> back = wiring.travel_time();
+      if (back) wiring.at_node(*back, [done, result] { done(result); });
+    });
   });
 }
 

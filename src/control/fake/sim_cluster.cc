@@ -210,6 +210,7 @@ void SimCluster::follow_stored_map() {
     acknowledged_[id] &= remaining;
   }
   stored_ = std::move(next);
+  if (on_next_edit_) std::exchange(on_next_edit_, nullptr)();
 }
 
 void SimCluster::write_sample() {

@@ -36,6 +36,9 @@ class SimCluster {
   void heal();
   void order(size_t via, const std::string& op, size_t about);
 
+  // Runs `task` at the instant of the next edit, before anyone hears of it.
+  void on_next_edit(std::function<void()> task) { on_next_edit_ = std::move(task); }
+
   FakeEtcd& etcd() { return etcd_; }
   const PartitionMap& stored_map() const { return stored_; }
   const std::string& violation() const { return violation_; }
@@ -88,6 +91,7 @@ class SimCluster {
   double flakiness_ = 0;
   uint64_t rounds_ = 0;
   PartitionMap stored_;
+  std::function<void()> on_next_edit_;
   std::array<Writes, kSample> acknowledged_;
   bool writable_ = false;
   std::string violation_;
