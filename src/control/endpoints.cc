@@ -179,7 +179,7 @@ Result<std::string> Endpoints::token(const std::string& rejected) {
 }
 
 void Endpoints::stream(const std::string& path, const json& body,
-                       const std::function<void()>& received) {
+                       const std::function<bool()>& received) {
   httplib::Request request;
   std::shared_ptr<httplib::Client> client;
   {
@@ -194,7 +194,7 @@ void Endpoints::stream(const std::string& path, const json& body,
   request.path = path;
   request.body = body.dump();
   request.content_receiver = [&](const char* data, size_t size, uint64_t, uint64_t) {
-    received();
+    if (!received()) return false;
     const Lock lock(mutex_);
     return client == streaming_ && !mentions({data, size}, {"\"canceled\":true"});
   };

@@ -30,10 +30,10 @@ class Endpoints {
   Result<nlohmann::json> post(const std::string& path, const nlohmann::json& body,
                               Duration timeout);
 
-  // Calls `received` as each piece of an endless reply arrives. Returns when the connection ends,
-  // on `end_stream`, or when the calls move to another member. One thread at a time.
+  // Calls `received` as each piece of an endless reply arrives. Returns when that gives false, the
+  // connection ends, `end_stream` is called, or calls move to another member. One thread at a time.
   void stream(const std::string& path, const nlohmann::json& body,
-              const std::function<void()>& received);
+              const std::function<bool()>& received);
   void end_stream();
 
  private:

@@ -74,25 +74,31 @@ void Gateway::transact(Transaction transaction, Callback<Outcome> done) {
 void Gateway::watch(KeyRange range, std::function<void()> changed) {
   {
     const Lock lock(mutex_);
-    watch_ = {std::move(range), std::move(changed)};
+    watch_ = std::make_shared<Watch>(Watch{std::move(range), std::move(changed)});
   }
   workers_.enqueue([this] { endpoints_.end_stream(); });
+}
+
+std::shared_ptr<const Gateway::Watch> Gateway::current_watch() {
+  const Lock lock(mutex_);
+  return watch_;
+}
+
+void Gateway::ring(const Watch& watch) {
+  if (ringing_->exchange(true)) return;
+  deliver_([ringing = ringing_, changed = watch.changed] {
+    *ringing = false;
+    changed();
+  });
 }
 
 void Gateway::run_watch() {
   while (!closing_) {
     const Time began = boot_time();
-    const std::optional<Watch> watch = [this] {
-      const Lock lock(mutex_);
-      return watch_;
-    }();
-    if (watch) {
+    if (const auto watch = current_watch()) {
       endpoints_.stream("/v3/watch", {{"create_request", range_json(watch->range)}}, [&] {
-        if (ringing_->exchange(true)) return;
-        deliver_([ringing = ringing_, changed = watch->changed] {
-          *ringing = false;
-          changed();
-        });
+        ring(*watch);
+        return watch == current_watch();
       });
     }
     if (!closing_) std::this_thread::sleep_for(kRetryPeriod - (boot_time() - began));

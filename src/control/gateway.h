@@ -4,8 +4,6 @@
 
 #include <httplib.h>
 
-#include <condition_variable>
-#include <optional>
 #include <thread>
 
 #include "control/endpoints.h"
@@ -34,6 +32,8 @@ class Gateway final : public Etcd {
   template <typename T, typename Parse>
   void request(const char* path, nlohmann::json body, Duration timeout, Parse parse,
                Callback<T> done);
+  std::shared_ptr<const Watch> current_watch();
+  void ring(const Watch& watch);
   void run_watch();
 
   Endpoints endpoints_;
@@ -43,7 +43,7 @@ class Gateway final : public Etcd {
   // Set from a change until its delivery, so that a burst of changes queues one call.
   std::shared_ptr<std::atomic<bool>> ringing_ = std::make_shared<std::atomic<bool>>(false);
   Mutex mutex_;
-  std::optional<Watch> watch_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<const Watch> watch_ ABSL_GUARDED_BY(mutex_);
   httplib::ThreadPool workers_;
   std::thread watcher_;
 };

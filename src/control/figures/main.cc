@@ -45,30 +45,6 @@ void print_figures(int nodes) {
              format_size(wire::encode(cluster.map()).size()), nodes);
 }
 
-// The stateless alternative: each partition goes to the two nodes with the highest hash.
-void print_rendezvous(int nodes) {
-  double sum = 0;
-  double least = 100;
-  constexpr int kTrials = 20;
-  for (int trial = 0; trial < kTrials; ++trial) {
-    std::vector<int> loads(nodes);
-    for (uint32_t partition = 0; partition < kPartitions; ++partition) {
-      std::vector<std::pair<uint64_t, int>> scores;
-      for (int node = 0; node < nodes; ++node) {
-        scores.emplace_back(hash_key(fmt::format("{}/{}/{}", trial, node, partition)), node);
-      }
-      std::partial_sort(scores.begin(), scores.begin() + 2, scores.end());
-      ++loads[scores[0].second];
-      ++loads[scores[1].second];
-    }
-    const double over =
-        100 * (*std::max_element(loads.begin(), loads.end()) / (2.0 * kPartitions / nodes) - 1);
-    sum += over;
-    least = std::min(least, over);
-  }
-  fmt::print("rendezvous, {} nodes: mean {:.1f}%, best {:.1f}%\n", nodes, sum / kTrials, least);
-}
-
 }  // namespace
 }  // namespace leasehold::control
 
@@ -78,5 +54,4 @@ int main() {
       "possible "
       "| Edits | Map bytes written | Longest plan |\n|---|---|---|---|---|---|---|---|---|\n");
   for (const int nodes : {6, 60, 600}) leasehold::control::print_figures(nodes);
-  for (const int nodes : {6, 60, 600}) leasehold::control::print_rendezvous(nodes);
 }
