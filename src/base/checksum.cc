@@ -22,26 +22,20 @@ uint32_t copy_and_crc32c(std::byte* to, Bytes from, uint32_t crc, Reuse /*reuse*
   return crc32c({to, from.size()}, crc);
 }
 
-uint32_t digest_of_value(std::span<const Bytes> parts) {
-  uint32_t digest = 0;
-  uint32_t crc = 0;
-  uint64_t filled = 0;
-  const auto end_chunk = [&] {
-    digest = crc32c(std::as_bytes(std::span(&crc, 1)), digest);
-    crc = 0;
-    filled = 0;
-  };
-  for (Bytes part : parts) {
-    while (!part.empty()) {
-      const size_t step = std::min(part.size(), kChunkSize - filled);
-      crc = crc32c(part.first(step), crc);
-      part = part.subspan(step);
-      filled += step;
-      if (filled == kChunkSize) end_chunk();
+void Chunker::add(Bytes bytes, std::byte* copy_to) {
+  while (!bytes.empty()) {
+    if (room_ == 0) {
+      checksums_.push_back(0);
+      room_ = kChunkSize;
     }
+    const Bytes part = bytes.first(std::min(bytes.size(), room_));
+    uint32_t& crc = checksums_.back();
+    crc =
+        copy_to == nullptr ? crc32c(part, crc) : copy_and_crc32c(copy_to, part, crc, Reuse::kLater);
+    if (copy_to != nullptr) copy_to += part.size();
+    bytes = bytes.subspan(part.size());
+    room_ -= part.size();
   }
-  if (filled > 0) end_chunk();
-  return digest;
 }
 
 }  // namespace leasehold

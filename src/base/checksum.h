@@ -1,6 +1,8 @@
 // A value has one CRC-32C for each chunk, so that any range of it can be verified.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/units.h"
 #include "leasehold/types.h"
 
@@ -24,7 +26,17 @@ inline uint32_t digest_of(std::span<const uint32_t> checksums) {
   return crc32c(std::as_bytes(checksums));
 }
 
-// The digest of the value that `parts` make when joined.
-uint32_t digest_of_value(std::span<const Bytes> parts);
+// Works out the checksums of a value whose bytes arrive in any number of parts.
+class Chunker {
+ public:
+  // If `copy_to` is given, the bytes are copied there in the same pass.
+  void add(Bytes bytes, std::byte* copy_to = nullptr);
+  std::span<const uint32_t> checksums() const { return checksums_; }
+  uint32_t digest() const { return digest_of(checksums_); }
+
+ private:
+  absl::InlinedVector<uint32_t, 8> checksums_;
+  uint64_t room_ = 0;  // In the last chunk.
+};
 
 }  // namespace leasehold

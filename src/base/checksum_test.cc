@@ -57,7 +57,9 @@ TEST(Checksum, ADigestDoesNotDependOnHowTheValueIsSplit) {
     ASSERT_EQ(checksums.size(), chunk_count(size));
     for (const size_t cut : {size_t{0}, size / 3, size / 2, size}) {
       const std::vector<Bytes> parts{Bytes(value).first(cut), {}, Bytes(value).subspan(cut)};
-      EXPECT_EQ(digest_of_value(parts), digest_of(checksums)) << size << " cut at " << cut;
+      Chunker chunker;
+      for (const Bytes part : parts) chunker.add(part);
+      EXPECT_EQ(chunker.digest(), digest_of(checksums)) << size << " cut at " << cut;
     }
   }
 }

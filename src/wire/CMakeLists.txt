@@ -1,1 +1,1 @@
-leasehold_library(wire USES leasehold_base)
+leasehold_library(wire USES leasehold_base absl::flat_hash_map)

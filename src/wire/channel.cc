@@ -1,0 +1,125 @@
+#include "wire/channel.h"
+
+#include <sys/socket.h>
+
+#include <array>
+#include <cerrno>
+
+#include "base/units.h"
+
+namespace leasehold::wire {
+namespace {
+
+constexpr size_t kMaxParts = 512;
+constexpr size_t kMaxFlush = kMiB;
+
+std::optional<size_t> transferred(ssize_t result) {
+  if (result > 0) return result;
+  if (result < 0 && (errno == EAGAIN || errno == EINTR)) return 0;
+  return std::nullopt;
+}
+
+msghdr message_of(std::span<const iovec> parts) {
+  return {.msg_iov = const_cast<iovec*>(parts.data()), .msg_iovlen = parts.size()};
+}
+
+}  // namespace
+
+std::optional<size_t> Channel::send(std::span<const iovec> parts) {
+  if (!rings_) {
+    const msghdr message = message_of(parts);
+    return transferred(sendmsg(fd(), &message, MSG_DONTWAIT | MSG_NOSIGNAL));
+  }
+  const std::optional<size_t> written = rings_->write(parts);
+  ring_doorbell();
+  return written;
+}
+
+std::optional<Bytes> Channel::peek(MutableBytes scratch) {
+  if (rings_) return rings_->peek();
+  if (has_leftover()) return as_bytes(leftover_);
+  const auto size = transferred(recv(fd(), scratch.data(), scratch.size(), MSG_DONTWAIT));
+  if (!size) return std::nullopt;
+  return scratch.first(*size);
+}
+
+void Channel::consume(Bytes peeked, size_t size) {
+  if (rings_) {
+    rings_->consume(size);
+    ring_doorbell();
+  } else if (size < peeked.size() || has_leftover()) {
+    std::string(as_text(peeked.subspan(size))).swap(leftover_);
+  }
+}
+
+std::optional<size_t> Channel::receive(std::span<const iovec> parts) {
+  msghdr message = message_of(parts);
+  return transferred(recvmsg(fd(), &message, MSG_DONTWAIT));
+}
+
+void Channel::ring_doorbell() {
+  if (rings_ && rings_->take_wake_up()) ::send(fd(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+bool Channel::answer_doorbell() {
+  std::array<char, 64> bells{};
+  return transferred(recv(fd(), bells.data(), bells.size(), MSG_DONTWAIT)).has_value();
+}
+
+void OutQueue::borrow(Bytes bytes) {
+  if (bytes.empty()) return;
+  borrowed_.push_back({owned_.size(), bytes});
+  borrowed_bytes_ += bytes.size();
+}
+
+std::optional<size_t> OutQueue::flush(Channel& channel) {
+  if (empty()) return 0;
+  std::array<iovec, kMaxParts> parts;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  size_t count = 0;
+  size_t total = 0;
+  const auto add = [&](const void* data, size_t size) {
+    size = std::min(size, kMaxFlush - total);
+    if (size == 0 || count == parts.size()) return;
+    parts[count++] = {const_cast<void*>(data), size};
+    total += size;
+  };
+  size_t owned_at = owned_sent_;
+  for (size_t i = borrowed_sent_; i < borrowed_.size() && count < parts.size() && total < kMaxFlush;
+       ++i) {
+    add(owned_.data() + owned_at, borrowed_[i].after - owned_at);
+    add(borrowed_[i].bytes.data(), borrowed_[i].bytes.size());
+    owned_at = borrowed_[i].after;
+  }
+  add(owned_.data() + owned_at, owned_.size() - owned_at);
+  const std::optional<size_t> sent = channel.send(std::span(parts).first(count));
+  if (sent) advance(*sent);
+  return sent;
+}
+
+void OutQueue::advance(size_t size) {
+  for (; borrowed_sent_ < borrowed_.size(); ++borrowed_sent_) {
+    Borrowed& next = borrowed_[borrowed_sent_];
+    const size_t owned = std::min(size, next.after - owned_sent_);
+    const size_t borrowed = std::min(size - owned, next.bytes.size());
+    owned_sent_ += owned;
+    next.bytes = next.bytes.subspan(borrowed);
+    borrowed_bytes_ -= borrowed;
+    size -= owned + borrowed;
+    if (!next.bytes.empty()) break;
+  }
+  owned_sent_ += size;
+  if (owned_sent_ + borrowed_sent_ * sizeof(Borrowed) < held()) return;
+  borrowed_.erase(borrowed_.begin(), borrowed_.begin() + static_cast<ptrdiff_t>(borrowed_sent_));
+  for (Borrowed& each : borrowed_) each.after -= owned_sent_;
+  owned_.erase(0, owned_sent_);
+  owned_sent_ = 0;
+  borrowed_sent_ = 0;
+}
+
+void OutQueue::trim() {
+  if (!empty()) return;
+  owned_.shrink_to_fit();
+  borrowed_.shrink_to_fit();
+}
+
+}  // namespace leasehold::wire

@@ -1,0 +1,73 @@
+// A byte stream that never blocks: a socket, or shared rings. With rings the socket carries only
+// wake-ups, and tells each side when the other is gone.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "wire/rings.h"
+
+namespace leasehold::wire {
+
+// Methods that return an optional give nothing once the stream has ended.
+class Channel {
+ public:
+  explicit Channel(Fd socket, std::optional<Rings> rings = {})
+      : socket_(std::move(socket)), rings_(std::move(rings)) {}
+
+  int fd() const { return socket_.get(); }
+  Fd take_socket() { return std::move(socket_); }
+  Rings* rings() { return rings_ ? &*rings_ : nullptr; }
+
+  std::optional<size_t> send(std::span<const iovec> parts);
+
+  // What has arrived, perhaps in `scratch`. Call consume() before `scratch` is used again.
+  std::optional<Bytes> peek(MutableBytes scratch);
+  void consume(Bytes peeked, size_t size);
+  bool has_leftover() const { return !leftover_.empty(); }
+  // Receives straight into the caller's buffers. For sockets only.
+  std::optional<size_t> receive(std::span<const iovec> parts);
+
+  // Call when the socket of a channel with rings is readable. False if the other side is gone.
+  bool answer_doorbell();
+
+ private:
+  void ring_doorbell();
+
+  Fd socket_;
+  std::optional<Rings> rings_;
+  std::string leftover_;
+};
+
+// Bytes waiting to be sent: some owned, some borrowed from memory that outlives the send.
+class OutQueue {
+ public:
+  std::string& text() { return owned_; }  // Append to this.
+  void borrow(Bytes bytes);
+
+  uint64_t size() const { return owned_.size() - owned_sent_ + borrowed_bytes_; }
+  uint64_t held() const {
+    return owned_.size() - owned_sent_ + (borrowed_.size() - borrowed_sent_) * sizeof(Borrowed);
+  }
+  bool empty() const { return size() == 0; }
+  // Sends what the channel takes now, up to a bound.
+  std::optional<size_t> flush(Channel& channel);
+  void trim();
+
+ private:
+  struct Borrowed {
+    size_t after = 0;  // How much of owned_ goes before it.
+    Bytes bytes;
+  };
+
+  void advance(size_t size);
+
+  std::string owned_;
+  size_t owned_sent_ = 0;
+  std::vector<Borrowed> borrowed_;
+  size_t borrowed_sent_ = 0;
+  uint64_t borrowed_bytes_ = 0;
+};
+
+}  // namespace leasehold::wire

@@ -1,0 +1,272 @@
+#include "wire/loop.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/check.h"
+#include "base/units.h"
+
+namespace leasehold::wire {
+namespace {
+
+constexpr size_t kScratch = 256 * kKiB;
+constexpr Duration kHotFor = 500us;
+constexpr Duration kSweepEvery = 250ms;
+constexpr Duration kTrimAfter = 1s;
+constexpr Duration kCheckSocketsEvery = 4us;  // While polling rings.
+
+thread_local const Loop* current_loop = nullptr;
+
+}  // namespace
+
+void Connection::flush_soon() {
+  if (loop_ != nullptr && !std::exchange(dirty_, true)) loop_->dirty_.push_back(shared_from_this());
+}
+
+void Connection::close() {
+  if (loop_ == nullptr) return;
+  detach();
+  on_closed();
+}
+
+Fd Connection::detach() {
+  loop_->remove(*this);
+  return channel_.take_socket();
+}
+
+Loop::Loop(const char* name, Hooks hooks)
+    : name_(name),
+      hooks_(std::move(hooks)),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      wake_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      scratch_(kScratch) {
+  epoll_event event{.events = EPOLLIN, .data = {.ptr = nullptr}};
+  LH_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, wake_.get(), &event) == 0);
+}
+
+void Loop::start() {
+  thread_ = std::thread([this] { run(); });
+}
+
+void Loop::stop() {
+  if (!thread_.joinable()) return;
+  post([this] { running_ = false; });
+  thread_.join();
+  const Lock lock(mutex_);
+  posted_.clear();
+}
+
+bool Loop::is_current() const { return current_loop == this; }
+
+void Loop::post(std::function<void()> task) {
+  const Lock lock(mutex_);
+  if (posted_.empty()) eventfd_write(wake_.get(), 1);
+  posted_.push_back(std::move(task));
+}
+
+void Loop::add(std::shared_ptr<Connection> connection) {
+  ++count_;
+  auto task = [this, connection = std::move(connection)] {
+    connections_.emplace(connection.get(), connection);
+    connection->loop_ = this;
+    connection->active_at_ = now_;
+    connection->events_ = EPOLLIN;
+    epoll_event event{.events = EPOLLIN, .data = {.ptr = connection.get()}};
+    if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, connection->channel_.fd(), &event) != 0) {
+      return connection->close();
+    }
+    if (connection->channel_.rings() != nullptr) heat(*connection);
+    connection->flush_soon();
+  };
+  is_current() ? task() : post(std::move(task));
+}
+
+void Loop::remove(Connection& connection) {
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, connection.channel_.fd(), nullptr);
+  connection.loop_ = nullptr;
+  removed_.push_back(std::move(connections_.extract(&connection).mapped()));
+  --count_;
+}
+
+void Loop::run() {
+  current_loop = this;
+  pthread_setname_np(pthread_self(), name_);
+  now_ = clock_.now();
+  for (Time checked_at = now_; running_;) {
+    bool worked = poll_hot(false);
+    if (hot_.empty() || now_ - checked_at >= kCheckSocketsEvery) {
+      checked_at = now_;
+      worked |= dispatch_events(0);
+    }
+    if (!worked && dirty_.empty() && !spinner_.spin(now_))
+      worked = poll_hot(true) || !hot_.empty() || sleep();
+    if (flush_dirty() || worked) spinner_.worked();
+    now_ = clock_.now();
+    run_timers();
+    removed_.clear();
+  }
+  while (!connections_.empty()) connections_.begin()->first->close();
+  hot_.clear();
+  dirty_.clear();
+  removed_.clear();
+}
+
+bool Loop::sleep() {
+  const Duration wait = std::max(std::min(next_tick_, next_sweep_) - now_, Duration(0));
+  return dispatch_events(
+      static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(wait).count()));
+}
+
+bool Loop::dispatch_events(int timeout_ms) {
+  std::array<epoll_event, 64> events;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+  if (timeout_ms > 0) now_ = clock_.now();
+  for (int i = 0; i < count; ++i) {
+    auto* connection = static_cast<Connection*>(events[i].data.ptr);
+    if (connection == nullptr) {
+      run_posted();
+    } else if (connection->loop_ == nullptr) {
+      continue;
+    } else if (connection->channel_.rings() == nullptr) {
+      if ((events[i].events & ~EPOLLIN) != 0) connection->flush_soon();
+      if ((events[i].events & ~EPOLLOUT) != 0) read(*connection);
+    } else if (connection->channel_.answer_doorbell()) {
+      heat(*connection);
+      connection->flush_soon();
+      read(*connection);
+    } else {
+      // A client that has exited may have left releases in its ring.
+      for (int part = 0; part < 8 && read(*connection);) ++part;
+      connection->close();
+    }
+  }
+  return count > 0;
+}
+
+void Loop::run_posted() {
+  eventfd_t ignored = 0;
+  eventfd_read(wake_.get(), &ignored);
+  std::vector<std::function<void()>> tasks;
+  {
+    const Lock lock(mutex_);
+    tasks.swap(posted_);
+  }
+  for (const auto& task : tasks) task();
+}
+
+bool Loop::read(Connection& connection) {
+  if (connection.loop_ == nullptr || connection.closing_ || connection.congested()) return false;
+  const std::optional<Bytes> bytes = connection.channel_.peek(scratch_);
+  if (!bytes) connection.close();
+  if (!bytes || bytes->empty()) return false;
+  connection.active_at_ = now_;
+  connection.channel_.consume(*bytes, connection.on_bytes(*bytes));
+  if (!connection.out_.empty() || connection.closing_) connection.flush_soon();
+  if (connection.channel_.has_leftover()) heat(connection);
+  return true;
+}
+
+void Loop::heat(Connection& connection) {
+  if (connection.loop_ == nullptr || std::exchange(connection.hot_, true)) return;
+  if (Rings* rings = connection.channel_.rings()) rings->cancel_sleep();
+  hot_.push_back(connection.shared_from_this());
+}
+
+// Reads the hot connections, and lets those that have gone quiet wait for their sockets again.
+bool Loop::poll_hot(bool cool_all) {
+  bool worked = false;
+  for (size_t i = 0; i < hot_.size();) {
+    Connection& connection = *hot_[i];
+    Rings* rings = connection.channel_.rings();
+    const bool blocked = !connection.out_.empty();
+    bool stays = false;
+    if (connection.loop_ != nullptr && rings == nullptr) {
+      stays = connection.channel_.has_leftover() && read(connection);
+      worked |= stays;
+    } else if (connection.loop_ != nullptr) {
+      const bool moved = !cool_all && (read(connection) || (blocked && flush(connection)));
+      worked |= moved;
+      stays = moved || (!cool_all && now_ - connection.active_at_ < kHotFor) ||
+              !rings->prepare_to_sleep(!connection.congested() && !connection.closing_, blocked);
+    }
+    if (stays) {
+      ++i;
+    } else {
+      connection.hot_ = false;
+      removed_.push_back(std::exchange(hot_[i], hot_.back()));
+      hot_.pop_back();
+    }
+  }
+  return worked;
+}
+
+bool Loop::flush_dirty() {
+  if (dirty_.empty()) return false;
+  const auto count = static_cast<ptrdiff_t>(dirty_.size());
+  std::partition(dirty_.begin(), dirty_.end(), [](const auto& each) { return each->urgent(); });
+  bool worked = false;
+  for (ptrdiff_t i = 0; i < count; ++i) {
+    dirty_[i]->dirty_ = false;
+    worked |= flush(*dirty_[i]);
+  }
+  dirty_.erase(dirty_.begin(), dirty_.begin() + count);
+  return worked;
+}
+
+bool Loop::flush(Connection& connection) {
+  if (connection.loop_ == nullptr) return false;
+  const std::optional<size_t> sent = connection.out_.flush(connection.channel_);
+  if (!sent || (connection.closing_ && connection.out_.empty())) {
+    connection.close();
+    return false;
+  }
+  if (*sent > 0) connection.active_at_ = now_;
+  const bool blocked = !connection.out_.empty();
+  if (connection.channel_.rings() != nullptr) {
+    if (blocked || *sent > 0) heat(connection);
+  } else {
+    const bool reading = !connection.congested() && !connection.closing_;
+    watch(connection, (reading ? uint32_t{EPOLLIN} : 0) | (blocked ? uint32_t{EPOLLOUT} : 0));
+    if (reading && connection.channel_.has_leftover()) heat(connection);
+  }
+  return *sent > 0;
+}
+
+void Loop::watch(Connection& connection, uint32_t events) {
+  if (std::exchange(connection.events_, events) == events) return;
+  epoll_event event{.events = events, .data = {.ptr = &connection}};
+  epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, connection.channel_.fd(), &event);
+}
+
+void Loop::run_timers() {
+  if (now_ >= next_tick_) {
+    next_tick_ = now_ + hooks_.tick;
+    if (hooks_.on_tick) hooks_.on_tick();
+  }
+  if (now_ < next_sweep_) return;
+  // If this thread was held up, that is not its connections' silence.
+  const Duration held_up = next_sweep_ == Time(0) ? 0s : now_ - next_sweep_;
+  next_sweep_ = now_ + kSweepEvery;
+  std::vector<Connection*> silent;
+  for (const auto& [connection, owner] : connections_) {
+    if (held_up > kSweepEvery) connection->active_at_ = now_;
+    if (now_ - connection->active_at_ >= kSweepEvery) {
+      silent.push_back(connection);
+    } else {
+      connection->trimmed_ = false;
+    }
+  }
+  for (Connection* connection : silent) {
+    const Duration silence = now_ - connection->active_at_;
+    if (silence >= kTrimAfter && !std::exchange(connection->trimmed_, true)) {
+      connection->out_.trim();
+      if (Rings* rings = connection->channel_.rings()) rings->trim();
+    }
+    if (connection->loop_ != nullptr) connection->on_silence(silence);
+  }
+}
+
+}  // namespace leasehold::wire

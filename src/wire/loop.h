@@ -1,0 +1,115 @@
+// One thread that serves many connections. A connection belongs to one loop, and only that loop's
+// thread touches it; other threads post work.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <thread>
+
+#include "base/mutex.h"
+#include "wire/channel.h"
+#include "wire/spinner.h"
+
+namespace leasehold::wire {
+
+class Loop;
+
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  // Once unsent output holds this much memory, nothing more is read.
+  static constexpr uint64_t kMaxBacklog = 256 * 1024;
+
+  explicit Connection(Channel channel) : channel_(std::move(channel)) {}
+  virtual ~Connection() = default;
+
+  OutQueue& out() { return out_; }
+  void flush_soon();
+  void close();
+  void close_after_flush() { closing_ = true; }
+  // Leaves the loop with the socket still open.
+  Fd detach();
+
+ protected:
+  // Gives how many of the bytes it used. It must use some, unless congested().
+  virtual size_t on_bytes(Bytes bytes) = 0;
+  virtual void on_closed() {}
+  // Called several times a second, with how long nothing has come or gone.
+  virtual void on_silence(Duration /*silence*/) {}
+  virtual bool congested() const { return out_.held() > kMaxBacklog; }
+  // Such a connection is flushed before the others.
+  virtual bool urgent() const { return false; }
+
+  Channel channel_;
+  OutQueue out_;
+
+ private:
+  friend class Loop;
+
+  Loop* loop_ = nullptr;
+  Time active_at_{0};
+  uint32_t events_ = 0;
+  bool hot_ = false;  // Polled on every turn, without waiting for its socket.
+  bool dirty_ = false;
+  bool closing_ = false;
+  bool trimmed_ = false;
+};
+
+class Loop {
+ public:
+  struct Hooks {
+    std::function<void()> on_tick;
+    Duration tick = 250ms;
+  };
+
+  Loop(const char* name, Hooks hooks);
+  ~Loop() { stop(); }
+  void start();
+  void stop();  // Joins the thread and closes every connection.
+
+  // Any thread may call these.
+  void post(std::function<void()> task);
+  void add(std::shared_ptr<Connection> connection);
+  size_t connections() const { return count_; }
+  bool is_current() const;
+
+ private:
+  friend class Connection;
+
+  void run();
+  bool sleep();
+  bool dispatch_events(int timeout_ms);
+  void run_posted();
+  bool read(Connection& connection);
+  bool poll_hot(bool cool_all);
+  bool flush_dirty();
+  bool flush(Connection& connection);
+  void heat(Connection& connection);
+  void watch(Connection& connection, uint32_t events);
+  void remove(Connection& connection);
+  void run_timers();
+
+  const char* name_;
+  Hooks hooks_;
+  Fd epoll_;
+  Fd wake_;
+  std::thread thread_;
+  bool running_ = true;
+  ForwardTime clock_{boot_clock()};
+  Time now_{0};
+  Time next_tick_{0};
+  Time next_sweep_{0};
+  Spinner spinner_;
+  std::vector<std::byte> scratch_;
+  absl::flat_hash_map<Connection*, std::shared_ptr<Connection>> connections_;
+  std::vector<std::shared_ptr<Connection>> hot_;
+  std::vector<std::shared_ptr<Connection>> dirty_;
+  std::vector<std::shared_ptr<Connection>> removed_;  // Kept until the turn's events are done.
+  std::atomic<size_t> count_{0};
+  Mutex mutex_;
+  std::vector<std::function<void()>> posted_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace leasehold::wire

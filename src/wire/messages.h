@@ -1,0 +1,292 @@
+// Every message of the protocol. docs/protocol.md explains them.
+//
+// A frame is a Header and a body. One frame is one operation, and a batch is many frames sent
+// together. A reply carries its request's id, and replies may come in any order.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+
+#include "base/units.h"
+#include "wire/codec.h"
+#include "wire/partition_map.h"
+
+namespace leasehold::wire {
+
+inline constexpr uint32_t kProtocol = 1;
+inline constexpr uint32_t kMaxRequest = 128 * kKiB;
+inline constexpr uint32_t kMaxReply = 512 * kMiB;
+inline constexpr uint32_t kMaxInline = 64 * kKiB;
+inline constexpr uint32_t kMaxFetchExtents = 4096;
+inline constexpr uint32_t kMaxReads = 1U << 30;
+inline constexpr Duration kMaxDuration = std::chrono::hours(24 * 365 * 50);
+
+enum class Type : uint8_t {
+  kReply = 0,
+  kChallenge = 1,
+  kHello = 2,
+  kPing = 3,
+  kMap = 4,
+  kLookup = 5,
+  kRelease = 6,
+  kRenew = 7,
+  kContains = 8,
+  kWatch = 9,
+  kList = 10,
+  kWrite = 11,
+  kReserve = 12,
+  kCancel = 13,
+  kStats = 14,
+  kAdmin = 15,
+  kFetch = 16,
+  kHint = 17,
+};
+
+enum class Status : uint8_t {
+  kOk = 0,
+  kAbsent = 1,     // This copy has no such key.
+  kExists = 2,     // An if-absent put found the key.
+  kFull = 3,       // No room on this node.
+  kCopyFull = 4,   // No room on another copy.
+  kBusy = 5,       // Nothing was done. Try again shortly, or try another copy.
+  kWrongNode = 6,  // Nothing was done. The node does not serve that partition in that term.
+  kStale = 7,      // Nothing was done. Send it again with Outcome::version as the floor.
+  kUnsure = 8,     // The write may have happened. Retry it.
+  kTooOld = 9,     // The write may have happened, and the node can no longer tell.
+  kUnknown = 10,   // The key may be in a part of the partition that has no copy up.
+  kLeaseInvalid = 11,
+  kInvalid = 12,
+  kUnauthorized = 13,
+  kNoCopy = 14,  // Between nodes: the old value is gone, and there was no room for the new.
+};
+
+struct Header {
+  uint32_t size = 0;  // Of the body.
+  Type type = Type::kReply;
+  Status status = Status::kOk;
+  uint16_t reserved = 0;
+  uint32_t id = 0;
+  uint32_t epoch = 0;  // In a reply, that of the node's map.
+};
+static_assert(sizeof(Header) == 16);
+
+using Nonce = std::array<unsigned char, 32>;
+using Proof = std::array<unsigned char, 32>;
+using TokenBytes = std::array<char, 32>;  // Opaque, except that it begins with the incarnation.
+
+struct Empty {
+  using IsMessage = void;
+  template <typename Self, typename Coder>
+  static void fields(Self& /*message*/, Coder& /*coder*/) {}
+};
+
+struct Challenge {
+  static constexpr Type kType = Type::kChallenge;
+  uint32_t protocol = kProtocol;
+  Nonce nonce{};
+  LH_FIELDS(m.protocol, m.nonce)
+};
+
+enum class Role : uint8_t { kControl, kFetch, kPeer };
+
+struct Hello {
+  static constexpr Type kType = Type::kHello;
+  uint32_t protocol = kProtocol;
+  Role role = Role::kControl;
+  Nonce nonce{};
+  Proof proof{};
+  std::string name;
+  LH_FIELDS(m.protocol, m.role, m.nonce, m.proof, m.name)
+};
+
+struct Welcome {
+  Proof proof{};
+  NodeId node = 0;
+  uint64_t incarnation = 0;
+  std::string local_socket;  // An abstract Unix socket that hands out shared memory.
+  LH_FIELDS(m.proof, m.node, m.incarnation, m.local_socket)
+};
+
+// The body of every reply that has no other, failures included.
+struct Outcome {
+  Version version = 0;
+  uint64_t ticks = 0;  // No later write to this node gets a sequence number this low.
+  std::string message;
+  LH_FIELDS(m.version, m.ticks, m.message)
+};
+
+template <Type type>
+struct Bare : Empty {
+  static constexpr Type kType = type;
+};
+using Ping = Bare<Type::kPing>;
+using MapRequest = Bare<Type::kMap>;      // The reply is a PartitionMap.
+using StatsRequest = Bare<Type::kStats>;  // The reply's message is JSON.
+
+struct Admin {
+  static constexpr Type kType = Type::kAdmin;
+  std::string_view json;
+  LH_FIELDS(m.json)
+};
+
+struct Lookup {
+  static constexpr Type kType = Type::kLookup;
+  std::string_view key;
+  uint32_t inline_limit = 0;    // A value up to this size may come inside the grant.
+  bool release_inline = false;  // If it does, the node may release the lease itself.
+  Version mirror = 0;           // If set, asks for this host's mirror of that version.
+  LH_FIELDS(m.key, m.inline_limit, m.release_inline, m.mirror)
+};
+
+struct Grant {
+  TokenBytes token{};
+  Version version = 0;
+  uint64_t size = 0;
+  Duration ttl{0};
+  uint64_t stamp_offset = 0;
+  uint32_t stamp = 0;
+  bool counted = false;   // It was put with `reads`.
+  bool released = false;  // The node has released the lease already.
+  absl::InlinedVector<Extent, 2> extents;
+  absl::InlinedVector<uint32_t, 4> checksums;
+  std::string_view value;  // Empty unless the value came inline.
+  LH_FIELDS(m.token, m.version, m.size, m.ttl, m.stamp_offset, m.stamp, m.counted, m.released,
+            m.extents, m.checksums, m.value)
+};
+
+struct Release {  // It has no reply.
+  static constexpr Type kType = Type::kRelease;
+  TokenBytes token{};
+  bool verified = false;  // The whole value was read under this lease, and passed its check.
+  LH_FIELDS(m.token, m.verified)
+};
+
+struct Renew {  // The reply is the new TokenBytes.
+  static constexpr Type kType = Type::kRenew;
+  TokenBytes token{};
+  LH_FIELDS(m.token)
+};
+
+struct Contains {
+  static constexpr Type kType = Type::kContains;
+  std::string_view key;
+  LH_FIELDS(m.key)
+};
+
+struct Watch {
+  static constexpr Type kType = Type::kWatch;
+  std::string_view key;
+  Duration wait{0};
+  Version mirror = 0;
+  LH_FIELDS(m.key, m.wait, m.mirror)
+};
+
+struct List {
+  static constexpr Type kType = Type::kList;
+  PartitionId partition = 0;
+  uint32_t from = 0;
+  std::string_view prefix;
+  LH_FIELDS(m.partition, m.from, m.prefix)
+};
+
+struct Listed {
+  std::string key;
+  uint64_t size = 0;
+  Version version = 0;
+  bool keep = false;
+  uint32_t reads_left = 0;
+  LH_FIELDS(m.key, m.size, m.version, m.keep, m.reads_left)
+};
+
+struct Listing {
+  uint64_t next = 0;  // The position after those covered, or kEndPosition.
+  std::vector<Listed> objects;
+  LH_FIELDS(m.next, m.objects)
+};
+
+enum class WriteKind : uint8_t {
+  kPut,  // The frame is followed by `size` bytes and their 4-byte digest.
+  kRemove,
+  kCount,  // Between nodes: one more verified read of version `target`.
+};
+
+enum class Origin : uint8_t {
+  kClient,   // To the head, which gives it a version.
+  kMirror,   // From a client: version `target` of another node's object, for readers on this host.
+  kChain,    // From the copy before.
+  kFill,     // From the copy before, to a joining copy, which does not pass it on.
+  kRestore,  // From a dormant layer's holder, to the head.
+};
+
+// What only nodes send.
+struct Relayed {
+  Version version = 0;
+  uint64_t link = 0;    // Rises whenever the sender gives up on what it has in flight.
+  bool resent = false;  // It may have been applied, and read, further down the chain.
+  uint32_t verified = 0;
+  int32_t granted = 0;
+  uint8_t heat = 0;
+  LH_FIELDS(m.version, m.link, m.resent, m.verified, m.granted, m.heat)
+};
+
+struct Write {
+  static constexpr Type kType = Type::kWrite;
+  WriteKind kind = WriteKind::kPut;
+  Origin origin = Origin::kClient;
+  Term term = 0;
+  uint64_t id = 0;          // The same in each attempt. 0 for a write that is never retried.
+  Version floor = 0;        // first_version(term), plus the latest ticks heard from this node.
+  Version first_floor = 0;  // The floor of the first attempt that may have happened, or 0.
+  std::string key;
+  uint64_t size = 0;
+  Retention retention;
+  bool if_absent = false;
+  Version target = 0;
+  Relayed relayed;
+  LH_FIELDS(m.kind, m.origin, m.term, m.id, m.floor, m.first_floor, m.key, m.size, m.retention.keep,
+            m.retention.reads, m.retention.ttl, m.if_absent, m.target, m.relayed)
+};
+
+struct Reserve {
+  static constexpr Type kType = Type::kReserve;
+  uint64_t id = 0;  // Of the write that will use the room.
+  uint64_t size = 0;
+  Duration wait{0};
+  LH_FIELDS(m.id, m.size, m.wait)
+};
+
+struct Cancel {
+  static constexpr Type kType = Type::kCancel;
+  uint64_t id = 0;
+  LH_FIELDS(m.id)
+};
+
+struct Fetch {  // An empty reply is followed by the bytes of the extents, read in this order.
+  static constexpr Type kType = Type::kFetch;
+  std::vector<Extent> extents;
+  LH_FIELDS(m.extents)
+};
+
+struct Hint {  // Between nodes, with no reply: a lease was granted (1) or taken back (-1).
+  static constexpr Type kType = Type::kHint;
+  std::string_view key;
+  Version version = 0;
+  int8_t change = 0;
+  LH_FIELDS(m.key, m.version, m.change)
+};
+
+template <typename Body>
+void append_frame(std::string& out, Header header, const Body& body) {
+  const size_t start = out.size();
+  Encoder{out}(header, body);
+  const auto size = static_cast<uint32_t>(out.size() - start - sizeof header);
+  std::memcpy(out.data() + start, &size, sizeof size);
+}
+
+template <typename Request>
+void append_request(std::string& out, uint32_t id, const Request& request) {
+  append_frame(out, {.type = Request::kType, .id = id}, request);
+}
+
+}  // namespace leasehold::wire

@@ -1,0 +1,118 @@
+#include "wire/rings.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "base/error.h"
+#include "base/units.h"
+
+namespace leasehold::wire {
+namespace {
+
+constexpr uint64_t kRequestBytes = kMiB;
+constexpr uint64_t kReplyBytes = 64 * kKiB;
+constexpr uint64_t kFileSize = kPageSize + kRequestBytes + kReplyBytes;
+constexpr uint64_t kMaxPeek = 256 * kKiB;  // So that room comes back while the writer carries on.
+
+constexpr uint32_t kForInput = 1;
+constexpr uint32_t kForRoom = 2;
+
+}  // namespace
+
+struct Rings::Shared {
+  struct OneSide {
+    alignas(128) std::atomic<uint64_t> written;
+    alignas(128) std::atomic<uint64_t> consumed;
+    alignas(128) std::atomic<uint32_t> sleep;
+  };
+  std::array<OneSide, 2> sides;
+};
+
+Result<Fd> Rings::create() {
+  Fd file(memfd_create("leasehold-rings", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!file || ftruncate(file.get(), kFileSize) != 0 ||
+      fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
+    return fail(Errc::kUnavailable, "cannot make request rings: {}", errno_text());
+  }
+  return file;
+}
+
+Result<Rings> Rings::map(const Fd& file, Side side) {
+  Rings rings;
+  rings.mapping_ = map_memory(kFileSize, PROT_READ | PROT_WRITE, MAP_SHARED, file.get());
+  if (!rings.mapping_)
+    return fail(Errc::kUnavailable, "cannot map request rings: {}", errno_text());
+  std::byte* base = rings.mapping_.get();
+  auto& [client, node] = reinterpret_cast<Shared*>(base)->sides;
+  rings.out_ = {base + kPageSize, kRequestBytes, &client.written, &node.consumed};
+  rings.in_ = {base + kPageSize + kRequestBytes, kReplyBytes, &node.written, &client.consumed};
+  rings.own_sleep_ = &client.sleep;
+  rings.other_sleep_ = &node.sleep;
+  if (side == Side::kNode) {
+    std::swap(rings.out_, rings.in_);
+    std::swap(rings.own_sleep_, rings.other_sleep_);
+  }
+  return rings;
+}
+
+// The position is stored before the sleep word is read, and a sleeper does the opposite, all in
+// sequentially consistent order. So one of the two sees the other.
+void Rings::notice_sleeper(uint32_t reason) {
+  if ((other_sleep_->load() & reason) != 0 && other_sleep_->exchange(0) != 0) must_wake_ = true;
+}
+
+std::optional<size_t> Rings::write(std::span<const iovec> parts) {
+  const uint64_t start = written_;
+  for (const iovec& part : parts) {
+    if (written_ + part.iov_len - known_consumed_ > out_.capacity) known_consumed_ = *out_.consumed;
+    if (written_ - known_consumed_ > out_.capacity) return std::nullopt;
+    const uint64_t size = std::min(part.iov_len, out_.capacity - (written_ - known_consumed_));
+    const uint64_t at = written_ & (out_.capacity - 1);
+    const uint64_t before_end = std::min(size, out_.capacity - at);
+    const auto* from = static_cast<const std::byte*>(part.iov_base);
+    std::memcpy(out_.data + at, from, before_end);
+    std::memcpy(out_.data, from + before_end, size - before_end);
+    written_ += size;
+    if (size < part.iov_len) break;
+  }
+  if (written_ != start) {
+    out_.written->store(written_);
+    notice_sleeper(kForInput);
+  }
+  return written_ - start;
+}
+
+std::optional<Bytes> Rings::peek() {
+  const uint64_t waiting = in_.written->load(std::memory_order_acquire) - consumed_;
+  if (waiting > in_.capacity) return std::nullopt;
+  const uint64_t at = consumed_ & (in_.capacity - 1);
+  return Bytes(in_.data + at, std::min({waiting, in_.capacity - at, kMaxPeek}));
+}
+
+void Rings::consume(size_t size) {
+  if (size == 0) return;
+  consumed_ += size;
+  in_.consumed->store(consumed_);
+  notice_sleeper(kForRoom);
+}
+
+bool Rings::prepare_to_sleep(bool for_input, bool for_room) {
+  own_sleep_->store((for_input ? kForInput : 0) | (for_room ? kForRoom : 0));
+  const bool ready = (for_input && *in_.written != consumed_) ||
+                     (for_room && written_ - *out_.consumed != out_.capacity);
+  if (ready) cancel_sleep();
+  return !ready;
+}
+
+void Rings::cancel_sleep() { own_sleep_->store(0, std::memory_order_relaxed); }
+
+void Rings::trim() {
+  if (written_ - trimmed_at_ < kPageSize || *out_.consumed != written_) return;
+  madvise(out_.data, out_.capacity, MADV_REMOVE);
+  trimmed_at_ = written_;
+}
+
+}  // namespace leasehold::wire

@@ -1,0 +1,43 @@
+#include "wire/secret.h"
+
+#include <absl/strings/ascii.h>
+#include <fcntl.h>
+#include <sodium.h>
+
+#include "base/error.h"
+
+namespace leasehold::wire {
+
+Result<std::string> read_secret_file(const std::string& path) {
+  std::string secret(4 * kKiB + 1, '\0');
+  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const ssize_t size = file ? read(file.get(), secret.data(), secret.size()) : -1;
+  if (size < 0)
+    return fail(Errc::kInvalidArgument, "cannot read the secret file {}: {}", path, errno_text());
+  if (size == std::ssize(secret))
+    return fail(Errc::kInvalidArgument, "the secret file {} is over 4 KiB", path);
+  secret.resize(size);
+  absl::StripAsciiWhitespace(&secret);
+  if (secret.empty()) return fail(Errc::kInvalidArgument, "the secret file {} is empty", path);
+  return secret;
+}
+
+Proof prove(std::string_view secret, Side side, const Nonce& node, const Nonce& client) {
+  const std::string key(secret);
+  std::string text;
+  Encoder{text}(side, node, client);
+  crypto_auth_hmacsha256_state state;
+  crypto_auth_hmacsha256_init(&state, reinterpret_cast<const unsigned char*>(key.data()),
+                              key.size());
+  crypto_auth_hmacsha256_update(&state, reinterpret_cast<const unsigned char*>(text.data()),
+                                text.size());
+  Proof proof;
+  crypto_auth_hmacsha256_final(&state, proof.data());
+  return proof;
+}
+
+bool same_proof(const Proof& a, const Proof& b) {
+  return crypto_verify_32(a.data(), b.data()) == 0;
+}
+
+}  // namespace leasehold::wire

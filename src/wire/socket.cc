@@ -1,0 +1,200 @@
+#include "wire/socket.h"
+
+#include <absl/strings/numbers.h>
+#include <netdb.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.h"
+#include "base/units.h"
+
+namespace leasehold::wire {
+namespace {
+
+constexpr int kStream = SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
+constexpr size_t kMaxFds = 2;
+
+using Resolved = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
+
+// A cmsghdr followed by the descriptors that it carries.
+struct Control {
+  size_t length;
+  int level;
+  int type;
+  std::array<int, kMaxFds> fds;
+};
+static_assert(sizeof(Control) == CMSG_SPACE(kMaxFds * sizeof(int)));
+
+Error last_error() { return {Errc::kUnavailable, errno_text()}; }
+
+Result<Resolved> resolve(std::string_view address) {
+  const Result<HostPort> parsed = HostPort::parse(address);
+  LH_TRY(parsed);
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  const int code =
+      getaddrinfo(parsed->host.c_str(), std::to_string(parsed->port).c_str(), &hints, &found);
+  if (code != 0) {
+    return fail(Errc::kUnavailable, "cannot resolve {}: {}", printable(parsed->host),
+                gai_strerror(code));
+  }
+  return Resolved(found, freeaddrinfo);
+}
+
+void set_option(const Fd& socket, int level, int name, int value) {
+  setsockopt(socket.get(), level, name, &value, sizeof value);
+}
+
+Result<> await(const Fd& socket, int16_t events, Time deadline) {
+  pollfd entry{.fd = socket.get(), .events = events};
+  for (Duration left{}; (left = deadline - boot_time()) > 0s;) {
+    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(std::min<Duration>(left, 1s));
+    if (poll(&entry, 1, static_cast<int>(wait.count())) > 0) return {};
+  }
+  return Error{Errc::kUnavailable, "no answer"};
+}
+
+template <typename Call>
+Result<Fd> local_socket(std::string_view name, Call call) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const size_t length = name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
+  Fd socket(::socket(AF_UNIX, kStream, 0));
+  if (!socket || call(socket.get(), reinterpret_cast<sockaddr*>(&address),
+                      offsetof(sockaddr_un, sun_path) + 1 + length) != 0) {
+    return Error{errno == ECONNREFUSED ? Errc::kInvalidArgument : Errc::kUnavailable, errno_text()};
+  }
+  return socket;
+}
+
+}  // namespace
+
+Result<HostPort> HostPort::parse(std::string_view address) {
+  const size_t colon = address.rfind(':');
+  std::string_view host = address.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  uint32_t port = 0;
+  if (colon == std::string_view::npos || host.empty() || host.find('/') != std::string_view::npos ||
+      !absl::SimpleAtoi(std::string(address.substr(colon + 1)), &port) || port > UINT16_MAX) {
+    return fail(Errc::kInvalidArgument, "'{}' is not an address; write it like 127.0.0.1:7400",
+                printable(address));
+  }
+  return HostPort{std::string(host), static_cast<uint16_t>(port)};
+}
+
+std::string HostPort::text() const {
+  return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
+                                             : fmt::format("[{}]:{}", host, port);
+}
+
+Result<Listener> bind_tcp(std::string_view address) {
+  const Result<Resolved> resolved = resolve(address);
+  LH_TRY(resolved);
+  const addrinfo& first = **resolved;
+  Listener listener{.socket = Fd(socket(first.ai_family, kStream, 0)),
+                    .address = *HostPort::parse(address)};
+  set_option(listener.socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  sockaddr_in6 bound{};  // The port is in the same place for IPv4.
+  socklen_t length = sizeof bound;
+  auto* generic = reinterpret_cast<sockaddr*>(&bound);
+  if (bind(listener.socket.get(), first.ai_addr, first.ai_addrlen) != 0 ||
+      getsockname(listener.socket.get(), generic, &length) != 0) {
+    return fail(Errc::kInvalidArgument, "cannot listen on {}: {}", address, errno_text());
+  }
+  listener.address.port = ntohs(bound.sin6_port);
+  std::array<char, NI_MAXHOST> host{};
+  getnameinfo(generic, length, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  const std::string_view numeric(host.data());
+  listener.loopback = numeric.starts_with("127.") || numeric == "::1";
+  listener.wildcard = numeric == "0.0.0.0" || numeric == "::";
+  return listener;
+}
+
+Result<Fd> bind_local(std::string_view name) { return local_socket(name, bind); }
+
+Result<Fd> connect_local(std::string_view name) { return local_socket(name, connect); }
+
+Result<Fd> connect_tcp(std::string_view address, Time deadline) {
+  const Result<Resolved> resolved = resolve(address);
+  LH_TRY(resolved);
+  Error failure{};
+  for (const addrinfo* each = resolved->get(); each != nullptr; each = each->ai_next) {
+    Fd socket(::socket(each->ai_family, kStream, 0));
+    if (!socket ||
+        (connect(socket.get(), each->ai_addr, each->ai_addrlen) != 0 && errno != EINPROGRESS)) {
+      failure = last_error();
+      continue;
+    }
+    LH_TRY(await(socket, POLLOUT, deadline));
+    int code = 0;
+    socklen_t length = sizeof code;
+    getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &code, &length);
+    if (code == 0) {
+      tune_tcp(socket);
+      return socket;
+    }
+    failure = {Errc::kUnavailable, errno_text(code)};
+  }
+  return failure;
+}
+
+void tune_tcp(const Fd& socket) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 45);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 4);
+}
+
+Result<> send_all(const Fd& socket, std::string_view bytes, Time deadline,
+                  std::span<const int> fds) {
+  while (!bytes.empty()) {
+    iovec part{const_cast<char*>(bytes.data()), bytes.size()};
+    msghdr message{.msg_iov = &part, .msg_iovlen = 1};
+    Control control{};
+    if (!fds.empty()) {
+      control = {CMSG_LEN(fds.size_bytes()), SOL_SOCKET, SCM_RIGHTS};
+      std::copy(fds.begin(), fds.end(), control.fds.begin());
+      message.msg_control = &control;
+      message.msg_controllen = CMSG_SPACE(fds.size_bytes());
+    }
+    const ssize_t sent = sendmsg(socket.get(), &message, MSG_NOSIGNAL);
+    if (sent < 0 && errno != EAGAIN && errno != EINTR) return last_error();
+    if (sent < 0) {
+      LH_TRY(await(socket, POLLOUT, deadline));
+    } else {
+      bytes.remove_prefix(sent);
+      fds = {};
+    }
+  }
+  return {};
+}
+
+Result<> receive_all(const Fd& socket, MutableBytes buffer, Time deadline, std::vector<Fd>& fds) {
+  while (!buffer.empty()) {
+    iovec part{buffer.data(), buffer.size()};
+    Control control{};
+    msghdr message{.msg_iov = &part,
+                   .msg_iovlen = 1,
+                   .msg_control = &control,
+                   .msg_controllen = sizeof control};
+    const ssize_t received = recvmsg(socket.get(), &message, MSG_CMSG_CLOEXEC);
+    if (received == 0) return Error{Errc::kUnavailable, "the connection was closed"};
+    if (received < 0 && errno != EAGAIN && errno != EINTR) return last_error();
+    if (received < 0) {
+      LH_TRY(await(socket, POLLIN, deadline));
+      continue;
+    }
+    buffer = buffer.subspan(received);
+    if (message.msg_controllen == 0 || control.type != SCM_RIGHTS) continue;
+    for (size_t i = 0; i < (control.length - CMSG_LEN(0)) / sizeof(int); ++i)
+      fds.emplace_back(control.fds[i]);
+  }
+  return {};
+}
+
+}  // namespace leasehold::wire
