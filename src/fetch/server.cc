@@ -1,0 +1,79 @@
+#include "fetch/server.h"
+
+#include <fmt/core.h>
+
+#include "wire/frame_reader.h"
+
+namespace leasehold::fetch {
+
+class Server::Connection final : public wire::Connection {
+ public:
+  Connection(Server& server, Fd socket)
+      : wire::Connection(wire::Channel(std::move(socket))), server_(server) {}
+
+ private:
+  size_t on_bytes(Bytes bytes) override {
+    Bytes rest = bytes;
+    while (!congested()) {
+      const std::optional<wire::Frame> frame = frames_.next(rest);
+      if (!frame && !frames_.oversized()) break;
+      wire::Fetch fetch;
+      if (!frame || frame->header.type != wire::Type::kFetch || !wire::decode(frame->body, fetch) ||
+          fetch.extents.size() > wire::kMaxFetchExtents) {
+        refuse(frame ? frame->header.id : 0,
+               "malformed frame: expected a fetch of at most 4096 ranges");
+        close_after_flush();
+        return bytes.size();
+      }
+      answer(frame->header.id, fetch);
+    }
+    return bytes.size() - rest.size();
+  }
+
+  // The kernel copies the ranges in order when they are sent, so a stamp that is listed after an
+  // object's bytes is read after them. A zero-copy send would break that.
+  void answer(uint32_t id, const wire::Fetch& fetch) {
+    const segment::Geometry& geometry = server_.segment_->geometry();
+    uint64_t total = 0;
+    for (const Extent& range : fetch.extents) {
+      const bool stamp = range.length == sizeof(uint32_t) && geometry.is_stamp(range.offset);
+      if (!stamp && !geometry.in_arena(range.offset, range.length)) {
+        return refuse(
+            id, fmt::format("{} bytes at offset {} are out of range", range.length, range.offset));
+      }
+      total += range.length;
+    }
+    wire::append_frame(out_.text(), {.id = id}, wire::Empty{});
+    for (const Extent& range : fetch.extents)
+      out_.borrow({server_.segment_->base() + range.offset, range.length});
+    server_.fetched_bytes_.fetch_add(total, std::memory_order_relaxed);
+  }
+
+  void refuse(uint32_t id, std::string message) {
+    wire::append_frame(out_.text(), {.status = wire::Status::kInvalid, .id = id},
+                       wire::Outcome{.message = std::move(message)});
+  }
+
+  Server& server_;
+  wire::FrameReader frames_{wire::kMaxRequest};
+};
+
+Server::Server(std::shared_ptr<const segment::Reader> segment, unsigned threads)
+    : segment_(std::move(segment)) {
+  for (unsigned i = 0; i < threads; ++i) loops_.emplace_back("fetch", wire::Loop::Hooks{}).start();
+}
+
+void Server::serve(Fd socket) {
+  const auto idlest = std::min_element(
+      loops_.begin(), loops_.end(),
+      [](const auto& a, const auto& b) { return a.connections() < b.connections(); });
+  idlest->add(std::make_shared<Connection>(*this, std::move(socket)));
+}
+
+size_t Server::connections() const {
+  size_t total = 0;
+  for (const wire::Loop& loop : loops_) total += loop.connections();
+  return total;
+}
+
+}  // namespace leasehold::fetch

@@ -1,0 +1,164 @@
+#include "fetch/transfer.h"
+
+#include <array>
+
+#include "base/check.h"
+#include "base/checksum.h"
+
+namespace leasehold::fetch {
+namespace {
+
+// A buffer this large will not be in any cache by the time its owner reads it.
+constexpr uint64_t kUncachedBytes = 16 * kMiB;
+// What one receive asks for, so that it is still in the cache when it is checked.
+constexpr uint64_t kReceiveBytes = 512 * kKiB;
+constexpr size_t kReceiveParts = 256;
+
+}  // namespace
+
+void Transfer::add(const wire::Grant& grant, uint64_t offset, MutableBytes buffer) {
+  const auto read = static_cast<uint32_t>(reads_.size());
+  reads_.emplace_back();
+  const uint64_t end = offset + buffer.size();
+  LH_CHECK(end <= grant.size);
+  const uint64_t first = buffer.empty() ? end : offset / kChunkSize * kChunkSize;
+  const uint64_t last = buffer.empty() ? end : std::min(round_up(end, kChunkSize), grant.size);
+  std::byte* margin = nullptr;
+  if (last - first > buffer.size())
+    margin = margins_.emplace_back(last - first - buffer.size()).data();
+
+  const Extent* extent = grant.extents.data();
+  uint64_t extent_start = 0;
+  for (uint64_t at = first; at < last;) {
+    while (at >= extent_start + extent->length) extent_start += extent++->length;
+    const uint64_t chunk_end = std::min(at / kChunkSize * kChunkSize + kChunkSize, grant.size);
+    const uint64_t part_end = at < offset ? offset : at < end ? end : last;
+    const uint64_t next = std::min({chunk_end, part_end, extent_start + extent->length});
+    const bool wanted = at >= offset && at < end;
+    pieces_.push_back(
+        {.offset = extent->offset + at - extent_start,
+         .to = wanted ? buffer.data() + (at - offset) : std::exchange(margin, margin + (next - at)),
+         .length = static_cast<uint32_t>(next - at),
+         .expected = grant.checksums[at / kChunkSize],
+         .read = read,
+         .kind = next == chunk_end ? Kind::kChunkEnd : Kind::kPart});
+    at = next;
+  }
+  pieces_.push_back({.offset = grant.stamp_offset,
+                     .length = sizeof(uint32_t),
+                     .expected = grant.stamp,
+                     .read = read,
+                     .kind = Kind::kStamp});
+  bytes_ += buffer.size();
+}
+
+// Takes a piece that has arrived, once crc_ covers it.
+void Transfer::accept(const Piece& piece) {
+  Read& read = reads_[piece.read];
+  if (piece.kind == Kind::kChunkEnd && std::exchange(crc_, 0) != piece.expected) {
+    read.verdict = Verdict::kDamaged;
+  } else if (piece.kind == Kind::kStamp && read.stamp != piece.expected) {
+    read.verdict = Verdict::kReused;
+  } else if (piece.kind == Kind::kStamp && read.verdict == Verdict::kUnread) {
+    read.verdict = Verdict::kGood;
+  }
+}
+
+void Transfer::copy(const segment::Reader& segment, uint64_t incarnation, bool in_place) {
+  const Reuse reuse = bytes_ >= kUncachedBytes ? Reuse::kLater : Reuse::kSoon;
+  const segment::Geometry& geometry = segment.geometry();
+  for (const Piece& piece : pieces_) {
+    if (piece.kind == Kind::kStamp && geometry.is_stamp(piece.offset)) {
+      reads_[piece.read].stamp = segment.stamp(piece.offset);
+    } else if (piece.kind != Kind::kStamp && geometry.in_arena(piece.offset, piece.length)) {
+      const Bytes from(segment.base() + piece.offset, piece.length);
+      crc_ = in_place ? crc32c({piece.to, piece.length}, crc_)
+                      : copy_and_crc32c(piece.to, from, crc_, reuse);
+    } else {
+      reads_[piece.read].verdict = Verdict::kDamaged;
+    }
+    accept(piece);
+  }
+  if (segment.alive(incarnation)) return;
+  for (Read& read : reads_) read.verdict = Verdict::kNodeGone;
+}
+
+void Transfer::copy_inline(Bytes value) {
+  for (const Piece& piece : pieces_) {
+    if (piece.kind == Kind::kStamp) {
+      reads_[piece.read].stamp = piece.expected;
+    } else {
+      crc_ = copy_and_crc32c(piece.to, value.first(piece.length), crc_, Reuse::kSoon);
+      value = value.subspan(piece.length);
+    }
+    accept(piece);
+  }
+}
+
+// Each request covers kMaxFetchExtents pieces, so that is how often a reply's header comes.
+void Transfer::request_all(wire::OutQueue& out) {
+  for (size_t first = 0; first < pieces_.size(); first += wire::kMaxFetchExtents) {
+    wire::Fetch fetch;
+    for (size_t i = first; i < std::min<size_t>(pieces_.size(), first + wire::kMaxFetchExtents);
+         ++i) {
+      const Piece& piece = pieces_[i];
+      if (i > first && piece.kind != Kind::kStamp &&
+          fetch.extents.back().offset + fetch.extents.back().length == piece.offset) {
+        fetch.extents.back().length += piece.length;
+      } else {
+        fetch.extents.push_back({piece.offset, piece.length});
+      }
+    }
+    wire::append_request(out.text(), 0, fetch);
+  }
+  requested_ = true;
+}
+
+std::byte* Transfer::destination(const Piece& piece) {
+  return piece.kind == Kind::kStamp ? reinterpret_cast<std::byte*>(&reads_[piece.read].stamp)
+                                    : piece.to;
+}
+
+std::optional<size_t> Transfer::receive(wire::Channel& channel) {
+  std::array<iovec, kReceiveParts> parts;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  size_t count = 0;
+  if (header_missing_ > 0) {
+    parts[count++] = {reinterpret_cast<std::byte*>(&header_ + 1) - header_missing_,
+                      header_missing_};
+  }
+  const size_t end =
+      std::min<size_t>(pieces_.size(), round_up(received_ + 1, wire::kMaxFetchExtents));
+  for (uint64_t i = received_, total = 0; i < end && count < parts.size() && total < kReceiveBytes;
+       ++i) {
+    const uint32_t skip = i == received_ ? partly_received_ : 0;
+    parts[count++] = {destination(pieces_[i]) + skip, pieces_[i].length - skip};
+    total += pieces_[i].length;
+  }
+  const std::optional<size_t> size = channel.receive(std::span(parts).first(count));
+  if (!size) return size;
+
+  const size_t of_header = std::min(*size, header_missing_);
+  header_missing_ -= of_header;
+  if (header_missing_ == 0 && header_.status != wire::Status::kOk) return std::nullopt;
+  partly_received_ += *size - of_header;
+  for (; received_ < end && partly_received_ >= pieces_[received_].length; ++received_) {
+    const Piece& piece = pieces_[received_];
+    partly_received_ -= piece.length;
+    if (piece.kind != Kind::kStamp) crc_ = crc32c({piece.to, piece.length}, crc_);
+    accept(piece);
+  }
+  if (received_ == end) header_missing_ = sizeof header_;
+  return size;
+}
+
+std::optional<bool> Transfer::advance(wire::Channel& channel, wire::OutQueue& out) {
+  if (!requested_) request_all(out);
+  const std::optional<size_t> sent = out.flush(channel);
+  if (!sent) return std::nullopt;
+  if (*sent > 0) return true;
+  const std::optional<size_t> received = receive(channel);
+  if (!received) return std::nullopt;
+  return *received > 0;
+}
+
+}  // namespace leasehold::fetch
