@@ -69,6 +69,8 @@ struct Header {
   // A robust mutex that the node holds while it runs. The kernel marks it when the node dies.
   alignas(64) pthread_mutex_t liveness;
   std::atomic<uint32_t> formatted;  // 0 until the first start has reserved every page.
+
+  bool ever_used() const { return formatted != 0 || boots != 0; }
 };
 static_assert(offsetof(Header, incarnation) == 64 && offsetof(Header, liveness) == 128);
 

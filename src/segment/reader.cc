@@ -45,7 +45,7 @@ Result<Geometry> read_geometry(int fd) {
   if (header.check != header_check(header)) {
     return fail(Errc::kInvalidArgument, "it is damaged: the header's checksum is wrong");
   }
-  if (header.formatted != 0 && static_cast<uint64_t>(status.st_size) != header.geometry.total()) {
+  if (header.ever_used() && static_cast<uint64_t>(status.st_size) != header.geometry.total()) {
     return fail(Errc::kInvalidArgument, "it is damaged: it has {} bytes, and its header says {}",
                 status.st_size, header.geometry.total());
   }

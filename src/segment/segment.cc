@@ -69,10 +69,10 @@ Result<> Segment::attach() {
   if (status->st_size > 0) {
     const Result<Geometry> found = read_geometry(file_.get());
     LH_TRY(found);
-    uint32_t formatted = 0;
-    const bool used =
-        pread(file_.get(), &formatted, sizeof formatted, offsetof(Header, formatted)) > 0 &&
-        formatted != 0;
+    Header header{};
+    if (pread(file_.get(), &header, sizeof header, 0) < 0)
+      return Error{Errc::kInvalidArgument, errno_text()};
+    const bool used = header.ever_used();
     if (used && *found != geometry_) {
       return fail(Errc::kInvalidArgument,
                   "it was made with --memory {} and --max-objects {}; use those, or wipe it",

@@ -22,7 +22,7 @@ inline constexpr uint64_t kGranule = 16;
 inline constexpr uint64_t kMaxExtent = kGiB;
 
 constexpr uint64_t footprint(uint64_t size) { return round_up(size, kGranule); }
-constexpr uint64_t max_extents(uint64_t size) { return std::min(size / kKiB + 64, kMiB); }
+constexpr uint64_t max_extents(uint64_t size) { return std::min(size / kGranule, kMiB); }
 
 enum class Fit : uint8_t { kWhole, kPieces };
 

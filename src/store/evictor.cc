@@ -12,8 +12,8 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 
 // If every put took the scraps that were just freed, objects would end up in ever smaller pieces.
 // So a put whose room is in pieces may evict a few more victims first, while little is free.
-constexpr int kExtraVictims = 8;
-constexpr uint64_t kSlackShare = 200;
+constexpr int kExtraVictims = 32;
+constexpr uint64_t kSlackShare = 64;
 
 // A survey of all the shards is good for one victim in this many objects, up to a limit.
 constexpr uint64_t kObjectsPerCredit = 4096;

@@ -38,6 +38,7 @@ inline constexpr uint8_t kKeep = 1;
 inline constexpr uint8_t kHasTerms = 2;
 inline constexpr uint8_t kMirror = 4;  // Another node's object, held for readers on this host.
 inline constexpr uint8_t kMaxHeat = 3;
+inline constexpr uint64_t kMaxValue = (uint64_t{1} << 40) - 1;
 
 //  0       4        8         16      40      48         52       56         58      60
 //  | stamp | record | version | lease | links | size_low | queued | key_size | check | size_high,

@@ -229,13 +229,13 @@ void Shard::note_remote_lease(Object object, int change) {
     object.terms().granted += change;
     if (change > 0) object.terms().hold_until = (now_ + options_.timing.span()).count();
   }
-  refile(object);
+  if (object.state() != State::kStaged) refile(object);
 }
 
 std::optional<uint64_t> Shard::evict(Place queue) {
+  ++counters_[kEvictionCandidates];
   const Object victim = places_.front(queue);
   if (!victim) return std::nullopt;
-  ++counters_[kEvictionCandidates];
   LH_CHECK(!victim.slot().lease.held(now_));
   if (!victim.has(kMirror)) report_eviction(victim.key(), victim.version());
   ++counters_[kEvictions];

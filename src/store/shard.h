@@ -50,6 +50,7 @@ class Shard {
   bool empty(PartitionId partition) const { return indexes_[partition / kShards].size() == 0; }
   // While this is on, a key that loses its value keeps a tombstone.
   void keep_tombstones(PartitionId partition, bool on) { tombstones_[partition / kShards] = on; }
+  bool keeps_tombstones(PartitionId partition) const { return tombstones_[partition / kShards]; }
 
   // Writes an object that no lookup finds yet, as write `id`. Null if no slot can be had.
   Object stage(const Key& key, const Description& description, Room& room, uint64_t id);
