@@ -1,0 +1,297 @@
+// An operation's passage between nodes: waiting its turn, sending, sending again, and settling.
+#include "cluster/chain.h"
+
+#include "base/probe.h"
+#include "cluster/room_queue.h"
+
+namespace leasehold::cluster {
+namespace {
+
+using store::Object;
+using wire::Origin;
+using wire::Status;
+using wire::WriteKind;
+
+constexpr size_t kMaxPending = 4096;  // For each partition, and behind each key.
+constexpr size_t kMaxCounts = 65536;
+constexpr uint64_t kBulkSize = kMiB;
+constexpr Duration kNoRoomPause = 1s;
+
+bool took_effect(Status status) {
+  return status == Status::kOk || status == Status::kAbsent || status == Status::kNoCopy;
+}
+
+bool refused(Status status) {
+  return status == Status::kFull || status == Status::kCopyFull || status == Status::kExists;
+}
+
+absl::InlinedVector<Bytes, 4> bytes_of(const Locked& at, const std::byte* base, Object object) {
+  absl::InlinedVector<Bytes, 4> parts;
+  uint64_t left = object.size();
+  for (const store::PackedExtent& packed : object.extents()) {
+    const Extent extent = packed.unpack(at.shard.table().arena_offset());
+    left -= parts.emplace_back(base + extent.offset, std::min(extent.length, left)).size();
+  }
+  return parts;
+}
+
+void describe_value(wire::Write& write, Object value, Time now) {
+  write.size = value.size();
+  write.retention = {.keep = value.has(store::kKeep)};
+  write.relayed.heat = value.slot().heat;
+  if (!value.has(store::kHasTerms)) return;
+  const store::Terms terms = value.terms();
+  write.retention.reads = terms.reads;
+  if (terms.deadline != 0)
+    write.retention.ttl = std::max<Duration>(Time(int64_t{terms.deadline}) - now, 1ns);
+  write.relayed.verified = terms.verified;
+  write.relayed.granted = terms.granted;
+}
+
+const char* explain(Status status) {
+  switch (status) {
+    case Status::kBusy:
+      return "the node's membership has lapsed, or the partition has too few copies up";
+    case Status::kWrongNode:
+      return "the node does not head that partition now";
+    case Status::kCopyFull:
+      return "no room on another copy: its memory is leased, kept or being written";
+    case Status::kUnsure:
+      return "the write could not be confirmed on enough copies";
+    case Status::kTooOld:
+      return "the write was cut off, and the node cannot tell whether it happened";
+    case Status::kUnknown:
+      return "no complete copy of the key's partition is up";
+    default:
+      return "";
+  }
+}
+
+}  // namespace
+
+void Chain::submit(const Locked& at, Upload upload) {
+  Pending* earlier = at.partition.pending_for(upload.key());
+  Verdict verdict = admit(at, upload);
+  const size_t queued = earlier != nullptr ? earlier->behind.size() : at.partition.pending.size();
+  if (!verdict && queued >= kMaxPending && !upload.local) verdict = Status::kBusy;
+  if (verdict) {
+    if (upload.local && upload.write.kind != WriteKind::kCount) --at.partition.repair.outstanding;
+    if (upload.local && upload.write.kind == WriteKind::kCount)
+      at.partition.counts.push_back({std::move(upload.write)});
+    return upload.waiter.reply(*verdict, 0, explain(*verdict));
+  }
+  if (earlier == nullptr) return start(at, std::move(upload));
+  if (upload.write.origin == Origin::kChain && earlier->origin == Origin::kChain &&
+      upload.write.relayed.version == earlier->write.relayed.version) {
+    LH_PROBE("chain.resent_while_pending");
+    earlier->waiter = std::move(upload.waiter);
+  } else {
+    earlier->behind.push_back(std::move(upload));
+  }
+}
+
+void Chain::start(const Locked& at, Upload upload) {
+  Pending pending{
+      .hash = upload.hash, .waiter = std::move(upload.waiter), .origin = upload.write.origin};
+  pending.repair = upload.local && upload.write.kind != WriteKind::kCount;
+  pending.write = std::move(upload.write);
+  if (const Verdict verdict = apply(at, upload, pending)) return finish(at, pending, *verdict);
+  const Role& role = at.partition.role;
+  if (!role.next || (pending.origin == Origin::kFill && !pending.repair)) {
+    return finish(at, pending, pending.result);
+  }
+  if (pending.repair) {
+    repair_bytes_ += repair_cost(pending.write.size);
+  } else {
+    pending.write.origin = Origin::kChain;
+  }
+  Pending& waiting = at.partition.pending.emplace_back(std::move(pending));
+  send(at, role.next, waiting.write, waiting.attempt, waiting.object);
+}
+
+void Chain::send(const Locked& at, const std::shared_ptr<Peer>& peer, wire::Write& write,
+                 Attempt& attempt, Object value) {
+  constexpr uint32_t kAttempts = UINT32_MAX / kPartitions;
+  if (write.term != at.partition.role.term) attempt.since = Time(0);
+  write.term = at.partition.role.term;
+  attempt.id = 0;
+  if (peer->retired) return;
+  at.partition.attempts = at.partition.attempts % kAttempts + 1;
+  attempt.id = at.partition.attempts * kPartitions + at.id;
+  attempt.link = write.relayed.link = peer->link;
+  if (attempt.since == Time(0)) attempt.since = at.shard.now();
+
+  thread_local std::string frame;
+  frame.clear();
+  if (value) describe_value(write, value, at.shard.now());
+  wire::append_request(frame, attempt.id, write);
+  if (!value) return at.context.links.send(peer, Traffic::kLive, frame);
+  const bool bulk = write.size >= kBulkSize || write.origin != Origin::kChain;
+  const uint32_t digest = digest_of(value.checksums());
+  at.context.links.send(peer, bulk ? Traffic::kBulk : Traffic::kLive, frame,
+                        bytes_of(at, replica_.store().base(), value), wire::encode(digest));
+}
+
+void Chain::on_reply(Context& context, const wire::Header& header, const wire::Outcome& outcome) {
+  const Locked at = replica_.lock(context, header.id % kPartitions);
+  const Term term = at.partition.role.term;
+  std::vector<Pending>& pending = at.partition.pending;
+  for (size_t i = 0; i < pending.size(); ++i) {
+    if (pending[i].attempt.id != header.id || pending[i].write.term != term) continue;
+    const bool damaged = header.status == Status::kInvalid && pending[i].repair;
+    if (took_effect(header.status) || refused(header.status) || damaged) {
+      return settle(at, i, header.status == Status::kFull ? Status::kCopyFull : header.status);
+    }
+    pending[i].attempt = {};
+    return;
+  }
+  std::erase_if(at.partition.counts, [&](CountReport& report) {
+    if (report.attempt.id != header.id) return false;
+    report.attempt = {};
+    if (header.status == Status::kStale) report.write.floor = outcome.version;
+    if (header.status == Status::kUnsure && report.write.first_floor == 0)
+      report.write.first_floor = report.write.floor;
+    return took_effect(header.status) || header.status == Status::kTooOld;
+  });
+}
+
+void Chain::settle(const Locked& at, size_t index, Status status) {
+  std::vector<Pending>& all = at.partition.pending;
+  std::swap(all[index], all.back());
+  Pending pending = std::move(all.back());
+  all.pop_back();
+  if (pending.repair) repair_bytes_ -= repair_cost(pending.write.size);
+  // A remove found the key if any copy had it, and a put has a copy too few if any copy lacks it.
+  if (took_effect(status) && pending.result != Status::kAbsent && status != Status::kNoCopy)
+    status = pending.result;
+  if (status == Status::kNoCopy && !pending.repair && at.partition.role.repairs) {
+    at.partition.repair.keys.push_back(pending.write.key);
+  }
+  finish(at, pending, status);
+
+  for (auto next = pending.behind.begin(); next != pending.behind.end(); ++next) {
+    if (Pending* started = at.partition.pending_for(pending.key())) {
+      started->behind.assign(std::make_move_iterator(next),
+                             std::make_move_iterator(pending.behind.end()));
+      break;
+    }
+    submit(at, std::move(*next));
+  }
+}
+
+void Chain::finish(const Locked& at, Pending& pending, Status status) {
+  const wire::Write& write = pending.write;
+  if (pending.repair) return finish_repair(at, pending, status);
+  if (pending.hold == Hold::kPinned) {
+    at.shard.pin(pending.object, false);
+    // It is published here already, so it cannot be taken back.
+    if (refused(status)) status = Status::kNoCopy;
+  } else if (pending.hold == Hold::kStaged && refused(status)) {
+    LH_PROBE("chain.put_taken_back");
+    at.shard.abandon(pending.key(), pending.object, write.id);
+  } else if (pending.hold == Hold::kStaged) {
+    ++at.shard.counters()[store::kPuts];
+    at.shard.counters()[store::kPutBytes] += write.size;
+    at.shard.publish(pending.key(), pending.object);
+    at.extras.watchers.wake(pending.hash);
+  }
+  // If the head is still a member now, no other chain has taken over this partition.
+  const Role& role = at.partition.role;
+  if (pending.origin == Origin::kClient && took_effect(status) &&
+      (status == Status::kNoCopy || !role.is_head || !role.enough_copies || !at.fresh())) {
+    LH_PROBE("chain.write_unconfirmed");
+    status = Status::kUnsure;
+  }
+  if (pending.origin == Origin::kClient && status == Status::kExists && !at.fresh())
+    status = Status::kBusy;
+  pending.waiter.reply(
+      status, write.relayed.version,
+      status == Status::kFull ? why_full(replica_.store(), write.size) : explain(status));
+}
+
+void Chain::finish_repair(const Locked& at, Pending& pending, Status status) {
+  RepairJob& job = at.partition.repair;
+  --job.outstanding;
+  bool damaged = false;
+  if (status == Status::kInvalid && pending.object) {
+    Chunker chunker;
+    for (const Bytes part : bytes_of(at, replica_.store().base(), pending.object))
+      chunker.add(part);
+    damaged = chunker.digest() != digest_of(pending.object.checksums());
+  }
+  if (pending.object) at.shard.pin(pending.object, false);
+  if (damaged) {
+    at.shard.report_eviction(pending.write.key, pending.write.relayed.version);
+    at.shard.remove(pending.key(), pending.write.relayed.version, 0);
+  }
+  if (pending.write.term != at.partition.role.term) return;
+  if (took_effect(status)) {
+    ++at.shard.counters()[store::kRepairObjects];
+    at.shard.counters()[store::kRepairBytes] += pending.write.size;
+    return;
+  }
+  job.keys.push_back(pending.write.key);
+  if (refused(status)) {
+    LH_PROBE("repair.no_room");
+    job.no_room = true;
+    job.paused_until = at.shard.now() + kNoRoomPause;
+  }
+}
+
+void Chain::pump(const Locked& at) {
+  const Role& role = at.partition.role;
+  std::vector<Pending>& all = at.partition.pending;
+  for (size_t i = all.size(); i-- > 0;) {
+    Pending& pending = all[i];
+    const bool new_term = pending.write.term != role.term;
+    if (pending.repair ? new_term || !role.repairs : !role.in_chain || !at.partition.ready) {
+      // A write stays, since a later copy may have served it. Its sender finds out by retrying.
+      settle(at, i, Status::kUnsure);
+    } else if (!role.next) {
+      LH_PROBE("chain.became_the_end");
+      settle(at, i, pending.result);
+    } else if (new_term || pending.attempt.id == 0 || pending.attempt.link != role.next->link) {
+      LH_PROBE("chain.resent");
+      pending.write.relayed.resent = true;
+      send(at, role.next, pending.write, pending.attempt, pending.object);
+    }
+  }
+  pump_counts(at);
+}
+
+void Chain::count(const Locked& at, const Key& key, Version version, uint64_t id) {
+  wire::Write write{.kind = WriteKind::kCount,
+                    .id = replica_.alone() ? 0 : id,
+                    .floor = replica_.store().state().partitions[at.id].last_version,
+                    .key = std::string(key.text),
+                    .target = version};
+  if (at.partition.role.is_head) {
+    return submit(at, {.write = std::move(write), .hash = key.hash, .local = true});
+  }
+  if (at.partition.counts.size() >= kMaxCounts)
+    return;  // The read then counts as one that expired.
+  CountReport& report = at.partition.counts.emplace_back(CountReport{std::move(write)});
+  if (at.partition.role.head) send(at, at.partition.role.head, report.write, report.attempt, {});
+}
+
+// A report is retried as a client retries a write.
+void Chain::pump_counts(const Locked& at) {
+  const Role& role = at.partition.role;
+  for (CountReport& report : at.partition.counts) {
+    const bool in_flight = report.attempt.id != 0;
+    if (in_flight && role.head && report.write.term == role.term &&
+        report.attempt.link == role.head->link)
+      continue;
+    if (in_flight && report.write.first_floor == 0) report.write.first_floor = report.write.floor;
+    report.attempt.id = 0;
+    if (role.head) send(at, role.head, report.write, report.attempt, {});
+  }
+  if (!role.is_head || !at.partition.ready) return;
+  for (CountReport& report : std::exchange(at.partition.counts, {})) {
+    LH_PROBE("chain.count_after_failover");
+    const uint64_t hash = hash_key(report.write.key);
+    submit(at, {.write = std::move(report.write), .hash = hash, .local = true});
+  }
+}
+
+}  // namespace leasehold::cluster

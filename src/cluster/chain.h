@@ -1,0 +1,60 @@
+// Orders and replicates writes. A write is applied at the head, then at each copy in turn, and is
+// acknowledged from the end back.
+//
+// Invariant: each copy has every write that a later copy has, at least staged. A copy answers no
+// read of a key that it has staged or removed but not yet had acknowledged. So whichever copies
+// survive, the first has all that any reader has seen, and sending its pending writes on in the
+// new term settles them.
+//
+// A put is taken back only when a later copy refuses it and no reader can have seen it.
+#pragma once
+
+#include "cluster/replica.h"
+
+namespace leasehold::cluster {
+
+class Chain {
+ public:
+  explicit Chain(Replica& replica) : replica_(replica) {}
+
+  void submit(const Locked& at, Upload upload);
+  // Has the head count one verified read. `id` names the read, so that it counts once.
+  void count(const Locked& at, const Key& key, Version version, uint64_t id);
+  void on_reply(Context& context, const wire::Header& header, const wire::Outcome& outcome);
+  // Sends again what needs it, and settles what has no one left to wait for.
+  void pump(const Locked& at);
+
+  uint64_t repair_bytes_in_flight() const { return repair_bytes_; }
+
+ private:
+  using Status = wire::Status;
+  // Each step gives the final answer, or nothing if the operation goes on to the next node.
+  using Verdict = std::optional<Status>;
+
+  // chain_apply.cc: what an operation does on this node.
+  Verdict admit(const Locked& at, const Upload& upload);
+  Verdict apply(const Locked& at, Upload& upload, Pending& pending);
+  Verdict check_retry(const Locked& at, Pending& pending, bool& repeated);
+  Verdict apply_put(const Locked& at, Upload& upload, Pending& pending);
+  Verdict without_room(const Locked& at, Pending& pending);
+  static Verdict apply_remove(const Locked& at, Pending& pending);
+  static Verdict apply_count(const Locked& at, Pending& pending);
+  static Verdict offer(const Locked& at, Pending& pending);
+
+  // chain.cc: its passage between nodes.
+  void start(const Locked& at, Upload upload);
+  void send(const Locked& at, const std::shared_ptr<Peer>& peer, wire::Write& write,
+            Attempt& attempt, store::Object value);
+  void settle(const Locked& at, size_t index, Status status);
+  void finish(const Locked& at, Pending& pending, Status status);
+  void finish_repair(const Locked& at, Pending& pending, Status status);
+  void pump_counts(const Locked& at);
+
+  Replica& replica_;
+  std::atomic<uint64_t> repair_bytes_{0};
+};
+
+// What one repair operation costs, for throttling.
+inline uint64_t repair_cost(uint64_t size) { return size + 4 * kKiB; }
+
+}  // namespace leasehold::cluster

@@ -1,0 +1,198 @@
+// What an operation does on one node, when no other is pending on its key.
+#include "base/probe.h"
+#include "cluster/chain.h"
+
+namespace leasehold::cluster {
+namespace {
+
+using store::Object;
+using wire::Origin;
+using wire::WriteKind;
+
+store::Description describe(const wire::Write& write, const Chunker& chunker, Time now) {
+  const Retention& retention = write.retention;
+  const bool has_terms = retention.reads > 0 || retention.ttl > 0s;
+  return {.key = write.key,
+          .version = write.relayed.version,
+          .flags = static_cast<uint8_t>((retention.keep ? store::kKeep : 0) |
+                                        (has_terms ? store::kHasTerms : 0)),
+          .heat = write.relayed.heat,
+          .terms = {.reads = retention.reads,
+                    .verified = write.relayed.verified,
+                    .granted = write.relayed.granted,
+                    .deadline = retention.ttl > 0s ? (now + retention.ttl).count() : 0},
+          .checksums = chunker.checksums()};
+}
+
+void pin(const Locked& at, Pending& pending, Object object) {
+  at.shard.pin(object, true);
+  pending.object = object;
+  pending.hold = Hold::kPinned;
+}
+
+}  // namespace
+
+Chain::Verdict Chain::admit(const Locked& at, const Upload& upload) {
+  const wire::Write& write = upload.write;
+  const Role& role = at.partition.role;
+  const bool own_count = upload.local && write.kind == WriteKind::kCount;
+  if (!at.partition.ready || (write.term != role.term && !own_count)) return Status::kWrongNode;
+  if (upload.local && !own_count)
+    return role.repairs == write.origin ? Verdict() : Status::kWrongNode;
+  if (write.origin == Origin::kChain || write.origin == Origin::kFill) {
+    if (!role.in_chain || role.is_head) return Status::kWrongNode;
+    if (write.relayed.link < at.partition.newest_link) {
+      LH_PROBE("chain.write_from_old_link");
+      return Status::kBusy;
+    }
+    at.partition.newest_link = write.relayed.link;
+    return std::nullopt;
+  }
+  if (!role.is_head) return Status::kWrongNode;
+  const bool from_client = write.origin == Origin::kClient && write.kind != WriteKind::kCount;
+  if (from_client && (!at.fresh() || !role.enough_copies)) return Status::kBusy;
+  return std::nullopt;
+}
+
+Chain::Verdict Chain::apply(const Locked& at, Upload& upload, Pending& pending) {
+  wire::Write& write = pending.write;
+  if (pending.repair) return offer(at, pending);
+  if (pending.origin == Origin::kClient) {
+    bool repeated = false;
+    if (upload.local) write.floor = at.partition.fence;
+    const Verdict verdict = check_retry(at, pending, repeated);
+    if (verdict || repeated) return verdict;
+    write.relayed = {.version = replica_.next_version(at)};
+  } else if (pending.origin != Origin::kChain) {
+    // Repair never overrides what the chain has written since.
+    const Object entry = at.shard.find(pending.key());
+    if (entry && (pending.origin == Origin::kRestore || entry.version() > write.relayed.version)) {
+      LH_PROBE("chain.repair_superseded");
+      return Status::kOk;
+    }
+    write.relayed.resent = true;
+  }
+  switch (write.kind) {
+    case WriteKind::kPut:
+      return apply_put(at, upload, pending);
+    case WriteKind::kRemove:
+      return apply_remove(at, pending);
+    case WriteKind::kCount:
+      return apply_count(at, pending);
+  }
+  return Status::kInvalid;
+}
+
+// A retry raises the fence, so that no attempt before it can land afterwards. Then the log says
+// whether one has landed already.
+Chain::Verdict Chain::check_retry(const Locked& at, Pending& pending, bool& repeated) {
+  wire::Write& write = pending.write;
+  if (write.floor < at.partition.fence) {
+    write.relayed.version = at.partition.fence;
+    return Status::kStale;
+  }
+  if (write.first_floor == 0) return std::nullopt;
+  at.partition.fence = replica_.next_version(at);
+  const Version version = at.shard.log().find(at.id, write.id);
+  if (version == 0) {
+    if (write.first_floor >= replica_.store().state().partitions[at.id].horizon)
+      return std::nullopt;
+    LH_PROBE("chain.retry_too_old");
+    return Status::kTooOld;
+  }
+  LH_PROBE("chain.retry_found_done");
+  repeated = true;
+  write.relayed = {.version = version, .resent = true};
+  const Object entry = at.shard.find(pending.key());
+  if (write.kind != WriteKind::kPut || !at.shard.readable(entry) || entry.version() != version)
+    return Status::kOk;
+  // The chain may have changed since, and a write is never acknowledged on too few nodes.
+  write.if_absent = false;
+  pin(at, pending, entry);
+  return std::nullopt;
+}
+
+Chain::Verdict Chain::apply_put(const Locked& at, Upload& upload, Pending& pending) {
+  const wire::Write& write = pending.write;
+  const Role& role = at.partition.role;
+  if (write.if_absent || write.relayed.resent) {
+    const Object entry = at.shard.find(pending.key());
+    const bool present = at.shard.readable(entry);
+    if (present && entry.version() == write.relayed.version) {
+      LH_PROBE("chain.put_held_already");
+      pin(at, pending, entry);
+      return std::nullopt;
+    }
+    if (write.if_absent && present && !role.joining) return Status::kExists;
+    if (write.if_absent && !entry && role.incomplete && role.is_head) return Status::kUnknown;
+  }
+  if (upload.room) {
+    pending.object = at.shard.stage(pending.key(), describe(write, upload.chunker, at.shard.now()),
+                                    *upload.room, write.id);
+  }
+  if (!pending.object) return without_room(at, pending);
+  pending.hold = Hold::kStaged;
+  return std::nullopt;
+}
+
+// A refusal takes the put back, which is wrong if a reader may have seen it: on a copy that has
+// since left the chain, or here before it was evicted. Then this copy gives up the key instead.
+Chain::Verdict Chain::without_room(const Locked& at, Pending& pending) {
+  wire::Write& write = pending.write;
+  const Retention& retention = write.retention;
+  const bool evictable =
+      !retention.keep && write.relayed.granted >= static_cast<int64_t>(retention.reads);
+  const bool may_have_been_read = pending.origin == Origin::kChain && write.id != 0 &&
+                                  (at.partition.role.joining || retention.ttl > 0s);
+  if (!write.relayed.resent || !(evictable || may_have_been_read)) return Status::kFull;
+  LH_PROBE("chain.no_room_for_copy");
+  at.shard.report_eviction(write.key, write.relayed.version);
+  if (!at.shard.remove(pending.key(), write.relayed.version, write.id)) return Status::kBusy;
+  write.kind = WriteKind::kRemove;
+  pending.result = Status::kNoCopy;
+  return std::nullopt;
+}
+
+Chain::Verdict Chain::apply_remove(const Locked& at, Pending& pending) {
+  const wire::Write& write = pending.write;
+  const bool existed = at.shard.readable(at.shard.find(pending.key()));
+  if (!at.shard.remove(pending.key(), write.relayed.version, write.id)) return Status::kBusy;
+  if (existed) ++at.shard.counters()[write.target == 0 ? store::kRemoves : store::kConsumed];
+  pending.result = existed ? Status::kOk : Status::kAbsent;
+  return std::nullopt;
+}
+
+// The head adds one, and the others take its total, so that sending it again does no harm.
+Chain::Verdict Chain::apply_count(const Locked& at, Pending& pending) {
+  wire::Write& write = pending.write;
+  const Object entry = at.shard.find(pending.key());
+  const bool held = at.shard.readable(entry) && entry.version() == write.target && entry.counted();
+  if (pending.origin == Origin::kClient) {
+    if (!held) return Status::kOk;
+    write.relayed.verified = entry.terms().verified + 1;
+    if (write.relayed.verified >= entry.terms().reads) {
+      write.kind = WriteKind::kRemove;
+      return apply_remove(at, pending);
+    }
+  }
+  at.shard.log().add(at.id, write.id, write.relayed.version);
+  if (held)
+    entry.terms().verified = std::max(uint32_t{entry.terms().verified}, write.relayed.verified);
+  return std::nullopt;
+}
+
+// Sends the key's present state, whatever that is by now.
+Chain::Verdict Chain::offer(const Locked& at, Pending& pending) {
+  const Object entry = at.shard.find(pending.key());
+  if (!entry) return Status::kOk;
+  pending.write.relayed.version = entry.version();
+  if (at.shard.readable(entry)) {
+    pin(at, pending, entry);
+    pending.write.size = entry.size();
+  } else {
+    pending.write.kind = WriteKind::kRemove;
+  }
+  return std::nullopt;
+}
+
+}  // namespace leasehold::cluster

@@ -1,0 +1,113 @@
+#include "cluster/engine.h"
+
+namespace leasehold::cluster {
+namespace {
+
+// Entries erased in one tick, and extra ones for a partition whose chain is waiting for it.
+constexpr size_t kSweepBudget = 16384;
+constexpr size_t kUrgentSweep = 4096;
+constexpr Duration kPatience = 1500ms;
+constexpr uint64_t kSlowestBytesPerMs = 20'000;
+
+// Silent means no answer to this write or any other, for longer than its bytes could take.
+bool silent(const Peer& peer, const Pending& pending, Time now, Time raw_now) {
+  const Duration limit =
+      kPatience + std::chrono::milliseconds(pending.write.size / kSlowestBytesPerMs);
+  return !peer.retired && pending.attempt.since != Time(0) && now - pending.attempt.since > limit &&
+         raw_now - Time(peer.heard_at.load()) > limit;
+}
+
+}  // namespace
+
+Engine::Engine(store::Store& store, const Clock& clock, const EngineOptions& options)
+    : replica(store, clock, options.self, options.lone_origin),
+      chain(replica),
+      reads(replica, chain, options.token_secret),
+      rooms(store, clock, options.stall_timeout),
+      repair_(chain, options.repair_rate),
+      tick_clock_(clock),
+      last_tick_(tick_clock_.now()) {}
+
+control::Report Engine::report() {
+  const Lock lock(mutex_);
+  return report_;
+}
+
+void Engine::tick(Context& context) {
+  const Time now = tick_clock_.now();
+  repair_.refill(now - std::exchange(last_tick_, now));
+  replica.advance_ticks();
+  replica.store().expire();
+  rooms.expire();
+  leave(context);
+
+  control::Report report;
+  size_t sweep_budget = kSweepBudget;
+  for (uint32_t shard = 0; shard < store::kShards; ++shard) {
+    const Locked first = replica.lock(context, shard);
+    first.extras.watchers.expire(first.shard.now());
+    for (uint32_t id = shard; id < kPartitions && !replica.alone(); id += store::kShards) {
+      tend(context, id, sweep_budget, report);
+    }
+  }
+  leave(context);
+  const Lock lock(mutex_);
+  report_ = std::move(report);
+}
+
+// Lets go of the lock between steps, so that clients come first.
+void Engine::tend(Context& context, PartitionId id, size_t& sweep_budget, control::Report& report) {
+  if (const Locked at = replica.lock(context, id);
+      at.partition.pending.empty() && at.partition.counts.empty() && !at.partition.role.repairs &&
+      at.partition.sweep_cursor == kEndPosition) {
+    return;
+  }
+  chain.pump(replica.lock(context, id));
+  size_t urgent = replica.lock(context, id).partition.role.since != 0 ? kUrgentSweep : 0;
+  for (size_t swept = 1; swept > 0 && (sweep_budget > 0 || urgent > 0); context.guard.unlock()) {
+    const Locked at = replica.lock(context, id);
+    if (!at.partition.erasing) urgent = 0;
+    swept = replica.sweep(at);
+    size_t& budget = urgent > 0 ? urgent : sweep_budget;
+    budget -= std::min(budget, swept);
+  }
+  while (repair_.step(replica.lock(context, id))) context.guard.unlock();
+
+  const Locked at = replica.lock(context, id);
+  const Role& role = at.partition.role;
+  if (Repair::finished(at.partition)) {
+    (role.repairs == wire::Origin::kFill ? report.filled : report.restored)
+        .push_back({id, role.term});
+  } else if (role.repairs && at.partition.repair.no_room) {
+    report.no_room.push_back({id, role.term});
+  }
+  if (!role.next ||
+      std::count(report.unreachable.begin(), report.unreachable.end(), role.next->member.id) > 0)
+    return;
+  const Time raw_now = replica.clock().now();
+  if (std::any_of(at.partition.pending.begin(), at.partition.pending.end(),
+                  [&](const Pending& each) {
+                    return each.write.term == role.term &&
+                           silent(*role.next, each, at.shard.now(), raw_now);
+                  })) {
+    report.unreachable.push_back(role.next->member.id);
+  }
+}
+
+bool Engine::on_peer_reply(Context& context, Peer& peer, const wire::Header& header,
+                           std::string_view body) {
+  wire::Outcome outcome;
+  if (header.type != wire::Type::kReply || header.id < kPartitions || !wire::decode(body, outcome))
+    return false;
+  const Time now = replica.clock().now();
+  if (std::chrono::abs(now - Time(peer.heard_at.load())) > 10ms) peer.heard_at = now.count();
+  chain.on_reply(context, header, outcome);
+  return true;
+}
+
+void Engine::leave(Context& context) {
+  context.guard.unlock();
+  rooms.serve(context.evictor);
+}
+
+}  // namespace leasehold::cluster

@@ -1,0 +1,68 @@
+// All of a node's logic, with no I/O, thread or clock of its own. Any number of threads may call
+// it, each with its own Context; only one calls tick().
+#pragma once
+
+#include "cluster/reads.h"
+#include "cluster/repair.h"
+#include "cluster/room_queue.h"
+#include "control/data_plane.h"
+
+namespace leasehold::cluster {
+
+struct EngineOptions {
+  Member self;
+  std::optional<Duration> lone_origin;  // See Replica.
+  lease::TokenSigner::Secret token_secret{};
+  Duration stall_timeout = 10s;
+  uint64_t repair_rate = 512 * kMiB;
+};
+
+// How long releases took from their arrival to making memory reusable.
+struct ReleaseTimes {
+  static constexpr std::array<Duration, 8> kBounds{5us, 20us, 100us, 250us, 1ms, 5ms, 25ms, 100ms};
+  std::array<std::atomic<uint64_t>, kBounds.size() + 1> counts{};
+  std::atomic<uint64_t> total_ns{0};
+
+  void add(Duration time, uint64_t count) {
+    counts[std::lower_bound(kBounds.begin(), kBounds.end(), time) - kBounds.begin()] += count;
+    total_ns += time.count() * count;
+  }
+};
+
+class Engine final : public control::DataPlane {
+ public:
+  Engine(store::Store& store, const Clock& clock, const EngineOptions& options);
+
+  void adopt(std::shared_ptr<const PartitionMap> map) override { replica.adopt(std::move(map)); }
+  void serve_until(Time deadline) override { replica.serve_until(deadline); }
+  control::Report report() override;
+
+  // Call every store::Options::tick().
+  void tick(Context& context);
+  // False if the frame is not a reply to a write.
+  bool on_peer_reply(Context& context, Peer& peer, const wire::Header& header,
+                     std::string_view body);
+  // Some of what was sent to `peer` may be lost. All that is unanswered is sent again.
+  void link_broke(Peer& peer) { replica.break_link(peer); }
+  // Call at the end of each use of a Context.
+  void leave(Context& context);
+
+  Replica replica;
+  Chain chain;
+  Reads reads;
+  RoomQueue rooms;
+  alignas(64) ReleaseTimes release_times;
+  std::atomic<uint64_t> puts_refused{0};
+  std::atomic<uint64_t> protocol_errors{0};
+
+ private:
+  void tend(Context& context, PartitionId id, size_t& sweep_budget, control::Report& report);
+
+  Repair repair_;
+  ForwardTime tick_clock_;
+  Time last_tick_;
+  Mutex mutex_;
+  control::Report report_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace leasehold::cluster

@@ -1,0 +1,63 @@
+// All that the engine needs from the world. A node gives it sockets and threads, and a simulator
+// gives it fakes. The engine may call these with a shard locked, so they must not block or call
+// back.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "store/store.h"
+#include "wire/messages.h"
+
+namespace leasehold::cluster {
+
+// One process of another node.
+struct Peer {
+  Member member;
+  std::atomic<bool> retired{false};  // The map no longer lists it as up.
+  std::atomic<uint64_t> link{0};     // See wire::Relayed::link.
+  std::atomic<int64_t> heard_at{0};
+};
+
+enum class Traffic : uint8_t {
+  kLive,
+  kBulk,  // Must not hold up live traffic.
+  kHint,  // May be dropped.
+};
+
+// One thread's connections to other nodes. Frames may be lost; Engine::link_broke() must then be
+// called. Replies go to Engine::on_peer_reply().
+class Links {
+ public:
+  virtual ~Links() = default;
+  // Sends `frame`, then `value`, then `trailer`. `value` lies in the segment, and may be read late.
+  virtual void send(const std::shared_ptr<Peer>& peer, Traffic traffic, std::string_view frame,
+                    std::span<const Bytes> value = {}, std::string_view trailer = {}) = 0;
+};
+
+// Where replies go that may come later, and from any thread. It passes them to Session::reply().
+class Outlet {
+ public:
+  virtual ~Outlet() = default;
+  virtual void reply(uint32_t id, wire::Status status, Version version, std::string message) = 0;
+  virtual bool closed() const = 0;
+};
+
+// A request that awaits its reply. An empty one wants none.
+struct Waiter {
+  std::shared_ptr<Outlet> outlet;
+  uint32_t id = 0;
+
+  void reply(wire::Status status, Version version = 0, std::string message = {}) const {
+    if (outlet) outlet->reply(id, status, version, std::move(message));
+  }
+};
+
+// One thread, for the length of one call into the engine.
+struct Context {
+  store::Guard guard;
+  store::Evictor& evictor;
+  Links& links;
+};
+
+}  // namespace leasehold::cluster

@@ -1,0 +1,106 @@
+// What a node knows and has in flight for one partition. Its shard's lock covers all of it.
+//
+// Invariant: a key has at most one pending operation, and later ones wait behind it. So operations
+// on different keys need no order between them, and may travel over different connections.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/checksum.h"
+#include "cluster/environment.h"
+
+namespace leasehold::cluster {
+
+// A write whose bytes, if it has any, have arrived.
+struct Upload {
+  wire::Write write;
+  uint64_t hash = 0;
+  Waiter waiter;
+  std::optional<store::Room> room;  // Empty for a put that found none.
+  Chunker chunker;
+  bool local = false;  // It began on this node: a count, or repair's request to send a key.
+
+  Key key() const { return {write.key, hash}; }
+};
+
+// A message that is sent again until it is answered.
+struct Attempt {
+  uint32_t id = 0;  // 0 while none is in flight.
+  uint64_t link = 0;
+  Time since{0};  // When the peer last had nothing of this left to answer, or 0.
+};
+
+enum class Hold : uint8_t { kNothing, kStaged, kPinned };
+
+// An operation that is done here, and waits for the next node.
+struct Pending {
+  wire::Write write;  // As the next node gets it.
+  uint64_t hash = 0;
+  Waiter waiter;
+  wire::Origin origin{};  // As it came here.
+  bool repair = false;
+  wire::Status result = wire::Status::kOk;
+  store::Object object;
+  Hold hold = Hold::kNothing;
+  Attempt attempt;
+  std::vector<Upload> behind;
+
+  Key key() const { return {write.key, hash}; }
+  // Until it settles, this copy cannot tell which value readers of the last copy see.
+  bool blocks_reads() const {
+    return hold == Hold::kStaged || (write.kind == wire::WriteKind::kRemove && !repair);
+  }
+};
+
+// A verified read here, on its way to the head, where it is counted.
+struct CountReport {
+  wire::Write write;
+  Attempt attempt;
+};
+
+// The node's part in a partition, by the map.
+struct Role {
+  Term term = 0;
+  Term since = 0;  // 0 if it has no part.
+  bool in_chain = false;
+  bool is_head = false;
+  bool joining = false;
+  bool reads = false;
+  bool enough_copies = false;
+  bool incomplete = false;  // There are dormant layers, so no entry does not mean no value.
+  std::optional<wire::Origin> repairs;  // kFill or kRestore, if it must send all it has to `next`.
+  std::shared_ptr<Peer> head;
+  std::shared_ptr<Peer> next;
+  std::vector<std::shared_ptr<Peer>> others;  // The rest of the chain.
+};
+
+struct RepairJob {
+  uint64_t cursor = 0;
+  std::vector<std::string> keys;  // Found by the cursor, or to be sent again.
+  size_t outstanding = 0;
+  Time paused_until{0};
+  bool no_room = false;
+};
+
+struct Partition {
+  Role role;
+  bool ready = false;  // It has a part, and holds nothing from before that part began.
+  bool erasing = false;
+  uint64_t sweep_cursor = kEndPosition;  // Of erasing, or else of clearing out tombstones.
+  Version fence = 0;  // A write whose floor is below this may be an attempt that was given up.
+  uint64_t newest_link = 0;  // Of the copy before this one.
+  uint32_t attempts = 0;
+  std::vector<Pending> pending;
+  std::vector<CountReport> counts;
+  RepairJob repair;
+
+  Pending* pending_for(const Key& key) {
+    for (Pending& each : pending) {
+      if (each.hash == key.hash && each.write.key == key.text) return &each;
+    }
+    return nullptr;
+  }
+};
+
+}  // namespace leasehold::cluster

@@ -1,0 +1,230 @@
+#include "cluster/reads.h"
+
+#include <bit>
+
+#include "base/probe.h"
+#include "cluster/room_queue.h"
+
+namespace leasehold::cluster {
+namespace {
+
+using store::kShards;
+using store::Object;
+using wire::Status;
+
+constexpr size_t kListPage = 256;
+constexpr size_t kMaxWatchers = 32768;  // For each shard.
+constexpr Duration kLongestWatch = 10s;
+constexpr Duration kMirrorClaim = 5s;
+// A hot object is hinted again when it has been idle, and otherwise for one grant in so many.
+constexpr uint32_t kIdleQueueTime = store::queue_time(100ms);
+constexpr uint64_t kHintEvery = 64;
+
+bool answers_reads(const Locked& at) {
+  return at.partition.ready && at.partition.role.reads && at.fresh();
+}
+
+bool worth_a_hint(const Locked& at, Object object) {
+  if (at.partition.role.others.empty() || object.has(store::kMirror)) return false;
+  const bool queued = static_cast<size_t>(object.place()) < store::kQueues;
+  return object.counted() || object.slot().heat < store::kMaxHeat ||
+         (queued && store::queue_time(at.shard.now()) - object.slot().queued > kIdleQueueTime) ||
+         at.shard.counters()[store::kGrants] % kHintEvery == 0;
+}
+
+}  // namespace
+
+std::string mirror_key(std::string_view key, Version version) {
+  return wire::encode(version).append(key);
+}
+
+Status Reads::find(const Locked& at, const Key& key, Object& object) {
+  if (!answers_reads(at)) return Status::kWrongNode;
+  if (const Pending* pending = at.partition.pending_for(key);
+      pending != nullptr && pending->blocks_reads()) {
+    return Status::kBusy;
+  }
+  object = at.shard.find(key);
+  if (at.shard.readable(object)) return Status::kOk;
+  return !object && at.partition.role.incomplete ? Status::kUnknown : Status::kAbsent;
+}
+
+// The first client to miss is the one that fetches it.
+Status Reads::find_mirror(const Locked& at, const Key& key, Object& object) {
+  object = at.shard.find(key, true);
+  if (object) return Status::kOk;
+  absl::erase_if(at.extras.mirror_claims,
+                 [&](const auto& claim) { return claim.second <= at.shard.now(); });
+  if (at.extras.mirror_claims.size() >= kMaxWatchers) return Status::kFull;
+  return at.extras.mirror_claims.try_emplace(key.hash, at.shard.now() + kMirrorClaim).second
+             ? Status::kAbsent
+             : Status::kBusy;
+}
+
+Status Reads::lookup(Context& context, const wire::Lookup& request, wire::Grant& grant) {
+  const bool mirror = request.mirror != 0;
+  const std::string joined = mirror ? mirror_key(request.key, request.mirror) : "";
+  const Key key(mirror ? joined : request.key);
+  const Locked at = replica_.lock(context, key.partition());
+  Object object;
+  const Status status = mirror ? find_mirror(at, key, object) : find(at, key, object);
+  if (status == Status::kAbsent && !mirror) ++at.shard.counters()[store::kMisses];
+  if (status != Status::kOk) return status;
+
+  if (worth_a_hint(at, object)) send_hint(at, key, object.version(), 1);
+  grant.token = token_for(at.shard, object, at.shard.grant(object));
+  grant.version = object.version();
+  grant.size = object.size();
+  grant.ttl = replica_.store().options().timing.ttl;
+  grant.stamp_offset = at.shard.table().stamp_offset(object.id());
+  grant.stamp = object.slot().stamp.load(std::memory_order_relaxed);
+  grant.counted = object.counted();
+  grant.checksums.assign(object.checksums().begin(), object.checksums().end());
+  for (const store::PackedExtent& extent : object.extents()) {
+    grant.extents.push_back(extent.unpack(at.shard.table().arena_offset()));
+  }
+  if (!grant.extents.empty())
+    grant.extents.back().length -= store::footprint(grant.size) - grant.size;
+  return Status::kOk;
+}
+
+wire::TokenBytes Reads::token_for(const store::Shard& shard, Object object,
+                                  uint64_t sequence) const {
+  lease::Token token{.incarnation = replica_.self().incarnation,
+                     .slot = object.id() * kShards + shard.number(),
+                     .generation = object.slot().stamp.load(std::memory_order_relaxed),
+                     .sequence = sequence};
+  signer_.sign(token);
+  return std::bit_cast<wire::TokenBytes>(token);
+}
+
+std::optional<lease::Token> Reads::open(const wire::TokenBytes& bytes) {
+  const auto token = std::bit_cast<lease::Token>(bytes);
+  if (signer_.genuine(token)) return token;
+  ++(token.incarnation == replica_.self().incarnation ? damaged_tokens_ : foreign_tokens_);
+  return std::nullopt;
+}
+
+bool Reads::release(Context& context, const wire::Release& request) {
+  const std::optional<lease::Token> token = open(request.token);
+  if (!token) return false;
+  store::Shard& shard = context.guard.lock(token->slot % kShards);
+  const Object object = shard.holder_of(token->slot / kShards, token->generation);
+  if (!object) {
+    ++shard.counters()[store::kStaleReleases];
+    return false;
+  }
+  const bool counts = object.counted() && shard.readable(object);
+  if (shard.release(object, token->sequence, request.verified) != lease::Released::kCounted)
+    return false;
+  const bool last = !object.slot().lease.held(shard.now());
+  if (!counts) return last;
+
+  const std::string name(object.key());
+  const Key key(name);
+  const Locked at = replica_.lock(context, key.partition());
+  if (request.verified) {
+    chain_.count(at, key, object.version(), token->check);
+  } else {
+    send_hint(at, key, object.version(), -1);
+  }
+  return last;
+}
+
+Status Reads::renew(Context& context, wire::TokenBytes& token) {
+  const std::optional<lease::Token> old = open(token);
+  if (!old) return Status::kLeaseInvalid;
+  store::Shard& shard = context.guard.lock(old->slot % kShards);
+  const Object object = shard.holder_of(old->slot / kShards, old->generation);
+  const std::optional<uint64_t> sequence =
+      object ? shard.renew(object, old->sequence) : std::nullopt;
+  if (!sequence) return Status::kLeaseInvalid;
+  token = token_for(shard, object, *sequence);
+  const Key key(object.key());
+  const Locked at = replica_.lock(context, key.partition());
+  if (worth_a_hint(at, object)) send_hint(at, key, object.version(), 1);
+  return Status::kOk;
+}
+
+Status Reads::contains(Context& context, std::string_view key) {
+  const Key hashed(key);
+  Object object;
+  return find(replica_.lock(context, hashed.partition()), hashed, object);
+}
+
+void Reads::watch(Context& context, const wire::Watch& request, Waiter waiter) {
+  const bool mirror = request.mirror != 0;
+  const std::string joined = mirror ? mirror_key(request.key, request.mirror) : "";
+  const Key key(mirror ? joined : request.key);
+  const Locked at = replica_.lock(context, key.partition());
+  if (!mirror && !(at.partition.ready && at.partition.role.in_chain))
+    return waiter.reply(Status::kWrongNode);
+  if (mirror ? !at.extras.mirror_claims.contains(key.hash)
+             : at.shard.readable(at.shard.find(key))) {
+    return waiter.reply(Status::kOk);
+  }
+  if (at.extras.watchers.size() >= kMaxWatchers) return waiter.reply(Status::kBusy);
+  at.extras.watchers.add(key.hash, std::move(waiter),
+                         at.shard.now() + std::clamp<Duration>(request.wait, 0s, kLongestWatch));
+}
+
+// A key with a write in flight is listed as this copy last published it.
+Status Reads::list(Context& context, const wire::List& request, wire::Listing& listing) {
+  if (request.partition >= kPartitions) return Status::kInvalid;
+  const Locked at = replica_.lock(context, request.partition);
+  if (!answers_reads(at)) return Status::kWrongNode;
+  if (at.partition.role.incomplete) return Status::kUnknown;
+  std::vector<Object> entries;
+  listing.next = at.shard.scan(at.id, request.from, kListPage, entries);
+  for (const Object entry : entries) {
+    if (!at.shard.readable(entry) || !entry.key().starts_with(request.prefix)) continue;
+    listing.objects.push_back({std::string(entry.key()), entry.size(), entry.version(),
+                               entry.has(store::kKeep),
+                               entry.counted() ? entry.terms().reads - entry.terms().verified : 0});
+  }
+  context.guard.unlock();
+  return Status::kOk;
+}
+
+void Reads::send_hint(const Locked& at, const Key& key, Version version, int8_t change) {
+  thread_local std::string frame;
+  frame.clear();
+  wire::append_request(frame, 0, wire::Hint{key.text, version, change});
+  for (const auto& peer : at.partition.role.others) {
+    if (!peer->retired) at.context.links.send(peer, Traffic::kHint, frame);
+  }
+}
+
+void Reads::take_hint(Context& context, const wire::Hint& hint) {
+  const Key key(hint.key);
+  const Locked at = replica_.lock(context, key.partition());
+  // The last copy serves a value before the others have published it.
+  const Pending* pending = at.partition.pending_for(key);
+  const bool staged = pending != nullptr && pending->hold == Hold::kStaged &&
+                      pending->object.version() == hint.version;
+  const Object object = staged ? pending->object : at.shard.find(key);
+  if (staged || (at.shard.readable(object) && object.version() == hint.version)) {
+    at.shard.note_remote_lease(object, hint.change > 0 ? 1 : -1);
+  }
+}
+
+void Reads::store_mirror(Context& context, Upload upload) {
+  const std::string joined = mirror_key(upload.write.key, upload.write.target);
+  const Key key(joined);
+  const Locked at = replica_.lock(context, key.partition());
+  Object object;
+  if (upload.room) {
+    const store::Description description{.key = joined,
+                                         .version = upload.write.target,
+                                         .flags = store::kMirror,
+                                         .heat = 1,
+                                         .checksums = upload.chunker.checksums()};
+    object = at.shard.stage(key, description, *upload.room, 0);
+  }
+  if (object) at.shard.publish(key, object);
+  at.extras.mirror_claims.erase(key.hash);
+  at.extras.watchers.wake(key.hash);
+  upload.waiter.reply(object ? Status::kOk : Status::kFull);
+}
+
+}  // namespace leasehold::cluster

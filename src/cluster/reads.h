@@ -1,0 +1,49 @@
+// Lookups and leases. Read leases are local to the node that grants them. Other copies hear of them
+// only as hints, so that they do not take a popular object for an unread one.
+#pragma once
+
+#include "cluster/chain.h"
+#include "lease/token.h"
+
+namespace leasehold::cluster {
+
+// A mirror is stored under its key and version together, apart from the partitions.
+std::string mirror_key(std::string_view key, Version version);
+
+class Reads {
+ public:
+  using Status = wire::Status;
+
+  Reads(Replica& replica, Chain& chain, const lease::TokenSigner::Secret& secret)
+      : replica_(replica), chain_(chain), signer_(secret) {}
+
+  Status lookup(Context& context, const wire::Lookup& request, wire::Grant& grant);
+  // Says whether that was the object's last holder.
+  bool release(Context& context, const wire::Release& request);
+  Status renew(Context& context, wire::TokenBytes& token);
+  Status contains(Context& context, std::string_view key);
+  void watch(Context& context, const wire::Watch& request, Waiter waiter);
+  Status list(Context& context, const wire::List& request, wire::Listing& listing);
+  void take_hint(Context& context, const wire::Hint& hint);
+  // Stores a mirror, or gives up the claim to fetch it.
+  void store_mirror(Context& context, Upload upload);
+
+  uint64_t foreign_tokens() const { return foreign_tokens_; }
+  uint64_t damaged_tokens() const { return damaged_tokens_; }
+
+ private:
+  static Status find(const Locked& at, const Key& key, store::Object& object);
+  static Status find_mirror(const Locked& at, const Key& key, store::Object& object);
+  static void send_hint(const Locked& at, const Key& key, Version version, int8_t change);
+  wire::TokenBytes token_for(const store::Shard& shard, store::Object object,
+                             uint64_t sequence) const;
+  std::optional<lease::Token> open(const wire::TokenBytes& bytes);
+
+  Replica& replica_;
+  Chain& chain_;
+  lease::TokenSigner signer_;
+  std::atomic<uint64_t> foreign_tokens_{0};
+  std::atomic<uint64_t> damaged_tokens_{0};
+};
+
+}  // namespace leasehold::cluster

@@ -1,0 +1,26 @@
+// Walks the partitions that this node must send to another, at a bounded rate. Each key travels as
+// an operation of the chain, so it is ordered with the writes to that key.
+#pragma once
+
+#include "cluster/chain.h"
+
+namespace leasehold::cluster {
+
+class Repair {
+ public:
+  Repair(Chain& chain, uint64_t bytes_per_second)
+      : chain_(chain), rate_(static_cast<double>(bytes_per_second)) {}
+
+  // Call once in each round, before step().
+  void refill(Duration elapsed);
+  // Sends a few keys, and says whether it would send more in this round.
+  bool step(const Locked& at);
+  static bool finished(const Partition& partition);
+
+ private:
+  Chain& chain_;
+  double rate_;
+  double allowance_ = 0;
+};
+
+}  // namespace leasehold::cluster

@@ -1,0 +1,207 @@
+#include "cluster/replica.h"
+
+#include "base/probe.h"
+
+namespace leasehold::cluster {
+namespace {
+
+// Sequence numbers follow time, so that one number from a node bounds all its partitions. In a
+// cluster a tick is 16 microseconds, which fills a term's 44 bits after nine years of uptime.
+constexpr int kClusterTickShift = 14;
+constexpr int kLoneTickShift = 6;
+constexpr size_t kSweepPage = 128;
+constexpr Duration kLongestMembership = 5s;
+
+bool holds(const Layer& layer, uint16_t member, Role& role) {
+  for (const Copy& copy : layer) {
+    if (copy.member == member) role.since = copy.since;
+  }
+  return role.since != 0;
+}
+
+Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
+             std::span<const std::shared_ptr<Peer>> peers) {
+  const Term term = map.partitions[id].term;
+  const std::vector<Copy>& chain = map.partitions[id].chain;
+  const std::vector<Layer>& dormant = map.partitions[id].dormant;
+  const bool up = map.members[self].up;
+  Role role{
+      .term = term, .enough_copies = chain.size() >= map.copies, .incomplete = !dormant.empty()};
+  if (!chain.empty() && chain[0].member != self) role.head = peers[chain[0].member];
+  for (const Layer& layer : dormant) {
+    if (!holds(layer, self, role)) continue;
+    if (up && role.head && &layer == dormant.data() && layer[0].member == self) {
+      role.repairs = wire::Origin::kRestore;
+      role.next = role.head;
+    }
+    return role;
+  }
+  if (!holds(chain, self, role)) return role;
+  for (size_t i = 0; i < chain.size(); ++i) {
+    if (chain[i].member != self) {
+      role.others.push_back(peers[chain[i].member]);
+      continue;
+    }
+    role.in_chain = up;
+    role.joining = chain[i].state == CopyState::kJoining;
+    role.is_head = up && i == 0 && !role.joining;
+    role.reads = up && chain[i].state == CopyState::kInSync;
+    if (i + 1 == chain.size()) continue;
+    role.next = peers[chain[i + 1].member];
+    if (up && !role.joining && chain[i + 1].state == CopyState::kJoining)
+      role.repairs = wire::Origin::kFill;
+  }
+  return role;
+}
+
+}  // namespace
+
+Replica::Replica(store::Store& store, const Clock& clock, Member self,
+                 std::optional<Duration> lone_origin)
+    : store_(store),
+      clock_(clock),
+      self_(std::move(self)),
+      alone_(lone_origin.has_value()),
+      partitions_(kPartitions),
+      tick_clock_(clock),
+      started_(tick_clock_.now()),
+      tick_origin_(lone_origin.value_or(Duration(0)).count() >> kLoneTickShift) {
+  advance_ticks();
+  if (!alone_) return;
+  adopt(std::make_shared<PartitionMap>(lone_map(self_)));
+  serve_until(kNever);
+}
+
+void Replica::advance_ticks() {
+  const Duration uptime = tick_clock_.now() - started_;
+  ticks_ = tick_origin_ + 1 + (uptime.count() >> (alone_ ? kLoneTickShift : kClusterTickShift));
+}
+
+Version Replica::next_version(const Locked& at) {
+  Version& last = store_.state().partitions[at.id].last_version;
+  last = std::max(last, first_version(at.partition.role.term) + ticks()) + 1;
+  return last;
+}
+
+Replica::Peers Replica::update_peers(const PartitionMap& map) {
+  absl::flat_hash_map<uint64_t, std::shared_ptr<Peer>> old;
+  for (const auto& peer : peers_) {
+    if (!peer->retired) old[peer->member.incarnation] = peer;
+  }
+  peers_.clear();
+  for (const Member& member : map.members) {
+    if (auto known = member.up ? old.extract(member.incarnation) : decltype(old)::node_type()) {
+      peers_.push_back(known.mapped());
+      continue;
+    }
+    Peer& peer = *peers_.emplace_back(std::make_shared<Peer>());
+    peer.member = member;
+    peer.retired = !member.up;
+    break_link(peer);
+  }
+  for (const auto& [incarnation, peer] : old) peer->retired = true;
+  return peers_;
+}
+
+void Replica::adopt(std::shared_ptr<const PartitionMap> map) {
+  if (store_.state().cluster != map->cluster) {
+    foreign_ = store_.counters()[store::kObjects] > 0;
+    if (foreign_) return;
+    for (store::PartitionState& state : store_.state().partitions) state.since = 0;
+    store_.state().cluster = map->cluster;
+  }
+  const Peers peers = update_peers(*map);
+  const std::optional<uint16_t> self = map->find(self_.id);
+  const bool listed = self && map->members[*self].incarnation == self_.incarnation;
+  for (uint32_t number = 0; number < store::kShards; ++number) {
+    store::Guard guard(store_);
+    for (uint32_t id = number; id < kPartitions; id += store::kShards) {
+      Role role = listed ? role_in(*map, id, *self, peers) : Role{};
+      assume(guard.lock(number), id, std::move(role), listed);
+    }
+  }
+  listed_up_ = listed && map->members[*self].up;
+  auto encoded = std::make_shared<const std::string>(wire::encode(*map));
+  const Lock lock(mutex_);
+  encoded_map_ = std::move(encoded);
+  epoch_ = map->epoch;
+}
+
+// What is in flight is not touched here. Chain::pump() sends it again or settles it.
+void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed) {
+  Partition& partition = partitions_[id];
+  if (role.term != partition.role.term || role.repairs != partition.role.repairs)
+    partition.repair = {.outstanding = partition.repair.outstanding};
+  if (role.term != partition.role.term) partition.newest_link = 0;
+  partition.role = std::move(role);
+  const Role& now = partition.role;
+  std::atomic<Term>& since = store_.state().partitions[id].since;
+  if (listed && !partition.erasing &&
+      (since != now.since || (now.since == 0 && !shard.empty(id)))) {
+    since = 0;
+    partition.erasing = true;
+    partition.sweep_cursor = 0;
+  }
+  if (partition.erasing && shard.empty(id) && partition.pending.empty()) finish_erasing(id);
+  partition.ready = now.since != 0 && !partition.erasing;
+
+  const bool tombstones = !listed || !now.in_chain || now.joining || now.incomplete;
+  if (shard.keeps_tombstones(id) && !tombstones && !partition.erasing) partition.sweep_cursor = 0;
+  shard.keep_tombstones(id, tombstones);
+}
+
+void Replica::finish_erasing(PartitionId id) {
+  Partition& partition = partitions_[id];
+  store::PartitionState& state = store_.state().partitions[id];
+  state.last_version = 0;
+  state.horizon = alone_ ? ticks() : first_version(partition.role.since);
+  state.since = partition.role.since;
+  partition.erasing = false;
+  partition.sweep_cursor = kEndPosition;
+  partition.ready = partition.role.since != 0;
+}
+
+size_t Replica::sweep(const Locked& at) {
+  Partition& partition = at.partition;
+  if (partition.sweep_cursor == kEndPosition || (partition.erasing && !partition.pending.empty()))
+    return 0;
+  if (!partition.erasing && at.shard.keeps_tombstones(at.id)) return 0;
+  std::vector<store::Object> entries;
+  partition.sweep_cursor = at.shard.scan(at.id, partition.sweep_cursor, kSweepPage, entries);
+  for (const store::Object entry : entries) {
+    if (partition.erasing || entry.state() != store::State::kLive) at.shard.erase(entry);
+  }
+  if (partition.erasing && partition.sweep_cursor == kEndPosition) {
+    LH_PROBE("replica.erased_old_data");
+    finish_erasing(at.id);
+  }
+  return entries.size() + 1;
+}
+
+void Replica::serve_until(Time deadline) {
+  deadline_ = deadline.count();
+  for (uint32_t number = 0; number < store::kShards; ++number) {
+    store::Guard guard(store_);
+    const Time shard_now = guard.lock(number).now();
+    extras_[number].serve_until =
+        deadline == kNever ? kNever
+                           : shard_now + std::min(deadline - clock_.now(), kLongestMembership);
+  }
+}
+
+std::shared_ptr<const std::string> Replica::encoded_map() const {
+  const Lock lock(mutex_);
+  return encoded_map_;
+}
+
+size_t Replica::watchers() {
+  size_t total = 0;
+  store::Guard guard(store_);
+  for (uint32_t number = 0; number < store::kShards; ++number) {
+    guard.lock(number);
+    total += extras_[number].watchers.size();
+  }
+  return total;
+}
+
+}  // namespace leasehold::cluster

@@ -1,0 +1,90 @@
+// A node's store, with its part in each partition. The rest of the engine works on this.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "cluster/partition.h"
+#include "cluster/watchers.h"
+
+namespace leasehold::cluster {
+
+struct ShardExtras {
+  Time serve_until{0};  // On the shard's clock.
+  Watchers watchers;
+  absl::flat_hash_map<uint64_t, Time> mirror_claims;  // Until when a client is fetching each.
+};
+
+// A partition whose shard is locked, for as long as the context's guard stays on it.
+struct Locked {
+  Context& context;
+  store::Shard& shard;
+  ShardExtras& extras;
+  PartitionId id;
+  Partition& partition;
+
+  bool fresh() const { return shard.now() < extras.serve_until; }
+};
+
+class Replica {
+ public:
+  // A node on its own passes the wall-clock time as `lone_origin`, so that its versions do not
+  // repeat after a wipe.
+  Replica(store::Store& store, const Clock& clock, Member self,
+          std::optional<Duration> lone_origin);
+
+  Locked lock(Context& context, PartitionId id) {
+    const uint32_t shard = store::shard_of(id);
+    return {context, context.guard.lock(shard), extras_[shard], id, partitions_[id]};
+  }
+
+  void adopt(std::shared_ptr<const PartitionMap> map);
+  void serve_until(Time deadline);
+  // Erases some of what the node must not hold, and gives how many entries it looked at.
+  size_t sweep(const Locked& at);
+  void advance_ticks();
+
+  Version next_version(const Locked& at);
+  void break_link(Peer& peer) { peer.link = ++links_; }
+
+  store::Store& store() const { return store_; }
+  const Clock& clock() const { return clock_; }
+  const Member& self() const { return self_; }
+  bool alone() const { return alone_; }
+  uint64_t ticks() const { return ticks_.load(std::memory_order_relaxed); }
+  uint32_t epoch() const { return epoch_.load(std::memory_order_relaxed); }
+  std::shared_ptr<const std::string> encoded_map() const;
+  bool serving() const { return listed_up_ && clock_.now().count() < deadline_; }
+  // Set if the segment's objects belong to another cluster. The node then takes no part.
+  bool foreign() const { return foreign_; }
+  size_t watchers();
+
+ private:
+  using Peers = std::vector<std::shared_ptr<Peer>>;
+
+  Peers update_peers(const PartitionMap& map);
+  void assume(store::Shard& shard, PartitionId id, Role role, bool listed);
+  void finish_erasing(PartitionId id);
+
+  store::Store& store_;
+  const Clock& clock_;
+  Member self_;
+  bool alone_;
+  std::vector<Partition> partitions_;
+  std::array<ShardExtras, store::kShards> extras_;
+
+  ForwardTime tick_clock_;
+  Time started_;
+  uint64_t tick_origin_ = 0;
+  alignas(64) std::atomic<uint64_t> ticks_{0};
+  std::atomic<uint32_t> epoch_{0};
+  std::atomic<uint64_t> links_{0};
+  std::atomic<int64_t> deadline_{0};
+  std::atomic<bool> listed_up_{false};
+  std::atomic<bool> foreign_{false};
+
+  Peers peers_;  // Only adopt() uses this.
+  mutable Mutex mutex_;
+  std::shared_ptr<const std::string> encoded_map_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace leasehold::cluster

@@ -1,0 +1,96 @@
+#include "cluster/room_queue.h"
+
+#include <fmt/core.h>
+
+#include "base/probe.h"
+
+namespace leasehold::cluster {
+namespace {
+
+constexpr size_t kMaxWaiting = 65536;
+
+}  // namespace
+
+std::string why_full(const store::Store& store, uint64_t size) {
+  const store::Usage usage = store.usage();
+  return fmt::format("no room for {}: of {}, {} is leased, {} is kept and {} is being written{}",
+                     format_size(size), format_size(store.capacity()), format_size(usage.leased),
+                     format_size(usage.kept), format_size(usage.writing),
+                     usage.free + usage.evictable >= size
+                         ? "; the rest is wanted by puts that wait, or --max-objects is reached"
+                         : "");
+}
+
+void RoomQueue::recount() {
+  waiting_ = queue_.size();
+  holding_ = reserved_.size();
+}
+
+std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id, uint64_t size) {
+  if (holding_ > 0) {
+    const Lock lock(mutex_);
+    auto found = reserved_.extract(id);
+    recount();
+    if (found && found.mapped().room.size() == size) return std::move(found.mapped().room);
+  }
+  serve(evictor);
+  if (waiting_ > 0 && size > 0) return std::nullopt;
+  return store_.reserve(size, evictor);
+}
+
+void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, Waiter waiter) {
+  const Lock lock(mutex_);
+  if (reserved_.contains(request.id)) return waiter.reply(wire::Status::kOk);
+  queue_.push_back({request.id, request.size, clock_.now() + request.wait, std::move(waiter)});
+  recount();
+  serve_locked(evictor);
+  if (queue_.empty() || (request.wait > 0s && queue_.size() <= kMaxWaiting)) return;
+  queue_.back().waiter.reply(wire::Status::kFull, 0, why_full(store_, request.size));
+  queue_.pop_back();
+  recount();
+}
+
+void RoomQueue::cancel(uint64_t id) {
+  const Lock lock(mutex_);
+  reserved_.erase(id);
+  recount();
+}
+
+void RoomQueue::serve(store::Evictor& evictor) {
+  if (waiting_ == 0) return;
+  const Lock lock(mutex_);
+  serve_locked(evictor);
+}
+
+void RoomQueue::serve_locked(store::Evictor& evictor) {
+  for (; !queue_.empty(); queue_.pop_front()) {
+    const Request& first = queue_.front();
+    if (first.waiter.outlet->closed()) continue;
+    std::optional<store::Room> room = store_.reserve(first.size, evictor);
+    if (!room) break;
+    reserved_.try_emplace(first.id,
+                          Reservation{std::move(*room), clock_.now() + hold_, first.waiter.outlet});
+    holding_ = reserved_.size();
+    first.waiter.reply(wire::Status::kOk);
+  }
+  recount();
+}
+
+void RoomQueue::expire() {
+  if (waiting_ == 0 && holding_ == 0) return;
+  const Lock lock(mutex_);
+  const Time now = clock_.now();
+  std::erase_if(queue_, [&](const Request& request) {
+    if (now < request.deadline && !request.waiter.outlet->closed()) return false;
+    request.waiter.reply(wire::Status::kFull, 0, why_full(store_, request.size));
+    return true;
+  });
+  absl::erase_if(reserved_, [&](const auto& entry) {
+    if (now < entry.second.deadline && !entry.second.outlet->closed()) return false;
+    LH_PROBE("room.reservation_reclaimed");
+    return true;
+  });
+  recount();
+}
+
+}  // namespace leasehold::cluster

@@ -1,0 +1,60 @@
+// Gives out room, first come first served. While anyone waits, a put without a reservation is
+// refused, so large puts do not starve. No shard may be locked by the caller.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "cluster/environment.h"
+
+namespace leasehold::cluster {
+
+// Says what holds the memory.
+std::string why_full(const store::Store& store, uint64_t size);
+
+class RoomQueue {
+ public:
+  // A reservation that no write claims within `hold` is taken back.
+  RoomQueue(store::Store& store, const Clock& clock, Duration hold)
+      : store_(store), clock_(clock), hold_(hold) {}
+
+  // The room reserved for write `id`, or else new room.
+  std::optional<store::Room> take(store::Evictor& evictor, uint64_t id, uint64_t size);
+  void reserve(store::Evictor& evictor, const wire::Reserve& request, Waiter waiter);
+  void cancel(uint64_t id);
+
+  // Call after anything that may have made room.
+  void serve(store::Evictor& evictor);
+  // Drops what is overdue, or belongs to a closed connection.
+  void expire();
+  size_t waiting() const { return waiting_; }
+
+ private:
+  struct Request {
+    uint64_t id;
+    uint64_t size;
+    Time deadline;
+    Waiter waiter;
+  };
+  struct Reservation {
+    store::Room room;
+    Time deadline;
+    std::shared_ptr<Outlet> outlet;
+  };
+
+  void serve_locked(store::Evictor& evictor) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void recount() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  store::Store& store_;
+  Mutex mutex_;
+  ForwardTime clock_ ABSL_GUARDED_BY(mutex_);
+  Duration hold_;
+  std::deque<Request> queue_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<uint64_t, Reservation> reserved_ ABSL_GUARDED_BY(mutex_);
+  // The two sizes, so that the usual case takes no lock.
+  alignas(64) std::atomic<size_t> waiting_{0};
+  std::atomic<size_t> holding_{0};
+};
+
+}  // namespace leasehold::cluster

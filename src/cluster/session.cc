@@ -1,0 +1,213 @@
+// The stream, and the requests that read. Writes are in session_writes.cc.
+#include "cluster/session.h"
+
+#include <fmt/core.h>
+
+namespace leasehold::cluster {
+namespace {
+
+using wire::Status;
+using wire::Type;
+
+// Requests of one connection that await a later reply. A peer's are bounded by their partitions.
+constexpr int64_t kMaxDeferred = 4096;
+
+void bump(std::atomic<uint64_t>& counter) {
+  counter.store(counter.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+}
+
+}  // namespace
+
+size_t Session::feed(Context& context, Bytes bytes) {
+  const Time arrived = engine_.replica.clock().now();
+  Bytes rest = bytes;
+  while (!rest.empty() && !broken_) {
+    if (incoming_) {
+      receive_value(context, rest);
+      continue;
+    }
+    if (ports_.congested()) break;
+    const std::optional<wire::Frame> frame = frames_.next(rest);
+    if (frame ? dispatch(context, *frame) : !frames_.oversized()) continue;
+    broken_ = true;
+    ++engine_.protocol_errors;
+    reply(frame ? frame->header.id : 0, Status::kInvalid, 0,
+          frame ? fmt::format("malformed frame of type {}", static_cast<int>(frame->header.type))
+                : fmt::format("malformed frame: a request is at most {} bytes", wire::kMaxRequest));
+  }
+  engine_.leave(context);
+  if (drained_ > 0) {
+    engine_.release_times.add(std::max(engine_.replica.clock().now() - arrived, Duration(0)),
+                              std::exchange(drained_, 0));
+  }
+  return broken_ ? bytes.size() : bytes.size() - rest.size();
+}
+
+template <typename Request>
+bool Session::handle(Context& context, const wire::Frame& frame) {
+  Request request;
+  if (!wire::decode(frame.body, request)) return false;
+  on(context, frame.header.id, request);
+  return true;
+}
+
+bool Session::dispatch(Context& context, const wire::Frame& frame) {
+  switch (frame.header.type) {
+    case Type::kPing:
+      return handle<wire::Ping>(context, frame);
+    case Type::kMap:
+      return handle<wire::MapRequest>(context, frame);
+    case Type::kLookup:
+      return handle<wire::Lookup>(context, frame);
+    case Type::kRelease:
+      return handle<wire::Release>(context, frame);
+    case Type::kRenew:
+      return handle<wire::Renew>(context, frame);
+    case Type::kContains:
+      return handle<wire::Contains>(context, frame);
+    case Type::kWatch:
+      return handle<wire::Watch>(context, frame);
+    case Type::kList:
+      return handle<wire::List>(context, frame);
+    case Type::kWrite:
+      return handle<wire::Write>(context, frame);
+    case Type::kReserve:
+      return handle<wire::Reserve>(context, frame);
+    case Type::kCancel:
+      return handle<wire::Cancel>(context, frame);
+    case Type::kStats:
+      return handle<wire::StatsRequest>(context, frame);
+    case Type::kAdmin:
+      return handle<wire::Admin>(context, frame);
+    case Type::kHint:
+      return role_ == wire::Role::kPeer && handle<wire::Hint>(context, frame);
+    default:
+      return false;
+  }
+}
+
+void Session::reply(uint32_t id, Status status, Version version, std::string message) {
+  if (role_ != wire::Role::kPeer && (status == Status::kFull || status == Status::kCopyFull))
+    ++engine_.puts_refused;
+  wire::append_frame(ports_.out, {.status = status, .id = id, .epoch = engine_.replica.epoch()},
+                     wire::Outcome{version, engine_.replica.ticks(), std::move(message)});
+}
+
+template <typename Body>
+void Session::answer(uint32_t id, const Body& body) {
+  wire::append_frame(ports_.out, {.id = id, .epoch = engine_.replica.epoch()}, body);
+}
+
+void Session::answer_read(uint32_t id, Status status) {
+  reply(id, status, 0,
+        status == Status::kWrongNode ? "the node does not serve that partition now"
+        : status == Status::kUnknown ? "no complete copy of the key's partition is up"
+        : status == Status::kBusy    ? "a write to the key is in flight"
+                                     : "");
+}
+
+bool Session::check_key(uint32_t id, std::string_view key) {
+  if (!key.empty() && key.size() <= kMaxKeySize) return true;
+  reply(id, Status::kInvalid, 0,
+        fmt::format("a key has 1 to {} bytes, not {}", kMaxKeySize, key.size()));
+  return false;
+}
+
+// Each waiter holds the outlet, so its use count is how many there are.
+std::optional<Waiter> Session::defer(uint32_t id) {
+  if (role_ == wire::Role::kPeer || ports_.outlet.use_count() < kMaxDeferred)
+    return Waiter{ports_.outlet.lock(), id};
+  reply(id, Status::kBusy, 0, "too many requests are waiting on this connection");
+  return std::nullopt;
+}
+
+void Session::on(Context& /*context*/, uint32_t id, const wire::Ping& /*request*/) {
+  reply(id, Status::kOk);
+}
+
+void Session::on(Context& /*context*/, uint32_t id, const wire::MapRequest& /*request*/) {
+  const std::shared_ptr<const std::string> map = engine_.replica.encoded_map();
+  if (!map) return reply(id, Status::kBusy, 0, "the node has not joined its cluster yet");
+  wire::Encoder{ports_.out}(wire::Header{
+      .size = static_cast<uint32_t>(map->size()), .id = id, .epoch = engine_.replica.epoch()});
+  ports_.out.append(*map);
+}
+
+void Session::on(Context& context, uint32_t id, const wire::Lookup& request) {
+  if (!check_key(id, request.key)) return;
+  wire::Grant grant;
+  const Status status = engine_.reads.lookup(context, request, grant);
+  if (status != Status::kOk) return answer_read(id, status);
+  bump(ports_.counts.grants);
+  if (grant.size > 0 && grant.size <= std::min(request.inline_limit, wire::kMaxInline)) {
+    return answer_inline(context, id, grant, request.release_inline && !grant.counted);
+  }
+  answer(id, grant);
+}
+
+// The node plays the reader here: it copies under the lease, with no lock, then checks the stamp.
+void Session::answer_inline(Context& context, uint32_t id, wire::Grant& grant, bool release) {
+  context.guard.unlock();
+  const std::byte* base = engine_.replica.store().base();
+  std::string& out = ports_.out;
+  const size_t start = out.size();
+  grant.released = release;
+  answer(id, grant);
+  const auto size = static_cast<uint32_t>(grant.size);
+  const auto body = static_cast<uint32_t>(out.size() - start - sizeof(wire::Header) + size);
+  std::memcpy(&out[start], &body, sizeof body);
+  std::memcpy(&out[out.size() - sizeof size], &size, sizeof size);
+  for (const Extent& extent : grant.extents)
+    out.append(as_text({base + extent.offset, extent.length}));
+  if (reinterpret_cast<const std::atomic<uint32_t>*>(base + grant.stamp_offset)->load() !=
+      grant.stamp) {
+    out.resize(start);
+    return answer_read(id, Status::kBusy);
+  }
+  if (release) on(context, id, wire::Release{grant.token});
+}
+
+void Session::on(Context& context, uint32_t /*id*/, const wire::Release& request) {
+  bump(ports_.counts.releases);
+  if (engine_.reads.release(context, request)) ++drained_;
+}
+
+void Session::on(Context& context, uint32_t id, const wire::Renew& request) {
+  wire::TokenBytes token = request.token;
+  if (engine_.reads.renew(context, token) != Status::kOk) {
+    return reply(id, Status::kLeaseInvalid, 0,
+                 "the lease has expired or was released, or its node has restarted");
+  }
+  bump(ports_.counts.grants);
+  answer(id, token);
+}
+
+void Session::on(Context& context, uint32_t id, const wire::Contains& request) {
+  if (check_key(id, request.key)) answer_read(id, engine_.reads.contains(context, request.key));
+}
+
+void Session::on(Context& context, uint32_t id, const wire::Watch& request) {
+  if (!check_key(id, request.key)) return;
+  if (auto waiter = defer(id)) engine_.reads.watch(context, request, std::move(*waiter));
+}
+
+void Session::on(Context& context, uint32_t id, const wire::List& request) {
+  wire::Listing listing;
+  const Status status = engine_.reads.list(context, request, listing);
+  status == Status::kOk ? answer(id, listing) : answer_read(id, status);
+}
+
+void Session::on(Context& /*context*/, uint32_t id, const wire::StatsRequest& /*request*/) {
+  if (auto waiter = defer(id)) ports_.delegate(Type::kStats, "", std::move(*waiter));
+}
+
+void Session::on(Context& /*context*/, uint32_t id, const wire::Admin& request) {
+  if (auto waiter = defer(id))
+    ports_.delegate(Type::kAdmin, std::string(request.json), std::move(*waiter));
+}
+
+void Session::on(Context& context, uint32_t /*id*/, const wire::Hint& hint) {
+  engine_.reads.take_hint(context, hint);
+}
+
+}  // namespace leasehold::cluster

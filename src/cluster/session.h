@@ -1,0 +1,89 @@
+// One client's or peer's stream of requests, after the handshake: bytes in, replies out.
+// Nothing that a client sends is trusted, and all that it can make the node hold is bounded.
+#pragma once
+
+#include <functional>
+
+#include "cluster/engine.h"
+#include "wire/frame_reader.h"
+
+namespace leasehold::cluster {
+
+// Read by other threads, for statistics.
+struct SessionCounts {
+  std::atomic<uint64_t> grants{0};
+  std::atomic<uint64_t> releases{0};
+};
+
+class Session {
+ public:
+  struct Ports {
+    std::string& out;  // Replies are appended here.
+    std::weak_ptr<Outlet> outlet;
+    std::function<bool()> congested;
+    // Answers kStats and kAdmin, which may take a while.
+    std::function<void(wire::Type, std::string json, Waiter)> delegate;
+    SessionCounts& counts;
+  };
+
+  Session(Engine& engine, wire::Role role, Ports ports)
+      : engine_(engine), role_(role), ports_(std::move(ports)) {}
+
+  // Gives how many bytes it used, which is all of them unless the output is congested.
+  size_t feed(Context& context, Bytes bytes);
+  void reply(uint32_t id, wire::Status status, Version version = 0, std::string message = {});
+
+  // Once true, the connection must be closed. The reason is in the output.
+  bool broken() const { return broken_; }
+  bool within_request() const { return incoming_.has_value() || frames_.within_frame(); }
+
+ private:
+  // A put whose bytes are still arriving.
+  struct Incoming {
+    Upload upload;
+    bool answered = false;
+    uint64_t missing = 0;
+    size_t extent = 0;
+    uint64_t filled = 0;  // Of that extent.
+    std::string digest;
+  };
+
+  bool dispatch(Context& context, const wire::Frame& frame);
+  template <typename Request>
+  bool handle(Context& context, const wire::Frame& frame);
+  template <typename Body>
+  void answer(uint32_t id, const Body& body);
+  void answer_read(uint32_t id, wire::Status status);
+  bool check_key(uint32_t id, std::string_view key);
+  std::string objection_to(const wire::Write& write) const;
+  std::string objection_to_size(uint64_t size) const;
+  std::optional<Waiter> defer(uint32_t id);
+  void answer_inline(Context& context, uint32_t id, wire::Grant& grant, bool release);
+  void receive_value(Context& context, Bytes& bytes);
+  void submit(Context& context, Upload upload);
+
+  void on(Context& context, uint32_t id, const wire::Ping& request);
+  void on(Context& context, uint32_t id, const wire::MapRequest& request);
+  void on(Context& context, uint32_t id, const wire::Lookup& request);
+  void on(Context& context, uint32_t id, const wire::Release& request);
+  void on(Context& context, uint32_t id, const wire::Renew& request);
+  void on(Context& context, uint32_t id, const wire::Contains& request);
+  void on(Context& context, uint32_t id, const wire::Watch& request);
+  void on(Context& context, uint32_t id, const wire::List& request);
+  void on(Context& context, uint32_t id, wire::Write& write);
+  void on(Context& context, uint32_t id, const wire::Reserve& request);
+  void on(Context& context, uint32_t id, const wire::Cancel& request);
+  void on(Context& context, uint32_t id, const wire::StatsRequest& request);
+  void on(Context& context, uint32_t id, const wire::Admin& request);
+  void on(Context& context, uint32_t id, const wire::Hint& hint);
+
+  Engine& engine_;
+  wire::Role role_;
+  Ports ports_;
+  wire::FrameReader frames_{wire::kMaxRequest};
+  std::optional<Incoming> incoming_;
+  uint64_t drained_ = 0;  // Objects whose last holder released in this feed().
+  bool broken_ = false;
+};
+
+}  // namespace leasehold::cluster

@@ -1,0 +1,117 @@
+// A session's writes. A value goes from the stream into its room with no lock held, and is
+// checksummed as it is copied. Until all of it is there, the key is untouched.
+#include <fmt/core.h>
+
+#include "base/probe.h"
+#include "cluster/session.h"
+
+namespace leasehold::cluster {
+namespace {
+
+using wire::Origin;
+using wire::Status;
+using wire::WriteKind;
+
+}  // namespace
+
+std::string Session::objection_to_size(uint64_t size) const {
+  const uint64_t capacity = engine_.replica.store().capacity();
+  if (size <= std::min(capacity, store::kMaxValue)) return "";
+  return fmt::format("a value of {} is larger than the node, which has {}", format_size(size),
+                     format_size(capacity));
+}
+
+std::string Session::objection_to(const wire::Write& write) const {
+  const bool peer = role_ == wire::Role::kPeer;
+  if (write.kind > (peer ? WriteKind::kCount : WriteKind::kRemove) ||
+      write.origin > (peer ? Origin::kRestore : Origin::kMirror)) {
+    return "there is no such kind of write";
+  }
+  if (write.retention.reads > wire::kMaxReads) return "reads is out of range";
+  if (write.retention.ttl < 0s || write.retention.ttl > wire::kMaxDuration)
+    return "ttl is out of range";
+  // A copy that is too small for a value is just a full one.
+  return peer ? "" : objection_to_size(write.size);
+}
+
+void Session::on(Context& context, uint32_t id, wire::Write& write) {
+  std::optional<Waiter> waiter;
+  if (std::string objection = objection_to(write); !objection.empty()) {
+    reply(id, Status::kInvalid, 0, std::move(objection));
+  } else if (check_key(id, write.key)) {
+    waiter = defer(id);
+  }
+  if (write.origin == Origin::kClient) write.relayed = {};
+  const uint64_t hash = hash_key(write.key);
+  if (write.kind != WriteKind::kPut) {
+    if (waiter)
+      submit(context, {.write = std::move(write), .hash = hash, .waiter = std::move(*waiter)});
+    return;
+  }
+  Incoming& incoming = incoming_.emplace(Incoming{.answered = !waiter, .missing = write.size});
+  if (!waiter) return;
+  context.guard.unlock();
+  incoming.upload.room = engine_.rooms.take(context.evictor, write.id, write.size);
+  incoming.upload.write = std::move(write);
+  incoming.upload.hash = hash;
+  incoming.upload.waiter = std::move(*waiter);
+}
+
+void Session::receive_value(Context& context, Bytes& bytes) {
+  Incoming& incoming = *incoming_;
+  Upload& upload = incoming.upload;
+  while (incoming.missing > 0 && !bytes.empty()) {
+    uint64_t step = std::min<uint64_t>(incoming.missing, bytes.size());
+    if (upload.room) {
+      const Extent extent = upload.room->extents()[incoming.extent];
+      step = std::min(step, extent.length - incoming.filled);
+      upload.chunker.add(bytes.first(step),
+                         engine_.replica.store().base() + extent.offset + incoming.filled);
+      incoming.filled += step;
+      if (incoming.filled == extent.length) {
+        ++incoming.extent;
+        incoming.filled = 0;
+      }
+    }
+    incoming.missing -= step;
+    bytes = bytes.subspan(step);
+  }
+  const size_t step = std::min(bytes.size(), sizeof(uint32_t) - incoming.digest.size());
+  incoming.digest.append(as_text(bytes.first(step)));
+  bytes = bytes.subspan(step);
+  uint32_t digest = 0;
+  if (!wire::decode(incoming.digest, digest)) return;
+
+  if (upload.room && digest != upload.chunker.digest()) {
+    LH_PROBE("session.wrong_digest");
+    upload.waiter.reply(
+        Status::kInvalid, 0,
+        "the value does not match its checksum; did its buffer change during the put?");
+  } else if (!incoming.answered) {
+    submit(context, std::move(upload));
+  }
+  incoming_.reset();
+}
+
+void Session::submit(Context& context, Upload upload) {
+  if (upload.write.origin == Origin::kMirror)
+    return engine_.reads.store_mirror(context, std::move(upload));
+  const Locked at = engine_.replica.lock(context, partition_of(upload.hash));
+  engine_.chain.submit(at, std::move(upload));
+}
+
+void Session::on(Context& context, uint32_t id, const wire::Reserve& request) {
+  std::string objection = objection_to_size(request.size);
+  if (request.wait < 0s || request.wait > wire::kMaxDuration) objection = "wait is out of range";
+  if (!objection.empty()) return reply(id, Status::kInvalid, 0, std::move(objection));
+  context.guard.unlock();
+  if (auto waiter = defer(id)) engine_.rooms.reserve(context.evictor, request, std::move(*waiter));
+}
+
+void Session::on(Context& context, uint32_t id, const wire::Cancel& request) {
+  context.guard.unlock();
+  engine_.rooms.cancel(request.id);
+  reply(id, Status::kOk);
+}
+
+}  // namespace leasehold::cluster

@@ -1,0 +1,296 @@
+#include "node/node.h"
+
+#include <absl/strings/escaping.h>
+#include <fcntl.h>
+#include <sched.h>
+#include <spdlog/spdlog.h>
+
+#include <latch>
+
+#include "base/error.h"
+#include "base/random.h"
+#include "control/agent.h"
+#include "fetch/server.h"
+#include "node/errands.h"
+#include "node/gate.h"
+#include "node/peer_caller.h"
+#include "node/statistics.h"
+#include "segment/segment.h"
+
+namespace leasehold::node {
+namespace {
+
+constexpr unsigned kMaxThreads = 256;
+
+unsigned usable_cores() {
+  cpu_set_t allowed;
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  return CPU_COUNT(&allowed);
+}
+
+Result<> check(const NodeOptions& options) {
+  constexpr Errc kInvalid = Errc::kInvalidArgument;
+  if (options.memory < segment::kMinMemory || options.memory > segment::kMaxMemory) {
+    return fail(kInvalid, "--memory must be from {} to {}", format_size(segment::kMinMemory),
+                format_size(segment::kMaxMemory));
+  }
+  if (options.lease_ttl < 1ms || options.lease_ttl > 24h)
+    return fail(kInvalid, "--lease-ttl must be from 1ms to 24h");
+  if (options.max_clock_skew < lease::kMinSkew || options.max_clock_skew > 1h) {
+    return fail(kInvalid, "--max-clock-skew must be from {} to 1h",
+                format_duration(lease::kMinSkew));
+  }
+  if (store::find_policy(options.eviction) == nullptr) {
+    return fail(kInvalid, "--eviction is keep-unread or lru, not '{}'",
+                printable(options.eviction));
+  }
+  if (options.threads > kMaxThreads || options.fetch_threads > kMaxThreads) {
+    return fail(kInvalid, "--threads and --fetch-threads are at most {}", kMaxThreads);
+  }
+  if (options.stall_timeout <= 0s || options.repair_rate == 0 || options.max_connections == 0) {
+    return fail(kInvalid,
+                "--stall-timeout, --repair-rate and --max-connections must be above zero");
+  }
+  return {};
+}
+
+Result<std::string> advertised(const NodeOptions& options, const wire::Listener& listener) {
+  if (!listener.loopback && options.secret.empty() && !options.allow_unauthenticated) {
+    return fail(Errc::kInvalidArgument,
+                "{} is beyond loopback, so it needs --secret-file, or --allow-unauthenticated to "
+                "let anyone read and write",
+                options.listen);
+  }
+  if (!options.advertise.empty()) {
+    LH_TRY(wire::HostPort::parse(options.advertise));
+    return options.advertise;
+  }
+  if (listener.wildcard && !options.cluster.etcd.empty()) {
+    return fail(Errc::kInvalidArgument, "others cannot connect to {}; give --advertise HOST:PORT",
+                options.listen);
+  }
+  return listener.address.text();
+}
+
+class RunningNode final : public Node {
+ public:
+  explicit RunningNode(NodeOptions options) : options_(std::move(options)) {}
+
+  // Threads stop before anything that they use is destroyed.
+  ~RunningNode() override {
+    gate_.reset();
+    errands_.stop();
+    agent_.reset();
+    if (timers_) timers_->stop();
+    for (Worker& worker : workers_) worker.stop();
+    engine_.reset();
+  }
+
+  Result<> start() {
+    LH_TRY(check(options_));
+    Result<wire::Listener> listener = wire::bind_tcp(options_.listen);
+    LH_TRY(listener);
+    const Result<std::string> address = advertised(options_, *listener);
+    LH_TRY(address);
+    LH_TRY(open_store());
+    LH_TRY(start_engine(*address));
+    return open_gate(std::move(listener->socket));
+  }
+
+  std::string address() const override { return engine_->replica.self().address; }
+  bool ready() const override { return engine_->replica.serving(); }
+
+  Result<> health() const override {
+    if (engine_->replica.foreign()) return foreign_segment();
+    return agent_ ? agent_->health() : Result<>();
+  }
+
+  nlohmann::json stats() const override {
+    nlohmann::json result = engine_statistics(*engine_);
+    std::map<std::string, ClientCounts> clients;
+    for (Worker& worker : workers_) worker.add_counts(clients);
+    result["clients"] = client_statistics(clients);
+    result["connections"] = connections();
+    result["fetched_bytes"] = fetch_->fetched_bytes();
+    result["uptime_seconds"] = std::chrono::duration<double>(boot_time() - started_).count();
+    result["recovered_objects"] = recovered_objects_;
+    result["recovery_seconds"] = std::chrono::duration<double>(recovery_time_).count();
+    if (agent_) result["cluster"] = agent_->status();
+    return result;
+  }
+
+  void block_control_threads(Duration duration) override {
+    const auto blocked = std::make_shared<std::latch>(workers_.size());
+    for (Worker& worker : workers_) {
+      worker.loop().post([blocked, duration] {
+        blocked->count_down();
+        std::this_thread::sleep_for(duration);
+      });
+    }
+    blocked->wait();
+  }
+
+ private:
+  bool alone() const { return options_.cluster.etcd.empty(); }
+
+  Error foreign_segment() const {
+    return fail(Errc::kInvalidArgument,
+                "cannot use the segment {}: it holds the objects of {}; start the node as before, "
+                "or wipe it",
+                options_.segment,
+                store_->state().cluster == 0 ? "a node that ran on its own" : "another cluster");
+  }
+
+  Result<> open_store() {
+    store::Options store_options{{options_.lease_ttl, options_.max_clock_skew},
+                                 store::find_policy(options_.eviction)};
+    if (!options_.eviction_log.empty()) {
+      eviction_log_ =
+          Fd(open(options_.eviction_log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+      if (!eviction_log_)
+        return fail(Errc::kInvalidArgument, "cannot open {}: {}", options_.eviction_log,
+                    errno_text());
+      store_options.before_eviction = [this](std::string_view key, Version version) {
+        const std::string line =
+            fmt::format("{} {}\n", absl::BytesToHexString(std::string(key)), version);
+        if (write(eviction_log_.get(), line.data(), line.size()) < 0)
+          spdlog::error("cannot log an eviction: {}", errno_text());
+      };
+    }
+    auto segment = segment::Segment::open(
+        options_.segment, segment::Geometry::for_memory(options_.memory, options_.max_objects));
+    LH_TRY(segment);
+    segment_ = std::move(*segment);
+    auto store =
+        store::Store::open(*segment_, boot_clock(), std::move(store_options), usable_cores());
+    if (!store.ok()) {
+      return fail(store.error().code, "cannot use the segment {}: it is damaged: {}",
+                  options_.segment, store.error().message);
+    }
+    store_ = std::move(*store);
+    recovered_objects_ = store_->counters()[store::kObjects];
+    recovery_time_ = boot_time() - started_;
+    if (recovered_objects_ > 0 && alone() != (store_->state().cluster == 0))
+      return foreign_segment();
+    spdlog::info("{} ready for objects, with {} recovered", format_size(options_.memory),
+                 recovered_objects_);
+    return {};
+  }
+
+  Result<> start_engine(const std::string& address) {
+    const segment::Header& header = segment_->header();
+    cluster::EngineOptions engine{.self = {.id = header.node_id,
+                                           .incarnation = header.incarnation,
+                                           .boots = header.boots,
+                                           .address = address,
+                                           .memory = options_.memory},
+                                  .token_secret = random_value<lease::TokenSigner::Secret>(),
+                                  .stall_timeout = options_.stall_timeout,
+                                  .repair_rate = options_.repair_rate};
+    if (alone()) engine.lone_origin = std::chrono::system_clock::now().time_since_epoch();
+    engine_ = std::make_unique<cluster::Engine>(*store_, boot_clock(), engine);
+
+    Worker::Options worker{{options_.secret, "node " + address},
+                           options_.stall_timeout,
+                           [this](wire::Type type, std::string json, cluster::Waiter waiter) {
+                             delegate(type, std::move(json), std::move(waiter));
+                           }};
+    const unsigned threads =
+        options_.threads != 0 ? options_.threads : std::clamp(usable_cores() * 3 / 8, 1U, 16U);
+    for (unsigned i = 0; i < threads; ++i) workers_.emplace_back(*engine_, worker);
+    worker.ticks = true;
+    timers_.emplace(*engine_, worker);
+    if (alone()) return {};
+
+    auto agent =
+        control::Agent::start(options_.cluster, engine.self, *engine_,
+                              [caller = std::make_shared<PeerCaller>(worker.credentials)](
+                                  const std::string& peer, std::string_view json,
+                                  Duration timeout) { return caller->call(peer, json, timeout); });
+    LH_TRY(agent);
+    agent_ = std::move(*agent);
+    return {};
+  }
+
+  Result<> open_gate(Fd socket) {
+    Result<Fd> for_clients = segment_->open_read_only();
+    LH_TRY(for_clients);
+    read_only_ = std::move(*for_clients);
+    auto reader = segment::Reader::open(Fd(fcntl(read_only_.get(), F_DUPFD_CLOEXEC, 0)));
+    LH_TRY(reader);
+    fetch_.emplace(*reader, options_.fetch_threads != 0 ? options_.fetch_threads
+                                                        : std::clamp(usable_cores() / 4, 1U, 16U));
+    const Member& self = engine_->replica.self();
+    auto gate =
+        Gate::open(std::move(socket), {options_.secret, self.id, self.incarnation, read_only_.get(),
+                                       options_.max_connections, [this] { return connections(); },
+                                       [this](wire::Channel channel, const wire::Hello& hello) {
+                                         admit(std::move(channel), hello);
+                                       }});
+    LH_TRY(gate);
+    gate_ = std::move(*gate);
+    return {};
+  }
+
+  void admit(wire::Channel channel, const wire::Hello& hello) {
+    if (hello.role == wire::Role::kFetch) return fetch_->serve(channel.take_socket());
+    // Connections come in bursts of one kind, so taking turns spreads each kind evenly.
+    workers_[next_worker_[channel.rings() != nullptr        ? 2
+                          : hello.role == wire::Role::kPeer ? 1
+                                                            : 0]++ %
+             workers_.size()]
+        .serve(std::move(channel), hello);
+  }
+
+  size_t connections() const {
+    size_t total = fetch_->connections();
+    for (Worker& worker : workers_) total += worker.loop().connections();
+    return total;
+  }
+
+  void delegate(wire::Type type, std::string json, cluster::Waiter waiter) {
+    const bool queued = errands_.run([this, type, json = std::move(json), waiter] {
+      if (type == wire::Type::kStats) {
+        return waiter.reply(wire::Status::kOk, 0,
+                            stats().dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+      }
+      if (!agent_) return waiter.reply(wire::Status::kInvalid, 0, "the node is not in a cluster");
+      const Result<std::string> answer = agent_->handle(json);
+      if (answer.ok()) return waiter.reply(wire::Status::kOk, 0, *answer);
+      waiter.reply(answer.error().code == Errc::kInvalidArgument ? wire::Status::kInvalid
+                                                                 : wire::Status::kBusy,
+                   0, answer.error().message);
+    });
+    if (!queued)
+      waiter.reply(wire::Status::kBusy, 0, "the node has too many such requests waiting");
+  }
+
+  NodeOptions options_;
+  Time started_ = boot_time();
+  Duration recovery_time_{};
+  uint64_t recovered_objects_ = 0;
+  Fd eviction_log_;
+  Fd read_only_;
+  std::unique_ptr<segment::Segment> segment_;
+  std::unique_ptr<store::Store> store_;
+  mutable std::deque<Worker> workers_;
+  std::array<size_t, 3> next_worker_{};
+  std::optional<Worker> timers_;
+  std::unique_ptr<cluster::Engine> engine_;
+  std::optional<fetch::Server> fetch_;
+  std::unique_ptr<control::Agent> agent_;
+  Errands errands_;
+  std::unique_ptr<Gate> gate_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> Node::start(const NodeOptions& options) {
+  auto node = std::make_unique<RunningNode>(options);
+  LH_TRY(node->start());
+  return std::unique_ptr<Node>(std::move(node));
+}
+
+Result<> wipe(const std::string& segment) { return segment::Segment::wipe(segment); }
+
+}  // namespace leasehold::node

@@ -1,0 +1,89 @@
+#include "node/statistics.h"
+
+#include <fmt/core.h>
+
+#include <fstream>
+
+namespace leasehold::node {
+namespace {
+
+constexpr size_t kListedClients = 32;
+
+double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+double cpu_seconds() {
+  timespec used{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
+  return seconds(std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec));
+}
+
+uint64_t resident_bytes() {
+  uint64_t mapped = 0;
+  uint64_t resident = 0;
+  std::ifstream("/proc/self/statm") >> mapped >> resident;
+  return resident * sysconf(_SC_PAGESIZE);
+}
+
+nlohmann::json histogram(const cluster::ReleaseTimes& times) {
+  nlohmann::json result{{"sum_seconds", seconds(Duration(times.total_ns.load()))}};
+  for (const Duration bound : cluster::ReleaseTimes::kBounds)
+    result["bounds_seconds"].push_back(seconds(bound));
+  for (const auto& count : times.counts) result["counts"].push_back(count.load());
+  return result;
+}
+
+}  // namespace
+
+nlohmann::json engine_statistics(cluster::Engine& engine) {
+  store::Store& store = engine.replica.store();
+  const Member& self = engine.replica.self();
+  const store::Usage usage = store.usage();
+  nlohmann::json result{
+      {"id", fmt::format("{:016x}", self.id)},
+      {"incarnation", fmt::format("{:016x}", self.incarnation)},
+      {"address", self.address},
+      {"version", LEASEHOLD_VERSION},
+      {"up", true},
+      {"ready", engine.replica.serving()},
+      {"memory_bytes", store.capacity()},
+      {"free_bytes", usage.free},
+      {"evictable_bytes", usage.evictable},
+      {"unread_bytes", usage.unread},
+      {"leased_bytes", usage.leased},
+      {"kept_bytes", usage.kept},
+      {"writing_bytes", usage.writing},
+      {"resident_bytes", resident_bytes()},
+      {"cpu_seconds", cpu_seconds()},
+      {"room_waiters", engine.rooms.waiting()},
+      {"key_waiters", engine.replica.watchers()},
+      {"lease_ttl_seconds", seconds(store.options().timing.ttl)},
+      {"max_clock_skew_seconds", seconds(store.options().timing.skew)},
+      {"puts_refused", engine.puts_refused.load()},
+      {"damaged_releases", engine.reads.damaged_tokens()},
+      {"protocol_errors", engine.protocol_errors.load()},
+      {"release_to_free", histogram(engine.release_times)},
+  };
+  store::Counters counters = store.counters();
+  counters[store::kStaleReleases] += engine.reads.foreign_tokens();
+  for (size_t i = 0; i < counters.size(); ++i)
+    result[std::string(store::kCounterNames[i])] = counters[i];
+  return result;
+}
+
+nlohmann::json client_statistics(const std::map<std::string, ClientCounts>& by_name) {
+  std::vector<std::pair<std::string, ClientCounts>> clients(by_name.begin(), by_name.end());
+  const auto unreleased = [](const auto& client) {
+    return static_cast<int64_t>(client.second.grants - client.second.releases);
+  };
+  std::stable_sort(clients.begin(), clients.end(),
+                   [&](const auto& a, const auto& b) { return unreleased(a) > unreleased(b); });
+  clients.resize(std::min(clients.size(), kListedClients));
+  nlohmann::json result = nlohmann::json::array();
+  for (const auto& [name, counts] : clients) {
+    result.push_back(
+        {{"name", printable(name)}, {"grants", counts.grants}, {"releases", counts.releases}});
+  }
+  return result;
+}
+
+}  // namespace leasehold::node

@@ -1,0 +1,16 @@
+// A node's statistics as JSON. docs/operations.md lists the fields.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "node/worker.h"
+
+namespace leasehold::node {
+
+// The fields that come from the engine and from the process.
+nlohmann::json engine_statistics(cluster::Engine& engine);
+
+// The clients with the most unreleased grants.
+nlohmann::json client_statistics(const std::map<std::string, ClientCounts>& by_name);
+
+}  // namespace leasehold::node
