@@ -15,6 +15,7 @@ option(LEASEHOLD_PYTHON "Build the Python extension" OFF)
 set(LEASEHOLD_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as thread or address,undefined")
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers
+                    $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized> # Abseil trips it.
                     $<$<CXX_COMPILER_ID:Clang>:-Wthread-safety>)
 if(LEASEHOLD_SANITIZE)
   add_compile_options(-fsanitize=${LEASEHOLD_SANITIZE} -fno-sanitize-recover=all -g1)

@@ -1,0 +1,77 @@
+#include "client/call.h"
+
+#include "base/error.h"
+
+namespace leasehold::client {
+namespace {
+
+constexpr Duration kFirstPause = 50us;
+constexpr Duration kLongestPause = 80ms;
+constexpr Duration kPollEvery = 20ms;
+
+}  // namespace
+
+Call::Call(Core& core, Duration wait)
+    : core_(&core),
+      started_(boot_time()),
+      deadline_(started_ + wait + core.options.timeout),
+      polled_at_(started_),
+      random_(core.salt ^ started_.count()) {}
+
+Call Call::in_background(Core& core, Duration limit) {
+  Call call(core);
+  call.deadline_ = call.started_ + limit;
+  call.brief_ = call.background_ = true;
+  return call;
+}
+
+Call Call::briefly(Duration limit) {
+  Call call = in_background(
+      *core_, std::clamp<Duration>(remaining(), std::min<Duration>(limit, 20ms), limit));
+  call.parent_ = this;
+  return call;
+}
+
+uint64_t Call::random() {
+  random_ = random_ * 6364136223846793005 + 1442695040888963407;
+  return random_ >> 32;
+}
+
+void Call::progressed(Time now) {
+  if (!brief_) deadline_ = std::max(deadline_, now + core_->options.timeout);
+  pauses_ = 0;
+}
+
+// A transfer that is still moving may run past the deadline.
+bool Call::out_of_time(Time now, Duration silence) const {
+  return now >= deadline_ && (brief_ || silence >= core_->options.timeout / 2);
+}
+
+bool Call::interrupted(Time now) {
+  if (parent_ != nullptr) return parent_->interrupted(now);
+  if (interrupted_ || background_ || !core_->options.interrupted) return interrupted_;
+  if (std::chrono::abs(now - polled_at_) >= kPollEvery) {
+    polled_at_ = now;
+    interrupted_ = core_->options.interrupted();
+  }
+  return interrupted_;
+}
+
+Result<> Call::pause() {
+  // A long transfer that broke has used its time well, and gets another go.
+  if (pauses_ == 0 && !brief_) deadline_ = std::max(deadline_, moved_at_ + core_->options.timeout);
+  if (interrupted(boot_time())) return Error{Errc::kInterrupted, "interrupted"};
+  const Duration left = remaining();
+  if (left <= 0s) {
+    return fail(Errc::kUnavailable, "gave up after {}: {}", format_duration(core_->options.timeout),
+                why_.empty() ? "no answer" : why_);
+  }
+  const Duration longest = std::min(kFirstPause * (1 << std::min(pauses_, 16)), kLongestPause);
+  if (pauses_++ > 0)
+    std::this_thread::sleep_for(
+        std::min<Duration>(longest / 2 + Duration(random()) % (longest / 2), left));
+  if (longest > 2ms) core_->router.refresh(*this);
+  return {};
+}
+
+}  // namespace leasehold::client

@@ -1,0 +1,48 @@
+// One call of the API: its deadline, its pauses between attempts, and why it would fail.
+#pragma once
+
+#include "client/core.h"
+
+namespace leasehold::client {
+
+class Call {
+ public:
+  explicit Call(Core& core, Duration wait = {});
+  // These never fetch the map, and end on time.
+  static Call in_background(Core& core, Duration limit);
+  Call briefly(Duration limit);
+
+  Core& core() const { return *core_; }
+  bool brief() const { return brief_; }
+  Duration remaining() const { return deadline_ - boot_time(); }
+  Time deadline() const { return deadline_; }
+  Time started() const { return started_; }
+  uint64_t random();
+
+  // Something was finished, so the rest gets the whole timeout again.
+  void progressed(Time now);
+  void bytes_moved(Time now) { moved_at_ = now; }
+  void note(const Error& why) { why_ = why.message; }
+
+  // Whether to stop waiting for a node that has been silent this long.
+  bool out_of_time(Time now, Duration silence) const;
+  bool interrupted(Time now);
+  // Waits a little before the next attempt, and checks the map. Fails once there is to be none.
+  Result<> pause();
+
+ private:
+  Core* core_;
+  Time started_;
+  Time deadline_;
+  Time moved_at_{0};
+  Time polled_at_;
+  uint64_t random_;
+  int pauses_ = 0;
+  bool brief_ = false;
+  bool background_ = false;
+  bool interrupted_ = false;
+  Call* parent_ = nullptr;  // Of a brief call.
+  std::string why_;
+};
+
+}  // namespace leasehold::client

@@ -1,0 +1,73 @@
+#include "client/core.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "base/random.h"
+#include "client/holding.h"
+
+namespace leasehold::client {
+namespace {
+
+std::atomic<uint64_t> forks{0};
+
+uint64_t forks_so_far() {
+  [[maybe_unused]] static const int registered = pthread_atfork(nullptr, nullptr, [] { ++forks; });
+  return forks.load(std::memory_order_relaxed);
+}
+
+std::string name_of(const ClientOptions& options) {
+  if (!options.name.empty()) return options.name.substr(0, 128);
+  std::array<char, 65> host{};
+  gethostname(host.data(), host.size() - 1);
+  return fmt::format("{:.40}:{}@{}", program_invocation_short_name, getpid(), host.data());
+}
+
+}  // namespace
+
+Core::Core(const std::vector<std::string>& seeds, const ClientOptions& client_options)
+    : options(client_options),
+      salt(random_value<uint64_t>()),
+      router(seeds, {options.secret, name_of(options)}, options.transport),
+      forks_(forks_so_far()),
+      write_ids_(random_value<uint64_t>()) {}
+
+bool Core::inherited() const { return forks_ != forks_so_far(); }
+
+// A client's random number plus its request's, mixed so that two clients' runs never overlap.
+uint64_t Core::next_write_id() {
+  const std::array<uint64_t, 2> parts{salt, write_ids_.fetch_add(1, std::memory_order_relaxed)};
+  return std::max<uint64_t>(hash_key(as_text(std::as_bytes(std::span(parts)))), 1);
+}
+
+void Core::release(Endpoint& endpoint, std::span<const wire::Release> releases) {
+  endpoint.release(releases) ? keeper.look_later() : keeper.wake();
+}
+
+void Core::note_verified(Holding& holding, bool verified) {
+  const Lock lock(mutex_);
+  verified ? void(verified_.insert(&holding)) : void(verified_.erase(&holding));
+}
+
+bool Core::was_verified(const wire::TokenBytes& token) {
+  const Lock lock(mutex_);
+  return std::any_of(verified_.begin(), verified_.end(),
+                     [&](const Holding* each) { return each->token() == token; });
+}
+
+PerProcess::PerProcess(std::vector<std::string> seeds, ClientOptions options)
+    : seeds_(std::move(seeds)), options_(std::move(options)) {}
+
+PerProcess::~PerProcess() { delete current_.load(); }
+
+const std::shared_ptr<Core>& PerProcess::core() {
+  std::shared_ptr<Core>* current = current_.load(std::memory_order_acquire);
+  if (current != nullptr && !(*current)->inherited()) return *current;
+  // An inherited core is leaked. Its thread does not exist here, and its locks may be held.
+  auto fresh = std::make_unique<std::shared_ptr<Core>>(new Core(seeds_, options_), [](Core* core) {
+    if (!core->inherited()) delete core;
+  });
+  return current_.compare_exchange_strong(current, fresh.get()) ? *fresh.release() : *current;
+}
+
+}  // namespace leasehold::client

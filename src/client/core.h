@@ -1,0 +1,49 @@
+// A client's state in one process. A forked child makes its own, and never touches its parent's:
+// the sockets, locks and leases in it are the parent's.
+#pragma once
+
+#include "client/keeper.h"
+#include "client/router.h"
+
+namespace leasehold::client {
+
+class Core {
+ public:
+  Core(const std::vector<std::string>& seeds, const ClientOptions& client_options);
+
+  bool inherited() const;
+  uint64_t next_write_id();
+  void release(Endpoint& endpoint, std::span<const wire::Release> releases);
+
+  // Leases of `reads=` objects that have been read in full. Releasing one by its token is a read.
+  void note_verified(Holding& holding, bool verified);
+  bool was_verified(const wire::TokenBytes& token);
+
+  const ClientOptions options;
+  const uint64_t salt;  // Spreads clients over the copies of a hot object.
+  Router router;
+
+ private:
+  uint64_t forks_;
+  std::atomic<uint64_t> write_ids_;
+  Mutex mutex_;
+  absl::flat_hash_set<Holding*> verified_ ABSL_GUARDED_BY(mutex_);
+
+ public:
+  Keeper keeper{*this};  // Last, so that it stops first.
+};
+
+class PerProcess {
+ public:
+  PerProcess(std::vector<std::string> seeds, ClientOptions options);
+  ~PerProcess();
+
+  const std::shared_ptr<Core>& core();
+
+ private:
+  std::vector<std::string> seeds_;
+  ClientOptions options_;
+  std::atomic<std::shared_ptr<Core>*> current_{nullptr};
+};
+
+}  // namespace leasehold::client

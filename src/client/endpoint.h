@@ -1,0 +1,103 @@
+// A client's connections to one node. A thread takes a lane, uses it alone, and gives it back, so
+// there are as many lanes as calls at once, and no reply passes between threads.
+//
+// Invariant: an idle lane has no request in flight, and a release is remembered until a later
+// reply on its lane shows that the node has read it.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "base/checksum.h"
+#include "base/mutex.h"
+#include "leasehold/client.h"
+#include "segment/reader.h"
+#include "wire/channel.h"
+#include "wire/dial.h"
+#include "wire/frame_reader.h"
+
+namespace leasehold::client {
+
+struct Lane {
+  wire::Channel channel;
+  wire::Role role = wire::Role::kControl;
+  uint64_t incarnation = 0;
+  std::shared_ptr<const segment::Reader> segment;  // Null over TCP.
+  wire::OutQueue out;
+  wire::FrameReader frames{wire::kMaxReply};
+  std::vector<wire::Release> unconfirmed;
+  Time used_at{0};
+  // How much of the value that is being sent has been queued.
+  struct Sending {
+    uint64_t bytes = 0;
+    Chunker chunker;
+  } sending;
+
+  void add_releases(std::span<const wire::Release> releases);
+};
+
+class Endpoint {
+ public:
+  // `id` is the node that must answer at that address, or 0 for any.
+  Endpoint(std::string address, NodeId id, const wire::Credentials& credentials,
+           Transport transport)
+      : address_(std::move(address)), id_(id), credentials_(credentials), transport_(transport) {}
+
+  const std::string& address() const { return address_; }
+  // An idle lane, or else a new one.
+  Result<std::unique_ptr<Lane>> take(wire::Role role, Time now, Time deadline);
+  void give_back(std::unique_ptr<Lane> lane, Time now);
+  void discard(std::unique_ptr<Lane> lane);
+
+  // Never blocks. False if some are left for flush() to send.
+  bool release(std::span<const wire::Release> releases);
+  // What the keeper has to do here.
+  struct Chores {
+    bool flush = false;  // Releases are unsent or unconfirmed: send a request.
+    bool later = false;  // Look again in a while.
+  };
+  Chores tidy(Time now, bool closing);
+  void retire();
+
+  // Reads prefer another copy for a while after a failure.
+  void note_failure(Time now) { failed_at_ = now.count(); }
+  bool suspect(Time now) const {
+    return std::chrono::abs(now - Time(failed_at_.load(std::memory_order_relaxed))) < 3s;
+  }
+
+  void note_ticks(uint64_t ticks, Time now);
+  // The latest ticks heard, unless they are too old to make a useful floor.
+  std::optional<uint64_t> ticks(Time now) const;
+  uint64_t incarnation() const { return incarnation_; }
+  NodeId answering_node() const { return answering_node_; }
+
+ private:
+  std::vector<std::unique_ptr<Lane>>& idle(wire::Role role) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return role == wire::Role::kFetch ? idle_fetch_ : idle_control_;
+  }
+  std::unique_ptr<Lane> take_idle(wire::Role role, Time now);
+  Result<std::unique_ptr<Lane>> dial(wire::Role role, Time deadline);
+  Result<std::unique_ptr<Lane>> dial_local(const wire::Welcome& welcome, Time deadline);
+  void queue(std::span<const wire::Release> releases) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  const std::string address_;
+  const NodeId id_;
+  const wire::Credentials& credentials_;
+  const Transport transport_;
+
+  std::atomic<int64_t> failed_at_{INT64_MIN / 2};
+  std::atomic<int> failed_dials_{0};
+  std::atomic<uint64_t> incarnation_{0};
+  std::atomic<NodeId> answering_node_{0};
+  std::atomic<uint64_t> ticks_{0};
+  std::atomic<int64_t> ticks_at_{INT64_MIN / 2};
+
+  Mutex mutex_;
+  std::vector<std::unique_ptr<Lane>> idle_control_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::unique_ptr<Lane>> idle_fetch_ ABSL_GUARDED_BY(mutex_);
+  std::vector<wire::Release> unsent_ ABSL_GUARDED_BY(mutex_);
+  Time unsent_since_ ABSL_GUARDED_BY(mutex_){0};
+  std::weak_ptr<const segment::Reader> segment_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace leasehold::client

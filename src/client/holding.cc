@@ -1,0 +1,141 @@
+#include "client/holding.h"
+
+#include "base/error.h"
+#include "client/round.h"
+
+namespace leasehold::client {
+
+Holding::Holding(Core& core, Endpoint& endpoint, const Lane& lane, wire::Grant granted,
+                 Time asked_at)
+    : core(core),
+      endpoint(endpoint),
+      incarnation(lane.incarnation),
+      segment(lane.segment),
+      inline_value(std::exchange(granted.value, {})),
+      grant(std::move(granted)),
+      token_(grant.token),
+      deadline_((asked_at + grant.ttl).count()) {}
+
+Holding::~Holding() {
+  if (core.inherited()) return;
+  release();
+  if (owner && grant.counted) core.note_verified(*this, false);
+}
+
+wire::TokenBytes Holding::token() const {
+  if (core.inherited()) return grant.token;
+  const Lock lock(mutex_);
+  return token_;
+}
+
+Duration Holding::remaining() const {
+  const Time now = boot_time();
+  return check(now).ok() ? Time(deadline_.load()) - now : Duration(0);
+}
+
+Time Holding::renew_at() const {
+  const Time deadline(deadline_.load());
+  return boot_time() < deadline ? deadline - grant.ttl * 2 / 3 : kNever;
+}
+
+Result<> Holding::check(Time now) const {
+  if (core.inherited())
+    return Error{Errc::kLeaseInvalid, "the lease belongs to the parent process"};
+  const int64_t deadline = deadline_.load();
+  if (deadline == 0) return Error{Errc::kLeaseInvalid, "the lease has been released"};
+  if (now.count() >= deadline) return Error{Errc::kLeaseInvalid, "the lease has expired"};
+  return {};
+}
+
+// The old token is released only once the new one is here, in case the reply is lost.
+Result<> Holding::renew(Call& call) {
+  const Time asked_at = boot_time();
+  LH_TRY(check(asked_at));
+  const Result<std::string> body = ask(call, endpoint, wire::Renew{token()});
+  LH_TRY(body);
+  wire::Release spare;
+  if (!wire::decode(*body, spare.token))
+    return Error{Errc::kUnavailable, "the node sent a malformed token"};
+  {
+    const Lock lock(mutex_);
+    if (!gone_) {
+      std::swap(token_, spare.token);
+      deadline_ = (asked_at + grant.ttl).count();
+    }
+  }
+  if (core.options.release) core.release(endpoint, {&spare, 1});
+  return {};
+}
+
+void Holding::note_read(uint64_t offset, uint64_t size) {
+  if (!grant.counted) return;
+  {
+    const Lock lock(mutex_);
+    if (offset <= verified_to_) verified_to_ = std::max(verified_to_, offset + size);
+    if (verified_to_ < grant.size || std::exchange(whole_read_, true)) return;
+  }
+  if (owner) core.note_verified(*this, true);
+}
+
+void Holding::pin() {
+  const std::lock_guard in_step(pinning_);
+  {
+    const Lock lock(mutex_);
+    if (pins_++ > 0) return;
+  }
+  core.keeper.keep_renewed(*this);
+}
+
+void Holding::unpin() {
+  if (core.inherited()) return;
+  const std::lock_guard in_step(pinning_);
+  std::optional<wire::Release> release;
+  {
+    const Lock lock(mutex_);
+    if (--pins_ > 0) return;
+    release = take_release();
+  }
+  if (release) core.release(endpoint, {&*release, 1});
+  core.keeper.stop_renewing(*this);
+}
+
+std::optional<wire::Release> Holding::take_release() {
+  if (!ended_ || pins_ > 0 || std::exchange(gone_, true)) return std::nullopt;
+  deadline_ = 0;
+  if (grant.released || !core.options.release) return std::nullopt;
+  return wire::Release{token_, whole_read_};
+}
+
+std::optional<wire::Release> Holding::end() {
+  if (core.inherited()) return std::nullopt;
+  const Lock lock(mutex_);
+  ended_ = true;
+  return take_release();
+}
+
+void Holding::release() {
+  if (const std::optional<wire::Release> release = end()) core.release(endpoint, {&*release, 1});
+}
+
+void Holding::abandon() {
+  if (core.inherited()) return;
+  const Lock lock(mutex_);
+  ended_ = gone_ = true;
+  deadline_ = 0;
+}
+
+void release_all(Core& core, std::span<Holding* const> holdings) {
+  absl::InlinedVector<std::pair<Endpoint*, absl::InlinedVector<wire::Release, 1>>, 1> by_node;
+  for (Holding* holding : holdings) {
+    if (&holding->core != &core) holding->release();
+    const std::optional<wire::Release> release = holding->end();
+    if (!release) continue;
+    auto* node = std::find_if(by_node.begin(), by_node.end(),
+                              [&](const auto& each) { return each.first == &holding->endpoint; });
+    if (node == by_node.end()) (node = &by_node.emplace_back())->first = &holding->endpoint;
+    node->second.push_back(*release);
+  }
+  for (const auto& [endpoint, releases] : by_node) core.release(*endpoint, releases);
+}
+
+}  // namespace leasehold::client

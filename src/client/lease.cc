@@ -1,0 +1,169 @@
+// Leases and views as the program holds them.
+#include "base/error.h"
+#include "client/read.h"
+
+namespace leasehold {
+
+struct client::ViewState {
+  explicit ViewState(std::shared_ptr<Holding> held) : holding(std::move(held)), pin(*holding) {}
+
+  std::shared_ptr<Holding> holding;  // It keeps the segment mapped.
+  Pin pin;
+  Mapping mapping;  // Its extents side by side, or else a private copy.
+  MutableBytes bytes;
+  bool zero_copy = false;
+};
+
+namespace {
+
+using client::Holding;
+
+Result<uint64_t> read_one(client::RangeRead read) {
+  LH_TRY(read.holding->check(Time(0)));
+  client::Call call(read.holding->core);
+  client::read_all(call, {&read, 1});
+  LH_TRY(read.result);
+  return read.buffer.size();
+}
+
+void map_in_place(client::ViewState& view) {
+  const Holding& holding = *view.holding;
+  const auto& extents = holding.grant.extents;
+  if (!holding.segment || extents.empty()) return;
+  const std::byte* start = holding.segment->base() + extents[0].offset;
+  if (extents.size() > 1) {
+    view.mapping = holding.segment->join(extents);
+    if (!view.mapping) return;
+    start = view.mapping.get() + extents[0].offset % kPageSize;
+  }
+  view.bytes = {const_cast<std::byte*>(start), holding.grant.size};
+  view.zero_copy = true;
+}
+
+}  // namespace
+
+Bytes View::bytes() const { return state_->bytes; }
+
+bool View::zero_copy() const { return state_->zero_copy; }
+
+Result<> View::check() const {
+  if (!state_->zero_copy) return {};
+  // A read of no bytes checks all but the checksums, which held when the view was made.
+  LH_TRY(read_one({state_->holding.get()}));
+  return {};
+}
+
+Lease& Lease::operator=(Lease&& other) noexcept {
+  if (this != &other) release();
+  holding_ = std::move(other.holding_);
+  return *this;
+}
+
+Lease::~Lease() { release(); }
+
+std::string Lease::token() const {
+  const wire::TokenBytes token = holding_->token();
+  return {token.begin(), token.end()};
+}
+
+std::string Lease::node() const { return holding_->endpoint.address(); }
+std::span<const Extent> Lease::address() const { return holding_->grant.extents; }
+uint64_t Lease::size() const { return holding_->grant.size; }
+Version Lease::version() const { return holding_->grant.version; }
+Duration Lease::remaining() const { return holding_->remaining(); }
+
+Result<uint64_t> Lease::read_into(MutableBytes buffer, uint64_t offset) const {
+  return read_one({holding_.get(), buffer, offset});
+}
+
+Result<std::string> Lease::read() const {
+  std::string value(size(), '\0');
+  LH_TRY(read_into(std::as_writable_bytes(std::span(value))));
+  return value;
+}
+
+Result<View> Lease::view() const {
+  LH_TRY(holding_->check(boot_time()));
+  auto view = std::make_shared<client::ViewState>(holding_);
+  map_in_place(*view);
+  if (!view->zero_copy && size() > 0) {
+    view->mapping = map_memory(size(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
+    if (!view->mapping)
+      return fail(Errc::kUnavailable, "no memory for a copy of {}", format_size(size()));
+    madvise(view->mapping.get(), size(), MADV_HUGEPAGE);
+    view->bytes = {view->mapping.get(), size()};
+  }
+  LH_TRY(read_one({.holding = holding_.get(), .buffer = view->bytes, .in_place = view->zero_copy}));
+  return View(std::move(view));
+}
+
+Result<> Lease::renew() {
+  LH_TRY(holding_->check(boot_time()));
+  client::Call call(holding_->core);
+  for (;;) {
+    Result<> renewed = holding_->renew(call);
+    if (renewed.ok() || renewed.error().code != Errc::kUnavailable) return renewed;
+    if (holding_->segment && !holding_->segment->alive(holding_->incarnation)) {
+      return Error{Errc::kLeaseInvalid, "the lease's node has stopped or restarted"};
+    }
+    LH_TRY(call.pause());
+  }
+}
+
+void Lease::release() {
+  if (holding_) holding_->release();
+}
+
+void Lease::abandon() { holding_->abandon(); }
+
+std::vector<Result<uint64_t>> Client::read_many(std::span<const ReadItem> items) const {
+  std::vector<client::RangeRead> reads;
+  reads.reserve(items.size());
+  for (const ReadItem& item : items) {
+    Holding* holding = item.lease != nullptr ? item.lease->holding_.get() : nullptr;
+    reads.push_back({holding, item.buffer, item.offset});
+    if (holding == nullptr)
+      reads.back().result = Error{Errc::kInvalidArgument, "there is no lease to read"};
+  }
+  client::Call call(*cores_->core());
+  client::read_all(call, reads);
+  std::vector<Result<uint64_t>> results;
+  results.reserve(reads.size());
+  for (const client::RangeRead& read : reads) {
+    results.push_back(read.result.ok() ? Result(read.buffer.size())
+                                       : Result<uint64_t>(read.result.error()));
+  }
+  return results;
+}
+
+void Client::release_many(std::span<Lease> leases) const {
+  std::vector<Holding*> holdings;
+  holdings.reserve(leases.size());
+  for (const Lease& lease : leases) {
+    if (lease.holding_) holdings.push_back(lease.holding_.get());
+  }
+  client::release_all(*cores_->core(), holdings);
+}
+
+// A token begins with the incarnation that made it, which is how it finds its node.
+void Client::release(std::string_view token) const {
+  client::Core& core = *cores_->core();
+  wire::Release release;
+  uint64_t incarnation = 0;
+  if (!wire::decode(token, release.token)) return;
+  wire::Decoder{token}(incarnation);
+  release.verified = core.was_verified(release.token);
+  client::Call call(core);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const Result<std::shared_ptr<const client::Routes>> routes = core.router.routes(call);
+    if (!routes.ok()) return;
+    const PartitionMap& map = (*routes)->map;
+    for (size_t i = 0; i < map.members.size(); ++i) {
+      if (map.cluster != 0 && map.members[i].incarnation != incarnation) continue;
+      return core.release(*(*routes)->endpoints[i], {&release, 1});
+    }
+    core.router.refresh(call);
+  }
+}
+
+}  // namespace leasehold

@@ -1,0 +1,201 @@
+#include "client/lookup.h"
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "client/mirror.h"
+
+namespace leasehold::client {
+namespace {
+
+using wire::Status;
+
+constexpr Duration kPatience = 1s;
+constexpr Duration kWatchSlice = 1s;
+// Up to these sizes, a value inside the grant beats a second round trip.
+constexpr uint32_t kInlineAlone = wire::kMaxInline;
+constexpr uint32_t kInlineInBatch = 4 * kKiB;
+
+class Lookups final : public Conversation {
+ public:
+  Lookups(Call& call, Keys keys, std::span<Found> items, Want want)
+      : call_(call), keys_(keys), items_(items), want_(want) {}
+
+  // Gives whether any item is left, and sets `stuck` unless all of those have a new copy to ask.
+  bool attempt(const Routes& routes, bool& stuck) {
+    Round round(call_, *this);
+    asked_at_ = boot_time();
+    stuck_ = false;
+    for (size_t i = 0; i < items_.size(); ++i) {
+      if (!items_[i].done) route(routes, i, round);
+    }
+    round.run();
+    stuck = stuck_;
+    return std::any_of(items_.begin(), items_.end(), [](const Found& item) { return !item.done; });
+  }
+
+ private:
+  void route(const Routes& routes, size_t i, Round& round) {
+    Found& item = items_[i];
+    const leasehold::Partition& partition = routes.map.partitions[partition_of(item.hash)];
+    if (std::exchange(item.term, partition.term) != partition.term) item.lacking = 0;
+    const size_t copies = std::min<size_t>(partition.chain.size(), 32);
+    const size_t first = (call_.core().salt ^ item.hash >> 12) % 720 + item.turn;
+    int best = 0;
+    int candidates = 0;
+    needed_.resize(items_.size());
+    needed_[i] = 0;
+    for (size_t step = 0; step < copies; ++step) {
+      const size_t place = (first + step) % copies;
+      const Copy& copy = partition.chain[place];
+      if (copy.state != CopyState::kInSync) continue;
+      needed_[i] |= 1U << place;
+      if ((item.lacking >> place & 1) != 0 || !routes.map.members[copy.member].up) continue;
+      ++candidates;
+      const int merit = routes.endpoints[copy.member]->suspect(asked_at_)    ? 1
+                        : routes.on_this_host[copy.member] && item.turn == 0 ? 3
+                                                                             : 2;
+      if (merit > best) item.asked = place;
+      best = std::max(best, merit);
+    }
+    if (candidates == 0) {
+      stuck_ = true;
+      item.lacking = 0;
+      return call_.note({Errc::kUnavailable, "a copy that may hold the key is down"});
+    }
+    round.add(*routes.endpoints[partition.chain[item.asked].member], i,
+              candidates > 1 ? kPatience : kNever);
+  }
+
+  bool emit(size_t i, uint32_t id, Lane& lane) override {
+    const std::string_view key = keys_[items_[i].index];
+    if (want_ == Want::kPresence) {
+      wire::append_request(lane.out.text(), id, wire::Contains{key});
+    } else {
+      const uint32_t limit = want_ != Want::kValue || lane.segment ? 0
+                             : items_.size() == 1                  ? kInlineAlone
+                                                                   : kInlineInBatch;
+      wire::append_request(lane.out.text(), id,
+                           wire::Lookup{key, limit, call_.core().options.release});
+    }
+    return true;
+  }
+
+  void on_reply(size_t i, const Reply& reply) override {
+    Found& item = items_[i];
+    if (reply.status == Status::kAbsent) {
+      item.lacking |= 1U << item.asked;
+      item.done = (needed_[i] & ~item.lacking) == 0;
+    } else if (reply.status != Status::kOk) {
+      const Error error = reply.error();
+      call_.note(error);
+      on_failure(i, error, true);
+    } else if (want_ != Want::kPresence && !(item.holding = hold(call_, reply, asked_at_))) {
+      on_failure(i, {Errc::kUnavailable, "the node sent a malformed grant"}, true);
+    } else {
+      item.done = item.present = true;
+      if (item.holding && worth_mirroring(*item.holding)) item.holding->key = keys_[item.index];
+    }
+  }
+
+  void on_failure(size_t i, const Error& error, bool /*sent*/) override {
+    Found& item = items_[i];
+    item.turn = item.turn % 120 + 1;
+    if (error.code == Errc::kUnavailable) {
+      stuck_ = true;
+    } else {
+      item.done = true;
+      item.error = error;
+    }
+  }
+
+  Call& call_;
+  Keys keys_;
+  std::span<Found> items_;
+  Want want_;
+  absl::InlinedVector<uint32_t, 4> needed_;  // For each item, a bit for each in-sync copy.
+  Time asked_at_{0};
+  bool stuck_ = false;
+};
+
+}  // namespace
+
+Result<> check_key(std::string_view key) {
+  if (!key.empty() && key.size() <= kMaxKeySize) return {};
+  return fail(Errc::kInvalidArgument, "a key has 1 to {} bytes, not {}", kMaxKeySize, key.size());
+}
+
+Result<> check_wait(Duration wait) {
+  if (wait >= 0s && wait <= wire::kMaxDuration) return {};
+  return Error{Errc::kInvalidArgument, "wait must be from 0 to 50 years"};
+}
+
+std::shared_ptr<Holding> hold(Call& call, const Reply& reply, Time asked_at) {
+  wire::Grant grant;
+  if (!wire::decode(reply.body, grant)) return nullptr;
+  uint64_t covered = 0;
+  for (const Extent& extent : grant.extents)
+    covered += std::min(extent.length, segment::kMaxMemory);
+  if (covered != grant.size || grant.checksums.size() != chunk_count(grant.size) ||
+      grant.ttl <= 0s || grant.ttl > wire::kMaxDuration ||
+      !(grant.value.empty() || (grant.value.size() == grant.size && grant.size <= kChunkSize))) {
+    return nullptr;
+  }
+  return std::make_shared<Holding>(call.core(), reply.endpoint, reply.lane, std::move(grant),
+                                   asked_at);
+}
+
+void look_up(Call& call, Keys keys, std::span<Found> items, Want want) {
+  bool any = false;
+  for (Found& item : items) {
+    item = {.index = item.index, .hash = hash_key(keys[item.index]), .turn = item.turn};
+    if (const Result<> valid = check_key(keys[item.index]); !valid.ok()) item.error = valid.error();
+    item.done = item.error.has_value();
+    any |= !item.done;
+  }
+  Lookups lookups(call, keys, items, want);
+  Result<> going;
+  while (any && going.ok()) {
+    const Result<std::shared_ptr<const Routes>> routes = call.core().router.routes(call);
+    bool stuck = false;
+    if (routes.ok() && !lookups.attempt(**routes, stuck)) return;
+    going = !routes.ok() ? Result<>(routes.error()) : stuck ? call.pause() : Result<>();
+  }
+  for (Found& item : items) {
+    if (!item.done) item.error = going.error();
+  }
+}
+
+Result<> watch(Call& call, Keys keys, std::span<const Found> items, Time until) {
+  struct Watches final : Conversation {
+    bool emit(size_t index, uint32_t id, Lane& lane) override {
+      wire::append_request(lane.out.text(), id, wire::Watch{keys[index], wait});
+      return true;
+    }
+    void on_reply(size_t /*index*/, const Reply& reply) override {
+      failed |= reply.status != Status::kOk && reply.status != Status::kAbsent;
+    }
+    void on_failure(size_t /*index*/, const Error& /*error*/, bool /*sent*/) override {
+      failed = true;
+    }
+
+    Keys keys;
+    Duration wait{};
+    bool failed = false;
+  } watches;
+  watches.keys = keys;
+  watches.wait = std::clamp<Duration>(until - boot_time(), 0s, kWatchSlice);
+  const Result<std::shared_ptr<const Routes>> routes = call.core().router.routes(call);
+  LH_TRY(routes);
+  Round round(call, watches);
+  for (const Found& item : items) {
+    // The head is the last to publish, so once it has the key, every copy does.
+    const std::vector<Copy>& chain = (*routes)->map.partitions[partition_of(item.hash)].chain;
+    watches.failed |= chain.empty();
+    if (!chain.empty())
+      round.add(*(*routes)->endpoints[chain[0].member], item.index, watches.wait + kPatience);
+  }
+  round.run();
+  return watches.failed ? call.pause() : Result<>();
+}
+
+}  // namespace leasehold::client

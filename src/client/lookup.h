@@ -1,0 +1,43 @@
+// Finds keys. Any in-sync copy may answer, but each evicts on its own, so a key is a miss only when
+// every one of them lacks it.
+#pragma once
+
+#include "client/holding.h"
+#include "client/round.h"
+
+namespace leasehold::client {
+
+struct Found {
+  size_t index = 0;  // Into the caller's keys.
+  std::optional<Error> error;
+  bool present = false;
+  std::shared_ptr<Holding> holding;
+
+  uint64_t hash = 0;
+  Term term = 0;
+  uint32_t lacking = 0;  // A bit for each copy that has said so, in that term.
+  uint8_t asked = 0;
+  uint8_t turn = 0;  // Raise it to start with another copy.
+  bool done = false;
+};
+using FoundList = absl::InlinedVector<Found, 1>;
+
+enum class Want : uint8_t {
+  kPresence,
+  kLease,
+  kValue,  // A lease that will be read once, at once.
+};
+
+Result<> check_key(std::string_view key);
+Result<> check_wait(Duration wait);
+
+// Settles each item as present, missing or failed.
+void look_up(Call& call, Keys keys, std::span<Found> items, Want want);
+
+// Returns when the keys may have appeared, after a while, or at `until`.
+Result<> watch(Call& call, Keys keys, std::span<const Found> items, Time until);
+
+// Null if the node's grant makes no sense.
+std::shared_ptr<Holding> hold(Call& call, const Reply& reply, Time asked_at);
+
+}  // namespace leasehold::client

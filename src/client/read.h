@@ -1,0 +1,20 @@
+// The one read path. Every get, read and view goes through read_all(), and the check is inside it.
+#pragma once
+
+#include "client/holding.h"
+
+namespace leasehold::client {
+
+struct RangeRead {
+  Holding* holding = nullptr;
+  MutableBytes buffer;  // Cut short where the object ends.
+  uint64_t offset = 0;
+  Result<> result;
+  bool in_place = false;  // The buffer is a mapping of the object, and is only checked.
+};
+
+// A read succeeds only if the node's incarnation, the stamp, the checksums and the reader's own
+// deadline all held after the copy. It never takes a new lease on the object.
+void read_all(Call& call, std::span<RangeRead> reads);
+
+}  // namespace leasehold::client

@@ -1,0 +1,79 @@
+// One attempt at a batch: each item's request goes to its node, pipelined, and each item gets
+// exactly one reply or one failure.
+#pragma once
+
+#include "client/flow.h"
+
+namespace leasehold::client {
+
+// Batches are cut to this size, which is within what a node lets one connection have waiting.
+inline constexpr size_t kWindow = 1024;
+
+struct Reply {
+  Endpoint& endpoint;
+  const Lane& lane;
+  wire::Status status;
+  std::string_view body;
+  Time now;
+
+  Error error() const;
+};
+
+class Conversation {
+ public:
+  virtual ~Conversation() = default;
+  // Queues the item's request under `id`, or some of it. False means call again for the rest.
+  virtual bool emit(size_t item, uint32_t id, Lane& lane) = 0;
+  virtual void on_reply(size_t item, const Reply& reply) = 0;
+  // `sent` is false only if the node cannot have seen the request.
+  virtual void on_failure(size_t item, const Error& error, bool sent) = 0;
+};
+
+class Round {
+ public:
+  Round(Call& call, Conversation& conversation) : call_(call), conversation_(conversation) {}
+
+  void add(Endpoint& endpoint, size_t item, Duration patience = kNever);
+  void run();
+
+ private:
+  class Exchange final : public Flow {
+   public:
+    Exchange(Round& round, Endpoint& endpoint) : Flow(endpoint), round_(&round) {}
+    std::optional<bool> advance(Time now) override;
+    // A put may be refused before all of its value has been sent.
+    bool finished() const override {
+      return answered_ == items.size() && emitted_ == answered_ && lane->out.empty();
+    }
+    void report_failure();
+
+    struct Item {
+      size_t number;
+      bool answered = false;
+    };
+    absl::InlinedVector<Item, 2> items;
+
+   private:
+    std::optional<bool> receive(Time now);
+
+    Round* round_;
+    size_t emitted_ = 0;
+    size_t answered_ = 0;
+  };
+
+  Call& call_;
+  Conversation& conversation_;
+  absl::InlinedVector<Exchange, 1> exchanges_;
+};
+
+// Sends one frame, whose id is 1, and gives the body of its kOk reply.
+Result<std::string> ask_frame(Call& call, Endpoint& endpoint, std::string_view frame);
+
+template <typename Request>
+Result<std::string> ask(Call& call, Endpoint& endpoint, const Request& request) {
+  std::string frame;
+  wire::append_request(frame, 1, request);
+  return ask_frame(call, endpoint, frame);
+}
+
+}  // namespace leasehold::client

@@ -1,0 +1,56 @@
+// The client's copy of the partition map, and an endpoint for each member. A stale map costs a
+// retry, never a wrong answer: each node checks its own part.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "client/endpoint.h"
+
+namespace leasehold::client {
+
+class Call;
+
+struct Routes {
+  PartitionMap map;
+  std::vector<Endpoint*> endpoints;  // One for each member.
+  std::vector<bool> on_this_host;
+
+  // Whether the map lists that process as up.
+  bool lists(const Endpoint& endpoint, uint64_t incarnation) const;
+};
+
+class Router {
+ public:
+  Router(const std::vector<std::string>& seeds, wire::Credentials credentials, Transport transport);
+
+  // Null before the first map has been fetched.
+  std::shared_ptr<const Routes> current() const;
+  // The current routes, fetched first if there are none or a node has shown a newer epoch.
+  Result<std::shared_ptr<const Routes>> routes(Call& call);
+  // Asks some node other than `avoid` whether the map has changed.
+  void refresh(Call& call, const Endpoint* avoid = nullptr);
+  void note_epoch(Endpoint& from, uint32_t epoch);
+
+  std::vector<Endpoint*> endpoints() const;
+
+ private:
+  Result<> fetch_first(Call& call);
+  Result<> check_only_lone_node(Call& call, const Endpoint& found);
+  Result<> fetch(Call& call, Endpoint& from, bool seed);
+  void install(PartitionMap map, Endpoint& from);
+  Endpoint& endpoint(const std::string& address, NodeId id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  const wire::Credentials credentials_;
+  const Transport transport_;
+  std::vector<Endpoint*> seeds_;
+  std::atomic<uint32_t> epoch_{0};
+  std::atomic<Endpoint*> has_newer_{nullptr};
+  std::atomic<bool> fetching_{false};
+  std::atomic<int64_t> refreshed_at_{0};
+  mutable Mutex mutex_;
+  std::shared_ptr<const Routes> routes_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::pair<std::string, NodeId>, Endpoint> endpoints_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace leasehold::client

@@ -1,0 +1,255 @@
+#include "client/write.h"
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "client/lookup.h"
+
+namespace leasehold::client {
+namespace {
+
+using wire::Status;
+
+// From this size on, room is reserved first, so that a refusal comes before the bytes are sent.
+constexpr uint64_t kReserveFirst = 4 * kMiB;
+// A slice is checksummed and then sent, while it is still in the cache.
+constexpr uint64_t kSlice = 256 * kKiB;
+
+uint64_t size_of(const PutItem& item) { return item.header.size() + item.data.size(); }
+
+Result<> check_item(const PutItem& item) {
+  LH_TRY(check_key(item.key));
+  LH_TRY(check_wait(item.options.wait));
+  const Retention& retention = item.options.retention;
+  if (retention.ttl < 0s || retention.ttl > wire::kMaxDuration)
+    return Error{Errc::kInvalidArgument, "ttl must be from 0 to 50 years"};
+  if (retention.reads > wire::kMaxReads)
+    return fail(Errc::kInvalidArgument, "reads is at most {}", wire::kMaxReads);
+  return {};
+}
+
+struct State {
+  uint64_t id = 0;
+  PartitionId partition = 0;
+  Term term = 0;
+  Version floor = 0;
+  Version least_floor = 0;  // That a node has asked for, in this term.
+  Version first_floor = 0;
+  bool needs_room = false;
+  bool done = false;
+};
+
+class Writes final : public Conversation {
+ public:
+  Writes(Call& call, wire::WriteKind kind, std::span<const PutItem> items,
+         std::span<Maybe<Version>> results, Time started)
+      : call_(call),
+        kind_(kind),
+        items_(items),
+        results_(results),
+        started_(started),
+        states_(items.size()),
+        left_(items.size()) {}
+
+  void run() {
+    for (size_t i = 0; i < items_.size(); ++i) {
+      states_[i] = {.id = call_.core().next_write_id(),
+                    .partition = partition_of(hash_key(items_[i].key)),
+                    .needs_room = size_of(items_[i]) >= kReserveFirst};
+      if (const Result<> valid = check_item(items_[i]); !valid.ok()) settle(i, valid.error());
+    }
+    Result<> going;
+    while (left_ > 0 && going.ok()) {
+      const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);
+      stuck_ = false;
+      if (routes.ok()) attempt(**routes);
+      going = !routes.ok()          ? Result<>(routes.error())
+              : stuck_ && left_ > 0 ? call_.pause()
+                                    : Result<>();
+    }
+    for (size_t i = 0; i < items_.size() && left_ > 0; ++i) {
+      if (!states_[i].done) settle(i, going.error());
+    }
+  }
+
+ private:
+  void settle(size_t i, Maybe<Version> result) {
+    results_[i] = std::move(result);
+    states_[i].done = true;
+    --left_;
+  }
+
+  // Items go out in order, so that the last of two for one key wins.
+  void attempt(const Routes& routes) {
+    Round round(call_, *this);
+    unreachable_.clear();
+    for (size_t i = 0; i < items_.size(); ++i) {
+      if (states_[i].done) continue;
+      if (!states_[i].needs_room) {
+        route(routes, i, round);
+        continue;
+      }
+      round.run();
+      absl::InlinedVector<Endpoint*, 4> reserved;
+      if (reserve(routes, i, reserved)) route(routes, i, round);
+      round.run();
+      if (states_[i].done && results_[i].ok() && *results_[i]) continue;
+      for (Endpoint* node : reserved) {
+        Call brief = call_.briefly(500ms);
+        (void)ask(brief, *node, wire::Cancel{states_[i].id});
+      }
+    }
+    round.run();
+  }
+
+  // Reserves on every copy, in one order for all clients, so that two puts cannot block each other.
+  bool reserve(const Routes& routes, size_t i, absl::InlinedVector<Endpoint*, 4>& reserved) {
+    if (states_[i].first_floor != 0) return true;  // It may be stored already.
+    absl::InlinedVector<uint16_t, 4> members;
+    for (const Copy& copy : routes.map.partitions[states_[i].partition].chain)
+      members.push_back(copy.member);
+    std::sort(members.begin(), members.end());
+    for (const uint16_t member : members) {
+      const Duration wait = std::max<Duration>(started_ + items_[i].options.wait - boot_time(), 0s);
+      const Result<std::string> answer =
+          routes.map.members[member].up
+              ? ask(call_, *routes.endpoints[member],
+                    wire::Reserve{states_[i].id, size_of(items_[i]), wait})
+              : Error{Errc::kUnavailable, "a copy of the key's partition is down"};
+      if (!answer.ok()) {
+        on_failure(i, answer.error(), false);
+        return false;
+      }
+      reserved.push_back(routes.endpoints[member]);
+    }
+    return true;
+  }
+
+  void route(const Routes& routes, size_t i, Round& round) {
+    State& state = states_[i];
+    const leasehold::Partition& partition = routes.map.partitions[state.partition];
+    if (partition.chain.empty() || !routes.map.members[partition.chain[0].member].up) {
+      return on_failure(i, {Errc::kUnavailable, "the node that heads the key's partition is down"},
+                        false);
+    }
+    Endpoint& head = *routes.endpoints[partition.chain[0].member];
+    if (std::exchange(state.term, partition.term) != partition.term) state.least_floor = 0;
+    const Result<uint64_t> ticks = ticks_of(head);
+    if (!ticks.ok()) return on_failure(i, ticks.error(), false);
+    state.floor = std::max(first_version(state.term) + *ticks, state.least_floor);
+    round.add(head, i);
+  }
+
+  Result<uint64_t> ticks_of(Endpoint& head) {
+    if (const std::optional<uint64_t> known = head.ticks(boot_time())) return *known;
+    for (const auto& [endpoint, error] : unreachable_) {
+      if (endpoint == &head) return error;
+    }
+    const Result<std::string> body = ask(call_, head, wire::Ping{});
+    wire::Outcome outcome;
+    if (body.ok() && wire::decode(*body, outcome)) {
+      head.note_ticks(outcome.ticks, boot_time());
+      return outcome.ticks;
+    }
+    return unreachable_
+        .emplace_back(&head, body.ok()
+                                 ? Error{Errc::kUnavailable, "the node sent a malformed reply"}
+                                 : body.error())
+        .second;
+  }
+
+  bool emit(size_t i, uint32_t id, Lane& lane) override {
+    const PutItem& item = items_[i];
+    Lane::Sending& sending = lane.sending;
+    if (sending.bytes == 0) {
+      const State& state = states_[i];
+      thread_local wire::Write write;
+      write.kind = kind_;
+      write.term = state.term;
+      write.id = state.id;
+      write.floor = state.floor;
+      write.first_floor = state.first_floor;
+      write.key = item.key;
+      write.size = size_of(item);
+      write.retention = item.options.retention;
+      write.if_absent = item.options.if_absent;
+      wire::append_request(lane.out.text(), id, write);
+      if (kind_ != wire::WriteKind::kPut) return true;
+    }
+    const Bytes rest = sending.bytes < item.header.size()
+                           ? item.header.subspan(sending.bytes)
+                           : item.data.subspan(sending.bytes - item.header.size());
+    const Bytes slice = rest.first(std::min(rest.size(), kSlice));
+    sending.chunker.add(slice);
+    lane.out.borrow(slice);
+    sending.bytes += slice.size();
+    if (sending.bytes < size_of(item)) return false;
+    wire::Encoder{lane.out.text()}(sending.chunker.digest());
+    sending = {};
+    return true;
+  }
+
+  void on_reply(size_t i, const Reply& reply) override {
+    State& state = states_[i];
+    wire::Outcome outcome;
+    if (!wire::decode(reply.body, outcome)) return on_failure(i, reply.error(), true);
+    reply.endpoint.note_ticks(outcome.ticks, reply.now);
+    switch (reply.status) {
+      case Status::kOk:
+      case Status::kAbsent:
+      case Status::kExists:
+        call_.progressed(reply.now);
+        return settle(i,
+                      reply.status == Status::kOk ? std::optional(outcome.version) : std::nullopt);
+      case Status::kFull:
+      case Status::kCopyFull:
+        state.first_floor = 0;  // The head has checked that no earlier attempt took effect.
+        if (reply.now >= started_ + items_[i].options.wait) return settle(i, reply.error());
+        stuck_ |= std::exchange(state.needs_room, true);
+        return;
+      case Status::kStale:
+        stuck_ |= std::exchange(state.least_floor, outcome.version) != 0;
+        return;
+      case Status::kTooOld:
+        return settle(i, reply.error());
+      default:
+        on_failure(i, reply.error(), reply.status == Status::kUnsure);
+    }
+  }
+
+  void on_failure(size_t i, const Error& error, bool sent) override {
+    if (error.code != Errc::kUnavailable) return settle(i, error);
+    call_.note(error);
+    stuck_ = true;
+    if (sent && states_[i].first_floor == 0) states_[i].first_floor = states_[i].floor;
+  }
+
+  Call& call_;
+  wire::WriteKind kind_;
+  std::span<const PutItem> items_;
+  std::span<Maybe<Version>> results_;
+  Time started_;
+  absl::InlinedVector<State, 1> states_;
+  std::vector<std::pair<Endpoint*, Error>> unreachable_;
+  size_t left_;
+  bool stuck_ = false;
+};
+
+}  // namespace
+
+std::vector<Maybe<Version>> write_all(Core& core, wire::WriteKind kind,
+                                      std::span<const PutItem> items) {
+  std::vector<Maybe<Version>> results(items.size());
+  Duration wait{0};
+  for (const PutItem& item : items)
+    wait = std::clamp<Duration>(item.options.wait, wait, wire::kMaxDuration);
+  Call call(core, wait);
+  for (size_t first = 0; first < items.size(); first += kWindow) {
+    const size_t count = std::min(kWindow, items.size() - first);
+    Writes(call, kind, items.subspan(first, count), std::span(results).subspan(first, count),
+           call.started())
+        .run();
+  }
+  return results;
+}
+
+}  // namespace leasehold::client

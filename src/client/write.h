@@ -1,0 +1,14 @@
+// Puts and removes. A write keeps its identity through its retries, and tells the node how long ago
+// it may first have happened, so that it takes effect once or the caller hears that no one can
+// tell.
+#pragma once
+
+#include "client/call.h"
+
+namespace leasehold::client {
+
+// A put gives nothing if `if_absent` found the key, and a remove if it did not.
+std::vector<Maybe<Version>> write_all(Core& core, wire::WriteKind kind,
+                                      std::span<const PutItem> items);
+
+}  // namespace leasehold::client
