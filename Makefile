@@ -59,11 +59,7 @@ test-python: test-setup ## Run the tests of the Python package, the command line
 asan: sanitizers := address,undefined
 tsan: sanitizers := thread
 asan tsan: test-packages ## Run the C++ tests under the sanitizers
-	@test -f build/$@/build.ninja || cmake -S . -B build/$@ --log-level=WARNING \
-	  -DLEASEHOLD_SANITIZE=$(sanitizers) -DCMAKE_BUILD_TYPE=Check -DCMAKE_CXX_FLAGS_CHECK=-Og
-	ninja -C build/$@ build.ninja
-	ninja -C build/$@ -t targets all | sed -n 's/^\([a-z_]*_test\): .*/\1/p' | \
-	  xargs cmake --build build/$@ --target
+	scripts/build-sanitized build/$@ $(sanitizers)
 	$(ctest) build/$@ --label-exclude release-only
 
 chaos: all ## Check the promises on a cluster under faults, for about ten minutes
@@ -78,7 +74,7 @@ lint: test-setup ## Run the linters
 	.venv/bin/ruff format --check .
 	.venv/bin/ruff check .
 	.venv/bin/mypy
-	shellcheck .ci/run scripts/install-packages $(shell find $(folders) -name '*.sh')
+	shellcheck .ci/run scripts/build-sanitized scripts/install-packages $(shell find $(folders) -name '*.sh')
 	@cmake -S . -B build/tidy --log-level=WARNING -DLEASEHOLD_PYTHON=ON \
 	  -DPython_EXECUTABLE=$(CURDIR)/.venv/bin/python
 	.venv/bin/python scripts/tidy.py --jobs $(JOBS) build/tidy
