@@ -18,7 +18,7 @@ constexpr std::string_view kReady = "ready ";
 
 }  // namespace
 
-LocalNodes::LocalNodes(const Settings& settings) {
+LocalNodes::LocalNodes(const Settings& settings) : arguments_{"leasehold"} {
   const auto add = [this](std::initializer_list<std::string> words) {
     arguments_.insert(arguments_.end(), words);
   };
