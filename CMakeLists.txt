@@ -37,3 +37,5 @@ endforeach()
 if(LEASEHOLD_PYTHON)
   add_subdirectory(python)
 endif()
+
+include(cmake/install.cmake)

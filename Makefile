@@ -57,10 +57,12 @@ test-python: test-setup ## Run the tests of the Python package, the command line
 	.venv/bin/pytest
 
 asan: sanitizers := address,undefined
+asan: skipped := release-only
 tsan: sanitizers := thread
+tsan: skipped := release-only|no-threads
 asan tsan: test-packages ## Run the C++ tests under the sanitizers
 	scripts/build-sanitized build/$@ $(sanitizers)
-	$(ctest) build/$@ --label-exclude release-only
+	$(ctest) build/$@ --label-exclude '$(skipped)'
 
 chaos: all ## Check the promises on a cluster under faults, for about ten minutes
 	@scripts/install-packages tests/chaos/packages.txt

@@ -1,8 +1,5 @@
 # What `cmake --install` gives: the command, and one shared library for find_package(leasehold).
 # The library exports only what include/leasehold declares, and its users need no other headers.
-if(NOT TARGET leasehold)
-  return()
-endif()
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 

@@ -24,7 +24,8 @@ def units(build: Path) -> dict[tuple[str, ...], list[str]]:
     groups = defaultdict(list)
     for entry in json.loads((build / "compile_commands.json").read_text()):
         source = Path(entry["file"])
-        if source.suffix == ".cc" and source.is_relative_to(ROOT):
+        ours = source.is_relative_to(ROOT) and not source.is_relative_to(build.resolve())
+        if ours and source.suffix == ".cc":
             words = shlex.split(entry["command"])
             flags = words[1 : words.index("-o")]
             groups[(f"-iquote{source.parent}", *flags)].append(str(source))

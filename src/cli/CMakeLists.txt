@@ -1,9 +1,3 @@
-foreach(needed node/CMakeLists.txt client/CMakeLists.txt wire/secret.h)
-  if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/${needed})
-    return()
-  endif()
-endforeach()
-
 pkg_check_modules(toml REQUIRED IMPORTED_TARGET tomlplusplus)
 leasehold_library(cli USES leasehold_client leasehold_metrics leasehold_node
                   nlohmann_json::nlohmann_json PkgConfig::toml)

@@ -1,7 +1,5 @@
 #include "metrics/server.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/strip.h>
 #include <httplib.h>
 
 #include <nlohmann/json.hpp>
@@ -9,6 +7,7 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "metrics/exposition.h"
+#include "wire/socket.h"
 
 namespace leasehold::metrics {
 namespace {
@@ -52,14 +51,10 @@ Server::Server() : http_(std::make_unique<httplib::Server>()) {
 }
 
 Result<std::unique_ptr<Server>> Server::start(const std::string& address) {
-  const size_t colon = address.rfind(':');
-  int port = 0;
-  if (colon == std::string::npos || colon == 0 ||
-      !absl::SimpleAtoi(address.substr(colon + 1), &port) || port < 0 || port > UINT16_MAX) {
-    return fail(Errc::kInvalidArgument, "metrics: '{}' is not HOST:PORT", printable(address));
-  }
-  const std::string written = address.substr(0, colon);
-  const std::string host(absl::StripSuffix(absl::StripPrefix(written, "["), "]"));
+  const Result<wire::HostPort> parsed = wire::HostPort::parse(address);
+  if (!parsed.ok()) return fail(parsed.error().code, "metrics: {}", parsed.error().message);
+  const std::string& host = parsed->host;
+  int port = parsed->port;
 
   std::unique_ptr<Server> server(new Server);
   httplib::Server& http = *server->http_;
@@ -68,7 +63,7 @@ Result<std::unique_ptr<Server>> Server::start(const std::string& address) {
     return fail(Errc::kInvalidArgument, "metrics: cannot listen on {}: {}", printable(address),
                 errno_text());
   }
-  server->address_ = fmt::format("{}:{}", written, port);
+  server->address_ = wire::HostPort{host, static_cast<uint16_t>(port)}.text();
   server->thread_ = std::thread([&http] { http.listen_after_bind(); });
   while (!http.is_running()) std::this_thread::yield();  // Until then, stop() would do nothing.
   return server;
