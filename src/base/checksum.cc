@@ -3,7 +3,6 @@
 #include <isa-l/crc.h>
 
 #include <algorithm>
-#include <cstring>
 
 namespace leasehold {
 
@@ -15,11 +14,6 @@ uint32_t crc32c(Bytes bytes, uint32_t crc) {
     bytes = bytes.subspan(step);
   }
   return crc;
-}
-
-uint32_t copy_and_crc32c(std::byte* to, Bytes from, uint32_t crc, Reuse /*reuse*/) {
-  std::memcpy(to, from.data(), from.size());
-  return crc32c({to, from.size()}, crc);
 }
 
 void Chunker::add(Bytes bytes, std::byte* copy_to) {

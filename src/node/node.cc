@@ -106,7 +106,7 @@ class RunningNode final : public Node {
   }
 
   nlohmann::json stats() const override {
-    nlohmann::json result = engine_statistics(*engine_);
+    nlohmann::json result = engine_statistics(*engine_, read_only_.get());
     std::map<std::string, ClientCounts> clients;
     for (Worker& worker : workers_) worker.add_counts(clients);
     result["clients"] = client_statistics(clients);

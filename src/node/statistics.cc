@@ -1,6 +1,7 @@
 #include "node/statistics.h"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
@@ -17,11 +18,15 @@ double cpu_seconds() {
   return seconds(std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec));
 }
 
-uint64_t resident_bytes() {
+// The segment is mapped twice, so the kernel's figure for shared pages would count it twice.
+uint64_t resident_bytes(int segment_file) {
   uint64_t mapped = 0;
   uint64_t resident = 0;
-  std::ifstream("/proc/self/statm") >> mapped >> resident;
-  return resident * sysconf(_SC_PAGESIZE);
+  uint64_t shared = 0;
+  std::ifstream("/proc/self/statm") >> mapped >> resident >> shared;
+  struct stat status {};
+  fstat(segment_file, &status);
+  return (resident - shared) * sysconf(_SC_PAGESIZE) + status.st_blocks * 512;
 }
 
 nlohmann::json histogram(const cluster::ReleaseTimes& times) {
@@ -34,7 +39,7 @@ nlohmann::json histogram(const cluster::ReleaseTimes& times) {
 
 }  // namespace
 
-nlohmann::json engine_statistics(cluster::Engine& engine) {
+nlohmann::json engine_statistics(cluster::Engine& engine, int segment_file) {
   store::Store& store = engine.replica.store();
   const Member& self = engine.replica.self();
   const store::Usage usage = store.usage();
@@ -52,7 +57,7 @@ nlohmann::json engine_statistics(cluster::Engine& engine) {
       {"leased_bytes", usage.leased},
       {"kept_bytes", usage.kept},
       {"writing_bytes", usage.writing},
-      {"resident_bytes", resident_bytes()},
+      {"resident_bytes", resident_bytes(segment_file)},
       {"cpu_seconds", cpu_seconds()},
       {"room_waiters", engine.rooms.waiting()},
       {"key_waiters", engine.replica.watchers()},

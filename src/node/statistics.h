@@ -8,7 +8,7 @@
 namespace leasehold::node {
 
 // The fields that come from the engine and from the process.
-nlohmann::json engine_statistics(cluster::Engine& engine);
+nlohmann::json engine_statistics(cluster::Engine& engine, int segment_file);
 
 // The clients with the most unreleased grants.
 nlohmann::json client_statistics(const std::map<std::string, ClientCounts>& by_name);
