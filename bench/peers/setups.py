@@ -39,11 +39,14 @@ def candidates(same_host: bool) -> list[Setup]:
 
 
 def best(same_host: bool) -> list[Setup]:
-    mooncake = Setup("mooncake", same_host, *((scaled(24), 1) if same_host else (1, scaled(6))))
+    if same_host:
+        mooncake = Setup("mooncake", True, scaled(24), relay=clients(10, 16))
+    else:
+        mooncake = Setup("mooncake", False, 1, scaled(12), relay=clients(6, 10))
     return [
         Setup("leasehold", same_host, 0),
-        Setup("memcached", same_host, scaled(16), relay=clients(10, 16)),
-        Setup("valkey", same_host, 1, scaled(14), relay=clients(10, 16, delete=True)),
-        replace(mooncake, lease_ttl="100ms", relay=clients(10, 16, delete=True)),
-        replace(mooncake, name="mooncake 30s", relay=clients(10, 16)),
+        Setup("memcached", same_host, scaled(24), extra=FLAT_LRU, relay=clients(8, 12)),
+        Setup("valkey", same_host, scaled(4), 4, relay=clients(10, 16, delete=True)),
+        replace(mooncake, lease_ttl="1s", relay=mooncake.relay | {"delete": same_host}),
+        replace(mooncake, name="mooncake 30s"),
     ]
