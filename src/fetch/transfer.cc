@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kUncachedBytes = 16 * kMiB;
 // What one receive asks for, so that it is still in the cache when it is checked.
 constexpr uint64_t kReceiveBytes = 512 * kKiB;
+constexpr uint32_t kPrefetchBytes = 512;
 constexpr size_t kReceiveParts = 256;
 
 }  // namespace
@@ -68,6 +69,12 @@ void Transfer::copy(const segment::Reader& segment, uint64_t incarnation, bool i
   const Reuse reuse = bytes_ >= kUncachedBytes ? Reuse::kLater : Reuse::kSoon;
   const segment::Geometry& geometry = segment.geometry();
   for (const Piece& piece : pieces_) {
+    // The stamp and the start of the next object are fetched while this piece is copied.
+    for (const Piece* next = &piece + 1; next != pieces_.end() && next <= &piece + 2; ++next) {
+      for (uint32_t at = 0; at < std::min(next->length, kPrefetchBytes); at += 64) {
+        __builtin_prefetch(segment.base() + next->offset + at);
+      }
+    }
     if (piece.kind == Kind::kStamp && geometry.is_stamp(piece.offset)) {
       reads_[piece.read].stamp = segment.stamp(piece.offset);
     } else if (piece.kind != Kind::kStamp && geometry.in_arena(piece.offset, piece.length)) {

@@ -17,6 +17,7 @@ namespace leasehold::segment {
 namespace {
 
 constexpr const char* kDefaultFolder = "/dev/shm";
+constexpr uint64_t kTypicalObject = 32 * kKiB;
 constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which older C libraries do not name.
 
 // A killed node keeps its lock until the kernel has torn down its mappings, so this waits a while.
@@ -104,8 +105,6 @@ Result<> Segment::format() {
   return {};
 }
 
-// Huge pages make the first write six times faster, and spare every reader its page faults and most
-// of its page tables. Where the kernel has none to give, the small pages are reserved all the same.
 Result<> Segment::reserve_fixed_parts() {
   const uint64_t size = geometry_.arena_end();
   struct stat status {};
@@ -126,10 +125,7 @@ Result<> Segment::reserve_fixed_parts() {
   std::atomic<bool> failed{false};
   const auto work = [&] {
     for (uint64_t offset = 0; !failed && (offset = next.fetch_add(kHugePage)) < size;) {
-      const uint64_t length = std::min(kHugePage, size - offset);
-      if (reserve(offset, kPageSize)) madvise(base() + offset, length, kMadviseCollapse);
-      if (!reserve(offset, length)) failed = true;
-      madvise(base() + offset, length, MADV_POPULATE_WRITE);
+      if (!reserve_huge(offset, std::min(kHugePage, size - offset))) failed = true;
     }
   };
   std::vector<std::jthread> threads(
@@ -137,7 +133,27 @@ Result<> Segment::reserve_fixed_parts() {
   for (std::jthread& thread : threads) thread = std::jthread(work);
   threads.clear();
   if (failed) return too_small;
+
+  // As much of the tables as objects of a typical size will use. They can do without.
+  const uint64_t typical = std::min(geometry_.memory / kTypicalObject / kShards, geometry_.slots);
+  for (uint64_t at = 0;
+       at + kHugePage / 4 <= typical * kSlotSize && at + kHugePage <= geometry_.slots * kSlotSize;
+       at += kHugePage) {
+    for (uint32_t shard = 0; shard < kShards; ++shard) {
+      reserve_huge(geometry_.slots_offset(shard) + at, kHugePage);
+      reserve_huge(geometry_.heap_offset(shard) + at, kHugePage);
+    }
+  }
   return {};
+}
+
+// Huge pages make the first write six times faster, and spare every reader its page faults and most
+// of its page tables. Where the kernel has none to give, the small pages are reserved all the same.
+bool Segment::reserve_huge(uint64_t offset, uint64_t length) {
+  if (reserve(offset, kPageSize)) madvise(base() + offset, length, kMadviseCollapse);
+  if (!reserve(offset, length)) return false;
+  madvise(base() + offset, length, MADV_POPULATE_WRITE);
+  return true;
 }
 
 // A robust mutex belongs to a thread, so one thread does nothing but hold it.

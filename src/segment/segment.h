@@ -33,6 +33,7 @@ class Segment final : public Memory {
   Result<> attach();
   Result<> format();
   Result<> reserve_fixed_parts();
+  bool reserve_huge(uint64_t offset, uint64_t length);
   void come_alive();
 
   std::string path_;
