@@ -46,7 +46,7 @@ TEST(Recovery, AKillAtAnyInstantLeavesEachWriteWholeOrAbsent) {
   const Mapping page = map_memory(kPageSize, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS);
   auto& finished = *reinterpret_cast<std::atomic<uint64_t>*>(page.get());
   for (; finished < kKeys; ++finished) perform(store, finished);
-  for (int kills = 0; kills < 300; ++kills) {
+  for (int kills = 0; kills < (kSanitized ? 30 : 300); ++kills) {
     const uint64_t before = finished;
     const pid_t child = fork();
     ASSERT_GE(child, 0);

@@ -158,7 +158,7 @@ class ModelRun {
 // A run's seed is its number, so --gtest_repeat goes on to new ones.
 TEST(Store, AgreesWithAMapUnderRandomOperationsAndRestarts) {
   static uint64_t seed = 0;
-  for (int run = 0; run < 8 && !HasFailure(); ++run, ++seed) {
+  for (int run = 0; run < (kSanitized ? 2 : 8) && !HasFailure(); ++run, ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
     ModelRun model(seed);
     for (int step = 0; step < 5000 && !HasFailure(); ++step) {

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "../../tests/support/sanitized.h"
 #include "../../tests/support/value.h"
 #include "base/error.h"
 #include "store/store.h"
@@ -31,6 +32,7 @@ class TestStore {
                   std::move(options)) {}
 
   Store* operator->() const { return store_.get(); }
+  Store& operator*() const { return *store_; }
   segment::Memory& memory() const { return *memory_; }
   Time now() const { return clock_.now(); }
   uint64_t count(Counter counter) const { return store_->counters()[counter]; }
@@ -79,10 +81,10 @@ class TestStore {
     return static_cast<bool>(staged);
   }
 
-  void remove(std::string_view name) {
+  bool remove(std::string_view name) {
     const Key key(name);
     Guard guard(*store_);
-    LH_CHECK(lock(guard, key).remove(key, next_version(key), next_version(key)));
+    return lock(guard, key).remove(key, next_version(key), next_version(key));
   }
 
   // The key's address, without a lease.

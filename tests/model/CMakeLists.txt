@@ -1,6 +1,7 @@
 add_executable(lease_property_test lease_designs.cc lease_property_test.cc lease_schedule.cc)
 target_link_libraries(lease_property_test leasehold_lease GTest::gtest_main)
 add_test(NAME lease_property COMMAND lease_property_test)
+set_tests_properties(lease_property PROPERTIES LABELS no-threads)
 
 function(model_test name outcome)
   add_test(NAME ${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh

@@ -6,12 +6,13 @@
 #include <array>
 #include <map>
 
+#include "../support/sanitized.h"
 #include "lease_designs.h"
 
 namespace leasehold::model {
 namespace {
 
-constexpr uint64_t kSchedules = 100;
+constexpr uint64_t kSchedules = kSanitized ? 20 : 100;
 constexpr Faults kEverything{.duplicate = 0.1,
                              .stall = 0.01,
                              .leak = 0.02,

@@ -3,7 +3,7 @@
 #include <cstring>
 #include <string>
 
-#include "base/units.h"
+#include "base/checksum.h"
 
 namespace leasehold {
 
@@ -16,6 +16,12 @@ inline std::string test_value(uint64_t seed, size_t size) {
   }
   value.resize(size);
   return value;
+}
+
+inline uint32_t digest_of_text(std::string_view value) {
+  Chunker chunker;
+  chunker.add(as_bytes(value));
+  return chunker.digest();
 }
 
 }  // namespace leasehold

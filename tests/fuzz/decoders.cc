@@ -1,0 +1,58 @@
+// Any bytes either decode to a message that survives a round trip, or are refused. And a stream
+// gives the same frames wherever it is cut.
+#include "base/check.h"
+#include "wire/frame_reader.h"
+
+namespace leasehold::wire {
+namespace {
+
+template <typename T>
+void round_trip(std::string_view input) {
+  T message;
+  Decoder decoder(input);
+  decoder(message);
+  if (!decoder.ok()) return;
+  const std::string once = encode(message);
+  LH_CHECK(once.size() <= input.size() && decoder.finished() == (once.size() == input.size()));
+  T again;
+  LH_CHECK(decode(once, again) && encode(again) == once);
+}
+
+template <typename... Messages>
+void round_trip_one(size_t which, std::string_view input) {
+  constexpr std::array kAll{&round_trip<Messages>...};
+  kAll.at(which % kAll.size())(input);
+}
+
+std::string frames_of(Bytes stream, size_t piece) {
+  constexpr uint32_t kMaxBody = 200;
+  FrameReader reader(kMaxBody);
+  std::string frames;
+  while (!stream.empty() && !reader.oversized()) {
+    Bytes arrived = stream.first(std::min(piece, stream.size()));
+    stream = stream.subspan(arrived.size());
+    while (const std::optional<Frame> frame = reader.next(arrived)) {
+      LH_CHECK(frame->body.size() == frame->header.size && frame->body.size() <= kMaxBody);
+      Encoder{frames}(frame->header, frame->body);
+    }
+  }
+  return frames + (reader.oversized() ? "oversized" : "");
+}
+
+void fuzz(std::string_view input) {
+  if (input.empty()) return;
+  const size_t choice = static_cast<uint8_t>(input.front());
+  input.remove_prefix(1);
+  round_trip_one<Challenge, Hello, Welcome, Outcome, Admin, Lookup, Grant, Release, Renew, Contains,
+                 Watch, List, Listing, Write, Reserve, Cancel, Fetch, Hint, PartitionMap>(choice,
+                                                                                          input);
+  LH_CHECK(frames_of(as_bytes(input), 1 + choice) == frames_of(as_bytes(input), input.size()));
+}
+
+}  // namespace
+}  // namespace leasehold::wire
+
+extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
+  leasehold::wire::fuzz({data, size});
+  return 0;
+}

@@ -1,0 +1,207 @@
+// Feeds a node's real request handling a mix of sound requests, arbitrary frames and raw bytes, on
+// three connections, between clock steps and restarts. Every grant must match its checksums, a
+// restart must accept the segment, and once all is closed and expired nothing may stay held.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "../support/value.h"
+#include "cluster/session.h"
+
+namespace leasehold::cluster {
+namespace {
+
+constexpr segment::Geometry kGeometry{
+    .memory = 160 * kKiB, .slots = 256, .heap_bytes = 32 * kKiB, .log_entries = 2};
+
+struct NoPeers final : Links {
+  void send(const std::shared_ptr<Peer>& /*peer*/, Traffic /*traffic*/, std::string_view /*frame*/,
+            std::span<const Bytes> /*value*/, std::string_view /*trailer*/) override {
+    LH_CHECK(!"a node on its own has no peers");
+  }
+};
+
+struct Connection final : Outlet {
+  void reply(uint32_t id, wire::Status status, Version version, std::string message) override {
+    if (session) session->reply(id, status, version, std::move(message));
+  }
+  bool closed() const override { return !session; }
+
+  std::string out;
+  SessionCounts counts;
+  std::optional<Session> session;
+};
+
+class Run {
+ public:
+  explicit Run(FuzzedDataProvider& input) : input_(input) { restart(); }
+
+  ~Run() {
+    for (size_t i = 0; i < connections_.size(); ++i) reconnect(i);
+    tick(1min);
+    const store::Usage usage = store_->usage();
+    LH_CHECK(usage.leased == 0 && usage.writing == 0 && engine_->rooms.waiting() == 0);
+    connections_ = {};
+    engine_.reset();
+    LH_CHECK(store::Store::open(memory_, clock_, {}).ok());
+  }
+
+  void step() {
+    const size_t who = below(connections_.size());
+    const uint64_t action = below(32);
+    if (action == 31 && restarts_++ < 2) return restart();
+    if (action == 30) return reconnect(who);
+    if (action >= 28) return tick(below(200) * 200ms);
+    const std::string bytes = request(action % 14);
+    const size_t cut = below(bytes.size() + 1);
+    feed(who, as_bytes(bytes).first(cut));
+    feed(who, as_bytes(bytes).subspan(cut));
+    if (connections_.at(who)->session->broken()) reconnect(who);
+  }
+
+ private:
+  static constexpr uint32_t kLookupId = 0x10c0ffee;
+
+  uint64_t below(uint64_t limit) { return input_.ConsumeIntegralInRange<uint64_t>(0, limit - 1); }
+  uint64_t size() { return below(256) << below(11); }
+  Duration time() { return below(4) * 7s; }
+  std::string key() { return {static_cast<char>('a' + below(6))}; }
+  wire::TokenBytes token() { return tokens_.at(below(tokens_.size())); }
+  Context context() { return {store::Guard(*store_), evictor_, links_}; }
+
+  template <typename Request>
+  static std::string frame(const Request& request, uint32_t id = 1) {
+    std::string bytes;
+    wire::append_request(bytes, id, request);
+    return bytes;
+  }
+
+  std::string request(uint64_t kind) {
+    switch (kind) {
+      case 0:
+        return input_.ConsumeRandomLengthString();
+      case 1: {
+        const auto type = static_cast<wire::Type>(below(20));
+        const std::string body = input_.ConsumeRandomLengthString();
+        return wire::encode(wire::Header{static_cast<uint32_t>(body.size()), type}) + body;
+      }
+      case 2:
+      case 3:
+        return frame(wire::Lookup{key(), static_cast<uint32_t>(size()), below(2) == 1, below(2)},
+                     kLookupId);
+      case 4:
+        return frame(wire::Release{token(), below(2) == 1});
+      case 5:
+        return frame(wire::Renew{token()});
+      case 6:
+        return frame(wire::Watch{key(), time(), below(2)});
+      case 7:
+        return frame(wire::Reserve{below(4), size(), time()});
+      case 8:
+        return frame(wire::Cancel{below(4)}) + frame(wire::List{Key(key()).partition()});
+      case 9:
+        return frame(wire::Hint{key(), version_, static_cast<int8_t>(below(256))});
+      default:
+        return write(kind == 13);
+    }
+  }
+
+  std::string write(bool unusual) {
+    wire::Write write{.kind = static_cast<wire::WriteKind>(below(unusual ? 4 : 2)),
+                      .id = below(4),
+                      .floor = engine_->replica.ticks(),
+                      .first_floor = below(2) * version_,
+                      .key = key(),
+                      .size = size(),
+                      .retention = {below(4) == 1, static_cast<uint32_t>(below(3)), time()},
+                      .if_absent = below(4) == 1};
+    if (unusual) {
+      write.origin = static_cast<wire::Origin>(below(6));
+      write.term = below(2);
+      write.target = below(2) == 0 ? 1 : version_;
+      write.relayed = {version_ + below(3) - 1, below(3), below(2) == 1};
+    }
+    if (write.kind != wire::WriteKind::kPut) return frame(write);
+    const std::string value(write.size, static_cast<char>(++writes_));
+    return frame(write) + value + wire::encode(digest_of_text(value));
+  }
+
+  void feed(size_t who, Bytes bytes) {
+    Connection& connection = *connections_.at(who);
+    Context feeding = context();
+    LH_CHECK(connection.session->feed(feeding, bytes) == bytes.size());
+    wire::FrameReader replies(wire::kMaxReply);
+    for (Bytes rest = as_bytes(connection.out); !rest.empty();) {
+      const wire::Frame reply = replies.next(rest).value();
+      wire::Grant grant;
+      if (reply.header.id == kLookupId && wire::decode(reply.body, grant)) check(grant);
+    }
+    connection.out.clear();
+  }
+
+  void check(const wire::Grant& grant) {
+    tokens_.push_back(grant.token);
+    version_ = grant.version;
+    // Later requests in the same bytes may have released it.
+    if (*memory_.at<uint32_t>(grant.stamp_offset) != grant.stamp) return;
+    std::string value;
+    for (const Extent& extent : grant.extents) {
+      LH_CHECK(kGeometry.in_arena(extent.offset, extent.length));
+      value.append(memory_.at<char>(extent.offset), extent.length);
+    }
+    LH_CHECK(value.size() == grant.size && (grant.value.empty() || grant.value == value));
+    LH_CHECK(digest_of_text(value) == digest_of(grant.checksums));
+  }
+
+  void tick(Duration time) {
+    clock_.advance(time);
+    Context ticking = context();
+    engine_->tick(ticking);
+  }
+
+  void reconnect(size_t who) {
+    std::shared_ptr<Connection>& connection = connections_.at(who);
+    if (connection) connection->session.reset();
+    connection = std::make_shared<Connection>();
+    connection->session.emplace(
+        *engine_, who == 2 ? wire::Role::kPeer : wire::Role::kControl,
+        Session::Ports{connection->out, connection, [] { return false; },
+                       [](wire::Type, const std::string&, const Waiter& waiter) {
+                         waiter.reply(wire::Status::kOk);
+                       },
+                       connection->counts});
+  }
+
+  void restart() {
+    for (const auto& connection : connections_) {
+      if (connection) connection->session.reset();
+    }
+    engine_.reset();
+    store_ = *store::Store::open(memory_, clock_, {});
+    const auto boot = static_cast<unsigned char>(restarts_ + 1);
+    engine_ = std::make_unique<Engine>(
+        *store_, clock_, EngineOptions{{.id = 1, .incarnation = boot}, clock_.now(), {boot}});
+    for (size_t i = 0; i < connections_.size(); ++i) reconnect(i);
+  }
+
+  FuzzedDataProvider& input_;
+  segment::PrivateMemory memory_{kGeometry};
+  ManualClock clock_;
+  NoPeers links_;
+  store::Evictor evictor_;
+  std::unique_ptr<store::Store> store_;
+  std::unique_ptr<Engine> engine_;
+  std::array<std::shared_ptr<Connection>, 3> connections_;
+  std::vector<wire::TokenBytes> tokens_{{}};
+  Version version_ = 1;
+  uint64_t writes_ = 0;
+  int restarts_ = 0;
+};
+
+}  // namespace
+}  // namespace leasehold::cluster
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  FuzzedDataProvider input(data, size);
+  leasehold::cluster::Run run(input);
+  while (input.remaining_bytes() > 0) run.step();
+  return 0;
+}

@@ -1,0 +1,99 @@
+// TCP clients on a slow or lossy link, and the fetch server's independence.
+#include <future>
+
+#include "node/node.h"
+#include "support/fixture.h"
+#include "support/proxy.h"
+#include "support/raw.h"
+
+namespace leasehold::support {
+namespace {
+
+class Network : public TcpNodeTest {
+ protected:
+  void start_behind_proxy(Arguments flags = {}) {
+    // The node's ready line gives the address that it advertises, so the other is chosen here.
+    const std::string listen = must(wire::bind_tcp(own_host() + ":0")).address.text();
+    flags.insert(flags.end(), {"--listen", listen, "--advertise", proxy_.address()});
+    proxy_.forward_to(listen);
+    start(std::move(flags));
+    client_ = must(Client::open(proxy_.address(), {.transport = Transport::kTcp}));
+  }
+
+  Proxy proxy_;
+};
+
+TEST_F(Network, AGetThatTakesLongerThanTheTtlRenewsItsLease) {
+  start_behind_proxy({"--lease-ttl", "600ms", "--max-clock-skew", "100ms"});
+  put("shard", test_value(1, kMost), {{.reads = 1}});
+  proxy_.pause = 30ms;
+  EXPECT_TRUE(get("shard") == test_value(1, kMost));
+  EXPECT_EQ(stat("grants"), 1U);
+  EXPECT_GE(stat("renewals"), 2U);
+  EXPECT_TRUE(stat_becomes("consumed", 1));
+}
+
+TEST_F(Network, AReleaseThatIsLostWithItsConnectionIsSentAgain) {
+  start_behind_proxy();
+  put("key", test_value(1, kMost));
+  Lease held = lease("key");
+  const Client other = must(Client::open(proxy_.address(), {.transport = Transport::kTcp}));
+  proxy_.lose_request = true;
+  held.release();
+  ASSERT_TRUE(eventually([&] { return !proxy_.lose_request; }));
+  must(other.put("more", as_bytes(test_value(2, kMost)), {.wait = kPatience}));
+}
+
+TEST_F(Network, AWriteWhoseReplyIsLostTakesEffectOnce) {
+  start_behind_proxy();
+  put("warm", "up");
+  proxy_.lose_reply = true;
+  EXPECT_TRUE(must(client_->put("key", as_bytes("value"), {.if_absent = true})));
+  EXPECT_EQ(stat("puts"), 2U);
+  proxy_.lose_reply = true;
+  EXPECT_TRUE(must(client_->remove("key")));
+  EXPECT_FALSE(proxy_.lose_reply);
+}
+
+TEST_F(Network, AReadThatFailsOnTheWayDoesNotUseUpItsObject) {
+  start_behind_proxy();
+  for (const size_t size : {100, 1'000'000}) {
+    put("once", test_value(1, size), {{.reads = 1}});
+    proxy_.lose_reply = true;
+    EXPECT_TRUE(get("once") == test_value(1, size)) << size;
+  }
+}
+
+using FieldFailureOverTcp = Network;
+
+TEST_F(FieldFailureOverTcp, PortExhaustion) {
+  start_behind_proxy();
+  for (uint64_t i = 0; i < 300; ++i) {
+    put("key", test_value(i, 1000 * i));
+    ASSERT_TRUE(get("key") == test_value(i, 1000 * i));
+  }
+  EXPECT_LE(proxy_.connections, 8U);
+}
+
+TEST(FetchServer, FinishesReadsWhileTheControlThreadsAreBlocked) {
+  const auto node = must(node::Node::start(
+      {.listen = own_host() + ":0", .memory = kMemory, .threads = 2, .fetch_threads = 1}));
+  const Client client = must(Client::open(node->address(), {.transport = Transport::kTcp}));
+  const std::string value = test_value(1, kMost);
+  must(client.put("key", as_bytes(value)));
+  const Lease held = must(client.lease("key")).value();
+  must(held.read());
+
+  const auto blocking = std::async([&] { node->block_control_threads(3s); });
+  std::future<Result<bool>> control;
+  ASSERT_TRUE(eventually([&] {
+    control = std::async([&] { return client.contains("key"); });
+    return control.wait_for(300ms) == std::future_status::timeout;
+  }));
+  EXPECT_TRUE(must(held.read()) == value);
+  EXPECT_EQ(control.wait_for(0s), std::future_status::timeout);
+  EXPECT_TRUE(must(control.get()));
+}
+
+}  // namespace
+}  // namespace leasehold::support

@@ -1,0 +1,110 @@
+#include "support/node_process.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+
+#include "base/fd.h"
+
+namespace leasehold::support {
+namespace {
+
+constexpr int kStartMilliseconds = 120'000;
+
+pid_t spawn(Arguments command, const Fd& output, const std::string& log) {
+  std::vector<char*> words;
+  for (std::string& word : command) words.push_back(word.data());
+  words.push_back(nullptr);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
+  posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, log.c_str(),
+                                   O_WRONLY | O_CREAT | O_APPEND, 0600);
+  pid_t pid = 0;
+  LH_CHECK(posix_spawnp(&pid, words[0], &actions, nullptr, words.data(), environ) == 0);
+  posix_spawn_file_actions_destroy(&actions);
+  return pid;
+}
+
+std::string first_line(const Fd& input) {
+  std::string line;
+  pollfd wanted{input.get(), POLLIN};
+  for (char letter = 0; poll(&wanted, 1, kStartMilliseconds) == 1 &&
+                        read(input.get(), &letter, 1) == 1 && letter != '\n';) {
+    line += letter;
+  }
+  return line;
+}
+
+}  // namespace
+
+std::string own_host() {
+  const pid_t pid = getpid();
+  return fmt::format("127.{}.{}.{}", 64 + (pid >> 16), pid >> 8 & 255, pid & 255);
+}
+
+NodeProcess::NodeProcess(Arguments flags, Arguments wrapper)
+    : flags_(std::move(flags)), wrapper_(std::move(wrapper)) {
+  restart();
+}
+
+NodeProcess::~NodeProcess() {
+  if (!ready()) return;
+  end(SIGTERM);
+  EXPECT_EQ(exit_code_, 0) << log();
+}
+
+void NodeProcess::restart() {
+  if (ready()) kill();
+  Arguments command = wrapper_;
+  command.insert(command.end(), {"setpriv", "--pdeathsig", "KILL", LEASEHOLD_COMMAND, "serve"});
+  command.insert(command.end(), flags_.begin(), flags_.end());
+  for (const Arguments& fallback : {Arguments{"--listen", address_},
+                                    {"--memory", "4MiB"},
+                                    {"--lease-ttl", "10m"},
+                                    {"--threads", "2"},
+                                    {"--fetch-threads", "2"}}) {
+    if (std::count(flags_.begin(), flags_.end(), fallback[0]) > 0) continue;
+    command.insert(command.end(), fallback.begin(), fallback.end());
+  }
+  std::array<int, 2> ends{};
+  LH_CHECK(pipe2(ends.data(), O_CLOEXEC) == 0);
+  pid_ = spawn(command, Fd(ends[1]), scratch_.path("log"));
+  const std::string line = first_line(Fd(ends[0]));
+  if (line.starts_with("ready ")) {
+    address_ = line.substr(6);
+  } else {
+    end(SIGTERM);
+  }
+}
+
+void NodeProcess::kill() {
+  end(SIGKILL);
+  EXPECT_EQ(exit_code_, 128 + SIGKILL) << "it had died already:\n" << log();
+}
+
+void NodeProcess::end(int signal) {
+  LH_CHECK(pid_ > 0);
+  ::kill(pid_, signal);
+  int status = 0;
+  waitpid(std::exchange(pid_, 0), &status, 0);
+  exit_code_ = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
+}
+
+uint64_t NodeProcess::heap_bytes() const {
+  std::ifstream status(fmt::format("/proc/{}/status", pid_));
+  for (std::string word; status >> word && word != "RssAnon:";) {
+  }
+  uint64_t kibibytes = 0;
+  status >> kibibytes;
+  return kibibytes * 1024;
+}
+
+}  // namespace leasehold::support

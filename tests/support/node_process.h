@@ -1,0 +1,46 @@
+// A real `leasehold serve`, which ends with its test.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "support/scratch.h"
+
+namespace leasehold::support {
+
+using Arguments = std::vector<std::string>;
+
+// A loopback host that is this process's alone, so that no other program takes a dead node's port.
+std::string own_host();
+
+class NodeProcess {
+ public:
+  // `wrapper` is a command that execs its arguments. The node may refuse to start: see ready().
+  explicit NodeProcess(Arguments flags, Arguments wrapper = {});
+  NodeProcess(const NodeProcess&) = delete;
+  NodeProcess& operator=(const NodeProcess&) = delete;
+  // Fails the test unless the node stops cleanly, which is how a sanitizer's report is noticed.
+  ~NodeProcess();
+
+  bool ready() const { return pid_ > 0; }
+  const std::string& address() const { return address_; }
+  std::string log() const { return scratch_.read("log"); }
+  int exit_code() const { return exit_code_; }
+  uint64_t heap_bytes() const;  // Resident memory other than the segment.
+
+  void kill();
+  // Starts again on the same address.
+  void restart();
+
+ private:
+  void end(int signal);
+
+  Scratch scratch_;
+  Arguments flags_;
+  Arguments wrapper_;
+  std::string address_ = own_host() + ":0";
+  pid_t pid_ = 0;
+  int exit_code_ = 0;
+};
+
+}  // namespace leasehold::support

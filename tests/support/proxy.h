@@ -1,0 +1,30 @@
+// Stands between TCP clients and a node that advertises it, to slow, lose and cut what passes.
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "wire/socket.h"
+
+namespace leasehold::support {
+
+class Proxy {
+ public:
+  Proxy();
+  std::string address() const { return listener_.address.text(); }
+  void forward_to(const std::string& node);
+
+  std::atomic<Duration> pause{0s};  // Before each 64 KiB.
+  // While one of these is set, the next bytes that go that way are lost, with their connection.
+  std::atomic<bool> lose_request{false};
+  std::atomic<bool> lose_reply{false};
+  std::atomic<uint64_t> connections{0};
+
+ private:
+  void relay(const std::stop_token& stop, const Fd& client, const Fd& node);
+
+  wire::Listener listener_;
+  std::jthread acceptor_;
+};
+
+}  // namespace leasehold::support

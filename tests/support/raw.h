@@ -1,0 +1,51 @@
+// A connection that sends whatever it is told to, as a broken or minimal client would.
+#pragma once
+
+#include "wire/dial.h"
+
+namespace leasehold::support {
+
+struct Reply {
+  wire::Header header;
+  std::string body;
+
+  std::string message() const;  // Of an Outcome.
+};
+
+class Raw {
+ public:
+  // Connects and says nothing.
+  explicit Raw(const std::string& address);
+  // Connects and completes the handshake.
+  Raw(const std::string& address, wire::Role role, const std::string& secret = "");
+
+  bool send(std::string_view bytes, Duration patience = 30s) const;
+  // These give nothing once the node has closed the connection, and throw if it stays silent.
+  std::optional<std::string> receive(size_t size) const;
+  std::optional<Reply> reply() const;
+
+  template <typename Request>
+  Reply call(const Request& request, std::string_view trailer = {}) const {
+    send(frame(request).append(trailer));
+    return reply().value();
+  }
+  wire::Grant lookup(std::string_view key) const;
+  // Reads a granted object's bytes, on a fetch connection.
+  std::string fetch(const wire::Grant& grant) const;
+
+  template <typename Request>
+  static std::string frame(const Request& request) {
+    std::string bytes;
+    wire::append_request(bytes, 1, request);
+    return bytes;
+  }
+  // What follows the frame of a put.
+  static std::string payload(std::string_view value);
+
+  const wire::Welcome& welcome() const { return dialed_.welcome; }
+
+ private:
+  wire::Dialed dialed_;
+};
+
+}  // namespace leasehold::support
