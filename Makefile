@@ -2,6 +2,8 @@
 
 JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
+# With these, the builds made by pip and in other folders find the same entries in ccache.
+export CXX
 export CCACHE_BASEDIR := $(CURDIR)
 export CMAKE_BUILD_PARALLEL_LEVEL := $(JOBS)
 export CMAKE_CXX_COMPILER_LAUNCHER := ccache

@@ -74,7 +74,8 @@ class Download {
 void get(const Session& session, const GetArgs& args) {
   Output output(args.file);
   const bool to_terminal = args.file == "-" && isatty(STDOUT_FILENO) != 0;
-  Progress progress(session.quiet || to_terminal, "waiting for the key");
+  Progress progress(session.quiet || to_terminal,
+                    args.wait > 0s ? "waiting for the key" : "waiting for a node to answer");
   Download download(session.client, args);
   const auto buffer = std::make_unique_for_overwrite<std::byte[]>(kBufferSize);
   do {

@@ -33,7 +33,10 @@ json find_member(const json& cluster, const std::string& node) {
 }  // namespace
 
 void show_stats(const Session& session, bool as_json) {
-  const json nodes = fetch_stats(session.client);
+  const json nodes = [&] {
+    const Progress progress(session.quiet, "waiting for the nodes to answer");
+    return fetch_stats(session.client);
+  }();
   print(as_json ? nodes.dump(2, ' ', /*ensure_ascii=*/true) + "\n" : describe_stats(nodes, {}));
 }
 
@@ -49,7 +52,7 @@ void top(const Session& session, Duration interval, unsigned frames) {
       before = std::move(nodes);
     } catch (const Failure& failure) {
       if (failure.exit != Exit::kUnavailable) throw;
-      print(separator + failure.message + "\n");
+      print(fmt::format("{}no answer: {}\n", separator, failure.message));
     }
   }
 }

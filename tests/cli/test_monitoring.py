@@ -74,7 +74,7 @@ def test_top_shows_rates_and_outlasts_the_node(node, spawn):
     top = spawn("top", "-a", node.address, "--interval=20ms", "--timeout=1s", text=True)
     assert any("PER SECOND" in line for line in top.stdout)
     node.process.kill()
-    assert any(re.search("down|no answer", line) for line in top.stdout)
+    assert any("no answer" in line for line in top.stdout)
     top.send_signal(signal.SIGINT)
     assert top.wait() == 0
 

@@ -106,7 +106,7 @@ def test_a_mistake_in_the_file_is_named(tmp_path, text, expected):
         ("--log-level=loud", "loud"),
         ("--eviction=random", "random"),
         ("--lease-ttl=0", "ttl"),
-        ("--metrics=9090", "host:port"),
+        ("--metrics=9090", "metrics: '9090'"),
         ("--secret-file=/nonexistent", "/nonexistent"),
         ("--secret-file=/dev/null", "/dev/null"),
         ("--config=/dev/zero", "too large"),
