@@ -7,6 +7,7 @@ namespace {
 
 using wire::Role;
 
+constexpr size_t kDirectBytes = 4 * kKiB;
 constexpr size_t kMaxUnsent = 1 << 20;
 constexpr Duration kGiveUpReleases = 60s;  // Expiry has taken over by then, or will.
 constexpr Duration kConfirmAfter = 100ms;
@@ -24,6 +25,23 @@ bool still_open(Lane& lane, Time now) {
 }
 
 }  // namespace
+
+// Into a ring, the value goes in one pass with its checksum, and past this core's cache, which the
+// node would otherwise have to fetch it from. A last byte is always queued, so that the flush which
+// follows publishes the rest, or waits for room.
+void Lane::add_value(Bytes bytes) {
+  if (wire::Rings* rings = channel.rings(); rings != nullptr && bytes.size() >= kDirectBytes) {
+    out.flush(channel);
+    const MutableBytes room = out.empty() ? rings->room(bytes.size() - 1) : MutableBytes();
+    sending.chunker.add(bytes.first(room.size()), room.data());
+    rings->add(room.size());
+    sending.bytes += room.size();
+    bytes = bytes.subspan(room.size(), out.empty() ? 1 : 0);
+  }
+  sending.chunker.add(bytes);
+  out.borrow(bytes);
+  sending.bytes += bytes.size();
+}
 
 void Lane::add_releases(std::span<const wire::Release> releases) {
   for (const wire::Release& release : releases) wire::append_request(out.text(), 0, release);

@@ -29,10 +29,13 @@ struct Lane {
   Time used_at{0};
   // How much of the value that is being sent has been queued.
   struct Sending {
+    bool begun = false;
     uint64_t bytes = 0;
     Chunker chunker;
   } sending;
 
+  // Queues or sends the front of the value that is being sent, and checksums it.
+  void add_value(Bytes bytes);
   void add_releases(std::span<const wire::Release> releases);
 };
 

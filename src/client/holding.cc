@@ -33,10 +33,7 @@ Duration Holding::remaining() const {
   return check(now).ok() ? Time(deadline_.load()) - now : Duration(0);
 }
 
-Time Holding::renew_at() const {
-  const Time deadline(deadline_.load());
-  return boot_time() < deadline ? deadline - grant.ttl * 2 / 3 : kNever;
-}
+Time Holding::renew_at() const { return Time(deadline_.load()) - grant.ttl * 2 / 3; }
 
 Result<> Holding::check(Time now) const {
   if (core.inherited())

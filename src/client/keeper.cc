@@ -74,7 +74,7 @@ void Keeper::run() {
 void Keeper::renew_due(std::unique_lock<std::mutex>& lock) {
   next_renewal_ = kNever;
   for (Holding* holding : std::vector(renewed_.begin(), renewed_.end())) {
-    if (!renewed_.contains(holding)) continue;
+    if (!renewed_.contains(holding) || holding->remaining() == 0s) continue;
     if (boot_time() >= holding->renew_at()) {
       renewing_ = holding;
       lock.unlock();

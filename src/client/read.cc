@@ -31,6 +31,7 @@ class Source final : public Flow {
 
   void add(RangeRead& read) {
     reads_.push_back(&read);
+    renew_at_ = std::min(renew_at_, read.holding->renew_at());
     transfer_.add(read.holding->grant, read.offset, read.buffer);
   }
 
@@ -45,7 +46,10 @@ class Source final : public Flow {
     return own.segment || !own.inline_value.empty();
   }
 
-  std::optional<bool> advance(Time /*now*/) override {
+  std::optional<bool> advance(Time now) override {
+    if (pins_.empty() && now >= renew_at_) {
+      for (RangeRead* read : reads_) pins_.emplace_back(*read->holding);
+    }
     return transfer_.advance(lane->channel, lane->out);
   }
   bool finished() const override { return transfer_.finished(); }
@@ -86,6 +90,8 @@ class Source final : public Flow {
   const RangeRead* first_;
   absl::InlinedVector<RangeRead*, 1> reads_;
   fetch::Transfer transfer_;
+  Time renew_at_ = kNever;
+  std::vector<Pin> pins_;  // Taken if a fetch turns out to be slow.
 };
 
 void transfer(Call& call, absl::InlinedVector<RangeRead*, 1>& reads) {

@@ -46,14 +46,16 @@ void Round::Exchange::report_failure() {
 
 std::optional<bool> Round::Exchange::advance(Time now) {
   const bool rings = lane->channel.rings() != nullptr;
+  const size_t before = emitted_;
   while (emitted_ < items.size() && lane->out.size() < (rings ? kRingRefill : kSocketRefill)) {
-    if (round_->conversation_.emit(items[emitted_].number, emitted_ + 1, *lane)) ++emitted_;
+    if (!round_->conversation_.emit(items[emitted_].number, emitted_ + 1, *lane)) break;
+    ++emitted_;
   }
   const std::optional<size_t> sent = lane->out.flush(lane->channel);
   if (sent > 0 && !rings) return true;
   const std::optional<bool> received = receive(now);
   if (!received || (!sent && !*received)) return std::nullopt;
-  return *received || sent > 0;
+  return *received || sent > 0 || emitted_ > before;
 }
 
 std::optional<bool> Round::Exchange::receive(Time now) {

@@ -160,7 +160,7 @@ class Writes final : public Conversation {
   bool emit(size_t i, uint32_t id, Lane& lane) override {
     const PutItem& item = items_[i];
     Lane::Sending& sending = lane.sending;
-    if (sending.bytes == 0) {
+    if (!std::exchange(sending.begun, kind_ == wire::WriteKind::kPut)) {
       const State& state = states_[i];
       thread_local wire::Write write;
       write.kind = kind_;
@@ -175,13 +175,11 @@ class Writes final : public Conversation {
       wire::append_request(lane.out.text(), id, write);
       if (kind_ != wire::WriteKind::kPut) return true;
     }
+    if (sending.bytes == 0 && item.header.size() < kKiB) lane.add_value(item.header);
     const Bytes rest = sending.bytes < item.header.size()
                            ? item.header.subspan(sending.bytes)
                            : item.data.subspan(sending.bytes - item.header.size());
-    const Bytes slice = rest.first(std::min(rest.size(), kSlice));
-    sending.chunker.add(slice);
-    lane.out.borrow(slice);
-    sending.bytes += slice.size();
+    lane.add_value(rest.first(std::min(rest.size(), kSlice)));
     if (sending.bytes < size_of(item)) return false;
     wire::Encoder{lane.out.text()}(sending.chunker.digest());
     sending = {};

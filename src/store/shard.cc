@@ -73,11 +73,18 @@ Object Shard::stage(const Key& key, const Description& description, Room& room, 
   return object;
 }
 
+void Shard::note_live(Object object, bool live) {
+  counters_[kObjects] += live ? 1 : -1;
+  if (deadline_of(object) == kNever) return;
+  const std::pair entry(deadline_of(object), object.id());
+  live ? void(deadlines_.insert(entry)) : void(deadlines_.erase(entry));
+}
+
 void Shard::publish(const Key& key, Object staged) {
   if (const Object old = find(key, staged.has(kMirror))) retire(old, key.hash, false);
   staged.slot().state.store(State::kLive, std::memory_order_release);
   indexes_[index_of(key.hash, staged.has(kMirror))].insert(position_of(key.hash), staged.id());
-  ++counters_[kObjects];
+  note_live(staged, true);
   refile(staged);
 }
 
@@ -112,7 +119,7 @@ bool Shard::remove(const Key& key, Version version, uint64_t id) {
 void Shard::erase(Object entry) { retire(entry, hash_key(entry.key()), false); }
 
 void Shard::retire(Object entry, uint64_t hash, bool leave_tombstone) {
-  if (entry.state() == State::kLive) --counters_[kObjects];
+  if (entry.state() == State::kLive) note_live(entry, false);
   if (!leave_tombstone)
     indexes_[index_of(hash, entry.has(kMirror))].erase(position_of(hash), entry.id());
   if (entry.holds_bytes()) {
@@ -144,8 +151,7 @@ void Shard::refile(Object object) {
     ++counters_[kTtlExpired];
     retire_value(object);
   } else if (slot.lease.held(now_)) {
-    places_.move(object, Place::kLeased,
-                 std::min(slot.lease.expiry(), live ? deadline_of(object) : kNever), now_);
+    places_.move(object, Place::kLeased, slot.lease.expiry(), now_);
   } else if (live) {
     file_live(object);
   } else {
@@ -157,18 +163,16 @@ void Shard::refile(Object object) {
   }
 }
 
-// An evictable object with a ttl waits in a queue, where no timer reaches it. It is unreadable from
-// its deadline on, and its memory serves any put that needs it.
 void Shard::file_live(Object object) {
   bool kept = object.has(kKeep);
-  Time wake = deadline_of(object);
+  Time wake = kNever;
   if (object.counted() && !kept) {
     // With no lease left here, every read granted was either verified, or expired or voided.
     const Terms& terms = object.terms();
     const bool all_granted = terms.granted >= static_cast<int64_t>(terms.reads);
     const Time hold_until(int64_t{terms.hold_until});
     kept = !all_granted || now_ < hold_until;
-    if (all_granted) wake = std::min(wake, hold_until);
+    if (all_granted) wake = hold_until;
   }
   places_.move(object, kept ? Place::kKept : options_.policy->queue_for(object.slot().heat), wake,
                now_);
@@ -254,7 +258,10 @@ void Shard::report_eviction(std::string_view key, Version version) const {
 bool Shard::expire() {
   leases_.trim(now_);
   for (int i = 0; i < kTimersPerTurn; ++i) {
-    const Object object = places_.due(now_);
+    Object object = places_.due(now_);
+    if (!object && !deadlines_.empty() && deadlines_.begin()->first <= now_) {
+      object = table_.at(deadlines_.extract(deadlines_.begin()).value().second);
+    }
     if (!object) return false;
     refile(object);
   }

@@ -85,6 +85,7 @@ class Shard {
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents);
   void recover_entry(Object object);
   void retire(Object entry, uint64_t hash, bool leave_tombstone);
+  void note_live(Object object, bool live);
   void retire_value(Object entry);
   void refile(Object object);
   void file_live(Object object);
@@ -104,6 +105,7 @@ class Shard {
   lease::LeaseBook leases_;
   Counters counters_{};
   Places places_;
+  absl::btree_set<std::pair<Time, uint32_t>> deadlines_;  // Of the live objects with a ttl.
   std::bitset<kOwnPartitions + 1> tombstones_;
   std::array<Index, kOwnPartitions + 1> indexes_;  // The last is for mirrors.
 };

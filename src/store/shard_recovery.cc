@@ -55,7 +55,7 @@ void Shard::recover_entry(Object object) {
         (rival.version() == object.version() && rival.state() == State::kLive)) {
       return lose(object);
     }
-    if (rival.state() == State::kLive) --counters_[kObjects];
+    if (rival.state() == State::kLive) note_live(rival, false);
     index.erase(position_of(key.hash), rival.id());
     lose(rival);
   }
@@ -64,7 +64,7 @@ void Shard::recover_entry(Object object) {
     LH_PROBE("recovery.staged_write");
     object.slot().state = State::kLive;
   }
-  if (object.state() == State::kLive) ++counters_[kObjects];
+  if (object.state() == State::kLive) note_live(object, true);
   if (object.holds_bytes()) places_.move(object, Place::kKept, Time(0), now_);
 }
 

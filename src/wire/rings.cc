@@ -64,21 +64,25 @@ void Rings::notice_sleeper(uint32_t reason) {
   if ((other_sleep_->load() & reason) != 0 && other_sleep_->exchange(0) != 0) must_wake_ = true;
 }
 
+MutableBytes Rings::room(size_t wanted) {
+  if (written_ + wanted - known_consumed_ > out_.capacity) known_consumed_ = *out_.consumed;
+  const uint64_t used = std::min(written_ - known_consumed_, out_.capacity);
+  const uint64_t at = written_ & (out_.capacity - 1);
+  return {out_.data + at, std::min({wanted, out_.capacity - used, out_.capacity - at})};
+}
+
 std::optional<size_t> Rings::write(std::span<const iovec> parts) {
   const uint64_t start = written_;
   for (const iovec& part : parts) {
-    if (written_ + part.iov_len - known_consumed_ > out_.capacity) known_consumed_ = *out_.consumed;
-    if (written_ - known_consumed_ > out_.capacity) return std::nullopt;
-    const uint64_t size = std::min(part.iov_len, out_.capacity - (written_ - known_consumed_));
-    const uint64_t at = written_ & (out_.capacity - 1);
-    const uint64_t before_end = std::min(size, out_.capacity - at);
-    const auto* from = static_cast<const std::byte*>(part.iov_base);
-    std::memcpy(out_.data + at, from, before_end);
-    std::memcpy(out_.data, from + before_end, size - before_end);
-    written_ += size;
-    if (size < part.iov_len) break;
+    Bytes rest(static_cast<const std::byte*>(part.iov_base), part.iov_len);
+    for (MutableBytes to; !rest.empty() && !(to = room(rest.size())).empty(); add(to.size())) {
+      std::memcpy(to.data(), rest.data(), to.size());
+      rest = rest.subspan(to.size());
+    }
+    if (!rest.empty()) break;
   }
-  if (written_ != start) {
+  if (written_ - known_consumed_ > out_.capacity) return std::nullopt;
+  if (std::exchange(published_, written_) != written_) {
     out_.written->store(written_);
     notice_sleeper(kForInput);
   }

@@ -28,6 +28,9 @@ class Rings {
   std::optional<size_t> write(std::span<const iovec> parts);
   std::optional<Bytes> peek();
   void consume(size_t size);
+  // Lets the caller fill the outgoing ring itself. The next write() publishes what it adds.
+  MutableBytes room(size_t wanted);
+  void add(size_t size) { written_ += size; }
 
   // Asks to be woken for input, for room, or both. False if that is there already.
   bool prepare_to_sleep(bool for_input, bool for_room);
@@ -55,6 +58,7 @@ class Rings {
   std::atomic<uint32_t>* own_sleep_ = nullptr;
   std::atomic<uint32_t>* other_sleep_ = nullptr;
   uint64_t written_ = 0;
+  uint64_t published_ = 0;
   uint64_t consumed_ = 0;
   uint64_t known_consumed_ = 0;  // By the other side.
   uint64_t trimmed_at_ = 0;
