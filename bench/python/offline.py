@@ -8,15 +8,26 @@ import tempfile
 from collections.abc import Iterator
 from unittest import mock
 
+# Ray reads these when it is imported.
+_SETTINGS = {
+    "RAY_USAGE_STATS_ENABLED": "0",
+    # Ray then takes loopback for its address, rather than probing for a route.
+    "RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER": "0",
+    # Nothing else can reach the instance, and a token would be left in the home folder.
+    "RAY_AUTH_MODE": "disabled",
+}
+
 
 def isolated(command: list[str]) -> list[str]:
     """`command`, in a new network namespace."""
-    script = 'ip link set lo up && exec "$@"'
-    return ["unshare", "--net", "--map-root-user", "sh", "-c", script, "sh", *command]
+    script = 'ip link set lo up && exec env "$@"'
+    settings = [f"{name}={value}" for name, value in _SETTINGS.items()]
+    return ["unshare", "--net", "--map-root-user", "sh", "-c", script, "sh", *settings, *command]
 
 
 def is_isolated() -> bool:
-    return [name for _, name in socket.if_nameindex()] == ["lo"]
+    interfaces = [name for _, name in socket.if_nameindex()]
+    return interfaces == ["lo"] and _SETTINGS.items() <= os.environ.items()
 
 
 def restart_isolated() -> None:
@@ -36,12 +47,8 @@ def ray_instance() -> Iterator[None]:
         raise RuntimeError("Ray must run in a network namespace that has only loopback")
     import ray
 
-    # Without clusters, Ray takes loopback for its address rather than probing for a route.
-    settings = {"RAY_USAGE_STATS_ENABLED": "0", "RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER": "0"}
     with (
         tempfile.TemporaryDirectory(prefix="ray", ignore_cleanup_errors=True) as folder,
-        mock.patch.dict(os.environ, settings),
-        mock.patch("ray._private.ray_constants.ENABLE_RAY_CLUSTER", False),
         mock.patch("ray._private.node.Node.start_api_server"),
     ):
         ray.init(

@@ -45,29 +45,30 @@ async def call(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwarg
 
     context = contextvars.copy_context()
     context.run(on_blocked.set, stop_if_cancelled)
-    work = functools.partial(function, *args, **kwargs)
-    job = _pool(bool(kwargs.get("wait"))).submit(context.run, work)
-    outcome = asyncio.wrap_future(job)
+    # The result stays out of the futures: a traceback keeps those, and would keep a lease too.
+    results: list[_T] = []
+    pool = _pool(bool(kwargs.get("wait")))
+    job = pool.submit(context.run, lambda: results.append(function(*args, **kwargs)))
+    done = asyncio.wrap_future(job)
     try:
-        await asyncio.wait([outcome])
-        return outcome.result()
+        await asyncio.wait([done])
     except asyncio.CancelledError:
         cancelled.set()
         job.cancel()
-        await _outlast(outcome)
+        await _outlast(done)
+        results.clear()
         raise
-    finally:
-        # A traceback keeps this frame, which must not keep a lease that nobody will receive.
-        del job, outcome
+    done.result()
+    return results.pop()
 
 
-async def _outlast(outcome: asyncio.Future[Any]) -> None:
-    """Returns once `outcome` is done, whatever cancellations come, and discards it."""
-    while not outcome.done():
+async def _outlast(done: asyncio.Future[None]) -> None:
+    """Returns once `done` is, whatever cancellations come, and discards its exception."""
+    while not done.done():
         with contextlib.suppress(asyncio.CancelledError):
-            await asyncio.wait([outcome])
-    if not outcome.cancelled():
-        outcome.exception()
+            await asyncio.wait([done])
+    if not done.cancelled():
+        done.exception()
 
 
 def _awaitable(

@@ -127,7 +127,8 @@ class _Publisher:
             self._client.remove(self._claim)
             if previous is not None:
                 wake_up = _wake_up_key(self._name, previous.version)
-                self._client.put_many({wake_up: b""}, ttl=_POLL_SECONDS, return_exceptions=True)
+                with contextlib.suppress(Full):
+                    self._client.put(wake_up, b"", keep=True, ttl=_POLL_SECONDS)
             _collect(self._client, self._name)
         return version
 

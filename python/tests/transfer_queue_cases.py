@@ -69,7 +69,7 @@ def test_columns_come_back_as_from_the_built_in_backend(cache):
     assert set(found.keys()) == set(data.keys())
     for field, column in data.items():
         expected = AsyncSimpleStorageManager._pack_field_values(rows_of(column)[::-1])
-        assert form_of(found[field]) == form_of(expected), field
+        assert form_of(found.get(field)) == form_of(expected), field
     tq.kv_clear(KEYS, "columns")
     assert samples_in(cache) == []
 
