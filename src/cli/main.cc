@@ -309,9 +309,12 @@ int run(int argc, char** argv) {
   app.require_subcommand(0, 1);
   app.get_formatter()->column_width(34);
   for (const auto add : {add_serve, add_up, add_put, add_get, add_exists, add_rm, add_ls, add_stat,
-                         add_top, add_drain, add_forget, add_wipe, bench::add_command}) {
+                         add_top, add_drain, add_forget, add_wipe}) {
     add(app);
   }
+  // Declaring the workloads means parsing their files, which takes longer than a whole small get.
+  const auto named = [&](CLI::App* each) { return argc > 1 && each->get_name() == argv[1]; };
+  if (app.get_subcommands(named).empty()) bench::add_command(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::RuntimeError& error) {
