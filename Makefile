@@ -18,8 +18,8 @@ package_files := pyproject.toml CMakeLists.txt $(wildcard cmake/* python/*/*.py*
 ctest := ctest --output-on-failure --no-tests=error --timeout 600 --parallel $(JOBS) --test-dir
 
 .NOTPARALLEL:
-.PHONY: all cli python demo install test test-packages test-setup test-cpp test-python asan tsan lint format \
-        chaos chaos-short clean help
+.PHONY: all cli demo python install wheel test test-packages test-setup test-cpp test-python \
+        test-packaging asan tsan chaos chaos-short fuzz fuzz-short lint format clean help
 
 all: cli python ## Build build/leasehold, and .venv with the Python package
 
@@ -44,7 +44,10 @@ install: cli ## Install the command and the C++ library under PREFIX
 	cmake --build build --target leasehold_shared
 	cmake --install build --prefix $(PREFIX)
 
-test: test-cpp test-python chaos-short asan tsan lint ## Run every test and linter
+wheel: test-setup ## Build a self-contained wheel in dist/
+	tests/packaging/build-wheel.sh dist
+
+test: lint test-cpp test-python test-packaging chaos-short asan tsan fuzz-short ## Run every check
 
 test-packages:
 	@scripts/install-packages packages.txt $(shell find $(folders) deploy scripts -name packages.txt)
@@ -55,8 +58,11 @@ test-cpp: test-packages cli ## Run the C++ tests, optimised
 	cmake --build build
 	$(ctest) build
 
-test-python: test-setup ## Run the tests of the Python package, the command line and packaging
-	.venv/bin/pytest
+test-python: test-setup ## Run the tests of the Python package and the command line
+	.venv/bin/pytest --quiet
+
+test-packaging: test-setup ## Install a wheel and a git URL outside the checkout, and use them
+	tests/packaging/check.sh
 
 asan: sanitizers := address,undefined
 asan: skipped := release-only
@@ -73,6 +79,12 @@ chaos: all ## Check the promises on a cluster under faults, for about ten minute
 chaos-short: test-setup
 	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short
 
+fuzz: seconds := 3600
+fuzz-short: seconds := 15
+fuzz: ## Fuzz the decoders, requests and recovery for an hour
+fuzz fuzz-short: test-packages
+	tests/fuzz/run.sh $(seconds)
+
 lint: test-setup ## Run the linters
 	@clang-format --dry-run --Werror $(sources)
 	.venv/bin/ruff format --check .
@@ -88,7 +100,7 @@ format: test-setup ## Format the sources
 	.venv/bin/ruff format .
 
 clean: ## Remove what was built
-	rm -rf build .venv
+	rm -rf build build-wheel dist .venv
 
 help:
 	@sed -n 's/^\([a-z -]*\):.*## /\1\t/p' Makefile | expand -t 14
