@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "control/status.h"
 
 namespace leasehold::control {
 namespace {
@@ -27,14 +28,6 @@ bool is_carried_out(const Entry& entry, const PartitionMap& map, const Situation
          std::any_of(situation.nodes.begin(), situation.nodes.end(), [&](const Presence& node) {
            return node.member.id == order.node && !node.stopped;
          });
-}
-
-// Whether writes are waiting for a member to be dropped.
-bool is_failing_over(const PartitionMap& map) {
-  return std::any_of(map.partitions.begin(), map.partitions.end(), [&](const Partition& partition) {
-    return std::any_of(partition.chain.begin(), partition.chain.end(),
-                       [&](const Copy& copy) { return !map.members[copy.member].up; });
-  });
 }
 
 }  // namespace
@@ -107,7 +100,7 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
   PartitionMap next = plan(map, situation, timers_);
   next.author = context_.self.id;
   const bool urgent = next.epoch == 0 || is_failing_over(map) || is_failing_over(next);
-  if (urgent) wake_ = now + kRetryPeriod / 2;
+  if (urgent) wake_ = now + kTick;
   if (next.epoch == 0) return;
 
   std::vector<Entry> finished;

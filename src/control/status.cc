@@ -75,6 +75,13 @@ nlohmann::json describe(const Status& status) {
           {"lost_partitions", map.lost_partitions}};
 }
 
+bool is_failing_over(const PartitionMap& map) {
+  return std::any_of(map.partitions.begin(), map.partitions.end(), [&](const Partition& partition) {
+    return std::any_of(partition.chain.begin(), partition.chain.end(),
+                       [&](const Copy& copy) { return !map.members[copy.member].up; });
+  });
+}
+
 void log_changes(const PartitionMap& from, const PartitionMap& to) {
   if (from.epoch == 0) {
     return spdlog::info("epoch {}: the cluster has {} members", to.epoch, to.members.size());
@@ -87,6 +94,9 @@ void log_changes(const PartitionMap& from, const PartitionMap& to) {
     }
     spdlog::info("epoch {}: node {} at {} is {}", to.epoch, id_text(member.id),
                  printable(member.address), state_of(member));
+  }
+  if (is_failing_over(from) && !is_failing_over(to)) {
+    spdlog::info("epoch {}: no chain waits for a node that is down any more", to.epoch);
   }
   if (to.lost_partitions > from.lost_partitions) {
     spdlog::error(
