@@ -1,4 +1,4 @@
-"""Hosts on one machine: a network namespace each, joined by a bridge.
+"""Hosts on one machine: a network namespace and a name each, joined by a bridge.
 
 The bridge is in this process's own namespace, which must be a fresh one with no way out. This
 process reaches every host whatever is cut.
@@ -20,10 +20,12 @@ class Host:
         self.ip = f"{_SUBNET}.{number}"
         self._link = f"host{number}"
         namespace = folder / f"{self._link}.net"
-        self.enter = ["nsenter", f"--net={namespace}"]
+        names = namespace.with_suffix(".uts")
+        self.enter = ["nsenter", f"--net={namespace}", f"--uts={names}"]
         namespace.touch()
+        names.touch()
         _shell(f"""
-            unshare --net={namespace} true
+            unshare --net={namespace} --uts={names} hostname {self._link}
             ip link add {self._link} type veth peer name eth0 netns {namespace}
             ip link set {self._link} master hub up""")
         _shell(

@@ -48,7 +48,9 @@ class Tally:
             self.first, self.last = min(self.first, op.start), max(self.last, op.start)
             if op.kind == "put" and op.status == "ok":
                 self.bytes_put += op.size or 0
-            if _SLOW_SECONDS < (took := op.end - op.start - op.wait) < math.inf:
+            took = op.end - op.start
+            on_purpose = op.kind == "view" or (op.wait and op.status == "miss")
+            if _SLOW_SECONDS < took < math.inf and not on_purpose:
                 for place in _places(op, setting):
                     self._add_slow(place, [(took, f"{op.kind} {op.status}")])
         if calls and PROBE_MARK in calls[0].key:
@@ -61,13 +63,13 @@ class Tally:
         self.outage[cell] = max(self.outage.get(cell, 0), seconds)
 
     def _add_probe(self, ops: list[Op], setting: Setting) -> None:
-        kind = ops[-1].kind
+        kind = "get" if any(op.kind == "get" for op in ops) else "put"
         waits: dict[int, list[float]] = defaultdict(list)
         since = math.inf
         for op in ops:
             since = min(since, op.start)
             if op.status in ("ok", "miss"):
-                if op.kind == kind:
+                if op.kind == kind and op.status == "ok":
                     for place in _places(Op(kind, "", since, op.end), setting):
                         waits[place].append(op.end - since)
                 since = math.inf

@@ -5,6 +5,7 @@ segment outlives it however it ends.
 """
 
 import argparse
+import itertools
 import os
 import random
 import shutil
@@ -71,13 +72,16 @@ def _inject_all(bed: Testbed, schedule: list[str]) -> Iterator[Violation]:
     time.sleep(bed.args.gap)
 
 
-def _audit_and_empty(bed: Testbed) -> None:
+def _audit_and_empty(bed: Testbed) -> Iterator[Violation]:
     end_all([*bed.clients, bed.prober], signal.SIGTERM)
     ended = time.monotonic()
     auditor = bed.make_client("audit", bed.outside, "audit")
     auditor.start()
     auditor.join()
-    bed.nodes[0].client(timeout=10).remove_prefix("chaos/")
+    client = bed.nodes[0].client(timeout=10)
+    client.remove_prefix("chaos/")
+    if left := list(client.scan()):
+        yield Violation("P6", f"remove_prefix left {len(left)} keys, such as {left[:3]}")
 
     def empty() -> bool:
         held = ("payload_bytes", "leased_bytes", "kept_bytes", "writing_bytes", "objects")
@@ -98,9 +102,8 @@ def drive(args: argparse.Namespace) -> None:
     try:
         bed.start()
         _fill(bed)
-        for violation in _inject_all(bed, schedule):
+        for violation in itertools.chain(_inject_all(bed, schedule), _audit_and_empty(bed)):
             violations.add(vars(violation))
-        _audit_and_empty(bed)
     except StuckError as error:
         violations.add(vars(Violation("service", f"{error}; see stats.json and the logs")))
     bed.save_stats("stats.json")

@@ -118,8 +118,8 @@ class Session:
 
         return self._batch(kind, dict.fromkeys(keys, options), call, describe)
 
-    def get(self, keys: Sequence[str], **options: Any) -> None:
-        self._keyed("get", keys, _fetched, **options)
+    def get(self, keys: Sequence[str], **options: Any) -> Sequence[Any]:
+        return self._keyed("get", keys, _fetched, **options)
 
     def contains(self, keys: Sequence[str]) -> None:
         self._keyed("contains", keys, _existed)

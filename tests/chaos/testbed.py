@@ -93,7 +93,7 @@ class Node(Program):
             *("--lease-ttl", f"{args.lease_ttl}s", "--max-clock-skew", f"{args.skew}s"),
             *("--segment", self.segment, "--secret-file", bed.secret),
             *("--eviction-log", self.evictions, "--threads", 2, "--fetch-threads", 2),
-            *(("--etcd", urls, "--host", self.name) if urls else ()),
+            *(("--etcd", urls) if urls else ()),
         ]
 
     def wipe(self) -> None:

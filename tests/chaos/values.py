@@ -11,7 +11,7 @@ import numpy as np
 
 from .record import Fields
 
-MAX_SIZE = 4 << 20
+MAX_SIZE = 5 << 20
 _WORD = 8
 _SPREAD = 0x9E3779B97F4A7C15  # Odd, so it has an inverse. Close numbers then differ in every byte.
 _GATHER = pow(_SPREAD, -1, 1 << 64)

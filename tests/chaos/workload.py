@@ -2,6 +2,7 @@
 
 GROUP/hot/ERA/N      a few keys that every client of the group fights over
 GROUP/cold/N         many keys that change rarely, so that they live through several faults
+GROUP/shard/N        large values that every client reads and overwrites
 GROUP/relay/SLOT/... rollouts that one client writes once, reads, audits and sweeps
 GROUP/probe/...      see report.py
 """
@@ -104,6 +105,21 @@ def cold(load: Load, rng: random.Random) -> None:
     for _ in load.paced(load.rate / 5):
         _shared_call(load.session(rng), rng, keys, 1000)
         load.session(rng).get(rng.sample(keys, 4))
+
+
+def shards(load: Load, rng: random.Random) -> None:
+    """Values so large that they are streamed, and copied to the reader's own host."""
+    for _ in load.paced(load.rate / 100):
+        key, size = f"{load.group}/shard/{rng.randrange(2)}", rng.randint(4 << 20, values.MAX_SIZE)
+        draw = rng.random()
+        if draw < 0.15:
+            load.writer.put({key: size}, wait=1, keep=draw < 0.1)
+        elif draw < 0.17:
+            load.writer.remove([key])
+        elif draw < 0.4:
+            load.writer.get_range(key, rng.randrange(1 << 20), rng.randint(8, size))
+        else:
+            load.writer.get([key])
 
 
 def audit(load: Load, _: random.Random) -> None:
@@ -249,13 +265,13 @@ def _probe(writes: bool, load: Load, rng: random.Random) -> None:
         if writes or not stored:
             stored = bool(load.writer.put({key: 1024}, keep=True, wait=1))
         else:
-            load.writer.get([key])
+            stored = load.writer.get([key])[0] is not None
 
 
 Role = Callable[[Load, random.Random], None]
 ROLES: dict[str, list[Role]] = {
     "relay": [relay],
-    "shared": [hot, hot, cold, holder, viewer],
+    "shared": [hot, hot, cold, holder, viewer, shards],
     "probe": [partial(_probe, True), partial(_probe, False)] * _PROBES,
     "audit": [audit],
 }
