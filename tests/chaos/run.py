@@ -18,7 +18,7 @@ from pathlib import Path
 
 from .faults import FAULTS, SINGLE_NODE_FAULTS, inject
 from .record import Lines, Violation
-from .testbed import StuckError, Testbed, end_all, wait_until
+from .testbed import Stats, StuckError, Testbed, end_all, wait_until
 
 _SHORT = ("kill", "pause-editor", "cut-cluster", "wipe", "restart-all", "client-crash")
 _SHORT_SINGLE = ("bounce", "client-crash")
@@ -83,12 +83,17 @@ def _audit_and_empty(bed: Testbed) -> Iterator[Violation]:
     if left := list(client.scan()):
         yield Violation("P6", f"remove_prefix left {len(left)} keys, such as {left[:3]}")
 
-    def empty() -> bool:
-        held = ("payload_bytes", "leased_bytes", "kept_bytes", "writing_bytes", "objects")
-        return len(bed.nodes) == sum(all(s.get(name) == 0 for name in held) for s in bed.stats())
+    def empty(stats: Stats) -> bool:
+        """A mirror is a cache that nobody tells of a removal. It goes when it is evicted."""
+        allowed = {
+            "objects": stats.get("mirror_objects", 0),
+            "payload_bytes": stats.get("mirror_bytes", 0),
+            **dict.fromkeys(("leased_bytes", "kept_bytes", "writing_bytes"), 0),
+        }
+        return all(stats.get(name) == most for name, most in allowed.items())
 
-    limit = bed.args.lease_ttl + bed.args.skew
-    wait_until("all memory to be free (P3)", empty, limit)
+    limit, count = bed.args.lease_ttl + bed.args.skew, len(bed.nodes)
+    wait_until("all memory to be free (P3)", lambda: sum(map(empty, bed.stats())) == count, limit)
     print(f"All memory was free {time.monotonic() - ended:.1f} s after the load ended.")
 
 
