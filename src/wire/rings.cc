@@ -42,6 +42,7 @@ Result<Fd> Rings::create() {
 
 Result<Rings> Rings::map(const Fd& file, Side side) {
   Rings rings;
+  rings.side_ = side;
   rings.mapping_ = map_memory(kFileSize, PROT_READ | PROT_WRITE, MAP_SHARED, file.get());
   if (!rings.mapping_)
     return fail(Errc::kUnavailable, "cannot map request rings: {}", errno_text());
@@ -60,8 +61,20 @@ Result<Rings> Rings::map(const Fd& file, Side side) {
 
 // The position is stored before the sleep word is read, and a sleeper does the opposite, all in
 // sequentially consistent order. So one of the two sees the other.
-void Rings::notice_sleeper(uint32_t reason) {
-  if ((other_sleep_->load() & reason) != 0 && other_sleep_->exchange(0) != 0) must_wake_ = true;
+//
+// A wake-up costs both sides microseconds, so a client sleeps on until its batch is answered or a
+// ring is half way to needing it.
+void Rings::notice_sleeper() {
+  const uint32_t wants = other_sleep_->load();
+  if (wants == 0) return;
+  const uint64_t backlog = *in_.written - consumed_;
+  const uint64_t unread = published_ - *out_.consumed;
+  const bool has_room = backlog <= in_.capacity / 2;
+  const bool has_input =
+      unread > 0 && (side_ == Side::kClient || backlog == 0 || unread >= out_.capacity / 2);
+  if (((wants & kForRoom) != 0 && has_room) || ((wants & kForInput) != 0 && has_input)) {
+    must_wake_ |= other_sleep_->exchange(0) != 0;
+  }
 }
 
 MutableBytes Rings::room(size_t wanted) {
@@ -84,7 +97,7 @@ std::optional<size_t> Rings::write(std::span<const iovec> parts) {
   if (written_ - known_consumed_ > out_.capacity) return std::nullopt;
   if (std::exchange(published_, written_) != written_) {
     out_.written->store(written_);
-    notice_sleeper(kForInput);
+    notice_sleeper();
   }
   return written_ - start;
 }
@@ -100,7 +113,7 @@ void Rings::consume(size_t size) {
   if (size == 0) return;
   consumed_ += size;
   in_.consumed->store(consumed_);
-  notice_sleeper(kForRoom);
+  notice_sleeper();
 }
 
 bool Rings::prepare_to_sleep(bool for_input, bool for_room) {

@@ -50,8 +50,9 @@ class Rings {
     std::atomic<uint64_t>* consumed = nullptr;
   };
 
-  void notice_sleeper(uint32_t reason);
+  void notice_sleeper();
 
+  Side side_ = Side::kClient;
   Mapping mapping_;
   Ring out_;
   Ring in_;
