@@ -36,7 +36,7 @@ class Lookups final : public Conversation {
  private:
   void route(const Routes& routes, size_t i, Round& round) {
     Found& item = items_[i];
-    const leasehold::Partition& partition = routes.map.partitions[partition_of(item.hash)];
+    const leasehold::Partition& partition = routes.partition(partition_of(item.hash));
     if (std::exchange(item.term, partition.term) != partition.term) item.lacking = 0;
     const size_t copies = std::min<size_t>(partition.chain.size(), 32);
     const size_t first = (call_.core().salt ^ item.hash >> 12) % 720 + item.turn;

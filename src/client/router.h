@@ -16,6 +16,10 @@ struct Routes {
   std::vector<Endpoint*> endpoints;  // One for each member.
   std::vector<bool> on_this_host;
 
+  // A lone node's partitions are all alike, so one of them stays in the cache for all.
+  const Partition& partition(PartitionId id) const {
+    return map.partitions[map.cluster == 0 ? 0 : id];
+  }
   // Whether the map lists that process as up.
   bool lists(const Endpoint& endpoint, uint64_t incarnation) const;
 };

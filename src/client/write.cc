@@ -126,7 +126,7 @@ class Writes final : public Conversation {
 
   void route(const Routes& routes, size_t i, Round& round) {
     State& state = states_[i];
-    const leasehold::Partition& partition = routes.map.partitions[state.partition];
+    const leasehold::Partition& partition = routes.partition(state.partition);
     if (partition.chain.empty() || !routes.map.members[partition.chain[0].member].up) {
       return on_failure(i, {Errc::kUnavailable, "the node that heads the key's partition is down"},
                         false);

@@ -28,6 +28,7 @@ size_t Session::feed(Context& context, Bytes bytes) {
     }
     if (ports_.congested()) break;
     const std::optional<wire::Frame> frame = frames_.next(rest);
+    if (frame && frame->header.type != Type::kWrite) look_ahead(rest);
     if (frame ? dispatch(context, *frame) : !frames_.oversized()) continue;
     broken_ = true;
     ++engine_.protocol_errors;
@@ -41,6 +42,24 @@ size_t Session::feed(Context& context, Bytes bytes) {
                               std::exchange(drained_, 0));
   }
   return broken_ ? bytes.size() : bytes.size() - rest.size();
+}
+
+// Starts fetching what the next request will touch, while this one is served.
+void Session::look_ahead(Bytes rest) const {
+  wire::Decoder decoder(as_text(rest));
+  wire::Header header;
+  decoder(header);
+  if (header.type == Type::kLookup) {
+    std::string_view key;
+    decoder(key);
+    if (decoder.ok() && key.size() <= kMaxKeySize) engine_.replica.prefetch(hash_key(key));
+  } else if (header.type == Type::kRelease) {
+    lease::Token token;
+    decoder(token);
+    const store::Shard& shard = engine_.replica.store().unlocked(token.slot % store::kShards);
+    shard.prefetch();
+    shard.prefetch_slot(token.slot / store::kShards);
+  }
 }
 
 template <typename Request>

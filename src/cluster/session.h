@@ -48,6 +48,7 @@ class Session {
     std::string digest;
   };
 
+  void look_ahead(Bytes rest) const;
   bool dispatch(Context& context, const wire::Frame& frame);
   template <typename Request>
   bool handle(Context& context, const wire::Frame& frame);

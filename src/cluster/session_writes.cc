@@ -52,6 +52,10 @@ void Session::on(Context& context, uint32_t id, wire::Write& write) {
   if (!waiter) return;
   context.guard.unlock();
   incoming.upload.room = engine_.rooms.take(context.evictor, write.id, write.size);
+  engine_.replica.prefetch(hash);
+  store::Store& store = engine_.replica.store();
+  store.unlocked(store::shard_of(partition_of(hash))).prefetch_for_put();
+  prefetch_to_write(&store.state().partitions[partition_of(hash)]);
   incoming.upload.write = std::move(write);
   incoming.upload.hash = hash;
   incoming.upload.waiter = std::move(*waiter);

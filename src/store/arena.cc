@@ -47,6 +47,8 @@ void Arena::note_largest(Region& region) {
 
 bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out) {
   if (length == 0) return true;
+  if (fit == Fit::kWhole && roomiest().largest.load(std::memory_order_relaxed) < length)
+    return false;
   uint64_t available = free_bytes_.load();
   do {
     if (available < length) return false;

@@ -24,6 +24,8 @@ void Index::resize() {
   for (const Entry& entry : std::exchange(entries_, std::vector<Entry>(capacity))) {
     if (entry.used()) place(entry);
   }
+  hinted_entries_.store(entries_.data(), std::memory_order_relaxed);
+  hinted_size_.store(capacity, std::memory_order_relaxed);
 }
 
 void Index::erase(uint32_t position, uint32_t id) {

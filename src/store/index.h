@@ -5,13 +5,16 @@
 // position. So a range of positions is one run of the table, and a cursor survives any resize.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
+
 namespace leasehold::store {
 
-class Index {
+class alignas(kCacheLine) Index {
  public:
   // Gives the first slot at `position` that `matches`.
   template <typename Matches>
@@ -27,6 +30,12 @@ class Index {
   void erase(uint32_t position, uint32_t id);
   // Adds the slots of about `count` entries, from position `from`, and gives the next position.
   uint64_t scan(uint64_t from, size_t count, std::vector<uint32_t>& ids) const;
+
+  // Needs no lock.
+  void prefetch(uint32_t position) const {
+    const uint64_t home = position * hinted_size_.load(std::memory_order_relaxed) >> 32;
+    prefetch_to_read(hinted_entries_.load(std::memory_order_relaxed) + home);
+  }
 
   size_t size() const { return size_; }
   size_t bytes() const { return entries_.size() * sizeof(Entry); }
@@ -46,6 +55,8 @@ class Index {
 
   std::vector<Entry> entries_;
   size_t size_ = 0;
+  std::atomic<const Entry*> hinted_entries_{nullptr};
+  std::atomic<size_t> hinted_size_{0};
 };
 
 }  // namespace leasehold::store

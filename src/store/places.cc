@@ -13,22 +13,23 @@ bool is_queue(Place place) { return static_cast<size_t>(place) < kQueues; }
 }  // namespace
 
 Places::Places(const Table& table, Duration tick) : table_(table), tick_(tick) {
-  for (size_t queue = 0; queue < kQueues; ++queue) new_head();
+  for (uint32_t queue = 0; queue < kQueues; ++queue)
+    queues_[queue] = {{kHead + queue, kHead + queue}};
 }
 
 Links& Places::links(uint32_t link) {
-  return link >= kHead ? heads_[link - kHead].links : table_.at(link - 1).slot().links;
+  return link >= kHead ? head(link - kHead).links : table_.at(link - 1).slot().links;
 }
 
 uint32_t Places::new_head() {
   if (spare_heads_.empty()) {
-    spare_heads_.push_back(static_cast<uint32_t>(heads_.size()));
-    heads_.emplace_back();
+    spare_heads_.push_back(static_cast<uint32_t>(kQueues + timer_heads_.size()));
+    timer_heads_.emplace_back();
   }
-  const uint32_t head = spare_heads_.back();
+  const uint32_t list = spare_heads_.back();
   spare_heads_.pop_back();
-  heads_[head] = {{kHead + head, kHead + head}};
-  return head;
+  head(list) = {{kHead + list, kHead + list}};
+  return list;
 }
 
 uint32_t Places::timer_for(Time wake) {
@@ -44,7 +45,7 @@ void Places::account(Object object, int64_t sign) {
   const int64_t bytes = sign * static_cast<int64_t>(footprint(object.size()));
   const size_t place = object.slot().place;
   add(occupancy_.bytes[place], bytes);
-  if (object.place() == Place::kLeased) heads_[object.slot().queued].leased_bytes += bytes;
+  if (object.place() == Place::kLeased) head(object.slot().queued).leased_bytes += bytes;
   if (!is_queue(object.place())) return;
   add(occupancy_.objects[place], sign);
   const Links& own = object.slot().links;
@@ -58,10 +59,10 @@ void Places::account(Object object, int64_t sign) {
 void Places::move(Object object, Place place, Time wake, Time now) {
   Slot& slot = object.slot();
   const bool listed = is_queue(place) || wake != kNever;
-  const uint32_t head = !listed           ? 0
+  const uint32_t list = !listed           ? 0
                         : is_queue(place) ? static_cast<uint32_t>(place)
                                           : timer_for(wake);
-  if (place == Place::kLeased && object.place() == place && slot.queued == head) return;
+  if (place == Place::kLeased && object.place() == place && slot.queued == list) return;
 
   account(object, -1);
   if (slot.links.next != 0) {
@@ -71,24 +72,24 @@ void Places::move(Object object, Place place, Time wake, Time now) {
   }
   slot.place = static_cast<uint8_t>(place);
   if (listed) {
-    slot.queued = is_queue(place) ? queue_time(now) : head;
-    slot.links = {heads_[head].links.previous, kHead + head};
+    slot.queued = is_queue(place) ? queue_time(now) : list;
+    slot.links = {head(list).links.previous, kHead + list};
     links(slot.links.previous).next = object.id() + 1;
-    heads_[head].links.previous = object.id() + 1;
+    head(list).links.previous = object.id() + 1;
   }
   account(object, 1);
 }
 
 Object Places::front(Place queue) const {
-  const uint32_t first = heads_[static_cast<size_t>(queue)].links.next;
+  const uint32_t first = queues_[static_cast<size_t>(queue)].links.next;
   return first >= kHead ? Object{} : table_.at(first - 1);
 }
 
 Object Places::due(Time now) {
   while (!timers_.empty() && timers_.begin()->first <= now) {
-    const uint32_t head = timers_.begin()->second;
-    if (const uint32_t first = heads_[head].links.next; first < kHead) return table_.at(first - 1);
-    spare_heads_.push_back(head);
+    const uint32_t list = timers_.begin()->second;
+    if (const uint32_t first = head(list).links.next; first < kHead) return table_.at(first - 1);
+    spare_heads_.push_back(list);
     timers_.erase(timers_.begin());
   }
   return {};
@@ -97,7 +98,7 @@ Object Places::due(Time now) {
 uint64_t Places::leased_bytes_waking_before(Time time) const {
   uint64_t bytes = 0;
   for (auto timer = timers_.begin(); timer != timers_.end() && timer->first < time; ++timer) {
-    bytes += heads_[timer->second].leased_bytes;
+    bytes += timer_heads_[timer->second - kQueues].leased_bytes;
   }
   return bytes;
 }

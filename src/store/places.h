@@ -33,6 +33,14 @@ class Places {
   // Moves an object to the back of a queue, or to another place with a timer unless kNever.
   void move(Object object, Place place, Time wake, Time now);
 
+  void prefetch_neighbours(Object object) const {
+    prefetch_link(object.slot().links.previous);
+    prefetch_link(object.slot().links.next);
+  }
+  void prefetch_back(Place queue) const {
+    prefetch_link(queues_[static_cast<size_t>(queue)].links.previous);
+  }
+
   Object front(Place queue) const;
   Object due(Time now);  // An object whose timer has rung. The caller must move it.
   uint64_t leased_bytes_waking_before(Time time) const;
@@ -48,6 +56,12 @@ class Places {
     uint64_t leased_bytes = 0;
   };
 
+  void prefetch_link(uint32_t link) const {
+    if (link - 1 < kHead - 1) prefetch_to_write(&table_.at(link - 1).slot());
+  }
+  Head& head(uint32_t index) {
+    return index < kQueues ? queues_[index] : timer_heads_[index - kQueues];
+  }
   Links& links(uint32_t link);
   uint32_t new_head();
   uint32_t timer_for(Time wake);
@@ -56,7 +70,8 @@ class Places {
   Occupancy occupancy_;
   const Table& table_;
   Duration tick_;
-  std::vector<Head> heads_;
+  std::array<Head, kQueues> queues_;
+  std::vector<Head> timer_heads_;
   std::vector<uint32_t> spare_heads_;
   absl::btree_map<Time, uint32_t> timers_;
 };

@@ -18,12 +18,12 @@ Time deadline_of(Object object) {
 
 Shard::Shard(segment::Memory& memory, uint32_t number, Arena& arena, const Clock& clock,
              const Options& options)
-    : clock_(clock),
-      number_(number),
+    : number_(number),
       arena_(arena),
       options_(options),
       table_(memory, number),
       log_(memory, number),
+      clock_(clock),
       leases_(options.timing),
       places_(table_, options.tick()) {}
 
@@ -32,8 +32,12 @@ size_t Shard::index_of(uint64_t hash, bool mirror) const {
 }
 
 Object Shard::find(const Key& key, bool mirror) const {
-  const auto id = indexes_[index_of(key.hash, mirror)].find(
-      position_of(key.hash), [&](uint32_t slot) { return table_.at(slot).key() == key.text; });
+  const auto id =
+      indexes_[index_of(key.hash, mirror)].find(position_of(key.hash), [&](uint32_t slot) {
+        const Object object = table_.at(slot);
+        places_.prefetch_neighbours(object);  // It is about to move, if it is the one.
+        return object.key() == key.text;
+      });
   return id ? table_.at(*id) : Object{};
 }
 
@@ -63,6 +67,7 @@ Object Shard::create(const Description& description, uint64_t size,
 }
 
 Object Shard::stage(const Key& key, const Description& description, Room& room, uint64_t id) {
+  places_.prefetch_back(options_.policy->queue_for(description.heat));
   const Object object = create(description, room.size(), room.extents());
   if (!object) return {};
   room.keep();
@@ -241,6 +246,8 @@ std::optional<uint64_t> Shard::evict(Place queue) {
   const Object victim = places_.front(queue);
   if (!victim) return std::nullopt;
   LH_CHECK(!victim.slot().lease.held(now_));
+  table_.prefetch();
+  places_.prefetch_neighbours(victim);
   if (!victim.has(kMirror)) report_eviction(victim.key(), victim.version());
   ++counters_[kEvictions];
   counters_[kEvictedBytes] += victim.size();

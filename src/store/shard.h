@@ -9,6 +9,7 @@
 #include <bitset>
 #include <functional>
 
+#include "base/prefetch.h"
 #include "store/counters.h"
 #include "store/index.h"
 #include "store/places.h"
@@ -40,6 +41,20 @@ class Shard {
   const Table& table() const { return table_; }
   Counters& counters() { return counters_; }
   Counters snapshot() const;
+
+  // These need no lock.
+  void prefetch() const {
+    prefetch_to_write(&mutex_, reinterpret_cast<const char*>(&deadlines_) -
+                                   reinterpret_cast<const char*>(&mutex_));
+  }
+  void prefetch_key(uint64_t hash) const {
+    indexes_[index_of(hash, false)].prefetch(position_of(hash));
+  }
+  void prefetch_slot(uint32_t id) const { prefetch_to_write(&table_.at(0).slot() + id); }
+  void prefetch_for_put() const {
+    table_.prefetch();
+    log_.prefetch();
+  }
 
   // The key's entry, which may be a tombstone.
   Object find(const Key& key, bool mirror = false) const;
@@ -94,16 +109,17 @@ class Shard {
 
   static constexpr size_t kOwnPartitions = kPartitions / kShards;
 
-  alignas(64) Mutex mutex_;
-  ForwardTime clock_;
-  Time now_{0};
   uint32_t number_;
   Arena& arena_;
   const Options& options_;
   Table table_;
   WriteLog log_;
-  lease::LeaseBook leases_;
+  // From here to deadlines_ is what nearly every operation writes. prefetch() fetches it all.
+  alignas(kCacheLine) Mutex mutex_;
+  ForwardTime clock_;
+  Time now_{0};
   Counters counters_{};
+  lease::LeaseBook leases_;
   Places places_;
   absl::btree_set<std::pair<Time, uint32_t>> deadlines_;  // Of the live objects with a ttl.
   std::bitset<kOwnPartitions + 1> tombstones_;

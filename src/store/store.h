@@ -39,6 +39,9 @@ class Store {
   // Handles the timers that are due. Call it every options().tick().
   void expire();
 
+  // Only for its methods that need no lock.
+  const Shard& unlocked(uint32_t shard) const { return *shards_[shard]; }
+
   Usage usage() const;
   Counters counters();
   std::byte* base() const { return base_; }
@@ -77,6 +80,7 @@ class Guard {
   Shard& lock(uint32_t number) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     Shard* wanted = store_.shards_[number].get();
     if (wanted != held_) {
+      wanted->prefetch();
       unlock();
       wanted->mutex_.lock();
       wanted->now_ = wanted->clock_.now();

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "base/prefetch.h"
 #include "leasehold/result.h"
 #include "segment/memory.h"
 #include "store/node_state.h"
@@ -22,6 +23,8 @@ class Table {
   uint64_t stamp_offset(uint32_t id) const { return slots_offset_ + id * sizeof(Slot); }
   uint64_t arena_offset() const { return arena_offset_; }
   uint64_t bytes() const { return slots_used() * sizeof(Slot) + state_.heap_used; }
+
+  void prefetch() const { prefetch_to_write(&first_free_); }
 
   // Fills in a slot and its record, and leaves its state kFree. Null if the table has no room.
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents);
@@ -43,7 +46,8 @@ class Table {
   uint64_t arena_offset_;
   Slot* slots_;
   std::byte* heap_;
-  uint32_t first_free_ = 0;  // One more than its id. Free slots are chained through `links.next`.
+  // One more than its id. Free slots are chained through `links.next`.
+  alignas(kCacheLine) uint32_t first_free_ = 0;
   FreeSpace heap_space_;
   std::array<std::vector<uint32_t>, kCachedSizes> cached_records_;
 };

@@ -23,6 +23,8 @@ class WriteLog {
   // Takes back the write that staged `object`, and marks its slot free, as one step.
   void take_back(PartitionId partition, uint64_t id, Object object);
 
+  void prefetch() const { prefetch_to_write(&state_); }
+
   // The version of that write, or 0.
   Version find(PartitionId partition, uint64_t id) const;
 
