@@ -103,4 +103,4 @@ clean: ## Remove what was built
 	rm -rf build build-wheel dist .venv
 
 help:
-	@sed -n 's/^\([a-z -]*\):.*## /\1\t/p' Makefile | expand -t 14
+	@sed -n 's/^\([a-z -]*\):.*## /\1\t/p' Makefile | expand -t 16

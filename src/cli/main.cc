@@ -322,7 +322,7 @@ int run(int argc, char** argv) {
   } catch (const CLI::Success& request) {
     return app.exit(request);
   } catch (const CLI::ParseError& error) {
-    quit(Exit::kInvalid, "{}; see --help", error.what());
+    quit(Exit::kInvalid, "{}; see --help", printable(error.what()));
   }
   if (app.get_subcommands().empty()) quit(Exit::kInvalid, "name a command\n{}", app.help());
   return 0;

@@ -1,4 +1,5 @@
 // The commands that watch nodes, and that take them out of a cluster.
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
@@ -18,6 +19,14 @@ using nlohmann::json;
 
 constexpr const char* kClearScreen = "\033[H\033[2J";
 constexpr Duration kDrainPoll = 200ms;
+
+size_t nodes_that_fit() {
+  constexpr int kFixedLines = 18;
+  constexpr int kLinesForEachNode = 4;
+  winsize screen{};
+  if (ioctl(STDOUT_FILENO, TIOCGWINSZ, &screen) != 0 || screen.ws_row == 0) return SIZE_MAX;
+  return std::max(3, (screen.ws_row - kFixedLines) / kLinesForEachNode);
+}
 
 // The entry of the member with this address or id. Null if there is none.
 json find_member(const json& cluster, const std::string& node) {
@@ -48,7 +57,7 @@ void top(const Session& session, Duration interval, unsigned frames) {
     if (!pause_unless_stopped(std::exchange(pause, interval))) return;
     try {
       json nodes = fetch_stats(session.client);
-      print(separator + describe_stats(nodes, before));
+      print(separator + describe_stats(nodes, before, nodes_that_fit()));
       before = std::move(nodes);
     } catch (const Failure& failure) {
       if (failure.exit != Exit::kUnavailable) throw;

@@ -28,6 +28,10 @@ Field text(const char* kind, std::string& to) {
           }};
 }
 
+Field keyword(const char* kind, std::string& to) {
+  return {kind, to, [&to](const std::string& value) { to = absl::AsciiStrToLower(value); }};
+}
+
 Field size(uint64_t& to) {
   return {"SIZE", to == 0 ? "" : format_size(to),
           [&to](const std::string& value) { to = must(parse_size(value)); }};
@@ -178,7 +182,7 @@ std::vector<Setting> describe(Settings& settings) {
       {"log-level", kShared, log_level(settings.log_level), "debug, info, warn, error or off"},
       {"max-objects", kShared, count(node.max_objects), "Default: one per 64 bytes of memory"},
       {"max-connections", kShared, count(node.max_connections), "Further ones are refused"},
-      {"eviction", kShared, text("POLICY", node.eviction), "The eviction policy"},
+      {"eviction", kShared, keyword("POLICY", node.eviction), "keep-unread or lru"},
       {"eviction-log", kPerNode, text("PATH", node.eviction_log),
        "Gets a line before each eviction, for audits"},
       {"threads", kShared, count(node.threads), "Control threads. Default: follows the cores"},

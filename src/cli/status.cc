@@ -30,38 +30,25 @@ std::string table(const std::vector<Row>& rows) {
 }
 
 uint64_t number(const json& object, const char* field) { return object.value(field, uint64_t{0}); }
+bool is_up(const json& node) { return node.value("up", false); }
 std::string address(const json& node) { return printable(node.value("address", "")); }
 
 // The element of `list` whose `field` is the same as that of `wanted`, or an empty object.
-json matching(const json& list, const json& wanted, const char* field) {
+const json& matching(const json& list, const json& wanted, const char* field) {
+  static const json kNone = json::object();
   const auto found = std::find_if(list.begin(), list.end(), [&](const json& each) {
     return each.contains(field) && wanted.contains(field) && each[field] == wanted[field];
   });
-  return found == list.end() ? json::object() : *found;
+  return found == list.end() ? kNone : *found;
 }
 
 std::string state_of(const json& node, const json& cluster) {
-  if (!node.value("up", false)) return "down";
+  if (!is_up(node)) return "down";
   if (!node.value("ready", false)) return "not ready";
   if (cluster.is_null()) return "up";
-  const json member = matching(cluster.at("members"), node, "id");
+  const json& member = matching(cluster.at("members"), node, "id");
   if (!member.value("draining", false)) return "up";
   return number(member, "partitions") == 0 ? "drained" : "draining";
-}
-
-std::string memory_table(const json& nodes, const json& cluster) {
-  std::vector<Row> rows{{"NODE", "STATE", "OBJECTS", "MEMORY", "FREE", "EVICTABLE", "LEASED",
-                         "OVERDUE", "KEPT", "WRITING"}};
-  for (const json& node : nodes) {
-    Row& row = rows.emplace_back(Row{address(node), state_of(node, cluster)});
-    if (!node.value("up", false)) continue;
-    row.push_back(std::to_string(number(node, "objects")));
-    for (const char* field : {"memory_bytes", "free_bytes", "evictable_bytes", "leased_bytes",
-                              "awaiting_expiry_bytes", "kept_bytes", "writing_bytes"}) {
-      row.push_back(format_size(number(node, field)));
-    }
-  }
-  return table(rows);
 }
 
 // What a node has done since an earlier fetch, or since it started.
@@ -97,26 +84,87 @@ class Activity {
 
  private:
   const json& now_;
-  const json then_;
+  const json& then_;
   const bool as_rates_;
 };
 
-std::string activity_table(const json& nodes, const json& before) {
-  std::vector<Row> rows{{before.is_null() ? "SINCE START" : "PER SECOND", "PUT BYTES", "PUTS",
-                         "REFUSED", "GRANTS", "MISSES", "EXPIRED", "STALE", "DUPLICATE", "EVICTED",
-                         "UNREAD", "FREE P99"}};
-  for (const json& node : nodes) {
-    if (!node.value("up", false)) continue;
-    const Activity activity(node, before);
-    Row& row = rows.emplace_back(Row{address(node), format_size(activity.shown("put_bytes"))});
-    for (const char* field :
-         {"puts", "puts_refused", "grants", "misses", "expired_leases", "stale_releases",
-          "duplicate_releases", "evictions", "evicted_unread"}) {
-      row.push_back(std::to_string(activity.shown(field)));
-    }
-    row.push_back(activity.release_to_free_p99());
+struct Column {
+  const char* title;
+  const char* field;
+};
+
+// One cell for each column, summed over `nodes`. `read` gives a node's figure.
+template <typename Read>
+Row sums(Row row, std::span<const Column> columns, const json& nodes, Read read) {
+  for (const auto& [title, field] : columns) {
+    uint64_t sum = 0;
+    for (const json& node : nodes) sum += read(node, field);
+    row.push_back(std::string_view(field).ends_with("_bytes") ? format_size(sum)
+                                                              : std::to_string(sum));
+  }
+  return row;
+}
+
+Row titles(Row row, std::span<const Column> columns) {
+  for (const Column& column : columns) row.emplace_back(column.title);
+  return row;
+}
+
+std::string memory_table(const json& shown, const json& nodes, const json& cluster) {
+  static constexpr Column kColumns[] = {
+      {"OBJECTS", "objects"},     {"MEMORY", "memory_bytes"},
+      {"FREE", "free_bytes"},     {"EVICTABLE", "evictable_bytes"},
+      {"LEASED", "leased_bytes"}, {"OVERDUE", "awaiting_expiry_bytes"},
+      {"KEPT", "kept_bytes"},     {"WRITING", "writing_bytes"}};
+  std::vector<Row> rows{titles({"NODE", "STATE"}, kColumns)};
+  for (const json& node : shown) {
+    const Row start{address(node), state_of(node, cluster)};
+    rows.push_back(is_up(node) ? sums(start, kColumns, json::array({node}), number) : start);
+  }
+  if (nodes.size() > 1) {
+    const auto up = std::count_if(nodes.begin(), nodes.end(), is_up);
+    rows.push_back(sums({fmt::format("all {}", nodes.size()), fmt::format("{} up", up)}, kColumns,
+                        nodes, number));
   }
   return table(rows);
+}
+
+std::string activity_table(const json& shown, const json& nodes, const json& before) {
+  static constexpr Column kColumns[] = {
+      {"PUT BYTES", "put_bytes"},  {"PUTS", "puts"},
+      {"REFUSED", "puts_refused"}, {"GRANTS", "grants"},
+      {"MISSES", "misses"},        {"EXPIRED", "expired_leases"},
+      {"STALE", "stale_releases"}, {"DUPLICATE", "duplicate_releases"},
+      {"EVICTED", "evictions"},    {"UNREAD", "evicted_unread"}};
+  const auto read = [&before](const json& node, const char* field) {
+    return Activity(node, before).shown(field);
+  };
+  std::vector<Row> rows{titles({before.is_null() ? "SINCE START" : "PER SECOND"}, kColumns)};
+  rows[0].emplace_back("FREE P99");
+  for (const json& node : shown) {
+    if (!is_up(node)) continue;
+    rows.push_back(sums({address(node)}, kColumns, json::array({node}), read));
+    rows.back().push_back(Activity(node, before).release_to_free_p99());
+  }
+  if (nodes.size() > 1) {
+    rows.push_back(sums({fmt::format("all {}", nodes.size())}, kColumns, nodes, read));
+  }
+  return table(rows);
+}
+
+// The nodes most in need of attention: those not serving, then those refusing, then the fullest.
+json most_troubled(json nodes, const json& before, size_t limit) {
+  if (nodes.size() <= limit) return nodes;
+  const auto health = [&before](const json& node) {
+    const double room = node.value("free_bytes", 0.0) + node.value("evictable_bytes", 0.0);
+    return std::tuple(node.value("ready", false), Activity(node, before).count("puts_refused") == 0,
+                      room / node.value("memory_bytes", 1.0));
+  };
+  auto& list = nodes.get_ref<json::array_t&>();
+  std::stable_sort(list.begin(), list.end(),
+                   [&](const json& a, const json& b) { return health(a) < health(b); });
+  list.resize(limit);
+  return nodes;
 }
 
 // Says what holds the memory of each node that is turning puts away.
@@ -125,7 +173,7 @@ std::string refusals(const json& nodes, const json& before) {
   for (const json& node : nodes) {
     const uint64_t refused = Activity(node, before).count("puts_refused");
     const uint64_t waiting = number(node, "room_waiters");
-    if (!node.value("up", false) || refused + waiting == 0) continue;
+    if (!is_up(node) || refused + waiting == 0) continue;
     const auto share = [&node](const char* field) {
       return std::lround(100.0 * node.value(field, 0.0) / node.value("memory_bytes", 1.0));
     };
@@ -158,12 +206,13 @@ std::string holders_table(const json& nodes) {
   return rows.size() > 1 ? table(rows) : "";
 }
 
-std::string cluster_summary(const json& nodes, const json& cluster, const json& before) {
+std::string cluster_summary(const json& shown, const json& cluster, const json& before) {
   if (cluster.is_null()) return "";
   std::vector<Row> rows{{"MEMBER", "ID", "HOST", "STATE", "PARTITIONS",
                          before.is_null() ? "REPAIRED" : "REPAIRED/S"}};
   for (const json& member : cluster.at("members")) {
-    const json node = matching(nodes, member, "id");
+    const json& node = matching(shown, member, "id");
+    if (node.empty()) continue;
     rows.push_back({address(member), member.value("id", ""), printable(member.value("host", "")),
                     state_of(node, cluster), std::to_string(number(member, "partitions")),
                     format_size(Activity(node, before).shown("repair_bytes"))});
@@ -202,12 +251,13 @@ json newest_cluster(const json& nodes) {
   return newest;
 }
 
-std::string describe_stats(const json& nodes, const json& before) {
+std::string describe_stats(const json& nodes, const json& before, size_t max_nodes) {
   const json cluster = newest_cluster(nodes);
+  const json shown = most_troubled(nodes, before, max_nodes);
   std::string text;
   for (const std::string& part :
-       {memory_table(nodes, cluster), activity_table(nodes, before), refusals(nodes, before),
-        holders_table(nodes), cluster_summary(nodes, cluster, before)}) {
+       {memory_table(shown, nodes, cluster), activity_table(shown, nodes, before),
+        refusals(shown, before), holders_table(nodes), cluster_summary(shown, cluster, before)}) {
     if (!part.empty()) text += (text.empty() ? "" : "\n") + part;
   }
   return text;

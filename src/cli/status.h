@@ -14,6 +14,8 @@ nlohmann::json fetch_stats(const Client& client);
 nlohmann::json newest_cluster(const nlohmann::json& nodes);
 
 // With `before`, an earlier fetch, counters are shown as rates. With null they are totals.
-std::string describe_stats(const nlohmann::json& nodes, const nlohmann::json& before);
+// Beyond `max_nodes`, the healthiest nodes appear only in the sums.
+std::string describe_stats(const nlohmann::json& nodes, const nlohmann::json& before,
+                           size_t max_nodes = SIZE_MAX);
 
 }  // namespace leasehold::cli

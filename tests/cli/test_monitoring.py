@@ -1,12 +1,15 @@
 """stat, top, the HTTP endpoints, and the files in deploy/ that depend on them."""
 
+import fcntl
 import json
 import os
 import re
 import resource
 import signal
 import socket
+import struct
 import subprocess
+import termios
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -14,7 +17,7 @@ import pytest
 
 import leasehold
 
-from .conftest import MIB, ROOT, complaint, wait_for
+from .conftest import MIB, PROGRAM, ROOT, complaint, wait_for
 
 METRICS = "--metrics=127.0.0.1:0"
 
@@ -77,6 +80,20 @@ def test_top_shows_rates_and_outlasts_the_node(node, spawn):
     assert any("no answer" in line for line in top.stdout)
     top.send_signal(signal.SIGINT)
     assert top.wait() == 0
+
+
+def test_top_keeps_a_troubled_node_on_a_small_screen(service):
+    cluster = service("up", "--nodes=5", "--memory=16MiB", "--copies=1")
+    cluster("put", "key", "--keep", input=bytes(8 * MIB))
+    (fullest,) = (node["address"] for node in cluster.stats() if node["objects"])
+    ours, theirs = os.openpty()
+    fcntl.ioctl(theirs, termios.TIOCSWINSZ, struct.pack("4H", 24, 120, 0, 0))
+    subprocess.run([PROGRAM, "top", "-a", cluster.address, "--count=1"], stdout=theirs, check=True)
+    lines = os.read(ours, 4096).decode().splitlines()
+    os.close(ours)
+    os.close(theirs)
+    assert lines[1].startswith(fullest)
+    assert re.match(r"all 5 +5 up +1 +80 MiB", lines[4])
 
 
 def test_a_long_command_shows_progress_on_a_terminal(node, spawn):
