@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kFirstPause = 50us;
 constexpr Duration kLongestPause = 80ms;
 constexpr Duration kPollEvery = 20ms;
+constexpr Duration kCheckMapAfter = 2ms;
 
 }  // namespace
 
@@ -70,7 +71,7 @@ Result<> Call::pause() {
   if (pauses_++ > 0)
     std::this_thread::sleep_for(
         std::min<Duration>(longest / 2 + Duration(random()) % (longest / 2), left));
-  if (longest > 2ms) core_->router.refresh(*this);
+  if (boot_time() - started_ > kCheckMapAfter) core_->router.refresh(*this);
   return {};
 }
 

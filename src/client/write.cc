@@ -78,7 +78,7 @@ class Writes final : public Conversation {
     --left_;
   }
 
-  // Items go out in order, so that the last of two for one key wins.
+  // Items go out in order, so that they get room in that order.
   void attempt(const Routes& routes) {
     Round round(call_, *this);
     unreachable_.clear();
@@ -101,9 +101,19 @@ class Writes final : public Conversation {
     round.run();
   }
 
+  // Asked before reserving, since a reservation might evict the very key.
+  bool is_absent(size_t i) {
+    Found found;
+    look_up(call_, {&items_[i].key, 1}, {&found, 1}, Want::kPresence);
+    if (found.error) settle(i, *found.error);
+    if (found.present) settle(i, std::optional<Version>());
+    return !states_[i].done;
+  }
+
   // Reserves on every copy, in one order for all clients, so that two puts cannot block each other.
   bool reserve(const Routes& routes, size_t i, absl::InlinedVector<Endpoint*, 4>& reserved) {
     if (states_[i].first_floor != 0) return true;  // It may be stored already.
+    if (items_[i].options.if_absent && !is_absent(i)) return false;
     absl::InlinedVector<uint16_t, 4> members;
     for (const Copy& copy : routes.map.partitions[states_[i].partition].chain)
       members.push_back(copy.member);
@@ -232,6 +242,16 @@ class Writes final : public Conversation {
   bool stuck_ = false;
 };
 
+// A window ends before a key comes again, since a retry of the earlier write would land last.
+size_t window_size(std::span<const PutItem> items) {
+  if (items.size() == 1) return 1;
+  const size_t most = std::min(kWindow, items.size());
+  absl::flat_hash_set<std::string_view> keys(most);
+  while (keys.size() < most && keys.insert(items[keys.size()].key).second) {
+  }
+  return keys.size();
+}
+
 }  // namespace
 
 std::vector<Maybe<Version>> write_all(Core& core, wire::WriteKind kind,
@@ -241,8 +261,8 @@ std::vector<Maybe<Version>> write_all(Core& core, wire::WriteKind kind,
   for (const PutItem& item : items)
     wait = std::clamp<Duration>(item.options.wait, wait, wire::kMaxDuration);
   Call call(core, wait);
-  for (size_t first = 0; first < items.size(); first += kWindow) {
-    const size_t count = std::min(kWindow, items.size() - first);
+  for (size_t first = 0, count = 0; first < items.size(); first += count) {
+    count = window_size(items.subspan(first));
     Writes(call, kind, items.subspan(first, count), std::span(results).subspan(first, count),
            call.started())
         .run();

@@ -42,6 +42,7 @@ class Session {
   struct Incoming {
     Upload upload;
     bool answered = false;
+    bool found_key = false;  // It is if-absent, and has taken no room.
     uint64_t missing = 0;
     size_t extent = 0;
     uint64_t filled = 0;  // Of that extent.
@@ -58,6 +59,7 @@ class Session {
   bool check_key(uint32_t id, std::string_view key);
   std::string objection_to(const wire::Write& write) const;
   std::string objection_to_size(uint64_t size) const;
+  bool holds(Context& context, const Key& key);
   std::optional<Waiter> defer(uint32_t id);
   void answer_inline(Context& context, uint32_t id, wire::Grant& grant, bool release);
   void receive_value(Context& context, Bytes& bytes);

@@ -34,6 +34,13 @@ std::string Session::objection_to(const wire::Write& write) const {
   return peer ? "" : objection_to_size(write.size);
 }
 
+// Whether an if-absent put would stop here. It must then take no room, which might evict that key.
+bool Session::holds(Context& context, const Key& key) {
+  const Locked at = engine_.replica.lock(context, key.partition());
+  return !at.partition.role.joining && at.partition.pending_for(key) == nullptr &&
+         at.shard.readable(at.shard.find(key));
+}
+
 void Session::on(Context& context, uint32_t id, wire::Write& write) {
   std::optional<Waiter> waiter;
   if (std::string objection = objection_to(write); !objection.empty()) {
@@ -50,8 +57,10 @@ void Session::on(Context& context, uint32_t id, wire::Write& write) {
   }
   Incoming& incoming = incoming_.emplace(Incoming{.answered = !waiter, .missing = write.size});
   if (!waiter) return;
+  incoming.found_key = write.if_absent && holds(context, {write.key, hash});
   context.guard.unlock();
-  incoming.upload.room = engine_.rooms.take(context.evictor, write.id, write.size);
+  if (!incoming.found_key)
+    incoming.upload.room = engine_.rooms.take(context.evictor, write.id, write.size);
   engine_.replica.prefetch(hash);
   store::Store& store = engine_.replica.store();
   store.unlocked(store::shard_of(partition_of(hash))).prefetch_for_put();
@@ -91,6 +100,8 @@ void Session::receive_value(Context& context, Bytes& bytes) {
     upload.waiter.reply(
         Status::kInvalid, 0,
         "the value does not match its checksum; did its buffer change during the put?");
+  } else if (incoming.found_key && !holds(context, upload.key())) {
+    upload.waiter.reply(Status::kBusy, 0, "the key changed while the value arrived");
   } else if (!incoming.answered) {
     submit(context, std::move(upload));
   }

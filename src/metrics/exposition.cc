@@ -38,6 +38,8 @@ constexpr Figure kGauges[] = {
     {"metadata_bytes", "Memory used by the index and object table."},
     {"resident_bytes", "Resident memory of the process."},
     {"objects", "Objects stored."},
+    {"mirror_objects", "The part of objects that are mirrors of other hosts' objects."},
+    {"mirror_bytes", "The part of payload that is mirrors."},
     {"sealed_windows", "Lease windows that take no more grants and still have holders."},
     {"room_waiters", "Puts queued for room."},
     {"key_waiters", "Gets waiting for a key."},

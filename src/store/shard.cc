@@ -72,6 +72,7 @@ Object Shard::stage(const Key& key, const Description& description, Room& room, 
   if (!object) return {};
   room.keep();
   counters_[kPayloadBytes] += object.size();
+  if (object.has(kMirror)) counters_[kMirrorBytes] += object.size();
   if (!object.has(kMirror)) log_.add(key.partition(), id, description.version, object);
   object.slot().state.store(State::kStaged, std::memory_order_release);
   log_.end();
@@ -80,6 +81,7 @@ Object Shard::stage(const Key& key, const Description& description, Room& room, 
 
 void Shard::note_live(Object object, bool live) {
   counters_[kObjects] += live ? 1 : -1;
+  if (object.has(kMirror)) counters_[kMirrorObjects] += live ? 1 : -1;
   if (deadline_of(object) == kNever) return;
   const std::pair entry(deadline_of(object), object.id());
   live ? void(deadlines_.insert(entry)) : void(deadlines_.erase(entry));
@@ -186,6 +188,7 @@ void Shard::file_live(Object object) {
 void Shard::free_bytes(Object object) {
   object.slot().stamp.fetch_add(1);
   counters_[kPayloadBytes] -= object.size();
+  if (object.has(kMirror)) counters_[kMirrorBytes] -= object.size();
   for (const PackedExtent& extent : object.extents())
     arena_.free(extent.unpack(table_.arena_offset()));
 }
