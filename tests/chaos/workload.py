@@ -3,6 +3,7 @@
 GROUP/hot/ERA/N      a few keys that every client of the group fights over
 GROUP/cold/N         many keys that change rarely, so that they live through several faults
 GROUP/shard/N        large values that every client reads and overwrites
+GROUP/fading/...     plain values that one client watches until they are evicted
 GROUP/relay/SLOT/... rollouts that one client writes once, reads, audits and sweeps
 GROUP/probe/...      see report.py
 """
@@ -120,6 +121,16 @@ def shards(load: Load, rng: random.Random) -> None:
             load.writer.get_range(key, rng.randrange(1 << 20), rng.randint(8, size))
         else:
             load.writer.get([key])
+
+
+def fading(load: Load, rng: random.Random) -> None:
+    """Watches plain values as their copies are evicted one by one. None may come back."""
+    watched: deque[str] = deque(maxlen=160)
+    for _ in load.paced(load.rate / 20):
+        watched.append(f"{load.group}/fading/{rng.getrandbits(48):x}")
+        load.writer.put({watched[-1]: values.rollout_size(rng)})
+        load.writer.get([watched[-1]])
+        load.reader.contains(rng.sample(watched, min(len(watched), 40)))
 
 
 def audit(load: Load, _: random.Random) -> None:
@@ -271,7 +282,7 @@ def _probe(writes: bool, load: Load, rng: random.Random) -> None:
 Role = Callable[[Load, random.Random], None]
 ROLES: dict[str, list[Role]] = {
     "relay": [relay],
-    "shared": [hot, hot, cold, holder, viewer, shards],
+    "shared": [hot, hot, cold, holder, viewer, shards, fading],
     "probe": [partial(_probe, True), partial(_probe, False)] * _PROBES,
     "audit": [audit],
 }
