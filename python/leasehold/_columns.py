@@ -11,6 +11,7 @@ import struct
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 from tensordict import NonTensorData, NonTensorStack
 from transfer_queue.storage.managers.simple_storage_manager import AsyncSimpleStorageManager
@@ -19,6 +20,7 @@ from transfer_queue.utils import serial_utils
 from leasehold import _arrays
 from leasehold._leased import Leased
 
+_CHUNK = 64 << 10  # The bytes under one checksum. Only speed depends on it.
 _MAX_DIMENSIONS = 12
 _HEADER = struct.Struct(f"<31sB{_MAX_DIMENSIONS}q")
 _NOT_A_TENSOR = bytes(_HEADER.size)
@@ -100,19 +102,31 @@ def _cut(raw: _arrays.Raw, sizes: Sequence[int]) -> list[memoryview]:
 
 def read(leased: Leased, keys: Sequence[str]) -> Any:
     """The rows under `keys`, in the container that TransferQueue's built-in backend would give."""
-    headers = _cut(_arrays.allocate(len(keys) * _HEADER.size), [_HEADER.size] * len(keys))
-    leased.read(keys, headers)
-    rows = [_unpack(header.tobytes()) for header in headers]
     sizes = [leased.leases[key].size - _HEADER.size for key in keys]
+    raw = _arrays.allocate(sum(sizes))
+    places = _cut(raw, sizes)
+    rows = _read_rows(leased, keys, places)
     if shapes := _joinable_shapes(rows):
-        # The rows are read straight to their places in the column.
-        raw = _arrays.allocate(sum(sizes))
-        leased.read(keys, _cut(raw, sizes), _HEADER.size)
         return _join(raw, shapes)
-    raws = [_arrays.allocate(size) for size in sizes]
-    leased.read(keys, raws, _HEADER.size)
-    values = [_decode(row, raw) for row, raw in zip(rows, raws, strict=True)]
+    values = [_decode(row, place) for row, place in zip(rows, places, strict=True)]
     return AsyncSimpleStorageManager._pack_field_values(values)
+
+
+def _read_rows(leased: Leased, keys: Sequence[str], places: list[memoryview]) -> list[_Row | None]:
+    """Fills `places` with the rows' bytes, and gives their headers.
+
+    Any read fetches whole checksum chunks. So each row's first chunk, which has the header, is read
+    aside and copied, and the rest goes straight to its place.
+    """
+    aside = _CHUNK - _HEADER.size
+    sizes = [_HEADER.size + min(len(place), aside) for place in places]
+    firsts = _cut(_arrays.allocate(sum(sizes)), sizes)
+    leased.read(keys, firsts)
+    long = [i for i, place in enumerate(places) if len(place) > aside]
+    leased.read([keys[i] for i in long], [places[i][aside:] for i in long], _CHUNK)
+    for first, place in zip(firsts, places, strict=True):
+        place[:aside] = first[_HEADER.size :]
+    return [_unpack(first[: _HEADER.size].tobytes()) for first in firsts]
 
 
 def _joinable_shapes(rows: list[_Row | None]) -> list[_Row]:
@@ -134,10 +148,11 @@ def _join(raw: _arrays.Raw, rows: list[_Row]) -> torch.Tensor:
     )
 
 
-def _decode(row: _Row | None, raw: _arrays.Raw) -> Any:
+def _decode(row: _Row | None, place: memoryview) -> Any:
+    aligned = np.array(place)
     if row is None:
-        return serial_utils.decode(serial_utils.unpack_from(raw.data))
-    return _tensor(row.dtype, row.shape, raw)
+        return serial_utils.decode(serial_utils.unpack_from(aligned.data))
+    return _tensor(row.dtype, row.shape, aligned)
 
 
 def _tensor(dtype: str, shape: tuple[int, ...], raw: _arrays.Raw) -> torch.Tensor:

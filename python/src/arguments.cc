@@ -15,19 +15,14 @@ constexpr const char* kKeyErrors = "surrogateescape";
 // Longer times, infinity included, become this, which is safe to add to a clock reading.
 constexpr double kLongestSeconds = 10 * 365 * 86400.0;
 
-// A memoryview, which stops its source from being resized or freed.
-nb::object export_memory(nb::handle source) {
-  if (PyObject_CheckBuffer(source.ptr()) == 0) {
-    raise_type_error("expected a bytes-like object (for tensors, see leasehold.tensors)", source);
-  }
-  nb::object memory = own(PyMemoryView_FromObject(source.ptr()));
-  // A format's field names lie between colons, and its types outside them.
+// A struct format's field names lie between colons, and its types outside them.
+bool holds_objects(std::string_view format) {
   bool in_name = false;
-  for (const char code : std::string_view(PyMemoryView_GET_BUFFER(memory.ptr())->format)) {
+  for (const char code : format) {
     if (code == ':') in_name = !in_name;
-    if (code == 'O' && !in_name) throw nb::type_error("the array holds Python objects, not bytes");
+    if (code == 'O' && !in_name) return true;
   }
-  return memory;
+  return false;
 }
 
 }  // namespace
@@ -62,26 +57,31 @@ KeyList::KeyList(nb::handle keys) {
   for (const nb::handle key : items) texts_.push_back(owners_.emplace_back(key).text());
 }
 
-Buffer Buffer::to_read(nb::handle source) {
-  PyObject* object = source.ptr();
-  if (PyBytes_Check(object)) {
-    return {nb::borrow(source), PyBytes_AS_STRING(object), PyBytes_GET_SIZE(object)};
+bool Buffer::open(nb::handle source) {
+  if (PyObject_CheckBuffer(source.ptr()) == 0) {
+    raise_type_error("expected a bytes-like object (for tensors, see leasehold.tensors)", source);
   }
-  const nb::object memory = export_memory(source);
-  const Py_buffer* view = PyMemoryView_GET_BUFFER(memory.ptr());
-  if (PyBuffer_IsContiguous(view, 'C') != 0) return {memory, view->buf, view->len};
-  const nb::object copy = own(PyBytes_FromObject(memory.ptr()));
-  return {copy, PyBytes_AS_STRING(copy.ptr()), view->len};
+  if (PyObject_GetBuffer(source.ptr(), &export_, PyBUF_FULL_RO) != 0) throw nb::python_error();
+  if (export_.format != nullptr && holds_objects(export_.format)) {
+    throw nb::type_error("the array holds Python objects, not bytes");
+  }
+  return PyBuffer_IsContiguous(&export_, 'C') != 0;
+}
+
+Buffer Buffer::to_read(nb::handle source) {
+  Buffer direct;
+  if (direct.open(source)) return direct;
+  Buffer copy;
+  copy.open(own(PyBytes_FromObject(source.ptr())));
+  return copy;
 }
 
 Buffer Buffer::to_write(nb::handle target) {
-  const nb::object memory = export_memory(target);
-  const Py_buffer* view = PyMemoryView_GET_BUFFER(memory.ptr());
-  if (view->readonly != 0) raise_type_error("the buffer must be writable", target);
-  if (PyBuffer_IsContiguous(view, 'C') == 0) {
-    raise({Errc::kInvalidArgument, "the buffer must be contiguous, in C order"});
-  }
-  return {memory, view->buf, view->len};
+  Buffer buffer;
+  const bool contiguous = buffer.open(target);
+  if (buffer.export_.readonly != 0) raise_type_error("the buffer must be writable", target);
+  if (!contiguous) raise({Errc::kInvalidArgument, "the buffer must be contiguous, in C order"});
+  return buffer;
 }
 
 Value::Value(nb::handle value) {

@@ -6,6 +6,7 @@
 
 #include <optional>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "leasehold/client.h"
@@ -42,18 +43,25 @@ class KeyList {
 class Buffer {
  public:
   Buffer() = default;
+  Buffer(Buffer&& other) noexcept : export_(std::exchange(other.export_, {})) {}
+  Buffer& operator=(Buffer&& other) noexcept {
+    std::swap(export_, other.export_);
+    return *this;
+  }
+  ~Buffer() { PyBuffer_Release(&export_); }
+
   // The bytes in C order. Only a source that is not contiguous is copied.
   static Buffer to_read(nb::handle source);
   static Buffer to_write(nb::handle target);
 
-  MutableBytes bytes() const { return bytes_; }
+  MutableBytes bytes() const {
+    return {static_cast<std::byte*>(export_.buf), static_cast<size_t>(export_.len)};
+  }
 
  private:
-  Buffer(nb::object owner, void* data, Py_ssize_t size)
-      : owner_(std::move(owner)), bytes_(static_cast<std::byte*>(data), size) {}
+  bool open(nb::handle source);  // False if the memory is not contiguous.
 
-  nb::object owner_;
-  MutableBytes bytes_;
+  Py_buffer export_{};  // Its shape and strides may point into it, so only open() reads those.
 };
 
 // What a put stores: one buffer, or the two of a (header, data) tuple, end to end.

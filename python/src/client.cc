@@ -86,6 +86,12 @@ const Client& PyClient::open() const {
   return *client_;
 }
 
+// The last copy of a client sends its releases before it goes, which can block.
+void PyClient::close() {
+  std::optional<Client> client = std::exchange(client_, std::nullopt);
+  Unlocked::run([&] { return std::exchange(client, std::nullopt).has_value(); });
+}
+
 ClientClass bind_client(nb::module_& module) {
   return ClientClass(module, "Client", nb::is_weak_referenceable(),
                      "A client of a node or a cluster. It is safe across threads and fork.")

@@ -24,7 +24,7 @@ class PyClient {
   }
 
   const Client& open() const;  // Raises InvalidArgument once closed.
-  void close() { client_.reset(); }
+  void close();
   // The constructor's arguments, from which another process makes a client of its own.
   const nanobind::tuple& arguments() const { return arguments_; }
 

@@ -43,6 +43,7 @@ def batch():
     columns = {
         "dense": torch.randn(3, 4, 2).bfloat16(),
         "strided": torch.randn(4, 3).T,
+        "long": jagged([torch.randn(n) for n in (16_352, 50_000, 16_353)]),
         "scalar": torch.tensor([0.5, 1.5, 2.5]),
         "single": torch.tensor([[True], [False], [True]]),
         "jagged": jagged([torch.arange(n) for n in (5, 0, 2)]),
@@ -59,7 +60,11 @@ def rows_of(column):
 
 
 def form_of(column):
-    return type(column), getattr(column, "layout", None), repr(rows_of(column))
+    rows = [
+        (row.dtype, row.shape, row.tolist()) if isinstance(row, torch.Tensor) else repr(row)
+        for row in rows_of(column)
+    ]
+    return type(column), getattr(column, "layout", None), rows
 
 
 def test_columns_come_back_as_from_the_built_in_backend(cache):

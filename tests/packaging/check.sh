@@ -12,7 +12,7 @@ install_and_run() {
   python3 -m venv "$1"
   "$1/bin/pip" install --quiet --disable-pip-version-check "$2"
   "$1/bin/python" -I "$root/tests/packaging/main_job.py"
-  "$1/bin/leasehold" bench relay --seconds 1
+  "$1/bin/leasehold" bench relay --duration 1s --memory 256MiB --reads true
 }
 
 # The wheel may ask of the system only what every manylinux system has.
