@@ -14,3 +14,9 @@ foreach(path IN LISTS workloads)
 endforeach()
 configure_file(workload_files.cc.in workload_files.cc @ONLY)
 target_sources(leasehold_bench PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/workload_files.cc)
+
+if(LEASEHOLD_TESTS)
+  add_test(NAME bench_workloads
+           COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/workloads_test.py $<TARGET_FILE:leasehold>)
+  set_tests_properties(bench_workloads PROPERTIES LABELS release-only)
+endif()

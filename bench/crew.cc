@@ -1,6 +1,5 @@
 #include "bench/crew.h"
 
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -89,7 +88,7 @@ Time wait_until(Time time, Duration spin) {
   return now;
 }
 
-void Crew::add(size_t processes, Job job) {
+void Crew::add(size_t processes, const Job& job) {
   if (processes > kMaxProcesses - roles_.size()) {
     give_up("one machine runs at most {} client processes", kMaxProcesses);
   }

@@ -55,7 +55,7 @@ class Crew {
  public:
   using Job = std::function<void(Worker&)>;
 
-  void add(size_t processes, Job job);
+  void add(size_t processes, const Job& job);
   // Returns the sum of the workers' tallies. They start no sooner than `not_before`.
   Tally run(Time not_before = {}) const;
 

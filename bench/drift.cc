@@ -121,7 +121,10 @@ class Drift {
 Rows run_drift(const Settings& settings) {
   Stage stage(settings);
   Crew crew;
-  crew.add(1, [&](Worker& worker) { Drift(stage, worker.tally).run(); });
+  crew.add(1, [&](Worker& worker) {
+    worker.start();
+    Drift(stage, worker.tally).run();
+  });
   return {{"drift", stage.measure(crew)}};
 }
 

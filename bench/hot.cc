@@ -75,11 +75,7 @@ class Hot {
     Tally tally = stage_.measure(crew);
     tally.values["hit_ratio"] = static_cast<double>(tally.count("hits")) /
                                 static_cast<double>(std::max<uint64_t>(tally.count("reads"), 1));
-    const Stats stats = stage_.stats();
-    tally.values["lru_hit_ratio"] = lru_hit_ratio(
-        stats.contains("memory_bytes")
-            ? static_cast<uint64_t>(stats.at("memory_bytes")) / settings().positive("copies")
-            : settings().count("memory"));
+    tally.values["lru_hit_ratio"] = lru_hit_ratio(static_cast<uint64_t>(stage_.capacity()));
     return tally;
   }
 
@@ -197,11 +193,6 @@ class Hot {
 
 }  // namespace
 
-Rows run_hot(const Settings& settings) {
-  return {{"hot", Hot(settings.count("nodes") == 1 && settings.text("address").empty()
-                          ? settings.with("copies", "1")
-                          : settings)
-                      .run()}};
-}
+Rows run_hot(const Settings& settings) { return {{"hot", Hot(settings).run()}}; }
 
 }  // namespace leasehold::bench

@@ -145,8 +145,8 @@ Rows run_large(const Settings& settings) {
     Tally store = large.from_store();
     store.values["share_of_limit"] = static_cast<double>(store.count("copy_mb_per_second")) /
                                      static_cast<double>(limit.count("copy_mb_per_second"));
-    rows.push_back({size, std::move(store)});
     rows.push_back({size + (tcp ? " plain TCP" : " memcpy"), std::move(limit)});
+    rows.push_back({size, std::move(store)});
   }
   return rows;
 }

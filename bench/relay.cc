@@ -38,10 +38,12 @@ class Search {
   Search(Stage& stage, const Objects& objects) : stage_(stage), objects_(objects) {}
 
   Rows run() && {
-    const Settings& full = stage_.settings();
+    const Settings& given = stage_.settings();
+    const Settings closed = given.with("duration", given.text("trial")).with("rate", "0");
+    const Settings full = given.with("writers", given.text("search_writers"));
     const Settings brief = full.with("duration", full.text("trial"));
-    rows_.push_back({"closed loop", trial(stage_, brief.with("rate", "0"), objects_)});
-    double high = 1.1 * rows_.back().tally.values["relayed_per_second"];
+    rows_.push_back({"closed loop", trial(stage_, closed, objects_)});
+    double high = 1.25 * rows_.back().tally.values["relayed_per_second"];
     double low = high * 0.6;
     for (; low >= 1 && !sustains(brief, low, "trial"); low *= 0.6) high = low;
     for (int step = 0; low >= 1 && step < kBisections; ++step) {

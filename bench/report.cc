@@ -73,10 +73,14 @@ std::string Report::table() const {
   const bool searched = settings.entries().contains("search") && settings.flag("search");
   const std::span shown = std::span(rows).last(searched ? 1 : rows.size());
   std::string text = fmt::format("{}, seed {}, ", workload, settings.text("seed"));
-  text += settings.text("address").empty()
-              ? fmt::format("{} x {} node, lease TTL {}\n", settings.text("nodes"),
-                            format_size(settings.count("memory")), settings.text("lease_ttl"))
-              : fmt::format("{} at {}\n", settings.text("store"), settings.text("address"));
+  if (const auto& values = rows.back().tally.values; values.contains("nodes")) {
+    text += fmt::format("{} x {} node, lease TTL {} s\n", values.at("nodes"),
+                        format_size(static_cast<uint64_t>(values.at("node_memory_bytes"))),
+                        values.at("lease_ttl_seconds"));
+  } else {
+    text +=
+        fmt::format("{} with {}\n", settings.text("store"), format_size(settings.count("memory")));
+  }
   const auto cell = [](const Row& row, const std::string& content) {
     return fmt::format("{:>{}}", content, std::max<size_t>(row.label.size(), 13) + 2);
   };
@@ -91,9 +95,12 @@ std::string Report::table() const {
   for (const std::string& name : names) {
     const auto has_it = [&name](const auto& row) { return row.contains(name); };
     if (std::none_of(figures.begin(), figures.end(), has_it)) continue;
-    const std::string title = absl::StrReplaceAll(
-        name + ' ',
-        {{"_per_second", "/s"}, {"_gb", " GB"}, {"_us ", " (us)"}, {"p999", "p99.9"}, {"_", " "}});
+    const std::string title = absl::StrReplaceAll(name + ' ', {{"_per_second", "/s"},
+                                                               {"_gb", " GB"},
+                                                               {"_mb", " MB"},
+                                                               {"_us ", " (us)"},
+                                                               {"p999", "p99.9"},
+                                                               {"_", " "}});
     text += fmt::format("\n{:<32}", title);
     for (size_t i = 0; i < shown.size(); ++i) text += cell(shown[i], readable(figures[i][name]));
   }

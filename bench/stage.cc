@@ -1,7 +1,6 @@
 #include "bench/stage.h"
 
 #include <absl/strings/str_split.h>
-#include <sched.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -35,6 +34,9 @@ Stats stats_of(const Client& client) {
     for (const auto& field : fields.items()) {
       if (field.value().is_number()) sums[field.key()] += field.value().get<double>();
     }
+    if (!fields.value("up", false)) continue;
+    sums["nodes"] += 1;
+    sums["copies"] = fields.value("/cluster/copies"_json_pointer, 1);
   }
   return sums;
 }
@@ -54,14 +56,17 @@ ObjectId Stage::take_lanes(size_t count) {
   return std::exchange(next_lane_, next_lane_ + count * kLane);
 }
 
+double Stage::capacity() const {
+  const Stats now = stats();
+  return now.contains("copies") ? now.at("memory_bytes") / now.at("copies")
+                                : settings_.number("memory");
+}
+
 void Stage::fill(const Objects& objects) {
   const std::string& mode = settings_.text("fill");
   if (mode == "none") return;
   if (mode != "read" && mode != "unread") give_up("fill must be read, unread or none");
-  const Stats now = stats();
-  const double memory =
-      now.contains("memory_bytes") ? now.at("memory_bytes") : settings_.number("memory");
-  const double bytes = kOverfill * memory / static_cast<double>(settings_.positive("machines"));
+  const double bytes = kOverfill * capacity() / static_cast<double>(settings_.positive("machines"));
   load(objects, take_lanes(1), static_cast<uint64_t>(bytes / objects.mean_size()), mode == "read");
 }
 
@@ -91,20 +96,29 @@ Tally Stage::load(const Objects& objects, ObjectId first, uint64_t count, bool r
   return tally;
 }
 
-Tally Stage::measure(const Crew& crew) {
-  Stats before = stats();
+Tally Stage::measure(Crew crew) const {
+  // Other machines may be filling the store until the start, so the first reading waits for it.
+  crew.add(1, [this](Worker& worker) {
+    worker.start();
+    for (const auto& [name, value] : stats()) worker.tally.values["before " + name] = value;
+  });
   Time start{};
   if (const double at = settings_.number("start_at"); at > 0) {
     start = boot_time() + from_seconds(at) - std::chrono::system_clock::now().time_since_epoch();
   }
   Tally tally = crew.run(start);
   Stats after = stats();
+  Stats before;
+  for (const auto& [name, value] : after) before[name] = tally.values["before " + name];
+  std::erase_if(tally.values, [](const auto& value) { return value.first.starts_with("before "); });
   if (after.empty()) return tally;
   const auto rise = [&](const char* name) { return after[name] - before[name]; };
   tally.values["node_cpu_seconds"] = rise("cpu_seconds");
   tally.values["node_resident_bytes"] = after["resident_bytes"];
   if (!after.contains("memory_bytes")) return tally;
-  tally.values["node_memory_bytes"] = after["memory_bytes"];
+  tally.values["nodes"] = after["nodes"];
+  tally.values["node_memory_bytes"] = after["memory_bytes"] / after["nodes"];
+  tally.values["lease_ttl_seconds"] = after["lease_ttl_seconds"] / after["nodes"];
   tally.values["full_before"] = before["payload_bytes"] / before["memory_bytes"];
   tally.values["full_after"] = after["payload_bytes"] / after["memory_bytes"];
   if (rise("evictions") > 0) {

@@ -10,7 +10,7 @@ namespace leasehold::bench {
 
 using Stats = std::map<std::string, double>;
 
-// The nodes' numeric statistics, summed.
+// The nodes' numeric statistics, summed, with the number of `nodes` and of `copies`.
 Stats stats_of(const Client& client);
 
 class Stage {
@@ -26,12 +26,14 @@ class Stage {
   ObjectId take_lanes(size_t count);
   static constexpr ObjectId kLane = ObjectId{1} << 36;
 
+  // The payload bytes that the store can hold, each object counted once.
+  double capacity() const;
   // Puts more than the store holds, as the setting `fill` says.
   void fill(const Objects& objects);
   // Puts `count` objects from `first` on.
   Tally load(const Objects& objects, ObjectId first, uint64_t count, bool read_back = false) const;
-  // Runs the crew, and adds what it cost the store.
-  Tally measure(const Crew& crew);
+  // Runs the crew, whose workers must all call start(), and adds what it cost the store.
+  Tally measure(Crew crew) const;
   // For a peer, only the CPU time and resident memory of the setting `server_pids`.
   Stats stats() const;
   void crash_and_restart();

@@ -18,7 +18,7 @@ class Sweep {
         ends_(writers_) {}
 
   Tally run() {
-    const double count = 1.1 * stage_.stats().at("memory_bytes") / objects_.mean_size();
+    const double count = 1.1 * stage_.capacity() / objects_.mean_size();
     for (size_t writer = 0; writer < writers_; ++writer) {
       const uint64_t share = static_cast<uint64_t>(count) / writers_;
       stage_.load(objects_, lane(writer), share);

@@ -66,7 +66,10 @@ def relay(context: Context) -> Lines:
                 rows = context.bench("relay", options | setup.relay | search)
             label, figures = rows[-1]
             peak = {"closed_loop": rows[0][1].get("relayed_per_second")}
-            yield setup.label + (", reads=" if reads else ""), peak | (figures if label == "sustained" else {})
+            yield (
+                setup.label + (", reads=" if reads else ""),
+                peak | (figures if label == "sustained" else {}),
+            )
 
 
 def each_store(context: Context, workload: str, memory: int, extra: Options) -> Lines:
@@ -97,7 +100,12 @@ def squeeze_beside_relay(context: Context) -> Lines:
         options: Options = {"memory": context.memory, "transport": transport}
         peak = context.bench("relay", options | {"search": True, "duration": "5s"})[-1][1]
         rate = int(0.8 * peak.get("offered_per_second", 0))
-        yield transport, context.bench("squeeze", options | {"rate": rate, "holders": 1000})[0][1]
+        yield (
+            transport,
+            context.bench(
+                "squeeze", options | {"rate": rate, "writers": setups.scaled(32), "holders": 1000}
+            )[0][1],
+        )
 
 
 def cluster(context: Context) -> Lines:

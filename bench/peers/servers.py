@@ -123,7 +123,9 @@ def valkey(servers: Servers, setup: Setup, memory: int) -> str:
         "disable-thp": "no",
     }
     words = [word for name, value in settings.items() for word in (f"--{name}", value)]
-    return servers.start(address, ROOT / "build/peers/valkey/bin/valkey-server", *words, *setup.extra.split())
+    return servers.start(
+        address, ROOT / "build/peers/valkey/bin/valkey-server", *words, *setup.extra.split()
+    )
 
 
 def mooncake(servers: Servers, setup: Setup, memory: int) -> Options:
@@ -166,7 +168,11 @@ def running(setup: Setup, memory: int) -> Iterator[Options]:
     options: Options = {"memory": memory}
     if setup.store == "leasehold":  # The benchmark starts these nodes itself.
         transport = "shm" if setup.same_host else "tcp"
-        yield options | {"transport": transport, "node_threads": setup.threads, "node_options": setup.extra}
+        yield options | {
+            "transport": transport,
+            "node_threads": setup.threads,
+            "node_options": setup.extra,
+        }
         return
     with ExitStack() as stack:
         servers = Servers(stack)
@@ -174,6 +180,8 @@ def running(setup: Setup, memory: int) -> Iterator[Options]:
             options |= mooncake(servers, setup, memory)
         else:
             start = {"memcached": memcached, "valkey": valkey}[setup.store]
-            each = [start(servers, setup, memory // setup.processes) for _ in range(setup.processes)]
+            each = [
+                start(servers, setup, memory // setup.processes) for _ in range(setup.processes)
+            ]
             options |= {"store": setup.store, "address": ",".join(each)}
         yield options | {"server_pids": ",".join(map(str, servers.pids))}

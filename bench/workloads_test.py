@@ -1,0 +1,154 @@
+"""Runs each workload at a tiny scale and checks its answers, never its speed.
+
+Usage: workloads_test.py PATH_OF_LEASEHOLD
+"""
+
+import json
+import socketserver
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import unittest
+from pathlib import Path
+
+PROGRAM = sys.argv[1]
+TINY = "--memory 64MiB --loaders 1 --max-size 256KiB --warmup 0s --duration 300ms --node-threads 2"
+ROLLOUTS = "--writers 2 --readers 2 --batch 4 --read-delay 50ms --rate 1000"
+
+
+def start(workload, options):
+    command = [PROGRAM, "bench", workload, "--json", *TINY.split(), *options.split()]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+
+class Workloads(unittest.TestCase):
+    def finish(self, process):
+        report, errors = process.communicate(timeout=120)
+        self.assertEqual(process.returncode, 0, errors)
+        return report
+
+    def figures(self, report):
+        rows = [row["figures"] for row in json.loads(report)["rows"]]
+        for row in rows:
+            self.assertEqual((row["wrong"], row["failed"], row["lost"]), (0, 0, 0))
+        return rows
+
+    def bench(self, workload, options):
+        return self.figures(self.finish(start(workload, options)))
+
+    def test_relay_reads_everything_through_a_full_node(self):
+        for options in ("--transport shm", "--transport tcp --reads true", "--delete true"):
+            (row,) = self.bench("relay", f"{ROLLOUTS} {options}")
+            self.assertGreater(row["full_before"], 0.9)
+            self.assertGreater(row["operations"], 2 * row["puts"])
+
+    def test_relay_reports_loss_when_unread_data_outgrows_the_node(self):
+        options = f"{ROLLOUTS} --memory 4MiB --read-delay 1s --rate 5000"
+        row = json.loads(self.finish(start("relay", options)))["rows"][0]["figures"]
+        self.assertGreater(row["lost"], 0)
+        self.assertEqual((row["wrong"], row["missed_limits"]), (0, 1))
+
+    def test_search_ends_on_a_rate_within_its_limits(self):
+        options = "--search true --trial 200ms --reads true --leak-share 0 --sizes 1KiB"
+        limits = "--search-writers 2 --put-wait-limit 1m --read-wait-limit 1m"
+        rows = self.bench("relay", f"{ROLLOUTS} {options} {limits}")
+        self.assertGreater(rows[-1]["offered_per_second"], rows[0]["relayed_per_second"])
+        self.assertEqual(rows[-1]["missed_limits"], 0)
+
+    def test_sweep_refuses_puts_only_without_release(self):
+        options = "--memory 8MiB --sizes 32KiB --lease-ttl 30s --duration 1s --room-wait 200ms"
+        released, expiring = self.bench("sweep", f"{ROLLOUTS} {options}")
+        self.assertEqual(released["refusals"], 0)
+        self.assertGreater(expiring["refusals"], 0)
+
+    def test_squeeze_alone_and_beside_a_relay(self):
+        for options in ("--idle-memory 4MiB", f"{ROLLOUTS} --transport tcp"):
+            rows = self.bench("squeeze", f"--holders 1,100 --rounds 5 --duration 1m {options}")
+            self.assertEqual([row["rounds"] for row in rows], [5, 5])
+
+    def test_hot_misses_cold_keys_and_never_top_ones(self):
+        (row,) = self.bench("hot", "--keys 50000 --operations 40000 --clients 2 --holders 50")
+        self.assertLess(row["hit_ratio"], 1)
+        self.assertAlmostEqual(row["hit_ratio"], row["lru_hit_ratio"], delta=0.05)
+
+    def test_drift_keeps_leased_objects_and_uses_the_memory(self):
+        (row,) = self.bench("drift", "--largest 256KiB")
+        self.assertGreater(row["objects_leased"], 0)
+        self.assertGreater(row["share_used_at_refusal"], 0.97)
+        self.assertLess(row["evicted_per_byte_put"], 1.1)
+
+    def test_weights_reach_every_reader_whole_or_in_slices(self):
+        options = f"{ROLLOUTS} --shards 3 --shard-size 1MiB --fetchers 4 --duration 1m"
+        for slices in (1, 4):
+            (row,) = self.bench("weights", f"{options} --slices {slices} --piece 100KiB")
+            self.assertEqual(row["fetched_bytes"], (12 << 20) // slices)
+
+    def test_census_finds_its_objects_after_a_restart(self):
+        rows = self.bench("census", "--objects 100,5000 --connections 20 --clients 1")
+        self.assertGreaterEqual(rows[0]["connections"], 20)
+        self.assertEqual([row["objects"] for row in rows[1:]], [100, 5000, 5000])
+
+    def test_get_large_and_holders_complete_operations(self):
+        large = "--size 1MiB --working-set 4MiB --clients 1 --transport"
+        for workload, options in [
+            ("get", "--working-set 1MiB --clients 1 --rate 1000"),
+            ("large", f"{large} shm"),
+            ("large", f"{large} tcp"),
+            ("holders", "--holders 100 --clients 2"),
+        ]:
+            for row in self.bench(workload, options):
+                self.assertGreater(row.get("reads", row.get("pairs")), 0)
+
+    def test_reports_of_two_machines_add_up(self):
+        serve = [PROGRAM, "serve", "--listen", "127.0.0.1:0", "--memory", "64MiB"]
+        with subprocess.Popen(serve, stdout=subprocess.PIPE, text=True) as node:
+            try:
+                options = f"{ROLLOUTS} --address {node.stdout.readline().split()[1]} --seed 5"
+                options += f" --machines 2 --start-at {time.time() + 1} --duration 1m --fill none"
+                options += " --shards 2 --shard-size 1MiB --fetchers 2 --publish"
+                runs = [start("weights", f"{options} {role}") for role in ("true", "false")]
+                reports = [self.finish(run) for run in runs]
+            finally:
+                node.terminate()
+        with tempfile.TemporaryDirectory() as folder:
+            paths = [Path(folder, name) for name in "ab"]
+            for path, report in zip(paths, reports, strict=True):
+                path.write_text(report)
+            merged = subprocess.check_output([PROGRAM, "bench", "merge", "--json", *paths])
+        (row,) = self.figures(merged)
+        self.assertEqual(row["fetched_bytes"], 8 << 20)
+        self.assertEqual(row["puts"], sum(self.figures(report)[0]["puts"] for report in reports))
+
+    def test_a_store_that_returns_wrong_bytes_fails_the_run(self):
+        with socketserver.ThreadingTCPServer(("127.0.0.1", 0), LyingMemcached) as server:
+            threading.Thread(target=server.serve_forever).start()
+            peer = f"--store memcached --address 127.0.0.1:{server.server_address[1]} --fill none"
+            process = start("relay", f"{ROLLOUTS} {peer} --sizes 100B")
+            report, errors = process.communicate(timeout=120)
+            server.shutdown()
+        self.assertEqual(process.returncode, 1, errors)
+        self.assertGreater(json.loads(report)["rows"][0]["figures"]["wrong"], 0)
+
+
+class LyingMemcached(socketserver.StreamRequestHandler):
+    """Changes the last byte of every value."""
+
+    values = {}  # noqa: RUF012
+
+    def handle(self):
+        for line in self.rfile:
+            verb, key, argument = line.split()
+            if verb == b"ms":
+                value = self.rfile.read(int(argument) + 2)[:-2]
+                self.values[key] = value[:-1] + bytes([value[-1] ^ 1])
+                self.wfile.write(b"HD\r\n")
+            elif value := self.values.get(key):
+                self.wfile.write(b"VA %d\r\n%s\r\n" % (len(value), value))
+            else:
+                self.wfile.write(b"EN\r\n")
+
+
+if __name__ == "__main__":
+    unittest.main(argv=sys.argv[:1])
