@@ -37,7 +37,8 @@ def main() -> None:
     saved = RESULTS / "results.json"
     results: pages.Results = json.loads(saved.read_text())
     summary = []
-    for name in [name for name in PARTS if name in args.parts or (not args.parts and name != "tune")]:
+    wanted = args.parts or PARTS.keys() - {"tune"}
+    for name in [name for name in PARTS if name in wanted]:
         summary.append(f"[{name}]")
         for label, figures in PARTS[name].run(context):
             kept = {column: figures.get(column) for column in PARTS[name].columns}

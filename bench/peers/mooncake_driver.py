@@ -11,7 +11,7 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
-from mooncake.store import MooncakeDistributedStore
+from mooncake.store import MooncakeDistributedStore  # type: ignore[import-not-found]
 
 BUFFER_SIZE = 160 << 20
 MISS, FULL, FAILED = -1, -2, -3

@@ -1,4 +1,4 @@
-"""Writes results into docs/performance.md, between each part's marker and the next `<!-- end -->`."""
+"""Draws the plots, and puts each part's table between its marker and the next `<!-- end -->`."""
 
 import re
 from pathlib import Path

@@ -37,8 +37,10 @@ class Context:
         report = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False).stdout
         with self.raw.open("a") as raw:
             raw.write(report)
-        rows = json.loads(report)["rows"] if report else [{"label": "error", "figures": {}}]
-        for figures in (row["figures"] for row in rows if row["figures"]):
+        if not report:
+            return [("did not finish", {})]
+        rows = json.loads(report)["rows"]
+        for figures in (row["figures"] for row in rows):
             figures["faults"] = figures["wrong"] + figures["failed"] + figures["lost"]
         return [(row["label"], row["figures"]) for row in rows]
 
@@ -99,7 +101,7 @@ def squeeze_beside_relay(context: Context) -> Lines:
     for transport in ("shm", "tcp"):
         options: Options = {"memory": context.memory, "transport": transport}
         peak = context.bench("relay", options | {"search": True, "duration": "5s"})[-1][1]
-        rate = int(0.8 * peak.get("offered_per_second", 0))
+        rate = int(0.8 * peak["offered_per_second"])
         yield (
             transport,
             context.bench(
