@@ -116,6 +116,7 @@ class Churner {
 };
 
 TEST(SimulatedStore, StaysUsableOnRolloutsAndAsSizesDrift) {
+  if (kSanitized) GTEST_SKIP() << "it measures, and the smaller tests run the same code";
   for (const Sizes& sizes : {Sizes(rollout_size), Sizes(drifting_size)}) {
     TestStore store(kGiB / 4);
     Churner churner(store, sizes);

@@ -9,18 +9,27 @@ namespace {
 
 using namespace std::string_view_literals;
 
+struct Part {
+  uint16_t number = 0;
+  uint8_t kind = 0;
+  uint32_t term = 0;
+
+  bool operator==(const Part&) const = default;
+  LH_FIELDS(m.number, m.kind, m.term)
+};
+
 struct Sample {
   uint16_t number = 0;
   bool flag = false;
   std::string text;
   std::vector<Extent> extents;
-  std::vector<Copy> copies;
+  std::vector<Part> parts;
 
   bool operator==(const Sample&) const = default;
-  LH_FIELDS(m.number, m.flag, m.text, m.extents, m.copies)
+  LH_FIELDS(m.number, m.flag, m.text, m.extents, m.parts)
 };
 
-Sample sample() { return {0x0102, true, "hi", {{3, 4}}, {{5, CopyState::kJoining, 6}}}; }
+Sample sample() { return {0x0102, true, "hi", {{3, 4}}, {{5, 2, 6}}}; }
 
 TEST(Codec, FieldsAreLittleEndianAndUnpadded) {
   EXPECT_EQ(encode(sample()),

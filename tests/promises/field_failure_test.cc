@@ -177,10 +177,12 @@ TEST_P(FieldFailure, Fork) {
     }
     return true;
   };
+  // AddressSanitizer's own locks do not survive a fork beside a busy thread.
   std::atomic<bool> done{false};
-  auto parent = std::async([&] {
-    while (!done && !kSanitized) EXPECT_TRUE(relay(0));
+  auto parent = std::async(kSanitized ? std::launch::deferred : std::launch::async, [&] {
+    while (!done) EXPECT_TRUE(relay(0));
   });
+  EXPECT_TRUE(relay(6));
   for (uint64_t child = 1; child <= 5; ++child) {
     EXPECT_TRUE(in_child_process([&] {
       const bool inherited = held.read().ok();

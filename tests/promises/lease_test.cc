@@ -47,7 +47,7 @@ TEST_P(Leases, P1_NoReadFailsOrMixesVersionsWhileAFullNodeChurns) {
   const auto work = [&](uint32_t seed) {
     const Client client = connect();
     std::mt19937 random(seed);
-    for (int i = 0; i < 600; ++i) {
+    for (int i = 0; i < (kSanitized ? 200 : 600); ++i) {
       const std::string key = numbered("key", random() % 100);
       const std::optional<Lease> held = must(client.lease(key));
       must(client.put(key, as_bytes(labelled(random())), {.wait = kPatience}));

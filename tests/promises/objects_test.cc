@@ -1,4 +1,5 @@
 // Batches, ranges, listings, and values of every size.
+#include <deque>
 #include <future>
 #include <map>
 #include <random>
@@ -59,7 +60,8 @@ TEST_P(Objects, ABatchHasAResultForEachKeyInOrder) {
 
 TEST_P(Objects, ABatchFarLargerThanAnyBufferGoesThrough) {
   std::vector<std::string> names;
-  for (uint64_t i = 0; i < 30'000; ++i) names.push_back(numbered(std::string(i % 900, 'k'), i));
+  for (uint64_t i = 0; i < (kSanitized ? 3000 : 30'000); ++i)
+    names.push_back(numbered(std::string(i % 900, 'k'), i));
   std::vector<PutItem> items;
   items.reserve(names.size());
   for (const std::string& name : names) items.push_back({name, as_bytes(name)});
@@ -89,6 +91,20 @@ TEST_P(Objects, AnyRangeOfAnObjectInManyPiecesReadsTrue) {
     ASSERT_TRUE(buffer.substr(0, read) == value.substr(offset, buffer.size())) << offset;
     ASSERT_EQ(buffer.find_first_not_of('?', read), buffer.npos);
   }
+}
+
+TEST_P(Objects, AValueInMorePiecesThanOneFetchTakesReadsTrue) {
+  start({"--memory", "1MiB"});
+  const std::string filler(64, 'f');
+  std::deque<std::string> keys;
+  std::vector<PutItem> items;
+  for (uint64_t i = 0; i < kMiB / filler.size(); ++i) {
+    items.push_back({keys.emplace_back(numbered("", i)), as_bytes(filler), {{.keep = i % 2 == 0}}});
+  }
+  for (const Maybe<Version>& result : client_->put_many(items)) must(result);
+  ASSERT_TRUE(fits(kMiB / 2));
+  EXPECT_GT(lease("probe").address().size(), 4096U);
+  EXPECT_TRUE(get("probe") == test_value(kMiB / 2, kMiB / 2));
 }
 
 TEST_P(Objects, ExactlyOneOfManyPutsIfAbsentWins) {

@@ -7,6 +7,8 @@
 #include <thread>
 
 #include "base/fd.h"
+#include "base/key.h"
+#include "segment/layout.h"
 #include "support/fixture.h"
 
 namespace leasehold::support {
@@ -118,7 +120,9 @@ TEST_F(SegmentFile, DamageIsRefusedWithTheCauseAndNothingIsWiped) {
   const size_t size = std::filesystem::file_size(path);
   const Mapping file =
       map_memory(size, PROT_READ | PROT_WRITE, MAP_SHARED, Fd(open(path.c_str(), O_RDWR)).get());
-  std::byte& letter = file.get()[as_text({file.get(), size}).rfind("the key to damage")];
+  const uint32_t shard = Key("the key to damage").partition() % segment::kShards;
+  std::byte& letter = file.get()[segment::Geometry::for_memory(kMemory, 0).heap_offset(shard)];
+  ASSERT_EQ(letter, std::byte{'t'});
   letter ^= std::byte{1};
   node_->restart();
   EXPECT_FALSE(node_->ready());

@@ -32,6 +32,16 @@ TEST_P(Retain, ATtlEndsAKeptObjectButNotItsLease) {
   EXPECT_TRUE(stat_becomes("payload_bytes", 0));
 }
 
+TEST_P(Retain, ATtlFreesAnObjectThatNobodyTouches) {
+  start();
+  put("plain", "a", {{.ttl = 100ms}});
+  put("counted", "b", {{.reads = 1, .ttl = 100ms}});
+  put("renewed", "c", {{.keep = true, .ttl = 100ms}});
+  put("renewed", "for good");
+  EXPECT_TRUE(stat_becomes("payload_bytes", 8));
+  EXPECT_EQ(get("renewed"), "for good");
+}
+
 TEST_P(Retain, AnObjectIsFreedAtItsLastCountedReadAndNotBefore) {
   start();
   for (const size_t size : {0, 100, 1'000'000}) {

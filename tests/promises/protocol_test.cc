@@ -1,0 +1,151 @@
+// The smallest client that docs/protocol.md describes, with every field spelled out as that page
+// has it and none of the project's codec. If this fails, the page or the protocol number must
+// change.
+#include <sodium.h>
+
+#include "support/fixture.h"
+#include "support/raw.h"
+
+namespace leasehold::support {
+namespace {
+
+template <typename... Numbers>
+std::string pack(Numbers... numbers) {
+  return (std::string(reinterpret_cast<const char*>(&numbers), sizeof numbers) + ...);
+}
+
+std::string str(const std::string& text) { return pack<uint32_t>(text.size()) + text; }
+
+struct Fields {
+  std::string bytes(size_t size) {
+    if (size > rest.size()) throw std::runtime_error("the body is shorter than the page says");
+    return std::exchange(rest, rest.substr(size)).substr(0, size);
+  }
+  uint64_t number(size_t bits) {
+    uint64_t value = 0;
+    bytes(bits / 8).copy(reinterpret_cast<char*>(&value), sizeof value);
+    return value;
+  }
+  std::string text() { return bytes(number(32)); }
+  std::string list(size_t item_size) { return bytes(number(32) * item_size); }
+
+  std::string rest;
+};
+
+std::string chunk_checksums(const std::string& value) {
+  std::string checksums;
+  for (size_t at = 0; at < value.size(); at += 65536) {
+    checksums += pack(crc32c(as_bytes(std::string_view(value).substr(at, 65536))));
+  }
+  return checksums;
+}
+
+class PageConnection {
+ public:
+  PageConnection(const std::string& address, uint8_t role, std::string secret)
+      : socket_(address), secret_(std::move(secret)) {
+    Fields challenge = receive(1);
+    EXPECT_EQ(challenge.number(32), 1U);
+    const std::string nonce(32, static_cast<char>(role));
+    const std::string nonces = challenge.bytes(32) + nonce;
+    Fields welcome = call(2, pack(uint32_t{1}, role) + nonce + hmac('\0' + nonces) + str("page"));
+    EXPECT_EQ(welcome.bytes(32), hmac('\1' + nonces));
+    welcome.number(64);
+    incarnation = welcome.bytes(8);
+  }
+
+  void send(uint8_t type, const std::string& body, const std::string& trailer = "") const {
+    const auto size = static_cast<uint32_t>(body.size());
+    socket_.send(pack(size, type, uint8_t{0}, uint16_t{0}, 7, 0) + body + trailer);
+  }
+  Fields call(uint8_t type, const std::string& body, const std::string& trailer = "") const {
+    send(type, body, trailer);
+    return receive(0);
+  }
+  std::string bytes(size_t size) const { return socket_.receive(size).value(); }
+
+  std::string incarnation;
+
+ private:
+  Fields receive(uint8_t type) const {
+    Fields header{bytes(16)};
+    const Fields body{bytes(header.number(32))};
+    EXPECT_EQ(header.number(8), type);
+    EXPECT_EQ(header.number(8), 0U) << body.rest;
+    return body;
+  }
+
+  std::string hmac(const std::string& text) const {
+    std::array<unsigned char, 32> key{};  // HMAC pads a short key with zeros.
+    std::copy(secret_.begin(), secret_.end(), key.begin());
+    std::array<unsigned char, 32> proof{};
+    crypto_auth_hmacsha256(proof.data(), reinterpret_cast<const unsigned char*>(text.data()),
+                           text.size(), key.data());
+    return pack(proof);
+  }
+
+  Raw socket_;
+  std::string secret_;
+};
+
+// Reads the whole map of a node on its own, and gives the last partition's term.
+uint32_t term_in(Fields map) {
+  map.bytes(8 + 4 + 8 + 1 + 8);
+  EXPECT_EQ(map.number(32), 1U);
+  map.bytes(8 + 8 + 8);
+  map.text();
+  map.text();
+  EXPECT_EQ(map.number(64), kMemory);
+  map.bytes(1 + 1 + 4 + 1 + 1 + 1 + 1);
+  EXPECT_EQ(map.number(32), 4096U);
+  uint32_t term = 0;
+  for (int partition = 0; partition < 4096; ++partition) {
+    term = map.number(32);
+    map.list(2 + 1 + 4 + 1);
+    map.list(0);
+    map.bytes(1);
+  }
+  EXPECT_EQ(map.rest.size(), 0U);
+  return term;
+}
+
+using ProtocolPage = TcpNodeTest;
+
+TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
+  start({"--secret-file", scratch_.write("secret", "sesame\n")}, {.secret = "sesame"});
+  const PageConnection control(node_->address(), 0, "sesame");
+  const uint32_t term = term_in(control.call(4, ""));
+  Fields pong = control.call(3, "");
+  pong.number(64);
+  const uint64_t floor = (uint64_t{term} << 44) + pong.number(64);
+
+  const std::string value = test_value(1, 150'001);
+  const std::string write = pack(uint8_t{0}, uint8_t{0}, term, uint64_t{99}, floor, uint64_t{0}) +
+                            str("key") + pack(uint64_t{value.size()}, false, 2, int64_t{0}, false) +
+                            std::string(8 + 8 + 8 + 1 + 4 + 4 + 1, '\0');
+  const uint32_t digest = crc32c(as_bytes(chunk_checksums(value)));
+  const uint64_t version = control.call(11, write, value + pack(digest)).number(64);
+  EXPECT_TRUE(get("key") == value);
+
+  Fields grant = control.call(5, str("key") + pack(0, false, uint64_t{0}));
+  const std::string token = grant.bytes(32);
+  EXPECT_EQ(token.substr(0, 8), control.incarnation);
+  EXPECT_EQ(grant.number(64), version);
+  EXPECT_EQ(grant.number(64), value.size());
+  EXPECT_EQ(Duration(grant.number(64)), 10min);
+  const std::string stamp_extent = grant.bytes(8) + pack(uint64_t{4});
+  const std::string stamp = grant.bytes(4);
+  EXPECT_EQ(grant.bytes(2), pack(true, false));
+  const std::string extents = grant.list(16) + stamp_extent;
+  EXPECT_EQ(grant.list(4), chunk_checksums(value));
+
+  const PageConnection fetch(node_->address(), 1, "sesame");
+  EXPECT_EQ(fetch.incarnation, control.incarnation);
+  fetch.call(16, pack<uint32_t>(extents.size() / 16) + extents);
+  EXPECT_TRUE(fetch.bytes(value.size() + 4) == value + stamp);
+  control.send(6, token + pack(true));
+  EXPECT_TRUE(stat_becomes("consumed", 1));
+}
+
+}  // namespace
+}  // namespace leasehold::support
