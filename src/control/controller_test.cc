@@ -145,6 +145,20 @@ TEST_F(ControllerTest, EtcdEndingEveryLeaseEarlyChangesNothing) {
   EXPECT_EQ(sim.stored_map().epoch, 1);
 }
 
+TEST_F(ControllerTest, ManyRegistrationsVanishingUnderASteadyEditorChangesNothing) {
+  SimCluster& sim = form(5);
+  const size_t straggler = follower();
+  for (const Member& member : sim.stored_map().members) {
+    if (member.id == sim.stored_map().author) continue;
+    ASSERT_TRUE(sim.etcd().transact({.erases = {{Keys("default").node(member)}}}).ok());
+  }
+  sim.cut_from_etcd(straggler, true);
+  sim.run_for(300ms);
+  sim.heal();
+  EXPECT_TRUE(writes_go_on_for(5s));
+  EXPECT_EQ(sim.stored_map().epoch, 1);
+}
+
 TEST_F(ControllerTest, ANodeCutOffAsItsLeaseIsRevokedStopsBeforeItIsDropped) {
   SimCluster& sim = form(4);
   const size_t victim = follower();

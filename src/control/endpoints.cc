@@ -151,9 +151,14 @@ Result<json> Endpoints::exchange(const std::string& path, const json& body,
   if (!client) client = connect(turn);
   client->set_read_timeout(timeout);
   const std::string text = body.dump(-1, ' ', false, json::error_handler_t::replace);
-  Result<json> reply = interpret(options_.etcd[turn % options_.etcd.size()],
-                                 client->Post(path, headers_with(token), text, "application/json"));
-  if (!reply.ok() && !token_is_stale(reply.error())) give_up_on(turn);
+  const httplib::Result response =
+      client->Post(path, headers_with(token), text, "application/json");
+  Result<json> reply = interpret(options_.etcd[turn % options_.etcd.size()], response);
+  // A member that says that a lease or a token has ended is in good health.
+  if (!reply.ok() && !token_is_stale(reply.error()) &&
+      !mentions(reply.error().message, {"lease not found"})) {
+    give_up_on(turn);
+  }
   const Lock lock(mutex_);
   if (turn == turn_) idle_.push_back(std::move(client));
   return reply;

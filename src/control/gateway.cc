@@ -11,8 +11,10 @@ using nlohmann::json;
 
 constexpr size_t kWorkers = 5;  // A poll, a keep-alive, a report, an edit and an order.
 // Short, so that a node leaves a silent member well inside its lease.
-constexpr Duration kReadTimeout = 500ms;
-constexpr Duration kWriteTimeout = 1500ms;
+constexpr Duration kTimeout = 500ms;
+// Once writes have failed twice in a row, the cause may be a slow disk rather than one member.
+constexpr Duration kSlowWriteTimeout = 1500ms;
+constexpr int kFailuresOfASlowDisk = 2;
 
 }  // namespace
 
@@ -34,11 +36,13 @@ Gateway::~Gateway() {
 }
 
 template <typename T, typename Parse>
-void Gateway::request(const char* path, json body, Duration timeout, Parse parse,
-                      Callback<T> done) {
-  const auto call = [this, path, body = std::move(body), timeout, parse]() -> Result<T> {
+void Gateway::request(const char* path, json body, bool writes, Parse parse, Callback<T> done) {
+  const auto call = [this, path, body = std::move(body), writes, parse]() -> Result<T> {
     try {
-      const Result<json> reply = endpoints_.post(path, body, timeout);
+      const bool slow = writes && failed_writes_ >= kFailuresOfASlowDisk;
+      const Result<json> reply = endpoints_.post(path, body, slow ? kSlowWriteTimeout : kTimeout);
+      if (writes)
+        failed_writes_ = reply.ok() ? 0 : std::min(failed_writes_ + 1, kFailuresOfASlowDisk);
       LH_TRY(reply);
       return parse(*reply);
     } catch (const json::exception& error) {
@@ -52,23 +56,23 @@ void Gateway::request(const char* path, json body, Duration timeout, Parse parse
 
 void Gateway::grant(Duration ttl, Callback<LeaseId> done) {
   request(
-      "/v3/lease/grant", {{"TTL", ttl / 1s}}, kWriteTimeout,
+      "/v3/lease/grant", {{"TTL", ttl / 1s}}, /*writes=*/true,
       [](const json& reply) { return number_in(reply, "ID"); }, std::move(done));
 }
 
 void Gateway::keep_alive(LeaseId lease, Callback<bool> done) {
   request(
-      "/v3/lease/keepalive", {{"ID", std::to_string(lease)}}, kReadTimeout,
+      "/v3/lease/keepalive", {{"ID", std::to_string(lease)}}, /*writes=*/false,
       [](const json& reply) { return number_in(reply.at("result"), "TTL") > 0; }, std::move(done));
 }
 
 void Gateway::transact(Transaction transaction, Callback<Outcome> done) {
   json body = transaction_json(transaction);
-  const Duration timeout = transaction.writes.empty() ? kReadTimeout : kWriteTimeout;
+  const bool writes = !transaction.writes.empty();
   auto parse = [transaction = std::move(transaction)](const json& reply) {
     return outcome_in(reply, transaction);
   };
-  request("/v3/kv/txn", std::move(body), timeout, std::move(parse), std::move(done));
+  request("/v3/kv/txn", std::move(body), writes, std::move(parse), std::move(done));
 }
 
 void Gateway::watch(KeyRange range, std::function<void()> changed) {

@@ -30,14 +30,14 @@ class Gateway final : public Etcd {
   };
 
   template <typename T, typename Parse>
-  void request(const char* path, nlohmann::json body, Duration timeout, Parse parse,
-               Callback<T> done);
+  void request(const char* path, nlohmann::json body, bool writes, Parse parse, Callback<T> done);
   std::shared_ptr<const Watch> current_watch();
   void ring(const Watch& watch);
   void run_watch();
 
   Endpoints endpoints_;
   Deliver deliver_;
+  std::atomic<int> failed_writes_ = 0;  // In a row.
   std::atomic<bool> closing_ = false;
   std::atomic<bool> watch_ended_ = false;
   // Set from a change until its delivery, so that a burst of changes queues one call.

@@ -8,6 +8,8 @@
 namespace leasehold::control {
 namespace {
 
+constexpr int kManyAbsent = 3;
+
 void set_up(Draft& draft, Member& member, bool up) {
   member.up = up;
   member.changed = draft.map.epoch;
@@ -157,14 +159,23 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
 }  // namespace
 
 void mark_departures(Draft& draft) {
+  const auto is_absent = [&](const Member& member) {
+    return member.up && draft.presence(member) == nullptr && draft.running(member.id) == nullptr;
+  };
+  // An etcd leader that stalls can end most leases at once, with or without the editor's.
+  const bool suspicious =
+      draft.situation.registered_for < kReregisterTime ||
+      std::count_if(draft.map.members.begin(), draft.map.members.end(), is_absent) >= kManyAbsent;
   for (Member& member : draft.map.members) {
     update_notes(draft, member);
     const Presence* listed = draft.presence(member);
     const Presence* running = draft.running(member.id);
     if (!member.up || (running != nullptr && running == listed)) continue;
-    // An etcd leader that stalls can end every lease at once, the editor's too.
-    const bool merely_absent = listed == nullptr && running == nullptr;
-    if (merely_absent && draft.situation.registered_for < kReregisterTime) continue;
+    if (is_absent(member)) {
+      const Duration absence = draft.timers.age(Timers::Kind::kAbsence, member.id);
+      // One that has been spared once gets the whole wait, even if it is the last still missing.
+      if ((suspicious || absence > 0s) && absence < kReregisterTime) continue;
+    }
     set_up(draft, member, false);
   }
   shun_worst(draft);

@@ -40,10 +40,11 @@ void Registration::grant() {
 
 void Registration::keep_alive() {
   context_.etcd.keep_alive(lease_, [this, sent = context_.now()](const Result<bool>& alive) {
-    leasing_.finish(sent + (alive.ok() && *alive ? kKeepAlivePeriod : kRetryPeriod));
+    leasing_.finish(sent + (alive.ok() ? kKeepAlivePeriod : kRetryPeriod));
     if (!alive.ok()) return failed_(alive.error());
     if (*alive) return;
     LH_PROBE("control.lease_ended");
+    leasing_.hurry();
     lease_ = 0;
     since_.reset();
     stored_.clear();

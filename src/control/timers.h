@@ -12,7 +12,7 @@ namespace leasehold::control {
 
 class Timers {
  public:
-  enum class Kind : uint8_t { kArrivals, kMembership, kMemberState, kComplaint, kFull };
+  enum class Kind : uint8_t { kArrivals, kMembership, kMemberState, kAbsence, kComplaint, kFull };
 
   void begin_round(Time now) {
     now_ = now;

@@ -27,7 +27,7 @@ inline constexpr Duration kKeepAlivePeriod = 400ms;
 
 // How long membership must stand still before the first map, and before data moves for balance.
 inline constexpr Duration kSettleTime = 500ms;
-// An editor that had to register again gives the others this long to do the same.
+// When many leases end together, or the editor's own does, nodes get this long to register again.
 inline constexpr Duration kReregisterTime = 1s;
 // When no node is up, those that are back wait this long for the rest.
 inline constexpr Duration kColdStartWait = 5s;
