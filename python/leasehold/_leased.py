@@ -4,6 +4,7 @@ import time
 from collections.abc import Iterable, Sequence
 from typing import Any
 
+from leasehold._errors import LeaseInvalid, Unavailable
 from leasehold._native import Client
 
 
@@ -20,11 +21,17 @@ class Leased:
     def read(self, keys: Iterable[str], buffers: Sequence[Any], offset: int = 0) -> None:
         """Fills each buffer from `offset` in its object, or raises `LeaseInvalid`."""
         if time.monotonic() > self._renew_at:
-            for lease in self.leases.values():
-                lease.renew()
-            self._renew_at = self._half_time()
+            self._renew()
         leases = [self.leases[key] for key in keys]
         self._client.read_many(leases, buffers, [offset] * len(leases))
+
+    def _renew(self) -> None:
+        try:
+            for lease in self.leases.values():
+                lease.renew()
+        except Unavailable as error:  # Another copy may still grant a new lease.
+            raise LeaseInvalid(f"a lease could not be renewed: {error}") from error
+        self._renew_at = self._half_time()
 
     def _half_time(self) -> float:
         shortest = min((lease.remaining for lease in self.leases.values()), default=0.0)

@@ -1,6 +1,6 @@
 """A storage backend for TransferQueue. Importing this module registers it as "Leasehold".
 
-Each field of each sample is one kept object, under a prefix that belongs to one `tq.init()`, so
+Each field of each sample is one kept object, under a prefix that names the job's controller, so
 jobs can share a cluster. Nothing is evicted: a sample stays until TransferQueue clears it.
 
     PREFIX/JOB/INDEX/FIELD     one field of one sample
@@ -9,7 +9,6 @@ jobs can share a cluster. Nothing is evicted: a sample stays until TransferQueue
 
 import contextlib
 import os
-import secrets
 import threading
 from collections.abc import Callable, Iterable
 from typing import Any
@@ -34,30 +33,29 @@ _SETTINGS = (*_CLIENT_SETTINGS, "prefix", "wait", "ttl")
 _READ_ATTEMPTS = 8
 
 
-class _Job:
-    """One run of TransferQueue, which sends it to every worker inside its configuration.
+class _Importer:
+    """Travels to every worker inside the configuration.
 
     Unpickling it imports this module, so a worker needs only a plain `tq.init()`.
     """
 
-    def __init__(self, prefix: str) -> None:
-        self.prefix = f"{prefix}/{secrets.token_hex(8)}/"
 
-
-# The jobs that this process started, and so must clean up after: their prefixes, and its id.
+# The jobs that this process started, and so must clean up after: their controllers, and its id.
 _started: set[tuple[str, int]] = set()
 
 
-def _start_job(conf: Any) -> _Job:
-    settings = conf.backend.get(_BACKEND) or {}
-    if unknown := sorted(set(settings) - set(_SETTINGS)):
+def _check(settings: Any) -> None:
+    if unknown := sorted(set(settings) - {*_SETTINGS, "importer"}):
         raise InvalidArgument(f"backend.{_BACKEND} has no setting {unknown}; it has {_SETTINGS}")
     if "addresses" not in settings:
         raise InvalidArgument(f"backend.{_BACKEND}.addresses must be HOST:PORT[,HOST:PORT...]")
-    job = _Job(settings.get("prefix", "transfer-queue"))
-    settings["job"] = job
-    _started.add((job.prefix, os.getpid()))
-    return job
+
+
+def _start_job(conf: Any) -> _Importer:
+    _check(conf.backend.get(_BACKEND) or {})
+    conf.backend[_BACKEND]["importer"] = importer = _Importer()
+    _started.add((conf.controller.zmq_info.id, os.getpid()))
+    return importer
 
 
 class _Fields:
@@ -99,7 +97,8 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
     """TransferQueue makes one of these in each process."""
 
     def __init__(self, controller_info: Any, config: Any, zmq_context: Any = None) -> None:
-        self._prefix = config["job"].prefix
+        _check(config)
+        self._prefix = f"{config.get('prefix', 'transfer-queue')}/{controller_info.id}/"
         self._client = Client(**{name: config[name] for name in _CLIENT_SETTINGS if name in config})
         self._options = {"keep": True, "wait": config.get("wait", 60.0), "ttl": config.get("ttl")}
         self._fields = _Fields(self._client, self._prefix, {**self._options, "ttl": None})
@@ -127,7 +126,8 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
     def close(self) -> None:
         """In the process that started the job, this also removes all of its data."""
         super().close()
-        if (started := (getattr(self, "_prefix", ""), os.getpid())) in _started:
+        controller = getattr(self, "controller_info", None)  # Unset if __init__ raised.
+        if controller and (started := (controller.id, os.getpid())) in _started:
             _started.remove(started)
             self._client.remove_prefix(self._prefix)
 

@@ -184,6 +184,18 @@ def test_a_read_longer_than_the_ttl_renews_its_leases(monkeypatch):
         assert total(client, "renewals") > 0
 
 
+def test_a_failed_renewal_makes_a_fetch_start_again(client, monkeypatch):
+    def unreachable(_lease):
+        monkeypatch.undo()
+        raise leasehold.Unavailable("no answer")
+
+    weights.publish(client, "policy", state_of(1))
+    monkeypatch.setattr(leasehold.Lease, "remaining", 0.0)
+    monkeypatch.setattr(leasehold.Lease, "renew", unreachable)
+    assert steps_in(weights.fetch(client, "policy").state) == {1}
+    assert leasehold.Lease.renew is not unreachable
+
+
 def test_a_fetch_survives_the_death_of_a_node_that_it_leased_from():
     with local.cluster(3, "32MiB") as cluster:
         client = leasehold.Client(cluster.addresses)

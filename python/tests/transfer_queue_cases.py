@@ -129,7 +129,7 @@ def test_a_sample_that_is_gone_is_an_error(cache):
         tq.kv_batch_get(["a"], "gone")
 
 
-def test_an_unknown_setting_is_named():
-    conf = OmegaConf.create({"backend": {"Leasehold": {"adresses": "127.0.0.1:1"}}})
+def test_an_unknown_setting_is_named(cache):
+    controller = tq.get_client().storage_manager.controller_info
     with pytest.raises(leasehold.InvalidArgument, match="adresses"):
-        leasehold.transfer_queue._start_job(conf)
+        leasehold.transfer_queue.LeaseholdStorageManager(controller, {"adresses": "127.0.0.1:1"})
