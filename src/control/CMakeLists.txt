@@ -3,6 +3,11 @@ leasehold_library(control USES leasehold_wire nlohmann_json::nlohmann_json PkgCo
 
 if(LEASEHOLD_TESTS)
   add_subdirectory(fake)
+  # The simulations have one thread and take long under a sanitizer.
+  set_tests_properties(control PROPERTIES ENVIRONMENT "GTEST_FILTER=-ControllerTest.*:*Random*")
+  add_test(NAME control_simulation COMMAND control_test --gtest_filter=ControllerTest.*:*Random*)
+  set_tests_properties(control_simulation PROPERTIES LABELS release-only)
+
   add_executable(placement_figures figures/main.cc)
   target_link_libraries(placement_figures leasehold_control_fake)
 endif()

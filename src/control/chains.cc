@@ -55,18 +55,13 @@ void apply_report(Draft& draft, MemberIndex from, const Report& report) {
   }
 }
 
-bool has_adopted(const Draft& draft, const Member& member, uint32_t epoch) {
-  const Presence* node = draft.presence(member);
-  return node != nullptr && node->adopted >= epoch;
-}
-
 // Whether a member that is down can no longer be answering under an older map.
 bool is_fenced(const Draft& draft, const Member& member) {
   if (member.changed == draft.map.epoch) return false;
   const Presence* node = draft.presence(member);
   // One that is back as it was keeps its copies.
   if (node != nullptr && node == draft.running(member.id) && !member.shunned) return false;
-  return draft.time_in_state(member) >= kFenceWait || has_adopted(draft, member, member.changed) ||
+  return draft.time_in_state(member) >= kFenceWait || draft.has_adopted(member, member.changed) ||
          (node != nullptr && node->stopped);
 }
 
@@ -82,7 +77,7 @@ bool may_drop(const Draft& draft, const std::vector<Copy>& chain, const std::vec
   if (marked == 0) return false;
   const auto survivor =
       std::find_if(chain.begin(), chain.end(), [&](const Copy& copy) { return draft.is_up(copy); });
-  return survivor == chain.end() || has_adopted(draft, draft.map.members[survivor->member], marked);
+  return survivor == chain.end() || draft.has_adopted(draft.map.members[survivor->member], marked);
 }
 
 void drop_from(Draft& draft, PartitionId id) {

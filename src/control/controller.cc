@@ -150,7 +150,8 @@ void Controller::adopt(PartitionMap map) {
   for (PartitionId id = 0; id < kPartitions; ++id) {
     const Partition& partition = adopted.partitions[id];
     if (!holds(partition, index)) continue;
-    repairing_ |= !partition.dormant.empty();
+    repairing_ |= !partition.dormant.empty() || partition.handover;
+    if (partition.chain.empty()) presence_.adopted = std::max(presence_.adopted, self->changed);
     for (const Copy& copy : partition.chain) {
       const Member& member = adopted.members[copy.member];
       repairing_ |= is_joining(copy);

@@ -22,9 +22,10 @@ struct Report {
   std::vector<PartitionTerm> restored;  // This node has restored the newest dormant layer.
   std::vector<PartitionTerm> no_room;   // Such work is stuck, because the receiver is full.
   std::vector<NodeId> unreachable;      // Peers that have left writes unanswered for a while.
+  std::vector<PartitionTerm> quiet;     // This node heads a handover, and has no write pending.
 
   bool operator==(const Report&) const = default;
-  LH_FIELDS(m.filled, m.restored, m.no_room, m.unreachable)
+  LH_FIELDS(m.filled, m.restored, m.no_room, m.unreachable, m.quiet)
 };
 
 class DataPlane {

@@ -18,7 +18,7 @@ struct Draft {
   // Must accompany every change that the data plane acts on. Returns the new term.
   Term new_term(PartitionId id) {
     LH_CHECK(old.partitions[id].term < kMaxTerm);
-    map.partitions[id].no_room = false;
+    map.partitions[id].no_room = map.partitions[id].handover = false;
     return map.partitions[id].term = old.partitions[id].term + 1;
   }
 
@@ -26,6 +26,11 @@ struct Draft {
   const Presence* running(NodeId id) const;
   // The registration of the very incarnation that the map lists, even if it has stopped.
   const Presence* presence(const Member& member) const;
+  // Whether the member is known to have been alive after that epoch was stored.
+  bool has_adopted(const Member& member, uint32_t epoch) const {
+    const Presence* node = presence(member);
+    return node != nullptr && node->adopted >= epoch;
+  }
   // For how long the stored map has shown the member as up, or as down.
   Duration time_in_state(const Member& member) const;
   bool is_up(const Copy& copy) const { return map.members[copy.member].up; }

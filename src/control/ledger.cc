@@ -55,7 +55,8 @@ bool Ledger::crowds_host(PartitionId id, MemberIndex member,
 
 bool Ledger::fits(PartitionId id, MemberIndex member, Fit fit,
                   std::optional<MemberIndex> donor) const {
-  return takes_copies(member) && !holds(draft_.map.partitions[id], member) &&
+  return draft_.map.members[member].up && !holds(draft_.map.partitions[id], member) &&
+         (fit >= Fit::kEvenIfDraining || takes_copies(member)) &&
          (fit >= Fit::kEvenIfFull || !draft_.map.members[member].full) &&
          (fit >= Fit::kEvenOnSameHost || !crowds_host(id, member, donor));
 }
@@ -64,7 +65,7 @@ std::optional<MemberIndex> Ledger::pick(PartitionId id, Fit fit, std::optional<M
   std::optional<MemberIndex> drawn;
   std::optional<MemberIndex> emptiest;
   const auto fullness = [&](MemberIndex member) {
-    return (tallies_[member].load + 1) / shares_.target[member];
+    return (tallies_[member].load + 1) / std::max(shares_.target[member], 1e-3);
   };
   size_t lots = 0;
   for (size_t i = 0; i < tallies_.size(); ++i) {

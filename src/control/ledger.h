@@ -17,7 +17,7 @@ class Ledger {
   explicit Ledger(Draft& draft);
 
   // How particular to be about a receiver. Each level gives up one wish of the level before.
-  enum class Fit : uint8_t { kGood, kEvenIfFull, kEvenOnSameHost };
+  enum class Fit : uint8_t { kGood, kEvenIfFull, kEvenOnSameHost, kEvenIfDraining };
 
   // Whether `member` could take a copy of the partition, in place of `donor`'s if that is given.
   bool fits(PartitionId id, MemberIndex member, Fit fit, std::optional<MemberIndex> donor) const;

@@ -24,6 +24,20 @@ std::vector<Copy>::iterator best_head(const Draft& draft, const Ledger& ledger,
   return draft.is_up(*best) ? best : copies.end();
 }
 
+// Revival voids the other holders, so it must not rest on a registration that has outlived its
+// process. Waiting for all of them, not just one, also lets the choice among them be even.
+bool holders_have_answered(const Draft& draft) {
+  const auto answered = [&](const Copy& copy) {
+    const Member& member = draft.map.members[copy.member];
+    return !member.up || draft.has_adopted(member, member.changed);
+  };
+  const std::vector<Partition>& partitions = draft.map.partitions;
+  return std::all_of(partitions.begin(), partitions.end(), [&](const Partition& each) {
+    return !each.chain.empty() || each.dormant.empty() ||
+           std::all_of(each.dormant[0].begin(), each.dormant[0].end(), answered);
+  });
+}
+
 // Gives the newest layer to a holder that is up: as the chain if there is none, else to restore.
 // Only one holder is revived, since holders may differ in the writes that were in flight.
 void wake_layer(Draft& draft, Ledger& ledger, PartitionId id) {
@@ -52,7 +66,7 @@ bool may_start_chain(const Draft& draft, const Ledger& ledger, PartitionId id) {
   }
   size_t free = 0;
   for (size_t i = 0; i < map.members.size() && free < map.copies; ++i) {
-    free += ledger.fits(id, i, Fit::kEvenOnSameHost, {}) ? 1 : 0;
+    free += ledger.fits(id, i, Fit::kEvenIfDraining, {}) ? 1 : 0;
   }
   return free == map.copies;
 }
@@ -67,7 +81,7 @@ void recruit(Draft& draft, Ledger& ledger, PartitionId id) {
   ledger.change(id, [](auto& each) {
     for (Copy& copy : each) copy.replaced = false;
   });
-  for (const Fit fit : {Fit::kGood, Fit::kEvenIfFull, Fit::kEvenOnSameHost}) {
+  for (const Fit fit : {Fit::kGood, Fit::kEvenIfFull, Fit::kEvenOnSameHost, Fit::kEvenIfDraining}) {
     while (chain.size() < copies) {
       const auto member = ledger.pick(id, fit);
       if (!member) break;
@@ -129,7 +143,10 @@ bool membership_has_settled(const Draft& draft) {
 void place_copies(Draft& draft) {
   Ledger ledger(draft);
   for (const PartitionId id : draft.stuck) reroute(draft, ledger, id);
-  for (PartitionId id = 0; id < kPartitions; ++id) wake_layer(draft, ledger, id);
+  const bool may_revive = holders_have_answered(draft);
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (may_revive || !draft.map.partitions[id].chain.empty()) wake_layer(draft, ledger, id);
+  }
   for (PartitionId id = 0; id < kPartitions; ++id) recruit(draft, ledger, id);
   if (draft.old.epoch == 0) {
     polish_first_map(draft, ledger);

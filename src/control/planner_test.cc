@@ -172,6 +172,21 @@ TEST(Planner, ADrainWithNowhereToGoKeepsTheCopies) {
   cluster.order(1, Verb::kDrain);
   cluster.settle();
   EXPECT_TRUE(is_whole(cluster.map()));
+  cluster.restart(1);
+  cluster.settle();
+  EXPECT_TRUE(is_whole(cluster.map()));
+}
+
+TEST(Planner, ALayerIsNotRevivedOnAHolderThatRegisteredAndThenDied) {
+  IdealCluster cluster = cluster_of(2);
+  cluster.restart(1);
+  cluster.restart(2);
+  cluster.deaf = {2};
+  cluster.settle();
+  cluster.kill(2);
+  cluster.settle();
+  EXPECT_EQ(dormant(cluster), 0);
+  EXPECT_EQ(cluster.load(1), kPartitions);
 }
 
 TEST(Planner, OneHolderIsEnoughToRestoreALayer) {

@@ -77,9 +77,12 @@ struct Partition {
   // into it, if that holder is up. No member is in more than one of the chain and the layers.
   std::vector<Layer> dormant;
   bool no_room = false;  // Its repair is stuck on a full node. For statistics only.
+  // Set within a term, and cleared only by a new one. The head admits no more writes, and says when
+  // it has none pending. All copies then hold the same writes, so the next term may reorder them.
+  bool handover = false;
 
   bool operator==(const Partition&) const = default;
-  LH_FIELDS(m.term, m.chain, m.dormant, m.no_room)
+  LH_FIELDS(m.term, m.chain, m.dormant, m.no_room, m.handover)
 };
 
 struct PartitionMap {
