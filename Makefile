@@ -19,7 +19,8 @@ ctest := ctest --output-on-failure --no-tests=error --timeout 600 --parallel $(J
 
 .NOTPARALLEL:
 .PHONY: all cli demo python install wheel test test-packages test-setup test-cpp test-python \
-        test-packaging asan tsan chaos chaos-short fuzz fuzz-short lint format clean help
+        test-packaging asan tsan chaos chaos-short fuzz fuzz-short lint lint-format lint-python \
+        lint-shell lint-cpp format clean help
 
 all: cli python ## Build build/leasehold, and .venv with the Python package
 
@@ -85,12 +86,21 @@ fuzz: ## Fuzz the decoders, requests and recovery for an hour
 fuzz fuzz-short: test-packages
 	tests/fuzz/run.sh $(seconds)
 
-lint: test-setup ## Run the linters
+lint: lint-format lint-python lint-shell lint-cpp ## Run the linters
+
+lint-format: test-setup
 	@clang-format --dry-run --Werror $(sources)
 	.venv/bin/ruff format --check .
+
+lint-python: test-setup
 	.venv/bin/ruff check .
 	.venv/bin/mypy
-	shellcheck .ci/run scripts/build-sanitized scripts/install-packages $(shell find $(folders) -name '*.sh')
+
+lint-shell: test-packages
+	shellcheck .ci/run scripts/build-sanitized scripts/install-packages \
+	  $(shell find $(folders) -name '*.sh')
+
+lint-cpp: test-setup
 	@cmake -S . -B build/tidy --log-level=WARNING -DLEASEHOLD_PYTHON=ON \
 	  -DPython_EXECUTABLE=$(CURDIR)/.venv/bin/python
 	.venv/bin/python scripts/tidy.py --jobs $(JOBS) build/tidy
