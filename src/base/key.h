@@ -5,10 +5,14 @@
 
 #include "leasehold/types.h"
 
+#ifndef LEASEHOLD_PARTITIONS  // Only the simulator sets it.
+#define LEASEHOLD_PARTITIONS 4096
+#endif
+
 namespace leasehold {
 
 using PartitionId = uint16_t;
-inline constexpr uint32_t kPartitions = 4096;
+inline constexpr uint32_t kPartitions = LEASEHOLD_PARTITIONS;
 
 // XXH3-64 with seed 0.
 uint64_t hash_key(std::string_view key);

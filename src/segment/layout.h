@@ -12,11 +12,15 @@
 
 #include "base/units.h"
 
+#ifndef LEASEHOLD_SHARDS  // Only the simulator sets it.
+#define LEASEHOLD_SHARDS 32
+#endif
+
 namespace leasehold::segment {
 
 inline constexpr std::array<char, 8> kMagic{'L', 'E', 'A', 'S', 'H', 'O', 'L', 'D'};
 inline constexpr uint32_t kFormat = 1;
-inline constexpr uint32_t kShards = 32;
+inline constexpr uint32_t kShards = LEASEHOLD_SHARDS;
 inline constexpr uint64_t kSlotSize = 64;  // A slot begins with its 32-bit stamp.
 inline constexpr uint64_t kLogEntrySize = 16;
 inline constexpr uint64_t kStateOffset = 4 * kKiB;

@@ -1,0 +1,23 @@
+# The simulator has one thread for each seed, and compiles the production logic a second time, with
+# few partitions and shards. Sanitizer builds make it only when asked for by name.
+set(src ${PROJECT_SOURCE_DIR}/src)
+file(GLOB logic CONFIGURE_DEPENDS ${src}/cluster/*.cc ${src}/control/*.cc ${src}/lease/*.cc
+     ${src}/store/*.cc)
+list(FILTER logic EXCLUDE REGEX "(_test|/agent|/endpoints|/gateway[a-z_]*)\\.cc$")
+add_library(simulated OBJECT ${logic} ${src}/control/fake/fake_etcd.cc
+            ${src}/control/fake/map_rules.cc ${src}/fetch/transfer.cc ${src}/segment/reader.cc
+            ${src}/wire/partition_map.cc)
+target_compile_definitions(simulated PUBLIC LEASEHOLD_PARTITIONS=8 LEASEHOLD_SHARDS=2)
+target_compile_options(simulated PUBLIC -O1)
+target_link_libraries(simulated PUBLIC leasehold_wire absl::btree nlohmann_json::nlohmann_json)
+set_target_properties(simulated PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(simulate ${sources})
+target_link_libraries(simulate simulated)
+
+if(NOT LEASEHOLD_SANITIZE)
+  add_test(NAME simulation COMMAND simulate --seeds 600 --require-probes)
+  add_test(NAME a_seed_replays COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_replay.sh
+                                       $<TARGET_FILE:simulate>)
+endif()

@@ -1,0 +1,189 @@
+#include "faults.h"
+
+namespace leasehold::sim {
+namespace {
+
+constexpr size_t kMaxMachines = 6;
+
+}  // namespace
+
+// Each seed has only some kinds of fault, so that each kind meets each other often somewhere.
+Faults::Faults(Fleet& fleet) : fleet_(fleet), world_(fleet.world), menu_{&Faults::break_links} {
+  for (const Fault fault :
+       {&Faults::crash, &Faults::crash, &Faults::crash_all, &Faults::stop_cleanly, &Faults::wipe,
+        &Faults::forget, &Faults::pause, &Faults::isolate, &Faults::split, &Faults::cut_one_way,
+        &Faults::cut_from_etcd, &Faults::stop_etcd, &Faults::revoke_leases, &Faults::stall_messages,
+        &Faults::step_clock, &Faults::join, &Faults::drain}) {
+    if (world_.percent(35)) menu_.push_back(fault);
+  }
+}
+
+Task<> Faults::run(Duration duration) {
+  for (const Time end = world_.now() + duration; world_.now() < end;) {
+    running_.spawn((this->*menu_[world_.below(menu_.size())])());
+    co_await Sleep(world_, world_.up_to(world_.percent(20) ? 50ms : 2 * fleet_.setting.fault_gap));
+  }
+  while (!running_.finished()) co_await Sleep(world_, 100ms);
+  co_return {};
+}
+
+std::vector<int> Faults::all_hosts() const {
+  std::vector<int> hosts{kEtcdHost};
+  for (const Machine& machine : fleet_.machines) hosts.push_back(machine.host);
+  for (size_t i = 0; i < fleet_.setting.clients; ++i)
+    hosts.push_back(kFirstClientHost + static_cast<int>(i));
+  return hosts;
+}
+
+Task<> Faults::cut(Cuts cuts) {
+  const Duration time = a_while();
+  for (const auto& each : cuts) {
+    world_.trace("cut from {} to {} for {:.3f}", each.first, each.second, World::seconds(time));
+    fleet_.network.cuts.insert(each);
+  }
+  co_await Sleep(world_, time);
+  for (const auto& each : cuts) fleet_.network.cuts.erase(fleet_.network.cuts.find(each));
+  co_return {};
+}
+
+Task<> Faults::restart_later(Machine& machine) {
+  co_await Sleep(world_, a_while());
+  fleet_.start(machine);
+  co_return {};
+}
+
+Task<> Faults::crash() {
+  Machine& machine = any();
+  fleet_.kill(machine);
+  return restart_later(machine);
+}
+
+Task<> Faults::crash_all() {
+  Tasks restarts;
+  for (Machine& machine : fleet_.machines) {
+    fleet_.kill(machine);
+    restarts.spawn(restart_later(machine));
+  }
+  while (!restarts.finished()) co_await Sleep(world_, 100ms);
+  co_return {};
+}
+
+Task<> Faults::stop_cleanly() {
+  Machine& machine = any();
+  if (machine.awake() && !fleet_.setting.lone) machine.process->controller()->stop([] {});
+  fleet_.kill(machine);
+  return restart_later(machine);
+}
+
+Task<> Faults::wipe() {
+  Machine& machine = any();
+  fleet_.wipe(machine);
+  return restart_later(machine);
+}
+
+Task<> Faults::forget() {
+  Machine& machine = any();
+  fleet_.wipe(machine);
+  co_await Sleep(world_, 2s + a_while());
+  if (!machine.process) fleet_.order("forget", machine);
+  co_await restart_later(machine);
+  co_return {};
+}
+
+Task<> Faults::pause() {
+  const Machine& machine = any();
+  if (!machine.awake()) co_return {};
+  const Duration time = a_while();
+  world_.trace("node {} pauses for {:.3f}", machine.host, World::seconds(time));
+  machine.process->life()->paused_until = world_.now() + time;
+  co_await Sleep(world_, time);
+  co_return {};
+}
+
+// From the cluster, and from some of the clients.
+Task<> Faults::isolate() {
+  const int host = any().host;
+  Cuts cuts;
+  for (const int other : all_hosts()) {
+    if (other < kFirstClientHost || world_.percent(30))
+      cuts.insert(cuts.end(), {{host, other}, {other, host}});
+  }
+  return cut(std::move(cuts));
+}
+
+Task<> Faults::split() {
+  std::array<std::vector<int>, 2> sides;
+  for (const int host : all_hosts()) sides[world_.below(2)].push_back(host);
+  Cuts cuts;
+  for (const int left : sides[0]) {
+    for (const int right : sides[1]) cuts.insert(cuts.end(), {{left, right}, {right, left}});
+  }
+  return cut(std::move(cuts));
+}
+
+Task<> Faults::cut_one_way() {
+  const int host = any().host;
+  const bool outward = world_.percent(50);
+  Cuts cuts;
+  for (const int other : all_hosts()) {
+    if (other != kEtcdHost && world_.percent(60))
+      cuts.emplace_back(outward ? host : other, outward ? other : host);
+  }
+  return cut(std::move(cuts));
+}
+
+Task<> Faults::cut_from_etcd() { return cut({{any().host, kEtcdHost}}); }
+
+Task<> Faults::stop_etcd() {
+  world_.trace("etcd stops");
+  ++fleet_.etcd_outages;
+  co_await Sleep(world_, a_while());
+  --fleet_.etcd_outages;
+  fleet_.etcd.refresh_leases();
+  world_.trace("etcd starts");
+  co_return {};
+}
+
+Task<> Faults::revoke_leases() {
+  world_.trace("etcd revokes every lease");
+  fleet_.etcd.revoke_leases();
+  co_return {};
+}
+
+Task<> Faults::break_links() {
+  for (size_t left = 1 + world_.below(30); left > 0; --left) {
+    if (const Machine& machine = any(); machine.awake()) machine.process->break_links();
+    co_await Sleep(world_, world_.up_to(150ms));
+  }
+  co_return {};
+}
+
+Task<> Faults::stall_messages() {
+  const auto share = world_.one_of<size_t>({10, 50, 200});
+  fleet_.network.stalls_permille += share;
+  co_await Sleep(world_, a_while());
+  fleet_.network.stalls_permille -= share;
+  co_return {};
+}
+
+Task<> Faults::step_clock() {
+  const Duration size = world_.up_to(world_.one_of<Duration>({150ms, 150ms, 3s}));
+  const Duration step = world_.percent(50) ? size : -size;
+  fleet_.step_clock(any(), step);
+  co_return {};
+}
+
+Task<> Faults::join() {
+  if (fleet_.machines.size() < kMaxMachines && !fleet_.setting.lone) fleet_.add_machine();
+  co_return {};
+}
+
+Task<> Faults::drain() {
+  const Machine& machine = any();
+  fleet_.order("drain", machine);
+  co_await Sleep(world_, a_while());
+  fleet_.order("undrain", machine);
+  co_return {};
+}
+
+}  // namespace leasehold::sim

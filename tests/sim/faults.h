@@ -1,0 +1,50 @@
+// Draws faults. Each undoes itself after a while, and any may overlap with others.
+#pragma once
+
+#include "fleet.h"
+#include "task.h"
+
+namespace leasehold::sim {
+
+class Faults {
+ public:
+  explicit Faults(Fleet& fleet);
+
+  // Ends once the last fault has been undone.
+  Task<> run(Duration duration);
+
+ private:
+  using Fault = Task<> (Faults::*)();
+  using Cuts = std::vector<std::pair<int, int>>;
+
+  Machine& any() { return fleet_.machines[world_.below(fleet_.machines.size())]; }
+  Duration a_while() { return world_.up_to(world_.one_of<Duration>({300ms, 3s, 4s, 8s})); }
+  std::vector<int> all_hosts() const;
+  Task<> cut(Cuts cuts);
+  Task<> restart_later(Machine& machine);
+
+  Task<> crash();
+  Task<> crash_all();
+  Task<> stop_cleanly();
+  Task<> wipe();
+  Task<> forget();
+  Task<> pause();
+  Task<> isolate();
+  Task<> split();
+  Task<> cut_one_way();
+  Task<> cut_from_etcd();
+  Task<> stop_etcd();
+  Task<> revoke_leases();
+  Task<> break_links();
+  Task<> stall_messages();
+  Task<> step_clock();
+  Task<> join();
+  Task<> drain();
+
+  Fleet& fleet_;
+  World& world_;
+  std::vector<Fault> menu_;
+  Tasks running_;
+};
+
+}  // namespace leasehold::sim

@@ -1,0 +1,206 @@
+#include "fleet.h"
+
+#include "base/probe.h"
+#include "control/fake/map_rules.h"
+
+namespace leasehold::sim {
+namespace {
+
+std::string describe(const PartitionMap& map) {
+  std::string text = fmt::format("epoch {}, {} lost", map.epoch, map.lost_partitions);
+  const auto add = [&](const std::vector<Copy>& copies) {
+    for (const Copy& copy : copies) {
+      const Member& member = map.members[copy.member];
+      text += fmt::format(" {}{}{}", member.address, "=<+"[static_cast<int>(copy.state)],
+                          member.up ? "" : "down");
+    }
+  };
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    text += fmt::format(" [p{} t{}", id, map.partitions[id].term);
+    add(map.partitions[id].chain);
+    for (const Layer& layer : map.partitions[id].dormant) {
+      text += " /";
+      add(layer);
+    }
+    text += "]";
+  }
+  return text;
+}
+
+// The map counts losses without naming them. A partition can have lost a layer only if a holder of
+// that layer, or a copy that was about to become one, is no longer among its holders.
+bool may_have_lost(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
+  const auto holders = [id](const PartitionMap& map) {
+    std::set<NodeId> ids;
+    for (const Copy& copy : map.partitions[id].chain) ids.insert(map.members[copy.member].id);
+    for (const Layer& layer : map.partitions[id].dormant) {
+      for (const Copy& copy : layer) ids.insert(map.members[copy.member].id);
+    }
+    return ids;
+  };
+  const std::set<NodeId> before = holders(from);
+  const std::set<NodeId> after = holders(to);
+  return !std::includes(after.begin(), after.end(), before.begin(), before.end());
+}
+
+}  // namespace
+
+std::string bytes_of(uint64_t value, size_t size) {
+  std::string bytes = wire::encode(value);
+  for (uint64_t word = value; bytes.size() < size;)
+    wire::Encoder{bytes}(word = word * 6364136223846793005 + size);
+  bytes.resize(size);
+  return bytes;
+}
+
+Fleet::Fleet(World& world, const Setting& setting)
+    : world(world),
+      setting(setting),
+      network(world, setting.latency),
+      within_budget_(setting.copies > 1) {
+  while (machines.size() < setting.nodes) add_machine();
+  expire_leases();
+}
+
+Machine& Fleet::add_machine() {
+  Machine& machine =
+      machines.emplace_back(Machine{static_cast<int>(machines.size()), MachineClock(world)});
+  new_segment(machine);
+  start(machine);
+  return machine;
+}
+
+void Fleet::new_segment(Machine& machine) {
+  const uint64_t memory = setting.roomy ? 512 * kKiB : world.one_of({4, 4, 8, 24}) * kKiB;
+  machine.segment = std::make_shared<Segment>(
+      segment::Geometry{memory, 1024, 128 * kKiB, setting.log_entries}, world.bits());
+  machine.leases = std::make_shared<LeaseOracle>(world, machine.segment);
+}
+
+void Fleet::start(Machine& machine) {
+  if (machine.process) return;
+  world.trace("node {} starts", machine.host);
+  machine.leases->restarted(machine.clock.went_back);
+  machine.process = std::make_unique<Process>(*this, machine);
+}
+
+void Fleet::kill(Machine& machine) {
+  world.trace("node {} is killed", machine.host);
+  machine.process.reset();
+}
+
+// The budget is copies - 1 machines at once, from a cluster that is whole.
+void Fleet::wipe(Machine& machine) {
+  kill(machine);
+  world.trace("node {} is wiped", machine.host);
+  wiped_.insert(machine.segment->header().node_id);
+  const auto lost = std::count_if(map_.members.begin(), map_.members.end(),
+                                  [&](const Member& member) { return wiped_.contains(member.id); });
+  within_budget_ &= control::is_whole(map_) && lost < setting.copies;
+  if (within_budget_) LH_PROBE("sim.machine_lost_within_budget");
+  if (setting.lone) note_loss([](PartitionId) { return true; });
+  new_segment(machine);
+}
+
+// The node reads its clock just before and after. A step back that it sleeps through is a stop of
+// its clock, which the promises rule out.
+void Fleet::step_clock(Machine& machine, Duration step) {
+  if (!machine.awake()) return;
+  world.trace("node {} has its clock stepped by {:.3f}", machine.host, World::seconds(step));
+  machine.process->run_timers();
+  machine.clock.origin += step;
+  machine.clock.went_back |= step < 0s;
+  if (step > 0s) {
+    machine.leases->clock_jumped(step);
+    history.clock_jumps += step;
+  }
+  machine.process->run_timers();
+}
+
+void Fleet::order(std::string_view op, const Machine& about) {
+  const Machine& via = machines[world.below(machines.size())];
+  if (!via.awake() || setting.lone) return;
+  world.trace("{} node {}", op, about.host);
+  via.process->controller()->handle(fmt::format(R"({{"op": "{}", "node": "{}"}})", op, about.host),
+                                    [](const Result<std::string>&) {});
+}
+
+bool Fleet::whole() const {
+  return setting.lone || (map_.epoch != 0 && control::is_whole(map_) &&
+                          std::all_of(machines.begin(), machines.end(), [](const Machine& machine) {
+                            return machine.process && machine.process->engine().replica.serving();
+                          }));
+}
+
+void Fleet::at_etcd(Duration delay, Action task) {
+  world.after(delay, [this, task = std::move(task)] {
+    const control::Revision before = etcd.revision();
+    if (etcd_outages == 0) task();
+    if (etcd.revision() != before) follow_map();
+  });
+}
+
+std::optional<Duration> Fleet::travel_to_etcd(int host) {
+  if (etcd_outages > 0 || !network.passes(host, kEtcdHost)) return std::nullopt;
+  return network.delay();
+}
+
+void Fleet::expire_leases() {
+  if (etcd_outages == 0) etcd.expire_leases();
+  world.after(500ms, [this] { expire_leases(); });
+}
+
+void Fleet::follow_map() {
+  const auto log = etcd.read(control::Keys(control::ClusterOptions().name).log_after(map_.epoch));
+  if (log.empty()) return;
+  PartitionMap next = *control::replay(map_, log);
+  if (world.tracing()) world.trace("{}", describe(next));
+  if (const Result<> lawful = control::check_step(map_, next); !lawful.ok())
+    world.violate("map: {}", lawful.error().message);
+  if (next.lost_partitions > map_.lost_partitions) {
+    if (within_budget_) world.violate("P7: a partition was lost within the fault budget");
+    note_loss([&](PartitionId id) { return setting.copies == 1 || may_have_lost(map_, next, id); });
+  }
+  map_ = std::move(next);
+}
+
+void Fleet::note_loss(const std::function<bool(PartitionId)>& lost) {
+  for (auto& [name, key] : history.keys) {
+    if (lost(partition_of(hash_key(name)))) key.losses.push_back(world.now());
+  }
+}
+
+// A client's requests about leases arrive one at a time, and are answered at once.
+void Fleet::overhear(Machine& machine, std::string_view request, std::string_view reply) {
+  wire::Header asked;
+  wire::Header answered;
+  wire::decode(request.substr(0, sizeof asked), asked);
+  const bool ok = wire::decode(reply.substr(0, sizeof answered), answered) &&
+                  answered.status == wire::Status::kOk;
+  const auto read = [](std::string_view frame, auto message) {
+    LH_CHECK(wire::decode(frame.substr(sizeof(wire::Header)), message));
+    return message;
+  };
+  wire::TokenBytes token;
+  if (asked.type == wire::Type::kRelease) {
+    machine.leases->released(read(request, wire::Release()).token);
+    return machine.leases->check(false);
+  }
+  if (asked.type == wire::Type::kLookup && ok) {
+    const wire::Grant grant = read(reply, wire::Grant());
+    machine.leases->granted(grant);
+    token = grant.token;
+    granted_[token] = {&history.keys.find(read(request, wire::Lookup()).key)->second, grant.version,
+                       *machine.segment->at<uint64_t>(grant.extents[0].offset)};
+  } else if (asked.type == wire::Type::kRenew && ok) {
+    const wire::TokenBytes old = read(request, wire::Renew()).token;
+    token = read(reply, token);
+    machine.leases->renewed(old, token);
+    granted_[token] = granted_[old];
+  } else {
+    return;
+  }
+  granted_[token].key->grants.emplace(granted_[token].version, world.now());
+}
+
+}  // namespace leasehold::sim

@@ -1,0 +1,93 @@
+// The machines, their network and their etcd. It follows the map in etcd as an onlooker, and holds
+// each edit to the map's rules and to the fault budget.
+#pragma once
+
+#include "history.h"
+#include "lease_oracle.h"
+#include "process.h"
+#include "setting.h"
+
+namespace leasehold::sim {
+
+inline constexpr int kEtcdHost = 100;
+inline constexpr int kFirstClientHost = 200;
+
+struct MachineClock final : Clock {
+  explicit MachineClock(World& world)
+      : world(world),
+        origin(1h + world.up_to(1h)),
+        permille(1000 - kDriftPermille +
+                 static_cast<int64_t>(world.below(2 * kDriftPermille + 1))) {}
+  Time now() const override { return origin + world.now() / 1000 * permille; }
+
+  World& world;
+  Time origin;
+  int64_t permille;
+  bool went_back = false;
+};
+
+struct Machine {
+  int host;
+  MachineClock clock;
+  std::shared_ptr<Segment> segment;
+  std::shared_ptr<LeaseOracle> leases;
+  std::unique_ptr<Process> process;
+
+  bool awake() const { return process && process->life()->paused_until <= clock.world.now(); }
+};
+
+class Fleet {
+ public:
+  Fleet(World& world, const Setting& setting);
+
+  Machine& add_machine();
+  void start(Machine& machine);
+  void kill(Machine& machine);
+  void wipe(Machine& machine);
+  void step_clock(Machine& machine, Duration step);
+  void order(std::string_view op, const Machine& about);
+
+  Process* process_at(const std::string& address) {
+    return machines[std::stoul(address)].process.get();
+  }
+  const PartitionMap& map() const { return map_; }
+  bool whole() const;
+
+  // For Process.
+  void at_etcd(Duration delay, Action task);
+  std::optional<Duration> travel_to_etcd(int host);
+  void overhear(Machine& machine, std::string_view request, std::string_view reply);
+
+  // Which bytes a token was granted on, as they lay in the segment at that instant.
+  uint64_t value_under(const wire::TokenBytes& token) const { return granted_.at(token).value; }
+
+  World& world;
+  const Setting& setting;
+  Network network;
+  History history;
+  control::FakeEtcd etcd{world};
+  int etcd_outages = 0;
+  std::deque<Machine> machines;
+
+ private:
+  struct Granted {
+    KeyHistory* key;
+    Version version;
+    uint64_t value;
+  };
+
+  void new_segment(Machine& machine);
+  void follow_map();
+  void note_loss(const std::function<bool(PartitionId)>& lost);
+  void expire_leases();
+
+  PartitionMap map_;
+  std::set<NodeId> wiped_;
+  bool within_budget_;
+  std::map<wire::TokenBytes, Granted> granted_;
+};
+
+// The bytes that `value` names. They begin with it.
+std::string bytes_of(uint64_t value, size_t size);
+
+}  // namespace leasehold::sim

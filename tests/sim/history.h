@@ -1,0 +1,54 @@
+// What clients asked and were told, and the check that each key's story could have happened. It
+// knows nothing of the system but what the promises say.
+//
+// A key is linearizable if its calls have an order, within their times, in which a single register
+// would give the same answers. A call with no answer takes effect once, at any later time, or
+// never. A value may read as missing only with an excuse from before the answer.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "world.h"
+
+namespace leasehold::sim {
+
+struct Call {
+  enum class Kind : uint8_t { kPut, kRemove, kGet };
+  enum class Answer : uint8_t {
+    kNone,
+    kYes,      // Stored, removed or found.
+    kNo,       // The key was there for an if-absent put, or missing for the others.
+    kRefused,  // Nothing was done.
+  };
+
+  Kind kind = Kind::kGet;
+  Answer answer = Answer::kNone;
+  Time began{0};
+  Time ended = kNever;
+  uint64_t value = 0;  // Names the bytes. Each put has its own.
+  Version version = 0;
+  Retention retention;
+  bool if_absent = false;
+
+  std::string text() const;
+};
+
+struct KeyHistory {
+  std::deque<Call> calls;
+  std::multimap<Version, Time> evictions;       // On any copy.
+  std::multimap<Version, Time> grants;          // Renewals too.
+  std::multimap<Version, Time> verified_reads;  // When each lease's release first left.
+  std::vector<Time> losses;                     // Counted ones, of the key's partition.
+};
+
+struct History {
+  std::map<std::string, KeyHistory, std::less<>> keys;
+  Duration clock_jumps{0};  // The sum of all forward steps, by which a ttl may end early.
+};
+
+// Reports the first broken promise to `world`.
+void check(const History& history, World& world);
+
+}  // namespace leasehold::sim

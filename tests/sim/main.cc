@@ -1,0 +1,95 @@
+// Runs a range of seeds, and prints those that break a promise and how often each probe was
+// reached.
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <thread>
+
+#include "base/mutex.h"
+#include "base/probe.h"
+#include "run.h"
+
+namespace leasehold::sim {
+namespace {
+
+// A few hundred seeds reach all of these. If they stop doing so, the simulator has gone blind.
+constexpr std::array kRequiredProbes{"chain.became_the_end"};
+
+thread_local uint64_t running_seed = 0;
+
+// A broken invariant aborts, on the thread that broke it.
+void name_the_seed(int /*signal*/) {
+  std::array<char, 64> line{};
+  const auto written =
+      fmt::format_to_n(line.data(), line.size(), "seed {}: crashed\n", running_seed);
+  _exit(write(STDOUT_FILENO, line.data(), written.size) < 0 ? 3 : 2);
+}
+
+struct Options {
+  uint64_t first = 1;
+  uint64_t seeds = 1;
+  unsigned jobs = std::min(std::thread::hardware_concurrency(), 8U);
+  uint64_t max_failures = 10;
+  bool trace = false;
+  bool require_probes = false;
+};
+
+int simulate(const Options& options) {
+  Mutex mutex;
+  std::atomic<uint64_t> next{options.first};
+  std::atomic<uint64_t> failures{0};
+  uint64_t finished = 0;
+  Verdict total;
+  const auto work = [&] {
+    while (failures < options.max_failures &&
+           (running_seed = next++) < options.first + options.seeds) {
+      const Verdict verdict = run_seed(running_seed, options.trace);
+      const Lock lock(mutex);
+      total.fingerprint ^= verdict.fingerprint;
+      total.calls += verdict.calls;
+      total.answered += verdict.answered;
+      if (!verdict.violation.empty()) {
+        ++failures;
+        fmt::print("seed {}: {}\n", running_seed, verdict.violation);
+      }
+      if (++finished % 10000 == 0) fmt::print("{} seeds so far\n", finished);
+      std::fflush(stdout);
+    }
+  };
+  std::vector<std::jthread> threads(options.jobs);
+  for (std::jthread& thread : threads) thread = std::jthread(work);
+  threads.clear();
+
+  const std::map<std::string, uint64_t> probes = probe_counts();
+  for (const auto& [name, count] : probes) fmt::print("{:>12} {}\n", count, name);
+  fmt::print("fingerprint {:016x}\n{} seeds, {} calls, {} answered, {} seeds failed\n",
+             total.fingerprint, finished, total.calls, total.answered, failures.load());
+  for (const char* name : kRequiredProbes) {
+    if (!options.require_probes || probes.contains(name)) continue;
+    fmt::print("never reached: {}\n", name);
+    ++failures;
+  }
+  return failures == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace leasehold::sim
+
+int main(int argc, char** argv) {
+  leasehold::sim::Options options;
+  CLI::App app("Runs Leasehold's logic under simulated faults");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--seed", options.first, "The first seed");
+  app.add_option("--seeds", options.seeds, "How many seeds");
+  app.add_option("--jobs", options.jobs, "How many at a time")->check(CLI::PositiveNumber);
+  app.add_option("--max-failures", options.max_failures, "Stop after this many");
+  app.add_flag("--trace", options.trace, "Print every fault, map, message between nodes and call");
+  app.add_flag("--require-probes", options.require_probes,
+               "Fail unless the rare branches were reached");
+  CLI11_PARSE(app, argc, argv);
+  spdlog::set_level(spdlog::level::off);
+  std::signal(SIGABRT, leasehold::sim::name_the_seed);
+  std::signal(SIGSEGV, leasehold::sim::name_the_seed);
+  return leasehold::sim::simulate(options);
+}

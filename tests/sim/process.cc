@@ -1,0 +1,265 @@
+#include "process.h"
+
+#include "base/error.h"
+#include "fleet.h"
+
+namespace leasehold::sim {
+namespace {
+
+constexpr size_t kWorkers = 3;
+constexpr Duration kRedialPause = 100ms;
+constexpr Duration kStuckLink = 2s;
+constexpr Duration kStallTimeout = 2s;
+
+std::string describe(std::string_view frame) {
+  wire::Header header;
+  wire::Write write;
+  wire::decode(frame.substr(0, sizeof header), header);
+  if (header.type != wire::Type::kWrite || !wire::decode(frame.substr(sizeof header), write))
+    return "hint";
+  return fmt::format("request {}: {} kind {} origin {} term {} version {:x} link {}", header.id,
+                     write.key, static_cast<int>(write.kind), static_cast<int>(write.origin),
+                     write.term, write.relayed.version, write.relayed.link);
+}
+
+}  // namespace
+
+// A thread of the node, with its own two links to each peer.
+class Process::Worker final : public cluster::Links {
+ public:
+  explicit Worker(Process& process)
+      : process_(process), world_(process.fleet_.world), evictor_{.random = world_.bits()} {}
+
+  cluster::Context context() { return {store::Guard(*process_.store_), evictor_, *this}; }
+
+  void send(const std::shared_ptr<cluster::Peer>& peer, cluster::Traffic traffic,
+            std::string_view frame, std::span<const Bytes> value,
+            std::string_view trailer) override {
+    if (world_.tracing())
+      world_.trace("node {} to {}: {}", process_.self().address, peer->member.address,
+                   describe(frame));
+    Link& link = link_to(peer, traffic == cluster::Traffic::kBulk);
+    if (traffic != cluster::Traffic::kHint && link.unanswered++ == 0) link.moved = world_.now();
+    if (!link.socket) return;
+    link.socket->out->send(std::string(frame));
+    if (trailer.empty()) return;
+    link.socket->out->send_late([segment = process_.machine_.segment,
+                                 parts = std::vector(value.begin(), value.end()),
+                                 digest = std::string(trailer)] {
+      std::string bytes;
+      for (const Bytes part : parts) bytes.append(as_text(part));
+      return bytes + digest;
+    });
+  }
+
+  void close_links(bool all) {
+    links_.remove_if([&](Link& link) {
+      const Duration silence = world_.now() - link.moved;
+      const bool broken =
+          all || link.ended || link.peer->retired ||
+          (link.socket ? link.unanswered > 0 && silence > kStuckLink : silence > kRedialPause);
+      if (broken) process_.engine_->link_broke(*link.peer);
+      return broken;
+    });
+  }
+
+ private:
+  struct Link {
+    std::shared_ptr<cluster::Peer> peer;
+    bool bulk = false;
+    Time moved{0};
+    std::optional<Socket> socket;  // Empty if the dial failed.
+    wire::FrameReader frames{wire::kMaxRequest};
+    int unanswered = 0;
+    bool ended = false;
+  };
+
+  Link& link_to(const std::shared_ptr<cluster::Peer>& peer, bool bulk) {
+    for (Link& link : links_) {
+      if (link.peer == peer && link.bulk == bulk) return link;
+    }
+    Link& link = links_.emplace_back(Link{peer, bulk, world_.now()});
+    Process* other = process_.fleet_.process_at(peer->member.address);
+    if (other == nullptr || other->self().incarnation != peer->member.incarnation) return link;
+    link.socket.emplace(other->accept(process_.life_, wire::Role::kPeer));
+    link.socket->in->listen({[this, &link](std::string_view bytes) { on_replies(link, bytes); },
+                             [&link] { link.ended = true; }});
+    return link;
+  }
+
+  void on_replies(Link& link, std::string_view bytes) {
+    cluster::Context here = context();
+    link.moved = world_.now();
+    for (Bytes rest = as_bytes(bytes); const auto frame = link.frames.next(rest);) {
+      world_.trace("node {} hears from {}: request {} has status {}", process_.self().address,
+                   link.peer->member.address, frame->header.id,
+                   static_cast<int>(frame->header.status));
+      --link.unanswered;
+      LH_CHECK(process_.engine_->on_peer_reply(here, *link.peer, frame->header, frame->body));
+    }
+    process_.engine_->leave(here);
+  }
+
+  Process& process_;
+  World& world_;
+  store::Evictor evictor_;
+  std::list<Link> links_;
+};
+
+// A connection that a client or a peer opened.
+class Process::Accepted final : public cluster::Outlet,
+                                public std::enable_shared_from_this<Accepted> {
+ public:
+  Accepted(Process& process, Socket socket)
+      : process_(process),
+        world_(process.fleet_.world),
+        worker_(*process.workers_[world_.below(kWorkers - 1)]),
+        socket_(std::move(socket)) {}
+
+  void open(wire::Role role) {
+    session_.emplace(
+        *process_.engine_, role,
+        cluster::Session::Ports{out_, weak_from_this(), [] { return false; }, nullptr, counts_});
+    socket_->in->listen({[this](std::string_view bytes) { on_bytes(bytes); }, [this] { close(); }});
+  }
+
+  void reply(uint32_t id, wire::Status status, Version version, std::string message) override {
+    world_.after(world_.up_to(50us), process_.life_, [=, self = shared_from_this()] {
+      if (self->closed()) return;
+      self->session_->reply(id, status, version, message);
+      self->socket_->out->send(std::exchange(self->out_, {}));
+    });
+  }
+
+  bool closed() const override { return !session_; }
+  bool stalled() const {
+    return session_ && session_->within_request() && world_.now() - heard_ > kStallTimeout;
+  }
+  void close() {
+    session_.reset();
+    socket_.reset();
+  }
+
+ private:
+  void on_bytes(std::string_view bytes) {
+    heard_ = world_.now();
+    const bool whole_frame = !session_->within_request();
+    cluster::Context context = worker_.context();
+    session_->feed(context, as_bytes(bytes));
+    LH_CHECK(!session_->broken());
+    if (whole_frame) process_.fleet_.overhear(process_.machine_, bytes, out_);
+    socket_->out->send(std::exchange(out_, {}));
+  }
+
+  Process& process_;
+  World& world_;
+  Worker& worker_;
+  std::optional<Socket> socket_;
+  std::string out_;
+  cluster::SessionCounts counts_;
+  std::optional<cluster::Session> session_;
+  Time heard_{0};
+};
+
+Process::Process(Fleet& fleet, Machine& machine)
+    : fleet_(fleet),
+      machine_(machine),
+      life_(std::make_shared<Life>(Life{machine.host})),
+      etcd_(fleet.etcd, wiring()) {
+  World& world = fleet.world;
+  const segment::Header& header = machine.segment->header();
+  machine.segment->come_alive(world.bits());
+  store::Options options{.timing = kTiming};
+  options.before_eviction = [&fleet, host = machine.host](std::string_view key, Version version) {
+    fleet.world.trace("node {} evicts {} version {:x}", host, key, version);
+    fleet.history.keys[std::string(key)].evictions.emplace(version, fleet.world.now());
+  };
+  auto store = store::Store::open(*machine.segment, machine.clock, options);
+  LH_CHECK(store.ok());
+  store_ = std::move(*store);
+
+  const std::string address = std::to_string(machine.host);
+  cluster::EngineOptions engine{.self = {header.node_id, header.incarnation, header.boots, address,
+                                         address, header.geometry.memory},
+                                .stall_timeout = kStallTimeout,
+                                .repair_rate = fleet.setting.repair_rate};
+  for (unsigned char& byte : engine.token_secret) byte = world.bits();
+  if (fleet.setting.lone)
+    engine.lone_origin = 1h + world.now() + fleet.history.clock_jumps + world.now() / 10;
+  engine_ = std::make_unique<cluster::Engine>(*store_, machine.clock, engine);
+  while (workers_.size() < kWorkers) workers_.push_back(std::make_unique<Worker>(*this));
+  if (!fleet.setting.lone) {
+    controller_ = std::make_unique<control::Controller>(
+        control::ClusterOptions{.copies = fleet.setting.copies}, engine.self, machine.clock, etcd_,
+        *this, *engine_);
+  }
+  world.after(world.up_to(20ms), life_, [this] { tick(); });
+}
+
+Process::~Process() {
+  life_->alive = false;
+  machine_.segment->die();
+  for (const auto& each : accepted_) each->close();
+}
+
+control::FakeLink::Wiring Process::wiring() {
+  return {
+      .at_etcd = std::bind_front(&Fleet::at_etcd, &fleet_),
+      .at_node = [world = &fleet_.world, life = life_](
+                     Duration delay, Action task) { world->after(delay, life, std::move(task)); },
+      .travel_time = std::bind_front(&Fleet::travel_to_etcd, &fleet_, machine_.host)};
+}
+
+Socket Process::accept(const std::shared_ptr<Life>& dialer, wire::Role role) {
+  auto requests = std::make_shared<Pipe>(fleet_.network, dialer->host, life_);
+  auto replies = std::make_shared<Pipe>(fleet_.network, life_->host, dialer);
+  accepted_.emplace_back(std::make_shared<Accepted>(*this, Socket(requests, replies)))->open(role);
+  return {replies, requests};
+}
+
+void Process::call(const std::string& address, std::string json,
+                   control::Callback<std::string> done) {
+  Network& network = fleet_.network;
+  const auto reply = [&network, life = life_, done = control::first_only(std::move(done))](
+                         Duration delay, const Result<std::string>& result) {
+    network.world.after(delay, life, [done, result] { done(result); });
+  };
+  reply(control::kPeerTimeout, fail(Errc::kUnavailable, "timed out"));
+  Process* other = fleet_.process_at(address);
+  if (other == nullptr || !network.passes(life_->host, other->life_->host)) return;
+  network.world.after(network.delay(), other->life_,
+                      [&network, other, reply, from = life_->host, json = std::move(json)] {
+                        other->controller_->handle(json, [&](const Result<std::string>& result) {
+                          if (network.passes(other->life_->host, from))
+                            reply(network.delay(), result);
+                        });
+                      });
+}
+
+void Process::break_links() {
+  for (const auto& worker : workers_) {
+    if (fleet_.world.percent(50)) worker->close_links(true);
+  }
+  for (const auto& each : accepted_) {
+    if (fleet_.world.percent(20)) each->close();
+  }
+}
+
+void Process::run_timers() {
+  cluster::Context context = workers_.back()->context();
+  engine_->tick(context);
+  machine_.leases->check(true);
+  if (controller_) controller_->tick();
+}
+
+void Process::tick() {
+  for (const auto& worker : workers_) worker->close_links(false);
+  accepted_.remove_if([](const std::shared_ptr<Accepted>& each) {
+    if (each->stalled()) each->close();
+    return each->closed();
+  });
+  run_timers();
+  fleet_.world.after(store_->options().tick(), life_, [this] { tick(); });
+}
+
+}  // namespace leasehold::sim

@@ -1,0 +1,52 @@
+// One run of a node: the production store, engine, sessions and controller, driven as
+// src/node/worker.cc drives them. Each call into them is one indivisible step.
+#pragma once
+
+#include <list>
+
+#include "cluster/session.h"
+#include "control/controller.h"
+#include "control/fake/fake_etcd.h"
+#include "network.h"
+
+namespace leasehold::sim {
+
+class Fleet;
+struct Machine;
+
+class Process final : public control::Peers {
+ public:
+  Process(Fleet& fleet, Machine& machine);
+  ~Process() override;
+
+  // Gives the dialer's side of a new connection.
+  Socket accept(const std::shared_ptr<Life>& dialer, wire::Role role);
+  void call(const std::string& address, std::string json,
+            control::Callback<std::string> done) override;
+  void run_timers();
+  void break_links();
+
+  const std::shared_ptr<Life>& life() const { return life_; }
+  const Member& self() const { return engine_->replica.self(); }
+  cluster::Engine& engine() const { return *engine_; }
+  control::Controller* controller() const { return controller_.get(); }
+
+ private:
+  class Accepted;
+  class Worker;
+
+  control::FakeLink::Wiring wiring();
+  void tick();
+
+  Fleet& fleet_;
+  Machine& machine_;
+  std::shared_ptr<Life> life_;
+  std::unique_ptr<store::Store> store_;
+  std::unique_ptr<cluster::Engine> engine_;
+  std::vector<std::unique_ptr<Worker>> workers_;  // The last runs the timers.
+  std::list<std::shared_ptr<Accepted>> accepted_;
+  control::FakeLink etcd_;
+  std::unique_ptr<control::Controller> controller_;
+};
+
+}  // namespace leasehold::sim

@@ -1,0 +1,18 @@
+// One seed, from an empty cluster through load and faults to an empty cluster again.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace leasehold::sim {
+
+struct Verdict {
+  std::string violation;  // Empty if every promise held.
+  uint64_t fingerprint = 0;
+  uint64_t calls = 0;
+  uint64_t answered = 0;
+};
+
+Verdict run_seed(uint64_t seed, bool tracing);
+
+}  // namespace leasehold::sim

@@ -1,0 +1,53 @@
+// What differs between seeds before the first event. Extremes are likely, since each of them
+// reaches branches that the middle does not.
+#pragma once
+
+#include "lease/folded_lease.h"
+#include "segment/layout.h"
+#include "world.h"
+
+namespace leasehold::sim {
+
+inline constexpr lease::Timing kTiming{.ttl = 1s, .skew = 400ms};
+inline constexpr int kDriftPermille = 20;  // The most that a node's clock gains or loses.
+
+struct Setting {
+  explicit Setting(World& world)
+      : lone(world.percent(5)),
+        copies(lone ? 1 : world.one_of({1, 2, 2, 2, 3, 3})),
+        nodes(lone ? 1 : copies + world.below(3)),
+        keys(world.one_of({3, 8, 16, 40})),
+        clients(2 + world.below(4)),
+        largest_value(world.one_of({40, 600, 1500, 3000})),
+        roomy(world.percent(35)),
+        log_entries(world.one_of({4, 32, 1024, 1024})),
+        repair_rate(world.one_of({8 * kKiB, 64 * kKiB, 512 * kMiB})),
+        latency(world.one_of<Duration>({100us, 2ms, 15ms})),
+        think_time(world.one_of<Duration>({30ms, 100ms, 300ms})),
+        fault_gap(world.one_of<Duration>({600ms, 2s, 5s})),
+        kept_percent(world.one_of({0, 30, 60, 100})),
+        remove_percent(world.one_of({2, 10, 25})) {}
+
+  std::string text() const {
+    return fmt::format("{} nodes{}, {} copies, {} keys of up to {} bytes, {}, a log of {}", nodes,
+                       lone ? " without etcd" : "", copies, keys, largest_value,
+                       roomy ? "roomy" : "tight", log_entries);
+  }
+
+  bool lone;
+  int copies;
+  size_t nodes;
+  size_t keys;
+  size_t clients;
+  size_t largest_value;
+  bool roomy;  // Whether every node can hold every key.
+  size_t log_entries;
+  uint64_t repair_rate;
+  Duration latency;
+  Duration think_time;
+  Duration fault_gap;
+  size_t kept_percent;
+  size_t remove_percent;
+};
+
+}  // namespace leasehold::sim
