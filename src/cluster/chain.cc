@@ -59,7 +59,7 @@ const char* explain(Status status) {
     case Status::kUnsure:
       return "the write could not be confirmed on enough copies";
     case Status::kTooOld:
-      return "the write was cut off, and the node cannot tell whether it happened";
+      return "the node cannot tell what the write did: it was cut off, or a copy is down";
     case Status::kUnknown:
       return "no complete copy of the key's partition is up";
     default:

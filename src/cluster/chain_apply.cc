@@ -24,6 +24,10 @@ store::Description describe(const wire::Write& write, const Chunker& chunker, Ti
           .checksums = chunker.checksums()};
 }
 
+// A remove above a dormant layer takes effect, but cannot tell whether the key was there. It is
+// logged under this id.
+uint64_t blind_id(uint64_t id) { return id == 0 ? 0 : ~id; }
+
 void pin(const Locked& at, Pending& pending, Object object) {
   at.shard.pin(object, true);
   pending.object = object;
@@ -95,7 +99,9 @@ Chain::Verdict Chain::check_retry(const Locked& at, Pending& pending, bool& repe
   at.partition.fence = replica_.next_version(at);
   const Version version = at.shard.log().find(at.id, write.id);
   if (version == 0) {
-    if (write.first_floor >= replica_.store().state().partitions[at.id].horizon)
+    const bool blind =
+        write.kind == WriteKind::kRemove && at.shard.log().find(at.id, blind_id(write.id)) != 0;
+    if (!blind && write.first_floor >= replica_.store().state().partitions[at.id].horizon)
       return std::nullopt;
     LH_PROBE("chain.retry_too_old");
     return Status::kTooOld;
@@ -153,12 +159,23 @@ Chain::Verdict Chain::without_room(const Locked& at, Pending& pending) {
   return std::nullopt;
 }
 
+// Only a remove that found its key is logged under its id, since a retry that finds the id says so.
+// One that found nothing has done nothing, and may run again.
 Chain::Verdict Chain::apply_remove(const Locked& at, Pending& pending) {
-  const wire::Write& write = pending.write;
-  const bool existed = at.shard.readable(at.shard.find(pending.key()));
+  wire::Write& write = pending.write;
+  const Object entry = at.shard.find(pending.key());
+  const bool existed = at.shard.readable(entry);
+  pending.result = existed ? Status::kOk : Status::kAbsent;
+  if (pending.origin == Origin::kClient && !existed) {
+    const bool blind = !entry && at.partition.role.incomplete;
+    write.id = blind ? blind_id(write.id) : 0;
+    if (blind) {
+      LH_PROBE("chain.blind_remove");
+      pending.result = Status::kTooOld;
+    }
+  }
   if (!at.shard.remove(pending.key(), write.relayed.version, write.id)) return Status::kBusy;
   if (existed) ++at.shard.counters()[write.target == 0 ? store::kRemoves : store::kConsumed];
-  pending.result = existed ? Status::kOk : Status::kAbsent;
   return std::nullopt;
 }
 

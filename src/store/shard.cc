@@ -228,9 +228,11 @@ lease::Released Shard::release(Object object, uint64_t sequence, bool whole_read
   return released;
 }
 
-// A lease that live() finds expired is on a timer that is due, so nothing needs refiling then.
 std::optional<uint64_t> Shard::renew(Object object, uint64_t sequence) {
-  if (!leases_.live(object.slot().lease, sequence, now_)) return std::nullopt;
+  if (!leases_.live(object.slot().lease, sequence, now_)) {
+    if (object.place() == Place::kLeased) refile(object);  // Its last window may just have ended.
+    return std::nullopt;
+  }
   ++counters_[kRenewals];
   return add_holder(object);
 }
