@@ -1,5 +1,7 @@
 #include "client/lookup.h"
 
+#include <bit>
+
 #include "base/checksum.h"
 #include "base/error.h"
 #include "client/mirror.h"
@@ -43,19 +45,24 @@ class Lookups final : public Conversation {
     int best = 0;
     int candidates = 0;
     needed_.resize(items_.size());
-    needed_[i] = 0;
+    needed_[i] = static_cast<uint32_t>((uint64_t{1} << copies) - 1);
+    item.conceding = item.lacking != 0;
     for (size_t step = 0; step < copies; ++step) {
       const size_t place = (first + step) % copies;
       const Copy& copy = partition.chain[place];
-      if (copy.state != CopyState::kInSync) continue;
-      needed_[i] |= 1U << place;
-      if ((item.lacking >> place & 1) != 0 || !routes.map.members[copy.member].up) continue;
+      if (copy.state != CopyState::kInSync || (item.lacking >> place & 1) != 0) continue;
+      item.conceding = false;
+      if (!routes.map.members[copy.member].up) continue;
       ++candidates;
       const int merit = routes.endpoints[copy.member]->suspect(asked_at_)    ? 1
                         : routes.on_this_host[copy.member] && item.turn == 0 ? 3
                                                                              : 2;
       if (merit > best) item.asked = place;
       best = std::max(best, merit);
+    }
+    if (item.conceding) {  // In the chain's order, since values travel that way.
+      item.asked = std::countr_one(item.lacking);
+      candidates = routes.map.members[partition.chain[item.asked].member].up ? 1 : 0;
     }
     if (candidates == 0) {
       stuck_ = true;
@@ -68,7 +75,9 @@ class Lookups final : public Conversation {
 
   bool emit(size_t i, uint32_t id, Lane& lane) override {
     const std::string_view key = keys_[items_[i].index];
-    if (want_ == Want::kPresence) {
+    if (const Found& item = items_[i]; item.conceding) {
+      wire::append_request(lane.out.text(), id, wire::Concede{key, item.term, item.up_to});
+    } else if (want_ == Want::kPresence) {
       wire::append_request(lane.out.text(), id, wire::Contains{key});
     } else {
       const uint32_t limit = want_ != Want::kValue || lane.segment ? 0
@@ -83,9 +92,8 @@ class Lookups final : public Conversation {
   void on_reply(size_t i, const Reply& reply) override {
     Found& item = items_[i];
     if (reply.status == Status::kAbsent) {
-      item.lacking |= 1U << item.asked;
-      item.done = (needed_[i] & ~item.lacking) == 0;
-    } else if (reply.status != Status::kOk) {
+      on_absent(i, reply);
+    } else if (reply.status != Status::kOk || item.conceding) {
       const Error error = reply.error();
       call_.note(error);
       on_failure(i, error, true);
@@ -97,8 +105,20 @@ class Lookups final : public Conversation {
     }
   }
 
+  void on_absent(size_t i, const Reply& reply) {
+    Found& item = items_[i];
+    wire::Outcome outcome;
+    if (!wire::decode(reply.body, outcome) || outcome.version >> kTermShift > item.term)
+      return on_failure(i, {Errc::kUnavailable, "the key's partition has changed"}, true);
+    if (!item.conceding)
+      item.up_to = item.lacking == 0 ? outcome.version : std::min(item.up_to, outcome.version);
+    item.lacking |= 1U << item.asked;
+    item.done = (needed_[i] & ~item.lacking) == 0;
+  }
+
   void on_failure(size_t i, const Error& error, bool /*sent*/) override {
     Found& item = items_[i];
+    if (item.conceding) item.lacking = 0;
     item.turn = item.turn % 120 + 1;
     if (error.code == Errc::kUnavailable) {
       stuck_ = true;
@@ -112,7 +132,7 @@ class Lookups final : public Conversation {
   Keys keys_;
   std::span<Found> items_;
   Want want_;
-  absl::InlinedVector<uint32_t, 4> needed_;  // For each item, a bit for each in-sync copy.
+  absl::InlinedVector<uint32_t, 4> needed_;  // For each item, a bit for each copy.
   Time asked_at_{0};
   bool stuck_ = false;
 };

@@ -16,6 +16,8 @@ struct Found {
   uint64_t hash = 0;
   Term term = 0;
   uint32_t lacking = 0;  // A bit for each copy that has said so, in that term.
+  Version up_to = 0;     // See wire::Concede.
+  bool conceding = false;
   uint8_t asked = 0;
   uint8_t turn = 0;  // Raise it to start with another copy.
   bool done = false;

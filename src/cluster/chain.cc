@@ -244,7 +244,11 @@ void Chain::pump(const Locked& at) {
   for (size_t i = all.size(); i-- > 0;) {
     Pending& pending = all[i];
     const bool new_term = pending.write.term != role.term;
-    if (pending.repair ? new_term || !role.repairs : !role.in_chain || !at.partition.ready) {
+    if (!pending.repair && role.suspended && at.partition.ready) {
+      // The chain may resume as it is, and then the next copy still needs this.
+      if (pending.waiter.outlet) LH_PROBE("chain.suspended_with_a_write");
+      std::exchange(pending.waiter, {}).reply(Status::kUnsure, 0, explain(Status::kUnsure));
+    } else if (pending.repair ? new_term || !role.repairs : !role.in_chain || !at.partition.ready) {
       // A write stays, since a later copy may have served it. Its sender finds out by retrying.
       settle(at, i, Status::kUnsure);
     } else if (!role.next) {
@@ -253,6 +257,7 @@ void Chain::pump(const Locked& at) {
     } else if (new_term || pending.attempt.id == 0 || pending.attempt.link != role.next->link) {
       LH_PROBE("chain.resent");
       pending.write.relayed.resent = true;
+      pending.write.relayed.exposed |= role.next_since > pending.write.term;
       send(at, role.next, pending.write, pending.attempt, pending.object);
     }
   }

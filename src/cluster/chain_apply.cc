@@ -9,7 +9,8 @@ using store::Object;
 using wire::Origin;
 using wire::WriteKind;
 
-store::Description describe(const wire::Write& write, const Chunker& chunker, Time now) {
+store::Description describe(const wire::Write& write, const Chunker& chunker, Time now,
+                            const lease::Timing& timing) {
   const Retention& retention = write.retention;
   const bool has_terms = retention.reads > 0 || retention.ttl > 0s;
   return {.key = write.key,
@@ -20,8 +21,31 @@ store::Description describe(const wire::Write& write, const Chunker& chunker, Ti
           .terms = {.reads = retention.reads,
                     .verified = write.relayed.verified,
                     .granted = write.relayed.granted,
-                    .deadline = retention.ttl > 0s ? (now + retention.ttl).count() : 0},
+                    .deadline = retention.ttl > 0s ? (now + retention.ttl).count() : 0,
+                    .hold_until = write.relayed.granted > 0 ? (now + timing.span()).count() : 0},
           .checksums = chunker.checksums()};
+}
+
+bool is_evictable(const Retention& retention) { return !retention.keep && retention.reads == 0; }
+
+// What a copy knows of a put that is sent again, and that it does not hold.
+enum class Past : uint8_t {
+  kUnseen,  // No reader can have had it.
+  kLapsed,  // It was stored here, and has been evicted or has expired.
+  kUnknown,
+};
+
+Past past_of(const Locked& at, const store::PartitionState& state, const wire::Write& write,
+             Object entry) {
+  const Version version = write.relayed.version;
+  if (entry) return entry.version() < version ? Past::kUnseen : Past::kLapsed;
+  // These have kept a tombstone for all that they lost.
+  if (at.partition.role.joining || at.partition.role.incomplete)
+    return write.relayed.exposed ? Past::kUnknown : Past::kUnseen;
+  if (write.retention.keep && write.retention.ttl == 0s) return Past::kUnseen;
+  if (version <= state.last_version && at.shard.log().find(at.id, write.id) == version)
+    return Past::kLapsed;
+  return version <= state.horizon ? Past::kUnknown : Past::kUnseen;
 }
 
 // A remove above a dormant layer takes effect, but cannot tell whether the key was there. It is
@@ -91,7 +115,8 @@ Chain::Verdict Chain::apply(const Locked& at, Upload& upload, Pending& pending) 
 // whether one has landed already.
 Chain::Verdict Chain::check_retry(const Locked& at, Pending& pending, bool& repeated) {
   wire::Write& write = pending.write;
-  if (write.floor < at.partition.fence) {
+  // A floor from this node's future came from an earlier process, and would pass any fence.
+  if (write.floor < at.partition.fence || write.floor > replica_.newest_version(at)) {
     write.relayed.version = at.partition.fence;
     return Status::kStale;
   }
@@ -119,7 +144,7 @@ Chain::Verdict Chain::check_retry(const Locked& at, Pending& pending, bool& repe
 }
 
 Chain::Verdict Chain::apply_put(const Locked& at, Upload& upload, Pending& pending) {
-  const wire::Write& write = pending.write;
+  wire::Write& write = pending.write;
   const Role& role = at.partition.role;
   if (write.if_absent || write.relayed.resent) {
     const Object entry = at.shard.find(pending.key());
@@ -129,28 +154,39 @@ Chain::Verdict Chain::apply_put(const Locked& at, Upload& upload, Pending& pendi
       pin(at, pending, entry);
       return std::nullopt;
     }
+    if (write.relayed.resent && pending.origin == Origin::kChain) {
+      const Past past = past_of(at, replica_.store().state().partitions[at.id], write, entry);
+      if (past == Past::kLapsed) {
+        LH_PROBE("chain.put_came_and_went");
+        return Status::kOk;
+      }
+      write.relayed.exposed = past == Past::kUnknown;
+    }
     if (write.if_absent && present && !role.joining) return Status::kExists;
     if (write.if_absent && !entry && role.incomplete && role.is_head) return Status::kUnknown;
   }
   if (upload.room) {
-    pending.object = at.shard.stage(pending.key(), describe(write, upload.chunker, at.shard.now()),
-                                    *upload.room, write.id);
+    pending.object = at.shard.stage(
+        pending.key(),
+        describe(write, upload.chunker, at.shard.now(), replica_.store().options().timing),
+        *upload.room, write.id);
   }
   if (!pending.object) return without_room(at, pending);
   pending.hold = Hold::kStaged;
   return std::nullopt;
 }
 
-// A refusal takes the put back, which is wrong if a reader may have seen it: on a copy that has
-// since left the chain, or here before it was evicted. Then this copy gives up the key instead.
+// A refusal takes the put back, which is wrong if a reader may have seen it, and it holds up
+// repair. Instead, an evictable value counts as stored and evicted. Any other waits for room: a
+// joiner is sent it again before it is in sync, and an in-sync copy keeps the sender waiting.
 Chain::Verdict Chain::without_room(const Locked& at, Pending& pending) {
   wire::Write& write = pending.write;
-  const Retention& retention = write.retention;
-  const bool evictable =
-      !retention.keep && write.relayed.granted >= static_cast<int64_t>(retention.reads);
-  const bool may_have_been_read = pending.origin == Origin::kChain && write.id != 0 &&
-                                  (at.partition.role.joining || retention.ttl > 0s);
-  if (!write.relayed.resent || !(evictable || may_have_been_read)) return Status::kFull;
+  const bool repairs = write.relayed.resent && write.id == 0;
+  if (!is_evictable(write.retention) || !(write.relayed.exposed || repairs)) {
+    if (!write.relayed.exposed) return Status::kFull;
+    LH_PROBE("chain.copy_owed");
+    return at.partition.role.joining ? Status::kNoCopy : Status::kBusy;
+  }
   LH_PROBE("chain.no_room_for_copy");
   at.shard.report_eviction(write.key, write.relayed.version);
   if (!at.shard.remove(pending.key(), write.relayed.version, write.id)) return Status::kBusy;

@@ -64,14 +64,16 @@ struct Role {
   Term term = 0;
   Term since = 0;  // 0 if it has no part.
   bool in_chain = false;
+  bool suspended = false;  // The chain lists it, but as down. It may be marked up again as it is.
   bool is_head = false;
   bool joining = false;
   bool reads = false;
-  bool enough_copies = false;
-  bool incomplete = false;  // There are dormant layers, so no entry does not mean no value.
+  bool enough_copies = false;  // The chain is long enough, and all of it is up.
+  bool incomplete = false;     // There are dormant layers, so no entry does not mean no value.
   std::optional<wire::Origin> repairs;  // kFill or kRestore, if it must send all it has to `next`.
   std::shared_ptr<Peer> head;
   std::shared_ptr<Peer> next;
+  Term next_since = 0;
   std::vector<std::shared_ptr<Peer>> others;  // The rest of the chain.
 };
 

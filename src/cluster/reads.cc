@@ -152,6 +152,30 @@ Status Reads::contains(Context& context, std::string_view key) {
   return find(replica_.lock(context, hashed.partition()), hashed, object);
 }
 
+Version Reads::absent_up_to(Context& context, std::string_view key) {
+  if (replica_.alone()) return 0;
+  const Locked at = replica_.lock(context, Key(key).partition());
+  return std::max(replica_.store().state().partitions[at.id].last_version,
+                  first_version(at.partition.role.term));
+}
+
+Status Reads::concede(Context& context, const wire::Concede& request) {
+  const Key key(request.key);
+  const Locked at = replica_.lock(context, key.partition());
+  if (!at.partition.role.in_chain || at.partition.role.term != request.term)
+    return Status::kWrongNode;
+  if (!at.partition.ready) return Status::kAbsent;
+  if (at.partition.pending_for(key) != nullptr) return Status::kBusy;
+  const Object entry = at.shard.find(key);
+  if (!at.shard.readable(entry)) return Status::kAbsent;
+  const bool awaits_reads = entry.counted() && entry.terms().granted < int64_t{entry.terms().reads};
+  if (entry.version() > request.up_to || entry.has(store::kKeep) || awaits_reads)
+    return Status::kBusy;
+  LH_PROBE("reads.conceded");
+  at.shard.report_eviction(key.text, entry.version());
+  return at.shard.remove(key, entry.version(), 0) ? Status::kAbsent : Status::kBusy;
+}
+
 void Reads::watch(Context& context, const wire::Watch& request, Waiter waiter) {
   const bool mirror = request.mirror != 0;
   const std::string joined = mirror ? mirror_key(request.key, request.mirror) : "";

@@ -22,6 +22,9 @@ class Reads {
   bool release(Context& context, const wire::Release& request);
   Status renew(Context& context, wire::TokenBytes& token);
   Status contains(Context& context, std::string_view key);
+  // What a reply of kAbsent says with it. See wire::Concede.
+  Version absent_up_to(Context& context, std::string_view key);
+  Status concede(Context& context, const wire::Concede& request);
   void watch(Context& context, const wire::Watch& request, Waiter waiter);
   Status list(Context& context, const wire::List& request, wire::Listing& listing);
   void take_hint(Context& context, const wire::Hint& hint);

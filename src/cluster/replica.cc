@@ -25,8 +25,11 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
   const std::vector<Copy>& chain = map.partitions[id].chain;
   const std::vector<Layer>& dormant = map.partitions[id].dormant;
   const bool up = map.members[self].up;
-  Role role{
-      .term = term, .enough_copies = chain.size() >= map.copies, .incomplete = !dormant.empty()};
+  const bool all_up = std::all_of(chain.begin(), chain.end(),
+                                  [&](const Copy& copy) { return map.members[copy.member].up; });
+  Role role{.term = term,
+            .enough_copies = all_up && chain.size() >= map.copies,
+            .incomplete = !dormant.empty()};
   if (!chain.empty() && chain[0].member != self) role.head = peers[chain[0].member];
   for (const Layer& layer : dormant) {
     if (!holds(layer, self, role)) continue;
@@ -43,11 +46,13 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
       continue;
     }
     role.in_chain = up;
+    role.suspended = !up;
     role.joining = chain[i].state == CopyState::kJoining;
     role.is_head = up && i == 0 && !role.joining;
     role.reads = up && chain[i].state == CopyState::kInSync;
     if (i + 1 == chain.size()) continue;
     role.next = peers[chain[i + 1].member];
+    role.next_since = chain[i + 1].since;
     if (up && !role.joining && chain[i + 1].state == CopyState::kJoining)
       role.repairs = wire::Origin::kFill;
   }
@@ -79,8 +84,12 @@ void Replica::advance_ticks() {
 
 Version Replica::next_version(const Locked& at) {
   Version& last = store_.state().partitions[at.id].last_version;
-  last = std::max(last, first_version(at.partition.role.term) + ticks()) + 1;
-  return last;
+  return last = newest_version(at) + 1;
+}
+
+Version Replica::newest_version(const Locked& at) const {
+  return std::max(store_.state().partitions[at.id].last_version,
+                  first_version(at.partition.role.term) + ticks());
 }
 
 Replica::Peers Replica::update_peers(const PartitionMap& map) {
@@ -144,6 +153,9 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   }
   if (partition.erasing && shard.empty(id) && partition.pending.empty()) finish_erasing(id);
   partition.ready = now.since != 0 && !partition.erasing;
+  // A dormant layer may hold a write that never got here, and the log cannot speak for that.
+  Version& horizon = store_.state().partitions[id].horizon;
+  if (now.incomplete) horizon = std::max(horizon, first_version(now.term));
 
   const bool tombstones = !listed || !now.in_chain || now.joining || now.incomplete;
   if (shard.keeps_tombstones(id) && !tombstones && !partition.erasing) partition.sweep_cursor = 0;
@@ -154,11 +166,12 @@ void Replica::finish_erasing(PartitionId id) {
   Partition& partition = partitions_[id];
   store::PartitionState& state = store_.state().partitions[id];
   state.last_version = 0;
-  state.horizon = alone_ ? ticks() : first_version(partition.role.since);
-  state.since = partition.role.since;
+  const Role& role = partition.role;
+  state.horizon = alone_ ? ticks() : first_version(role.incomplete ? role.term : role.since);
+  state.since = role.since;
   partition.erasing = false;
   partition.sweep_cursor = kEndPosition;
-  partition.ready = partition.role.since != 0;
+  partition.ready = role.since != 0;
 }
 
 size_t Replica::sweep(const Locked& at) {

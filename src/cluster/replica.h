@@ -52,6 +52,8 @@ class Replica {
   void advance_ticks();
 
   Version next_version(const Locked& at);
+  // No version or floor that this node has given out in the partition is higher.
+  Version newest_version(const Locked& at) const;
   void break_link(Peer& peer) { peer.link = ++links_; }
 
   store::Store& store() const { return store_; }

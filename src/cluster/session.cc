@@ -84,6 +84,8 @@ bool Session::dispatch(Context& context, const wire::Frame& frame) {
       return handle<wire::Renew>(context, frame);
     case Type::kContains:
       return handle<wire::Contains>(context, frame);
+    case Type::kConcede:
+      return handle<wire::Concede>(context, frame);
     case Type::kWatch:
       return handle<wire::Watch>(context, frame);
     case Type::kList:
@@ -125,6 +127,11 @@ void Session::answer_read(uint32_t id, Status status) {
                                      : "");
 }
 
+void Session::answer_key(Context& context, uint32_t id, std::string_view key, Status status) {
+  if (status != Status::kAbsent) return answer_read(id, status);
+  reply(id, status, engine_.reads.absent_up_to(context, key));
+}
+
 bool Session::check_key(uint32_t id, std::string_view key) {
   if (!key.empty() && key.size() <= kMaxKeySize) return true;
   reply(id, Status::kInvalid, 0,
@@ -156,7 +163,7 @@ void Session::on(Context& context, uint32_t id, const wire::Lookup& request) {
   if (!check_key(id, request.key)) return;
   wire::Grant grant;
   const Status status = engine_.reads.lookup(context, request, grant);
-  if (status != Status::kOk) return answer_read(id, status);
+  if (status != Status::kOk) return answer_key(context, id, request.key, status);
   bump(ports_.counts.grants);
   if (grant.size > 0 && grant.size <= std::min(request.inline_limit, wire::kMaxInline)) {
     return answer_inline(context, id, grant, request.release_inline && !grant.counted);
@@ -202,7 +209,12 @@ void Session::on(Context& context, uint32_t id, const wire::Renew& request) {
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Contains& request) {
-  if (check_key(id, request.key)) answer_read(id, engine_.reads.contains(context, request.key));
+  if (check_key(id, request.key))
+    answer_key(context, id, request.key, engine_.reads.contains(context, request.key));
+}
+
+void Session::on(Context& context, uint32_t id, const wire::Concede& request) {
+  if (check_key(id, request.key)) answer_read(id, engine_.reads.concede(context, request));
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Watch& request) {

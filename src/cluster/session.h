@@ -56,6 +56,7 @@ class Session {
   template <typename Body>
   void answer(uint32_t id, const Body& body);
   void answer_read(uint32_t id, wire::Status status);
+  void answer_key(Context& context, uint32_t id, std::string_view key, wire::Status status);
   bool check_key(uint32_t id, std::string_view key);
   std::string objection_to(const wire::Write& write) const;
   std::string objection_to_size(uint64_t size) const;
@@ -71,6 +72,7 @@ class Session {
   void on(Context& context, uint32_t id, const wire::Release& request);
   void on(Context& context, uint32_t id, const wire::Renew& request);
   void on(Context& context, uint32_t id, const wire::Contains& request);
+  void on(Context& context, uint32_t id, const wire::Concede& request);
   void on(Context& context, uint32_t id, const wire::Watch& request);
   void on(Context& context, uint32_t id, const wire::List& request);
   void on(Context& context, uint32_t id, wire::Write& write);

@@ -41,11 +41,12 @@ enum class Type : uint8_t {
   kAdmin = 15,
   kFetch = 16,
   kHint = 17,
+  kConcede = 18,
 };
 
 enum class Status : uint8_t {
   kOk = 0,
-  kAbsent = 1,     // This copy has no such key.
+  kAbsent = 1,     // This copy has no such key. See Concede for Outcome::version.
   kExists = 2,     // An if-absent put found the key.
   kFull = 3,       // No room on this node.
   kCopyFull = 4,   // No room on another copy.
@@ -174,6 +175,18 @@ struct Contains {
   LH_FIELDS(m.key)
 };
 
+// The last step of a miss, to each copy that is not in sync: it might hold what the others have
+// evicted, and serve it later. It evicts that too, and answers kAbsent.
+struct Concede {
+  static constexpr Type kType = Type::kConcede;
+  std::string_view key;
+  Term term = 0;
+  // The lowest Outcome::version with which an in-sync copy said kAbsent. That number is in the
+  // copy's term, and one in a term newer than the client's does not count.
+  Version up_to = 0;
+  LH_FIELDS(m.key, m.term, m.up_to)
+};
+
 struct Watch {
   static constexpr Type kType = Type::kWatch;
   std::string_view key;
@@ -222,12 +235,13 @@ enum class Origin : uint8_t {
 // What only nodes send.
 struct Relayed {
   Version version = 0;
-  uint64_t link = 0;    // Rises whenever the sender gives up on what it has in flight.
-  bool resent = false;  // It may have been applied, and read, further down the chain.
+  uint64_t link = 0;     // Rises whenever the sender gives up on what it has in flight.
+  bool resent = false;   // It may have been applied, and read, further down the chain.
+  bool exposed = false;  // It may have been read on a copy that the receiver knows nothing of.
   uint32_t verified = 0;
   int32_t granted = 0;
   uint8_t heat = 0;
-  LH_FIELDS(m.version, m.link, m.resent, m.verified, m.granted, m.heat)
+  LH_FIELDS(m.version, m.link, m.resent, m.exposed, m.verified, m.granted, m.heat)
 };
 
 struct Write {

@@ -49,6 +49,7 @@ class Client {
   Task<Reply> attempt(wire::Write& write, Version& least_floor, const std::string& value);
   Task<> reserve(const wire::Write& write, Time until);
 
+  Task<Call::Answer> look_up(const std::string& key, Call& call);
   Task<> hold(std::string key, size_t node, Reply reply, Time asked);
   bool read(const wire::Grant& grant, const Server& server, Time deadline);
 

@@ -7,26 +7,29 @@ namespace leasehold::sim {
 
 using wire::Status;
 
-// A key is missing once every in-sync copy of one term has said so.
 Task<Call> Client::get(std::string key) {
   Call& call = begin(key, Call::Kind::kGet);
-  std::set<size_t> lacking;
-  Term term = 0;
   for (int pauses = 0; world_.now() < call.began + timeout_;) {
-    std::vector<size_t> left;
-    if (const leasehold::Partition* partition = partition_of_key(key)) {
-      if (std::exchange(term, partition->term) != partition->term) lacking.clear();
-      for (const Copy& copy : partition->chain) {
-        if (copy.state == CopyState::kInSync && !lacking.contains(caller_.node_of(copy)))
-          left.push_back(caller_.node_of(copy));
-      }
-    }
-    if (left.empty()) {
-      lacking.clear();
-      co_await pause(pauses);
-      continue;
-    }
-    const size_t node = left[world_.below(left.size())];
+    const Call::Answer answer = co_await look_up(key, call);
+    if (answer != Call::Answer::kNone) co_return end(key, call, answer);
+    co_await pause(pauses);
+  }
+  co_return end(key, call, Call::Answer::kNone);
+}
+
+// A key is missing once every in-sync copy of one term has said so, and the others have conceded.
+Task<Call::Answer> Client::look_up(const std::string& key, Call& call) {
+  const leasehold::Partition* partition = partition_of_key(key);
+  if (partition == nullptr) co_return Call::Answer::kNone;
+  std::vector<size_t> in_sync;
+  std::vector<size_t> others;
+  for (const Copy& copy : partition->chain) {
+    std::vector<size_t>& nodes = copy.state == CopyState::kInSync ? in_sync : others;
+    const size_t place = &nodes == &in_sync ? world_.below(nodes.size() + 1) : nodes.size();
+    nodes.insert(nodes.begin() + static_cast<ptrdiff_t>(place), caller_.node_of(copy));
+  }
+  wire::Concede concede{key, partition->term, UINT64_MAX};
+  for (const size_t node : in_sync) {
     const wire::Lookup lookup{key, world_.percent(10) ? wire::kMaxInline : 0, temper_.leaks == 0};
     const Time asked = world_.now();
     const Reply reply = co_await caller_.ask(node, lookup, 1s);
@@ -36,15 +39,17 @@ Task<Call> Client::get(std::string key) {
       call.value = fleet_.value_under(grant.token);
       call.version = grant.version;
       holdings_.spawn(hold(key, node, reply, asked));
-      co_return end(key, call, Call::Answer::kYes);
+      co_return Call::Answer::kYes;
     }
-    if (reply.status != Status::kAbsent) {
-      co_await pause(pauses);
-    } else if (lacking.insert(node); left.size() == 1) {
-      co_return end(key, call, Call::Answer::kNo);
-    }
+    if (reply.status != Status::kAbsent || reply.outcome().version >> kTermShift > concede.term)
+      co_return Call::Answer::kNone;
+    concede.up_to = std::min(concede.up_to, reply.outcome().version);
   }
-  co_return end(key, call, Call::Answer::kNone);
+  for (const size_t node : others) {
+    const Reply reply = co_await caller_.ask(node, concede, 1s);
+    if (reply.status != Status::kAbsent) co_return Call::Answer::kNone;
+  }
+  co_return in_sync.empty() ? Call::Answer::kNone : Call::Answer::kNo;
 }
 
 Task<std::vector<Version>> Client::survey(std::string key) {

@@ -23,16 +23,22 @@ Time nth(const Times& times, Version version, size_t count) {
   return each == end ? kNever : each->second;
 }
 
-// A call, with the times from which the value that it put may be missing.
+// A call, with the time from which the value that it put may be missing.
 struct Step : Call {
-  Time hidden_from = kNever;  // Evicted or past its ttl on a copy. Another may yet serve it.
-  Time gone_from = kNever;    // Consumed or lost.
+  Time gone_from = kNever;
 };
 
-// Looks for an order, depth first. Calls with no answer are tried only when nothing else fits.
+// Looks for an order, depth first. Puts go in the order of their versions, a value stays until all
+// its reads are placed, and a call with no answer is tried only when nothing else fits.
 class Search {
  public:
-  explicit Search(const std::vector<Step>& steps) : steps_(steps), done_(steps.size()) {}
+  explicit Search(const std::vector<Step>& steps) : steps_(steps), done_(steps.size()) {
+    for (const Step& step : steps) {
+      if (step.kind == Kind::kPut && step.version != 0) versions_.push_back(step.version);
+      if (is_hit(step)) ++reads_[step.value];
+    }
+    std::sort(versions_.begin(), versions_.end());
+  }
 
   bool run() { return extend({}, 0, false); }
   bool gave_up() const { return tried_.size() >= kMaxStates; }
@@ -41,71 +47,81 @@ class Search {
  private:
   struct Register {
     const Step* held = nullptr;
-    Version version = 0;
+    size_t reads_left = 0;
+    size_t versions = 0;  // How many have been put.
   };
 
   static bool needed(const Step& step) { return step.answer != Answer::kNone; }
+  static bool is_hit(const Step& step) {
+    return step.kind == Kind::kGet && step.answer == Answer::kYes;
+  }
 
-  // Whether the key may read as missing at the end of `step`.
-  static bool lapse(Register& now, const Step& step) {
-    if (now.held != nullptr && now.held->hidden_from <= step.ended) return true;
-    if (now.held != nullptr && now.held->gone_from > step.ended) return false;
-    now.held = nullptr;
+  // Whether `step` is answered rightly, and changes nothing.
+  static bool observes(const Register& now, const Step& step) {
+    if (is_hit(step)) return now.held != nullptr && now.held->value == step.value;
+    return step.answer == Answer::kNo && (step.kind == Kind::kPut) == (now.held != nullptr);
+  }
+
+  bool changes(Register& now, const Step& step) {
+    if (now.reads_left > 0 || is_hit(step)) return false;
+    const bool may_be_missing = now.held == nullptr || now.held->gone_from <= step.ended;
+    if (step.kind != Kind::kPut) {
+      if (now.held == nullptr || (step.answer == Answer::kNo && !may_be_missing)) return false;
+      now.held = nullptr;
+      return true;
+    }
+    if (step.answer == Answer::kNo || (step.if_absent && !may_be_missing)) return false;
+    if (step.version != 0 && step.version != versions_[now.versions++]) return false;
+    now.held = &step;
+    now.reads_left = reads_[step.value];
     return true;
   }
 
-  static bool apply(Register& now, const Step& step) {
-    if (step.kind == Kind::kGet)
-      return step.answer == Answer::kNo ? lapse(now, step)
-                                        : now.held && now.held->value == step.value;
-    if (step.answer == Answer::kNo && step.kind == Kind::kPut) return now.held != nullptr;
-    if (step.kind == Kind::kRemove && step.answer == Answer::kYes && !now.held) return false;
-    if ((step.if_absent || step.answer == Answer::kNo) && !lapse(now, step)) return false;
-    if (step.version != 0 && step.version <= now.version) return false;
-    now = {step.kind == Kind::kPut ? &step : nullptr, std::max(now.version, step.version)};
-    return true;
-  }
-
-  // Two unanswered calls in a row are no better than the second alone, unless it is if-absent.
-  bool extend(Register now, size_t first, bool after_guess) {
+  bool extend(const Register& now, size_t first, bool after_guess) {
     while (first < steps_.size() && (done_[first] || !needed(steps_[first]))) ++first;
     if (first == steps_.size()) return true;
     furthest_ = std::max(furthest_, first);
-    if (gave_up() || !tried_.emplace(hash_, now.held, now.version, after_guess).second)
-      return false;
+    if (gave_up() || !tried_.emplace(hash_, now.held, after_guess).second) return false;
     Time limit = kNever;
     size_t end = first;
     for (; end < steps_.size() && steps_[end].began <= limit; ++end) {
       if (!done_[end]) limit = std::min(limit, steps_[end].ended);
     }
     for (size_t i = first; i < end; ++i) {
-      if (needed(steps_[i]) && steps_[i].began <= limit && take(now, i, first)) return true;
+      if (done_[i] || !observes(now, steps_[i])) continue;
+      return take({now.held, now.reads_left - (is_hit(steps_[i]) ? 1 : 0), now.versions}, i, first);
+    }
+    const auto fits = [&](size_t i) {
+      const Step& step = steps_[i];
+      const bool undoes_guess = after_guess && step.kind == Kind::kPut && !step.if_absent;
+      Register next = now;
+      return !done_[i] && !undoes_guess && changes(next, step) && take(next, i, first);
+    };
+    for (size_t i = first; i < end; ++i) {
+      if (needed(steps_[i]) && fits(i)) return true;
     }
     for (size_t i = end; i-- > 0;) {
-      const Step& step = steps_[i];
-      if (!needed(step) && step.began <= limit && (!after_guess || step.if_absent) &&
-          take(now, i, first)) {
-        return true;
-      }
+      if (!needed(steps_[i]) && fits(i)) return true;
     }
     return false;
   }
 
-  bool take(Register now, size_t i, size_t first) {
-    if (done_[i] || !apply(now, steps_[i])) return false;
+  bool take(const Register& next, size_t i, size_t first) {
     const uint64_t mark = std::hash<std::string>()(std::to_string(i));
     done_[i] = true;
     hash_ ^= mark;
-    const bool found = extend(now, first, !needed(steps_[i]));
+    const bool found = extend(next, first, !needed(steps_[i]));
     done_[i] = false;
     hash_ ^= mark;
     return found;
   }
 
-  const std::vector<Step>& steps_;
+  const std::vector<Step>& steps_;  // In the order in which they began.
+  std::vector<Version> versions_;
+  std::map<uint64_t, size_t> reads_;
   std::vector<bool> done_;
   uint64_t hash_ = 0;  // Of `done_`.
-  std::set<std::tuple<uint64_t, const Step*, Version, bool>> tried_;
+  std::set<std::tuple<uint64_t, const Step*, bool>> tried_;
   size_t furthest_ = 0;
 };
 
@@ -159,23 +175,25 @@ class KeyCheck {
 
   void find_excuses(Step& put) {
     const Retention& retention = put.retention;
-    put.hidden_from = nth(key_.evictions, put.version, 1);
+    const Time evicted = nth(key_.evictions, put.version, 1);
     const Time ttl_ends =
         retention.ttl == 0s
             ? kNever
             : put.began + retention.ttl * (1000 - kDriftPermille) / 1000 - clock_jumps_;
-    if (retention.keep && put.hidden_from < ttl_ends)
+    if (retention.keep && evicted < ttl_ends)
       world_.violate("keep: {} was evicted: {}", name_, put.text());
     if (retention.reads > 0 &&
-        put.hidden_from < std::min(ttl_ends, nth(key_.grants, put.version, retention.reads))) {
+        evicted < std::min(ttl_ends, nth(key_.grants, put.version, retention.reads))) {
       world_.violate("reads: {} was evicted with leases still to come: {}", name_, put.text());
     }
+    put.gone_from = std::min(evicted, ttl_ends);
     for (const auto& [version, time] : key_.evictions) {
       if (put.version == 0 && time >= put.began && !versions_.contains(version))
-        put.hidden_from = std::min(put.hidden_from, time);
+        put.gone_from = std::min(put.gone_from, time);
     }
-    put.hidden_from = std::min(put.hidden_from, ttl_ends);
-    if (retention.reads > 0) put.gone_from = nth(key_.verified_reads, put.version, retention.reads);
+    if (retention.reads > 0)
+      put.gone_from =
+          std::min(put.gone_from, nth(key_.verified_reads, put.version, retention.reads));
     const auto loss = std::lower_bound(key_.losses.begin(), key_.losses.end(), put.began);
     if (loss != key_.losses.end()) put.gone_from = std::min(put.gone_from, *loss);
   }

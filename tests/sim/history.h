@@ -3,7 +3,8 @@
 //
 // A key is linearizable if its calls have an order, within their times, in which a single register
 // would give the same answers. A call with no answer takes effect once, at any later time, or
-// never. A value may read as missing only with an excuse from before the answer.
+// never. A value may read as missing only with an excuse from before the answer, and
+// must then stay missing.
 #pragma once
 
 #include <deque>

@@ -100,19 +100,19 @@ class Run {
     return put;
   }
 
-  // Polls for up to kSettleLimit, ever more slowly.
-  Task<bool> patience(Time began, const char* goal) {
+  // Polls for up to kSettleLimit, ever more slowly. An order to end a drain may have been lost.
+  Task<> patience(Time began, const char* goal) {
+    for (const Member& member : fleet_.map().members) {
+      if (member.draining) fleet_.order("undrain", fleet_.machines[std::stoul(member.address)]);
+    }
     if (world_.now() - began > kSettleLimit)
       world_.violate("service: {} once the faults had stopped", goal);
     co_await Sleep(world_, 100ms + (world_.now() - began) / 20);
-    co_return true;
+    co_return {};
   }
 
   Task<> become_whole() {
     for (const Time began = world_.now(); !fleet_.whole();) {
-      for (const Member& member : fleet_.map().members) {
-        if (member.draining) fleet_.order("undrain", fleet_.machines[std::stoul(member.address)]);
-      }
       co_await patience(began, "the cluster did not become whole");
     }
     co_return {};
