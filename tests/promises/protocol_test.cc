@@ -69,7 +69,7 @@ class PageConnection {
  private:
   Fields receive(uint8_t type) const {
     Fields header{bytes(16)};
-    const Fields body{bytes(header.number(32))};
+    Fields body{bytes(header.number(32))};
     EXPECT_EQ(header.number(8), type);
     EXPECT_EQ(header.number(8), 0U) << body.rest;
     return body;
