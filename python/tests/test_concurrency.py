@@ -117,6 +117,15 @@ def test_data_loader_workers_read_through_their_parents_client(client):
     assert torch.cat([*loader])[:, 0].tolist() == [*range(16)]
 
 
+@contextlib.contextmanager
+def handling(number, handler):
+    previous = signal.signal(number, handler)
+    try:
+        yield
+    finally:
+        signal.signal(number, previous)
+
+
 BLOCKED_CALLS = {
     "key_waiters": lambda client: client.get("none", wait=200),
     "room_waiters": lambda client: client.put("key", bytes(32 << 20), wait=200),
@@ -131,9 +140,11 @@ def test_ctrl_c_ends_a_blocked_call_and_the_client_carries_on(any_client, waiter
         os.kill(os.getpid(), signal.SIGINT)
 
     any_client.put("filler", bytes(48 << 20), keep=True)
-    threading.Thread(target=press_ctrl_c).start()
-    with pytest.raises(KeyboardInterrupt):
-        BLOCKED_CALLS[waiters](any_client)
+    # A background job inherits SIGINT as ignored.
+    with handling(signal.SIGINT, signal.default_int_handler):
+        threading.Thread(target=press_ctrl_c).start()
+        with pytest.raises(KeyboardInterrupt):
+            BLOCKED_CALLS[waiters](any_client)
     relay(any_client, "after", 3)
     # The interrupted put is withdrawn, and does not land once there is room.
     until_total(any_client, "room_waiters", 0)
@@ -144,10 +155,9 @@ def test_a_signal_handler_may_use_the_client_that_it_interrupts(client):
         until_total(client, "key_waiters", 1)
         os.kill(os.getpid(), signal.SIGUSR1)
 
-    previous = signal.signal(signal.SIGUSR1, lambda *_: client.put("key", b"from the handler"))
-    threading.Thread(target=signal_when_blocked).start()
-    assert client.get("key", wait=20) == b"from the handler"
-    signal.signal(signal.SIGUSR1, previous)
+    with handling(signal.SIGUSR1, lambda *_: client.put("key", b"from the handler")):
+        threading.Thread(target=signal_when_blocked).start()
+        assert client.get("key", wait=20) == b"from the handler"
 
 
 def test_a_process_exits_cleanly_with_daemon_threads_in_calls(node, client):
