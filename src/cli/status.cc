@@ -78,8 +78,8 @@ class Activity {
     size_t bucket = 0;
     for (uint64_t seen = counts[0]; seen * 100 < total * 99;) seen += counts[++bucket];
     const double bound = bounds[std::min(bucket, bounds.size() - 1)];
-    return (bucket < bounds.size() ? "<" : ">") +
-           format_duration(std::chrono::round<Duration>(std::chrono::duration<double>(bound)));
+    const auto time = std::chrono::round<Duration>(std::chrono::duration<double>(bound));
+    return fmt::format("{}{}", bucket < bounds.size() ? '<' : '>', format_duration(time));
   }
 
  private:
