@@ -28,6 +28,7 @@ LocalNodes::LocalNodes(const Settings& settings) : arguments_{"leasehold"} {
     add({"up", "--nodes", settings.text("nodes"), "--copies", settings.text("copies")});
   }
   add({"--memory", settings.text("memory"), "--lease-ttl", settings.text("lease_ttl")});
+  add({"--log-level", "warn"});
   if (settings.count("node_threads") > 0) add({"--threads", settings.text("node_threads")});
   if (!settings.text("secret_file").empty()) add({"--secret-file", settings.text("secret_file")});
   if (settings.entries().contains("restart") && settings.flag("restart")) {
