@@ -69,14 +69,14 @@ Rows run_census(const Settings& settings) {
     if (std::stoull(count) == 0) continue;
     Stage stage(settings.with("restart", "false"));
     const Objects objects = stage.objects();
-    const ObjectId id = stage.take_lanes(1);
+    const ObjectId id = Stage::take_lanes(1);
     stage.load(objects, id, 1);
     rows.push_back({count + " clients", idle_clients(stage, objects, id, std::stoull(count))});
   }
 
   Stage stage(settings);
   const Objects objects = stage.objects();
-  const ObjectId first = stage.take_lanes(1);
+  const ObjectId first = Stage::take_lanes(1);
   uint64_t stored = 0;
   for (const std::string& text : settings.list("objects")) {
     const uint64_t count = std::stoull(text);

@@ -19,7 +19,7 @@ class Drift {
         tally_(tally),
         client_(open_client(stage.settings())),
         memory_(stats_of(client_).at("memory_bytes")),
-        next_(stage.take_lanes(1)) {}
+        next_(Stage::take_lanes(1)) {}
 
   void run() {
     const Settings& settings = stage_.settings();

@@ -17,7 +17,7 @@ class Holders {
         objects_(stage.objects()),
         holders_(settings_.positive("holders")),
         clients_(std::min(holders_, settings_.positive("clients"))),
-        first_(stage.take_lanes(1)),
+        first_(Stage::take_lanes(1)),
         stride_(one_key ? 0 : 1) {
     stage.load(objects_, first_, holders_ + 1);
   }

@@ -58,7 +58,7 @@ class Hot {
       : stage_(settings),
         objects_(stage_.objects()),
         trace_(settings, objects_),
-        first_(stage_.take_lanes(1)),
+        first_(Stage::take_lanes(1)),
         batch_(settings.positive("batch")),
         top_keys_(settings.count("top_keys")),
         warm_(settings.positive("operations") / 2 / batch_ * batch_),

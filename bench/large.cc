@@ -22,7 +22,7 @@ class Large {
         size_(objects_.size(0)),
         count_(std::max<uint64_t>(stage.settings().count("working_set") / size_, 1)),
         clients_(stage.settings().positive("clients")),
-        first_(stage.take_lanes(1)),
+        first_(Stage::take_lanes(1)),
         plain_(map_shared(size_ * count_)) {
     for (uint64_t n = 0; n < count_; ++n) {
       std::byte* value = plain_.get() + n * size_;

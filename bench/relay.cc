@@ -13,7 +13,7 @@ constexpr int kBisections = 4;
 constexpr double kStepDown = 0.93;
 
 Tally trial(Stage& stage, const Settings& settings, const Objects& objects) {
-  const RelayLoad load(stage, settings, objects);
+  const RelayLoad load(settings, objects);
   Crew crew;
   load.join(crew);
   Tally tally = stage.measure(crew);

@@ -180,14 +180,14 @@ class RelayLoad::Reader {
   std::vector<Read> taken_;
 };
 
-RelayLoad::RelayLoad(Stage& stage, Settings settings, const Objects& objects)
+RelayLoad::RelayLoad(Settings settings, const Objects& objects)
     : settings_(std::move(settings)),
       objects_(objects),
       writers_(settings_.positive("writers")),
       readers_(settings_.positive("readers")),
       warmup_(settings_.time("warmup")),
       duration_(settings_.time("duration")),
-      first_(stage.take_lanes(writers_)),
+      first_(Stage::take_lanes(writers_)),
       inboxes_(readers_) {}
 
 void RelayLoad::join(Crew& crew) const {

@@ -35,7 +35,7 @@ class PacedWriter {
 class RelayLoad {
  public:
   // `settings` are the stage's, or a variation of them.
-  RelayLoad(Stage& stage, Settings settings, const Objects& objects);
+  RelayLoad(Settings settings, const Objects& objects);
 
   // The load must outlive the crew's run.
   void join(Crew& crew) const;

@@ -40,7 +40,7 @@ Rows run_get(const Settings& settings) {
   Rows rows;
   for (const std::string& size : settings.list("size")) {
     const Objects objects = stage.objects(size);
-    const ObjectId first = stage.take_lanes(1);
+    const ObjectId first = Stage::take_lanes(1);
     const uint64_t count = std::max<uint64_t>(settings.count("working_set") / objects.size(0), 1);
     stage.load(objects, first, count, true);
     rows.push_back({size, single_gets(stage, objects, first, count)});

@@ -21,7 +21,7 @@ class Squeeze {
         load_(load),
         holders_(holders),
         processes_(std::min<size_t>(holders, settings_.positive("holder_processes"))),
-        first_(stage.take_lanes(1)),
+        first_(Stage::take_lanes(1)),
         turn_(processes_ + 1),
         released_(processes_) {}
 
@@ -146,7 +146,7 @@ Rows run_squeeze(const Settings& settings) {
     Crew crew;
     if (loaded) {
       stage.fill(rollouts);
-      load.emplace(stage, stage.settings(), rollouts).join(crew);
+      load.emplace(stage.settings(), rollouts).join(crew);
     }
     const Squeeze squeeze(stage, settings.with("holders", count).positive("holders"),
                           load ? &*load : nullptr);

@@ -53,7 +53,8 @@ Objects Stage::objects(const std::string& sizes) const {
 }
 
 ObjectId Stage::take_lanes(size_t count) {
-  return std::exchange(next_lane_, next_lane_ + count * kLane);
+  static ObjectId next = 0;  // Stages that follow one another may use the same existing store.
+  return std::exchange(next, next + count * kLane);
 }
 
 double Stage::capacity() const {

@@ -23,7 +23,7 @@ class Stage {
   Objects objects() const { return objects(settings_.text("sizes")); }
   Objects objects(const std::string& sizes) const;
   // The first id of `count` lanes that nothing has used. A lane is one writer's run of ids.
-  ObjectId take_lanes(size_t count);
+  static ObjectId take_lanes(size_t count);
   static constexpr ObjectId kLane = ObjectId{1} << 36;
 
   // The payload bytes that the store can hold, each object counted once.
@@ -41,7 +41,6 @@ class Stage {
  private:
   Settings settings_;
   std::optional<LocalNodes> nodes_;
-  ObjectId next_lane_ = 0;
 };
 
 }  // namespace leasehold::bench

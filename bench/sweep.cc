@@ -14,7 +14,7 @@ class Sweep {
       : stage_(settings),
         objects_(stage_.objects()),
         writers_(settings.positive("writers")),
-        first_(stage_.take_lanes(writers_)),
+        first_(Stage::take_lanes(writers_)),
         ends_(writers_) {}
 
   Tally run() {

@@ -90,7 +90,7 @@ Rows run_weights(const Settings& settings) {
   stage.fill(rollouts);
   Crew crew;
   std::optional<RelayLoad> load;
-  if (settings.count("rate") > 0) load.emplace(stage, stage.settings(), rollouts).join(crew);
+  if (settings.count("rate") > 0) load.emplace(stage.settings(), rollouts).join(crew);
   const Weights weights(stage.settings(), load ? &*load : nullptr);
   weights.join(crew);
   return {{"weights", stage.measure(crew)}};

@@ -78,9 +78,12 @@ def each_store(context: Context, workload: str, memory: int, extra: Options) -> 
     for setup in context.chosen():
         if setup.name:  # A variant that matters only to `relay`.
             continue
-        # Nothing here needs a short lease, and a large read may outlast one.
-        ttl = setup.lease_ttl if workload == "hot" else "30s"
-        with running(replace(setup, lease_ttl=ttl), min(memory, context.memory)) as options:
+        if workload == "hot" and setup.store == "mooncake":  # Its put does not overwrite.
+            continue
+        suited = replace(setup, lease_ttl="30s")  # A large read may outlast a short lease.
+        if setup.store == "valkey":  # Handing a small call to an I/O thread only delays it.
+            suited = replace(setup, threads=1, processes=setups.scaled(14))
+        with running(suited, min(memory, context.memory)) as options:
             transport = {"transport": "shm" if setup.same_host else "tcp"}
             rows = context.bench(workload, options | transport | extra)
         for label, figures in rows:
