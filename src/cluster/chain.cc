@@ -51,7 +51,8 @@ void describe_value(wire::Write& write, Object value, Time now) {
 const char* explain(Status status) {
   switch (status) {
     case Status::kBusy:
-      return "the node's membership has lapsed, or the partition has too few copies up";
+      return "the node's membership has lapsed, or the partition is changing or has too few copies "
+             "up";
     case Status::kWrongNode:
       return "the node does not head that partition now";
     case Status::kCopyFull:

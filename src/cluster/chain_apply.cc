@@ -77,6 +77,7 @@ Chain::Verdict Chain::admit(const Locked& at, const Upload& upload) {
     return std::nullopt;
   }
   if (!role.is_head) return Status::kWrongNode;
+  if (role.handing_over) return Status::kBusy;
   const bool from_client = write.origin == Origin::kClient && write.kind != WriteKind::kCount;
   if (from_client && (!at.fresh() || !role.enough_copies)) return Status::kBusy;
   return std::nullopt;

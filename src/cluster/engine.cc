@@ -1,5 +1,7 @@
 #include "cluster/engine.h"
 
+#include "base/probe.h"
+
 namespace leasehold::cluster {
 namespace {
 
@@ -59,7 +61,7 @@ void Engine::tick(Context& context) {
 void Engine::tend(Context& context, PartitionId id, size_t& sweep_budget, control::Report& report) {
   if (const Locked at = replica.lock(context, id);
       at.partition.pending.empty() && at.partition.counts.empty() && !at.partition.role.repairs &&
-      at.partition.sweep_cursor == kEndPosition) {
+      !at.partition.role.handing_over && at.partition.sweep_cursor == kEndPosition) {
     return;
   }
   chain.pump(replica.lock(context, id));
@@ -80,6 +82,10 @@ void Engine::tend(Context& context, PartitionId id, size_t& sweep_budget, contro
         .push_back({id, role.term});
   } else if (role.repairs && at.partition.repair.no_room) {
     report.no_room.push_back({id, role.term});
+  }
+  if (role.handing_over && at.partition.pending.empty()) {
+    LH_PROBE("chain.quiet_for_handover");
+    report.quiet.push_back({id, role.term});
   }
   if (!role.next ||
       std::count(report.unreachable.begin(), report.unreachable.end(), role.next->member.id) > 0)

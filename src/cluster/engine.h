@@ -33,7 +33,7 @@ class Engine final : public control::DataPlane {
  public:
   Engine(store::Store& store, const Clock& clock, const EngineOptions& options);
 
-  void adopt(std::shared_ptr<const PartitionMap> map) override { replica.adopt(std::move(map)); }
+  void adopt(std::shared_ptr<const PartitionMap> map) override { replica.adopt(map); }
   void serve_until(Time deadline) override { replica.serve_until(deadline); }
   control::Report report() override;
 

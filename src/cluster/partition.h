@@ -66,6 +66,7 @@ struct Role {
   bool in_chain = false;
   bool suspended = false;  // The chain lists it, but as down. It may be marked up again as it is.
   bool is_head = false;
+  bool handing_over = false;  // It is the head, and starts nothing, so the copies come to be alike.
   bool joining = false;
   bool reads = false;
   bool enough_copies = false;  // The chain is long enough, and all of it is up.

@@ -49,6 +49,7 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
     role.suspended = !up;
     role.joining = chain[i].state == CopyState::kJoining;
     role.is_head = up && i == 0 && !role.joining;
+    role.handing_over = role.is_head && map.partitions[id].handover;
     role.reads = up && chain[i].state == CopyState::kInSync;
     if (i + 1 == chain.size()) continue;
     role.next = peers[chain[i + 1].member];
@@ -112,7 +113,7 @@ Replica::Peers Replica::update_peers(const PartitionMap& map) {
   return peers_;
 }
 
-void Replica::adopt(std::shared_ptr<const PartitionMap> map) {
+void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
   if (store_.state().cluster != map->cluster) {
     foreign_ = store_.counters()[store::kObjects] > 0;
     if (foreign_) return;

@@ -45,7 +45,7 @@ class Replica {
     shard.prefetch_key(hash);
   }
 
-  void adopt(std::shared_ptr<const PartitionMap> map);
+  void adopt(const std::shared_ptr<const PartitionMap>& map);
   void serve_until(Time deadline);
   // Erases some of what the node must not hold, and gives how many entries it looked at.
   size_t sweep(const Locked& at);

@@ -17,7 +17,7 @@ add_executable(simulate ${sources})
 target_link_libraries(simulate simulated)
 
 if(NOT LEASEHOLD_SANITIZE)
-  add_test(NAME simulation COMMAND simulate --seeds 600 --require-probes)
+  add_test(NAME simulation COMMAND simulate --seeds 1500 --require-probes)
   add_test(NAME a_seed_replays COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_replay.sh
                                        $<TARGET_FILE:simulate>)
 endif()

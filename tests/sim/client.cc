@@ -73,6 +73,7 @@ Task<Call> Client::write(Call& call, wire::Write write, std::string value, Durat
       continue;
     if (status == Status::kFull || status == Status::kCopyFull) {
       write.first_floor = 0;
+      call.found_full = true;
       if (world_.now() >= call.began + wait) co_return end(write.key, call, Answer::kRefused);
       co_await reserve(write, call.began + wait);
     }

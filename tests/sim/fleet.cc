@@ -71,9 +71,10 @@ Machine& Fleet::add_machine() {
 }
 
 void Fleet::new_segment(Machine& machine) {
-  const uint64_t memory = setting.roomy ? 512 * kKiB : world.one_of({4, 4, 8, 24}) * kKiB;
+  const uint64_t memory = setting.roomy ? 2 * kMiB : world.one_of({4, 4, 8, 24}) * kKiB;
   machine.segment = std::make_shared<Segment>(
-      segment::Geometry{memory, 1024, 128 * kKiB, setting.log_entries}, world.bits());
+      segment::Geometry{memory, 1024, (setting.long_keys ? 16 : 128) * kKiB, setting.log_entries},
+      world.bits());
   machine.leases = std::make_shared<LeaseOracle>(world, machine.segment);
 }
 

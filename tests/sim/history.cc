@@ -127,8 +127,8 @@ class Search {
 
 class KeyCheck {
  public:
-  KeyCheck(const std::string& name, const KeyHistory& key, Duration clock_jumps, World& world)
-      : name_(name), key_(key), clock_jumps_(clock_jumps), world_(world) {
+  KeyCheck(const std::string& name, const KeyHistory& key, const History& history, World& world)
+      : name_(name), key_(key), history_(history), world_(world) {
     for (const Call& call : key.calls) steps_.push_back({call});
   }
 
@@ -179,7 +179,9 @@ class KeyCheck {
     const Time ttl_ends =
         retention.ttl == 0s
             ? kNever
-            : put.began + retention.ttl * (1000 - kDriftPermille) / 1000 - clock_jumps_;
+            : put.began + retention.ttl * (1000 - kDriftPermille) / 1000 - history_.clock_jumps;
+    if (history_.never_full && (evicted < ttl_ends || put.found_full))
+      world_.violate("P4: {} was evicted or refused with room to spare: {}", name_, put.text());
     if (retention.keep && evicted < ttl_ends)
       world_.violate("keep: {} was evicted: {}", name_, put.text());
     if (retention.reads > 0 &&
@@ -200,7 +202,7 @@ class KeyCheck {
 
   const std::string& name_;
   const KeyHistory& key_;
-  Duration clock_jumps_;
+  const History& history_;
   World& world_;
   std::vector<Step> steps_;
   std::set<Version> versions_;
@@ -222,7 +224,7 @@ std::string Call::text() const {
 
 void check(const History& history, World& world) {
   for (const auto& [name, key] : history.keys) {
-    if (world.violation().empty()) KeyCheck(name, key, history.clock_jumps, world).run();
+    if (world.violation().empty()) KeyCheck(name, key, history, world).run();
   }
 }
 

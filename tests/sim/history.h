@@ -32,6 +32,7 @@ struct Call {
   Version version = 0;
   Retention retention;
   bool if_absent = false;
+  bool found_full = false;
 
   std::string text() const;
 };
@@ -46,6 +47,7 @@ struct KeyHistory {
 
 struct History {
   std::map<std::string, KeyHistory, std::less<>> keys;
+  bool never_full = false;
   Duration clock_jumps{0};  // The sum of all forward steps, by which a ttl may end early.
 };
 

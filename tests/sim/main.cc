@@ -14,7 +14,42 @@ namespace leasehold::sim {
 namespace {
 
 // A few hundred seeds reach all of these. If they stop doing so, the simulator has gone blind.
-constexpr std::array kRequiredProbes{"chain.became_the_end"};
+constexpr std::array kRequiredProbes{"chain.became_the_end",
+                                     "chain.blind_remove",
+                                     "chain.copy_owed",
+                                     "chain.count_after_failover",
+                                     "chain.no_room_for_copy",
+                                     "chain.put_came_and_went",
+                                     "chain.put_held_already",
+                                     "chain.put_taken_back",
+                                     "chain.repair_superseded",
+                                     "chain.resent_while_pending",
+                                     "chain.retry_found_done",
+                                     "chain.retry_too_old",
+                                     "chain.suspended_with_a_write",
+                                     "chain.write_from_old_link",
+                                     "chain.write_unconfirmed",
+                                     "control.full_joiner_dropped",
+                                     "control.layer_lost",
+                                     "control.layer_restored",
+                                     "control.layer_revived",
+                                     "control.leaving_called_off",
+                                     "control.returned_before_drop",
+                                     "control.shunned",
+                                     "control.vouched_by_all",
+                                     "reads.conceded",
+                                     "recovery.staged_write",
+                                     "recovery.two_versions",
+                                     "repair.no_room",
+                                     "replica.erased_old_data",
+                                     "room.reservation_reclaimed",
+                                     "session.wrong_digest",
+                                     "sim.lease_never_released",
+                                     "sim.machine_lost_within_budget",
+                                     "sim.read_of_a_dead_node",
+                                     "sim.read_of_freed_memory",
+                                     "sim.unanswered_put_was_read",
+                                     "store.table_full"};
 
 thread_local uint64_t running_seed = 0;
 

@@ -22,8 +22,10 @@ class Run {
         faults_(fleet_),
         auditor_(fleet_, kFirstClientHost - 1, {}, 2s) {
     world.trace("{}", setting_.text());
+    fleet_.history.never_full = setting_.roomy;
     while (keys_.size() < setting_.keys) {
-      const std::string& key = keys_.emplace_back(fmt::format("k{}.", world.below(100000)));
+      const std::string& key = keys_.emplace_back(
+          fmt::format("k{}.{:<{}}", world.below(100000), "", setting_.long_keys ? 1000 : 0));
       world.trace("{} is in partition {}", key, partition_of(hash_key(key)));
       fleet_.history.keys[key];
     }

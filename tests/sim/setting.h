@@ -20,6 +20,7 @@ struct Setting {
         clients(2 + world.below(4)),
         largest_value(world.one_of({40, 600, 1500, 3000})),
         roomy(world.percent(35)),
+        long_keys(!roomy && world.percent(15)),
         log_entries(world.one_of({4, 32, 1024, 1024})),
         repair_rate(world.one_of({8 * kKiB, 64 * kKiB, 512 * kMiB})),
         latency(world.one_of<Duration>({100us, 2ms, 15ms})),
@@ -31,7 +32,10 @@ struct Setting {
   std::string text() const {
     return fmt::format("{} nodes{}, {} copies, {} keys of up to {} bytes, {}, a log of {}", nodes,
                        lone ? " without etcd" : "", copies, keys, largest_value,
-                       roomy ? "roomy" : "tight", log_entries);
+                       roomy       ? "roomy"
+                       : long_keys ? "with long keys"
+                                   : "tight",
+                       log_entries);
   }
 
   bool lone;
@@ -40,7 +44,8 @@ struct Setting {
   size_t keys;
   size_t clients;
   size_t largest_value;
-  bool roomy;  // Whether every node can hold every key.
+  bool roomy;      // Whether every node can hold every key.
+  bool long_keys;  // So long that the record heaps fill.
   size_t log_entries;
   uint64_t repair_rate;
   Duration latency;
