@@ -35,15 +35,15 @@ enum class Past : uint8_t {
   kUnknown,
 };
 
-Past past_of(const Locked& at, const store::PartitionState& state, const wire::Write& write,
-             Object entry) {
+Past past_of(const Replica& replica, const Locked& at, const wire::Write& write, Object entry) {
   const Version version = write.relayed.version;
   if (entry) return entry.version() < version ? Past::kUnseen : Past::kLapsed;
   // These have kept a tombstone for all that they lost.
   if (at.partition.role.joining || at.partition.role.incomplete)
     return write.relayed.exposed ? Past::kUnknown : Past::kUnseen;
   if (write.retention.keep && write.retention.ttl == 0s) return Past::kUnseen;
-  if (version <= state.last_version && at.shard.log().find(at.id, write.id) == version)
+  const store::PartitionState& state = replica.store().state().partitions[at.id];
+  if (version <= state.last_version && replica.logged(at, write.id) == version)
     return Past::kLapsed;
   return version <= state.horizon ? Past::kUnknown : Past::kUnseen;
 }
@@ -123,10 +123,10 @@ Chain::Verdict Chain::check_retry(const Locked& at, Pending& pending, bool& repe
   }
   if (write.first_floor == 0) return std::nullopt;
   at.partition.fence = replica_.next_version(at);
-  const Version version = at.shard.log().find(at.id, write.id);
+  const Version version = replica_.logged(at, write.id);
   if (version == 0) {
     const bool blind =
-        write.kind == WriteKind::kRemove && at.shard.log().find(at.id, blind_id(write.id)) != 0;
+        write.kind == WriteKind::kRemove && replica_.logged(at, blind_id(write.id)) != 0;
     if (!blind && write.first_floor >= replica_.store().state().partitions[at.id].horizon)
       return std::nullopt;
     LH_PROBE("chain.retry_too_old");
@@ -156,7 +156,7 @@ Chain::Verdict Chain::apply_put(const Locked& at, Upload& upload, Pending& pendi
       return std::nullopt;
     }
     if (write.relayed.resent && pending.origin == Origin::kChain) {
-      const Past past = past_of(at, replica_.store().state().partitions[at.id], write, entry);
+      const Past past = past_of(replica_, at, write, entry);
       if (past == Past::kLapsed) {
         LH_PROBE("chain.put_came_and_went");
         return Status::kOk;

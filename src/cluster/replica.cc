@@ -93,6 +93,13 @@ Version Replica::newest_version(const Locked& at) const {
                   first_version(at.partition.role.term) + ticks());
 }
 
+// The log outlives a copy that was erased, and what that copy had only staged may never have
+// reached another.
+Version Replica::logged(const Locked& at, uint64_t id) const {
+  const Version version = at.shard.log().find(at.id, id);
+  return alone_ || version >= first_version(at.partition.role.since) ? version : 0;
+}
+
 Replica::Peers Replica::update_peers(const PartitionMap& map) {
   absl::flat_hash_map<uint64_t, std::shared_ptr<Peer>> old;
   for (const auto& peer : peers_) {

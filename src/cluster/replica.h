@@ -54,6 +54,8 @@ class Replica {
   Version next_version(const Locked& at);
   // No version or floor that this node has given out in the partition is higher.
   Version newest_version(const Locked& at) const;
+  // The version with which the present copy took write `id`, or 0.
+  Version logged(const Locked& at, uint64_t id) const;
   void break_link(Peer& peer) { peer.link = ++links_; }
 
   store::Store& store() const { return store_; }
