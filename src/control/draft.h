@@ -57,6 +57,15 @@ inline bool holds(const Partition& partition, MemberIndex member) {
 
 inline bool is_joining(const Copy& copy) { return copy.state == CopyState::kJoining; }
 
+// Whether the chain is at full strength, with nothing joining or leaving.
+inline bool is_quiet(const Draft& draft, PartitionId id) {
+  const Partition& partition = draft.map.partitions[id];
+  return partition.chain.size() == draft.map.copies &&
+         std::all_of(partition.chain.begin(), partition.chain.end(), [&](const Copy& copy) {
+           return copy.state == CopyState::kInSync && !copy.replaced && draft.is_up(copy);
+         });
+}
+
 // A wait that doubles with each of `count` failures.
 inline Duration back_off(Duration first, uint8_t count) { return first * (1 << count) / 2; }
 inline void count_failure(uint8_t& count) { count = std::min<uint8_t>(count + 1, kMaxDoublings); }
@@ -68,6 +77,7 @@ void remove_members(Draft& draft);    // members.cc
 void admit_members(Draft& draft);     // members.cc
 void place_copies(Draft& draft);      // placement.cc
 void retire_replaced(Draft& draft);   // chains.cc
+void balance_heads(Draft& draft);     // heads.cc
 
 // Takes a member out of every dormant layer. A layer left with no holder is lost.
 void void_layers(Draft& draft, MemberIndex member);

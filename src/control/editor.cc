@@ -30,6 +30,11 @@ bool is_carried_out(const Entry& entry, const PartitionMap& map, const Situation
          });
 }
 
+bool is_handing_over(const PartitionMap& map) {
+  return std::any_of(map.partitions.begin(), map.partitions.end(),
+                     [](const Partition& partition) { return partition.handover; });
+}
+
 }  // namespace
 
 Editor::Standing Editor::standing_of(const Member& node) const {
@@ -99,7 +104,8 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
   timers_.begin_round(now);
   PartitionMap next = plan(map, situation, timers_);
   next.author = context_.self.id;
-  const bool urgent = next.epoch == 0 || is_failing_over(map) || is_failing_over(next);
+  const bool urgent =
+      next.epoch == 0 || is_handing_over(map) || is_failing_over(map) || is_failing_over(next);
   if (urgent) wake_ = now + kTick;
   if (next.epoch == 0) return;
 

@@ -9,14 +9,6 @@ namespace {
 
 constexpr double kRounding = 1e-6;
 
-bool is_quiet(const Draft& draft, PartitionId id) {
-  const Partition& partition = draft.map.partitions[id];
-  return partition.chain.size() == draft.map.copies &&
-         std::all_of(partition.chain.begin(), partition.chain.end(), [&](const Copy& copy) {
-           return copy.state == CopyState::kInSync && !copy.replaced && draft.is_up(copy);
-         });
-}
-
 void move(Ledger& ledger, PartitionId id, MemberIndex donor, MemberIndex receiver) {
   ledger.change(id, [donor](auto& chain) {
     for (Copy& copy : chain) copy.replaced = copy.member == donor;
@@ -93,7 +85,7 @@ class Balancer {
     });
   }
 
-  // When a head leaves, the next copy takes its place. This is the only way to even out heads.
+  // When a head leaves, the next copy takes its place. That evens out heads for free.
   double head_gain(const std::vector<Copy>& chain, MemberIndex donor) const {
     if (chain.size() < 2 || chain[0].member != donor) return 0;
     return ledger_.head_excess(donor) - ledger_.head_excess(chain[1].member) - 1;

@@ -71,6 +71,7 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
   admit_members(draft);
   place_copies(draft);
   retire_replaced(draft);
+  balance_heads(draft);
   return std::move(draft.map);
 }
 

@@ -70,6 +70,24 @@ TEST(Planner, SixtyNodesAreEvenAndAJoinMovesLittle) {
   }
 }
 
+TEST(Planner, ARestartedNodeGetsHeadsBackButOnlyFromAHeadThatIsQuiet) {
+  IdealCluster cluster = cluster_of(3);
+  cluster.restart(1);
+  const auto handovers = [&] {
+    return count_partitions(cluster, [](const Partition& each) { return each.handover; });
+  };
+  for (int i = 0; i < 100 && handovers() == 0; ++i) cluster.step();
+  ASSERT_GT(handovers(), 0);
+  cluster.deaf = {2, 3};
+  cluster.step(kHandoverTimeout);
+  cluster.step();
+  EXPECT_EQ(handovers(), 0);
+  EXPECT_EQ(cluster.loads(true)[0], 0);
+  cluster.deaf = {};
+  EXPECT_EQ(cluster.settle().recruits, 0);
+  EXPECT_LE(highest(cluster.loads(true)), 1.1 * kPartitions / 3);
+}
+
 TEST(Planner, TheRepairOfOneNodeIsSpreadOverMany) {
   const IdealCluster cluster = cluster_of(60);
   std::set<uint16_t> partners;

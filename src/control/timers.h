@@ -12,7 +12,16 @@ namespace leasehold::control {
 
 class Timers {
  public:
-  enum class Kind : uint8_t { kArrivals, kMembership, kMemberState, kAbsence, kComplaint, kFull };
+  enum class Kind : uint8_t {
+    kArrivals,
+    kMembership,
+    kMemberState,
+    kAbsence,
+    kComplaint,
+    kFull,
+    kHandover,
+    kRest
+  };
 
   void begin_round(Time now) {
     now_ = now;

@@ -27,6 +27,8 @@ inline constexpr Duration kKeepAlivePeriod = 400ms;
 
 // How long membership must stand still before the first map, and before data moves for balance.
 inline constexpr Duration kSettleTime = 500ms;
+inline constexpr Duration kHandoverPause = 200ms;
+inline constexpr Duration kHandoverTimeout = 500ms;
 // When many leases end together, or the editor's own does, nodes get this long to register again.
 inline constexpr Duration kReregisterTime = 1s;
 // When no node is up, those that are back wait this long for the rest.

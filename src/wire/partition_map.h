@@ -3,8 +3,8 @@
 //
 // A partition's writes pass along its `chain` from the head, and are acknowledged from the end.
 // The in-sync copies come first, then those that are still being filled. Survivors keep their
-// order, new copies are added at the end, and every change to a partition starts a new term,
-// except marking a copy as leaving and the editor's notes.
+// order (but see `handover`), new copies are added at the end, and every change to a partition
+// starts a new term, except marking a copy as leaving and the editor's notes.
 //
 // When a chain loses its last in-sync copy, those copies become the newest of the `dormant` layers
 // and the rest of the chain, or a fresh one, carries on above them. Such a chain knows only the

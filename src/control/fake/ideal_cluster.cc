@@ -25,6 +25,7 @@ Report finished_work(const PartitionMap& map, NodeId id) {
     if (joiner != chain.end() && std::prev(joiner)->member == self) {
       report.filled.push_back({p, partition.term});
     }
+    if (partition.handover && chain[0].member == self) report.quiet.push_back({p, partition.term});
     if (!partition.dormant.empty() && partition.dormant[0][0].member == self) {
       report.restored.push_back({p, partition.term});
     }
@@ -54,6 +55,7 @@ Presence IdealCluster::obey(Presence node) const {
   node.adopted = map_.epoch;
   const Report work = finished_work(map_, node.member.id);
   node.report.restored = work.restored;
+  node.report.quiet = work.quiet;
   for (const PartitionTerm& fill : work.filled) {
     const std::vector<Copy>& chain = map_.partitions[fill.partition].chain;
     const NodeId receiver =

@@ -81,8 +81,15 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
   if (from.partitions.empty()) return nullptr;
   const std::vector<Place> before = places_of(from, id);
   const Partition& old = from.partitions[id];
+  if (old.handover && partition.term == old.term && !partition.handover) {
+    return "a handover ended within its term";
+  }
   if (partition.term == old.term) return before == after ? nullptr : "it changed within a term";
   if (partition.term != old.term + 1) return "its term did not rise by one";
+  if (old.handover &&
+      std::is_permutation(before.begin(), before.end(), after.begin(), after.end())) {
+    return nullptr;
+  }
   for (size_t i = 0; i < old.chain.size(); ++i) {
     const bool stays = std::any_of(after.begin(), after.end(), [&](const Place& place) {
       return place.layer == 0 && place.id == before[i].id && place.since == before[i].since;

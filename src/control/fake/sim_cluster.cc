@@ -59,6 +59,7 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
   Report report() override {
     Report report;
     if (!serving()) return report;
+    report.quiet = work_.quiet;
     for (const PartitionTerm& fill : work_.filled) {
       const std::vector<Copy>& chain = map_->partitions[fill.partition].chain;
       const Copy& joiner = *std::find_if(chain.begin(), chain.end(), is_joining);
