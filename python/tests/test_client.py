@@ -18,7 +18,7 @@ from waiting import kill, until, until_total
 MIB = 1 << 20
 
 
-@pytest.mark.parametrize("size", [0, 1, 4096, 5 * MIB + 3])
+@pytest.mark.parametrize("size", [0, 1, 8192, 8193, 5 * MIB + 3])
 def test_get_gives_what_was_put(any_client, size):
     data = os.urandom(size)
     any_client.put("key", data)

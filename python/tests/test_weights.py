@@ -8,7 +8,7 @@ import pytest
 import torch
 
 import leasehold
-from leasehold import local, weights
+from leasehold import _weight_sets, local, weights
 from waiting import total, until, until_total
 
 
@@ -41,7 +41,7 @@ def once_before(client, call, action):
 
 
 def test_a_model_is_filled_in_place_whatever_the_shard_size(any_client, monkeypatch):
-    monkeypatch.setattr(weights, "_SHARD_BYTES", 100)
+    monkeypatch.setattr(_weight_sets, "SHARD_BYTES", 100)
     monkeypatch.setattr(weights, "_BATCH_BYTES", 300)
 
     def make():
@@ -124,7 +124,7 @@ def test_a_set_that_does_not_fit_leaves_the_old_one_and_nothing_else(client):
 
 
 def test_a_dead_publishers_shards_stay_unseen_and_make_way(client, monkeypatch):
-    monkeypatch.setattr(weights, "_SILENCE_SECONDS", 2.0)
+    monkeypatch.setattr(_weight_sets, "SILENCE_SECONDS", 2.0)
 
     def die_once_shards_are_stored(_):
         if sets_in(client):
@@ -146,13 +146,50 @@ def test_a_dead_publishers_shards_stay_unseen_and_make_way(client, monkeypatch):
 
 def test_a_publisher_that_outstays_its_claim_publishes_nothing(client, monkeypatch):
     weights.publish(client, "policy", state_of(1))
-    monkeypatch.setattr(weights, "_SILENCE_SECONDS", 0.2)
+    monkeypatch.setattr(_weight_sets, "SILENCE_SECONDS", 0.2)
     stalled = once_before(
         client, "put_many", lambda: until(lambda: not [*client.scan("policy/.writing/")])
     )
     with pytest.raises(leasehold.Unavailable, match="stalled"):
         weights.publish(stalled, "policy", state_of(2))
     assert steps_in(weights.fetch(client, "policy").state) == {1}
+
+
+def test_a_slow_collector_spares_the_next_set_in_the_same_slot(client):
+    weights.publish(client, "policy", state_of(1))
+    client.remove("policy")
+    slow = once_before(
+        client, "remove_many", lambda: weights.publish(client, "policy", state_of(2))
+    )
+    _weight_sets.collect(slow, "policy")
+    weights.publish(client, "policy", state_of(3))
+    assert len(sets_in(client)) == 1
+
+
+def test_a_manifest_put_that_lands_late_finds_its_shards(client):
+    late = []
+
+    def put(key, data, **options):
+        if key != "policy":
+            return client.put(key, data, **options)
+        late.append(data)
+        raise leasehold.Unavailable("no answer")
+
+    unanswered = Meddling(client, lambda _: None)
+    unanswered.put = put
+    with pytest.raises(leasehold.Unavailable):
+        weights.publish(unanswered, "policy", state_of(1))
+    weights.publish(client, "policy", state_of(2))
+    client.put("policy", late[0], keep=True)
+    assert steps_in(weights.fetch(client, "policy").state) == {1}
+
+
+def test_publishing_lists_no_keys(client):
+    calls = set()
+    for step in range(3):
+        weights.publish(Meddling(client, calls.add), "policy", state_of(step))
+    assert not calls & {"list", "scan", "remove_prefix"}
+    assert len(sets_in(client)) == 1
 
 
 def test_a_lost_shard_or_a_foreign_key_is_an_error(client):
