@@ -1,5 +1,7 @@
-// The client's gets and leases. A value is copied once, from the node to the object returned.
+// The client's gets and leases. Values go straight from the node to the objects returned.
 #include <nanobind/stl/optional.h>
+
+#include <array>
 
 #include "arguments.h"
 #include "client.h"
@@ -10,6 +12,8 @@ namespace leasehold::python {
 namespace {
 
 using namespace nb::literals;
+
+constexpr size_t kSmallValue = 8192;
 
 // The object that a get returns for one key, made once the value's size is known.
 class Destination {
@@ -36,32 +40,44 @@ class Destination {
   Buffer memory_;
 };
 
-std::vector<Maybe<uint64_t>> fetch(const PyClient& self, Keys keys, std::span<Destination> values,
-                                   double wait, nb::handle allocator) {
-  const Duration patience = to_duration(wait, "wait");
-  const auto allocate = [&](std::span<BufferRequest> requests) {
-    Unlocked::call_python([&] {
-      for (BufferRequest& request : requests) {
-        request.data = values[request.index].allocate(request.size, allocator);
-      }
-    });
-  };
-  return self.run(
-      [&](const Client& c) { return c.get_many_with(keys, std::cref(allocate), patience); });
-}
-
+// A small value is read to the stack, since a second copy of it costs less than taking the GIL to
+// allocate, which can mean waiting for another thread.
 nb::object get(const PyClient& self, nb::handle key, double wait) {
   const Key name(key);
   const std::string_view text = name.text();
-  Destination value;
-  return value.take(unwrap(std::move(fetch(self, {&text, 1}, {&value, 1}, wait, nb::none())[0])));
+  const Duration patience = to_duration(wait, "wait");
+  std::array<std::byte, kSmallValue> small;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  Destination large;
+  const auto place = [&](std::span<BufferRequest> requests) {
+    BufferRequest& request = requests[0];
+    if (request.size <= small.size()) {
+      request.data = small.data();
+    } else {
+      Unlocked::call_python([&] { request.data = large.allocate(request.size, nb::none()); });
+    }
+  };
+  const std::optional<uint64_t> size = unwrap(self.run([&](const Client& c) {
+    return std::move(c.get_many_with({&text, 1}, std::cref(place), patience)[0]);
+  }));
+  if (size && *size <= small.size()) return nb::bytes(small.data(), *size);
+  return large.take(size);
 }
 
 nb::object get_many(const PyClient& self, nb::handle keys, double wait, nb::handle allocate,
                     bool return_exceptions) {
   const KeyList names(keys);
   std::vector<Destination> values(names.size());
-  return unwrap_batch(fetch(self, names.keys(), values, wait, allocate), return_exceptions,
+  const Duration patience = to_duration(wait, "wait");
+  const auto place = [&](std::span<BufferRequest> requests) {
+    Unlocked::call_python([&] {
+      for (BufferRequest& request : requests) {
+        request.data = values[request.index].allocate(request.size, allocate);
+      }
+    });
+  };
+  auto results = self.run(
+      [&](const Client& c) { return c.get_many_with(names.keys(), std::cref(place), patience); });
+  return unwrap_batch(std::move(results), return_exceptions,
                       [&](size_t i, std::optional<uint64_t> size) { return values[i].take(size); });
 }
 
