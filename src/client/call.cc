@@ -9,6 +9,7 @@ constexpr Duration kFirstPause = 50us;
 constexpr Duration kLongestPause = 80ms;
 constexpr Duration kPollEvery = 20ms;
 constexpr Duration kCheckMapAfter = 2ms;
+constexpr Duration kAfterGivingUp = 100ms;
 
 }  // namespace
 
@@ -16,6 +17,7 @@ Call::Call(Core& core, Duration wait)
     : core_(&core),
       started_(boot_time()),
       deadline_(started_ + wait + core.options.timeout),
+      allowance_(core.options.timeout),
       polled_at_(started_),
       random_(core.salt ^ started_.count()) {}
 
@@ -39,7 +41,7 @@ uint64_t Call::random() {
 }
 
 void Call::progressed(Time now) {
-  if (!brief_) deadline_ = std::max(deadline_, now + core_->options.timeout);
+  if (!brief_) deadline_ = std::max(deadline_, now + allowance_);
   pauses_ = 0;
 }
 
@@ -60,10 +62,11 @@ bool Call::interrupted(Time now) {
 
 Result<> Call::pause() {
   // A long transfer that broke has used its time well, and gets another go.
-  if (pauses_ == 0 && !brief_) deadline_ = std::max(deadline_, moved_at_ + core_->options.timeout);
+  if (pauses_ == 0 && !brief_) deadline_ = std::max(deadline_, moved_at_ + allowance_);
   if (interrupted(boot_time())) return Error{Errc::kInterrupted, "interrupted"};
   const Duration left = remaining();
   if (left <= 0s) {
+    allowance_ = std::min(allowance_, kAfterGivingUp);
     return fail(Errc::kUnavailable, "gave up after {}: {}", format_duration(core_->options.timeout),
                 why_.empty() ? "no answer" : why_);
   }

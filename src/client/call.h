@@ -19,7 +19,7 @@ class Call {
   Time started() const { return started_; }
   uint64_t random();
 
-  // Something was finished, so the rest gets the whole timeout again.
+  // Something was finished, so the rest gets its time again.
   void progressed(Time now);
   void bytes_moved(Time now) { moved_at_ = now; }
   void note(const Error& why) { why_ = why.message; }
@@ -34,6 +34,9 @@ class Call {
   Core* core_;
   Time started_;
   Time deadline_;
+  // What progress earns. It shrinks once a key has timed out, or each window of a long batch would
+  // wait a whole timeout for the same node.
+  Duration allowance_;
   Time moved_at_{0};
   Time polled_at_;
   uint64_t random_;

@@ -2,6 +2,8 @@
 // the sockets, locks and leases in it are the parent's.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "client/keeper.h"
 #include "client/router.h"
 

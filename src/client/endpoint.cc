@@ -1,5 +1,7 @@
 #include "client/endpoint.h"
 
+#include <sys/socket.h>
+
 #include "base/error.h"
 
 namespace leasehold::client {
@@ -91,7 +93,7 @@ Result<std::unique_ptr<Lane>> Endpoint::dial(Role role, Time deadline) {
   answering_node_ = welcome.node;
   if (role == Role::kControl && transport_ != Transport::kTcp) {
     Result<std::unique_ptr<Lane>> local = dial_local(welcome, deadline);
-    // A node elsewhere, or one that will not share its memory with this user, is reached by TCP.
+    // A node elsewhere, or one whose memory this process may not or cannot map, is reached by TCP.
     if (local.ok() || transport_ == Transport::kShm || local.error().code == Errc::kUnavailable)
       return local;
   }
@@ -135,7 +137,9 @@ void Endpoint::give_back(std::unique_ptr<Lane> lane, Time now) {
   idle(lane->role).push_back(std::move(lane));
 }
 
+// Closing is not enough. If a forked child has the socket too, the node would keep its requests.
 void Endpoint::discard(std::unique_ptr<Lane> lane) {
+  shutdown(lane->channel.fd(), SHUT_RDWR);
   const Lock lock(mutex_);
   queue(lane->unconfirmed);
 }

@@ -64,9 +64,8 @@ class Endpoint {
 
   // Reads prefer another copy for a while after a failure.
   void note_failure(Time now) { failed_at_ = now.count(); }
-  bool suspect(Time now) const {
-    return std::chrono::abs(now - Time(failed_at_.load(std::memory_order_relaxed))) < 3s;
-  }
+  Time failed_at() const { return Time(failed_at_.load(std::memory_order_relaxed)); }
+  bool suspect(Time now) const { return std::chrono::abs(now - failed_at()) < 3s; }
 
   void note_ticks(uint64_t ticks, Time now);
   // The latest ticks heard, unless they are too old to make a useful floor.

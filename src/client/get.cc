@@ -16,7 +16,7 @@ using client::Want;
 template <typename T, typename Use>
 void for_each_present(Call& call, Keys keys, Want want, Duration wait,
                       std::vector<Result<T>>& results, Use use) {
-  const Time until = call.started() + wait;
+  const Time until = call.started() + std::clamp<Duration>(wait, 0s, wire::kMaxDuration);
   for (size_t first = 0; first < keys.size(); first += client::kWindow) {
     FoundList todo(std::min(client::kWindow, keys.size() - first));
     for (size_t i = 0; i < todo.size(); ++i) todo[i].index = first + i;

@@ -48,20 +48,24 @@ Result<> Holding::check(Time now) const {
 Result<> Holding::renew(Call& call) {
   const Time asked_at = boot_time();
   LH_TRY(check(asked_at));
-  const Result<std::string> body = ask(call, endpoint, wire::Renew{token()});
+  const wire::TokenBytes old = token();
+  const Result<std::string> body = ask(call, endpoint, wire::Renew{old});
+  if (!body.ok() && token() != old) return check(boot_time());  // Another renewal came first.
   LH_TRY(body);
-  wire::Release spare;
-  if (!wire::decode(*body, spare.token))
+  wire::TokenBytes fresh;
+  if (!wire::decode(*body, fresh))
     return Error{Errc::kUnavailable, "the node sent a malformed token"};
-  {
-    const Lock lock(mutex_);
-    if (!gone_) {
-      std::swap(token_, spare.token);
-      deadline_ = (asked_at + grant.ttl).count();
-    }
-  }
+  const wire::Release spare{replace(old, fresh, asked_at)};
   if (core.options.release) core.release(endpoint, {&spare, 1});
   return {};
+}
+
+wire::TokenBytes Holding::replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh,
+                                  Time asked_at) {
+  const Lock lock(mutex_);
+  if (gone_ || token_ != old) return fresh;
+  deadline_ = (asked_at + grant.ttl).count();
+  return std::exchange(token_, fresh);
 }
 
 void Holding::note_read(uint64_t offset, uint64_t size) {

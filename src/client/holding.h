@@ -22,6 +22,9 @@ class Holding {
   // Whether the lease has been in force from its grant until `now`.
   Result<> check(Time now) const;
   Result<> renew(Call& call);
+  // Takes the token that a renewal of `old` gave, and gives whichever is now spare.
+  wire::TokenBytes replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh,
+                           Time asked_at);
 
   // Ranges that run on from the start to the end add up to one whole read.
   void note_read(uint64_t offset, uint64_t size);

@@ -9,9 +9,86 @@ namespace leasehold::client {
 namespace {
 
 constexpr Duration kLookEvery = 100ms;
+constexpr Duration kIdleLookEvery = 2s;
 constexpr Duration kChoreTime = 500ms;
+constexpr int kFailuresWhileClosing = 3;
+constexpr int kLanesPerLook = 64;
+
+// Rounded down, so that many leases go in one batch.
+Time renewal_time(const Holding& holding) {
+  return holding.renew_at() - holding.renew_at() % std::max<Duration>(holding.grant.ttl / 8, 1ns);
+}
+
+Duration retry_gap(const Holding& holding) {
+  return std::clamp<Duration>(holding.grant.ttl / 32, 5ms, kLookEvery);
+}
+
+// Visits first the nodes that have gone longest without failing, until `failures` visits fail.
+template <typename Visit>
+void visit_soundest_first(const std::vector<Endpoint*>& endpoints, int failures, Visit visit) {
+  std::vector<std::pair<Time, Endpoint*>> order;
+  order.reserve(endpoints.size());
+  for (Endpoint* endpoint : endpoints) order.emplace_back(endpoint->failed_at(), endpoint);
+  std::sort(order.begin(), order.end());
+  for (const auto& [failed_at, endpoint] : order) {
+    if (!visit(*endpoint) && --failures == 0) return;
+  }
+}
 
 }  // namespace
+
+// The renewals that are due on one node. Any of their holdings may end meanwhile.
+class Keeper::Renewals final : public Conversation {
+ public:
+  explicit Renewals(Keeper& keeper) : keeper_(keeper) {}
+
+  void add(Holding& holding) { due_.push_back({&holding, holding.token()}); }
+
+  bool run(Endpoint& endpoint) {
+    Core& core = keeper_.core_;
+    Call call = Call::in_background(core, kChoreTime);
+    asked_at_ = call.started();
+    Round round(call, *this);
+    for (size_t i = 0; i < due_.size(); ++i) round.add(endpoint, i);
+    round.run();
+    if (core.options.release && !spare_.empty()) core.release(endpoint, spare_);
+    return answered_;
+  }
+
+ private:
+  struct Due {
+    Holding* holding;
+    wire::TokenBytes token;
+  };
+
+  bool emit(size_t i, uint32_t id, Lane& lane) override {
+    wire::append_request(lane.out.text(), id, wire::Renew{due_[i].token});
+    return true;
+  }
+
+  void on_reply(size_t i, const Reply& reply) override {
+    wire::TokenBytes fresh;
+    const bool granted = reply.status == wire::Status::kOk && wire::decode(reply.body, fresh);
+    const std::lock_guard lock(keeper_.mutex_);
+    if (const auto entry = keeper_.renewed_.find(due_[i].holding);
+        entry != keeper_.renewed_.end()) {
+      Holding& holding = *entry->first;
+      if (granted) fresh = holding.replace(due_[i].token, fresh, asked_at_);
+      entry->second = holding.token() == due_[i].token ? kNever : renewal_time(holding);
+    }
+    if (granted) spare_.push_back({fresh});
+  }
+
+  void on_failure(size_t /*item*/, const Error& /*error*/, bool /*sent*/) override {
+    answered_ = false;
+  }
+
+  Keeper& keeper_;
+  std::vector<Due> due_;
+  std::vector<wire::Release> spare_;
+  Time asked_at_{0};
+  bool answered_ = true;
+};
 
 Keeper::~Keeper() {
   {
@@ -41,17 +118,16 @@ void Keeper::wake() {
 void Keeper::keep_renewed(Holding& holding) {
   {
     const std::lock_guard lock(mutex_);
-    renewed_.insert(&holding);
-    if (holding.renew_at() >= next_renewal_) return;
-    next_renewal_ = holding.renew_at();
+    const Time when = renewed_[&holding] = renewal_time(holding);
+    if (when >= next_renewal_) return;
+    next_renewal_ = when;
   }
   wake();
 }
 
 void Keeper::stop_renewing(Holding& holding) {
-  std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   renewed_.erase(&holding);
-  changed_.wait(lock, [&] { return renewing_ != &holding; });
 }
 
 void Keeper::run() {
@@ -59,46 +135,54 @@ void Keeper::run() {
   std::unique_lock lock(mutex_);
   for (int quiet_looks = 0; !stopping_;) {
     woken_ = false;
-    if (boot_time() >= next_renewal_) renew_due(lock);
     // Callers stop skipping their wake-ups one look before this thread stops looking.
     watching_ = quiet_looks == 0;
     lock.unlock();
-    quiet_looks = tidy(false) ? 0 : quiet_looks + 1;
+    renew_due();
+    quiet_looks = tidy(false) ? 0 : std::min(quiet_looks + 1, 2);
     lock.lock();
-    const Duration wait =
-        std::min<Duration>(next_renewal_ - boot_time(), quiet_looks < 2 ? kLookEvery : 1h);
+    const Duration wait = std::min<Duration>(next_renewal_ - boot_time(),
+                                             quiet_looks < 2 ? kLookEvery : kIdleLookEvery);
     if (changed_.wait_for(lock, wait, [this] { return woken_ || stopping_; })) quiet_looks = 0;
   }
 }
 
-void Keeper::renew_due(std::unique_lock<std::mutex>& lock) {
-  next_renewal_ = kNever;
-  for (Holding* holding : std::vector(renewed_.begin(), renewed_.end())) {
-    if (!renewed_.contains(holding) || holding->remaining() == 0s) continue;
-    if (boot_time() >= holding->renew_at()) {
-      renewing_ = holding;
-      lock.unlock();
-      Call call = Call::in_background(core_, kChoreTime);
-      (void)holding->renew(call);
-      lock.lock();
-      renewing_ = nullptr;
-      changed_.notify_all();
-    }
-    next_renewal_ = std::min(next_renewal_, std::max(holding->renew_at(), boot_time() + 5ms));
+void Keeper::renew_due() {
+  std::unique_lock lock(mutex_);
+  const Time now = boot_time();
+  if (now < next_renewal_) return;
+  absl::flat_hash_map<Endpoint*, Renewals> by_node;
+  std::vector<Endpoint*> nodes;
+  for (auto& [holding, when] : renewed_) {
+    if (now < when) continue;
+    when = holding->check(now).ok() ? now + retry_gap(*holding) : kNever;
+    if (when == kNever) continue;
+    const auto [node, added] = by_node.try_emplace(&holding->endpoint, *this);
+    if (added) nodes.push_back(node->first);
+    node->second.add(*holding);
   }
+  lock.unlock();
+  visit_soundest_first(nodes, 1, [&](Endpoint& node) { return by_node.at(&node).run(node); });
+  lock.lock();
+  next_renewal_ = kNever;
+  for (const auto& [holding, when] : renewed_) next_renewal_ = std::min(next_renewal_, when);
 }
 
 bool Keeper::tidy(bool closing) {
   bool later = false;
-  for (Endpoint* endpoint : core_.router.endpoints()) {
-    for (int lanes = 0; lanes < 64; ++lanes) {
-      const Endpoint::Chores chores = endpoint->tidy(boot_time(), closing);
-      later |= chores.later;
-      if (!chores.flush || (closing && endpoint->suspect(boot_time()))) break;
-      Call call = Call::in_background(core_, kChoreTime);
-      if (!ask(call, *endpoint, wire::Ping{}).ok()) break;
-    }
+  std::vector<Endpoint*> wanting;
+  for (Endpoint* node : core_.router.endpoints()) {
+    const Endpoint::Chores chores = node->tidy(boot_time(), closing);
+    later |= chores.later;
+    if (chores.flush && !(closing && node->suspect(boot_time()))) wanting.push_back(node);
   }
+  visit_soundest_first(wanting, closing ? kFailuresWhileClosing : 1, [&](Endpoint& node) {
+    for (int lanes = 0; lanes < kLanesPerLook && node.tidy(boot_time(), closing).flush; ++lanes) {
+      Call call = Call::in_background(core_, kChoreTime);
+      if (!ask(call, node, wire::Ping{}).ok()) return false;
+    }
+    return true;
+  });
   return later;
 }
 

@@ -1,8 +1,11 @@
 // The client's one background thread. It renews the leases of open views and long reads, sends the
-// releases that could not leave at once, and trims idle rings. With nothing to do it sleeps.
+// releases that could not leave at once, trims idle rings, and lets go of dead nodes' segments.
+//
+// Invariant: it touches a Holding only under its own mutex, and never waits while it holds that. So
+// no caller waits for it, and a silent node delays the others' chores by one attempt at most.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <atomic>
 #include <condition_variable>
@@ -29,19 +32,20 @@ class Keeper {
   void wake();
 
   void keep_renewed(Holding& holding);
-  void stop_renewing(Holding& holding);  // Waits for a renewal that is under way.
+  void stop_renewing(Holding& holding);
 
  private:
+  class Renewals;
+
   void run();
-  void renew_due(std::unique_lock<std::mutex>& lock);
+  void renew_due();
   bool tidy(bool closing);
 
   Core& core_;
   std::atomic<bool> watching_{false};
   std::mutex mutex_;
   std::condition_variable changed_;
-  absl::flat_hash_set<Holding*> renewed_;
-  Holding* renewing_ = nullptr;
+  absl::flat_hash_map<Holding*, Time> renewed_;  // With when to renew each.
   Time next_renewal_ = kNever;
   bool woken_ = false;
   bool stopping_ = false;

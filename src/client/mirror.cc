@@ -1,6 +1,7 @@
 #include "client/mirror.h"
 
 #include "base/checksum.h"
+#include "base/error.h"
 #include "client/lookup.h"
 
 namespace leasehold::client {
@@ -9,9 +10,11 @@ namespace {
 using wire::Status;
 
 constexpr uint64_t kSmallest = 4 * kMiB;
-constexpr uint64_t kSlice = 2 * kMiB;  // Below the size at which a read looks for a mirror.
-constexpr Duration kWatch = 1s;
-constexpr int kRounds = 30;
+constexpr uint64_t kFillSlice = 2 * kMiB;  // Below the size at which a read looks for a mirror.
+constexpr uint64_t kLeastShare = 8;  // A read of under an eighth is not worth fetching the rest.
+constexpr Duration kPatience = 5s;
+constexpr Duration kWatch = 250ms;
+constexpr Duration kLongestWait = 5min;  // For readers that are fetching, however slowly.
 
 Endpoint* own_node(const Routes& routes, const Holding& origin) {
   for (size_t i = 0; i < routes.endpoints.size(); ++i) {
@@ -28,11 +31,13 @@ struct Probe final : Conversation {
   Probe(Call& call, const Holding& origin) : call(call), origin(origin) {}
 
   bool emit(size_t /*item*/, uint32_t id, Lane& lane) override {
-    wire::append_request(lane.out.text(), id,
-                         wire::Lookup{.key = origin.key, .mirror = origin.grant.version});
+    const wire::Lookup lookup{.key = origin.key, .mirror = origin.grant.version};
+    lane.segment ? wire::append_request(lane.out.text(), id, lookup)
+                 : wire::append_request(lane.out.text(), id, wire::Ping{});
     return true;
   }
   void on_reply(size_t /*item*/, const Reply& reply) override {
+    if (!reply.lane.segment) return;  // By TCP, a mirror is no nearer than the object.
     status = reply.status;
     if (status == Status::kOk) mirror = hold(call, reply, asked_at);
   }
@@ -53,6 +58,7 @@ struct Fill final : Conversation {
 
   bool emit(size_t /*item*/, uint32_t id, Lane& lane) override {
     if (offset == 0) {
+      buffer.resize(2 * kFillSlice);
       wire::append_request(lane.out.text(), id,
                            wire::Write{.origin = wire::Origin::kMirror,
                                        .id = write_id,
@@ -62,14 +68,16 @@ struct Fill final : Conversation {
     }
     // The queue may still hold the end of the last slice.
     const MutableBytes half = MutableBytes(buffer).subspan(
-        offset / kSlice % 2 * kSlice, std::min(kSlice, origin.grant.size - offset));
+        offset / kFillSlice % 2 * kFillSlice, std::min(kFillSlice, origin.grant.size - offset));
     RangeRead slice{&origin, half, offset};
-    if (sound) read_all(call, {&slice, 1});
-    sound = sound && slice.result.ok();
+    if (fetched.ok()) {
+      read_all(call, {&slice, 1});
+      fetched = slice.result;
+    }
     lane.out.borrow(half);
     offset += half.size();
     if (offset < origin.grant.size) return false;
-    wire::Encoder{lane.out.text()}(digest_of(origin.grant.checksums) + (sound ? 0 : 1));
+    wire::Encoder{lane.out.text()}(digest_of(origin.grant.checksums) + (fetched.ok() ? 0 : 1));
     return true;
   }
   void on_reply(size_t /*item*/, const Reply& reply) override {
@@ -80,30 +88,62 @@ struct Fill final : Conversation {
   Call& call;
   Holding& origin;
   uint64_t write_id;
-  std::vector<std::byte> buffer = std::vector<std::byte>(2 * kSlice);
+  std::vector<std::byte> buffer;
   uint64_t offset = 0;
-  bool sound = true;
+  Result<> fetched;
   bool stored = false;
 };
 
 void converse(Call& call, Endpoint& node, Conversation& conversation) {
   Round round(call, conversation);
-  round.add(node, 0, 5s);
+  round.add(node, 0, kPatience);
   round.run();
 }
 
-bool fill(Call& call, Endpoint& node, Holding& origin) {
-  Fill fill(call, origin, call.core().next_write_id());
-  if (ask(call, node, wire::Reserve{fill.write_id, origin.grant.size}).ok())
-    converse(call, node, fill);
-  if (fill.stored) return true;
+void give_up_claim(Call& call, Endpoint& node, const Holding& origin) {
   Call brief = call.briefly(kWatch);
   (void)ask(brief, node,
             wire::Write{.kind = wire::WriteKind::kRemove,
                         .origin = wire::Origin::kMirror,
                         .key = origin.key,
                         .target = origin.grant.version});
-  return false;
+}
+
+enum class Step : uint8_t {
+  kSettled,  // The read has its result.
+  kDirect,   // It must go to the lease's own node.
+  kWaiting,  // Another reader is fetching the mirror.
+};
+
+Step read_mirror(Call& call, Holding& mirror, RangeRead& read) {
+  const wire::Grant& wanted = read.holding->grant;
+  if (mirror.grant.size != wanted.size || mirror.grant.checksums != wanted.checksums)
+    return Step::kDirect;
+  RangeRead local{&mirror, read.buffer, read.offset};
+  read_all(call, {&local, 1});
+  if (!local.result.ok()) return Step::kDirect;
+  read.result = read.holding->check(boot_time());
+  return Step::kSettled;
+}
+
+// It fills a mirror once at most, since a node that is short of room may evict it at once.
+Step try_mirror(Call& call, Endpoint& node, RangeRead& read) {
+  Holding& origin = *read.holding;
+  for (bool may_fill = read.buffer.size() >= origin.grant.size / kLeastShare;; may_fill = false) {
+    Probe probe(call, origin);
+    converse(call, node, probe);
+    if (probe.mirror) return read_mirror(call, *probe.mirror, read);
+    if (probe.status == Status::kBusy && may_fill) return Step::kWaiting;
+    if (probe.status != Status::kAbsent) return Step::kDirect;
+
+    Fill fill(call, origin, call.core().next_write_id());
+    if (may_fill && ask(call, node, wire::Reserve{fill.write_id, origin.grant.size}).ok())
+      converse(call, node, fill);
+    if (fill.stored) continue;
+    give_up_claim(call, node, origin);
+    read.result = fill.fetched;
+    return fill.fetched.ok() ? Step::kDirect : Step::kSettled;
+  }
 }
 
 }  // namespace
@@ -113,31 +153,34 @@ bool worth_mirroring(const Holding& holding) {
   return !holding.segment && holding.grant.size >= kSmallest && !holding.grant.counted;
 }
 
-bool read_from_mirror(Call& call, RangeRead& read) {
-  Holding& origin = *read.holding;
-  if (origin.key.empty() || read.buffer.size() < kSmallest) return false;
-  const std::shared_ptr<const Routes> routes = call.core().router.current();
-  Endpoint* node = own_node(*routes, origin);
-  for (int round = 0; node != nullptr && round < kRounds; ++round) {
-    Probe probe(call, origin);
-    converse(call, *node, probe);
-    if (probe.mirror) {
-      RangeRead local{probe.mirror.get(), read.buffer, read.offset};
-      if (probe.mirror->grant.size != origin.grant.size ||
-          probe.mirror->grant.checksums != origin.grant.checksums)
-        break;
-      read_all(call, {&local, 1});
-      if (!local.result.ok()) break;
-      read.result = origin.check(boot_time());
-      return true;
+// A reader passes over what others are fetching, so that a host's readers share out a batch.
+void read_from_mirrors(Call& call, ReadList& reads) {
+  const auto mirrored = std::stable_partition(reads.begin(), reads.end(), [&](RangeRead* read) {
+    return read->holding->key.empty() || read->buffer.size() < kSmallest ||
+           &read->holding->core != &call.core();
+  });
+  ReadList waiting(mirrored, reads.end());
+  reads.erase(mirrored, reads.end());
+  for (const Time until = boot_time() + kLongestWait; !waiting.empty();) {
+    const Result<std::shared_ptr<const Routes>> routes = call.core().router.routes(call);
+    Endpoint* node = nullptr;
+    for (RangeRead* read : std::exchange(waiting, {})) {
+      const Holding& origin = *read->holding;
+      // Readers would otherwise take turns at waiting for a node that has left.
+      const bool hopeful = routes.ok() && boot_time() < until &&
+                           (*routes)->lists(origin.endpoint, origin.incarnation);
+      Endpoint* own = hopeful ? own_node(**routes, origin) : nullptr;
+      const Step step = own != nullptr ? try_mirror(call, *own, *read) : Step::kDirect;
+      if (step == Step::kDirect) reads.push_back(read);
+      if (step != Step::kWaiting) continue;
+      waiting.push_back(read);
+      node = own;
     }
-    if (probe.status == Status::kBusy) {
-      (void)ask(call, *node, wire::Watch{origin.key, kWatch, origin.grant.version});
-    } else if (probe.status != Status::kAbsent || !fill(call, *node, origin)) {
-      break;
-    }
+    if (node == nullptr) break;
+    const Holding& last = *waiting.back()->holding;
+    call.progressed(boot_time());
+    (void)ask(call, *node, wire::Watch{last.key, kWatch, last.grant.version});
   }
-  return false;
 }
 
 }  // namespace leasehold::client

@@ -11,7 +11,9 @@ namespace leasehold::client {
 
 bool worth_mirroring(const Holding& holding);
 
-// False means that the caller must read from the lease's own node.
-bool read_from_mirror(Call& call, RangeRead& read);
+using ReadList = absl::InlinedVector<RangeRead*, 1>;
+
+// Leaves in `reads` those that must go to their leases' own nodes.
+void read_from_mirrors(Call& call, ReadList& reads);
 
 }  // namespace leasehold::client

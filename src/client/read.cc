@@ -141,9 +141,7 @@ void read_all(Call& call, std::span<RangeRead> reads) {
     for (RangeRead* read : wanted) {
       if (!read->holding->grant.released) pins.emplace_back(*read->holding);
     }
-    wanted.erase(std::remove_if(wanted.begin(), wanted.end(),
-                                [&](RangeRead* read) { return read_from_mirror(call, *read); }),
-                 wanted.end());
+    read_from_mirrors(call, wanted);
   }
   for (int attempt = 0; attempt < kFetchAttempts && !wanted.empty(); ++attempt)
     transfer(call, wanted);

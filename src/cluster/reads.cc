@@ -14,8 +14,9 @@ using wire::Status;
 
 constexpr size_t kListPage = 256;
 constexpr size_t kMaxWatchers = 32768;  // For each shard.
+constexpr size_t kMaxClaims = 256;      // Likewise.
 constexpr Duration kLongestWatch = 10s;
-constexpr Duration kMirrorClaim = 5s;
+constexpr Duration kMirrorClaim = 3s;  // Without any bytes arriving.
 // A hot object is hinted again when it has been idle, and otherwise for one grant in so many.
 constexpr uint32_t kIdleQueueTime = store::queue_time(100ms);
 constexpr uint64_t kHintEvery = 64;
@@ -50,24 +51,37 @@ Status Reads::find(const Locked& at, const Key& key, Object& object) {
 }
 
 // The first client to miss is the one that fetches it.
-Status Reads::find_mirror(const Locked& at, const Key& key, Object& object) {
+Status Reads::find_mirror(const Locked& at, const Key& key, const std::weak_ptr<Outlet>& asker,
+                          Object& object) {
   object = at.shard.find(key, true);
   if (object) return Status::kOk;
-  absl::erase_if(at.extras.mirror_claims,
-                 [&](const auto& claim) { return claim.second <= at.shard.now(); });
-  if (at.extras.mirror_claims.size() >= kMaxWatchers) return Status::kFull;
-  return at.extras.mirror_claims.try_emplace(key.hash, at.shard.now() + kMirrorClaim).second
+  Claims& claims = claims_[at.shard.number()];
+  absl::erase_if(claims, [&](const auto& entry) {
+    return entry.second.until <= at.shard.now() || entry.second.outlet->closed();
+  });
+  if (claims.size() >= kMaxClaims) return Status::kFull;
+  return claims.try_emplace(key.hash, Claim{asker.lock(), at.shard.now() + kMirrorClaim}).second
              ? Status::kAbsent
              : Status::kBusy;
 }
 
-Status Reads::lookup(Context& context, const wire::Lookup& request, wire::Grant& grant) {
+void Reads::extend_claim(Context& context, const Upload& upload) {
+  const uint64_t hash = hash_key(mirror_key(upload.write.key, upload.write.target));
+  const Locked at = replica_.lock(context, partition_of(hash));
+  Claims& claims = claims_[at.shard.number()];
+  if (const auto claim = claims.find(hash); claim != claims.end())
+    claim->second = {upload.waiter.outlet, at.shard.now() + kMirrorClaim};
+  context.guard.unlock();
+}
+
+Status Reads::lookup(Context& context, const wire::Lookup& request,
+                     const std::weak_ptr<Outlet>& asker, wire::Grant& grant) {
   const bool mirror = request.mirror != 0;
   const std::string joined = mirror ? mirror_key(request.key, request.mirror) : "";
   const Key key(mirror ? joined : request.key);
   const Locked at = replica_.lock(context, key.partition());
   Object object;
-  const Status status = mirror ? find_mirror(at, key, object) : find(at, key, object);
+  const Status status = mirror ? find_mirror(at, key, asker, object) : find(at, key, object);
   if (status == Status::kAbsent && !mirror) ++at.shard.counters()[store::kMisses];
   if (status != Status::kOk) return status;
 
@@ -183,7 +197,7 @@ void Reads::watch(Context& context, const wire::Watch& request, Waiter waiter) {
   const Locked at = replica_.lock(context, key.partition());
   if (!mirror && !(at.partition.ready && at.partition.role.in_chain))
     return waiter.reply(Status::kWrongNode);
-  if (mirror ? !at.extras.mirror_claims.contains(key.hash)
+  if (mirror ? !claims_[at.shard.number()].contains(key.hash)
              : at.shard.readable(at.shard.find(key))) {
     return waiter.reply(Status::kOk);
   }
@@ -246,9 +260,10 @@ void Reads::store_mirror(Context& context, Upload upload) {
     object = at.shard.stage(key, description, *upload.room, 0);
   }
   if (object) at.shard.publish(key, object);
-  at.extras.mirror_claims.erase(key.hash);
+  claims_[at.shard.number()].erase(key.hash);
   at.extras.watchers.wake(key.hash);
-  upload.waiter.reply(object ? Status::kOk : Status::kFull);
+  upload.waiter.reply(object || upload.write.kind == wire::WriteKind::kRemove ? Status::kOk
+                                                                              : Status::kFull);
 }
 
 }  // namespace leasehold::cluster

@@ -17,7 +17,8 @@ class Reads {
   Reads(Replica& replica, Chain& chain, const lease::TokenSigner::Secret& secret)
       : replica_(replica), chain_(chain), signer_(secret) {}
 
-  Status lookup(Context& context, const wire::Lookup& request, wire::Grant& grant);
+  Status lookup(Context& context, const wire::Lookup& request, const std::weak_ptr<Outlet>& asker,
+                wire::Grant& grant);
   // Says whether that was the object's last holder.
   bool release(Context& context, const wire::Release& request);
   Status renew(Context& context, wire::TokenBytes& token);
@@ -28,6 +29,8 @@ class Reads {
   void watch(Context& context, const wire::Watch& request, Waiter waiter);
   Status list(Context& context, const wire::List& request, wire::Listing& listing);
   void take_hint(Context& context, const wire::Hint& hint);
+  // Call while a mirror's bytes arrive, so that no one else fetches it meanwhile.
+  void extend_claim(Context& context, const Upload& upload);
   // Stores a mirror, or gives up the claim to fetch it.
   void store_mirror(Context& context, Upload upload);
 
@@ -35,8 +38,16 @@ class Reads {
   uint64_t damaged_tokens() const { return damaged_tokens_; }
 
  private:
+  // A client is fetching a mirror. That ends with its connection, or when its bytes stop coming.
+  struct Claim {
+    std::shared_ptr<Outlet> outlet;
+    Time until;
+  };
+  using Claims = absl::flat_hash_map<uint64_t, Claim>;
+
   static Status find(const Locked& at, const Key& key, store::Object& object);
-  static Status find_mirror(const Locked& at, const Key& key, store::Object& object);
+  Status find_mirror(const Locked& at, const Key& key, const std::weak_ptr<Outlet>& asker,
+                     store::Object& object);
   static void send_hint(const Locked& at, const Key& key, Version version, int8_t change);
   wire::TokenBytes token_for(const store::Shard& shard, store::Object object,
                              uint64_t sequence) const;
@@ -45,6 +56,7 @@ class Reads {
   Replica& replica_;
   Chain& chain_;
   lease::TokenSigner signer_;
+  std::array<Claims, store::kShards> claims_;  // Each under its shard's lock.
   std::atomic<uint64_t> foreign_tokens_{0};
   std::atomic<uint64_t> damaged_tokens_{0};
 };

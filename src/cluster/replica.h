@@ -11,7 +11,6 @@ namespace leasehold::cluster {
 struct ShardExtras {
   Time serve_until{0};  // On the shard's clock.
   Watchers watchers;
-  absl::flat_hash_map<uint64_t, Time> mirror_claims;  // Until when a client is fetching each.
 };
 
 // A partition whose shard is locked, for as long as the context's guard stays on it.

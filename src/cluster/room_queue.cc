@@ -33,8 +33,12 @@ std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id,
     recount();
     if (found && found.mapped().room.size() == size) return std::move(found.mapped().room);
   }
-  serve(evictor);
-  if (waiting_ > 0 && size > 0) return std::nullopt;
+  // Outside the lock, `waiting_` also counts a request that is about to be served.
+  if (waiting_ > 0) {
+    const Lock lock(mutex_);
+    serve_locked(evictor);
+    if (!queue_.empty() && size > 0) return std::nullopt;
+  }
   return store_.reserve(size, evictor);
 }
 

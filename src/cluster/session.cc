@@ -162,7 +162,7 @@ void Session::on(Context& /*context*/, uint32_t id, const wire::MapRequest& /*re
 void Session::on(Context& context, uint32_t id, const wire::Lookup& request) {
   if (!check_key(id, request.key)) return;
   wire::Grant grant;
-  const Status status = engine_.reads.lookup(context, request, grant);
+  const Status status = engine_.reads.lookup(context, request, ports_.outlet, grant);
   if (status != Status::kOk) return answer_key(context, id, request.key, status);
   bump(ports_.counts.grants);
   if (grant.size > 0 && grant.size <= std::min(request.inline_limit, wire::kMaxInline)) {

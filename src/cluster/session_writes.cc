@@ -73,6 +73,7 @@ void Session::on(Context& context, uint32_t id, wire::Write& write) {
 void Session::receive_value(Context& context, Bytes& bytes) {
   Incoming& incoming = *incoming_;
   Upload& upload = incoming.upload;
+  if (upload.write.origin == Origin::kMirror) engine_.reads.extend_claim(context, upload);
   while (incoming.missing > 0 && !bytes.empty()) {
     uint64_t step = std::min<uint64_t>(incoming.missing, bytes.size());
     if (upload.room) {

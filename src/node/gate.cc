@@ -59,7 +59,8 @@ class Gate::Greeting final : public wire::Connection {
     } else if (local_ && options.secret.empty() && !same_user(channel_.fd())) {
       refuse(Status::kUnauthorized,
              "without a secret, only the node's own user may map its segment");
-    } else if (options.connections() >= options.max_connections) {
+    } else if (hello.role != wire::Role::kPeer &&
+               options.connections() >= options.max_connections) {
       refuse(Status::kBusy, "the node has as many connections as --max-connections allows");
     } else if (const Result<> welcomed = welcome(hello); !welcomed.ok()) {
       refuse(Status::kBusy, welcomed.error().message);

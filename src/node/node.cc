@@ -190,11 +190,12 @@ class RunningNode final : public Node {
     if (alone()) engine.lone_origin = std::chrono::system_clock::now().time_since_epoch();
     engine_ = std::make_unique<cluster::Engine>(*store_, boot_clock(), engine);
 
-    Worker::Options worker{{options_.secret, "node " + address},
-                           options_.stall_timeout,
-                           [this](wire::Type type, std::string json, cluster::Waiter waiter) {
-                             delegate(type, std::move(json), std::move(waiter));
-                           }};
+    Worker::Options worker{
+        {options_.secret, "node " + address},
+        options_.stall_timeout,
+        [this](wire::Type type, std::string json, const cluster::Waiter& waiter) {
+          delegate(type, std::move(json), waiter);
+        }};
     const unsigned threads =
         options_.threads != 0 ? options_.threads : std::clamp(usable_cores() * 3 / 8, 1U, 16U);
     for (unsigned i = 0; i < threads; ++i) workers_.emplace_back(*engine_, worker);
@@ -248,7 +249,7 @@ class RunningNode final : public Node {
     return total;
   }
 
-  void delegate(wire::Type type, std::string json, cluster::Waiter waiter) {
+  void delegate(wire::Type type, std::string json, const cluster::Waiter& waiter) {
     const bool queued = errands_.run([this, type, json = std::move(json), waiter] {
       if (type == wire::Type::kStats) {
         return waiter.reply(wire::Status::kOk, 0,

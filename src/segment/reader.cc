@@ -55,13 +55,15 @@ Result<Geometry> read_geometry(int fd) {
 Result<std::shared_ptr<const Reader>> Reader::open(Fd file) {
   const Result<Geometry> geometry = read_geometry(file.get());
   if (!geometry.ok()) {
-    return fail(Errc::kUnavailable, "cannot use the node's segment: {}", geometry.error().message);
+    return fail(Errc::kInvalidArgument, "cannot use the node's segment: {}",
+                geometry.error().message);
   }
   auto reader = std::make_shared<Reader>();
   reader->geometry_ = *geometry;
   reader->mapping_ = map_segment(file.get(), geometry->total(), PROT_READ);
   if (!reader->mapping_) {
-    return fail(Errc::kUnavailable, "cannot map the node's segment: {}", errno_text());
+    return fail(Errc::kInvalidArgument, "cannot map the node's segment of {}: {}",
+                format_size(geometry->total()), errno_text());
   }
   reader->file_ = std::move(file);
   return std::shared_ptr<const Reader>(std::move(reader));

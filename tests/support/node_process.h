@@ -23,6 +23,7 @@ class NodeProcess {
   ~NodeProcess();
 
   bool ready() const { return pid_ > 0; }
+  pid_t pid() const { return pid_; }
   const std::string& address() const { return address_; }
   std::string log() const { return scratch_.read("log"); }
   int exit_code() const { return exit_code_; }

@@ -1,0 +1,132 @@
+#include "cluster.h"
+
+#include <fmt/core.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "support/raw.h"
+
+namespace leasehold::support {
+namespace {
+
+std::string next_url() {
+  static int port = 2000;
+  return fmt::format("http://{}:{}", ip_of(Host::kNear), port++);
+}
+
+bool spread(const PartitionMap& map, size_t nodes) {
+  std::vector<size_t> held(map.members.size());
+  for (const Partition& partition : map.partitions) {
+    if (partition.chain.size() != map.copies) return false;
+    for (const Copy& copy : partition.chain) {
+      if (copy.state != CopyState::kInSync) return false;
+      ++held[copy.member];
+    }
+  }
+  return held.size() == nodes &&
+         *std::min_element(held.begin(), held.end()) >= kPartitions * map.copies / nodes * 97 / 100;
+}
+
+}  // namespace
+
+void ClusterTest::start(const std::vector<Host>& hosts, const Arguments& flags) {
+  const std::string clients = next_url();
+  const std::string peers = next_url();
+  etcd_.emplace(
+      "etcd",
+      Arguments{"etcd", "--data-dir=" + scratch_.path("etcd"), "--listen-client-urls=" + clients,
+                "--advertise-client-urls=" + clients, "--listen-peer-urls=" + peers,
+                "--initial-advertise-peer-urls=" + peers, "--initial-cluster=default=" + peers,
+                "--heartbeat-interval=10", "--election-timeout=100"},
+      scratch_.path("etcd.log"));
+  nodes_.resize(hosts.size());
+  const auto started = std::make_shared<std::latch>(hosts.size());
+  for (size_t i = 0; i < hosts.size(); ++i) {
+    Arguments own{"--etcd", clients, "--listen", ip_of(hosts[i]) + ":0", "--allow-unauthenticated"};
+    if (hosts[i] == Host::kFar) own.insert(own.end(), {"--host", "far"});
+    own.insert(own.end(), flags.begin(), flags.end());
+    parents_.emplace_back([this, i, own, started, entry = entry_to(hosts[i])] {
+      nodes_[i] = std::make_unique<NodeProcess>(own, entry);
+      started->count_down();
+      ended_.wait();
+      nodes_[i].reset();
+    });
+  }
+  started->wait();
+  for (const auto& node : nodes_) {
+    if (!node->ready()) throw std::runtime_error("a node did not start: " + node->log());
+  }
+  if (!eventually([this] { return settled(); }))
+    throw std::runtime_error("the cluster did not form: " + nodes_[0]->log());
+  client_ = connect();
+}
+
+// They stop together, so that none repairs the loss of another.
+void ClusterTest::TearDown() {
+  client_.reset();
+  ended_.count_down();
+  parents_.clear();
+}
+
+bool ClusterTest::settled() {
+  for (const auto& node : nodes_) {
+    const Reply reply = Raw(node->address(), wire::Role::kControl).call(wire::MapRequest{});
+    const uint32_t before = map_.epoch;
+    if (!wire::decode(reply.body, map_) || !spread(map_, nodes_.size())) return false;
+    if (map_.epoch != before) return false;
+  }
+  return true;
+}
+
+Client ClusterTest::connect(ClientOptions options) const {
+  return must(Client::open(nodes_[0]->address(), std::move(options)));
+}
+
+std::string ClusterTest::key_on(const std::vector<size_t>& chain) {
+  const auto is = [&](size_t node, const Copy& copy) {
+    return map_.members[copy.member].address == nodes_[node]->address();
+  };
+  for (int tries = 0; tries < 100'000; ++tries) {
+    std::string key = numbered("key", keys_++);
+    const Partition& partition = map_.partitions[partition_of(hash_key(key))];
+    if (std::equal(chain.begin(), chain.end(), partition.chain.begin(), is)) return key;
+  }
+  throw std::runtime_error("no partition has that chain");
+}
+
+Version ClusterTest::put(std::string_view key, std::string_view value,
+                         const PutOptions& options) const {
+  return must(client_->put(key, as_bytes(value), options)).value();
+}
+
+bool ClusterTest::holds(size_t node, std::string_view key) const {
+  const Raw raw(nodes_[node]->address(), wire::Role::kControl);
+  wire::Status status{};
+  EXPECT_TRUE(eventually([&] {
+    status = raw.call(wire::Contains{key}).header.status;
+    return status == wire::Status::kOk || status == wire::Status::kAbsent;
+  }));
+  return status == wire::Status::kOk;
+}
+
+uint64_t ClusterTest::stat(size_t node, const std::string& name) const {
+  const Raw raw(nodes_[node]->address(), wire::Role::kControl);
+  return nlohmann::json::parse(raw.call(wire::StatsRequest{}).message()).at(name);
+}
+
+uint64_t ClusterTest::total(const std::string& name) const {
+  uint64_t sum = 0;
+  for (size_t node = 0; node < nodes_.size(); ++node) sum += stat(node, name);
+  return sum;
+}
+
+Frozen::Frozen(const NodeProcess& node) : pid_(node.pid()) {
+  kill(pid_, SIGSTOP);
+  waitpid(pid_, nullptr, WUNTRACED);
+}
+
+Frozen::~Frozen() { kill(pid_, SIGCONT); }
+
+}  // namespace leasehold::support

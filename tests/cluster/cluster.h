@@ -1,0 +1,60 @@
+// A test with a real etcd, some node processes, and a client on the near host.
+#pragma once
+
+#include <latch>
+#include <thread>
+
+#include "cli/child.h"
+#include "hosts.h"
+#include "support/fixture.h"
+#include "wire/partition_map.h"
+
+namespace leasehold::support {
+
+class ClusterTest : public testing::Test {
+ protected:
+  // Starts a node on each of `hosts`, and waits until the partitions are spread.
+  void start(const std::vector<Host>& hosts, const Arguments& flags = {});
+  void start(size_t nodes, const Arguments& flags = {}) {
+    start(std::vector(nodes, Host::kNear), flags);
+  }
+  void TearDown() override;
+  Client connect(ClientOptions options = {}) const;
+
+  // A key, new each time, whose chain begins with those nodes.
+  std::string key_on(const std::vector<size_t>& chain);
+  Version put(std::string_view key, std::string_view value, const PutOptions& options = {}) const;
+  std::optional<std::string> get(std::string_view key) const { return must(client_->get(key)); }
+  bool holds(size_t node, std::string_view key) const;
+
+  uint64_t stat(size_t node, const std::string& name) const;
+  uint64_t total(const std::string& name) const;
+
+  Scratch scratch_;
+  std::optional<cli::Child> etcd_;
+  std::vector<std::unique_ptr<NodeProcess>> nodes_;
+  std::optional<Client> client_;
+
+ private:
+  bool settled();
+
+  // A node is ready only once the others are there, and ends with the thread that started it.
+  std::latch ended_{1};
+  std::vector<std::jthread> parents_;
+  PartitionMap map_;
+  uint64_t keys_ = 0;
+};
+
+// Stops a node's process for as long as this exists.
+class Frozen {
+ public:
+  explicit Frozen(const NodeProcess& node);
+  Frozen(const Frozen&) = delete;
+  Frozen& operator=(const Frozen&) = delete;
+  ~Frozen();
+
+ private:
+  pid_t pid_;
+};
+
+}  // namespace leasehold::support

@@ -1,0 +1,73 @@
+#include "hosts.h"
+
+#include <absl/strings/str_join.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+#include <sched.h>
+
+#include "base/fd.h"
+
+namespace leasehold::support {
+namespace {
+
+constexpr std::string_view kInsideFlag = "--inside-namespace";
+
+std::string far_namespace;  // A path that other processes can open.
+
+void run_on(Host host, std::string_view script) {
+  const std::string command =
+      fmt::format("{} sh -ec '{}'", absl::StrJoin(entry_to(host), " "), script);
+  LH_CHECK(std::system(command.c_str()) == 0);
+}
+
+Fd own_namespace() { return Fd(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)); }
+
+// The far host lasts as long as the descriptor.
+Fd build_hosts() {
+  const Fd near = own_namespace();
+  LH_CHECK(unshare(CLONE_NEWNET) == 0);
+  Fd far = own_namespace();
+  LH_CHECK(setns(near.get(), CLONE_NEWNET) == 0);
+  far_namespace = fmt::format("/proc/{}/fd/{}", getpid(), far.get());
+  run_on(Host::kNear, "ip link add eth0 type veth peer name eth0 netns " + far_namespace);
+  for (const Host host : {Host::kNear, Host::kFar}) {
+    run_on(host,
+           fmt::format("ip link set lo up; ip address add {}/24 dev eth0; ip link set eth0 up",
+                       ip_of(host)));
+  }
+  return far;
+}
+
+}  // namespace
+
+// This range is reserved for tests of networks.
+std::string ip_of(Host host) { return host == Host::kNear ? "198.18.0.1" : "198.18.0.2"; }
+
+Arguments entry_to(Host host) {
+  return host == Host::kNear ? Arguments() : Arguments{"nsenter", "--net=" + far_namespace};
+}
+
+SlowLink::SlowLink() {
+  run_on(Host::kFar, "tc qdisc add dev eth0 root tbf rate 32mbit burst 128kb latency 50ms");
+}
+
+SlowLink::~SlowLink() { run_on(Host::kFar, "tc qdisc delete dev eth0 root"); }
+
+}  // namespace leasehold::support
+
+// The program first starts itself again, in namespaces of its own.
+int main(int argc, char** argv) {
+  using leasehold::support::kInsideFlag;
+  if (argv[argc - 1] != kInsideFlag) {
+    std::vector<const char*> words{"unshare", "--map-root-user", "--net"};
+    words.insert(words.end(), argv, argv + argc);
+    words.insert(words.end(), {kInsideFlag.data(), nullptr});
+    execvp(words[0], const_cast<char**>(words.data()));
+    perror(words[0]);
+    return 1;
+  }
+  const leasehold::Fd far = leasehold::support::build_hosts();
+  testing::InitGoogleTest(&argc, argv);
+  return RUN_ALL_TESTS();
+}

@@ -1,0 +1,26 @@
+// Two hosts on one machine: the test's own network namespace, and another at the end of one link.
+// Neither has a way out.
+#pragma once
+
+#include <string>
+
+#include "support/node_process.h"
+
+namespace leasehold::support {
+
+enum class Host : uint8_t { kNear, kFar };
+
+std::string ip_of(Host host);
+// A command that runs its arguments on that host.
+Arguments entry_to(Host host);
+
+// While this exists, the far host sends at most 4 MB a second.
+class SlowLink {
+ public:
+  SlowLink();
+  SlowLink(const SlowLink&) = delete;
+  SlowLink& operator=(const SlowLink&) = delete;
+  ~SlowLink();
+};
+
+}  // namespace leasehold::support

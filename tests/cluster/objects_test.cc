@@ -1,0 +1,170 @@
+// Retention, waits and listings when the keys, and each key's copies, are on several nodes.
+#include <future>
+#include <set>
+
+#include "cluster.h"
+#include "support/raw.h"
+
+namespace leasehold::support {
+namespace {
+
+constexpr uint64_t kFiller = 64 * kKiB;
+
+class AcrossNodes : public ClusterTest {
+ protected:
+  // Puts twice the cluster's memory in plain objects.
+  void flood(const std::function<void()>& meanwhile = [] {}) const {
+    for (uint64_t i = 0; i < nodes_.size() * kMemory / kFiller; ++i) {
+      put(numbered("flood", i), test_value(i, kFiller));
+      meanwhile();
+    }
+  }
+
+  Raw raw(size_t node) const { return {nodes_[node]->address(), wire::Role::kControl}; }
+
+  // Leases the key from that copy alone, and releases it as a whole read.
+  void read_from(size_t node, std::string_view key) const {
+    const Raw copy = raw(node);
+    copy.send(Raw::frame(wire::Release{copy.lookup(key).token, true}));
+    copy.call(wire::Ping{});
+  }
+};
+
+TEST_F(AcrossNodes, EvictionSparesBothCopiesOfKeptAndHotObjects) {
+  start(2);
+  const std::string value = test_value(1, kFiller);
+  put("kept", value, {{.keep = true}});
+  put("unread", value, {{.reads = 1}});
+  put("plain", value);
+  put("hot", value);
+  flood([&] { read_from(0, "hot"); });
+  for (const size_t node : {0, 1}) {
+    for (const char* key : {"kept", "unread", "hot"}) EXPECT_TRUE(holds(node, key)) << key << node;
+    EXPECT_FALSE(holds(node, "plain"));
+  }
+}
+
+TEST_F(AcrossNodes, ReadsOnAnyCopyAddUpAndTheLastFreesEveryCopy) {
+  start(2);
+  put("rollout", test_value(1, kFiller), {{.reads = 3}});
+  const auto reads_left = [&] {
+    const ListPage page = must(client_->list("rollout"));
+    return page.objects.empty() ? 0 : page.objects[0].reads_left;
+  };
+  read_from(0, "rollout");
+  read_from(1, "rollout");
+  EXPECT_TRUE(eventually([&] { return reads_left() == 1; }));
+  must(client_->lease("rollout"))->release();  // Unread, so it does not count.
+  flood();
+  EXPECT_TRUE(holds(0, "rollout") && holds(1, "rollout"));
+  EXPECT_TRUE(get("rollout") == test_value(1, kFiller));
+  EXPECT_TRUE(eventually([&] { return !holds(0, "rollout") && !holds(1, "rollout"); }));
+  EXPECT_TRUE(eventually([&] { return total("kept_bytes") + total("leased_bytes") == 0; }));
+}
+
+TEST_F(AcrossNodes, APutWaitsForRoomOnItsSecondCopy) {
+  start(3, {"--memory", "8MiB"});
+  for (const uint64_t size : {kMost, 5 * kMiB}) {  // The second is reserved before it is sent.
+    const std::string blocker = key_on({1, 2});
+    const std::string key = key_on({0, 1});
+    put(blocker, test_value(1, 6 * kMiB), {{.keep = true}});
+    put(key, "old");
+    const std::string value = test_value(2, size);
+    EXPECT_EQ(error_code(client_->put(key, as_bytes(value))), Errc::kFull);
+    EXPECT_EQ(error_code(client_->put(key, as_bytes(value), {.wait = 50ms})), Errc::kFull);
+    EXPECT_EQ(get(key), "old");
+    EXPECT_EQ(total("writing_bytes"), 0U);
+
+    auto waiting = std::async([&] { return put(key, value, {.wait = kPatience}); });
+    EXPECT_TRUE(eventually([&] { return stat(1, "room_waiters") == 1; }));
+    must(client_->remove(blocker));
+    waiting.get();
+    EXPECT_TRUE(get(key) == value && holds(0, key) && holds(1, key));
+    must(client_->remove(key));
+  }
+}
+
+TEST_F(AcrossNodes, AKeyThatOnlyItsSecondCopyStillHoldsIsPresent) {
+  start(3);
+  const std::string key = key_on({0, 1});
+  put(key, test_value(1, kMost));
+  put(key_on({0, 2}), test_value(2, kMost));
+  ASSERT_TRUE(!holds(0, key) && holds(1, key));
+
+  for (int i = 0; i < 8; ++i) EXPECT_TRUE(must(connect().contains(key)));
+  EXPECT_EQ(must(client_->list(key)).objects.at(0).key, key);
+  EXPECT_FALSE(must(client_->put(key, as_bytes(test_value(3, kMost)), {.if_absent = true})));
+  EXPECT_TRUE(get(key) == test_value(1, kMost));
+  EXPECT_TRUE(must(client_->remove(key)));
+  EXPECT_EQ(get(key), std::nullopt);
+}
+
+TEST_F(AcrossNodes, OneOfManyPutsIfAbsentWinsAndWakesEveryWaiter) {
+  start(3);
+  std::vector<std::future<Maybe<std::string>>> waiters(4);
+  for (auto& waiter : waiters) waiter = std::async([&] { return connect().get("key", kPatience); });
+  EXPECT_TRUE(eventually([&] { return total("key_waiters") == waiters.size(); }));
+  std::vector<std::future<Maybe<Version>>> puts(8);
+  for (size_t i = 0; i < puts.size(); ++i) {
+    puts[i] = std::async([this, i] {
+      return connect().put("key", as_bytes(numbered("writer", i)), {.if_absent = true});
+    });
+  }
+  std::vector<std::string> winners;
+  for (size_t i = 0; i < puts.size(); ++i) {
+    if (must(puts[i].get())) winners.push_back(numbered("writer", i));
+  }
+  ASSERT_EQ(winners.size(), 1U);
+  for (auto& waiter : waiters) EXPECT_EQ(must(waiter.get()), winners[0]);
+}
+
+TEST_F(AcrossNodes, APrefixIsListedOnceAndRemovedFromEveryCopy) {
+  start(3);
+  std::set<std::string> stored;
+  for (uint64_t i = 0; i < 500; ++i) put(*stored.insert(numbered("step-1/", i)).first, "abc");
+  put("step-10", "another prefix");
+  std::multiset<std::string> listed;
+  for (std::optional<uint64_t> cursor = 0; cursor;) {
+    const ListPage page = must(client_->list("step-1/", *cursor, 64));
+    for (const ObjectInfo& object : page.objects) listed.insert(object.key);
+    cursor = page.next;
+  }
+  EXPECT_TRUE(std::equal(listed.begin(), listed.end(), stored.begin(), stored.end()));
+  EXPECT_EQ(must(client_->remove_prefix("step-1/")), stored.size());
+  EXPECT_EQ(total("objects"), 2U);
+  EXPECT_EQ(get("step-10"), "another prefix");
+}
+
+TEST_F(AcrossNodes, ATokenFindsItsNodeFromAnyClient) {
+  start(3);
+  std::vector<std::string> tokens;
+  for (const size_t node : {0, 1, 2}) {
+    const std::string key = key_on({node});
+    put(key, test_value(node, kFiller));
+    const wire::TokenBytes token = raw(node).lookup(key).token;
+    tokens.emplace_back(token.begin(), token.end());
+  }
+  EXPECT_EQ(total("leased_bytes"), 3 * kFiller);
+  for (const std::string& token : tokens) {
+    const Client passing = connect();
+    passing.release(token);
+    passing.release(token);
+  }
+  EXPECT_EQ(total("leased_bytes"), 0U);
+  EXPECT_EQ(total("releases"), 3U);
+}
+
+TEST_F(AcrossNodes, ClientsCannotUseUpTheConnectionsThatPeersNeed) {
+  start(2, {"--max-connections", "32"});
+  const std::string key = key_on({0, 1});
+  must(client_->contains(key));
+  std::vector<Raw> crowd;
+  const auto join = [&] {
+    while (crowd.size() < 64) crowd.push_back(raw(1));
+  };
+  EXPECT_ANY_THROW(join());
+  put(key, "value");
+}
+
+}  // namespace
+}  // namespace leasehold::support

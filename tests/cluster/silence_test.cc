@@ -1,0 +1,43 @@
+// What a client does for its other keys while one node is silent. With one copy, that node's keys
+// stay unavailable for longer than these tests run.
+#include "cluster.h"
+
+namespace leasehold::support {
+namespace {
+
+using SilentNode = ClusterTest;
+
+TEST_F(SilentNode, DoesNotCostViewsOnOtherNodesTheirLeases) {
+  start(2, {"--copies", "1", "--lease-ttl", "3s"});
+  std::vector<std::string> keys;
+  for (size_t i = 0; i < 40; ++i) put(keys.emplace_back(key_on({i % 2})), "value");
+  std::array<std::vector<View>, 2> views;
+  for (size_t i = 0; i < keys.size(); ++i)
+    views[i % 2].push_back(must(must(client_->lease(keys[i]))->view()));
+
+  const Frozen frozen(*nodes_[1]);
+  ASSERT_TRUE(eventually([&] { return !views[1].back().check().ok(); }));
+  for (const View& view : views[0]) EXPECT_EQ(error_text(view.check()), "no error");
+}
+
+TEST_F(SilentNode, CostsALongBatchOneTimeout) {
+  start(2, {"--copies", "1"});
+  constexpr Duration kTimeout = 2s;
+  constexpr int kWindows = 20;
+  std::vector<std::string> names;
+  for (size_t i = 0; i < kWindows * 1024; ++i) names.push_back(key_on({i % 2}));
+  const std::vector<std::string_view> keys(names.begin(), names.end());
+  const Client client = connect({.timeout = kTimeout});
+  must(client.contains(keys[0]));
+
+  const Frozen frozen(*nodes_[1]);
+  const Time began = boot_time();
+  const std::vector<Result<bool>> removed = client.remove_many(keys);
+  EXPECT_LT(boot_time() - began, kWindows * kTimeout / 2);
+  for (size_t i = 0; i < keys.size(); ++i)
+    ASSERT_EQ(error_code(removed[i]), i % 2 == 0 ? std::nullopt : std::optional(Errc::kUnavailable))
+        << i;
+}
+
+}  // namespace
+}  // namespace leasehold::support
