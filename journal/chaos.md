@@ -1,0 +1,64 @@
+# The chaos run and its checker
+
+The promise list (`docs/guarantees.md`) and the checker (`tests/chaos/`) were written from the
+design, the public headers and the manual, before a node existed and without reading its code.
+
+## Bugs found
+
+All four passed every other test of the time. None returned wrong bytes: three were wrong answers
+about whether a key exists.
+
+| | Bug | How it showed | Fix |
+|---|---|---|---|
+| 1 | A plain object with a `ttl` was hidden on time, but its memory was freed only by eviction. | First run. At the end, everything is removed and each node must hold nothing; one held 940 bytes. The only put of that size had a `ttl`. | 7cf3809 |
+| 2 | A `remove` that was retried across a change of term said that the key had existed, when it had not. | 4 times in the first 60 faults: a dozen misses, no put, then `remove` gave true. Also two overlapping removes of one value, both true. | ecfbe6e |
+| 3 | While both copies of a partition were down, `remove` said that a key did not exist, when it did. | A miss with no eviction in any log, under `pair`. A kept key under `kill-two` then ruled out a missing log line. | ecfbe6e |
+| 4 | A key that had been a miss came back. The in-sync copy had evicted it, and a joining or leaving copy still had it. | Once in 24 faults, in a rolling restart on 32 MiB nodes. After the `fading` role was added to watch keys as they are evicted, 4 times in 10 faults. | 6c2bf4c |
+
+The same end-of-run check also tripped over mirrors of removed shards. Those stay until they are
+evicted, by design, but the statistics could not tell them from a leak. Nodes now report
+`mirror_objects` and `mirror_bytes`, and the check subtracts exactly those.
+
+Bug 4 is the lesson. Six million operations over all 30 kinds of fault missed it, because hot keys are
+never evicted, cold keys are rarely read, and a rollout is not read again after a miss. A checker sees
+only what the load asks. Each state change needs a role that polls across it.
+
+## Decisions
+
+**Eviction lines need times.** On a full node nearly every plain object is in the eviction log in the
+end, so "the miss has a log line" excuses almost anything. The node writes no times. A process beside
+it notes the log's size every 10 ms, which bounds each line's time from below without trusting the
+node. A value may vanish only after that bound.
+
+**One search, not a list of anomaly rules.** Rules such as "no stale read" are easy to write for unique
+values, but absence is not unique: it comes from removes, removes in doubt, sweeps, evictions, ttls and
+consumption. Bugs 2 and 3 are exactly the cases that such rules leave out. So each key goes through a
+full linearizability search, in which vanishing is an optional step that opens at its excuse's time.
+Three prunings keep it near linear, and a test compares it with trying every order on 3,000 random
+histories. Reaching the search's bound counts as a violation.
+
+**Values name their put in every 8 bytes.** A header would leave ranged reads unchecked on contended
+keys, where the reader cannot know which put to expect.
+
+**Clients share hosts with nodes.** A client that reaches everything never sees a deposed node's stale
+answers. One that is cut off together with its node can.
+
+**Hot keys change every 15 s.** A remove in doubt may take effect at any later time, so each one can
+excuse one later miss. On a fixed key they would pile up and blunt the check.
+
+## Wrong guesses
+
+- libfaketime was to step the lease clock. Version 0.9.10 fakes `CLOCK_BOOTTIME` only together with
+  `CLOCK_MONOTONIC`, and with a zero offset it read 1,799,155,934 s: the wall clock. A 40-line shim
+  steps the lease clock, and libfaketime steps the wall clock.
+- Reads seemed to stall for 1.4 to 2.9 s after some kills, against a target of 100 ms. Those runs had an
+  earlier `wipe-two`, which had lost the probes' keys, and a miss must wait for every copy. Probes now
+  put their key again. The wait for a miss is real: it lasts until the failover ends.
+
+## What the checker lets pass
+
+- One copy's eviction excuses a miss, though a healthy cluster should need both.
+- A counted loss excuses every older value, not only those of the lost partitions.
+- A `remove_prefix` excuses the later loss of a value whose put overlapped it.
+- Errors are excused from a fault's start until the cluster is whole, on every partition.
+- Clock steps beyond the skew bound, and drift, are not injected.
