@@ -145,7 +145,15 @@ void Controller::adopt(PartitionMap map) {
   const Member* self = context_.listed();
   presence_.leaving.clear();
   repairing_ = false;
-  if (self == nullptr) return;
+  if (self == nullptr) {
+    for (const Member& member : adopted.members) {
+      const bool predecessor =
+          member.id == context_.self.id || member.address == context_.self.address;
+      if (predecessor && !member.up)
+        presence_.adopted = std::max(presence_.adopted, member.changed);
+    }
+    return;
+  }
   const auto index = static_cast<MemberIndex>(self - adopted.members.data());
   for (PartitionId id = 0; id < kPartitions; ++id) {
     const Partition& partition = adopted.partitions[id];

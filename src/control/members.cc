@@ -85,6 +85,10 @@ void update_notes(Draft& draft, Member& member) {
   }
 }
 
+// A registration lasts up to a lease beyond its process, so one that seems to have come after a
+// member may have come before it. Only a successor can have seen that member marked down.
+bool outlived(const Presence& node, const Member& member) { return node.adopted >= member.changed; }
+
 // Whether the member's data is gone for good: an operator says so, or it came back without it.
 bool is_written_off(const Draft& draft, const Member& member) {
   const auto& orders = draft.situation.orders;
@@ -93,7 +97,8 @@ bool is_written_off(const Draft& draft, const Member& member) {
                        return order.node == member.id && order.verb == Verb::kForget;
                      }) ||
          std::any_of(draft.newest.begin(), draft.newest.end(), [&](const auto& node) {
-           return node.second->member.address == member.address && !draft.map.find(node.first);
+           return node.second->member.address == member.address && !draft.map.find(node.first) &&
+                  outlived(*node.second, member);
          });
 }
 
@@ -135,6 +140,7 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
   if (node.member.incarnation != member.incarnation) {
     if (in_chain) return;
     if (node.member.boots <= member.boots) {
+      if (!outlived(node, member)) return;
       LH_PROBE("control.old_snapshot_returned");
       void_layers(draft, index);
     }

@@ -242,6 +242,16 @@ TEST(Planner, AnOldSnapshotCountsAsEmpty) {
   EXPECT_EQ(cluster.map().lost_partitions, layers);
 }
 
+TEST(Planner, TheLingeringRegistrationOfAnEarlierProcessIsNotTakenForAnEmptyReturn) {
+  IdealCluster cluster = after_double_failure();
+  cluster.restart(1);
+  cluster.node(1).member.boots = 0;
+  const NodeId stranger = cluster.add();
+  cluster.node(stranger).member.address = cluster.member(2).address;
+  cluster.deaf = {1, stranger};
+  EXPECT_EQ(cluster.settle().edits, 0);
+}
+
 TEST(Planner, ANewcomerAtTheAddressOfALiveMemberIsKeptOut) {
   IdealCluster cluster = cluster_of(2);
   cluster.node(cluster.add()).member.address = cluster.member(1).address;

@@ -51,8 +51,9 @@ void IdealCluster::restart(NodeId id) {
 
 Presence IdealCluster::obey(Presence node) const {
   const auto self = map_.find(node.member.id);
-  if (!self || deaf.contains(node.member.id)) return node;
+  if (deaf.contains(node.member.id)) return node;
   node.adopted = map_.epoch;
+  if (!self) return node;
   const Report work = finished_work(map_, node.member.id);
   node.report.restored = work.restored;
   node.report.quiet = work.quiet;
