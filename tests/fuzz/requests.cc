@@ -98,7 +98,8 @@ class Run {
       case 8:
         return frame(wire::Cancel{below(4)}) + frame(wire::List{Key(key()).partition()});
       case 9:
-        return frame(wire::Hint{key(), version_, static_cast<int8_t>(below(256))});
+        return frame(wire::Hint{key(), version_, static_cast<int8_t>(below(256))}) +
+               frame(wire::Concede{key(), 0, version_});
       default:
         return write(kind == 13);
     }

@@ -179,6 +179,17 @@ TEST_P(Leases, AReaderWhoseLeaseWasReleasedByAnotherNeverGetsTheNewBytes) {
   EXPECT_EQ(error_code(held.read()), Errc::kLeaseInvalid);
 }
 
+// The bytes are untouched and match their checksums, so only the stamp can tell.
+TEST_P(Leases, AReadOfFreedMemoryFailsEvenBeforeItIsReused) {
+  start();
+  put("key", test_value(1, kMiB));
+  const Lease held = lease("key");
+  connect().release(held.token());
+  must(client_->remove("key"));
+  ASSERT_TRUE(stat_becomes("payload_bytes", 0));
+  EXPECT_EQ(error_code(held.read()), Errc::kLeaseInvalid);
+}
+
 TEST_P(Leases, AClosedConnectionReleasesNothing) {
   start();
   put("key", test_value(1, kMost));

@@ -103,7 +103,7 @@ uint32_t term_in(Fields map) {
     term = map.number(32);
     map.list(2 + 1 + 4 + 1);
     map.list(0);
-    map.bytes(1);
+    map.bytes(1 + 1);
   }
   EXPECT_EQ(map.rest.size(), 0U);
   return term;
@@ -122,7 +122,7 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   const std::string value = test_value(1, 150'001);
   const std::string write = pack(uint8_t{0}, uint8_t{0}, term, uint64_t{99}, floor, uint64_t{0}) +
                             str("key") + pack(uint64_t{value.size()}, false, 2, int64_t{0}, false) +
-                            std::string(8 + 8 + 8 + 1 + 4 + 4 + 1, '\0');
+                            std::string(8 + 8 + 8 + 1 + 1 + 4 + 4 + 1, '\0');
   const uint32_t digest = crc32c(as_bytes(chunk_checksums(value)));
   const uint64_t version = control.call(11, write, value + pack(digest)).number(64);
   EXPECT_TRUE(get("key") == value);
