@@ -11,6 +11,8 @@ namespace {
 
 constexpr int kBisections = 4;
 constexpr double kStepDown = 0.93;
+constexpr double kLowestShare = 0.02;  // Of the closed loop's rate. A search gives up below it.
+constexpr uint64_t kFewestPuts = 100;  // With fewer, a p99 means nothing.
 
 Tally trial(Stage& stage, const Settings& settings, const Objects& objects) {
   const RelayLoad load(settings, objects);
@@ -26,6 +28,7 @@ Tally trial(Stage& stage, const Settings& settings, const Objects& objects) {
   }
   tally.counts["offered_per_second"] = settings.count("rate");
   const bool missed = tally.count("wrong") + tally.count("failed") + tally.count("lost") > 0 ||
+                      tally.count("puts") < kFewestPuts ||
                       tally.times["put_wait"].quantile(0.99) > settings.time("put_wait_limit") ||
                       tally.times["read_wait"].quantile(0.99) > settings.time("read_wait_limit");
   tally.values["missed_limits"] = missed ? 1 : 0;
@@ -44,14 +47,15 @@ class Search {
     const Settings brief = full.with("duration", full.text("trial"));
     rows_.push_back({"closed loop", trial(stage_, closed, objects_)});
     double high = 1.25 * rows_.back().tally.values["relayed_per_second"];
+    const double lowest = std::max(kLowestShare * high, 1.0);
     double low = high * 0.6;
-    for (; low >= 1 && !sustains(brief, low, "trial"); low *= 0.6) high = low;
-    for (int step = 0; low >= 1 && step < kBisections; ++step) {
+    for (; low >= lowest && !sustains(brief, low, "trial"); low *= 0.6) high = low;
+    for (int step = 0; low >= lowest && step < kBisections; ++step) {
       const double middle = std::sqrt(low * high);
       (sustains(brief, middle, "trial") ? low : high) = middle;
     }
     double step = kStepDown;
-    for (uint64_t attempt = 0; low >= 1 && attempt < full.count("attempts"); ++attempt) {
+    for (uint64_t attempt = 0; low >= lowest && attempt < full.count("attempts"); ++attempt) {
       if (sustains(full, low, "full run")) {
         rows_.back().label = "sustained";
         break;
@@ -59,6 +63,7 @@ class Search {
       low *= step;
       step *= kStepDown;
     }
+    if (rows_.back().label != "sustained") rows_.back().label = "none sustained";
     return std::move(rows_);
   }
 

@@ -84,6 +84,10 @@ and uneven. They chose the settings and are not quoted as results.
 - A Unix socket gained memcached almost nothing over loopback TCP at these sizes.
 - Mooncake's wheel exports no C interface. Rewriting the workload in Python would have charged Mooncake
   for Python's checking, so the C++ harness loads the interpreter and enters it once a batch.
+- Mooncake connects to a store process at the first transfer, so its driver warms every connection
+  before the start.
+- A search for Mooncake on an overloaded machine once "held" at 14 puts/s, with no put in the window.
+  A trial now needs 100 puts to count.
 - Mooncake is filled without reading back. A read would lease the whole store for a TTL before the run.
 
 ## Noise

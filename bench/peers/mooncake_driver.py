@@ -71,6 +71,14 @@ def check(code: int) -> None:
         raise RuntimeError(f"Mooncake answered {code}")
 
 
+def connect_to_every_store(buffer: int) -> None:
+    """Mooncake connects at the first transfer, which must not fall inside a measurement."""
+    keys = [f"warm/{os.getpid()}/{i}" for i in range(256)]
+    addresses = [buffer + 64 * i for i in range(256)]
+    for call in (put, read):
+        call(keys, addresses, [64] * 256, [1] * 256)
+
+
 def attach(address: str, driver_address: int) -> None:
     transport, _, servers = address.partition(":")
     if transport == "shm":
@@ -81,6 +89,7 @@ def attach(address: str, driver_address: int) -> None:
         alive.append(memory := mmap.mmap(-1, BUFFER_SIZE, flags=mmap.MAP_PRIVATE))
         buffer = ctypes.addressof(ctypes.c_char.from_buffer(memory))
     check(store.register_buffer(buffer, BUFFER_SIZE))
+    connect_to_every_store(buffer)
     driver = Driver.from_address(driver_address)
     driver.put, driver.read = exported(put), exported(read)
     driver.buffer, driver.buffer_size = buffer, BUFFER_SIZE
