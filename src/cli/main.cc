@@ -128,8 +128,7 @@ void add_settings(CLI::App& command, Flags& flags, bool only_shared) {
     const std::string flag = "--" + setting.name;
     const auto set = [&flags, name = setting.name](const std::string& text) { flags[name] = text; };
     if (setting.field.kind.empty()) {
-      const auto toggle = [set](int64_t count) { set(count > 0 ? "true" : "false"); };
-      command.add_flag_function(flag, toggle, setting.help);
+      command.add_flag(flag)->description(setting.help)->each(set);
     } else {
       command.add_option_function<std::string>(flag, set, setting.help)
           ->type_name(setting.field.kind)

@@ -103,15 +103,20 @@ def test_a_drained_node_can_be_killed_without_loss(up):
     fill(cluster)
     first, second = cluster.address.split(",")
     cluster("drain", second, "--no-wait")
+    wait_for(lambda: b"drain" in cluster("stat"))
     cluster("drain", second, "--undo")
+    wait_for(lambda: b"drain" not in cluster("stat"))
     cluster("drain", first)
     assert re.search(rf"{first} +drained", cluster("stat").decode())
     kill_node(cluster, first)
     assert_filled(cluster)
 
 
-def test_only_members_of_a_cluster_can_be_drained(up, node):
-    assert "stranger" in up(1).complaint("drain", "stranger")
+def test_a_drain_that_cannot_happen_is_refused(up, node):
+    cluster = up(2)
+    assert "stranger" in cluster.complaint("drain", "stranger")
+    assert "too few nodes" in cluster.complaint("drain", cluster.address.split(",")[0])
+    assert b"draining" not in cluster("stat")
     assert "cluster" in node.complaint("drain", node.address)
 
 

@@ -104,6 +104,7 @@ def test_a_mistake_in_the_file_is_named(tmp_path, text, expected):
         ("--memroy=1GiB", "--memroy"),
         ("--threads=-1", "--threads"),
         ("--log-level=loud", "loud"),
+        ("--allow-unauthenticated=maybe", "'maybe' is neither"),
         ("--eviction=random", "random"),
         ("--lease-ttl=0", "ttl"),
         ("--metrics=9090", "metrics: '9090'"),
@@ -121,8 +122,14 @@ def test_memory_and_a_named_file_are_required():
     assert "/nonexistent" in complaint("serve", LISTEN, "--config=/nonexistent", code=LOCAL)
 
 
-def test_it_will_not_listen_beyond_loopback_without_a_secret():
-    assert "--allow-unauthenticated" in complaint("serve", "--listen=0.0.0.0:0", "--memory=16MiB")
+@pytest.mark.parametrize("flags", [[], ["--allow-unauthenticated=false"]])
+def test_it_will_not_listen_beyond_loopback_without_a_secret(flags):
+    message = complaint("serve", "--listen=0.0.0.0:0", "--memory=16MiB", *flags)
+    assert "--allow-unauthenticated" in message
+
+
+def test_the_switch_that_permits_that_needs_no_value(serve):
+    assert serve("--allow-unauthenticated").figure("ready")
 
 
 def test_a_mistyped_variable_is_an_error_but_a_foreign_one_is_not(serve):
