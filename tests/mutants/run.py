@@ -1,0 +1,107 @@
+"""Plants each bug of mutants.toml in a scratch copy of the tree, and says which test catches it.
+
+The suites are tried in order, up to the first that fails. A suite's failure counts only if it
+passes without the bug. The exit code is 1 unless every bug is caught.
+"""
+
+import argparse
+import functools
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+# What each suite builds, and which of ctest's tests it runs. The simulator is run directly.
+SUITES = {
+    "simulator": (["simulate"], ""),
+    "unit tests": (["lease_test", "segment_test", "store_test"], "^(lease|segment|store)$"),
+    "promises": (["promises_test"], "^promises_[0-9]$"),
+}
+
+
+class Tree:
+    def __init__(self, root: Path, jobs: int, seeds: int) -> None:
+        self.root, self.jobs, self.seeds = root, str(jobs), str(seeds)
+        for name in ("bench", "cmake", "include", "src", "tests"):
+            shutil.copytree(ROOT / name, root / name)
+        shutil.copy(ROOT / "CMakeLists.txt", root)
+        self.must("cmake", "-Bbuild", "-GNinja", "-DCMAKE_CXX_COMPILER_LAUNCHER=ccache")
+
+    def run(self, *command: str) -> subprocess.CompletedProcess[str]:
+        environment = os.environ | {"CCACHE_BASEDIR": str(self.root)}
+        return subprocess.run(
+            command,
+            cwd=self.root,
+            env=environment,
+            capture_output=True,
+            errors="replace",
+            check=False,
+        )
+
+    def must(self, *command: str) -> None:
+        if (done := self.run(*command)).returncode != 0:
+            sys.exit(f"{' '.join(command)} failed:\n{done.stdout[-4000:]}{done.stderr}")
+
+    def failure(self, suite: str) -> str | None:
+        targets, pattern = SUITES[suite]
+        self.must("ninja", "-Cbuild", "-j", self.jobs, *targets)
+        if pattern:
+            options = ["--output-on-failure", "--no-tests=error", "--stop-on-failure"]
+            done = self.run("ctest", "--test-dir", "build", "-j4", "-R", pattern, *options)
+            found = re.search(r"FAILED  \] (\S+\.[^\s,]+)", done.stdout)
+        else:
+            options = ["--seeds", self.seeds, "--jobs", self.jobs, "--max-failures", "1"]
+            done = self.run("build/tests/sim/simulate", *options)
+            found = re.search(r"^(seed \d+: [^:\n]+(?::[^:\n]+)?)", done.stdout, re.M)
+        if done.returncode == 0:
+            return None
+        return " ".join(found[1].split()) if found else f"exit code {done.returncode}"
+
+    @contextmanager
+    def planted(self, file: str, old: str, new: str) -> Iterator[None]:
+        path = self.root / file
+        source = path.read_text()
+        mutated, count = re.subn(r"\s*".join(map(re.escape, old.split())), lambda _: new, source)
+        if count != 1:
+            sys.exit(f"{file} has {count} places that match: {old}")
+        path.write_text(mutated)
+        try:
+            yield
+        finally:
+            path.write_text(source)
+
+
+def main() -> int:
+    mutants = tomllib.loads(Path(__file__).with_name("mutants.toml").read_text())
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", default=list(mutants), help="default: all")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--seeds", type=int, default=10000, help="the most to try on each bug")
+    arguments = parser.parse_args()
+    if unknown := set(arguments.names) - set(mutants):
+        parser.error(f"mutants.toml has no {', '.join(sorted(unknown))}")
+
+    survivors = 0
+    with tempfile.TemporaryDirectory() as scratch:
+        tree = Tree(Path(scratch), arguments.jobs, arguments.seeds)
+        failure_without_bugs = functools.cache(tree.failure)
+        for name in arguments.names:
+            with tree.planted(**mutants[name]):
+                caught = next(((s, how) for s in SUITES if (how := tree.failure(s))), None)
+            if caught and (broken := failure_without_bugs(caught[0])):
+                sys.exit(f"with no bug planted, the {caught[0]} failed: {broken}")
+            survivors += caught is None
+            print(f"{name:34} {': '.join(caught or ['SURVIVED'])}", flush=True)
+    print(f"{len(arguments.names) - survivors} of {len(arguments.names)} caught")
+    return 1 if survivors else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
