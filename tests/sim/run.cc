@@ -11,6 +11,7 @@ using Answer = Call::Answer;
 constexpr Duration kFaultyTime = 15s;
 // The editor leaves a node that had no room alone for 30 s, and for twice as long each time.
 constexpr Duration kSettleLimit = 10min;
+constexpr Duration kRoomySettleLimit = 1min;
 constexpr Duration kLeasesEnd = 8s;
 
 class Run {
@@ -65,7 +66,7 @@ class Run {
 
     // Full nodes may need keys removed before they can take their copies.
     if (setting_.roomy) co_await become_whole();
-    for (const std::string& key : keys_) co_await auditor_.get(key);
+    co_await read_all();
     if (setting_.roomy) co_await compare_copies();
     co_await remove_all();
     co_await become_whole();
@@ -102,12 +103,12 @@ class Run {
     return put;
   }
 
-  // Polls for up to kSettleLimit, ever more slowly. An order to end a drain may have been lost.
+  // Polls up to a limit, ever more slowly. An order to end a drain may have been lost.
   Task<> patience(Time began, const char* goal) {
     for (const Member& member : fleet_.map().members) {
       if (member.draining) fleet_.order("undrain", fleet_.machines[std::stoul(member.address)]);
     }
-    if (world_.now() - began > kSettleLimit)
+    if (world_.now() - began > (setting_.roomy ? kRoomySettleLimit : kSettleLimit))
       world_.violate("service: {} once the faults had stopped", goal);
     co_await Sleep(world_, 100ms + (world_.now() - began) / 20);
     co_return {};
@@ -116,6 +117,17 @@ class Run {
   Task<> become_whole() {
     for (const Time began = world_.now(); !fleet_.whole();) {
       co_await patience(began, "the cluster did not become whole");
+    }
+    co_return {};
+  }
+
+  Task<> read_all() {
+    for (const std::string& key : keys_) {
+      for (const Time began = world_.now();;) {
+        const Call call = co_await auditor_.get(key);
+        if (call.answer != Answer::kNone || !setting_.roomy) break;
+        co_await patience(began, "a key could not be read");
+      }
     }
     co_return {};
   }
