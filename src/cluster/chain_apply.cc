@@ -38,13 +38,17 @@ enum class Past : uint8_t {
 Past past_of(const Replica& replica, const Locked& at, const wire::Write& write, Object entry) {
   const Version version = write.relayed.version;
   if (entry) return entry.version() < version ? Past::kUnseen : Past::kLapsed;
-  // These have kept a tombstone for all that they lost.
-  if (at.partition.role.joining || at.partition.role.incomplete)
-    return write.relayed.exposed ? Past::kUnknown : Past::kUnseen;
-  if (write.retention.keep && write.retention.ttl == 0s) return Past::kUnseen;
+  const Role& role = at.partition.role;
+  if (role.joining && write.relayed.exposed) return Past::kUnknown;
+  // A value that cannot lapse would be here, and so would a tombstone above a dormant layer.
+  if ((write.retention.keep && write.retention.ttl == 0s) || (role.incomplete && !role.joining))
+    return Past::kUnseen;
   const store::PartitionState& state = replica.store().state().partitions[at.id];
   if (version <= state.last_version && replica.logged(at, write.id) == version)
     return Past::kLapsed;
+  // A joiner has served no one, and giving up a value that must be kept needs better grounds.
+  if (role.joining && version < first_version(role.since) && !is_evictable(write.retention))
+    return Past::kUnseen;
   return version <= state.horizon ? Past::kUnknown : Past::kUnseen;
 }
 

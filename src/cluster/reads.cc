@@ -183,7 +183,9 @@ Status Reads::concede(Context& context, const wire::Concede& request) {
   const Object entry = at.shard.find(key);
   if (!at.shard.readable(entry)) return Status::kAbsent;
   const bool awaits_reads = entry.counted() && entry.terms().granted < int64_t{entry.terms().reads};
-  if (entry.version() > request.up_to || entry.has(store::kKeep) || awaits_reads)
+  // A copy that is leaving will soon be gone or in sync, so the client can wait for that.
+  if (!at.partition.role.joining || entry.version() > request.up_to || entry.has(store::kKeep) ||
+      awaits_reads)
     return Status::kBusy;
   LH_PROBE("reads.conceded");
   at.shard.report_eviction(key.text, entry.version());

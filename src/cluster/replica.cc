@@ -165,7 +165,9 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   Version& horizon = store_.state().partitions[id].horizon;
   if (now.incomplete) horizon = std::max(horizon, first_version(now.term));
 
-  const bool tombstones = !listed || !now.in_chain || now.joining || now.incomplete;
+  // A joiner needs none for the copies before it. Should they become a layer, that has
+  // every write that the joiner has.
+  const bool tombstones = !listed || !now.in_chain || now.incomplete;
   if (shard.keeps_tombstones(id) && !tombstones && !partition.erasing) partition.sweep_cursor = 0;
   shard.keep_tombstones(id, tombstones);
 }

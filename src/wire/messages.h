@@ -176,7 +176,7 @@ struct Contains {
 };
 
 // The last step of a miss, to each copy that is not in sync: it might hold what the others have
-// evicted, and serve it later. It evicts that too, and answers kAbsent.
+// evicted, and serve it later. A joiner evicts that too, and answers kAbsent.
 struct Concede {
   static constexpr Type kType = Type::kConcede;
   std::string_view key;
