@@ -41,12 +41,12 @@ std::string mirror_key(std::string_view key, Version version) {
 
 Status Reads::find(const Locked& at, const Key& key, Object& object) {
   if (!answers_reads(at)) return Status::kWrongNode;
-  if (const Pending* pending = at.partition.pending_for(key);
-      pending != nullptr && pending->blocks_reads()) {
-    return Status::kBusy;
-  }
+  const Pending* pending = at.partition.pending_for(key);
+  if (pending != nullptr && pending->blocks_reads()) return Status::kBusy;
   object = at.shard.find(key);
   if (at.shard.readable(object)) return Status::kOk;
+  // A value whose ttl has ended here may be on its way to a copy that would then serve it.
+  if (pending != nullptr) return Status::kBusy;
   return !object && at.partition.role.incomplete ? Status::kUnknown : Status::kAbsent;
 }
 
