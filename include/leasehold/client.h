@@ -119,6 +119,7 @@ class Client {
   // Lease::read_into and Lease::release for many of this client's leases at once.
   std::vector<Result<uint64_t>> read_many(std::span<const ReadItem> items) const;
   void release_many(std::span<Lease> leases) const;
+  void release_many(std::span<Lease* const> leases) const;
   // Sends any token, from any client, any number of times. A damaged one releases nothing.
   void release(std::string_view token) const;
 

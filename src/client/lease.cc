@@ -137,10 +137,17 @@ std::vector<Result<uint64_t>> Client::read_many(std::span<const ReadItem> items)
 }
 
 void Client::release_many(std::span<Lease> leases) const {
+  std::vector<Lease*> pointers;
+  pointers.reserve(leases.size());
+  for (Lease& lease : leases) pointers.push_back(&lease);
+  release_many(pointers);
+}
+
+void Client::release_many(std::span<Lease* const> leases) const {
   std::vector<Holding*> holdings;
   holdings.reserve(leases.size());
-  for (const Lease& lease : leases) {
-    if (lease.holding_) holdings.push_back(lease.holding_.get());
+  for (const Lease* lease : leases) {
+    if (lease != nullptr && lease->holding_) holdings.push_back(lease->holding_.get());
   }
   client::release_all(*cores_->core(), holdings);
 }

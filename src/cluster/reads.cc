@@ -74,11 +74,11 @@ void Reads::extend_claim(Context& context, const Upload& upload) {
   context.guard.unlock();
 }
 
-Status Reads::lookup(Context& context, const wire::Lookup& request,
+Status Reads::lookup(Context& context, const wire::Lookup& request, uint64_t hash,
                      const std::weak_ptr<Outlet>& asker, wire::Grant& grant) {
   const bool mirror = request.mirror != 0;
   const std::string joined = mirror ? mirror_key(request.key, request.mirror) : "";
-  const Key key(mirror ? joined : request.key);
+  const Key key = mirror ? Key(joined) : Key(request.key, hash);
   const Locked at = replica_.lock(context, key.partition());
   Object object;
   const Status status = mirror ? find_mirror(at, key, asker, object) : find(at, key, object);
@@ -104,12 +104,17 @@ Status Reads::lookup(Context& context, const wire::Lookup& request,
 
 wire::TokenBytes Reads::token_for(const store::Shard& shard, Object object,
                                   uint64_t sequence) const {
-  lease::Token token{.incarnation = replica_.self().incarnation,
-                     .slot = object.id() * kShards + shard.number(),
-                     .generation = object.slot().stamp.load(std::memory_order_relaxed),
-                     .sequence = sequence};
-  signer_.sign(token);
+  const lease::Token token{.incarnation = replica_.self().incarnation,
+                           .slot = object.id() * kShards + shard.number(),
+                           .generation = object.slot().stamp.load(std::memory_order_relaxed),
+                           .sequence = sequence};
   return std::bit_cast<wire::TokenBytes>(token);
+}
+
+void Reads::sign(wire::TokenBytes& bytes) const {
+  auto token = std::bit_cast<lease::Token>(bytes);
+  signer_.sign(token);
+  bytes = std::bit_cast<wire::TokenBytes>(token);
 }
 
 std::optional<lease::Token> Reads::open(const wire::TokenBytes& bytes) {
@@ -119,26 +124,23 @@ std::optional<lease::Token> Reads::open(const wire::TokenBytes& bytes) {
   return std::nullopt;
 }
 
-bool Reads::release(Context& context, const wire::Release& request) {
-  const std::optional<lease::Token> token = open(request.token);
-  if (!token) return false;
-  store::Shard& shard = context.guard.lock(token->slot % kShards);
-  const Object object = shard.holder_of(token->slot / kShards, token->generation);
+bool Reads::release(Context& context, const lease::Token& token, bool verified) {
+  store::Shard& shard = context.guard.lock(token.slot % kShards);
+  const Object object = shard.holder_of(token.slot / kShards, token.generation);
   if (!object) {
     ++shard.counters()[store::kStaleReleases];
     return false;
   }
   const bool counts = object.counted() && shard.readable(object);
-  if (shard.release(object, token->sequence, request.verified) != lease::Released::kCounted)
-    return false;
+  if (shard.release(object, token.sequence, verified) != lease::Released::kCounted) return false;
   const bool last = !object.slot().lease.held(shard.now());
   if (!counts) return last;
 
   const std::string name(object.key());
   const Key key(name);
   const Locked at = replica_.lock(context, key.partition());
-  if (request.verified) {
-    chain_.count(at, key, object.version(), token->check);
+  if (verified) {
+    chain_.count(at, key, object.version(), token.check);
   } else {
     send_hint(at, key, object.version(), -1);
   }
@@ -154,6 +156,7 @@ Status Reads::renew(Context& context, wire::TokenBytes& token) {
       object ? shard.renew(object, old->sequence) : std::nullopt;
   if (!sequence) return Status::kLeaseInvalid;
   token = token_for(shard, object, *sequence);
+  sign(token);
   const Key key(object.key());
   const Locked at = replica_.lock(context, key.partition());
   if (worth_a_hint(at, object)) send_hint(at, key, object.version(), 1);

@@ -17,10 +17,13 @@ class Reads {
   Reads(Replica& replica, Chain& chain, const lease::TokenSigner::Secret& secret)
       : replica_(replica), chain_(chain), signer_(secret) {}
 
-  Status lookup(Context& context, const wire::Lookup& request, const std::weak_ptr<Outlet>& asker,
-                wire::Grant& grant);
+  // The grant's token is still to be signed.
+  Status lookup(Context& context, const wire::Lookup& request, uint64_t hash,
+                const std::weak_ptr<Outlet>& asker, wire::Grant& grant);
+  void sign(wire::TokenBytes& bytes) const;
+  std::optional<lease::Token> open(const wire::TokenBytes& bytes);
   // Says whether that was the object's last holder.
-  bool release(Context& context, const wire::Release& request);
+  bool release(Context& context, const lease::Token& token, bool verified);
   Status renew(Context& context, wire::TokenBytes& token);
   Status contains(Context& context, std::string_view key);
   // What a reply of kAbsent says with it. See wire::Concede.
@@ -51,7 +54,6 @@ class Reads {
   static void send_hint(const Locked& at, const Key& key, Version version, int8_t change);
   wire::TokenBytes token_for(const store::Shard& shard, store::Object object,
                              uint64_t sequence) const;
-  std::optional<lease::Token> open(const wire::TokenBytes& bytes);
 
   Replica& replica_;
   Chain& chain_;

@@ -1,4 +1,4 @@
-// The stream, and the requests that read. Writes are in session_writes.cc.
+// The stream, and the requests that read. The rest are in session_leases.cc and session_writes.cc.
 #include "cluster/session.h"
 
 #include <fmt/core.h>
@@ -12,10 +12,6 @@ using wire::Type;
 // Requests of one connection that await a later reply. A peer's are bounded by their partitions.
 constexpr int64_t kMaxDeferred = 4096;
 
-void bump(std::atomic<uint64_t>& counter) {
-  counter.store(counter.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
-}
-
 }  // namespace
 
 size_t Session::feed(Context& context, Bytes bytes) {
@@ -28,8 +24,7 @@ size_t Session::feed(Context& context, Bytes bytes) {
     }
     if (ports_.congested()) break;
     const std::optional<wire::Frame> frame = frames_.next(rest);
-    if (frame && frame->header.type != Type::kWrite) look_ahead(rest);
-    if (frame ? dispatch(context, *frame) : !frames_.oversized()) continue;
+    if (frame ? dispatch(context, *frame, rest) : !frames_.oversized()) continue;
     broken_ = true;
     ++engine_.protocol_errors;
     reply(frame ? frame->header.id : 0, Status::kInvalid, 0,
@@ -44,24 +39,6 @@ size_t Session::feed(Context& context, Bytes bytes) {
   return broken_ ? bytes.size() : bytes.size() - rest.size();
 }
 
-// Starts fetching what the next request will touch, while this one is served.
-void Session::look_ahead(Bytes rest) const {
-  wire::Decoder decoder(as_text(rest));
-  wire::Header header;
-  decoder(header);
-  if (header.type == Type::kLookup) {
-    std::string_view key;
-    decoder(key);
-    if (decoder.ok() && key.size() <= kMaxKeySize) engine_.replica.prefetch(hash_key(key));
-  } else if (header.type == Type::kRelease) {
-    lease::Token token;
-    decoder(token);
-    const store::Shard& shard = engine_.replica.store().unlocked(token.slot % store::kShards);
-    shard.prefetch();
-    shard.prefetch_slot(token.slot / store::kShards);
-  }
-}
-
 template <typename Request>
 bool Session::handle(Context& context, const wire::Frame& frame) {
   Request request;
@@ -70,16 +47,16 @@ bool Session::handle(Context& context, const wire::Frame& frame) {
   return true;
 }
 
-bool Session::dispatch(Context& context, const wire::Frame& frame) {
+bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) {
   switch (frame.header.type) {
     case Type::kPing:
       return handle<wire::Ping>(context, frame);
     case Type::kMap:
       return handle<wire::MapRequest>(context, frame);
     case Type::kLookup:
-      return handle<wire::Lookup>(context, frame);
+      return serve_lookups(context, frame, rest);
     case Type::kRelease:
-      return handle<wire::Release>(context, frame);
+      return serve_releases(context, frame, rest);
     case Type::kRenew:
       return handle<wire::Renew>(context, frame);
     case Type::kContains:
@@ -112,11 +89,6 @@ void Session::reply(uint32_t id, Status status, Version version, std::string mes
     ++engine_.puts_refused;
   wire::append_frame(ports_.out, {.status = status, .id = id, .epoch = engine_.replica.epoch()},
                      wire::Outcome{version, engine_.replica.ticks(), std::move(message)});
-}
-
-template <typename Body>
-void Session::answer(uint32_t id, const Body& body) {
-  wire::append_frame(ports_.out, {.id = id, .epoch = engine_.replica.epoch()}, body);
 }
 
 void Session::answer_read(uint32_t id, Status status) {
@@ -157,45 +129,6 @@ void Session::on(Context& /*context*/, uint32_t id, const wire::MapRequest& /*re
   wire::Encoder{ports_.out}(wire::Header{
       .size = static_cast<uint32_t>(map->size()), .id = id, .epoch = engine_.replica.epoch()});
   ports_.out.append(*map);
-}
-
-void Session::on(Context& context, uint32_t id, const wire::Lookup& request) {
-  if (!check_key(id, request.key)) return;
-  wire::Grant grant;
-  const Status status = engine_.reads.lookup(context, request, ports_.outlet, grant);
-  if (status != Status::kOk) return answer_key(context, id, request.key, status);
-  bump(ports_.counts.grants);
-  if (grant.size > 0 && grant.size <= std::min(request.inline_limit, wire::kMaxInline)) {
-    return answer_inline(context, id, grant, request.release_inline && !grant.counted);
-  }
-  answer(id, grant);
-}
-
-// The node plays the reader here: it copies under the lease, with no lock, then checks the stamp.
-void Session::answer_inline(Context& context, uint32_t id, wire::Grant& grant, bool release) {
-  context.guard.unlock();
-  const std::byte* base = engine_.replica.store().base();
-  std::string& out = ports_.out;
-  const size_t start = out.size();
-  grant.released = release;
-  answer(id, grant);
-  const auto size = static_cast<uint32_t>(grant.size);
-  const auto body = static_cast<uint32_t>(out.size() - start - sizeof(wire::Header) + size);
-  std::memcpy(&out[start], &body, sizeof body);
-  std::memcpy(&out[out.size() - sizeof size], &size, sizeof size);
-  for (const Extent& extent : grant.extents)
-    out.append(as_text({base + extent.offset, extent.length}));
-  if (reinterpret_cast<const std::atomic<uint32_t>*>(base + grant.stamp_offset)->load() !=
-      grant.stamp) {
-    out.resize(start);
-    return answer_read(id, Status::kBusy);
-  }
-  if (release) on(context, id, wire::Release{grant.token});
-}
-
-void Session::on(Context& context, uint32_t /*id*/, const wire::Release& request) {
-  bump(ports_.counts.releases);
-  if (engine_.reads.release(context, request)) ++drained_;
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Renew& request) {

@@ -49,12 +49,20 @@ class Session {
     std::string digest;
   };
 
-  void look_ahead(Bytes rest) const;
-  bool dispatch(Context& context, const wire::Frame& frame);
+  static void bump(std::atomic<uint64_t>& counter) {
+    counter.store(counter.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  }
+
+  // These are false if `frame` is malformed. They may take more frames from `rest`.
+  bool dispatch(Context& context, const wire::Frame& frame, Bytes& rest);
+  bool serve_lookups(Context& context, const wire::Frame& frame, Bytes& rest);
+  bool serve_releases(Context& context, const wire::Frame& frame, Bytes& rest);
   template <typename Request>
   bool handle(Context& context, const wire::Frame& frame);
   template <typename Body>
-  void answer(uint32_t id, const Body& body);
+  void answer(uint32_t id, const Body& body) {
+    wire::append_frame(ports_.out, {.id = id, .epoch = engine_.replica.epoch()}, body);
+  }
   void answer_read(uint32_t id, wire::Status status);
   void answer_key(Context& context, uint32_t id, std::string_view key, wire::Status status);
   bool check_key(uint32_t id, std::string_view key);
@@ -68,8 +76,6 @@ class Session {
 
   void on(Context& context, uint32_t id, const wire::Ping& request);
   void on(Context& context, uint32_t id, const wire::MapRequest& request);
-  void on(Context& context, uint32_t id, const wire::Lookup& request);
-  void on(Context& context, uint32_t id, const wire::Release& request);
   void on(Context& context, uint32_t id, const wire::Renew& request);
   void on(Context& context, uint32_t id, const wire::Contains& request);
   void on(Context& context, uint32_t id, const wire::Concede& request);
