@@ -18,21 +18,22 @@ class Server::Connection final : public wire::Connection {
       const std::optional<wire::Frame> frame = frames_.next(rest);
       if (!frame && !frames_.oversized()) break;
       wire::Fetch fetch;
-      if (!frame || frame->header.type != wire::Type::kFetch || !wire::decode(frame->body, fetch) ||
-          fetch.extents.size() > wire::kMaxFetchExtents) {
+      const bool late = frame && frame->header.type == wire::Type::kLateFetch;
+      if (!frame || (frame->header.type != wire::Type::kFetch && !late) ||
+          !wire::decode(frame->body, fetch) || fetch.extents.size() > wire::kMaxFetchExtents) {
         refuse(frame ? frame->header.id : 0,
                "malformed frame: expected a fetch of at most 4096 ranges");
         close_after_flush();
         return bytes.size();
       }
-      answer(frame->header.id, fetch);
+      answer(frame->header.id, fetch, late);
     }
     return bytes.size() - rest.size();
   }
 
   // The kernel copies the ranges in order when they are sent, so a stamp that is listed after an
-  // object's bytes is read after them. A zero-copy send would break that.
-  void answer(uint32_t id, const wire::Fetch& fetch) {
+  // object's bytes is read after them. A late fetch gives that up.
+  void answer(uint32_t id, const wire::Fetch& fetch, bool late) {
     const segment::Geometry& geometry = server_.segment_->geometry();
     uint64_t total = 0;
     for (const Extent& range : fetch.extents) {
@@ -45,7 +46,7 @@ class Server::Connection final : public wire::Connection {
     }
     wire::append_frame(out_.text(), {.id = id}, wire::Empty{});
     for (const Extent& range : fetch.extents)
-      out_.borrow({server_.segment_->base() + range.offset, range.length});
+      out_.borrow({server_.segment_->base() + range.offset, range.length}, late);
     server_.fetched_bytes_.fetch_add(total, std::memory_order_relaxed);
   }
 

@@ -1,5 +1,6 @@
 #include "fetch/transfer.h"
 
+#include <algorithm>
 #include <array>
 
 #include "base/check.h"
@@ -13,6 +14,7 @@ constexpr uint64_t kUncachedBytes = 16 * kMiB;
 // What one receive asks for, so that it is still in the cache when it is checked.
 constexpr uint64_t kReceiveBytes = 512 * kKiB;
 constexpr uint32_t kPrefetchBytes = 512;
+constexpr uint64_t kLateBytes = 128 * kKiB;
 constexpr size_t kReceiveParts = 256;
 
 }  // namespace
@@ -102,23 +104,31 @@ void Transfer::copy_inline(Bytes value) {
   }
 }
 
-// Each request covers kMaxFetchExtents pieces, so that is how often a reply's header comes.
-void Transfer::request_all(wire::OutQueue& out) {
-  for (size_t first = 0; first < pieces_.size(); first += wire::kMaxFetchExtents) {
-    wire::Fetch fetch;
-    for (size_t i = first; i < std::min<size_t>(pieces_.size(), first + wire::kMaxFetchExtents);
-         ++i) {
+// A large read asks for its bytes late, which spares the node a copy, and then for the stamps. Each
+// request covers kMaxFetchExtents pieces, so that is how often a reply's header comes.
+void Transfer::request_more(wire::OutQueue& out) {
+  const bool late = requested_ == 0 && bytes_ >= kLateBytes && trial(8);
+  first_requested_ = requested_;
+  requested_ =
+      late ? std::stable_partition(pieces_.begin(), pieces_.end(),
+                                   [](const Piece& piece) { return piece.kind != Kind::kStamp; }) -
+                 pieces_.begin()
+           : pieces_.size();
+  for (size_t first = first_requested_; first < requested_; first += wire::kMaxFetchExtents) {
+    wire::LateFetch fetch;
+    for (size_t i = first; i < std::min<size_t>(requested_, first + wire::kMaxFetchExtents); ++i) {
       const Piece& piece = pieces_[i];
-      if (i > first && piece.kind != Kind::kStamp &&
-          fetch.extents.back().offset + fetch.extents.back().length == piece.offset) {
-        fetch.extents.back().length += piece.length;
+      Extent* last = fetch.extents.empty() ? nullptr : &fetch.extents.back();
+      if (last != nullptr && piece.kind != Kind::kStamp &&
+          last->offset + last->length == piece.offset) {
+        last->length += piece.length;
       } else {
         fetch.extents.push_back({piece.offset, piece.length});
       }
     }
-    wire::append_request(out.text(), 0, fetch);
+    late ? wire::append_request(out.text(), 0, fetch)
+         : wire::append_request<wire::Fetch>(out.text(), 0, fetch);
   }
-  requested_ = true;
 }
 
 std::byte* Transfer::destination(const Piece& piece) {
@@ -133,8 +143,9 @@ std::optional<size_t> Transfer::receive(wire::Channel& channel) {
     parts[count++] = {reinterpret_cast<std::byte*>(&header_ + 1) - header_missing_,
                       header_missing_};
   }
-  const size_t end =
-      std::min<size_t>(pieces_.size(), round_up(received_ + 1, wire::kMaxFetchExtents));
+  const size_t end = std::min<size_t>(
+      requested_,
+      first_requested_ + round_up(received_ - first_requested_ + 1, wire::kMaxFetchExtents));
   for (uint64_t i = received_, total = 0; i < end && count < parts.size() && total < kReceiveBytes;
        ++i) {
     const uint32_t skip = i == received_ ? partly_received_ : 0;
@@ -159,7 +170,7 @@ std::optional<size_t> Transfer::receive(wire::Channel& channel) {
 }
 
 std::optional<bool> Transfer::advance(wire::Channel& channel, wire::OutQueue& out) {
-  if (!requested_) request_all(out);
+  if (received_ == requested_) request_more(out);
   const std::optional<size_t> sent = out.flush(channel);
   if (!sent) return std::nullopt;
   if (*sent > 0) return true;

@@ -52,7 +52,7 @@ class Transfer {
   };
 
   void accept(const Piece& piece);
-  void request_all(wire::OutQueue& out);
+  void request_more(wire::OutQueue& out);
   std::optional<size_t> receive(wire::Channel& channel);
   std::byte* destination(const Piece& piece);
 
@@ -61,7 +61,8 @@ class Transfer {
   std::vector<std::vector<std::byte>> margins_;  // The parts of a range's end chunks outside it.
   uint32_t crc_ = 0;
   uint64_t bytes_ = 0;
-  bool requested_ = false;
+  size_t first_requested_ = 0;
+  size_t requested_ = 0;
   size_t received_ = 0;
   uint32_t partly_received_ = 0;
   wire::Header header_;

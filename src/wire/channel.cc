@@ -6,12 +6,14 @@
 #include <cerrno>
 
 #include "base/units.h"
+#include "wire/splice.h"
 
 namespace leasehold::wire {
 namespace {
 
 constexpr size_t kMaxParts = 512;
 constexpr size_t kMaxFlush = kMiB;
+constexpr size_t kWorthReferring = 64 * kKiB;
 
 std::optional<size_t> transferred(ssize_t result) {
   if (result > 0) return result;
@@ -25,8 +27,12 @@ msghdr message_of(std::span<const iovec> parts) {
 
 }  // namespace
 
-std::optional<size_t> Channel::send(std::span<const iovec> parts) {
+std::optional<size_t> Channel::send(std::span<const iovec> parts, std::span<const bool> lasting) {
   if (!rings_) {
+    // Where the kernel will not take references, or the socket has failed, a plain send tells
+    // which.
+    const ssize_t sent = lasting.empty() ? -1 : send_by_reference(fd(), parts, lasting);
+    if (sent > 0 || (!lasting.empty() && errno == EAGAIN)) return transferred(sent);
     const msghdr message = message_of(parts);
     return transferred(sendmsg(fd(), &message, MSG_DONTWAIT | MSG_NOSIGNAL));
   }
@@ -66,9 +72,9 @@ bool Channel::answer_doorbell() {
   return transferred(recv(fd(), bells.data(), bells.size(), MSG_DONTWAIT)).has_value();
 }
 
-void OutQueue::borrow(Bytes bytes) {
+void OutQueue::borrow(Bytes bytes, bool lasting) {
   if (bytes.empty()) return;
-  borrowed_.push_back({owned_.size(), bytes});
+  borrowed_.push_back({owned_.size(), bytes, lasting});
   borrowed_bytes_ += bytes.size();
 }
 
@@ -77,9 +83,13 @@ std::optional<size_t> OutQueue::flush(Channel& channel) {
   std::array<iovec, kMaxParts> parts;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   size_t count = 0;
   size_t total = 0;
-  const auto add = [&](const void* data, size_t size) {
+  std::array<bool, kMaxParts> lasting;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  size_t lasting_bytes = 0;
+  const auto add = [&](const void* data, size_t size, bool lasts = false) {
     size = std::min(size, kMaxFlush - total);
     if (size == 0 || count == parts.size()) return;
+    lasting[count] = lasts;
+    lasting_bytes += lasts && size >= kSmallestReference ? size : 0;
     parts[count++] = {const_cast<void*>(data), size};
     total += size;
   };
@@ -87,11 +97,13 @@ std::optional<size_t> OutQueue::flush(Channel& channel) {
   for (size_t i = borrowed_sent_; i < borrowed_.size() && count < parts.size() && total < kMaxFlush;
        ++i) {
     add(owned_.data() + owned_at, borrowed_[i].after - owned_at);
-    add(borrowed_[i].bytes.data(), borrowed_[i].bytes.size());
+    add(borrowed_[i].bytes.data(), borrowed_[i].bytes.size(), borrowed_[i].lasting);
     owned_at = borrowed_[i].after;
   }
   add(owned_.data() + owned_at, owned_.size() - owned_at);
-  const std::optional<size_t> sent = channel.send(std::span(parts).first(count));
+  const std::optional<size_t> sent =
+      channel.send(std::span(parts).first(count),
+                   std::span(lasting).first(lasting_bytes >= kWorthReferring ? count : 0));
   if (sent) advance(*sent);
   return sent;
 }

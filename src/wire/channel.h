@@ -20,7 +20,8 @@ class Channel {
   Fd take_socket() { return std::move(socket_); }
   Rings* rings() { return rings_ ? &*rings_ : nullptr; }
 
-  std::optional<size_t> send(std::span<const iovec> parts);
+  // `lasting` is empty, or says which parts a socket may send by reference.
+  std::optional<size_t> send(std::span<const iovec> parts, std::span<const bool> lasting = {});
 
   // What has arrived, perhaps in `scratch`. Call consume() before `scratch` is used again.
   std::optional<Bytes> peek(MutableBytes scratch);
@@ -44,7 +45,8 @@ class Channel {
 class OutQueue {
  public:
   std::string& text() { return owned_; }  // Append to this.
-  void borrow(Bytes bytes);
+  // `lasting` bytes stay as they are until the other end has answered, so they need not be copied.
+  void borrow(Bytes bytes, bool lasting = false);
 
   uint64_t size() const { return owned_.size() - owned_sent_ + borrowed_bytes_; }
   uint64_t held() const {
@@ -59,6 +61,7 @@ class OutQueue {
   struct Borrowed {
     size_t after = 0;  // How much of owned_ goes before it.
     Bytes bytes;
+    bool lasting = false;
   };
 
   void advance(size_t size);

@@ -42,6 +42,7 @@ enum class Type : uint8_t {
   kFetch = 16,
   kHint = 17,
   kConcede = 18,
+  kLateFetch = 19,
 };
 
 enum class Status : uint8_t {
@@ -280,6 +281,12 @@ struct Fetch {  // An empty reply is followed by the bytes of the extents, read 
   static constexpr Type kType = Type::kFetch;
   std::vector<Extent> extents;
   LH_FIELDS(m.extents)
+};
+
+// The same, but the node may send the bytes by reference, which reads them late and in any order.
+// Stamps must then be fetched afterwards, once the bytes have arrived.
+struct LateFetch : Fetch {
+  static constexpr Type kType = Type::kLateFetch;
 };
 
 struct Hint {  // Between nodes, with no reply: a lease was granted (1) or taken back (-1).
