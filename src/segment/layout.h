@@ -72,7 +72,8 @@ struct Header {
   std::atomic<uint64_t> incarnation;
   // A robust mutex that the node holds while it runs. The kernel marks it when the node dies.
   alignas(64) pthread_mutex_t liveness;
-  std::atomic<uint32_t> formatted;  // 0 until the first start has reserved every page.
+  std::atomic<uint32_t> formatted;    // 0 until the first start has reserved every page.
+  std::array<char, 36> machine_boot;  // The kernel's boot_id when the segment was made.
 
   bool ever_used() const { return formatted != 0 || boots != 0; }
 };

@@ -1,11 +1,14 @@
 #include "segment/segment.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <fstream>
 #include <vector>
 
 #include "base/clock.h"
@@ -39,6 +42,20 @@ Result<struct stat> own_file(const Fd& file) {
   return status;
 }
 
+decltype(Header::machine_boot) machine_boot() {
+  decltype(Header::machine_boot) id{};
+  std::ifstream("/proc/sys/kernel/random/boot_id").read(id.data(), id.size());
+  return id;
+}
+
+// Nothing syncs a segment, and its times count from boot. So one on a disk may come back from a
+// reboot with values that were overwritten or removed. One in memory cannot have seen a reboot.
+bool outlived_a_reboot(const Fd& file, const Header& header) {
+  struct statfs system {};
+  fstatfs(file.get(), &system);
+  return system.f_type != TMPFS_MAGIC && header.machine_boot != machine_boot();
+}
+
 void free_pages(const Fd& file, uint64_t offset, uint64_t length) {
   fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
             static_cast<off_t>(length));
@@ -67,6 +84,8 @@ Result<std::unique_ptr<Segment>> Segment::open(const std::string& path, const Ge
 Result<> Segment::attach() {
   const Result<struct stat> status = own_file(file_);
   LH_TRY(status);
+  if (!path_.empty() && status->st_nlink == 0)
+    return fail(Errc::kInvalidArgument, "it was wiped while this node was starting; start again");
   if (status->st_size > 0) {
     const Result<Geometry> found = read_geometry(file_.get());
     LH_TRY(found);
@@ -78,6 +97,10 @@ Result<> Segment::attach() {
       return fail(Errc::kInvalidArgument,
                   "it was made with --memory {} and --max-objects {}; use those, or wipe it",
                   found->memory, found->slots * kShards);
+    }
+    if (used && outlived_a_reboot(file_, header)) {
+      return fail(Errc::kInvalidArgument,
+                  "it dates from before the machine last started, and may lack writes; wipe it");
     }
     if (used) {
       fchmod(file_.get(), 0600);
@@ -93,7 +116,8 @@ Result<> Segment::format() {
   Header header{.magic = kMagic,
                 .format = kFormat,
                 .geometry = geometry_,
-                .node_id = random_value<uint64_t>()};
+                .node_id = random_value<uint64_t>(),
+                .machine_boot = machine_boot()};
   header.check = header_check(header);
   if (fchmod(file_.get(), 0600) != 0 || ftruncate(file_.get(), 0) != 0 ||
       pwrite(file_.get(), &header, sizeof header, 0) != sizeof header ||

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 
 #include "../../tests/support/scratch.h"
 #include "segment/reader.h"
@@ -72,6 +74,24 @@ TEST_F(SegmentTest, OneOfAnotherFormatIsRefused) {
 TEST_F(SegmentTest, OneThatWasCutShortIsRefused) {
   std::filesystem::resize_file(path_, geometry_.arena_end());
   expect_refused("damaged", geometry_);
+}
+
+TEST_F(SegmentTest, OneOnADiskIsRefusedAfterAReboot) {
+  struct statfs system {};
+  if (statfs(".", &system) != 0 || system.f_type == TMPFS_MAGIC) GTEST_SKIP() << "no disk here";
+  path_ = "segment-test-" + std::to_string(getpid());
+  SetUp();
+  EXPECT_EQ(refusal(geometry_), "");
+  set_byte(offsetof(Header, machine_boot), '?');
+  expect_refused("before the machine last started", geometry_);
+  EXPECT_TRUE(Segment::wipe(path_).ok());
+}
+
+TEST_F(SegmentTest, OneThatLostItsNameIsNotUsed) {
+  const Fd file(open(path_.c_str(), O_RDONLY));
+  ASSERT_TRUE(Segment::wipe(path_).ok());
+  path_ = "/proc/self/fd/" + std::to_string(file.get());  // As a node that awaited the lock has it.
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "was wiped", refusal(geometry_));
 }
 
 TEST_F(SegmentTest, AForeignFileIsNeitherOpenedNorWiped) {
