@@ -1,5 +1,6 @@
 #include "client/router.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
 #include "base/error.h"
@@ -92,7 +93,9 @@ Result<> Router::fetch(Call& call, Endpoint& from, bool seed) {
     return fail(Errc::kUnavailable, "{} sent a malformed map", from.address());
   }
   const std::shared_ptr<const Routes> old = current();
-  if (old && (old->map.cluster == map.cluster ? map.epoch <= old->map.epoch : !seed)) return {};
+  if (old && old->map.cluster == map.cluster && map.epoch <= old->map.epoch) return {};
+  // Only the addresses that the program gave can say that it now belongs to another cluster.
+  if (old && old->map.cluster != map.cluster && !seed) return fetch_first(call);
   if (map.cluster == 0) LH_TRY(check_only_lone_node(call, from));
   install(std::move(map), from);
   return {};
@@ -121,6 +124,30 @@ void Router::install(PartitionMap map, Endpoint& from) {
   routes_ = std::move(routes);
 }
 
+Endpoint* Router::pick_to_ask(Call& call, const Routes& routes, const Endpoint* avoid) const {
+  const Time now = boot_time();
+  std::vector<Endpoint*> candidates;
+  for (size_t i = 0; i < routes.endpoints.size(); ++i) {
+    Endpoint* each = routes.endpoints[i];
+    if (routes.map.members[i].up && each != avoid && !each->suspect(now))
+      candidates.push_back(each);
+  }
+  // Every member may have been replaced.
+  if (candidates.empty() && routes.map.cluster != 0) {
+    candidates = routes.endpoints;
+    candidates.insert(candidates.end(), seeds_.begin(), seeds_.end());
+    std::erase(candidates, avoid);
+  }
+  return candidates.empty() ? nullptr : candidates[call.random() % candidates.size()];
+}
+
+// A process that the map does not list may be in a new cluster, whose epochs start again.
+bool Router::has_another_map(Call& call, const Routes& routes, Endpoint& node) {
+  return ask(call, node, wire::Ping{}).ok() &&
+         (has_newer_.exchange(nullptr) != nullptr ||
+          (routes.map.cluster != 0 && !routes.lists(node, node.incarnation())));
+}
+
 void Router::refresh(Call& call, const Endpoint* avoid) {
   const std::shared_ptr<const Routes> routes = current();
   const Time now = boot_time();
@@ -128,34 +155,16 @@ void Router::refresh(Call& call, const Endpoint* avoid) {
       (has_newer_ == nullptr && std::chrono::abs(now - Time(refreshed_at_.load())) < kRefreshGap))
     return;
   if (fetching_.exchange(true)) return;
+  const absl::Cleanup done = [this] { fetching_ = false; };
   refreshed_at_ = now.count();
-  Endpoint* from = has_newer_.exchange(nullptr);
-  const bool has_newer = from != nullptr;
-  if (from == nullptr) {
-    std::vector<Endpoint*> candidates;
-    for (size_t i = 0; i < routes->endpoints.size(); ++i) {
-      Endpoint* each = routes->endpoints[i];
-      if (routes->map.members[i].up && each != avoid && !each->suspect(now))
-        candidates.push_back(each);
-    }
-    // Every member may have been replaced, or have come back with a map of its own.
-    if (candidates.empty() && routes->map.cluster != 0) {
-      candidates = routes->endpoints;
-      candidates.insert(candidates.end(), seeds_.begin(), seeds_.end());
-      std::erase(candidates, avoid);
-    }
-    if (!candidates.empty()) from = candidates[call.random() % candidates.size()];
-  }
-  if (from != nullptr) {
-    Call brief = call.briefly(kRefreshTime);
-    const bool seed =
-        routes->map.cluster != 0 && std::count(seeds_.begin(), seeds_.end(), from) > 0;
-    if (has_newer || seed ||
-        (ask(brief, *from, wire::Ping{}).ok() && has_newer_.exchange(nullptr) != nullptr)) {
-      (void)fetch(brief, *from, seed || routes->map.cluster == 0);
-    }
-  }
-  fetching_ = false;
+  Endpoint* newer = has_newer_.exchange(nullptr);
+  Endpoint* from = newer != nullptr ? newer : pick_to_ask(call, *routes, avoid);
+  if (from == nullptr) return;
+  Call brief = call.briefly(kRefreshTime);
+  const bool alone = routes->map.cluster == 0;
+  const bool seed = !alone && std::count(seeds_.begin(), seeds_.end(), from) > 0;
+  if (newer != nullptr || seed || has_another_map(brief, *routes, *from))
+    (void)fetch(brief, *from, seed || alone);
 }
 
 }  // namespace leasehold::client

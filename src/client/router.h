@@ -42,6 +42,8 @@ class Router {
   Result<> fetch_first(Call& call);
   Result<> check_only_lone_node(Call& call, const Endpoint& found);
   Result<> fetch(Call& call, Endpoint& from, bool seed);
+  Endpoint* pick_to_ask(Call& call, const Routes& routes, const Endpoint* avoid) const;
+  bool has_another_map(Call& call, const Routes& routes, Endpoint& node);
   void install(PartitionMap map, Endpoint& from);
   Endpoint& endpoint(const std::string& address, NodeId id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 

@@ -57,10 +57,11 @@ Status Reads::find_mirror(const Locked& at, const Key& key, const std::weak_ptr<
   if (object) return Status::kOk;
   Claims& claims = claims_[at.shard.number()];
   absl::erase_if(claims, [&](const auto& entry) {
-    return entry.second.until <= at.shard.now() || entry.second.outlet->closed();
+    const std::shared_ptr<Outlet> outlet = entry.second.outlet.lock();
+    return entry.second.until <= at.shard.now() || !outlet || outlet->closed();
   });
   if (claims.size() >= kMaxClaims) return Status::kFull;
-  return claims.try_emplace(key.hash, Claim{asker.lock(), at.shard.now() + kMirrorClaim}).second
+  return claims.try_emplace(key.hash, Claim{asker, at.shard.now() + kMirrorClaim}).second
              ? Status::kAbsent
              : Status::kBusy;
 }

@@ -43,7 +43,7 @@ class Reads {
  private:
   // A client is fetching a mirror. That ends with its connection, or when its bytes stop coming.
   struct Claim {
-    std::shared_ptr<Outlet> outlet;
+    std::weak_ptr<Outlet> outlet;
     Time until;
   };
   using Claims = absl::flat_hash_map<uint64_t, Claim>;

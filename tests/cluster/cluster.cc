@@ -11,10 +11,13 @@
 namespace leasehold::support {
 namespace {
 
-std::string next_url() {
+// The hosts are this program's alone, so every port is free.
+std::string next_address(Host host) {
   static int port = 2000;
-  return fmt::format("http://{}:{}", ip_of(Host::kNear), port++);
+  return fmt::format("{}:{}", ip_of(host), port++);
 }
+
+std::string next_url() { return "http://" + next_address(Host::kNear); }
 
 bool spread(const PartitionMap& map, size_t nodes) {
   std::vector<size_t> held(map.members.size());
@@ -31,20 +34,27 @@ bool spread(const PartitionMap& map, size_t nodes) {
 
 }  // namespace
 
-void ClusterTest::start(const std::vector<Host>& hosts, const Arguments& flags) {
-  const std::string clients = next_url();
+void ClusterTest::start_empty_etcd() {
   const std::string peers = next_url();
+  etcd_.reset();
+  std::filesystem::remove_all(scratch_.path("etcd"));
   etcd_.emplace(
       "etcd",
-      Arguments{"etcd", "--data-dir=" + scratch_.path("etcd"), "--listen-client-urls=" + clients,
-                "--advertise-client-urls=" + clients, "--listen-peer-urls=" + peers,
+      Arguments{"etcd", "--data-dir=" + scratch_.path("etcd"), "--listen-client-urls=" + etcd_url_,
+                "--advertise-client-urls=" + etcd_url_, "--listen-peer-urls=" + peers,
                 "--initial-advertise-peer-urls=" + peers, "--initial-cluster=default=" + peers,
                 "--heartbeat-interval=10", "--election-timeout=100"},
       scratch_.path("etcd.log"));
+}
+
+void ClusterTest::start(const std::vector<Host>& hosts, const Arguments& flags) {
+  etcd_url_ = next_url();
+  start_empty_etcd();
   nodes_.resize(hosts.size());
   const auto started = std::make_shared<std::latch>(hosts.size());
   for (size_t i = 0; i < hosts.size(); ++i) {
-    Arguments own{"--etcd", clients, "--listen", ip_of(hosts[i]) + ":0", "--allow-unauthenticated"};
+    Arguments own{"--etcd", etcd_url_, "--listen", next_address(hosts[i]),
+                  "--allow-unauthenticated"};
     if (hosts[i] == Host::kFar) own.insert(own.end(), {"--host", "far"});
     own.insert(own.end(), flags.begin(), flags.end());
     parents_.emplace_back([this, i, own, started, entry = entry_to(hosts[i])] {

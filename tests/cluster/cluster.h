@@ -18,6 +18,7 @@ class ClusterTest : public testing::Test {
   void start(size_t nodes, const Arguments& flags = {}) {
     start(std::vector(nodes, Host::kNear), flags);
   }
+  void start_empty_etcd();
   void TearDown() override;
   Client connect(ClientOptions options = {}) const;
 
@@ -31,6 +32,7 @@ class ClusterTest : public testing::Test {
   uint64_t total(const std::string& name) const;
 
   Scratch scratch_;
+  std::string etcd_url_;
   std::optional<cli::Child> etcd_;
   std::vector<std::unique_ptr<NodeProcess>> nodes_;
   std::optional<Client> client_;

@@ -154,6 +154,17 @@ TEST_F(AcrossNodes, ATokenFindsItsNodeFromAnyClient) {
   EXPECT_EQ(total("releases"), 3U);
 }
 
+TEST_F(AcrossNodes, AClientFollowsItsNodeIntoAClusterThatWasMadeAnew) {
+  start(1, {"--copies", "1", "--segment", scratch_.path("segment")});
+  nodes_[0]->restart();  // Its epoch and terms are now higher than a new cluster's.
+  must(client_->remove("key"));
+  nodes_[0]->kill();
+  start_empty_etcd();
+  nodes_[0]->restart();
+  put("key", "value");
+  EXPECT_EQ(get("key"), "value");
+}
+
 TEST_F(AcrossNodes, ClientsCannotUseUpTheConnectionsThatPeersNeed) {
   start(2, {"--max-connections", "32"});
   const std::string key = key_on({0, 1});

@@ -1,0 +1,39 @@
+# Review of the client and the node
+
+The client, the node's threads, the sessions and the room queue were written in one go, and then read by someone who had not written them. The method was to follow each promise through the code and ask what a second party could be doing at each step: another thread, a forked child, a silent node, a reader that dies. Each suspicion became a test with real processes, which was run against the old code before the fix, except where the table says otherwise.
+
+## Bugs
+
+| Bug | How it showed | Fix | Test |
+|---|---|---|---|
+| A put was refused on an empty node. Each reservation passes through the room queue, and a put that read the queue's length without its lock took that for a waiter. | "No room for 10 B: of 64 MiB, 0 B is leased", within 1.5 s | A refusal is decided under the lock | `NoPutIsRefusedBecauseALargeOneIsBeingReserved` |
+| An if-absent put took room before it looked, so on a full node it evicted its own key and then overwrote it. | The promise tests | Each copy takes no room if it holds the key, and the client asks before it reserves | `APutIfAbsentThatFindsItsKeyNeedsNoRoom`, `AKeyThatOnlyItsSecondCopyStillHoldsIsPresent` |
+| In one batch, a retried write landed after a later write of the same key. | The promise tests | A window of the batch ends before a key comes again | `TheLastWriteOfAKeyInABatchWins…` |
+| An interrupted `put(wait=)` stayed in the node's queue if a forked child had the socket, and the node refused all other puts until the wait ran out. | `room_waiters` stayed at 1 | The client shuts a socket down, rather than only closing it | `AnInterruptedPutLeavesTheQueueThoughAChildHasItsSocket` |
+| Renewals went one at a time, with 500 ms for each, so views on one silent node cost the views on healthy nodes their leases. | Reading; not run on the old code | One batch for each node, soundest node first, and one failure for each pass | `DoesNotCostViewsOnOtherNodesTheirLeases` |
+| A lease that its node had disowned was renewed every 5 ms until it expired. | 380 attempts in 2 s | One refusal is final | `ALeaseThatItsNodeHasDisownedIsNotRenewedAgain` |
+| Of two renewals at once, the loser said that a live lease had ended. | Failed within 0.1 s | A renewal whose token was replaced meanwhile has succeeded | `RenewingALeaseThatAViewAlsoRenewsSucceeds` |
+| Each 1,024 keys of a batch waited a whole timeout for the same dead node, since the other keys counted as progress. | Reading; not run on the old code | After one timeout, progress earns only 100 ms | `CostsALongBatchOneTimeout` |
+| An idle client kept a killed node's segment mapped for up to an hour. Without `--segment`, that is all of the node's memory, which its successor needs. | Still mapped after 30 s | The background thread looks every 2 s | `LetsGoOfADeadNodesSegmentWhileIdle` |
+| Under `ulimit -v`, a client that could not map the segment retried until its timeout. | Unavailable after 10 s | It uses TCP, or fails at once if shared memory was demanded | `FallsBackToTcpWithoutAddressSpaceForTheSegment` |
+| A put to a paused head stalled until it woke. The map was checked only from the seventh attempt, and each attempt took 0.5 s. | Failover measurements | The map is checked after any 2 ms | `src/control/figures/failover.py` |
+| After etcd was wiped, a client kept its old map for ever if the nodes kept their identities, because the new epochs were lower. | "Does not head that partition" until the timeout | A process that the map does not list makes the client ask its first addresses again | `AClientFollowsItsNodeIntoAClusterThatWasMadeAnew` |
+| Clients could use up `--max-connections`, and peers were then refused, which stopped every write. | Reading; not run on the old code | Peers are exempt | `ClientsCannotUseUpTheConnectionsThatPeersNeed` |
+| A claim to fetch a mirror lasted a fixed 5 s. A slower fetch was done again, and a dead reader held up the rest. | 2 fetches for 3 readers; 5 s of waiting | A claim lasts while bytes arrive and its connection is open | `ReadersShareAFetchHoweverLongItTakes`, `AnotherReaderTakesOverFromOneThatDies` |
+| A 4 MiB range fetched the whole object for a mirror. | 40 MiB fetched | Only a read of an eighth or more fills one | `ASmallPartOfALargeObjectIsFetchedAlone` |
+| A mirror that was evicted at once was fetched again, up to 30 times in one read. | Reading; no test | One fill for each read | |
+| Reading a large lease through a client that had no map yet crashed. | Segmentation fault | Only a lease's own client uses mirrors | `ALeaseCanBeReadThroughAClientThatHasNoMapYet` |
+| A segment on a disk was trusted after a reboot, though nothing syncs it. Removed values could have come back. | Reading; the test changes the recorded boot | It is refused | `OneOnADiskIsRefusedAfterAReboot` |
+| A node that waited for its segment's lock during a `wipe` ran on the unlinked file. | Reading | It is refused | `OneThatLostItsNameIsNotUsed` |
+
+The first try at the wiped-etcd test failed for the wrong reason: the restarted node had a new port. It was noticed only because the fix did not make it pass.
+
+## Known, and left
+
+- A put that waits longer than `--stall-timeout` for its second copy loses its reservation on the first, and queues there again from the back. Holding it for the whole wait would let a stalled writer keep room as long.
+- A put that can never fit, because of kept objects, makes the node refuse other puts for as long as it waits. That is the price of first come, first served.
+- A call can last about 1.5 times its timeout, when its last attempt starts late on a connection that then goes silent.
+- Ctrl-C is not noticed while a name is being resolved or a connection opened. The second takes 3 s at most.
+- A batch opens its connections one after another, so a node that drops packets delays the whole batch by 0.5 s or more until the map marks it down.
+- The node says nothing while it passes a put to the next copy. If that takes over half the timeout after a long upload, the client sends the value again, and may give up on a put that succeeded.
+- A mirror that finds no room counts in `puts_refused`.
