@@ -125,6 +125,9 @@ void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
     foreign_ = store_.counters()[store::kObjects] > 0;
     if (foreign_) return;
     for (store::PartitionState& state : store_.state().partitions) state.since = 0;
+    // Terms start again, so the old versions would hold the horizons far in the future.
+    for (uint32_t number = 0; number < store::kShards; ++number)
+      store::Guard(store_).lock(number).log().clear();
     store_.state().cluster = map->cluster;
   }
   const Peers peers = update_peers(*map);

@@ -52,6 +52,12 @@ void WriteLog::take_back(PartitionId partition, uint64_t id, Object object) {
   end();
 }
 
+void WriteLog::clear() {
+  for (Entry& entry : entries_.first(std::min<uint64_t>(state_.log_next, entries_.size())))
+    entry.tag = 0;
+  state_.log_next = 0;
+}
+
 Version WriteLog::find(PartitionId partition, uint64_t id) const {
   const Entry* entry = search(tag_of(partition, id));
   return entry == nullptr ? 0 : entry->version;

@@ -23,6 +23,9 @@ class WriteLog {
   // Takes back the write that staged `object`, and marks its slot free, as one step.
   void take_back(PartitionId partition, uint64_t id, Object object);
 
+  // Forgets every write, and leaves the horizons to the caller.
+  void clear();
+
   void prefetch() const { prefetch_to_write(&state_); }
 
   // The version of that write, or 0.
