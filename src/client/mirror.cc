@@ -12,7 +12,7 @@ using wire::Status;
 constexpr uint64_t kSmallest = 4 * kMiB;
 constexpr uint64_t kFillSlice = 2 * kMiB;  // Below the size at which a read looks for a mirror.
 constexpr uint64_t kLeastShare = 8;  // A read of under an eighth is not worth fetching the rest.
-constexpr Duration kPatience = 5s;
+constexpr Duration kOwnNodePatience = 5s;
 constexpr Duration kWatch = 250ms;
 constexpr Duration kLongestWait = 5min;  // For readers that are fetching, however slowly.
 
@@ -96,7 +96,7 @@ struct Fill final : Conversation {
 
 void converse(Call& call, Endpoint& node, Conversation& conversation) {
   Round round(call, conversation);
-  round.add(node, 0, kPatience);
+  round.add(node, 0, kOwnNodePatience);
   round.run();
 }
 
