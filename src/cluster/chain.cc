@@ -92,8 +92,10 @@ void Chain::submit(const Locked& at, Upload upload) {
 }
 
 void Chain::start(const Locked& at, Upload upload) {
-  Pending pending{
-      .hash = upload.hash, .waiter = std::move(upload.waiter), .origin = upload.write.origin};
+  Pending pending{.hash = upload.hash,
+                  .waiter = std::move(upload.waiter),
+                  .origin = upload.write.origin,
+                  .began = at.partition.role.term};
   pending.repair = upload.local && upload.write.kind != WriteKind::kCount;
   pending.write = std::move(upload.write);
   if (const Verdict verdict = apply(at, upload, pending)) return finish(at, pending, *verdict);
@@ -258,7 +260,7 @@ void Chain::pump(const Locked& at) {
     } else if (new_term || pending.attempt.id == 0 || pending.attempt.link != role.next->link) {
       LH_PROBE("chain.resent");
       pending.write.relayed.resent = true;
-      pending.write.relayed.exposed |= role.next_since > pending.write.term;
+      pending.write.relayed.exposed |= role.next_since > pending.began;
       send(at, role.next, pending.write, pending.attempt, pending.object);
     }
   }

@@ -39,6 +39,7 @@ struct Pending {
   uint64_t hash = 0;
   Waiter waiter;
   wire::Origin origin{};  // As it came here.
+  Term began = 0;         // On this node.
   bool repair = false;
   wire::Status result = wire::Status::kOk;
   store::Object object;
