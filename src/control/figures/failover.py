@@ -12,6 +12,7 @@ import random
 import signal
 import socket
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -139,16 +140,20 @@ class Load:
         values = {f"{index}/{i}": os.urandom(1000) for i in range(KEYS_PER_THREAD)}
         client.put_many(values, keep=True)
         keys = list(values)
+        # A put that fails may or may not have happened.
+        allowed = {key: [value] for key, value in values.items()}
         self.filled.wait(60)
         while self.running:
             key = random.choice(keys)
             try:
-                if self.timed("get", client.get, key) != values[key]:
+                if self.timed("get", client.get, key) not in allowed[key]:
                     self.wrong += 1
                 if index < THREADS:
-                    values[key] = os.urandom(1000)
-                    self.timed("put", client.put, key, values[key], keep=True)
-            except leasehold.Error:
+                    allowed[key].append(os.urandom(1000))
+                    self.timed("put", client.put, key, allowed[key][-1], keep=True)
+                    del allowed[key][:-1]
+            except leasehold.Error as error:
+                print(repr(error), file=sys.stderr)
                 self.failed += 1
             time.sleep(0.001)
 

@@ -1,0 +1,106 @@
+# Failure detection and fencing
+
+## The problem
+
+Any in-sync copy answers reads by itself. So before a chain acknowledges a write without one of its
+copies, that copy must have stopped answering, even if it is paused or cut off and has heard nothing.
+Puts must also resume within 4 s of a kill, and losing etcd should not stop the cache.
+
+## What gives a node the right to serve
+
+**First design: the etcd lease.** A node serves for 2 s from before its last keep-alive, and the editor
+drops it when the lease ends. That is safe only if etcd never ends a lease early. It can: a leader that
+stalls still revokes leases when it wakes, after another has taken over (etcd issues 12528 and 15247;
+Debian 12 ships 3.4.23, from before the fix in pull request 16822). Pausing one etcd member is a fault
+that we promise to survive.
+
+**Chosen: the map itself.** A node serves for 1 s from before a linearizable read that showed its map.
+The editor marks a node down, and drops it 1.1 s after it has read that mark back. Safety then needs
+only linearizable reads and clock rates within 10%. The lease is just a hint of who is alive, and a
+wrong hint is undone for free: a node that is back within the 1.1 s keeps its copies.
+
+| In the simulator | Stale reads when a lease ends early | Wait after the lease ends |
+|---|---|---|
+| Drop when the lease ends | Yes: in a directed test, and within the first 8 random histories | none |
+| Drop 1.1 s after the mark | None | 1.1 s |
+
+The first row is commit 2a07257 with the `kFenceWait` test in `chains.cc` replaced by `true`. It is the
+first design's editor, with a node whose 1 s is shorter than that design's 2 s, which flatters it.
+The price is 1.1 s on every unclean failover, out of a budget of 4 s: up to 2 s of lease, 0.5 s for
+etcd's expiry scan, and the wait. A shorter freshness would leave less room to ride out a slow read.
+
+## Serving without etcd
+
+The first design had each node collect a promise from every other not to edit for 1 s. That is
+N x (N - 1) calls a round, 3,540 at 60 nodes, and an editor has to sit out its own promises.
+
+Once the map is the fence, no promise is needed. If every member that is up says "I am at epoch e and
+have sent no edit", then the map was still e when they were asked, which is just what a linearizable
+read shows. That fact can be passed on with its age. So the map's author asks everyone, and the others
+ask the author: 118 calls a round at 60 nodes.
+
+It needs the next edit to come from a member that would be asked. The cases that took thought:
+
+- An editor that sent an edit and lost the reply must not vouch until a read shows what happened.
+- An editor that restarts marks its own old incarnation down, and would then be barred from finishing
+  the job. So a map whose author is down cannot be vouched for, and anyone may edit it.
+- An outsider cannot tell "no member has edited for 5 minutes" by polling, since it may miss one. It
+  takes the editor's seat instead and must hold it unbroken for 5.5 minutes. Members displace it on
+  sight, and a read that shows it seated does not renew their 5 minutes.
+
+The same proof shows that the map is the newest there has been, so it is also safe to write it back into
+an etcd that has lost its disk.
+
+## Nodes that cannot reach each other
+
+Complaints must last 2.5 s, by when a dead node's lease has ended and complaints about it no longer
+count. Readmitting on a timer alone would stall writes again at each try for as long as the cut lasts,
+so a shunned node must first reach every peer.
+
+## What the simulator found
+
+Real controllers run on a fake etcd and network, under kills, pauses, cuts, lost and late messages,
+early revocation, drift and backward clock steps. A model data plane checks that whoever may answer has
+every acknowledged write.
+
+- **A node that never became editor** (history 3255, the only failure in 384). The reply to its
+  registration was lost. It then read the key back, saw no need to write again, and never noted that it
+  was registered. With no other candidate, the cluster stayed down.
+- **Two guards had no test.** Of four planted bugs, vouching after an edit of unknown outcome and
+  dropping a copy without hearing from a survivor both passed the suite. Each now has a directed test.
+  The first needs a cut at the instant of an edit that admits a node, which random faults never hit.
+
+## What the simulator of the whole system found
+
+Both losses came from one wrong belief of mine: that a registration shows a running process. It shows
+one that ran within the last 2.5 s, or longer if etcd was away. My own histories missed both.
+
+- **Revival on a dead holder.** After a restart of every node, one registered and was then destroyed.
+  Half the partitions were revived on it, and the other holder erased its good copies.
+- **A false old snapshot** (seed 1118). A node restarted twice and stopped cleanly. The earlier
+  process's registration was still there, with a lower boot count, and was taken for a return without
+  data.
+
+The rule now: no step that gives up data rests on a registration alone. The node must have acknowledged
+an epoch that only a live process could have seen. After that, 6,000 seeds passed.
+
+One window remains by design. Revival keeps one holder, because holders may differ in writes that were
+in flight, so after a restart of every node each partition has one copy until it is refilled.
+
+## Real processes
+
+The figures are in `docs/cluster.md`. Three things came of taking them.
+
+- **etcd's early revocation is easy to provoke.** It came in the second run that paused etcd's leader
+  under 60 nodes. I had guessed that it would end every lease, so that the editor could tell by its own.
+  The editor's survived. It marked about half the cluster down; the fence let all but two come back with
+  their copies, and no answer was wrong. Those two had been moved to the waking member by a harmless
+  "lease not found", and waited there for a 1.5 s write timeout. Now three absences at once earn a
+  second's patience, that error changes no endpoint, and writes time out at 0.5 s until two in a row
+  have failed. In the next 12 runs one node was marked down, for 0.25 s, and none lost a copy.
+- **A put to a paused head stalled until it woke**, in 6 of 12 runs, though the map had moved on at
+  about 3 s. The client looked for a new map only from its seventh retry, and each retry spent 0.5 s or
+  more dialling. It now goes by time.
+- **Polling is not free.** 390 requests a second from 60 idle nodes cost etcd about a core through its
+  JSON gateway. At 600 nodes it would be worth passing confirmations between nodes all the time, as is
+  done now only when etcd is late.
