@@ -30,6 +30,15 @@ def arguments() -> argparse.Namespace:
     return args
 
 
+def conditions(part: str, args: argparse.Namespace) -> str:
+    text = (
+        f"{len(os.sched_getaffinity(0))} cores, load average {os.getloadavg()[0]:.0f} beforehand."
+    )
+    if part in ("relay", "loaded", "cluster"):
+        text += f" {args.gib} GiB in all."
+    return text + (f" Each rate was held for {args.duration}." if part == "relay" else "")
+
+
 def main() -> None:
     args = arguments()
     raw = ROOT / "build/peers/reports.jsonl"
@@ -40,10 +49,12 @@ def main() -> None:
     wanted = args.parts or PARTS.keys() - {"tune"}
     for name in [name for name in PARTS if name in wanted]:
         summary.append(f"[{name}]")
+        # Lines of an earlier run are dropped, so that a table is always one side-by-side run.
+        results[name] = {"conditions": conditions(name, args), "lines": {}}
         for label, figures in PARTS[name].run(context):
             kept = {column: figures.get(column) for column in PARTS[name].columns}
             kept = {column: v if v is None else float(f"{v:.4g}") for column, v in kept.items()}
-            results.setdefault(name, {})[label] = kept
+            results[name]["lines"][label] = kept
             saved.write_text(json.dumps(results, indent=1) + "\n")
             cells = (pages.readable(value).replace(",", "") for value in kept.values())
             summary.append("|".join([label, *cells]))

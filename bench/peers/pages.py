@@ -2,11 +2,18 @@
 
 import re
 from pathlib import Path
+from typing import TypedDict
 
 import matplotlib.pyplot as plt
 from parts import PARTS, Figures
 
-Results = dict[str, dict[str, Figures]]
+
+class Result(TypedDict):
+    conditions: str
+    lines: dict[str, Figures]
+
+
+Results = dict[str, Result]
 
 
 def readable(value: float | None) -> str:
@@ -38,13 +45,14 @@ def plot(lines: dict[str, Figures], figure: str, title: str, path: Path) -> None
 
 def write(results: Results, page: Path, plots: Path) -> None:
     text = page.read_text()
-    for part, lines in results.items():
+    for part, result in results.items():
         between = rf"(?<=<!-- {part} -->\n).*?(?=<!-- end -->)"
-        text = re.sub(between, table(part, lines), text, flags=re.DOTALL)
+        section = f"{table(part, result['lines'])}\n{result['conditions']}\n"
+        text = re.sub(between, section, text, flags=re.DOTALL)
     page.write_text(text)
     for part, figure, title in [
         ("relay", "puts_per_second", "relay: sustained puts a second"),
         ("get", "get_p99_us", "One get: p99 in µs (less is better)"),
     ]:
         if part in results:
-            plot(results[part], figure, title, plots / f"{part}.svg")
+            plot(results[part]["lines"], figure, title, plots / f"{part}.svg")
