@@ -2,6 +2,7 @@
 
 JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
+SEEDS ?= 100000
 # With these, the builds made by pip and in other folders find the same entries in ccache.
 export CXX
 export CCACHE_BASEDIR := $(CURDIR)
@@ -20,7 +21,7 @@ ctest := ctest --output-on-failure --no-tests=error --timeout 600 --parallel $(J
 .NOTPARALLEL:
 .PHONY: all cli demo python install wheel test test-packages test-setup test-cpp test-python \
         test-packaging asan tsan chaos chaos-short fuzz fuzz-short lint lint-format lint-python \
-        lint-shell lint-cpp format clean help
+        lint-shell lint-cpp sim mutants format clean help
 
 all: cli python ## Build build/leasehold, and .venv with the Python package
 
@@ -79,6 +80,13 @@ chaos: all ## Check the promises on a cluster under faults, for about ten minute
 
 chaos-short: test-setup
 	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short
+
+sim: test-packages cli ## Run SEEDS seeded simulations, about 50 core-minutes by default
+	cmake --build build --target simulate
+	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes
+
+mutants: test-packages ## Plant bugs one at a time, and see that a test catches each
+	python3 tests/mutants/run.py --jobs $(JOBS)
 
 fuzz: seconds := 3600
 fuzz-short: seconds := 15
