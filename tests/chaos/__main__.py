@@ -31,6 +31,8 @@ def _run(args: argparse.Namespace) -> int:
     for name, value in (_SHORT_FORM if args.short else _LONG_FORM).items():
         if getattr(args, name) is None:
             setattr(args, name, value)
+    if unknown := set(args.faults or ()) - set(run.kinds_for(args.nodes or 1)):
+        sys.exit(f"--faults: not possible with --nodes {args.nodes or 1}: {', '.join(unknown)}")
     if args.isolated:
         run.drive(args)
         return 0

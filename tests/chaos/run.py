@@ -40,8 +40,12 @@ def run_isolated(nodes: int, seed: int, records: Path) -> None:
     )
 
 
+def kinds_for(nodes: int) -> list[str]:
+    return list(FAULTS) if nodes > 1 else SINGLE_NODE_FAULTS
+
+
 def _schedule(args: argparse.Namespace) -> list[str]:
-    kinds = list(FAULTS) if args.nodes > 1 else SINGLE_NODE_FAULTS
+    kinds = kinds_for(args.nodes)
     if args.faults or args.short:
         kinds = args.faults or list(_SHORT if args.nodes > 1 else _SHORT_SINGLE)
     rng = random.Random(args.seed)

@@ -50,7 +50,10 @@ class Program:
     def start(self) -> None:
         with self.log.open("a") as log:
             command = [*self.host.enter, *map(str, self._command())]
-            self._process = subprocess.Popen(command, stdout=log, stderr=log)
+            # In the shell's session, a stopped process would get SIGHUP when the shell ends.
+            self._process = subprocess.Popen(
+                command, stdout=log, stderr=log, start_new_session=True
+            )
 
     def signal(self, number: int) -> None:
         assert self._process
