@@ -89,18 +89,21 @@ in flight, so after a restart of every node each partition has one copy until it
 
 ## Real processes
 
-The figures are in `docs/cluster.md`. Three things came of taking them.
+The figures are in `docs/cluster.md`. Four things came of taking them.
 
 - **etcd's early revocation is easy to provoke.** It came in the second run that paused etcd's leader
   under 60 nodes. I had guessed that it would end every lease, so that the editor could tell by its own.
   The editor's survived. It marked about half the cluster down; the fence let all but two come back with
-  their copies, and no answer was wrong. Those two had been moved to the waking member by a harmless
-  "lease not found", and waited there for a 1.5 s write timeout. Now three absences at once earn a
+  their copies, and no answer was wrong. Those two took 1.4 s, which fits their being moved to the waking member by a harmless
+  "lease not found", and waiting there for a 1.5 s write timeout. Now three absences at once earn a
   second's patience, that error changes no endpoint, and writes time out at 0.5 s until two in a row
   have failed. In the next 12 runs one node was marked down, for 0.25 s, and none lost a copy.
 - **A put to a paused head stalled until it woke**, in 6 of 12 runs, though the map had moved on at
   about 3 s. The client looked for a new map only from its seventh retry, and each retry spent 0.5 s or
   more dialling. It now goes by time.
+- **The timing script counted one wrong read**, in a run with one failed put. It took every put it sent
+  as done, though `Unavailable` means that it may not be. It now allows either value until the next
+  acknowledged put. 24 more restarts of every node had 10 such failures and no wrong read.
 - **Polling is not free.** 390 requests a second from 60 idle nodes cost etcd about a core through its
   JSON gateway. At 600 nodes it would be worth passing confirmations between nodes all the time, as is
   done now only when etcd is late.
