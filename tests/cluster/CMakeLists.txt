@@ -8,8 +8,12 @@ target_link_libraries(across_nodes_test test_support leasehold_cli)
 add_dependencies(across_nodes_test leasehold)
 
 # Most of the time goes in waiting for clusters to form, so the parts can run side by side.
+# Those that only wait longer, or move more bytes, are left out under a sanitizer.
+set(long "*HoweverLong*:*ASmallPart*:*ALongBatch*:*MadeAnew")
+add_test(NAME across_nodes_long COMMAND across_nodes_test --gtest_filter=${long})
+set_tests_properties(across_nodes_long PROPERTIES LABELS release-only)
 foreach(part RANGE 1)
-  add_test(NAME across_nodes_${part} COMMAND across_nodes_test)
+  add_test(NAME across_nodes_${part} COMMAND across_nodes_test --gtest_filter=-${long})
   set_tests_properties(across_nodes_${part} PROPERTIES
                        ENVIRONMENT "GTEST_TOTAL_SHARDS=2;GTEST_SHARD_INDEX=${part}")
 endforeach()

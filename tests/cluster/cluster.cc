@@ -95,15 +95,27 @@ Client ClusterTest::connect(ClientOptions options) const {
 }
 
 std::string ClusterTest::key_on(const std::vector<size_t>& chain) {
-  const auto is = [&](size_t node, const Copy& copy) {
-    return map_.members[copy.member].address == nodes_[node]->address();
+  std::vector<Copy> wanted;
+  for (const size_t node : chain) {
+    const auto member = std::find_if(map_.members.begin(), map_.members.end(), [&](auto& each) {
+      return each.address == nodes_[node]->address();
+    });
+    wanted.push_back({.member = static_cast<uint16_t>(member - map_.members.begin())});
+  }
+  const auto same = [](const Copy& a, const Copy& b) { return a.member == b.member; };
+  const auto in_order = [&](const Partition& partition) {
+    return std::equal(wanted.begin(), wanted.end(), partition.chain.begin(), same);
   };
+  const bool order_exists = std::any_of(map_.partitions.begin(), map_.partitions.end(), in_order);
   for (int tries = 0; tries < 100'000; ++tries) {
     std::string key = numbered("key", keys_++);
     const Partition& partition = map_.partitions[partition_of(hash_key(key))];
-    if (std::equal(chain.begin(), chain.end(), partition.chain.begin(), is)) return key;
+    if (order_exists
+            ? in_order(partition)
+            : std::is_permutation(wanted.begin(), wanted.end(), partition.chain.begin(), same))
+      return key;
   }
-  throw std::runtime_error("no partition has that chain");
+  throw std::runtime_error("no partition is on those nodes");
 }
 
 Version ClusterTest::put(std::string_view key, std::string_view value,

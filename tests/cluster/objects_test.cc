@@ -139,7 +139,7 @@ TEST_F(AcrossNodes, ATokenFindsItsNodeFromAnyClient) {
   start(3);
   std::vector<std::string> tokens;
   for (const size_t node : {0, 1, 2}) {
-    const std::string key = key_on({node});
+    const std::string key = key_on({node, (node + 1) % 3});
     put(key, test_value(node, kFiller));
     const wire::TokenBytes token = raw(node).lookup(key).token;
     tokens.emplace_back(token.begin(), token.end());
