@@ -83,7 +83,10 @@ Chain::Verdict Chain::admit(const Locked& at, const Upload& upload) {
   if (!role.is_head) return Status::kWrongNode;
   if (role.handing_over) return Status::kBusy;
   const bool from_client = write.origin == Origin::kClient && write.kind != WriteKind::kCount;
-  if (from_client && (!at.fresh() || !role.enough_copies)) return Status::kBusy;
+  // A short chain may be waiting for a layer's holders, and they for room that only a remove can
+  // make. So that goes ahead, though it is not acknowledged.
+  const bool makes_room = write.kind == WriteKind::kRemove && role.incomplete;
+  if (from_client && (!at.fresh() || !(role.enough_copies || makes_room))) return Status::kBusy;
   return std::nullopt;
 }
 
