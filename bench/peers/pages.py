@@ -48,7 +48,7 @@ def write(results: Results, page: Path, plots: Path) -> None:
     for part, result in results.items():
         between = rf"(?<=<!-- {part} -->\n).*?(?=<!-- end -->)"
         section = f"{table(part, result['lines'])}\n{result['conditions']}\n"
-        text = re.sub(between, section, text, flags=re.DOTALL)
+        text = re.sub(between, section, text, count=1, flags=re.DOTALL)
     page.write_text(text)
     for part, figure, title in [
         ("relay", "puts_per_second", "relay: sustained puts a second"),
