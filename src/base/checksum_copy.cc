@@ -44,14 +44,8 @@ template <Reuse reuse>
   __m512i seed = _mm512_maskz_set1_epi32(1, static_cast<int>(~crc));
   __m512i folded[kLanes] = {};
   size_t at = lead;
-  const bool nta = trial(reuse == Reuse::kLater ? 2 : 1);
-  const bool ahead = trial(32);
   for (; at + kStride <= from.size(); at += kStride) {
     for (size_t lane = 0; lane < kLanes; ++lane) {
-      if (at + 1024 + kStride <= from.size()) {
-        if (nta) _mm_prefetch(from.data() + at + lane * kLine + 1024, _MM_HINT_NTA);
-        if (ahead) _mm_prefetch(from.data() + at + lane * kLine + 1024, _MM_HINT_T0);
-      }
       const __m512i line = _mm512_loadu_si512(from.data() + at + lane * kLine);
       auto* place = reinterpret_cast<__m512i*>(to + at + lane * kLine);
       // A streaming store does not first read the line that it overwrites.

@@ -4,7 +4,18 @@
 #include <absl/base/thread_annotations.h>
 #include <pthread.h>
 
+#include "base/trial.h"
+
 namespace leasehold {
+
+// One step of a busy wait. It leaves the core to its other hardware thread meanwhile.
+inline void relax() {
+#ifdef __x86_64__
+  __builtin_ia32_pause();
+#elif defined(__aarch64__)
+  asm volatile("yield");
+#endif
+}
 
 class ABSL_LOCKABLE Mutex {
  public:
@@ -13,10 +24,21 @@ class ABSL_LOCKABLE Mutex {
   Mutex& operator=(const Mutex&) = delete;
   ~Mutex() { pthread_mutex_destroy(&mutex_); }
 
-  void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() { pthread_mutex_lock(&mutex_); }
+  void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() {
+    for (int spins = 0; spins < (trial(64) ? kSpins : 0); ++spins) {
+      if (__atomic_load_n(&mutex_.__data.__lock, __ATOMIC_RELAXED) == 0 &&
+          pthread_mutex_trylock(&mutex_) == 0)
+        return;
+      relax();
+    }
+    pthread_mutex_lock(&mutex_);
+  }
   void unlock() ABSL_UNLOCK_FUNCTION() { pthread_mutex_unlock(&mutex_); }
 
  private:
+  // About 50 microseconds, which is what sleeping and being woken costs.
+  static constexpr int kSpins = 2000;
+
   pthread_mutex_t mutex_ = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP;
 };
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 
 namespace leasehold::wire {
 
@@ -21,7 +22,10 @@ class Spinner {
       spinning_ = true;
       since_ = now;
     }
-    if (now >= since_ && now - since_ < kBudget) return true;
+    if (now >= since_ && now - since_ < (trial(128) ? 300us : trial(256) ? 0us : kBudget)) {
+      for (int i = 0; i < 4; ++i) relax();
+      return true;
+    }
     spinning_ = false;
     skips_ = penalty_;
     penalty_ = std::min(2 * penalty_ + 1, kMaxSkips);
