@@ -2,6 +2,7 @@
 #include "control/agent.h"
 
 #include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <climits>
@@ -133,6 +134,7 @@ Result<std::unique_ptr<Agent>> Agent::start(const ClusterOptions& options, Membe
                                             DataPlane& data, PeerCall call_peer) {
   LH_TRY(check_options(options));
   if (self.host.empty()) self.host = options.host.empty() ? host_name() : options.host;
+  spdlog::info("joining the cluster \"{}\" as node {}", options.name, id_text(self.id));
   // cpp-httplib and OpenSSL write to sockets without MSG_NOSIGNAL.
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
   return std::unique_ptr<Agent>(
