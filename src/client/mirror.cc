@@ -178,7 +178,6 @@ void read_from_mirrors(Call& call, ReadList& reads) {
     }
     if (node == nullptr) break;
     const Holding& last = *waiting.back()->holding;
-    call.progressed(boot_time());
     (void)ask(call, *node, wire::Watch{last.key, kWatch, last.grant.version});
   }
 }
