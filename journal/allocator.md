@@ -1,0 +1,76 @@
+# The allocator: one range for each object, or extents
+
+## The problem
+
+Nodes run full, objects range from 16 bytes to gigabytes, and a leased object cannot move, so nothing
+can be compacted. Each point of memory lost to fragmentation is 4 GB of a 400 GB node.
+
+## Method
+
+All figures are **simulated**: the real store runs on memory whose slots and records exist and whose
+values do not (`src/store/simulation_test.cc`). A 4 GiB store is filled, then turned over 20 times with
+rollout sizes, or 28 times as sizes drift from 4 KiB to 64 MiB and back. One object in a hundred stays
+leased for two turns. The rest are read once, a random while later, which shuffles the order of
+eviction. Last, kept objects (rollouts, or about 1 MiB for drift) are put until one is refused. One seed.
+
+```
+build/src/store/store_test --gtest_also_run_disabled_tests --gtest_filter='AllocatorStudy.*'
+```
+
+Every option is the store at commit 5cc6990, with best fit, and differs only in `src/store/evictor.cc`:
+
+| Option | What a put does when no one hole fits | Change |
+|---|---|---|
+| Contiguous | Evicts until one does | Always `Fit::kWhole`, and no batch of evictions for dust |
+| Greedy extents | Takes pieces at once | `kExtraVictims = 0` |
+| Little slack, as in 7732592 | First evicts up to 8 more, while under 0.5% is free | `kExtraVictims = 8`, `kSlackShare = 200` |
+| **More slack**, since 0a9999f | First evicts up to 32 more, while under 1.6% is free | None |
+
+## Results
+
+Use is payload over memory. Metadata is slots, records and index at their high-water mark, over the
+objects at the end, less the key.
+
+| Rollout sizes | Mean use | Least | At first refusal | Evicted per byte put | Extents, mean (most) | Metadata | Time a put |
+|---|---|---|---|---|---|---|---|
+| Contiguous | 68.7% | 12.0% | 78.7% | 1.014 | 1 (1) | 147 B | 8.9 µs |
+| Greedy extents | 99.95% | 99.8% | 99.97% | 1.000 | 10.5 (4,054) | 273 B | 12.3 µs |
+| Little slack | 99.5% | 99.4% | 99.97% | 1.000 | 3.5 (8,615) | 146 B | 12.3 µs |
+| **More slack** | 98.5% | 98.3% | 99.97% | 1.001 | 1.29 (989) | 109 B | 9.8 µs |
+
+| Drift | Mean use | Least | At first refusal | Evicted per byte put | Extents, mean (most) | Metadata | Time a put |
+|---|---|---|---|---|---|---|---|
+| Contiguous | 88.7% | 72.7% | 22.8% | 1.002 | 1 (1) | 131 B | 9.9 µs |
+| Greedy extents | 99.9% | 98.5% | 100% | 1.000 | 19.1 (123,129) | 188 B | 15.9 µs |
+| Little slack | 99.4% | 98.0% | 100% | 1.000 | 8.4 (15,234) | 152 B | 13.2 µs |
+| **More slack** | 98.3% | 96.8% | 99.99% | 1.001 | 4.7 (6,780) | 139 B | 10.3 µs |
+
+The times cover a put, its evictions, its read and the harness, on a machine with more work than
+cores. They moved by up to 1.8x between runs, so take only their rough order.
+
+At 400 GB, with rollout sizes and three turns, the chosen option held 14.5 million objects in 99.1% of
+memory (98.6% at least, 99.97% at first refusal), with 1.16 extents and 90 bytes of metadata each, and
+1.004 bytes evicted per byte put. A restart found every object.
+
+## Why extents, and why slack
+
+Contiguous allocation misses the 97% target by far. Its worst moments matter more than its mean: use
+fell to 12%, which is a cache nearly emptied, unread rollouts included, for the sake of one large hole.
+With 1% of objects leased after the drift, it refused a 1 MiB put at 23% use.
+
+Extents alone go wrong the other way. A full node frees only what the next put needs, so each put
+takes the scraps of the last, and pieces get ever smaller. Every extent costs 8 bytes of metadata, 16
+in each grant, and a tree operation to take and to free. Leaving a little free lets holes merge: 1.5%
+of memory buys a fall from 10.5 extents to 1.29. The slack is not lost, since a put that cannot evict
+takes it, as the column for the first refusal shows.
+
+## Wrong guesses, and what is left
+
+- Bytes evicted per byte put looks like the number that would convict contiguous allocation. Over a
+  long run it is 1 for any allocator, since what goes in must come out. Use tells them apart.
+- The first bound on an object's extents, 64 plus one for each KiB, looked generous. Among small kept
+  objects a put could exceed it, and was refused only after it had evicted everything else. The bound
+  is now one for each 16 bytes, up to a million. A value of over 16 MiB can still meet that cap, on a
+  node whose only reclaimable bytes lie in holes that average under a millionth of its size.
+- Metadata is under 96 bytes at full size, but not at 4 GiB with rollout sizes.
+- The worst object still has about a thousand extents, and a view of such an object may be a copy.
