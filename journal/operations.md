@@ -85,3 +85,14 @@ unused using-declarations, are lost. The optimised build stays file by file, for
 pip's build was meant to come from ccache, and missed every time (530 s). The commands differed in one
 word: pip chose `g++` and CMake chose `c++`. With `CXX` exported, installing the package and the test
 tools takes 135 s.
+
+The aim of 15 minutes on two cores is missed. Cold, at a load of 70 to 110, which inflates them, the
+stages of `make test` took these processor seconds:
+
+| Set-up and optimised build | C++ tests | Python | Chaos | Packaging | ASan | TSan | Fuzzing | Linters |
+|---|---|---|---|---|---|---|---|---|
+| 797 | 661 | 110 | 79 | 78 | 736 | 857 | 221 | 801 |
+
+The linters' figure includes a partial rebuild, and packaging's covers the wheel only. The sum suggests
+40 to 45 minutes on two cores; no whole run was made on two. Most of it is compiling, so precompiled
+headers are the next thing to try, then leaving `bench` out of the sanitized `leasehold`.
