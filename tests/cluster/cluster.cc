@@ -108,7 +108,7 @@ std::string ClusterTest::key_on(const std::vector<size_t>& chain) {
   };
   const bool order_exists = std::any_of(map_.partitions.begin(), map_.partitions.end(), in_order);
   for (int tries = 0; tries < 100'000; ++tries) {
-    std::string key = numbered("key", keys_++);
+    std::string key = numbered("key", keys_++) + ".";  // So that none is a prefix of another.
     const Partition& partition = map_.partitions[partition_of(hash_key(key))];
     if (order_exists
             ? in_order(partition)
