@@ -91,8 +91,8 @@ stages of `make test` took these processor seconds:
 
 | Set-up and optimised build | C++ tests | Python | Chaos | Packaging | ASan | TSan | Fuzzing | Linters |
 |---|---|---|---|---|---|---|---|---|
-| 797 | 661 | 110 | 79 | 78 | 736 | 857 | 221 | 801 |
+| 797 | 661 | 110 | 76 | 185 | 736 | 857 | 221 | 801 |
 
-The linters' figure includes a partial rebuild, and packaging's covers the wheel only. The sum suggests
+The linters' figure includes a partial rebuild. The sum suggests
 40 to 45 minutes on two cores; no whole run was made on two. Most of it is compiling, so precompiled
 headers are the next thing to try, then leaving `bench` out of the sanitized `leasehold`.
