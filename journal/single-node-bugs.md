@@ -9,11 +9,12 @@
 | A put-if-absent took its room before it looked for its key. On a full node it evicted that very key and then overwrote it. | Reading the put path, then a test on a full node | It looks first. `APutIfAbsentThatFindsItsKeyNeedsNoRoom` |
 | In one batch, a write that waited for room landed after a later write of the same key. | Reading the client's retry loop, then a test | The later write waits. `TheLastWriteOfAKeyInABatchWinsThoughAnEarlierOneWaited` |
 | A get added its `wait` to the time before checking it, so the largest duration overflowed. | UBSan, on a test of the longest times | It is clamped first. `TheLongestTimesWorkAndLongerOnesAreRefused` |
+| `eviction_candidates` counted only successful claims, so it always equalled `evictions`. | Reading the evictor | It counts every attempt. No test tells the two apart |
 | The protocol page lacked a field that the map had gained, and did not say how to fetch a value of more than 4,096 extents. | A small client that spells out every field as the page has it | The page says both. `ProtocolPage` fails on any further drift |
 
 Random operations against a map (480 runs of 5,000 steps), 18,000 kills inside the store's own code,
-the 200 kills of a real node under load, and ThreadSanitizer found nothing. Every bug in the table came from a
-case aimed at a limit.
+the 200 kills of a real node under load, and ThreadSanitizer found nothing. The bugs came from reading the code,
+and from cases aimed at a limit.
 
 ## Can the tests fail?
 
@@ -49,5 +50,3 @@ The stamp escaped because the test reused the memory, and then the checksum fail
 
 - A slot's check covers its key, size, flags, checksums and extents. Damage to a version or to
   retention terms goes unnoticed, and a slot whose state is damaged to "free" looks like a removal.
-- `eviction_candidates` counted only successful claims when we read it, so it equalled `evictions`.
-  That leased objects are never examined follows from their being on no queue, not from that ratio.
