@@ -1,4 +1,4 @@
-// A segment that meets another cluster. All else in this folder is tested by tests/sim.
+// A segment that meets another cluster.
 #include "cluster/replica.h"
 
 #include <gtest/gtest.h>

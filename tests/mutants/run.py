@@ -19,10 +19,11 @@ from pathlib import Path
 import tomllib
 
 ROOT = Path(__file__).resolve().parents[2]
+UNITS = ("cluster", "lease", "segment", "store")
 # What each suite builds, and which of ctest's tests it runs. The simulator is run directly.
 SUITES = {
     "simulator": (["simulate"], ""),
-    "unit tests": (["lease_test", "segment_test", "store_test"], "^(lease|segment|store)$"),
+    "unit tests": ([f"{unit}_test" for unit in UNITS], f"^({'|'.join(UNITS)})$"),
     "promises": (["promises_test"], "^promises_[0-9]$"),
 }
 
@@ -84,7 +85,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", default=list(mutants), help="default: all")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
-    parser.add_argument("--seeds", type=int, default=10000, help="the most to try on each bug")
+    parser.add_argument("--seeds", type=int, default=1500, help="the most to try on a bug")
     arguments = parser.parse_args()
     if unknown := set(arguments.names) - set(mutants):
         parser.error(f"mutants.toml has no {', '.join(sorted(unknown))}")

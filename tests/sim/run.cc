@@ -54,8 +54,10 @@ class Run {
  private:
   Task<> unfold() {
     for (Client& client : clients_) {
-      workers_.spawn(work(client));
-      workers_.spawn(work(client));
+      // Nothing makes a client that only reads give up an old map, while its nodes answer.
+      const size_t gets_percent = &client != &clients_[0] && world_.percent(30) ? 100 : 50;
+      workers_.spawn(work(client, gets_percent));
+      workers_.spawn(work(client, gets_percent));
     }
     co_await Sleep(world_, 1s + world_.up_to(2s));
     co_await faults_.run(kFaultyTime);
@@ -76,11 +78,11 @@ class Run {
     co_return {};
   }
 
-  Task<> work(Client& client) {
+  Task<> work(Client& client, size_t gets_percent) {
     while (working_) {
       co_await Sleep(world_, world_.up_to(2 * setting_.think_time));
       const std::string& key = keys_[world_.below(world_.below(keys_.size()) + 1)];
-      if (world_.percent(55)) {
+      if (world_.percent(gets_percent)) {
         co_await client.get(key);
       } else if (world_.percent(setting_.remove_percent)) {
         co_await client.remove(key);

@@ -1,0 +1,97 @@
+# The simulator, and what it found
+
+Replication was written in one go and had barely run. Real-process chaos makes a few dozen faults in ten
+minutes and cannot replay one. So `tests/sim` runs the same store, engine, sessions and controller on a
+fake clock, network and etcd. A seed is about 30 simulated seconds and 1,000 calls, and costs 20 to 45 ms
+of one core, depending on what else the machine is doing.
+
+## Choices
+
+- **8 partitions and 2 shards**, set at compile time. Every tick and every map edit walks all the
+  partitions, and 40 keys in 4,096 would almost never share one. The price is a second compilation of
+  the logic. The full size was not timed.
+- **The production reader.** A segment is a memory file with a real header, so that clients use
+  `fetch::Transfer` and `segment::Reader`. With a check of the simulator's own, removing the stamp or
+  the liveness word from the product would have gone unseen.
+- **Connections, not datagrams.** Each keeps its order, a cut stalls it, and one that was given up
+  still delivers some of its frames, up to 4 s later. A value is read from the segment when it
+  arrives, as a zero-copy send may. Repeats come from retries and from clients, as they do over TCP.
+- **Extremes.** Nodes of 4 KiB, write logs of 4 entries, keys of 1,000 bytes, repair at 8 KiB/s, and
+  only about a third of the 16 optional kinds of fault in each seed.
+- **Linearizability by search.** The first search tried every order, and gave up after 2 million states
+  in 10 of 6,000 seeds, on hot keys with many unanswered writes. Three rules ended that: puts go in
+  version order, a value stays until its reads are placed, and a call that changes nothing is placed
+  as soon as it fits. Giving up counts as a failure.
+
+## Bugs
+
+A seed belongs to a commit, since any change to what is sent moves every later draw. "Read" means that
+it was suspected from the code before a seed showed it.
+
+| | What went wrong | Found by | Fix |
+|---|---|---|---|
+| 1 | A retried remove said that the key had existed, whatever the first attempt found | Read; seed 12 at d4241e6; chaos | Only a remove that found its key is logged |
+| 2 | A remove above a dormant layer said that the key had not existed | Read; seed 159 at d4241e6; chaos | It takes effect, and ends in `Unavailable` |
+| 3 | A failed renewal ended a lease but left its object filed as leased until the next tick | Seed 19 at d4241e6 | Refile it |
+| 4 | A full joiner "evicted" kept and `reads` values that were sent to it again. 82 of 6,000 seeds | Read; seed 49 at d4241e6 | See below |
+| 5 | A head that was marked down published its staged put. Marked up again, it served that while its tail served the old value | Read; seed 2257 at ecfbe6e | It keeps its pending writes while the chain lists it |
+| 6 | A key was a miss and then came back, from a joiner that held what the in-sync copies had evicted | Read; chaos | See below |
+| 7 | A retry was refused or run again, and then its first attempt was restored from a dormant layer | Read | The log does not speak for terms below a layer |
+| 8 | A floor from a node's earlier process would pass any fence | Read; no seed, as the model client never sends one | It is `Stale` |
+| 9 | A put that was only staged on a copy, which was then erased and filled again, was acknowledged from that node's log and stored nowhere | Seed 4187 at 1dcf5e0 | Entries from before the copy began do not count |
+| 10 | A joiner kept a tombstone for every key removed, until its table was full. Then removes and the fill waited for each other for ever | Seed 10725 at 982cb26 | Joiners keep none |
+| 11 | The fix for 6 evicted a brand-new put from a head that was leaving | Seed 33172 at 982cb26 | Only joiners evict; a leaving copy says `Busy` |
+| 12 | A value's ttl ended while it was being sent to a joiner. It was a miss, and then it arrived | Seed 7450 at c36b919 | No `Absent` while anything is pending on the key |
+| 13 | The fix for 4 had a hole: a put that had been read was taken back, then stored under a second version | Seed 14896 at d7acf4c | Exposure counts from the term in which the put began |
+| 14 | A restore needed room, only a remove could make it, and the chain was too short to take one | Seed 34335 at d7acf4c | Such a remove goes ahead, unacknowledged |
+| 15 | An empty segment that joined a new cluster kept its old log, whose high terms would make every retry too old | Read; `cluster_test` | Clear the log |
+| 16 | Control: after a restart of every node, a partition was revived on a process that was already dead, and the good copy was erased | 1 of the first 6,000 seeds | A holder must acknowledge its admission first |
+| 17 | Control: the lingering registration of an earlier process was taken for an old snapshot, and partitions were lost with no machine lost | Seed 1118 at 1dcf5e0 | See [failure-detection.md](failure-detection.md) |
+| 18 | Control: a short chain never recruited a draining member, so it refused writes for good | 24 of the first 6,000 seeds | It is a last resort |
+
+Two of the eighteen were made by fixes for others, and 13 and 14 each showed once in over 40,000
+seeds. Hundreds of seeds guard against the common faults only.
+
+### When a put may be taken back (4, 13)
+
+A copy with no room refuses, and the copies before it take the put back. That is wrong if a reader has
+had it. The first rule was "a resent put may have been read", and the copy then gave up the key
+instead, kept or not. But nearly every resent put was never read, and a copy can nearly always tell. An
+older entry means that the put never came. The write log, or a tombstone, says that it came and has
+lapsed, which needs no room at all. What a joiner cannot know is whether a copy that has since left
+served it, so the sender says that (`Relayed::exposed`). In the cases that remain, an evictable value
+counts as stored and evicted, and any other waits for room.
+
+### Making a miss last (6, 11, 12)
+
+Eviction is local, and a miss asked only the in-sync copies. Three ways were weighed, and only the last
+was built.
+
+- Weaken the promise: the value that returns is still the newest. But `if_absent` and `contains` would
+  contradict a miss with no write between.
+- Have the evicting copy tell the joiner. That leaves a race with the edit that makes the joiner in
+  sync, and needs a tombstone for each eviction until the joiner answers.
+- Have the client finish a miss by sending `Concede` to the copies that are not in sync. It costs one
+  more round trip, only for misses, and only while a partition moves. A miss now also waits for a
+  joiner that is down to be dropped, as it does for an in-sync copy.
+
+### Wrong guesses
+
+- Hints and fills can count one lease twice on a joiner, which would make a `reads` object evictable
+  early. The checker looks for that and has not seen it. The race is still there on paper.
+- A joiner seemed to need tombstones in case it is promoted above a dormant layer. It does not: that
+  layer has every write that the joiner has.
+
+## What it cannot see
+
+- Each call into a node is one step. Races between threads are left to TSan and the spin model, and
+  crashes within a call to the recovery tests.
+- Its clients are a model of `src/client`, apart from the reader's check. Batches, watches, mirrors,
+  values over one chunk and the fetch server are not run.
+- A clock never steps back while its node is paused. That would stop the clock, which the promises
+  rule out. A segment is never replaced by an older copy, and etcd never loses data.
+- It does not check that a value is gone after its ttl. Each copy counts from the write's arrival, so
+  a frame that is delayed between nodes lengthens the ttl there by as much.
+
+Above a dormant layer, each removed or evicted key keeps a slot until the layer is restored or
+forgotten. A long outage under heavy churn can therefore fill the table. That is open.

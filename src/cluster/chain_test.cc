@@ -1,0 +1,174 @@
+// One node, with its maps and its peers' answers scripted. These are the cases that tests/sim
+// reaches only once in thousands of seeds.
+#include <gtest/gtest.h>
+
+#include "cluster/engine.h"
+
+namespace leasehold::cluster {
+namespace {
+
+using wire::Origin;
+using wire::Status;
+
+Copy in_sync(uint16_t member, Term since = 1) { return {member, CopyState::kInSync, since}; }
+Copy joining(uint16_t member, Term since) { return {member, CopyState::kJoining, since}; }
+
+struct Answer final : Outlet {
+  void reply(uint32_t /*id*/, Status given, Version /*version*/, std::string /*message*/) override {
+    status = given;
+  }
+  bool closed() const override { return false; }
+
+  std::optional<Status> status;
+};
+
+// The node is member 0. All writes are of one key, and have one id unless they are given another.
+class OneNode : public testing::Test, public Links {
+ protected:
+  void send(const std::shared_ptr<Peer>& /*peer*/, Traffic traffic, std::string_view frame,
+            std::span<const Bytes> /*value*/, std::string_view /*trailer*/) override {
+    if (traffic == Traffic::kHint) return;
+    ASSERT_TRUE(wire::decode(frame.substr(0, sizeof sent_header_), sent_header_));
+    ASSERT_TRUE(wire::decode(frame.substr(sizeof sent_header_), sent_));
+  }
+
+  void adopt(const leasehold::Partition& partition, std::optional<uint16_t> down = {}) {
+    auto map = std::make_shared<PartitionMap>(PartitionMap{.cluster = 1, .copies = 2});
+    for (uint16_t i = 0; i < 4; ++i)
+      map->members.push_back({.id = i, .incarnation = i, .up = i != down});
+    map->partitions.resize(kPartitions);
+    map->partitions[key_.partition()] = partition;
+    term_ = partition.term;
+    engine_.adopt(map);
+    engine_.serve_until(kNever);
+    pass(20ms);
+    pass(20ms);
+  }
+
+  void pass(Duration time) {
+    clock_.advance(time);
+    Context here = context();
+    engine_.tick(here);
+  }
+
+  std::shared_ptr<Answer> write(wire::Write write) {
+    write.key = key_.text;
+    write.term = term_;
+    if (write.id == 0) write.id = 1;
+    if (write.floor == 0) write.floor = first_version(term_) + engine_.replica.ticks();
+    auto answer = std::make_shared<Answer>();
+    Upload upload{write, key_.hash, {answer}, store_->reserve(0, evictor_)};
+    Context here = context();
+    engine_.chain.submit(engine_.replica.lock(here, key_.partition()), std::move(upload));
+    return answer;
+  }
+
+  void next_copy_answers(Status status) {
+    Context here = context();
+    engine_.chain.on_reply(here, {.status = status, .id = sent_header_.id}, {});
+  }
+
+  Status contains() {
+    Context here = context();
+    return engine_.reads.contains(here, key_.text);
+  }
+
+  Context context() { return {store::Guard(*store_), evictor_, *this}; }
+
+  Key key_{"key"};
+  ManualClock clock_;
+  segment::PrivateMemory memory_{segment::Geometry::for_memory(kMiB, 0)};
+  std::unique_ptr<store::Store> store_ = *store::Store::open(memory_, clock_, {});
+  Engine engine_{*store_, clock_, {}};
+  store::Evictor evictor_;
+  Term term_ = 0;
+  wire::Header sent_header_;
+  wire::Write sent_;
+};
+
+TEST_F(OneNode, AChainWithAMemberDownTakesNoWrite) {
+  adopt({1, {in_sync(0), in_sync(1)}}, 1);
+  EXPECT_EQ(write({})->status, Status::kBusy);
+  EXPECT_EQ(contains(), Status::kAbsent);
+}
+
+TEST_F(OneNode, AWriteStaysPendingWhileItsHeadIsMarkedDown) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  const auto answer = write({});
+  adopt({1, {in_sync(0), in_sync(1)}}, 0);
+  EXPECT_EQ(answer->status, Status::kUnsure);
+  adopt({2, {in_sync(0), in_sync(1)}});
+  EXPECT_EQ(sent_.term, 2);
+  EXPECT_EQ(contains(), Status::kBusy);
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(contains(), Status::kOk);
+}
+
+TEST_F(OneNode, AFloorFromAnEarlierProcessIsStale) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  EXPECT_EQ(write({.floor = first_version(1) + 1'000'000})->status, Status::kStale);
+}
+
+TEST_F(OneNode, ACopyThatWasErasedDoesNotVouchForARetry) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  write({});
+  adopt({5, {in_sync(0, 3), in_sync(1)}});
+  EXPECT_EQ(write({.first_floor = first_version(1)})->status, Status::kTooOld);
+}
+
+TEST_F(OneNode, APromotedJoinerCannotRuleOutAnAttemptInTheLayerBelow) {
+  adopt({2, {in_sync(1), joining(0, 2)}});
+  adopt({3, {in_sync(0, 2), joining(2, 3)}, {{in_sync(1)}}});
+  EXPECT_EQ(write({.first_floor = first_version(2) + 1})->status, Status::kTooOld);
+}
+
+TEST_F(OneNode, APutIsExposedToAJoinerThatCameAfterItBegan) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  write({});
+  adopt({2, {in_sync(0), in_sync(1), joining(2, 2)}});
+  EXPECT_FALSE(sent_.relayed.exposed);
+  adopt({3, {in_sync(0), joining(2, 2)}});
+  EXPECT_TRUE(sent_.relayed.exposed);
+}
+
+TEST_F(OneNode, AFullJoinerRefusesAKeptPutUnlessItWasExposed) {
+  adopt({2, {in_sync(1), joining(0, 2)}});
+  for (const bool exposed : {false, true}) {
+    const auto answer = std::make_shared<Answer>();
+    const wire::Write put{
+        .origin = Origin::kChain,
+        .term = 2,
+        .id = 1,
+        .key = "key",
+        .retention = {.keep = true},
+        .relayed = {.version = first_version(1), .resent = true, .exposed = exposed}};
+    Context here = context();
+    engine_.chain.submit(engine_.replica.lock(here, key_.partition()), {put, key_.hash, {answer}});
+    EXPECT_EQ(answer->status, exposed ? Status::kNoCopy : Status::kFull);
+  }
+}
+
+TEST_F(OneNode, AValueOnItsWayToAJoinerIsNotAbsentThoughItsTtlHasEnded) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  write({.retention = {.ttl = 1s}});
+  next_copy_answers(Status::kOk);
+  adopt({2, {in_sync(0), joining(2, 2)}});
+  ASSERT_EQ(sent_.origin, Origin::kFill);
+  pass(2s);
+  EXPECT_EQ(contains(), Status::kBusy);
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(contains(), Status::kAbsent);
+}
+
+TEST_F(OneNode, AShortChainAboveALayerRemovesWithoutAcknowledging) {
+  adopt({1, {in_sync(0), in_sync(1)}, {{in_sync(2)}}});
+  write({});
+  next_copy_answers(Status::kOk);
+  adopt({2, {in_sync(0)}, {{in_sync(2)}}});
+  EXPECT_EQ(write({.id = 2})->status, Status::kBusy);
+  EXPECT_EQ(write({.kind = wire::WriteKind::kRemove, .id = 3})->status, Status::kUnsure);
+  EXPECT_EQ(contains(), Status::kAbsent);
+}
+
+}  // namespace
+}  // namespace leasehold::cluster
