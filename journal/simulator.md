@@ -79,6 +79,10 @@ was built.
 
 - Hints and fills can count one lease twice on a joiner, which would make a `reads` object evictable
   early. The checker looks for that and has not seen it. The race is still there on paper.
+- Seed 86774 at d152911 reported a loss within the fault budget, and the checker was wrong. Two machines
+  of a two-copy cluster were lost in 50 ms, and it had not counted the one that the map listed a moment
+  later. The seed did show that an empty partition is "filled" without a word from the joiner, so a
+  dead joiner can replace a live copy of nothing.
 - A joiner seemed to need tombstones in case it is promoted above a dormant layer. It does not: that
   layer has every write that the joiner has.
 

@@ -95,12 +95,18 @@ void Fleet::wipe(Machine& machine) {
   kill(machine);
   world.trace("node {} is wiped", machine.host);
   wiped_.insert(machine.segment->header().node_id);
-  const auto lost = std::count_if(map_.members.begin(), map_.members.end(),
-                                  [&](const Member& member) { return wiped_.contains(member.id); });
-  within_budget_ &= control::is_whole(map_) && lost < setting.copies;
+  within_budget_ &= control::is_whole(map_);
+  count_lost_machines();
   if (within_budget_) LH_PROBE("sim.machine_lost_within_budget");
   if (setting.lone) note_loss([](PartitionId) { return true; });
   new_segment(machine);
+}
+
+// One that is lost as it joins may be listed only afterwards.
+void Fleet::count_lost_machines() {
+  const auto lost = std::count_if(map_.members.begin(), map_.members.end(),
+                                  [&](const Member& member) { return wiped_.contains(member.id); });
+  within_budget_ &= lost < setting.copies;
 }
 
 // The node reads its clock just before and after. A step back that it sleeps through is a stop of
@@ -163,6 +169,7 @@ void Fleet::follow_map() {
     note_loss([&](PartitionId id) { return setting.copies == 1 || may_have_lost(map_, next, id); });
   }
   map_ = std::move(next);
+  count_lost_machines();
 }
 
 void Fleet::note_loss(const std::function<bool(PartitionId)>& lost) {
