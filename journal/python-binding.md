@@ -1,0 +1,103 @@
+# The Python binding
+
+Python is how RL jobs will use Leasehold, so the binding had to add little time and no new way to
+lose data. Current figures are in `docs/python.md`. "Idle" below is a 32-core VM running nothing
+else; "busy" is the same kind with a load average of 40 to 110.
+
+## Failures in a batch
+
+A batch gives a result for each key. The question was what stands in a failed key's place.
+
+| Option | Trouble |
+|---|---|
+| `None` or `False` | A failed get looks like a miss |
+| An exception object in the list | `c.put_many(rollouts)` as a statement drops refused puts in silence, and an exception is truthy, so `all(results)` passes |
+| Raise at the first failure | The other results are lost. With `reads=1` those objects are already consumed |
+| **Raise after all are done, with the list on `error.results`** | Code that wants the list inline has to say `return_exceptions=True`, as with `asyncio.gather` |
+
+The raised error is a fresh object. Raising the one in the list would make a cycle, and the leases
+in that list would stay held until the garbage collector ran.
+
+## Dropping a lease releases it
+
+The other choice, leaving it to expire, turns each forgotten `release()` into 30 s of pinned memory:
+the very stall that the project exists to end. Releasing is safe, because every read goes through
+the `Lease` or a `View`, and a view holds its lease. `abandon()` plays the crashed reader.
+
+## What keeps a view alive
+
+Leaving `with` must let the lease go even though the variable lives on, yet an array made from the
+view must never point at unmapped or reused memory. Counting buffer exports, the textbook answer, is
+not enough, because consumers keep different things:
+
+| Consumer | Keeps | So |
+|---|---|---|
+| `memoryview`, `np.frombuffer`, `np.asarray` | The export (NumPy only if the type has a release slot) | The type has an empty release slot |
+| `torch.frombuffer` | Only `Py_buffer.obj` | Each export's `obj` is a second view, which nobody can close |
+| `np.ndarray(buffer=view)` | Only the object passed in | Its request (`PyBUF_ANY_CONTIGUOUS`) makes that object hold on until it is destroyed |
+
+Returning a plain `memoryview` fixes the third row and breaks the second. One test runs all of them
+while the node overwrites its whole memory.
+
+## One copy or two for a small get
+
+The plan was to allocate the `bytes` once and copy once. But the size is known only mid-call, so the
+allocation takes the GIL a second time. Both were built, and run alternately on the idle machine
+(4 KiB gets, three runs each):
+
+| | One thread, k/s | Four threads, k/s | Beside a busy Python thread, ms a get |
+|---|---|---|---|
+| Allocate mid-call, one copy (`082269e`) | 249 to 304 | 56 to 59 | 8.0 to 10.0 |
+| Up to 8 KiB on the stack, two copies (`104c8d7`) | 259 to 334 | 78 to 87 | 5.1 to 5.3 |
+
+The second stays. Larger values and batches still allocate mid-call, once a round. The same table
+shows that threads do not speed up small calls: four of them reach a quarter of one thread's rate,
+as each call hands the GIL over. Use batches or processes.
+
+Buffers were first pinned with a `memoryview` each, which is two collectable objects for every item
+of a batch. They now use a bare `Py_buffer` (`14a23ff`). The gain was not measured apart.
+
+## Blocking, Ctrl-C and asyncio
+
+- A Python exception never unwinds through the client. A callback that raises stores the exception
+  and reports "interrupted", and it is raised when the call has returned.
+- Before 3.14, Python ends a daemon thread with `pthread_exit` when it asks for the GIL during
+  shutdown, and unwinding through a C++ destructor aborts. The binding parks such a thread.
+- asyncio runs the blocking client in threads, and cancels through the hook that Ctrl-C uses. A
+  native event-loop client would have been a second read path. The cost was about 140 µs a call on
+  the busy machine. Calls with a `wait` get their own pool, or enough waiting gets would take every
+  thread from the puts that they wait for.
+- Wrong guess: deleting the future in a `finally` would free a lease granted to a cancelled call.
+  The traceback also keeps the frame of `asyncio.wait`, which holds that future. A test caught it,
+  and results now travel outside the futures.
+
+## Publishing weights
+
+A set is many objects, and the store has `if_absent` but no compare-and-swap. Shards go under a
+random id, and one put of a manifest makes them current. The hard part is freeing old sets.
+
+| Option | Result |
+|---|---|
+| Free the set that the previous manifest named | Leaks kept memory for good when publishers overlap or crash |
+| A lock around publishing | A crashed trainer blocks its successor for the lock's time |
+| List the name's shards, and free the sets that are unclaimed and not current (until `36eedee`) | Correct, but a listing walks every object. A tiny publish took 2 ms on an empty node and 145 ms beside a million objects; Kestrel has 900 million |
+| **Record each set in one of 64 slots, taken with `if_absent`** (`082269e`) | 0.3 to 0.7 ms with or without the million |
+
+I had assumed that one listing for each publish was cheap, since jobs call `remove_prefix` every
+step. Only the measurement beside a million objects showed otherwise.
+
+One gap is left. A publisher frozen for over a minute between its last check of its claim and its
+put of the manifest can name a set that another publisher has freed. Readers then get `Unavailable`
+until the next publish, never mixed weights. Closing it needs a conditional put.
+
+## Measuring
+
+The same code gave ratios from 0.6x to 37x against memcached for small single calls, by the state
+of the machine alone. Idle, the peers wait about 100 µs a call for sleeping virtual cores. Busy,
+their calls take 20 µs, while Leasehold's polling stops paying and about 70% of its gets sleep
+(counted as voluntary context switches). At a load near 30, gets of 64 B and 4 KiB were 5x to 8x,
+puts 2.5x, and 32 KiB gets 1.1x. So the docs give both ends. The binding is not the cause: an empty
+batch call takes 0.4 µs.
+
+On the busy machine, batch shares of C++ ranged from 46% to 413%, and the same cell moved from 285%
+to 46% between runs. Those runs say nothing, and only the idle one is published.

@@ -1,0 +1,62 @@
+# A backend for TransferQueue
+
+TransferQueue keeps a table of samples by fields. Its controller tracks which cells are ready, and a
+backend stores them. The aim was twice the speed of the built-in SimpleStorage. Current figures are
+in `docs/python.md`: the aim is met by shared memory for three of four batch shapes, and over TCP
+for one.
+
+## Which base class
+
+TransferQueue offers `KVStorageManager` for stores like this one. From its source, it makes a tensor
+for every row on the way in, joins the rows with a second copy on the way out, and clears only the
+fields named in the metadata. The backend derives from `StorageManager` instead. Rows are slices of
+the column's own memory, and come back into the values of one jagged tensor. The key-value base was
+not timed.
+
+Consumers pick any samples in any order, so each cell is one object. One object for each column of a
+put would be quicker to write, but could not be freed until its last sample was cleared.
+
+## Each row describes itself
+
+The controller knows each row's shape, but reports `(1,)` for both scalars and rows of length one,
+and its answer can be stale after an overwrite. So a row starts with a 128-byte header. That stops a
+column from being read end to end in one piece. Three ways to read, in milliseconds for a batch
+(medians of nine, taking turns, without Ray, at a load average near 60):
+
+| Batch | Transport | Header and data as two ranges (`02aee12`) | Whole rows, then joined | **First chunk aside, the rest in place** (`14a23ff`) |
+|---|---|---|---|---|
+| 1,024 rollouts | shared memory | 79 | 76 | 83 |
+| 1,024 rollouts | TCP | 209 | 138 | 157 |
+| 4,096 rows of 4 KiB | shared memory | 33 | 26 | 35 |
+| 4,096 rows of 4 KiB | TCP | 67 | 37 | 54 |
+| 512 rows of 1 MiB | shared memory | 85 | 480 | 91 |
+| 512 rows of 1 MiB | TCP | 388 | 712 | 421 |
+
+I expected two ranges to win, since nothing is copied twice. But a checksum covers 64 KiB, so
+reading a header fetches the whole chunk, and a small row crosses the network twice. Joining whole
+rows (`get_many`, then one copy of each; a scratch script, not committed) is best for small rows and
+five times worse for large ones. The third way is never best and never far off, so it stays.
+Putting both ranges of every column in one call gained nothing.
+
+## What is left
+
+- For 32 rollouts, a profile gave the backend about 9 ms of a 49 ms step (busy machine). The rest
+  is TransferQueue's: round trips to its controller, and taking every nested column apart to learn
+  its shapes after each put. Even a backend that took no time would fall short of 2x there.
+- Dense puts lose to SimpleStorage, which sends a column in one message where this stores 1,024
+  objects.
+- Leases are released one message each, since the C++ `release_many` wants them side by side and
+  Python's are separate objects. Over TCP that is a system call for each row.
+
+## Traps
+
+- `kv_clear` passes only the fields that all of its samples share, so other fields would stay for
+  ever as kept objects. The backend records every field name of the job in numbered keys, taken with
+  `if_absent`, and clears them all.
+- Backends are registered in each process, and workers call only `tq.init()`. The configuration
+  reaches them by pickle, so it carries one object of this module's, whose unpickling imports it.
+- Sample numbers start at 0 in every job, so keys include the controller's id.
+- Ray starts its dashboard process even with the dashboard and usage statistics off, and that process
+  queries cloud metadata addresses. `bench/python/offline.py` keeps it from starting, and runs Ray in
+  a network namespace with only loopback. Ray also writes a token to the home folder unless
+  `RAY_AUTH_MODE=disabled` is set before it is imported.
