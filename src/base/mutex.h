@@ -4,8 +4,6 @@
 #include <absl/base/thread_annotations.h>
 #include <pthread.h>
 
-#include "base/trial.h"
-
 namespace leasehold {
 
 // One step of a busy wait. It leaves the core to its other hardware thread meanwhile.
@@ -25,7 +23,7 @@ class ABSL_LOCKABLE Mutex {
   ~Mutex() { pthread_mutex_destroy(&mutex_); }
 
   void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() {
-    for (int spins = 0; spins < (trial(64) ? kSpins : 0); ++spins) {
+    for (int spins = 0; spins < kSpins; ++spins) {
       if (__atomic_load_n(&mutex_.__data.__lock, __ATOMIC_RELAXED) == 0 &&
           pthread_mutex_trylock(&mutex_) == 0)
         return;
@@ -39,7 +37,7 @@ class ABSL_LOCKABLE Mutex {
   // About 50 microseconds, which is what sleeping and being woken costs.
   static constexpr int kSpins = 2000;
 
-  pthread_mutex_t mutex_ = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP;
+  pthread_mutex_t mutex_ = PTHREAD_MUTEX_INITIALIZER;
 };
 
 class ABSL_SCOPED_LOCKABLE Lock {

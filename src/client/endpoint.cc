@@ -35,14 +35,13 @@ void Lane::add_value(Bytes bytes) {
   if (wire::Rings* rings = channel.rings(); rings != nullptr && bytes.size() >= kDirectBytes) {
     out.flush(channel);
     const MutableBytes room = out.empty() ? rings->room(bytes.size() - 1) : MutableBytes();
-    sending.chunker.add(bytes.first(room.size()), room.data(),
-                        trial(4) ? Reuse::kSoon : Reuse::kLater);
+    sending.chunker.add(bytes.first(room.size()), room.data());
     rings->add(room.size());
     sending.bytes += room.size();
     bytes = bytes.subspan(room.size(), out.empty() ? 1 : 0);
   }
   sending.chunker.add(bytes);
-  out.borrow(bytes, trial(16));
+  out.borrow(bytes, true);
   sending.bytes += bytes.size();
 }
 

@@ -197,7 +197,7 @@ class RunningNode final : public Node {
           delegate(type, std::move(json), waiter);
         }};
     const unsigned threads =
-        options_.threads != 0 ? options_.threads : std::clamp(usable_cores() * 3 / 8, 1U, 16U);
+        options_.threads != 0 ? options_.threads : std::clamp(usable_cores() / 2, 1U, 16U);
     for (unsigned i = 0; i < threads; ++i) workers_.emplace_back(*engine_, worker);
     worker.ticks = true;
     timers_.emplace(*engine_, worker);
@@ -220,7 +220,7 @@ class RunningNode final : public Node {
     auto reader = segment::Reader::open(Fd(fcntl(read_only_.get(), F_DUPFD_CLOEXEC, 0)));
     LH_TRY(reader);
     fetch_.emplace(*reader, options_.fetch_threads != 0 ? options_.fetch_threads
-                                                        : std::clamp(usable_cores() / 4, 1U, 16U));
+                                                        : std::clamp(usable_cores() / 2, 1U, 16U));
     const Member& self = engine_->replica.self();
     auto gate =
         Gate::open(std::move(socket), {options_.secret, self.id, self.incarnation, read_only_.get(),

@@ -194,7 +194,7 @@ void Worker::send(const std::shared_ptr<cluster::Peer>& peer, cluster::Traffic t
     return;
   }
   out.text().append(frame);
-  for (const Bytes part : value) out.borrow(part, trial(16));
+  for (const Bytes part : value) out.borrow(part, true);
   out.text().append(trailer);
   link->flush_soon();
 }

@@ -22,7 +22,7 @@ class Spinner {
       spinning_ = true;
       since_ = now;
     }
-    if (now >= since_ && now - since_ < (trial(128) ? 300us : trial(256) ? 0us : kBudget)) {
+    if (now >= since_ && now - since_ < kBudget) {
       for (int i = 0; i < 4; ++i) relax();
       return true;
     }
