@@ -45,8 +45,8 @@ Putting both ranges of every column in one call gained nothing.
   its shapes after each put. Even a backend that took no time would fall short of 2x there.
 - Dense puts lose to SimpleStorage, which sends a column in one message where this stores 1,024
   objects.
-- Leases are released one message each, since the C++ `release_many` wants them side by side and
-  Python's are separate objects. Over TCP that is a system call for each row.
+- The published figures were taken when each lease was released in a message of its own, a system
+  call for each row over TCP. A batch's releases now leave together; that has not been timed.
 
 ## Traps
 

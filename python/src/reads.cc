@@ -168,10 +168,16 @@ nb::object read_many(const PyClient& self, nb::handle leases, nb::handle buffers
 }
 
 // Skips the misses and failures of a lease_many() result.
-void release_many(const PyClient& /*self*/, nb::handle leases) {
-  for (const nb::handle item : to_tuple(leases)) {
-    if (!item.is_none() && !PyExceptionInstance_Check(item.ptr())) to_lease(item).release();
+void release_many(const PyClient& self, nb::handle leases) {
+  const nb::tuple items = to_tuple(leases);
+  std::vector<Lease*> held;
+  for (const nb::handle item : items) {
+    if (!item.is_none() && !PyExceptionInstance_Check(item.ptr())) held.push_back(&to_lease(item));
   }
+  self.run([&](const Client& c) {
+    c.release_many(std::span<Lease* const>(held));
+    return true;
+  });
 }
 
 void release(const PyClient& self, nb::handle token) {
