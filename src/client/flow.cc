@@ -96,7 +96,7 @@ void drive(Call& call, std::span<Flow* const> flows) {
     }
     if (moved) {
       call.bytes_moved(now);
-      spinner.worked();
+      spinner.worked(now);
     } else if (active && !spinner.spin(now)) {
       sleep_on(flows);
     }

@@ -1,6 +1,6 @@
 // Decides whether to poll a little longer before sleeping. Waking a thread costs tens of
-// microseconds, so polling pays while the other side is running. When it stops paying, as it does
-// with more processes than cores, it is tried ever more rarely.
+// microseconds, so polling pays while the other side is running and no one else wants the core.
+// When it stops paying, as it does with more processes than cores, it is tried ever more rarely.
 #pragma once
 
 #include <algorithm>
@@ -20,29 +20,39 @@ class Spinner {
         return false;
       }
       spinning_ = true;
-      since_ = now;
+      since_ = polled_at_ = now;
     }
-    if (now >= since_ && now - since_ < kBudget) {
-      for (int i = 0; i < 4; ++i) relax();
-      return true;
+    if (now < since_ || now - since_ >= kBudget || preempted(now)) {
+      back_off();
+      return false;
     }
-    spinning_ = false;
-    skips_ = penalty_;
-    penalty_ = std::min(2 * penalty_ + 1, kMaxSkips);
-    return false;
+    polled_at_ = now;
+    for (int i = 0; i < 4; ++i) relax();
+    return true;
   }
 
-  // Call when there was something to do.
-  void worked() {
-    if (spinning_) penalty_ /= 2;
+  // Call when there was something to do, with the time from before it was done.
+  void worked(Time now) {
+    if (spinning_ && preempted(now)) back_off();
+    if (spinning_) penalty_ -= (penalty_ + 7) / 8;
     spinning_ = false;
   }
 
  private:
-  static constexpr Duration kBudget = 60us;
+  static constexpr Duration kBudget = 300us;
+  static constexpr Duration kLongestPoll = 30us;
   static constexpr int kMaxSkips = 63;
 
+  bool preempted(Time now) const { return now - polled_at_ > kLongestPoll; }
+
+  void back_off() {
+    spinning_ = false;
+    skips_ = penalty_;
+    penalty_ = std::min(2 * penalty_ + 1, kMaxSkips);
+  }
+
   Time since_{0};
+  Time polled_at_{0};
   int skips_ = 0;
   int penalty_ = 0;
   bool spinning_ = false;
