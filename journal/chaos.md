@@ -5,8 +5,7 @@ design, the public headers and the manual, before a node existed and without rea
 
 ## Bugs found
 
-All four passed every other test of the time. None returned wrong bytes: three were wrong answers
-about whether a key exists.
+None returned wrong bytes. Three were wrong answers about whether a key exists.
 
 | | Bug | How it showed | Fix |
 |---|---|---|---|
@@ -14,6 +13,7 @@ about whether a key exists.
 | 2 | A `remove` that was retried across a change of term said that the key had existed, when it had not. | 4 times in the first 60 faults: a dozen misses, no put, then `remove` gave true. Also two overlapping removes of one value, both true. | ecfbe6e |
 | 3 | While both copies of a partition were down, `remove` said that a key did not exist, when it did. | A miss with no eviction in any log, under `pair`. A kept key under `kill-two` then ruled out a missing log line. | ecfbe6e |
 | 4 | A key that had been a miss came back. The in-sync copy had evicted it, and a joining or leaving copy still had it. | Once in 24 faults, in a rolling restart on 32 MiB nodes. After the `fading` role was added to watch keys as they are evicted, 4 times in 10 faults. | 6c2bf4c |
+| 5 | An object with `reads=3` was read a fourth time, 1.2 s after its third verified read, with no fault in force. | Once in 17.6 million operations (seed 32 below). The map was changing fast after a healed partition, so the guess is that a release is dropped when a partition's head is handed over. | Open |
 
 The same end-of-run check also tripped over mirrors of removed shards. Those stay until they are
 evicted, by design, but the statistics could not tell them from a leak. Nodes now report
@@ -22,6 +22,33 @@ evicted, by design, but the statistics could not tell them from a leak. Nodes no
 Bug 4 is the lesson. Six million operations over all 30 kinds of fault missed it, because hot keys are
 never evicted, cold keys are rarely read, and a rollout is not read again after a miss. A checker sees
 only what the load asks. Each state change needs a role that polls across it.
+
+## Runs
+
+All were on one 32-core machine, with a network namespace for each host, and with a load average of
+35 to 160 from other work. So the times are pessimistic and noisy. No run on separate machines has
+been made yet.
+
+| Commit | Options of `run` | Seconds | Operations | Faults | Violations |
+|---|---|---|---|---|---|
+| 5b14872 | `--nodes 4`, seeds 11 and 12 | 594 | 5.9 million | 60 | 7: bugs 2 and 3, and memory left at the end |
+| 703dc34 | `--nodes 6 --seed 32 --rounds 3 --clients 7 --rate 5000 --mib 128 --gap 3.5` | 991 | 17.6 million | 90 | 1: bug 5 |
+| 3e789a9 | `--nodes 4 --seed 41 --mib 32 --gap 0.5`, 13 kinds twice | 155 | 1.3 million | 26 | 0 |
+| be4a536 | `--seed 42 --gap 1.5 --mib 48` (1 node, then 4) | 312 | 3.5 million | 39 | 0 |
+
+The longest wait of any probe in the run of seed 32, over each kind's three faults:
+
+| Fault | Reads | Puts | Target |
+|---|---|---|---|
+| `kill`, `wipe`, `lose-and-join` | 9 to 48 ms | 3.0 to 3.8 s | 100 ms and 4 s |
+| `kill-editor` | 33 to 101 ms | 3.3 to 3.6 s | The same |
+| `pause`, `pause-editor`, `isolate` | 1.0 s | 3.1 to 3.5 s | 5 s |
+| `cut-peers` | 22 to 34 ms | 4.2 to 4.3 s | 5 s |
+| `cut-clients` | 1.0 s | 6.7 s: until the cut ended and the client noticed | None. The cluster sees no fault |
+| `etcd-one`, `etcd-pause` | 6 to 32 ms | 9 to 57 ms | No request lost |
+| `etcd-all` | 6 ms, 13 ms and 4.1 s | 9 ms, 17 ms and 4.1 s | Not understood: one outage of three stopped service |
+
+Unaffected probes had a p99 of 3 to 29 ms during those faults, against 20 ms with no fault.
 
 ## Decisions
 
@@ -54,6 +81,9 @@ excuse one later miss. On a fixed key they would pile up and blunt the check.
 - Reads seemed to stall for 1.4 to 2.9 s after some kills, against a target of 100 ms. Those runs had an
   earlier `wipe-two`, which had lost the probes' keys, and a miss must wait for every copy. Probes now
   put their key again. The wait for a miss is real: it lasts until the failover ends.
+- A paused node that died of SIGHUP looked like a crash. The shell that started the run had ended, and
+  the kernel hangs up on an orphaned process group with a stopped member. Each process now has a session
+  of its own.
 
 ## What the checker lets pass
 
