@@ -41,7 +41,8 @@ class Lookups final : public Conversation {
     const leasehold::Partition& partition = routes.partition(partition_of(item.hash));
     if (std::exchange(item.term, partition.term) != partition.term) item.lacking = 0;
     const size_t copies = std::min<size_t>(partition.chain.size(), 32);
-    const size_t first = (call_.core().salt ^ item.hash >> 12) % 720 + item.turn;
+    const size_t first =
+        (item.lacking != 0 ? 0 : (call_.core().salt ^ item.hash >> 12) % 720) + item.turn;
     int best = 0;
     int candidates = 0;
     needed_.resize(items_.size());
@@ -112,7 +113,8 @@ class Lookups final : public Conversation {
       return on_failure(i, {Errc::kUnavailable, "the key's partition has changed"}, true);
     if (!item.conceding)
       item.up_to = item.lacking == 0 ? outcome.version : std::min(item.up_to, outcome.version);
-    item.lacking |= 1U << item.asked;
+    // The value may have passed from this copy to a later one since that answered.
+    item.lacking = (item.lacking & ((1U << item.asked) - 1)) | 1U << item.asked;
     item.done = (needed_[i] & ~item.lacking) == 0;
   }
 

@@ -73,6 +73,10 @@ class OneNode : public testing::Test, public Links {
     return engine_.reads.contains(here, key_.text);
   }
 
+  store::Terms terms() {
+    return store::Guard(*store_).lock(store::shard_of(key_.partition())).find(key_).terms();
+  }
+
   Context context() { return {store::Guard(*store_), evictor_, *this}; }
 
   Key key_{"key"};
@@ -158,6 +162,33 @@ TEST_F(OneNode, AValueOnItsWayToAJoinerIsNotAbsentThoughItsTtlHasEnded) {
   EXPECT_EQ(contains(), Status::kBusy);
   next_copy_answers(Status::kOk);
   EXPECT_EQ(contains(), Status::kAbsent);
+}
+
+TEST_F(OneNode, ACountThatIsSentAgainCountsOnce) {
+  adopt({1, {in_sync(1), in_sync(0)}});
+  write({.origin = Origin::kChain, .retention = {.reads = 3}, .relayed = {.version = 7}});
+  for (const bool resent : {false, true}) {
+    write({.kind = wire::WriteKind::kCount,
+           .origin = Origin::kChain,
+           .id = 2,
+           .target = 7,
+           .relayed = {.version = 8, .resent = resent, .verified = 1}});
+  }
+  EXPECT_EQ(terms().verified, 1);
+}
+
+TEST_F(OneNode, ALeaseCountsOnceOnAJoinerThoughItsFillAndItsHintBothTellOfIt) {
+  adopt({2, {in_sync(1), joining(0, 2)}});
+  write({.origin = Origin::kFill,
+         .retention = {.reads = 3},
+         .relayed = {.version = 7, .granted = 1}});
+  for (const int32_t leases : {1, 2}) {
+    {
+      Context here = context();
+      engine_.reads.take_hint(here, {key_.text, 7, 1, leases});
+    }
+    EXPECT_EQ(terms().granted, leases);
+  }
 }
 
 TEST_F(OneNode, AShortChainAboveALayerRemovesWithoutAcknowledging) {

@@ -77,6 +77,7 @@ struct Role {
   std::shared_ptr<Peer> next;
   Term next_since = 0;
   std::vector<std::shared_ptr<Peer>> others;  // The rest of the chain.
+  size_t filled_others = 0;                   // How many of those come before the joiners.
 };
 
 struct RepairJob {

@@ -86,8 +86,9 @@ Status Reads::lookup(Context& context, const wire::Lookup& request, uint64_t has
   if (status == Status::kAbsent && !mirror) ++at.shard.counters()[store::kMisses];
   if (status != Status::kOk) return status;
 
-  if (worth_a_hint(at, object)) send_hint(at, key, object.version(), 1);
+  const bool hinted = worth_a_hint(at, object);
   grant.token = token_for(at.shard, object, at.shard.grant(object));
+  if (hinted) send_hint(at, key, object, 1);
   grant.version = object.version();
   grant.size = object.size();
   grant.ttl = replica_.store().options().timing.ttl;
@@ -143,7 +144,7 @@ bool Reads::release(Context& context, const lease::Token& token, bool verified) 
   if (verified) {
     chain_.count(at, key, object.version(), token.check);
   } else {
-    send_hint(at, key, object.version(), -1);
+    send_hint(at, key, object, -1);
   }
   return last;
 }
@@ -160,7 +161,7 @@ Status Reads::renew(Context& context, wire::TokenBytes& token) {
   sign(token);
   const Key key(object.key());
   const Locked at = replica_.lock(context, key.partition());
-  if (worth_a_hint(at, object)) send_hint(at, key, object.version(), 1);
+  if (worth_a_hint(at, object)) send_hint(at, key, object, 1);
   return Status::kOk;
 }
 
@@ -230,12 +231,17 @@ Status Reads::list(Context& context, const wire::List& request, wire::Listing& l
   return Status::kOk;
 }
 
-void Reads::send_hint(const Locked& at, const Key& key, Version version, int8_t change) {
-  thread_local std::string frame;
-  frame.clear();
-  wire::append_request(frame, 0, wire::Hint{key.text, version, change});
-  for (const auto& peer : at.partition.role.others) {
-    if (!peer->retired) at.context.links.send(peer, Traffic::kHint, frame);
+void Reads::send_hint(const Locked& at, const Key& key, Object object, int8_t change) {
+  const Role& role = at.partition.role;
+  wire::Hint hint{key.text, object.version(), change};
+  for (size_t i = 0; i < role.others.size(); ++i) {
+    if (role.others[i]->retired) continue;
+    if (i >= role.filled_others && change > 0 && object.counted())
+      hint.at_most = object.terms().granted;
+    thread_local std::string frame;
+    frame.clear();
+    wire::append_request(frame, 0, hint);
+    at.context.links.send(role.others[i], Traffic::kHint, frame);
   }
 }
 
@@ -248,7 +254,7 @@ void Reads::take_hint(Context& context, const wire::Hint& hint) {
                       pending->object.version() == hint.version;
   const Object object = staged ? pending->object : at.shard.find(key);
   if (staged || (at.shard.readable(object) && object.version() == hint.version)) {
-    at.shard.note_remote_lease(object, hint.change > 0 ? 1 : -1);
+    at.shard.note_remote_lease(object, hint.change > 0 ? 1 : -1, hint.at_most);
   }
 }
 

@@ -51,7 +51,7 @@ class Reads {
   static Status find(const Locked& at, const Key& key, store::Object& object);
   Status find_mirror(const Locked& at, const Key& key, const std::weak_ptr<Outlet>& asker,
                      store::Object& object);
-  static void send_hint(const Locked& at, const Key& key, Version version, int8_t change);
+  static void send_hint(const Locked& at, const Key& key, store::Object object, int8_t change);
   wire::TokenBytes token_for(const store::Shard& shard, store::Object object,
                              uint64_t sequence) const;
 

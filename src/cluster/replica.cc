@@ -43,6 +43,7 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
   for (size_t i = 0; i < chain.size(); ++i) {
     if (chain[i].member != self) {
       role.others.push_back(peers[chain[i].member]);
+      if (chain[i].state != CopyState::kJoining) ++role.filled_others;
       continue;
     }
     role.in_chain = up;

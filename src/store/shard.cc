@@ -237,10 +237,10 @@ std::optional<uint64_t> Shard::renew(Object object, uint64_t sequence) {
   return add_holder(object);
 }
 
-void Shard::note_remote_lease(Object object, int change) {
+void Shard::note_remote_lease(Object object, int change, int32_t at_most) {
   if (change > 0 && object.slot().heat < kMaxHeat) ++object.slot().heat;
   if (object.counted()) {
-    object.terms().granted += change;
+    if (change < 0 || object.terms().granted < at_most) object.terms().granted += change;
     if (change > 0) object.terms().hold_until = (now_ + options_.timing.span()).count();
   }
   if (object.state() != State::kStaged) refile(object);

@@ -83,8 +83,8 @@ class Shard {
   // `object` may be gone afterwards. A release without a `whole_read` uses up none of its `reads`.
   lease::Released release(Object object, uint64_t sequence, bool whole_read);
   std::optional<uint64_t> renew(Object object, uint64_t sequence);
-  // Notes that another copy granted (1) or took back (-1) a lease.
-  void note_remote_lease(Object object, int change);
+  // Notes that another copy granted (1) or took back (-1) a lease. See wire::Hint.
+  void note_remote_lease(Object object, int change, int32_t at_most = INT32_MAX);
 
   // Evicts the front of a queue, and gives where its bytes began.
   std::optional<uint64_t> evict(Place queue);

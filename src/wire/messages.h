@@ -294,7 +294,9 @@ struct Hint {  // Between nodes, with no reply: a lease was granted (1) or taken
   std::string_view key;
   Version version = 0;
   int8_t change = 0;
-  LH_FIELDS(m.key, m.version, m.change)
+  // A joiner's count of leases rises no higher, since its fill may have counted this one already.
+  int32_t at_most = INT32_MAX;
+  LH_FIELDS(m.key, m.version, m.change, m.at_most)
 };
 
 template <typename Body>

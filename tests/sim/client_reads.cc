@@ -1,4 +1,6 @@
 // Lookups, and what becomes of their leases.
+#include <bit>
+
 #include "base/probe.h"
 #include "client.h"
 #include "fetch/transfer.h"
@@ -17,19 +19,32 @@ Task<Call> Client::get(std::string key) {
   co_return end(key, call, Call::Answer::kNone);
 }
 
-// A key is missing once every in-sync copy of one term has said so, and the others have conceded.
+// A key is missing once every copy of one term has said so, each after those before it. One that is
+// not in sync is asked to concede, once the others have answered.
 Task<Call::Answer> Client::look_up(const std::string& key, Call& call) {
   const leasehold::Partition* partition = partition_of_key(key);
   if (partition == nullptr) co_return Call::Answer::kNone;
-  std::vector<size_t> in_sync;
-  std::vector<size_t> others;
+  std::vector<size_t> nodes;
+  std::vector<bool> in_sync;
   for (const Copy& copy : partition->chain) {
-    std::vector<size_t>& nodes = copy.state == CopyState::kInSync ? in_sync : others;
-    const size_t place = &nodes == &in_sync ? world_.below(nodes.size() + 1) : nodes.size();
-    nodes.insert(nodes.begin() + static_cast<ptrdiff_t>(place), caller_.node_of(copy));
+    nodes.push_back(caller_.node_of(copy));
+    in_sync.push_back(copy.state == CopyState::kInSync);
   }
   wire::Concede concede{key, partition->term, UINT64_MAX};
-  for (const size_t node : in_sync) {
+  for (uint32_t lacking = 0; std::countr_one(lacking) < std::ssize(nodes);) {
+    std::vector<size_t> unasked;
+    for (size_t place = 0; place < nodes.size(); ++place) {
+      if (in_sync[place] && (lacking >> place & 1) == 0) unasked.push_back(place);
+    }
+    const size_t place =
+        unasked.empty() ? std::countr_one(lacking) : unasked[world_.below(unasked.size())];
+    const size_t node = nodes[place];
+    lacking = (lacking & ((1U << place) - 1)) | 1U << place;
+    if (unasked.empty()) {
+      const Reply reply = co_await caller_.ask(node, concede, 1s);
+      if (reply.status != Status::kAbsent) co_return Call::Answer::kNone;
+      continue;
+    }
     const wire::Lookup lookup{key, world_.percent(10) ? wire::kMaxInline : 0, temper_.leaks == 0};
     const Time asked = world_.now();
     const Reply reply = co_await caller_.ask(node, lookup, 1s);
@@ -45,11 +60,7 @@ Task<Call::Answer> Client::look_up(const std::string& key, Call& call) {
       co_return Call::Answer::kNone;
     concede.up_to = std::min(concede.up_to, reply.outcome().version);
   }
-  for (const size_t node : others) {
-    const Reply reply = co_await caller_.ask(node, concede, 1s);
-    if (reply.status != Status::kAbsent) co_return Call::Answer::kNone;
-  }
-  co_return in_sync.empty() ? Call::Answer::kNone : Call::Answer::kNo;
+  co_return Call::Answer::kNo;
 }
 
 Task<std::vector<Version>> Client::survey(std::string key) {
