@@ -12,7 +12,7 @@ namespace {
 // Purposes for Objects::draw.
 enum : uint8_t { kReads = 1, kSingle, kGap, kDelay, kLeak = kDelay + 2 };
 
-constexpr Duration kTick = 1ms;       // Reads fall due on a tick, so that they form batches.
+constexpr Duration kPause = 1ms;      // Between a writer's looks at readers that are behind.
 constexpr Duration kOverrun = 500ms;  // How long after the window late puts may still be made.
 constexpr Duration kThrottleLag =
     50ms;                           // Without a rate, writers pass over readers this far behind.
@@ -77,7 +77,7 @@ struct RelayLoad::Inbox {
 
   void push(const Stored& stored) {
     const uint64_t entry = pushed.fetch_add(1);
-    while (entry - taken.load() >= kSlots) wait_until(boot_time() + kTick);
+    while (entry - taken.load() >= kSlots) wait_until(boot_time() + kPause);
     slots[entry % kSlots].stored = stored;
     slots[entry % kSlots].filled = entry + 1;
   }
@@ -103,6 +103,7 @@ class RelayLoad::Reader {
         session_(load.settings_, objects_, tally),
         batch_(load.settings_.positive("batch")),
         max_delay_(load.settings_.time("read_delay")),
+        tick_(std::max<Duration>(load.settings_.time("tick"), 1us)),
         leak_share_(load.settings_.number("leak_share")),
         deletes_(load.settings_.flag("delete")),
         reads_(tally.counts["reads"]),
@@ -111,6 +112,7 @@ class RelayLoad::Reader {
         lost_(tally.counts["lost"]),
         waits_(tally.times["read_wait"]) {}
 
+  Time next_tick(Time after) const { return (after / tick_ + 1) * tick_; }
   bool idle() const { return queue_.empty(); }
   Duration lag(Time now) const { return idle() ? Duration{} : now - queue_.top().due; }
 
@@ -162,13 +164,14 @@ class RelayLoad::Reader {
 
   Time due(ObjectId id, uint64_t pass, Time stored) const {
     const double share = fraction(objects_.draw(id, kDelay + pass));
-    return ((stored + from_seconds(share * seconds(max_delay_))) / kTick + 1) * kTick;
+    return next_tick(stored + from_seconds(share * seconds(max_delay_)));
   }
 
   const Objects& objects_;
   Session session_;
   uint64_t batch_;
   Duration max_delay_;
+  Duration tick_;
   double leak_share_;
   bool deletes_;
   uint64_t& reads_;
@@ -207,7 +210,7 @@ void RelayLoad::write(Worker& worker) const {
   for (size_t call = worker.index;; ++call) {
     Inbox& inbox = inboxes_[call % readers_];
     if (closed_loop && inbox.lag.load() > kThrottleLag) {
-      wait_until(boot_time() + kTick / readers_);
+      wait_until(boot_time() + kPause / readers_);
       continue;
     }
     if (!writer.put_next(window(start), [&](const Stored& run) { inbox.push(run); })) break;
@@ -226,7 +229,7 @@ void RelayLoad::read(Worker& worker) const {
     for (Stored stored; reader.lag(now) < kBlockLag && inbox.pop(stored);) reader.schedule(stored);
     finished = writers_done && reader.idle();
     inbox.lag = reader.lag(now);
-    if (!reader.read_due(now, window(start))) wait_until((now / kTick + 1) * kTick);
+    if (!reader.read_due(now, window(start))) wait_until(reader.next_tick(now));
   }
 }
 
