@@ -43,7 +43,8 @@ class Search {
   Rows run() && {
     const Settings& given = stage_.settings();
     const Settings closed = given.with("duration", given.text("trial")).with("rate", "0");
-    const Settings full = given.with("writers", given.text("search_writers"));
+    const Settings full = given.with("writers", given.text("search_writers"))
+                              .with("readers", given.text("search_readers"));
     const Settings brief = full.with("duration", full.text("trial"));
     rows_.push_back({"closed loop", trial(stage_, closed, objects_)});
     double high = 1.25 * rows_.back().tally.values["relayed_per_second"];

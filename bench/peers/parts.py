@@ -62,16 +62,12 @@ def tune(context: Context) -> Lines:
 
 def relay(context: Context) -> Lines:
     for setup in context.chosen():
-        for reads in (False, True) if setup.store == "leasehold" else (False,):
-            search = {"search": True, "duration": context.duration, "reads": reads}
-            with running(setup, context.memory) as options:
-                rows = context.bench("relay", options | setup.relay | search)
-            label, figures = rows[-1]
-            peak = {"closed_loop": rows[0][1].get("relayed_per_second")}
-            yield (
-                setup.label + (", reads=" if reads else ""),
-                peak | (figures if label == "sustained" else {}),
-            )
+        search = {"search": True, "duration": context.duration}
+        with running(setup, context.memory) as options:
+            rows = context.bench("relay", options | setup.relay | search)
+        label, figures = rows[-1]
+        peak = {"closed_loop": rows[0][1].get("relayed_per_second")}
+        yield setup.label, peak | (figures if label == "sustained" else {})
 
 
 def each_store(context: Context, workload: str, memory: int, extra: Options) -> Lines:
@@ -93,7 +89,7 @@ def each_store(context: Context, workload: str, memory: int, extra: Options) -> 
 
 def leasehold_only(context: Context, workload: str, extra: Options) -> Lines:
     for setup in context.chosen():
-        if setup.store == "leasehold":
+        if setup.store == "leasehold" and not setup.name:
             transport = "shm" if setup.same_host else "tcp"
             for label, figures in context.bench(workload, extra | {"transport": transport}):
                 yield transport + ("" if label == workload else f", {label}"), figures
@@ -102,8 +98,10 @@ def leasehold_only(context: Context, workload: str, extra: Options) -> Lines:
 def squeeze_beside_relay(context: Context) -> Lines:
     """Beside 80% of the rate that a short search finds."""
     for transport in ("shm", "tcp"):
-        options: Options = {"memory": context.memory, "transport": transport}
-        peak = context.bench("relay", options | {"search": True, "duration": "5s"})[-1][1]
+        readers = setups.best(transport == "shm")[0].relay["readers"]
+        options: Options = {"memory": context.memory, "transport": transport, "readers": readers}
+        search = {"search": True, "duration": "5s", "search_readers": readers}
+        peak = context.bench("relay", options | search)[-1][1]
         rate = int(0.8 * peak["offered_per_second"])
         yield (
             transport,
@@ -118,6 +116,7 @@ def cluster(context: Context) -> Lines:
         for copies in (1, 2):
             options: Options = {"nodes": 3, "copies": copies, "memory": context.memory // 3}
             options |= {"transport": transport, "duration": "5s", "node_threads": setups.scaled(4)}
+            options |= setups.clients(12, 16)
             yield f"{transport}, copies {copies}", context.bench("relay", options)[0][1]
 
 

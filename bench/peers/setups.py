@@ -40,11 +40,15 @@ def candidates(same_host: bool) -> list[Setup]:
 
 def best(same_host: bool) -> list[Setup]:
     if same_host:
+        leasehold = Setup("leasehold", True, 0, relay=clients(12, 14))
+        leasehold.relay["search_readers"] = leasehold.relay["readers"]
         mooncake = Setup("mooncake", True, scaled(24), relay=clients(10, 16))
     else:
+        leasehold = Setup("leasehold", False, 0, relay=clients(16, 24))
         mooncake = Setup("mooncake", False, 1, scaled(12), relay=clients(6, 10))
     return [
-        Setup("leasehold", same_host, 0),
+        leasehold,
+        replace(leasehold, name="leasehold reads=", relay=leasehold.relay | {"reads": True}),
         Setup("memcached", same_host, scaled(24), extra=FLAT_LRU, relay=clients(8, 12)),
         Setup("valkey", same_host, scaled(4), 4, relay=clients(10, 16, delete=True)),
         replace(mooncake, lease_ttl="1s", relay=mooncake.relay | {"delete": same_host}),
