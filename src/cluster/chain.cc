@@ -253,6 +253,17 @@ void Chain::pump(const Locked& at) {
       std::exchange(pending.waiter, {}).reply(Status::kUnsure, 0, explain(Status::kUnsure));
     } else if (pending.repair ? new_term || !role.repairs : !role.in_chain || !at.partition.ready) {
       // A write stays, since a later copy may have served it. Its sender finds out by retrying.
+      if (pending.origin == Origin::kClient && pending.write.target != 0 &&
+          !pending.waiter.outlet) {
+        LH_PROBE("chain.count_left_with_its_head");
+        const Version before = pending.write.relayed.version - 1;
+        at.partition.counts.push_back({{.kind = WriteKind::kCount,
+                                        .id = pending.write.id,
+                                        .floor = before,
+                                        .first_floor = before,
+                                        .key = pending.write.key,
+                                        .target = pending.write.target}});
+      }
       settle(at, i, Status::kUnsure);
     } else if (!role.next) {
       LH_PROBE("chain.became_the_end");
@@ -270,7 +281,8 @@ void Chain::pump(const Locked& at) {
 void Chain::count(const Locked& at, const Key& key, Version version, uint64_t id) {
   wire::Write write{.kind = WriteKind::kCount,
                     .id = replica_.alone() ? 0 : id,
-                    .floor = replica_.store().state().partitions[at.id].last_version,
+                    .floor = std::max(replica_.store().state().partitions[at.id].last_version,
+                                      first_version(at.partition.role.term)),
                     .key = std::string(key.text),
                     .target = version};
   if (at.partition.role.is_head) {

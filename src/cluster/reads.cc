@@ -133,17 +133,19 @@ bool Reads::release(Context& context, const lease::Token& token, bool verified) 
     ++shard.counters()[store::kStaleReleases];
     return false;
   }
-  const bool counts = object.counted() && shard.readable(object);
+  // A read counts even if this node has left the partition since, and the release frees its copy.
+  const std::string counted(object.counted() ? object.key() : "");
+  const Version version = object.version();
+  const bool stays = shard.readable(object);
   if (shard.release(object, token.sequence, verified) != lease::Released::kCounted) return false;
   const bool last = !object.slot().lease.held(shard.now());
-  if (!counts) return last;
+  if (counted.empty()) return last;
 
-  const std::string name(object.key());
-  const Key key(name);
+  const Key key(counted);
   const Locked at = replica_.lock(context, key.partition());
   if (verified) {
-    chain_.count(at, key, object.version(), token.check);
-  } else {
+    chain_.count(at, key, version, token.check);
+  } else if (stays) {
     send_hint(at, key, object, -1);
   }
   return last;

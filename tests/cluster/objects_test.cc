@@ -62,6 +62,22 @@ TEST_F(AcrossNodes, ReadsOnAnyCopyAddUpAndTheLastFreesEveryCopy) {
   EXPECT_TRUE(eventually([&] { return total("kept_bytes") + total("leased_bytes") == 0; }));
 }
 
+TEST_F(AcrossNodes, AReadCountsEvenIfItsCopyHasMovedAwayUnderTheLease) {
+  start(3);
+  std::vector<Lease> leases;
+  for (int i = 0; i < 64; ++i) {
+    const std::string key = "rollout/" + std::to_string(i);
+    put(key, key, {{.reads = 1}});
+    leases.push_back(std::move(*must(client_->lease(key))));
+  }
+  ASSERT_GT(stat(0, "leased_bytes"), 0);
+  must(client_->admin(R"({"op": "drain", "node": ")" + nodes_[0]->address() + R"("})"));
+  ASSERT_TRUE(eventually([&] { return stat(0, "objects") == 0; }));
+  for (const Lease& lease : leases) EXPECT_TRUE(must(lease.read()).starts_with("rollout/"));
+  client_->release_many(leases);
+  EXPECT_TRUE(eventually([&] { return total("objects") == 0; }));
+}
+
 TEST_F(AcrossNodes, APutWaitsForRoomOnItsSecondCopy) {
   start(3, {"--memory", "8MiB"});
   for (const uint64_t size : {kMost, 5 * kMiB}) {  // The second is reserved before it is sent.
