@@ -13,7 +13,7 @@ None returned wrong bytes. Three were wrong answers about whether a key exists.
 | 2 | A `remove` that was retried across a change of term said that the key had existed, when it had not. | 4 times in the first 60 faults: a dozen misses, no put, then `remove` gave true. Also two overlapping removes of one value, both true. | ecfbe6e |
 | 3 | While both copies of a partition were down, `remove` said that a key did not exist, when it did. | A miss with no eviction in any log, under `pair`. A kept key under `kill-two` then ruled out a missing log line. | ecfbe6e |
 | 4 | A key that had been a miss came back. The in-sync copy had evicted it, and a joining or leaving copy still had it. | Once in 24 faults, in a rolling restart on 32 MiB nodes. After the `fading` role was added to watch keys as they are evicted, 4 times in 10 faults. | 6c2bf4c |
-| 5 | An object with `reads=3` was read a fourth time, 1.2 s after its third verified read, with no fault in force. | Once in 17.6 million operations (seed 32 below). The map was changing fast after a healed partition, so the guess is that a release is dropped when a partition's head is handed over. | Open |
+| 5 | An object with `reads=3` was read a fourth time, 1.2 s after its third verified read, with no fault in force. | Once in 17.6 million operations (seed 32 below). The map was changing fast after a healed partition, so the guess is that a release is dropped when a partition's head is handed over. The cause that could be reproduced was another: the node had left the partition between the grant and the release, and counted nothing for a copy that it had erased. | b07303e |
 
 The same end-of-run check also tripped over mirrors of removed shards. Those stay until they are
 evicted, by design, but the statistics could not tell them from a leak. Nodes now report

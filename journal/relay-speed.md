@@ -1,0 +1,81 @@
+# The speed of `relay`
+
+## The problem
+
+The baseline, `a63d8f8`, tied with memcached on the same host and lost to it by TCP
+([baseline.md](baseline.md)). More threads did not help. The targets were five times and twice
+memcached. **Neither was reached**; `docs/performance.md` has the figures. This is what was tried.
+
+Rates are closed-loop puts/s on an idle 32-vCPU EPYC VM that clients and node share, with an 8 GiB node
+and runs of 1.5 to 3 s. Each has three runs, all shown. The host had other tenants, and a round in which
+they were busy is low across all its variants.
+
+## Where the time goes
+
+| Change of workload, 16 writers and 16 readers | Puts/s | CPU for each object |
+|---|--:|--:|
+| 256 B objects | 861,000 to 877,000 | 17 µs |
+| 4 KiB | 670,000 to 711,000 | 25 µs |
+| Rollouts, 27 KB | 277,000 to 321,000 | 67 µs |
+| 128 KiB | 85,000 to 88,000 | 200 µs |
+| Rollouts, one writer and one reader | 67,000 to 76,000 | 27 µs |
+| Rollouts, two separate nodes at once, summed | 361,000 to 384,000 | 63 µs |
+
+At 128 KiB the job moves 11.4 GB/s of payload. Each byte is passed over five times: into the ring, into
+the arena, and one and a half times each out of it and through the harness's comparison. That is
+57 GB/s of copying, on a machine whose 16-thread `memcpy` gives 63. So **the ceiling for rollouts here
+is about 420,000 puts/s**, whatever the node does, and five times memcached would need three times this
+machine's memory bandwidth. Only views, which copy nothing, get under it, and the workload says to copy.
+
+Two separate nodes summed to a fifth more than one, so about that much was the node's own contention.
+
+## What helped
+
+| Change | Commit | Effect |
+|---|---|---|
+| One-pass copy and checksum, huge pages, prefetching a shard's lines, fewer wake-ups | up to `09ba402` | 153,000 / 204,000 / 262,000 to 276,000 / 275,000 / 303,000, with 8 writers. In the one round with an idle host, 16% |
+| Spin for 50 µs before sleeping on a lock | `0927ff7` | 266,000 / 323,000 / 313,000 to 312,000 / 379,000 / 377,000, with 30% fewer context switches |
+| Send by reference, with `vmsplice` and `splice`, over TCP | `0927ff7` | With 24 threads of each kind: 222,000 / 227,000 / 215,000 to 255,000 / 250,000 / 232,000. With 16: no clear change |
+| Poll for 300 µs rather than 60, and back off once preempted | `b32e7a0` | Closed loop unchanged. At 260,000/s the put p99 went from 60.8 / 7.9 / 9.0 ms to 7.1 / 7.0 / 7.7. With 200 clients, a get's p50 went from 153 / 132 / 117 µs to 28 / 40 / 60, and its p99 got about 15% worse |
+| Lookups and releases a run at a time, signed outside the lock | `e7a9c5a` | One hot key: 1.4 / 1.4 / 1.8 million pairs/s to 3.2 / 3.7 / 3.8. With the spinning lock, 6.3 / 6.0 / 5.8 |
+
+The lock was the surprise. A third of the machine sat idle while writers waited, and the profile did not
+show why, since a sleeping thread takes no samples. glibc's adaptive mutex gives up after a few
+microseconds, and waking an idle virtual CPU takes tens.
+
+Sending by reference costs a second round trip for the stamps, since the kernel reads the pages late. So
+it is used only from 128 KiB of a batch.
+
+## What did not
+
+These are in `703dc34` and `05956cc`, chosen by `LH_TRIAL`. The reference was 279,000 / 290,000 / 307,000.
+
+| Variant | Puts/s |
+|---|--:|
+| Non-temporal prefetch of the arena by readers | 267,000 / 289,000 / 313,000 |
+| That, and of the ring by the node | 271,000 / 299,000 / 299,000 |
+| Ordinary prefetch, 1 KiB ahead | 269,000 / 301,000 / 307,000 |
+| Ordinary stores into the ring, not streaming ones | 265,000 / 298,000 / 304,000 |
+
+With the spinning lock, never polling for replies at all gave 294,000 / 368,000 / 373,000, the same as
+polling. Polling is for single calls.
+
+## Wrong guesses
+
+- "Streaming stores into the ring will save a tenth." They halved that line of the profile, and the rate
+  did not move.
+- "The kernel's copies are most of TCP's cost." Removing both on the sending side gave a tenth.
+- "Shared memory will be several times a Unix socket." For one small get it is. For batches of 27 KB both
+  are bound by the same memory.
+
+## Not tried
+
+- **io_uring.** A batch is already one system call each way, and container runtimes often block it.
+- **Several streams for one large object.** One reader thread is bound by its own receive copy.
+- **Streaming a put to its second copy as it arrives.** It would shorten a large put, not raise the rate.
+- **A shard owned by one thread**, with clients routing to it. It would end the moving of lock lines
+  between cores, which is most of the 17 µs above, but cut each batch into as many pieces as threads.
+  It is the next thing to try for small objects.
+- **The hot key** stands at about 6 million pairs/s against a target of 10. Cold keys reach no more, so
+  the limit is now 1.3 µs of work for each pair on 8 cores, spread thinly over decoding, SipHash and
+  encoding. The lock is not fair, which is why the hot key's p99 is far above a cold key's.
