@@ -44,11 +44,13 @@ show why, since a sleeping thread takes no samples. glibc's adaptive mutex gives
 microseconds, and waking an idle virtual CPU takes tens.
 
 Sending by reference costs a second round trip for the stamps, since the kernel reads the pages late. So
-it is used only from 128 KiB of a batch.
+it is used only from 128 KiB of a batch. The version measured above kept a 1 MiB pipe for each thread.
+Sixty-four of those spend an unprivileged user's whole allowance, and shrink every later pipe of theirs, so
+each send now makes its own.
 
 ## What did not
 
-These are in `703dc34` and `05956cc`, chosen by `LH_TRIAL`. The reference was 279,000 / 290,000 / 307,000.
+These are in `703dc34` and `3e789a9`, chosen by `LH_TRIAL`. The reference was 279,000 / 290,000 / 307,000.
 
 | Variant | Puts/s |
 |---|--:|

@@ -13,7 +13,7 @@ namespace {
 
 constexpr size_t kMaxParts = 512;
 constexpr size_t kMaxFlush = kMiB;
-constexpr size_t kWorthReferring = 64 * kKiB;
+constexpr size_t kWorthReferring = 128 * kKiB;
 
 std::optional<size_t> transferred(ssize_t result) {
   if (result > 0) return result;

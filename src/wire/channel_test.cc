@@ -1,0 +1,79 @@
+#include "wire/channel.h"
+
+#include <gtest/gtest.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <deque>
+#include <random>
+
+#include "base/units.h"
+#include "wire/socket.h"
+
+namespace leasehold::wire {
+namespace {
+
+class TcpChannel : public testing::Test {
+ protected:
+  void SetUp() override {
+    const Result<Listener> listener = bind_tcp("127.0.0.1:0");
+    ASSERT_EQ(listen(listener->socket.get(), 1), 0);
+    sender_ = Channel(*connect_tcp(listener->address.text(), boot_time() + 60s));
+    pollfd arrival{listener->socket.get(), POLLIN};
+    ASSERT_EQ(poll(&arrival, 1, -1), 1);
+    receiver_ = Channel(Fd(accept(listener->socket.get(), nullptr, nullptr)));
+  }
+
+  void receive_some() {
+    std::vector<std::byte> scratch(100 * kKiB);
+    const Bytes bytes = receiver_.peek(scratch).value_or(Bytes());
+    received_.append(as_text(bytes));
+    receiver_.consume(bytes, bytes.size());
+  }
+
+  Channel sender_{Fd()};
+  Channel receiver_{Fd()};
+  OutQueue out_;
+  std::string received_;
+};
+
+// The receiver lags, so the socket takes part of a send, and holds references for a long time while
+// the queue reuses its own memory.
+TEST_F(TcpChannel, CopiedAndReferencedPartsArriveWholeAndInOrder) {
+  std::mt19937_64 random(1);
+  const auto noise = [&](size_t most) {
+    std::string bytes(random() % most, '\0');
+    for (char& byte : bytes) byte = static_cast<char>(random());
+    return bytes;
+  };
+  std::deque<std::string> values;
+  std::string expected;
+  for (int i = 0; i < 300; ++i) {
+    const std::string text = noise(4 * kKiB);
+    const std::string& value = values.emplace_back(noise(i % 3 == 0 ? 300 * kKiB : 4 * kKiB));
+    out_.text().append(text);
+    out_.borrow(as_bytes(value), i % 7 != 0);
+    expected += text + value;
+    ASSERT_TRUE(i % 4 != 0 || out_.flush(sender_));
+    if (i % 16 == 0) receive_some();
+  }
+  while (received_.size() < expected.size()) {
+    ASSERT_TRUE(out_.flush(sender_));
+    receive_some();
+  }
+  EXPECT_TRUE(received_ == expected);
+}
+
+TEST_F(TcpChannel, SendingByReferenceToAClosedPeerFailsWithoutASignal) {
+  const std::string value(kMiB, 'v');
+  receiver_ = Channel(Fd());
+  int failures = 0;
+  for (const Time deadline = boot_time() + 60s; failures < 3 && boot_time() < deadline;) {
+    if (out_.empty()) out_.borrow(as_bytes(value), true);
+    failures += out_.flush(sender_) ? 0 : 1;
+  }
+  EXPECT_EQ(failures, 3);
+}
+
+}  // namespace
+}  // namespace leasehold::wire
