@@ -88,9 +88,9 @@ Result<std::unique_ptr<Lane>> Endpoint::dial(Role role, Time deadline) {
       wire::greet(wire::connect_tcp(address_, deadline), role, credentials_, deadline);
   LH_TRY(dialed);
   const wire::Welcome& welcome = dialed->welcome;
+  answering_node_ = welcome.node;
   if (id_ != 0 && welcome.node != id_)
     return Error{Errc::kUnavailable, "another node is there now"};
-  answering_node_ = welcome.node;
   if (role == Role::kControl && transport_ != Transport::kTcp) {
     Result<std::unique_ptr<Lane>> local = dial_local(welcome, deadline);
     // A node elsewhere, or one whose memory this process may not or cannot map, is reached by TCP.

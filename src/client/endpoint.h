@@ -72,6 +72,7 @@ class Endpoint {
   std::optional<uint64_t> ticks(Time now) const;
   uint64_t incarnation() const { return incarnation_; }
   NodeId answering_node() const { return answering_node_; }
+  bool replaced() const { return id_ != 0 && answering_node_ != 0 && answering_node_ != id_; }
 
  private:
   std::vector<std::unique_ptr<Lane>>& idle(wire::Role role) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {

@@ -103,7 +103,8 @@ Result<> Lease::renew() {
   for (;;) {
     Result<> renewed = holding_->renew(call);
     if (renewed.ok() || renewed.error().code != Errc::kUnavailable) return renewed;
-    if (holding_->segment && !holding_->segment->alive(holding_->incarnation)) {
+    if (holding_->endpoint.replaced() ||
+        (holding_->segment && !holding_->segment->alive(holding_->incarnation))) {
       return Error{Errc::kLeaseInvalid, "the lease's node has stopped or restarted"};
     }
     LH_TRY(call.pause());

@@ -78,6 +78,18 @@ TEST_F(AcrossNodes, AReadCountsEvenIfItsCopyHasMovedAwayUnderTheLease) {
   EXPECT_TRUE(eventually([&] { return total("objects") == 0; }));
 }
 
+TEST_F(AcrossNodes, ALeaseCannotBeRenewedOnceAnotherNodeHasTakenItsAddress) {
+  start(2);
+  put("shard", "value");
+  const Client client = connect({.transport = Transport::kTcp});
+  Lease lease = std::move(*must(client.lease("shard")));
+  NodeProcess& granter = *nodes_[lease.node() == nodes_[0]->address() ? 0 : 1];
+  granter.kill();
+  granter.restart();  // With no segment, so under a new id.
+  EXPECT_EQ(error_code(lease.renew()), Errc::kLeaseInvalid);
+  EXPECT_EQ(error_code(lease.read()), Errc::kLeaseInvalid);
+}
+
 TEST_F(AcrossNodes, APutWaitsForRoomOnItsSecondCopy) {
   start(3, {"--memory", "8MiB"});
   for (const uint64_t size : {kMost, 5 * kMiB}) {  // The second is reserved before it is sent.
