@@ -32,8 +32,8 @@ The first try at the wiped-etcd test failed for the wrong reason: the restarted 
 
 - A put that waits longer than `--stall-timeout` for its second copy loses its reservation on the first, and queues there again from the back. Holding it for the whole wait would let a stalled writer keep room as long.
 - A put that can never fit, because of kept objects, makes the node refuse other puts for as long as it waits. That is the price of first come, first served.
-- A call can last about 1.5 times its timeout, when its last attempt starts late on a connection that then goes silent.
+- A call can last about 1.5 times its timeout, when its last attempt starts late on a connection that then goes silent. (Since cut to a sixteenth over, unless a long transfer was under way.)
 - Ctrl-C is not noticed while a name is being resolved or a connection opened. The second takes 3 s at most.
 - A batch opens its connections one after another, so a node that drops packets delays the whole batch by 0.5 s or more until the map marks it down.
-- The node says nothing while it passes a put to the next copy. If that takes over half the timeout after a long upload, the client sends the value again, and may give up on a put that succeeded.
+- The node says nothing while it passes a put to the next copy. If that takes over half the timeout after a long upload, the client sends the value again, and may give up on a put that succeeded. (The client now waits up to twice as long as the upload took, within one timeout.)
 - A mirror that finds no room counts in `puts_refused`.

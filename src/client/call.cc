@@ -45,9 +45,11 @@ void Call::progressed(Time now) {
   pauses_ = 0;
 }
 
-// A transfer that is still moving may run past the deadline.
-bool Call::out_of_time(Time now, Duration silence) const {
-  return now >= deadline_ && (brief_ || silence >= core_->options.timeout / 2);
+// A transfer that is still moving may run past the deadline. The longer it has taken, the longer
+// its node may need to pass it on.
+bool Call::out_of_time(Time now, Duration silence, Duration transfer) const {
+  const Duration timeout = core_->options.timeout;
+  return now >= deadline_ && (brief_ || silence >= std::min(timeout, timeout / 16 + 2 * transfer));
 }
 
 bool Call::interrupted(Time now) {

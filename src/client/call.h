@@ -24,8 +24,8 @@ class Call {
   void bytes_moved(Time now) { moved_at_ = now; }
   void note(const Error& why) { why_ = why.message; }
 
-  // Whether to stop waiting for a node that has been silent this long.
-  bool out_of_time(Time now, Duration silence) const;
+  // Whether to stop waiting for a node that has been silent that long, after that long a transfer.
+  bool out_of_time(Time now, Duration silence, Duration transfer) const;
   bool interrupted(Time now);
   // Waits a little before the next attempt, and checks the map. Fails once there is to be none.
   Result<> pause();

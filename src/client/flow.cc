@@ -58,7 +58,7 @@ void sleep_on(std::span<Flow* const> flows) {
 void check_silence(Call& call, Flow& flow, Time now) {
   const Duration silence = now - flow.moved_at;
   if (call.interrupted(now)) return abort_flow(flow, Errc::kInterrupted, "interrupted");
-  if (silence >= flow.patience || call.out_of_time(now, silence))
+  if (silence >= flow.patience || call.out_of_time(now, silence, flow.moved_at - flow.began_at))
     return abort_flow(flow, Errc::kUnavailable, "no answer");
   if (silence < kAskOthersAfter || call.brief()) return;
   Router& router = call.core().router;
@@ -76,7 +76,7 @@ void drive(Call& call, std::span<Flow* const> flows) {
   thread_local wire::Spinner spinner;
   Time now = boot_time();
   for (Flow* flow : flows) connect(call, *flow, now);
-  for (Flow* flow : flows) flow->moved_at = now;
+  for (Flow* flow : flows) flow->began_at = flow->moved_at = now;
   for (;; now = boot_time()) {
     bool active = false;
     bool moved = false;
