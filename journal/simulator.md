@@ -45,12 +45,15 @@ it was suspected from the code before a seed showed it.
 | 13 | The fix for 4 had a hole: a put that had been read was taken back, then stored under a second version | Seed 14896 at d7acf4c | Exposure counts from the term in which the put began |
 | 14 | A restore needed room, only a remove could make it, and the chain was too short to take one | Seed 34335 at d7acf4c | Such a remove goes ahead, unacknowledged |
 | 15 | An empty segment that joined a new cluster kept its old log, whose high terms would make every retry too old | Read; `cluster_test` | Clear the log |
-| 16 | Control: after a restart of every node, a partition was revived on a process that was already dead, and the good copy was erased | 1 of the first 6,000 seeds | A holder must acknowledge its admission first |
-| 17 | Control: the lingering registration of an earlier process was taken for an old snapshot, and partitions were lost with no machine lost | Seed 1118 at 1dcf5e0 | See [failure-detection.md](failure-detection.md) |
-| 18 | Control: a short chain never recruited a draining member, so it refused writes for good | 24 of the first 6,000 seeds | It is a last resort |
+| 16 | A lease was counted twice on a joiner, by its fill and by a late hint, so a `reads` object was evicted early there | Read; seed 92461 at 340f4dd | A hint to a joiner carries the sender's total as a cap |
+| 17 | The tail said `Absent`, was sent the value again by a retry, and then the head said `Absent`. The miss did not last | Read; seed 76483 at 340f4dd | A miss is confirmed in the chain's order |
+| 18 | Control: after a restart of every node, a partition was revived on a process that was already dead, and the good copy was erased | 1 of the first 6,000 seeds | A holder must acknowledge its admission first |
+| 19 | Control: the lingering registration of an earlier process was taken for an old snapshot, and partitions were lost with no machine lost | Seed 1118 at 1dcf5e0 | See [failure-detection.md](failure-detection.md) |
+| 20 | Control: a short chain never recruited a draining member, so it refused writes for good | 24 of the first 6,000 seeds | It is a last resort |
 
-Two of the eighteen were made by fixes for others, and 13 and 14 each showed once in over 40,000
-seeds. Hundreds of seeds guard against the common faults only.
+Two of the twenty were made by fixes for others. 13 and 14 each showed once in over 40,000 seeds, and 16
+and 17 once in 200,000. So CI's 1,500 seeds guard against the common faults only, and most of the rare
+ones have a scripted case in `src/cluster/chain_test.cc`. 11 and 17 have none.
 
 ### When a put may be taken back (4, 13)
 
@@ -62,7 +65,7 @@ lapsed, which needs no room at all. What a joiner cannot know is whether a copy 
 served it, so the sender says that (`Relayed::exposed`). In the cases that remain, an evictable value
 counts as stored and evicted, and any other waits for room.
 
-### Making a miss last (6, 11, 12)
+### Making a miss last (6, 11, 12, 17)
 
 Eviction is local, and a miss asked only the in-sync copies. Three ways were weighed, and only the last
 was built.
@@ -75,16 +78,35 @@ was built.
   more round trip, only for misses, and only while a partition moves. A miss now also waits for a
   joiner that is down to be dropped, as it does for an in-sync copy.
 
+The order matters too. Values travel down the chain, so an `Absent` counts only if it came after those
+of the copies before it. With two copies, a miss that starts at the tail takes three requests.
+
 ### Wrong guesses
 
-- Hints and fills can count one lease twice on a joiner, which would make a `reads` object evictable
-  early. The checker looks for that and has not seen it. The race is still there on paper.
+- 16 and 17 were both seen on paper, judged too unlikely to happen, and left. The first 100,000 seeds
+  agreed. The second 100,000, with clients that only read, found both.
 - Seed 86774 at d152911 reported a loss within the fault budget, and the checker was wrong. Two machines
   of a two-copy cluster were lost in 50 ms, and it had not counted the one that the map listed a moment
   later. The seed did show that an empty partition is "filled" without a word from the joiner, so a
   dead joiner can replace a live copy of nothing.
+- Seed 68906 at 251e187 was the checker's fault too. The simulated operator forgot an address after a
+  new node with data had taken it and crashed. That is a second lost machine, and now counts as one.
 - A joiner seemed to need tombstones in case it is promoted above a dormant layer. It does not: that
   layer has every write that the joiner has.
+
+## Long runs
+
+Each was seeds 1 to 100,000, about 105 million calls, in 7 or 8 minutes on 8 or 9 threads.
+
+| Commit | Seeds that failed |
+|---|---|
+| d152911 | 1, a fault of the checker |
+| 340f4dd | 2: bugs 16 and 17 |
+| 251e187 | 1, a fault of the checker. Its fix changes no draw, and that seed then passes |
+
+The last reached 46 probes, the rarest 2,364 times. Six in `src` were not reached:
+`arena.too_many_pieces`, `control.map_put_back`, `control.old_snapshot_returned`, `evictor.lost_race`,
+`lease.pool_overflow` and `log.unfinished_write`.
 
 ## What it cannot see
 
@@ -94,8 +116,13 @@ was built.
   values over one chunk and the fetch server are not run.
 - A clock never steps back while its node is paused. That would stop the clock, which the promises
   rule out. A segment is never replaced by an older copy, and etcd never loses data.
+- That k verified reads free an object is checked only once the faults have stopped. A count that is
+  lost while the map changes goes unseen, and chaos found one; see [chaos.md](chaos.md).
 - It does not check that a value is gone after its ttl. Each copy counts from the write's arrival, so
   a frame that is delayed between nodes lengthens the ttl there by as much.
 
 Above a dormant layer, each removed or evicted key keeps a slot until the layer is restored or
 forgotten. A long outage under heavy churn can therefore fill the table. That is open.
+
+Also open: a hint is not sent again. If one is lost and that reader never releases, the other copies
+keep a `reads` object until it is read or removed.

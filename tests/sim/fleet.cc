@@ -90,16 +90,20 @@ void Fleet::kill(Machine& machine) {
   machine.process.reset();
 }
 
-// The budget is copies - 1 machines at once, from a cluster that is whole.
 void Fleet::wipe(Machine& machine) {
   kill(machine);
   world.trace("node {} is wiped", machine.host);
-  wiped_.insert(machine.segment->header().node_id);
-  within_budget_ &= control::is_whole(map_);
-  count_lost_machines();
+  write_off(machine);
   if (within_budget_) LH_PROBE("sim.machine_lost_within_budget");
   if (setting.lone) note_loss([](PartitionId) { return true; });
   new_segment(machine);
+}
+
+// The budget is copies - 1 machines at once, from a cluster that is whole.
+void Fleet::write_off(const Machine& machine) {
+  wiped_.insert(machine.segment->header().node_id);
+  within_budget_ &= control::is_whole(map_);
+  count_lost_machines();
 }
 
 // One that is lost as it joins may be listed only afterwards.
@@ -128,6 +132,8 @@ void Fleet::order(std::string_view op, const Machine& about) {
   const Machine& via = machines[world.below(machines.size())];
   if (!via.awake() || setting.lone) return;
   world.trace("{} node {}", op, about.host);
+  // Once its new segment has been used, the address names a member that was not wiped.
+  if (op == "forget" && about.segment->header().boots > 0) write_off(about);
   via.process->controller()->handle(fmt::format(R"({{"op": "{}", "node": "{}"}})", op, about.host),
                                     [](const Result<std::string>&) {});
 }

@@ -77,6 +77,7 @@ class Fleet {
   };
 
   void new_segment(Machine& machine);
+  void write_off(const Machine& machine);
   void count_lost_machines();
   void follow_map();
   void note_loss(const std::function<bool(PartitionId)>& lost);

@@ -1,0 +1,60 @@
+# Planted bugs
+
+A checker that has never failed proves little. `make mutants` plants each bug of
+`tests/mutants/mutants.toml` in a scratch copy, as a text substitution, so the product has no switch for
+any of them. It tries 1,500 seeds of the simulator, as CI does, then the unit tests, then
+`tests/promises`, and stops at the first that fails. A failure counts only if that suite passes with no
+bug planted.
+
+At 251e187 all 33 were caught: 28 by the simulator, 3 by unit tests and 2 by `tests/promises`.
+
+| Bug | Caught by | How |
+|---|---|---|
+| `no-duplicate-guard` | Simulator, seed 1 | The process aborted |
+| `no-sealing` | Simulator, seed 1 | P3: an object is still held, and every lease on it has ended |
+| `no-watermark` | Simulator, seed 2 | P1: an object was freed under an unexpired, unreleased lease |
+| `no-token-check` | Simulator, seed 1 | P1: an object was freed under an unexpired, unreleased lease |
+| `no-margin-for-skew` | Simulator, seed 1 | P1: an object was freed under an unexpired, unreleased lease |
+| `restart-forgets-leases` | Simulator, seed 20 | P1: an object was freed under an unexpired, unreleased lease |
+| `no-stamp-check` | Simulator, seed 1 | P5: a read passed its check after its memory was freed |
+| `no-liveness-word` | Simulator, seed 6 | P5: a read passed its check after its node had died |
+| `liveness-mutex-not-robust` | Promises | `Restart.P5_AnOldLeaseAndTokenMeanNothingToANewNodeWithTheSameLayout/Shm` |
+| `no-checksum` | Promises | `FieldFailure.ASecondReadPath/Shm` |
+| `no-fencing-by-membership` | Simulator, seed 32 | P6: a key has no order of its calls |
+| `no-fencing-by-term` | Simulator, seed 99 | service: a key could not be removed |
+| `no-wait-for-the-fence` | Simulator, seed 316 | P6: a key has no order of its calls |
+| `ack-before-the-second-copy` | Simulator, seed 4 | P6: a key has no order of its calls |
+| `reads-ignore-writes-in-flight` | Simulator, seed 81 | P6: a key has no order of its calls |
+| `no-write-log` | Simulator, seed 7 | once: a put of a key took effect twice |
+| `no-fence-for-late-attempts` | Simulator, seed 23 | once: a put of a key took effect twice |
+| `no-horizon` | Simulator, seed 4 | P6: a key has no order of its calls |
+| `old-links-are-heard` | Simulator, seed 46 | P6: a key has no order of its calls |
+| `no-tombstones` | Simulator, seed 28 | P6: a key has no order of its calls |
+| `old-data-is-not-erased` | Simulator, seed 5 | service: memory did not come back |
+| `in-sync-before-it-is-filled` | Simulator, seed 8 | P6: a key has no order of its calls |
+| `restore-overrides-newer-writes` | Simulator, seed 36 | P6: a key has no order of its calls |
+| `a-dormant-key-is-a-miss` | Simulator, seed 21 | P6: a key has no order of its calls |
+| `a-down-node-settles-its-writes` | Simulator, seed 2 | P6: a key has no order of its calls |
+| `joiners-concede-nothing` | Simulator, seed 24 | P6: a key has no order of its calls |
+| `an-erased-copy-still-vouches` | Unit tests | `OneNode.ACopyThatWasErasedDoesNotVouchForARetry` |
+| `a-read-counts-twice` | Simulator, seed 219 | P6: a key has no order of its calls |
+| `handover-with-writes-in-flight` | Simulator, seed 233 | once: a put of a key took effect twice |
+| `a-refused-put-keeps-its-memory` | Simulator, seed 6 | service: memory did not come back |
+| `the-log-speaks-for-a-dormant-layer` | Unit tests | `OneNode.APromotedJoinerCannotRuleOutAnAttemptInTheLayerBelow` |
+| `a-put-that-was-read-is-taken-back` | Unit tests | `OneNode.AFullJoinerRefusesAKeptPutUnlessItWasExposed` |
+| `a-miss-trusts-an-old-map` | Simulator, seed 171 | P6: a key has no order of its calls |
+
+## What the earlier rounds showed
+
+- **No fencing by membership took 476 seeds.** Every client also wrote, and a failed write fetches a new
+  map, so almost no one read from a node that had been cut off. With some clients that only read, it
+  takes about 35. Those clients then found two real bugs; see [simulator.md](simulator.md).
+- **`an-erased-copy-still-vouches` survived** 3,000 seeds. It is a real bug put back, which first showed
+  at seed 4187. It now has a scripted test.
+- **`a-read-counts-twice` survived** 1,500 seeds in one round, and fell at seeds 1013 and 219 in two
+  others. That is luck, so it has a scripted test too.
+- **Some are caught only by a hair.** `a-miss-trusts-an-old-map` has needed 1,317 seeds, and has no
+  scripted test. Any change to what is sent moves the seeds, so it may survive a later run; `--seeds`
+  tries more.
+- The simulator cannot catch a liveness mutex that is not robust, since it plays the kernel's part, nor
+  a missing checksum, since it damages no stored byte.
