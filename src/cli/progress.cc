@@ -23,12 +23,12 @@ Progress::~Progress() {
 }
 
 void Progress::set(std::string status) {
-  const std::lock_guard lock(mutex_);
+  const Lock lock(mutex_);
   status_ = std::move(status);
 }
 
 void Progress::draw() {
-  const std::lock_guard lock(mutex_);
+  const Lock lock(mutex_);
   if (status_.empty()) return;
   const std::string line = fmt::format("{} ({}s)", status_, (boot_time() - start_) / 1s);
   std::fputs((terminal_ ? kClearLine + line : line + "\n").c_str(), stderr);

@@ -2,11 +2,11 @@
 // a line every few seconds elsewhere. A short command shows nothing.
 #pragma once
 
-#include <mutex>
 #include <optional>
 #include <string>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "cli/ticker.h"
 
 namespace leasehold::cli {
@@ -23,9 +23,9 @@ class Progress {
 
   const bool terminal_;
   const Time start_ = boot_time();
-  std::mutex mutex_;
-  std::string status_;
-  bool drawn_ = false;
+  Mutex mutex_;
+  std::string status_ ABSL_GUARDED_BY(mutex_);
+  bool drawn_ ABSL_GUARDED_BY(mutex_) = false;
   std::optional<Ticker> ticker_;
 };
 
