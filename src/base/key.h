@@ -3,6 +3,7 @@
 
 #include <string_view>
 
+#include "leasehold/result.h"
 #include "leasehold/types.h"
 
 #ifndef LEASEHOLD_PARTITIONS  // Only the simulator sets it.
@@ -13,6 +14,8 @@ namespace leasehold {
 
 using PartitionId = uint16_t;
 inline constexpr uint32_t kPartitions = LEASEHOLD_PARTITIONS;
+
+Result<> check_key(std::string_view key);
 
 // XXH3-64 with seed 0.
 uint64_t hash_key(std::string_view key);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include "base/host.h"
 #include "base/random.h"
 #include "client/holding.h"
 
@@ -18,9 +19,7 @@ uint64_t forks_so_far() {
 
 std::string name_of(const ClientOptions& options) {
   if (!options.name.empty()) return options.name.substr(0, 128);
-  std::array<char, 65> host{};
-  gethostname(host.data(), host.size() - 1);
-  return fmt::format("{:.40}:{}@{}", program_invocation_short_name, getpid(), host.data());
+  return fmt::format("{:.40}:{}@{}", program_invocation_short_name, getpid(), host_name());
 }
 
 }  // namespace

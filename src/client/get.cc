@@ -11,12 +11,15 @@ using client::Found;
 using client::FoundList;
 using client::Want;
 
+// A wait that is out of range fails the call. This only keeps sums with it from overflowing.
+Duration bounded(Duration wait) { return std::clamp<Duration>(wait, 0s, wire::kMaxDuration); }
+
 // Looks keys up a window at a time, and hands those that are present to `use`. That leaves in its
 // list the ones to look up again. Missing keys are waited for, and errors go into `results`.
 template <typename T, typename Use>
 void for_each_present(Call& call, Keys keys, Want want, Duration wait,
                       std::vector<Result<T>>& results, Use use) {
-  const Time until = call.started() + std::clamp<Duration>(wait, 0s, wire::kMaxDuration);
+  const Time until = call.started() + bounded(wait);
   for (size_t first = 0; first < keys.size(); first += client::kWindow) {
     FoundList todo(std::min(client::kWindow, keys.size() - first));
     for (size_t i = 0; i < todo.size(); ++i) todo[i].index = first + i;
@@ -53,7 +56,7 @@ void for_each_present(Call& call, Keys keys, Want want, Duration wait,
 template <typename Place>
 std::vector<Maybe<uint64_t>> get_all(client::Core& core, Keys keys, Duration wait, Place place) {
   std::vector<Maybe<uint64_t>> results(keys.size());
-  Call call(core, std::clamp<Duration>(wait, 0s, wire::kMaxDuration));
+  Call call(core, bounded(wait));
   for_each_present(call, keys, Want::kValue, wait, results, [&](FoundList& present) {
     absl::InlinedVector<client::RangeRead, 1> reads;
     absl::InlinedVector<client::Holding*, 1> holdings;
@@ -72,8 +75,7 @@ std::vector<Maybe<uint64_t>> get_all(client::Core& core, Keys keys, Duration wai
         results[present[i].index] = reads[i].result.error();
       } else {
         call.note(reads[i].result.error());
-        again.push_back(
-            {.index = present[i].index, .turn = static_cast<uint8_t>(present[i].turn % 120 + 1)});
+        again.push_back({.index = present[i].index, .turn = present[i].next_turn()});
       }
     }
     present = std::move(again);
@@ -149,7 +151,7 @@ std::vector<Maybe<Lease>> Client::lease_many(Keys keys, Duration wait) const {
   const std::shared_ptr<client::Core>& core = cores_->core();
   std::vector<Maybe<Lease>> leases(keys.size());
   std::vector<client::Pin> renewed_while_waiting;
-  Call call(*core, std::clamp<Duration>(wait, 0s, wire::kMaxDuration));
+  Call call(*core, bounded(wait));
   for_each_present(call, keys, Want::kLease, wait, leases, [&](FoundList& present) {
     for (Found& item : present) {
       if (wait > 0s && present.size() < keys.size())

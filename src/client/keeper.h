@@ -43,7 +43,7 @@ class Keeper {
 
   Core& core_;
   std::atomic<bool> watching_{false};
-  std::mutex mutex_;
+  std::mutex mutex_;  // Guards all that follows. It is not a Mutex, since it must be waited on.
   std::condition_variable changed_;
   absl::flat_hash_map<Holding*, Time> renewed_;  // With when to renew each.
   Time next_renewal_ = kNever;

@@ -121,7 +121,7 @@ class Lookups final : public Conversation {
   void on_failure(size_t i, const Error& error, bool /*sent*/) override {
     Found& item = items_[i];
     if (item.conceding) item.lacking = 0;
-    item.turn = item.turn % 120 + 1;
+    item.turn = item.next_turn();
     if (error.code == Errc::kUnavailable) {
       stuck_ = true;
     } else {
@@ -140,11 +140,6 @@ class Lookups final : public Conversation {
 };
 
 }  // namespace
-
-Result<> check_key(std::string_view key) {
-  if (!key.empty() && key.size() <= kMaxKeySize) return {};
-  return fail(Errc::kInvalidArgument, "a key has 1 to {} bytes, not {}", kMaxKeySize, key.size());
-}
 
 Result<> check_wait(Duration wait) {
   if (wait >= 0s && wait <= wire::kMaxDuration) return {};

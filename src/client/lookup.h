@@ -8,6 +8,10 @@
 namespace leasehold::client {
 
 struct Found {
+  // It is never 0 again, since the first turn prefers this host. Any usual number of copies divides
+  // 120.
+  uint8_t next_turn() const { return turn % 120 + 1; }
+
   size_t index = 0;  // Into the caller's keys.
   std::optional<Error> error;
   bool present = false;
@@ -19,7 +23,7 @@ struct Found {
   Version up_to = 0;     // See wire::Concede.
   bool conceding = false;
   uint8_t asked = 0;
-  uint8_t turn = 0;  // Raise it to start with another copy.
+  uint8_t turn = 0;  // Each one starts with another copy.
   bool done = false;
 };
 using FoundList = absl::InlinedVector<Found, 1>;
@@ -30,7 +34,6 @@ enum class Want : uint8_t {
   kValue,  // A lease that will be read once, at once.
 };
 
-Result<> check_key(std::string_view key);
 Result<> check_wait(Duration wait);
 
 // Settles each item as present, missing or failed.

@@ -1,9 +1,9 @@
 #include "client/router.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <unistd.h>
 
 #include "base/error.h"
+#include "base/host.h"
 #include "client/round.h"
 
 namespace leasehold::client {
@@ -102,8 +102,7 @@ Result<> Router::fetch(Call& call, Endpoint& from, bool seed) {
 }
 
 void Router::install(PartitionMap map, Endpoint& from) {
-  std::array<char, 256> host{};
-  gethostname(host.data(), host.size() - 1);
+  const std::string host = host_name();
   auto routes = std::make_shared<Routes>(Routes{std::move(map)});
   const Lock lock(mutex_);
   if (routes_ && routes_->map.cluster == routes->map.cluster &&
@@ -113,7 +112,7 @@ void Router::install(PartitionMap map, Endpoint& from) {
     // A lone node may not know the address by which it is reached.
     routes->endpoints.push_back(routes->map.cluster == 0 ? &from
                                                          : &endpoint(member.address, member.id));
-    routes->on_this_host.push_back(transport_ != Transport::kTcp && member.host == host.data());
+    routes->on_this_host.push_back(transport_ != Transport::kTcp && member.host == host);
   }
   for (auto& [name, endpoint] : endpoints_) {
     if (std::count(routes->endpoints.begin(), routes->endpoints.end(), &endpoint) == 0)

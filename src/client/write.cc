@@ -41,12 +41,11 @@ struct State {
 class Writes final : public Conversation {
  public:
   Writes(Call& call, wire::WriteKind kind, std::span<const PutItem> items,
-         std::span<Maybe<Version>> results, Time started)
+         std::span<Maybe<Version>> results)
       : call_(call),
         kind_(kind),
         items_(items),
         results_(results),
-        started_(started),
         states_(items.size()),
         left_(items.size()) {}
 
@@ -72,6 +71,8 @@ class Writes final : public Conversation {
   }
 
  private:
+  Time wait_ends(size_t i) const { return call_.started() + items_[i].options.wait; }
+
   void settle(size_t i, Maybe<Version> result) {
     results_[i] = std::move(result);
     states_[i].done = true;
@@ -119,7 +120,7 @@ class Writes final : public Conversation {
       members.push_back(copy.member);
     std::sort(members.begin(), members.end());
     for (const uint16_t member : members) {
-      const Duration wait = std::max<Duration>(started_ + items_[i].options.wait - boot_time(), 0s);
+      const Duration wait = std::max<Duration>(wait_ends(i) - boot_time(), 0s);
       const Result<std::string> answer =
           routes.map.members[member].up
               ? ask(call_, *routes.endpoints[member],
@@ -211,7 +212,7 @@ class Writes final : public Conversation {
       case Status::kFull:
       case Status::kCopyFull:
         state.first_floor = 0;  // The head has checked that no earlier attempt took effect.
-        if (reply.now >= started_ + items_[i].options.wait) return settle(i, reply.error());
+        if (reply.now >= wait_ends(i)) return settle(i, reply.error());
         stuck_ |= std::exchange(state.needs_room, true);
         return;
       case Status::kStale:
@@ -235,7 +236,6 @@ class Writes final : public Conversation {
   wire::WriteKind kind_;
   std::span<const PutItem> items_;
   std::span<Maybe<Version>> results_;
-  Time started_;
   absl::InlinedVector<State, 1> states_;
   std::vector<std::pair<Endpoint*, Error>> unreachable_;
   size_t left_;
@@ -263,9 +263,7 @@ std::vector<Maybe<Version>> write_all(Core& core, wire::WriteKind kind,
   Call call(core, wait);
   for (size_t first = 0, count = 0; first < items.size(); first += count) {
     count = window_size(items.subspan(first));
-    Writes(call, kind, items.subspan(first, count), std::span(results).subspan(first, count),
-           call.started())
-        .run();
+    Writes(call, kind, items.subspan(first, count), std::span(results).subspan(first, count)).run();
   }
   return results;
 }

@@ -14,9 +14,7 @@ using wire::Status;
 
 constexpr size_t kListPage = 256;
 constexpr size_t kMaxWatchers = 32768;  // For each shard.
-constexpr size_t kMaxClaims = 256;      // Likewise.
 constexpr Duration kLongestWatch = 10s;
-constexpr Duration kMirrorClaim = 3s;  // Without any bytes arriving.
 // A hot object is hinted again when it has been idle, and otherwise for one grant in so many.
 constexpr uint32_t kIdleQueueTime = store::queue_time(100ms);
 constexpr uint64_t kHintEvery = 64;
@@ -27,17 +25,13 @@ bool answers_reads(const Locked& at) {
 
 bool worth_a_hint(const Locked& at, Object object) {
   if (at.partition.role.others.empty() || object.has(store::kMirror)) return false;
-  const bool queued = static_cast<size_t>(object.place()) < store::kQueues;
+  const bool queued = store::is_queue(object.place());
   return object.counted() || object.slot().heat < store::kMaxHeat ||
          (queued && store::queue_time(at.shard.now()) - object.slot().queued > kIdleQueueTime) ||
          at.shard.counters()[store::kGrants] % kHintEvery == 0;
 }
 
 }  // namespace
-
-std::string mirror_key(std::string_view key, Version version) {
-  return wire::encode(version).append(key);
-}
 
 Status Reads::find(const Locked& at, const Key& key, Object& object) {
   if (!answers_reads(at)) return Status::kWrongNode;
@@ -50,31 +44,6 @@ Status Reads::find(const Locked& at, const Key& key, Object& object) {
   return !object && at.partition.role.incomplete ? Status::kUnknown : Status::kAbsent;
 }
 
-// The first client to miss is the one that fetches it.
-Status Reads::find_mirror(const Locked& at, const Key& key, const std::weak_ptr<Outlet>& asker,
-                          Object& object) {
-  object = at.shard.find(key, true);
-  if (object) return Status::kOk;
-  Claims& claims = claims_[at.shard.number()];
-  absl::erase_if(claims, [&](const auto& entry) {
-    const std::shared_ptr<Outlet> outlet = entry.second.outlet.lock();
-    return entry.second.until <= at.shard.now() || !outlet || outlet->closed();
-  });
-  if (claims.size() >= kMaxClaims) return Status::kFull;
-  return claims.try_emplace(key.hash, Claim{asker, at.shard.now() + kMirrorClaim}).second
-             ? Status::kAbsent
-             : Status::kBusy;
-}
-
-void Reads::extend_claim(Context& context, const Upload& upload) {
-  const uint64_t hash = hash_key(mirror_key(upload.write.key, upload.write.target));
-  const Locked at = replica_.lock(context, partition_of(hash));
-  Claims& claims = claims_[at.shard.number()];
-  if (const auto claim = claims.find(hash); claim != claims.end())
-    claim->second = {upload.waiter.outlet, at.shard.now() + kMirrorClaim};
-  context.guard.unlock();
-}
-
 Status Reads::lookup(Context& context, const wire::Lookup& request, uint64_t hash,
                      const std::weak_ptr<Outlet>& asker, wire::Grant& grant) {
   const bool mirror = request.mirror != 0;
@@ -82,7 +51,7 @@ Status Reads::lookup(Context& context, const wire::Lookup& request, uint64_t has
   const Key key = mirror ? Key(joined) : Key(request.key, hash);
   const Locked at = replica_.lock(context, key.partition());
   Object object;
-  const Status status = mirror ? find_mirror(at, key, asker, object) : find(at, key, object);
+  const Status status = mirror ? mirrors.find(at, key, asker, object) : find(at, key, object);
   if (status == Status::kAbsent && !mirror) ++at.shard.counters()[store::kMisses];
   if (status != Status::kOk) return status;
 
@@ -206,8 +175,7 @@ void Reads::watch(Context& context, const wire::Watch& request, Waiter waiter) {
   const Locked at = replica_.lock(context, key.partition());
   if (!mirror && !(at.partition.ready && at.partition.role.in_chain))
     return waiter.reply(Status::kWrongNode);
-  if (mirror ? !claims_[at.shard.number()].contains(key.hash)
-             : at.shard.readable(at.shard.find(key))) {
+  if (mirror ? !mirrors.claimed(at, key) : at.shard.readable(at.shard.find(key))) {
     return waiter.reply(Status::kOk);
   }
   if (at.extras.watchers.size() >= kMaxWatchers) return waiter.reply(Status::kBusy);
@@ -258,26 +226,6 @@ void Reads::take_hint(Context& context, const wire::Hint& hint) {
   if (staged || (at.shard.readable(object) && object.version() == hint.version)) {
     at.shard.note_remote_lease(object, hint.change > 0 ? 1 : -1, hint.at_most);
   }
-}
-
-void Reads::store_mirror(Context& context, Upload upload) {
-  const std::string joined = mirror_key(upload.write.key, upload.write.target);
-  const Key key(joined);
-  const Locked at = replica_.lock(context, key.partition());
-  Object object;
-  if (upload.room) {
-    const store::Description description{.key = joined,
-                                         .version = upload.write.target,
-                                         .flags = store::kMirror,
-                                         .heat = 1,
-                                         .checksums = upload.chunker.checksums()};
-    object = at.shard.stage(key, description, *upload.room, 0);
-  }
-  if (object) at.shard.publish(key, object);
-  claims_[at.shard.number()].erase(key.hash);
-  at.extras.watchers.wake(key.hash);
-  upload.waiter.reply(object || upload.write.kind == wire::WriteKind::kRemove ? Status::kOk
-                                                                              : Status::kFull);
 }
 
 }  // namespace leasehold::cluster

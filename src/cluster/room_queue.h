@@ -6,6 +6,7 @@
 
 #include <deque>
 
+#include "base/prefetch.h"
 #include "cluster/environment.h"
 
 namespace leasehold::cluster {
@@ -53,7 +54,7 @@ class RoomQueue {
   std::deque<Request> queue_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<uint64_t, Reservation> reserved_ ABSL_GUARDED_BY(mutex_);
   // The two sizes, so that the usual case takes no lock.
-  alignas(64) std::atomic<size_t> waiting_{0};
+  alignas(kCacheLine) std::atomic<size_t> waiting_{0};
   std::atomic<size_t> holding_{0};
 };
 

@@ -104,11 +104,10 @@ void Session::answer_key(Context& context, uint32_t id, std::string_view key, St
   reply(id, status, engine_.reads.absent_up_to(context, key));
 }
 
-bool Session::check_key(uint32_t id, std::string_view key) {
-  if (!key.empty() && key.size() <= kMaxKeySize) return true;
-  reply(id, Status::kInvalid, 0,
-        fmt::format("a key has 1 to {} bytes, not {}", kMaxKeySize, key.size()));
-  return false;
+bool Session::accept_key(uint32_t id, std::string_view key) {
+  const Result<> valid = check_key(key);
+  if (!valid.ok()) reply(id, Status::kInvalid, 0, valid.error().message);
+  return valid.ok();
 }
 
 // Each waiter holds the outlet, so its use count is how many there are.
@@ -142,16 +141,16 @@ void Session::on(Context& context, uint32_t id, const wire::Renew& request) {
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Contains& request) {
-  if (check_key(id, request.key))
+  if (accept_key(id, request.key))
     answer_key(context, id, request.key, engine_.reads.contains(context, request.key));
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Concede& request) {
-  if (check_key(id, request.key)) answer_read(id, engine_.reads.concede(context, request));
+  if (accept_key(id, request.key)) answer_read(id, engine_.reads.concede(context, request));
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Watch& request) {
-  if (!check_key(id, request.key)) return;
+  if (!accept_key(id, request.key)) return;
   if (auto waiter = defer(id)) engine_.reads.watch(context, request, std::move(*waiter));
 }
 

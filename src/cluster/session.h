@@ -65,7 +65,8 @@ class Session {
   }
   void answer_read(uint32_t id, wire::Status status);
   void answer_key(Context& context, uint32_t id, std::string_view key, wire::Status status);
-  bool check_key(uint32_t id, std::string_view key);
+  // If it is false, the request has been answered.
+  bool accept_key(uint32_t id, std::string_view key);
   std::string objection_to(const wire::Write& write) const;
   std::string objection_to_size(uint64_t size) const;
   bool holds(Context& context, const Key& key);

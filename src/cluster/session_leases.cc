@@ -62,7 +62,7 @@ bool Session::serve_lookups(Context& context, const wire::Frame& frame, Bytes& r
     }
     Asked& asked = run[i];
     rest = asked.rest;
-    if (!check_key(asked.id, asked.request.key)) continue;
+    if (!accept_key(asked.id, asked.request.key)) continue;
     const wire::Status status =
         engine_.reads.lookup(context, asked.request, asked.hash, ports_.outlet, asked.grant);
     asked.granted = status == wire::Status::kOk;

@@ -45,7 +45,7 @@ void Session::on(Context& context, uint32_t id, wire::Write& write) {
   std::optional<Waiter> waiter;
   if (std::string objection = objection_to(write); !objection.empty()) {
     reply(id, Status::kInvalid, 0, std::move(objection));
-  } else if (check_key(id, write.key)) {
+  } else if (accept_key(id, write.key)) {
     waiter = defer(id);
   }
   if (write.origin == Origin::kClient) write.relayed = {};
@@ -73,7 +73,7 @@ void Session::on(Context& context, uint32_t id, wire::Write& write) {
 void Session::receive_value(Context& context, Bytes& bytes) {
   Incoming& incoming = *incoming_;
   Upload& upload = incoming.upload;
-  if (upload.write.origin == Origin::kMirror) engine_.reads.extend_claim(context, upload);
+  if (upload.write.origin == Origin::kMirror) engine_.reads.mirrors.extend_claim(context, upload);
   while (incoming.missing > 0 && !bytes.empty()) {
     uint64_t step = std::min<uint64_t>(incoming.missing, bytes.size());
     if (upload.room) {
@@ -111,7 +111,7 @@ void Session::receive_value(Context& context, Bytes& bytes) {
 
 void Session::submit(Context& context, Upload upload) {
   if (upload.write.origin == Origin::kMirror)
-    return engine_.reads.store_mirror(context, std::move(upload));
+    return engine_.reads.mirrors.finish(context, std::move(upload));
   const Locked at = engine_.replica.lock(context, partition_of(upload.hash));
   engine_.chain.submit(at, std::move(upload));
 }

@@ -3,14 +3,13 @@
 
 #include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
-#include <climits>
 #include <csignal>
 #include <future>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/host.h"
 #include "control/controller.h"
 #include "control/gateway.h"
 
@@ -33,12 +32,6 @@ Result<> check_options(const ClusterOptions& options) {
     return fail(Errc::kInvalidArgument, "a cluster's name is letters, digits, '.', '-' and '_'");
   }
   return check_etcd_options(options);
-}
-
-std::string host_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  gethostname(name.data(), name.size() - 1);
-  return name.data();
 }
 
 class ThreadedAgent final : public Agent, private Peers {

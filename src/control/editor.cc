@@ -88,10 +88,7 @@ bool Editor::may_edit(const Situation& situation) {
   LH_PROBE("control.outsider_seated");
   const std::vector<Member>& members = context_.map->members;
   const auto down_or_forgotten = [&](const Member& member) {
-    return !member.up ||
-           std::any_of(situation.orders.begin(), situation.orders.end(), [&](const Order& order) {
-             return order.node == member.id && order.verb == Verb::kForget;
-           });
+    return !member.up || situation.forgets(member.id);
   };
   return context_.now() - seat_->since >= kOutsiderWait ||
          std::all_of(members.begin(), members.end(), down_or_forgotten);

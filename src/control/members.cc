@@ -91,11 +91,7 @@ bool outlived(const Presence& node, const Member& member) { return node.adopted 
 
 // Whether the member's data is gone for good: an operator says so, or it came back without it.
 bool is_written_off(const Draft& draft, const Member& member) {
-  const auto& orders = draft.situation.orders;
-  return std::any_of(orders.begin(), orders.end(),
-                     [&](const Order& order) {
-                       return order.node == member.id && order.verb == Verb::kForget;
-                     }) ||
+  return draft.situation.forgets(member.id) ||
          std::any_of(draft.newest.begin(), draft.newest.end(), [&](const auto& node) {
            return node.second->member.address == member.address && !draft.map.find(node.first) &&
                   outlived(*node.second, member);

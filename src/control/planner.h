@@ -5,6 +5,7 @@
 // here bears on P6: a wrong guess about who is alive costs only time.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "control/records.h"
@@ -14,6 +15,12 @@ namespace leasehold::control {
 
 // What the editor read from etcd together with the map.
 struct Situation {
+  bool forgets(NodeId node) const {
+    return std::any_of(orders.begin(), orders.end(), [node](const Order& order) {
+      return order.node == node && order.verb == Verb::kForget;
+    });
+  }
+
   std::vector<Presence> nodes;
   std::vector<Order> orders;
   Duration registered_for{0};  // How long the editor has held its present lease.

@@ -1,4 +1,4 @@
-// Every period of the control plane. Safety rests on two pairs only: kFenceWait must outlast
+// The periods of the control plane. Safety rests on two pairs only: kFenceWait must outlast
 // kFreshness, and kOutsiderWait must outlast kVouchGrace, on any two nodes' clocks.
 #pragma once
 

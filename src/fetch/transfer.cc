@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/prefetch.h"
 
 namespace leasehold::fetch {
 namespace {
@@ -73,9 +74,7 @@ void Transfer::copy(const segment::Reader& segment, uint64_t incarnation, bool i
   for (const Piece& piece : pieces_) {
     // The stamp and the start of the next object are fetched while this piece is copied.
     for (const Piece* next = &piece + 1; next != pieces_.end() && next <= &piece + 2; ++next) {
-      for (uint32_t at = 0; at < std::min(next->length, kPrefetchBytes); at += 64) {
-        __builtin_prefetch(segment.base() + next->offset + at);
-      }
+      prefetch_to_read(segment.base() + next->offset, std::min(next->length, kPrefetchBytes));
     }
     if (piece.kind == Kind::kStamp && geometry.is_stamp(piece.offset)) {
       reads_[piece.read].stamp = segment.stamp(piece.offset);

@@ -43,7 +43,7 @@ class Errands {
     }
   }
 
-  std::mutex mutex_;
+  std::mutex mutex_;  // Guards the queue.
   std::condition_variable_any changed_;
   std::deque<std::function<void()>> queue_;
   std::vector<std::jthread> threads_{3};

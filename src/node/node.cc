@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "control/agent.h"
 #include "fetch/server.h"
+#include "node/checks.h"
 #include "node/errands.h"
 #include "node/gate.h"
 #include "node/peer_caller.h"
@@ -20,56 +21,14 @@
 namespace leasehold::node {
 namespace {
 
-constexpr unsigned kMaxThreads = 256;
-
 unsigned usable_cores() {
   cpu_set_t allowed;
   sched_getaffinity(0, sizeof allowed, &allowed);
   return CPU_COUNT(&allowed);
 }
 
-Result<> check(const NodeOptions& options) {
-  constexpr Errc kInvalid = Errc::kInvalidArgument;
-  if (options.memory < segment::kMinMemory || options.memory > segment::kMaxMemory) {
-    return fail(kInvalid, "--memory must be from {} to {}", format_size(segment::kMinMemory),
-                format_size(segment::kMaxMemory));
-  }
-  if (options.lease_ttl < 1ms || options.lease_ttl > 24h)
-    return fail(kInvalid, "--lease-ttl must be from 1ms to 24h");
-  if (options.max_clock_skew < lease::kMinSkew || options.max_clock_skew > 1h) {
-    return fail(kInvalid, "--max-clock-skew must be from {} to 1h",
-                format_duration(lease::kMinSkew));
-  }
-  if (store::find_policy(options.eviction) == nullptr) {
-    return fail(kInvalid, "--eviction is keep-unread or lru, not '{}'",
-                printable(options.eviction));
-  }
-  if (options.threads > kMaxThreads || options.fetch_threads > kMaxThreads) {
-    return fail(kInvalid, "--threads and --fetch-threads are at most {}", kMaxThreads);
-  }
-  if (options.stall_timeout <= 0s || options.repair_rate == 0 || options.max_connections == 0) {
-    return fail(kInvalid,
-                "--stall-timeout, --repair-rate and --max-connections must be above zero");
-  }
-  return {};
-}
-
-Result<std::string> advertised(const NodeOptions& options, const wire::Listener& listener) {
-  if (!listener.loopback && options.secret.empty() && !options.allow_unauthenticated) {
-    return fail(Errc::kInvalidArgument,
-                "{} is beyond loopback, so it needs --secret-file, or --allow-unauthenticated to "
-                "let anyone read and write",
-                options.listen);
-  }
-  if (!options.advertise.empty()) {
-    LH_TRY(wire::HostPort::parse(options.advertise));
-    return options.advertise;
-  }
-  if (listener.wildcard && !options.cluster.etcd.empty()) {
-    return fail(Errc::kInvalidArgument, "others cannot connect to {}; give --advertise HOST:PORT",
-                options.listen);
-  }
-  return listener.address.text();
+unsigned threads_for(unsigned setting) {
+  return setting != 0 ? setting : std::clamp(usable_cores() / 2, 1U, 16U);
 }
 
 class RunningNode final : public Node {
@@ -196,8 +155,7 @@ class RunningNode final : public Node {
         [this](wire::Type type, std::string json, const cluster::Waiter& waiter) {
           delegate(type, std::move(json), waiter);
         }};
-    const unsigned threads =
-        options_.threads != 0 ? options_.threads : std::clamp(usable_cores() / 2, 1U, 16U);
+    const unsigned threads = threads_for(options_.threads);
     for (unsigned i = 0; i < threads; ++i) workers_.emplace_back(*engine_, worker);
     worker.ticks = true;
     timers_.emplace(*engine_, worker);
@@ -219,8 +177,7 @@ class RunningNode final : public Node {
     read_only_ = std::move(*for_clients);
     auto reader = segment::Reader::open(Fd(fcntl(read_only_.get(), F_DUPFD_CLOEXEC, 0)));
     LH_TRY(reader);
-    fetch_.emplace(*reader, options_.fetch_threads != 0 ? options_.fetch_threads
-                                                        : std::clamp(usable_cores() / 2, 1U, 16U));
+    fetch_.emplace(*reader, threads_for(options_.fetch_threads));
     const Member& self = engine_->replica.self();
     auto gate =
         Gate::open(std::move(socket), {options_.secret, self.id, self.incarnation, read_only_.get(),
@@ -236,11 +193,8 @@ class RunningNode final : public Node {
   void admit(wire::Channel channel, const wire::Hello& hello) {
     if (hello.role == wire::Role::kFetch) return fetch_->serve(channel.take_socket());
     // Connections come in bursts of one kind, so taking turns spreads each kind evenly.
-    workers_[next_worker_[channel.rings() != nullptr        ? 2
-                          : hello.role == wire::Role::kPeer ? 1
-                                                            : 0]++ %
-             workers_.size()]
-        .serve(std::move(channel), hello);
+    const size_t kind = channel.rings() != nullptr ? 2 : hello.role == wire::Role::kPeer ? 1 : 0;
+    workers_[next_worker_[kind]++ % workers_.size()].serve(std::move(channel), hello);
   }
 
   size_t connections() const {

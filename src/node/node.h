@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/clock.h"
+#include "base/units.h"
 #include "control/options.h"
 #include "leasehold/result.h"
 
@@ -26,8 +27,8 @@ struct NodeOptions {
   unsigned threads = 0;      // The defaults follow the number of cores.
   unsigned fetch_threads = 0;
   unsigned max_connections = 65536;
-  Duration stall_timeout = 10s;                // How long a silent writer may hold room.
-  uint64_t repair_rate = uint64_t{512} << 20;  // Bytes a second that repair may send.
+  Duration stall_timeout = 10s;       // How long a silent writer may hold room.
+  uint64_t repair_rate = 512 * kMiB;  // Bytes a second that repair may send.
   control::ClusterOptions cluster;
 };
 

@@ -50,8 +50,8 @@ class Worker final : public cluster::Links {
   cluster::Engine& engine_;
   Options options_;
   store::Evictor evictor_;
-  absl::flat_hash_map<std::pair<cluster::Peer*, bool>, std::shared_ptr<Link>>
-      links_;  // By (peer, bulk).
+  // By peer, and whether the link is for bulk traffic.
+  absl::flat_hash_map<std::pair<cluster::Peer*, bool>, std::shared_ptr<Link>> links_;
   std::vector<std::future<void>> dialers_;
   Mutex mutex_;
   absl::flat_hash_map<const cluster::SessionCounts*, std::string> names_ ABSL_GUARDED_BY(mutex_);

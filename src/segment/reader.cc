@@ -79,8 +79,8 @@ bool Reader::alive(uint64_t incarnation) const {
 }
 
 uint32_t Reader::stamp(uint64_t offset) const {
-#ifndef __SANITIZE_THREAD__  // ThreadSanitizer rejects fences, and cannot see this mapping's
-                             // writer.
+  // ThreadSanitizer rejects fences, and cannot see this mapping's writer.
+#ifndef __SANITIZE_THREAD__
   std::atomic_thread_fence(std::memory_order_acquire);
 #endif
   return reinterpret_cast<const std::atomic<uint32_t>*>(base() + offset)

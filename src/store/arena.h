@@ -11,6 +11,7 @@
 #include <deque>
 
 #include "base/mutex.h"
+#include "base/prefetch.h"
 #include "base/units.h"
 #include "store/free_space.h"
 
@@ -39,10 +40,10 @@ class Arena {
   uint64_t capacity() const { return bounds_.length; }
 
  private:
-  struct alignas(64) Region {
+  struct alignas(kCacheLine) Region {
     Mutex mutex;
     FreeSpace space ABSL_GUARDED_BY(mutex);
-    alignas(64) std::atomic<uint64_t> largest{0};  // A hint that is read without the lock.
+    alignas(kCacheLine) std::atomic<uint64_t> largest{0};  // A hint that is read without the lock.
   };
 
   size_t region_of(uint64_t offset) const;
@@ -54,7 +55,7 @@ class Arena {
   Extent bounds_;
   uint64_t region_size_;
   std::deque<Region> regions_;
-  alignas(64) std::atomic<uint64_t> free_bytes_{0};
+  alignas(kCacheLine) std::atomic<uint64_t> free_bytes_{0};
 };
 
 // Bytes taken from the arena for an object that is not stored yet. They go back unless kept.

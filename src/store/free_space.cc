@@ -5,7 +5,6 @@
 namespace leasehold::store {
 
 void FreeSpace::add(Extent range) {
-  bytes_ += range.length;
   uint64_t start = range.offset;
   uint64_t end = range.offset + range.length;
   auto next = by_end_.lower_bound(start);
@@ -31,7 +30,6 @@ void FreeSpace::remove(Extent part) {
   LH_CHECK(hole != by_end_.end() && hole->second <= part.offset);
   const uint64_t start = hole->second;
   const uint64_t end = hole->first;
-  bytes_ -= part.length;
   by_length_.erase({end - start, start});
   if (part_end < end) {
     hole->second = part_end;

@@ -21,14 +21,10 @@ class FreeSpace {
   // Empty if there are no holes.
   Extent largest() const;
 
-  uint64_t bytes() const { return bytes_; }
-  size_t holes() const { return by_end_.size(); }
-
  private:
   // Keyed by end, so that taking the front of a hole leaves it in place.
   absl::btree_map<uint64_t, uint64_t> by_end_;                // end -> offset
   absl::btree_set<std::pair<uint64_t, uint64_t>> by_length_;  // (length, offset)
-  uint64_t bytes_ = 0;
 };
 
 }  // namespace leasehold::store

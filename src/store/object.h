@@ -29,6 +29,8 @@ enum class Place : uint8_t { kUnread, kRead, kHot, kLeased, kKept, kNowhere };
 inline constexpr size_t kQueues = 3;
 inline constexpr size_t kPlaces = 6;
 
+constexpr bool is_queue(Place place) { return static_cast<size_t>(place) < kQueues; }
+
 struct Links {
   uint32_t previous = 0;
   uint32_t next = 0;
@@ -41,9 +43,10 @@ inline constexpr uint8_t kMaxHeat = 3;
 inline constexpr uint64_t kMaxValue = (uint64_t{1} << 40) - 1;
 
 //  0       4        8         16      40      48         52       56         58      60
-//  | stamp | record | version | lease | links | size_low | queued | key_size | check | size_high,
-//                                                               state, flags, place:3 heat:2
-//                                                               pinned:1
+//  | stamp | record | version | lease | links | size_low | queued | key_size | check |
+//
+//  60          61      62      63                        64
+//  | size_high | state | flags | place:3 heat:2 pinned:1 |
 struct Slot {
   std::atomic<uint32_t> stamp;  // Changes before the object's bytes are reused.
   uint32_t record;              // In units of 4 bytes, within the shard's heap.

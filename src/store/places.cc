@@ -8,8 +8,6 @@ void add(std::atomic<T>& counter, int64_t delta) {
   counter.store(counter.load(std::memory_order_relaxed) + delta, std::memory_order_relaxed);
 }
 
-bool is_queue(Place place) { return static_cast<size_t>(place) < kQueues; }
-
 }  // namespace
 
 Places::Places(const Table& table, Duration tick) : table_(table), tick_(tick) {

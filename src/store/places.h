@@ -10,6 +10,7 @@
 #include <atomic>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "store/table.h"
 
 namespace leasehold::store {
@@ -18,12 +19,12 @@ namespace leasehold::store {
 constexpr uint32_t queue_time(Time now) { return static_cast<uint32_t>(now.count() >> 16); }
 
 // Written under the shard's lock, and read without it by the evictor and by statistics.
-struct alignas(64) Occupancy {
+struct alignas(kCacheLine) Occupancy {
   std::array<std::atomic<uint64_t>, kPlaces - 1> bytes{};
   std::array<std::atomic<uint32_t>, kQueues> objects{};
   std::array<std::atomic<uint32_t>, kQueues> oldest{};  // The queue_time of each queue's front.
 };
-static_assert(sizeof(Occupancy) == 64);
+static_assert(sizeof(Occupancy) == kCacheLine);
 
 class Places {
  public:

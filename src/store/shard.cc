@@ -71,12 +71,17 @@ Object Shard::stage(const Key& key, const Description& description, Room& room, 
   const Object object = create(description, room.size(), room.extents());
   if (!object) return {};
   room.keep();
-  counters_[kPayloadBytes] += object.size();
-  if (object.has(kMirror)) counters_[kMirrorBytes] += object.size();
+  note_bytes(object, true);
   if (!object.has(kMirror)) log_.add(key.partition(), id, description.version, object);
   object.slot().state.store(State::kStaged, std::memory_order_release);
   log_.end();
   return object;
+}
+
+void Shard::note_bytes(Object object, bool held) {
+  const uint64_t change = held ? object.size() : -object.size();
+  counters_[kPayloadBytes] += change;
+  if (object.has(kMirror)) counters_[kMirrorBytes] += change;
 }
 
 void Shard::note_live(Object object, bool live) {
@@ -187,8 +192,7 @@ void Shard::file_live(Object object) {
 
 void Shard::free_bytes(Object object) {
   object.slot().stamp.fetch_add(1);
-  counters_[kPayloadBytes] -= object.size();
-  if (object.has(kMirror)) counters_[kMirrorBytes] -= object.size();
+  note_bytes(object, false);
   for (const PackedExtent& extent : object.extents())
     arena_.free(extent.unpack(table_.arena_offset()));
 }

@@ -100,6 +100,7 @@ class Shard {
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents);
   void recover_entry(Object object);
   void retire(Object entry, uint64_t hash, bool leave_tombstone);
+  void note_bytes(Object object, bool held);
   void note_live(Object object, bool live);
   void retire_value(Object entry);
   void refile(Object object);

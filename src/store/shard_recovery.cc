@@ -31,8 +31,7 @@ Result<> Shard::recover(Duration longest_span, std::vector<Extent>& used) {
     }
     recover_entry(object);
     if (!object.holds_bytes()) continue;
-    counters_[kPayloadBytes] += object.size();
-    if (object.has(kMirror)) counters_[kMirrorBytes] += object.size();
+    note_bytes(object, true);
     for (const PackedExtent& extent : object.extents())
       used.push_back(extent.unpack(table_.arena_offset()));
   }

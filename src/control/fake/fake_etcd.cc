@@ -53,7 +53,6 @@ Result<Outcome> FakeEtcd::transact(const Transaction& transaction) {
   }
   for (const Entry& write : transaction.writes) {
     entries_[write.key] = {write.key, write.value, write.lease, revision_};
-    bytes_written_ += write.key.size() + write.value.size();
     notify(write.key);
   }
   Outcome outcome{.applied = true, .revision = revision_};

@@ -36,7 +36,6 @@ class FakeEtcd {
   // Loses everything, as if it came back on an empty disk.
   void wipe();
 
-  uint64_t bytes_written() const { return bytes_written_; }
   Revision revision() const { return revision_; }
 
  private:
@@ -54,7 +53,6 @@ class FakeEtcd {
   std::vector<std::weak_ptr<Watch>> watches_;
   Revision revision_ = 1;
   LeaseId last_lease_ = 0;
-  uint64_t bytes_written_ = 0;
 };
 
 class FakeLink final : public Etcd {

@@ -1,0 +1,96 @@
+// The calls that are about nodes rather than keys: statistics, and operators' requests.
+#include "base/error.h"
+#include "client/round.h"
+
+namespace leasehold {
+namespace {
+
+using client::Call;
+
+constexpr Duration kStatsPatience = 2s;
+
+Result<std::string> message_of(const Result<std::string>& body) {
+  LH_TRY(body);
+  wire::Outcome outcome;
+  if (!wire::decode(*body, outcome))
+    return Error{Errc::kUnavailable, "the node sent a malformed reply"};
+  return std::move(outcome.message);
+}
+
+// Runs `attempt` on the current routes until it gives something other than kUnavailable.
+template <typename Attempt>
+auto persist(Call& call, Attempt attempt) -> decltype(attempt(std::declval<client::Routes>())) {
+  for (;;) {
+    call.core().router.refresh(call);
+    const auto routes = call.core().router.routes(call);
+    LH_TRY(routes);
+    auto result = attempt(**routes);
+    if (result.ok() || result.error().code != Errc::kUnavailable) return result;
+    call.note(result.error());
+    LH_TRY(call.pause());
+  }
+}
+
+class StatsRound final : public client::Conversation {
+ public:
+  Result<std::vector<NodeStats>> run(Call& call, const client::Routes& routes) {
+    client::Round round(call, *this);
+    for (const Member& member : routes.map.members) {
+      client::Endpoint& endpoint = *routes.endpoints[nodes_.size()];
+      if (member.up)
+        round.add(endpoint, nodes_.size(), routes.map.members.size() > 1 ? kStatsPatience : kNever);
+      nodes_.push_back(
+          {endpoint.address(), fmt::format(R"({{"id":"{:016x}","address":"{}","up":false}})",
+                                           member.id, endpoint.address())});
+    }
+    round.run();
+    if (answered_ && failure_.code == Errc::kUnavailable) return std::move(nodes_);
+    return failure_;
+  }
+
+ private:
+  bool emit(size_t /*member*/, uint32_t id, client::Lane& lane) override {
+    wire::append_request(lane.out.text(), id, wire::StatsRequest{});
+    return true;
+  }
+  void on_reply(size_t member, const client::Reply& reply) override {
+    Result<std::string> json =
+        reply.status == wire::Status::kOk ? message_of(std::string(reply.body)) : reply.error();
+    if (!json.ok()) return on_failure(member, json.error(), true);
+    nodes_[member].json = std::move(*json);
+    answered_ = true;
+  }
+  void on_failure(size_t /*member*/, const Error& error, bool /*sent*/) override {
+    if (failure_.code == Errc::kUnavailable) failure_ = error;
+  }
+
+  std::vector<NodeStats> nodes_;
+  bool answered_ = false;
+  Error failure_{Errc::kUnavailable, "no member is up"};
+};
+
+}  // namespace
+
+Result<std::vector<NodeStats>> Client::stats() const {
+  Call call(*cores_->core());
+  return persist(call,
+                 [&](const client::Routes& routes) { return StatsRound().run(call, routes); });
+}
+
+Result<std::string> Client::admin(std::string_view request) const {
+  if (request.size() > wire::kMaxRequest / 2)
+    return Error{Errc::kInvalidArgument, "the request is over 64 KiB"};
+  Call call(*cores_->core());
+  // A node that is listed as down may be the only one that can take a `forget`.
+  return persist(call, [&](const client::Routes& routes) {
+    std::vector<client::Endpoint*> nodes = call.core().router.endpoints();
+    const size_t member = call.random() % routes.endpoints.size();
+    const bool usable =
+        routes.map.members[member].up && !routes.endpoints[member]->suspect(boot_time());
+    return message_of(ask(call,
+                          usable ? *routes.endpoints[member] : *nodes[call.random() % nodes.size()],
+                          wire::Admin{request}));
+  });
+}
+
+}  // namespace leasehold

@@ -1,0 +1,62 @@
+#include "cluster/mirrors.h"
+
+namespace leasehold::cluster {
+namespace {
+
+using store::Object;
+using wire::Status;
+
+constexpr size_t kMaxClaims = 256;   // For each shard.
+constexpr Duration kClaimTime = 3s;  // Without any bytes arriving.
+
+}  // namespace
+
+std::string mirror_key(std::string_view key, Version version) {
+  return wire::encode(version).append(key);
+}
+
+Status Mirrors::find(const Locked& at, const Key& key, const std::weak_ptr<Outlet>& asker,
+                     Object& object) {
+  object = at.shard.find(key, true);
+  if (object) return Status::kOk;
+  Claims& claims = claims_[at.shard.number()];
+  absl::erase_if(claims, [&](const auto& entry) {
+    const std::shared_ptr<Outlet> outlet = entry.second.outlet.lock();
+    return entry.second.until <= at.shard.now() || !outlet || outlet->closed();
+  });
+  if (claims.size() >= kMaxClaims) return Status::kFull;
+  return claims.try_emplace(key.hash, Claim{asker, at.shard.now() + kClaimTime}).second
+             ? Status::kAbsent
+             : Status::kBusy;
+}
+
+void Mirrors::extend_claim(Context& context, const Upload& upload) {
+  const uint64_t hash = hash_key(mirror_key(upload.write.key, upload.write.target));
+  const Locked at = replica_.lock(context, partition_of(hash));
+  Claims& claims = claims_[at.shard.number()];
+  if (const auto claim = claims.find(hash); claim != claims.end())
+    claim->second = {upload.waiter.outlet, at.shard.now() + kClaimTime};
+  context.guard.unlock();
+}
+
+void Mirrors::finish(Context& context, Upload upload) {
+  const std::string joined = mirror_key(upload.write.key, upload.write.target);
+  const Key key(joined);
+  const Locked at = replica_.lock(context, key.partition());
+  Object object;
+  if (upload.room) {
+    const store::Description description{.key = joined,
+                                         .version = upload.write.target,
+                                         .flags = store::kMirror,
+                                         .heat = 1,
+                                         .checksums = upload.chunker.checksums()};
+    object = at.shard.stage(key, description, *upload.room, 0);
+  }
+  if (object) at.shard.publish(key, object);
+  claims_[at.shard.number()].erase(key.hash);
+  at.extras.watchers.wake(key.hash);
+  upload.waiter.reply(object || upload.write.kind == wire::WriteKind::kRemove ? Status::kOk
+                                                                              : Status::kFull);
+}
+
+}  // namespace leasehold::cluster

@@ -1,0 +1,16 @@
+// What a node refuses to start with. Each error names the setting to change.
+#pragma once
+
+#include <string>
+
+#include "node/node.h"
+#include "wire/socket.h"
+
+namespace leasehold::node {
+
+Result<> check(const NodeOptions& options);
+
+// The address to give to others, if `listener` is one that the node may serve on.
+Result<std::string> advertised(const NodeOptions& options, const wire::Listener& listener);
+
+}  // namespace leasehold::node
