@@ -1,6 +1,6 @@
 # Review of the client and the node
 
-The client, the node's threads, the sessions and the room queue were written in one go, and then read by someone who had not written them. The method was to follow each promise through the code and ask what a second party could be doing at each step: another thread, a forked child, a silent node, a reader that dies. Each suspicion became a test with real processes, which was run against the old code before the fix, except where the table says otherwise.
+The client, the node's threads, the sessions and the room queue were written in one go, and then read by a model that had not written them. The method was to follow each promise through the code and ask what a second party could be doing at each step: another thread, a forked child, a silent node, a reader that dies. Each suspicion became a test with real processes, which was run against the old code before the fix, except where the table says otherwise.
 
 ## Bugs
 
