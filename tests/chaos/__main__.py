@@ -33,6 +33,8 @@ def _run(args: argparse.Namespace) -> int:
             setattr(args, name, value)
     if unknown := set(args.faults or ()) - set(run.kinds_for(args.nodes or 1)):
         sys.exit(f"--faults: not possible with --nodes {args.nodes or 1}: {', '.join(unknown)}")
+    if args.copies == 3 and (args.nodes or 0) < 5:
+        sys.exit("--copies 3 needs --nodes 5 or more")
     if args.isolated:
         run.drive(args)
         return 0
@@ -57,6 +59,7 @@ def _add_run_options(add: argparse.ArgumentParser) -> None:
     option("--records", type=Path, default=Path("build/chaos"))
     option("--short", action="store_true", help="a few faults under a light load")
     option("--nodes", type=int, help="1, or 4 and up; the default is a run of 1 and a run of 4")
+    option("--copies", type=int, choices=(2, 3), default=2, help="3 needs 5 nodes or more")
     option("--faults", type=lambda text: text.split(","), help="only these kinds")
     option("--rounds", type=int, default=1, help="how often to inject each kind")
     option("--mib", type=int, help="each node's memory")

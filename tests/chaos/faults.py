@@ -58,7 +58,7 @@ class Injector:
     def wipe(self, count: int = 1) -> Injection:
         nodes = self.order[:count]
         self.fault.erased += _ips(nodes)
-        self.fault.loss = count > 1 or not self.bed.etcd
+        self.fault.loss = count >= self.bed.args.copies or not self.bed.etcd
         for _ in self._down(nodes):
             for node in nodes:
                 node.wipe()

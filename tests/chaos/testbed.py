@@ -96,7 +96,7 @@ class Node(Program):
             *("--lease-ttl", f"{args.lease_ttl}s", "--max-clock-skew", f"{args.skew}s"),
             *("--segment", self.segment, "--secret-file", bed.secret),
             *("--eviction-log", self.evictions, "--threads", 2, "--fetch-threads", 2),
-            *(("--etcd", urls) if urls else ()),
+            *(("--etcd", urls, "--copies", args.copies) if urls else ()),
         ]
 
     def wipe(self) -> None:
@@ -152,7 +152,7 @@ class Testbed:
 
     def make_client(self, slot: str, host: Host, roles: str) -> Program:
         args = self.args
-        room = (args.mib << 20) * args.nodes // min(2, args.nodes)
+        room = (args.mib << 20) * args.nodes // min(args.copies, args.nodes)
         command = [
             *(sys.executable, "-m", __package__, "client", self.records, "--roles", roles),
             *("--address", ",".join(node.address for node in self.nodes), "--host", host.ip),
