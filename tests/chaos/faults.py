@@ -14,7 +14,7 @@ from functools import partial
 
 from .network import Host
 from .record import Fault, Lines
-from .testbed import Node, Program, Testbed, end_all, wait_until
+from .testbed import Node, Program, StuckError, Testbed, end_all, wait_until
 
 Injection = Iterator[None]
 
@@ -157,8 +157,13 @@ class Injector:
         """Steps one node's lease clock within the skew bound, and another's wall clock by a day."""
         sign = self.rng.choice((-1, 1))
         self.fault.detail, self.fault.harmless = "forward" if sign > 0 else "back", True
-        for clock, seconds in zip(self.bed.clocks, (0.4 * self.bed.args.skew, 86400), strict=True):
-            clock.shift(sign * seconds)
+        steps = (sign * 0.4 * self.bed.args.skew, sign * 86400)
+        before = self.bed.nodes[0].clock_offset()
+        for clock, step in zip(self.bed.clocks, steps, strict=True):
+            clock.shift(step)
+        after = self.bed.nodes[0].clock_offset()
+        if not after[0] - before[1] <= steps[0] <= after[1] - before[0]:
+            raise StuckError("the step did not reach the node's lease clock")
         yield
         for clock in self.bed.clocks:
             clock.shift(0)

@@ -19,11 +19,13 @@ from pathlib import Path
 from .faults import FAULTS, SINGLE_NODE_FAULTS, inject
 from .record import Lines, Violation
 from .testbed import Stats, StuckError, Testbed, end_all, wait_until
+from .values import MAX_SIZE
 
 _SHORT = ("kill", "pause-editor", "cut-cluster", "wipe", "restart-all", "client-crash")
 _SHORT_SINGLE = ("bounce", "client-crash")
 _SCRATCH = Path("/dev/shm")
 _FULL = 0.8
+_LEAST_MIRRORED = 4 << 20
 
 
 def run_isolated(nodes: int, seed: int, records: Path) -> None:
@@ -89,9 +91,16 @@ def _audit_and_empty(bed: Testbed) -> Iterator[Violation]:
 
     def empty(stats: Stats) -> bool:
         """A mirror is a cache that nobody tells of a removal. It goes when it is evicted."""
+        mirrors, size = stats.get("mirror_objects", 0), stats.get("mirror_bytes", 0)
+        if not mirrors * _LEAST_MIRRORED <= size <= mirrors * MAX_SIZE or (
+            mirrors and not bed.etcd
+        ):
+            return False
+        if stats.get("evictable_bytes", 0) < size:
+            return False
         allowed = {
-            "objects": stats.get("mirror_objects", 0),
-            "payload_bytes": stats.get("mirror_bytes", 0),
+            "objects": mirrors,
+            "payload_bytes": size,
             **dict.fromkeys(("leased_bytes", "kept_bytes", "writing_bytes"), 0),
         }
         return all(stats.get(name) == most for name, most in allowed.items())

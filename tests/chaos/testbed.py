@@ -107,6 +107,13 @@ class Node(Program):
         secret = self._bed.secret
         return leasehold.Client(self.address, transport="tcp", timeout=timeout, secret_file=secret)
 
+    def clock_offset(self) -> tuple[float, float]:
+        """Bounds on the node's uptime less this process's clock. Only a step changes that."""
+        asked = time.monotonic()
+        members = self.client(timeout=10).stats()
+        (uptime,) = (s["uptime_seconds"] for s in members if s["address"] == self.address)
+        return uptime - time.monotonic(), uptime - asked
+
 
 class Testbed:
     def __init__(self, args: argparse.Namespace, scratch: Path, fakes_clocks: bool) -> None:

@@ -121,9 +121,8 @@ TEST_F(AcrossNodes, AKeyThatOnlyItsSecondCopyStillHoldsIsPresent) {
 
   for (int i = 0; i < 8; ++i) EXPECT_TRUE(must(connect().contains(key)));
   const std::vector<ObjectInfo> listed = must(client_->list(key)).objects;
-  EXPECT_EQ(std::count_if(listed.begin(), listed.end(),
-                          [&](const ObjectInfo& each) { return each.key == key; }),
-            1);
+  ASSERT_EQ(listed.size(), 1U);
+  EXPECT_EQ(listed[0].key, key);
   EXPECT_FALSE(must(client_->put(key, as_bytes(test_value(3, kMost)), {.if_absent = true})));
   EXPECT_TRUE(get(key) == test_value(1, kMost));
   EXPECT_TRUE(must(client_->remove(key)));

@@ -57,7 +57,8 @@ Fleet::Fleet(World& world, const Setting& setting)
     : world(world),
       setting(setting),
       network(world, setting.latency),
-      within_budget_(setting.copies > 1) {
+      within_budget_(setting.copies > 1),
+      keys_are_safe_(within_budget_) {
   while (machines.size() < setting.nodes) add_machine();
   expire_leases();
 }
@@ -102,15 +103,13 @@ void Fleet::wipe(Machine& machine) {
 // The budget is copies - 1 machines at once, from a cluster that is whole.
 void Fleet::write_off(const Machine& machine) {
   wiped_.insert(machine.segment->header().node_id);
-  within_budget_ &= control::is_whole(map_);
-  count_lost_machines();
+  keys_are_safe_ &= control::is_whole(map_) && lost_members() < setting.copies;
+  within_budget_ &= keys_are_safe_;
 }
 
-// One that is lost as it joins may be listed only afterwards.
-void Fleet::count_lost_machines() {
-  const auto lost = std::count_if(map_.members.begin(), map_.members.end(),
-                                  [&](const Member& member) { return wiped_.contains(member.id); });
-  within_budget_ &= lost < setting.copies;
+ptrdiff_t Fleet::lost_members() const {
+  return std::count_if(map_.members.begin(), map_.members.end(),
+                       [&](const Member& member) { return wiped_.contains(member.id); });
 }
 
 // The node reads its clock just before and after. A step back that it sleeps through is a stop of
@@ -172,10 +171,14 @@ void Fleet::follow_map() {
     world.violate("map: {}", lawful.error().message);
   if (next.lost_partitions > map_.lost_partitions) {
     if (within_budget_) world.violate("P7: a partition was lost within the fault budget");
-    note_loss([&](PartitionId id) { return setting.copies == 1 || may_have_lost(map_, next, id); });
+    note_loss([&](PartitionId id) {
+      return !keys_are_safe_ && (setting.copies == 1 || may_have_lost(map_, next, id));
+    });
   }
   map_ = std::move(next);
-  count_lost_machines();
+  // A machine that was lost as it joined may be listed only now. It had no keys, so it may cost an
+  // empty partition, and excuses no miss.
+  within_budget_ &= lost_members() < setting.copies;
 }
 
 void Fleet::note_loss(const std::function<bool(PartitionId)>& lost) {

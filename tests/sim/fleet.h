@@ -78,14 +78,15 @@ class Fleet {
 
   void new_segment(Machine& machine);
   void write_off(const Machine& machine);
-  void count_lost_machines();
+  ptrdiff_t lost_members() const;
   void follow_map();
   void note_loss(const std::function<bool(PartitionId)>& lost);
   void expire_leases();
 
   PartitionMap map_;
   std::set<NodeId> wiped_;
-  bool within_budget_;
+  bool within_budget_;  // No partition may be counted lost.
+  bool keys_are_safe_;  // No key may be lost.
   std::map<wire::TokenBytes, Granted> granted_;
 };
 

@@ -140,14 +140,18 @@ class Load:
         values = {f"{index}/{i}": os.urandom(1000) for i in range(KEYS_PER_THREAD)}
         client.put_many(values, keep=True)
         keys = list(values)
-        # A put that fails may or may not have happened.
+        # The value last seen, then those of failed puts, each of which may yet take effect once.
         allowed = {key: [value] for key, value in values.items()}
         self.filled.wait(60)
         while self.running:
             key = random.choice(keys)
             try:
-                if self.timed("get", client.get, key) not in allowed[key]:
+                found = self.timed("get", client.get, key)
+                if found not in allowed[key]:
                     self.wrong += 1
+                elif found != allowed[key][0]:
+                    allowed[key].remove(found)
+                    allowed[key][0] = found
                 if index < THREADS:
                     allowed[key].append(os.urandom(1000))
                     self.timed("put", client.put, key, allowed[key][-1], keep=True)
