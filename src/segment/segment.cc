@@ -84,7 +84,8 @@ Result<std::unique_ptr<Segment>> Segment::open(const std::string& path, const Ge
 Result<> Segment::attach() {
   const Result<struct stat> status = own_file(file_);
   LH_TRY(status);
-  if (!path_.empty() && status->st_nlink == 0)
+  struct stat named {};
+  if (!path_.empty() && (stat(path_.c_str(), &named) != 0 || named.st_ino != status->st_ino))
     return fail(Errc::kInvalidArgument, "it was wiped while this node was starting; start again");
   if (status->st_size > 0) {
     const Result<Geometry> found = read_geometry(file_.get());
