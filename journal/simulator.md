@@ -122,7 +122,10 @@ The last reached 46 probes, the rarest 2,364 times. Six in `src` were not reache
   a frame that is delayed between nodes lengthens the ttl there by as much.
 
 Above a dormant layer, each removed or evicted key keeps a slot until the layer is restored or
-forgotten. A long outage under heavy churn can therefore fill the table. That is open.
+forgotten. A long outage under heavy churn can therefore fill the table, and then the restore has no
+slot either and never ends. Seed 33448 at cf1fff3 is stuck like that, with removes and the restore both
+answered `Busy`; that the table is full of tombstones is inferred from those answers. That is open, and
+`make sim` fails on it.
 
 Also open: a hint is not sent again. If one is lost and that reader never releases, the other copies
 keep a `reads` object until it is read or removed.
