@@ -21,7 +21,8 @@ namespace {
 
 constexpr const char* kDefaultFolder = "/dev/shm";
 constexpr uint64_t kTypicalObject = 32 * kKiB;
-constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which older C libraries do not name.
+constexpr uint32_t kWiped = UINT32_MAX;  // In Header::formatted, for whoever has the file open.
+constexpr int kMadviseCollapse = 25;     // MADV_COLLAPSE, which older C libraries do not name.
 
 // A killed node keeps its lock until the kernel has torn down its mappings, so this waits a while.
 Result<> lock(const Fd& file) {
@@ -85,7 +86,10 @@ Result<> Segment::attach() {
   const Result<struct stat> status = own_file(file_);
   LH_TRY(status);
   struct stat named {};
-  if (!path_.empty() && (stat(path_.c_str(), &named) != 0 || named.st_ino != status->st_ino))
+  uint32_t mark = 0;
+  if ((!path_.empty() && (stat(path_.c_str(), &named) != 0 || named.st_ino != status->st_ino)) ||
+      (pread(file_.get(), &mark, sizeof mark, offsetof(Header, formatted)) > 0 && mark == kWiped &&
+       status->st_nlink == 0))
     return fail(Errc::kInvalidArgument, "it was wiped while this node was starting; start again");
   if (status->st_size > 0) {
     const Result<Geometry> found = read_geometry(file_.get());
@@ -235,6 +239,9 @@ Result<> Segment::wipe(const std::string& path) {
     return refusal(path, {Errc::kInvalidArgument, "it is not a Leasehold segment"});
   }
   if (unlink(path.c_str()) != 0) return refusal(path, {Errc::kInvalidArgument, errno_text()});
+  if (pwrite(file.get(), &kWiped, sizeof kWiped, offsetof(Header, formatted)) < 0) {
+    return refusal(path, {Errc::kInvalidArgument, errno_text()});
+  }
   free_pages(file, kStateOffset, status->st_size);
   return {};
 }
