@@ -29,6 +29,7 @@ Session::Session(const Settings& settings, const Objects& objects, Tally& tally)
   store_->read(probes);
   if (probes[0].outcome == Outcome::kFailed)
     give_up("{} does not answer", settings.text("address"));
+  for (const ReadOp& probe : probes) failed_ += probe.outcome == Outcome::kFailed ? 1 : 0;
 }
 
 void Session::add_put(ObjectId id, const PutOptions& options, uint64_t edition) {
