@@ -123,9 +123,10 @@ The last reached 46 probes, the rarest 2,364 times. Six in `src` were not reache
 
 Above a dormant layer, each removed or evicted key keeps a slot until the layer is restored or
 forgotten. A long outage under heavy churn can therefore fill the table, and then the restore has no
-slot either and never ends. Seed 33448 at cf1fff3 is stuck like that, with removes and the restore both
-answered `Busy`; that the table is full of tombstones is inferred from those answers. That is open, and
-`make sim` fails on it.
+slot either and never ends. Seed 33448 at cf1fff3 was stuck like that. The restore of the last layer now
+makes no tombstones: a key that it leaves out is unknown until the layer goes, and absent afterwards. That
+seed passes. A *kept* value still needs a slot, as does any key above a second layer, so those can still be
+stuck at `--max-objects`, and `stat` then says that there is no room.
 
-Also open: a hint is not sent again. If one is lost and that reader never releases, the other copies
+Open: a hint is not sent again. If one is lost and that reader never releases, the other copies
 keep a `reads` object until it is read or removed.

@@ -192,6 +192,10 @@ void Chain::finish(const Locked& at, Pending& pending, Status status) {
   } else if (pending.hold == Hold::kStaged && refused(status)) {
     LH_PROBE("chain.put_taken_back");
     at.shard.abandon(pending.key(), pending.object, write.id);
+    if (needs_no_tombstone(at, pending)) {
+      at.shard.report_eviction(write.key, write.relayed.version);
+      status = Status::kOk;
+    }
   } else if (pending.hold == Hold::kStaged) {
     ++at.shard.counters()[store::kPuts];
     at.shard.counters()[store::kPutBytes] += write.size;

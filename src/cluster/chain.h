@@ -39,6 +39,7 @@ class Chain {
   Verdict without_room(const Locked& at, Pending& pending);
   static Verdict apply_remove(const Locked& at, Pending& pending);
   static Verdict apply_count(const Locked& at, Pending& pending);
+  static bool needs_no_tombstone(const Locked& at, const Pending& pending);
   static Verdict offer(const Locked& at, Pending& pending);
 
   // chain.cc: its passage between nodes.

@@ -64,6 +64,15 @@ void pin(const Locked& at, Pending& pending, Object object) {
 
 }  // namespace
 
+// A table that is full of tombstones empties only when the restore ends, so the restore of the last
+// layer must not need more of them. Until it ends, a key with no entry is unknown, never a miss.
+bool Chain::needs_no_tombstone(const Locked& at, const Pending& pending) {
+  const wire::Write& write = pending.write;
+  return pending.origin == Origin::kRestore && at.partition.role.one_layer &&
+         write.term == at.partition.role.term &&
+         (write.kind == WriteKind::kRemove || is_evictable(write.retention));
+}
+
 Chain::Verdict Chain::admit(const Locked& at, const Upload& upload) {
   const wire::Write& write = upload.write;
   const Role& role = at.partition.role;
@@ -106,6 +115,7 @@ Chain::Verdict Chain::apply(const Locked& at, Upload& upload, Pending& pending) 
       LH_PROBE("chain.repair_superseded");
       return Status::kOk;
     }
+    if (needs_no_tombstone(at, pending) && write.kind == WriteKind::kRemove) return Status::kOk;
     write.relayed.resent = true;
   }
   switch (write.kind) {
@@ -197,7 +207,9 @@ Chain::Verdict Chain::without_room(const Locked& at, Pending& pending) {
   }
   LH_PROBE("chain.no_room_for_copy");
   at.shard.report_eviction(write.key, write.relayed.version);
-  if (!at.shard.remove(pending.key(), write.relayed.version, write.id)) return Status::kBusy;
+  if (needs_no_tombstone(at, pending)) return Status::kOk;
+  if (!at.shard.remove(pending.key(), write.relayed.version, write.id))
+    return write.relayed.exposed ? Status::kBusy : Status::kFull;
   write.kind = WriteKind::kRemove;
   pending.result = Status::kNoCopy;
   return std::nullopt;

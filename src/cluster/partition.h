@@ -72,6 +72,7 @@ struct Role {
   bool reads = false;
   bool enough_copies = false;  // The chain is long enough, and all of it is up.
   bool incomplete = false;     // There are dormant layers, so no entry does not mean no value.
+  bool one_layer = false;      // Only one is dormant, so a key that it does not restore is absent.
   std::optional<wire::Origin> repairs;  // kFill or kRestore, if it must send all it has to `next`.
   std::shared_ptr<Peer> head;
   std::shared_ptr<Peer> next;

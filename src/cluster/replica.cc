@@ -29,7 +29,8 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
                                   [&](const Copy& copy) { return map.members[copy.member].up; });
   Role role{.term = term,
             .enough_copies = all_up && chain.size() >= map.copies,
-            .incomplete = !dormant.empty()};
+            .incomplete = !dormant.empty(),
+            .one_layer = dormant.size() == 1};
   if (!chain.empty() && chain[0].member != self) role.head = peers[chain[0].member];
   for (const Layer& layer : dormant) {
     if (!holds(layer, self, role)) continue;
