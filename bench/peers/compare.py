@@ -23,7 +23,9 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--program", type=Path, default=ROOT / "build/leasehold")
     quarter = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGESIZE") >> 32
     parser.add_argument("--gib", type=int, default=32 if quarter >= 24 else quarter, help="memory")
-    parser.add_argument("--duration", default="60s", help="of the run that confirms a relay rate")
+    parser.add_argument(
+        "--duration", default="60s", help="of the run that confirms a relay rate; 0 for no search"
+    )
     args = parser.parse_args()
     if unknown := set(args.parts) - {*PARTS, "pages"}:
         parser.error(f"no such part: {', '.join(unknown)}")
@@ -36,7 +38,8 @@ def conditions(part: str, args: argparse.Namespace) -> str:
     )
     if part in ("relay", "loaded", "cluster"):
         text += f" {args.gib} GiB in all."
-    return text + (f" Each rate was held for {args.duration}." if part == "relay" else "")
+    searched = part == "relay" and args.duration != "0"
+    return text + (f" Each rate was held for {args.duration}." if searched else "")
 
 
 def main() -> None:

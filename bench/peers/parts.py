@@ -63,6 +63,8 @@ def tune(context: Context) -> Lines:
 def relay(context: Context) -> Lines:
     for setup in context.chosen():
         search = {"search": True, "duration": context.duration}
+        if context.duration == "0":
+            search = {"duration": "3s"}
         with running(setup, context.memory) as options:
             rows = context.bench("relay", options | setup.relay | search)
         label, figures = rows[-1]
