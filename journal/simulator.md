@@ -103,8 +103,10 @@ Each was seeds 1 to 100,000, about 105 million calls, in 7 or 8 minutes on 8 or 
 | d152911 | 1, a fault of the checker |
 | 340f4dd | 2: bugs 16 and 17 |
 | 251e187 | 1, a fault of the checker. Its fix changes no draw, and that seed then passes |
+| cf1fff3 | 1, the restore that never ended. The run was stopped after 70,000 |
+| 6574294 | None |
 
-The last reached 46 probes, the rarest 2,364 times. Six in `src` were not reached:
+The run at 251e187 reached 46 probes, the rarest 2,364 times, and the last reached 47. Six in `src` were not reached at 251e187:
 `arena.too_many_pieces`, `control.map_put_back`, `control.old_snapshot_returned`, `evictor.lost_race`,
 `lease.pool_overflow` and `log.unfinished_write`.
 
