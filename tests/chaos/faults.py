@@ -167,6 +167,8 @@ class Injector:
         yield
         for clock in self.bed.clocks:
             clock.shift(0)
+        # That was a step too. Two within one lease could add up to more than the promises allow.
+        time.sleep(self.bed.args.lease_ttl + self.bed.args.skew)
 
     def etcd_kill(self, count: int) -> Injection:
         members = self.rng.sample(self.bed.etcd, count)
