@@ -21,9 +21,7 @@ Tally trial(Stage& stage, const Settings& settings, const Objects& objects) {
   Tally tally = stage.measure(crew);
   if (settings.count("rate") == 0) {
     // Writers can outrun readers for a moment, so count only what both have done.
-    tally.values["relayed_per_second"] =
-        static_cast<double>(std::min(tally.count("puts"), tally.count("objects_finished"))) /
-        tally.values["seconds"];
+    tally.counts["relayed"] = std::min(tally.count("puts"), tally.count("objects_finished"));
     return tally;
   }
   tally.counts["offered_per_second"] = settings.count("rate");
@@ -47,7 +45,7 @@ class Search {
                               .with("readers", given.text("search_readers"));
     const Settings brief = full.with("duration", full.text("trial"));
     rows_.push_back({"closed loop", trial(stage_, closed, objects_)});
-    double high = 1.25 * rows_.back().tally.values["relayed_per_second"];
+    double high = 1.25 * rows_.back().tally.per_second("relayed");
     const double lowest = std::max(kLowestShare * high, 1.0);
     double low = high * 0.6;
     for (; low >= lowest && !sustains(brief, low, "trial"); low *= 0.6) high = low;

@@ -75,6 +75,10 @@ nlohmann::json Tally::to_json() const {
   return {{"counts", counts}, {"values", values}, {"times", histograms}};
 }
 
+double Tally::per_second(const std::string& name) const {
+  return static_cast<double>(count(name)) / values.at("seconds");
+}
+
 void Tally::add_json(const nlohmann::json& other) {
   for (const auto& item : other.at("counts").items()) {
     counts[item.key()] += item.value().get<uint64_t>();
@@ -93,10 +97,11 @@ nlohmann::ordered_json Tally::figures() const {
   if (values.contains("seconds")) {
     for (const std::string kind : {"put", "read", "pair"}) {
       if (!counts.contains(kind + "s")) continue;
-      out[kind + "s_per_second"] = real(kind + "s") / values.at("seconds");
+      out[kind + "s_per_second"] = per_second(kind + "s");
       if (!counts.contains(kind + "_bytes")) continue;
-      out[kind + "_gb_per_second"] = real(kind + "_bytes") / 1e9 / values.at("seconds");
+      out[kind + "_gb_per_second"] = per_second(kind + "_bytes") / 1e9;
     }
+    if (counts.contains("relayed")) out["relayed_per_second"] = per_second("relayed");
   }
   for (const auto& [name, histogram] : times) {
     for (const auto& [suffix, share] :

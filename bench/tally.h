@@ -36,6 +36,7 @@ struct Tally {
   std::map<std::string, Histogram> times;
 
   uint64_t count(const std::string& name) const;
+  double per_second(const std::string& name) const;
   nlohmann::json to_json() const;
   void add_json(const nlohmann::json& other);
   // Rates, percentiles and costs, followed by the plain counts and values.

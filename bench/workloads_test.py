@@ -101,6 +101,21 @@ class Workloads(unittest.TestCase):
             for row in self.bench(workload, options):
                 self.assertGreater(row.get("reads", row.get("pairs")), 0)
 
+    def merged(self, reports):
+        with tempfile.TemporaryDirectory() as folder:
+            paths = [Path(folder, name) for name in "ab"]
+            for path, report in zip(paths, reports, strict=True):
+                path.write_text(report)
+            merged = subprocess.check_output([PROGRAM, "bench", "merge", "--json", *paths])
+        (row,) = self.figures(merged)
+        return row
+
+    def test_closed_loop_rates_add_up(self):
+        report = self.finish(start("relay", f"{ROLLOUTS} --rate 0 --reads true"))
+        rate = self.figures(report)[0]["relayed_per_second"]
+        self.assertGreater(rate, 0)
+        self.assertAlmostEqual(self.merged([report, report])["relayed_per_second"], 2 * rate)
+
     def test_reports_of_two_machines_add_up(self):
         serve = [PROGRAM, "serve", "--listen", "127.0.0.1:0", "--memory", "64MiB"]
         with subprocess.Popen(serve, stdout=subprocess.PIPE, text=True) as node:
@@ -112,12 +127,7 @@ class Workloads(unittest.TestCase):
                 reports = [self.finish(run) for run in runs]
             finally:
                 node.terminate()
-        with tempfile.TemporaryDirectory() as folder:
-            paths = [Path(folder, name) for name in "ab"]
-            for path, report in zip(paths, reports, strict=True):
-                path.write_text(report)
-            merged = subprocess.check_output([PROGRAM, "bench", "merge", "--json", *paths])
-        (row,) = self.figures(merged)
+        row = self.merged(reports)
         self.assertEqual(row["fetched_bytes"], 8 << 20)
         self.assertEqual(row["puts"], sum(self.figures(report)[0]["puts"] for report in reports))
 
