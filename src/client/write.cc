@@ -127,7 +127,10 @@ class Writes final : public Conversation {
                     wire::Reserve{states_[i].id, size_of(items_[i]), wait})
               : Error{Errc::kUnavailable, "a copy of the key's partition is down"};
       if (!answer.ok()) {
-        on_failure(i, answer.error(), false);
+        // The node times a wait by its own clock, which may step ahead of this one.
+        const bool early = answer.error().code == Errc::kFull && boot_time() < wait_ends(i);
+        stuck_ |= early;
+        if (!early) on_failure(i, answer.error(), false);
         return false;
       }
       reserved.push_back(routes.endpoints[member]);
