@@ -16,7 +16,10 @@
 namespace leasehold::store {
 
 // Queue ages are kept in steps of 65 microseconds, and wrap after three days.
-constexpr uint32_t queue_time(Time now) { return static_cast<uint32_t>(now.count() >> 16); }
+inline constexpr int kQueueTimeShift = 16;
+constexpr uint32_t queue_time(Time now) {
+  return static_cast<uint32_t>(now.count() >> kQueueTimeShift);
+}
 
 // Written under the shard's lock, and read without it by the evictor and by statistics.
 struct alignas(kCacheLine) Occupancy {

@@ -88,6 +88,24 @@ TEST(Recovery, AHiddenVersionOutlivesARestartUntilItsLeaseExpires) {
   EXPECT_TRUE(store.put("other", test_value(2, 40 * kKiB)));
 }
 
+TEST(Recovery, TheOldestObjectsAreStillEvictedFirst) {
+  constexpr int kFit = 256;
+  TestStore store(kFit * kKiB);
+  int next = 0;
+  const auto put_more = [&](int count) {
+    for (; count > 0; --count) {
+      ASSERT_TRUE(store.put_size("key" + std::to_string(next++), kKiB));
+      store.step_clock(1ms);
+    }
+  };
+  put_more(3 * kFit);
+  ASSERT_TRUE(store.restart().ok());
+  put_more(kFit / 2);
+  for (int i = 0; i < next; ++i) {
+    EXPECT_EQ(store.find("key" + std::to_string(i)).has_value(), i >= next - kFit) << i;
+  }
+}
+
 // Flips each bit of one object's slot and record in turn.
 TEST(Recovery, ADamagedSlotOrRecordIsRefusedOrDoesNoHarm) {
   TestStore store(64 * kKiB);

@@ -35,6 +35,9 @@ class Shard {
   // Takes over what an earlier process left, and adds the extents in use to `used`.
   Result<> recover(Duration longest_span, std::vector<Extent>& used);
 
+  // Once the recovered objects are filed, puts the queues back in the order that they had.
+  void restore_queue_order();
+
   uint32_t number() const { return number_; }
   Time now() const { return now_; }  // Read once the lock was held. It never goes back.
   WriteLog& log() { return log_; }
@@ -122,7 +125,8 @@ class Shard {
   Counters counters_{};
   lease::LeaseBook leases_;
   Places places_;
-  absl::btree_set<std::pair<Time, uint32_t>> deadlines_;  // Of the live objects with a ttl.
+  absl::btree_set<std::pair<Time, uint32_t>> deadlines_;       // Of the live objects with a ttl.
+  std::vector<std::pair<uint32_t, uint32_t>> recovered_ages_;  // (age in its queue, slot)
   std::bitset<kOwnPartitions + 1> tombstones_;
   std::array<Index, kOwnPartitions + 1> indexes_;  // The last is for mirrors.
 };

@@ -1,5 +1,7 @@
 // Rebuilds a shard from its slots. Where a key has several, the highest version wins, so a write
 // that was staged is published: another copy may already have served it.
+#include <algorithm>
+
 #include "base/error.h"
 #include "base/probe.h"
 #include "store/shard.h"
@@ -13,6 +15,7 @@ Result<> Shard::recover(Duration longest_span, std::vector<Extent>& used) {
     const Object object = table_.at(id);
     if (object.state() == State::kFree) continue;
     Slot& slot = object.slot();
+    recovered_ages_.emplace_back(slot.place < kQueues ? queue_time(now_) - slot.queued : 0, id);
     slot.links = {};
     slot.place = static_cast<uint8_t>(Place::kNowhere);
     slot.pinned = 0;
@@ -36,6 +39,16 @@ Result<> Shard::recover(Duration longest_span, std::vector<Extent>& used) {
       used.push_back(extent.unpack(table_.arena_offset()));
   }
   return {};
+}
+
+void Shard::restore_queue_order() {
+  std::stable_sort(recovered_ages_.begin(), recovered_ages_.end(),
+                   [](const auto& a, const auto& b) { return a.first > b.first; });
+  for (const auto& [age, id] : std::exchange(recovered_ages_, {})) {
+    const Object object = table_.at(id);
+    if (object.slot().place >= kQueues) continue;
+    places_.move(object, object.place(), kNever, now_ - Duration(int64_t{age} << kQueueTimeShift));
+  }
 }
 
 // Frees no bytes, since the arena is not built yet. Every object is put on a timer that is due, and

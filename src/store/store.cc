@@ -79,6 +79,7 @@ Result<> Store::recover(unsigned threads) {
     }
     while (shard.expire()) {
     }
+    shard.restore_queue_order();
   });
   return {};
 }
