@@ -26,8 +26,8 @@ only what the load asks. Each state change needs a role that polls across it.
 ## Runs
 
 All were on one 32-core machine, with a network namespace for each host, and with a load average of
-35 to 160 from other work. So the times are pessimistic and noisy. No run on separate machines has
-been made yet.
+35 to 160 from other work. So the times are pessimistic and noisy. `scale.md` has the run on
+separate machines.
 
 | Commit | Options of `run` | Seconds | Operations | Faults | Violations |
 |---|---|---|---|---|---|

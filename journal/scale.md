@@ -1,0 +1,64 @@
+# Runs on separate machines
+
+`docs/scale.md` has the figures. This is how they were got, and what they left open.
+
+## Choices
+
+**Peak load comes from an unrecorded relay.** The recording clients are Python, and cannot saturate a
+cluster. A closed-loop `relay` did, and compared every byte. The price showed when it lost two objects:
+with no keys recorded, the checker could not say why.
+
+**Eviction logs leave a machine as they are written.** A destroyed machine takes its log with it, and
+a miss would then have no excuse. A small process sent the recorded clients' lines, with their marks, to
+the checking machine every 10 ms.
+
+**Sixty nodes shared 15 machines.** No more could be had. That keeps the connections, the map and the
+fan-out of the real shape, but cannot measure throughput for each node, so scale-out stops at 15.
+
+## Findings
+
+| Finding | Evidence | State |
+|---|---|---|
+| A renewal on a wiped node waited out its 10 s timeout | After each of 5 wipes | Changed in 998b575, and not run again here |
+| A restart seems to forget which objects are young | The median age at eviction was 24 s. All 14 evictions of recorded rollouts under 4 s old came within 12 s of a restart. `relay` lost 2 objects in one such minute | Open |
+| One etcd outage of two stopped reads and puts for 4.4 s | It began 10 s after a repair ended. The guess is an edit in doubt, for which the editor will not vouch | Open |
+| With two nodes down for 3 to 5 s, reads waited over 9 s | Both times | Open |
+| Some of 3,000 clients that start at once get no answer for 10 s | 2 runs of 3 on 15 machines, both while a node joined, and 1 of 2 on one overloaded machine. Errors were "cannot connect: no answer", often from the client's own host, and "does not serve that partition now". No TCP listen queue overflowed | Open |
+| Throughput for each node falls to 72% from 6 machines to 15 | Below | Open |
+
+## Why scale-out misses
+
+A rollout is put on two nodes and read 1.5 times. With a node on each of n client hosts, it crosses the
+network (1 - 1/n) + 1 + 1.5 (1 - 2/n) times: 2.83 at 6, 3.23 at 15 and 3.43 at 60. Where the network is
+the limit, that alone gives 88% at 15 and 83% at 60, so 85% is out of reach of such a test. The rest is
+probably smaller messages, since a batch of 64 gives each node 11 objects at 6 and one at 60. CPU for each
+operation, node and client together, was 91 µs at 6 nodes, 117 µs at 15, and 228 µs at 60 nodes on 15
+machines. Clients on machines of their own would separate the two causes. That was not run.
+
+## The same shape on one machine
+
+`bench/hosts.sh 60 256MiB 10gbit`, with 3,000 clients, 9,000 puts a second, 1,000 leases on each of 8 keys,
+full nodes and one SIGKILL. The 32 cores were shared, so the times are noisy.
+
+| Machine | Wrong, failed or lost | Longest probe read, put | Probe p99, calm and unaffected |
+|---|--:|---|---|
+| Half idle | 0 | 85 ms, 3.0 s | 6, 42 ms |
+| Saturated | 0, and one timeout while connecting | 153 ms, 3.2 s | 79, 67 ms |
+
+In the first, probes saw nothing for 2.5 s after the kill. They slowed for the next 1.5 s, when every
+client fetched the new map, the held puts went through, and repair ran.
+
+## Mistakes
+
+- `bench merge` gave the fastest machine's `relayed/s` as the total. It now adds them. The page uses puts
+  a second, which were right.
+- A failed first connection was counted only if it was to the first node tried. Now all are, so the runs
+  above would show a few failures at their start.
+- Readers woke every millisecond, which 1,800 of them cannot afford. `--tick` sets that.
+- A check of a record that was still being written gave 10,554 violations, since two clients' files were
+  missing. With those it gave 27, all in the last 3 s, where the files had been cut at different times.
+  The complete record has none.
+- A first set of runs on 6 machines gave 11,574, 10,892 and 9,983 puts a second. In the first two some
+  machines started late, so the set was repeated. Against its valid run, 15 machines give 67%.
+- A closed loop on the 60 nodes gave 17,900 puts a second, but readers were up to 13 s behind. With 3,000
+  clients, 12,000 a second already filled the small machines, and that is what the page calls peak.
