@@ -96,3 +96,13 @@ The first touch of a page in a fresh VM can be very slow: memcached's first 16 G
 which 5 s were the workload. Filling first keeps that out of the figures. Other work on the machine does
 not stay out: the baseline's closed loop gave 118,000 puts/s at a load average of 40, and 261,000 to
 285,000 alone.
+
+## Open after the runs at `8f706aa` and `35e5b1c`
+
+- By TCP, Leasehold's p99 put wait barely follows the rate: 10.7 ms at 120,000 a second and 10.5 ms at
+  78,000. So the 10 ms limit cuts a flat curve, and three searches gave 73,090, 57,867 (5 s runs) and
+  nothing within 220 s. The cause was not looked for. memcached's p99 is 8.6 ms at 187,000.
+- An idle client cost 8.6 KB at the baseline and costs 45 KB now, and idle CPU rose from 1.7% to 5.8%.
+  The guess is the request rings.
+- `drift` did not end within the 30 s that it was given, so it has no figure.
+- A run without a search once dropped its count of faults, so Valkey's and Mooncake's are blank.

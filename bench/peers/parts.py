@@ -68,7 +68,8 @@ def relay(context: Context) -> Lines:
         with running(setup, context.memory) as options:
             rows = context.bench("relay", options | setup.relay | search)
         label, figures = rows[-1]
-        peak = {"closed_loop": rows[0][1].get("relayed_per_second")}
+        closed = rows[0][1]
+        peak = {"closed_loop": closed.get("relayed_per_second"), "faults": closed.get("faults")}
         yield setup.label, peak | (figures if label == "sustained" else {})
 
 
