@@ -14,6 +14,9 @@ None returned wrong bytes. Three were wrong answers about whether a key exists.
 | 3 | While both copies of a partition were down, `remove` said that a key did not exist, when it did. | A miss with no eviction in any log, under `pair`. A kept key under `kill-two` then ruled out a missing log line. | ecfbe6e |
 | 4 | A key that had been a miss came back. The in-sync copy had evicted it, and a joining or leaving copy still had it. | Once in 24 faults, in a rolling restart on 32 MiB nodes. After the `fading` role was added to watch keys as they are evicted, 4 times in 10 faults. | 6c2bf4c |
 | 5 | An object with `reads=3` was read a fourth time, 1.2 s after its third verified read, with no fault in force. | Once in 17.6 million operations (seed 32 below). The map was changing fast after a healed partition, so the guess is that a release is dropped when a partition's head is handed over. The cause that could be reproduced was another: the node had left the partition between the grant and the release, and counted nothing for a copy that it had erased. | b07303e |
+| 6 | A `put(wait=)` said `Full` up to 0.4 s early when its node's clock stepped forward. The node timed the wait, and the client believed it. | 50 times in three runs on nodes of 20 to 26 MiB, each time at a step. At 96 MiB and more, no put in the runs of 9340d45 was refused at all. | 88066a8 |
+| 7 | An object with `reads=2` was served for 1.01 s after its second read, where the checker allows 1 s. The count was late and not lost: all writes to the key stalled as long, and the first one through found it consumed. | Once in 23 million operations (seed 32 at 9340d45), 1.7 s after a cut was undone. The guess is a link between nodes that was still in TCP's backoff. | **Open** |
+| 8 | An outage of all of etcd can stop service until it ends: puts to some partitions, or every call. | In the reports' times only, since the checker excuses errors then. Puts stalled under seeds 51 and 62, and reads too under seed 55 at 6250671. By the code, only an edit ends a handover of heads, which would explain the puts. | **Open** |
 
 The same end-of-run check also tripped over mirrors of removed shards. Those stay until they are
 evicted, by design, but the statistics could not tell them from a leak. Nodes now report
@@ -35,8 +38,24 @@ separate machines.
 | 703dc34 | `--nodes 6 --seed 32 --rounds 3 --clients 7 --rate 5000 --mib 128 --gap 3.5` | 991 | 17.6 million | 90 | 1: bug 5 |
 | 3e789a9 | `--nodes 4 --seed 41 --mib 32 --gap 0.5`, 13 kinds twice | 155 | 1.3 million | 26 | 0 |
 | be4a536 | `--seed 42 --gap 1.5 --mib 48` (1 node, then 4) | 312 | 3.5 million | 39 | 0 |
+| 9340d45 | Seed 32 as above | 919 | 23.0 million | 90 | 1: bug 7 |
+| 9340d45 | `--nodes 5 --copies 3 --seed 51` | 297 | 3.4 million | 30 | 0 |
+| 9340d45 | `--seed 52` | 377 | 4.5 million | 39 | 0 |
+| 9340d45 | `--nodes 4 --seed 53 --mib 20 --gap 1 --rounds 2 --faults clock-step,kill,pause,etcd-all,restart-all,drain-and-join,cut-out` | 119 | 1.1 million | 14 | 18: bug 6 |
+| 9340d45 | `--seed 54 --mib 22 --gap 1` | 366 | 2.7 million | 39 | 14: bug 6 |
+| 9340d45 | `--nodes 5 --copies 3 --seed 55 --mib 26 --gap 1` | 271 | 2.3 million | 30 | 18: bug 6 |
+| 6574294, with the fix for 6 | `--nodes 1 --seed 54 --mib 22 --gap 1 --faults clock-step --rounds 6` | 47 | 0.6 million | 6 | 2: the harness, see "Wrong guesses" |
+| The same, and 26dbf04 | The same | 71 | 0.7 million | 6 | 0 |
+| 6250671 | Seed 32 as above, with `--rounds 2` | 622 | 16.5 million | 60 | 0 |
+| 6250671 | `--nodes 5 --copies 3 --seed 61 --rounds 2 --gap 2` | 534 | 6.5 million | 60 | 0 |
+| 6250671 | `--seed 62` | 386 | 4.7 million | 39 | 0 |
+| 6250671 | Seed 53 as above, twice side by side | 241 | 2.1 million | 28 | 0 |
+| 6250671 | Seed 55 as above | 300 | 2.2 million | 30 | 0 |
 
-The longest wait of any probe in the run of seed 32, over each kind's three faults:
+The runs from 9340d45 on were made by a second model, which wrote none of the product. Bug 7 came at
+fault 82 of 90, so the shorter run at 6250671 says nothing about it.
+
+The longest wait of any probe in the run of seed 32 at 703dc34, over each kind's three faults:
 
 | Fault | Reads | Puts | Target |
 |---|---|---|---|
@@ -84,6 +103,9 @@ excuse one later miss. On a fixed key they would pile up and blunt the check.
 - A paused node that died of SIGHUP looked like a crash. The shell that started the run had ended, and
   the kernel hangs up on an orphaned process group with a stopped member. Each process now has a session
   of its own.
+- Two leases seemed to end 13 ms early. Undoing one clock step and making the next had moved the clock
+  0.8 s forward within one lease, and the promise assumes at most 0.5 s. The reads failed and gave no
+  bytes. The fault now waits out a lease after it is undone.
 
 ## What the checker lets pass
 

@@ -9,6 +9,7 @@ have been tightened. One steps around a real race in the command line.
 |---|---|---|
 | Chaos: the final check subtracts mirrors (ffadbf9) | Yes. Mirrors stay until they are evicted, by design. | **Tightened.** It took the node's word for any amount. Mirrors must now be evictable, have sizes that could be mirrored, and be absent on a single node. |
 | Chaos: a shim steps the lease clock (77efccd) | Yes. libfaketime cannot move that clock alone. The step is the same size. | Yes, but nothing showed that a step arrived. The fault now checks it against the node's uptime. |
+| Chaos: a clock step waits out a lease once it is undone (26dbf04) | Yes. Two steps in one lease exceeded what the promises assume. This change is the second model's own, and the core's author checked it. | Yes. Each step and the checker are unchanged. |
 | Simulator: a machine lost as it joins counts against the budget (340f4dd) | Yes. Seed 86774, replayed at d152911, wipes two machines of a two-copy cluster in 43 ms, and loses an empty partition. | **Tightened.** That machine held no keys, yet it excused missing ones. It now permits the count and excuses no miss. That seed at d152911, and 10,000 seeds on later code, pass. |
 | Simulator: a forgotten member counts as lost (cf1fff3) | Yes, by reading. Forgetting a member declares its data lost. | Nearly. It also counts when the order is refused. 10,000 seeds still lose 3,910 machines within the budget. |
 | Simulator: 6c2bf4c, 1dcf5e0, 45158d7, 411f8e6, 251e187 | These follow fixes, or add checks. | Stricter: a miss must last, a roomy node may not evict or refuse, and every key must be readable. Roomy nodes grew to 2 MiB along with the new rule for them. |
