@@ -101,7 +101,7 @@ void Loop::run() {
       checked_at = now_;
       worked |= dispatch_events(0);
     }
-    if (!worked && dirty_.empty() && !spinner_.spin(now_))
+    if (!worked && dirty_.empty() && !spinner_.spin(now_, !hot_.empty()))
       worked = poll_hot(true) || !hot_.empty() || sleep();
     if (flush_dirty() || worked) spinner_.worked(now_);
     now_ = clock_.now();

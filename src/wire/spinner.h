@@ -12,8 +12,9 @@ namespace leasehold::wire {
 
 class Spinner {
  public:
-  // Call when there was nothing to do. False means sleep.
-  bool spin(Time now) {
+  // Call when there was nothing to do. False means sleep. Polling a socket takes system calls and
+  // its lock, so it is worth less than polling rings.
+  bool spin(Time now, bool rings) {
     if (!spinning_) {
       if (skips_ > 0) {
         --skips_;
@@ -22,7 +23,7 @@ class Spinner {
       spinning_ = true;
       since_ = polled_at_ = now;
     }
-    if (now < since_ || now - since_ >= kBudget || preempted(now)) {
+    if (now < since_ || now - since_ >= (rings ? kRingBudget : kSocketBudget) || preempted(now)) {
       back_off();
       return false;
     }
@@ -39,7 +40,8 @@ class Spinner {
   }
 
  private:
-  static constexpr Duration kBudget = 300us;
+  static constexpr Duration kRingBudget = 300us;
+  static constexpr Duration kSocketBudget = 40us;
   static constexpr Duration kLongestPoll = 30us;
   static constexpr int kMaxSkips = 63;
 
