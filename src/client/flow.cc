@@ -80,7 +80,6 @@ void drive(Call& call, std::span<Flow* const> flows) {
   for (;; now = boot_time()) {
     bool active = false;
     bool moved = false;
-    bool rings = false;
     for (Flow* flow : flows) {
       if (!flow->lane) continue;
       const std::optional<bool> step = flow->advance(now);
@@ -94,12 +93,11 @@ void drive(Call& call, std::span<Flow* const> flows) {
       if (step.value_or(false)) flow->moved_at = now;
       moved |= step.value_or(false);
       active |= flow->lane != nullptr;
-      rings |= flow->lane && flow->lane->segment;
     }
     if (moved) {
       call.bytes_moved(now);
       spinner.worked(now);
-    } else if (active && !spinner.spin(now, rings)) {
+    } else if (active && !spinner.spin(now)) {
       sleep_on(flows);
     }
     if (!active) break;

@@ -101,7 +101,7 @@ void Loop::run() {
       checked_at = now_;
       worked |= dispatch_events(0);
     }
-    if (!worked && dirty_.empty() && !spinner_.spin(now_, !hot_.empty()))
+    if (!worked && dirty_.empty() && !spinner_.spin(now_))
       worked = poll_hot(true) || !hot_.empty() || sleep();
     if (flush_dirty() || worked) spinner_.worked(now_);
     now_ = clock_.now();

@@ -12,9 +12,8 @@ namespace leasehold::wire {
 
 class Spinner {
  public:
-  // Call when there was nothing to do. False means sleep. Polling a socket takes system calls and
-  // its lock, so it is worth less than polling rings.
-  bool spin(Time now, bool rings) {
+  // Call when there was nothing to do. False means sleep.
+  bool spin(Time now) {
     if (!spinning_) {
       if (skips_ > 0) {
         --skips_;
@@ -23,7 +22,7 @@ class Spinner {
       spinning_ = true;
       since_ = polled_at_ = now;
     }
-    if (now < since_ || now - since_ >= (rings ? kRingBudget : kSocketBudget) || preempted(now)) {
+    if (now < since_ || now - since_ >= kBudget || preempted(now)) {
       back_off();
       return false;
     }
@@ -40,8 +39,7 @@ class Spinner {
   }
 
  private:
-  static constexpr Duration kRingBudget = 300us;
-  static constexpr Duration kSocketBudget = 40us;
+  static constexpr Duration kBudget = 300us;
   static constexpr Duration kLongestPoll = 30us;
   static constexpr int kMaxSkips = 63;
 
