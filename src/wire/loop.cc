@@ -225,6 +225,8 @@ bool Loop::flush(Connection& connection) {
   }
   if (*sent > 0) connection.active_at_ = now_;
   const bool blocked = !connection.out_.empty();
+  // A first reply is usually the map, and far larger than those that follow.
+  if (*sent > 0 && !blocked && !std::exchange(connection.answered_, true)) connection.out_.trim();
   if (connection.channel_.rings() != nullptr) {
     if (blocked || *sent > 0) heat(connection);
   } else {

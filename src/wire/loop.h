@@ -54,6 +54,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool hot_ = false;  // Polled on every turn, without waiting for its socket.
   bool dirty_ = false;
   bool closing_ = false;
+  bool answered_ = false;
   bool trimmed_ = false;
 };
 
