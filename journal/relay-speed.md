@@ -62,6 +62,13 @@ These are in `703dc34` and `3e789a9`, chosen by `LH_TRIAL`. The reference was 27
 With the spinning lock, never polling for replies at all gave 294,000 / 368,000 / 373,000, the same as
 polling. Polling is for single calls.
 
+Over TCP the put p99 is already 7 to 11 ms at 80,000 puts/s, so the sustained rate is far below the closed
+loop's, and below memcached's. Polling sockets for 40 µs rather than 300 (`42084b4`) was the first suspect.
+It cut client CPU by a fifth, but the p99 at 80,000/s only went from 10.7 / 8.5 / 7.7 ms to 7.2 / 8.3 / 9.6,
+and a single 32 KiB get's from 93 / 99 / 107 µs to 181 / 177 / 183. It was taken out. The median put takes
+over 2 ms at that rate, so the tail is probably just the largest batches, each served by one thread. That
+is the first thing to profile next.
+
 ## Wrong guesses
 
 - "Streaming stores into the ring will save a tenth." They halved that line of the profile, and the rate

@@ -62,3 +62,8 @@ client fetched the new map, the held puts went through, and repair ran.
   machines started late, so the set was repeated. Against its valid run, 15 machines give 67%.
 - A closed loop on the 60 nodes gave 17,900 puts a second, but readers were up to 13 s behind. With 3,000
   clients, 12,000 a second already filled the small machines, and that is what the page calls peak.
+
+## Since these runs
+
+A restart did forget the eviction order: the queues came back in slot order. `6250671` keeps it, with a
+test. Whether that is what lost the two objects was not confirmed on separate machines.
