@@ -69,7 +69,7 @@ class Keeper::Renewals final : public Conversation {
   void on_reply(size_t i, const Reply& reply) override {
     wire::TokenBytes fresh;
     const bool granted = reply.status == wire::Status::kOk && wire::decode(reply.body, fresh);
-    const std::lock_guard lock(keeper_.mutex_);
+    const Lock lock(keeper_.mutex_);
     if (const auto entry = keeper_.renewed_.find(due_[i].holding);
         entry != keeper_.renewed_.end()) {
       Holding& holding = *entry->first;
@@ -92,7 +92,7 @@ class Keeper::Renewals final : public Conversation {
 
 Keeper::~Keeper() {
   {
-    const std::lock_guard lock(mutex_);
+    const Lock lock(mutex_);
     stopping_ = true;
     changed_.notify_all();
   }
@@ -101,7 +101,7 @@ Keeper::~Keeper() {
 }
 
 void Keeper::wake() {
-  const std::lock_guard lock(mutex_);
+  const Lock lock(mutex_);
   if (stopping_) return;
   watching_ = woken_ = true;
   changed_.notify_all();
@@ -117,7 +117,7 @@ void Keeper::wake() {
 
 void Keeper::keep_renewed(Holding& holding) {
   {
-    const std::lock_guard lock(mutex_);
+    const Lock lock(mutex_);
     const Time when = renewed_[&holding] = renewal_time(holding);
     if (when >= next_renewal_) return;
     next_renewal_ = when;
@@ -126,44 +126,47 @@ void Keeper::keep_renewed(Holding& holding) {
 }
 
 void Keeper::stop_renewing(Holding& holding) {
-  const std::lock_guard lock(mutex_);
+  const Lock lock(mutex_);
   renewed_.erase(&holding);
 }
 
 void Keeper::run() {
   pthread_setname_np(pthread_self(), "leasehold");
-  std::unique_lock lock(mutex_);
+  mutex_.lock();
   for (int quiet_looks = 0; !stopping_;) {
     woken_ = false;
     // Callers stop skipping their wake-ups one look before this thread stops looking.
     watching_ = quiet_looks == 0;
-    lock.unlock();
+    mutex_.unlock();
     renew_due();
     quiet_looks = tidy(false) ? 0 : std::min(quiet_looks + 1, 2);
-    lock.lock();
+    mutex_.lock();
     const Duration wait = std::min<Duration>(next_renewal_ - boot_time(),
                                              quiet_looks < 2 ? kLookEvery : kIdleLookEvery);
-    if (changed_.wait_for(lock, wait, [this] { return woken_ || stopping_; })) quiet_looks = 0;
+    if (!woken_ && !stopping_) changed_.wait_for(mutex_, wait);
+    if (woken_) quiet_looks = 0;
   }
+  mutex_.unlock();
 }
 
 void Keeper::renew_due() {
-  std::unique_lock lock(mutex_);
-  const Time now = boot_time();
-  if (now < next_renewal_) return;
   absl::flat_hash_map<Endpoint*, Renewals> by_node;
   std::vector<Endpoint*> nodes;
-  for (auto& [holding, when] : renewed_) {
-    if (now < when) continue;
-    when = holding->check(now).ok() ? now + retry_gap(*holding) : kNever;
-    if (when == kNever) continue;
-    const auto [node, added] = by_node.try_emplace(&holding->endpoint, *this);
-    if (added) nodes.push_back(node->first);
-    node->second.add(*holding);
+  {
+    const Lock lock(mutex_);
+    const Time now = boot_time();
+    if (now < next_renewal_) return;
+    for (auto& [holding, when] : renewed_) {
+      if (now < when) continue;
+      when = holding->check(now).ok() ? now + retry_gap(*holding) : kNever;
+      if (when == kNever) continue;
+      const auto [node, added] = by_node.try_emplace(&holding->endpoint, *this);
+      if (added) nodes.push_back(node->first);
+      node->second.add(*holding);
+    }
   }
-  lock.unlock();
   visit_soundest_first(nodes, 1, [&](Endpoint& node) { return by_node.at(&node).run(node); });
-  lock.lock();
+  const Lock lock(mutex_);
   next_renewal_ = kNever;
   for (const auto& [holding, when] : renewed_) next_renewal_ = std::min(next_renewal_, when);
 }

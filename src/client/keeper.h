@@ -9,10 +9,10 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <mutex>
 #include <thread>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 
 namespace leasehold::client {
 
@@ -43,13 +43,13 @@ class Keeper {
 
   Core& core_;
   std::atomic<bool> watching_{false};
-  std::mutex mutex_;  // Guards all that follows. It is not a Mutex, since it must be waited on.
-  std::condition_variable changed_;
-  absl::flat_hash_map<Holding*, Time> renewed_;  // With when to renew each.
-  Time next_renewal_ = kNever;
-  bool woken_ = false;
-  bool stopping_ = false;
-  std::thread thread_;
+  Mutex mutex_;
+  std::condition_variable_any changed_;
+  absl::flat_hash_map<Holding*, Time> renewed_ ABSL_GUARDED_BY(mutex_);  // With when to renew each.
+  Time next_renewal_ ABSL_GUARDED_BY(mutex_) = kNever;
+  bool woken_ ABSL_GUARDED_BY(mutex_) = false;
+  bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
+  std::thread thread_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace leasehold::client

@@ -4,9 +4,10 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
-#include <mutex>
 #include <thread>
 #include <vector>
+
+#include "base/mutex.h"
 
 namespace leasehold::node {
 
@@ -19,7 +20,7 @@ class Errands {
 
   // False if too many wait already.
   bool run(std::function<void()> errand) {
-    const std::lock_guard lock(mutex_);
+    const Lock lock(mutex_);
     if (queue_.size() >= kMaxQueued) return false;
     queue_.push_back(std::move(errand));
     changed_.notify_one();
@@ -32,20 +33,23 @@ class Errands {
   static constexpr size_t kMaxQueued = 2048;
 
   void work(const std::stop_token& stop) {
-    std::unique_lock lock(mutex_);
-    while (changed_.wait(lock, stop, [this] { return !queue_.empty(); }) &&
-           !stop.stop_requested()) {
-      const std::function<void()> errand = std::move(queue_.front());
-      queue_.pop_front();
-      lock.unlock();
-      errand();
-      lock.lock();
-    }
+    while (const std::function<void()> errand = next(stop)) errand();
   }
 
-  std::mutex mutex_;  // Guards the queue.
+  // Empty once it is time to stop.
+  std::function<void()> next(const std::stop_token& stop) {
+    const Lock lock(mutex_);
+    changed_.wait(mutex_, stop,
+                  [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return !queue_.empty(); });
+    if (stop.stop_requested()) return nullptr;
+    std::function<void()> errand = std::move(queue_.front());
+    queue_.pop_front();
+    return errand;
+  }
+
+  Mutex mutex_;
   std::condition_variable_any changed_;
-  std::deque<std::function<void()>> queue_;
+  std::deque<std::function<void()>> queue_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::jthread> threads_{3};
 };
 
