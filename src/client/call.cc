@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kFirstPause = 50us;
 constexpr Duration kLongestPause = 80ms;
 constexpr Duration kPollEvery = 20ms;
+constexpr Duration kLongestNap = 160ms;
 constexpr Duration kCheckMapAfter = 2ms;
 constexpr Duration kAfterGivingUp = 100ms;
 
@@ -60,6 +61,14 @@ bool Call::interrupted(Time now) {
     interrupted_ = core_->options.interrupted();
   }
   return interrupted_;
+}
+
+// Naps grow, since thousands of clients that wake every few milliseconds take the cores from the
+// node that they wait for.
+Duration Call::nap(Time now, Time since, Duration patience) const {
+  const Duration silence = std::max<Duration>(now - since, 0s);
+  return std::clamp<Duration>(std::min({silence, patience - silence, deadline_ - now}), kPollEvery,
+                              kLongestNap);
 }
 
 Result<> Call::pause() {

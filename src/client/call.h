@@ -27,6 +27,8 @@ class Call {
   // Whether to stop waiting for a node that has been silent that long, after that long a transfer.
   bool out_of_time(Time now, Duration silence, Duration transfer) const;
   bool interrupted(Time now);
+  // How long to sleep on a node that has been silent `since`, before looking at the time again.
+  Duration nap(Time now, Time since, Duration patience) const;
   // Waits a little before the next attempt, and checks the map. Fails once there is to be none.
   Result<> pause();
 

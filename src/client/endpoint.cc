@@ -50,7 +50,7 @@ void Lane::add_releases(std::span<const wire::Release> releases) {
   unconfirmed.insert(unconfirmed.end(), releases.begin(), releases.end());
 }
 
-std::unique_ptr<Lane> Endpoint::take_idle(Role role, Time now) {
+std::unique_ptr<Lane> Endpoint::take(Role role, Time now) {
   const Lock lock(mutex_);
   auto& lanes = idle(role);
   while (!lanes.empty()) {
@@ -66,54 +66,64 @@ std::unique_ptr<Lane> Endpoint::take_idle(Role role, Time now) {
   return nullptr;
 }
 
-Result<std::unique_ptr<Lane>> Endpoint::take(Role role, Time now, Time deadline) {
-  if (std::unique_ptr<Lane> lane = take_idle(role, now)) return lane;
-  // A node that is slow to greet gets longer each time.
-  const Duration patience = std::min<Duration>(500ms + failed_dials_.load() * 100ms, 3s);
-  Result<std::unique_ptr<Lane>> lane = dial(role, std::min(deadline, now + patience));
-  if (!lane.ok()) {
-    if (boot_time() >= now + patience) ++failed_dials_;
-    return fail(lane.error().code, "cannot connect to {}: {}", address_, lane.error().message);
+void Endpoint::drop_hopeless_dials(Time now) {
+  std::erase_if(dials_, [&](const auto& dial) { return dial->hopeless(now); });
+}
+
+Result<std::unique_ptr<Dial>> Endpoint::dial(Role role, Time now) {
+  {
+    const Lock lock(mutex_);
+    drop_hopeless_dials(now);
+    const auto kept = std::find_if(dials_.begin(), dials_.end(),
+                                   [&](const auto& dial) { return dial->role() == role; });
+    if (kept != dials_.end()) {
+      std::unique_ptr<Dial> dial = std::move(*kept);
+      dials_.erase(kept);
+      return dial;
+    }
   }
-  failed_dials_ = std::max(failed_dials_ - 1, 0);
-  if (incarnation_.exchange((*lane)->incarnation) != (*lane)->incarnation)
-    ticks_at_ = INT64_MIN / 2;
+  auto dial = std::make_unique<Dial>(role, transport_, credentials_);
+  LH_TRY(dial->begin(address_, now));
+  return dial;
+}
+
+void Endpoint::set_aside(std::unique_ptr<Dial> dial) {
   const Lock lock(mutex_);
-  if (role == Role::kControl) (*lane)->add_releases(std::exchange(unsent_, {}));
+  dials_.push_back(std::move(dial));
+}
+
+Result<std::unique_ptr<Lane>> Endpoint::advance(Dial& dial, Time now) {
+  const Result<bool> finished = dial.advance(now);
+  LH_TRY(finished);
+  if (!*finished) return std::unique_ptr<Lane>();
+  Result<std::unique_ptr<Lane>> lane = make_lane(dial);
+  LH_TRY(lane);
+  note_lane(**lane);
+  const Lock lock(mutex_);
+  if (dial.role() == Role::kControl) (*lane)->add_releases(std::exchange(unsent_, {}));
   return lane;
 }
 
-Result<std::unique_ptr<Lane>> Endpoint::dial(Role role, Time deadline) {
-  Result<wire::Dialed> dialed =
-      wire::greet(wire::connect_tcp(address_, deadline), role, credentials_, deadline);
-  LH_TRY(dialed);
-  const wire::Welcome& welcome = dialed->welcome;
+void Endpoint::note_lane(const Lane& lane) {
+  if (incarnation_.exchange(lane.incarnation) != lane.incarnation) ticks_at_ = INT64_MIN / 2;
+}
+
+Result<std::unique_ptr<Lane>> Endpoint::make_lane(Dial& dial) {
+  const wire::Welcome& welcome = dial.tcp.welcome;
   answering_node_ = welcome.node;
   if (id_ != 0 && welcome.node != id_)
     return Error{Errc::kUnavailable, "another node is there now"};
-  if (role == Role::kControl && transport_ != Transport::kTcp) {
-    Result<std::unique_ptr<Lane>> local = dial_local(welcome, deadline);
+  if (dial.local) {
+    Result<std::unique_ptr<Lane>> local = map_lane(*std::move(dial.local));
     // A node elsewhere, or one whose memory this process may not or cannot map, is reached by TCP.
     if (local.ok() || transport_ == Transport::kShm || local.error().code == Errc::kUnavailable)
       return local;
   }
   return std::make_unique<Lane>(
-      Lane{wire::Channel(std::move(dialed->socket)), role, welcome.incarnation});
+      Lane{wire::Channel(std::move(dial.tcp.socket)), dial.role(), welcome.incarnation});
 }
 
-Result<std::unique_ptr<Lane>> Endpoint::dial_local(const wire::Welcome& welcome, Time deadline) {
-  Result<Fd> socket = wire::connect_local(welcome.local_socket);
-  if (!socket.ok() && socket.error().code == Errc::kInvalidArgument) {
-    // A node that has just died has no socket either, and that is no reason to give up.
-    if (transport_ == Transport::kShm) {
-      LH_TRY(wire::greet(wire::connect_tcp(address_, deadline), Role::kControl, credentials_,
-                         deadline));
-    }
-    return Error{Errc::kInvalidArgument,
-                 "shared memory needs the node on this host, in this network namespace"};
-  }
-  Result<wire::Dialed> dialed =
-      wire::greet(std::move(socket), Role::kControl, credentials_, deadline);
+Result<std::unique_ptr<Lane>> Endpoint::map_lane(Result<wire::Dialed> dialed) {
   LH_TRY(dialed);
   if (dialed->files.size() != 2)
     return Error{Errc::kUnavailable, "no shared memory came; is this process out of files?"};
@@ -164,6 +174,7 @@ bool Endpoint::release(std::span<const wire::Release> releases) {
 Endpoint::Chores Endpoint::tidy(Time now, bool closing) {
   const Lock lock(mutex_);
   Chores chores;
+  drop_hopeless_dials(now);
   // A lane to a dead node would keep its segment in memory.
   std::erase_if(idle_control_, [](const auto& lane) {
     return lane->segment && !lane->segment->alive(lane->incarnation);
@@ -188,7 +199,21 @@ void Endpoint::retire() {
   const Lock lock(mutex_);
   idle_control_.clear();
   idle_fetch_.clear();
+  dials_.clear();
   unsent_.clear();
+}
+
+void Endpoint::adopt_lane(Endpoint& seed) {
+  if (id_ == 0 || seed.id_ != 0 || seed.address_ != address_ || seed.answering_node_ != id_) return;
+  const Time now = boot_time();
+  // Of several, an older one may be to a node that was there before.
+  std::unique_ptr<Lane> lane = seed.take(Role::kControl, now);
+  if (!lane || lane->incarnation != seed.incarnation_) return;
+  answering_node_ = id_;
+  note_lane(*lane);
+  const Lock lock(mutex_);
+  segment_ = lane->segment;
+  idle_control_.push_back(std::move(lane));
 }
 
 void Endpoint::note_ticks(uint64_t ticks, Time now) {

@@ -10,10 +10,10 @@
 
 #include "base/checksum.h"
 #include "base/mutex.h"
+#include "client/dial.h"
 #include "leasehold/client.h"
 #include "segment/reader.h"
 #include "wire/channel.h"
-#include "wire/dial.h"
 #include "wire/frame_reader.h"
 
 namespace leasehold::client {
@@ -47,10 +47,18 @@ class Endpoint {
       : address_(std::move(address)), id_(id), credentials_(credentials), transport_(transport) {}
 
   const std::string& address() const { return address_; }
-  // An idle lane, or else a new one.
-  Result<std::unique_ptr<Lane>> take(wire::Role role, Time now, Time deadline);
+  // An idle lane, or null.
+  std::unique_ptr<Lane> take(wire::Role role, Time now);
   void give_back(std::unique_ptr<Lane> lane, Time now);
   void discard(std::unique_ptr<Lane> lane);
+
+  // A dial that an earlier call left unfinished, or else a new one.
+  Result<std::unique_ptr<Dial>> dial(wire::Role role, Time now);
+  // Call when the dial's socket is readable. Gives its lane, or null if there is more to wait for.
+  Result<std::unique_ptr<Lane>> advance(Dial& dial, Time now);
+  // Keeps its place in the queue of a node that is slow to greet. Starting again would add to that
+  // node's work, and a crowd of clients that did so would keep each other out.
+  void set_aside(std::unique_ptr<Dial> dial);
 
   // Never blocks. False if some are left for flush() to send.
   bool release(std::span<const wire::Release> releases);
@@ -61,6 +69,8 @@ class Endpoint {
   };
   Chores tidy(Time now, bool closing);
   void retire();
+  // Takes over the lane that fetched the map from `seed`, if that is this node by the same address.
+  void adopt_lane(Endpoint& seed);
 
   // Reads prefer another copy for a while after a failure.
   void note_failure(Time now) { failed_at_ = now.count(); }
@@ -78,9 +88,10 @@ class Endpoint {
   std::vector<std::unique_ptr<Lane>>& idle(wire::Role role) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return role == wire::Role::kFetch ? idle_fetch_ : idle_control_;
   }
-  std::unique_ptr<Lane> take_idle(wire::Role role, Time now);
-  Result<std::unique_ptr<Lane>> dial(wire::Role role, Time deadline);
-  Result<std::unique_ptr<Lane>> dial_local(const wire::Welcome& welcome, Time deadline);
+  Result<std::unique_ptr<Lane>> make_lane(Dial& dial);
+  Result<std::unique_ptr<Lane>> map_lane(Result<wire::Dialed> dialed);
+  void note_lane(const Lane& lane);
+  void drop_hopeless_dials(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void queue(std::span<const wire::Release> releases) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const std::string address_;
@@ -89,7 +100,6 @@ class Endpoint {
   const Transport transport_;
 
   std::atomic<int64_t> failed_at_{INT64_MIN / 2};
-  std::atomic<int> failed_dials_{0};
   std::atomic<uint64_t> incarnation_{0};
   std::atomic<NodeId> answering_node_{0};
   std::atomic<uint64_t> ticks_{0};
@@ -98,6 +108,7 @@ class Endpoint {
   Mutex mutex_;
   std::vector<std::unique_ptr<Lane>> idle_control_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::unique_ptr<Lane>> idle_fetch_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::unique_ptr<Dial>> dials_ ABSL_GUARDED_BY(mutex_);
   std::vector<wire::Release> unsent_ ABSL_GUARDED_BY(mutex_);
   Time unsent_since_ ABSL_GUARDED_BY(mutex_){0};
   std::weak_ptr<const segment::Reader> segment_ ABSL_GUARDED_BY(mutex_);

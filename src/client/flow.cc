@@ -3,13 +3,14 @@
 #include <poll.h>
 
 #include "base/error.h"
+#include "client/connect.h"
 #include "wire/spinner.h"
 
 namespace leasehold::client {
 namespace {
 
-constexpr int kSleepMs = 20;
 constexpr Duration kAskOthersAfter = 200ms;
+constexpr Duration kAskOthersEvery = 160ms;  // On average.
 
 void abort_flow(Flow& flow, Errc code, std::string_view why) {
   flow.failure = fail(code, "{}: {}", flow.endpoint->address(), why);
@@ -17,22 +18,8 @@ void abort_flow(Flow& flow, Errc code, std::string_view why) {
   flow.endpoint->discard(std::move(flow.lane));
 }
 
-void connect(Call& call, Flow& flow, Time& now) {
-  Result<std::unique_ptr<Lane>> lane =
-      flow.endpoint->take(flow.role, now, std::max(call.deadline(), now + 20ms));
-  if (!lane.ok() || (*lane)->used_at == Time(0)) now = boot_time();
-  if (!lane.ok()) {
-    flow.failure = lane.error();
-    flow.endpoint->note_failure(now);
-  } else if (flow.incarnation != 0 && flow.incarnation != (*lane)->incarnation) {
-    flow.failure = fail(Errc::kLeaseInvalid, "{} has restarted", flow.endpoint->address());
-    flow.endpoint->give_back(std::move(*lane), now);
-  } else {
-    flow.lane = std::move(*lane);
-  }
-}
-
-void sleep_on(std::span<Flow* const> flows) {
+void sleep_on(const Call& call, std::span<Flow* const> flows, Time now) {
+  Duration sleep = kNever;
   absl::InlinedVector<pollfd, 8> sockets;
   bool ready = false;
   for (Flow* flow : flows) {
@@ -40,11 +27,12 @@ void sleep_on(std::span<Flow* const> flows) {
     wire::Rings* rings = lane != nullptr ? lane->channel.rings() : nullptr;
     const bool sending = lane != nullptr && !lane->out.empty();
     if (rings != nullptr) ready |= !rings->prepare_to_sleep(true, sending);
+    if (lane != nullptr) sleep = std::min(sleep, call.nap(now, flow->moved_at, flow->patience));
     sockets.push_back(
         {lane != nullptr ? lane->channel.fd() : -1,
          static_cast<int16_t>(sending && rings == nullptr ? POLLIN | POLLOUT : POLLIN)});
   }
-  if (!ready) poll(sockets.data(), sockets.size(), kSleepMs);
+  if (!ready) poll(sockets.data(), sockets.size(), static_cast<int>(sleep / 1ms));
   for (size_t i = 0; i < flows.size(); ++i) {
     Lane* lane = flows[i]->lane.get();
     if (lane == nullptr || lane->channel.rings() == nullptr) continue;
@@ -62,12 +50,13 @@ void check_silence(Call& call, Flow& flow, Time now) {
     return abort_flow(flow, Errc::kUnavailable, "no answer");
   if (silence < kAskOthersAfter || call.brief()) return;
   Router& router = call.core().router;
+  if (Duration(call.random()) % kAskOthersEvery < call.nap(now, flow.moved_at, kNever))
+    router.refresh(call, flow.endpoint);
   const std::shared_ptr<const Routes> routes = router.current();
-  if (!routes || routes->map.cluster == 0) return;
-  if (!routes->lists(*flow.endpoint, flow.lane->incarnation) && flow.role == wire::Role::kControl) {
-    return abort_flow(flow, Errc::kUnavailable, "it has left the cluster");
+  if (routes && routes->map.cluster != 0 && flow.role == wire::Role::kControl &&
+      !routes->lists(*flow.endpoint, flow.lane->incarnation)) {
+    abort_flow(flow, Errc::kUnavailable, "it has left the cluster");
   }
-  if (call.random() % 8 == 0) router.refresh(call, flow.endpoint);
 }
 
 }  // namespace
@@ -75,7 +64,7 @@ void check_silence(Call& call, Flow& flow, Time now) {
 void drive(Call& call, std::span<Flow* const> flows) {
   thread_local wire::Spinner spinner;
   Time now = boot_time();
-  for (Flow* flow : flows) connect(call, *flow, now);
+  connect(call, flows, now);
   for (Flow* flow : flows) flow->began_at = flow->moved_at = now;
   for (;; now = boot_time()) {
     bool active = false;
@@ -98,7 +87,7 @@ void drive(Call& call, std::span<Flow* const> flows) {
       call.bytes_moved(now);
       spinner.worked(now);
     } else if (active && !spinner.spin(now)) {
-      sleep_on(flows);
+      sleep_on(call, flows, now);
     }
     if (!active) break;
   }

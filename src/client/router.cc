@@ -112,6 +112,7 @@ void Router::install(PartitionMap map, Endpoint& from) {
     // A lone node may not know the address by which it is reached.
     routes->endpoints.push_back(routes->map.cluster == 0 ? &from
                                                          : &endpoint(member.address, member.id));
+    routes->endpoints.back()->adopt_lane(from);
     routes->on_this_host.push_back(transport_ != Transport::kTcp && member.host == host);
   }
   for (auto& [name, endpoint] : endpoints_) {

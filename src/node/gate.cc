@@ -18,6 +18,8 @@ using wire::Status;
 constexpr uint32_t kMaxHello = 1024;
 constexpr size_t kMaxName = 128;
 constexpr Duration kGreetingTime = 10s;
+// A crowd of starting clients makes the host busy, and each thread gets only its share of a core.
+constexpr size_t kGreeters = 4;
 
 bool same_user(int socket) {
   ucred peer{};
@@ -59,16 +61,18 @@ class Gate::Greeting final : public wire::Connection {
     } else if (local_ && options.secret.empty() && !same_user(channel_.fd())) {
       refuse(Status::kUnauthorized,
              "without a secret, only the node's own user may map its segment");
-    } else if (hello.role != wire::Role::kPeer &&
-               options.connections() >= options.max_connections) {
+    } else if (!gate_.begin_welcome(hello.role)) {
       refuse(Status::kBusy, "the node has as many connections as --max-connections allows");
-    } else if (const Result<> welcomed = welcome(hello); !welcomed.ok()) {
-      refuse(Status::kBusy, welcomed.error().message);
+    } else {
+      hello.name.resize(std::min(hello.name.size(), kMaxName));
+      Result<wire::Channel> channel = welcome(hello);
+      if (!channel.ok()) refuse(Status::kBusy, channel.error().message);
+      gate_.end_welcome(std::move(channel), hello);
     }
     return bytes.size();
   }
 
-  Result<> welcome(wire::Hello& hello) {
+  Result<wire::Channel> welcome(const wire::Hello& hello) {
     const Options& options = gate_.options_;
     Fd rings_file;
     std::optional<wire::Rings> rings;
@@ -88,11 +92,8 @@ class Gate::Greeting final : public wire::Connection {
         wire::Welcome{wire::prove(options.secret, wire::Side::kNode, nonce_, hello.nonce),
                       options.node, options.incarnation, gate_.local_name_});
     Fd socket = detach();
-    hello.name.resize(std::min(hello.name.size(), kMaxName));
-    if (wire::send_all(socket, frame, Time(0), files).ok()) {
-      options.admit(wire::Channel(std::move(socket), std::move(rings)), hello);
-    }
-    return {};
+    LH_TRY(wire::send_all(socket, frame, Time(0), files));
+    return wire::Channel(std::move(socket), std::move(rings));
   }
 
   void refuse(Status status, std::string message) {
@@ -126,7 +127,8 @@ Result<std::unique_ptr<Gate>> Gate::open(Fd tcp, Options options) {
   if (listen(gate->tcp_.get(), SOMAXCONN) != 0 || listen(gate->local_.get(), SOMAXCONN) != 0) {
     return fail(Errc::kInvalidArgument, "cannot listen: {}", errno_text());
   }
-  gate->greetings_.start();
+  while (gate->greeters_.size() < kGreeters)
+    gate->greeters_.emplace_back("gate", wire::Loop::Hooks{}).start();
   gate->acceptor_ = std::thread(&Gate::accept_all, gate.get());
   return gate;
 }
@@ -152,9 +154,25 @@ void Gate::accept_one(const Fd& listener, bool local) {
     spdlog::warn("cannot accept a connection: {}; raise the limit on open files", errno_text());
     std::this_thread::sleep_for(250ms);
   }
-  if (!socket || greetings_.connections() >= options_.max_connections + 1024) return;
+  if (!socket) return;
+  wire::Loop& greeter = greeters_[accepted_++ % kGreeters];
+  if (greeter.connections() >= options_.max_connections / kGreeters + 1024) return;
   if (!local) wire::tune_tcp(socket);
-  greetings_.add(std::make_shared<Greeting>(*this, std::move(socket), local));
+  greeter.add(std::make_shared<Greeting>(*this, std::move(socket), local));
+}
+
+bool Gate::begin_welcome(wire::Role role) {
+  const Lock lock(mutex_);
+  if (role != wire::Role::kPeer && options_.connections() + welcoming_ >= options_.max_connections)
+    return false;
+  ++welcoming_;
+  return true;
+}
+
+void Gate::end_welcome(Result<wire::Channel> channel, const wire::Hello& hello) {
+  const Lock lock(mutex_);
+  --welcoming_;
+  if (channel.ok()) options_.admit(*std::move(channel), hello);
 }
 
 }  // namespace leasehold::node

@@ -1,7 +1,10 @@
-// Accepts connections and runs the handshake, on a thread of its own, so that fetch connections can
+// Accepts connections and runs the handshake, on threads of its own, so that fetch connections can
 // open while the control threads are busy. Nothing passes it without proving the secret.
 #pragma once
 
+#include <deque>
+
+#include "base/mutex.h"
 #include "wire/loop.h"
 #include "wire/messages.h"
 #include "wire/socket.h"
@@ -17,7 +20,7 @@ class Gate {
     int segment_file = -1;  // Read-only. Same-host clients get a copy.
     size_t max_connections = 0;
     std::function<size_t()> connections;
-    std::function<void(wire::Channel, const wire::Hello&)> admit;
+    std::function<void(wire::Channel, const wire::Hello&)> admit;  // One call at a time.
   };
 
   static Result<std::unique_ptr<Gate>> open(Fd tcp, Options options);
@@ -29,13 +32,19 @@ class Gate {
 
   void accept_all();
   void accept_one(const Fd& listener, bool local);
+  // Holds one of the `max_connections` while a welcome is sent. Each true needs one end_welcome().
+  bool begin_welcome(wire::Role role);
+  void end_welcome(Result<wire::Channel> channel, const wire::Hello& hello);
 
   Options options_;
   std::string local_name_;
   Fd tcp_;
   Fd local_;
   Fd stop_;
-  wire::Loop greetings_{"gate", {}};
+  Mutex mutex_;
+  size_t welcoming_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::deque<wire::Loop> greeters_;
+  size_t accepted_ = 0;
   std::thread acceptor_;
 };
 

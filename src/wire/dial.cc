@@ -1,5 +1,7 @@
 #include "wire/dial.h"
 
+#include <poll.h>
+
 #include "base/error.h"
 #include "base/random.h"
 #include "wire/secret.h"
@@ -9,16 +11,14 @@ namespace {
 
 Error not_a_node() { return {Errc::kUnavailable, "it does not speak the Leasehold protocol"}; }
 
-Result<std::string> receive_frame(const Fd& socket, Type type, uint32_t max_body, Time deadline,
-                                  std::vector<Fd>& files) {
-  Header header;
-  LH_TRY(receive_all(socket, std::as_writable_bytes(std::span(&header, 1)), deadline, files));
-  if ((header.type != type && header.type != Type::kReply) || header.size > max_body)
-    return not_a_node();
-  std::string body(header.size, '\0');
-  LH_TRY(receive_all(socket, std::as_writable_bytes(std::span(body)), deadline, files));
-  if (header.status != Status::kOk) return error_of(header.status, body);
-  return body;
+template <typename Step>
+Result<> finish(const Fd& socket, Time deadline, Step step) {
+  while (true) {
+    const Result<bool> done = step();
+    LH_TRY(done);
+    if (*done) return {};
+    LH_TRY(await(socket, POLLIN, deadline));
+  }
 }
 
 }  // namespace
@@ -41,38 +41,68 @@ Error error_of(Status status, std::string_view body) {
   }
 }
 
-Result<Dialed> greet(Result<Fd> socket, Role role, const Credentials& credentials, Time deadline) {
-  LH_TRY(socket);
-  Dialed dialed{.socket = std::move(*socket)};
-  const auto first =
-      receive_frame(dialed.socket, Type::kChallenge, kMaxRequest, deadline, dialed.files);
-  LH_TRY(first);
-  // Later versions may add to the challenge, and say whether they still speak this one.
-  Challenge challenge;
-  Decoder decoder(*first);
-  decoder(challenge);
-  if (!decoder.ok()) return not_a_node();
+Result<bool> Arrival::receive(const Fd& socket, std::vector<Fd>& files) {
+  while (received_ < sizeof header_ + body.size()) {
+    const MutableBytes rest =
+        received_ < sizeof header_
+            ? std::as_writable_bytes(std::span(&header_, 1)).subspan(received_)
+            : std::as_writable_bytes(std::span(body)).subspan(received_ - sizeof header_);
+    const Result<size_t> received = receive_some(socket, rest, files);
+    LH_TRY(received);
+    if (*received == 0) return false;
+    received_ += *received;
+    if (received_ != sizeof header_) continue;
+    if ((header_.type != type_ && header_.type != Type::kReply) || header_.size > max_body_)
+      return not_a_node();
+    body.resize(header_.size);
+  }
+  if (header_.status != Status::kOk) return error_of(header_.status, body);
+  return true;
+}
 
-  Hello hello{.role = role, .nonce = random_value<Nonce>(), .name = credentials.name};
-  hello.proof = prove(credentials.secret, Side::kClient, challenge.nonce, hello.nonce);
-  std::string frame;
-  append_request(frame, 0, hello);
-  LH_TRY(send_all(dialed.socket, frame, deadline));
-  const auto second =
-      receive_frame(dialed.socket, Type::kReply, kMaxRequest, deadline, dialed.files);
-  LH_TRY(second);
-  if (!decode(*second, dialed.welcome)) return not_a_node();
+Result<bool> Handshake::advance() {
+  Result<bool> arrived = arrival_.receive(dialed.socket, dialed.files);
+  if (!arrived.ok() || !*arrived) return arrived;
+  if (!challenged()) {
+    LH_TRY(answer_challenge());
+    return false;
+  }
+  if (!decode(arrival_.body, dialed.welcome)) return not_a_node();
   if (!same_proof(dialed.welcome.proof,
-                  prove(credentials.secret, Side::kNode, challenge.nonce, hello.nonce))) {
+                  prove(credentials_.secret, Side::kNode, challenge_->nonce, nonce_))) {
     return Error{Errc::kUnauthorized, "the node did not prove that it holds the secret"};
   }
-  return dialed;
+  return true;
+}
+
+Result<> Handshake::answer_challenge() {
+  // Later versions may add to the challenge, and say whether they still speak this one.
+  Decoder decoder(arrival_.body);
+  decoder(challenge_.emplace());
+  if (!decoder.ok()) return not_a_node();
+  arrival_ = Arrival(Type::kReply, kMaxRequest);
+
+  nonce_ = random_value<Nonce>();
+  Hello hello{.role = role_, .nonce = nonce_, .name = credentials_.name};
+  hello.proof = prove(credentials_.secret, Side::kClient, challenge_->nonce, nonce_);
+  std::string frame;
+  append_request(frame, 0, hello);
+  return send_all(dialed.socket, frame, Time(0));  // It fits in an empty socket.
+}
+
+Result<Dialed> greet(Result<Fd> socket, Role role, const Credentials& credentials, Time deadline) {
+  LH_TRY(socket);
+  Handshake handshake(std::move(*socket), role, credentials);
+  LH_TRY(finish(handshake.dialed.socket, deadline, [&] { return handshake.advance(); }));
+  return std::move(handshake.dialed);
 }
 
 Result<std::string> call(const Fd& socket, std::string_view frame, Time deadline) {
   LH_TRY(send_all(socket, frame, deadline));
   std::vector<Fd> files;
-  return receive_frame(socket, Type::kReply, kMaxReply, deadline, files);
+  Arrival reply(Type::kReply, kMaxReply);
+  LH_TRY(finish(socket, deadline, [&] { return reply.receive(socket, files); }));
+  return std::move(reply.body);
 }
 
 }  // namespace leasehold::wire

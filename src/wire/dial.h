@@ -1,4 +1,4 @@
-// The connecting end of the handshake, for clients and for peers. These calls block.
+// The connecting end of the handshake, for clients and for peers.
 #pragma once
 
 #include "wire/messages.h"
@@ -17,13 +17,52 @@ struct Dialed {
   std::vector<Fd> files;  // Over a Unix socket: the rings, then the segment.
 };
 
-// Greets the node at the other end of `socket`, which may be a failure to connect.
+// One frame, read from a socket as it arrives, and never past its end.
+class Arrival {
+ public:
+  Arrival(Type type, uint32_t max_body) : type_(type), max_body_(max_body) {}
+
+  // Never blocks. True once `body` is whole. A status other than kOk is an error.
+  Result<bool> receive(const Fd& socket, std::vector<Fd>& files);
+
+  std::string body;
+
+ private:
+  Type type_;
+  uint32_t max_body_;
+  Header header_;
+  size_t received_ = 0;  // With the header.
+};
+
+// A handshake that never blocks. The node speaks first, so the socket may still be connecting.
+class Handshake {
+ public:
+  Handshake(Fd socket, Role role, const Credentials& credentials)
+      : dialed{.socket = std::move(socket)}, role_(role), credentials_(credentials) {}
+
+  // Call when the socket is readable. True once `dialed` is ready.
+  Result<bool> advance();
+  bool challenged() const { return challenge_.has_value(); }
+
+  Dialed dialed;
+
+ private:
+  Result<> answer_challenge();
+
+  Role role_;
+  const Credentials& credentials_;
+  Arrival arrival_{Type::kChallenge, kMaxRequest};
+  std::optional<Challenge> challenge_;
+  Nonce nonce_{};
+};
+
+// Runs a whole handshake on `socket`, which may be a failure to connect. It blocks.
 Result<Dialed> greet(Result<Fd> socket, Role role, const Credentials& credentials, Time deadline);
 
 // The error that a reply other than kOk stands for.
 Error error_of(Status status, std::string_view body);
 
-// Sends one request over a socket that has nothing else in flight, and gives the reply's body.
+// Sends one request over a socket that has nothing else in flight, and waits for the reply's body.
 Result<std::string> call(const Fd& socket, std::string_view frame, Time deadline);
 
 }  // namespace leasehold::wire

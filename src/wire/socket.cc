@@ -50,15 +50,6 @@ void set_option(const Fd& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
 }
 
-Result<> await(const Fd& socket, int16_t events, Time deadline) {
-  pollfd entry{.fd = socket.get(), .events = events};
-  for (Duration left{}; (left = deadline - boot_time()) > 0s;) {
-    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(std::min<Duration>(left, 1s));
-    if (poll(&entry, 1, static_cast<int>(wait.count())) > 0) return {};
-  }
-  return Error{Errc::kUnavailable, "no answer"};
-}
-
 template <typename Call>
 Result<Fd> local_socket(std::string_view name, Call call) {
   sockaddr_un address{.sun_family = AF_UNIX};
@@ -118,28 +109,40 @@ Result<Fd> bind_local(std::string_view name) { return local_socket(name, bind); 
 
 Result<Fd> connect_local(std::string_view name) { return local_socket(name, connect); }
 
-Result<Fd> connect_tcp(std::string_view address, Time deadline) {
-  const Result<Resolved> resolved = resolve(address);
+Result<Connector> Connector::to(std::string_view address) {
+  Result<Resolved> resolved = resolve(address);
   LH_TRY(resolved);
-  Error failure{};
-  for (const addrinfo* each = resolved->get(); each != nullptr; each = each->ai_next) {
+  Connector connector;
+  connector.next_ = std::move(*resolved);
+  return connector;
+}
+
+Result<Fd> Connector::begin_next() {
+  while (true) {
+    const std::shared_ptr<const addrinfo> each = std::exchange(next_, {next_, next_->ai_next});
     Fd socket(::socket(each->ai_family, kStream, 0));
-    if (!socket ||
-        (connect(socket.get(), each->ai_addr, each->ai_addrlen) != 0 && errno != EINPROGRESS)) {
-      failure = last_error();
-      continue;
-    }
-    LH_TRY(await(socket, POLLOUT, deadline));
-    int code = 0;
-    socklen_t length = sizeof code;
-    getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &code, &length);
-    if (code == 0) {
+    if (socket &&
+        (connect(socket.get(), each->ai_addr, each->ai_addrlen) == 0 || errno == EINPROGRESS)) {
       tune_tcp(socket);
       return socket;
     }
-    failure = {Errc::kUnavailable, errno_text(code)};
+    if (exhausted()) return last_error();
   }
-  return failure;
+}
+
+Result<Fd> connect_tcp(std::string_view address, Time deadline) {
+  Result<Connector> connector = Connector::to(address);
+  LH_TRY(connector);
+  int code = 0;
+  while (!connector->exhausted()) {
+    Result<Fd> socket = connector->begin_next();
+    LH_TRY(socket);
+    LH_TRY(await(*socket, POLLOUT, deadline));
+    socklen_t length = sizeof code;
+    getsockopt(socket->get(), SOL_SOCKET, SO_ERROR, &code, &length);
+    if (code == 0) return socket;
+  }
+  return Error{Errc::kUnavailable, errno_text(code)};
 }
 
 void tune_tcp(const Fd& socket) {
@@ -148,6 +151,15 @@ void tune_tcp(const Fd& socket) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 45);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 4);
+}
+
+Result<> await(const Fd& socket, int16_t events, Time deadline) {
+  pollfd entry{.fd = socket.get(), .events = events};
+  for (Duration left{}; (left = deadline - boot_time()) > 0s;) {
+    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(std::min<Duration>(left, 1s));
+    if (poll(&entry, 1, static_cast<int>(wait.count())) > 0) return {};
+  }
+  return Error{Errc::kUnavailable, "no answer"};
 }
 
 Result<> send_all(const Fd& socket, std::string_view bytes, Time deadline,
@@ -174,25 +186,28 @@ Result<> send_all(const Fd& socket, std::string_view bytes, Time deadline,
   return {};
 }
 
-Result<> receive_all(const Fd& socket, MutableBytes buffer, Time deadline, std::vector<Fd>& fds) {
-  while (!buffer.empty()) {
-    iovec part{buffer.data(), buffer.size()};
-    Control control{};
-    msghdr message{.msg_iov = &part,
-                   .msg_iovlen = 1,
-                   .msg_control = &control,
-                   .msg_controllen = sizeof control};
-    const ssize_t received = recvmsg(socket.get(), &message, MSG_CMSG_CLOEXEC);
-    if (received == 0) return Error{Errc::kUnavailable, "the connection was closed"};
-    if (received < 0 && errno != EAGAIN && errno != EINTR) return last_error();
-    if (received < 0) {
-      LH_TRY(await(socket, POLLIN, deadline));
-      continue;
-    }
-    buffer = buffer.subspan(received);
-    if (message.msg_controllen == 0 || control.type != SCM_RIGHTS) continue;
+Result<size_t> receive_some(const Fd& socket, MutableBytes buffer, std::vector<Fd>& fds) {
+  iovec part{buffer.data(), buffer.size()};
+  Control control{};
+  msghdr message{
+      .msg_iov = &part, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
+  const ssize_t received = recvmsg(socket.get(), &message, MSG_CMSG_CLOEXEC);
+  if (received == 0) return Error{Errc::kUnavailable, "the connection was closed"};
+  if (received < 0 && errno != EAGAIN && errno != EINTR) return last_error();
+  if (received < 0) return size_t{0};
+  if (message.msg_controllen != 0 && control.type == SCM_RIGHTS) {
     for (size_t i = 0; i < (control.length - CMSG_LEN(0)) / sizeof(int); ++i)
       fds.emplace_back(control.fds[i]);
+  }
+  return static_cast<size_t>(received);
+}
+
+Result<> receive_all(const Fd& socket, MutableBytes buffer, Time deadline, std::vector<Fd>& fds) {
+  while (!buffer.empty()) {
+    const Result<size_t> received = receive_some(socket, buffer, fds);
+    LH_TRY(received);
+    if (*received == 0) LH_TRY(await(socket, POLLIN, deadline));
+    buffer = buffer.subspan(*received);
   }
   return {};
 }

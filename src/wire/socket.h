@@ -1,6 +1,7 @@
 // Addresses and sockets. An address is HOST:PORT, with an IPv6 host in brackets.
 #pragma once
 
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -8,6 +9,8 @@
 #include "base/clock.h"
 #include "base/fd.h"
 #include "leasehold/result.h"
+
+struct addrinfo;
 
 namespace leasehold::wire {
 
@@ -26,6 +29,19 @@ struct Listener {
   bool wildcard = false;
 };
 
+// The addresses that a name stands for, to be tried in turn.
+class Connector {
+ public:
+  static Result<Connector> to(std::string_view address);
+
+  bool exhausted() const { return next_ == nullptr; }
+  // Begins to connect to the next one, and does not wait. A refusal comes as the socket's error.
+  Result<Fd> begin_next();
+
+ private:
+  std::shared_ptr<const addrinfo> next_;
+};
+
 // Every socket is non-blocking, and is closed on exec.
 Result<Listener> bind_tcp(std::string_view address);
 Result<Fd> bind_local(std::string_view name);
@@ -35,7 +51,11 @@ Result<Fd> connect_local(std::string_view name);  // kInvalidArgument if there i
 // Sends at once, and notices a peer that has vanished within a minute or so.
 void tune_tcp(const Fd& socket);
 
-// These block until the deadline. Descriptors travel only over Unix sockets.
+// Gives how many bytes had arrived, which may be 0. Descriptors travel only over Unix sockets.
+Result<size_t> receive_some(const Fd& socket, MutableBytes buffer, std::vector<Fd>& fds);
+
+// These block until the deadline.
+Result<> await(const Fd& socket, int16_t events, Time deadline);
 Result<> send_all(const Fd& socket, std::string_view bytes, Time deadline,
                   std::span<const int> fds = {});
 Result<> receive_all(const Fd& socket, MutableBytes buffer, Time deadline, std::vector<Fd>& fds);

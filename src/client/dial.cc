@@ -1,0 +1,73 @@
+#include "client/dial.h"
+
+#include <poll.h>
+
+#include "base/error.h"
+
+namespace leasehold::client {
+namespace {
+
+// TCP asks again after a second, and then ever more rarely.
+constexpr Duration kConnectTime = 1500ms;
+// The node's kernel has the connection, so it is probably in a queue, where a new one would be
+// last.
+constexpr Duration kGreetingTime = 8s;
+
+}  // namespace
+
+Result<> Dial::begin(const std::string& address, Time now) {
+  Result<wire::Connector> connector = wire::Connector::to(address);
+  LH_TRY(connector);
+  answering_ = untried_ = *std::move(connector);
+  moved_at_ = now;
+  return greet(Stage::kTcp, untried_.begin_next());
+}
+
+Result<> Dial::greet(Stage stage, Result<Fd> socket) {
+  LH_TRY(socket);
+  stage_ = stage;
+  handshake_.emplace(std::move(*socket), role_, credentials_);
+  return {};
+}
+
+Result<bool> Dial::advance(Time now) {
+  moved_at_ = now;
+  Result<bool> greeted = handshake_->advance();
+  if (greeted.ok() && !*greeted) return false;
+  if (stage_ == Stage::kLocal) {
+    local = greeted.ok() ? Result(std::move(handshake_->dialed)) : greeted.error();
+    return true;
+  }
+  if (!greeted.ok() && !handshake_->challenged() && !untried_.exhausted()) {
+    answering_ = untried_;
+    LH_TRY(greet(stage_, untried_.begin_next()));
+    return false;
+  }
+  if (!greeted.ok() || stage_ == Stage::kStillThere) return greeted;
+  tcp = std::move(handshake_->dialed);
+  return role_ == wire::Role::kControl && transport_ != Transport::kTcp ? begin_local() : true;
+}
+
+Result<bool> Dial::begin_local() {
+  Result<Fd> socket = wire::connect_local(tcp.welcome.local_socket);
+  if (socket.ok() || socket.error().code != Errc::kInvalidArgument) {
+    LH_TRY(greet(Stage::kLocal, std::move(socket)));
+    return false;
+  }
+  local = Error{Errc::kInvalidArgument,
+                "shared memory needs the node on this host, in this network namespace"};
+  if (transport_ != Transport::kShm) return true;
+  // A node that has just died has no socket either, and that is no reason to give up.
+  untried_ = answering_;
+  LH_TRY(greet(Stage::kStillThere, untried_.begin_next()));
+  return false;
+}
+
+bool Dial::hopeless(Time now) const {
+  pollfd state{.fd = fd(), .events = POLLOUT | POLLRDHUP};
+  poll(&state, 1, 0);
+  if ((state.revents & ~POLLOUT) != 0) return true;
+  return now - moved_at_ > (state.revents == POLLOUT ? kGreetingTime : kConnectTime);
+}
+
+}  // namespace leasehold::client

@@ -1,0 +1,47 @@
+// A connection to a node in the making: a handshake by TCP, and then, for shared memory, one over
+// the local socket that the first one named.
+//
+// Invariant: nothing but resolving the name blocks, and all progress is kept here. So one thread
+// can dial many nodes at once, and a call can stop waiting for a dial that a later one finishes.
+#pragma once
+
+#include "leasehold/client.h"
+#include "wire/dial.h"
+
+namespace leasehold::client {
+
+class Dial {
+ public:
+  Dial(wire::Role role, Transport transport, const wire::Credentials& credentials)
+      : role_(role), transport_(transport), credentials_(credentials) {}
+
+  Result<> begin(const std::string& address, Time now);
+  // Call when fd() is readable. True once `tcp` and `local` are final.
+  Result<bool> advance(Time now);
+
+  wire::Role role() const { return role_; }
+  int fd() const { return handshake_->dialed.socket.get(); }
+  Time moved_at() const { return moved_at_; }
+  // Whether a new dial stands a better chance than going on with this one.
+  bool hopeless(Time now) const;
+
+  wire::Dialed tcp;
+  std::optional<Result<wire::Dialed>> local;  // Empty unless shared memory is wanted.
+
+ private:
+  enum class Stage : uint8_t { kTcp, kLocal, kStillThere };
+
+  Result<> greet(Stage stage, Result<Fd> socket);
+  Result<bool> begin_local();
+
+  wire::Role role_;
+  Transport transport_;
+  const wire::Credentials& credentials_;
+  wire::Connector answering_;  // The addresses from the one that is being tried.
+  wire::Connector untried_;
+  Stage stage_ = Stage::kTcp;
+  std::optional<wire::Handshake> handshake_;
+  Time moved_at_{0};
+};
+
+}  // namespace leasehold::client
