@@ -249,8 +249,11 @@ Chain::Verdict Chain::apply_count(const Locked& at, Pending& pending) {
     }
   }
   at.shard.log().add(at.id, write.id, write.relayed.version);
-  if (held)
-    entry.terms().verified = std::max(uint32_t{entry.terms().verified}, write.relayed.verified);
+  if (held) {
+    entry.change_terms([&](store::Terms& terms) {
+      terms.verified = std::max(uint32_t{terms.verified}, write.relayed.verified);
+    });
+  }
   return std::nullopt;
 }
 

@@ -1,1 +1,5 @@
 leasehold_library(store USES leasehold_lease leasehold_segment absl::btree)
+if(TARGET store_test)
+  target_compile_definitions(store_test PRIVATE
+                             LEASEHOLD_FIXTURES="${PROJECT_SOURCE_DIR}/tests/fixtures")
+endif()

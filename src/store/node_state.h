@@ -22,6 +22,7 @@ struct alignas(64) ShardState {
   std::atomic<uint64_t> intent;
   uint64_t intent_entry;
   State intent_undone;
+  std::atomic<uint32_t> table_format;  // 0 while any slot may still be in format 1.
 };
 
 struct PartitionState {

@@ -1,7 +1,8 @@
 // An object as it lies in the segment: a fixed slot, and a record of its variable parts.
 //
-// Invariant: a slot's `state` is written last, in one store, so that a node killed at any instant
-// leaves each object either whole or absent.
+// Invariant: a slot's state and its check are one word, the seal, which is written last and in one
+// store. So a node killed at any instant leaves each object either whole or absent, and with a seal
+// that matches. All that the seal covers is changed through Object, and nowhere else.
 #pragma once
 
 #include <atomic>
@@ -42,11 +43,11 @@ inline constexpr uint8_t kMirror = 4;  // Another node's object, held for reader
 inline constexpr uint8_t kMaxHeat = 3;
 inline constexpr uint64_t kMaxValue = (uint64_t{1} << 40) - 1;
 
-//  0       4        8         16      40      48         52       56         58      60
-//  | stamp | record | version | lease | links | size_low | queued | key_size | check |
+//  0       4        8         16      40      48         52       56
+//  | stamp | record | version | lease | links | size_low | queued |
 //
-//  60          61      62      63                        64
-//  | size_high | state | flags | place:3 heat:2 pinned:1 |
+//  56                    58          59                        60     64
+//  | key_size:11 flags:5 | size_high | place:3 heat:2 pinned:1 | seal |
 struct Slot {
   std::atomic<uint32_t> stamp;  // Changes before the object's bytes are reused.
   uint32_t record;              // In units of 4 bytes, within the shard's heap.
@@ -55,16 +56,27 @@ struct Slot {
   Links links;
   uint32_t size_low;
   uint32_t queued;  // When it joined its eviction queue, or which timer it waits on.
-  uint16_t key_size;
-  uint16_t check;  // Of what never changes, to tell a damaged segment.
+  uint16_t key_size : 11;
+  uint16_t flags : 5;
   uint8_t size_high;
-  std::atomic<State> state;
-  uint8_t flags;
   uint8_t place : 3;
   uint8_t heat : 2;    // How often it was leased, on any copy.
   uint8_t pinned : 1;  // Its bytes are being sent to another node.
+  std::atomic<uint32_t> seal;
 };
-static_assert(sizeof(Slot) == segment::kSlotSize);
+static_assert(sizeof(Slot) == segment::kSlotSize && offsetof(Slot, seal) == 60);
+
+// A seal's second byte is 0x80 plus the state, and its other three are the check.
+inline constexpr uint32_t kCheckBits = 0xffff00ff;
+inline constexpr uint32_t kSealedBit = 0x8000;
+inline constexpr uint32_t kAmending =
+    0x5aa5003c;  // Stands in for the sum of what is being changed.
+
+// The whole seal of a free slot, and the state's share in that of any other.
+constexpr uint32_t seal_of(State state) {
+  const auto number = static_cast<uint32_t>(state);
+  return ((number + 1) * 0x9e3779b1 & kCheckBits) | kSealedBit | number << 8;
+}
 
 // The retention of an object that has `reads` or a `ttl`.
 struct [[gnu::packed, gnu::aligned(4)]] Terms {
@@ -96,7 +108,7 @@ class Object {
   explicit operator bool() const { return slot_ != nullptr; }
   uint32_t id() const { return id_; }  // Within its shard.
   Slot& slot() const { return *slot_; }
-  State state() const { return slot_->state.load(std::memory_order_relaxed); }
+  State state() const { return static_cast<State>(seal() >> 8 & 0x7f); }
   Place place() const { return static_cast<Place>(slot_->place); }
   Version version() const { return slot_->version; }
   uint64_t size() const { return uint64_t{slot_->size_high} << 32 | slot_->size_low; }
@@ -106,7 +118,7 @@ class Object {
 
   std::byte* record() const { return heap_ + uint64_t{slot_->record} * 4; }
   std::string_view key() const { return as_text({record(), slot_->key_size}); }
-  Terms& terms() const { return *reinterpret_cast<Terms*>(record() + terms_at()); }
+  const Terms& terms() const { return own_terms(); }
   std::span<uint32_t> checksums() const {
     return {reinterpret_cast<uint32_t*>(record() + checksums_at()), chunk_count(size())};
   }
@@ -120,13 +132,58 @@ class Object {
   }
   uint64_t record_size() const { return extents_at() + extents().size_bytes(); }
 
-  uint16_t compute_check() const {
+  // Leaving kFree seals the object as it then is.
+  void set_state(State next) const {
+    if (next == State::kFree) return set_seal(seal_of(next));
+    const State last = state();
+    set_seal(seal_of(next) ^
+             (last == State::kFree ? fixed_sum() ^ changing_sum() : seal() ^ seal_of(last)));
+  }
+  void set_version(Version version) const {
+    amend([&] { slot_->version = version; });
+  }
+  template <typename Change>
+  void change_terms(Change change) const {
+    amend([&] { change(own_terms()); });
+  }
+
+  // These two are for a restart, once the record is known to be within bounds.
+  bool check_seal() const {
+    const uint32_t rest = seal_of(state()) ^ fixed_sum();
+    if (seal() == (rest ^ kAmending)) set_seal(rest ^ changing_sum());
+    return seal() == (rest ^ changing_sum());
+  }
+  uint32_t fixed_crc() const {
     const std::array<uint64_t, 2> fixed{size(), slot_->flags};
     const Bytes rest(record() + checksums_at(), record_size() - checksums_at());
     return crc32c(rest, crc32c(as_bytes(key()), crc32c(std::as_bytes(std::span(fixed)))));
   }
 
  private:
+  friend class Table;
+
+  uint32_t seal() const { return slot_->seal.load(std::memory_order_relaxed); }
+  // A kill falls between instructions, so only the compiler has to be kept in order.
+  void set_seal(uint32_t seal) const {
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    slot_->seal.store(seal, std::memory_order_relaxed);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+  }
+  uint32_t fixed_sum() const { return fixed_crc() & kCheckBits; }
+  uint32_t changing_sum() const {
+    const uint32_t crc = crc32c(std::as_bytes(std::span(&slot_->version, 1)));
+    return (has(kHasTerms) ? crc32c(std::as_bytes(std::span(&terms(), 1)), crc) : crc) & kCheckBits;
+  }
+  // The seal is adjusted and not made anew, so that earlier damage still shows.
+  template <typename Change>
+  void amend(Change change) const {
+    const uint32_t rest = seal() ^ changing_sum();
+    set_seal(rest ^ kAmending);
+    change();
+    set_seal(rest ^ changing_sum());
+  }
+
+  Terms& own_terms() const { return *reinterpret_cast<Terms*>(record() + terms_at()); }
   uint64_t terms_at() const { return round_up(slot_->key_size, 4); }
   uint64_t checksums_at() const { return terms_at() + (has(kHasTerms) ? sizeof(Terms) : 0); }
 

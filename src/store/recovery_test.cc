@@ -2,22 +2,30 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <set>
 #include <thread>
 
+#include "store/test_kills.h"
 #include "store/test_store.h"
 
 namespace leasehold::store {
 namespace {
 
+constexpr segment::Geometry kSmallGeometry{
+    .memory = 64 * kKiB, .slots = 512, .heap_bytes = 32 * kKiB, .log_entries = 8};
+
 // Memory that a forked child shares with its parent.
 class SharedMemory final : public segment::Memory {
  public:
+  explicit SharedMemory(segment::Geometry geometry = segment::Geometry::for_memory(kMiB, 1))
+      : geometry_(geometry) {}
+
   std::byte* base() const override { return mapping_.get(); }
   const segment::Geometry& geometry() const override { return geometry_; }
   bool reserve(uint64_t /*offset*/, uint64_t /*length*/) override { return true; }
 
  private:
-  segment::Geometry geometry_ = segment::Geometry::for_memory(kMiB, 1);
+  segment::Geometry geometry_;
   Mapping mapping_ = map_memory(geometry_.total(), PROT_READ | PROT_WRITE,
                                 MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE);
 };
@@ -118,8 +126,6 @@ TEST(Recovery, ADamagedSlotOrRecordIsRefusedOrDoesNoHarm) {
   int refused = 0;
   for (uint64_t bit = 0; bit < 8 * (good_slot.size() + good_record.size()); ++bit) {
     const uint64_t at = bit / 8;
-    // A state of "free" or "hidden" is all that a removal leaves, so nothing can tell it from one.
-    if (at == offsetof(Slot, state)) continue;
     good_slot.copy(slot, good_slot.size());
     good_record.copy(record, good_record.size());
     (at < sizeof(Slot) ? slot[at] : record[at - sizeof(Slot)]) ^= static_cast<char>(1 << bit % 8);
@@ -132,6 +138,116 @@ TEST(Recovery, ADamagedSlotOrRecordIsRefusedOrDoesNoHarm) {
     ASSERT_EQ(store->usage().kept, kGranule) << "bit " << bit;
   }
   EXPECT_GT(refused, 200);
+}
+
+// All that a restart must bring back of a key, or refuse to start.
+std::string describe(TestStore& store, std::string_view name) {
+  const Key key(name);
+  const std::optional<std::string> value = store.read(store.find(name));
+  Guard guard(*store);
+  const Object entry = guard.lock(shard_of(key.partition())).find(key);
+  if (!entry) return "absent";
+  const Terms terms = entry.has(kHasTerms) ? entry.terms() : Terms{};
+  return fmt::format("{} state {} version {} keep {} terms {}", value.value_or("none"),
+                     static_cast<int>(entry.state()), entry.version(), entry.has(kKeep),
+                     printable(as_text(std::as_bytes(std::span(&terms, 1)))));
+}
+
+// The kill falls after each instruction in turn, which random kills would take hours to do.
+TEST(Recovery, AKillAtAnyInstructionIsNeverTakenForDamage) {
+  if (kSanitized) GTEST_SKIP() << "too many instructions";
+  TestStore store(std::make_unique<SharedMemory>(kSmallGeometry), {});
+  const Key key("key");
+  const uint32_t number = shard_of(key.partition());
+  const auto work = [&] {
+    store.put("key", "first", {.reads = 5, .ttl = 1h});
+    store.touch("key");
+    const std::optional<TestLease> held = store.lease("key");
+    {
+      Guard guard(*store);
+      Shard& shard = guard.lock(number);
+      shard.note_remote_lease(shard.find(key), 1);
+      shard.keep_tombstones(key.partition(), true);
+    }
+    store.put("key", "second");
+    store.release(*held);
+    store.remove("key");
+    store.remove("key");
+  };
+  std::set<std::string> outcomes;
+  kill_at_each_instruction(store.memory(), number, work, [&](const Remains& remains) {
+    TestStore next(std::make_unique<segment::PrivateMemory>(kSmallGeometry), {});
+    remains.copy_to(next.memory());
+    const Result<> restarted = next.restart();
+    ASSERT_TRUE(restarted.ok()) << restarted.error().message;
+    outcomes.insert(next.read(next.find("key")).value_or("none"));
+  });
+  EXPECT_EQ(outcomes, (std::set<std::string>{"none", "first", "second"}));
+}
+
+// A store whose one key has the first slot and record of its shard.
+class Damage : public testing::TestWithParam<State> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(store_.put("key", "value", {.keep = true, .reads = 3, .ttl = 24h}));
+    if (GetParam() == State::kHidden || GetParam() == State::kBuried) store_.lease("key");
+    if (GetParam() == State::kBuried || GetParam() == State::kTombstone)
+      Guard(*store_).lock(shard_).keep_tombstones(Key("key").partition(), true);
+    if (GetParam() != State::kLive) store_.remove("key");
+    ASSERT_EQ(Guard(*store_).lock(shard_).table().at(0).state(), GetParam());
+    expected_ = describe(store_, "key");
+    for (const std::span<char> part : {slot_, record_, marks_})
+      good_.emplace_back(part, std::string(part.begin(), part.end()));
+  }
+
+  // Undoes the last damage, does this one, and restarts. True if that was refused.
+  bool refused_after(const std::function<void()>& damage) {
+    for (const auto& [part, bytes] : good_) bytes.copy(part.data(), part.size());
+    damage();
+    if (!store_.restart().ok()) return true;
+    EXPECT_EQ(describe(store_, "key"), expected_);
+    store_.pass(0s);
+    EXPECT_EQ(store_->usage().writing, 0U);
+    return false;
+  }
+
+  TestStore store_{std::make_unique<segment::PrivateMemory>(kSmallGeometry), {}};
+  uint32_t shard_ = shard_of(Key("key").partition());
+  std::span<char> slot_{store_.memory().at<char>(kSmallGeometry.slots_offset(shard_)),
+                        sizeof(Slot)};
+  std::span<char> record_{store_.memory().at<char>(kSmallGeometry.heap_offset(shard_)), 44};
+  std::span<char> marks_{reinterpret_cast<char*>(&store_->state().shards[shard_]),
+                         sizeof(ShardState)};
+  std::vector<std::pair<std::span<char>, std::string>> good_;
+  std::string expected_;
+};
+
+INSTANTIATE_TEST_SUITE_P(InEachState, Damage,
+                         testing::Values(State::kFree, State::kLive, State::kHidden, State::kBuried,
+                                         State::kTombstone));
+
+TEST_P(Damage, ToAnyByteOfASlotOrRecordIsRefusedOrChangesNothing) {
+  ASSERT_FALSE(refused_after([] {}));
+  for (const std::span<char> part : {slot_, record_, marks_}) {
+    for (size_t at = 0; at < part.size(); ++at) {
+      // A lease that seems to have ended frees a buried value early, and its stamp tells the
+      // readers.
+      if (GetParam() == State::kBuried && part.data() == slot_.data() && at / 8 == 2) continue;
+      for (const int bits : {1, 2, 3, 4, 8, 16, 32, 64, 128, 255, int{part[at]}}) {
+        refused_after([&] { part[at] = static_cast<char>(part[at] ^ bits); });
+        ASSERT_FALSE(HasFailure()) << "byte " << at << " of " << part.size() << ", bits " << bits;
+      }
+    }
+  }
+}
+
+TEST_P(Damage, ThatClearsASlotIsRefused) {
+  EXPECT_TRUE(refused_after([&] { std::fill(slot_.begin(), slot_.end(), 0); }));
+}
+
+TEST_P(Damage, ThatClearsTheMarksOfATableInUseIsRefused) {
+  EXPECT_EQ(refused_after([&] { std::fill(marks_.begin(), marks_.end(), 0); }),
+            GetParam() != State::kFree);
 }
 
 }  // namespace

@@ -73,7 +73,7 @@ Object Shard::stage(const Key& key, const Description& description, Room& room, 
   room.keep();
   note_bytes(object, true);
   if (!object.has(kMirror)) log_.add(key.partition(), id, description.version, object);
-  object.slot().state.store(State::kStaged, std::memory_order_release);
+  object.set_state(State::kStaged);
   log_.end();
   return object;
 }
@@ -94,7 +94,7 @@ void Shard::note_live(Object object, bool live) {
 
 void Shard::publish(const Key& key, Object staged) {
   if (const Object old = find(key, staged.has(kMirror))) retire(old, key.hash, false);
-  staged.slot().state.store(State::kLive, std::memory_order_release);
+  staged.set_state(State::kLive);
   indexes_[index_of(key.hash, staged.has(kMirror))].insert(position_of(key.hash), staged.id());
   note_live(staged, true);
   refile(staged);
@@ -102,7 +102,7 @@ void Shard::publish(const Key& key, Object staged) {
 
 void Shard::abandon(const Key& key, Object staged, uint64_t id) {
   log_.take_back(key.partition(), id, staged);
-  staged.slot().state = State::kFree;
+  staged.set_state(State::kFree);
   free_bytes(staged);
   table_.destroy(staged);
 }
@@ -119,12 +119,12 @@ bool Shard::remove(const Key& key, Version version, uint64_t id) {
       entry && (entry.state() == State::kLive || entry.state() == State::kFree);
   log_.add(key.partition(), id, version, changes_state ? entry : Object{});
   if (entry && entry.state() == State::kFree) {
-    entry.slot().state = State::kTombstone;
+    entry.set_state(State::kTombstone);
   } else if (entry) {
     retire(entry, key.hash, leave_tombstone);
   }
   log_.end();
-  if (entry && leave_tombstone) entry.slot().version = std::max(entry.version(), version);
+  if (entry && leave_tombstone) entry.set_version(std::max(entry.version(), version));
   return true;
 }
 
@@ -135,8 +135,7 @@ void Shard::retire(Object entry, uint64_t hash, bool leave_tombstone) {
   if (!leave_tombstone)
     indexes_[index_of(hash, entry.has(kMirror))].erase(position_of(hash), entry.id());
   if (entry.holds_bytes()) {
-    entry.slot().state.store(leave_tombstone ? State::kBuried : State::kHidden,
-                             std::memory_order_release);
+    entry.set_state(leave_tombstone ? State::kBuried : State::kHidden);
     refile(entry);
   } else if (!leave_tombstone) {
     table_.destroy(entry);
@@ -169,7 +168,7 @@ void Shard::refile(Object object) {
   } else {
     places_.move(object, Place::kNowhere, kNever, now_);
     const bool buried = object.state() == State::kBuried;
-    slot.state.store(buried ? State::kTombstone : State::kFree, std::memory_order_release);
+    object.set_state(buried ? State::kTombstone : State::kFree);
     free_bytes(object);
     if (!buried) table_.destroy(object);
   }
@@ -198,7 +197,7 @@ void Shard::free_bytes(Object object) {
 }
 
 uint64_t Shard::add_holder(Object object) {
-  if (object.counted()) ++object.terms().granted;
+  if (object.counted()) object.change_terms([](Terms& terms) { ++terms.granted; });
   const Time before = object.slot().lease.expiry();
   const uint64_t sequence = leases_.grant(object.slot().lease, now_);
   if (object.slot().lease.expiry() != before) refile(object);
@@ -224,7 +223,7 @@ lease::Released Shard::release(Object object, uint64_t sequence, bool whole_read
   const lease::Released released = leases_.release(object.slot().lease, sequence, now_);
   if (released == lease::Released::kCounted) {
     ++counters_[kReleases];
-    if (object.counted() && !whole_read) --object.terms().granted;
+    if (object.counted() && !whole_read) object.change_terms([](Terms& terms) { --terms.granted; });
   } else {
     ++counters_[released == lease::Released::kStale ? kStaleReleases : kDuplicateReleases];
   }
@@ -244,8 +243,10 @@ std::optional<uint64_t> Shard::renew(Object object, uint64_t sequence) {
 void Shard::note_remote_lease(Object object, int change, int32_t at_most) {
   if (change > 0 && object.slot().heat < kMaxHeat) ++object.slot().heat;
   if (object.counted()) {
-    if (change < 0 || object.terms().granted < at_most) object.terms().granted += change;
-    if (change > 0) object.terms().hold_until = (now_ + options_.timing.span()).count();
+    object.change_terms([&](Terms& terms) {
+      if (change < 0 || terms.granted < at_most) terms.granted += change;
+      if (change > 0) terms.hold_until = (now_ + options_.timing.span()).count();
+    });
   }
   if (object.state() != State::kStaged) refile(object);
 }

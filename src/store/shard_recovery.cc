@@ -26,8 +26,8 @@ Result<> Shard::recover(Duration longest_span, std::vector<Extent>& used) {
     } else {
       leases_.reset(slot.lease);
     }
-    if (object.has(kHasTerms))
-      object.terms().hold_until = std::min(int64_t{object.terms().hold_until}, latest.count());
+    if (object.has(kHasTerms) && object.terms().hold_until > latest.count())
+      object.change_terms([&](Terms& terms) { terms.hold_until = latest.count(); });
     if (shard_of(partition_of(hash_key(object.key()))) != number_) {
       return fail(Errc::kInvalidArgument, "the key '{}' is in the wrong table",
                   printable(object.key()));
@@ -58,7 +58,7 @@ void Shard::recover_entry(Object object) {
   Index& index = indexes_[index_of(key.hash, false)];
   const auto lose = [&](Object loser) {
     if (!loser.holds_bytes()) return table_.destroy(loser);
-    loser.slot().state = State::kHidden;
+    loser.set_state(State::kHidden);
     places_.move(loser, Place::kKept, Time(0), now_);
   };
   if (object.state() == State::kHidden || object.has(kMirror)) return lose(object);
@@ -75,7 +75,7 @@ void Shard::recover_entry(Object object) {
   index.insert(position_of(key.hash), object.id());
   if (object.state() == State::kStaged) {
     LH_PROBE("recovery.staged_write");
-    object.slot().state = State::kLive;
+    object.set_state(State::kLive);
   }
   if (object.state() == State::kLive) note_live(object, true);
   if (object.holds_bytes()) places_.move(object, Place::kKept, Time(0), now_);

@@ -43,18 +43,17 @@ Object Table::create(const Description& description, uint64_t size,
   slot.heat = std::min(description.heat, kMaxHeat);
   slot.pinned = 0;
   std::memcpy(object.record(), description.key.data(), description.key.size());
-  if (object.has(kHasTerms)) object.terms() = description.terms;
+  if (object.has(kHasTerms)) object.own_terms() = description.terms;
   LH_CHECK(description.checksums.size() == object.checksums().size());
   std::copy(description.checksums.begin(), description.checksums.end(), object.checksums().begin());
   auto* packed = reinterpret_cast<PackedExtent*>(object.record() + object.extents_at());
   for (const Extent& extent : extents) *packed++ = PackedExtent::pack(extent, arena_offset_);
-  slot.check = object.compute_check();
   return object;
 }
 
 void Table::destroy(Object object) {
   Slot& slot = object.slot();
-  slot.state = State::kFree;
+  object.set_state(State::kFree);
   const uint64_t size = object.record_size();
   if (size / 4 < kCachedSizes && cached_records_[size / 4].size() < kCachedRecords) {
     cached_records_[size / 4].push_back(slot.record);
@@ -71,7 +70,7 @@ bool Table::grow_slots() {
     return false;
   }
   for (uint32_t id = used + kSlotStep; id-- > used;) {
-    slots_[id].state = State::kFree;
+    at(id).set_state(State::kFree);
     slots_[id].links.next = std::exchange(first_free_, id + 1);
   }
   state_.slots_used = used + kSlotStep;
@@ -99,7 +98,7 @@ std::optional<uint64_t> Table::allocate_record(uint64_t size) {
 }
 
 // Trusts nothing: each bound is checked before the bytes behind it are read.
-bool Table::well_formed(Object object) const {
+bool Table::within_bounds(Object object) const {
   const Slot& slot = object.slot();
   if (object.state() > State::kTombstone || slot.key_size == 0) return false;
   uint64_t end = uint64_t{slot.record} * 4 + object.extents_at();
@@ -112,11 +111,14 @@ bool Table::well_formed(Object object) const {
     }
     covered += extent.length;
   }
-  return end <= state_.heap_used && covered == footprint(object.size()) &&
-         slot.check == object.compute_check();
+  return end <= state_.heap_used && covered == footprint(object.size());
 }
 
-Result<> Table::recover() {
+Error Table::invalid_slot(uint32_t id) const {
+  return fail(Errc::kInvalidArgument, "the slot at offset {} is not valid", stamp_offset(id));
+}
+
+Result<> Table::check_marks() {
   const segment::Geometry& geometry = memory_.geometry();
   if (state_.slots_used > geometry.slots || state_.heap_used > geometry.heap_bytes ||
       state_.heap_used % 4 != 0) {
@@ -127,15 +129,26 @@ Result<> Table::recover() {
       (state_.heap_used > 0 && !memory_.reserve(heap_offset_, state_.heap_used))) {
     return fail(Errc::kFull, "its file system is full");
   }
+  // A kill may leave free slots above the mark. An object there means that the mark has fallen.
+  for (uint32_t id = slots_used(); id < geometry.slots; ++id) {
+    if (!memory_.reserve(stamp_offset(id), sizeof(Slot)) || at(id).seal() == 0) break;
+    if (at(id).seal() != seal_of(State::kFree)) return invalid_slot(id);
+  }
+  return {};
+}
+
+Result<> Table::recover() {
+  LH_TRY(check_marks());
+  LH_TRY(migrate());
   std::vector<std::pair<uint32_t, uint32_t>> records;  // (start, length), in units of 4 bytes.
   for (uint32_t id = slots_used(); id-- > 0;) {
     const Object object = at(id);
-    if (object.state() == State::kFree) {
+    if (object.seal() == seal_of(State::kFree)) {
       object.slot().links.next = std::exchange(first_free_, id + 1);
-    } else if (well_formed(object)) {
+    } else if (object.state() != State::kFree && within_bounds(object) && object.check_seal()) {
       records.emplace_back(object.slot().record, object.record_size() / 4);
     } else {
-      return fail(Errc::kInvalidArgument, "the slot at offset {} is not valid", stamp_offset(id));
+      return invalid_slot(id);
     }
   }
   std::sort(records.begin(), records.end());

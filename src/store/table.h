@@ -15,7 +15,7 @@ class Table {
  public:
   Table(segment::Memory& memory, uint32_t shard);
 
-  // Checks every slot in use and its record, and rebuilds the free lists.
+  // Migrates an older table, checks every slot and record, and rebuilds the free lists.
   Result<> recover();
 
   Object at(uint32_t id) const { return {id, slots_ + id, heap_}; }
@@ -37,7 +37,11 @@ class Table {
 
   bool grow_slots();
   std::optional<uint64_t> allocate_record(uint64_t size);
-  bool well_formed(Object object) const;
+  bool within_bounds(Object object) const;
+  Result<> check_marks();
+  Result<> migrate();
+  bool migrate_slot(uint32_t id);
+  Error invalid_slot(uint32_t id) const;
 
   segment::Memory& memory_;
   ShardState& state_;

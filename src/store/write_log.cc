@@ -47,7 +47,7 @@ void WriteLog::take_back(PartitionId partition, uint64_t id, Object object) {
   Entry* entry = id == 0 ? nullptr : search(tag_of(partition, id));
   if (entry == nullptr) return;
   intend(*entry, object, State::kFree);
-  object.slot().state = State::kFree;
+  object.set_state(State::kFree);
   entry->tag = 0;
   end();
 }

@@ -194,7 +194,9 @@ class Run {
       const auto* slots =
           machine.segment->at<store::Slot>(machine.segment->geometry().slots_offset(shard));
       if (std::any_of(slots, slots + store.state().shards[shard].slots_used,
-                      [](const store::Slot& slot) { return slot.state != store::State::kFree; })) {
+                      [](const store::Slot& slot) {
+                        return slot.seal != store::seal_of(store::State::kFree);
+                      })) {
         return false;
       }
     }
