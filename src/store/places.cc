@@ -78,6 +78,13 @@ void Places::move(Object object, Place place, Time wake, Time now) {
   account(object, 1);
 }
 
+void Places::backdate(Object object, uint32_t age) {
+  Slot& slot = object.slot();
+  slot.queued -= age;
+  if (slot.links.previous >= kHead)
+    occupancy_.oldest[slot.place].store(slot.queued, std::memory_order_relaxed);
+}
+
 Object Places::front(Place queue) const {
   const uint32_t first = queues_[static_cast<size_t>(queue)].links.next;
   return first >= kHead ? Object{} : table_.at(first - 1);

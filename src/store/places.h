@@ -37,6 +37,9 @@ class Places {
   // Moves an object to the back of a queue, or to another place with a timer unless kNever.
   void move(Object object, Place place, Time wake, Time now);
 
+  // Makes the object at the back of a queue older, though no older than the one before it.
+  void backdate(Object object, uint32_t age);
+
   void prefetch_neighbours(Object object) const {
     prefetch_link(object.slot().links.previous);
     prefetch_link(object.slot().links.next);

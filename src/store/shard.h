@@ -35,8 +35,8 @@ class Shard {
   // Takes over what an earlier process left, and adds the extents in use to `used`.
   Result<> recover(Duration longest_span, std::vector<Extent>& used);
 
-  // Once the recovered objects are filed, puts the queues back in the order that they had.
-  void restore_queue_order();
+  // Once the arena is built, files or frees what was recovered. The queues get their old order.
+  void file_recovered();
 
   uint32_t number() const { return number_; }
   Time now() const { return now_; }  // Read once the lock was held. It never goes back.

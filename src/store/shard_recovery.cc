@@ -15,7 +15,7 @@ Result<> Shard::recover(Duration longest_span, std::vector<Extent>& used) {
     const Object object = table_.at(id);
     if (object.state() == State::kFree) continue;
     Slot& slot = object.slot();
-    recovered_ages_.emplace_back(slot.place < kQueues ? queue_time(now_) - slot.queued : 0, id);
+    const uint32_t age = slot.place < kQueues ? queue_time(now_) - slot.queued : 0;
     slot.links = {};
     slot.place = static_cast<uint8_t>(Place::kNowhere);
     slot.pinned = 0;
@@ -35,31 +35,32 @@ Result<> Shard::recover(Duration longest_span, std::vector<Extent>& used) {
     recover_entry(object);
     if (!object.holds_bytes()) continue;
     note_bytes(object, true);
+    recovered_ages_.emplace_back(age, id);
     for (const PackedExtent& extent : object.extents())
       used.push_back(extent.unpack(table_.arena_offset()));
   }
   return {};
 }
 
-void Shard::restore_queue_order() {
-  std::stable_sort(recovered_ages_.begin(), recovered_ages_.end(),
+void Shard::file_recovered() {
+  constexpr size_t kAhead = 8;
+  auto ages = std::exchange(recovered_ages_, {});
+  std::stable_sort(ages.begin(), ages.end(),
                    [](const auto& a, const auto& b) { return a.first > b.first; });
-  for (const auto& [age, id] : std::exchange(recovered_ages_, {})) {
-    const Object object = table_.at(id);
-    if (object.slot().place >= kQueues) continue;
-    places_.move(object, object.place(), kNever, now_ - Duration(int64_t{age} << kQueueTimeShift));
+  for (size_t i = 0; i < ages.size(); ++i) {
+    if (i + kAhead < ages.size()) prefetch_slot(ages[i + kAhead].second);
+    const Object object = table_.at(ages[i].second);
+    refile(object);
+    if (is_queue(object.place())) places_.backdate(object, ages[i].first);
   }
 }
 
-// Frees no bytes, since the arena is not built yet. Every object is put on a timer that is due, and
-// the first expire() does the rest.
+// Frees no bytes, since the arena is not built yet. file_recovered() does the rest.
 void Shard::recover_entry(Object object) {
   const Key key(object.key());
   Index& index = indexes_[index_of(key.hash, false)];
   const auto lose = [&](Object loser) {
-    if (!loser.holds_bytes()) return table_.destroy(loser);
-    loser.set_state(State::kHidden);
-    places_.move(loser, Place::kKept, Time(0), now_);
+    loser.holds_bytes() ? loser.set_state(State::kHidden) : table_.destroy(loser);
   };
   if (object.state() == State::kHidden || object.has(kMirror)) return lose(object);
   if (const Object rival = find(key)) {
@@ -78,7 +79,6 @@ void Shard::recover_entry(Object object) {
     object.set_state(State::kLive);
   }
   if (object.state() == State::kLive) note_live(object, true);
-  if (object.holds_bytes()) places_.move(object, Place::kKept, Time(0), now_);
 }
 
 }  // namespace leasehold::store

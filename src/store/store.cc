@@ -77,9 +77,7 @@ Result<> Store::recover(unsigned threads) {
     for (uint32_t partition = number; partition < kPartitions; partition += kShards) {
       shard.keep_tombstones(partition, state_.cluster != 0);
     }
-    while (shard.expire()) {
-    }
-    shard.restore_queue_order();
+    shard.file_recovered();
   });
   return {};
 }
