@@ -31,8 +31,7 @@ uint32_t header_check(const Header& header) {
                 crc32c(std::as_bytes(std::span(&header.geometry, 1))));
 }
 
-Result<Geometry> read_geometry(int fd) {
-  Header header{};
+Result<> read_header(int fd, Header& header) {
   struct stat status {};
   if (fstat(fd, &status) != 0 || pread(fd, &header, sizeof header, 0) != sizeof header ||
       header.magic != kMagic) {
@@ -49,21 +48,19 @@ Result<Geometry> read_geometry(int fd) {
     return fail(Errc::kInvalidArgument, "it is damaged: it has {} bytes, and its header says {}",
                 status.st_size, header.geometry.total());
   }
-  return header.geometry;
+  return {};
 }
 
 Result<std::shared_ptr<const Reader>> Reader::open(Fd file) {
-  const Result<Geometry> geometry = read_geometry(file.get());
-  if (!geometry.ok()) {
-    return fail(Errc::kInvalidArgument, "cannot use the node's segment: {}",
-                geometry.error().message);
-  }
+  Header header{};
+  if (const Result<> read = read_header(file.get(), header); !read.ok())
+    return fail(Errc::kInvalidArgument, "cannot use the node's segment: {}", read.error().message);
   auto reader = std::make_shared<Reader>();
-  reader->geometry_ = *geometry;
-  reader->mapping_ = map_segment(file.get(), geometry->total(), PROT_READ);
+  reader->geometry_ = header.geometry;
+  reader->mapping_ = map_segment(file.get(), header.geometry.total(), PROT_READ);
   if (!reader->mapping_) {
     return fail(Errc::kInvalidArgument, "cannot map the node's segment of {}: {}",
-                format_size(geometry->total()), errno_text());
+                format_size(header.geometry.total()), errno_text());
   }
   reader->file_ = std::move(file);
   return std::shared_ptr<const Reader>(std::move(reader));

@@ -13,8 +13,8 @@ namespace leasehold::segment {
 // Maps `size` bytes of a segment file at an address where its huge pages can be used.
 Mapping map_segment(int fd, uint64_t size, int protection);
 
-// Checks a segment file's header and length, and gives its geometry or what is wrong with it.
-Result<Geometry> read_geometry(int fd);
+// Reads a segment file's header, and checks it and the file's length.
+Result<> read_header(int fd, Header& header);
 uint32_t header_check(const Header& header);
 
 class Reader {

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <tuple>
 #include <vector>
 
 #include "base/clock.h"
@@ -57,6 +58,37 @@ bool outlived_a_reboot(const Fd& file, const Header& header) {
   return system.f_type != TMPFS_MAGIC && header.machine_boot != machine_boot();
 }
 
+Result<> check_existing(const Fd& file, const Geometry& wanted, Header& header) {
+  LH_TRY(read_header(file.get(), header));
+  if (header.formatted == kWiped) {
+    return fail(Errc::kInvalidArgument,
+                "it was wiped; start again, and if it is still there, wipe it again first");
+  }
+  if (!header.ever_used()) return {};
+  if (header.geometry != wanted) {
+    return fail(Errc::kInvalidArgument,
+                "it was made with --memory {} and --max-objects {}; use those, or wipe it",
+                header.geometry.memory, header.geometry.slots * kShards);
+  }
+  if (outlived_a_reboot(file, header)) {
+    return fail(Errc::kInvalidArgument,
+                "it dates from before the machine last started, and may lack writes; wipe it");
+  }
+  return {};
+}
+
+// The mark comes first, so that a node which awaits the lock never runs on a file without a name.
+Result<> discard(const Fd& file, const std::string& path) {
+  constexpr off_t kMarkAt = offsetof(Header, formatted);
+  uint32_t before = 0;
+  std::ignore = pread(file.get(), &before, sizeof before, kMarkAt);
+  std::ignore = pwrite(file.get(), &kWiped, sizeof kWiped, kMarkAt);
+  if (unlink(path.c_str()) == 0) return {};
+  Error failure{Errc::kInvalidArgument, errno_text()};
+  std::ignore = pwrite(file.get(), &before, sizeof before, kMarkAt);
+  return failure;
+}
+
 void free_pages(const Fd& file, uint64_t offset, uint64_t length) {
   fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
             static_cast<off_t>(length));
@@ -85,35 +117,14 @@ Result<std::unique_ptr<Segment>> Segment::open(const std::string& path, const Ge
 Result<> Segment::attach() {
   const Result<struct stat> status = own_file(file_);
   LH_TRY(status);
-  struct stat named {};
-  uint32_t mark = 0;
-  if ((!path_.empty() && (stat(path_.c_str(), &named) != 0 || named.st_ino != status->st_ino)) ||
-      (pread(file_.get(), &mark, sizeof mark, offsetof(Header, formatted)) > 0 && mark == kWiped &&
-       status->st_nlink == 0))
-    return fail(Errc::kInvalidArgument, "it was wiped while this node was starting; start again");
-  if (status->st_size > 0) {
-    const Result<Geometry> found = read_geometry(file_.get());
-    LH_TRY(found);
-    Header header{};
-    if (pread(file_.get(), &header, sizeof header, 0) < 0)
-      return Error{Errc::kInvalidArgument, errno_text()};
-    const bool used = header.ever_used();
-    if (used && *found != geometry_) {
-      return fail(Errc::kInvalidArgument,
-                  "it was made with --memory {} and --max-objects {}; use those, or wipe it",
-                  found->memory, found->slots * kShards);
-    }
-    if (used && outlived_a_reboot(file_, header)) {
-      return fail(Errc::kInvalidArgument,
-                  "it dates from before the machine last started, and may lack writes; wipe it");
-    }
-    if (used) {
-      fchmod(file_.get(), 0600);
-      return reserve_fixed_parts();
-    }
+  Header header{};
+  if (status->st_size > 0) LH_TRY(check_existing(file_, geometry_, header));
+  if (header.ever_used()) {
+    fchmod(file_.get(), 0600);
+    return reserve_fixed_parts();
   }
   Result<> formatted = format();
-  if (!formatted.ok() && !path_.empty()) unlink(path_.c_str());
+  if (!formatted.ok() && !path_.empty()) (void)discard(file_, path_);
   return formatted;
 }
 
@@ -238,10 +249,7 @@ Result<> Segment::wipe(const std::string& path) {
   if (status->st_size > 0 && (pread(file.get(), &magic, sizeof magic, 0) < 0 || magic != kMagic)) {
     return refusal(path, {Errc::kInvalidArgument, "it is not a Leasehold segment"});
   }
-  if (unlink(path.c_str()) != 0) return refusal(path, {Errc::kInvalidArgument, errno_text()});
-  if (pwrite(file.get(), &kWiped, sizeof kWiped, offsetof(Header, formatted)) < 0) {
-    return refusal(path, {Errc::kInvalidArgument, errno_text()});
-  }
+  if (const Result<> gone = discard(file, path); !gone.ok()) return refusal(path, gone.error());
   free_pages(file, kStateOffset, status->st_size);
   return {};
 }
