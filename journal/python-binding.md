@@ -86,9 +86,30 @@ random id, and one put of a manifest makes them current. The hard part is freein
 I had assumed that one listing for each publish was cheap, since jobs call `remove_prefix` every
 step. Only the measurement beside a million objects showed otherwise.
 
-One gap is left. A publisher frozen for over a minute between its last check of its claim and its
-put of the manifest can name a set that another publisher has freed. Readers then get `Unavailable`
-until the next publish, never mixed weights. Closing it needs a conditional put.
+### A manifest that lands late
+
+A publisher frozen for over a minute between its last check of its claim and its put of the manifest
+could name a set that another publisher had freed. Readers then got `Unavailable` until the next
+publish. I had written that closing this needs a conditional put. It does not, if the put stops being
+the decision. A test freezes the publisher before each of its calls in turn, and kills it up to six
+calls later. It failed in all seven forms, and showed a second fault: shards put after the freeze had
+no slot, and were kept for ever.
+
+| Option | Result |
+|---|---|
+| A put that is conditional on a version | The simplest client, but a change to the protocol and to every copy's write path. Not built |
+| The publisher checks afterwards, and publishes again | Readers fail meanwhile, and for good if it dies. Not built |
+| Never free a set whose publisher has begun to commit | A crash at that point keeps a whole set for ever, in a cluster sized for two. Not built |
+| **One verdict for each set, put with `if_absent`** | Confirming and condemning race for one key. Readers who find the manifest's set condemned or gone take the confirmed set with the highest version |
+
+Readers confirm a set that has no verdict yet. If they only read it, a slow collector could condemn it
+afterwards, and the next fetch would go back in time. That also takes in the sets of release 0.1.0.
+A fetch costs two more small lookups.
+
+My first version held a verdict valid only while the set had its slot. A collector frozen between
+reading a slot and removing it can remove the next set's record, which used to leak that set and would
+now have hidden it. Each set therefore has a mark of its own as well. The leak is still there, and
+does need a conditional removal.
 
 ## Measuring
 

@@ -13,7 +13,15 @@ from leasehold import _arrays, _tree
 from leasehold._errors import Full, InvalidArgument, LeaseInvalid, Unavailable
 from leasehold._leased import Leased
 from leasehold._native import Client
-from leasehold._weight_sets import ATTEMPTS, Draft, Manifest, collect, read_manifest, wake_up_key
+from leasehold._weight_sets import (
+    ATTEMPTS,
+    Draft,
+    Manifest,
+    collect,
+    current,
+    read_manifest,
+    wake_up_key,
+)
 
 __all__ = ["Weights", "fetch", "publish", "remove"]
 
@@ -64,22 +72,21 @@ def fetch(
     With `into`, such as `model.state_dict()`, only the arrays that it has are read, in place, and
     the others come back as None. If that raises, `into` holds no usable weights.
     """
-    if not _wait_for_newer(client, name, newer_than, wait):
+    manifest = _wait_for_newer(client, name, newer_than, wait)
+    if manifest is None:
         return None
-    lost = None
     for _ in range(ATTEMPTS):
-        manifest = read_manifest(client, name)
+        lost = None
+        with contextlib.suppress(LeaseInvalid):
+            arrays = _read_set(client, manifest, into)
+            if arrays is not None:
+                return Weights(manifest.version, manifest.layout.build(arrays))
+            lost = manifest.version
+        manifest = current(client, name)
         if manifest is None:
             raise Unavailable(f"the weights {name!r} were removed during the fetch")
         if manifest.version == lost:
             raise Unavailable(f"the weights {name!r} have lost a shard; publish them again")
-        try:
-            arrays = _read_set(client, manifest, into)
-        except LeaseInvalid:
-            continue
-        if arrays is not None:
-            return Weights(manifest.version, manifest.layout.build(arrays))
-        lost = manifest.version
     raise Unavailable(f"the weights {name!r} could not be read in {ATTEMPTS} attempts")
 
 
@@ -89,18 +96,21 @@ def remove(client: Client, name: str) -> None:
     collect(client, name)
 
 
-def _wait_for_newer(client: Client, name: str, version: int, wait: float) -> bool:
+def _wait_for_newer(client: Client, name: str, version: int, wait: float) -> Manifest | None:
     if not wait >= 0:
         raise InvalidArgument(f"wait must be 0 or more seconds, not {wait}")
     deadline = time.monotonic() + wait
     while True:
         lease = client.lease(name)
-        current = lease.version if lease else 0
+        last = lease.version if lease else 0
         del lease
+        manifest = current(client, name) if last > version else None
+        if manifest is not None and manifest.version > version:
+            return manifest
         left = deadline - time.monotonic()
-        if current > version or left <= 0:
-            return current > version
-        client.get(wake_up_key(name, current) if current else name, wait=min(left, _POLL_SECONDS))
+        if left <= 0:
+            return None
+        client.get(wake_up_key(name, last) if last else name, wait=min(left, _POLL_SECONDS))
 
 
 def _read_set(client: Client, manifest: Manifest, into: Any) -> list[Any] | None:

@@ -1,3 +1,5 @@
+import contextlib
+import itertools
 import os
 import signal
 import threading
@@ -242,3 +244,108 @@ def test_a_fetch_survives_the_death_of_a_node_that_it_leased_from():
         weights.publish(client, "policy", state_of(2, arrays=64))
         assert steps_in(weights.fetch(client, "policy").state) == {2}
         assert len(sets_in(client)) == 1
+
+
+class Frozen:
+    """A publisher of step 9 whose claim runs out, and `meanwhile` runs, before one of its calls."""
+
+    def __init__(self, client, meanwhile, *, freezes_at, dies_at=None):
+        self.client, self.meanwhile = client, meanwhile
+        self.freezes_at, self.dies_at = freezes_at, dies_at
+        self.calls = 0
+
+    def __getattr__(self, name):
+        self.calls += 1
+        if self.calls == self.freezes_at:
+            self.client.remove_prefix("policy/.writing/")
+            self.meanwhile()
+        if self.dies_at is not None and self.calls >= self.dies_at:
+            raise SystemExit
+        return getattr(self.client, name)
+
+    def publish(self):
+        with contextlib.suppress(leasehold.Unavailable, SystemExit):
+            return weights.publish(self, "policy", state_of(9))
+
+
+# The publisher's own clock shows no stall here, as when a request is held up on its way.
+@pytest.mark.parametrize("calls_until_death", [None, 1, 2, 3, 4, 5, 6])
+def test_a_publisher_frozen_at_any_step_leaves_the_weights_readable(client, calls_until_death):
+    seen = []
+
+    def read():
+        seen.append(weights.fetch(client, "policy"))
+
+    def overtake():
+        read()
+        weights.publish(client, "policy", state_of(2))
+        read()
+
+    for step in itertools.count(1):
+        client.remove_prefix("policy")
+        weights.publish(client, "policy", state_of(1))
+        seen.clear()
+        death = calls_until_death and step + calls_until_death
+        frozen = Frozen(client, overtake, freezes_at=step, dies_at=death)
+        version = frozen.publish()
+        if frozen.calls < step:
+            break
+        read()
+        _weight_sets.collect(client, "policy")
+        read()
+        assert all(steps_in(each.state) in ({1}, {2}, {9}) for each in seen), step
+        assert [each.version for each in seen] == sorted(each.version for each in seen), step
+        assert steps_in(seen[-1].state) != {1} and seen[-1].version >= (version or 0), step
+        assert weights.fetch(client, "policy", newer_than=seen[-1].version) is None, step
+        if not death:
+            assert len(sets_in(client)) == 1, step
+            weights.remove(client, "policy")
+            assert not [info.key for info in client.scan("policy") if "/.after/" not in info.key]
+    assert step > 10
+
+
+def test_a_collector_that_outstays_its_lock_does_not_hide_the_next_set(client):
+    def overtake():
+        client.remove_prefix("policy/.freeing/")
+        weights.publish(client, "policy", state_of(2))
+
+    weights.publish(client, "policy", state_of(1))
+    client.remove("policy")
+    _weight_sets.collect(once_before(client, "remove", overtake), "policy")
+    assert steps_in(weights.fetch(client, "policy").state) == {2}
+
+
+def test_a_manifest_that_lands_after_a_removal_brings_nothing_back(client):
+    weights.publish(client, "policy", state_of(1))
+    manifest = client.get("policy")
+    weights.remove(client, "policy")
+    client.put("policy", manifest, keep=True)
+    assert weights.fetch(client, "policy") is None
+
+
+def test_a_set_with_no_room_to_be_confirmed_leaves_the_old_one(client):
+    def put(key, data, **options):
+        if "/.verdict/" in key and data:
+            raise leasehold.Full("no room")
+        return client.put(key, data, **options)
+
+    version = weights.publish(client, "policy", state_of(1))
+    cramped = Meddling(client, lambda _: None)
+    cramped.put = put
+    with pytest.raises(leasehold.Full):
+        weights.publish(cramped, "policy", state_of(2))
+    found = weights.fetch(client, "policy")
+    assert (found.version, steps_in(found.state), len(sets_in(client))) == (version, {1}, 1)
+
+
+def test_a_set_published_by_the_first_release_is_read_and_replaced(client):
+    stored = {
+        "policy/.sets/d41ac029854f0e08/0.0": b"\x01\x02\x03",
+        "policy/.slots/0": b'["policy", "d41ac029854f0e08", 33554432, [3]]',
+        "policy": b'["leasehold.weights/1", ["policy", "d41ac029854f0e08", 33554432, [3]], '
+        b'[{"dict": [["bias", {"array": 0}]]}, [["numpy", "\'|u1\'", [3], 3]]]]',
+    }
+    client.put_many(stored, keep=True)
+    assert weights.fetch(client, "policy").state["bias"].tolist() == [1, 2, 3]
+    weights.publish(client, "policy", state_of(2))
+    assert len(sets_in(client)) == 1
