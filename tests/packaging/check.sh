@@ -28,9 +28,22 @@ check_libraries() {
   fi
 }
 
+# Each library in the wheel has the notice of the package that it came from.
+check_notices() {
+  local site=("$work"/wheel-env/lib/*/site-packages) library name package
+  for library in "${site[0]}"/leasehold.libs/*; do
+    name=$(basename "$library" | sed -E 's/-[0-9a-f]{8}\.so/.so/')
+    package=$(dpkg --search "/usr/lib/*/$name" | cut -d: -f1)
+    cmp "/usr/share/doc/$package/copyright" \
+      "${site[0]}"/leasehold-*.dist-info/licenses/bundled/"$package.txt"
+  done
+  grep -q "Wenzel Jakob" "${site[0]}"/leasehold-*.dist-info/licenses/bundled/nanobind.txt
+}
+
 CCACHE_BASEDIR=$root "$root/tests/packaging/build-wheel.sh" dist
 install_and_run wheel-env dist/*.whl
 check_libraries
+check_notices
 
 # pip clones into TMPDIR. Relative paths there match the checkout's, so the compiler cache serves.
 TMPDIR=$work CCACHE_BASEDIR=$work install_and_run git-env "git+file://$root"
