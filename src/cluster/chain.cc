@@ -48,6 +48,21 @@ void describe_value(wire::Write& write, Object value, Time now) {
   write.relayed.granted = terms.granted;
 }
 
+// Whether a value is now known to be on `copies` nodes, or to have been evicted from them.
+bool reached_all(const Partition& partition, const Pending& pending, Status status) {
+  const bool stored =
+      status == Status::kNoCopy ? is_evictable(pending.write.retention) : took_effect(status);
+  return pending.confirmed || (stored && pending.origin != Origin::kFill && partition.ready &&
+                               partition.role.in_chain && partition.role.enough_copies);
+}
+
+// An attempt of an earlier term may be staged on an old copy, and take effect if that is merged.
+bool may_be_on_old_copy(const Role& role, const Pending& pending) {
+  const Version first = pending.write.first_floor;
+  return role.guarded &&
+         (pending.began < role.term || (first != 0 && first < first_version(role.term)));
+}
+
 const char* explain(Status status) {
   switch (status) {
     case Status::kBusy:
@@ -148,7 +163,16 @@ void Chain::on_reply(Context& context, const wire::Header& header, const wire::O
     pending[i].attempt = {};
     return;
   }
-  std::erase_if(at.partition.counts, [&](CountReport& report) {
+  std::vector<HeadRequest>& checks = at.partition.repair.checks;
+  for (auto check = checks.begin(); check != checks.end(); ++check) {
+    if (check->attempt.id != header.id) continue;
+    check->attempt = {};
+    if (!took_effect(header.status) && !refused(header.status)) return;
+    finish_check(at, check->write, header.status, outcome.version);
+    checks.erase(check);
+    return;
+  }
+  std::erase_if(at.partition.counts, [&](HeadRequest& report) {
     if (report.attempt.id != header.id) return false;
     report.attempt = {};
     if (header.status == Status::kStale) report.write.floor = outcome.version;
@@ -185,6 +209,8 @@ void Chain::settle(const Locked& at, size_t index, Status status) {
 void Chain::finish(const Locked& at, Pending& pending, Status status) {
   const wire::Write& write = pending.write;
   if (pending.repair) return finish_repair(at, pending, status);
+  if (pending.hold != Hold::kNothing && reached_all(at.partition, pending, status))
+    pending.object.slot().unconfirmed = 0;
   if (pending.hold == Hold::kPinned) {
     at.shard.pin(pending.object, false);
     // It is published here already, so it cannot be taken back.
@@ -211,6 +237,10 @@ void Chain::finish(const Locked& at, Pending& pending, Status status) {
   }
   if (pending.origin == Origin::kClient && status == Status::kExists && !at.fresh())
     status = Status::kBusy;
+  if (pending.origin == Origin::kClient && refused(status) && may_be_on_old_copy(role, pending)) {
+    LH_PROBE("chain.refusal_in_doubt");
+    status = status == Status::kExists ? Status::kTooOld : Status::kUnsure;
+  }
   pending.waiter.reply(
       status, write.relayed.version,
       status == Status::kFull ? why_full(replica_.store(), write.size) : explain(status));
@@ -232,6 +262,10 @@ void Chain::finish_repair(const Locked& at, Pending& pending, Status status) {
     at.shard.remove(pending.key(), pending.write.relayed.version, 0);
   }
   if (pending.write.term != at.partition.role.term) return;
+  if (pending.write.kind == WriteKind::kCheck && took_effect(status)) {
+    if (status == Status::kAbsent) job.wanted.push_back(pending.write.key);
+    return;
+  }
   if (took_effect(status)) {
     ++at.shard.counters()[store::kRepairObjects];
     at.shard.counters()[store::kRepairBytes] += pending.write.size;
@@ -276,10 +310,59 @@ void Chain::pump(const Locked& at) {
       LH_PROBE("chain.resent");
       pending.write.relayed.resent = true;
       pending.write.relayed.exposed |= role.next_since > pending.began;
+      // It may have left no tombstone, and a copy that has gone since may have missed it.
+      if (pending.write.kind == WriteKind::kRemove && !pending.repair && role.missed_writes)
+        at.shard.remove(pending.key(), pending.write.relayed.version, 0);
       send(at, role.next, pending.write, pending.attempt, pending.object);
     }
   }
   pump_counts(at);
+  pump_checks(at);
+}
+
+void Chain::confirm(const Locked& at, const Key& key) {
+  const Role& role = at.partition.role;
+  if (!role.is_head || !role.enough_copies || at.partition.pending_for(key) != nullptr) return;
+  submit(at, {.write = {.kind = WriteKind::kCheck,
+                        .origin = Origin::kRestore,
+                        .term = role.term,
+                        .key = std::string(key.text)},
+              .hash = key.hash});
+}
+
+// It is no pending operation, since the head may answer by sending its own value down the chain.
+void Chain::check(const Locked& at, Object value) {
+  HeadRequest& check = at.partition.repair.checks.emplace_back(
+      HeadRequest{{.kind = WriteKind::kCheck,
+                   .origin = Origin::kRestore,
+                   .key = std::string(value.key()),
+                   .relayed = {.version = value.version()}}});
+  send(at, at.partition.role.head, check.write, check.attempt, {});
+}
+
+void Chain::pump_checks(const Locked& at) {
+  const Role& role = at.partition.role;
+  for (HeadRequest& check : at.partition.repair.checks) {
+    if (role.checks() && (check.attempt.id == 0 || check.attempt.link != role.head->link))
+      send(at, role.head, check.write, check.attempt, {});
+  }
+}
+
+// `held` is the head's version, or 0. The value leaves a tombstone, for the sake of older copies.
+void Chain::finish_check(const Locked& at, const wire::Write& check, Status status, Version held) {
+  const Key key(check.key);
+  const Object entry = at.shard.find(key);
+  if (!at.shard.readable(entry) || entry.version() != check.relayed.version ||
+      held == entry.version())
+    return;
+  if (status == Status::kOk) {
+    LH_PROBE("chain.old_value_dropped");
+    at.shard.remove(key, entry.version(), 0);
+    return;
+  }
+  RepairJob& job = at.partition.repair;
+  job.check_again = job.no_room = true;
+  job.paused_until = at.shard.now() + kNoRoomPause;
 }
 
 void Chain::count(const Locked& at, const Key& key, Version version, uint64_t id) {
@@ -294,14 +377,14 @@ void Chain::count(const Locked& at, const Key& key, Version version, uint64_t id
   }
   if (at.partition.counts.size() >= kMaxCounts)
     return;  // The read then counts as one that expired.
-  CountReport& report = at.partition.counts.emplace_back(CountReport{std::move(write)});
+  HeadRequest& report = at.partition.counts.emplace_back(HeadRequest{std::move(write)});
   if (at.partition.role.head) send(at, at.partition.role.head, report.write, report.attempt, {});
 }
 
 // A report is retried as a client retries a write.
 void Chain::pump_counts(const Locked& at) {
   const Role& role = at.partition.role;
-  for (CountReport& report : at.partition.counts) {
+  for (HeadRequest& report : at.partition.counts) {
     const bool in_flight = report.attempt.id != 0;
     if (in_flight && role.head && report.write.term == role.term &&
         report.attempt.link == role.head->link)
@@ -311,7 +394,7 @@ void Chain::pump_counts(const Locked& at) {
     if (role.head) send(at, role.head, report.write, report.attempt, {});
   }
   if (!role.is_head || !at.partition.ready) return;
-  for (CountReport& report : std::exchange(at.partition.counts, {})) {
+  for (HeadRequest& report : std::exchange(at.partition.counts, {})) {
     LH_PROBE("chain.count_after_failover");
     const uint64_t hash = hash_key(report.write.key);
     submit(at, {.write = std::move(report.write), .hash = hash, .local = true});

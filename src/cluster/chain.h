@@ -20,6 +20,10 @@ class Chain {
   void submit(const Locked& at, Upload upload);
   // Has the head count one verified read. `id` names the read, so that it counts once.
   void count(const Locked& at, const Key& key, Version version, uint64_t id);
+  // Asks the head about a value of an old copy, and drops it if it is out of date.
+  void check(const Locked& at, store::Object value);
+  // On the head, sends a value that is in doubt down the chain again.
+  void confirm(const Locked& at, const Key& key);
   void on_reply(Context& context, const wire::Header& header, const wire::Outcome& outcome);
   // Sends again what needs it, and settles what has no one left to wait for.
   void pump(const Locked& at);
@@ -35,10 +39,14 @@ class Chain {
   Verdict admit(const Locked& at, const Upload& upload);
   Verdict apply(const Locked& at, Upload& upload, Pending& pending);
   Verdict check_retry(const Locked& at, Pending& pending, bool& repeated);
+  Verdict repeat(const Locked& at, Pending& pending);
   Verdict apply_put(const Locked& at, Upload& upload, Pending& pending);
   Verdict without_room(const Locked& at, Pending& pending);
   static Verdict apply_remove(const Locked& at, Pending& pending);
   static Verdict apply_count(const Locked& at, Pending& pending);
+  static Verdict answer_check(const Locked& at, Pending& pending);
+  static Verdict compare(const Locked& at, const Pending& pending);
+  static Verdict pass_on_absence(const Locked& at, Pending& pending);
   static bool needs_no_tombstone(const Locked& at, const Pending& pending);
   static Verdict offer(const Locked& at, Pending& pending);
 
@@ -50,10 +58,16 @@ class Chain {
   void finish(const Locked& at, Pending& pending, Status status);
   void finish_repair(const Locked& at, Pending& pending, Status status);
   void pump_counts(const Locked& at);
+  void pump_checks(const Locked& at);
+  static void finish_check(const Locked& at, const wire::Write& check, Status status, Version held);
 
   Replica& replica_;
   std::atomic<uint64_t> repair_bytes_{0};
 };
+
+inline bool is_evictable(const Retention& retention) {
+  return !retention.keep && retention.reads == 0;
+}
 
 // What one repair operation costs, for throttling.
 inline uint64_t repair_cost(uint64_t size) { return size + 4 * kKiB; }

@@ -26,7 +26,26 @@ store::Description describe(const wire::Write& write, const Chunker& chunker, Ti
           .checksums = chunker.checksums()};
 }
 
-bool is_evictable(const Retention& retention) { return !retention.keep && retention.reads == 0; }
+constexpr Duration kStarvedTime = 1s;
+
+// An entry of an old copy says nothing of what the chain has done.
+bool is_old(const Role& role, Object entry) {
+  return role.returned() && entry.version() < first_version(role.since);
+}
+
+void raise_verified(Object entry, const wire::Write& write) {
+  entry.change_terms([&](store::Terms& terms) {
+    terms.verified = std::max(uint32_t{terms.verified}, write.relayed.verified);
+  });
+}
+
+// Repair never overrides what the chain has written since.
+bool is_superseded(const Role& role, const wire::Write& write, Object entry) {
+  if (!entry) return false;
+  if (write.origin == Origin::kFill)
+    return entry.version() > write.relayed.version && !is_old(role, entry);
+  return role.merging == 0 || entry.version() >= write.relayed.version;
+}
 
 // What a copy knows of a put that is sent again, and that it does not hold.
 enum class Past : uint8_t {
@@ -37,11 +56,12 @@ enum class Past : uint8_t {
 
 Past past_of(const Replica& replica, const Locked& at, const wire::Write& write, Object entry) {
   const Version version = write.relayed.version;
-  if (entry) return entry.version() < version ? Past::kUnseen : Past::kLapsed;
   const Role& role = at.partition.role;
+  if (entry && !is_old(role, entry))
+    return entry.version() < version ? Past::kUnseen : Past::kLapsed;
   if (role.joining && write.relayed.exposed) return Past::kUnknown;
   // A value that cannot lapse would be here, and so would a tombstone above a dormant layer.
-  if ((write.retention.keep && write.retention.ttl == 0s) || (role.incomplete && !role.joining))
+  if ((write.retention.keep && write.retention.ttl == 0s) || (role.incomplete() && !role.joining))
     return Past::kUnseen;
   const store::PartitionState& state = replica.store().state().partitions[at.id];
   if (version <= state.last_version && replica.logged(at, write.id) == version)
@@ -68,8 +88,8 @@ void pin(const Locked& at, Pending& pending, Object object) {
 // layer must not need more of them. Until it ends, a key with no entry is unknown, never a miss.
 bool Chain::needs_no_tombstone(const Locked& at, const Pending& pending) {
   const wire::Write& write = pending.write;
-  return pending.origin == Origin::kRestore && at.partition.role.one_layer &&
-         write.term == at.partition.role.term &&
+  return pending.origin == Origin::kRestore && at.partition.role.layers == 1 &&
+         at.partition.role.merging == 0 && write.term == at.partition.role.term &&
          (write.kind == WriteKind::kRemove || is_evictable(write.retention));
 }
 
@@ -94,7 +114,7 @@ Chain::Verdict Chain::admit(const Locked& at, const Upload& upload) {
   const bool from_client = write.origin == Origin::kClient && write.kind != WriteKind::kCount;
   // A short chain may be waiting for a layer's holders, and they for room that only a remove can
   // make. So that goes ahead, though it is not acknowledged.
-  const bool makes_room = write.kind == WriteKind::kRemove && role.incomplete;
+  const bool makes_room = write.kind == WriteKind::kRemove && role.incomplete();
   if (from_client && (!at.fresh() || !(role.enough_copies || makes_room))) return Status::kBusy;
   return std::nullopt;
 }
@@ -102,6 +122,8 @@ Chain::Verdict Chain::admit(const Locked& at, const Upload& upload) {
 Chain::Verdict Chain::apply(const Locked& at, Upload& upload, Pending& pending) {
   wire::Write& write = pending.write;
   if (pending.repair) return offer(at, pending);
+  if (write.kind == WriteKind::kCheck)
+    return pending.origin == Origin::kFill ? compare(at, pending) : answer_check(at, pending);
   if (pending.origin == Origin::kClient) {
     bool repeated = false;
     if (upload.local) write.floor = at.partition.fence;
@@ -109,14 +131,12 @@ Chain::Verdict Chain::apply(const Locked& at, Upload& upload, Pending& pending) 
     if (verdict || repeated) return verdict;
     write.relayed = {.version = replica_.next_version(at)};
   } else if (pending.origin != Origin::kChain) {
-    // Repair never overrides what the chain has written since.
-    const Object entry = at.shard.find(pending.key());
-    if (entry && (pending.origin == Origin::kRestore || entry.version() > write.relayed.version)) {
+    if (is_superseded(at.partition.role, write, at.shard.find(pending.key()))) {
       LH_PROBE("chain.repair_superseded");
       return Status::kOk;
     }
     if (needs_no_tombstone(at, pending) && write.kind == WriteKind::kRemove) return Status::kOk;
-    write.relayed.resent = true;
+    pending.confirmed = !std::exchange(write.relayed.resent, true);
   }
   switch (write.kind) {
     case WriteKind::kPut:
@@ -125,6 +145,8 @@ Chain::Verdict Chain::apply(const Locked& at, Upload& upload, Pending& pending) 
       return apply_remove(at, pending);
     case WriteKind::kCount:
       return apply_count(at, pending);
+    case WriteKind::kCheck:
+      break;
   }
   return Status::kInvalid;
 }
@@ -152,19 +174,41 @@ Chain::Verdict Chain::check_retry(const Locked& at, Pending& pending, bool& repe
   LH_PROBE("chain.retry_found_done");
   repeated = true;
   write.relayed = {.version = version, .resent = true};
-  const Object entry = at.shard.find(pending.key());
-  if (write.kind != WriteKind::kPut || !at.shard.readable(entry) || entry.version() != version)
-    return Status::kOk;
-  // The chain may have changed since, and a write is never acknowledged on too few nodes.
-  write.if_absent = false;
-  pin(at, pending, entry);
+  return repeat(at, pending);
+}
+
+// The chain may have changed since a write was done here, and none is acknowledged on too few
+// nodes. So the write, or what has replaced it, goes down the chain again.
+Chain::Verdict Chain::repeat(const Locked& at, Pending& pending) {
+  wire::Write& write = pending.write;
+  const Object held = at.shard.find(pending.key());
+  if (write.kind == WriteKind::kPut && at.shard.readable(held) &&
+      held.version() == write.relayed.version) {
+    write.if_absent = false;
+    pin(at, pending, held);
+    return std::nullopt;
+  }
+  if (!at.partition.role.guarded) return Status::kOk;
+  const Object entry = at.find(pending.key());
+  if (!entry && at.partition.role.incomplete()) return Status::kTooOld;
+  if (!at.shard.readable(entry)) return pass_on_absence(at, pending);
+  if (!at.in_doubt(entry)) return Status::kOk;
+  confirm(at, pending.key());
+  return Status::kBusy;
+}
+
+// For a write whose key has no value here any more. An old copy may have an earlier one.
+Chain::Verdict Chain::pass_on_absence(const Locked& at, Pending& pending) {
+  LH_PROBE("chain.absence_passed_on");
+  if (!at.shard.remove(pending.key(), pending.write.relayed.version, 0)) return Status::kBusy;
+  pending.write.kind = WriteKind::kRemove;
   return std::nullopt;
 }
 
 Chain::Verdict Chain::apply_put(const Locked& at, Upload& upload, Pending& pending) {
   wire::Write& write = pending.write;
   const Role& role = at.partition.role;
-  if (write.if_absent || write.relayed.resent) {
+  if (write.relayed.resent) {
     const Object entry = at.shard.find(pending.key());
     const bool present = at.shard.readable(entry);
     if (present && entry.version() == write.relayed.version) {
@@ -172,16 +216,23 @@ Chain::Verdict Chain::apply_put(const Locked& at, Upload& upload, Pending& pendi
       pin(at, pending, entry);
       return std::nullopt;
     }
-    if (write.relayed.resent && pending.origin == Origin::kChain) {
+    if (pending.origin == Origin::kChain) {
       const Past past = past_of(replica_, at, write, entry);
       if (past == Past::kLapsed) {
         LH_PROBE("chain.put_came_and_went");
-        return Status::kOk;
+        return role.guarded && !present ? pass_on_absence(at, pending) : Status::kOk;
       }
       write.relayed.exposed = past == Past::kUnknown;
     }
-    if (write.if_absent && present && !role.joining) return Status::kExists;
-    if (write.if_absent && !entry && role.incomplete && role.is_head) return Status::kUnknown;
+  }
+  if (write.if_absent && !role.joining) {
+    const Object entry = at.find(pending.key());
+    if (!entry && role.incomplete() && role.is_head) return Status::kUnknown;
+    if (at.shard.readable(entry) && role.is_head && at.in_doubt(entry)) {
+      confirm(at, pending.key());
+      return Status::kBusy;
+    }
+    if (at.shard.readable(entry)) return Status::kExists;
   }
   if (upload.room) {
     pending.object = at.shard.stage(
@@ -189,7 +240,11 @@ Chain::Verdict Chain::apply_put(const Locked& at, Upload& upload, Pending& pendi
         describe(write, upload.chunker, at.shard.now(), replica_.store().options().timing),
         *upload.room, write.id);
   }
-  if (!pending.object) return without_room(at, pending);
+  if (!pending.object) {
+    if (upload.room) at.extras.starved_until = at.shard.now() + kStarvedTime;
+    return without_room(at, pending);
+  }
+  pending.object.slot().unconfirmed = 1;
   pending.hold = Hold::kStaged;
   return std::nullopt;
 }
@@ -219,18 +274,21 @@ Chain::Verdict Chain::without_room(const Locked& at, Pending& pending) {
 // One that found nothing has done nothing, and may run again.
 Chain::Verdict Chain::apply_remove(const Locked& at, Pending& pending) {
   wire::Write& write = pending.write;
-  const Object entry = at.shard.find(pending.key());
-  const bool existed = at.shard.readable(entry);
+  const Object entry = at.find(pending.key());
+  const bool existed = at.shard.readable(entry) && !is_old(at.partition.role, entry);
   pending.result = existed ? Status::kOk : Status::kAbsent;
   if (pending.origin == Origin::kClient && !existed) {
-    const bool blind = !entry && at.partition.role.incomplete;
+    const bool blind = !entry && at.partition.role.incomplete();
     write.id = blind ? blind_id(write.id) : 0;
     if (blind) {
       LH_PROBE("chain.blind_remove");
       pending.result = Status::kTooOld;
     }
   }
-  if (!at.shard.remove(pending.key(), write.relayed.version, write.id)) return Status::kBusy;
+  if (!at.shard.remove(pending.key(), write.relayed.version, write.id)) {
+    at.extras.starved_until = at.shard.now() + kStarvedTime;
+    return Status::kBusy;
+  }
   if (existed) ++at.shard.counters()[write.target == 0 ? store::kRemoves : store::kConsumed];
   return std::nullopt;
 }
@@ -238,7 +296,7 @@ Chain::Verdict Chain::apply_remove(const Locked& at, Pending& pending) {
 // The head adds one, and the others take its total, so that sending it again does no harm.
 Chain::Verdict Chain::apply_count(const Locked& at, Pending& pending) {
   wire::Write& write = pending.write;
-  const Object entry = at.shard.find(pending.key());
+  const Object entry = at.find(pending.key());
   const bool held = at.shard.readable(entry) && entry.version() == write.target && entry.counted();
   if (pending.origin == Origin::kClient) {
     if (!held) return Status::kOk;
@@ -249,24 +307,60 @@ Chain::Verdict Chain::apply_count(const Locked& at, Pending& pending) {
     }
   }
   at.shard.log().add(at.id, write.id, write.relayed.version);
-  if (held) {
-    entry.change_terms([&](store::Terms& terms) {
-      terms.verified = std::max(uint32_t{terms.verified}, write.relayed.verified);
-    });
-  }
+  if (held) raise_verified(entry, write);
   return std::nullopt;
+}
+
+// The head answers with its version of the key, or 0. An old copy with a newer one, which was never
+// acknowledged, has lost the value that was. So that is sent to it, as is a value that is in doubt.
+Chain::Verdict Chain::answer_check(const Locked& at, Pending& pending) {
+  wire::Write& write = pending.write;
+  const Object entry = at.find(pending.key());
+  if (!entry && at.partition.role.incomplete()) return Status::kUnknown;
+  const bool held = at.shard.readable(entry);
+  const Version theirs = write.relayed.version;
+  write.relayed = {.version = held ? entry.version() : 0, .resent = true};
+  if (!held || (entry.version() >= theirs && !at.in_doubt(entry))) return Status::kOk;
+  LH_PROBE("chain.value_confirmed");
+  write.kind = WriteKind::kPut;
+  pin(at, pending, entry);
+  return std::nullopt;
+}
+
+// A joiner that holds the value already needs only the reads that it has missed.
+Chain::Verdict Chain::compare(const Locked& at, const Pending& pending) {
+  const wire::Relayed& theirs = pending.write.relayed;
+  const Object entry = at.shard.find(pending.key());
+  if (!at.shard.readable(entry) || entry.version() != theirs.version) return Status::kAbsent;
+  LH_PROBE("chain.old_value_kept");
+  if (!theirs.resent) entry.slot().unconfirmed = 0;
+  if (!entry.counted()) return Status::kOk;
+  raise_verified(entry, pending.write);
+  if (const int missed = theirs.granted - entry.terms().granted; missed > 0)
+    at.shard.note_remote_lease(entry, missed);
+  return Status::kOk;
 }
 
 // Sends the key's present state, whatever that is by now.
 Chain::Verdict Chain::offer(const Locked& at, Pending& pending) {
   const Object entry = at.shard.find(pending.key());
   if (!entry) return Status::kOk;
-  pending.write.relayed.version = entry.version();
-  if (at.shard.readable(entry)) {
+  wire::Write& write = pending.write;
+  write.relayed.version = entry.version();
+  if (!at.shard.readable(entry)) {
+    write.kind = WriteKind::kRemove;
+    return std::nullopt;
+  }
+  write.relayed.resent = entry.slot().unconfirmed != 0;
+  if (write.kind == WriteKind::kPut) {
     pin(at, pending, entry);
-    pending.write.size = entry.size();
-  } else {
-    pending.write.kind = WriteKind::kRemove;
+    write.size = entry.size();
+    return std::nullopt;
+  }
+  pending.result = Status::kAbsent;  // So that the joiner's answer stands.
+  if (entry.counted()) {
+    write.relayed.verified = entry.terms().verified;
+    write.relayed.granted = entry.terms().granted;
   }
   return std::nullopt;
 }

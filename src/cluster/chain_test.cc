@@ -73,9 +73,10 @@ class OneNode : public testing::Test, public Links {
     return engine_.reads.contains(here, key_.text);
   }
 
-  store::Terms terms() {
-    return store::Guard(*store_).lock(store::shard_of(key_.partition())).find(key_).terms();
+  store::Object entry() {
+    return store::Guard(*store_).lock(store::shard_of(key_.partition())).find(key_);
   }
+  store::Terms terms() { return entry().terms(); }
 
   Context context() { return {store::Guard(*store_), evictor_, *this}; }
 
@@ -199,6 +200,51 @@ TEST_F(OneNode, AShortChainAboveALayerRemovesWithoutAcknowledging) {
   EXPECT_EQ(write({.id = 2})->status, Status::kBusy);
   EXPECT_EQ(write({.kind = wire::WriteKind::kRemove, .id = 3})->status, Status::kUnsure);
   EXPECT_EQ(contains(), Status::kAbsent);
+}
+
+// Member 1 has left the chain with its data.
+leasehold::Partition with_old_copy(Term term, std::vector<Copy> chain) {
+  return {
+      .term = term, .chain = std::move(chain), .fallback = {.margin = 1, .old_copies = {{1, 1}}}};
+}
+
+TEST_F(OneNode, AValueThatTheOldCopyMayLackIsServedOnlyOnceAnotherHasIt) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  write({});
+  adopt(with_old_copy(2, {in_sync(0)}));
+  EXPECT_EQ(contains(), Status::kBusy);
+  adopt(with_old_copy(3, {in_sync(0), joining(1, 3)}));
+  EXPECT_EQ(contains(), Status::kBusy);
+  EXPECT_EQ(sent_.term, 3);
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(contains(), Status::kOk);
+}
+
+TEST_F(OneNode, ARemoveThatWasDoneAloneGoesDownTheChainWhenItIsRetried) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  write({});
+  next_copy_answers(Status::kOk);
+  write({.kind = wire::WriteKind::kRemove, .id = 2});
+  adopt(with_old_copy(2, {in_sync(0)}));
+  adopt(with_old_copy(3, {in_sync(0), joining(1, 3)}));
+  const auto answer =
+      write({.kind = wire::WriteKind::kRemove, .id = 2, .first_floor = first_version(1)});
+  EXPECT_EQ(answer->status, std::nullopt);
+  EXPECT_EQ(sent_.kind, wire::WriteKind::kRemove);
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(answer->status, Status::kOk);
+}
+
+TEST_F(OneNode, AMergeServesNoOldValueAndKeepsTheNewest) {
+  adopt({1, {in_sync(1), in_sync(0)}});
+  write({.origin = Origin::kChain, .relayed = {.version = first_version(1) + 5}});
+  adopt({.term = 4, .chain = {in_sync(0)}, .dormant = {{in_sync(2)}}, .fallback = {.merging = 4}});
+  for (const Version sequence : {7, 6})
+    write({.origin = Origin::kRestore, .relayed = {.version = first_version(1) + sequence}});
+  EXPECT_EQ(contains(), Status::kUnknown);
+  adopt({5, {in_sync(0)}});
+  EXPECT_EQ(contains(), Status::kOk);
+  EXPECT_EQ(entry().version(), first_version(1) + 7);
 }
 
 }  // namespace

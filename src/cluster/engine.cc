@@ -61,7 +61,8 @@ void Engine::tick(Context& context) {
 void Engine::tend(Context& context, PartitionId id, size_t& sweep_budget, control::Report& report) {
   if (const Locked at = replica.lock(context, id);
       at.partition.pending.empty() && at.partition.counts.empty() && !at.partition.role.repairs &&
-      !at.partition.role.handing_over && at.partition.sweep_cursor == kEndPosition) {
+      !at.partition.role.handing_over && at.partition.sweep_cursor == kEndPosition &&
+      !at.partition.role.unchecked && !at.partition.role.missed_writes) {
     return;
   }
   chain.pump(replica.lock(context, id));
@@ -78,11 +79,15 @@ void Engine::tend(Context& context, PartitionId id, size_t& sweep_budget, contro
   const Locked at = replica.lock(context, id);
   const Role& role = at.partition.role;
   if (Repair::finished(at.partition)) {
-    (role.repairs == wire::Origin::kFill ? report.filled : report.restored)
+    (role.checks()                         ? report.checked
+     : role.repairs == wire::Origin::kFill ? report.filled
+                                           : report.restored)
         .push_back({id, role.term});
-  } else if (role.repairs && at.partition.repair.no_room) {
+  } else if ((role.repairs || role.checks()) && at.partition.repair.no_room) {
     report.no_room.push_back({id, role.term});
   }
+  if (role.missed_writes && role.in_chain && replica.crowded(at))
+    report.crowded.push_back({id, role.term});
   if (role.handing_over && at.partition.pending.empty()) {
     LH_PROBE("chain.quiet_for_handover");
     report.quiet.push_back({id, role.term});

@@ -41,6 +41,7 @@ struct Pending {
   wire::Origin origin{};  // As it came here.
   Term began = 0;         // On this node.
   bool repair = false;
+  bool confirmed = false;  // Repair brought it, from a copy that knew it to be on enough nodes.
   wire::Status result = wire::Status::kOk;
   store::Object object;
   Hold hold = Hold::kNothing;
@@ -54,8 +55,8 @@ struct Pending {
   }
 };
 
-// A verified read here, on its way to the head, where it is counted.
-struct CountReport {
+// A count of a verified read here, or a check of an old value, on its way to the head.
+struct HeadRequest {
   wire::Write write;
   Attempt attempt;
 };
@@ -64,6 +65,7 @@ struct CountReport {
 struct Role {
   Term term = 0;
   Term since = 0;  // 0 if it has no part.
+  Term base = 0;   // It keeps data from this term on. Below `since` only if it has `returned`.
   bool in_chain = false;
   bool suspended = false;  // The chain lists it, but as down. It may be marked up again as it is.
   bool is_head = false;
@@ -71,19 +73,30 @@ struct Role {
   bool joining = false;
   bool reads = false;
   bool enough_copies = false;  // The chain is long enough, and all of it is up.
-  bool incomplete = false;     // There are dormant layers, so no entry does not mean no value.
-  bool one_layer = false;      // Only one is dormant, so a key that it does not restore is absent.
+  bool unchecked = false;  // It has `returned`, and may still hold values that the head does not.
+  bool guarded = false;    // Old copies may have to stand in for this chain.
+  bool missed_writes = false;  // It is guarded, and some holder may lack an acknowledged write.
+  uint32_t layers = 0;         // That are dormant. Above any, no entry does not mean no value.
+  Term merging = 0;            // See Fallback.
   std::optional<wire::Origin> repairs;  // kFill or kRestore, if it must send all it has to `next`.
   std::shared_ptr<Peer> head;
   std::shared_ptr<Peer> next;
   Term next_since = 0;
+  bool next_returned = false;
   std::vector<std::shared_ptr<Peer>> others;  // The rest of the chain.
   size_t filled_others = 0;                   // How many of those come before the joiners.
+
+  bool returned() const { return base < since; }  // It is a joiner that keeps its old copy.
+  bool incomplete() const { return layers > 0; }
+  bool checks() const { return unchecked && in_chain && !incomplete(); }
 };
 
 struct RepairJob {
   uint64_t cursor = 0;
-  std::vector<std::string> keys;  // Found by the cursor, or to be sent again.
+  std::vector<std::string> keys;    // Found by the cursor, or to be sent again.
+  std::vector<std::string> wanted;  // The receiver has said that it lacks these.
+  std::vector<HeadRequest> checks;
+  bool check_again = false;
   size_t outstanding = 0;
   Time paused_until{0};
   bool no_room = false;
@@ -91,14 +104,15 @@ struct RepairJob {
 
 struct Partition {
   Role role;
-  bool ready = false;  // It has a part, and holds nothing from before that part began.
+  bool ready = false;  // It has a part, and holds nothing that is void or pending from before it.
   bool erasing = false;
-  uint64_t sweep_cursor = kEndPosition;  // Of erasing, or else of clearing out tombstones.
+  uint64_t sweep_cursor =
+      kEndPosition;   // Of erasing, or else of clearing out tombstones and marks.
   Version fence = 0;  // A write whose floor is below this may be an attempt that was given up.
   uint64_t newest_link = 0;  // Of the copy before this one.
   uint32_t attempts = 0;
   std::vector<Pending> pending;
-  std::vector<CountReport> counts;
+  std::vector<HeadRequest> counts;
   RepairJob repair;
 
   Pending* pending_for(const Key& key) {

@@ -37,11 +37,16 @@ Status Reads::find(const Locked& at, const Key& key, Object& object) {
   if (!answers_reads(at)) return Status::kWrongNode;
   const Pending* pending = at.partition.pending_for(key);
   if (pending != nullptr && pending->blocks_reads()) return Status::kBusy;
-  object = at.shard.find(key);
-  if (at.shard.readable(object)) return Status::kOk;
+  object = at.find(key);
+  if (at.shard.readable(object)) {
+    if (!at.in_doubt(object)) return Status::kOk;
+    LH_PROBE("reads.value_in_doubt");
+    chain_.confirm(at, key);
+    return Status::kBusy;
+  }
   // A value whose ttl has ended here may be on its way to a copy that would then serve it.
   if (pending != nullptr) return Status::kBusy;
-  return !object && at.partition.role.incomplete ? Status::kUnknown : Status::kAbsent;
+  return !object && at.partition.role.incomplete() ? Status::kUnknown : Status::kAbsent;
 }
 
 Status Reads::lookup(Context& context, const wire::Lookup& request, uint64_t hash,
@@ -158,6 +163,8 @@ Status Reads::concede(Context& context, const wire::Concede& request) {
   if (at.partition.pending_for(key) != nullptr) return Status::kBusy;
   const Object entry = at.shard.find(key);
   if (!at.shard.readable(entry)) return Status::kAbsent;
+  if (at.partition.role.unchecked && entry.version() < first_version(at.partition.role.since))
+    return at.shard.remove(key, entry.version(), 0) ? Status::kAbsent : Status::kBusy;
   const bool awaits_reads = entry.counted() && entry.terms().granted < int64_t{entry.terms().reads};
   // A copy that is leaving will soon be gone or in sync, so the client can wait for that.
   if (!at.partition.role.joining || entry.version() > request.up_to || entry.has(store::kKeep) ||
@@ -188,7 +195,7 @@ Status Reads::list(Context& context, const wire::List& request, wire::Listing& l
   if (request.partition >= kPartitions) return Status::kInvalid;
   const Locked at = replica_.lock(context, request.partition);
   if (!answers_reads(at)) return Status::kWrongNode;
-  if (at.partition.role.incomplete) return Status::kUnknown;
+  if (at.partition.role.incomplete()) return Status::kUnknown;
   std::vector<Object> entries;
   listing.next = at.shard.scan(at.id, request.from, kListPage, entries);
   for (const Object entry : entries) {

@@ -36,7 +36,7 @@ class Reads {
   Mirrors mirrors;
 
  private:
-  static Status find(const Locked& at, const Key& key, store::Object& object);
+  Status find(const Locked& at, const Key& key, store::Object& object);
   static void send_hint(const Locked& at, const Key& key, store::Object object, int8_t change);
   wire::TokenBytes token_for(const store::Shard& shard, store::Object object,
                              uint64_t sequence) const;

@@ -5,6 +5,8 @@ namespace {
 
 constexpr size_t kPage = 32;
 constexpr double kBurstSeconds = 0.04;
+constexpr size_t kMaxChecks = 256;  // In flight for one partition.
+constexpr double kCheckCost = 512;
 
 }  // namespace
 
@@ -16,34 +18,60 @@ void Repair::refill(Duration elapsed) {
 bool Repair::step(const Locked& at) {
   const Role& role = at.partition.role;
   RepairJob& job = at.partition.repair;
-  if (!role.repairs || !at.partition.ready || at.shard.now() < job.paused_until) return false;
-  if (job.keys.empty() && job.cursor < kEndPosition) {
+  if (!at.partition.ready || at.shard.now() < job.paused_until) return false;
+  if (role.checks()) return check(at);
+  if (!role.repairs) return false;
+  if (job.keys.empty() && job.wanted.empty() && job.cursor < kEndPosition) {
     std::vector<store::Object> entries;
     job.cursor = at.shard.scan(at.id, job.cursor, kPage, entries);
     for (const store::Object entry : entries) job.keys.emplace_back(entry.key());
   }
-  for (size_t sent = 0; sent < kPage && !job.keys.empty(); ++sent) {
+  for (size_t sent = 0; sent < kPage && !(job.keys.empty() && job.wanted.empty()); ++sent) {
     const uint64_t before = chain_.repair_bytes_in_flight();
     if (allowance_ <= 0 || static_cast<double>(before) > 2 * rate_ * kBurstSeconds) return false;
-    Upload upload{
-        .write = {.origin = *role.repairs, .term = role.term, .key = std::move(job.keys.back())},
-        .local = true};
-    job.keys.pop_back();
+    const bool asks = role.next_returned && job.wanted.empty();
+    std::vector<std::string>& keys = job.wanted.empty() ? job.keys : job.wanted;
+    Upload upload{.write = {.kind = asks ? wire::WriteKind::kCheck : wire::WriteKind::kPut,
+                            .origin = *role.repairs,
+                            .term = role.term,
+                            .key = std::move(keys.back())},
+                  .local = true};
+    keys.pop_back();
     upload.hash = hash_key(upload.write.key);
     const store::Object entry = at.shard.find(upload.key());
-    allowance_ -= static_cast<double>(repair_cost(at.shard.readable(entry) ? entry.size() : 0));
+    allowance_ -=
+        static_cast<double>(repair_cost(!asks && at.shard.readable(entry) ? entry.size() : 0));
     ++job.outstanding;
     chain_.submit(at, std::move(upload));
   }
-  return !job.keys.empty() || job.cursor < kEndPosition;
+  return !job.keys.empty() || !job.wanted.empty() || job.cursor < kEndPosition;
+}
+
+// A value that cannot be replaced for want of room waits for the next pass, since this may free
+// some.
+bool Repair::check(const Locked& at) {
+  RepairJob& job = at.partition.repair;
+  if (job.cursor == kEndPosition && job.checks.empty() && std::exchange(job.check_again, false))
+    job.cursor = 0;
+  if (job.cursor == kEndPosition || job.checks.size() >= kMaxChecks || allowance_ <= 0)
+    return false;
+  std::vector<store::Object> entries;
+  job.cursor = at.shard.scan(at.id, job.cursor, kPage, entries);
+  for (const store::Object entry : entries) {
+    allowance_ -= kCheckCost;
+    if (at.shard.readable(entry) && entry.version() < first_version(at.partition.role.since))
+      chain_.check(at, entry);
+  }
+  return true;
 }
 
 // A write that was sent again may have been read on a copy that has left. It must settle while the
 // receiver is still joining, since an in-sync copy would be allowed to refuse it.
 bool Repair::finished(const Partition& partition) {
   const RepairJob& job = partition.repair;
-  return partition.role.repairs && partition.ready && job.cursor == kEndPosition &&
-         job.keys.empty() && job.outstanding == 0 &&
+  if (!partition.ready || job.cursor != kEndPosition) return false;
+  if (partition.role.checks()) return job.checks.empty() && !job.check_again;
+  return partition.role.repairs && job.wanted.empty() && job.keys.empty() && job.outstanding == 0 &&
          std::none_of(partition.pending.begin(), partition.pending.end(), [&](const Pending& each) {
            return each.write.relayed.resent || each.write.term != partition.role.term;
          });

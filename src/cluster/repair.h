@@ -1,5 +1,8 @@
 // Walks the partitions that this node must send to another, at a bounded rate. Each key travels as
 // an operation of the chain, so it is ordered with the writes to that key.
+//
+// A joiner that has its old copy first checks each value with the head, and drops those that are
+// out of date. It is then offered each key's version, and is sent only the values that it lacks.
 #pragma once
 
 #include "cluster/chain.h"
@@ -18,6 +21,8 @@ class Repair {
   static bool finished(const Partition& partition);
 
  private:
+  bool check(const Locked& at);
+
   Chain& chain_;
   double rate_;
   double allowance_ = 0;

@@ -14,9 +14,18 @@ constexpr Duration kLongestMembership = 5s;
 
 bool holds(const Layer& layer, uint16_t member, Role& role) {
   for (const Copy& copy : layer) {
-    if (copy.member == member) role.since = copy.since;
+    if (copy.member == member) role.base = role.since = copy.since;
   }
   return role.since != 0;
+}
+
+// No write is acknowledged on fewer than `copies` nodes, so if no more have held the partition
+// since it was whole, each of them has every write.
+bool has_had_extra_holders(const PartitionMap& map, const leasehold::Partition& partition) {
+  size_t holders = partition.fallback.old_copies.size();
+  for (const Copy& copy : partition.chain)
+    holders += partition.fallback.find(copy.member) == nullptr ? 1 : 0;
+  return holders > map.copies || partition.fallback.margin + 1 < map.copies;
 }
 
 Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
@@ -24,13 +33,16 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
   const Term term = map.partitions[id].term;
   const std::vector<Copy>& chain = map.partitions[id].chain;
   const std::vector<Layer>& dormant = map.partitions[id].dormant;
+  const Fallback& fallback = map.partitions[id].fallback;
   const bool up = map.members[self].up;
   const bool all_up = std::all_of(chain.begin(), chain.end(),
                                   [&](const Copy& copy) { return map.members[copy.member].up; });
   Role role{.term = term,
             .enough_copies = all_up && chain.size() >= map.copies,
-            .incomplete = !dormant.empty(),
-            .one_layer = dormant.size() == 1};
+            .guarded = fallback.margin > 0 && !fallback.old_copies.empty(),
+            .layers = static_cast<uint32_t>(dormant.size()),
+            .merging = fallback.merging};
+  role.missed_writes = role.guarded && has_had_extra_holders(map, map.partitions[id]);
   if (!chain.empty() && chain[0].member != self) role.head = peers[chain[0].member];
   for (const Layer& layer : dormant) {
     if (!holds(layer, self, role)) continue;
@@ -40,7 +52,13 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
     }
     return role;
   }
-  if (!holds(chain, self, role)) return role;
+  const bool in_chain = holds(chain, self, role);
+  if (const OldCopy* old = fallback.find(self)) {
+    role.base = old->since;
+    role.since = std::max(role.since, role.base);
+    role.unchecked = !old->checked;
+  }
+  if (!in_chain) return role;
   for (size_t i = 0; i < chain.size(); ++i) {
     if (chain[i].member != self) {
       role.others.push_back(peers[chain[i].member]);
@@ -56,7 +74,9 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
     if (i + 1 == chain.size()) continue;
     role.next = peers[chain[i + 1].member];
     role.next_since = chain[i + 1].since;
-    if (up && !role.joining && chain[i + 1].state == CopyState::kJoining)
+    role.next_returned = fallback.find(chain[i + 1].member) != nullptr;
+    if (up && !role.joining && chain[i + 1].state == CopyState::kJoining &&
+        !fallback.unchecked(chain[i + 1].member))
       role.repairs = wire::Origin::kFill;
   }
   return role;
@@ -95,11 +115,11 @@ Version Replica::newest_version(const Locked& at) const {
                   first_version(at.partition.role.term) + ticks());
 }
 
-// The log outlives a copy that was erased, and what that copy had only staged may never have
-// reached another.
+// The log outlives a copy that was erased or checked, and what that copy had only staged may never
+// have reached another.
 Version Replica::logged(const Locked& at, uint64_t id) const {
   const Version version = at.shard.log().find(at.id, id);
-  return alone_ || version >= first_version(at.partition.role.since) ? version : 0;
+  return alone_ || version >= first_version(store_.state().partitions[at.id].since) ? version : 0;
 }
 
 Replica::Peers Replica::update_peers(const PartitionMap& map) {
@@ -155,55 +175,80 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   if (role.term != partition.role.term || role.repairs != partition.role.repairs)
     partition.repair = {.outstanding = partition.repair.outstanding};
   if (role.term != partition.role.term) partition.newest_link = 0;
-  partition.role = std::move(role);
+  const bool was_guarded = std::exchange(partition.role, std::move(role)).guarded;
   const Role& now = partition.role;
   std::atomic<Term>& since = store_.state().partitions[id].since;
-  if (listed && !partition.erasing &&
-      (since != now.since || (now.since == 0 && !shard.empty(id)))) {
+  const bool is_void = now.since == 0 ? since != 0 || !shard.empty(id)
+                                      : since < now.base || since > std::max(now.term, now.since);
+  if (listed && !partition.erasing && is_void) {
     since = 0;
     partition.erasing = true;
     partition.sweep_cursor = 0;
   }
   if (partition.erasing && shard.empty(id) && partition.pending.empty()) finish_erasing(id);
-  partition.ready = now.since != 0 && !partition.erasing;
+  begin_part(id);
   // A dormant layer may hold a write that never got here, and the log cannot speak for that.
   Version& horizon = store_.state().partitions[id].horizon;
-  if (now.incomplete) horizon = std::max(horizon, first_version(now.term));
+  if (now.incomplete()) horizon = std::max(horizon, first_version(now.term));
 
   // A joiner needs none for the copies before it. Should they become a layer, that has
   // every write that the joiner has.
-  const bool tombstones = !listed || !now.in_chain || now.incomplete;
-  if (shard.keeps_tombstones(id) && !tombstones && !partition.erasing) partition.sweep_cursor = 0;
+  const bool tombstones = !listed || !now.in_chain || now.incomplete() || now.missed_writes;
+  const bool tidies = (shard.keeps_tombstones(id) && !tombstones) || (was_guarded && !now.guarded);
+  if (tidies && !partition.erasing) partition.sweep_cursor = 0;
   shard.keep_tombstones(id, tombstones);
 }
 
 void Replica::finish_erasing(PartitionId id) {
+  store::PartitionState& state = store_.state().partitions[id];
+  state.last_version = state.horizon = 0;
+  partitions_[id].erasing = false;
+  partitions_[id].sweep_cursor = kEndPosition;
+}
+
+// A copy that joins with its old data first lets go of the writes that it had in flight.
+void Replica::begin_part(PartitionId id) {
   Partition& partition = partitions_[id];
   store::PartitionState& state = store_.state().partitions[id];
-  state.last_version = 0;
   const Role& role = partition.role;
-  state.horizon = alone_ ? ticks() : first_version(role.incomplete ? role.term : role.since);
-  state.since = role.since;
-  partition.erasing = false;
-  partition.sweep_cursor = kEndPosition;
-  partition.ready = role.since != 0;
+  if (state.since < role.since && !partition.erasing && partition.pending.empty()) {
+    const Version joined = first_version(role.incomplete() ? role.term : role.since);
+    state.horizon = std::max(state.horizon, alone_ ? ticks() : joined);
+    state.since = role.since;
+  }
+  partition.ready = role.since != 0 && state.since >= role.since;
 }
 
 size_t Replica::sweep(const Locked& at) {
   Partition& partition = at.partition;
+  if (!partition.ready) begin_part(at.id);
   if (partition.sweep_cursor == kEndPosition || (partition.erasing && !partition.pending.empty()))
     return 0;
   if (!partition.erasing && at.shard.keeps_tombstones(at.id)) return 0;
   std::vector<store::Object> entries;
   partition.sweep_cursor = at.shard.scan(at.id, partition.sweep_cursor, kSweepPage, entries);
   for (const store::Object entry : entries) {
-    if (partition.erasing || entry.state() != store::State::kLive) at.shard.erase(entry);
+    if (partition.erasing || entry.state() != store::State::kLive) {
+      at.shard.erase(entry);
+    } else if (!partition.role.guarded && partition.role.enough_copies) {
+      entry.slot().unconfirmed = 0;
+    }
   }
   if (partition.erasing && partition.sweep_cursor == kEndPosition) {
     LH_PROBE("replica.erased_old_data");
     finish_erasing(at.id);
+    begin_part(at.id);
   }
   return entries.size() + 1;
+}
+
+bool Replica::crowded(const Locked& at) const {
+  const segment::Geometry& geometry = at.shard.table().geometry();
+  const uint64_t tombstones = at.shard.tombstones();
+  return tombstones > 0 &&
+         (at.shard.now() < at.extras.starved_until ||
+          4 * tombstones > geometry.slots - at.shard.counters()[store::kObjects] ||
+          4 * store_.state().shards[at.shard.number()].heap_used > 3 * geometry.heap_bytes);
 }
 
 void Replica::serve_until(Time deadline) {

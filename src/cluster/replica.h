@@ -11,6 +11,7 @@ namespace leasehold::cluster {
 struct ShardExtras {
   Time serve_until{0};  // On the shard's clock.
   Watchers watchers;
+  Time starved_until{0};  // A write has lately found no slot.
 };
 
 // A partition whose shard is locked, for as long as the context's guard stays on it.
@@ -22,6 +23,17 @@ struct Locked {
   Partition& partition;
 
   bool fresh() const { return shard.now() < extras.serve_until; }
+  // The key's entry, unless a layer that is still to be merged may have a newer one.
+  store::Object find(const Key& key) const {
+    const store::Object entry = shard.find(key);
+    return entry && entry.version() < first_version(partition.role.merging) ? store::Object{}
+                                                                            : entry;
+  }
+  // Whether a value must reach the whole chain before it is served. Were this node lost, the old
+  // copies would otherwise take the key back in time.
+  bool in_doubt(store::Object value) const {
+    return partition.role.guarded && value.slot().unconfirmed != 0;
+  }
 };
 
 class Replica {
@@ -48,6 +60,8 @@ class Replica {
   void serve_until(Time deadline);
   // Erases some of what the node must not hold, and gives how many entries it looked at.
   size_t sweep(const Locked& at);
+  // Whether tombstones are close to costing the shard's values their slots.
+  bool crowded(const Locked& at) const;
   void advance_ticks();
 
   Version next_version(const Locked& at);
@@ -75,6 +89,7 @@ class Replica {
   Peers update_peers(const PartitionMap& map);
   void assume(store::Shard& shard, PartitionId id, Role role, bool listed);
   void finish_erasing(PartitionId id);
+  void begin_part(PartitionId id);
 
   store::Store& store_;
   const Clock& clock_;

@@ -23,7 +23,7 @@ std::string Session::objection_to_size(uint64_t size) const {
 
 std::string Session::objection_to(const wire::Write& write) const {
   const bool peer = role_ == wire::Role::kPeer;
-  if (write.kind > (peer ? WriteKind::kCount : WriteKind::kRemove) ||
+  if (write.kind > (peer ? WriteKind::kCheck : WriteKind::kRemove) ||
       write.origin > (peer ? Origin::kRestore : Origin::kMirror)) {
     return "there is no such kind of write";
   }

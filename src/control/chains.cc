@@ -16,6 +16,7 @@ bool is_current(const Draft& draft, const PartitionTerm& claim) {
 Copy* filled_by(Partition& partition, MemberIndex member) {
   const auto joiner = std::find_if(partition.chain.begin(), partition.chain.end(), is_joining);
   if (joiner == partition.chain.begin() || joiner == partition.chain.end()) return nullptr;
+  if (partition.fallback.unchecked(joiner->member)) return nullptr;
   return std::prev(joiner)->member == member ? &*joiner : nullptr;
 }
 
@@ -24,12 +25,30 @@ bool restores(const Partition& partition, MemberIndex member) {
          partition.dormant.front().front().member == member;
 }
 
+void apply_reports_on_old_copies(Draft& draft, MemberIndex from, const Report& report) {
+  for (const PartitionTerm& claim : report.checked) {
+    if (!is_current(draft, claim)) continue;
+    for (OldCopy& old : draft.map.partitions[claim.partition].fallback.old_copies) {
+      if (old.member != from) continue;
+      old.checked = true;
+      draft.new_term(claim.partition);
+    }
+  }
+  for (const PartitionTerm& claim : report.crowded) {
+    if (!is_current(draft, claim)) continue;
+    LH_PROBE("control.old_copies_given_up");
+    draft.map.partitions[claim.partition].fallback.margin = 0;
+  }
+}
+
 void apply_report(Draft& draft, MemberIndex from, const Report& report) {
   PartitionMap& map = draft.map;
   for (const PartitionTerm& claim : report.filled) {
     if (!is_current(draft, claim)) continue;
     if (Copy* joiner = filled_by(map.partitions[claim.partition], from)) {
       joiner->state = CopyState::kInSync;
+      std::erase_if(map.partitions[claim.partition].fallback.old_copies,
+                    [joiner](const OldCopy& old) { return old.member == joiner->member; });
       Member& receiver = map.members[joiner->member];
       if (!receiver.full) receiver.refusals = 0;
       draft.new_term(claim.partition);
@@ -38,8 +57,7 @@ void apply_report(Draft& draft, MemberIndex from, const Report& report) {
   for (const PartitionTerm& claim : report.restored) {
     if (!is_current(draft, claim) || !restores(map.partitions[claim.partition], from)) continue;
     LH_PROBE("control.layer_restored");
-    std::vector<Layer>& dormant = map.partitions[claim.partition].dormant;
-    dormant.erase(dormant.begin());
+    retire_layer(map.partitions[claim.partition]);
     draft.new_term(claim.partition);
   }
   for (const PartitionTerm& claim : report.no_room) {
@@ -51,6 +69,9 @@ void apply_report(Draft& draft, MemberIndex from, const Report& report) {
       if (!receiver.full) count_failure(receiver.refusals);
       receiver.full = true;
       draft.stuck.push_back(claim.partition);
+    } else if (restores(partition, from) && set_aside_returned(partition)) {
+      // Its room may be taken by removed values, which it cannot find until the restore ends.
+      draft.new_term(claim.partition);
     }
   }
 }
@@ -82,16 +103,25 @@ bool may_drop(const Draft& draft, const std::vector<Copy>& chain, const std::vec
 
 void drop_from(Draft& draft, PartitionId id) {
   Partition& partition = draft.map.partitions[id];
+  std::vector<Copy>& chain = partition.chain;
+  const bool goes_on = std::any_of(chain.begin(), chain.end(), [&](const Copy& copy) {
+    return draft.is_up(copy) && !is_joining(copy);
+  });
   Layer stopped;
-  std::erase_if(partition.chain, [&](const Copy& copy) {
+  std::erase_if(chain, [&](const Copy& copy) {
     if (draft.is_up(copy)) return false;
-    if (!is_joining(copy)) stopped.push_back({.member = copy.member, .since = copy.since});
+    if (goes_on || is_joining(copy)) {
+      set_aside(partition, copy);
+    } else {
+      stopped.push_back({.member = copy.member, .since = copy.since});
+    }
     return true;
   });
-  if (partition.chain.empty() || is_joining(partition.chain.front())) {
+  if (!goes_on) {
     LH_PROBE("control.layer_made");
     partition.dormant.insert(partition.dormant.begin(), std::move(stopped));
-    if (!partition.chain.empty()) partition.chain.front().state = CopyState::kInSync;
+    set_aside_returned(partition);  // What they hold may be out of date, so none can be the head.
+    if (!chain.empty()) chain.front().state = CopyState::kInSync;
   }
   draft.new_term(id);
 }
@@ -101,7 +131,9 @@ void drop_from(Draft& draft, PartitionId id) {
 void apply_reports(Draft& draft) {
   for (size_t i = 0; i < draft.map.members.size(); ++i) {
     const Presence* node = draft.presence(draft.map.members[i]);
-    if (node != nullptr) apply_report(draft, i, node->report);
+    if (node == nullptr) continue;
+    apply_report(draft, i, node->report);
+    apply_reports_on_old_copies(draft, i, node->report);
   }
 }
 
@@ -112,23 +144,6 @@ void drop_down_copies(Draft& draft) {
   }
   for (PartitionId id = 0; id < kPartitions; ++id) {
     if (may_drop(draft, draft.map.partitions[id].chain, fenced)) drop_from(draft, id);
-  }
-}
-
-void void_layers(Draft& draft, MemberIndex member) {
-  for (PartitionId id = 0; id < kPartitions; ++id) {
-    std::vector<Layer>& dormant = draft.map.partitions[id].dormant;
-    const auto layer = std::find_if(dormant.begin(), dormant.end(),
-                                    [member](const Layer& each) { return holds(each, member); });
-    if (layer == dormant.end()) continue;
-    std::erase_if(*layer, [member](const Copy& copy) { return copy.member == member; });
-    if (layer->empty()) {
-      // Older layers go too: they may hold versions that the lost one had replaced or removed.
-      LH_PROBE("control.layer_lost");
-      dormant.erase(layer, dormant.end());
-      ++draft.map.lost_partitions;
-    }
-    draft.new_term(id);
   }
 }
 

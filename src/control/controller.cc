@@ -94,7 +94,7 @@ Result<> Controller::digest(Time sent, Outcome outcome) {
   Reading reading{.head = only(outcome.reads[kHead]), .seat = only(outcome.reads[kSeat])};
   Head head;
   if (reading.head.revision != 0 &&
-      (!wire::decode(reading.head.value, head) || head.format != kRecordFormat)) {
+      (!wire::decode(reading.head.value, head) || head.format > kRecordFormat)) {
     return fail(Errc::kInvalidArgument, "etcd's key {} is not in this version's format",
                 context_.keys.head());
   }

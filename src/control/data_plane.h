@@ -23,9 +23,11 @@ struct Report {
   std::vector<PartitionTerm> no_room;   // Such work is stuck, because the receiver is full.
   std::vector<NodeId> unreachable;      // Peers that have left writes unanswered for a while.
   std::vector<PartitionTerm> quiet;     // This node heads a handover, and has no write pending.
+  std::vector<PartitionTerm> checked;   // This node has checked its old copy against the head.
+  std::vector<PartitionTerm> crowded;   // It has no room for the tombstones that old copies need.
 
   bool operator==(const Report&) const = default;
-  LH_FIELDS(m.filled, m.restored, m.no_room, m.unreachable, m.quiet)
+  LH_FIELDS(m.filled, m.restored, m.no_room, m.unreachable, m.quiet, m.checked, m.crowded)
 };
 
 class DataPlane {
@@ -34,7 +36,7 @@ class DataPlane {
 
   // Once this returns, nothing is answered under an older map. The node serves a partition only
   // if the map lists it as up, with its present incarnation. If the map lists that incarnation,
-  // the node erases each partition in whose chain and dormant layers it does not appear.
+  // the node erases each partition in whose chain, layers and old copies it does not appear.
   virtual void adopt(std::shared_ptr<const PartitionMap> map) = 0;
 
   // The node answers clients only while its clock reads less than `deadline`.

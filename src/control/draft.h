@@ -70,16 +70,25 @@ inline bool is_quiet(const Draft& draft, PartitionId id) {
 inline Duration back_off(Duration first, uint8_t count) { return first * (1 << count) / 2; }
 inline void count_failure(uint8_t& count) { count = std::min<uint8_t>(count + 1, kMaxDoublings); }
 
-void apply_reports(Draft& draft);     // chains.cc
-void mark_departures(Draft& draft);   // members.cc
-void drop_down_copies(Draft& draft);  // chains.cc
-void remove_members(Draft& draft);    // members.cc
-void admit_members(Draft& draft);     // members.cc
-void place_copies(Draft& draft);      // placement.cc
-void retire_replaced(Draft& draft);   // chains.cc
-void balance_heads(Draft& draft);     // heads.cc
+void apply_reports(Draft& draft);       // chains.cc
+void mark_departures(Draft& draft);     // members.cc
+void drop_down_copies(Draft& draft);    // chains.cc
+void remove_members(Draft& draft);      // members.cc
+void admit_members(Draft& draft);       // members.cc
+void release_old_copies(Draft& draft);  // old_copies.cc
+void place_copies(Draft& draft);        // placement.cc
+void retire_replaced(Draft& draft);     // chains.cc
+void balance_heads(Draft& draft);       // heads.cc
 
-// Takes a member out of every dormant layer. A layer left with no holder is lost.
-void void_layers(Draft& draft, MemberIndex member);
+// The rest are in old_copies.cc.
+
+// Notes that a copy which leaves the chain or a layer keeps its data.
+void set_aside(Partition& partition, const Copy& copy);
+// Takes out of the chain each joiner that came back with an old copy. Says whether there was one.
+bool set_aside_returned(Partition& partition);
+// Takes out the newest layer, whose data the chain now has. Holders outside it are set aside.
+void retire_layer(Partition& partition);
+// Gives up all that a member holds. It must be in no chain.
+void write_off(Draft& draft, MemberIndex member);
 
 }  // namespace leasehold::control

@@ -53,12 +53,29 @@ bool Ledger::crowds_host(PartitionId id, MemberIndex member,
   return neighbours >= shares_.per_host;
 }
 
-bool Ledger::fits(PartitionId id, MemberIndex member, Fit fit,
-                  std::optional<MemberIndex> donor) const {
+bool Ledger::suits(PartitionId id, MemberIndex member, Fit fit,
+                   std::optional<MemberIndex> donor) const {
   return draft_.map.members[member].up && !holds(draft_.map.partitions[id], member) &&
          (fit >= Fit::kEvenIfDraining || takes_copies(member)) &&
          (fit >= Fit::kEvenIfFull || !draft_.map.members[member].full) &&
          (fit >= Fit::kEvenOnSameHost || !crowds_host(id, member, donor));
+}
+
+bool Ledger::fits(PartitionId id, MemberIndex member, Fit fit,
+                  std::optional<MemberIndex> donor) const {
+  return suits(id, member, fit, donor) &&
+         draft_.map.partitions[id].fallback.find(member) == nullptr;
+}
+
+// The oldest comes first, since it is the likeliest to have been complete.
+std::optional<MemberIndex> Ledger::pick_old(PartitionId id, Fit fit,
+                                            std::optional<MemberIndex> donor) const {
+  const Partition& partition = draft_.map.partitions[id];
+  if (!partition.dormant.empty() && draft_.is_up(partition.dormant[0][0])) return std::nullopt;
+  for (const OldCopy& old : partition.fallback.old_copies) {
+    if (suits(id, old.member, fit, donor)) return old.member;
+  }
+  return std::nullopt;
 }
 
 std::optional<MemberIndex> Ledger::pick(PartitionId id, Fit fit, std::optional<MemberIndex> donor) {

@@ -19,11 +19,17 @@ class Ledger {
   // How particular to be about a receiver. Each level gives up one wish of the level before.
   enum class Fit : uint8_t { kGood, kEvenIfFull, kEvenOnSameHost, kEvenIfDraining };
 
-  // Whether `member` could take a copy of the partition, in place of `donor`'s if that is given.
+  // Whether `member` could take a new copy of the partition, in place of `donor`'s if that is
+  // given.
   bool fits(PartitionId id, MemberIndex member, Fit fit, std::optional<MemberIndex> donor) const;
   // A member that fits. Those short of their share are drawn by lot, which spreads each member's
   // partners, and so the work of repairing it, over the whole cluster.
   std::optional<MemberIndex> pick(PartitionId id, Fit fit, std::optional<MemberIndex> donor = {});
+
+  // A member that fits but for its old copy, with which it could return to the chain. None
+  // returns during a restore.
+  std::optional<MemberIndex> pick_old(PartitionId id, Fit fit,
+                                      std::optional<MemberIndex> donor = {}) const;
 
   void change(PartitionId id, absl::FunctionRef<void(std::vector<Copy>& chain)> edit);
   void append(PartitionId id, MemberIndex member, CopyState state);
@@ -48,6 +54,7 @@ class Ledger {
   };
 
   void count(const std::vector<Copy>& chain, int sign);
+  bool suits(PartitionId id, MemberIndex member, Fit fit, std::optional<MemberIndex> donor) const;
 
   Draft& draft_;
   Shares shares_;

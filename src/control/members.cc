@@ -22,7 +22,7 @@ size_t count_up(const PartitionMap& map) {
 
 struct Holdings {
   bool in_chain = false;
-  bool in_layer = false;
+  bool at_rest = false;  // In a layer, or as an old copy.
 };
 
 std::vector<Holdings> holdings_of(const PartitionMap& map) {
@@ -30,8 +30,9 @@ std::vector<Holdings> holdings_of(const PartitionMap& map) {
   for (const Partition& partition : map.partitions) {
     for (const Copy& copy : partition.chain) holdings[copy.member].in_chain = true;
     for (const Layer& layer : partition.dormant) {
-      for (const Copy& copy : layer) holdings[copy.member].in_layer = true;
+      for (const Copy& copy : layer) holdings[copy.member].at_rest = true;
     }
+    for (const OldCopy& old : partition.fallback.old_copies) holdings[old.member].at_rest = true;
   }
   return holdings;
 }
@@ -105,14 +106,15 @@ void erase_member(Draft& draft, MemberIndex index) {
   std::swap(map.members[index], map.members[last]);
   map.members.pop_back();
   for (PartitionId id = 0; id < kPartitions; ++id) {
-    const auto renumber = [&](std::vector<Copy>& copies) {
-      for (Copy& copy : copies) {
+    const auto renumber = [&](auto& copies) {
+      for (auto& copy : copies) {
         if (copy.member != last) continue;
         copy.member = index;
         draft.new_term(id);
       }
     };
     renumber(map.partitions[id].chain);
+    renumber(map.partitions[id].fallback.old_copies);
     for (Layer& layer : map.partitions[id].dormant) renumber(layer);
   }
 }
@@ -122,7 +124,7 @@ bool awaits_slower_nodes(const Draft& draft, const std::vector<Holdings>& holdin
   if (count_up(draft.map) > 0 || draft.situation.registered_for >= kColdStartWait) return false;
   for (size_t i = 0; i < holdings.size(); ++i) {
     const bool absent = draft.running(draft.map.members[i].id) == nullptr;
-    if (holdings[i].in_chain || (holdings[i].in_layer && absent)) return true;
+    if (holdings[i].in_chain || (holdings[i].at_rest && absent)) return true;
   }
   return false;
 }
@@ -138,7 +140,7 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
     if (node.member.boots <= member.boots) {
       if (!outlived(node, member)) return;
       LH_PROBE("control.old_snapshot_returned");
-      void_layers(draft, index);
+      write_off(draft, index);
     }
     const bool draining = member.draining;
     member = newcomer(node.member);
@@ -189,11 +191,11 @@ void remove_members(Draft& draft) {
     const Member& member = draft.map.members[index];
     if (member.up || holdings[index].in_chain || draft.running(member.id) != nullptr) continue;
     const Duration away = draft.time_in_state(member);
-    if (is_written_off(draft, member) || (!holdings[index].in_layer && away >= kMemberRetention)) {
-      void_layers(draft, index);
+    if (is_written_off(draft, member) || (!holdings[index].at_rest && away >= kMemberRetention)) {
+      write_off(draft, index);
       erase_member(draft, index);
-    } else if (draft.map.copies == 1 && holdings[index].in_layer && away >= kLoneCopyGrace) {
-      void_layers(draft, index);
+    } else if (draft.map.copies == 1 && holdings[index].at_rest && away >= kLoneCopyGrace) {
+      write_off(draft, index);
     }
   }
 }

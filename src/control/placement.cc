@@ -14,18 +14,15 @@ size_t staying(const std::vector<Copy>& chain) {
   return std::count_if(chain.begin(), chain.end(), [](const Copy& copy) { return !copy.replaced; });
 }
 
-// Of the copies on members that are up, the one whose member heads fewest chains for its share.
-std::vector<Copy>::iterator best_head(const Draft& draft, const Ledger& ledger,
-                                      std::vector<Copy>& copies) {
-  const auto best = std::min_element(copies.begin(), copies.end(), [&](auto& a, auto& b) {
-    return std::pair(!draft.is_up(a), ledger.head_excess(a.member)) <
-           std::pair(!draft.is_up(b), ledger.head_excess(b.member));
+// The copy whose member heads fewest chains for its share.
+std::vector<Copy>::iterator best_head(const Ledger& ledger, std::vector<Copy>& copies) {
+  return std::min_element(copies.begin(), copies.end(), [&](const Copy& a, const Copy& b) {
+    return ledger.head_excess(a.member) < ledger.head_excess(b.member);
   });
-  return draft.is_up(*best) ? best : copies.end();
 }
 
-// Revival voids the other holders, so it must not rest on a registration that has outlived its
-// process. Waiting for all of them, not just one, also lets the choice among them be even.
+// A revival on a registration that has outlived its process would leave the partition waiting for
+// a dead holder, though another is up.
 bool holders_have_answered(const Draft& draft) {
   const auto answered = [&](const Copy& copy) {
     const Member& member = draft.map.members[copy.member];
@@ -39,18 +36,20 @@ bool holders_have_answered(const Draft& draft) {
 }
 
 // Gives the newest layer to a holder that is up: as the chain if there is none, else to restore.
-// Only one holder is revived, since holders may differ in the writes that were in flight.
+// Holders may differ in the writes that were in flight, so only one is revived: the last in their
+// chain, since it has no write that the others lack.
 void wake_layer(Draft& draft, Ledger& ledger, PartitionId id) {
   Partition& partition = draft.map.partitions[id];
   while (!partition.dormant.empty()) {
     Layer& layer = partition.dormant.front();
-    const auto holder = best_head(draft, ledger, layer);
-    if (holder == layer.end() || (!partition.chain.empty() && draft.is_up(layer.front()))) return;
+    const auto holder = std::find_if(layer.rbegin(), layer.rend(),
+                                     [&](const Copy& copy) { return draft.is_up(copy); });
+    if (holder == layer.rend() || (!partition.chain.empty() && draft.is_up(layer.front()))) return;
     draft.new_term(id);
     if (!partition.chain.empty()) return std::iter_swap(layer.begin(), holder);
     LH_PROBE("control.layer_revived");
     ledger.change(id, [&](auto& chain) { chain = {*holder}; });
-    partition.dormant.erase(partition.dormant.begin());
+    retire_layer(partition);
   }
 }
 
@@ -68,14 +67,29 @@ bool may_start_chain(const Draft& draft, const Ledger& ledger, PartitionId id) {
   for (size_t i = 0; i < map.members.size() && free < map.copies; ++i) {
     free += ledger.fits(id, i, Fit::kEvenIfDraining, {}) ? 1 : 0;
   }
-  return free == map.copies;
+  const std::vector<OldCopy>& old = map.partitions[id].fallback.old_copies;
+  const size_t returning = std::count_if(
+      old.begin(), old.end(), [&](const OldCopy& copy) { return map.members[copy.member].up; });
+  return free > 0 && free + returning >= map.copies;
+}
+
+// An old copy needs little sent to it, and no more room. But above a layer it cannot be checked,
+// and so would stay a joiner.
+std::optional<MemberIndex> next_recruit(const Draft& draft, Ledger& ledger, PartitionId id,
+                                        Fit fit) {
+  const Partition& partition = draft.map.partitions[id];
+  if (partition.chain.empty()) return ledger.pick(id, fit);
+  const auto old = ledger.pick_old(id, std::max(fit, Fit::kEvenIfFull));
+  if (old && partition.dormant.empty()) return old;
+  const auto member = ledger.pick(id, fit);
+  return member ? member : old;
 }
 
 void recruit(Draft& draft, Ledger& ledger, PartitionId id) {
   const std::vector<Copy>& chain = draft.map.partitions[id].chain;
   const size_t copies = draft.map.copies;
   if (staying(chain) >= copies) return;
-  const bool fresh = chain.empty();
+  bool fresh = chain.empty();
   if (fresh && !may_start_chain(draft, ledger, id)) return;
   // A copy that was on its way out already has the data.
   ledger.change(id, [](auto& each) {
@@ -83,8 +97,9 @@ void recruit(Draft& draft, Ledger& ledger, PartitionId id) {
   });
   for (const Fit fit : {Fit::kGood, Fit::kEvenIfFull, Fit::kEvenOnSameHost, Fit::kEvenIfDraining}) {
     while (chain.size() < copies) {
-      const auto member = ledger.pick(id, fit);
+      const auto member = next_recruit(draft, ledger, id, fit);
       if (!member) break;
+      fresh &= draft.map.partitions[id].fallback.find(*member) == nullptr;
       ledger.append(id, *member, fresh ? CopyState::kInSync : CopyState::kJoining);
     }
   }
@@ -92,16 +107,19 @@ void recruit(Draft& draft, Ledger& ledger, PartitionId id) {
 
 // A joiner with no room is dropped if its move was only for balance, or if another can stand in.
 void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
-  const Partition& partition = draft.map.partitions[id];
+  Partition& partition = draft.map.partitions[id];
   if (partition.term != draft.old.partitions[id].term) return;
   const std::vector<Copy>& chain = partition.chain;
-  const MemberIndex joiner = std::find_if(chain.begin(), chain.end(), is_joining)->member;
+  const Copy full = *std::find_if(chain.begin(), chain.end(), is_joining);
+  const MemberIndex joiner = full.member;
   const bool optional = std::any_of(chain.begin(), chain.end(), [&](const Copy& copy) {
     return copy.replaced && ledger.takes_copies(copy.member);
   });
-  const auto other = optional ? std::nullopt : ledger.pick(id, Fit::kGood, joiner);
+  auto other = optional ? std::nullopt : ledger.pick_old(id, Fit::kGood, joiner);
+  if (!optional && !other) other = ledger.pick(id, Fit::kGood, joiner);
   if (!optional && !other) return;
   LH_PROBE("control.full_joiner_dropped");
+  set_aside(partition, full);
   ledger.change(id, [joiner](auto& each) {
     std::erase_if(each, [joiner](const Copy& copy) { return copy.member == joiner; });
   });
@@ -124,8 +142,8 @@ void polish_first_map(Draft& draft, Ledger& ledger) {
   }
   for (int pass = 0; pass < 2; ++pass) {
     for (PartitionId id = 0; id < kPartitions; ++id) {
-      ledger.change(
-          id, [&](auto& chain) { std::iter_swap(chain.begin(), best_head(draft, ledger, chain)); });
+      ledger.change(id,
+                    [&](auto& chain) { std::iter_swap(chain.begin(), best_head(ledger, chain)); });
     }
   }
 }

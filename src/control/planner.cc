@@ -61,6 +61,7 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
     admit_members(draft);
     if (draft.map.members.size() < map.copies) return map;
     place_copies(draft);
+    release_old_copies(draft);
     return std::move(draft.map);
   }
   Draft draft(map, situation, timers);
@@ -69,7 +70,9 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
   drop_down_copies(draft);
   remove_members(draft);
   admit_members(draft);
+  release_old_copies(draft);
   place_copies(draft);
+  release_old_copies(draft);
   retire_replaced(draft);
   balance_heads(draft);
   return std::move(draft.map);

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "control/draft.h"
 #include "control/fake/ideal_cluster.h"
 #include "control/fake/map_rules.h"
 #include "control/timing.h"
@@ -231,6 +232,41 @@ TEST(Planner, ALayerIsLostOnlyWhenItsLastHolderIsWrittenOff) {
   EXPECT_TRUE(is_whole(cluster.map()));
 }
 
+// It comes back empty at its old address.
+void replace(IdealCluster& cluster, NodeId id) {
+  cluster.kill(id);
+  const std::string address = cluster.member(id).address;
+  cluster.node(cluster.add()).member.address = address;
+}
+
+TEST(Planner, LosingAMachineAtAnyStepAfterARestartOfAllOrOneLosesNothing) {
+  for (const NodeId restarted : {1, 3}) {
+    for (int steps = 0; steps <= 15; steps += 3) {
+      IdealCluster cluster = cluster_of(3);
+      cluster.full = {1, 2, 3};  // So that no fill ends.
+      for (NodeId id = 1; id <= restarted; ++id) cluster.restart(id);
+      for (int i = 0; i < steps; ++i) cluster.step(300ms);
+      replace(cluster, 2);
+      cluster.settle();
+      cluster.full = {};
+      cluster.settle();
+      EXPECT_TRUE(is_whole(cluster.map()));
+      EXPECT_EQ(cluster.map().lost_partitions, 0) << restarted << " " << steps;
+    }
+  }
+}
+
+TEST(Planner, ARestartedNodeReturnsToTheChainsThatItHasDataFor) {
+  IdealCluster cluster = cluster_of(4);
+  const PartitionMap before = cluster.map();
+  cluster.restart(1);
+  cluster.settle();
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    for (const Copy& copy : before.partitions[id].chain)
+      ASSERT_TRUE(holds(cluster.map().partitions[id].chain, copy.member));
+  }
+}
+
 TEST(Planner, AnOldSnapshotCountsAsEmpty) {
   IdealCluster cluster = after_double_failure();
   const size_t layers = dormant(cluster);
@@ -347,6 +383,30 @@ TEST(Records, TheLogReplaysFromAnyEpochAndRefusesDamage) {
   EXPECT_EQ(rewrite.erases.size(), 1);
   EXPECT_FALSE(replay({}, {change}).ok());
   EXPECT_FALSE(replay(first, {{change.key, change.value.substr(1)}}).ok());
+}
+
+TEST(Records, AMapOfFormatOneOpensWithAMarginOnlyWhereItIsWhole) {
+  // As release 0.1.0 encoded them: a chain in term 7 whose second copy is joining, and a whole one.
+  using namespace std::string_literals;
+  const std::string chain = "\7\0\0\0\2\0\0\0\0\0\0\1\0\0\0\0\1\0"s;
+  const std::string rest = "\7\0\0\0\0\0\0\0\0\0\0"s;
+  IdealCluster cluster = cluster_of(2);
+  std::string entry =
+      wire::encode(Edit{.scalars = {.cluster = 1, .epoch = 9, .copies = 2},
+                        .member_count = 2,
+                        .members = {{0, cluster.member(1)}, {1, cluster.member(2)}}});
+  entry.replace(entry.size() - 4, 4, wire::encode(uint32_t{kPartitions}));
+  for (uint16_t id = 0; id < kPartitions; ++id)
+    entry += wire::encode(id) + chain + (id == 0 ? '\2' : '\0') + rest;
+
+  const Result<PartitionMap> old = replay({}, {{"log", entry}});
+  ASSERT_TRUE(old.ok());
+  EXPECT_EQ(old->partitions[0].chain[1], (Copy{1, CopyState::kJoining, 7}));
+  Timers timers;
+  const PartitionMap next = plan(*old, {.nodes = {cluster.node(1), cluster.node(2)}}, timers);
+  EXPECT_EQ(next.partitions[0], old->partitions[0]);
+  EXPECT_EQ(next.partitions[0].fallback.margin, 0);
+  EXPECT_EQ(next.partitions[1].fallback.margin, 1);
 }
 
 }  // namespace

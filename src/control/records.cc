@@ -31,15 +31,32 @@ bool patch(std::vector<T>& list, size_t size, std::vector<Changed<T>>& changed) 
 }
 
 std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
-  return wire::encode(Edit{.base = from.epoch,
-                           .scalars = {.cluster = to.cluster,
-                                       .epoch = to.epoch,
-                                       .author = to.author,
-                                       .copies = to.copies,
-                                       .lost_partitions = to.lost_partitions},
-                           .member_count = static_cast<uint16_t>(to.members.size()),
-                           .members = changes(from.members, to.members),
-                           .partitions = changes(from.partitions, to.partitions)});
+  const Edit edit{.base = from.epoch,
+                  .scalars = {.cluster = to.cluster,
+                              .epoch = to.epoch,
+                              .author = to.author,
+                              .copies = to.copies,
+                              .lost_partitions = to.lost_partitions},
+                  .member_count = static_cast<uint16_t>(to.members.size()),
+                  .members = changes(from.members, to.members),
+                  .partitions = changes(from.partitions, to.partitions)};
+  std::vector<Fallback> fallbacks;
+  for (const Changed<Partition>& change : edit.partitions)
+    fallbacks.push_back(change.value.fallback);
+  return wire::encode(edit) + wire::encode(fallbacks);
+}
+
+// An entry of format 1 leaves no margin, which is right: a copy that left its chain was erased.
+bool decode_edit(std::string_view entry, Edit& edit) {
+  wire::Decoder decoder(entry);
+  decoder(edit);
+  if (decoder.finished()) return true;
+  std::vector<Fallback> fallbacks;
+  decoder(fallbacks);
+  if (!decoder.finished() || fallbacks.size() != edit.partitions.size()) return false;
+  for (size_t i = 0; i < fallbacks.size(); ++i)
+    edit.partitions[i].value.fallback = std::move(fallbacks[i]);
+  return true;
 }
 
 bool apply(Edit& edit, PartitionMap& map) {
@@ -91,7 +108,7 @@ Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_b
 Result<PartitionMap> replay(PartitionMap map, const std::vector<Entry>& log) {
   for (const Entry& entry : log) {
     Edit edit;
-    if (!wire::decode(entry.value, edit) || !apply(edit, map)) {
+    if (!decode_edit(entry.value, edit) || !apply(edit, map)) {
       return fail(Errc::kInvalidArgument, "etcd's key {} is damaged", printable(entry.key));
     }
   }

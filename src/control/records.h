@@ -59,7 +59,8 @@ struct Order {
   LH_FIELDS(m.node, m.verb)
 };
 
-inline constexpr uint32_t kRecordFormat = 1;
+// In format 2, each Edit is followed by a list with the Fallback of each of its partitions.
+inline constexpr uint32_t kRecordFormat = 2;
 
 struct Head {
   uint32_t format = kRecordFormat;

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
-#include "control/records.h"
+#include "control/draft.h"
 
 namespace leasehold::control {
 namespace {
@@ -28,6 +28,9 @@ void add(const PartitionMap& map, const Partition& partition, Totals& totals) {
   }
   for (const Layer& layer : partition.dormant) {
     for (const Copy& copy : layer) ++totals.held[copy.member];
+  }
+  for (const OldCopy& old : partition.fallback.old_copies) {
+    totals.held[old.member] += holds(partition.chain, old.member) ? 0 : 1;
   }
   // Until a layer is restored, no copy holds the whole partition.
   if (!partition.dormant.empty()) in_sync = 0;

@@ -46,8 +46,8 @@ inline constexpr uint64_t kMaxValue = (uint64_t{1} << 40) - 1;
 //  0       4        8         16      40      48         52       56
 //  | stamp | record | version | lease | links | size_low | queued |
 //
-//  56                    58          59                        60     64
-//  | key_size:11 flags:5 | size_high | place:3 heat:2 pinned:1 | seal |
+//  56                    58          59                                      60     64
+//  | key_size:11 flags:5 | size_high | place:3 heat:2 pinned:1 unconfirmed:1 | seal |
 struct Slot {
   std::atomic<uint32_t> stamp;  // Changes before the object's bytes are reused.
   uint32_t record;              // In units of 4 bytes, within the shard's heap.
@@ -60,8 +60,9 @@ struct Slot {
   uint16_t flags : 5;
   uint8_t size_high;
   uint8_t place : 3;
-  uint8_t heat : 2;    // How often it was leased, on any copy.
-  uint8_t pinned : 1;  // Its bytes are being sent to another node.
+  uint8_t heat : 2;         // How often it was leased, on any copy.
+  uint8_t pinned : 1;       // Its bytes are being sent to another node.
+  uint8_t unconfirmed : 1;  // It is not known to have reached `copies` nodes. Set by the chain.
   std::atomic<uint32_t> seal;
 };
 static_assert(sizeof(Slot) == segment::kSlotSize && offsetof(Slot, seal) == 60);

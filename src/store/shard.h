@@ -66,6 +66,11 @@ class Shard {
   uint64_t scan(PartitionId partition, uint64_t from, size_t count,
                 std::vector<Object>& entries) const;
   bool empty(PartitionId partition) const { return indexes_[partition / kShards].size() == 0; }
+  uint64_t tombstones() const {
+    uint64_t entries = 0;
+    for (const Index& index : indexes_) entries += index.size();
+    return entries - counters_[kObjects];
+  }
   // While this is on, a key that loses its value keeps a tombstone.
   void keep_tombstones(PartitionId partition, bool on) { tombstones_[partition / kShards] = on; }
   bool keeps_tombstones(PartitionId partition) const { return tombstones_[partition / kShards]; }

@@ -22,6 +22,7 @@ class Table {
   uint32_t slots_used() const { return state_.slots_used.load(std::memory_order_relaxed); }
   uint64_t stamp_offset(uint32_t id) const { return slots_offset_ + id * sizeof(Slot); }
   uint64_t arena_offset() const { return arena_offset_; }
+  const segment::Geometry& geometry() const { return memory_.geometry(); }
   uint64_t bytes() const { return slots_used() * sizeof(Slot) + state_.heap_used; }
 
   void prefetch() const { prefetch_to_write(&first_free_); }

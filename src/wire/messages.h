@@ -223,6 +223,7 @@ enum class WriteKind : uint8_t {
   kPut,  // The frame is followed by `size` bytes and their 4-byte digest.
   kRemove,
   kCount,  // Between nodes: one more verified read of version `target`.
+  kCheck,  // Between nodes: whether the receiver holds `relayed.version`. No value follows.
 };
 
 enum class Origin : uint8_t {
@@ -230,7 +231,7 @@ enum class Origin : uint8_t {
   kMirror,   // From a client: version `target` of another node's object, for readers on this host.
   kChain,    // From the copy before.
   kFill,     // From the copy before, to a joining copy, which does not pass it on.
-  kRestore,  // From a dormant layer's holder, to the head.
+  kRestore,  // From a dormant layer's holder or an old copy, to the head.
 };
 
 // What only nodes send.

@@ -17,7 +17,11 @@ bool well_formed(const PartitionMap& map) {
   };
   return map.partitions.size() == kPartitions &&
          std::all_of(map.partitions.begin(), map.partitions.end(), [&](const Partition& partition) {
+           const std::vector<OldCopy>& old = partition.fallback.old_copies;
            return known(partition.chain) &&
+                  std::all_of(
+                      old.begin(), old.end(),
+                      [&](const OldCopy& copy) { return copy.member < map.members.size(); }) &&
                   std::all_of(partition.dormant.begin(), partition.dormant.end(), known);
          });
 }

@@ -9,6 +9,9 @@
 // When a chain loses its last in-sync copy, those copies become the newest of the `dormant` layers
 // and the rest of the chain, or a fresh one, carries on above them. Such a chain knows only the
 // keys written since; the others are unavailable until the layers are restored or declared lost.
+//
+// Until a partition is whole again, nothing that leaves its chain or its layers is erased. So every
+// acknowledged write stays on `copies` of its holders, less those that have been written off.
 #pragma once
 
 #include <algorithm>
@@ -60,7 +63,7 @@ enum class CopyState : uint8_t {
 struct Copy {
   uint16_t member = 0;  // An index into PartitionMap::members, which may differ in the next map.
   CopyState state = CopyState::kInSync;
-  Term since = 0;         // The term in which it joined, never 0. What it held before then is void.
+  Term since = 0;         // The term in which it joined, never 0. Only an OldCopy has older data.
   bool replaced = false;  // Will leave once a newer copy is in sync. Only the editor reads this.
 
   bool operator==(const Copy&) const = default;
@@ -69,6 +72,39 @@ struct Copy {
 
 // Copies that were in sync when they stopped. Any one of them holds the whole layer.
 using Layer = std::vector<Copy>;
+
+// What a member held when it last left the chain or a layer. It may be out of date, and answers no
+// reads. The member may also be in the chain again, as a joiner that keeps this data.
+struct OldCopy {
+  uint16_t member = 0;
+  Term since = 0;        // Data from before this term is void.
+  bool checked = false;  // It is a joiner, and has dropped each old value that the head lacks.
+
+  bool operator==(const OldCopy&) const = default;
+  LH_FIELDS(m.member, m.since, m.checked)
+};
+
+// What stands in for a layer whose last holder is lost: all the other holders, merged by version.
+struct Fallback {
+  // How many more holders may be lost with no loss of data. It is `copies - 1` in a whole
+  // partition.
+  uint8_t margin = 0;
+  // While the layers are being merged, the term in which that began. Older entries prove nothing.
+  Term merging = 0;
+  std::vector<OldCopy> old_copies;
+
+  const OldCopy* find(uint16_t member) const {
+    const auto old = std::find_if(old_copies.begin(), old_copies.end(),
+                                  [member](const OldCopy& each) { return each.member == member; });
+    return old == old_copies.end() ? nullptr : &*old;
+  }
+  bool unchecked(uint16_t member) const {
+    return find(member) != nullptr && !find(member)->checked;
+  }
+
+  bool operator==(const Fallback&) const = default;
+  LH_FIELDS(m.margin, m.merging, m.old_copies)
+};
 
 struct Partition {
   Term term = 0;
@@ -80,6 +116,7 @@ struct Partition {
   // Set within a term, and cleared only by a new one. The head admits no more writes, and says when
   // it has none pending. All copies then hold the same writes, so the next term may reorder them.
   bool handover = false;
+  Fallback fallback;  // Stored in etcd, and not sent to clients.
 
   bool operator==(const Partition&) const = default;
   LH_FIELDS(m.term, m.chain, m.dormant, m.no_room, m.handover)

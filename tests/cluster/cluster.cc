@@ -56,6 +56,7 @@ void ClusterTest::start(const std::vector<Host>& hosts, const Arguments& flags) 
     Arguments own{"--etcd", etcd_url_, "--listen", next_address(hosts[i]),
                   "--allow-unauthenticated"};
     if (hosts[i] == Host::kFar) own.insert(own.end(), {"--host", "far"});
+    if (durable_) own.insert(own.end(), {"--segment", segment_of(i)});
     own.insert(own.end(), flags.begin(), flags.end());
     parents_.emplace_back([this, i, own, started, entry = entry_to(hosts[i])] {
       nodes_[i] = std::make_unique<NodeProcess>(own, entry);

@@ -19,6 +19,7 @@ class ClusterTest : public testing::Test {
     start(std::vector(nodes, Host::kNear), flags);
   }
   void start_empty_etcd();
+  std::string segment_of(size_t node) const { return scratch_.path(numbered("segment", node)); }
   void TearDown() override;
   Client connect(ClientOptions options = {}) const;
 
@@ -32,6 +33,7 @@ class ClusterTest : public testing::Test {
   uint64_t stat(size_t node, const std::string& name) const;
   uint64_t total(const std::string& name) const;
 
+  bool durable_ = false;  // Whether nodes are started with segments that outlive them.
   Scratch scratch_;
   std::string etcd_url_;
   std::optional<cli::Child> etcd_;

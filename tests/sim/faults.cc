@@ -13,7 +13,7 @@ Faults::Faults(Fleet& fleet) : fleet_(fleet), world_(fleet.world), menu_{&Faults
        {&Faults::crash, &Faults::crash, &Faults::crash_all, &Faults::stop_cleanly, &Faults::wipe,
         &Faults::forget, &Faults::pause, &Faults::isolate, &Faults::split, &Faults::cut_one_way,
         &Faults::cut_from_etcd, &Faults::stop_etcd, &Faults::revoke_leases, &Faults::stall_messages,
-        &Faults::step_clock, &Faults::join, &Faults::drain}) {
+        &Faults::step_clock, &Faults::join, &Faults::drain, &Faults::crash_then_wipe}) {
     if (world_.percent(35)) menu_.push_back(fault);
   }
 }
@@ -65,6 +65,15 @@ Task<> Faults::crash_all() {
     restarts.spawn(restart_later(machine));
   }
   while (!restarts.finished()) co_await Sleep(world_, 100ms);
+  co_return {};
+}
+
+// A machine is lost while those that have restarted are catching up.
+Task<> Faults::crash_then_wipe() {
+  const Fault first = world_.percent(50) ? &Faults::crash_all : &Faults::crash;
+  co_await (this->*first)();
+  co_await Sleep(world_, a_while() / 2);
+  co_await wipe();
   co_return {};
 }
 

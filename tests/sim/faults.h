@@ -25,6 +25,7 @@ class Faults {
 
   Task<> crash();
   Task<> crash_all();
+  Task<> crash_then_wipe();
   Task<> stop_cleanly();
   Task<> wipe();
   Task<> forget();

@@ -22,9 +22,31 @@ std::string describe(const PartitionMap& map) {
       text += " /";
       add(layer);
     }
-    text += "]";
+    const Fallback& fallback = map.partitions[id].fallback;
+    for (const OldCopy& old : fallback.old_copies)
+      text +=
+          fmt::format(" old {}{}", map.members[old.member].address, old.checked ? " checked" : "");
+    text += fmt::format(" m{}{}]", fallback.margin, fallback.merging != 0 ? " merging" : "");
   }
   return text;
+}
+
+// Whether every copy that was in sync with some others has been written off.
+bool fell_back(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
+  const auto gone = [&](const std::vector<Copy>& copies) {
+    return !copies.empty() && std::all_of(copies.begin(), copies.end(), [&](const Copy& copy) {
+      return copy.state == CopyState::kJoining || !to.find(from.members[copy.member].id);
+    });
+  };
+  const std::vector<Layer>& dormant = from.partitions[id].dormant;
+  return gone(from.partitions[id].chain) || std::any_of(dormant.begin(), dormant.end(), gone);
+}
+
+// Whether a copy may answer for a remove that too few others have: its chain is short, or it has
+// been revived with what it had in flight.
+bool may_act_alone(const PartitionMap& map, PartitionId id) {
+  const Partition& partition = map.partitions[id];
+  return partition.chain.size() < map.copies || !partition.dormant.empty();
 }
 
 // The map counts losses without naming them. A partition can have lost a layer only if a holder of
@@ -100,16 +122,21 @@ void Fleet::wipe(Machine& machine) {
   new_segment(machine);
 }
 
-// The budget is copies - 1 machines at once, from a cluster that is whole.
+// The budget is copies - 1 machines since the cluster was last whole, and any number of other
+// faults.
 void Fleet::write_off(const Machine& machine) {
   wiped_.insert(machine.segment->header().node_id);
-  keys_are_safe_ &= control::is_whole(map_) && lost_members() < setting.copies;
+  count_losses();
+  keys_are_safe_ &= std::ssize(lost_since_whole_) < setting.copies;
   within_budget_ &= keys_are_safe_;
+  if (within_budget_ && !control::is_whole(map_)) LH_PROBE("sim.machine_lost_during_repair");
 }
 
-ptrdiff_t Fleet::lost_members() const {
-  return std::count_if(map_.members.begin(), map_.members.end(),
-                       [&](const Member& member) { return wiped_.contains(member.id); });
+void Fleet::count_losses() {
+  if (control::is_whole(map_)) lost_since_whole_.clear();
+  for (const Member& member : map_.members) {
+    if (wiped_.contains(member.id)) lost_since_whole_.insert(member.id);
+  }
 }
 
 // The node reads its clock just before and after. A step back that it sleeps through is a stop of
@@ -169,6 +196,7 @@ void Fleet::follow_map() {
   if (world.tracing()) world.trace("{}", describe(next));
   if (const Result<> lawful = control::check_step(map_, next); !lawful.ok())
     world.violate("map: {}", lawful.error().message);
+  if (map_.epoch != 0) note_fallbacks(next);
   if (next.lost_partitions > map_.lost_partitions) {
     if (within_budget_) world.violate("P7: a partition was lost within the fault budget");
     note_loss([&](PartitionId id) {
@@ -178,7 +206,27 @@ void Fleet::follow_map() {
   map_ = std::move(next);
   // A machine that was lost as it joined may be listed only now. It had no keys, so it may cost an
   // empty partition, and excuses no miss.
-  within_budget_ &= lost_members() < setting.copies;
+  count_losses();
+  within_budget_ &= std::ssize(lost_since_whole_) < setting.copies;
+}
+
+void Fleet::note_fallbacks(const PartitionMap& next) {
+  for (auto& [name, key] : history.keys) {
+    const PartitionId id = partition_of(hash_key(name));
+    if (fell_back(map_, next, id)) key.fallbacks.push_back({world.now(), acted_alone_[id]});
+  }
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    const std::vector<Copy>& chain = next.partitions[id].chain;
+    const bool revived = !chain.empty() && next.members[chain[0].member].changed == next.epoch;
+    acted_alone_[id] =
+        !control::is_whole(next) && (acted_alone_[id] || revived || may_act_alone(next, id));
+    // Tombstones fill only a table of long keys, and the old copies are then given up.
+    const bool given_up =
+        next.partitions[id].fallback.margin == 0 && map_.partitions[id].fallback.margin > 0 &&
+        std::all_of(map_.members.begin(), map_.members.end(),
+                    [&](const Member& member) { return next.find(member.id).has_value(); });
+    if (given_up && setting.long_keys) within_budget_ = keys_are_safe_ = false;
+  }
 }
 
 void Fleet::note_loss(const std::function<bool(PartitionId)>& lost) {

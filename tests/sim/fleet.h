@@ -2,6 +2,8 @@
 // each edit to the map's rules and to the fault budget.
 #pragma once
 
+#include <bitset>
+
 #include "history.h"
 #include "lease_oracle.h"
 #include "process.h"
@@ -78,15 +80,18 @@ class Fleet {
 
   void new_segment(Machine& machine);
   void write_off(const Machine& machine);
-  ptrdiff_t lost_members() const;
+  void count_losses();
   void follow_map();
+  void note_fallbacks(const PartitionMap& next);
   void note_loss(const std::function<bool(PartitionId)>& lost);
   void expire_leases();
 
   PartitionMap map_;
   std::set<NodeId> wiped_;
-  bool within_budget_;  // No partition may be counted lost.
-  bool keys_are_safe_;  // No key may be lost.
+  std::set<NodeId> lost_since_whole_;
+  std::bitset<kPartitions> acted_alone_;  // Since the cluster was whole.
+  bool within_budget_;                    // No partition may be counted lost.
+  bool keys_are_safe_;                    // No key may be lost.
   std::map<wire::TokenBytes, Granted> granted_;
 };
 

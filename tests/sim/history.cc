@@ -146,6 +146,8 @@ class KeyCheck {
              (step.kind == Kind::kGet && step.answer == Answer::kNone);
     });
     if (!world_.violation().empty()) return;
+    if (!key_.fallbacks.empty() && Search(steps_).run()) return;
+    for (const TakeOver& fallback : key_.fallbacks) forget_misses(fallback);
     Search search(steps_);
     if (search.run()) return;
     world_.violate("P6: {} has no order of its calls{} that gets past: {}", name_,
@@ -154,6 +156,24 @@ class KeyCheck {
   }
 
  private:
+  // An eviction is one copy's own, and so is the end of a ttl. So is a remove or a last read that
+  // was never acknowledged, if the copy was on its own. Misses that they caused go with that copy.
+  void forget_misses(const TakeOver& fallback) {
+    Time first = kNever;
+    for (const auto& [version, time] : key_.evictions) first = std::min(first, time);
+    for (const Step& step : steps_) {
+      const bool vanishes =
+          step.kind == Kind::kPut
+              ? step.retention.ttl > 0s || (step.retention.reads > 0 && fallback.acted_alone)
+              : step.kind == Kind::kRemove && step.ended > fallback.at && fallback.acted_alone;
+      if (vanishes) first = std::min(first, step.kind == Kind::kPut ? step.gone_from : step.began);
+    }
+    std::erase_if(steps_, [&](const Step& step) {
+      return step.kind == Kind::kGet && step.answer == Answer::kNo && step.ended >= first &&
+             step.began < fallback.at;
+    });
+  }
+
   void match_reads() {
     std::map<uint64_t, Step*> puts;
     for (Step& step : steps_) {

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "control/draft.h"
 #include "control/fake/map_rules.h"
 
 namespace leasehold::control {
@@ -9,8 +10,6 @@ namespace {
 
 constexpr int kMaxSteps = 2000;
 constexpr int kStillSteps = 15;
-
-bool joining(const Copy& copy) { return copy.state == CopyState::kJoining; }
 
 }  // namespace
 
@@ -21,8 +20,12 @@ Report finished_work(const PartitionMap& map, NodeId id) {
     const Partition& partition = map.partitions[p];
     const std::vector<Copy>& chain = partition.chain;
     if (chain.empty()) continue;
-    const auto joiner = std::find_if(chain.begin(), chain.end(), joining);
-    if (joiner != chain.end() && std::prev(joiner)->member == self) {
+    const auto joiner = std::find_if(chain.begin(), chain.end(), is_joining);
+    if (partition.fallback.unchecked(*self) && holds(chain, *self) && partition.dormant.empty()) {
+      report.checked.push_back({p, partition.term});
+    }
+    if (joiner != chain.end() && std::prev(joiner)->member == self &&
+        !partition.fallback.unchecked(joiner->member)) {
       report.filled.push_back({p, partition.term});
     }
     if (partition.handover && chain[0].member == self) report.quiet.push_back({p, partition.term});
@@ -57,10 +60,11 @@ Presence IdealCluster::obey(Presence node) const {
   const Report work = finished_work(map_, node.member.id);
   node.report.restored = work.restored;
   node.report.quiet = work.quiet;
+  node.report.checked = work.checked;
   for (const PartitionTerm& fill : work.filled) {
     const std::vector<Copy>& chain = map_.partitions[fill.partition].chain;
     const NodeId receiver =
-        map_.members[std::find_if(chain.begin(), chain.end(), joining)->member].id;
+        map_.members[std::find_if(chain.begin(), chain.end(), is_joining)->member].id;
     if (!running_.contains(receiver) || deaf.contains(receiver)) continue;
     (full.contains(receiver) ? node.report.no_room : node.report.filled).push_back(fill);
   }
@@ -103,7 +107,7 @@ void IdealCluster::count_costs(const PartitionMap& next) {
   std::vector<uint64_t> joiners(next.members.size());
   for (PartitionId p = 0; p < kPartitions; ++p) {
     for (const Copy& copy : next.partitions[p].chain) {
-      if (!joining(copy)) continue;
+      if (!is_joining(copy)) continue;
       costs_.most_joiners = std::max(costs_.most_joiners, ++joiners[copy.member]);
       costs_.recruits += copy.since > map_.partitions[p].term ? 1 : 0;
     }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "control/draft.h"
 
 namespace leasehold::control {
 namespace {
@@ -41,6 +42,13 @@ const char* fault_in(const Partition& partition, const std::vector<Place>& place
   const std::vector<Copy>& chain = partition.chain;
   if (!chain.empty() && !in_sync(chain[0])) return "its head is joining";
   if (!std::is_partitioned(chain.begin(), chain.end(), in_sync)) return "a joiner is not last";
+  for (const OldCopy& old : partition.fallback.old_copies) {
+    const bool joins = std::any_of(chain.begin(), chain.end(), [&](const Copy& copy) {
+      return copy.member == old.member && is_joining(copy);
+    });
+    if (!joins && (old.checked || holds(partition, old.member)))
+      return "an old copy is in sync, or was checked outside the chain";
+  }
   const auto empty = [](const Layer& layer) { return layer.empty(); };
   if (std::any_of(partition.dormant.begin(), partition.dormant.end(), empty)) {
     return "a layer has no holder";
@@ -74,11 +82,51 @@ const char* fault_in_arrivals(const std::vector<Place>& before, const std::vecto
   return nullptr;
 }
 
+// For each holder, the term from which its data counts.
+std::map<NodeId, Term> holders_of(const PartitionMap& map, PartitionId id) {
+  std::map<NodeId, Term> holders;
+  for (const Place& place : places_of(map, id)) holders[place.id] = place.since;
+  for (const OldCopy& old : map.partitions[id].fallback.old_copies)
+    holders[map.members[old.member].id] = old.since;
+  return holders;
+}
+
+// A holder may lose its data only to the margin, or once enough others have all that it has.
+bool erases_too_soon(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
+  const Partition& partition = to.partitions[id];
+  const auto in_sync =
+      std::count_if(partition.chain.begin(), partition.chain.end(), std::not_fn(is_joining));
+  if (partition.fallback.margin == 0 || (partition.dormant.empty() && in_sync >= to.copies))
+    return false;
+  const Partition& old = from.partitions[id];
+  const std::map<NodeId, Term> after = holders_of(to, id);
+  int erased = 0;
+  for (const auto& [holder, since] : holders_of(from, id)) {
+    const auto index = *from.find(holder);
+    const bool left = std::any_of(old.chain.begin(), old.chain.end(), [&](const Copy& copy) {
+      return copy.member == index && copy.state == CopyState::kLeaving;
+    });
+    const bool kept = after.contains(holder) &&
+                      (after.at(holder) == since || old.fallback.find(index) != nullptr);
+    erased += kept || left ? 0 : 1;
+  }
+  return erased > std::max(0, old.fallback.margin - partition.fallback.margin);
+}
+
+// What a fallback may revive: any holder, as it was.
+std::vector<Place> as_layers(const PartitionMap& map, PartitionId id) {
+  std::vector<Place> places;
+  for (const auto& [holder, since] : holders_of(map, id))
+    places.push_back({1, holder, 0, since, false});
+  return places;
+}
+
 const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
   const Partition& partition = to.partitions[id];
   const std::vector<Place> after = places_of(to, id);
   if (const char* fault = fault_in(partition, after)) return fault;
   if (from.partitions.empty()) return nullptr;
+  if (erases_too_soon(from, to, id)) return "a copy was given up before the partition was whole";
   const std::vector<Place> before = places_of(from, id);
   const Partition& old = from.partitions[id];
   if (old.handover && partition.term == old.term && !partition.handover) {
@@ -90,15 +138,22 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
       std::is_permutation(before.begin(), before.end(), after.begin(), after.end())) {
     return nullptr;
   }
+  // A loss in the middle of a merge empties the chain's copies where they are.
+  const bool may_empty = to.lost_partitions > from.lost_partitions;
   for (size_t i = 0; i < old.chain.size(); ++i) {
     const bool stays = std::any_of(after.begin(), after.end(), [&](const Place& place) {
-      return place.layer == 0 && place.id == before[i].id && place.since == before[i].since;
+      return place.layer == 0 && place.id == before[i].id &&
+             (place.since == before[i].since || (may_empty && place.since == partition.term));
     });
     if (!stays && old.chain[i].state == CopyState::kInSync &&
         from.members[old.chain[i].member].up) {
       return "a copy that was answering reads left the chain";
     }
   }
+  // A fallback may revive any holder, if no copy is left in the chain.
+  const bool fell_back = partition.fallback.margin < old.fallback.margin;
+  if (fell_back && fault_in_arrivals(as_layers(from, id), after, partition.term) == nullptr)
+    return nullptr;
   return fault_in_arrivals(before, after, partition.term);
 }
 

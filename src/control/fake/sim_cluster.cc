@@ -21,6 +21,9 @@ std::vector<Copy> all_copies(const Partition& partition) {
   for (const Layer& layer : partition.dormant) {
     copies.insert(copies.end(), layer.begin(), layer.end());
   }
+  for (const OldCopy& old : partition.fallback.old_copies) {
+    copies.push_back({.member = old.member, .since = old.since});
+  }
   return copies;
 }
 
@@ -52,7 +55,10 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
         if (copy.member == *index) since = copy.since;
       }
       Held& held = sim_.machines_[place_].segment[id];
-      if (held.since != since) held = {since};
+      if (since == 0 || held.since < since) held = {since};
+      for (const Copy& copy : map_->partitions[id].chain) {
+        if (copy.member == *index) held.since = std::max(held.since, copy.since);
+      }
     }
   }
 
@@ -60,6 +66,7 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
     Report report;
     if (!serving()) return report;
     report.quiet = work_.quiet;
+    report.checked = work_.checked;
     for (const PartitionTerm& fill : work_.filled) {
       const std::vector<Copy>& chain = map_->partitions[fill.partition].chain;
       const Copy& joiner = *std::find_if(chain.begin(), chain.end(), is_joining);
@@ -206,7 +213,7 @@ void SimCluster::follow_stored_map() {
     Writes remaining;
     for (const Copy& copy : all_copies(next.partitions[id])) {
       const Held& held = machines_[place_of(next.members[copy.member])].segment[id];
-      if (held.since == copy.since) remaining |= held.writes;
+      if (held.since >= copy.since) remaining |= held.writes;
     }
     acknowledged_[id] &= remaining;
   }

@@ -1,0 +1,98 @@
+// Keeps what leaves a chain until the partition is whole again, and falls back on it.
+//
+// Invariant: each write acknowledged since the partition was whole is on `margin + 1` of its
+// holders, as a value or a tombstone. So after the loss of one, the newest entry among the rest is
+// right.
+#include "base/probe.h"
+#include "control/draft.h"
+
+namespace leasehold::control {
+namespace {
+
+// Every old copy becomes a layer. Their order no longer matters, and all must be restored.
+void fall_back(Partition& partition) {
+  LH_PROBE("control.fell_back");
+  set_aside_returned(partition);
+  for (const OldCopy& old : std::exchange(partition.fallback.old_copies, {})) {
+    partition.dormant.push_back({{.member = old.member, .since = old.since}});
+  }
+  partition.fallback.merging = partition.dormant.empty() ? 0 : partition.term;
+}
+
+// Older layers go too: they may hold versions that the lost one had replaced or removed. So may a
+// chain that is half way through a merge, which therefore starts again.
+void lose(Partition& partition, std::vector<Layer>::iterator layer) {
+  LH_PROBE("control.layer_lost");
+  partition.dormant.erase(layer, partition.dormant.end());
+  if (partition.fallback.merging == 0) return;
+  LH_PROBE("control.merge_lost");
+  partition.dormant.clear();
+  partition.fallback = {};
+  for (Copy& copy : partition.chain) copy.since = partition.term;
+}
+
+}  // namespace
+
+void set_aside(Partition& partition, const Copy& copy) {
+  for (OldCopy& old : partition.fallback.old_copies) {
+    if (old.member != copy.member) continue;
+    old.checked = false;
+    return;
+  }
+  partition.fallback.old_copies.push_back({copy.member, copy.since});
+}
+
+bool set_aside_returned(Partition& partition) {
+  for (OldCopy& old : partition.fallback.old_copies) old.checked = false;
+  return std::erase_if(partition.chain, [&](const Copy& copy) {
+           return partition.fallback.find(copy.member) != nullptr;
+         }) > 0;
+}
+
+void retire_layer(Partition& partition) {
+  for (const Copy& holder : partition.dormant.front()) {
+    if (!holds(partition.chain, holder.member)) set_aside(partition, holder);
+  }
+  partition.dormant.erase(partition.dormant.begin());
+  if (partition.dormant.empty()) partition.fallback.merging = 0;
+}
+
+void write_off(Draft& draft, MemberIndex member) {
+  const auto is_member = [member](const auto& copy) { return copy.member == member; };
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    Partition& partition = draft.map.partitions[id];
+    const auto layer = std::find_if(partition.dormant.begin(), partition.dormant.end(),
+                                    [member](const Layer& each) { return holds(each, member); });
+    const bool in_layer = layer != partition.dormant.end();
+    if (!in_layer && std::erase_if(partition.fallback.old_copies, is_member) == 0) continue;
+    const bool covered = partition.fallback.margin > 0;
+    if (covered) --partition.fallback.margin;
+    if (!in_layer) continue;
+    draft.new_term(id);
+    std::erase_if(*layer, is_member);
+    if (!layer->empty()) continue;
+    if (covered) {
+      partition.dormant.erase(layer);
+      fall_back(partition);
+    } else {
+      lose(partition, layer);
+      ++draft.map.lost_partitions;
+    }
+  }
+}
+
+// With no margin left, old copies could not make up for a loss.
+void release_old_copies(Draft& draft) {
+  for (Partition& partition : draft.map.partitions) {
+    const std::vector<Copy>& chain = partition.chain;
+    const bool whole =
+        partition.dormant.empty() &&
+        std::count_if(chain.begin(), chain.end(), std::not_fn(is_joining)) >= draft.map.copies;
+    if (whole) partition.fallback.margin = draft.map.copies - 1;
+    if (!whole && partition.fallback.margin > 0) continue;
+    std::erase_if(partition.fallback.old_copies,
+                  [&](const OldCopy& old) { return !holds(chain, old.member); });
+  }
+}
+
+}  // namespace leasehold::control
