@@ -18,8 +18,10 @@ uint32_t crc32c(Bytes bytes, uint32_t crc = 0);
 // Who will read the destination of a copy next.
 enum class Reuse : uint8_t { kSoon, kLater };
 
-// Copies `from` to `to` and extends `crc` over the bytes as they were written.
-uint32_t copy_and_crc32c(std::byte* to, Bytes from, uint32_t crc, Reuse reuse);
+// Copies `from` to `to` and extends `crc` over the bytes as they were written. If `next` is given,
+// the memory there starts on its way to the cache as this copy ends.
+uint32_t copy_and_crc32c(std::byte* to, Bytes from, uint32_t crc, Reuse reuse,
+                         const std::byte* next = nullptr);
 
 // One number for a whole value: the CRC-32C of its chunks' checksums.
 inline uint32_t digest_of(std::span<const uint32_t> checksums) {

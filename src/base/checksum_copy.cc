@@ -22,6 +22,8 @@ constexpr size_t kLine = 64;
 constexpr size_t kLanes = 4;
 constexpr size_t kStride = kLanes * kLine;
 constexpr size_t kWorthwhile = 2048;
+// The processor's own prefetching needs longer than most objects last to get up to speed.
+const size_t kFetchAhead = getenv("PF") ? atoi(getenv("PF")) : 4096;
 
 // x to that power, modulo the CRC-32C polynomial, with its bits reflected.
 constexpr int64_t power_of_x(size_t exponent) {
@@ -36,8 +38,9 @@ constexpr int64_t kHighFactor = power_of_x(8 * kStride - 33);
 
 // NOLINTBEGIN(portability-simd-intrinsics, modernize-avoid-c-arrays)
 template <Reuse reuse>
-[[gnu::target("avx512f,vpclmulqdq")]] uint32_t in_one_pass(std::byte* to, Bytes from,
-                                                           uint32_t crc) {
+[[gnu::target("avx512f,vpclmulqdq")]] uint32_t in_one_pass(std::byte* to, Bytes from, uint32_t crc,
+                                                           const std::byte* next) {
+  const size_t ahead = std::min(kFetchAhead, from.size());
   const size_t lead = -reinterpret_cast<uintptr_t>(to) % kLine;
   crc = in_two_passes(to, from.first(lead), crc);
   const __m512i factors = _mm512_set4_epi64(kHighFactor, kLowFactor, kHighFactor, kLowFactor);
@@ -45,7 +48,10 @@ template <Reuse reuse>
   __m512i folded[kLanes] = {};
   size_t at = lead;
   for (; at + kStride <= from.size(); at += kStride) {
+    const std::byte* coming =
+        at + ahead < from.size() ? from.data() + at + ahead : next + (at + ahead - from.size());
     for (size_t lane = 0; lane < kLanes; ++lane) {
+      __builtin_prefetch(coming + lane * kLine, 0, 2);
       const __m512i line = _mm512_loadu_si512(from.data() + at + lane * kLine);
       auto* place = reinterpret_cast<__m512i*>(to + at + lane * kLine);
       // A streaming store does not first read the line that it overwrites.
@@ -68,12 +74,14 @@ template <Reuse reuse>
 
 }  // namespace
 
-uint32_t copy_and_crc32c(std::byte* to, Bytes from, uint32_t crc, [[maybe_unused]] Reuse reuse) {
+uint32_t copy_and_crc32c(std::byte* to, Bytes from, uint32_t crc, [[maybe_unused]] Reuse reuse,
+                         [[maybe_unused]] const std::byte* next) {
 #ifdef __x86_64__
   if (from.size() >= kWorthwhile && __builtin_cpu_supports("avx512f") &&
       __builtin_cpu_supports("vpclmulqdq")) {
-    return reuse == Reuse::kLater ? in_one_pass<Reuse::kLater>(to, from, crc)
-                                  : in_one_pass<Reuse::kSoon>(to, from, crc);
+    if (next == nullptr) next = from.data() + from.size();
+    return reuse == Reuse::kLater ? in_one_pass<Reuse::kLater>(to, from, crc, next)
+                                  : in_one_pass<Reuse::kSoon>(to, from, crc, next);
   }
 #endif
   return from.empty() ? crc : in_two_passes(to, from, crc);

@@ -14,7 +14,8 @@ namespace {
 constexpr uint64_t kUncachedBytes = 16 * kMiB;
 // What one receive asks for, so that it is still in the cache when it is checked.
 constexpr uint64_t kReceiveBytes = 512 * kKiB;
-constexpr uint32_t kPrefetchBytes = 512;
+constexpr uint32_t kShortPiece = 512;
+constexpr size_t kPiecesAhead = 8;
 constexpr uint64_t kLateBytes = 128 * kKiB;
 constexpr size_t kReceiveParts = 256;
 
@@ -71,17 +72,21 @@ void Transfer::accept(const Piece& piece) {
 void Transfer::copy(const segment::Reader& segment, uint64_t incarnation, bool in_place) {
   const Reuse reuse = bytes_ >= kUncachedBytes ? Reuse::kLater : Reuse::kSoon;
   const segment::Geometry& geometry = segment.geometry();
+  const Piece* ahead = pieces_.begin();
   for (const Piece& piece : pieces_) {
-    // The stamp and the start of the next object are fetched while this piece is copied.
-    for (const Piece* next = &piece + 1; next != pieces_.end() && next <= &piece + 2; ++next) {
-      prefetch_to_read(segment.base() + next->offset, std::min(next->length, kPrefetchBytes));
+    // Short pieces are fetched at once, up to the next long one, which this copy will lead into.
+    for (; ahead != pieces_.end() && (ahead <= &piece || ahead->length <= kShortPiece) &&
+           ahead <= &piece + kPiecesAhead;
+         ++ahead) {
+      prefetch_to_read(segment.base() + ahead->offset, std::min(ahead->length, kShortPiece));
     }
+    const std::byte* next = ahead == pieces_.end() ? nullptr : segment.base() + ahead->offset;
     if (piece.kind == Kind::kStamp && geometry.is_stamp(piece.offset)) {
       reads_[piece.read].stamp = segment.stamp(piece.offset);
     } else if (piece.kind != Kind::kStamp && geometry.in_arena(piece.offset, piece.length)) {
       const Bytes from(segment.base() + piece.offset, piece.length);
       crc_ = in_place ? crc32c({piece.to, piece.length}, crc_)
-                      : copy_and_crc32c(piece.to, from, crc_, reuse);
+                      : copy_and_crc32c(piece.to, from, crc_, reuse, next);
     } else {
       reads_[piece.read].verdict = Verdict::kDamaged;
     }

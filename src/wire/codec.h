@@ -25,9 +25,11 @@ template <typename T>
 concept Plain = std::has_unique_object_representations_v<T> && !Message<T> &&
                 !std::is_same_v<T, std::string_view> && !std::is_same_v<T, bool>;
 
-class Encoder {
+// Hands each field's bytes to `sink`, in order.
+template <typename Sink>
+class FieldWriter {
  public:
-  explicit Encoder(std::string& out) : out_(out) {}
+  explicit FieldWriter(Sink sink) : sink_(sink) {}
 
   template <typename... Fields>
   void operator()(const Fields&... fields) {
@@ -37,16 +39,16 @@ class Encoder {
  private:
   template <Plain T>
   void put(const T& value) {
-    out_.append(reinterpret_cast<const char*>(&value), sizeof value);
+    sink_(&value, sizeof value);
   }
   template <Message T>
   void put(const T& message) {
     T::fields(message, *this);
   }
-  void put(bool flag) { out_.push_back(flag ? 1 : 0); }
+  void put(bool flag) { put(static_cast<uint8_t>(flag)); }
   void put(std::string_view text) {
     put(static_cast<uint32_t>(text.size()));
-    out_.append(text);
+    if (!text.empty()) sink_(text.data(), text.size());
   }
   void put(const std::string& text) { put(std::string_view(text)); }
   template <typename List, typename = typename List::value_type>
@@ -55,6 +57,27 @@ class Encoder {
     for (const auto& item : list) put(item);
   }
 
+  Sink sink_;
+};
+
+// Measures first, so that the string grows once and the fields are plain stores.
+class Encoder {
+ public:
+  explicit Encoder(std::string& out) : out_(out) {}
+
+  template <typename... Fields>
+  [[gnu::flatten]] void operator()(const Fields&... fields) {
+    size_t total = 0;
+    FieldWriter([&](const void* /*bytes*/, size_t size) { total += size; })(fields...);
+    out_.append(total, '\0');
+    char* at = out_.data() + out_.size() - total;
+    FieldWriter([&](const void* bytes, size_t size) {
+      std::memcpy(at, bytes, size);
+      at += size;
+    })(fields...);
+  }
+
+ private:
   std::string& out_;
 };
 
