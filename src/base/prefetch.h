@@ -25,4 +25,14 @@ inline void prefetch_to_write(const void* start, size_t size = 1) {
   }
 }
 
+// Calls each stage for items 0 to `count - 1`, with every stage `kLead` items ahead of the next. So
+// what one stage prefetches has time to arrive.
+template <size_t kLead, typename... Stages>
+void in_stages(size_t count, Stages... stages) {
+  for (size_t step = 0; step < count + (sizeof...(stages) - 1) * kLead; ++step) {
+    size_t item = step + kLead;
+    (((item -= kLead) < count ? stages(item) : void()), ...);
+  }
+}
+
 }  // namespace leasehold

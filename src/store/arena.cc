@@ -47,14 +47,15 @@ void Arena::note_largest(Region& region) {
 
 bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out) {
   if (length == 0) return true;
-  if (fit == Fit::kWhole && roomiest().largest.load(std::memory_order_relaxed) < length)
+  const size_t first = region_of(near);
+  if (fit == Fit::kWhole && regions_[first].largest.load(std::memory_order_relaxed) < length &&
+      roomiest().largest.load(std::memory_order_relaxed) < length)
     return false;
   uint64_t available = free_bytes_.load();
   do {
     if (available < length) return false;
   } while (!free_bytes_.compare_exchange_weak(available, available - length));
 
-  const size_t first = region_of(near);
   for (size_t i = 0; i < regions_.size() && length <= kMaxExtent; ++i) {
     if (take_whole(regions_[(first + i) % regions_.size()], length, out)) return true;
   }
@@ -102,6 +103,17 @@ uint64_t Arena::take_pieces(Region& region, uint64_t wanted, bool align, Extents
   }
   note_largest(region);
   return taken;
+}
+
+void Arena::free_all(std::span<Extent> extents) {
+  std::sort(extents.begin(), extents.end(),
+            [](const Extent& a, const Extent& b) { return a.offset < b.offset; });
+  Extent run;
+  for (const Extent& extent : extents) {
+    if (run.offset + run.length != extent.offset) free(std::exchange(run, {extent.offset, 0}));
+    run.length += extent.length;
+  }
+  free(run);
 }
 
 void Arena::free(Extent extent) {

@@ -35,6 +35,7 @@ class Arena {
   // `length` is a multiple of kGranule. The region that holds offset `near` is tried first.
   bool allocate(uint64_t length, Fit fit, uint64_t near, Extents& out);
   void free(Extent extent);
+  void free_all(std::span<Extent> extents);  // It sorts them.
 
   uint64_t free_bytes() const { return free_bytes_.load(); }
   uint64_t capacity() const { return bounds_.length; }

@@ -20,6 +20,10 @@ constexpr uint64_t kObjectsPerCredit = 4096;
 constexpr uint64_t kMaxCredit = 64;
 constexpr int kSamples = 3;
 
+// A victim takes its neighbours with it only where they are a negligible part of the whole.
+constexpr uint64_t kSweptObjects = 128 * Neighbours::kEntries;
+constexpr uint64_t kSweptCapacity = 512 * Neighbours::kBlock;
+
 uint64_t next_random(Evictor& evictor) {
   evictor.random = evictor.random * 6364136223846793005 + 1442695040888963407;
   return evictor.random >> 32;
@@ -44,7 +48,8 @@ struct Oldest {
 std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor) {
   if (size > capacity()) return std::nullopt;
   const uint64_t length = footprint(size);
-  uint64_t near = bounds_.offset + (next_random(evictor) << 12) % bounds_.length;
+  if (evictor.near == 0)
+    evictor.near = bounds_.offset + (next_random(evictor) << 12) % bounds_.length;
   bool may_evict = true;
   bool checked = false;
   Extents extents;
@@ -53,7 +58,8 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor) {
     if (free >= length) {
       const bool settle =
           !may_evict || extra++ >= kExtraVictims || free >= length + capacity() / kSlackShare;
-      if (arena_.allocate(length, settle ? Fit::kPieces : Fit::kWhole, near, extents)) {
+      if (arena_.allocate(length, settle ? Fit::kPieces : Fit::kWhole, evictor.near, extents)) {
+        if (!extents.empty()) evictor.near = extents.back().offset;
         return Room(arena_, std::move(extents), size);
       }
       // What is free is dust, so look again only when a good deal more has been freed.
@@ -65,10 +71,32 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor) {
     if (!std::exchange(checked, true) && !could_fit(length, next_random(evictor) % kShards)) {
       return std::nullopt;
     }
-    const std::optional<uint64_t> freed = evict_one(evictor);
-    may_evict = freed.has_value();
-    near = freed.value_or(near);
+    const std::optional<Victim> victim = evict_one(evictor);
+    may_evict = victim.has_value();
+    if (!victim || victim->offset == 0) continue;
+    evictor.near = victim->offset;
+    if (evictor.sweeps && !getenv("NOSW")) sweep(*victim, evictor);
   }
+}
+
+// Each step fetches what a later one needs, so that the waits for memory overlap.
+void Store::sweep(const Victim& victim, Evictor& evictor) {
+  Neighbours::Slots slots = neighbours_.take(victim.offset, victim.time, victim.age / 4 * 3);
+  std::sort(slots.begin(), slots.end(),
+            [](uint32_t a, uint32_t b) { return a % kShards < b % kShards; });
+  Sweep sweep{neighbours_.block_of(victim.offset), evictor.queue, victim.age / 2};
+  Guard guard(*this);
+  const auto shard = [&](size_t i) -> const Shard& { return unlocked(slots[i] % kShards); };
+  const auto id = [&](size_t i) { return slots[i] / kShards; };
+  in_stages<3>(
+      slots.size(), [&](size_t i) { shard(i).prefetch_slot(id(i)); },
+      [&](size_t i) {
+        shard(i).prefetch_around(id(i));
+        if (i == 0 || &shard(i) != &shard(i - 1)) shard(i).prefetch();
+      },
+      [&](size_t i) { guard.lock(shard(i).number()).sweep(id(i), sweep); });
+  guard.unlock();
+  arena_.free_all(sweep.freed);
 }
 
 bool Store::could_fit(uint64_t length, uint32_t first_shard) const {
@@ -105,6 +133,7 @@ std::optional<uint32_t> Store::survey(Evictor& evictor) const {
     highest = urgency;
     evictor.queue = static_cast<Place>(queue);
     evictor.credit = std::min(survey[queue].objects / kObjectsPerCredit, kMaxCredit);
+    evictor.sweeps = survey[queue].objects >= kSweptObjects && capacity() >= kSweptCapacity;
   }
   return chosen;
 }
@@ -118,7 +147,7 @@ std::optional<uint32_t> Store::sample(Evictor& evictor) const {
   return oldest.shard;
 }
 
-std::optional<uint64_t> Store::evict_one(Evictor& evictor) {
+std::optional<Victim> Store::evict_one(Evictor& evictor) {
   for (uint32_t tries = 0; tries < 4 * kShards; ++tries) {
     std::optional<uint32_t> shard;
     if (evictor.credit > 0) {

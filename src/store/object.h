@@ -117,7 +117,8 @@ class Object {
   bool counted() const { return has(kHasTerms) && terms().reads > 0; }
   bool holds_bytes() const { return state() != State::kFree && state() != State::kTombstone; }
 
-  std::byte* record() const { return heap_ + uint64_t{slot_->record} * 4; }
+  std::byte* record(uint32_t at) const { return heap_ + uint64_t{at} * 4; }
+  std::byte* record() const { return record(slot_->record); }
   std::string_view key() const { return as_text({record(), slot_->key_size}); }
   const Terms& terms() const { return own_terms(); }
   std::span<uint32_t> checksums() const {

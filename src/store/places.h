@@ -40,6 +40,9 @@ class Places {
   // Makes the object at the back of a queue older, though no older than the one before it.
   void backdate(Object object, uint32_t age);
 
+  void prefetch_link(uint32_t link) const {
+    if (link - 1 < kHead - 1) prefetch_to_write(&table_.at(link - 1).slot());
+  }
   void prefetch_neighbours(Object object) const {
     prefetch_link(object.slot().links.previous);
     prefetch_link(object.slot().links.next);
@@ -63,9 +66,6 @@ class Places {
     uint64_t leased_bytes = 0;
   };
 
-  void prefetch_link(uint32_t link) const {
-    if (link - 1 < kHead - 1) prefetch_to_write(&table_.at(link - 1).slot());
-  }
   Head& head(uint32_t index) {
     return index < kQueues ? queues_[index] : timer_heads_[index - kQueues];
   }

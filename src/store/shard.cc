@@ -16,10 +16,11 @@ Time deadline_of(Object object) {
 
 }  // namespace
 
-Shard::Shard(segment::Memory& memory, uint32_t number, Arena& arena, const Clock& clock,
-             const Options& options)
+Shard::Shard(segment::Memory& memory, uint32_t number, Arena& arena, Neighbours& neighbours,
+             const Clock& clock, const Options& options)
     : number_(number),
       arena_(arena),
+      neighbours_(neighbours),
       options_(options),
       table_(memory, number),
       log_(memory, number),
@@ -71,6 +72,8 @@ Object Shard::stage(const Key& key, const Description& description, Room& room, 
   const Object object = create(description, room.size(), room.extents());
   if (!object) return {};
   room.keep();
+  if (object.size() > 0)
+    neighbours_.add(start_of(object), object.id() * kShards + number_, queue_time(now_));
   note_bytes(object, true);
   if (!object.has(kMirror)) log_.add(key.partition(), id, description.version, object);
   object.set_state(State::kStaged);
@@ -192,8 +195,14 @@ void Shard::file_live(Object object) {
 void Shard::free_bytes(Object object) {
   object.slot().stamp.fetch_add(1);
   note_bytes(object, false);
-  for (const PackedExtent& extent : object.extents())
-    arena_.free(extent.unpack(table_.arena_offset()));
+  for (const PackedExtent& packed : object.extents()) {
+    const Extent extent = packed.unpack(table_.arena_offset());
+    freed_ != nullptr ? freed_->push_back(extent) : arena_.free(extent);
+  }
+}
+
+uint64_t Shard::start_of(Object object) const {
+  return object.size() == 0 ? 0 : object.extents()[0].unpack(table_.arena_offset()).offset;
 }
 
 uint64_t Shard::add_holder(Object object) {
@@ -251,21 +260,46 @@ void Shard::note_remote_lease(Object object, int change, int32_t at_most) {
   if (object.state() != State::kStaged) refile(object);
 }
 
-std::optional<uint64_t> Shard::evict(Place queue) {
+std::optional<Victim> Shard::evict(Place queue) {
   ++counters_[kEvictionCandidates];
-  const Object victim = places_.front(queue);
-  if (!victim) return std::nullopt;
-  LH_CHECK(!victim.slot().lease.held(now_));
+  const Object front = places_.front(queue);
+  if (!front) return std::nullopt;
   table_.prefetch();
-  places_.prefetch_neighbours(victim);
+  places_.prefetch_neighbours(front);
+  const Victim victim{start_of(front), queue_time(now_), queue_time(now_) - front.slot().queued};
+  evict(front);
+  return victim;
+}
+
+void Shard::sweep(uint32_t id, Sweep& sweep) {
+  ++counters_[kEvictionCandidates];
+  const Object object = table_.at(id);
+  if (!object.holds_bytes() || object.place() != sweep.queue ||
+      queue_time(now_) - object.slot().queued < sweep.least_age ||
+      start_of(object) - sweep.block.offset >= sweep.block.length) {
+    return;
+  }
+  freed_ = &sweep.freed;
+  evict(object);
+  freed_ = nullptr;
+}
+
+void Shard::evict(Object victim) {
+  LH_CHECK(!victim.slot().lease.held(now_));
   if (!victim.has(kMirror)) report_eviction(victim.key(), victim.version());
   ++counters_[kEvictions];
   counters_[kEvictedBytes] += victim.size();
   if (victim.slot().heat == 0) ++counters_[kEvictedUnread];
-  const uint64_t offset =
-      victim.size() == 0 ? 0 : victim.extents()[0].unpack(table_.arena_offset()).offset;
   retire_value(victim);
-  return offset;
+}
+
+// It races with the lock's holder. What it reads may be nonsense, and is only prefetched.
+[[gnu::no_sanitize("thread")]] void Shard::prefetch_around(uint32_t id) const {
+  const Object object = table_.at(id);
+  const Slot& slot = object.slot();
+  prefetch_to_read(object.record(slot.record), kCacheLine + 1);
+  places_.prefetch_link(slot.links.previous);
+  places_.prefetch_link(slot.links.next);
 }
 
 void Shard::report_eviction(std::string_view key, Version version) const {

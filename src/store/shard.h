@@ -12,6 +12,7 @@
 #include "base/prefetch.h"
 #include "store/counters.h"
 #include "store/index.h"
+#include "store/neighbours.h"
 #include "store/places.h"
 #include "store/policy.h"
 #include "store/write_log.h"
@@ -27,10 +28,24 @@ struct Options {
   Duration tick() const { return std::min<Duration>(timing.skew / 16, 20ms); }
 };
 
+struct Victim {
+  uint64_t offset = 0;  // Where its bytes began.
+  uint32_t time = 0;    // Of its eviction, as a queue_time.
+  uint32_t age = 0;     // In its queue.
+};
+
+// The eviction of a victim's neighbours. Their bytes gather in `freed`, for the caller to free.
+struct Sweep {
+  Extent block;
+  Place queue;
+  uint32_t least_age = 0;
+  std::vector<Extent> freed;
+};
+
 class Shard {
  public:
-  Shard(segment::Memory& memory, uint32_t number, Arena& arena, const Clock& clock,
-        const Options& options);
+  Shard(segment::Memory& memory, uint32_t number, Arena& arena, Neighbours& neighbours,
+        const Clock& clock, const Options& options);
 
   // Takes over what an earlier process left, and adds the extents in use to `used`.
   Result<> recover(Duration longest_span, std::vector<Extent>& used);
@@ -54,6 +69,8 @@ class Shard {
     indexes_[index_of(hash, false)].prefetch(position_of(hash));
   }
   void prefetch_slot(uint32_t id) const { prefetch_to_write(&table_.at(0).slot() + id); }
+  // The record and list neighbours of a slot that is or was in use, and has had time to arrive.
+  void prefetch_around(uint32_t id) const;
   void prefetch_for_put() const {
     table_.prefetch();
     log_.prefetch();
@@ -94,8 +111,10 @@ class Shard {
   // Notes that another copy granted (1) or took back (-1) a lease. See wire::Hint.
   void note_remote_lease(Object object, int change, int32_t at_most = INT32_MAX);
 
-  // Evicts the front of a queue, and gives where its bytes began.
-  std::optional<uint64_t> evict(Place queue);
+  // Evicts the front of a queue.
+  std::optional<Victim> evict(Place queue);
+  // Evicts the object in that slot, if it is in `sweep`'s block and queue and is old enough.
+  void sweep(uint32_t id, Sweep& sweep);
   void report_eviction(std::string_view key, Version version) const;
   // Handles a bounded number of timers, and says whether more are due.
   bool expire();
@@ -114,12 +133,15 @@ class Shard {
   void refile(Object object);
   void file_live(Object object);
   void free_bytes(Object object);
+  void evict(Object victim);
+  uint64_t start_of(Object object) const;
   uint64_t add_holder(Object object);
 
   static constexpr size_t kOwnPartitions = kPartitions / kShards;
 
   uint32_t number_;
   Arena& arena_;
+  Neighbours& neighbours_;
   const Options& options_;
   Table table_;
   WriteLog log_;
@@ -127,6 +149,7 @@ class Shard {
   alignas(kCacheLine) Mutex mutex_;
   ForwardTime clock_;
   Time now_{0};
+  std::vector<Extent>* freed_ = nullptr;  // Set during a sweep.
   Counters counters_{};
   lease::LeaseBook leases_;
   Places places_;

@@ -27,9 +27,10 @@ Store::Store(segment::Memory& memory, const Clock& clock, Options options)
       options_(std::move(options)),
       state_(*memory.at<NodeState>(segment::kStateOffset)),
       bounds_{memory.geometry().arena_offset(), memory.geometry().memory},
-      arena_(bounds_) {
+      arena_(bounds_),
+      neighbours_(bounds_) {
   for (uint32_t number = 0; number < kShards; ++number) {
-    shards_[number] = std::make_unique<Shard>(memory, number, arena_, clock, options_);
+    shards_[number] = std::make_unique<Shard>(memory, number, arena_, neighbours_, clock, options_);
   }
 }
 
@@ -108,6 +109,7 @@ Usage Store::usage() const {
 
 Counters Store::counters() {
   Counters total{};
+  total[kMetadataBytes] = neighbours_.bytes();
   for (uint32_t number = 0; number < kShards; ++number) {
     const Counters counters = Guard(*this).lock(number).snapshot();
     for (size_t i = 0; i < total.size(); ++i) total[i] += counters[i];

@@ -24,6 +24,8 @@ struct Evictor {
   uint64_t random = 0x9e3779b97f4a7c15;
   Place queue = Place::kRead;
   uint32_t credit = 0;  // How many more victims `queue` may give before the next survey.
+  bool sweeps = false;  // Whether its victims take their neighbours with them.
+  uint64_t near = 0;    // Where it last found or made room. Threads that keep apart share less.
 };
 
 class Store {
@@ -57,7 +59,8 @@ class Store {
   bool could_fit(uint64_t length, uint32_t first_shard) const;
   std::optional<uint32_t> survey(Evictor& evictor) const;
   std::optional<uint32_t> sample(Evictor& evictor) const;
-  std::optional<uint64_t> evict_one(Evictor& evictor);
+  std::optional<Victim> evict_one(Evictor& evictor);
+  void sweep(const Victim& victim, Evictor& evictor);
 
   std::byte* base_;
   const Clock& clock_;
@@ -65,6 +68,7 @@ class Store {
   NodeState& state_;
   Extent bounds_;
   Arena arena_;
+  Neighbours neighbours_;
   std::array<std::unique_ptr<Shard>, kShards> shards_;
 };
 
