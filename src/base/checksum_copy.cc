@@ -23,7 +23,7 @@ constexpr size_t kLanes = 4;
 constexpr size_t kStride = kLanes * kLine;
 constexpr size_t kWorthwhile = 2048;
 // The processor's own prefetching needs longer than most objects last to get up to speed.
-const size_t kFetchAhead = getenv("PF") ? atoi(getenv("PF")) : 4096;
+constexpr size_t kFetchAhead = 4096;
 
 // x to that power, modulo the CRC-32C polynomial, with its bits reflected.
 constexpr int64_t power_of_x(size_t exponent) {

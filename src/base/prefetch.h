@@ -25,6 +25,12 @@ inline void prefetch_to_write(const void* start, size_t size = 1) {
   }
 }
 
+// Reads, once, a value that another thread may be writing under a lock.
+template <typename T>
+[[gnu::no_sanitize("thread")]] T racy(const T& value) {
+  return *static_cast<const volatile T*>(&value);
+}
+
 // Calls each stage for items 0 to `count - 1`, with every stage `kLead` items ahead of the next. So
 // what one stage prefetches has time to arrive.
 template <size_t kLead, typename... Stages>

@@ -48,12 +48,10 @@ class Replica {
     return {context, context.guard.lock(shard), extras_[shard], id, partitions_[id]};
   }
 
-  // Starts fetching what an operation on that key will touch. It needs no lock.
+  // Starts fetching the partition of a key, and its index. It needs no lock.
   void prefetch(uint64_t hash) const {
-    const store::Shard& shard = store_.unlocked(store::shard_of(partition_of(hash)));
     prefetch_to_read(&partitions_[partition_of(hash)], offsetof(Partition, counts));
-    shard.prefetch();
-    shard.prefetch_key(hash);
+    store_.unlocked(store::shard_of(partition_of(hash))).prefetch_index(hash);
   }
 
   void adopt(const std::shared_ptr<const PartitionMap>& map);

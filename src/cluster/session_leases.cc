@@ -8,7 +8,7 @@ namespace leasehold::cluster {
 namespace {
 
 constexpr size_t kLongestRun = 64;
-constexpr size_t kFetchAhead = 2;
+constexpr size_t kLead = 2;  // How many requests ahead each stage of prefetching runs.
 constexpr uint64_t kRunReplyBytes = 128 * kKiB;
 
 // Decodes the frame at the front of `rest`, and steps past it, if it is a whole, sound Request.
@@ -30,7 +30,8 @@ struct Asked {
   uint32_t id = 0;
   wire::Lookup request;
   uint64_t hash = 0;
-  Bytes rest;  // What follows it.
+  std::optional<uint32_t> slot;  // A guess.
+  Bytes rest;                    // What follows it.
   bool granted = false;
   wire::Grant grant;
 
@@ -38,6 +39,37 @@ struct Asked {
     return grant.size > 0 && grant.size <= std::min(request.inline_limit, wire::kMaxInline);
   }
 };
+
+// Calls `serve` for each request in turn, with the memory that it will touch already on its way.
+template <typename Serve>
+void with_keys_fetched(const Replica& replica, store::Guard& guard, std::span<Asked> run,
+                       Serve serve) {
+  const auto shard = [&](const Asked& asked) -> const store::Shard& {
+    return replica.store().unlocked(store::shard_of(partition_of(asked.hash)));
+  };
+  const auto once_a_key = [&](auto stage) {
+    return [run, stage](size_t i) {
+      if (i == 0 || run[i].hash != run[i - 1].hash) stage(run[i]);
+    };
+  };
+  in_stages<kLead>(run.size(), once_a_key([&](Asked& asked) { replica.prefetch(asked.hash); }),
+                   once_a_key([&](Asked& asked) {
+                     shard(asked).prefetch();
+                     shard(asked).prefetch_key(asked.hash);
+                   }),
+                   once_a_key([&](Asked& asked) {
+                     asked.slot = guard.lock(shard(asked).number()).guess_slot(asked.hash);
+                     guard.unlock();
+                     if (asked.slot) shard(asked).prefetch_slot(*asked.slot);
+                   }),
+                   once_a_key([&](Asked& asked) {
+                     if (asked.slot) shard(asked).prefetch_around(*asked.slot);
+                   }),
+                   [&](size_t i) {
+                     serve(i);
+                     if (i + 1 == run.size() || run[i + 1].hash != run[i].hash) guard.unlock();
+                   });
+}
 
 }  // namespace
 
@@ -55,14 +87,11 @@ bool Session::serve_lookups(Context& context, const wire::Frame& frame, Bytes& r
   }
 
   uint64_t reply_bytes = 0;
-  for (size_t i = 0, ahead = 0; i < run.size() && reply_bytes < kRunReplyBytes; ++i) {
-    for (; ahead <= i + kFetchAhead && ahead < run.size(); ++ahead) {
-      if (ahead == 0 || run[ahead].hash != run[ahead - 1].hash)
-        engine_.replica.prefetch(run[ahead].hash);
-    }
+  const auto look_up = [&](size_t i) {
     Asked& asked = run[i];
+    if (reply_bytes >= kRunReplyBytes) return;
     rest = asked.rest;
-    if (!accept_key(asked.id, asked.request.key)) continue;
+    if (!accept_key(asked.id, asked.request.key)) return;
     const wire::Status status =
         engine_.reads.lookup(context, asked.request, asked.hash, ports_.outlet, asked.grant);
     asked.granted = status == wire::Status::kOk;
@@ -70,8 +99,8 @@ bool Session::serve_lookups(Context& context, const wire::Frame& frame, Bytes& r
     reply_bytes += (asked.goes_inline() ? asked.grant.size : 0) +
                    asked.grant.extents.size() * sizeof(Extent) +
                    asked.grant.checksums.size() * sizeof(uint32_t);
-  }
-  context.guard.unlock();
+  };
+  with_keys_fetched(engine_.replica, context.guard, std::span(run), look_up);
 
   for (Asked& asked : run) {
     if (!asked.granted) continue;
@@ -123,17 +152,25 @@ bool Session::serve_releases(Context& context, const wire::Frame& frame, Bytes& 
       run.emplace_back(*token, request.verified);
   } while (run.size() < kLongestRun && take_another(rest, id, request));
 
-  for (size_t i = 0, ahead = 0; i < run.size(); ++i) {
-    for (; ahead <= i + kFetchAhead && ahead < run.size(); ++ahead) {
-      const uint32_t slot = run[ahead].first.slot;
-      if (ahead > 0 && slot == run[ahead - 1].first.slot) continue;
-      const store::Shard& shard = engine_.replica.store().unlocked(slot % store::kShards);
-      shard.prefetch();
-      shard.prefetch_slot(slot / store::kShards);
-    }
-    drained_ += engine_.reads.release(context, run[i].first, run[i].second) ? 1 : 0;
-  }
-  context.guard.unlock();
+  const auto once_a_slot = [&](auto stage) {
+    return [&, stage](size_t i) {
+      const uint32_t slot = run[i].first.slot;
+      if (i == 0 || slot != run[i - 1].first.slot)
+        stage(engine_.replica.store().unlocked(slot % store::kShards), slot / store::kShards);
+    };
+  };
+  in_stages<kLead>(
+      run.size(),
+      once_a_slot([](const store::Shard& shard, uint32_t slot) { shard.prefetch_slot(slot); }),
+      once_a_slot([](const store::Shard& shard, uint32_t slot) {
+        shard.prefetch();
+        shard.prefetch_around(slot);
+      }),
+      [&](size_t i) {
+        drained_ += engine_.reads.release(context, run[i].first, run[i].second) ? 1 : 0;
+        if (i + 1 == run.size() || run[i + 1].first.slot != run[i].first.slot)
+          context.guard.unlock();
+      });
   return true;
 }
 

@@ -59,12 +59,16 @@ void Session::on(Context& context, uint32_t id, wire::Write& write) {
   if (!waiter) return;
   incoming.found_key = write.if_absent && holds(context, {write.key, hash});
   context.guard.unlock();
+  store::Store& store = engine_.replica.store();
+  const store::Shard& shard = store.unlocked(store::shard_of(partition_of(hash)));
+  engine_.replica.prefetch(hash);
+  shard.prefetch();
+  shard.prefetch_tables();
+  prefetch_to_write(&store.state().partitions[partition_of(hash)]);
   if (!incoming.found_key)
     incoming.upload.room = engine_.rooms.take(context.evictor, write.id, write.size);
-  engine_.replica.prefetch(hash);
-  store::Store& store = engine_.replica.store();
-  store.unlocked(store::shard_of(partition_of(hash))).prefetch_for_put();
-  prefetch_to_write(&store.state().partitions[partition_of(hash)]);
+  shard.prefetch_key(hash);
+  shard.prefetch_for_put();
   incoming.upload.write = std::move(write);
   incoming.upload.hash = hash;
   incoming.upload.waiter = std::move(*waiter);

@@ -7,8 +7,10 @@
 #include <algorithm>
 #include <bitset>
 #include <deque>
+#include <utility>
 
 #include "base/clock.h"
+#include "base/prefetch.h"
 
 namespace leasehold::lease {
 
@@ -19,13 +21,15 @@ class SpentSet {
   explicit SpentSet(uint64_t limit) : max_blocks_(limit / kBlockTokens + 1) {}
 
   uint64_t last_issued() const { return last_; }
+  void prefetch() const { prefetch_to_write(&last_); }
 
   uint64_t issue(Time expiry) {
     if (++last_ == first_ + blocks_.size() * kBlockTokens) {
+      if (!blocks_.empty()) blocks_.back().expiry = std::exchange(newest_expiry_, Time(0));
       blocks_.emplace_back();
       if (blocks_.size() > max_blocks_) forget_oldest();
     }
-    blocks_.back().expiry = std::max(blocks_.back().expiry, expiry);
+    newest_expiry_ = std::max(newest_expiry_, expiry);
     return last_;
   }
 
@@ -47,7 +51,7 @@ class SpentSet {
  private:
   struct Block {
     std::bitset<kBlockTokens> spent;
-    Time expiry{0};
+    Time expiry{0};  // Set once the block is full.
   };
 
   std::bitset<kBlockTokens>::reference bit(uint64_t token) {
@@ -62,7 +66,8 @@ class SpentSet {
   uint64_t max_blocks_;
   std::deque<Block> blocks_;
   uint64_t first_ = 1;
-  uint64_t last_ = 0;
+  alignas(kCacheLine) uint64_t last_ = 0;  // These two change with every grant.
+  Time newest_expiry_{0};
 };
 
 }  // namespace leasehold::lease

@@ -48,8 +48,8 @@ void Arena::note_largest(Region& region) {
 bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out) {
   if (length == 0) return true;
   const size_t first = region_of(near);
-  if (fit == Fit::kWhole && regions_[first].largest.load(std::memory_order_relaxed) < length &&
-      roomiest().largest.load(std::memory_order_relaxed) < length)
+  if (fit != Fit::kPieces && regions_[first].largest.load(std::memory_order_relaxed) < length &&
+      (fit == Fit::kNear || roomiest().largest.load(std::memory_order_relaxed) < length))
     return false;
   uint64_t available = free_bytes_.load();
   do {

@@ -25,7 +25,7 @@ inline constexpr uint64_t kMaxExtent = kGiB;
 constexpr uint64_t footprint(uint64_t size) { return round_up(size, kGranule); }
 constexpr uint64_t max_extents(uint64_t size) { return std::min(size / kGranule, kMiB); }
 
-enum class Fit : uint8_t { kWhole, kPieces };
+enum class Fit : uint8_t { kNear, kWhole, kPieces };
 
 class Arena {
  public:

@@ -53,12 +53,19 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor) {
   bool may_evict = true;
   bool checked = false;
   Extents extents;
-  for (int extra = 0;;) {
+  for (int extra = 0, own = 0;;) {
     const uint64_t free = arena_.free_bytes();
     if (free >= length) {
       const bool settle =
           !may_evict || extra++ >= kExtraVictims || free >= length + capacity() / kSlackShare;
-      if (arena_.allocate(length, settle ? Fit::kPieces : Fit::kWhole, evictor.near, extents)) {
+      const bool apart = evictor.sweeps &&
+                         free < capacity() / (getenv("AP") ? atoi(getenv("AP")) : 256) &&
+                         length <= 64 * kKiB && own++ == 0;
+      if (arena_.allocate(length,
+                          settle  ? Fit::kPieces
+                          : apart ? Fit::kNear
+                                  : Fit::kWhole,
+                          evictor.near, extents)) {
         if (!extents.empty()) evictor.near = extents.back().offset;
         return Room(arena_, std::move(extents), size);
       }
@@ -75,7 +82,7 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor) {
     may_evict = victim.has_value();
     if (!victim || victim->offset == 0) continue;
     evictor.near = victim->offset;
-    if (evictor.sweeps && !getenv("NOSW")) sweep(*victim, evictor);
+    if (evictor.sweeps) sweep(*victim, evictor);
   }
 }
 
@@ -88,11 +95,16 @@ void Store::sweep(const Victim& victim, Evictor& evictor) {
   Guard guard(*this);
   const auto shard = [&](size_t i) -> const Shard& { return unlocked(slots[i] % kShards); };
   const auto id = [&](size_t i) { return slots[i] / kShards; };
-  in_stages<3>(
+  std::array<uint64_t, Neighbours::kEntries> hashes{};
+  in_stages<2>(
       slots.size(), [&](size_t i) { shard(i).prefetch_slot(id(i)); },
+      [&](size_t i) { shard(i).prefetch_around(id(i)); },
+      [&](size_t i) { shard(i).prefetch_index(hashes[i] = shard(i).guess_hash(id(i))); },
       [&](size_t i) {
-        shard(i).prefetch_around(id(i));
-        if (i == 0 || &shard(i) != &shard(i - 1)) shard(i).prefetch();
+        shard(i).prefetch_key(hashes[i]);
+        if (i > 0 && &shard(i) == &shard(i - 1)) return;
+        shard(i).prefetch();
+        shard(i).prefetch_tables();
       },
       [&](size_t i) { guard.lock(shard(i).number()).sweep(id(i), sweep); });
   guard.unlock();

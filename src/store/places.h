@@ -40,6 +40,7 @@ class Places {
   // Makes the object at the back of a queue older, though no older than the one before it.
   void backdate(Object object, uint32_t age);
 
+  void prefetch() const { prefetch_to_write(&occupancy_, sizeof occupancy_ + sizeof queues_); }
   void prefetch_link(uint32_t link) const {
     if (link - 1 < kHead - 1) prefetch_to_write(&table_.at(link - 1).slot());
   }
@@ -48,7 +49,7 @@ class Places {
     prefetch_link(object.slot().links.next);
   }
   void prefetch_back(Place queue) const {
-    prefetch_link(queues_[static_cast<size_t>(queue)].links.previous);
+    prefetch_link(racy(queues_[static_cast<size_t>(queue)].links.previous));
   }
 
   Object front(Place queue) const;
@@ -75,9 +76,9 @@ class Places {
   void account(Object object, int64_t sign);
 
   Occupancy occupancy_;
-  const Table& table_;
-  Duration tick_;
   std::array<Head, kQueues> queues_;
+  alignas(kCacheLine) const Table& table_;  // From here on, it seldom changes.
+  Duration tick_;
   std::vector<Head> timer_heads_;
   std::vector<uint32_t> spare_heads_;
   absl::btree_map<Time, uint32_t> timers_;

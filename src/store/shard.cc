@@ -28,10 +28,6 @@ Shard::Shard(segment::Memory& memory, uint32_t number, Arena& arena, Neighbours&
       leases_(options.timing),
       places_(table_, options.tick()) {}
 
-size_t Shard::index_of(uint64_t hash, bool mirror) const {
-  return mirror ? kOwnPartitions : partition_of(hash) / kShards;
-}
-
 Object Shard::find(const Key& key, bool mirror) const {
   const auto id =
       indexes_[index_of(key.hash, mirror)].find(position_of(key.hash), [&](uint32_t slot) {
@@ -68,7 +64,6 @@ Object Shard::create(const Description& description, uint64_t size,
 }
 
 Object Shard::stage(const Key& key, const Description& description, Room& room, uint64_t id) {
-  places_.prefetch_back(options_.policy->queue_for(description.heat));
   const Object object = create(description, room.size(), room.extents());
   if (!object) return {};
   room.keep();
@@ -291,15 +286,6 @@ void Shard::evict(Object victim) {
   counters_[kEvictedBytes] += victim.size();
   if (victim.slot().heat == 0) ++counters_[kEvictedUnread];
   retire_value(victim);
-}
-
-// It races with the lock's holder. What it reads may be nonsense, and is only prefetched.
-[[gnu::no_sanitize("thread")]] void Shard::prefetch_around(uint32_t id) const {
-  const Object object = table_.at(id);
-  const Slot& slot = object.slot();
-  prefetch_to_read(object.record(slot.record), kCacheLine + 1);
-  places_.prefetch_link(slot.links.previous);
-  places_.prefetch_link(slot.links.next);
 }
 
 void Shard::report_eviction(std::string_view key, Version version) const {

@@ -60,22 +60,36 @@ class Shard {
   Counters& counters() { return counters_; }
   Counters snapshot() const;
 
-  // These need no lock.
-  void prefetch() const {
-    prefetch_to_write(&mutex_, reinterpret_cast<const char*>(&deadlines_) -
-                                   reinterpret_cast<const char*>(&mutex_));
-  }
+  // These need no lock. Each reads only what those above it have fetched, so callers space them
+  // out.
+  void prefetch_index(uint64_t hash) const { prefetch_to_read(&indexes_[index_of(hash, false)]); }
   void prefetch_key(uint64_t hash) const {
     indexes_[index_of(hash, false)].prefetch(position_of(hash));
   }
-  void prefetch_slot(uint32_t id) const { prefetch_to_write(&table_.at(0).slot() + id); }
-  // The record and list neighbours of a slot that is or was in use, and has had time to arrive.
+  void prefetch_slot(uint32_t id) const { prefetch_to_write(&table_.at(id).slot()); }
+  // The record and the list neighbours of a slot that has been used.
   void prefetch_around(uint32_t id) const;
-  void prefetch_for_put() const {
+  // The hash of its key, or nonsense if the slot is changing.
+  uint64_t guess_hash(uint32_t id) const;
+
+  // What every operation writes.
+  void prefetch() const {
+    prefetch_to_write(&mutex_, reinterpret_cast<const char*>(&counters_[kRemoves]) -
+                                   reinterpret_cast<const char*>(&mutex_));
+    leases_.prefetch();
+    places_.prefetch();
+  }
+  void prefetch_tables() const {
     table_.prefetch();
     log_.prefetch();
   }
+  // The slot, log entry and queue that the next put will probably take.
+  void prefetch_for_put() const;
 
+  // The slot that find() will probably give, without touching it.
+  std::optional<uint32_t> guess_slot(uint64_t hash) const {
+    return indexes_[index_of(hash, false)].find(position_of(hash), [](uint32_t) { return true; });
+  }
   // The key's entry, which may be a tombstone.
   Object find(const Key& key, bool mirror = false) const;
   bool readable(Object entry) const;
@@ -123,7 +137,9 @@ class Shard {
   friend class Guard;
   friend class Store;
 
-  size_t index_of(uint64_t hash, bool mirror) const;
+  static size_t index_of(uint64_t hash, bool mirror) {
+    return mirror ? kOwnPartitions : partition_of(hash) / kShards;
+  }
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents);
   void recover_entry(Object object);
   void retire(Object entry, uint64_t hash, bool leave_tombstone);
@@ -145,7 +161,6 @@ class Shard {
   const Options& options_;
   Table table_;
   WriteLog log_;
-  // From here to deadlines_ is what nearly every operation writes. prefetch() fetches it all.
   alignas(kCacheLine) Mutex mutex_;
   ForwardTime clock_;
   Time now_{0};

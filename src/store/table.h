@@ -25,7 +25,9 @@ class Table {
   const segment::Geometry& geometry() const { return memory_.geometry(); }
   uint64_t bytes() const { return slots_used() * sizeof(Slot) + state_.heap_used; }
 
+  uint64_t heap_used() const { return state_.heap_used; }
   void prefetch() const { prefetch_to_write(&first_free_); }
+  void prefetch_next() const { prefetch_to_write(slots_ + racy(first_free_) - 1); }
 
   // Fills in a slot and its record, and leaves its state kFree. Null if the table has no room.
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents);

@@ -27,6 +27,9 @@ class WriteLog {
   void clear();
 
   void prefetch() const { prefetch_to_write(&state_); }
+  void prefetch_next() const {
+    prefetch_to_write(&entries_[state_.log_next.load(std::memory_order_relaxed) % entries_.size()]);
+  }
 
   // The version of that write, or 0.
   Version find(PartitionId partition, uint64_t id) const;

@@ -1,0 +1,29 @@
+// Looks ahead of the lock. These race with its holder, so what they read may be nonsense. They read
+// only memory that is always there, and their results are only prefetched.
+#include "store/shard.h"
+
+namespace leasehold::store {
+
+void Shard::prefetch_around(uint32_t id) const {
+  const Object object = table_.at(id);
+  const Slot& slot = object.slot();
+  prefetch_to_read(object.record(racy(slot.record)), kCacheLine + 1);
+  places_.prefetch_link(racy(slot.links.previous));
+  places_.prefetch_link(racy(slot.links.next));
+}
+
+[[gnu::no_sanitize("thread")]] uint64_t Shard::guess_hash(uint32_t id) const {
+  const Object object = table_.at(id);
+  const uint32_t record = racy(object.slot().record);
+  const size_t size = object.slot().key_size;
+  if (uint64_t{record} * 4 + size > table_.heap_used()) return 0;
+  return hash_key(as_text({object.record(record), size}));
+}
+
+void Shard::prefetch_for_put() const {
+  table_.prefetch_next();
+  log_.prefetch_next();
+  places_.prefetch_back(options_.policy->queue_for(0));
+}
+
+}  // namespace leasehold::store
