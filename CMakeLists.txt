@@ -17,6 +17,8 @@ set(LEASEHOLD_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as thread or
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers
                     $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized> # Abseil trips it.
                     $<$<CXX_COMPILER_ID:Clang>:-Wthread-safety>)
+# Without this, position-independent code may not inline any function that it exports.
+add_compile_options(-fno-semantic-interposition)
 if(LEASEHOLD_SANITIZE)
   add_compile_options(-fsanitize=${LEASEHOLD_SANITIZE} -fno-sanitize-recover=all -g1)
   add_link_options(-fsanitize=${LEASEHOLD_SANITIZE})

@@ -24,12 +24,13 @@ class ABSL_LOCKABLE Mutex {
 
   void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() {
     for (int spins = 0; spins < kSpins; ++spins) {
-      if (__atomic_load_n(&mutex_.__data.__lock, __ATOMIC_RELAXED) == 0 &&
-          pthread_mutex_trylock(&mutex_) == 0)
-        return;
+      if (__atomic_load_n(&mutex_.__data.__lock, __ATOMIC_RELAXED) == 0 && try_lock()) return;
       relax();
     }
     pthread_mutex_lock(&mutex_);
+  }
+  bool try_lock() ABSL_EXCLUSIVE_TRYLOCK_FUNCTION(true) {
+    return pthread_mutex_trylock(&mutex_) == 0;
   }
   void unlock() ABSL_UNLOCK_FUNCTION() { pthread_mutex_unlock(&mutex_); }
 

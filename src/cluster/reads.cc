@@ -60,9 +60,7 @@ Status Reads::lookup(Context& context, const wire::Lookup& request, uint64_t has
   if (status == Status::kAbsent && !mirror) ++at.shard.counters()[store::kMisses];
   if (status != Status::kOk) return status;
 
-  const bool hinted = worth_a_hint(at, object);
-  grant.token = token_for(at.shard, object, at.shard.grant(object));
-  if (hinted) send_hint(at, key, object, 1);
+  grant.token = grant_on(at, key, object);
   grant.version = object.version();
   grant.size = object.size();
   grant.ttl = replica_.store().options().timing.ttl;
@@ -76,6 +74,20 @@ Status Reads::lookup(Context& context, const wire::Lookup& request, uint64_t has
   if (!grant.extents.empty())
     grant.extents.back().length -= store::footprint(grant.size) - grant.size;
   return Status::kOk;
+}
+
+wire::TokenBytes Reads::grant_again(Context& context, const Key& key,
+                                    const wire::TokenBytes& granted) {
+  const Locked at = replica_.lock(context, key.partition());
+  return grant_on(at, key,
+                  at.shard.table().at(std::bit_cast<lease::Token>(granted).slot / kShards));
+}
+
+wire::TokenBytes Reads::grant_on(const Locked& at, const Key& key, Object object) {
+  const bool hinted = worth_a_hint(at, object);
+  const wire::TokenBytes token = token_for(at.shard, object, at.shard.grant(object));
+  if (hinted) send_hint(at, key, object, 1);
+  return token;
 }
 
 wire::TokenBytes Reads::token_for(const store::Shard& shard, Object object,

@@ -18,6 +18,8 @@ class Reads {
   // The grant's token is still to be signed.
   Status lookup(Context& context, const wire::Lookup& request, uint64_t hash,
                 const std::weak_ptr<Outlet>& asker, wire::Grant& grant);
+  // Another lease like the one just `granted`. The lock must have been held since.
+  wire::TokenBytes grant_again(Context& context, const Key& key, const wire::TokenBytes& granted);
   void sign(wire::TokenBytes& bytes) const;
   std::optional<lease::Token> open(const wire::TokenBytes& bytes);
   // Says whether that was the object's last holder.
@@ -38,6 +40,7 @@ class Reads {
  private:
   Status find(const Locked& at, const Key& key, store::Object& object);
   static void send_hint(const Locked& at, const Key& key, store::Object object, int8_t change);
+  wire::TokenBytes grant_on(const Locked& at, const Key& key, store::Object object);
   wire::TokenBytes token_for(const store::Shard& shard, store::Object object,
                              uint64_t sequence) const;
 

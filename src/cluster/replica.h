@@ -50,7 +50,8 @@ class Replica {
 
   // Starts fetching the partition of a key, and its index. It needs no lock.
   void prefetch(uint64_t hash) const {
-    prefetch_to_read(&partitions_[partition_of(hash)], offsetof(Partition, counts));
+    prefetch_to_read(&partitions_[partition_of(hash)],
+                     offsetof(Partition, counts) + kCacheLine - 1);
     store_.unlocked(store::shard_of(partition_of(hash))).prefetch_index(hash);
   }
 

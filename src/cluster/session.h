@@ -71,7 +71,9 @@ class Session {
   std::string objection_to_size(uint64_t size) const;
   bool holds(Context& context, const Key& key);
   std::optional<Waiter> defer(uint32_t id);
-  void answer_inline(Context& context, uint32_t id, wire::Grant& grant, bool release);
+  bool look_up(Context& context, uint32_t id, const wire::Lookup& request, uint64_t hash,
+               wire::Grant& grant);
+  void answer_inline(Context& context, uint32_t id, const wire::Grant& grant);
   void receive_value(Context& context, Bytes& bytes);
   void submit(Context& context, Upload upload);
 

@@ -30,45 +30,59 @@ struct Asked {
   uint32_t id = 0;
   wire::Lookup request;
   uint64_t hash = 0;
-  std::optional<uint32_t> slot;  // A guess.
   Bytes rest;                    // What follows it.
-  bool granted = false;
-  wire::Grant grant;
+  wire::Grant* grant = nullptr;  // Twins share one, but for its token.
+  wire::TokenBytes token{};
 
   bool goes_inline() const {
-    return grant.size > 0 && grant.size <= std::min(request.inline_limit, wire::kMaxInline);
+    return grant->size > 0 && grant->size <= std::min(request.inline_limit, wire::kMaxInline);
+  }
+  uint64_t reply_bytes() const {
+    return (goes_inline() ? grant->size : 0) + grant->extents.size() * sizeof(Extent) +
+           grant->checksums.size() * sizeof(uint32_t);
   }
 };
 
-// Calls `serve` for each request in turn, with the memory that it will touch already on its way.
+// Requests for one key that follow each other.
+using Twins = std::span<Asked>;
+
+// Calls `serve` for each key in turn, with the memory that it will touch already on its way.
 template <typename Serve>
-void with_keys_fetched(const Replica& replica, store::Guard& guard, std::span<Asked> run,
-                       Serve serve) {
-  const auto shard = [&](const Asked& asked) -> const store::Shard& {
-    return replica.store().unlocked(store::shard_of(partition_of(asked.hash)));
+void for_each_key(const Replica& replica, std::span<Asked> run, Serve serve) {
+  absl::InlinedVector<Twins, kLongestRun> keys;
+  for (Asked& asked : run) {
+    const wire::Lookup* last = keys.empty() ? nullptr : &keys.back()[0].request;
+    if (last != nullptr && last->key == asked.request.key &&
+        (last->mirror | asked.request.mirror) == 0) {
+      keys.back() = {keys.back().data(), keys.back().size() + 1};
+    } else {
+      asked.hash = hash_key(asked.request.key);
+      keys.emplace_back(&asked, 1);
+    }
+  }
+  const auto hash = [&](size_t i) { return keys[i][0].hash; };
+  const auto shard = [&](size_t i) -> const store::Shard& {
+    return replica.store().unlocked(store::shard_of(partition_of(hash(i))));
   };
-  const auto once_a_key = [&](auto stage) {
-    return [run, stage](size_t i) {
-      if (i == 0 || run[i].hash != run[i - 1].hash) stage(run[i]);
-    };
-  };
-  in_stages<kLead>(run.size(), once_a_key([&](Asked& asked) { replica.prefetch(asked.hash); }),
-                   once_a_key([&](Asked& asked) {
-                     shard(asked).prefetch();
-                     shard(asked).prefetch_key(asked.hash);
-                   }),
-                   once_a_key([&](Asked& asked) {
-                     asked.slot = guard.lock(shard(asked).number()).guess_slot(asked.hash);
-                     guard.unlock();
-                     if (asked.slot) shard(asked).prefetch_slot(*asked.slot);
-                   }),
-                   once_a_key([&](Asked& asked) {
-                     if (asked.slot) shard(asked).prefetch_around(*asked.slot);
-                   }),
-                   [&](size_t i) {
-                     serve(i);
-                     if (i + 1 == run.size() || run[i + 1].hash != run[i].hash) guard.unlock();
-                   });
+  if (keys.size() == 1) {
+    replica.prefetch(hash(0));
+    return serve(keys[0]);
+  }
+  std::array<std::optional<uint32_t>, kLongestRun> slots;
+  in_stages<kLead>(
+      keys.size(), [&](size_t i) { replica.prefetch(hash(i)); },
+      [&](size_t i) {
+        shard(i).prefetch();
+        shard(i).prefetch_key(hash(i));
+      },
+      [&](size_t i) {
+        slots[i] = shard(i).guess_slot(hash(i));
+        if (slots[i]) shard(i).prefetch_slot(*slots[i]);
+      },
+      [&](size_t i) {
+        if (slots[i]) shard(i).prefetch_around(*slots[i]);
+      },
+      [&](size_t i) { serve(keys[i]); });
 }
 
 }  // namespace
@@ -79,49 +93,58 @@ bool Session::serve_lookups(Context& context, const wire::Frame& frame, Bytes& r
   if (!wire::decode(frame.body, run[0].request)) return false;
   for (Bytes next = rest;;) {
     run.back().rest = next;
-    run.back().hash = hash_key(run.back().request.key);
     uint32_t id = 0;
     wire::Lookup request;
     if (run.size() == kLongestRun || !take_another(next, id, request)) break;
     run.push_back({id, request});
   }
 
+  absl::InlinedVector<wire::Grant, kLongestRun> grants;
   uint64_t reply_bytes = 0;
-  const auto look_up = [&](size_t i) {
-    Asked& asked = run[i];
-    if (reply_bytes >= kRunReplyBytes) return;
-    rest = asked.rest;
-    if (!accept_key(asked.id, asked.request.key)) return;
-    const wire::Status status =
-        engine_.reads.lookup(context, asked.request, asked.hash, ports_.outlet, asked.grant);
-    asked.granted = status == wire::Status::kOk;
-    if (!asked.granted) answer_key(context, asked.id, asked.request.key, status);
-    reply_bytes += (asked.goes_inline() ? asked.grant.size : 0) +
-                   asked.grant.extents.size() * sizeof(Extent) +
-                   asked.grant.checksums.size() * sizeof(uint32_t);
-  };
-  with_keys_fetched(engine_.replica, context.guard, std::span(run), look_up);
+  for_each_key(engine_.replica, run, [&](Twins twins) {
+    const Key key(twins[0].request.key, twins[0].hash);
+    wire::Grant* grant = nullptr;
+    for (Asked& asked : twins) {
+      if (reply_bytes >= kRunReplyBytes) break;
+      rest = asked.rest;
+      if (grant != nullptr) {
+        asked.token = engine_.reads.grant_again(context, key, grant->token);
+      } else if (wire::Grant& fresh = grants.emplace_back();
+                 look_up(context, asked.id, asked.request, key.hash, fresh)) {
+        grant = &fresh;
+        asked.token = fresh.token;
+      }
+      asked.grant = grant;
+      reply_bytes += grant != nullptr ? asked.reply_bytes() : 0;
+    }
+    context.guard.unlock();
+  });
 
   for (Asked& asked : run) {
-    if (!asked.granted) continue;
+    if (asked.grant == nullptr) continue;
+    wire::Grant& grant = *asked.grant;
     bump(ports_.counts.grants);
-    engine_.reads.sign(asked.grant.token);
-    if (asked.goes_inline()) {
-      answer_inline(context, asked.id, asked.grant,
-                    asked.request.release_inline && !asked.grant.counted);
-    } else {
-      answer(asked.id, asked.grant);
-    }
+    engine_.reads.sign(grant.token = asked.token);
+    grant.released = asked.goes_inline() && asked.request.release_inline && !grant.counted;
+    asked.goes_inline() ? answer_inline(context, asked.id, grant) : answer(asked.id, grant);
   }
   return true;
 }
 
+// If it is false, the request has been answered.
+bool Session::look_up(Context& context, uint32_t id, const wire::Lookup& request, uint64_t hash,
+                      wire::Grant& grant) {
+  if (!accept_key(id, request.key)) return false;
+  const wire::Status status = engine_.reads.lookup(context, request, hash, ports_.outlet, grant);
+  if (status != wire::Status::kOk) answer_key(context, id, request.key, status);
+  return status == wire::Status::kOk;
+}
+
 // The node plays the reader here: it copies under the lease, with no lock, then checks the stamp.
-void Session::answer_inline(Context& context, uint32_t id, wire::Grant& grant, bool release) {
+void Session::answer_inline(Context& context, uint32_t id, const wire::Grant& grant) {
   const std::byte* base = engine_.replica.store().base();
   std::string& out = ports_.out;
   const size_t start = out.size();
-  grant.released = release;
   answer(id, grant);
   const auto size = static_cast<uint32_t>(grant.size);
   const auto body = static_cast<uint32_t>(out.size() - start - sizeof(wire::Header) + size);
@@ -134,7 +157,7 @@ void Session::answer_inline(Context& context, uint32_t id, wire::Grant& grant, b
     out.resize(start);
     return answer_read(id, wire::Status::kBusy);
   }
-  if (!release) return;
+  if (!grant.released) return;
   bump(ports_.counts.releases);
   drained_ +=
       engine_.reads.release(context, std::bit_cast<lease::Token>(grant.token), false) ? 1 : 0;

@@ -22,6 +22,8 @@ constexpr int kSamples = 3;
 
 // A victim takes its neighbours with it only where they are a negligible part of the whole.
 constexpr uint64_t kSweptObjects = 128 * Neighbours::kEntries;
+constexpr uint64_t kSmallPut = 64 * kKiB;
+constexpr uint64_t kApartShare = 128;
 constexpr uint64_t kSweptCapacity = 512 * Neighbours::kBlock;
 
 uint64_t next_random(Evictor& evictor) {
@@ -53,14 +55,14 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor) {
   bool may_evict = true;
   bool checked = false;
   Extents extents;
-  for (int extra = 0, own = 0;;) {
+  for (int extra = 0;;) {
     const uint64_t free = arena_.free_bytes();
     if (free >= length) {
       const bool settle =
           !may_evict || extra++ >= kExtraVictims || free >= length + capacity() / kSlackShare;
-      const bool apart = evictor.sweeps &&
-                         free < capacity() / (getenv("AP") ? atoi(getenv("AP")) : 256) &&
-                         length <= 64 * kKiB && own++ == 0;
+      // A thread that sweeps makes its own room, rather than crowd into another's.
+      const bool apart =
+          evictor.sweeps && extra == 1 && length <= kSmallPut && free < capacity() / kApartShare;
       if (arena_.allocate(length,
                           settle  ? Fit::kPieces
                           : apart ? Fit::kNear
@@ -106,8 +108,10 @@ void Store::sweep(const Victim& victim, Evictor& evictor) {
         shard(i).prefetch();
         shard(i).prefetch_tables();
       },
-      [&](size_t i) { guard.lock(shard(i).number()).sweep(id(i), sweep); });
-  guard.unlock();
+      [&](size_t i) {
+        guard.lock(shard(i).number()).sweep(id(i), sweep);
+        if (i + 1 == slots.size() || &shard(i + 1) != &shard(i)) guard.unlock();
+      });
   arena_.free_all(sweep.freed);
 }
 

@@ -86,10 +86,9 @@ class Shard {
   // The slot, log entry and queue that the next put will probably take.
   void prefetch_for_put() const;
 
-  // The slot that find() will probably give, without touching it.
-  std::optional<uint32_t> guess_slot(uint64_t hash) const {
-    return indexes_[index_of(hash, false)].find(position_of(hash), [](uint32_t) { return true; });
-  }
+  // The slot that find() will probably give. It gives up rather than wait for the lock.
+  std::optional<uint32_t> guess_slot(uint64_t hash) const;
+
   // The key's entry, which may be a tombstone.
   Object find(const Key& key, bool mirror = false) const;
   bool readable(Object entry) const;
@@ -161,7 +160,7 @@ class Shard {
   const Options& options_;
   Table table_;
   WriteLog log_;
-  alignas(kCacheLine) Mutex mutex_;
+  alignas(kCacheLine) mutable Mutex mutex_;
   ForwardTime clock_;
   Time now_{0};
   std::vector<Extent>* freed_ = nullptr;  // Set during a sweep.

@@ -69,8 +69,9 @@ class Encoder {
   [[gnu::flatten]] void operator()(const Fields&... fields) {
     size_t total = 0;
     FieldWriter([&](const void* /*bytes*/, size_t size) { total += size; })(fields...);
-    out_.append(total, '\0');
-    char* at = out_.data() + out_.size() - total;
+    const size_t start = out_.size();
+    out_.resize(start + total);
+    char* at = out_.data() + start;
     FieldWriter([&](const void* bytes, size_t size) {
       std::memcpy(at, bytes, size);
       at += size;
