@@ -35,6 +35,7 @@ struct IdleFlow final : client::Flow {
 TEST_P(Connecting, ABatchDialsAllOfItsNodesBeforeItGivesUpOnAny) {
   const std::array<SilentNode, 8> nodes;
   std::vector<std::string> addresses;
+  addresses.reserve(nodes.size());
   for (const SilentNode& node : nodes) addresses.push_back(node.listener.address.text());
   const auto all_dialled = [&] {
     return std::all_of(nodes.begin(), nodes.end(), std::mem_fn(&SilentNode::dialled));
