@@ -39,22 +39,6 @@ json find_member(const json& cluster, const std::string& node) {
   return found;
 }
 
-// Such a drain would be recorded, and never end.
-void refuse_impossible_drain(const Client& client, const std::string& node) {
-  const json cluster = newest_cluster(fetch_stats(client));
-  const json leaving = cluster.is_null() ? json() : find_member(cluster, node);
-  if (leaving.is_null()) return;  // The node that is asked will say what is wrong.
-  const json& members = cluster.at("members");
-  const auto staying = std::count_if(members.begin(), members.end(), [&](const json& member) {
-    return member != leaving && member.at("up") == true && member.at("draining") == false;
-  });
-  const auto copies = cluster.at("copies").get<int>();
-  if (staying < copies) {
-    quit(Exit::kInvalid, "too few nodes would be left: {} for --copies {}; add one first", staying,
-         copies);
-  }
-}
-
 }  // namespace
 
 void show_stats(const Session& session, bool as_json) {
@@ -83,7 +67,6 @@ void top(const Session& session, Duration interval, unsigned frames) {
 }
 
 void change_member(const Session& session, const std::string& op, const std::string& node) {
-  if (op == "drain") refuse_impossible_drain(session.client, node);
   must(session.client.admin(json{{"op", op}, {"node", printable(node)}}.dump()));
 }
 

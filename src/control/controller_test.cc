@@ -229,6 +229,23 @@ TEST_F(ControllerTest, ComplainingOfDyingNodesGetsNobodyShunned) {
   EXPECT_EQ(probe_counts()["control.shunned"], before);
 }
 
+TEST_F(ControllerTest, OfTwoDrainsAtOnceOnlyOneIsAcceptedIfOnlyOneCanEnd) {
+  for (const Duration gap : {0ms, 25ms, 300ms}) {
+    SimCluster& sim = form(3);
+    int accepted = 0;
+    int refused = 0;
+    for (const size_t node : {0, 1}) {
+      sim.order(node, "drain", node,
+                [&](const auto& answer) { ++(answer.ok() ? accepted : refused); });
+      sim.run_for(gap);
+    }
+    sim.run_for(2s);
+    const std::vector<Member>& members = sim.stored_map().members;
+    EXPECT_EQ(std::count_if(members.begin(), members.end(), std::mem_fn(&Member::draining)), 1);
+    EXPECT_EQ(std::pair(accepted, refused), std::pair(1, 1));
+  }
+}
+
 void ControllerTest::inject_fault(bool may_lose_data) {
   SimCluster& sim = *sim_;
   const size_t node = sim.draw(3) == 0 ? sim.editor().value_or(0) : sim.draw(nodes_);

@@ -12,15 +12,6 @@ constexpr size_t kMaxOrdersPerEdit = 32;  // etcd allows 128 operations in a tra
 // Every node reads every edit, so routine ones are spaced in proportion to the cluster's size.
 constexpr Duration kEditGapPerMember = 2ms;
 
-template <typename T>
-std::vector<T> decode_all(const std::vector<Entry>& entries) {
-  std::vector<T> records;
-  for (const Entry& entry : entries) {
-    if (T record; wire::decode(entry.value, record)) records.push_back(std::move(record));
-  }
-  return records;
-}
-
 bool is_carried_out(const Entry& entry, const PartitionMap& map, const Situation& situation) {
   Order order;
   if (!wire::decode(entry.value, order) || order.verb != Verb::kForget) return true;

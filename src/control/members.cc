@@ -74,11 +74,7 @@ void shun_worst(Draft& draft) {
 }
 
 void update_notes(Draft& draft, Member& member) {
-  for (const Order& order : draft.situation.orders) {
-    if (order.node == member.id && order.verb != Verb::kForget) {
-      member.draining = order.verb == Verb::kDrain;
-    }
-  }
+  obey(member, draft.situation.orders);
   if (draft.time_in_state(member) >= kShunMemory && member.up) member.shuns = 0;
   if (member.full && draft.timers.age(Timers::Kind::kFull, member.id, member.refusals) >=
                          back_off(kFirstFullWait, member.refusals)) {

@@ -9,11 +9,47 @@
 namespace leasehold::control {
 namespace {
 
-void write_order(Context& context, Order order, Callback<> done) {
-  context.etcd.transact({.writes = {{context.keys.order(order.node), wire::encode(order)}}},
-                        [done = std::move(done)](const Result<Outcome>& outcome) {
-                          done(outcome.ok() ? Result<>() : outcome.error());
-                        });
+// `transaction` has whatever else must hold or be written.
+void write_order(Context& context, Order order, Callback<> done, Transaction transaction = {}) {
+  transaction.writes.push_back({context.keys.order(order.node), wire::encode(order)});
+  context.etcd.transact(std::move(transaction), [done = std::move(done)](
+                                                    const Result<Outcome>& outcome) {
+    if (!outcome.ok()) return done(outcome.error());
+    done(outcome->applied ? Result<>() : fail(Errc::kUnavailable, "another drain came between"));
+  });
+}
+
+// How many members are up and would take copies once the orders are carried out.
+ptrdiff_t count_staying(PartitionMap map, const std::vector<Order>& orders) {
+  for (Member& member : map.members) obey(member, orders);
+  return std::count_if(map.members.begin(), map.members.end(),
+                       [](const Member& member) { return member.up && !member.draining; });
+}
+
+void record_drain(Context& context, Order order, Callback<> done) {
+  enum Read : uint8_t { kLog, kOrders, kLastDrain };
+  const Keys& keys = context.keys;
+  auto checked = [&context, order, held = context.map,
+                  done = std::move(done)](const Result<Outcome>& outcome) {
+    if (!outcome.ok()) return done(outcome.error());
+    Result<PartitionMap> map = replay(*held, outcome->reads[kLog]);
+    if (!map.ok()) return done(map.error());
+    std::vector<Order> orders = decode_all<Order>(outcome->reads[kOrders]);
+    orders.push_back(order);
+    if (const ptrdiff_t staying = count_staying(*std::move(map), orders); staying < held->copies) {
+      return done(fail(Errc::kInvalidArgument,
+                       "too few nodes would be left: {} for --copies {}; add one first", staying,
+                       held->copies));
+    }
+    const std::vector<Entry>& last = outcome->reads[kLastDrain];
+    const std::string key = context.keys.last_drain();
+    write_order(context, order, done,
+                {.guards = {{.key = key, .revision = last.empty() ? 0 : last[0].revision}},
+                 .writes = {{key, wire::encode(order)}}});
+  };
+  context.etcd.transact(
+      {.reads = {keys.log_after(context.map->epoch), keys.orders(), {keys.last_drain()}}},
+      std::move(checked));
 }
 
 bool is_running(const Entry& entry) {
@@ -46,7 +82,8 @@ Result<Order> parse_order(const nlohmann::json& request, const PartitionMap& map
 }
 
 void record_order(Context& context, Order order, Callback<> done) {
-  if (order.verb != Verb::kForget) return write_order(context, order, std::move(done));
+  if (order.verb == Verb::kDrain) return record_drain(context, order, std::move(done));
+  if (order.verb == Verb::kUndrain) return write_order(context, order, std::move(done));
   auto checked = [&context, order, done = std::move(done)](const Result<Outcome>& outcome) {
     if (!outcome.ok()) return done(outcome.error());
     if (std::any_of(outcome->reads[0].begin(), outcome->reads[0].end(), is_running)) {

@@ -10,7 +10,8 @@ namespace leasehold::control {
 // The order that a request such as {"op": "drain", "node": ADDRESS_OR_ID} stands for.
 Result<Order> parse_order(const nlohmann::json& request, const PartitionMap& map);
 
-// Makes one attempt. To forget a node that is running is kInvalidArgument.
+// Makes one attempt. To forget a node that is running is kInvalidArgument, and so is a drain that
+// would leave fewer than `copies` nodes, with the orders that came before it.
 void record_order(Context& context, Order order, Callback<> done);
 
 }  // namespace leasehold::control

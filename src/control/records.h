@@ -5,6 +5,7 @@
 //   map/seat              Member    the editor, under its lease
 //   nodes/ID-INCARNATION  Presence  a running node, under its lease
 //   orders/ID             Order     an operator's request, until it is carried out
+//   last-drain            Order     every drain is a compare-and-swap on it
 #pragma once
 
 #include <string>
@@ -32,6 +33,7 @@ class Keys {
   std::string node(const Member& member) const;
   KeyRange orders() const { return with_prefix(root_ + "orders/"); }
   std::string order(NodeId id) const { return root_ + "orders/" + id_text(id); }
+  std::string last_drain() const { return root_ + "last-drain"; }
 
  private:
   std::string root_;
@@ -58,6 +60,23 @@ struct Order {
   Verb verb = Verb::kDrain;
   LH_FIELDS(m.node, m.verb)
 };
+
+// Sets whether a member is draining by the last order that says.
+inline void obey(Member& member, const std::vector<Order>& orders) {
+  for (const Order& order : orders) {
+    if (order.node == member.id && order.verb != Verb::kForget)
+      member.draining = order.verb == Verb::kDrain;
+  }
+}
+
+template <typename T>
+std::vector<T> decode_all(const std::vector<Entry>& entries) {
+  std::vector<T> records;
+  for (const Entry& entry : entries) {
+    if (T record; wire::decode(entry.value, record)) records.push_back(std::move(record));
+  }
+  return records;
+}
 
 // In format 2, each Edit is followed by a list with the Fallback of each of its partitions.
 inline constexpr uint32_t kRecordFormat = 2;

@@ -64,7 +64,7 @@ TEST_F(Restart, OfEveryNodeAndThenTheLossOfOneLosesNothing) {
   restart_all();
   change_keys();
   ASSERT_GT(cluster_stat("copies_missing"), 0);
-  lose_machine(1);
+  lose_machine(0);  // It was back first, so it heads every chain.
   expect_every_key();
 }
 

@@ -333,10 +333,11 @@ void SimCluster::heal() {
   for (Machine& machine : machines_) machine.etcd_cut = false;
 }
 
-void SimCluster::order(size_t via, const std::string& op, size_t about) {
+void SimCluster::order(size_t via, const std::string& op, size_t about,
+                       Callback<std::string> done) {
   if (!connected(via, via)) return;
   const nlohmann::json request{{"op", op}, {"node", std::to_string(about)}};
-  machines_[via].process->controller().handle(request.dump(), [](const auto&) {});
+  machines_[via].process->controller().handle(request.dump(), std::move(done));
 }
 
 bool SimCluster::running(size_t node) const { return machines_[node].process != nullptr; }

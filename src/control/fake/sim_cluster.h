@@ -34,7 +34,9 @@ class SimCluster {
   // Each message to or from etcd is lost, or held for seconds, with about this probability.
   void set_flakiness(double probability) { flakiness_ = probability; }
   void heal();
-  void order(size_t via, const std::string& op, size_t about);
+  void order(
+      size_t via, const std::string& op, size_t about,
+      Callback<std::string> done = [](const auto&) {});
 
   // Runs `task` at the instant of the next edit, before anyone hears of it.
   void on_next_edit(std::function<void()> task) { on_next_edit_ = std::move(task); }
