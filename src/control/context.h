@@ -2,11 +2,20 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "control/records.h"
 #include "control/timing.h"
 
 namespace leasehold::control {
+
+// The edits that this node has sent for one epoch, any of which may be in etcd unseen.
+struct Attempt {
+  uint32_t epoch = 0;  // That they would follow.
+  Revision seat = 0;
+  std::vector<Member> admitted;  // They would be up, and so could edit next.
+  bool opens_the_seat = false;   // The map would have no spokesman, so anyone could edit next.
+};
 
 struct Context {
   Time now() { return time.now(); }
@@ -18,6 +27,11 @@ struct Context {
     return &map->members[*index];
   }
 
+  // Null if no edit of the adopted map is in doubt.
+  const Attempt* doubt() const {
+    return attempt && attempt->epoch == map->epoch ? &*attempt : nullptr;
+  }
+
   const Member self;
   const uint8_t copies;
   const Keys keys;
@@ -26,6 +40,9 @@ struct Context {
   ForwardTime time;
   // The map that the data plane has adopted. Epoch 0 until there is one.
   std::shared_ptr<const PartitionMap> map = std::make_shared<PartitionMap>();
+  std::optional<Attempt> attempt;
+  // The epoch whose author has promised to call its handovers off, so that writes may go on.
+  uint32_t waived = 0;
 };
 
 // Paces a request that is made again and again, one at a time.

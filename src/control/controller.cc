@@ -36,7 +36,10 @@ Controller::Controller(const ClusterOptions& options, const Member& self, const 
       data_(data),
       registration_(context_, [this](const Error& error) { note_failure(error); }),
       editor_(context_, [this] { poll_soon(); }),
-      freshness_(context_, [this] { return editor_.may_have_edited(); }),
+      freshness_(context_,
+                 [this](PartitionMap map) {
+                   if (active()) adopt(std::move(map));
+                 }),
       presence_{.member = self, .copies = context_.copies} {}
 
 void Controller::tick() {
@@ -48,6 +51,7 @@ void Controller::tick() {
   if (now >= editor_.wake_time() && etcd_reachable_) polling_.hurry();
   poll();
   freshness_.tick();
+  resume_writes();
   if (now >= next_report_) {
     next_report_ = now + (repairing_ ? 0s : kRetryPeriod);
     presence_.report = data_.report();
@@ -71,18 +75,22 @@ void Controller::poll() {
   if (editor_.seated()) {
     transaction.reads.insert(transaction.reads.end(), {keys.nodes(), keys.orders()});
   }
-  context_.etcd.transact(std::move(transaction), [this, sent](Result<Outcome> outcome) {
-    if (!outcome.ok()) {
-      note_failure(outcome.error());
-      return polling_.finish(sent + kRetryPeriod);
-    }
-    if (active()) {
-      health_ = digest(sent, *std::move(outcome));
-      if (!health_.ok()) spdlog::critical("{}", health_.error().message);
-    }
-    // Changes that came meanwhile wait for the next tick, which bounds the rate of polls.
-    polling_.finish(sent + kPollPeriod);
-  });
+  context_.etcd.transact(std::move(transaction),
+                         [this, sent, held = context_.map](Result<Outcome> outcome) {
+                           if (held != context_.map)
+                             return polling_.finish(sent);  // A peer's map has overtaken this one.
+                           if (!outcome.ok()) {
+                             note_failure(outcome.error());
+                             return polling_.finish(sent + kRetryPeriod);
+                           }
+                           if (active()) {
+                             health_ = digest(sent, *std::move(outcome));
+                             if (!health_.ok()) spdlog::critical("{}", health_.error().message);
+                           }
+                           // Changes that came meanwhile wait for the next tick, which bounds the
+                           // rate of polls.
+                           polling_.finish(sent + kPollPeriod);
+                         });
 }
 
 Result<> Controller::digest(Time sent, Outcome outcome) {
@@ -171,10 +179,22 @@ void Controller::adopt(PartitionMap map) {
   }
 }
 
+// A handover that etcd is not there to end would hold up its partition's writes for as long.
+void Controller::resume_writes() {
+  if (context_.waived != context_.map->epoch ||
+      std::exchange(resumed_, context_.waived) == context_.waived ||
+      !is_handing_over(*context_.map))
+    return;
+  LH_PROBE("control.handovers_waived");
+  auto map = std::make_shared<PartitionMap>(*context_.map);
+  for (Partition& partition : map->partitions) partition.handover = false;
+  data_.adopt(std::move(map));
+}
+
 // etcd has lost its data. Once every member has vouched for this map, no newer one ever existed.
 void Controller::put_map_back(const Entry& head) {
   note_failure(fail(Errc::kUnavailable, "it has lost the cluster's map"));
-  if (context_.map->author != context_.self.id || !freshness_.vouched_lately()) return;
+  if (context_.map->author != context_.self.id || !freshness_.never_edited()) return;
   if (!reseeding_.start(context_.now())) return;
   LH_PROBE("control.map_put_back");
   Transaction transaction = store_map(context_.keys, {}, 0, *context_.map);
@@ -222,7 +242,9 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
   const auto request = nlohmann::json::parse(json, nullptr, false);
   if (!request.is_object()) return done(fail(Errc::kInvalidArgument, "expected a JSON object"));
   if (!active()) return done(fail(Errc::kUnavailable, "this node is stopping"));
-  if (request.contains("op") && request["op"] == "vouch") return done(freshness_.answer(request));
+  const nlohmann::json op = request.value("op", nlohmann::json());
+  if (op == "vouch") return done(freshness_.answer(request));
+  if (op == "map") return done(freshness_.share_map());
   const Result<Order> order = parse_order(request, *context_.map);
   if (!order.ok()) return done(order.error());
   if (orders_.size() >= kMaxPendingOrders) {

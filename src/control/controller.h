@@ -45,6 +45,7 @@ class Controller {
   Result<> digest(Time sent, Outcome outcome);
   Result<> follow(const Head& head, const std::vector<Entry>& log);
   void adopt(PartitionMap map);
+  void resume_writes();
   void put_map_back(const Entry& head);
   void watch();
   void publish();
@@ -67,6 +68,7 @@ class Controller {
   Time deadline_{0};
   Time next_warning_{0};
   Time last_read_{0};
+  uint32_t resumed_ = 0;    // The last epoch that was waived.
   bool repairing_ = false;  // Whether the map gives this node something to report on.
   bool contacted_ = false;
   bool joined_ = false;

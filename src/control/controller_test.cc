@@ -138,6 +138,49 @@ TEST_F(ControllerTest, AnEditorThatMissedTheOutcomeOfItsEditDoesNotVouch) {
   EXPECT_FALSE(sim.serving(0) || sim.serving(1));
 }
 
+// A join takes an admission, and rounds of moves. Either no member hears of the edit, or one does.
+TEST_F(ControllerTest, WritesGoOnThoughEtcdIsLostInTheMiddleOfAnEdit) {
+  for (size_t edits = 0; edits < 4; ++edits) {
+    for (const bool one_hears : {false, true}) {
+      SCOPED_TRACE(testing::Message() << edits << " " << one_hears);
+      SimCluster& sim = form(4);
+      sim.stop_cleanly(follower());
+      ASSERT_TRUE(heals());
+      const size_t hearer = follower(2);
+      const uint32_t last = sim.stored_map().epoch + 1 + edits;
+      sim.on_edit([&] {
+        if (sim.stored_map().epoch != last) return;
+        for (size_t node = 0; node < nodes_; ++node)
+          sim.cut_from_etcd(node, !one_hears || node != hearer);
+      });
+      sim.start(follower());
+      ASSERT_TRUE(sim.run_until([&] { return sim.stored_map().epoch >= last; }));
+      sim.set_etcd_down(true);
+      sim.run_for(2s);
+      EXPECT_TRUE(writes_go_on_for(5s));
+      sim.heal();
+      EXPECT_TRUE(heals());
+      ASSERT_EQ(sim.violation(), "");
+    }
+  }
+}
+
+TEST_F(ControllerTest, AHandoverEndsWhenEtcdIsLostAndIsNotCompletedLater) {
+  SimCluster& sim = form(3);
+  const size_t restarted = follower();
+  sim.stop_cleanly(restarted);
+  sim.start(restarted);
+  ASSERT_TRUE(sim.run_until([&] { return sim.holding_writes(); }));
+  sim.set_etcd_down(true);
+  const PartitionMap before = sim.stored_map();
+  ASSERT_TRUE(is_handing_over(before));
+  EXPECT_TRUE(sim.run_until([&] { return !sim.holding_writes(); }));
+  sim.heal();
+  ASSERT_TRUE(sim.run_until([&] { return sim.stored_map().epoch > before.epoch; }));
+  for (PartitionId id = 0; id < kPartitions; ++id)
+    ASSERT_EQ(sim.stored_map().partitions[id].chain, before.partitions[id].chain);
+}
+
 TEST_F(ControllerTest, EtcdEndingEveryLeaseEarlyChangesNothing) {
   SimCluster& sim = form(4);
   sim.etcd().revoke_leases();

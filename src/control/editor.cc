@@ -21,11 +21,6 @@ bool is_carried_out(const Entry& entry, const PartitionMap& map, const Situation
          });
 }
 
-bool is_handing_over(const PartitionMap& map) {
-  return std::any_of(map.partitions.begin(), map.partitions.end(),
-                     [](const Partition& partition) { return partition.handover; });
-}
-
 }  // namespace
 
 Editor::Standing Editor::standing_of(const Member& node) const {
@@ -41,9 +36,9 @@ Editor::Standing Editor::standing_of(const Member& node) const {
 
 void Editor::observe(const Reading& reading) {
   wake_ = kNever;
-  if (attempt_ &&
-      (attempt_->epoch != context_.map->epoch || attempt_->seat != reading.seat.revision)) {
-    attempt_.reset();
+  if (context_.attempt && (context_.attempt->epoch != context_.map->epoch ||
+                           context_.attempt->seat != reading.seat.revision)) {
+    context_.attempt.reset();
   }
   holder_.emplace();
   if (!wire::decode(reading.seat.value, *holder_)) holder_.reset();
@@ -69,8 +64,10 @@ void Editor::act(const Reading& reading, LeaseId lease, Duration registered_for)
                  .writes = {{context_.keys.seat(), wire::encode(context_.self), lease}}});
   }
   if (!reading.complete) return look_again_();
+  const PartitionMap& map = *context_.map;
+  const bool wrote_it = map.author == context_.self.id && context_.listed() != nullptr;
   const Situation situation{decode_all<Presence>(reading.nodes), decode_all<Order>(reading.orders),
-                            registered_for};
+                            registered_for, !wrote_it || context_.waived == map.epoch};
   if (may_edit(situation)) edit(reading, situation);
 }
 
@@ -105,7 +102,7 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
   }
   // An edit that changes nothing still settles an earlier attempt, or gives the map a spokesman.
   const bool restores_vouching =
-      attempt_ || (spokesman(map) == nullptr && spokesman(next) != nullptr);
+      context_.attempt || (spokesman(map) == nullptr && spokesman(next) != nullptr);
   if (!differ(map, next) && finished.empty() && !restores_vouching) return;
   const Time due = last_edit_ + kEditGapPerMember * static_cast<int64_t>(map.members.size());
   if (!urgent && now < due) {
@@ -121,9 +118,21 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
     transaction.guards.push_back(order);
     transaction.erases.push_back({order.key});
   }
-  attempt_ = {map.epoch, seat_->revision};
+  note_attempt(map, next);
   last_edit_ = now;
   send(std::move(transaction));
+}
+
+void Editor::note_attempt(const PartitionMap& map, const PartitionMap& next) {
+  if (!context_.attempt) context_.attempt = {map.epoch, seat_->revision};
+  Attempt& attempt = *context_.attempt;
+  attempt.opens_the_seat |= spokesman(next) == nullptr;
+  for (const Member& member : next.members) {
+    const auto same = [&](const Member& other) { return other.incarnation == member.incarnation; };
+    if (member.up && member.changed == next.epoch &&
+        std::none_of(attempt.admitted.begin(), attempt.admitted.end(), same))
+      attempt.admitted.push_back(member);
+  }
 }
 
 void Editor::send(Transaction transaction) {

@@ -36,7 +36,6 @@ class Editor {
 
   bool seated() const { return seat_.has_value(); }
   bool outsider_seated() const { return holder_ && standing_of(*holder_) == Standing::kOutsider; }
-  bool may_have_edited() const { return attempt_.has_value(); }
   // Adds what it takes to give up the seat.
   void resign(Transaction& transaction) const;
   // When a reading is needed for an edit that was put off.
@@ -48,22 +47,18 @@ class Editor {
     Revision revision = 0;
     Time since;
   };
-  struct Attempt {
-    uint32_t epoch = 0;
-    Revision seat = 0;
-  };
 
   Standing standing_of(const Member& node) const;
   bool should_campaign() const;
   bool may_edit(const Situation& situation);
   void edit(const Reading& reading, const Situation& situation);
+  void note_attempt(const PartitionMap& map, const PartitionMap& next);
   void send(Transaction transaction);
 
   Context& context_;
   std::function<void()> look_again_;
   std::optional<Member> holder_;
   std::optional<Seat> seat_;
-  std::optional<Attempt> attempt_;
   Timers timers_;
   Pacer sending_;
   Time last_edit_{0};

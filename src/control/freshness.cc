@@ -1,5 +1,7 @@
 #include "control/freshness.h"
 
+#include <absl/strings/escaping.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
@@ -38,6 +40,7 @@ Time Freshness::serve_until() const {
 void Freshness::tick() {
   const Time now = context_.now();
   const bool late = read_ && now - *confirmed() >= kVouchAfter;
+  if (late) catch_up();
   const Member* self = context_.listed();
   if (self == nullptr) return;
   if (self->shunned && reconnected_ != self->changed && asking_.start(now)) {
@@ -48,18 +51,58 @@ void Freshness::tick() {
   }
   if (!late || !self->up) return;
   const Member* speaker = spokesman(*context_.map);
-  if (speaker == nullptr || may_have_edited_() || !asking_.start(now)) return;
+  if (speaker == nullptr || !asking_.start(now)) return;
   if (speaker != self) return ask_spokesman(*speaker);
+  waive_handovers();
   ask_everyone([this, now](Tally tally) {
     asking_.finish(now + kRetryPeriod);
     if (!tally.all_vouched) return;
     LH_PROBE("control.vouched_by_all");
     vouched_ = std::max(vouched_, std::optional(now));
+    if (tally.none_edited) unedited_ = now;
   });
 }
 
+// Only a map's author completes its handovers, and it may have done so by an edit in doubt.
+bool Freshness::waive_handovers() {
+  if (context_.doubt() == nullptr && context_.map->author == context_.self.id)
+    context_.waived = context_.map->epoch;
+  return context_.waived == context_.map->epoch;
+}
+
+void Freshness::note_epoch(NodeId peer, const json& epoch) {
+  if (epoch.is_number_unsigned() && epoch > context_.map->epoch) ahead_ = peer;
+}
+
+// A node adopts only maps that etcd has stored, so a peer's is as good as etcd's own.
+void Freshness::catch_up() {
+  const auto peer = ahead_ ? context_.map->find(*ahead_) : std::nullopt;
+  if (!peer || !fetching_.start(context_.now())) return;
+  ahead_.reset();
+  auto done = [this](const Result<std::string>& reply) {
+    fetching_.finish(context_.now());
+    const json text = field(reply, "map");
+    Entry entry;
+    if (!text.is_string() || !absl::Base64Unescape(text.get<std::string>(), &entry.value)) return;
+    Result<PartitionMap> map = replay({}, {entry});
+    if (!map.ok() || map->cluster != context_.map->cluster || map->epoch <= context_.map->epoch)
+      return;
+    LH_PROBE("control.map_from_a_peer");
+    adopt_(*std::move(map));
+  };
+  context_.peers.call(context_.map->members[*peer].address, R"({"op": "map"})", std::move(done));
+}
+
+std::string Freshness::share_map() const {
+  return json{{"map", absl::Base64Escape(encode_edit({}, *context_.map))}}.dump();
+}
+
 std::string Freshness::request_for(const Member& peer) const {
-  return json{{"op", "vouch"}, {"view", view_text(*context_.map, peer)}}.dump();
+  return json{{"op", "vouch"},
+              {"view", view_text(*context_.map, peer)},
+              {"from", context_.self.id},
+              {"epoch", context_.map->epoch}}
+      .dump();
 }
 
 void Freshness::ask_everyone(std::function<void(Tally)> done) {
@@ -73,21 +116,32 @@ void Freshness::ask_everyone(std::function<void(Tally)> done) {
     }
   };
   const auto round = std::make_shared<Round>(Round{.done = std::move(done)});
-  for (const Member& peer : context_.map->members) {
+  std::vector<Member> peers = context_.map->members;
+  if (const Attempt* doubt = context_.doubt()) {
+    peers.insert(peers.end(), doubt->admitted.begin(), doubt->admitted.end());
+    round->tally = {.all_vouched = !doubt->opens_the_seat, .none_edited = false};
+  }
+  for (const Member& peer : peers) {
     if (!peer.up || peer.id == context_.self.id) continue;
     ++round->waiting;
-    context_.peers.call(peer.address, request_for(peer), [round](const Result<std::string>& reply) {
-      round->tally.all_answered &= reply.ok();
-      round->tally.all_vouched &= field(reply, "vouched") == true;
-      round->count_one();
-    });
+    context_.peers.call(peer.address, request_for(peer),
+                        [this, round, id = peer.id](const Result<std::string>& reply) {
+                          note_epoch(id, field(reply, "epoch"));
+                          round->tally.all_answered &= reply.ok();
+                          round->tally.all_vouched &= field(reply, "vouched") == true;
+                          round->tally.none_edited &= field(reply, "edited") == false;
+                          round->count_one();
+                        });
   }
   round->count_one();
 }
 
 void Freshness::ask_spokesman(const Member& peer) {
-  auto done = [this, sent = context_.now()](const Result<std::string>& reply) {
+  auto done = [this, sent = context_.now(), id = peer.id,
+               epoch = context_.map->epoch](const Result<std::string>& reply) {
     asking_.finish(sent + kRetryPeriod);
+    note_epoch(id, field(reply, "epoch"));
+    if (field(reply, "waived") == true) context_.waived = std::max(context_.waived, epoch);
     const json age = field(reply, "age_ns");
     if (!age.is_number_unsigned() || age > kFreshness.count()) return;
     LH_PROBE("control.vouched_by_spokesman");
@@ -100,7 +154,15 @@ Result<std::string> Freshness::answer(const json& request) {
   const auto view = request.find("view");
   if (view == request.end()) return fail(Errc::kInvalidArgument, "a vouch request needs a view");
   const bool same_view = *view == view_text(*context_.map, context_.self);
-  json reply{{"vouched", same_view && !may_have_edited_()}};
+  if (const json from = request.value("from", json()); from.is_number_unsigned())
+    note_epoch(from, request.value("epoch", json()));
+  // The spokesman would not know to ask those whom this node's edit admits.
+  const Attempt* doubt = context_.doubt();
+  const bool harmless = doubt == nullptr || (doubt->admitted.empty() && !doubt->opens_the_seat);
+  json reply{{"vouched", same_view && harmless},
+             {"edited", doubt != nullptr},
+             {"waived", same_view && waive_handovers()},
+             {"epoch", context_.map->epoch}};
   if (same_view && confirmed()) reply["age_ns"] = (context_.now() - *confirmed()).count();
   return reply.dump();
 }

@@ -2,9 +2,11 @@
 // kFreshness from then, and the editor waits longer than that before it does without a node.
 //
 // A linearizable read of etcd gives such an instant: the one before it was sent. So does the word
-// of every member that is up, because the next edit can only come from one of them, and a member
-// stops vouching before it tries one. The map's spokesman gathers that word and the others ask the
-// spokesman, so a round costs two calls a node.
+// of every member that is up, or that an edit in doubt would admit. Such an edit does no harm while
+// none of them has seen it, since only they could act on it, and each stops vouching first. The
+// map's spokesman gathers that word and the others ask the spokesman, so a round costs two calls a
+// node. Whoever finds a peer with a newer map takes it, so that they come to vouch for the same
+// one.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
@@ -16,36 +18,47 @@ namespace leasehold::control {
 
 class Freshness {
  public:
-  // `may_have_edited` says whether an edit that this node sent could be in etcd unseen.
-  Freshness(Context& context, std::function<bool()> may_have_edited)
-      : context_(context), may_have_edited_(std::move(may_have_edited)) {}
+  // `adopt` is given a newer map that a peer had.
+  Freshness(Context& context, std::function<void(PartitionMap)> adopt)
+      : context_(context), adopt_(std::move(adopt)) {}
 
   // A read sent at `sent` showed the adopted map, and perhaps an outsider in the editor's seat.
   void read_from_etcd(Time sent, bool outsider_seated);
   // Asks peers if etcd is late. A shunned node asks them too, to see whether it can reach them.
   void tick();
   Result<std::string> answer(const nlohmann::json& request);
+  std::string share_map() const;
 
   Time serve_until() const;
-  bool vouched_lately() { return vouched_ && context_.now() < *vouched_ + kFreshness; }
+  // Whether every member has lately said that it holds this map, and has sent no edit of it.
+  bool never_edited() {
+    return unedited_ && context_.now() < *unedited_ + kFreshness && context_.doubt() == nullptr;
+  }
   uint32_t reconnected() const { return reconnected_; }
 
  private:
   struct Tally {
     bool all_answered = true;
     bool all_vouched = true;
+    bool none_edited = true;
   };
 
   std::optional<Time> confirmed() const { return std::max(read_, vouched_); }
   std::string request_for(const Member& peer) const;
   void ask_everyone(std::function<void(Tally)> done);
   void ask_spokesman(const Member& peer);
+  void note_epoch(NodeId peer, const nlohmann::json& epoch);
+  void catch_up();
+  bool waive_handovers();
 
   Context& context_;
-  std::function<bool()> may_have_edited_;
+  std::function<void(PartitionMap)> adopt_;
   Pacer asking_;
+  Pacer fetching_;
+  std::optional<NodeId> ahead_;  // A peer that has a newer map.
   std::optional<Time> read_;
   std::optional<Time> vouched_;
+  std::optional<Time> unedited_;
   Time grace_end_{0};
   uint32_t reconnected_ = 0;
 };

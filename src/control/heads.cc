@@ -45,12 +45,14 @@ void finish_handover(Draft& draft, HeadCounts& counts, PartitionId id) {
   Partition& partition = draft.map.partitions[id];
   const Presence* head = draft.presence(draft.map.members[partition.chain[0].member]);
   const PartitionTerm claim{id, partition.term};
-  if (head != nullptr &&
+  const bool waived = draft.situation.handovers_waived;
+  if (!waived && head != nullptr &&
       std::count(head->report.quiet.begin(), head->report.quiet.end(), claim) > 0) {
     LH_PROBE("control.head_handed_over");
     std::swap(partition.chain[0], partition.chain[counts.choose(partition.chain)]);
     draft.new_term(id);
-  } else if (draft.timers.age(Timers::Kind::kHandover, id, partition.term) >= kHandoverTimeout) {
+  } else if (waived ||
+             draft.timers.age(Timers::Kind::kHandover, id, partition.term) >= kHandoverTimeout) {
     LH_PROBE("control.handover_called_off");
     draft.new_term(id);
   }

@@ -23,7 +23,8 @@ struct Situation {
 
   std::vector<Presence> nodes;
   std::vector<Order> orders;
-  Duration registered_for{0};  // How long the editor has held its present lease.
+  Duration registered_for{0};     // How long the editor has held its present lease.
+  bool handovers_waived = false;  // Their heads may have gone on writing since they were quiet.
 };
 
 // The successor of `map`, which must have been read before the timers' round began. It may differ

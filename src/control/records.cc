@@ -30,22 +30,6 @@ bool patch(std::vector<T>& list, size_t size, std::vector<Changed<T>>& changed) 
   return true;
 }
 
-std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
-  const Edit edit{.base = from.epoch,
-                  .scalars = {.cluster = to.cluster,
-                              .epoch = to.epoch,
-                              .author = to.author,
-                              .copies = to.copies,
-                              .lost_partitions = to.lost_partitions},
-                  .member_count = static_cast<uint16_t>(to.members.size()),
-                  .members = changes(from.members, to.members),
-                  .partitions = changes(from.partitions, to.partitions)};
-  std::vector<Fallback> fallbacks;
-  for (const Changed<Partition>& change : edit.partitions)
-    fallbacks.push_back(change.value.fallback);
-  return wire::encode(edit) + wire::encode(fallbacks);
-}
-
 // An entry of format 1 leaves no margin, which is right: a copy that left its chain was erased.
 bool decode_edit(std::string_view entry, Edit& edit) {
   wire::Decoder decoder(entry);
@@ -87,6 +71,22 @@ std::string Keys::node(const Member& member) const {
 
 bool differ(const PartitionMap& a, const PartitionMap& b) {
   return a.members != b.members || a.partitions != b.partitions;
+}
+
+std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
+  const Edit edit{.base = from.epoch,
+                  .scalars = {.cluster = to.cluster,
+                              .epoch = to.epoch,
+                              .author = to.author,
+                              .copies = to.copies,
+                              .lost_partitions = to.lost_partitions},
+                  .member_count = static_cast<uint16_t>(to.members.size()),
+                  .members = changes(from.members, to.members),
+                  .partitions = changes(from.partitions, to.partitions)};
+  std::vector<Fallback> fallbacks;
+  for (const Changed<Partition>& change : edit.partitions)
+    fallbacks.push_back(change.value.fallback);
+  return wire::encode(edit) + wire::encode(fallbacks);
 }
 
 Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_bytes,

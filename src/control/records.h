@@ -108,6 +108,9 @@ struct Edit {
 // Whether two maps differ in more than their epoch and author.
 bool differ(const PartitionMap& a, const PartitionMap& b);
 
+// A log entry. From a map of epoch 0, it has the whole of `to`.
+std::string encode_edit(const PartitionMap& from, const PartitionMap& to);
+
 // The writes that take etcd from `from`, whose head counts `log_bytes`, to `to`. From a map of
 // epoch 0, or once the log is long, they replace the log with a whole map.
 Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_bytes,

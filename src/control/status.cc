@@ -85,6 +85,11 @@ bool is_failing_over(const PartitionMap& map) {
   });
 }
 
+bool is_handing_over(const PartitionMap& map) {
+  return std::any_of(map.partitions.begin(), map.partitions.end(),
+                     [](const Partition& partition) { return partition.handover; });
+}
+
 void log_changes(const PartitionMap& from, const PartitionMap& to) {
   if (from.epoch == 0) {
     return spdlog::info("epoch {}: the cluster has {} members", to.epoch, to.members.size());

@@ -22,6 +22,7 @@ nlohmann::json describe(const Status& status);
 
 // Whether writes are waiting for a member to be dropped.
 bool is_failing_over(const PartitionMap& map);
+bool is_handing_over(const PartitionMap& map);
 
 // Logs the members that came or went, and any loss.
 void log_changes(const PartitionMap& from, const PartitionMap& to);

@@ -13,7 +13,8 @@ Faults::Faults(Fleet& fleet) : fleet_(fleet), world_(fleet.world), menu_{&Faults
        {&Faults::crash, &Faults::crash, &Faults::crash_all, &Faults::stop_cleanly, &Faults::wipe,
         &Faults::forget, &Faults::pause, &Faults::isolate, &Faults::split, &Faults::cut_one_way,
         &Faults::cut_from_etcd, &Faults::stop_etcd, &Faults::revoke_leases, &Faults::stall_messages,
-        &Faults::step_clock, &Faults::join, &Faults::drain, &Faults::crash_then_wipe}) {
+        &Faults::step_clock, &Faults::join, &Faults::drain, &Faults::crash_then_wipe,
+        &Faults::stop_etcd_at_an_edit}) {
     if (world_.percent(35)) menu_.push_back(fault);
   }
 }
@@ -150,6 +151,25 @@ Task<> Faults::stop_etcd() {
   --fleet_.etcd_outages;
   fleet_.etcd.refresh_leases();
   world_.trace("etcd starts");
+  co_return {};
+}
+
+// For every node or for most, so that none, some or all of them have heard of the edit.
+Task<> Faults::stop_etcd_at_an_edit() {
+  Cuts cuts;
+  const size_t share = world_.percent(60) ? 100 : 70;
+  for (const Machine& machine : fleet_.machines) {
+    if (world_.percent(share)) cuts.emplace_back(machine.host, kEtcdHost);
+  }
+  const auto armed = std::make_shared<bool>(true);
+  const Duration delay = world_.percent(40) ? 0s : world_.up_to(4 * fleet_.setting.latency);
+  const Action strike = [this, armed, cuts] {
+    if (*armed) running_.spawn(cut(cuts));
+  };
+  fleet_.at_next_edit.emplace_back(
+      [this, delay, strike] { delay == 0s ? strike() : world_.after(delay, strike); });
+  co_await Sleep(world_, 3s);
+  *armed = false;
   co_return {};
 }
 

@@ -35,6 +35,7 @@ class Faults {
   Task<> cut_one_way();
   Task<> cut_from_etcd();
   Task<> stop_etcd();
+  Task<> stop_etcd_at_an_edit();
   Task<> revoke_leases();
   Task<> break_links();
   Task<> stall_messages();

@@ -204,6 +204,7 @@ void Fleet::follow_map() {
     });
   }
   map_ = std::move(next);
+  for (const Action& action : std::exchange(at_next_edit, {})) action();
   // A machine that was lost as it joined may be listed only now. It had no keys, so it may cost an
   // empty partition, and excuses no miss.
   count_losses();

@@ -69,6 +69,7 @@ class Fleet {
   History history;
   control::FakeEtcd etcd{world};
   int etcd_outages = 0;
+  std::vector<Action> at_next_edit;  // They run before any node hears of it.
   std::deque<Machine> machines;
 
  private:

@@ -98,6 +98,7 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
   bool serving() const { return now() < deadline_; }
   const PartitionMap& map() const { return *map_; }
   Controller& controller() { return controller_; }
+  bool holding_writes() const { return !work_.quiet.empty(); }
 
  private:
   FakeLink::Wiring wiring() {
@@ -219,6 +220,7 @@ void SimCluster::follow_stored_map() {
   }
   stored_ = std::move(next);
   if (on_next_edit_) std::exchange(on_next_edit_, nullptr)();
+  if (on_edit_) on_edit_();
 }
 
 void SimCluster::write_sample() {
@@ -356,6 +358,12 @@ std::optional<size_t> SimCluster::editor() const {
     if (running(node) && machines_[node].process->controller().status().editor) return node;
   }
   return std::nullopt;
+}
+
+bool SimCluster::holding_writes() const {
+  return std::any_of(machines_.begin(), machines_.end(), [](const Machine& machine) {
+    return machine.process && machine.process->holding_writes();
+  });
 }
 
 bool SimCluster::healthy() const {

@@ -40,6 +40,7 @@ class SimCluster {
 
   // Runs `task` at the instant of the next edit, before anyone hears of it.
   void on_next_edit(std::function<void()> task) { on_next_edit_ = std::move(task); }
+  void on_edit(std::function<void()> task) { on_edit_ = std::move(task); }  // Each, from now on.
 
   FakeEtcd& etcd() { return etcd_; }
   const PartitionMap& stored_map() const { return stored_; }
@@ -48,6 +49,8 @@ class SimCluster {
   bool serving(size_t node) const;
   bool listed_up(size_t node) const;
   std::optional<size_t> editor() const;
+  // Whether any head admits no writes, for a handover.
+  bool holding_writes() const;
   // Whether the last round of writes was acknowledged in every sampled partition.
   bool writable() const { return writable_; }
   // Whether all running nodes serve, all others are down, and no repair is left.
@@ -94,6 +97,7 @@ class SimCluster {
   uint64_t rounds_ = 0;
   PartitionMap stored_;
   std::function<void()> on_next_edit_;
+  std::function<void()> on_edit_;
   std::array<Writes, kSample> acknowledged_;
   bool writable_ = false;
   std::string violation_;
