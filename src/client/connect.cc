@@ -8,7 +8,7 @@ namespace leasehold::client {
 namespace {
 
 // How long a node may be silent before the call looks at the map, or at another copy.
-constexpr Duration kPatience = 500ms;
+constexpr Duration kDialPatience = 500ms;
 
 struct Dialling {
   Flow* flow;
@@ -51,7 +51,7 @@ void finish_dials(Call& call, std::vector<Dialling> waiting) {
     Duration sleep = kNever;
     for (const Dialling& each : waiting) {
       sockets.push_back({each.dial->fd(), POLLIN});
-      sleep = std::min(sleep, call.nap(now, silent_since(*each.dial), kPatience));
+      sleep = std::min(sleep, call.nap(now, silent_since(*each.dial), kDialPatience));
     }
     poll(sockets.data(), sockets.size(), static_cast<int>(sleep / 1ms));
     now = boot_time();
@@ -62,7 +62,7 @@ void finish_dials(Call& call, std::vector<Dialling> waiting) {
       } else if (call.interrupted(now)) {
         stop_waiting(each, {Errc::kInterrupted, "interrupted"}, now);
       }
-      if (each.dial && now >= std::min(deadline, silent_since(*each.dial) + kPatience))
+      if (each.dial && now >= std::min(deadline, silent_since(*each.dial) + kDialPatience))
         stop_waiting(each, {Errc::kUnavailable, "no answer"}, now);
     }
     std::erase_if(waiting, [](const Dialling& each) { return !each.dial; });
