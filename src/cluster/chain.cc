@@ -16,6 +16,7 @@ constexpr size_t kMaxPending = 4096;  // For each partition, and behind each key
 constexpr size_t kMaxCounts = 65536;
 constexpr uint64_t kBulkSize = kMiB;
 constexpr Duration kNoRoomPause = 1s;
+constexpr uint8_t kMaxLate = 16;
 
 bool took_effect(Status status) {
   return status == Status::kOk || status == Status::kAbsent || status == Status::kNoCopy;
@@ -124,7 +125,19 @@ void Chain::start(const Locked& at, Upload upload) {
     pending.write.origin = Origin::kChain;
   }
   Pending& waiting = at.partition.pending.emplace_back(std::move(pending));
-  send(at, role.next, waiting.write, waiting.attempt, waiting.object);
+  send_on(at, waiting);
+}
+
+// The floor lets the next node tell how long a value took at most. One that keeps coming late is
+// allowed more for its bytes, and in the end any time, so that no link is too slow for it.
+void Chain::send_on(const Locked& at, Pending& pending) {
+  const std::shared_ptr<Peer>& next = at.partition.role.next;
+  if (pending.write.relayed.resent || pending.repair) {
+    const Duration transfer(pending.write.size * (1 + pending.came_late));  // At 1 GB/s, at first.
+    pending.write.floor =
+        pending.came_late < kMaxLate ? next->ticks + Replica::ticks_in(transfer) : UINT64_MAX;
+  }
+  send(at, next, pending.write, pending.attempt, pending.object);
 }
 
 void Chain::send(const Locked& at, const std::shared_ptr<Peer>& peer, wire::Write& write,
@@ -160,6 +173,7 @@ void Chain::on_reply(Context& context, const wire::Header& header, const wire::O
     if (took_effect(header.status) || refused(header.status) || damaged) {
       return settle(at, i, header.status == Status::kFull ? Status::kCopyFull : header.status);
     }
+    if (header.status == Status::kStale && pending[i].came_late < kMaxLate) ++pending[i].came_late;
     pending[i].attempt = {};
     return;
   }
@@ -313,7 +327,7 @@ void Chain::pump(const Locked& at) {
       // It may have left no tombstone, and a copy that has gone since may have missed it.
       if (pending.write.kind == WriteKind::kRemove && !pending.repair && role.missed_writes)
         at.shard.remove(pending.key(), pending.write.relayed.version, 0);
-      send(at, role.next, pending.write, pending.attempt, pending.object);
+      send_on(at, pending);
     }
   }
   pump_counts(at);

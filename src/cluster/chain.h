@@ -52,6 +52,7 @@ class Chain {
 
   // chain.cc: its passage between nodes.
   void start(const Locked& at, Upload upload);
+  void send_on(const Locked& at, Pending& pending);
   void send(const Locked& at, const std::shared_ptr<Peer>& peer, wire::Write& write,
             Attempt& attempt, store::Object value);
   void settle(const Locked& at, size_t index, Status status);

@@ -72,6 +72,16 @@ Past past_of(const Replica& replica, const Locked& at, const wire::Write& write,
   return version <= state.horizon ? Past::kUnknown : Past::kUnseen;
 }
 
+// A ttl counts from a value's arrival. That is right while its put is under way, but one that has
+// been stored before must not gain the time that it took to come. Its sender tries again with what
+// is left.
+bool came_late(const Replica& replica, const wire::Write& write) {
+  const bool stored_before =
+      write.origin == Origin::kChain ? write.relayed.resent : write.origin != Origin::kClient;
+  return stored_before && write.kind == WriteKind::kPut && write.retention.ttl > 0s &&
+         replica.time_since(write.floor) > replica.store().options().timing.skew / 2;
+}
+
 // A remove above a dormant layer takes effect, but cannot tell whether the key was there. It is
 // logged under this id.
 uint64_t blind_id(uint64_t id) { return id == 0 ? 0 : ~id; }
@@ -100,6 +110,10 @@ Chain::Verdict Chain::admit(const Locked& at, const Upload& upload) {
   if (!at.partition.ready || (write.term != role.term && !own_count)) return Status::kWrongNode;
   if (upload.local && !own_count)
     return role.repairs == write.origin ? Verdict() : Status::kWrongNode;
+  if (came_late(replica_, write)) {
+    LH_PROBE("chain.ttl_came_late");
+    return Status::kStale;
+  }
   if (write.origin == Origin::kChain || write.origin == Origin::kFill) {
     if (!role.in_chain || role.is_head) return Status::kWrongNode;
     if (write.relayed.link < at.partition.newest_link) {

@@ -27,7 +27,11 @@ class OneNode : public testing::Test, public Links {
  protected:
   void send(const std::shared_ptr<Peer>& /*peer*/, Traffic traffic, std::string_view frame,
             std::span<const Bytes> /*value*/, std::string_view /*trailer*/) override {
-    if (traffic == Traffic::kHint) return;
+    if (wire::Hint hint; traffic == Traffic::kHint) {
+      ASSERT_TRUE(wire::decode(frame.substr(sizeof sent_header_), hint));
+      hinted_ = hint.change;
+      return;
+    }
     ASSERT_TRUE(wire::decode(frame.substr(0, sizeof sent_header_), sent_header_));
     ASSERT_TRUE(wire::decode(frame.substr(sizeof sent_header_), sent_));
   }
@@ -89,6 +93,7 @@ class OneNode : public testing::Test, public Links {
   Term term_ = 0;
   wire::Header sent_header_;
   wire::Write sent_;
+  int8_t hinted_ = 0;
 };
 
 TEST_F(OneNode, AChainWithAMemberDownTakesNoWrite) {
@@ -245,6 +250,31 @@ TEST_F(OneNode, AMergeServesNoOldValueAndKeepsTheNewest) {
   adopt({5, {in_sync(0)}});
   EXPECT_EQ(contains(), Status::kOk);
   EXPECT_EQ(entry().version(), first_version(1) + 7);
+}
+
+TEST_F(OneNode, AJoinerRefusesAValueWithATtlThatWasLongOnItsWay) {
+  adopt({2, {in_sync(1), joining(0, 2)}});
+  wire::Write fill{
+      .origin = Origin::kFill, .floor = engine_.replica.ticks(), .retention = {.ttl = 1s}};
+  clock_.advance(1s);  // With no tick, as if the process had been stopped.
+  EXPECT_EQ(write(fill)->status, Status::kStale);
+  pass(20ms);
+  fill.floor = engine_.replica.ticks();
+  EXPECT_EQ(write(fill)->status, Status::kOk);
+}
+
+TEST_F(OneNode, AnObjectWhoseLeaseWasNeverHeardOfBecomesEvictableOnceAnotherCopySaysSo) {
+  adopt({1, {in_sync(1), in_sync(0)}});
+  write({.origin = Origin::kChain, .retention = {.reads = 1}, .relayed = {.version = 7}});
+  for (int ticks = 0; ticks < 10'000 && hinted_ != wire::Hint::kStillKept; ++ticks) pass(1s);
+  ASSERT_EQ(hinted_, wire::Hint::kStillKept);
+  EXPECT_EQ(entry().place(), store::Place::kKept);
+  {
+    Context here = context();
+    engine_.reads.take_hint(here, {key_.text, 7, wire::Hint::kSpent});
+  }
+  pass(1min);
+  EXPECT_TRUE(store::is_queue(entry().place()));
 }
 
 }  // namespace

@@ -52,6 +52,7 @@ void Engine::tick(Context& context) {
       tend(context, id, sweep_budget, report);
     }
   }
+  if (!replica.alone()) reads.queries.audit(context);
   leave(context);
   const Lock lock(mutex_);
   report_ = std::move(report);
@@ -111,7 +112,11 @@ bool Engine::on_peer_reply(Context& context, Peer& peer, const wire::Header& hea
   if (header.type != wire::Type::kReply || header.id < kPartitions || !wire::decode(body, outcome))
     return false;
   const Time now = replica.clock().now();
-  if (std::chrono::abs(now - Time(peer.heard_at.load())) > 10ms) peer.heard_at = now.count();
+  if (std::chrono::abs(now - Time(peer.heard_at.load())) > 10ms ||
+      header.status == wire::Status::kStale) {
+    peer.heard_at = now.count();
+    peer.ticks = outcome.ticks;
+  }
   chain.on_reply(context, header, outcome);
   return true;
 }

@@ -17,6 +17,7 @@ struct Peer {
   std::atomic<bool> retired{false};  // The map no longer lists it as up.
   std::atomic<uint64_t> link{0};     // See wire::Relayed::link.
   std::atomic<int64_t> heard_at{0};
+  std::atomic<uint64_t> ticks{0};  // Its own, in a recent reply.
 };
 
 enum class Traffic : uint8_t {

@@ -46,6 +46,7 @@ struct Pending {
   store::Object object;
   Hold hold = Hold::kNothing;
   Attempt attempt;
+  uint8_t came_late = 0;  // How often the next node has refused it for the time that it took.
   std::vector<Upload> behind;
 
   Key key() const { return {write.key, hash}; }
@@ -81,6 +82,7 @@ struct Role {
   std::optional<wire::Origin> repairs;  // kFill or kRestore, if it must send all it has to `next`.
   std::shared_ptr<Peer> head;
   std::shared_ptr<Peer> next;
+  std::shared_ptr<Peer> restorer;  // Of the newest layer.
   Term next_since = 0;
   bool next_returned = false;
   std::vector<std::shared_ptr<Peer>> others;  // The rest of the chain.
@@ -114,6 +116,7 @@ struct Partition {
   std::vector<Pending> pending;
   std::vector<HeadRequest> counts;
   RepairJob repair;
+  Version audited = 0;  // The newest when the audit last came by.
 
   Pending* pending_for(const Key& key) {
     for (Pending& each : pending) {

@@ -19,10 +19,6 @@ constexpr Duration kLongestWatch = 10s;
 constexpr uint32_t kIdleQueueTime = store::queue_time(100ms);
 constexpr uint64_t kHintEvery = 64;
 
-bool answers_reads(const Locked& at) {
-  return at.partition.ready && at.partition.role.reads && at.fresh();
-}
-
 bool worth_a_hint(const Locked& at, Object object) {
   if (at.partition.role.others.empty() || object.has(store::kMirror)) return false;
   const bool queued = store::is_queue(object.place());
@@ -34,7 +30,7 @@ bool worth_a_hint(const Locked& at, Object object) {
 }  // namespace
 
 Status Reads::find(const Locked& at, const Key& key, Object& object) {
-  if (!answers_reads(at)) return Status::kWrongNode;
+  if (!at.answers_reads()) return Status::kWrongNode;
   const Pending* pending = at.partition.pending_for(key);
   if (pending != nullptr && pending->blocks_reads()) return Status::kBusy;
   object = at.find(key);
@@ -46,7 +42,11 @@ Status Reads::find(const Locked& at, const Key& key, Object& object) {
   }
   // A value whose ttl has ended here may be on its way to a copy that would then serve it.
   if (pending != nullptr) return Status::kBusy;
-  return !object && at.partition.role.incomplete() ? Status::kUnknown : Status::kAbsent;
+  if (!object && at.partition.role.incomplete()) {
+    Queries::ask_for(at, key);
+    return Status::kUnknown;
+  }
+  return Status::kAbsent;
 }
 
 Status Reads::lookup(Context& context, const wire::Lookup& request, uint64_t hash,
@@ -206,7 +206,7 @@ void Reads::watch(Context& context, const wire::Watch& request, Waiter waiter) {
 Status Reads::list(Context& context, const wire::List& request, wire::Listing& listing) {
   if (request.partition >= kPartitions) return Status::kInvalid;
   const Locked at = replica_.lock(context, request.partition);
-  if (!answers_reads(at)) return Status::kWrongNode;
+  if (!at.answers_reads()) return Status::kWrongNode;
   if (at.partition.role.incomplete()) return Status::kUnknown;
   std::vector<Object> entries;
   listing.next = at.shard.scan(at.id, request.from, kListPage, entries);
@@ -224,19 +224,16 @@ void Reads::send_hint(const Locked& at, const Key& key, Object object, int8_t ch
   const Role& role = at.partition.role;
   wire::Hint hint{key.text, object.version(), change};
   for (size_t i = 0; i < role.others.size(); ++i) {
-    if (role.others[i]->retired) continue;
     if (i >= role.filled_others && change > 0 && object.counted())
       hint.at_most = object.terms().granted;
-    thread_local std::string frame;
-    frame.clear();
-    wire::append_request(frame, 0, hint);
-    at.context.links.send(role.others[i], Traffic::kHint, frame);
+    send_hint_to(at, role.others[i], hint);
   }
 }
 
 void Reads::take_hint(Context& context, const wire::Hint& hint) {
   const Key key(hint.key);
   const Locked at = replica_.lock(context, key.partition());
+  if (hint.change > 1) return queries.take(at, key, hint);
   // The last copy serves a value before the others have published it.
   const Pending* pending = at.partition.pending_for(key);
   const bool staged = pending != nullptr && pending->hold == Hold::kStaged &&

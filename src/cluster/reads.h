@@ -4,6 +4,7 @@
 
 #include "cluster/chain.h"
 #include "cluster/mirrors.h"
+#include "cluster/queries.h"
 #include "lease/token.h"
 
 namespace leasehold::cluster {
@@ -13,7 +14,11 @@ class Reads {
   using Status = wire::Status;
 
   Reads(Replica& replica, Chain& chain, const lease::TokenSigner::Secret& secret)
-      : mirrors(replica), replica_(replica), chain_(chain), signer_(secret) {}
+      : mirrors(replica),
+        queries(replica, chain),
+        replica_(replica),
+        chain_(chain),
+        signer_(secret) {}
 
   // The grant's token is still to be signed.
   Status lookup(Context& context, const wire::Lookup& request, uint64_t hash,
@@ -36,6 +41,7 @@ class Reads {
   uint64_t damaged_tokens() const { return damaged_tokens_; }
 
   Mirrors mirrors;
+  Queries queries;
 
  private:
   Status find(const Locked& at, const Key& key, store::Object& object);

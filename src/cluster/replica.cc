@@ -44,6 +44,7 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
             .merging = fallback.merging};
   role.missed_writes = role.guarded && has_had_extra_holders(map, map.partitions[id]);
   if (!chain.empty() && chain[0].member != self) role.head = peers[chain[0].member];
+  if (!dormant.empty()) role.restorer = peers[dormant[0][0].member];
   for (const Layer& layer : dormant) {
     if (!holds(layer, self, role)) continue;
     if (up && role.head && &layer == dormant.data() && layer[0].member == self) {
@@ -103,7 +104,17 @@ Replica::Replica(store::Store& store, const Clock& clock, Member self,
 void Replica::advance_ticks() {
   const Duration uptime = tick_clock_.now() - started_;
   ticks_ = tick_origin_ + 1 + (uptime.count() >> (alone_ ? kLoneTickShift : kClusterTickShift));
+  ticked_at_ = clock_.now().count();
 }
+
+// The ticks stand still while the process does.
+Duration Replica::time_since(uint64_t earlier_ticks) const {
+  const uint64_t now =
+      ticks() + ticks_in(std::max(clock_.now() - Time(ticked_at_.load()), Duration(0)));
+  return Duration((now - std::min(now, earlier_ticks)) << kClusterTickShift);
+}
+
+uint64_t Replica::ticks_in(Duration time) { return time.count() >> kClusterTickShift; }
 
 Version Replica::next_version(const Locked& at) {
   Version& last = store_.state().partitions[at.id].last_version;

@@ -23,6 +23,7 @@ struct Locked {
   Partition& partition;
 
   bool fresh() const { return shard.now() < extras.serve_until; }
+  bool answers_reads() const { return partition.ready && partition.role.reads && fresh(); }
   // The key's entry, unless a layer that is still to be merged may have a newer one.
   store::Object find(const Key& key) const {
     const store::Object entry = shard.find(key);
@@ -75,6 +76,9 @@ class Replica {
   const Member& self() const { return self_; }
   bool alone() const { return alone_; }
   uint64_t ticks() const { return ticks_.load(std::memory_order_relaxed); }
+  // For a node in a cluster, how long ago it had those ticks.
+  Duration time_since(uint64_t earlier_ticks) const;
+  static uint64_t ticks_in(Duration time);
   uint32_t epoch() const { return epoch_.load(std::memory_order_relaxed); }
   std::shared_ptr<const std::string> encoded_map() const;
   bool serving() const { return listed_up_ && clock_.now().count() < deadline_; }
@@ -101,6 +105,7 @@ class Replica {
   Time started_;
   uint64_t tick_origin_ = 0;
   alignas(64) std::atomic<uint64_t> ticks_{0};
+  std::atomic<int64_t> ticked_at_{0};
   std::atomic<uint32_t> epoch_{0};
   std::atomic<uint64_t> links_{0};
   std::atomic<int64_t> deadline_{0};

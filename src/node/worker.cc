@@ -8,9 +8,12 @@ namespace leasehold::node {
 namespace {
 
 constexpr Duration kDialTime = 1s;
+constexpr Duration kConnectTime = 500ms;  // TCP would repeat a lost first packet only after 1 s.
 constexpr Duration kRedialPause = 100ms;
 // TCP backs off for ever longer after a cut, so a link that is stuck this long is made anew.
 constexpr Duration kStuckLink = 2s;
+constexpr Duration kUnheardLink =
+    1s;  // The same for live bytes that the peer's kernel has not had.
 constexpr uint64_t kMaxHintBacklog = 4 * kMiB;
 
 }  // namespace
@@ -85,8 +88,8 @@ class Worker::Link final : public wire::Connection {
   void dial() {
     const Time deadline = boot_time() + kDialTime;
     auto dialed = std::make_shared<Result<wire::Dialed>>(
-        wire::greet(wire::connect_tcp(peer_->member.address, deadline), wire::Role::kPeer,
-                    worker_.options_.credentials, deadline));
+        wire::greet(wire::connect_tcp(peer_->member.address, boot_time() + kConnectTime),
+                    wire::Role::kPeer, worker_.options_.credentials, deadline));
     if (dialed->ok() && (*dialed)->welcome.incarnation != peer_->member.incarnation) {
       *dialed = Error{Errc::kUnavailable, "another process is there now"};
     }
@@ -98,6 +101,7 @@ class Worker::Link final : public wire::Connection {
     }
     worker_.loop_.post([self = std::static_pointer_cast<Link>(shared_from_this()), dialed] {
       if (!dialed->ok()) return self->on_closed();
+      wire::give_up_after((*dialed)->socket, self->bulk_ ? kStuckLink : kUnheardLink);
       self->channel_ = wire::Channel(std::move((*dialed)->socket));
       self->worker_.loop_.add(self);
     });

@@ -292,6 +292,10 @@ struct LateFetch : Fetch {
 
 struct Hint {  // Between nodes, with no reply: a lease was granted (1) or taken back (-1).
   static constexpr Type kType = Type::kHint;
+  // The other values of `change`.
+  static constexpr int8_t kStillKept = 2;  // The sender still keeps it for reads that are to come.
+  static constexpr int8_t kSpent = 3;      // All of its leases have been granted, and have ended.
+  static constexpr int8_t kWanted = 4;     // To a layer's holder: a reader waits for this key.
   std::string_view key;
   Version version = 0;
   int8_t change = 0;

@@ -153,6 +153,10 @@ void tune_tcp(const Fd& socket) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 4);
 }
 
+void give_up_after(const Fd& socket, Duration patience) {
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(patience / 1ms));
+}
+
 Result<> await(const Fd& socket, int16_t events, Time deadline) {
   pollfd entry{.fd = socket.get(), .events = events};
   for (Duration left{}; (left = deadline - boot_time()) > 0s;) {

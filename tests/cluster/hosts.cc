@@ -54,6 +54,18 @@ SlowLink::SlowLink() {
 
 SlowLink::~SlowLink() { run_on(Host::kFar, "tc qdisc delete dev eth0 root"); }
 
+Blackhole::Blackhole(uint16_t port) {
+  run_on(Host::kFar, fmt::format("ip rule add priority 1 ipproto tcp sport {} blackhole", port));
+}
+
+Blackhole::~Blackhole() { run_on(Host::kFar, "ip rule delete priority 1"); }
+
+bool sends_unheard_to(const std::string& address) {
+  const std::string command =
+      fmt::format("ss -Htn state established dst {} | grep -Eq '^[0-9]+ +[1-9]'", address);
+  return std::system(command.c_str()) == 0;
+}
+
 }  // namespace leasehold::support
 
 // The program first starts itself again, in namespaces of its own.

@@ -23,4 +23,16 @@ class SlowLink {
   ~SlowLink();
 };
 
+// While this exists, the far host loses all that it sends from that port.
+class Blackhole {
+ public:
+  explicit Blackhole(uint16_t port);
+  Blackhole(const Blackhole&) = delete;
+  Blackhole& operator=(const Blackhole&) = delete;
+  ~Blackhole();
+};
+
+// Whether a connection from the near host to that address has bytes that are not acknowledged.
+bool sends_unheard_to(const std::string& address);
+
 }  // namespace leasehold::support

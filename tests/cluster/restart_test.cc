@@ -87,5 +87,17 @@ TEST_F(Restart, SendsOnlyWhatTheNodeHasMissed) {
   for (const auto& [key, value] : expected_) EXPECT_EQ(holds(1, key), value.has_value()) << key;
 }
 
+TEST_F(Restart, OfTheOnlyHolderServesAKeyThatIsAskedForBeforeItsTurn) {
+  durable_ = true;
+  start(4, {"--repair-rate", "1KiB"});  // A key takes 4 s.
+  std::vector<std::string> keys;
+  for (int i = 0; i < 50; ++i) put(keys.emplace_back(key_on({2, 3})), "value");
+  const std::string fresh = key_on({2, 3});
+  for (const size_t node : {2, 3}) nodes_[node]->kill();
+  ASSERT_TRUE(eventually([&] { return client_->put(fresh, as_bytes("value")).ok(); }));
+  nodes_[2]->restart();
+  for (const std::string& key : keys) ASSERT_EQ(get(key), "value");
+}
+
 }  // namespace
 }  // namespace leasehold::support

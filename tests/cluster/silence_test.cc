@@ -1,6 +1,8 @@
 // What a client does for its other keys while one node is silent. With one copy, that node's keys
 // stay unavailable for longer than these tests run.
 #include "cluster.h"
+#include "support/raw.h"
+#include "wire/socket.h"
 
 namespace leasehold::support {
 namespace {
@@ -37,6 +39,25 @@ TEST_F(SilentNode, CostsALongBatchOneTimeout) {
   for (size_t i = 0; i < keys.size(); ++i)
     ASSERT_EQ(error_code(removed[i]), i % 2 == 0 ? std::nullopt : std::optional(Errc::kUnavailable))
         << i;
+}
+
+// TCP would wait ever longer between tries, and hold up what is sent after the cut has healed.
+TEST_F(SilentNode, IsGivenUpOnByALinkThatCarriesOnlyHints) {
+  start({Host::kNear, Host::kFar});
+  put("rollout", "value", {{.reads = 2}});
+  const std::string& far = nodes_[1]->address();
+  const Raw reader(nodes_[0]->address(), wire::Role::kControl);
+  // The count shows that the link which this reader's hints take is open.
+  reader.send(Raw::frame(wire::Release{reader.lookup("rollout").token, true}));
+  ASSERT_TRUE(eventually([&] {
+    return must(client_->list("rollout")).objects.at(0).reads_left == 1 && !sends_unheard_to(far);
+  }));
+  client_.reset();
+
+  const Blackhole cut(must(wire::HostPort::parse(far)).port);
+  reader.lookup("rollout");
+  ASSERT_TRUE(eventually([&] { return sends_unheard_to(far); }));
+  EXPECT_TRUE(eventually([&] { return !sends_unheard_to(far); }));
 }
 
 }  // namespace

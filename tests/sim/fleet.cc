@@ -129,6 +129,7 @@ void Fleet::write_off(const Machine& machine) {
   count_losses();
   keys_are_safe_ &= std::ssize(lost_since_whole_) < setting.copies;
   within_budget_ &= keys_are_safe_;
+  lost_during_repair_ |= !control::is_whole(map_);
   if (within_budget_ && !control::is_whole(map_)) LH_PROBE("sim.machine_lost_during_repair");
 }
 
@@ -147,6 +148,7 @@ void Fleet::step_clock(Machine& machine, Duration step) {
   machine.process->run_timers();
   machine.clock.origin += step;
   machine.clock.went_back |= step < 0s;
+  history.clock_went_back |= step < 0s;
   if (step > 0s) {
     machine.leases->clock_jumped(step);
     history.clock_jumps += step;
@@ -206,9 +208,10 @@ void Fleet::follow_map() {
   map_ = std::move(next);
   for (const Action& action : std::exchange(at_next_edit, {})) action();
   // A machine that was lost as it joined may be listed only now. It had no keys, so it may cost an
-  // empty partition, and excuses no miss.
+  // empty partition, and excuses no miss. During a repair it may have been put above the keys.
   count_losses();
   within_budget_ &= std::ssize(lost_since_whole_) < setting.copies;
+  if (lost_during_repair_) keys_are_safe_ &= std::ssize(lost_since_whole_) < setting.copies;
 }
 
 void Fleet::note_fallbacks(const PartitionMap& next) {

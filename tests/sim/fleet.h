@@ -91,8 +91,9 @@ class Fleet {
   std::set<NodeId> wiped_;
   std::set<NodeId> lost_since_whole_;
   std::bitset<kPartitions> acted_alone_;  // Since the cluster was whole.
-  bool within_budget_;                    // No partition may be counted lost.
-  bool keys_are_safe_;                    // No key may be lost.
+  bool lost_during_repair_ = false;
+  bool within_budget_;  // No partition may be counted lost.
+  bool keys_are_safe_;  // No key may be lost.
   std::map<wire::TokenBytes, Granted> granted_;
 };
 

@@ -140,6 +140,7 @@ class KeyCheck {
     }
     for (Step& step : steps_) {
       if (step.kind == Kind::kPut) find_excuses(step);
+      if (step.kind == Kind::kPut && step.retention.ttl > 0s) check_ttl(step);
     }
     std::erase_if(steps_, [](const Step& step) {
       return step.answer == Answer::kRefused ||
@@ -191,6 +192,20 @@ class KeyCheck {
       if (put->answer == Answer::kNone) LH_PROBE("sim.unanswered_put_was_read");
       put->answer = Answer::kYes;
     }
+  }
+
+  // A put has been stored by the time that it is acknowledged or read.
+  void check_ttl(const Step& put) {
+    Time stored = put.ended;
+    Time last_read{0};
+    for (const Step& get : steps_) {
+      if (get.kind != Kind::kGet || get.answer != Answer::kYes || get.value != put.value) continue;
+      stored = std::min(stored, get.ended);
+      last_read = std::max(last_read, get.began);
+    }
+    if (!history_.clock_went_back && last_read - stored > put.retention.ttl + kTiming.skew)
+      world_.violate("ttl: {} was read at {:.6f}: {}", name_, World::seconds(last_read),
+                     put.text());
   }
 
   void find_excuses(Step& put) {

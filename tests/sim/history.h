@@ -55,7 +55,8 @@ struct KeyHistory {
 struct History {
   std::map<std::string, KeyHistory, std::less<>> keys;
   bool never_full = false;
-  Duration clock_jumps{0};  // The sum of all forward steps, by which a ttl may end early.
+  Duration clock_jumps{0};       // The sum of all forward steps, by which a ttl may end early.
+  bool clock_went_back = false;  // A restart after that lengthens a ttl.
 };
 
 // Reports the first broken promise to `world`.

@@ -70,6 +70,7 @@ class Run {
     if (setting_.roomy) co_await become_whole();
     co_await read_all();
     if (setting_.roomy) co_await compare_copies();
+    if (setting_.roomy && !setting_.lone) co_await compare_leases();
     co_await remove_all();
     co_await become_whole();
     co_await consume_one();
@@ -144,6 +145,29 @@ class Run {
       }
     }
     co_return {};
+  }
+
+  // Once one copy knows that a `reads` object has had all its leases, none may keep it for ever.
+  Task<> compare_leases() {
+    for (const std::string& key : keys_) {
+      for (const Time began = world_.now(); verdicts_on(Key(key)).size() > 1;) {
+        co_await patience(began, "a copy kept an object that had had all its leases");
+      }
+    }
+    co_return {};
+  }
+
+  std::set<bool> verdicts_on(const Key& key) {
+    std::set<bool> spent;
+    for (const Copy& copy : fleet_.map().partitions[key.partition()].chain) {
+      Process& process = *fleet_.process_at(fleet_.map().members[copy.member].address);
+      store::Guard guard(process.engine().replica.store());
+      const store::Shard& shard = guard.lock(store::shard_of(key.partition()));
+      const store::Object entry = shard.find(key);
+      if (shard.readable(entry) && entry.counted() && !entry.has(store::kKeep))
+        spent.insert(entry.terms().granted >= int64_t{entry.terms().reads});
+    }
+    return spent;
   }
 
   Task<> remove_all() {
