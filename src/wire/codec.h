@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <cstring>
+#include <new>
 #include <string>
 #include <string_view>
 #include <type_traits>
@@ -71,7 +72,7 @@ class Encoder {
     FieldWriter([&](const void* /*bytes*/, size_t size) { total += size; })(fields...);
     const size_t start = out_.size();
     out_.resize(start + total);
-    char* at = out_.data() + start;
+    char* at = std::launder(out_.data()) + start;  // Or g++ 12 warns of an overflow.
     FieldWriter([&](const void* bytes, size_t size) {
       std::memcpy(at, bytes, size);
       at += size;

@@ -50,6 +50,23 @@ void set_option(const Fd& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
 }
 
+std::string numeric_host(const sockaddr& address, socklen_t length) {
+  std::array<char, NI_MAXHOST> host{};
+  getnameinfo(&address, length, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  return host.data();
+}
+
+bool is_loopback(std::string_view numeric) {
+  return numeric.starts_with("127.") || numeric == "::1";
+}
+
+// Loopback has no queue to congest, yet BBR would set a timer for every segment. Reno is the one
+// other choice that every kernel has. Call it before the socket connects.
+void stop_pacing(const Fd& socket) {
+  constexpr std::string_view kReno = "reno";
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kReno.data(), kReno.size());
+}
+
 template <typename Call>
 Result<Fd> local_socket(std::string_view name, Call call) {
   sockaddr_un address{.sun_family = AF_UNIX};
@@ -97,10 +114,9 @@ Result<Listener> bind_tcp(std::string_view address) {
     return fail(Errc::kInvalidArgument, "cannot listen on {}: {}", address, errno_text());
   }
   listener.address.port = ntohs(bound.sin6_port);
-  std::array<char, NI_MAXHOST> host{};
-  getnameinfo(generic, length, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
-  const std::string_view numeric(host.data());
-  listener.loopback = numeric.starts_with("127.") || numeric == "::1";
+  const std::string numeric = numeric_host(*generic, length);
+  listener.loopback = is_loopback(numeric);
+  if (listener.loopback) stop_pacing(listener.socket);
   listener.wildcard = numeric == "0.0.0.0" || numeric == "::";
   return listener;
 }
@@ -121,6 +137,7 @@ Result<Fd> Connector::begin_next() {
   while (true) {
     const std::shared_ptr<const addrinfo> each = std::exchange(next_, {next_, next_->ai_next});
     Fd socket(::socket(each->ai_family, kStream, 0));
+    if (is_loopback(numeric_host(*each->ai_addr, each->ai_addrlen))) stop_pacing(socket);
     if (socket &&
         (connect(socket.get(), each->ai_addr, each->ai_addrlen) == 0 || errno == EINPROGRESS)) {
       tune_tcp(socket);

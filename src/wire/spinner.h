@@ -27,6 +27,10 @@ class Spinner {
       return false;
     }
     polled_at_ = now;
+    if (kYield > 0us && now - std::max(since_, yielded_at_) >= kYield) {
+      yielded_at_ = now;
+      sched_yield();
+    }
     for (int i = 0; i < 4; ++i) relax();
     return true;
   }
@@ -39,9 +43,13 @@ class Spinner {
   }
 
  private:
-  static constexpr Duration kBudget = 300us;
-  static constexpr Duration kLongestPoll = 30us;
-  static constexpr int kMaxSkips = 63;
+  static int trial(const char* name, int usual) {
+    return getenv(name) ? atoi(getenv(name)) : usual;
+  }
+  inline static const Duration kBudget = 1us * trial("LH_SPIN", 300);
+  inline static const Duration kYield = 1us * trial("LH_YIELD", 0);
+  inline static const Duration kLongestPoll = 1us * trial("LH_LONG", 30);
+  inline static const int kMaxSkips = trial("LH_SKIPS", 63);
 
   bool preempted(Time now) const { return now - polled_at_ > kLongestPoll; }
 
@@ -53,6 +61,7 @@ class Spinner {
 
   Time since_{0};
   Time polled_at_{0};
+  Time yielded_at_{0};
   int skips_ = 0;
   int penalty_ = 0;
   bool spinning_ = false;
