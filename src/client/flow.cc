@@ -85,7 +85,7 @@ void drive(Call& call, std::span<Flow* const> flows) {
     }
     if (moved) {
       call.bytes_moved(now);
-      spinner.worked(now);
+      spinner.worked();
     } else if (active && !spinner.spin(now)) {
       sleep_on(call, flows, now);
     }

@@ -70,9 +70,7 @@ void Transfer::accept(const Piece& piece) {
 }
 
 void Transfer::copy(const segment::Reader& segment, uint64_t incarnation, bool in_place) {
-  const Reuse reuse = bytes_ >= (getenv("LH_NT") ? atoi(getenv("LH_NT")) : kUncachedBytes)
-                          ? Reuse::kLater
-                          : Reuse::kSoon;
+  const Reuse reuse = bytes_ >= kUncachedBytes ? Reuse::kLater : Reuse::kSoon;
   const segment::Geometry& geometry = segment.geometry();
   const Piece* ahead = pieces_.begin();
   for (const Piece& piece : pieces_) {

@@ -103,7 +103,7 @@ void Loop::run() {
     }
     if (!worked && dirty_.empty() && !spinner_.spin(now_))
       worked = poll_hot(true) || !hot_.empty() || sleep();
-    if (flush_dirty() || worked) spinner_.worked(now_);
+    if (flush_dirty() || worked) spinner_.worked();
     now_ = clock_.now();
     run_timers();
     removed_.clear();

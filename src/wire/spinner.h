@@ -1,14 +1,49 @@
 // Decides whether to poll a little longer before sleeping. Waking a thread costs tens of
-// microseconds, so polling pays while the other side is running and no one else wants the core.
-// When it stops paying, as it does with more processes than cores, it is tried ever more rarely.
+// microseconds, and often moves it away from its cache, so polling pays while the other side runs.
+// When it stops paying, it is tried ever more rarely.
 #pragma once
 
+#include <sched.h>
+
 #include <algorithm>
+#include <bit>
+#include <thread>
 
 #include "base/clock.h"
 #include "base/mutex.h"
 
 namespace leasehold::wire {
+
+// A poller offers its core to others, since the thread that it waits for may be queued behind it.
+// Another poller hands the core back at once, but a program that computes keeps it for a whole time
+// slice. Beside such programs the offers stop, for longer each time.
+class Courtesy {
+ public:
+  bool in_force(Time now) const { return now >= resumes_at_ || resumes_at_ - now > pause_; }
+
+  // Call with how long the core was away after an offer.
+  void note(Time now, Duration away) {
+    if (away < kSwitch) return;
+    usual_ += (std::min(away, 2 * kSlice) - usual_) / 8;
+    if (usual_ <= kSlice) return;
+    const bool soon_again = now - resumes_at_ < pause_;
+    pause_ = soon_again ? std::clamp(4 * pause_, kFirstPause, kLongestPause) : kFirstPause;
+    resumes_at_ = now + pause_;
+    usual_ = kSlice;
+  }
+
+ private:
+  static constexpr Duration kSwitch = 5us;
+  // A little under Linux's time slice, which grows with the number of cores.
+  inline static const Duration kSlice =
+      680us * std::bit_width(std::clamp(std::thread::hardware_concurrency(), 1U, 8U));
+  static constexpr Duration kFirstPause = 20ms;
+  static constexpr Duration kLongestPause = 5s;
+
+  Time resumes_at_{0};
+  Duration pause_{0};
+  Duration usual_{0};  // A moving mean of the absences.
+};
 
 class Spinner {
  public:
@@ -20,38 +55,34 @@ class Spinner {
         return false;
       }
       spinning_ = true;
-      since_ = polled_at_ = now;
+      since_ = offered_at_ = now;
     }
-    if (now < since_ || now - since_ >= kBudget || preempted(now)) {
+    const bool courteous = courtesy_.in_force(now);
+    if (now < since_ || now - since_ >= (courteous ? kBudget : kBriefBudget)) {
       back_off();
       return false;
     }
-    polled_at_ = now;
-    if (kYield > 0us && now - std::max(since_, yielded_at_) >= kYield) {
-      yielded_at_ = now;
+    if (now - offered_at_ >= kOfferEvery && courteous) {
       sched_yield();
+      offered_at_ = boot_time();
+      courtesy_.note(offered_at_, offered_at_ - now);
+    } else {
+      for (int i = 0; i < 4; ++i) relax();
     }
-    for (int i = 0; i < 4; ++i) relax();
     return true;
   }
 
-  // Call when there was something to do, with the time from before it was done.
-  void worked(Time now) {
-    if (spinning_ && preempted(now)) back_off();
+  // Call when there was something to do.
+  void worked() {
     if (spinning_) penalty_ -= (penalty_ + 7) / 8;
     spinning_ = false;
   }
 
  private:
-  static int trial(const char* name, int usual) {
-    return getenv(name) ? atoi(getenv(name)) : usual;
-  }
-  inline static const Duration kBudget = 1us * trial("LH_SPIN", 300);
-  inline static const Duration kYield = 1us * trial("LH_YIELD", 0);
-  inline static const Duration kLongestPoll = 1us * trial("LH_LONG", 30);
-  inline static const int kMaxSkips = trial("LH_SKIPS", 63);
-
-  bool preempted(Time now) const { return now - polled_at_ > kLongestPoll; }
+  static constexpr Duration kBudget = 300us;
+  static constexpr Duration kBriefBudget = 25us;  // Without courtesy.
+  static constexpr Duration kOfferEvery = 5us;
+  static constexpr int kMaxSkips = 63;
 
   void back_off() {
     spinning_ = false;
@@ -59,9 +90,9 @@ class Spinner {
     penalty_ = std::min(2 * penalty_ + 1, kMaxSkips);
   }
 
+  Courtesy courtesy_;
   Time since_{0};
-  Time polled_at_{0};
-  Time yielded_at_{0};
+  Time offered_at_{0};
   int skips_ = 0;
   int penalty_ = 0;
   bool spinning_ = false;
