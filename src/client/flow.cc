@@ -18,22 +18,28 @@ void abort_flow(Flow& flow, Errc code, std::string_view why) {
   flow.endpoint->discard(std::move(flow.lane));
 }
 
-void sleep_on(const Call& call, std::span<Flow* const> flows, Time now) {
-  Duration sleep = kNever;
-  absl::InlinedVector<pollfd, 8> sockets;
-  bool ready = false;
-  for (Flow* flow : flows) {
-    Lane* lane = flow->lane.get();
-    wire::Rings* rings = lane != nullptr ? lane->channel.rings() : nullptr;
-    const bool sending = lane != nullptr && !lane->out.empty();
-    if (rings != nullptr) ready |= !rings->prepare_to_sleep(true, sending);
-    if (lane != nullptr) sleep = std::min(sleep, call.nap(now, flow->moved_at, flow->patience));
-    sockets.push_back(
-        {lane != nullptr ? lane->channel.fd() : -1,
-         static_cast<int16_t>(sending && rings == nullptr ? POLLIN | POLLOUT : POLLIN)});
-  }
-  if (!ready) poll(sockets.data(), sockets.size(), static_cast<int>(sleep / 1ms));
+using Sockets = absl::InlinedVector<pollfd, 8>;
+
+// Finds which flows can move, with one system call for all their sockets. Rings need none unless it
+// is to `sleep` until one can.
+void find_ready(const Call& call, std::span<Flow* const> flows, bool sleep, Time now,
+                Sockets& sockets) {
+  Duration wait = sleep ? kNever : 0s;
+  bool any = false;
   for (size_t i = 0; i < flows.size(); ++i) {
+    Flow& flow = *flows[i];
+    sockets[i] = {.fd = -1};
+    wire::Rings* rings = flow.lane ? flow.lane->channel.rings() : nullptr;
+    if (!flow.lane || (rings != nullptr && !sleep)) continue;
+    const bool sending = flow.sending();
+    if (sleep) wait = std::min(wait, call.nap(now, flow.moved_at, flow.patience));
+    if (rings != nullptr && !rings->prepare_to_sleep(true, sending)) wait = 0s;
+    sockets[i] = {flow.lane->channel.fd(),
+                  static_cast<int16_t>(sending && rings == nullptr ? POLLIN | POLLOUT : POLLIN)};
+    any = true;
+  }
+  if (any) poll(sockets.data(), sockets.size(), static_cast<int>(wait / 1ms));
+  for (size_t i = 0; sleep && i < flows.size(); ++i) {
     Lane* lane = flows[i]->lane.get();
     if (lane == nullptr || lane->channel.rings() == nullptr) continue;
     lane->channel.rings()->cancel_sleep();
@@ -66,12 +72,15 @@ void drive(Call& call, std::span<Flow* const> flows) {
   Time now = boot_time();
   connect(call, flows, now);
   for (Flow* flow : flows) flow->began_at = flow->moved_at = now;
+  Sockets sockets(flows.size(), {.revents = POLLOUT});
   for (;; now = boot_time()) {
     bool active = false;
     bool moved = false;
-    for (Flow* flow : flows) {
+    for (size_t i = 0; i < flows.size(); ++i) {
+      Flow* flow = flows[i];
       if (!flow->lane) continue;
-      const std::optional<bool> step = flow->advance(now);
+      const bool ready = sockets[i].revents != 0 || flow->lane->channel.rings() != nullptr;
+      const std::optional<bool> step = ready ? flow->advance(now) : false;
       if (!step) {
         abort_flow(*flow, Errc::kUnavailable, "the connection was closed");
       } else if (flow->finished()) {
@@ -86,10 +95,9 @@ void drive(Call& call, std::span<Flow* const> flows) {
     if (moved) {
       call.bytes_moved(now);
       spinner.worked();
-    } else if (active && !spinner.spin(now)) {
-      sleep_on(call, flows, now);
     }
     if (!active) break;
+    find_ready(call, flows, !moved && !spinner.spin(now), now, sockets);
   }
   if (!call.brief()) call.core().keeper.look_later();
 }

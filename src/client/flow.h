@@ -16,6 +16,7 @@ class Flow {
   // Does what it can without blocking. Gives whether anything moved, or nothing if the lane failed.
   virtual std::optional<bool> advance(Time now) = 0;
   virtual bool finished() const = 0;
+  virtual bool sending() const = 0;  // Whether it has more to send, queued or not.
 
   Endpoint* endpoint;
   wire::Role role = wire::Role::kControl;

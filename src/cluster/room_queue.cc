@@ -8,6 +8,7 @@ namespace leasehold::cluster {
 namespace {
 
 constexpr size_t kMaxWaiting = 65536;
+constexpr uint64_t kPlenty = 16;
 
 }  // namespace
 
@@ -43,8 +44,13 @@ std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id,
 }
 
 void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, Waiter waiter) {
+  // Evicting for a large put takes milliseconds. Where room is plentiful, no one need wait for it.
+  const bool plenty =
+      waiting_ == 0 && request.size < store_.usage().evictable / kPlenty && !holds(request.id);
+  std::optional<store::Room> room = plenty ? store_.reserve(request.size, evictor) : std::nullopt;
   const Lock lock(mutex_);
   if (reserved_.contains(request.id)) return waiter.reply(wire::Status::kOk);
+  if (room) return grant(request.id, std::move(*room), waiter);
   queue_.push_back({request.id, request.size, clock_.now() + request.wait, std::move(waiter)});
   recount();
   serve_locked(evictor);
@@ -52,6 +58,17 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
   queue_.back().waiter.reply(wire::Status::kFull, 0, why_full(store_, request.size));
   queue_.pop_back();
   recount();
+}
+
+bool RoomQueue::holds(uint64_t id) {
+  const Lock lock(mutex_);
+  return reserved_.contains(id);
+}
+
+void RoomQueue::grant(uint64_t id, store::Room room, const Waiter& waiter) {
+  reserved_.try_emplace(id, Reservation{std::move(room), clock_.now() + hold_, waiter.outlet});
+  holding_ = reserved_.size();
+  waiter.reply(wire::Status::kOk);
 }
 
 void RoomQueue::cancel(uint64_t id) {
@@ -72,10 +89,7 @@ void RoomQueue::serve_locked(store::Evictor& evictor) {
     if (first.waiter.outlet->closed()) continue;
     std::optional<store::Room> room = store_.reserve(first.size, evictor);
     if (!room) break;
-    reserved_.try_emplace(first.id,
-                          Reservation{std::move(*room), clock_.now() + hold_, first.waiter.outlet});
-    holding_ = reserved_.size();
-    first.waiter.reply(wire::Status::kOk);
+    grant(first.id, std::move(*room), first.waiter);
   }
   recount();
 }

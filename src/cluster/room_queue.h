@@ -44,6 +44,9 @@ class RoomQueue {
     std::shared_ptr<Outlet> outlet;
   };
 
+  bool holds(uint64_t id);
+  void grant(uint64_t id, store::Room room, const Waiter& waiter)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void serve_locked(store::Evictor& evictor) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void recount() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 

@@ -174,7 +174,7 @@ std::optional<size_t> Transfer::receive(wire::Channel& channel) {
 }
 
 std::optional<bool> Transfer::advance(wire::Channel& channel, wire::OutQueue& out) {
-  if (received_ == requested_) request_more(out);
+  if (must_ask()) request_more(out);
   const std::optional<size_t> sent = out.flush(channel);
   if (!sent) return std::nullopt;
   if (*sent > 0) return true;

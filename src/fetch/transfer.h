@@ -31,6 +31,7 @@ class Transfer {
   // Reads through a fetch connection, as far as that goes without blocking. Gives whether anything
   // moved, or nothing if the connection failed.
   std::optional<bool> advance(wire::Channel& channel, wire::OutQueue& out);
+  bool must_ask() const { return received_ == requested_; }
   bool finished() const { return received_ == pieces_.size() && !pieces_.empty(); }
 
  private:

@@ -8,7 +8,7 @@
 namespace leasehold::store {
 namespace {
 
-constexpr uint64_t kMaxRegions = 16;
+constexpr uint64_t kMaxRegions = 64;
 constexpr uint64_t kMinRegion = 256 * kMiB;
 constexpr uint64_t kTiny = kKiB;
 // From this size on, pieces are cut at page boundaries so that a view can map them side by side.
