@@ -60,9 +60,8 @@ Past past_of(const Replica& replica, const Locked& at, const wire::Write& write,
   if (entry && !is_old(role, entry))
     return entry.version() < version ? Past::kUnseen : Past::kLapsed;
   if (role.joining && write.relayed.exposed) return Past::kUnknown;
-  // A value that cannot lapse would be here, and so would a tombstone above a dormant layer.
-  if ((write.retention.keep && write.retention.ttl == 0s) || (role.incomplete() && !role.joining))
-    return Past::kUnseen;
+  // A value that cannot lapse would be here.
+  if (write.retention.keep && write.retention.ttl == 0s) return Past::kUnseen;
   const store::PartitionState& state = replica.store().state().partitions[at.id];
   if (version <= state.last_version && replica.logged(at, write.id) == version)
     return Past::kLapsed;
@@ -114,8 +113,10 @@ Chain::Verdict Chain::admit(const Locked& at, const Upload& upload) {
     LH_PROBE("chain.ttl_came_late");
     return Status::kStale;
   }
-  if (write.origin == Origin::kChain || write.origin == Origin::kFill) {
-    if (!role.in_chain || role.is_head) return Status::kWrongNode;
+  const bool for_head = write.origin != Origin::kChain && write.origin != Origin::kFill;
+  if (!role.in_chain || role.is_head != for_head) return Status::kWrongNode;
+  // These come from one node in each term: the copy before, or the restorer.
+  if (!for_head || (write.origin == Origin::kRestore && write.kind != WriteKind::kCheck)) {
     if (write.relayed.link < at.partition.newest_link) {
       LH_PROBE("chain.write_from_old_link");
       return Status::kBusy;
@@ -123,7 +124,6 @@ Chain::Verdict Chain::admit(const Locked& at, const Upload& upload) {
     at.partition.newest_link = write.relayed.link;
     return std::nullopt;
   }
-  if (!role.is_head) return Status::kWrongNode;
   if (role.handing_over) return Status::kBusy;
   const bool from_client = write.origin == Origin::kClient && write.kind != WriteKind::kCount;
   // A short chain may be waiting for a layer's holders, and they for room that only a remove can

@@ -19,6 +19,13 @@ bool silent(const Peer& peer, const Pending& pending, Time now, Time raw_now) {
          raw_now - Time(peer.heard_at.load()) > limit;
 }
 
+bool is_idle(const Partition& partition) {
+  const Role& role = partition.role;
+  return partition.pending.empty() && partition.counts.empty() && !role.repairs &&
+         !role.handing_over && !role.unchecked && !role.missed_writes && !role.sheds &&
+         partition.sweep_cursor == kEndPosition;
+}
+
 }  // namespace
 
 Engine::Engine(store::Store& store, const Clock& clock, const EngineOptions& options)
@@ -60,12 +67,7 @@ void Engine::tick(Context& context) {
 
 // Lets go of the lock between steps, so that clients come first.
 void Engine::tend(Context& context, PartitionId id, size_t& sweep_budget, control::Report& report) {
-  if (const Locked at = replica.lock(context, id);
-      at.partition.pending.empty() && at.partition.counts.empty() && !at.partition.role.repairs &&
-      !at.partition.role.handing_over && at.partition.sweep_cursor == kEndPosition &&
-      !at.partition.role.unchecked && !at.partition.role.missed_writes) {
-    return;
-  }
+  if (is_idle(replica.lock(context, id).partition)) return;
   chain.pump(replica.lock(context, id));
   size_t urgent = replica.lock(context, id).partition.role.since != 0 ? kUrgentSweep : 0;
   for (size_t swept = 1; swept > 0 && (sweep_budget > 0 || urgent > 0); context.guard.unlock()) {
@@ -78,6 +80,14 @@ void Engine::tend(Context& context, PartitionId id, size_t& sweep_budget, contro
   while (repair_.step(replica.lock(context, id))) context.guard.unlock();
 
   const Locked at = replica.lock(context, id);
+  const Role& role = at.partition.role;
+  if (role.sheds && role.in_chain && at.partition.ready && sweep_budget > 0 && replica.crowded(at))
+    sweep_budget -= std::min(sweep_budget, Queries::shed(at));
+  add_to(report, at);
+}
+
+void Engine::add_to(control::Report& report, const Locked& at) {
+  const PartitionId id = at.id;
   const Role& role = at.partition.role;
   if (Repair::finished(at.partition)) {
     (role.checks()                         ? report.checked

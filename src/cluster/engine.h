@@ -57,6 +57,7 @@ class Engine final : public control::DataPlane {
 
  private:
   void tend(Context& context, PartitionId id, size_t& sweep_budget, control::Report& report);
+  void add_to(control::Report& report, const Locked& at);
 
   Repair repair_;
   ForwardTime tick_clock_;

@@ -83,6 +83,11 @@ struct Role {
   std::shared_ptr<Peer> head;
   std::shared_ptr<Peer> next;
   std::shared_ptr<Peer> restorer;  // Of the newest layer.
+  bool sheds =
+      false;  // Every layer's holders are up, and nothing else needs the chain's tombstones.
+  bool last_holder = false;
+  // For a layer's holder: the next of any layer or, for the last, the whole chain.
+  std::vector<std::shared_ptr<Peer>> onward;
   Term next_since = 0;
   bool next_returned = false;
   std::vector<std::shared_ptr<Peer>> others;  // The rest of the chain.
@@ -111,11 +116,12 @@ struct Partition {
   uint64_t sweep_cursor =
       kEndPosition;   // Of erasing, or else of clearing out tombstones and marks.
   Version fence = 0;  // A write whose floor is below this may be an attempt that was given up.
-  uint64_t newest_link = 0;  // Of the copy before this one.
+  uint64_t newest_link = 0;  // Of the copy before this one, or of the restorer.
   uint32_t attempts = 0;
   std::vector<Pending> pending;
   std::vector<HeadRequest> counts;
   RepairJob repair;
+  uint64_t shed_cursor = 0;
   Version audited = 0;  // The newest when the audit last came by.
 
   Pending* pending_for(const Key& key) {

@@ -10,6 +10,7 @@ using wire::Hint;
 
 constexpr size_t kAuditPerTick = 128;  // Entries, and a few for each partition.
 constexpr size_t kPartitionCost = 4;
+constexpr size_t kShedPage = 128;
 
 void tell_others(const Locked& at, const Hint& hint) {
   for (const auto& peer : at.partition.role.others) send_hint_to(at, peer, hint);
@@ -78,7 +79,37 @@ void Queries::ask_for(const Locked& at, const Key& key) {
     send_hint_to(at, role.restorer, {key.text, 0, Hint::kWanted});
 }
 
+size_t Queries::shed(const Locked& at) {
+  Partition& partition = at.partition;
+  std::vector<Object> entries;
+  partition.shed_cursor =
+      at.shard.scan(at.id, partition.shed_cursor, kShedPage, entries) % kEndPosition;
+  for (const Object entry : entries) {
+    if (entry.state() != store::State::kLive && partition.pending_for(Key(entry.key())) == nullptr)
+      send_hint_to(at, partition.role.restorer, {entry.key(), partition.role.term, Hint::kForget});
+  }
+  return entries.size();
+}
+
+// A term fixes who the holders are. Until the layers have gone, the key is then unknown.
+void Queries::forget(const Locked& at, const Key& key, const Hint& hint) {
+  const Role& role = at.partition.role;
+  const bool holder = hint.change == Hint::kForget;
+  if (hint.version != role.term || !role.sheds || !at.partition.ready ||
+      holder == role.onward.empty() || at.partition.pending_for(key) != nullptr)
+    return;
+  if (const Object entry = at.shard.find(key);
+      entry && (holder || entry.state() != store::State::kLive)) {
+    if (!holder) LH_PROBE("queries.tombstone_shed");
+    at.shard.erase(entry);
+  }
+  for (const auto& peer : role.onward)
+    send_hint_to(at, peer,
+                 {key.text, role.term, role.last_holder ? Hint::kForgotten : Hint::kForget});
+}
+
 void Queries::take(const Locked& at, const Key& key, const Hint& hint) {
+  if (hint.change == Hint::kForget || hint.change == Hint::kForgotten) return forget(at, key, hint);
   const Role& role = at.partition.role;
   const Object entry = at.shard.find(key);
   if (hint.change == Hint::kStillKept && is_settled(at, key) && is_spent(at, key, hint.version)) {

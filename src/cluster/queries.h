@@ -16,10 +16,15 @@ class Queries {
   void audit(Context& context);
   // Asks the holder of the newest layer to restore this key next.
   static void ask_for(const Locked& at, const Key& key);
+  // A restore needs slots, and the tombstones that wait for its end may have taken them all. So
+  // this has the layers forget some of those keys, and then drops them. Gives how many entries it
+  // saw.
+  static size_t shed(const Locked& at);
   void take(const Locked& at, const Key& key, const wire::Hint& hint);
 
  private:
   size_t audit_page(const Locked& at);
+  static void forget(const Locked& at, const Key& key, const wire::Hint& hint);
 
   Replica& replica_;
   Chain& chain_;

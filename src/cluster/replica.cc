@@ -12,8 +12,8 @@ constexpr int kLoneTickShift = 6;
 constexpr size_t kSweepPage = 128;
 constexpr Duration kLongestMembership = 5s;
 
-bool holds(const Layer& layer, uint16_t member, Role& role) {
-  for (const Copy& copy : layer) {
+bool holds(const std::vector<Copy>& chain, uint16_t member, Role& role) {
+  for (const Copy& copy : chain) {
     if (copy.member == member) role.base = role.since = copy.since;
   }
   return role.since != 0;
@@ -26,6 +26,30 @@ bool has_had_extra_holders(const PartitionMap& map, const leasehold::Partition& 
   for (const Copy& copy : partition.chain)
     holders += partition.fallback.find(copy.member) == nullptr ? 1 : 0;
   return holders > map.copies || partition.fallback.margin + 1 < map.copies;
+}
+
+void add_layers(Role& role, const PartitionMap& map, PartitionId id, uint16_t self,
+                std::span<const std::shared_ptr<Peer>> peers) {
+  const leasehold::Partition& partition = map.partitions[id];
+  if (partition.dormant.empty()) return;
+  const uint16_t restorer = partition.dormant[0][0].member;
+  role.restorer = peers[restorer];
+  role.sheds = !role.guarded && role.merging == 0;
+  for (const Layer& layer : partition.dormant) {
+    for (const Copy& copy : layer) {
+      role.sheds &= map.members[copy.member].up;
+      if (role.since != 0 && role.onward.empty()) role.onward = {peers[copy.member]};
+      if (copy.member == self) role.base = role.since = copy.since;
+    }
+  }
+  role.last_holder = role.since != 0 && role.onward.empty();
+  for (const Copy& copy : partition.chain) {
+    if (role.last_holder) role.onward.push_back(peers[copy.member]);
+  }
+  if (restorer == self && map.members[self].up && role.head) {
+    role.repairs = wire::Origin::kRestore;
+    role.next = role.head;
+  }
 }
 
 Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
@@ -44,15 +68,8 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
             .merging = fallback.merging};
   role.missed_writes = role.guarded && has_had_extra_holders(map, map.partitions[id]);
   if (!chain.empty() && chain[0].member != self) role.head = peers[chain[0].member];
-  if (!dormant.empty()) role.restorer = peers[dormant[0][0].member];
-  for (const Layer& layer : dormant) {
-    if (!holds(layer, self, role)) continue;
-    if (up && role.head && &layer == dormant.data() && layer[0].member == self) {
-      role.repairs = wire::Origin::kRestore;
-      role.next = role.head;
-    }
-    return role;
-  }
+  add_layers(role, map, id, self, peers);
+  if (role.since != 0) return role;
   const bool in_chain = holds(chain, self, role);
   if (const OldCopy* old = fallback.find(self)) {
     role.base = old->since;

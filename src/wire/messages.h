@@ -296,6 +296,9 @@ struct Hint {  // Between nodes, with no reply: a lease was granted (1) or taken
   static constexpr int8_t kStillKept = 2;  // The sender still keeps it for reads that are to come.
   static constexpr int8_t kSpent = 3;      // All of its leases have been granted, and have ended.
   static constexpr int8_t kWanted = 4;     // To a layer's holder: a reader waits for this key.
+  // To each holder of a layer in turn, and from the last to the chain. `version` is the term.
+  static constexpr int8_t kForget = 5;
+  static constexpr int8_t kForgotten = 6;
   std::string_view key;
   Version version = 0;
   int8_t change = 0;

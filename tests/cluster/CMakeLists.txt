@@ -9,7 +9,7 @@ add_dependencies(across_nodes_test leasehold)
 
 # Most of the time goes in waiting for clusters to form, so the parts can run side by side.
 # Those that only wait longer, or move more bytes, are left out under a sanitizer.
-set(long "*HoweverLong*:*ASmallPart*:*ALongBatch*:*MadeAnew:*ThenTheLoss*:*BeforeItsTurn")
+set(long "*HoweverLong*:*ASmallPart*:*ALongBatch*:*MadeAnew:*ThenTheLoss*:*BeforeItsTurn:*Tombstones")
 add_test(NAME across_nodes_long COMMAND across_nodes_test --gtest_filter=${long})
 set_tests_properties(across_nodes_long PROPERTIES LABELS release-only)
 foreach(part RANGE 1)

@@ -39,6 +39,12 @@ class Restart : public ClusterTest {
     for (const auto& node : nodes_) node->restart();
   }
 
+  // For a key on nodes 2 and 3. It is put again once its partition has fresh copies.
+  void kill_holders_of(const std::string& key) {
+    for (const size_t node : {2, 3}) nodes_[node]->kill();
+    ASSERT_TRUE(eventually([&] { return client_->put(key, as_bytes("value")).ok(); }));
+  }
+
   void lose_machine(size_t node) {
     nodes_[node]->kill();
     std::filesystem::remove(segment_of(node));
@@ -92,11 +98,31 @@ TEST_F(Restart, OfTheOnlyHolderServesAKeyThatIsAskedForBeforeItsTurn) {
   start(4, {"--repair-rate", "1KiB"});  // A key takes 4 s.
   std::vector<std::string> keys;
   for (int i = 0; i < 50; ++i) put(keys.emplace_back(key_on({2, 3})), "value");
-  const std::string fresh = key_on({2, 3});
-  for (const size_t node : {2, 3}) nodes_[node]->kill();
-  ASSERT_TRUE(eventually([&] { return client_->put(fresh, as_bytes("value")).ok(); }));
+  kill_holders_of(key_on({2, 3}));
   nodes_[2]->restart();
   for (const std::string& key : keys) ASSERT_EQ(get(key), "value");
+}
+
+TEST_F(Restart, OfBothHoldersRestoresAKeptValueIntoATableFullOfTombstones) {
+  constexpr size_t kSlots = 1024;  // The fewest that a shard can have.
+  durable_ = true;
+  start(4, {"--max-objects", "1"});
+  const std::string kept = key_on({2, 3});
+  std::vector<std::string> removed;
+  for (uint64_t i = 0; removed.size() < kSlots; ++i) {
+    const std::string key = numbered("removed", i);
+    if (Key(key).partition() == Key(kept).partition()) removed.push_back(key);
+  }
+  for (const std::string& key : {kept, removed[0]}) put(key, "value", {{.keep = true}});
+  kill_holders_of(removed[1]);
+  for (const std::string& key : removed) {
+    put(key, "value");
+    must(client_->remove(key));
+  }
+  for (const size_t node : {2, 3}) nodes_[node]->restart();
+  EXPECT_EQ(get(kept), "value");
+  ASSERT_TRUE(eventually([&] { return cluster_stat("copies_missing") == 0; }));
+  EXPECT_EQ(get(removed[0]), std::nullopt);
 }
 
 }  // namespace
