@@ -15,16 +15,7 @@ using wire::WriteKind;
 constexpr size_t kMaxPending = 4096;  // For each partition, and behind each key.
 constexpr size_t kMaxCounts = 65536;
 constexpr uint64_t kBulkSize = kMiB;
-constexpr Duration kNoRoomPause = 1s;
 constexpr uint8_t kMaxLate = 16;
-
-bool took_effect(Status status) {
-  return status == Status::kOk || status == Status::kAbsent || status == Status::kNoCopy;
-}
-
-bool refused(Status status) {
-  return status == Status::kFull || status == Status::kCopyFull || status == Status::kExists;
-}
 
 absl::InlinedVector<Bytes, 4> bytes_of(const Locked& at, const std::byte* base, Object object) {
   absl::InlinedVector<Bytes, 4> parts;
@@ -177,15 +168,7 @@ void Chain::on_reply(Context& context, const wire::Header& header, const wire::O
     pending[i].attempt = {};
     return;
   }
-  std::vector<HeadRequest>& checks = at.partition.repair.checks;
-  for (auto check = checks.begin(); check != checks.end(); ++check) {
-    if (check->attempt.id != header.id) continue;
-    check->attempt = {};
-    if (!took_effect(header.status) && !refused(header.status)) return;
-    finish_check(at, check->write, header.status, outcome.version);
-    checks.erase(check);
-    return;
-  }
+  on_check_reply(at, header, outcome.version);
   std::erase_if(at.partition.counts, [&](HeadRequest& report) {
     if (report.attempt.id != header.id) return false;
     report.attempt = {};
@@ -288,8 +271,7 @@ void Chain::finish_repair(const Locked& at, Pending& pending, Status status) {
   job.keys.push_back(pending.write.key);
   if (refused(status)) {
     LH_PROBE("repair.no_room");
-    job.no_room = true;
-    job.paused_until = at.shard.now() + kNoRoomPause;
+    job.wait_for_room(at.shard.now());
   }
 }
 
@@ -332,51 +314,6 @@ void Chain::pump(const Locked& at) {
   }
   pump_counts(at);
   pump_checks(at);
-}
-
-void Chain::confirm(const Locked& at, const Key& key) {
-  const Role& role = at.partition.role;
-  if (!role.is_head || !role.enough_copies || at.partition.pending_for(key) != nullptr) return;
-  submit(at, {.write = {.kind = WriteKind::kCheck,
-                        .origin = Origin::kRestore,
-                        .term = role.term,
-                        .key = std::string(key.text)},
-              .hash = key.hash});
-}
-
-// It is no pending operation, since the head may answer by sending its own value down the chain.
-void Chain::check(const Locked& at, Object value) {
-  HeadRequest& check = at.partition.repair.checks.emplace_back(
-      HeadRequest{{.kind = WriteKind::kCheck,
-                   .origin = Origin::kRestore,
-                   .key = std::string(value.key()),
-                   .relayed = {.version = value.version()}}});
-  send(at, at.partition.role.head, check.write, check.attempt, {});
-}
-
-void Chain::pump_checks(const Locked& at) {
-  const Role& role = at.partition.role;
-  for (HeadRequest& check : at.partition.repair.checks) {
-    if (role.checks() && (check.attempt.id == 0 || check.attempt.link != role.head->link))
-      send(at, role.head, check.write, check.attempt, {});
-  }
-}
-
-// `held` is the head's version, or 0. The value leaves a tombstone, for the sake of older copies.
-void Chain::finish_check(const Locked& at, const wire::Write& check, Status status, Version held) {
-  const Key key(check.key);
-  const Object entry = at.shard.find(key);
-  if (!at.shard.readable(entry) || entry.version() != check.relayed.version ||
-      held == entry.version())
-    return;
-  if (status == Status::kOk) {
-    LH_PROBE("chain.old_value_dropped");
-    at.shard.remove(key, entry.version(), 0);
-    return;
-  }
-  RepairJob& job = at.partition.repair;
-  job.check_again = job.no_room = true;
-  job.paused_until = at.shard.now() + kNoRoomPause;
 }
 
 void Chain::count(const Locked& at, const Key& key, Version version, uint64_t id) {

@@ -59,12 +59,24 @@ class Chain {
   void finish(const Locked& at, Pending& pending, Status status);
   void finish_repair(const Locked& at, Pending& pending, Status status);
   void pump_counts(const Locked& at);
+
+  // chain_checks.cc: an old copy's questions to the head.
   void pump_checks(const Locked& at);
-  static void finish_check(const Locked& at, const wire::Write& check, Status status, Version held);
+  static void on_check_reply(const Locked& at, const wire::Header& header, Version held);
 
   Replica& replica_;
   std::atomic<uint64_t> repair_bytes_{0};
 };
+
+inline bool took_effect(wire::Status status) {
+  return status == wire::Status::kOk || status == wire::Status::kAbsent ||
+         status == wire::Status::kNoCopy;
+}
+
+inline bool refused(wire::Status status) {
+  return status == wire::Status::kFull || status == wire::Status::kCopyFull ||
+         status == wire::Status::kExists;
+}
 
 inline bool is_evictable(const Retention& retention) {
   return !retention.keep && retention.reads == 0;

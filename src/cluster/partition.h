@@ -107,6 +107,11 @@ struct RepairJob {
   size_t outstanding = 0;
   Time paused_until{0};
   bool no_room = false;
+
+  void wait_for_room(Time now) {
+    no_room = true;
+    paused_until = now + 1s;
+  }
 };
 
 struct Partition {

@@ -106,6 +106,19 @@ void log_changes(const PartitionMap& from, const PartitionMap& to) {
   if (is_failing_over(from) && !is_failing_over(to)) {
     spdlog::info("epoch {}: no chain waits for a node that is down any more", to.epoch);
   }
+  size_t exposed = 0;
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    const Fallback& before = from.partitions[id].fallback;
+    exposed +=
+        before.margin > 0 && !before.old_copies.empty() && to.partitions[id].fallback.margin == 0
+            ? 1
+            : 0;
+  }
+  if (exposed > 0) {
+    spdlog::warn(
+        "epoch {}: {} partitions have no old copies to fall back on until they are repaired",
+        to.epoch, exposed);
+  }
   if (to.lost_partitions > from.lost_partitions) {
     spdlog::error(
         "epoch {}: DATA LOST: every copy of {} partitions is gone; their old keys now miss",
