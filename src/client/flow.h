@@ -16,7 +16,8 @@ class Flow {
   // Does what it can without blocking. Gives whether anything moved, or nothing if the lane failed.
   virtual std::optional<bool> advance(Time now) = 0;
   virtual bool finished() const = 0;
-  virtual bool sending() const = 0;  // Whether it has more to send, queued or not.
+  // Whether it has more to send, queued or not.
+  virtual bool sending() const { return !lane->out.empty(); }
 
   Endpoint* endpoint;
   wire::Role role = wire::Role::kControl;

@@ -53,7 +53,7 @@ class Source final : public Flow {
     return transfer_.advance(lane->channel, lane->out);
   }
   bool finished() const override { return transfer_.finished(); }
-  bool sending() const override { return transfer_.must_ask() || !lane->out.empty(); }
+  bool sending() const override { return transfer_.must_ask() || Flow::sending(); }
 
   // Adds the reads that a broken connection cut off to `cut_off`.
   void judge(Time now, absl::InlinedVector<RangeRead*, 1>& cut_off) {

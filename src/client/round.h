@@ -45,7 +45,7 @@ class Round {
     bool finished() const override {
       return answered_ == items.size() && emitted_ == answered_ && lane->out.empty();
     }
-    bool sending() const override { return emitted_ < items.size() || !lane->out.empty(); }
+    bool sending() const override { return emitted_ < items.size() || Flow::sending(); }
     void report_failure();
 
     struct Item {

@@ -65,7 +65,9 @@ class Room {
   Room(Arena& arena, Extents extents, uint64_t size)
       : arena_(&arena), extents_(std::move(extents)), size_(size) {}
   Room(Room&& other) noexcept
-      : arena_(other.arena_), extents_(std::exchange(other.extents_, {})), size_(other.size_) {}
+      : arena_(other.arena_), extents_(std::move(other.extents_)), size_(other.size_) {
+    other.keep();
+  }
   Room& operator=(Room&& other) noexcept {
     std::swap(arena_, other.arena_);
     std::swap(extents_, other.extents_);
