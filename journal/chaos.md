@@ -15,8 +15,8 @@ None returned wrong bytes. Three were wrong answers about whether a key exists.
 | 4 | A key that had been a miss came back. The in-sync copy had evicted it, and a joining or leaving copy still had it. | Once in 24 faults, in a rolling restart on 32 MiB nodes. After the `fading` role was added to watch keys as they are evicted, 4 times in 10 faults. | 6c2bf4c |
 | 5 | An object with `reads=3` was read a fourth time, 1.2 s after its third verified read, with no fault in force. | Once in 17.6 million operations (seed 32 below). The map was changing fast after a healed partition, so the guess is that a release is dropped when a partition's head is handed over. The cause that could be reproduced was another: the node had left the partition between the grant and the release, and counted nothing for a copy that it had erased. | b07303e |
 | 6 | A `put(wait=)` said `Full` up to 0.4 s early when its node's clock stepped forward. The node timed the wait, and the client believed it. | 50 times in three runs on nodes of 20 to 26 MiB, each time at a step. At 96 MiB and more, no put in the runs of 9340d45 was refused at all. | 88066a8 |
-| 7 | An object with `reads=2` was served for 1.01 s after its second read, where the checker allows 1 s. The count was late and not lost: all writes to the key stalled as long, and the first one through found it consumed. | Once in 23 million operations (seed 32 at 9340d45), 1.7 s after a cut was undone. The guess is a link between nodes that was still in TCP's backoff. | **Open** |
-| 8 | An outage of all of etcd can stop service until it ends: puts to some partitions, or every call. | In the reports' times only, since the checker excuses errors then. Puts stalled under seeds 51 and 62, and reads too under seed 55 at 6250671. By the code, only an edit ends a handover of heads, which would explain the puts. | **Open** |
+| 7 | An object with `reads=2` was served for 1.01 s after its second read, where the checker allows 1 s. The count was late and not lost: all writes to the key stalled as long, and the first one through found it consumed. | Once in 23 million operations (seed 32 at 9340d45), 1.7 s after a cut was undone. The guess is a link between nodes that was still in TCP's backoff. | [late-and-lost.md](late-and-lost.md) |
+| 8 | An outage of all of etcd can stop service until it ends: puts to some partitions, or every call. | In the reports' times only, since the checker excuses errors then. Puts stalled under seeds 51 and 62, and reads too under seed 55 at 6250671. By the code, only an edit ends a handover of heads, which would explain the puts. | [late-and-lost.md](late-and-lost.md) |
 
 The same end-of-run check also tripped over mirrors of removed shards. Those stay until they are
 evicted, by design, but the statistics could not tell them from a leak. Nodes now report

@@ -86,6 +86,7 @@ an epoch that only a live process could have seen. After that, 6,000 seeds passe
 
 One window remains by design. Revival keeps one holder, because holders may differ in writes that were
 in flight, so after a restart of every node each partition has one copy until it is refilled.
+[old-copies.md](old-copies.md) closed it, and [late-and-lost.md](late-and-lost.md) loosened the rule for vouching.
 
 ## Real processes
 

@@ -45,7 +45,7 @@ What the per-key rule costs: overwrites of one key run at one for each round tri
 A returning node erases what it had and is filled again. Comparing versions would save the transfer,
 but it needs the planner to hand the same partitions back, and the stale data would hold memory
 meanwhile. At the default repair rate of 512 MiB/s from each sender, this is the slow part of a rolling
-upgrade.
+upgrade. That also lost data, and [old-copies.md](old-copies.md) has what replaced it.
 
 ## The cost of the second copy
 

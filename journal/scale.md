@@ -21,8 +21,8 @@ fan-out of the real shape, but cannot measure throughput for each node, so scale
 |---|---|---|
 | A renewal on a wiped node waited out its 10 s timeout | After each of 5 wipes | Changed in 998b575, and not run again here |
 | A restart seems to forget which objects are young | The median age at eviction was 24 s. All 14 evictions of recorded rollouts under 4 s old came within 12 s of a restart. `relay` lost 2 objects in one such minute | Open |
-| One etcd outage of two stopped reads and puts for 4.4 s | It began 10 s after a repair ended. The guess is an edit in doubt, for which the editor will not vouch | Open |
-| With two nodes down for 3 to 5 s, reads waited over 9 s | Both times | Open |
+| One etcd outage of two stopped reads and puts for 4.4 s | It began 10 s after a repair ended. The guess is an edit in doubt, for which the editor will not vouch | Changed, as [late-and-lost.md](late-and-lost.md) says, and not run again here |
+| With two nodes down for 3 to 5 s, reads waited over 9 s | Both times | Changed, as [late-and-lost.md](late-and-lost.md) says, and not run again here |
 | Some of 3,000 clients that start at once get no answer for 10 s | 2 runs of 3 on 15 machines, both while a node joined, and 1 of 2 on one overloaded machine. Errors were "cannot connect: no answer", often from the client's own host, and "does not serve that partition now". No TCP listen queue overflowed | See `connecting.md` |
 | Throughput for each node falls to 72% from 6 machines to 15 | Below | Open |
 

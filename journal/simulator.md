@@ -132,3 +132,5 @@ stuck at `--max-objects`, and `stat` then says that there is no room.
 
 Open: a hint is not sent again. If one is lost and that reader never releases, the other copies
 keep a `reads` object until it is read or removed.
+
+[late-and-lost.md](late-and-lost.md) has what was later done about the hint, the ttl and the full table.

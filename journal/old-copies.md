@@ -1,0 +1,62 @@
+# Old copies
+
+## The problem
+
+A node that came back erased its copies and was filled again. Until then each of its partitions had one
+copy, so a restart and then the loss of one machine lost data that the restarted node had just thrown away.
+
+The simulator's budget had hidden this: it counted a lost machine only from a whole cluster. The budget is
+now `copies - 1` machines since the cluster was last whole, with any other faults between. Release 0.1.0
+fails 24 of the first 2,000 seeds under it, in which 451 machines are lost during a repair.
+
+## Options
+
+Only the last was built. The others were ruled out on paper.
+
+| Design | Why not |
+|---|---|
+| After a restart of all, keep the second holder as a dormant layer | With as many nodes as copies it is also the only possible joiner. And it misses what is written meanwhile, so it would bring removed keys back |
+| Let a node rejoin with its data only if it has missed no write | Needs no tombstones, and covers a restart of every node. It does not cover a rolling upgrade, or one node that comes back late |
+| Record the terms that each copy covers, and look for a cover | A write in flight has a version from one term and is acknowledged in the next, so the ranges have no clean ends |
+| **Erase nothing until the partition is whole, count the holders lost, and merge the rest by version** | Chosen. The merge runs only where a loss used to be declared |
+
+The argument is one count. Every acknowledged write went to `copies` nodes, and the map forgets none of
+them before the partition is whole. So while fewer than `copies` are written off, some holder has it.
+
+## What the count needed
+
+- **Tombstones on every copy**, once more than `copies` nodes have held the partition. A restart of every
+  node therefore needs none. Joiners had tombstones once, and filled their tables
+  ([simulator.md](simulator.md), bug 10). Now a crowded table gives the old copies up, with a warning.
+- **The joiner asks, the head answers.** The other way, to mark what the fill confirms and sweep the rest,
+  frees stale memory last, so a full node could never take its fill.
+- **A higher version is not always better.** An old head may have published a put that no other copy got,
+  over the value that was acknowledged. Dropping it would leave that node with neither, so the head sends its own.
+- **A bit for "not known to be on enough nodes".** A lone copy could serve such a put, be lost, and leave
+  the key to go back in time. The price is that keys with a put in flight are unreadable while a chain is short.
+- **A retry that finds itself done goes down the chain again**, since it may have been done alone. And a
+  retry is not told `Full` or `Exists` while its first attempt may be on an old copy.
+
+Two things are given up. A miss that only the lost machine had cause for may not last. Making it last
+would need `copies` nodes up for every miss, and a tombstone for each. And the records in etcd changed, so
+0.1.0 cannot be upgraded one node at a time.
+
+## Figures
+
+Three nodes on one machine held 60,000 kept values of 8 KiB, and were all stopped and started. Each was run once.
+
+| From, to | Repair sent | Keys right afterwards |
+|---|--:|---|
+| 0.1.0, 0.1.0 | 468 MiB | All |
+| This design, this design | 0 | All |
+| 0.1.0, this design | 0 | All |
+
+## Wrong guesses
+
+- "A joiner that has been checked can be promoted like any other." Its tombstone for an outdated value
+  would be a miss, and would block the restore of the newer one. This was caught on paper.
+- "A remove found the key if any copy had it." Not if that copy is old: a consumed key was reported as
+  removed. It was the only failure of the first 4,000 seeds.
+- The first test on real processes passed on 0.1.0 too. It lost the node that had come back last, which held nothing.
+- Seed 29802, while this was being written, lost three machines of three copies, one of them as it joined.
+  The new budget had not counted that one. From a whole cluster it still excuses no miss.
