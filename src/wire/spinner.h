@@ -47,6 +47,8 @@ class Courtesy {
 
 class Spinner {
  public:
+  Duration budget = 1us * (getenv("LH_CB") ? atoi(getenv("LH_CB")) : 300);
+  Duration offer = 5us;
   // Call when there was nothing to do. False means sleep.
   bool spin(Time now) {
     if (!spinning_) {
@@ -58,11 +60,11 @@ class Spinner {
       since_ = offered_at_ = now;
     }
     const bool courteous = courtesy_.in_force(now);
-    if (now < since_ || now - since_ >= (courteous ? kBudget : kBriefBudget)) {
+    if (now < since_ || now - since_ >= (courteous ? budget : kBriefBudget)) {
       back_off();
       return false;
     }
-    if (now - offered_at_ >= kOfferEvery && courteous) {
+    if (now - offered_at_ >= offer && courteous) {
       sched_yield();
       offered_at_ = boot_time();
       courtesy_.note(offered_at_, offered_at_ - now);
