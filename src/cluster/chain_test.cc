@@ -277,5 +277,21 @@ TEST_F(OneNode, AnObjectWhoseLeaseWasNeverHeardOfBecomesEvictableOnceAnotherCopy
   EXPECT_TRUE(store::is_queue(entry().place()));
 }
 
+TEST_F(OneNode, TombstonesForAnOldCopyAreReportedLongBeforeTheyFillTheTable) {
+  adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
+  const uint64_t slots = memory_.geometry().slots;
+  uint64_t removed = 0;
+  for (uint64_t i = 0; engine_.report().crowded.empty() && removed < slots / 2; pass(20ms)) {
+    for (const uint64_t goal = removed + 256; removed < goal;) {
+      const std::string text = std::to_string(i++);
+      const Key key(text);
+      if (key.partition() != key_.partition()) continue;
+      removed +=
+          store::Guard(*store_).lock(store::shard_of(key.partition())).remove(key, 1, 0) ? 1 : 0;
+    }
+  }
+  EXPECT_NEAR(removed, slots / 4, 256);
+}
+
 }  // namespace
 }  // namespace leasehold::cluster

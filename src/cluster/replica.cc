@@ -10,6 +10,9 @@ namespace {
 constexpr int kClusterTickShift = 14;
 constexpr int kLoneTickShift = 6;
 constexpr size_t kSweepPage = 128;
+// Their pages are never given back, so tombstones may take about a tenth of the node's memory.
+constexpr uint64_t kMemoryForATombstone = 1024;
+constexpr uint64_t kFewTombstones = 4096;  // In a shard.
 constexpr Duration kLongestMembership = 5s;
 
 bool holds(const std::vector<Copy>& chain, uint16_t member, Role& role) {
@@ -275,6 +278,8 @@ bool Replica::crowded(const Locked& at) const {
   const uint64_t tombstones = at.shard.tombstones();
   return tombstones > 0 &&
          (at.shard.now() < at.extras.starved_until ||
+          tombstones >
+              std::max(geometry.memory / kMemoryForATombstone / store::kShards, kFewTombstones) ||
           4 * tombstones > geometry.slots - at.shard.counters()[store::kObjects] ||
           4 * store_.state().shards[at.shard.number()].heap_used > 3 * geometry.heap_bytes);
 }

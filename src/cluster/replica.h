@@ -60,7 +60,8 @@ class Replica {
   void serve_until(Time deadline);
   // Erases some of what the node must not hold, and gives how many entries it looked at.
   size_t sweep(const Locked& at);
-  // Whether tombstones are close to costing the shard's values their slots.
+  // Whether tombstones take too much memory, or are close to costing the shard's values their
+  // slots.
   bool crowded(const Locked& at) const;
   void advance_ticks();
 

@@ -397,7 +397,7 @@ TEST(Records, AMapOfFormatOneOpensWithAMarginOnlyWhereItIsWhole) {
                         .members = {{0, cluster.member(1)}, {1, cluster.member(2)}}});
   entry.replace(entry.size() - 4, 4, wire::encode(uint32_t{kPartitions}));
   for (uint16_t id = 0; id < kPartitions; ++id)
-    entry += wire::encode(id) + chain + (id == 0 ? '\2' : '\0') + rest;
+    entry.append(wire::encode(id)).append(chain).append(1, id == 0 ? '\2' : '\0').append(rest);
 
   const Result<PartitionMap> old = replay({}, {{"log", entry}});
   ASSERT_TRUE(old.ok());
