@@ -27,7 +27,6 @@ struct Lane {
   wire::FrameReader frames{wire::kMaxReply};
   std::vector<wire::Release> unconfirmed;
   Time used_at{0};
-  uint64_t value_bytes = 0;
   // How much of the value that is being sent has been queued.
   struct Sending {
     bool begun = false;

@@ -76,8 +76,6 @@ void drive(Call& call, std::span<Flow* const> flows) {
   for (;; now = boot_time()) {
     bool active = false;
     bool moved = false;
-    bool bulk = false;
-    static const bool trial = getenv("LH_BULK");
     for (size_t i = 0; i < flows.size(); ++i) {
       Flow* flow = flows[i];
       if (!flow->lane) continue;
@@ -92,7 +90,6 @@ void drive(Call& call, std::span<Flow* const> flows) {
       }
       if (step.value_or(false)) flow->moved_at = now;
       moved |= step.value_or(false);
-      bulk |= flow->lane && flow->bulk;
       active |= flow->lane != nullptr;
     }
     if (moved) {
@@ -100,7 +97,7 @@ void drive(Call& call, std::span<Flow* const> flows) {
       spinner.worked();
     }
     if (!active) break;
-    find_ready(call, flows, !moved && ((bulk && trial) || !spinner.spin(now)), now, sockets);
+    find_ready(call, flows, !moved && !spinner.spin(now), now, sockets);
   }
   if (!call.brief()) call.core().keeper.look_later();
 }

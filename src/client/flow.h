@@ -25,7 +25,6 @@ class Flow {
   Duration patience = kNever;  // How much silence to bear, where there is another copy to ask.
   std::unique_ptr<Lane> lane;
   std::optional<Error> failure;
-  bool bulk = false;
   Time began_at{0};
   Time moved_at{0};
 };

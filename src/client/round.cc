@@ -47,12 +47,10 @@ void Round::Exchange::report_failure() {
 std::optional<bool> Round::Exchange::advance(Time now) {
   const bool rings = lane->channel.rings() != nullptr;
   const size_t before = emitted_;
-  const uint64_t values = lane->value_bytes;
   while (emitted_ < items.size() && lane->out.size() < (rings ? kRingRefill : kSocketRefill)) {
     if (!round_->conversation_.emit(items[emitted_].number, emitted_ + 1, *lane)) break;
     ++emitted_;
   }
-  bulk = (value_bytes_ += lane->value_bytes - values) > 128 * kKiB;
   const std::optional<size_t> sent = lane->out.flush(lane->channel);
   if (sent > 0 && !rings) return true;
   const std::optional<bool> received = receive(now);

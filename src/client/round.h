@@ -58,7 +58,6 @@ class Round {
     std::optional<bool> receive(Time now);
 
     Round* round_;
-    uint64_t value_bytes_ = 0;
     size_t emitted_ = 0;
     size_t answered_ = 0;
   };

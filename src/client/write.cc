@@ -195,7 +195,6 @@ class Writes final : public Conversation {
                            : item.data.subspan(sending.bytes - item.header.size());
     lane.add_value(rest.first(std::min(rest.size(), kSlice)));
     if (sending.bytes < size_of(item)) return false;
-    lane.value_bytes += size_of(item);
     wire::Encoder{lane.out.text()}(sending.chunker.digest());
     sending = {};
     return true;

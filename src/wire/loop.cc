@@ -94,18 +94,6 @@ void Loop::remove(Connection& connection) {
 void Loop::run() {
   current_loop = this;
   pthread_setname_np(pthread_self(), name_);
-  if (getenv("LH_SLICE")) {
-    struct {
-      uint32_t size = 48, policy = 0;
-      uint64_t flags = 0;
-      int32_t nice = 0;
-      uint32_t prio = 0;
-      uint64_t runtime, deadline = 0, period = 0;
-    } a{.runtime = 1000ULL * atoi(getenv("LH_SLICE"))};
-    LH_CHECK(syscall(314, 0, &a, 0) == 0);
-  }
-  if (getenv("LH_NB")) spinner_.budget = 1us * atoi(getenv("LH_NB"));
-  if (getenv("LH_NO")) spinner_.offer = 1us * atoi(getenv("LH_NO"));
   now_ = clock_.now();
   for (Time checked_at = now_; running_;) {
     bool worked = poll_hot(false);

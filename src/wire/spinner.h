@@ -47,8 +47,6 @@ class Courtesy {
 
 class Spinner {
  public:
-  Duration budget = 1us * (getenv("LH_CB") ? atoi(getenv("LH_CB")) : 300);
-  Duration offer = 5us;
   // Call when there was nothing to do. False means sleep.
   bool spin(Time now) {
     if (!spinning_) {
@@ -60,11 +58,11 @@ class Spinner {
       since_ = offered_at_ = now;
     }
     const bool courteous = courtesy_.in_force(now);
-    if (now < since_ || now - since_ >= (courteous ? budget : kBriefBudget)) {
+    if (now < since_ || now - since_ >= (courteous ? kBudget : kBriefBudget)) {
       back_off();
       return false;
     }
-    if (now - offered_at_ >= offer && courteous) {
+    if (now - offered_at_ >= kOfferEvery && courteous) {
       sched_yield();
       offered_at_ = boot_time();
       courtesy_.note(offered_at_, offered_at_ - now);
