@@ -2,6 +2,8 @@
 // arrive, and this lets those waits overlap. The address need not be valid.
 #pragma once
 
+#include <absl/base/attributes.h>
+
 #include <cstddef>
 #include <cstdint>
 
@@ -27,7 +29,7 @@ inline void prefetch_to_write(const void* start, size_t size = 1) {
 
 // Reads, once, a value that another thread may be writing under a lock.
 template <typename T>
-[[gnu::no_sanitize("thread")]] T racy(const T& value) {
+ABSL_ATTRIBUTE_NO_SANITIZE_THREAD T racy(const T& value) {
   return *static_cast<const volatile T*>(&value);
 }
 

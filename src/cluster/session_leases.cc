@@ -66,6 +66,7 @@ void for_each_key(const Replica& replica, std::span<Asked> run, Serve serve) {
   };
   if (keys.size() == 1) {
     replica.prefetch(hash(0));
+    if (run.size() == 1) shard(0).prefetch();
     return serve(keys[0]);
   }
   std::array<std::optional<uint32_t>, kLongestRun> slots;
@@ -175,10 +176,12 @@ bool Session::serve_releases(Context& context, const wire::Frame& frame, Bytes& 
       run.emplace_back(*token, request.verified);
   } while (run.size() < kLongestRun && take_another(rest, id, request));
 
+  // The lines of a hot key are in use, and fetching them early would only hold up their user.
+  const bool hot = run.size() > 1 && run.front().first.slot == run.back().first.slot;
   const auto once_a_slot = [&](auto stage) {
     return [&, stage](size_t i) {
       const uint32_t slot = run[i].first.slot;
-      if (i == 0 || slot != run[i - 1].first.slot)
+      if (i == 0 ? !hot : slot != run[i - 1].first.slot)
         stage(engine_.replica.store().unlocked(slot % store::kShards), slot / store::kShards);
     };
   };

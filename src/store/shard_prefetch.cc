@@ -12,7 +12,7 @@ void Shard::prefetch_around(uint32_t id) const {
   places_.prefetch_link(racy(slot.links.next));
 }
 
-[[gnu::no_sanitize("thread")]] uint64_t Shard::guess_hash(uint32_t id) const {
+ABSL_ATTRIBUTE_NO_SANITIZE_THREAD uint64_t Shard::guess_hash(uint32_t id) const {
   const Object object = table_.at(id);
   const uint32_t record = racy(object.slot().record);
   const size_t size = object.slot().key_size;

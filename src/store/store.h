@@ -84,9 +84,9 @@ class Guard {
   Shard& lock(uint32_t number) ABSL_NO_THREAD_SAFETY_ANALYSIS {
     Shard* wanted = store_.shards_[number].get();
     if (wanted != held_) {
-      wanted->prefetch();
       unlock();
       wanted->mutex_.lock();
+      wanted->prefetch();  // Any sooner, it would take the lines from a thread that holds the lock.
       wanted->now_ = wanted->clock_.now();
       held_ = wanted;
     }
