@@ -19,12 +19,12 @@ constexpr Duration kLongestWatch = 10s;
 constexpr uint32_t kIdleQueueTime = store::queue_time(100ms);
 constexpr uint64_t kHintEvery = 64;
 
-bool worth_a_hint(const Locked& at, Object object) {
+bool worth_a_hint(const Locked& at, Object object, uint32_t grants = 1) {
   if (at.partition.role.others.empty() || object.has(store::kMirror)) return false;
   const bool queued = store::is_queue(object.place());
   return object.counted() || object.slot().heat < store::kMaxHeat ||
          (queued && store::queue_time(at.shard.now()) - object.slot().queued > kIdleQueueTime) ||
-         at.shard.counters()[store::kGrants] % kHintEvery == 0;
+         -at.shard.counters()[store::kGrants] % kHintEvery < grants;
 }
 
 }  // namespace
@@ -60,7 +60,7 @@ Status Reads::lookup(Context& context, const wire::Lookup& request, uint64_t has
   if (status == Status::kAbsent && !mirror) ++at.shard.counters()[store::kMisses];
   if (status != Status::kOk) return status;
 
-  grant.token = grant_on(at, key, object);
+  grant.token = token_for(at.shard, object, grant_on(at, key, object, 1));
   grant.version = object.version();
   grant.size = object.size();
   grant.ttl = replica_.store().options().timing.ttl;
@@ -76,18 +76,21 @@ Status Reads::lookup(Context& context, const wire::Lookup& request, uint64_t has
   return Status::kOk;
 }
 
-wire::TokenBytes Reads::grant_again(Context& context, const Key& key,
-                                    const wire::TokenBytes& granted) {
+// A hint tells of one lease, so those that must all be told of are granted one by one.
+void Reads::grant_more(Context& context, const Key& key, const wire::TokenBytes& granted,
+                       uint32_t count) {
   const Locked at = replica_.lock(context, key.partition());
-  return grant_on(at, key,
-                  at.shard.table().at(std::bit_cast<lease::Token>(granted).slot / kShards));
+  const Object object = at.shard.table().at(std::bit_cast<lease::Token>(granted).slot / kShards);
+  for (; count > 0 && (object.counted() || object.slot().heat < store::kMaxHeat); --count)
+    grant_on(at, key, object, 1);
+  if (count > 0) grant_on(at, key, object, count);
 }
 
-wire::TokenBytes Reads::grant_on(const Locked& at, const Key& key, Object object) {
-  const bool hinted = worth_a_hint(at, object);
-  const wire::TokenBytes token = token_for(at.shard, object, at.shard.grant(object));
+uint64_t Reads::grant_on(const Locked& at, const Key& key, Object object, uint32_t count) {
+  const bool hinted = worth_a_hint(at, object, count);
+  const uint64_t sequence = at.shard.grant(object, count);
   if (hinted) send_hint(at, key, object, 1);
-  return token;
+  return sequence;
 }
 
 wire::TokenBytes Reads::token_for(const store::Shard& shard, Object object,
@@ -112,7 +115,19 @@ std::optional<lease::Token> Reads::open(const wire::TokenBytes& bytes) {
   return std::nullopt;
 }
 
-bool Reads::release(Context& context, const lease::Token& token, bool verified) {
+bool Reads::release(Context& context, std::span<const lease::Token> tokens,
+                    std::span<const bool> verified) {
+  store::Shard& shard = context.guard.lock(tokens[0].slot % kShards);
+  const Object object = shard.holder_of(tokens[0].slot / kShards, tokens[0].generation);
+  if (object && !object.counted()) return shard.release_all(object, tokens);
+  bool last = false;
+  for (size_t i = 0; i < tokens.size(); ++i)
+    last |= release_counted(context, tokens[i], verified[i]);
+  return last;
+}
+
+// The object has `reads`, or is gone.
+bool Reads::release_counted(Context& context, const lease::Token& token, bool verified) {
   store::Shard& shard = context.guard.lock(token.slot % kShards);
   const Object object = shard.holder_of(token.slot / kShards, token.generation);
   if (!object) {
@@ -120,13 +135,11 @@ bool Reads::release(Context& context, const lease::Token& token, bool verified) 
     return false;
   }
   // A read counts even if this node has left the partition since, and the release frees its copy.
-  const std::string counted(object.counted() ? object.key() : "");
+  const std::string counted(object.key());
   const Version version = object.version();
   const bool stays = shard.readable(object);
   if (shard.release(object, token.sequence, verified) != lease::Released::kCounted) return false;
   const bool last = !object.slot().lease.held(shard.now());
-  if (counted.empty()) return last;
-
   const Key key(counted);
   const Locked at = replica_.lock(context, key.partition());
   if (verified) {

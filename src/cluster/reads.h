@@ -23,12 +23,15 @@ class Reads {
   // The grant's token is still to be signed.
   Status lookup(Context& context, const wire::Lookup& request, uint64_t hash,
                 const std::weak_ptr<Outlet>& asker, wire::Grant& grant);
-  // Another lease like the one just `granted`. The lock must have been held since.
-  wire::TokenBytes grant_again(Context& context, const Key& key, const wire::TokenBytes& granted);
+  // Grants `count` more leases like the one just `granted`, with the sequence numbers after its
+  // own. The lock must have been held since.
+  void grant_more(Context& context, const Key& key, const wire::TokenBytes& granted,
+                  uint32_t count);
   void sign(wire::TokenBytes& bytes) const;
   std::optional<lease::Token> open(const wire::TokenBytes& bytes);
-  // Says whether that was the object's last holder.
-  bool release(Context& context, const lease::Token& token, bool verified);
+  // Releases tokens of one slot and generation, and says whether they were its last holders.
+  bool release(Context& context, std::span<const lease::Token> tokens,
+               std::span<const bool> verified);
   Status renew(Context& context, wire::TokenBytes& token);
   Status contains(Context& context, std::string_view key);
   // What a reply of kAbsent says with it. See wire::Concede.
@@ -46,7 +49,8 @@ class Reads {
  private:
   Status find(const Locked& at, const Key& key, store::Object& object);
   static void send_hint(const Locked& at, const Key& key, store::Object object, int8_t change);
-  wire::TokenBytes grant_on(const Locked& at, const Key& key, store::Object object);
+  uint64_t grant_on(const Locked& at, const Key& key, store::Object object, uint32_t count);
+  bool release_counted(Context& context, const lease::Token& token, bool verified);
   wire::TokenBytes token_for(const store::Shard& shard, store::Object object,
                              uint64_t sequence) const;
 

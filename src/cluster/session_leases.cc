@@ -31,8 +31,7 @@ struct Asked {
   wire::Lookup request;
   uint64_t hash = 0;
   Bytes rest;                    // What follows it.
-  wire::Grant* grant = nullptr;  // Twins share one, but for its token.
-  wire::TokenBytes token{};
+  wire::Grant* grant = nullptr;  // Twins share one, and take its token and those after it.
 
   bool goes_inline() const {
     return grant->size > 0 && grant->size <= std::min(request.inline_limit, wire::kMaxInline);
@@ -103,21 +102,21 @@ bool Session::serve_lookups(Context& context, const wire::Frame& frame, Bytes& r
   absl::InlinedVector<wire::Grant, kLongestRun> grants;
   uint64_t reply_bytes = 0;
   for_each_key(engine_.replica, run, [&](Twins twins) {
-    const Key key(twins[0].request.key, twins[0].hash);
+    size_t more = 0;
     wire::Grant* grant = nullptr;
     for (Asked& asked : twins) {
       if (reply_bytes >= kRunReplyBytes) break;
       rest = asked.rest;
       if (grant != nullptr) {
-        asked.token = engine_.reads.grant_again(context, key, grant->token);
-      } else if (wire::Grant& fresh = grants.emplace_back();
-                 look_up(context, asked.id, asked.request, key.hash, fresh)) {
-        grant = &fresh;
-        asked.token = fresh.token;
+        ++more;
+      } else if (look_up(context, asked.id, asked.request, twins[0].hash, grants.emplace_back())) {
+        grant = &grants.back();
       }
       asked.grant = grant;
       reply_bytes += grant != nullptr ? asked.reply_bytes() : 0;
     }
+    if (more > 0)
+      engine_.reads.grant_more(context, {twins[0].request.key, twins[0].hash}, grant->token, more);
     context.guard.unlock();
   });
 
@@ -125,9 +124,12 @@ bool Session::serve_lookups(Context& context, const wire::Frame& frame, Bytes& r
     if (asked.grant == nullptr) continue;
     wire::Grant& grant = *asked.grant;
     bump(ports_.counts.grants);
-    engine_.reads.sign(grant.token = asked.token);
+    engine_.reads.sign(grant.token);
     grant.released = asked.goes_inline() && asked.request.release_inline && !grant.counted;
     asked.goes_inline() ? answer_inline(context, asked.id, grant) : answer(asked.id, grant);
+    auto next = std::bit_cast<lease::Token>(grant.token);
+    ++next.sequence;
+    grant.token = std::bit_cast<wire::TokenBytes>(next);
   }
   return true;
 }
@@ -160,42 +162,55 @@ void Session::answer_inline(Context& context, uint32_t id, const wire::Grant& gr
   }
   if (!grant.released) return;
   bump(ports_.counts.releases);
-  drained_ +=
-      engine_.reads.release(context, std::bit_cast<lease::Token>(grant.token), false) ? 1 : 0;
+  const auto token = std::bit_cast<lease::Token>(grant.token);
+  const bool verified = false;
+  drained_ += engine_.reads.release(context, {&token, 1}, {&verified, 1}) ? 1 : 0;
   context.guard.unlock();
 }
 
 bool Session::serve_releases(Context& context, const wire::Frame& frame, Bytes& rest) {
   wire::Release request;
   if (!wire::decode(frame.body, request)) return false;
-  absl::InlinedVector<std::pair<lease::Token, bool>, kLongestRun> run;
+  absl::InlinedVector<lease::Token, kLongestRun> tokens;
+  absl::InlinedVector<bool, kLongestRun> verified;
+  absl::InlinedVector<size_t, kLongestRun + 1> starts;  // Of each object's tokens.
   uint32_t id = 0;
   do {
     bump(ports_.counts.releases);
-    if (const auto token = engine_.reads.open(request.token))
-      run.emplace_back(*token, request.verified);
-  } while (run.size() < kLongestRun && take_another(rest, id, request));
+    const std::optional<lease::Token> token = engine_.reads.open(request.token);
+    if (!token) continue;
+    if (tokens.empty() || token->slot != tokens.back().slot ||
+        token->generation != tokens.back().generation)
+      starts.push_back(tokens.size());
+    tokens.push_back(*token);
+    verified.push_back(request.verified);
+  } while (tokens.size() < kLongestRun && take_another(rest, id, request));
+  const size_t objects = starts.size();
+  starts.push_back(tokens.size());
 
-  // The lines of a hot key are in use, and fetching them early would only hold up their user.
-  const bool hot = run.size() > 1 && run.front().first.slot == run.back().first.slot;
-  const auto once_a_slot = [&](auto stage) {
-    return [&, stage](size_t i) {
-      const uint32_t slot = run[i].first.slot;
-      if (i == 0 ? !hot : slot != run[i - 1].first.slot)
-        stage(engine_.replica.store().unlocked(slot % store::kShards), slot / store::kShards);
-    };
+  const auto slot = [&](size_t i) { return tokens[starts[i]].slot / store::kShards; };
+  const auto shard = [&](size_t i) -> const store::Shard& {
+    return engine_.replica.store().unlocked(tokens[starts[i]].slot % store::kShards);
   };
+  // The lines of a hot key are in use, and fetching them early would only hold up their user.
+  const bool hot = objects == 1 && tokens.size() > 1;
   in_stages<kLead>(
-      run.size(),
-      once_a_slot([](const store::Shard& shard, uint32_t slot) { shard.prefetch_slot(slot); }),
-      once_a_slot([](const store::Shard& shard, uint32_t slot) {
-        shard.prefetch();
-        shard.prefetch_around(slot);
-      }),
+      objects,
       [&](size_t i) {
-        drained_ += engine_.reads.release(context, run[i].first, run[i].second) ? 1 : 0;
-        if (i + 1 == run.size() || run[i + 1].first.slot != run[i].first.slot)
-          context.guard.unlock();
+        if (!hot) shard(i).prefetch_slot(slot(i));
+      },
+      [&](size_t i) {
+        if (hot) return;
+        shard(i).prefetch();
+        shard(i).prefetch_around(slot(i));
+      },
+      [&](size_t i) {
+        const size_t count = starts[i + 1] - starts[i];
+        drained_ += engine_.reads.release(context, {&tokens[starts[i]], count},
+                                          {&verified[starts[i]], count})
+                        ? 1
+                        : 0;
+        context.guard.unlock();
       });
   return true;
 }

@@ -13,7 +13,7 @@ void set_expiry(FoldedLease& lease, Time expiry) {
 }
 
 // A count that reaches its limit stays there, and its window is left to expire.
-void count_up(uint32_t& count) { count += count == UINT32_MAX ? 0 : 1; }
+void count_up(uint32_t& count, uint32_t step) { count += std::min(step, UINT32_MAX - count); }
 
 uint32_t count_down(uint32_t& count) {
   LH_CHECK(count > 0);
@@ -36,7 +36,7 @@ void LeaseBook::inherit(FoldedLease& lease, Time expiry) {
   set_expiry(lease, expiry);
 }
 
-uint64_t LeaseBook::grant(FoldedLease& lease, Time now) {
+uint64_t LeaseBook::grant(FoldedLease& lease, Time now, uint32_t count) {
   expire(lease, now);
   const Time expiry = now + timing_.span();
   if (lease.count > 0 && expiry - lease.expiry() > timing_.window()) {
@@ -50,8 +50,8 @@ uint64_t LeaseBook::grant(FoldedLease& lease, Time now) {
   }
   // An inherited expiry lies further out if the TTL was longer before the restart.
   if (lease.count == 0) set_expiry(lease, std::max(expiry, lease.expiry()));
-  count_up(lease.count);
-  return spent_.issue(lease.expiry());
+  count_up(lease.count, count);
+  return spent_.issue(lease.expiry(), count);
 }
 
 Released LeaseBook::release(FoldedLease& lease, uint64_t token, Time now) {

@@ -68,8 +68,8 @@ class LeaseBook {
   // Starts an object that an earlier process leased. That is a window which can only expire.
   void inherit(FoldedLease& lease, Time expiry);
 
-  // Gives the token's sequence number.
-  uint64_t grant(FoldedLease& lease, Time now);
+  // Adds `count` holders, whose tokens follow each other, and gives the last one's sequence number.
+  uint64_t grant(FoldedLease& lease, Time now, uint32_t count = 1);
   // `token` must be one that grant() gave for this FoldedLease.
   Released release(FoldedLease& lease, uint64_t token, Time now);
   // Whether `token` is unreleased and unexpired. A renewal is a grant against a live token.

@@ -23,13 +23,14 @@ class SpentSet {
   uint64_t last_issued() const { return last_; }
   void prefetch() const { prefetch_to_write(&last_); }
 
-  uint64_t issue(Time expiry) {
-    if (++last_ == first_ + blocks_.size() * kBlockTokens) {
-      if (!blocks_.empty()) blocks_.back().expiry = std::exchange(newest_expiry_, Time(0));
+  // Issues `count` tokens in a row, and gives the last.
+  uint64_t issue(Time expiry, uint32_t count = 1) {
+    newest_expiry_ = std::max(newest_expiry_, expiry);
+    for (last_ += count; last_ >= first_ + blocks_.size() * kBlockTokens;) {
+      if (!blocks_.empty()) blocks_.back().expiry = std::exchange(newest_expiry_, expiry);
       blocks_.emplace_back();
       if (blocks_.size() > max_blocks_) forget_oldest();
     }
-    newest_expiry_ = std::max(newest_expiry_, expiry);
     return last_;
   }
 

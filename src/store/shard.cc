@@ -200,18 +200,20 @@ uint64_t Shard::start_of(Object object) const {
   return object.size() == 0 ? 0 : object.extents()[0].unpack(table_.arena_offset()).offset;
 }
 
-uint64_t Shard::add_holder(Object object) {
-  if (object.counted()) object.change_terms([](Terms& terms) { ++terms.granted; });
+uint64_t Shard::add_holders(Object object, uint32_t count) {
+  if (object.counted())
+    object.change_terms([&](Terms& terms) { terms.granted += static_cast<int32_t>(count); });
   const Time before = object.slot().lease.expiry();
-  const uint64_t sequence = leases_.grant(object.slot().lease, now_);
+  const uint64_t sequence = leases_.grant(object.slot().lease, now_, count);
   if (object.slot().lease.expiry() != before) refile(object);
   return sequence;
 }
 
-uint64_t Shard::grant(Object object) {
-  ++counters_[kGrants];
-  if (object.slot().heat < kMaxHeat) ++object.slot().heat;
-  return add_holder(object);
+uint64_t Shard::grant(Object object, uint32_t count) {
+  counters_[kGrants] += count;
+  if (object.slot().heat < kMaxHeat)
+    object.slot().heat = std::min<uint32_t>(object.slot().heat + count, kMaxHeat);
+  return add_holders(object, count);
 }
 
 Object Shard::holder_of(uint32_t id, uint32_t generation) const {
@@ -222,17 +224,31 @@ Object Shard::holder_of(uint32_t id, uint32_t generation) const {
              : Object{};
 }
 
+lease::Released Shard::drop_holder(Object object, uint64_t sequence) {
+  const lease::Released released = leases_.release(object.slot().lease, sequence, now_);
+  ++counters_[released == lease::Released::kCounted ? kReleases
+              : released == lease::Released::kStale ? kStaleReleases
+                                                    : kDuplicateReleases];
+  return released;
+}
+
 lease::Released Shard::release(Object object, uint64_t sequence, bool whole_read) {
   const Time before = object.slot().lease.expiry();
-  const lease::Released released = leases_.release(object.slot().lease, sequence, now_);
-  if (released == lease::Released::kCounted) {
-    ++counters_[kReleases];
-    if (object.counted() && !whole_read) object.change_terms([](Terms& terms) { --terms.granted; });
-  } else {
-    ++counters_[released == lease::Released::kStale ? kStaleReleases : kDuplicateReleases];
-  }
+  const lease::Released released = drop_holder(object, sequence);
+  if (released == lease::Released::kCounted && object.counted() && !whole_read)
+    object.change_terms([](Terms& terms) { --terms.granted; });
   if (object.slot().lease.expiry() != before) refile(object);
   return released;
+}
+
+bool Shard::release_all(Object object, std::span<const lease::Token> tokens) {
+  const Time before = object.slot().lease.expiry();
+  bool counted = false;
+  for (const lease::Token& token : tokens)
+    counted |= drop_holder(object, token.sequence) == lease::Released::kCounted;
+  const bool last = counted && !object.slot().lease.held(now_);
+  if (object.slot().lease.expiry() != before) refile(object);
+  return last;
 }
 
 std::optional<uint64_t> Shard::renew(Object object, uint64_t sequence) {
@@ -241,7 +257,7 @@ std::optional<uint64_t> Shard::renew(Object object, uint64_t sequence) {
     return std::nullopt;
   }
   ++counters_[kRenewals];
-  return add_holder(object);
+  return add_holders(object, 1);
 }
 
 void Shard::note_remote_lease(Object object, int change, int32_t at_most) {

@@ -10,6 +10,7 @@
 #include <functional>
 
 #include "base/prefetch.h"
+#include "lease/token.h"
 #include "store/counters.h"
 #include "store/index.h"
 #include "store/neighbours.h"
@@ -115,11 +116,14 @@ class Shard {
   void erase(Object entry);
   void pin(Object object, bool pinned);
 
-  uint64_t grant(Object object);
+  // Gives the sequence number of the last of `count` leases in a row.
+  uint64_t grant(Object object, uint32_t count = 1);
   // The object that a token of this shard names, unless its bytes have been freed.
   Object holder_of(uint32_t id, uint32_t generation) const;
   // `object` may be gone afterwards. A release without a `whole_read` uses up none of its `reads`.
   lease::Released release(Object object, uint64_t sequence, bool whole_read);
+  // The same for many leases of an object that has no `reads`. Says whether they were its last.
+  bool release_all(Object object, std::span<const lease::Token> tokens);
   std::optional<uint64_t> renew(Object object, uint64_t sequence);
   // Notes that another copy granted (1) or took back (-1) a lease. See wire::Hint.
   void note_remote_lease(Object object, int change, int32_t at_most = INT32_MAX);
@@ -150,7 +154,8 @@ class Shard {
   void free_bytes(Object object);
   void evict(Object victim);
   uint64_t start_of(Object object) const;
-  uint64_t add_holder(Object object);
+  uint64_t add_holders(Object object, uint32_t count);
+  lease::Released drop_holder(Object object, uint64_t sequence);
 
   static constexpr size_t kOwnPartitions = kPartitions / kShards;
 
