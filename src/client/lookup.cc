@@ -13,9 +13,14 @@ using wire::Status;
 
 constexpr Duration kPatience = 1s;
 constexpr Duration kWatchSlice = 1s;
-// Up to these sizes, a value inside the grant beats a second round trip.
-constexpr uint32_t kInlineAlone = wire::kMaxInline;
-constexpr uint32_t kInlineInBatch = 4 * kKiB;
+constexpr uint64_t kAlwaysInline = 4 * kKiB;
+constexpr uint64_t kInlineForEachNode = 256 * kKiB;
+
+// A value inside the grant costs copies. It saves a fetch and a release, whose packets are shared
+// by all that one node has of the batch. So the thinner a batch is spread, the more goes inline.
+uint32_t inline_limit(size_t items, size_t nodes) {
+  return std::clamp<uint64_t>(kInlineForEachNode * nodes / items, kAlwaysInline, wire::kMaxInline);
+}
 
 class Lookups final : public Conversation {
  public:
@@ -27,6 +32,7 @@ class Lookups final : public Conversation {
     Round round(call_, *this);
     asked_at_ = boot_time();
     stuck_ = false;
+    inline_limit_ = inline_limit(items_.size(), routes.endpoints.size());
     for (size_t i = 0; i < items_.size(); ++i) {
       if (!items_[i].done) route(routes, i, round);
     }
@@ -81,9 +87,7 @@ class Lookups final : public Conversation {
     } else if (want_ == Want::kPresence) {
       wire::append_request(lane.out.text(), id, wire::Contains{key});
     } else {
-      const uint32_t limit = want_ != Want::kValue || lane.segment ? 0
-                             : items_.size() == 1                  ? kInlineAlone
-                                                                   : kInlineInBatch;
+      const uint32_t limit = want_ != Want::kValue || lane.segment ? 0 : inline_limit_;
       wire::append_request(lane.out.text(), id,
                            wire::Lookup{key, limit, call_.core().options.release});
     }
@@ -136,6 +140,7 @@ class Lookups final : public Conversation {
   Want want_;
   absl::InlinedVector<uint32_t, 4> needed_;  // For each item, a bit for each copy.
   Time asked_at_{0};
+  uint32_t inline_limit_ = 0;
   bool stuck_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
+#include "client/head_ticks.h"
 #include "client/lookup.h"
 
 namespace leasehold::client {
@@ -25,6 +26,13 @@ Result<> check_item(const PutItem& item) {
   if (retention.reads > wire::kMaxReads)
     return fail(Errc::kInvalidArgument, "reads is at most {}", wire::kMaxReads);
   return {};
+}
+
+// Null if it is down.
+Endpoint* head_of(const Routes& routes, PartitionId partition) {
+  const std::vector<Copy>& chain = routes.partition(partition).chain;
+  const bool up = !chain.empty() && routes.map.members[chain[0].member].up;
+  return up ? routes.endpoints[chain[0].member] : nullptr;
 }
 
 struct State {
@@ -82,7 +90,12 @@ class Writes final : public Conversation {
   // Items go out in order, so that they get room in that order.
   void attempt(const Routes& routes) {
     Round round(call_, *this);
-    unreachable_.clear();
+    ticks_.forget();
+    const Time now = boot_time();
+    for (const State& state : states_) {
+      if (Endpoint* head = head_of(routes, state.partition); head != nullptr && !state.done)
+        ticks_.want(*head, now);
+    }
     for (size_t i = 0; i < items_.size(); ++i) {
       if (states_[i].done) continue;
       if (!states_[i].needs_room) {
@@ -141,34 +154,16 @@ class Writes final : public Conversation {
   void route(const Routes& routes, size_t i, Round& round) {
     State& state = states_[i];
     const leasehold::Partition& partition = routes.partition(state.partition);
-    if (partition.chain.empty() || !routes.map.members[partition.chain[0].member].up) {
+    Endpoint* head = head_of(routes, state.partition);
+    if (head == nullptr) {
       return on_failure(i, {Errc::kUnavailable, "the node that heads the key's partition is down"},
                         false);
     }
-    Endpoint& head = *routes.endpoints[partition.chain[0].member];
     if (std::exchange(state.term, partition.term) != partition.term) state.least_floor = 0;
-    const Result<uint64_t> ticks = ticks_of(head);
+    const Result<uint64_t> ticks = ticks_.of(*head);
     if (!ticks.ok()) return on_failure(i, ticks.error(), false);
     state.floor = std::max(first_version(state.term) + *ticks, state.least_floor);
-    round.add(head, i);
-  }
-
-  Result<uint64_t> ticks_of(Endpoint& head) {
-    if (const std::optional<uint64_t> known = head.ticks(boot_time())) return *known;
-    for (const auto& [endpoint, error] : unreachable_) {
-      if (endpoint == &head) return error;
-    }
-    const Result<std::string> body = ask(call_, head, wire::Ping{});
-    wire::Outcome outcome;
-    if (body.ok() && wire::decode(*body, outcome)) {
-      head.note_ticks(outcome.ticks, boot_time());
-      return outcome.ticks;
-    }
-    return unreachable_
-        .emplace_back(&head, body.ok()
-                                 ? Error{Errc::kUnavailable, "the node sent a malformed reply"}
-                                 : body.error())
-        .second;
+    round.add(*head, i);
   }
 
   bool emit(size_t i, uint32_t id, Lane& lane) override {
@@ -240,7 +235,7 @@ class Writes final : public Conversation {
   std::span<const PutItem> items_;
   std::span<Maybe<Version>> results_;
   absl::InlinedVector<State, 1> states_;
-  std::vector<std::pair<Endpoint*, Error>> unreachable_;
+  HeadTicks ticks_{call_};
   size_t left_;
   bool stuck_ = false;
 };
