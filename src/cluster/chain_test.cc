@@ -27,7 +27,7 @@ class OneNode : public testing::Test, public Links {
  protected:
   void send(const std::shared_ptr<Peer>& /*peer*/, Traffic traffic, std::string_view frame,
             std::span<const Bytes> /*value*/, std::string_view /*trailer*/) override {
-    if (wire::Hint hint; traffic == Traffic::kHint) {
+    if (wire::Hint hint; !is_answered(traffic)) {
       ASSERT_TRUE(wire::decode(frame.substr(sizeof sent_header_), hint));
       hinted_ = hint.change;
       return;

@@ -22,9 +22,12 @@ struct Peer {
 
 enum class Traffic : uint8_t {
   kLive,
-  kBulk,  // Must not hold up live traffic.
-  kHint,  // May be dropped.
+  kBulk,      // Must not hold up live traffic.
+  kHint,      // May be dropped.
+  kIdleHint,  // May also wait a while, to share a packet with other frames.
 };
+
+constexpr bool is_answered(Traffic traffic) { return traffic < Traffic::kHint; }
 
 // One thread's connections to other nodes. Frames may be lost; Engine::link_broke() must then be
 // called. Replies go to Engine::on_peer_reply().

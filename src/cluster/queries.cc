@@ -36,12 +36,13 @@ bool is_settled(const Locked& at, const Key& key) {
 
 }  // namespace
 
-void send_hint_to(const Locked& at, const std::shared_ptr<Peer>& peer, const Hint& hint) {
+void send_hint_to(const Locked& at, const std::shared_ptr<Peer>& peer, const Hint& hint,
+                  Traffic traffic) {
   if (peer->retired) return;
   thread_local std::string frame;
   frame.clear();
   wire::append_request(frame, 0, hint);
-  at.context.links.send(peer, Traffic::kHint, frame);
+  at.context.links.send(peer, traffic, frame);
 }
 
 void Queries::audit(Context& context) {

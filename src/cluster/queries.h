@@ -35,6 +35,7 @@ class Queries {
   Time round_began_{0};
 };
 
-void send_hint_to(const Locked& at, const std::shared_ptr<Peer>& peer, const wire::Hint& hint);
+void send_hint_to(const Locked& at, const std::shared_ptr<Peer>& peer, const wire::Hint& hint,
+                  Traffic traffic = Traffic::kHint);
 
 }  // namespace leasehold::cluster

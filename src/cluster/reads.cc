@@ -239,7 +239,8 @@ void Reads::send_hint(const Locked& at, const Key& key, Object object, int8_t ch
   for (size_t i = 0; i < role.others.size(); ++i) {
     if (i >= role.filled_others && change > 0 && object.counted())
       hint.at_most = object.terms().granted;
-    send_hint_to(at, role.others[i], hint);
+    // Without `reads`, a hint only orders eviction.
+    send_hint_to(at, role.others[i], hint, object.counted() ? Traffic::kHint : Traffic::kIdleHint);
   }
 }
 

@@ -15,6 +15,10 @@ constexpr Duration kStuckLink = 2s;
 constexpr Duration kUnheardLink =
     1s;  // The same for live bytes that the peer's kernel has not had.
 constexpr uint64_t kMaxHintBacklog = 4 * kMiB;
+// An idle hint leaves with the next frame, or once it has waited this long or has this much
+// company.
+constexpr Duration kIdleHintWait = 100ms;
+constexpr uint64_t kIdleHintBytes = 4 * kKiB;
 
 }  // namespace
 
@@ -109,6 +113,13 @@ class Worker::Link final : public wire::Connection {
 
   void expect_reply() { ++unanswered_; }
 
+  // On a quiet link no other frame is likely, and one that waited would make the link look stuck.
+  void flush_for(cluster::Traffic traffic) {
+    if (std::exchange(quiet_, false) || traffic != cluster::Traffic::kIdleHint ||
+        out_.size() >= kIdleHintBytes)
+      flush_soon();
+  }
+
  private:
   size_t on_bytes(Bytes bytes) override {
     cluster::Context context = worker_.context();
@@ -125,6 +136,7 @@ class Worker::Link final : public wire::Connection {
   }
 
   void on_silence(Duration silence) override {
+    quiet_ = true;
     if (peer_->retired || (silence > kStuckLink && (unanswered_ > 0 || !out_.empty()))) close();
   }
 
@@ -140,6 +152,7 @@ class Worker::Link final : public wire::Connection {
   Worker& worker_;
   std::shared_ptr<cluster::Peer> peer_;
   bool bulk_;
+  bool quiet_ = true;
   int64_t unanswered_ = 0;
   wire::FrameReader frames_{wire::kMaxRequest};
 };
@@ -151,7 +164,7 @@ Worker::Worker(cluster::Engine& engine, Options options)
       loop_(options_.ticks ? "timers" : "control",
             options_.ticks
                 ? wire::Loop::Hooks{[this] { tick(); }, engine.replica.store().options().tick()}
-                : wire::Loop::Hooks{}) {
+                : wire::Loop::Hooks{[this] { flush_idle_hints(); }, kIdleHintWait}) {
   loop_.start();
 }
 
@@ -164,6 +177,12 @@ void Worker::stop() {
 void Worker::tick() {
   cluster::Context ticking = context();
   engine_.tick(ticking);
+}
+
+void Worker::flush_idle_hints() {
+  for (const auto& [name, link] : links_) {
+    if (!link->out().empty()) link->flush_soon();
+  }
 }
 
 void Worker::serve(wire::Channel channel, const wire::Hello& hello) {
@@ -192,7 +211,7 @@ void Worker::send(const std::shared_ptr<cluster::Peer>& peer, cluster::Traffic t
     dialers_.push_back(std::async(std::launch::async, [raw = link.get()] { raw->dial(); }));
   }
   wire::OutQueue& out = link->out();
-  if (traffic != cluster::Traffic::kHint) {
+  if (is_answered(traffic)) {
     link->expect_reply();
   } else if (out.held() > kMaxHintBacklog) {
     return;
@@ -200,7 +219,7 @@ void Worker::send(const std::shared_ptr<cluster::Peer>& peer, cluster::Traffic t
   out.text().append(frame);
   for (const Bytes part : value) out.borrow(part, true);
   out.text().append(trailer);
-  link->flush_soon();
+  link->flush_for(traffic);
 }
 
 }  // namespace leasehold::node

@@ -46,6 +46,7 @@ class Worker final : public cluster::Links {
 
   cluster::Context context() { return {store::Guard(engine_.replica.store()), evictor_, *this}; }
   void tick();
+  void flush_idle_hints();
 
   cluster::Engine& engine_;
   Options options_;

@@ -39,7 +39,7 @@ class Process::Worker final : public cluster::Links {
       world_.trace("node {} to {}: {}", process_.self().address, peer->member.address,
                    describe(frame));
     Link& link = link_to(peer, traffic == cluster::Traffic::kBulk);
-    if (traffic != cluster::Traffic::kHint && link.unanswered++ == 0) link.moved = world_.now();
+    if (is_answered(traffic) && link.unanswered++ == 0) link.moved = world_.now();
     if (!link.socket) return;
     link.socket->out->send(std::string(frame));
     if (trailer.empty()) return;
