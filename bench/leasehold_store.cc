@@ -23,7 +23,8 @@ void place_values(std::span<const ReadOp> ops, std::vector<std::byte>& buffer,
 
 class LeaseholdStore final : public Store {
  public:
-  explicit LeaseholdStore(Client client) : client_(std::move(client)) {}
+  LeaseholdStore(Client client, bool leases)
+      : client_(std::move(client)), leases_for_all_(leases) {}
 
   void put(std::span<PutOp> ops) override {
     puts_.clear();
@@ -39,6 +40,7 @@ class LeaseholdStore final : public Store {
     if (ops.size() == 1 && !ops[0].abandon) {
       get(ops[0], places_[0]);
     } else {
+      if (!leases_for_all_) get_many(ops);
       read_leased(ops);
     }
     keys_.clear();
@@ -59,8 +61,9 @@ class LeaseholdStore final : public Store {
     return Outcome::kFailed;
   }
 
-  void get(ReadOp& op, MutableBytes place) {
-    const auto size = client_.get_into(op.key, place);
+  void get(ReadOp& op, MutableBytes place) { note(op, place, client_.get_into(op.key, place)); }
+
+  void note(ReadOp& op, MutableBytes place, const Maybe<uint64_t>& size) {
     if (!size.ok()) {
       op.outcome = outcome_of(size.error());
       return;
@@ -69,18 +72,38 @@ class LeaseholdStore final : public Store {
     op.value = place.first(size->value_or(0));
   }
 
-  void read_leased(std::span<ReadOp> ops) {
+  // Fills keys_ and chosen_ with the ops that take a lease, or with those that do not.
+  void choose(std::span<const ReadOp> ops, bool leased) {
     keys_.clear();
-    for (const ReadOp& op : ops) keys_.push_back(op.key);
+    chosen_.clear();
+    for (size_t i = 0; i < ops.size(); ++i) {
+      if ((leases_for_all_ || ops[i].abandon) != leased) continue;
+      keys_.push_back(ops[i].key);
+      chosen_.push_back(i);
+    }
+  }
+
+  void get_many(std::span<ReadOp> ops) {
+    choose(ops, false);
+    buffers_.clear();
+    for (const size_t i : chosen_) buffers_.push_back(places_[i]);
+    const auto sizes = client_.get_many_into(keys_, buffers_);
+    for (size_t n = 0; n < sizes.size(); ++n) note(ops[chosen_[n]], buffers_[n], sizes[n]);
+  }
+
+  void read_leased(std::span<ReadOp> ops) {
+    choose(ops, true);
+    if (keys_.empty()) return;
     auto granted = client_.lease_many(keys_);
     leases_.clear();
     leases_.reserve(ops.size());
     reads_.clear();
     leased_.clear();
-    for (size_t i = 0; i < ops.size(); ++i) {
-      ops[i].outcome = granted[i].ok() ? Outcome::kMiss : outcome_of(granted[i].error());
-      if (!granted[i].ok()) continue;
-      if (auto& lease = *granted[i]) {
+    for (size_t n = 0; n < granted.size(); ++n) {
+      const size_t i = chosen_[n];
+      ops[i].outcome = granted[n].ok() ? Outcome::kMiss : outcome_of(granted[n].error());
+      if (!granted[n].ok()) continue;
+      if (auto& lease = *granted[n]) {
         reads_.push_back({&leases_.emplace_back(std::move(*lease)), places_[i]});
         leased_.push_back(i);
       }
@@ -100,9 +123,12 @@ class LeaseholdStore final : public Store {
   }
 
   Client client_;
+  bool leases_for_all_;
   bool warned_ = false;
   std::vector<PutItem> puts_;
   std::vector<std::string_view> keys_;
+  std::vector<size_t> chosen_;  // The op of each key.
+  std::vector<MutableBytes> buffers_;
   std::vector<Lease> leases_;
   std::vector<ReadItem> reads_;
   std::vector<size_t> leased_;  // The op of each lease.
@@ -128,7 +154,7 @@ Client open_client(const Settings& settings) {
 }
 
 std::unique_ptr<Store> open_leasehold(const Settings& settings) {
-  return std::make_unique<LeaseholdStore>(open_client(settings));
+  return std::make_unique<LeaseholdStore>(open_client(settings), settings.flag("leases"));
 }
 
 }  // namespace leasehold::bench
