@@ -14,30 +14,49 @@ constexpr uint64_t kFillSlice = 2 * kMiB;  // Below the size at which a read loo
 constexpr uint64_t kLeastShare = 8;  // A read of under an eighth is not worth fetching the rest.
 constexpr Duration kOwnNodePatience = 5s;
 constexpr Duration kWatch = 250ms;
-constexpr Duration kLongestWait = 5min;  // For readers that are fetching, however slowly.
+constexpr Duration kLongestWait = 5min;   // For readers that are fetching, however slowly.
+constexpr Duration kFeederPatience = 1s;  // For each answer or slice. Well within a claim's time.
+constexpr uint64_t kSlowestFeedPerMs = 32 * kKiB;
 
-Endpoint* own_node(const Routes& routes, const Holding& origin) {
+// This host's node.
+struct Home {
+  Endpoint& node;
+  NodeId id;
+  const Routes& routes;
+};
+
+std::optional<Home> home_for(const Routes& routes, const Holding& origin) {
   for (size_t i = 0; i < routes.endpoints.size(); ++i) {
     Endpoint* endpoint = routes.endpoints[i];
     if (routes.on_this_host[i] && routes.map.members[i].up && endpoint != &origin.endpoint &&
         !endpoint->suspect(boot_time()) && origin.grant.size <= routes.map.members[i].memory / 4) {
-      return endpoint;
+      return Home{*endpoint, routes.map.members[i].id, routes};
     }
   }
-  return nullptr;
+  return std::nullopt;
+}
+
+bool same_bytes(const wire::Grant& one, const wire::Grant& other) {
+  return one.size == other.size && one.checksums == other.checksums;
 }
 
 struct Probe final : Conversation {
-  Probe(Call& call, const Holding& origin) : call(call), origin(origin) {}
+  enum class Reach : uint8_t { kSharedMemory, kAny };
+
+  Probe(Call& call, const Holding& origin, Reach reach)
+      : call(call), origin(origin), reach(reach) {}
+
+  // By TCP, this host's mirror is no nearer than the object.
+  bool usable(const Lane& lane) const { return lane.segment || reach == Reach::kAny; }
 
   bool emit(size_t /*item*/, uint32_t id, Lane& lane) override {
     const wire::Lookup lookup{.key = origin.key, .mirror = origin.grant.version};
-    lane.segment ? wire::append_request(lane.out.text(), id, lookup)
+    usable(lane) ? wire::append_request(lane.out.text(), id, lookup)
                  : wire::append_request(lane.out.text(), id, wire::Ping{});
     return true;
   }
   void on_reply(size_t /*item*/, const Reply& reply) override {
-    if (!reply.lane.segment) return;  // By TCP, a mirror is no nearer than the object.
+    if (!usable(reply.lane)) return;
     status = reply.status;
     if (status == Status::kOk) mirror = hold(call, reply, asked_at);
   }
@@ -45,13 +64,14 @@ struct Probe final : Conversation {
 
   Call& call;
   const Holding& origin;
+  Reach reach;
   Time asked_at = boot_time();
   Status status = Status::kInvalid;
   std::shared_ptr<Holding> mirror;
 };
 
-// Streams the object from its node into the mirror, a verified slice at a time. After a failed
-// slice it sends a wrong digest, which makes the node drop the value.
+// Streams the object from its feeder, or else its node, into the mirror, a verified slice at a
+// time. After a failed slice it sends a wrong digest, which makes the node drop the value.
 struct Fill final : Conversation {
   Fill(Call& call, Holding& origin, uint64_t write_id)
       : call(call), origin(origin), write_id(write_id) {}
@@ -69,11 +89,11 @@ struct Fill final : Conversation {
     // The queue may still hold the end of the last slice.
     const MutableBytes half = MutableBytes(buffer).subspan(
         offset / kFillSlice % 2 * kFillSlice, std::min(kFillSlice, origin.grant.size - offset));
-    RangeRead slice{&origin, half, offset};
-    if (fetched.ok()) {
-      read_all(call, {&slice, 1});
-      fetched = slice.result;
+    if (feeder) {
+      Call brief = call.briefly(kFeederPatience);
+      if (!read_slice(brief, *feeder, half).ok()) feeder.reset();
     }
+    if (!feeder && fetched.ok()) fetched = read_slice(call, origin, half);
     lane.out.borrow(half);
     offset += half.size();
     if (offset < origin.grant.size) return false;
@@ -85,8 +105,15 @@ struct Fill final : Conversation {
   }
   void on_failure(size_t /*item*/, const Error& /*error*/, bool /*sent*/) override {}
 
+  Result<> read_slice(Call& within, Holding& source, MutableBytes into) const {
+    RangeRead slice{&source, into, offset};
+    read_all(within, {&slice, 1});
+    return slice.result;
+  }
+
   Call& call;
   Holding& origin;
+  std::shared_ptr<Holding> feeder;
   uint64_t write_id;
   std::vector<std::byte> buffer;
   uint64_t offset = 0;
@@ -109,6 +136,39 @@ void give_up_claim(Call& call, Endpoint& node, const Holding& origin) {
                         .target = origin.grant.version});
 }
 
+// The node that the object's own has chosen to feed this host, or null.
+Endpoint* enlist(Call& call, const Home& home, const Holding& origin) {
+  Call brief = call.briefly(kFeederPatience);
+  const Result<std::string> body =
+      ask(brief, origin.endpoint, wire::Enlist{origin.key, origin.grant.version, home.id});
+  wire::Feeder feeder;
+  if (!body.ok() || !wire::decode(*body, feeder)) return nullptr;
+  const std::vector<Member>& members = home.routes.map.members;
+  for (size_t i = 0; i < members.size(); ++i) {
+    Endpoint* node = home.routes.endpoints[i];
+    if (members[i].id == feeder.node && members[i].up && !node->suspect(boot_time())) return node;
+  }
+  return nullptr;
+}
+
+// Another host's mirror to copy, or null. One that is still arriving is waited for, within reason.
+std::shared_ptr<Holding> find_feeder(Call& call, const Home& home, const Holding& origin) {
+  Endpoint* node = enlist(call, home, origin);
+  const Version version = origin.grant.version;
+  const Time until = boot_time() + kFeederPatience + origin.grant.size / kSlowestFeedPerMs * 1ms;
+  while (node != nullptr && boot_time() < until) {
+    Call brief = call.briefly(kFeederPatience);
+    if (!ask(brief, home.node, wire::Enlist{origin.key, version, home.id}).ok()) break;
+    Probe probe(brief, origin, Probe::Reach::kAny);
+    converse(brief, *node, probe);
+    if (probe.mirror && same_bytes(probe.mirror->grant, origin.grant)) return probe.mirror;
+    if (probe.status == Status::kAbsent) give_up_claim(call, *node, origin);
+    if (probe.status != Status::kBusy) break;
+    (void)ask(brief, *node, wire::Watch{origin.key, kWatch, version});
+  }
+  return nullptr;
+}
+
 enum class Step : uint8_t {
   kSettled,  // The read has its result.
   kDirect,   // It must go to the lease's own node.
@@ -116,9 +176,7 @@ enum class Step : uint8_t {
 };
 
 Step read_mirror(Call& call, Holding& mirror, RangeRead& read) {
-  const wire::Grant& wanted = read.holding->grant;
-  if (mirror.grant.size != wanted.size || mirror.grant.checksums != wanted.checksums)
-    return Step::kDirect;
+  if (!same_bytes(mirror.grant, read.holding->grant)) return Step::kDirect;
   RangeRead local{&mirror, read.buffer, read.offset};
   read_all(call, {&local, 1});
   if (!local.result.ok()) return Step::kDirect;
@@ -127,18 +185,21 @@ Step read_mirror(Call& call, Holding& mirror, RangeRead& read) {
 }
 
 // It fills a mirror once at most, since a node that is short of room may evict it at once.
-Step try_mirror(Call& call, Endpoint& node, RangeRead& read) {
+Step try_mirror(Call& call, const Home& home, RangeRead& read) {
+  Endpoint& node = home.node;
   Holding& origin = *read.holding;
   for (bool may_fill = read.buffer.size() >= origin.grant.size / kLeastShare;; may_fill = false) {
-    Probe probe(call, origin);
+    Probe probe(call, origin, Probe::Reach::kSharedMemory);
     converse(call, node, probe);
     if (probe.mirror) return read_mirror(call, *probe.mirror, read);
     if (probe.status == Status::kBusy && may_fill) return Step::kWaiting;
     if (probe.status != Status::kAbsent) return Step::kDirect;
 
     Fill fill(call, origin, call.core().next_write_id());
-    if (may_fill && ask(call, node, wire::Reserve{fill.write_id, origin.grant.size}).ok())
+    if (may_fill && ask(call, node, wire::Reserve{fill.write_id, origin.grant.size}).ok()) {
+      fill.feeder = find_feeder(call, home, origin);
       converse(call, node, fill);
+    }
     if (fill.stored) continue;
     give_up_claim(call, node, origin);
     read.result = fill.fetched;
@@ -169,12 +230,12 @@ void read_from_mirrors(Call& call, ReadList& reads) {
       // Readers would otherwise take turns at waiting for a node that has left.
       const bool hopeful = routes.ok() && boot_time() < until &&
                            (*routes)->lists(origin.endpoint, origin.incarnation);
-      Endpoint* own = hopeful ? own_node(**routes, origin) : nullptr;
-      const Step step = own != nullptr ? try_mirror(call, *own, *read) : Step::kDirect;
+      const std::optional<Home> home = hopeful ? home_for(**routes, origin) : std::nullopt;
+      const Step step = home ? try_mirror(call, *home, *read) : Step::kDirect;
       if (step == Step::kDirect) reads.push_back(read);
       if (step != Step::kWaiting) continue;
       waiting.push_back(read);
-      node = own;
+      node = &home->node;
     }
     if (node == nullptr) break;
     const Holding& last = *waiting.back()->holding;

@@ -8,6 +8,10 @@ using wire::Status;
 
 constexpr size_t kMaxClaims = 256;   // For each shard.
 constexpr Duration kClaimTime = 3s;  // Without any bytes arriving.
+constexpr size_t kMaxRosters = 64;   // For each shard.
+constexpr size_t kLongestRoster = 1024;
+constexpr Duration kRosterTime = 10s;  // From the last node to enlist.
+constexpr size_t kFanOut = 2;          // How many mirrors a copy, or a mirror, feeds.
 
 }  // namespace
 
@@ -37,6 +41,32 @@ void Mirrors::extend_claim(Context& context, const Upload& upload) {
   if (const auto claim = claims.find(hash); claim != claims.end())
     claim->second = {upload.waiter.outlet, at.shard.now() + kClaimTime};
   context.guard.unlock();
+}
+
+wire::Feeder Mirrors::enlist(Context& context, const wire::Enlist& request) {
+  const uint64_t hash = hash_key(mirror_key(request.key, request.version));
+  const Locked at = replica_.lock(context, partition_of(hash));
+  Claims& claims = claims_[at.shard.number()];
+  if (request.node != replica_.self().id)
+    return place(rosters_[at.shard.number()], hash, request.node, at.shard.now());
+  if (const auto claim = claims.find(hash); claim != claims.end())
+    claim->second.until = at.shard.now() + kClaimTime;
+  return {};
+}
+
+// Past a bound, a node fetches from the object itself.
+wire::Feeder Mirrors::place(Rosters& rosters, uint64_t hash, NodeId node, Time now) {
+  absl::erase_if(rosters, [&](const auto& entry) { return entry.second.until <= now; });
+  if (rosters.size() >= kMaxRosters && !rosters.contains(hash)) return {};
+  Roster& roster = rosters[hash];
+  const size_t rank =
+      std::find(roster.nodes.begin(), roster.nodes.end(), node) - roster.nodes.begin();
+  if (rank == kLongestRoster) return {};
+  if (rank == roster.nodes.size()) {
+    roster.nodes.push_back(node);
+    roster.until = now + kRosterTime;
+  }
+  return {rank < kFanOut ? 0 : roster.nodes[rank / kFanOut - 1]};
 }
 
 void Mirrors::finish(Context& context, Upload upload) {

@@ -1,6 +1,7 @@
 // Other nodes' objects, held for the readers on this host.
 //
-// Invariant: at most one client at a time has the claim to fetch a given mirror.
+// Invariant: at most one client at a time has the claim to fetch a given mirror, and a node
+// is only ever sent to the mirror of one that enlisted before it.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -26,6 +27,8 @@ class Mirrors {
   void extend_claim(Context& context, const Upload& upload);
   // Stores a mirror, or gives up the claim to fetch it.
   void finish(Context& context, Upload upload);
+  // Places a node in the tree of those that fetch one version. For this node, it renews the claim.
+  wire::Feeder enlist(Context& context, const wire::Enlist& request);
 
  private:
   // A client is fetching a mirror. That ends with its connection, or when its bytes stop coming.
@@ -34,9 +37,18 @@ class Mirrors {
     Time until;
   };
   using Claims = absl::flat_hash_map<uint64_t, Claim>;
+  // The nodes that are fetching a version, in the order in which they said so.
+  struct Roster {
+    std::vector<NodeId> nodes;
+    Time until;
+  };
+  using Rosters = absl::flat_hash_map<uint64_t, Roster>;
+
+  static wire::Feeder place(Rosters& rosters, uint64_t hash, NodeId node, Time now);
 
   Replica& replica_;
-  std::array<Claims, store::kShards> claims_;  // Each under its shard's lock.
+  std::array<Claims, store::kShards> claims_;    // Each under its shard's lock.
+  std::array<Rosters, store::kShards> rosters_;  // Likewise.
 };
 
 }  // namespace leasehold::cluster

@@ -63,6 +63,8 @@ bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) 
       return handle<wire::Contains>(context, frame);
     case Type::kConcede:
       return handle<wire::Concede>(context, frame);
+    case Type::kEnlist:
+      return handle<wire::Enlist>(context, frame);
     case Type::kWatch:
       return handle<wire::Watch>(context, frame);
     case Type::kList:
@@ -152,6 +154,10 @@ void Session::on(Context& context, uint32_t id, const wire::Concede& request) {
 void Session::on(Context& context, uint32_t id, const wire::Watch& request) {
   if (!accept_key(id, request.key)) return;
   if (auto waiter = defer(id)) engine_.reads.watch(context, request, std::move(*waiter));
+}
+
+void Session::on(Context& context, uint32_t id, const wire::Enlist& request) {
+  if (accept_key(id, request.key)) answer(id, engine_.reads.mirrors.enlist(context, request));
 }
 
 void Session::on(Context& context, uint32_t id, const wire::List& request) {

@@ -83,6 +83,7 @@ class Session {
   void on(Context& context, uint32_t id, const wire::Contains& request);
   void on(Context& context, uint32_t id, const wire::Concede& request);
   void on(Context& context, uint32_t id, const wire::Watch& request);
+  void on(Context& context, uint32_t id, const wire::Enlist& request);
   void on(Context& context, uint32_t id, const wire::List& request);
   void on(Context& context, uint32_t id, wire::Write& write);
   void on(Context& context, uint32_t id, const wire::Reserve& request);

@@ -43,6 +43,7 @@ enum class Type : uint8_t {
   kHint = 17,
   kConcede = 18,
   kLateFetch = 19,
+  kEnlist = 20,
 };
 
 enum class Status : uint8_t {
@@ -194,6 +195,20 @@ struct Watch {
   Duration wait{0};
   Version mirror = 0;
   LH_FIELDS(m.key, m.wait, m.mirror)
+};
+
+// Says that `node` is about to get a mirror of that version.
+struct Enlist {
+  static constexpr Type kType = Type::kEnlist;
+  std::string_view key;
+  Version version = 0;
+  NodeId node = 0;
+  LH_FIELDS(m.key, m.version, m.node)
+};
+
+struct Feeder {
+  NodeId node = 0;  // Whose mirror to copy, or 0 for the object itself.
+  LH_FIELDS(m.node)
 };
 
 struct List {

@@ -12,8 +12,9 @@ constexpr uint64_t kStampsAndEdges = 256 * kKiB;
 
 class Mirror : public ClusterTest {
  protected:
-  void start_with_shard(uint64_t size = kShard, const std::string& memory = "40MiB") {
-    start({Host::kNear, Host::kFar}, {"--copies", "1", "--memory", memory});
+  void start_with_shard(uint64_t size = kShard, const std::string& memory = "40MiB",
+                        const std::vector<Host>& hosts = {Host::kNear, Host::kFar}) {
+    start(hosts, {"--copies", "1", "--memory", memory});
     key_ = key_on({1});
     value_ = test_value(1, size);
     put(key_, value_);
@@ -31,7 +32,7 @@ class Mirror : public ClusterTest {
     for (auto& reader : start_readers(count)) EXPECT_TRUE(reader.get());
   }
 
-  uint64_t fetches() const { return stat(1, "fetched_bytes") / value_.size(); }
+  uint64_t fetches(size_t node = 1) const { return stat(node, "fetched_bytes") / value_.size(); }
 
   std::string key_;
   std::string value_;
@@ -137,6 +138,99 @@ TEST_F(Mirror, ALeaseCanBeReadThroughAClientThatHasNoMapYet) {
   const ReadItem item{&held, std::as_writable_bytes(std::span(copy))};
   must(connect().read_many({&item, 1})[0]);
   EXPECT_TRUE(copy == value_);
+}
+
+// The object is on node 1. Node 2 and a stranger have enlisted, so node 2 is to feed the near host.
+class FedMirror : public Mirror {
+ protected:
+  void start_with_feeder(uint64_t size = kShard, const std::string& memory = "40MiB") {
+    start_with_shard(size, memory, {Host::kNear, Host::kFar, Host::kFar});
+    version_ = must(client_->lease(key_))->version();
+    feeder_.emplace(nodes_[2]->address(), wire::Role::kControl);
+    ASSERT_EQ(enlist(feeder_->welcome().node), 0U);
+    ASSERT_EQ(enlist(77), 0U);
+  }
+
+  NodeId enlist(NodeId node) const {
+    const Raw origin(nodes_[1]->address(), wire::Role::kControl);
+    wire::Feeder feeder;
+    EXPECT_TRUE(wire::decode(origin.call(wire::Enlist{key_, version_, node}).body, feeder));
+    return feeder.node;
+  }
+
+  wire::Status probe_feeder() const {
+    return feeder_->call(wire::Lookup{.key = key_, .mirror = version_}).header.status;
+  }
+
+  void fill_feeder(std::string_view value) const {
+    const wire::Write write{
+        .origin = wire::Origin::kMirror, .key = key_, .size = value.size(), .target = version_};
+    ASSERT_EQ(feeder_->call(write, Raw::payload(value)).header.status, wire::Status::kOk);
+  }
+
+  Version version_ = 0;
+  std::optional<Raw> feeder_;
+};
+
+TEST_F(FedMirror, EachNodeFeedsTwoThatEnlistLater) {
+  start_with_feeder();
+  const NodeId first = feeder_->welcome().node;
+  const std::vector<NodeId> feeders{enlist(3), enlist(4), enlist(5),
+                                    enlist(6), enlist(7), enlist(3)};
+  EXPECT_EQ(feeders, (std::vector<NodeId>{first, first, 77, 77, 3, first}));
+  ++version_;
+  EXPECT_EQ(enlist(7), 0U);
+}
+
+TEST_F(FedMirror, AHostWaitsForItsFeederAndSparesTheObjectsNode) {
+  start_with_feeder();
+  ASSERT_EQ(probe_feeder(), wire::Status::kAbsent);
+  auto readers = start_readers(4);
+  EXPECT_TRUE(eventually([&] { return stat(2, "key_waiters") > 0; }));
+  fill_feeder(value_);
+  for (auto& reader : readers) EXPECT_TRUE(reader.get());
+  EXPECT_EQ(fetches(), 0U);
+  EXPECT_EQ(fetches(2), 1U);
+  EXPECT_TRUE(eventually([&] { return total("leased_bytes") == 0; }));
+
+  value_ = test_value(2, kShard);
+  put(key_, value_);
+  read_by(4);
+  EXPECT_EQ(fetches(2), 1U);
+}
+
+TEST_F(FedMirror, AFeederWithoutTheRightMirrorIsPassedOver) {
+  start_with_feeder();
+  fill_feeder(test_value(2, kShard));
+  read_by(4);
+  EXPECT_EQ(fetches(), 1U);
+  EXPECT_EQ(fetches(2), 0U);
+}
+
+TEST_F(FedMirror, AFeederThatHasNothingIsLeftWithNoClaim) {
+  start_with_feeder();
+  EXPECT_TRUE(get(key_) == value_);
+  EXPECT_EQ(probe_feeder(), wire::Status::kAbsent);
+}
+
+TEST_F(FedMirror, AFeederThatNeverFinishesIsPassedOver) {
+  start_with_feeder();
+  ASSERT_EQ(probe_feeder(), wire::Status::kAbsent);
+  read_by(4);
+  EXPECT_EQ(fetches(), 1U);
+}
+
+TEST_F(FedMirror, TheObjectsNodeTakesOverFromAFeederThatFallsSilent) {
+  start_with_feeder(20 * kMiB, "80MiB");
+  fill_feeder(value_);
+  std::optional<SlowLink> slow(std::in_place);
+  auto readers = start_readers(3);
+  EXPECT_TRUE(eventually([&] { return stat(2, "fetched_bytes") > 0; }));
+  const Frozen frozen(*nodes_[2]);
+  slow.reset();
+  for (auto& reader : readers) EXPECT_TRUE(reader.get());
+  EXPECT_GT(stat(1, "fetched_bytes"), 0U);
+  EXPECT_EQ(stat(0, "mirror_objects"), 1U);
 }
 
 }  // namespace

@@ -44,8 +44,8 @@ void fuzz(std::string_view input) {
   const size_t choice = static_cast<uint8_t>(input.front());
   input.remove_prefix(1);
   round_trip_one<Challenge, Hello, Welcome, Outcome, Admin, Lookup, Grant, Release, Renew, Contains,
-                 Watch, List, Listing, Write, Reserve, Cancel, Fetch, Hint, Concede, PartitionMap>(
-      choice, input);
+                 Watch, List, Listing, Write, Reserve, Cancel, Fetch, Hint, Concede, PartitionMap,
+                 Enlist, Feeder>(choice, input);
   LH_CHECK(frames_of(as_bytes(input), 1 + choice) == frames_of(as_bytes(input), input.size()));
 }
 

@@ -79,7 +79,7 @@ class Run {
       case 0:
         return input_.ConsumeRandomLengthString();
       case 1: {
-        const auto type = static_cast<wire::Type>(below(20));
+        const auto type = static_cast<wire::Type>(below(21));
         const std::string body = input_.ConsumeRandomLengthString();
         return wire::encode(wire::Header{static_cast<uint32_t>(body.size()), type}) + body;
       }
@@ -92,7 +92,8 @@ class Run {
       case 5:
         return frame(wire::Renew{token()});
       case 6:
-        return frame(wire::Watch{key(), time(), below(2)});
+        return frame(wire::Watch{key(), time(), below(2)}) +
+               frame(wire::Enlist{key(), below(2), below(8)});
       case 7:
         return frame(wire::Reserve{below(4), size(), time()});
       case 8:
