@@ -12,7 +12,9 @@ using wire::Role;
 constexpr size_t kDirectBytes = 4 * kKiB;
 constexpr size_t kMaxUnsent = 1 << 20;
 constexpr Duration kGiveUpReleases = 60s;  // Expiry has taken over by then, or will.
-constexpr Duration kConfirmAfter = 100ms;
+// On a large cluster a TCP lane is seldom used again within 100 ms, and each ping costs packets.
+constexpr Duration kConfirmRingsAfter = 100ms;
+constexpr Duration kConfirmTcpAfter = 1500ms;
 constexpr Duration kTrimAfter = 1s;
 constexpr Duration kTicksLast = 2s;
 
@@ -181,8 +183,9 @@ Endpoint::Chores Endpoint::tidy(Time now, bool closing) {
   });
   for (auto& lane : idle_control_) {
     const Duration idle_for = now - lane->used_at;
+    const Duration confirm_after = lane->segment ? kConfirmRingsAfter : kConfirmTcpAfter;
     if (!lane->out.empty() ||
-        (!lane->unconfirmed.empty() && (closing || idle_for > kConfirmAfter))) {
+        (!lane->unconfirmed.empty() && (closing || idle_for > confirm_after))) {
       std::swap(lane, idle_control_.back());  // The next one to be taken.
       chores = {.flush = true, .later = true};
       break;

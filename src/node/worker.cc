@@ -19,6 +19,7 @@ constexpr uint64_t kMaxHintBacklog = 4 * kMiB;
 // company.
 constexpr Duration kIdleHintWait = 100ms;
 constexpr uint64_t kIdleHintBytes = 4 * kKiB;
+constexpr Duration kBusyAfterWrite = 500ms;
 
 }  // namespace
 
@@ -111,13 +112,20 @@ class Worker::Link final : public wire::Connection {
     });
   }
 
-  void expect_reply() { ++unanswered_; }
+  void expect_reply() {
+    ++unanswered_;
+    busy_for_ = kBusyAfterWrite;
+  }
 
-  // On a quiet link no other frame is likely, and one that waited would make the link look stuck.
+  // A hint waits only on a link that has carried a write of late, and so is likely to again.
   void flush_for(cluster::Traffic traffic) {
-    if (std::exchange(quiet_, false) || traffic != cluster::Traffic::kIdleHint ||
-        out_.size() >= kIdleHintBytes)
+    if (traffic != cluster::Traffic::kIdleHint || busy_for_ <= 0s || out_.size() >= kIdleHintBytes)
       flush_soon();
+  }
+
+  void end_hint_wait() {
+    busy_for_ = std::max<Duration>(busy_for_ - kIdleHintWait, 0s);
+    if (!out_.empty()) flush_soon();
   }
 
  private:
@@ -136,7 +144,6 @@ class Worker::Link final : public wire::Connection {
   }
 
   void on_silence(Duration silence) override {
-    quiet_ = true;
     if (peer_->retired || (silence > kStuckLink && (unanswered_ > 0 || !out_.empty()))) close();
   }
 
@@ -152,7 +159,7 @@ class Worker::Link final : public wire::Connection {
   Worker& worker_;
   std::shared_ptr<cluster::Peer> peer_;
   bool bulk_;
-  bool quiet_ = true;
+  Duration busy_for_{0};
   int64_t unanswered_ = 0;
   wire::FrameReader frames_{wire::kMaxRequest};
 };
@@ -180,9 +187,7 @@ void Worker::tick() {
 }
 
 void Worker::flush_idle_hints() {
-  for (const auto& [name, link] : links_) {
-    if (!link->out().empty()) link->flush_soon();
-  }
+  for (const auto& [name, link] : links_) link->end_hint_wait();
 }
 
 void Worker::serve(wire::Channel channel, const wire::Hello& hello) {

@@ -44,6 +44,18 @@ TEST_F(AcrossNodes, EvictionSparesBothCopiesOfKeptAndHotObjects) {
   }
 }
 
+TEST_F(AcrossNodes, ASmallBatchComesWithItsGrantsAndALargeOneIsFetched) {
+  start(2);
+  const std::string value = test_value(1, 48 * kKiB);
+  put("key", value);
+  const Client remote = connect({.transport = Transport::kTcp});
+  for (const size_t count : {8, 64}) {
+    for (const auto& got : remote.get_many(std::vector<std::string_view>(count, "key")))
+      EXPECT_TRUE(must(got) == value);
+    EXPECT_EQ(total("fetched_bytes") / value.size(), count == 8 ? 0 : count);
+  }
+}
+
 TEST_F(AcrossNodes, ReadsOnAnyCopyAddUpAndTheLastFreesEveryCopy) {
   start(2);
   put("rollout", test_value(1, kFiller), {{.reads = 3}});
