@@ -22,7 +22,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--only", default="", help="setups whose label has one of these: a,b")
     parser.add_argument("--program", type=Path, default=ROOT / "build/leasehold")
     quarter = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGESIZE") >> 32
-    parser.add_argument("--gib", type=int, default=32 if quarter >= 24 else quarter, help="memory")
+    parser.add_argument("--gib", type=int, default=48 if quarter >= 24 else quarter, help="memory")
     parser.add_argument(
         "--duration", default="60s", help="of the run that confirms a relay rate; 0 for no search"
     )

@@ -3,5 +3,7 @@
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
 
-exec unshare --net --map-root-user bash -c 'ip link set lo up && exec "$@"' compare \
+# Leasehold turns TCP pacing off on loopback, so the peers get the same.
+setup='ip link set lo up && echo reno >/proc/sys/net/ipv4/tcp_congestion_control'
+exec unshare --net --map-root-user bash -c "$setup"' && exec "$@"' compare \
   "$here/../../build/peers/venv/bin/python" "$here/compare.py" "$@"

@@ -188,7 +188,7 @@ PARTS = {
         {"publish_seconds": "Publish s", "slowest_reader_seconds": "Slowest reader s"} | PUTS,
     ),
     "census": Part(
-        lambda c: iter(c.bench("census", {})),
+        lambda c: iter(c.bench("census", {"warmup": "4s"})),
         {
             "bytes_per_client": "Bytes per client",
             "idle_share_of_core": "Idle share of a core",

@@ -21,10 +21,11 @@ FLAT_LRU = "--extended=no_lru_maintainer"
 
 def candidates(same_host: bool) -> list[Setup]:
     return [
-        *(Setup("leasehold", same_host, scaled(threads)) for threads in (6, 10, 14)),
+        *(Setup("leasehold", same_host, scaled(threads)) for threads in (12, 20, 31)),
         Setup("memcached", same_host, scaled(16)),
         Setup("memcached", same_host, scaled(16), extra=FLAT_LRU),
         Setup("memcached", same_host, scaled(24), extra=FLAT_LRU),
+        Setup("memcached", same_host, scaled(56), extra=FLAT_LRU),
         Setup("memcached", same_host, scaled(8), 2, extra=FLAT_LRU),
         Setup("memcached", same_host, scaled(4), 4),
         Setup("valkey", same_host, scaled(12)),
@@ -40,16 +41,16 @@ def candidates(same_host: bool) -> list[Setup]:
 
 def best(same_host: bool) -> list[Setup]:
     if same_host:
-        leasehold = Setup("leasehold", True, 0, relay=clients(12, 14))
+        leasehold = Setup("leasehold", True, 0, relay=clients(14, 16))
         leasehold.relay["search_readers"] = leasehold.relay["readers"]
         mooncake = Setup("mooncake", True, scaled(24), relay=clients(10, 16))
     else:
-        leasehold = Setup("leasehold", False, 0, relay=clients(16, 24))
+        leasehold = Setup("leasehold", False, 0, relay=clients(12, 20))
         mooncake = Setup("mooncake", False, 1, scaled(12), relay=clients(6, 10))
     return [
         leasehold,
         replace(leasehold, name="leasehold reads=", relay=leasehold.relay | {"reads": True}),
-        Setup("memcached", same_host, scaled(24), extra=FLAT_LRU, relay=clients(8, 12)),
+        Setup("memcached", same_host, scaled(56), extra=FLAT_LRU, relay=clients(16, 22)),
         Setup("valkey", same_host, scaled(4), 4, relay=clients(10, 16, delete=True)),
         replace(mooncake, lease_ttl="1s", relay=mooncake.relay | {"delete": same_host}),
         replace(mooncake, name="mooncake 30s"),

@@ -27,8 +27,14 @@ unsigned usable_cores() {
   return CPU_COUNT(&allowed);
 }
 
-unsigned threads_for(unsigned setting) {
-  return setting != 0 ? setting : std::clamp(usable_cores() / 2, 1U, 16U);
+// A connection stays with one thread, so busy clients that share one wait for each other.
+unsigned control_threads(const NodeOptions& options) {
+  return options.threads != 0 ? options.threads : std::clamp(usable_cores() - 1, 1U, 32U);
+}
+
+unsigned fetch_threads(const NodeOptions& options) {
+  return options.fetch_threads != 0 ? options.fetch_threads
+                                    : std::clamp(usable_cores() / 2, 1U, 16U);
 }
 
 class RunningNode final : public Node {
@@ -155,7 +161,7 @@ class RunningNode final : public Node {
         [this](wire::Type type, std::string json, const cluster::Waiter& waiter) {
           delegate(type, std::move(json), waiter);
         }};
-    const unsigned threads = threads_for(options_.threads);
+    const unsigned threads = control_threads(options_);
     for (unsigned i = 0; i < threads; ++i) workers_.emplace_back(*engine_, worker);
     worker.ticks = true;
     timers_.emplace(*engine_, worker);
@@ -177,7 +183,7 @@ class RunningNode final : public Node {
     read_only_ = std::move(*for_clients);
     auto reader = segment::Reader::open(Fd(fcntl(read_only_.get(), F_DUPFD_CLOEXEC, 0)));
     LH_TRY(reader);
-    fetch_.emplace(*reader, threads_for(options_.fetch_threads));
+    fetch_.emplace(*reader, fetch_threads(options_));
     const Member& self = engine_->replica.self();
     auto gate =
         Gate::open(std::move(socket), {options_.secret, self.id, self.incarnation, read_only_.get(),
