@@ -47,13 +47,14 @@ struct Oldest {
 
 }  // namespace
 
-std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor) {
+std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t patience) {
   if (size > capacity()) return std::nullopt;
   const uint64_t length = footprint(size);
   if (evictor.near == 0)
     evictor.near = bounds_.offset + (next_random(evictor) << 12) % bounds_.length;
   bool may_evict = true;
   bool checked = false;
+  uint64_t evicted = 0;
   Extents extents;
   for (int extra = 0;;) {
     const uint64_t free = arena_.free_bytes();
@@ -81,15 +82,17 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor) {
       return std::nullopt;
     }
     const std::optional<Victim> victim = evict_one(evictor);
-    may_evict = victim.has_value();
-    if (!victim || victim->offset == 0) continue;
-    evictor.near = victim->offset;
-    if (evictor.sweeps) sweep(*victim, evictor);
+    if (victim && victim->size > 0) {
+      evictor.near = victim->offset;
+      evicted += victim->size + (evictor.sweeps ? sweep(*victim, evictor) : 0);
+    }
+    may_evict = victim && evicted < patience;
   }
 }
 
-// Each step fetches what a later one needs, so that the waits for memory overlap.
-void Store::sweep(const Victim& victim, Evictor& evictor) {
+// Gives the bytes that it evicted. Each step fetches what a later one needs, so that the waits for
+// memory overlap.
+uint64_t Store::sweep(const Victim& victim, Evictor& evictor) {
   Neighbours::Slots slots = neighbours_.take(victim.offset, victim.time, victim.age / 4 * 3);
   std::sort(slots.begin(), slots.end(),
             [](uint32_t a, uint32_t b) { return a % kShards < b % kShards; });
@@ -113,6 +116,7 @@ void Store::sweep(const Victim& victim, Evictor& evictor) {
         if (i + 1 == slots.size() || &shard(i + 1) != &shard(i)) guard.unlock();
       });
   arena_.free_all(sweep.freed);
+  return sweep.bytes;
 }
 
 bool Store::could_fit(uint64_t length, uint32_t first_shard) const {
@@ -149,16 +153,19 @@ std::optional<uint32_t> Store::survey(Evictor& evictor) const {
     highest = urgency;
     evictor.queue = static_cast<Place>(queue);
     evictor.credit = std::min(survey[queue].objects / kObjectsPerCredit, kMaxCredit);
+    evictor.fewest = survey[queue].objects / kShards / 2;
     evictor.sweeps = survey[queue].objects >= kSweptObjects && capacity() >= kSweptCapacity;
   }
   return chosen;
 }
 
 std::optional<uint32_t> Store::sample(Evictor& evictor) const {
+  const auto queue = static_cast<size_t>(evictor.queue);
   Oldest oldest;
   for (int i = 0; i < kSamples; ++i) {
     const uint32_t shard = next_random(evictor) % kShards;
-    oldest.show(shard, occupancy(shard), static_cast<size_t>(evictor.queue));
+    if (occupancy(shard).objects[queue].load(kRelaxed) < evictor.fewest) return std::nullopt;
+    oldest.show(shard, occupancy(shard), queue);
   }
   return oldest.shard;
 }

@@ -3,7 +3,8 @@
 // ones.
 //
 // It is only a hint, kept without a lock: an entry may be missing, or name a slot that has since
-// been given to another object.
+// been given to another object. It never names a slot that was never used, whose page may be
+// missing.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -38,7 +39,7 @@ class Neighbours {
     const uint32_t next = block.next.load(kRelaxed);
     block.next.store((next + 1) % kEntries, kRelaxed);
     block.slots[next].store(slot, kRelaxed);
-    block.times[next].store(coarse(now) | 1, kRelaxed);
+    block.times[next].store(coarse(now) | 1, std::memory_order_release);
   }
 
   // Gives and forgets those in the block at `offset` that were added at least `age` ago.
@@ -47,7 +48,7 @@ class Neighbours {
     const uint16_t least = coarse(std::min(age, kOldest));
     Slots taken;
     for (size_t i = 0; i < kEntries; ++i) {
-      const uint16_t time = block.times[i].load(kRelaxed);
+      const uint16_t time = block.times[i].load(std::memory_order_acquire);
       if (time == 0 || static_cast<uint16_t>((coarse(now) | 1) - time) < least) continue;
       taken.push_back(block.slots[i].load(kRelaxed));
       block.times[i].store(0, kRelaxed);

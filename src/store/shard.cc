@@ -277,7 +277,8 @@ std::optional<Victim> Shard::evict(Place queue) {
   if (!front) return std::nullopt;
   table_.prefetch();
   places_.prefetch_neighbours(front);
-  const Victim victim{start_of(front), queue_time(now_), queue_time(now_) - front.slot().queued};
+  const Victim victim{start_of(front), front.size(), queue_time(now_),
+                      queue_time(now_) - front.slot().queued};
   evict(front);
   return victim;
 }
@@ -287,9 +288,11 @@ void Shard::sweep(uint32_t id, Sweep& sweep) {
   const Object object = table_.at(id);
   if (!object.holds_bytes() || object.place() != sweep.queue ||
       queue_time(now_) - object.slot().queued < sweep.least_age ||
-      start_of(object) - sweep.block.offset >= sweep.block.length) {
+      start_of(object) - sweep.block.offset >= sweep.block.length ||
+      sweep.bytes + object.size() > 2 * sweep.block.length) {
     return;
   }
+  sweep.bytes += object.size();
   freed_ = &sweep.freed;
   evict(object);
   freed_ = nullptr;

@@ -31,8 +31,9 @@ struct Options {
 
 struct Victim {
   uint64_t offset = 0;  // Where its bytes began.
-  uint32_t time = 0;    // Of its eviction, as a queue_time.
-  uint32_t age = 0;     // In its queue.
+  uint64_t size = 0;
+  uint32_t time = 0;  // Of its eviction, as a queue_time.
+  uint32_t age = 0;   // In its queue.
 };
 
 // The eviction of a victim's neighbours. Their bytes gather in `freed`, for the caller to free.
@@ -40,6 +41,7 @@ struct Sweep {
   Extent block;
   Place queue;
   uint32_t least_age = 0;
+  uint64_t bytes = 0;  // Of those evicted so far.
   std::vector<Extent> freed;
 };
 
@@ -130,7 +132,8 @@ class Shard {
 
   // Evicts the front of a queue.
   std::optional<Victim> evict(Place queue);
-  // Evicts the object in that slot, if it is in `sweep`'s block and queue and is old enough.
+  // Evicts the object in that slot, if it begins in `sweep`'s block, is in its queue, is old
+  // enough, and keeps the sweep within twice the block's size.
   void sweep(uint32_t id, Sweep& sweep);
   void report_eviction(std::string_view key, Version version) const;
   // Handles a bounded number of timers, and says whether more are due.

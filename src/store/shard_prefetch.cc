@@ -1,5 +1,7 @@
 // Looks ahead of the lock. These race with its holder, so what they read may be nonsense. They read
 // only memory that is always there, and their results are only prefetched.
+#include <absl/base/dynamic_annotations.h>
+
 #include "store/shard.h"
 
 namespace leasehold::store {
@@ -12,12 +14,15 @@ void Shard::prefetch_around(uint32_t id) const {
   places_.prefetch_link(racy(slot.links.next));
 }
 
-ABSL_ATTRIBUTE_NO_SANITIZE_THREAD uint64_t Shard::guess_hash(uint32_t id) const {
+uint64_t Shard::guess_hash(uint32_t id) const {
   const Object object = table_.at(id);
+  ABSL_ANNOTATE_IGNORE_READS_BEGIN();
   const uint32_t record = racy(object.slot().record);
   const size_t size = object.slot().key_size;
-  if (uint64_t{record} * 4 + size > table_.heap_used()) return 0;
-  return hash_key(as_text({object.record(record), size}));
+  const bool there = uint64_t{record} * 4 + size <= table_.heap_used();
+  const uint64_t hash = there ? hash_key(as_text({object.record(record), size})) : 0;
+  ABSL_ANNOTATE_IGNORE_READS_END();
+  return hash;
 }
 
 std::optional<uint32_t> Shard::guess_slot(uint64_t hash) const {

@@ -24,6 +24,7 @@ struct Evictor {
   uint64_t random = 0x9e3779b97f4a7c15;
   Place queue = Place::kRead;
   uint32_t credit = 0;  // How many more victims `queue` may give before the next survey.
+  uint32_t fewest = 0;  // A shard with fewer objects in `queue` shows that the survey is stale.
   bool sweeps = false;  // Whether its victims take their neighbours with them.
   uint64_t near = 0;    // Where it last found or made room. Threads that keep apart share less.
 };
@@ -36,8 +37,9 @@ class Store {
   Store(segment::Memory& memory, const Clock& clock, Options options);
 
   // Finds room for a value, evicting only as needed, and nothing if it cannot fit. No shard may be
-  // locked by the caller.
-  std::optional<Room> reserve(uint64_t size, Evictor& evictor);
+  // locked by the caller. Other threads may take what it frees, so it gives up once it has evicted
+  // `patience` bytes.
+  std::optional<Room> reserve(uint64_t size, Evictor& evictor, uint64_t patience = UINT64_MAX);
   // Handles the timers that are due. Call it every options().tick().
   void expire();
 
@@ -60,7 +62,7 @@ class Store {
   std::optional<uint32_t> survey(Evictor& evictor) const;
   std::optional<uint32_t> sample(Evictor& evictor) const;
   std::optional<Victim> evict_one(Evictor& evictor);
-  void sweep(const Victim& victim, Evictor& evictor);
+  uint64_t sweep(const Victim& victim, Evictor& evictor);
 
   std::byte* base_;
   const Clock& clock_;

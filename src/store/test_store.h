@@ -59,7 +59,13 @@ class TestStore {
   // With no `value` it touches no byte of the arena, so a simulated arena costs no memory.
   bool put_size(std::string_view name, uint64_t size, Retention retention = {},
                 std::string_view value = {}) {
-    std::optional<Room> room = store_->reserve(size, evictor_);
+    return put_with(evictor_, name, size, retention, value);
+  }
+
+  // Threads that put at once each bring their own evictor.
+  bool put_with(Evictor& evictor, std::string_view name, uint64_t size, Retention retention = {},
+                std::string_view value = {}) {
+    std::optional<Room> room = store_->reserve(size, evictor);
     if (!room) return false;
     for (const Extent& extent : room->extents()) {
       value.remove_prefix(value.copy(memory_->at<char>(extent.offset), extent.length));
@@ -67,6 +73,8 @@ class TestStore {
     const Key key(name);
     const std::vector<uint32_t> checksums(chunk_count(size));
     const bool has_terms = retention.reads > 0 || retention.ttl > 0s;
+    Guard guard(*store_);
+    Shard& shard = lock(guard, key);
     const Description description{
         .key = name,
         .version = next_version(key),
@@ -74,8 +82,6 @@ class TestStore {
         .terms = {.reads = retention.reads,
                   .deadline = retention.ttl > 0s ? (now() + retention.ttl).count() : 0},
         .checksums = checksums};
-    Guard guard(*store_);
-    Shard& shard = lock(guard, key);
     const Object staged = shard.stage(key, description, *room, description.version);
     if (staged) shard.publish(key, staged);
     return static_cast<bool>(staged);
@@ -84,7 +90,8 @@ class TestStore {
   bool remove(std::string_view name) {
     const Key key(name);
     Guard guard(*store_);
-    return lock(guard, key).remove(key, next_version(key), next_version(key));
+    Shard& shard = lock(guard, key);
+    return shard.remove(key, next_version(key), next_version(key));
   }
 
   // The key's address, without a lease.

@@ -1,0 +1,170 @@
+// Eviction in a store so large that a victim takes its neighbours with it. No value has bytes.
+#include <gtest/gtest.h>
+
+#include <random>
+#include <thread>
+
+#include "store/test_store.h"
+
+namespace leasehold::store {
+namespace {
+
+constexpr uint64_t kSize = 32 * kKiB;
+constexpr uint64_t kCount = kGiB / kSize;
+constexpr uint64_t kPerBlock = Neighbours::kBlock / kSize;
+
+std::string key(uint64_t i) { return std::to_string(i); }
+
+class LargeStore : public testing::Test {
+ protected:
+  // Puts the next `count` keys. `read` has each read once.
+  void put(uint64_t count, bool read, Evictor& evictor) {
+    for (const uint64_t end = next_ + count; next_ < end; ++next_) {
+      store_.step_clock(1ms);
+      ASSERT_TRUE(store_.put_with(evictor, key(next_), kSize));
+      if (read) store_.touch(key(next_));
+    }
+  }
+  void put(uint64_t count, bool read = true) { put(count, read, evictor_); }
+
+  uint64_t missing(uint64_t from, uint64_t to) const {
+    uint64_t count = 0;
+    for (uint64_t i = from; i < to; ++i) count += store_.find(key(i)) ? 0 : 1;
+    return count;
+  }
+
+  TestStore store_{kGiB};
+  Evictor evictor_;
+  uint64_t next_ = 0;
+};
+
+TEST_F(LargeStore, AVictimTakesItsNeighboursAndLeavesOneHole) {
+  put(kCount + 1);
+  EXPECT_EQ(missing(0, kPerBlock), kPerBlock);
+  EXPECT_EQ(store_.count(kEvictions), kPerBlock);
+  EXPECT_EQ(store_->usage().writing, 0U);
+  ASSERT_TRUE(store_.put_with(evictor_, "large", Neighbours::kBlock - kSize));
+  EXPECT_EQ(store_.find("large").value().extents.size(), 1U);
+  EXPECT_EQ(store_.count(kEvictions), kPerBlock);
+}
+
+TEST_F(LargeStore, ANeighbourThatIsLeasedKeptUnreadOrLatelyReadStays) {
+  put(1);
+  ASSERT_TRUE(store_.put_with(evictor_, "kept", kSize, {.keep = true}));
+  ASSERT_TRUE(store_.put_with(evictor_, "counted", kSize, {.reads = 1}));
+  for (const char* name : {"unread", "leased", "hidden", "lately"})
+    ASSERT_TRUE(store_.put_with(evictor_, name, kSize));
+  put(kCount - 7);
+  const std::array leases{store_.lease("leased").value(), store_.lease("hidden").value()};
+  store_.remove("hidden");
+  store_.touch("lately");
+  put(1);
+  EXPECT_EQ(store_.count(kEvictions), kPerBlock - 6);
+  for (const char* name : {"kept", "counted", "unread", "leased", "lately"})
+    EXPECT_TRUE(store_.find(name)) << name;
+  for (const TestLease& lease : leases) EXPECT_TRUE(store_.read(lease));
+}
+
+TEST_F(LargeStore, ASmallPutDoesNotCostALargeNeighbour) {
+  constexpr uint64_t kLarge = 128 * kMiB;
+  put(1, false);
+  ASSERT_TRUE(store_.put_with(evictor_, "large", kLarge));
+  store_.pass(1s);
+  put(kCount - kLarge / kSize, false);
+  EXPECT_EQ(missing(0, 1), 1U);
+  EXPECT_LE(store_.count(kEvictedBytes), 2 * Neighbours::kBlock + kSize);
+}
+
+TEST_F(LargeStore, APutThatCannotFitEvictsNothingAndOneThatJustFitsIsTaken) {
+  put(kCount + 1);
+  const TestLease held = store_.lease(key(kCount / 2)).value();
+  const uint64_t before = store_.count(kEvictions);
+  EXPECT_FALSE(store_.put_with(evictor_, "whole", kGiB));
+  EXPECT_EQ(store_.count(kEvictions), before);
+  store_.release(held);
+  EXPECT_TRUE(store_.put_with(evictor_, "whole", kGiB));
+}
+
+TEST_F(LargeStore, TheRoomOfALastReleaseServesTheNextPut) {
+  put(kCount + kPerBlock);
+  std::vector<TestLease> leases;
+  for (uint64_t i = 0; i < next_; ++i) {
+    if (const auto lease = store_.lease(key(i))) leases.push_back(*lease);
+  }
+  for (uint64_t i = 0; store_.put_with(evictor_, "kept" + key(i), kSize, {.keep = true});) ++i;
+  ASSERT_EQ(store_->usage().free, 0U);
+  for (size_t i = 0; i < leases.size(); i += 1000) {
+    store_.release(leases[i]);
+    ASSERT_TRUE(store_.put_with(evictor_, "next" + key(i), kSize, {.keep = true}));
+    ASSERT_TRUE(store_.read(leases[i + 1]));
+  }
+}
+
+TEST_F(LargeStore, AThreadThatLastEvictedUnreadObjectsSparesThemOnceTheyAreFew) {
+  put(kCount + 1, false);
+  for (uint64_t i = 0; i < next_; ++i) store_.touch(key(i));
+  const uint64_t first = next_;
+  const uint64_t before = store_.count(kEvictedUnread);
+  Evictor other;
+  put(8 * kPerBlock, false, other);
+  put(8 * kPerBlock, false);
+  EXPECT_EQ(store_.count(kEvictedUnread), before);
+  EXPECT_EQ(missing(first, next_), 0U);
+}
+
+// Both the neighbours' times and those of the queues wrap within the second filling.
+TEST_F(LargeStore, StaysFullAndOrderlyAcrossARestartAndAWrapOfItsClocks) {
+  const Time wrap((int64_t{1} << 32) << kQueueTimeShift);
+  store_.step_clock(wrap - store_.now() % wrap - 3 * kCount * 1ms / 2);
+  put(kCount / 2);
+  ASSERT_TRUE(store_.restart().ok());
+  put(2 * kCount);
+  EXPECT_EQ(missing(next_ - kCount * 7 / 10, next_), 0U);
+  EXPECT_LE(store_->usage().free, kGiB / 64);
+  EXPECT_EQ(store_->usage().writing, 0U);
+  EXPECT_LE(store_.count(kEvictionCandidates), 2 * store_.count(kEvictions));
+}
+
+// Touching a part of its tables that was not reserved is a fault, as on a full tmpfs.
+class StrictMemory final : public segment::Memory {
+ public:
+  StrictMemory() {
+    const uint64_t tables = round_up(geometry().arena_end(), kPageSize);
+    LH_CHECK(mprotect(base() + tables, geometry().total() - tables, PROT_NONE) == 0);
+  }
+
+  std::byte* base() const override { return memory_.base(); }
+  const segment::Geometry& geometry() const override { return memory_.geometry(); }
+  bool reserve(uint64_t offset, uint64_t length) override {
+    const uint64_t lead = offset % kPageSize;
+    return mprotect(base() + offset - lead, length + lead, PROT_READ | PROT_WRITE) == 0;
+  }
+
+ private:
+  segment::PrivateMemory memory_{segment::Geometry::for_memory(kGiB, 0)};
+};
+
+TEST(SweepingThreads, KeepLeasedObjectsLoseNoByteAndReadOnlyReservedMemory) {
+  TestStore store(std::make_unique<StrictMemory>(), {});
+  const auto work = [&](uint64_t seed) {
+    std::mt19937_64 random(seed);
+    Evictor evictor{.random = seed};
+    for (uint64_t i = 0; i < kCount; ++i) {
+      const uint64_t number = random() % (2 * kCount);
+      const std::string name = key(number) + std::string(number % 200, '.');
+      const std::optional<TestLease> held = store.lease(name);
+      ASSERT_TRUE(store.put_with(evictor, name, 1 + random() % (2 * kSize)));
+      if (!held) continue;
+      ASSERT_EQ(store.memory().at<std::atomic<uint32_t>>(held->stamp_offset)->load(), held->stamp);
+      store.release(*held);
+    }
+  };
+  std::array threads{std::thread(work, 1), std::thread(work, 2), std::thread(work, 3)};
+  for (std::thread& thread : threads) thread.join();
+  EXPECT_GT(store.count(kEvictions), kCount / 2);
+  EXPECT_EQ(store->usage().writing, 0U);
+  EXPECT_TRUE(store.put_size("whole", kGiB));
+}
+
+}  // namespace
+}  // namespace leasehold::store
