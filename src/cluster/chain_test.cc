@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/engine.h"
+#include "cluster/test_outlet.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -12,15 +13,6 @@ using wire::Status;
 
 Copy in_sync(uint16_t member, Term since = 1) { return {member, CopyState::kInSync, since}; }
 Copy joining(uint16_t member, Term since) { return {member, CopyState::kJoining, since}; }
-
-struct Answer final : Outlet {
-  void reply(uint32_t /*id*/, Status given, Version /*version*/, std::string /*message*/) override {
-    status = given;
-  }
-  bool closed() const override { return false; }
-
-  std::optional<Status> status;
-};
 
 // The node is member 0. All writes are of one key, and have one id unless they are given another.
 class OneNode : public testing::Test, public Links {

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxWaiting = 65536;
 constexpr uint64_t kPlenty = 16;
+constexpr uint64_t kPatience = 4;
 
 }  // namespace
 
@@ -44,10 +45,12 @@ std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id,
 }
 
 void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, Waiter waiter) {
-  // Evicting for a large put takes milliseconds. Where room is plentiful, no one need wait for it.
+  // Evicting for a large put takes milliseconds. Where room is plentiful, no one need wait for it,
+  // unless they take most of what it frees. It then joins the queue, which holds them back.
   const bool plenty =
       waiting_ == 0 && request.size < store_.usage().evictable / kPlenty && !holds(request.id);
-  std::optional<store::Room> room = plenty ? store_.reserve(request.size, evictor) : std::nullopt;
+  std::optional<store::Room> room =
+      plenty ? store_.reserve(request.size, evictor, kPatience * request.size) : std::nullopt;
   const Lock lock(mutex_);
   if (reserved_.contains(request.id)) return waiter.reply(wire::Status::kOk);
   if (room) return grant(request.id, std::move(*room), waiter);

@@ -1,0 +1,76 @@
+#include "cluster/room_queue.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/test_outlet.h"
+#include "store/test_store.h"
+
+namespace leasehold::cluster {
+namespace {
+
+// A full store of small objects, all of which can be evicted.
+class Rooms : public testing::Test {
+ protected:
+  static constexpr uint64_t kSmall = 4 * kKiB;
+  static constexpr uint64_t kMemory = 1024 * kSmall;
+  static constexpr uint64_t kLarge = 32 * kSmall;
+
+  void SetUp() override {
+    for (uint64_t i = 0; i < kMemory / kSmall; ++i)
+      ASSERT_TRUE(store_.put_size(std::to_string(i), kSmall));
+  }
+
+  std::shared_ptr<Answer> reserve(uint64_t id, uint64_t size) {
+    auto answer = std::make_shared<Answer>();
+    rooms_.reserve(evictor_, {id, size, 1s}, {answer});
+    return answer;
+  }
+
+  std::function<void()> at_each_eviction_ = [] {};
+  store::TestStore store_{
+      kMemory, {.before_eviction = [this](std::string_view, Version) { at_each_eviction_(); }}};
+  ManualClock clock_;
+  RoomQueue rooms_{*store_, clock_, 10s};
+  store::Evictor evictor_;
+};
+
+TEST_F(Rooms, ARequestThatIsSentAgainTakesRoomOnce) {
+  EXPECT_EQ(reserve(1, kLarge)->status, wire::Status::kOk);
+  const uint64_t evicted = store_.count(store::kEvictions);
+  EXPECT_EQ(reserve(1, kLarge)->status, wire::Status::kOk);
+  EXPECT_TRUE(rooms_.take(evictor_, 1, kLarge));
+  EXPECT_EQ(store_.count(store::kEvictions), evicted);
+  EXPECT_EQ(store_->usage().writing, 0U);
+}
+
+TEST_F(Rooms, NoPutPassesOneThatWaitsThoughRoomIsPlentiful) {
+  const store::TestLease held = store_.lease("0").value();
+  const auto first = reserve(1, kMemory);
+  const auto second = reserve(2, kSmall);
+  EXPECT_FALSE(rooms_.take(evictor_, 3, kSmall));
+  EXPECT_FALSE(first->status || second->status);
+  EXPECT_EQ(store_.count(store::kEvictions), 0U);
+
+  store_.release(held);
+  rooms_.serve(evictor_);
+  EXPECT_EQ(first->status, wire::Status::kOk);
+  EXPECT_FALSE(second->status);
+  rooms_.cancel(1);
+  rooms_.serve(evictor_);
+  EXPECT_EQ(second->status, wire::Status::kOk);
+}
+
+TEST_F(Rooms, ALargePutIsNotStarvedBySmallOnesThatTakeWhatItEvicts) {
+  std::vector<std::optional<store::Room>> taken;
+  store::Evictor other;
+  at_each_eviction_ = [&] {
+    if (rooms_.waiting() == 0 && store_->usage().free >= kSmall)
+      taken.push_back(rooms_.take(other, 0, kSmall));
+  };
+  EXPECT_EQ(reserve(1, kLarge)->status, wire::Status::kOk);
+  EXPECT_FALSE(taken.empty());
+  EXPECT_LE(store_.count(store::kEvictedBytes), 6 * kLarge);
+}
+
+}  // namespace
+}  // namespace leasehold::cluster

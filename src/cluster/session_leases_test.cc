@@ -1,0 +1,147 @@
+// Lookups and releases that arrive together must act as if they had come one by one.
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "cluster/session.h"
+#include "store/test_store.h"
+
+namespace leasehold::cluster {
+namespace {
+
+class Runs : public testing::Test, public Links {
+ protected:
+  struct Reply {
+    wire::Status status;
+    wire::Grant grant;
+    std::string value;
+  };
+
+  void send(const std::shared_ptr<Peer>& /*peer*/, Traffic /*traffic*/, std::string_view /*frame*/,
+            std::span<const Bytes> /*value*/, std::string_view /*trailer*/) override {}
+
+  void SetUp() override {
+    Context context{store::Guard(*store_), evictor_, *this};
+    engine_.tick(context);
+  }
+
+  template <typename Request>
+  void feed(const std::vector<Request>& requests, size_t piece = SIZE_MAX) {
+    std::string in;
+    for (uint32_t id = 0; id < requests.size(); ++id) wire::append_request(in, id, requests[id]);
+    for (Bytes rest = as_bytes(in); !rest.empty();) {
+      Context context{store::Guard(*store_), evictor_, *this};
+      rest = rest.subspan(session_.feed(context, rest.first(std::min(piece, rest.size()))));
+    }
+    ASSERT_FALSE(session_.broken());
+  }
+
+  // Gives the replies by the position of their request.
+  std::map<uint32_t, Reply> look_up(const std::vector<wire::Lookup>& requests,
+                                    size_t piece = SIZE_MAX) {
+    feed(requests, piece);
+    std::map<uint32_t, Reply> replies;
+    wire::FrameReader frames(wire::kMaxReply);
+    const std::string out = std::exchange(out_, {});
+    for (Bytes rest = as_bytes(out); !rest.empty();) {
+      const wire::Frame frame = frames.next(rest).value();
+      Reply reply{frame.header.status};
+      EXPECT_EQ(wire::decode(frame.body, reply.grant), reply.status == wire::Status::kOk);
+      reply.value = std::exchange(reply.grant.value, {});
+      EXPECT_TRUE(replies.emplace(frame.header.id, reply).second);
+    }
+    EXPECT_EQ(replies.size(), requests.size());
+    return replies;
+  }
+
+  std::vector<wire::Release> lease(std::string_view key, size_t count, bool verified = false) {
+    std::vector<wire::Release> releases;
+    for (const auto& [id, reply] : look_up(std::vector<wire::Lookup>(count, {key})))
+      releases.push_back({reply.grant.token, verified});
+    return releases;
+  }
+
+  bool leased() const { return store_->usage().leased > 0; }
+
+  store::TestStore store_{kMiB};
+  ManualClock clock_;
+  Engine engine_{*store_, clock_, {.lone_origin = 1h}};
+  store::Evictor evictor_;
+  std::string out_;
+  SessionCounts counts_;
+  Session session_{engine_,
+                   wire::Role::kControl,
+                   {.out = out_, .congested = [] { return false; }, .counts = counts_}};
+};
+
+TEST_F(Runs, AnObjectIsHeldUntilEveryLeaseOfARunIsReleasedHoweverOftenTheOthersAre) {
+  ASSERT_TRUE(store_.put("key", "value"));
+  lease("absent", 3);
+  feed(lease("key", 1));
+  const std::vector<wire::Release> all = lease("key", lease::SpentSet::kBlockTokens + 100);
+  std::vector<wire::Release> twice;
+  for (size_t i = 1; i < all.size(); ++i) twice.insert(twice.end(), 2, all[i]);
+  feed(twice);
+  EXPECT_TRUE(leased());
+  EXPECT_EQ(store_.count(store::kDuplicateReleases), all.size() - 1);
+  feed(std::vector{all[0]});
+  EXPECT_FALSE(leased());
+  EXPECT_EQ(store_.count(store::kReleases), all.size() + 1);
+}
+
+TEST_F(Runs, EachLookupGetsItsOwnAnswerHoweverTheStreamIsCut) {
+  const std::map<std::string_view, std::string> values{{"a", test_value(1, 10)},
+                                                       {"b", test_value(2, 50'000)}};
+  for (const auto& [key, value] : values) ASSERT_TRUE(store_.put(key, value));
+  std::vector<wire::Lookup> requests;
+  for (uint32_t i = 0; i < 150; ++i) {
+    const char* key = std::array{"a", "b", "absent", "", "b"}[i / 7 % 5];
+    requests.push_back({key, i % 3 == 0 ? 0 : wire::kMaxInline, i % 2 == 0});
+  }
+  for (const size_t piece : {SIZE_MAX, size_t{1}, size_t{100}}) {
+    std::vector<wire::Release> releases;
+    for (const auto& [id, reply] : look_up(requests, piece)) {
+      const wire::Lookup& asked = requests[id];
+      ASSERT_EQ(reply.status == wire::Status::kOk, values.contains(asked.key));
+      if (reply.status != wire::Status::kOk) continue;
+      EXPECT_TRUE(reply.value == (asked.inline_limit > 0 ? values.at(asked.key) : ""));
+      EXPECT_EQ(reply.grant.released, asked.inline_limit > 0 && asked.release_inline);
+      if (!reply.grant.released) releases.push_back({reply.grant.token});
+    }
+    feed(releases, piece);
+    EXPECT_FALSE(leased());
+    EXPECT_EQ(store_.count(store::kReleases), store_.count(store::kGrants));
+    EXPECT_EQ(store_.count(store::kDuplicateReleases) + store_.count(store::kStaleReleases), 0U);
+  }
+}
+
+TEST_F(Runs, OnlyDistinctVerifiedReleasesUseUpAnObjectsReads) {
+  ASSERT_TRUE(store_.put("key", "value", {.reads = 3}));
+  std::vector<wire::Release> all = lease("key", 5, true);
+  all[1].verified = false;
+  feed(std::vector{all[0], all[0], all[1], all[2], all[0]});
+  EXPECT_TRUE(store_.find("key"));
+  feed(std::vector{all[3], all[3]});
+  EXPECT_FALSE(store_.find("key"));
+  EXPECT_TRUE(leased());
+  feed(std::vector{all[4], all[4], all[0]});
+  EXPECT_EQ(store_->usage().free, store_->capacity());
+}
+
+TEST_F(Runs, OldAndDamagedTokensInARunReleaseNothingOfTheSlotsNextObject) {
+  ASSERT_TRUE(store_.put("key", "first"));
+  const std::vector<wire::Release> old = lease("key", 2);
+  feed(old);
+  store_.remove("key");
+  ASSERT_TRUE(store_.put("key", "second"));
+  const std::vector<wire::Release> fresh = lease("key", 2);
+  wire::Release damaged = fresh[1];
+  ++damaged.token.back();
+  feed(std::vector{old[0], fresh[0], damaged, old[1], fresh[0]});
+  EXPECT_TRUE(leased());
+  feed(std::vector{damaged, fresh[1]});
+  EXPECT_FALSE(leased());
+}
+
+}  // namespace
+}  // namespace leasehold::cluster
