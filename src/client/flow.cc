@@ -9,6 +9,8 @@
 namespace leasehold::client {
 namespace {
 
+// A flow that has been silent this long gets its turns all the same, since it may have to renew.
+constexpr Duration kAdvanceAfter = 10ms;
 constexpr Duration kAskOthersAfter = 200ms;
 constexpr Duration kAskOthersEvery = 160ms;  // On average.
 
@@ -79,7 +81,8 @@ void drive(Call& call, std::span<Flow* const> flows) {
     for (size_t i = 0; i < flows.size(); ++i) {
       Flow* flow = flows[i];
       if (!flow->lane) continue;
-      const bool ready = sockets[i].revents != 0 || flow->lane->channel.rings() != nullptr;
+      const bool ready = sockets[i].revents != 0 || flow->lane->channel.rings() != nullptr ||
+                         now - flow->moved_at >= kAdvanceAfter;
       const std::optional<bool> step = ready ? flow->advance(now) : false;
       if (!step) {
         abort_flow(*flow, Errc::kUnavailable, "the connection was closed");

@@ -33,6 +33,15 @@ TEST_F(Network, AGetThatTakesLongerThanTheTtlRenewsItsLease) {
   EXPECT_TRUE(stat_becomes("consumed", 1));
 }
 
+TEST_F(Network, AReadThatHearsNothingForLongerThanTheTtlRenewsItsLease) {
+  start_behind_proxy({"--lease-ttl", "600ms", "--max-clock-skew", "100ms"});
+  put("shard", test_value(1, kMost));
+  proxy_.stall = 1500ms;
+  EXPECT_TRUE(get("shard") == test_value(1, kMost));
+  EXPECT_EQ(stat("grants"), 1U);
+  EXPECT_GE(stat("renewals"), 2U);
+}
+
 TEST_F(Network, AReleaseThatIsLostWithItsConnectionIsSentAgain) {
   start_behind_proxy();
   put("key", test_value(1, kMost));

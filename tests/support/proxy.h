@@ -15,6 +15,7 @@ class Proxy {
   void forward_to(const std::string& node);
 
   std::atomic<Duration> pause{0s};  // Before each 64 KiB.
+  std::atomic<Duration> stall{0s};  // Once, before the next 4 KiB or more that a node sends.
   // While one of these is set, the next bytes that go that way are lost, with their connection.
   std::atomic<bool> lose_request{false};
   std::atomic<bool> lose_reply{false};
