@@ -5,6 +5,8 @@
 #include <random>
 #include <vector>
 
+#include "base/fd.h"
+
 namespace leasehold {
 namespace {
 
@@ -43,6 +45,24 @@ TEST(Checksum, CopyingIsExactAtEverySizeAndAlignment) {
       ASSERT_EQ(copy_and_crc32c(&copy[shift], from, crc32c(before), reuse),
                 bitwise_crc32c(Bytes(source).first(before.size() + size)));
       ASSERT_TRUE(copy == expected) << size << " bytes";
+    }
+  }
+}
+
+TEST(Checksum, CopyingReadsNothingPastItsSourceNorAtTheAddressThatComesNext) {
+  constexpr size_t kReadable = 4 * kPageSize;
+  const Mapping pages =
+      map_memory(2 * kReadable, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
+  std::byte* end = pages.get() + kReadable;
+  ASSERT_EQ(mprotect(end, kReadable, PROT_NONE), 0);
+  const std::vector<std::byte> source = noise(kReadable);
+  std::copy(source.begin(), source.end(), pages.get());
+  for (size_t size = 1; size <= kReadable; size += 509) {
+    for (const std::byte* next : {end + kPageSize, static_cast<std::byte*>(nullptr)}) {
+      const Bytes from(end - size, size);
+      std::vector<std::byte> copy(size);
+      ASSERT_EQ(copy_and_crc32c(copy.data(), from, 0, Reuse::kSoon, next), bitwise_crc32c(from));
+      ASSERT_TRUE(std::equal(from.begin(), from.end(), copy.begin()));
     }
   }
 }

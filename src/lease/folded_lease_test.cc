@@ -149,6 +149,35 @@ TEST_F(FoldedLeaseTest, AnInheritedExpiryCanOnlyExpire) {
   }
 }
 
+TEST_F(FoldedLeaseTest, EachLeaseOfARunIsReleasedByItsOwnTokenOnce) {
+  const uint64_t earlier = grant(0s);
+  ASSERT_EQ(book_.grant(lease_, kStart + kNextWindow, 3), earlier + 3);
+  for (const uint64_t token : {earlier + 3, earlier + 1, earlier}) {
+    EXPECT_EQ(release(token, 1s), Released::kCounted);
+    EXPECT_NE(release(token, 1s), Released::kCounted);
+    EXPECT_TRUE(held(1s));
+  }
+  EXPECT_EQ(release(earlier + 2, 1s), Released::kCounted);
+  EXPECT_FALSE(held(1s));
+}
+
+TEST(SpentSet, ARunThatCrossesBlocksIsRememberedWholeUntilItExpires) {
+  constexpr uint32_t kBlock = SpentSet::kBlockTokens;
+  for (const uint32_t before : {kBlock - 64, kBlock - 63, kBlock - 1, kBlock}) {
+    for (const uint32_t count : {64U, 2 * kBlock + 1}) {
+      SpentSet set(100 * kBlock);
+      set.issue(1s, before);
+      ASSERT_EQ(set.issue(2s, count), before + count);
+      set.issue(1s, 2 * kBlock);
+      set.trim(2s - 1ns);
+      for (uint64_t token = before + 1; token <= before + count; ++token)
+        ASSERT_TRUE(set.remembers(token) && set.spend(token) && !set.spend(token)) << token;
+      set.trim(2s);
+      EXPECT_FALSE(set.remembers(before + count));
+    }
+  }
+}
+
 TEST(SpentSet, RemembersItsLimitAndAtMostOneBlockMore) {
   constexpr uint64_t kLimit = 3 * SpentSet::kBlockTokens;
   SpentSet set(kLimit);

@@ -38,6 +38,18 @@ TEST(Codec, FieldsAreLittleEndianAndUnpadded) {
             "\1\0\0\0\5\0\2\6\0\0\0"sv);
 }
 
+TEST(Codec, EncodingAppendsExactlyItsFieldsWhateverTheOutputHolds) {
+  std::string out = "before";
+  std::string expected = out;
+  for (size_t size = 0; size < 5000; size += 1 + size) {
+    const Sample each{.text = std::string(size, 'x'), .parts = std::vector<Part>(size % 3)};
+    Encoder{out}(each, true, std::string_view());
+    expected.append(encode(each)).append("\1\0\0\0\0"sv);
+    ASSERT_EQ(encode(each).size(), 15 + size + 7 * each.parts.size());
+    ASSERT_EQ(out, expected);
+  }
+}
+
 TEST(Codec, DecodingReplacesWhatWasThere) {
   Sample decoded{9, false, "old", {{1, 1}, {2, 2}}, {}};
   ASSERT_TRUE(decode(encode(sample()), decoded));
