@@ -258,7 +258,6 @@ Chain::Verdict Chain::apply_put(const Locked& at, Upload& upload, Pending& pendi
     if (upload.room) at.extras.starved_until = at.shard.now() + kStarvedTime;
     return without_room(at, pending);
   }
-  pending.object.slot().unconfirmed = 1;
   pending.hold = Hold::kStaged;
   return std::nullopt;
 }

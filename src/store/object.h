@@ -62,7 +62,7 @@ struct Slot {
   uint8_t place : 3;
   uint8_t heat : 2;         // How often it was leased, on any copy.
   uint8_t pinned : 1;       // Its bytes are being sent to another node.
-  uint8_t unconfirmed : 1;  // It is not known to have reached `copies` nodes. Set by the chain.
+  uint8_t unconfirmed : 1;  // It is not known to have reached `copies` nodes. The chain clears it.
   std::atomic<uint32_t> seal;
 };
 static_assert(sizeof(Slot) == segment::kSlotSize && offsetof(Slot, seal) == 60);

@@ -180,6 +180,9 @@ TEST(Recovery, AKillAtAnyInstructionIsNeverTakenForDamage) {
     remains.copy_to(next.memory());
     const Result<> restarted = next.restart();
     ASSERT_TRUE(restarted.ok()) << restarted.error().message;
+    // Nothing here confirms a write, so none may come back as if other nodes had it.
+    const Object entry = Guard(*next).lock(number).find(key);
+    EXPECT_TRUE(!entry || entry.state() != State::kLive || entry.slot().unconfirmed != 0);
     outcomes.insert(next.read(next.find("key")).value_or("none"));
   });
   EXPECT_EQ(outcomes, (std::set<std::string>{"none", "first", "second"}));

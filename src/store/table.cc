@@ -42,6 +42,7 @@ Object Table::create(const Description& description, uint64_t size,
   slot.place = static_cast<uint8_t>(Place::kNowhere);
   slot.heat = std::min(description.heat, kMaxHeat);
   slot.pinned = 0;
+  slot.unconfirmed = 1;
   std::memcpy(object.record(), description.key.data(), description.key.size());
   if (object.has(kHasTerms)) object.own_terms() = description.terms;
   LH_CHECK(description.checksums.size() == object.checksums().size());
