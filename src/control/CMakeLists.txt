@@ -4,7 +4,10 @@ leasehold_library(control USES leasehold_wire nlohmann_json::nlohmann_json PkgCo
 if(LEASEHOLD_TESTS)
   add_subdirectory(fake)
   # The simulations have one thread and take long under a sanitizer.
-  set_tests_properties(control PROPERTIES ENVIRONMENT "GTEST_FILTER=-ControllerTest.*:*Random*")
+  set_tests_properties(control PROPERTIES
+                       ENVIRONMENT "GTEST_FILTER=-ControllerTest.*:*Random*:Planner.*")
+  add_test(NAME control_planner COMMAND control_test --gtest_filter=Planner.*-*Random*)
+  set_tests_properties(control_planner PROPERTIES LABELS no-threads)
   add_test(NAME control_simulation COMMAND control_test --gtest_filter=ControllerTest.*:*Random*)
   set_tests_properties(control_simulation PROPERTIES LABELS release-only)
 
