@@ -60,3 +60,6 @@ Three nodes on one machine held 60,000 kept values of 8 KiB, and were all stoppe
 - The first test on real processes passed on 0.1.0 too. It lost the node that had come back last, which held nothing.
 - Seed 29802, while this was being written, lost three machines of three copies, one of them as it joined.
   The new budget had not counted that one. From a whole cluster it still excuses no miss.
+- "A merge that loses a layer can just empty the chain, since the loss is counted." That also erased puts
+  that both copies had, one of them acknowledged after the count. 120,000 seeds missed it. A run with
+  crashes and slow repair in every seed found it in its 3,535th. Only what is older than the chain is now void.

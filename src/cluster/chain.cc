@@ -224,6 +224,8 @@ void Chain::finish(const Locked& at, Pending& pending, Status status) {
     at.shard.counters()[store::kPutBytes] += write.size;
     at.shard.publish(pending.key(), pending.object);
     at.extras.watchers.wake(pending.hash);
+    if (at.partition.role.voids(write.relayed.version))
+      at.shard.remove(pending.key(), write.relayed.version, 0);
   }
   // If the head is still a member now, no other chain has taken over this partition.
   const Role& role = at.partition.role;

@@ -41,7 +41,7 @@ void raise_verified(Object entry, const wire::Write& write) {
 
 // Repair never overrides what the chain has written since.
 bool is_superseded(const Role& role, const wire::Write& write, Object entry) {
-  if (!entry) return false;
+  if (!entry || role.voids(entry.version())) return false;
   if (write.origin == Origin::kFill)
     return entry.version() > write.relayed.version && !is_old(role, entry);
   return role.merging == 0 || entry.version() >= write.relayed.version;
@@ -357,7 +357,7 @@ Chain::Verdict Chain::compare(const Locked& at, const Pending& pending) {
 // Sends the key's present state, whatever that is by now.
 Chain::Verdict Chain::offer(const Locked& at, Pending& pending) {
   const Object entry = at.shard.find(pending.key());
-  if (!entry) return Status::kOk;
+  if (!entry || at.partition.role.voids(entry.version())) return Status::kOk;
   wire::Write& write = pending.write;
   write.relayed.version = entry.version();
   if (!at.shard.readable(entry)) {

@@ -285,5 +285,23 @@ TEST_F(OneNode, TombstonesForAnOldCopyAreReportedLongBeforeTheyFillTheTable) {
   EXPECT_NEAR(removed, slots / 4, 256);
 }
 
+TEST_F(OneNode, AMergeThatLosesALayerDropsWhatItBroughtAndKeepsNewWrites) {
+  adopt({.term = 4,
+         .chain = {in_sync(0, 3), in_sync(1, 3)},
+         .dormant = {{in_sync(2)}},
+         .fallback = {.merging = 3}});
+  write({.origin = Origin::kRestore, .relayed = {.version = first_version(1)}});
+  next_copy_answers(Status::kOk);
+  const leasehold::Partition lost{
+      .term = 5, .chain = {in_sync(0, 3), in_sync(1, 3)}, .fallback = {.void_before = 3}};
+  adopt(lost);
+  EXPECT_EQ(contains(), Status::kAbsent);
+  EXPECT_FALSE(entry());
+  write({.id = 2});
+  next_copy_answers(Status::kOk);
+  adopt({.term = 6, .chain = lost.chain, .fallback = {.void_before = 4}});
+  EXPECT_EQ(contains(), Status::kOk);
+}
+
 }  // namespace
 }  // namespace leasehold::cluster

@@ -79,6 +79,7 @@ struct Role {
   bool missed_writes = false;  // It is guarded, and some holder may lack an acknowledged write.
   uint32_t layers = 0;         // That are dormant. Above any, no entry does not mean no value.
   Term merging = 0;            // See Fallback.
+  Term void_before = 0;
   std::optional<wire::Origin> repairs;  // kFill or kRestore, if it must send all it has to `next`.
   std::shared_ptr<Peer> head;
   std::shared_ptr<Peer> next;
@@ -94,6 +95,7 @@ struct Role {
   size_t filled_others = 0;                   // How many of those come before the joiners.
 
   bool returned() const { return base < since; }  // It is a joiner that keeps its old copy.
+  bool voids(Version version) const { return version < first_version(void_before); }
   bool incomplete() const { return layers > 0; }
   bool checks() const { return unchecked && in_chain && !incomplete(); }
 };

@@ -224,7 +224,9 @@ Status Reads::list(Context& context, const wire::List& request, wire::Listing& l
   std::vector<Object> entries;
   listing.next = at.shard.scan(at.id, request.from, kListPage, entries);
   for (const Object entry : entries) {
-    if (!at.shard.readable(entry) || !entry.key().starts_with(request.prefix)) continue;
+    if (!at.shard.readable(entry) || !entry.key().starts_with(request.prefix) ||
+        at.partition.role.voids(entry.version()))
+      continue;
     listing.objects.push_back({std::string(entry.key()), entry.size(), entry.version(),
                                entry.has(store::kKeep),
                                entry.counted() ? entry.terms().reads - entry.terms().verified : 0});

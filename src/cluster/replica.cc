@@ -68,7 +68,8 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
             .enough_copies = all_up && chain.size() >= map.copies,
             .guarded = fallback.margin > 0 && !fallback.old_copies.empty(),
             .layers = static_cast<uint32_t>(dormant.size()),
-            .merging = fallback.merging};
+            .merging = fallback.merging,
+            .void_before = fallback.void_before};
   role.missed_writes = role.guarded && has_had_extra_holders(map, map.partitions[id]);
   if (!chain.empty() && chain[0].member != self) role.head = peers[chain[0].member];
   add_layers(role, map, id, self, peers);
@@ -206,7 +207,7 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   if (role.term != partition.role.term || role.repairs != partition.role.repairs)
     partition.repair = {.outstanding = partition.repair.outstanding};
   if (role.term != partition.role.term) partition.newest_link = 0;
-  const bool was_guarded = std::exchange(partition.role, std::move(role)).guarded;
+  const Role was = std::exchange(partition.role, std::move(role));
   const Role& now = partition.role;
   std::atomic<Term>& since = store_.state().partitions[id].since;
   const bool is_void = now.since == 0 ? since != 0 || !shard.empty(id)
@@ -225,7 +226,8 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   // A joiner needs none for the copies before it. Should they become a layer, that has
   // every write that the joiner has.
   const bool tombstones = !listed || !now.in_chain || now.incomplete() || now.missed_writes;
-  const bool tidies = (shard.keeps_tombstones(id) && !tombstones) || (was_guarded && !now.guarded);
+  const bool tidies = (shard.keeps_tombstones(id) && !tombstones) ||
+                      (was.guarded && !now.guarded) || was.void_before != now.void_before;
   if (tidies && !partition.erasing) partition.sweep_cursor = 0;
   shard.keep_tombstones(id, tombstones);
 }
@@ -259,7 +261,8 @@ size_t Replica::sweep(const Locked& at) {
   std::vector<store::Object> entries;
   partition.sweep_cursor = at.shard.scan(at.id, partition.sweep_cursor, kSweepPage, entries);
   for (const store::Object entry : entries) {
-    if (partition.erasing || entry.state() != store::State::kLive) {
+    if (partition.erasing || entry.state() != store::State::kLive ||
+        partition.role.voids(entry.version())) {
       at.shard.erase(entry);
     } else if (!partition.role.guarded && partition.role.enough_copies) {
       entry.slot().unconfirmed = 0;

@@ -24,11 +24,11 @@ struct Locked {
 
   bool fresh() const { return shard.now() < extras.serve_until; }
   bool answers_reads() const { return partition.ready && partition.role.reads && fresh(); }
-  // The key's entry, unless a layer that is still to be merged may have a newer one.
+  // The key's entry, unless a layer that is still to be merged, or was lost, may have a newer one.
   store::Object find(const Key& key) const {
     const store::Object entry = shard.find(key);
-    return entry && entry.version() < first_version(partition.role.merging) ? store::Object{}
-                                                                            : entry;
+    const Term trusted = std::max(partition.role.merging, partition.role.void_before);
+    return entry && entry.version() < first_version(trusted) ? store::Object{} : entry;
   }
   // Whether a value must reach the whole chain before it is served. Were this node lost, the old
   // copies would otherwise take the key back in time.

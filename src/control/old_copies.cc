@@ -16,19 +16,21 @@ void fall_back(Partition& partition) {
   for (const OldCopy& old : std::exchange(partition.fallback.old_copies, {})) {
     partition.dormant.push_back({{.member = old.member, .since = old.since}});
   }
-  partition.fallback.merging = partition.dormant.empty() ? 0 : partition.term;
+  Term& merging = partition.fallback.merging;
+  merging = std::max(merging, partition.chain.empty() ? partition.term : partition.chain[0].since);
+  if (partition.dormant.empty()) merging = 0;
 }
 
-// Older layers go too: they may hold versions that the lost one had replaced or removed. So may a
-// chain that is half way through a merge, which therefore starts again.
+// Older layers go too: they may hold versions that the lost one had replaced or removed. So may
+// what a merge has brought so far, and the chain keeps only its own writes.
 void lose(Partition& partition, std::vector<Layer>::iterator layer) {
   LH_PROBE("control.layer_lost");
   partition.dormant.erase(layer, partition.dormant.end());
   if (partition.fallback.merging == 0) return;
   LH_PROBE("control.merge_lost");
   partition.dormant.clear();
-  partition.fallback = {};
-  for (Copy& copy : partition.chain) copy.since = partition.term;
+  Fallback& fallback = partition.fallback;
+  fallback.void_before = std::max(fallback.void_before, std::exchange(fallback.merging, 0));
 }
 
 }  // namespace

@@ -89,8 +89,10 @@ struct Fallback {
   // How many more holders may be lost with no loss of data. It is `copies - 1` in a whole
   // partition.
   uint8_t margin = 0;
-  // While the layers are being merged, the term in which that began. Older entries prove nothing.
+  // While the layers are being merged, the term since which the chain has had every write. Older
+  // entries prove nothing.
   Term merging = 0;
+  Term void_before = 0;  // What `merging` was when a merge lost a layer. Older entries are void.
   std::vector<OldCopy> old_copies;
 
   const OldCopy* find(uint16_t member) const {
@@ -103,7 +105,7 @@ struct Fallback {
   }
 
   bool operator==(const Fallback&) const = default;
-  LH_FIELDS(m.margin, m.merging, m.old_copies)
+  LH_FIELDS(m.margin, m.merging, m.void_before, m.old_copies)
 };
 
 struct Partition {

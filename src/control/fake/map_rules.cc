@@ -138,12 +138,9 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
       std::is_permutation(before.begin(), before.end(), after.begin(), after.end())) {
     return nullptr;
   }
-  // A loss in the middle of a merge empties the chain's copies where they are.
-  const bool may_empty = to.lost_partitions > from.lost_partitions;
   for (size_t i = 0; i < old.chain.size(); ++i) {
     const bool stays = std::any_of(after.begin(), after.end(), [&](const Place& place) {
-      return place.layer == 0 && place.id == before[i].id &&
-             (place.since == before[i].since || (may_empty && place.since == partition.term));
+      return place.layer == 0 && place.id == before[i].id && place.since == before[i].since;
     });
     if (!stays && old.chain[i].state == CopyState::kInSync &&
         from.members[old.chain[i].member].up) {
