@@ -51,6 +51,11 @@ Three nodes on one machine held 60,000 kept values of 8 KiB, and were all stoppe
 | This design, this design | 0 | All |
 | 0.1.0, this design | 0 | All |
 
+Old copies hold memory until their partitions are whole. In one chaos run on five nearly full nodes of 26 MiB
+(`--copies 3 --seed 73`), 4 of 30 faults took 13 to 26 s to heal, where the rest took about 2 s. The guess is that
+a returned node was marked full, and so was passed over even for its own old copies. It no longer is. A shorter
+run showed no such wait, on 0.1.0 or with or without that change, so the guess is not confirmed.
+
 ## Wrong guesses
 
 - "A joiner that has been checked can be promoted like any other." Its tombstone for an outdated value

@@ -115,7 +115,10 @@ void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
   const bool optional = std::any_of(chain.begin(), chain.end(), [&](const Copy& copy) {
     return copy.replaced && ledger.takes_copies(copy.member);
   });
-  auto other = optional ? std::nullopt : ledger.pick_old(id, Fit::kGood, joiner);
+  // An old copy may fit on a full node, since it is there already. Two of them must not take turns.
+  const bool returned = partition.fallback.find(joiner) != nullptr;
+  auto other = optional ? std::nullopt
+                        : ledger.pick_old(id, returned ? Fit::kGood : Fit::kEvenIfFull, joiner);
   if (!optional && !other) other = ledger.pick(id, Fit::kGood, joiner);
   if (!optional && !other) return;
   LH_PROBE("control.full_joiner_dropped");
