@@ -28,6 +28,8 @@ Every option is the store at commit 5cc6990, with best fit, and differs only in 
 
 ## Results
 
+These came before [sweeps](sweeps.md), which raised use to 99.8% with 1.08 extents.
+
 Use is payload over memory. Metadata is slots, records and index at their high-water mark, over the
 objects at the end, less the key.
 

@@ -6,6 +6,8 @@ The baseline, `a63d8f8`, tied with memcached on the same host and lost to it by 
 ([baseline.md](baseline.md)). More threads did not help. The targets were five times and twice
 memcached. **Neither was reached**; `docs/performance.md` has the figures. This is what was tried.
 
+The first part is up to `9552bd5`. [The second pass](#the-second-pass) overturned two of its conclusions.
+
 Rates are closed-loop puts/s on an idle 32-vCPU EPYC VM that clients and node share, with an 8 GiB node
 and runs of 1.5 to 3 s. Each has three runs, all shown. The host had other tenants, and a round in which
 they were busy is low across all its variants.
@@ -88,3 +90,55 @@ is the first thing to profile next.
 - **The hot key** stands at about 6 million pairs/s against a target of 10. Cold keys reach no more, so
   the limit is now 1.3 µs of work for each pair on 8 cores, spread thinly over decoding, SipHash and
   encoding. The lock is not fair, which is why the hot key's p99 is far above a cold key's.
+
+## The second pass
+
+These runs are on 24 of the 32 cores, with other work on the rest. They differ by about 12% either way.
+
+**The ceiling of 420,000 was wrong.** This machine reads 200 GB/s and streams 190 GB/s of stores; the
+63 GB/s was for a copy between two cold buffers. What looked like bandwidth was latency. The VM's cores are
+spread over two sockets, and a line takes 150 to 300 ns to pass between them. **The TCP tail was not the
+large batches** either. It came with polling that kept woken threads off their cores, and with pacing timers.
+
+| Change | Commit | Effect |
+|---|---|---|
+| Prefetch 4 KiB ahead while copying, into the next object too | `dbd21f0` | Alone, 16 KiB objects: 7.6 to 15.4 GB/s on one thread, 78 to 126 on twelve. In `relay`, 414k to 445k |
+| [Evict neighbours together](sweeps.md) | `946a0be` | 488k to 647k |
+| Prefetch lookups, releases and evictions in stages | `de1fbc7` | Node CPU apart from copying: 8.2 to 8.0 µs. The misses went, and waits for locks took their place |
+| Let go of a shard between stages | `6fd0d40` | 622k to 716k, which is within the noise |
+| [Yield while polling; no pacing on loopback](waiting.md) | `3d1baa6` | 570k to about 780k; TCP 256k to about 470k |
+| Evict for a large put outside the queue's lock | `2cf310f` | `relay`'s put p99 beside `weights`: 18 ms to 2.3. Before sweeps it was 608 |
+| [A control thread for each core](waiting.md#threads) | `371a480` | 670k to 800k |
+
+CPU for each object, in µs, from profiles of the closed loop:
+
+| | Shared memory, before | After | TCP, after | memcached |
+|---|--:|--:|--:|--:|
+| Copies and checksums | 15.0 | 10.2 | 11.1 | 23 |
+| The harness, with its comparison | 2.5 | 2.5 | 2.5 | 3 |
+| Index, leases and room | 12.5 | 7 | 7 | |
+| The kernel's TCP, apart from copies | | | 19 | |
+| Everything, with polling and idle time | 51 | 30 | 60 | 80 |
+
+Five times memcached would be 16 µs, and copying and checking alone take 13. Twice memcached by TCP would be
+40 µs, which is what is left with no polling and no idle time at all. A segment of 64 KiB costs about 5 µs to
+send and receive, whoever sends it. So both targets need fewer copies than the workload allows, or larger
+segments than the kernel's default.
+
+Also tried: streaming stores for batches over 500 KB (618k and 508k, against 580k and 555k). The copy got a
+third cheaper and the comparison twice as dear. Weighed and not built: keeping the splice pipe (1.3% by the
+profile), io_uring (system call entry is 3%, mostly in polling), and sending a batch's values with its grants
+(one round trip of three, and the stamps would still need theirs).
+
+### The hot key
+
+| | Pairs/s | Grant p99, hot and cold |
+|---|--:|--:|
+| `9552bd5` | 6.7 million | 5,243 and 110 µs |
+| Frames encoded in one step; one lookup for a run of one key; `-fno-semantic-interposition` | 9.6 million | 245 and 63 µs |
+| Waiters no longer prefetch the lines that the holder is using (`79a0cd6`) | 9.3 million | 208 and 268 µs |
+| A run is counted in one step (`513b879`) | 18.7 to 21.3 million | 79 to 83, and 94 to 169 µs |
+
+Half of the node's time had been spinning on one lock. The fix that was planned, a fair lock, was not needed:
+once 64 grants are one addition, the lock is mostly free. Tokens are consecutive numbers, so they can all be
+made and signed after it is let go. A batch of different keys gains nothing from this.

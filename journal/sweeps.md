@@ -1,0 +1,55 @@
+# Evicting neighbours together
+
+## The problem
+
+In `relay` on 24 cores, the node spent 12.5 µs of CPU on each object apart from copying it, and 5.5 µs of
+that was finding room: 3.8 in the arena's trees and 1.7 in eviction. A writer is served by one thread, so
+that time set its rate.
+
+A count of the holes on a 16 GiB node showed why. Each of the 16 regions had about 7,000, and **none was
+64 KiB or larger**. Objects are read in a shuffled order, so they are evicted in one, and each victim left
+a hole of its own size. Objects over 64 KiB, which are 60% of the bytes, were always stored in pieces.
+
+Every tree operation cost about 1.2 µs. That is not contention. Copies stream through every cache, so a
+line that was last used 200 µs ago is back in DRAM, and a line that another core wrote takes 150 to 300 ns
+to arrive on this machine.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Each thread keeps to one region, and others post frees to it | Dropped on paper. It assumes that a thread's tree stays in its cache, and the streams flush it |
+| Hash tables and size bins in place of the trees | Dropped on paper. Frees could be prefetched, but taking room is still four dependent misses, and a rehash is a pause |
+| Evict the objects that one thread put one after another | Dropped on paper. It keeps holes whole only while they are; nothing joins them again |
+| **Evict the victim's neighbours by address** | Built, in `946a0be` |
+
+Each 2 MiB block remembers the last 127 objects put in it, and roughly when. A victim takes with it those
+that are in the same queue and at least half as old. Their slots are known beforehand, so the whole sweep
+is prefetched, and their bytes go back as a few runs.
+
+| | One victim at a time | Sweeps |
+|---|--:|--:|
+| `relay`, 6 writers and 6 readers, 32 GiB, 20 s, one run each | 488,000/s | 647,000/s |
+| Memory in use at its end | 98.4% | 99.7% |
+| Candidates for each eviction | 1.00 | 1.03 |
+| Simulated rollouts on 4 GiB: mean use | 98.5% | 99.8% |
+| The same: extents for each object | 1.29 | 1.08 |
+| The same: metadata for each object | 109 B | 113 B |
+
+Runs on this machine differ by about 12% either way. The price is that an object can go when it is half as
+old as its queue's front.
+
+## What failed
+
+The first version kept no times, and looked at every slot in the block. It passed the simulation, and was
+no faster on a real node (458,000/s against 476,000). Small objects fill scraps all over the arena, so many
+a victim is alone among much younger objects, and each of those cost 127 lookups that freed nothing. With a
+16-bit time in each entry, young entries are passed over without touching their slots, and an entry is
+examined once at most. So the work is bounded by the number of puts, however much is leased.
+
+## Wrong guesses
+
+- "A block will come free as one hole." At 500,000 puts/s, leases that are never released pin a third of
+  a 16 GiB node, at random places, so runs are a few objects long. The gain is mostly that they are freed
+  in address order and taken again at once. On a 400 GB node the pinned share is about 1%.
+- "Slack is what keeps objects whole." With sweeps the node keeps a fifth as much free, and has fewer pieces.
