@@ -134,10 +134,14 @@ void Fleet::write_off(const Machine& machine) {
 }
 
 void Fleet::count_losses() {
-  if (control::is_whole(map_)) lost_since_whole_.clear();
+  if (control::is_whole(map_)) {
+    lost_since_whole_.clear();
+    gave_up_old_copies_ = false;
+  }
   for (const Member& member : map_.members) {
     if (wiped_.contains(member.id)) lost_since_whole_.insert(member.id);
   }
+  if (gave_up_old_copies_ && !lost_since_whole_.empty()) within_budget_ = keys_are_safe_ = false;
 }
 
 // The node reads its clock just before and after. A step back that it sleeps through is a stop of
@@ -229,8 +233,9 @@ void Fleet::note_fallbacks(const PartitionMap& next) {
         next.partitions[id].fallback.margin == 0 && map_.partitions[id].fallback.margin > 0 &&
         std::all_of(map_.members.begin(), map_.members.end(),
                     [&](const Member& member) { return next.find(member.id).has_value(); });
-    if (given_up && setting.long_keys) within_budget_ = keys_are_safe_ = false;
+    gave_up_old_copies_ |= given_up && setting.long_keys;
   }
+  if (gave_up_old_copies_ && !lost_since_whole_.empty()) within_budget_ = keys_are_safe_ = false;
 }
 
 void Fleet::note_loss(const std::function<bool(PartitionId)>& lost) {

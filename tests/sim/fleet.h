@@ -91,6 +91,7 @@ class Fleet {
   std::set<NodeId> wiped_;
   std::set<NodeId> lost_since_whole_;
   std::bitset<kPartitions> acted_alone_;  // Since the cluster was whole.
+  bool gave_up_old_copies_ = false;  // Likewise. It excuses a loss only if a machine is lost too.
   bool lost_during_repair_ = false;
   bool within_budget_;  // No partition may be counted lost.
   bool keys_are_safe_;  // No key may be lost.

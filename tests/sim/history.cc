@@ -26,6 +26,7 @@ Time nth(const Times& times, Version version, size_t count) {
 // A call, with the time from which the value that it put may be missing.
 struct Step : Call {
   Time gone_from = kNever;
+  bool fleeting = false;  // A miss that needs an excuse like any other, but need not last.
 };
 
 // Looks for an order, depth first. Puts go in the order of their versions, a value stays until all
@@ -59,6 +60,7 @@ class Search {
   // Whether `step` is answered rightly, and changes nothing.
   static bool observes(const Register& now, const Step& step) {
     if (is_hit(step)) return now.held != nullptr && now.held->value == step.value;
+    if (step.fleeting && now.held != nullptr) return now.held->gone_from <= step.ended;
     return step.answer == Answer::kNo && (step.kind == Kind::kPut) == (now.held != nullptr);
   }
 
@@ -159,19 +161,28 @@ class KeyCheck {
  private:
   // An eviction is one copy's own, and so is the end of a ttl. So is a remove or a last read that
   // was never acknowledged, if the copy was on its own. Misses that they caused go with that copy.
+  // The search finds the value that each of them is excused by, unless no other copy had that
+  // write.
   void forget_misses(const TakeOver& fallback) {
     Time first = kNever;
+    Time first_unshared = kNever;
     for (const auto& [version, time] : key_.evictions) first = std::min(first, time);
     for (const Step& step : steps_) {
+      const bool put = step.kind == Kind::kPut;
       const bool vanishes =
-          step.kind == Kind::kPut
-              ? step.retention.ttl > 0s || (step.retention.reads > 0 && fallback.acted_alone)
+          put ? step.retention.ttl > 0s || (step.retention.reads > 0 && fallback.acted_alone)
               : step.kind == Kind::kRemove && step.ended > fallback.at && fallback.acted_alone;
-      if (vanishes) first = std::min(first, step.kind == Kind::kPut ? step.gone_from : step.began);
+      const Time from = put ? step.gone_from : step.began;
+      if (vanishes) first = std::min(first, from);
+      if ((put || vanishes) && step.ended > fallback.at)
+        first_unshared = std::min(first_unshared, from);
+    }
+    for (Step& step : steps_) {
+      step.fleeting |= step.kind == Kind::kGet && step.answer == Answer::kNo &&
+                       step.ended >= first && step.began < fallback.at;
     }
     std::erase_if(steps_, [&](const Step& step) {
-      return step.kind == Kind::kGet && step.answer == Answer::kNo && step.ended >= first &&
-             step.began < fallback.at;
+      return step.fleeting && step.ended >= first_unshared && step.began < fallback.at;
     });
   }
 
