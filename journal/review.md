@@ -37,3 +37,23 @@ The first try at the wiped-etcd test failed for the wrong reason: the restarted 
 - A batch opens its connections one after another, so a node that drops packets delays the whole batch by 0.5 s or more until the map marks it down.
 - The node says nothing while it passes a put to the next copy. If that takes over half the timeout after a long upload, the client sends the value again, and may give up on a put that succeeded. (The client now waits up to twice as long as the upload took, within one timeout.)
 - A mirror that finds no room counts in `puts_refused`.
+
+## The speed changes after 0.1.0
+
+Sweeps, prefetching, runs of leases, polling and reserving outside the queue's lock came with no tests. Sweeps begin at 1 GiB, which almost no test reached. They were read in the same way, and each test below was run on the old code first, except the last.
+
+| Bug | How it showed | Fix | Test |
+|---|---|---|---|
+| A sweep took any object that began in the victim's block, whatever its size. | A 32 KiB put evicted 128 MiB | A sweep takes 4 MiB at most | `ASmallPutDoesNotCostALargeNeighbour` |
+| A thread's choice of queue lasted for up to 64 victims, however long it had been idle. With sweeps, that was thousands of unread objects after the readers had caught up. | 511 of 1,024 young unread objects were evicted from a node that was 97% read ones | A sampled shard with under half the objects that the survey saw forces a new survey | `AThreadThatLastEvictedUnreadObjectsSparesThemOnceTheyAreFew` |
+| A large put that evicted outside the queue's lock held nobody back, so small puts could take all that it freed. | With a scripted rival, a put of 1/32 of the node evicted all of it and got no room | After evicting four times its size, it joins the queue | `ALargePutIsNotStarvedBySmallOnesThatTakeWhatItEvicts` |
+| A flow had a turn only when its socket was ready, and a read starts its renewals on its turn. | A 1.5 s stall with a 600 ms TTL: no renewal, and the read was done again | A flow that has been silent for 10 ms has every turn | `AReadThatHearsNothingForLongerThanTheTtlRenewsItsLease` |
+| The `unconfirmed` bit was set after the slot was sealed, so a kill in between left the bit of the slot's last object. | Reading | It is set as the slot is filled | `AKillAtAnyInstructionIsNeverTakenForDamage` |
+
+Suspicions that were wrong:
+
+- "Prefetching can fault on a full tmpfs." It reads only slots that a signed token, the index or the neighbours' list names, and records below the heap's mark. `SweepingThreads` runs with all unreserved pages unreadable. The list now publishes an entry with a release store, so that it cannot name slot 0 by accident.
+- "A run that crosses a block of the spent set is forgotten early." Both blocks get its expiry.
+- "The clocks' wraps evict young objects." The neighbours' times only nominate, and the slot's own time decides.
+
+Left as it is: the bytes of a sweep are neither free nor evictable until it ends. A put that needs the node's last 4 MiB just then is refused, as it would be beside any put in flight. One that waits is served when the sweeping thread leaves the engine.

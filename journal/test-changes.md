@@ -28,3 +28,22 @@ have been tightened. One steps around a real race in the command line.
 
 The three changes to the control plane's own tests, and the two corrected promise tests, were made
 before their first commit. They were judged as they stand, since the earlier forms are not in the history.
+
+## Since 0.1.0
+
+The same two questions, for every test line that was changed or removed after the release. No change was
+found to hide a wrong answer. Two in the simulator were looser than their cause required.
+
+| Test and change | Was it wrong? | As strict? |
+|---|---|---|
+| `ADamagedSlotOrRecordIsRefusedOrDoesNoHarm` no longer skips the state's byte (c2f07d2) | No. The seal made the exception needless. | Stricter. |
+| The simulator's `is_empty` compares the seal, not the state (c2f07d2) | The field is gone. | Stricter: all 32 bits must be those of a free slot. |
+| Simulator: misses before a fall back on old copies need not last (56bb521) | Yes, for the new design, and [guarantees.md](../docs/guarantees.md) now has the exception. It is a weaker P6, in cases that used to be counted as lost. | **Tightened.** After one eviction or `ttl` of any version of a key, it dropped every miss, even of a later kept value. Such a miss now needs the excuse of the value then held. It is dropped only if a write that could have caused it was still unanswered at the fall back. |
+| Simulator: the budget is `copies - 1` machines since the cluster was whole (56bb521) | No. The promise grew. | Stricter, since a loss during repair used to excuse everything. |
+| Simulator: giving up old copies ends the budget, in runs with long keys | Yes. The tables' room is an assumption of P7. | **Tightened.** It excused every loss for the rest of the run, with no machine lost, or from a cluster that was whole again. It now needs a lost machine, and ends when the cluster is whole. |
+| Simulator: two more kinds of fault | No. | Yes. Each seed now draws another schedule, so seeds cited in this journal replay only at their own commits. |
+| `check_step` lets a fall back revive any holder, and a counted loss empty a copy in place | Yes. Both are new lawful edits. | Nearly. The first needs that partition's margin to fall. The second needs only some partition to be counted lost in the same edit. Two new rules are stricter than before. |
+| The control simulation counts a copy's writes under the same or a later `since` | Yes, by reading. A returning node now keeps its data. | Yes. It applies only when a loss is counted. |
+| Seven mutants follow their lines | No. | Yes, by reading. Each plants the same bug, and every line in the file matches once. Fourteen are new. |
+| `OneNode` decodes hints, the mirror fixture takes its hosts, and the fuzzers know `Enlist` | No. | Yes. No assertion changed. |
+| `Restart.Of*` and the planner's tests are left out under sanitizers: the first under both, the second under ThreadSanitizer | No. | The first are new. The second have one thread, and took over three minutes there. That change is the second model's own. |
