@@ -32,7 +32,8 @@ before their first commit. They were judged as they stand, since the earlier for
 ## Since 0.1.0
 
 The same two questions, for every test line that was changed or removed after the release. No change was
-found to hide a wrong answer. Two in the simulator were looser than their cause required.
+found to hide a wrong answer. Two in the simulator were looser than their cause required. With both
+tightened, 30,000 seeds passed.
 
 | Test and change | Was it wrong? | As strict? |
 |---|---|---|
@@ -42,7 +43,7 @@ found to hide a wrong answer. Two in the simulator were looser than their cause 
 | Simulator: the budget is `copies - 1` machines since the cluster was whole (56bb521) | No. The promise grew. | Stricter, since a loss during repair used to excuse everything. |
 | Simulator: giving up old copies ends the budget, in runs with long keys | Yes. The tables' room is an assumption of P7. | **Tightened.** It excused every loss for the rest of the run, with no machine lost, or from a cluster that was whole again. It now needs a lost machine, and ends when the cluster is whole. |
 | Simulator: two more kinds of fault | No. | Yes. Each seed now draws another schedule, so seeds cited in this journal replay only at their own commits. |
-| `check_step` lets a fall back revive any holder, and a counted loss empty a copy in place | Yes. Both are new lawful edits. | Nearly. The first needs that partition's margin to fall. The second needs only some partition to be counted lost in the same edit. Two new rules are stricter than before. |
+| `check_step` lets a fall back revive any holder | Yes. That is a new lawful edit. | Yes. That partition's margin must fall in the same edit, and two new rules are stricter than before. A looser exception, for a loss during a merge, went in 6f8adbb. |
 | The control simulation counts a copy's writes under the same or a later `since` | Yes, by reading. A returning node now keeps its data. | Yes. It applies only when a loss is counted. |
 | Seven mutants follow their lines | No. | Yes, by reading. Each plants the same bug, and every line in the file matches once. Fourteen are new. |
 | `OneNode` decodes hints, the mirror fixture takes its hosts, and the fuzzers know `Enlist` | No. | Yes. No assertion changed. |

@@ -282,7 +282,7 @@ TEST_F(OneNode, TombstonesForAnOldCopyAreReportedLongBeforeTheyFillTheTable) {
           store::Guard(*store_).lock(store::shard_of(key.partition())).remove(key, 1, 0) ? 1 : 0;
     }
   }
-  EXPECT_NEAR(removed, slots / 4, 256);
+  EXPECT_NEAR(removed, static_cast<double>(slots) / 4, 256);
 }
 
 TEST_F(OneNode, AMergeThatLosesALayerDropsWhatItBroughtAndKeepsNewWrites) {

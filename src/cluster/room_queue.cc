@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kMaxWaiting = 65536;
 constexpr uint64_t kPlenty = 16;
-constexpr uint64_t kPatience = 4;
+constexpr uint64_t kMostEvicted = 4;  // Outside the lock, in times the size asked for.
 
 }  // namespace
 
@@ -50,7 +50,7 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
   const bool plenty =
       waiting_ == 0 && request.size < store_.usage().evictable / kPlenty && !holds(request.id);
   std::optional<store::Room> room =
-      plenty ? store_.reserve(request.size, evictor, kPatience * request.size) : std::nullopt;
+      plenty ? store_.reserve(request.size, evictor, kMostEvicted * request.size) : std::nullopt;
   const Lock lock(mutex_);
   if (reserved_.contains(request.id)) return waiter.reply(wire::Status::kOk);
   if (room) return grant(request.id, std::move(*room), waiter);

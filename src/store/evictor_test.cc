@@ -9,11 +9,11 @@
 namespace leasehold::store {
 namespace {
 
-constexpr uint64_t kSize = 32 * kKiB;
-constexpr uint64_t kCount = kGiB / kSize;
-constexpr uint64_t kPerBlock = Neighbours::kBlock / kSize;
+constexpr uint64_t kValue = 32 * kKiB;
+constexpr uint64_t kFilling = kGiB / kValue;
+constexpr uint64_t kPerBlock = Neighbours::kBlock / kValue;
 
-std::string key(uint64_t i) { return std::to_string(i); }
+std::string name_of(uint64_t i) { return std::to_string(i); }
 
 class LargeStore : public testing::Test {
  protected:
@@ -21,15 +21,15 @@ class LargeStore : public testing::Test {
   void put(uint64_t count, bool read, Evictor& evictor) {
     for (const uint64_t end = next_ + count; next_ < end; ++next_) {
       store_.step_clock(1ms);
-      ASSERT_TRUE(store_.put_with(evictor, key(next_), kSize));
-      if (read) store_.touch(key(next_));
+      ASSERT_TRUE(store_.put_with(evictor, name_of(next_), kValue));
+      if (read) store_.touch(name_of(next_));
     }
   }
   void put(uint64_t count, bool read = true) { put(count, read, evictor_); }
 
   uint64_t missing(uint64_t from, uint64_t to) const {
     uint64_t count = 0;
-    for (uint64_t i = from; i < to; ++i) count += store_.find(key(i)) ? 0 : 1;
+    for (uint64_t i = from; i < to; ++i) count += store_.find(name_of(i)) ? 0 : 1;
     return count;
   }
 
@@ -39,22 +39,22 @@ class LargeStore : public testing::Test {
 };
 
 TEST_F(LargeStore, AVictimTakesItsNeighboursAndLeavesOneHole) {
-  put(kCount + 1);
+  put(kFilling + 1);
   EXPECT_EQ(missing(0, kPerBlock), kPerBlock);
   EXPECT_EQ(store_.count(kEvictions), kPerBlock);
   EXPECT_EQ(store_->usage().writing, 0U);
-  ASSERT_TRUE(store_.put_with(evictor_, "large", Neighbours::kBlock - kSize));
+  ASSERT_TRUE(store_.put_with(evictor_, "large", Neighbours::kBlock - kValue));
   EXPECT_EQ(store_.find("large").value().extents.size(), 1U);
   EXPECT_EQ(store_.count(kEvictions), kPerBlock);
 }
 
 TEST_F(LargeStore, ANeighbourThatIsLeasedKeptUnreadOrLatelyReadStays) {
   put(1);
-  ASSERT_TRUE(store_.put_with(evictor_, "kept", kSize, {.keep = true}));
-  ASSERT_TRUE(store_.put_with(evictor_, "counted", kSize, {.reads = 1}));
+  ASSERT_TRUE(store_.put_with(evictor_, "kept", kValue, {.keep = true}));
+  ASSERT_TRUE(store_.put_with(evictor_, "counted", kValue, {.reads = 1}));
   for (const char* name : {"unread", "leased", "hidden", "lately"})
-    ASSERT_TRUE(store_.put_with(evictor_, name, kSize));
-  put(kCount - 7);
+    ASSERT_TRUE(store_.put_with(evictor_, name, kValue));
+  put(kFilling - 7);
   const std::array leases{store_.lease("leased").value(), store_.lease("hidden").value()};
   store_.remove("hidden");
   store_.touch("lately");
@@ -70,14 +70,14 @@ TEST_F(LargeStore, ASmallPutDoesNotCostALargeNeighbour) {
   put(1, false);
   ASSERT_TRUE(store_.put_with(evictor_, "large", kLarge));
   store_.pass(1s);
-  put(kCount - kLarge / kSize, false);
+  put(kFilling - kLarge / kValue, false);
   EXPECT_EQ(missing(0, 1), 1U);
-  EXPECT_LE(store_.count(kEvictedBytes), 2 * Neighbours::kBlock + kSize);
+  EXPECT_LE(store_.count(kEvictedBytes), 2 * Neighbours::kBlock + kValue);
 }
 
 TEST_F(LargeStore, APutThatCannotFitEvictsNothingAndOneThatJustFitsIsTaken) {
-  put(kCount + 1);
-  const TestLease held = store_.lease(key(kCount / 2)).value();
+  put(kFilling + 1);
+  const TestLease held = store_.lease(name_of(kFilling / 2)).value();
   const uint64_t before = store_.count(kEvictions);
   EXPECT_FALSE(store_.put_with(evictor_, "whole", kGiB));
   EXPECT_EQ(store_.count(kEvictions), before);
@@ -86,23 +86,23 @@ TEST_F(LargeStore, APutThatCannotFitEvictsNothingAndOneThatJustFitsIsTaken) {
 }
 
 TEST_F(LargeStore, TheRoomOfALastReleaseServesTheNextPut) {
-  put(kCount + kPerBlock);
+  put(kFilling + kPerBlock);
   std::vector<TestLease> leases;
   for (uint64_t i = 0; i < next_; ++i) {
-    if (const auto lease = store_.lease(key(i))) leases.push_back(*lease);
+    if (const auto lease = store_.lease(name_of(i))) leases.push_back(*lease);
   }
-  for (uint64_t i = 0; store_.put_with(evictor_, "kept" + key(i), kSize, {.keep = true});) ++i;
+  for (uint64_t i = 0; store_.put_with(evictor_, "kept" + name_of(i), kValue, {.keep = true});) ++i;
   ASSERT_EQ(store_->usage().free, 0U);
   for (size_t i = 0; i < leases.size(); i += 1000) {
     store_.release(leases[i]);
-    ASSERT_TRUE(store_.put_with(evictor_, "next" + key(i), kSize, {.keep = true}));
+    ASSERT_TRUE(store_.put_with(evictor_, "next" + name_of(i), kValue, {.keep = true}));
     ASSERT_TRUE(store_.read(leases[i + 1]));
   }
 }
 
 TEST_F(LargeStore, AThreadThatLastEvictedUnreadObjectsSparesThemOnceTheyAreFew) {
-  put(kCount + 1, false);
-  for (uint64_t i = 0; i < next_; ++i) store_.touch(key(i));
+  put(kFilling + 1, false);
+  for (uint64_t i = 0; i < next_; ++i) store_.touch(name_of(i));
   const uint64_t first = next_;
   const uint64_t before = store_.count(kEvictedUnread);
   Evictor other;
@@ -115,11 +115,11 @@ TEST_F(LargeStore, AThreadThatLastEvictedUnreadObjectsSparesThemOnceTheyAreFew) 
 // Both the neighbours' times and those of the queues wrap within the second filling.
 TEST_F(LargeStore, StaysFullAndOrderlyAcrossARestartAndAWrapOfItsClocks) {
   const Time wrap((int64_t{1} << 32) << kQueueTimeShift);
-  store_.step_clock(wrap - store_.now() % wrap - 3 * kCount * 1ms / 2);
-  put(kCount / 2);
+  store_.step_clock(wrap - store_.now() % wrap - 3 * kFilling * 1ms / 2);
+  put(kFilling / 2);
   ASSERT_TRUE(store_.restart().ok());
-  put(2 * kCount);
-  EXPECT_EQ(missing(next_ - kCount * 7 / 10, next_), 0U);
+  put(2 * kFilling);
+  EXPECT_EQ(missing(next_ - kFilling * 7 / 10, next_), 0U);
   EXPECT_LE(store_->usage().free, kGiB / 64);
   EXPECT_EQ(store_->usage().writing, 0U);
   EXPECT_LE(store_.count(kEvictionCandidates), 2 * store_.count(kEvictions));
@@ -149,11 +149,11 @@ TEST(SweepingThreads, KeepLeasedObjectsLoseNoByteAndReadOnlyReservedMemory) {
   const auto work = [&](uint64_t seed) {
     std::mt19937_64 random(seed);
     Evictor evictor{.random = seed};
-    for (uint64_t i = 0; i < kCount; ++i) {
-      const uint64_t number = random() % (2 * kCount);
-      const std::string name = key(number) + std::string(number % 200, '.');
+    for (uint64_t i = 0; i < kFilling; ++i) {
+      const uint64_t number = random() % (2 * kFilling);
+      const std::string name = name_of(number) + std::string(number % 200, '.');
       const std::optional<TestLease> held = store.lease(name);
-      ASSERT_TRUE(store.put_with(evictor, name, 1 + random() % (2 * kSize)));
+      ASSERT_TRUE(store.put_with(evictor, name, 1 + random() % (2 * kValue)));
       if (!held) continue;
       ASSERT_EQ(store.memory().at<std::atomic<uint32_t>>(held->stamp_offset)->load(), held->stamp);
       store.release(*held);
@@ -161,7 +161,7 @@ TEST(SweepingThreads, KeepLeasedObjectsLoseNoByteAndReadOnlyReservedMemory) {
   };
   std::array threads{std::thread(work, 1), std::thread(work, 2), std::thread(work, 3)};
   for (std::thread& thread : threads) thread.join();
-  EXPECT_GT(store.count(kEvictions), kCount / 2);
+  EXPECT_GT(store.count(kEvictions), kFilling / 2);
   EXPECT_EQ(store->usage().writing, 0U);
   EXPECT_TRUE(store.put_size("whole", kGiB));
 }
