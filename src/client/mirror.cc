@@ -136,26 +136,32 @@ void give_up_claim(Call& call, Endpoint& node, const Holding& origin) {
                         .target = origin.grant.version});
 }
 
-// The node that the object's own has chosen to feed this host, or null.
-Endpoint* enlist(Call& call, const Home& home, const Holding& origin) {
+// Whose mirror the object's node has chosen to feed this host's.
+wire::Feeder enlist(Call& call, const Home& home, const Holding& origin) {
   Call brief = call.briefly(kFeederPatience);
   const Result<std::string> body =
       ask(brief, origin.endpoint, wire::Enlist{origin.key, origin.grant.version, home.id});
   wire::Feeder feeder;
-  if (!body.ok() || !wire::decode(*body, feeder)) return nullptr;
-  const std::vector<Member>& members = home.routes.map.members;
-  for (size_t i = 0; i < members.size(); ++i) {
-    Endpoint* node = home.routes.endpoints[i];
-    if (members[i].id == feeder.node && members[i].up && !node->suspect(boot_time())) return node;
+  return body.ok() && wire::decode(*body, feeder) ? feeder : wire::Feeder{};
+}
+
+Endpoint* sound_node(const Routes& routes, NodeId id) {
+  for (size_t i = 0; i < routes.endpoints.size(); ++i) {
+    const Member& member = routes.map.members[i];
+    if (member.id == id && member.up && !routes.endpoints[i]->suspect(boot_time()))
+      return routes.endpoints[i];
   }
   return nullptr;
 }
 
-// Another host's mirror to copy, or null. One that is still arriving is waited for, within reason.
+// Another host's mirror to copy, or null. One that is still arriving is waited for, and for longer
+// the deeper it lies, so that only the hosts just below a slow one turn to the object's node.
 std::shared_ptr<Holding> find_feeder(Call& call, const Home& home, const Holding& origin) {
-  Endpoint* node = enlist(call, home, origin);
+  const wire::Feeder feeder = enlist(call, home, origin);
+  Endpoint* node = sound_node(home.routes, feeder.node);
   const Version version = origin.grant.version;
-  const Time until = boot_time() + kFeederPatience + origin.grant.size / kSlowestFeedPerMs * 1ms;
+  const Duration one_level = kFeederPatience + origin.grant.size / kSlowestFeedPerMs * 1ms;
+  const Time until = boot_time() + feeder.depth * one_level;
   while (node != nullptr && boot_time() < until) {
     Call brief = call.briefly(kFeederPatience);
     if (!ask(brief, home.node, wire::Enlist{origin.key, version, home.id}).ok()) break;

@@ -66,7 +66,9 @@ wire::Feeder Mirrors::place(Rosters& rosters, uint64_t hash, NodeId node, Time n
     roster.nodes.push_back(node);
     roster.until = now + kRosterTime;
   }
-  return {rank < kFanOut ? 0 : roster.nodes[rank / kFanOut - 1]};
+  wire::Feeder feeder{rank < kFanOut ? 0 : roster.nodes[rank / kFanOut - 1]};
+  for (size_t above = rank; above >= kFanOut; above = above / kFanOut - 1) ++feeder.depth;
+  return feeder;
 }
 
 void Mirrors::finish(Context& context, Upload upload) {

@@ -207,8 +207,9 @@ struct Enlist {
 };
 
 struct Feeder {
-  NodeId node = 0;  // Whose mirror to copy, or 0 for the object itself.
-  LH_FIELDS(m.node)
+  NodeId node = 0;    // Whose mirror to copy, or 0 for the object itself.
+  uint8_t depth = 0;  // How many mirrors lie between the object and the node that asked.
+  LH_FIELDS(m.node, m.depth)
 };
 
 struct List {

@@ -143,19 +143,22 @@ TEST_F(Mirror, ALeaseCanBeReadThroughAClientThatHasNoMapYet) {
 // The object is on node 1. Node 2 and a stranger have enlisted, so node 2 is to feed the near host.
 class FedMirror : public Mirror {
  protected:
+  using Place = std::pair<NodeId, int>;  // A feeder, and the depth.
+  static constexpr Place kUnfed{0, 0};
+
   void start_with_feeder(uint64_t size = kShard, const std::string& memory = "40MiB") {
     start_with_shard(size, memory, {Host::kNear, Host::kFar, Host::kFar});
     version_ = must(client_->lease(key_))->version();
     feeder_.emplace(nodes_[2]->address(), wire::Role::kControl);
-    ASSERT_EQ(enlist(feeder_->welcome().node), 0U);
-    ASSERT_EQ(enlist(77), 0U);
+    ASSERT_EQ(enlist(feeder_->welcome().node), kUnfed);
+    ASSERT_EQ(enlist(77), kUnfed);
   }
 
-  NodeId enlist(NodeId node) const {
+  Place enlist(NodeId node) const {
     const Raw origin(nodes_[1]->address(), wire::Role::kControl);
     wire::Feeder feeder;
     EXPECT_TRUE(wire::decode(origin.call(wire::Enlist{key_, version_, node}).body, feeder));
-    return feeder.node;
+    return {feeder.node, feeder.depth};
   }
 
   wire::Status probe_feeder() const {
@@ -175,11 +178,12 @@ class FedMirror : public Mirror {
 TEST_F(FedMirror, EachNodeFeedsTwoThatEnlistLater) {
   start_with_feeder();
   const NodeId first = feeder_->welcome().node;
-  const std::vector<NodeId> feeders{enlist(3), enlist(4), enlist(5),
-                                    enlist(6), enlist(7), enlist(3)};
-  EXPECT_EQ(feeders, (std::vector<NodeId>{first, first, 77, 77, 3, first}));
+  const std::vector<Place> feeders{enlist(3), enlist(4), enlist(5),
+                                   enlist(6), enlist(7), enlist(3)};
+  EXPECT_EQ(feeders,
+            (std::vector<Place>{{first, 1}, {first, 1}, {77, 1}, {77, 1}, {3, 2}, {first, 1}}));
   ++version_;
-  EXPECT_EQ(enlist(7), 0U);
+  EXPECT_EQ(enlist(7), kUnfed);
 }
 
 TEST_F(FedMirror, AHostWaitsForItsFeederAndSparesTheObjectsNode) {
