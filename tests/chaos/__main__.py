@@ -63,6 +63,8 @@ def _add_run_options(add: argparse.ArgumentParser) -> None:
     option("--faults", type=lambda text: text.split(","), help="only these kinds")
     option("--rounds", type=int, default=1, help="how often to inject each kind")
     option("--mib", type=int, help="each node's memory")
+    option("--repair-rate", help="the nodes' option; a low one makes faults overlap repairs")
+    option("--upgrade-from", type=Path, help="an earlier command, which the first fault replaces")
     option("--clients", type=int, help="client processes")
     option("--rate", type=float, help="rollouts a second, over all clients")
     option("--gap", type=float, help="calm seconds between faults")

@@ -4,6 +4,7 @@ import argparse
 import random
 import signal
 import threading
+import time
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from typing import Literal
 
@@ -12,6 +13,8 @@ import leasehold
 from .record import Recorder
 from .session import Session, value_numbers
 from .workload import ROLES, Load
+
+_WAKE_SECONDS = 0.1
 
 
 def run_client(args: argparse.Namespace) -> int:
@@ -39,7 +42,12 @@ def run_client(args: argparse.Namespace) -> int:
             pool.submit(role, load, random.Random(f"{args.seed}/{name}/{place}"))
             for place, role in enumerate(roles)
         ]
-        wait(threads, args.seconds, FIRST_EXCEPTION)
+        # Python runs a handler only when this thread wakes, and another may take the signal.
+        deadline = time.monotonic() + args.seconds
+        while time.monotonic() < deadline:
+            done, running = wait(threads, _WAKE_SECONDS, FIRST_EXCEPTION)
+            if not running or any(thread.exception() for thread in done):
+                break
         stop.set()
     for thread in threads:
         thread.result()

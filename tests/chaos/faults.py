@@ -99,9 +99,55 @@ class Injector:
         for _ in self._down([node], signal.SIGTERM if drains else signal.SIGKILL):
             node.wipe()
             yield
-            self._wait_for_member(node, "seen down", lambda member: not member["up"])
-            self._admin("forget", node)
-            self._wait_for_member(node, "forgotten", lambda _: False)
+            self._forget(node)
+
+    def _forget(self, node: Node) -> None:
+        self._wait_for_member(node, "seen down", lambda member: not member["up"])
+        self._admin("forget", node)
+        self._wait_for_member(node, "forgotten", lambda _: False)
+
+    def late_bounce(self) -> Injection:
+        """Nodes come back at any point of their failover, or of the repair that follows it."""
+        for _ in self.kill(self.rng.randint(1, len(self.order) - 1)):
+            yield
+            time.sleep(self.rng.uniform(0.5, 5))
+
+    def restart_and_lose(self, late: bool) -> Injection:
+        """Nodes restart, and `copies - 1` machines are lost before the cluster is whole again."""
+        count, spare = len(self.order), self.bed.args.copies - 1
+        restarted = self.order[: self.rng.choice((1, 2) if late else (spare + 1, count, count))]
+        for _ in self._down(self.rng.sample(restarted, len(restarted))):
+            time.sleep(self.rng.uniform(2.5, 5) if late else 0)
+        # Most often the loss comes as they rejoin, which is when a copy could be thrown away.
+        if self.rng.random() < 0.8:
+            wait_until(
+                "the nodes to serve",
+                lambda: sum(bool(stats.get("ready")) for stats in self.bed.stats()) == count,
+            )
+        time.sleep(self.rng.choice((0.05, 0.3, 1.5)) * self.rng.random())
+        self.rng.shuffle(self.order)
+        lost, self.order = self.order[:spare], self.order[spare:] + self.order[:spare]
+        self.fault.detail += "then lost "
+        self.fault.erased += _ips(lost)
+        for _ in self._down(lost):
+            for node in lost:
+                node.wipe()
+            yield
+            for node in lost if self.rng.random() < 0.5 else ():
+                self._forget(node)
+
+    def upgrade(self) -> Injection:
+        """Stops every node, together or one by one, and starts the new program on what is left."""
+        self.fault.killed += _ips(self.order)
+        together = self.rng.random() < 0.5
+        self.fault.detail = "together" if together else "one by one"
+        for nodes in [self.order] if together else [[node] for node in self.order]:
+            end_all(nodes, signal.SIGTERM)
+            time.sleep(self.rng.random())
+        yield
+        for node in self.order:
+            node.program = self.bed.args.leasehold
+            node.start()
 
     def rolling_restart(self) -> Injection:
         self.fault.killed += _ips(self.order)
@@ -244,10 +290,22 @@ FAULTS: dict[str, Callable[[Injector], Injection]] = {
     "etcd-pause": Injector.etcd_pause,
     "etcd-all": partial(Injector.etcd_kill, count=3),
     "pair": Injector.pair,
+    "late-bounce": Injector.late_bounce,
+    "restart-and-lose": partial(Injector.restart_and_lose, late=False),
+    "return-and-lose": partial(Injector.restart_and_lose, late=True),
 }
 SINGLE_NODE_FAULTS = list(FAULTS)[: list(FAULTS).index("kill-two")]
+UPGRADE = "upgrade"  # It can come only first.
 # These are undone at once. The others are held past the membership lease.
-_BRIEF = ("bounce", "restart-all", "rolling-restart", "client-crash", "drain-and-join")
+_BRIEF = (
+    "bounce",
+    "restart-all",
+    "rolling-restart",
+    "client-crash",
+    "drain-and-join",
+    "late-bounce",
+    UPGRADE,
+)
 
 
 def inject(bed: Testbed, kind: str, rng: random.Random, log: Lines) -> Fault:
@@ -255,7 +313,7 @@ def inject(bed: Testbed, kind: str, rng: random.Random, log: Lines) -> Fault:
     hold = 0 if kind in _BRIEF else rng.uniform(3.5, bed.args.longest_fault)
     fault = Fault(kind, time.time())
     try:
-        for _ in FAULTS[kind](Injector(bed, rng, fault)):
+        for _ in (FAULTS | {UPGRADE: Injector.upgrade})[kind](Injector(bed, rng, fault)):
             fault.landed = time.time()
             time.sleep(hold)
         fault.end = time.time()

@@ -16,7 +16,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from .faults import FAULTS, SINGLE_NODE_FAULTS, inject
+from .faults import FAULTS, SINGLE_NODE_FAULTS, UPGRADE, inject
 from .record import Lines, Violation
 from .testbed import Stats, StuckError, Testbed, end_all, wait_until
 from .values import MAX_SIZE
@@ -25,6 +25,7 @@ _SHORT = ("kill", "pause-editor", "cut-cluster", "wipe", "restart-all", "client-
 _SHORT_SINGLE = ("bounce", "client-crash")
 _SCRATCH = Path("/dev/shm")
 _FULL = 0.8
+_SLOWEST_FILL = 4 << 20  # Bytes a second.
 _LEAST_MIRRORED = 4 << 20
 
 
@@ -51,7 +52,8 @@ def _schedule(args: argparse.Namespace) -> list[str]:
     if args.faults or args.short:
         kinds = args.faults or list(_SHORT if args.nodes > 1 else _SHORT_SINGLE)
     rng = random.Random(args.seed)
-    return [kind for _ in range(args.rounds) for kind in rng.sample(kinds, len(kinds))]
+    first = [UPGRADE] if args.upgrade_from else []
+    return first + [kind for _ in range(args.rounds) for kind in rng.sample(kinds, len(kinds))]
 
 
 def _fill(bed: Testbed) -> None:
@@ -62,7 +64,7 @@ def _fill(bed: Testbed) -> None:
         )
 
     size = bed.args.mib << 20
-    wait_until("the nodes to be full", full)
+    wait_until("the nodes to be full", full, max(60, size / _SLOWEST_FILL))
 
 
 def _inject_all(bed: Testbed, schedule: list[str]) -> Iterator[Violation]:

@@ -58,6 +58,9 @@ class Held:
     facts: Fields
     verified: bool = False
 
+    def at_release(self) -> Fields:
+        return self.facts | {"reads": int(self.verified)}
+
 
 class Session:
     def __init__(self, client: leasehold.Client, recorder: Recorder, numbers: Iterator[int]):
@@ -68,12 +71,12 @@ class Session:
     def _batch(
         self,
         kind: str,
-        arguments: dict[str, Fields],
+        arguments: Sequence[tuple[str, Fields]],
         call: Callable[[], Sequence[Any]],
         describe: Callable[[Any], Fields],
     ) -> Sequence[Any]:
         """Makes and records a call on the keys of `arguments`. Errors come back as values."""
-        number = self._recorder.begin(kind, list(arguments), list(arguments.values()))
+        number = self._recorder.begin(kind, [k for k, _ in arguments], [a for _, a in arguments])
         try:
             answers = call()
         except leasehold.Error as error:
@@ -91,7 +94,7 @@ class Session:
         call: Callable[[], Any],
         describe: Callable[[Any], Fields],
     ) -> Any:
-        return self._batch(kind, {key: arguments}, lambda: [call()], describe)[0]
+        return self._batch(kind, [(key, arguments)], lambda: [call()], describe)[0]
 
     def put(self, sizes: dict[str, int], **options: Any) -> list[str]:
         """Puts a new value at each key, and gives the keys that were acknowledged."""
@@ -103,7 +106,9 @@ class Session:
                 return self.client.put_many(data, return_exceptions=True, **options)
             return [self.client.put(*next(iter(data.items())), **options)]
 
-        answers = self._batch("put", {k: a | options for k, a in arguments.items()}, call, _stored)
+        answers = self._batch(
+            "put", [(k, a | options) for k, a in arguments.items()], call, _stored
+        )
         return [key for key, answer in zip(sizes, answers, strict=True) if isinstance(answer, int)]
 
     def _keyed(
@@ -116,7 +121,7 @@ class Session:
                 return getattr(self.client, f"{kind}_many")(keys, return_exceptions=True, **options)
             return [getattr(self.client, kind)(key, **options) for key in keys]
 
-        return self._batch(kind, dict.fromkeys(keys, options), call, describe)
+        return self._batch(kind, [(key, options) for key in keys], call, describe)
 
     def get(self, keys: Sequence[str], **options: Any) -> Sequence[Any]:
         return self._keyed("get", keys, _fetched, **options)
@@ -141,7 +146,7 @@ class Session:
         def describe(times: int) -> Fields:
             return _existed(times == 1) if times < 2 else _failure(ValueError("listed twice"))
 
-        self._batch("contains", {key: {} for key in keys}, call, describe)
+        self._batch("contains", [(key, {}) for key in keys], call, describe)
 
     def get_range(self, key: str, offset: int, length: int) -> None:
         buffer = bytearray(length)
@@ -164,7 +169,11 @@ class Session:
         ]
 
     def read(self, held: Held) -> None:
+        """A slow read renews its lease. Only a token that changed within the call shows that."""
+        token = held.lease.token
         answer = self._single("read", held.key, held.facts, held.lease.read, values.identify)
+        if held.lease.token != token:
+            held.facts["granted"] = time.time()
         held.verified |= not isinstance(answer, Exception)
 
     def view(self, held: Held, seconds: float) -> None:
@@ -193,6 +202,17 @@ class Session:
             held.facts["asked"] = asked
 
     def release(self, held: Held) -> None:
-        arguments = held.facts | {"reads": int(held.verified)}
-        self._single("release", held.key, arguments, held.lease.release, _done)
+        self._single("release", held.key, held.at_release(), held.lease.release, _done)
         held.facts["released"] = True
+
+    def release_many(self, many: Sequence[Held]) -> None:
+        """A lease that is listed twice is recorded once."""
+        distinct = list({id(held): held for held in many}.values())
+
+        def call() -> Sequence[None]:
+            self.client.release_many([held.lease for held in many])
+            return [None] * len(distinct)
+
+        self._batch("release", [(h.key, h.at_release()) for h in distinct], call, _done)
+        for held in distinct:
+            held.facts["released"] = True

@@ -86,16 +86,18 @@ class Node(Program):
         self.segment = bed.scratch / f"{name}.segment"
         self.evictions = bed.records / f"{name}.evictions"
         self.wrapper: list[str] = []
+        self.program: Path = bed.args.upgrade_from or bed.args.leasehold
 
     def _serve(self) -> list[object]:
         bed, args = self._bed, self._bed.args
         urls = ",".join(f"http://{member.host.ip}:2379" for member in bed.etcd)
         return [
             *self.wrapper,
-            *(args.leasehold, "serve", "--listen", self.address, "--memory", f"{args.mib}MiB"),
+            *(self.program, "serve", "--listen", self.address, "--memory", f"{args.mib}MiB"),
             *("--lease-ttl", f"{args.lease_ttl}s", "--max-clock-skew", f"{args.skew}s"),
             *("--segment", self.segment, "--secret-file", bed.secret),
             *("--eviction-log", self.evictions, "--threads", 2, "--fetch-threads", 2),
+            *(("--repair-rate", args.repair_rate) if args.repair_rate else ()),
             *(("--etcd", urls, "--copies", args.copies) if urls else ()),
         ]
 

@@ -3,6 +3,8 @@
 GROUP/hot/ERA/N      a few keys that every client of the group fights over
 GROUP/cold/N         many keys that change rarely, so that they live through several faults
 GROUP/shard/N        large values that every client reads and overwrites
+GROUP/weights        a large value that every client reads at the same instant
+GROUP/crowd/SLOT/... values that one batch leases, reads or releases many times
 GROUP/fading/...     plain values that one client watches until they are evicted
 GROUP/relay/SLOT/... rollouts that one client writes once, reads, audits and sweeps
 GROUP/probe/...      see report.py
@@ -32,6 +34,8 @@ _PROBE_PAUSE = 0.025
 _MIN_SHARED_SIZE = 64
 _BATCH = 64
 _STEPS_ALIVE = 4
+_WEIGHTS_SECONDS = 2
+_CROWD_KEYS = 64
 
 
 @dataclass
@@ -121,6 +125,48 @@ def shards(load: Load, rng: random.Random) -> None:
             load.writer.get_range(key, rng.randrange(1 << 20), rng.randint(8, size))
         else:
             load.writer.get([key])
+
+
+def weights(load: Load, rng: random.Random) -> None:
+    """Hosts that fetch one version together copy it from each other's mirrors."""
+    key = f"{load.group}/weights"
+    while not load.stop.wait(-time.time() % _WEIGHTS_SECONDS):
+        load.writer.get([key])
+        if rng.random() < 0.25:
+            load.writer.put({key: rng.randint(4 << 20, values.MAX_SIZE)}, wait=1)
+
+
+def _crowded_leases(load: Load, rng: random.Random, key: str, count: int) -> None:
+    """The last of a run of leases must outlast the others' releases, and the value's end."""
+    session = load.session(rng)
+    many = list(session.lease([key] * count))
+    if not many:
+        return
+    last = many.pop(rng.randrange(len(many)))
+    tokens = [held.lease.token for held in many]
+    load.writer.remove([key])
+    session.release_many(many + many[: rng.randrange(3)])
+    for token in tokens[: rng.choice((0, count))]:
+        session.client.release(token)
+    load.stop.wait(0.05)
+    session.read(last)
+    _let_go(load, session, rng, last)
+
+
+def crowd(load: Load, rng: random.Random) -> None:
+    """Batches that name one key many times, which a node grants and releases in one step."""
+    for _ in load.paced(load.rate / 50):
+        key = f"{load.group}/crowd/{load.slot}/{rng.randrange(_CROWD_KEYS)}"
+        count, size = rng.choice((3, 8, 70)), {key: 64 + values.rollout_size(rng) % 8000}
+        load.reader.contains([key])  # Whatever was last consumed here must be gone.
+        if rng.random() < 0.5:
+            load.writer.put(size, wait=1)
+            _crowded_leases(load, rng, key, count)
+        else:
+            load.writer.put(size, wait=1, reads=count)
+            load.session(rng).get([key] * (count - 1))
+            load.stop.wait(0.05)
+            load.session(rng).get([key])
 
 
 def fading(load: Load, rng: random.Random) -> None:
@@ -282,7 +328,7 @@ def _probe(writes: bool, load: Load, rng: random.Random) -> None:
 Role = Callable[[Load, random.Random], None]
 ROLES: dict[str, list[Role]] = {
     "relay": [relay],
-    "shared": [hot, hot, cold, holder, viewer, shards, fading],
+    "shared": [hot, hot, cold, holder, viewer, shards, fading, weights, crowd],
     "probe": [partial(_probe, True), partial(_probe, False)] * _PROBES,
     "audit": [audit],
 }
