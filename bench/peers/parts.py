@@ -101,15 +101,18 @@ def leasehold_only(context: Context, workload: str, extra: Options) -> Lines:
 def squeeze_beside_relay(context: Context) -> Lines:
     """Beside 80% of the rate that a short search finds."""
     for transport in ("shm", "tcp"):
-        readers = setups.best(transport == "shm")[0].relay["readers"]
+        best = setups.best(transport == "shm")[0].relay
+        writers = best.get("search_writers", setups.scaled(32))
+        readers = best.get("search_readers", best["readers"])
         options: Options = {"memory": context.memory, "transport": transport, "readers": readers}
-        search = {"search": True, "duration": "5s", "search_readers": readers}
+        search: Options = {"search": True, "duration": "5s"}
+        search |= {"search_writers": writers, "search_readers": readers}
         peak = context.bench("relay", options | search)[-1][1]
         rate = int(0.8 * peak["offered_per_second"])
         yield (
             transport,
             context.bench(
-                "squeeze", options | {"rate": rate, "writers": setups.scaled(32), "holders": 1000}
+                "squeeze", options | {"rate": rate, "writers": writers, "holders": 1000}
             )[0][1],
         )
 

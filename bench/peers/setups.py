@@ -42,7 +42,7 @@ def candidates(same_host: bool) -> list[Setup]:
 def best(same_host: bool) -> list[Setup]:
     if same_host:
         leasehold = Setup("leasehold", True, 0, relay=clients(14, 16))
-        leasehold.relay["search_readers"] = leasehold.relay["readers"]
+        leasehold.relay.update(search_writers=scaled(18), search_readers=scaled(12))
         mooncake = Setup("mooncake", True, scaled(24), relay=clients(10, 16))
     else:
         leasehold = Setup("leasehold", False, 0, relay=clients(12, 20))

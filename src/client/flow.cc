@@ -11,6 +11,8 @@ namespace {
 
 // A flow that has been silent this long gets its turns all the same, since it may have to renew.
 constexpr Duration kAdvanceAfter = 10ms;
+// Polling rings takes no system calls, so it can last as long as a whole batch does.
+constexpr Duration kRingBudget = 1ms;
 constexpr Duration kAskOthersAfter = 200ms;
 constexpr Duration kAskOthersEvery = 160ms;  // On average.
 
@@ -74,6 +76,10 @@ void drive(Call& call, std::span<Flow* const> flows) {
   Time now = boot_time();
   connect(call, flows, now);
   for (Flow* flow : flows) flow->began_at = flow->moved_at = now;
+  const bool only_rings = std::all_of(flows.begin(), flows.end(), [](Flow* flow) {
+    return flow->lane && flow->lane->channel.rings() != nullptr;
+  });
+  const Duration budget = only_rings ? kRingBudget : wire::Spinner::kBudget;
   Sockets sockets(flows.size(), {.revents = POLLOUT});
   for (;; now = boot_time()) {
     bool active = false;
@@ -100,7 +106,7 @@ void drive(Call& call, std::span<Flow* const> flows) {
       spinner.worked();
     }
     if (!active) break;
-    find_ready(call, flows, !moved && !spinner.spin(now), now, sockets);
+    find_ready(call, flows, !moved && !spinner.spin(now, budget), now, sockets);
   }
   if (!call.brief()) call.core().keeper.look_later();
 }

@@ -47,8 +47,10 @@ class Courtesy {
 
 class Spinner {
  public:
+  static constexpr Duration kBudget = 300us;
+
   // Call when there was nothing to do. False means sleep.
-  bool spin(Time now) {
+  bool spin(Time now, Duration budget = kBudget) {
     if (!spinning_) {
       if (skips_ > 0) {
         --skips_;
@@ -58,7 +60,7 @@ class Spinner {
       since_ = offered_at_ = now;
     }
     const bool courteous = courtesy_.in_force(now);
-    if (now < since_ || now - since_ >= (courteous ? kBudget : kBriefBudget)) {
+    if (now < since_ || now - since_ >= (courteous ? budget : kBriefBudget)) {
       back_off();
       return false;
     }
@@ -79,7 +81,6 @@ class Spinner {
   }
 
  private:
-  static constexpr Duration kBudget = 300us;
   static constexpr Duration kBriefBudget = 25us;  // Without courtesy.
   static constexpr Duration kOfferEvery = 5us;
   static constexpr int kMaxSkips = 63;
