@@ -1,6 +1,7 @@
 # Runs on separate machines
 
-`docs/scale.md` has the figures. This is how they were got, and what they left open.
+`docs/scale.md` has the figures. This is how they were got, and what they left open. The first runs had
+15 machines. [The later ones](#sixty-machines) had 60.
 
 ## Choices
 
@@ -23,8 +24,8 @@ fan-out of the real shape, but cannot measure throughput for each node, so scale
 | A restart seems to forget which objects are young | The median age at eviction was 24 s. All 14 evictions of recorded rollouts under 4 s old came within 12 s of a restart. `relay` lost 2 objects in one such minute | Open |
 | One etcd outage of two stopped reads and puts for 4.4 s | It began 10 s after a repair ended. The guess is an edit in doubt, for which the editor will not vouch | Changed, as [late-and-lost.md](late-and-lost.md) says, and not run again here |
 | With two nodes down for 3 to 5 s, reads waited over 9 s | Both times | Changed, as [late-and-lost.md](late-and-lost.md) says, and not run again here |
-| Some of 3,000 clients that start at once get no answer for 10 s | 2 runs of 3 on 15 machines, both while a node joined, and 1 of 2 on one overloaded machine. Errors were "cannot connect: no answer", often from the client's own host, and "does not serve that partition now". No TCP listen queue overflowed | See `connecting.md` |
-| Throughput for each node falls to 72% from 6 machines to 15 | Below | Open |
+| Some of 3,000 clients that start at once get no answer for 10 s | 2 runs of 3 on 15 machines, both while a node joined, and 1 of 2 on one overloaded machine. Errors were "cannot connect: no answer", often from the client's own host, and "does not serve that partition now". No TCP listen queue overflowed | See `connecting.md`. None in eight runs on 60 machines |
+| Throughput for each node falls to 72% from 6 machines to 15 | Below | Open. It is 47% at 60 |
 
 ## Why scale-out misses
 
@@ -67,3 +68,58 @@ client fetched the new map, the held puts went through, and repair ran.
 
 A restart did forget the eviction order: the queues came back in slot order. `6250671` keeps it, with a
 test. Whether that is what lost the two objects was not confirmed on separate machines.
+
+## Sixty machines
+
+**Both sizes run on the same machines.** Six machines of the first dozen gave 1,800 puts a second each,
+and the 60, as ten clusters of six, gave 1,340. Against the first figure, scale-out would have read 35%.
+The earlier 72% at 15 machines compared different machines too.
+
+**What grows is packets.** No function of ours stood out in a profile. On one machine of the 60, the tunnel
+and its kernel workers had 45% of the samples, clients 13%, the node 10%, and 30% were idle. From 6 nodes
+to 60, a put and its reads go from 5 packets to 17, and from 79 KB to 100. With one object in each
+message, a put is four messages, and a leased read was up to eight: lookup, grant, hint, fetch, bytes,
+release, and a ping and reply to confirm the release. TCP acknowledges many of them separately.
+
+| Tried, on 60 machines | Puts/s for each node | Verdict |
+|---|---|---|
+| The start, `3d1baa6` | 603, 608 | |
+| Hints of plain objects wait for a write to share a packet, `86f1c70` | 650, 649 | Kept. Other commits came between, so 7% is an upper bound |
+| Releases are confirmed after 1.5 s, not 0.1 s, and hints wait only on links with writes, `2d35335` | 648, 635, 663 | Kept, though no gain shows. We had expected a fifth fewer packets. With the row above, it took 18.7 to 17.1 |
+| `get_many`, with up to 64 KiB inline when a batch is spread thin, `8e7c910` | 745, 740 | Kept. 12 packets. The benchmark still leases by default |
+| Batches of 640 | 1,035 | Confirms the cause. Waits were seconds |
+| CUBIC for BBR | 660 | No change |
+| Keys that share a partition in runs of 64, so that a batch goes to one or two nodes | 1,046, 1,042, against 1,423 at 6 | 73%, with 7 packets. Not kept |
+
+The last was a throwaway change to `hash_key`, never committed: the partition came from the key without
+the low six bits of its number. As a feature it would be a tag in the key, as in Redis Cluster. That moves
+stored keys which happen to look tagged, so it needs a migration, and it lets a user overload one node.
+It is still the only design that came near. Even it misses 85%, and so must any here: the bytes alone
+leave 83%, and memcached, with one copy and no leases, keeps 64%.
+
+**Writers pinged their heads one by one.** A write needs its head's ticks from the last 2 s. One of 1,200
+writers calls too seldom for that, so a batch could make dozens of round trips in a row before it began.
+This was found by reading, and not measured alone. `8e7c910` pings them at once.
+
+**A hint that waits can be too late.** The first version delayed a hint on any link that had carried
+anything. A link that carries only hints would then hold each for 100 ms, while another thread's puts
+evicted the object. Now a hint waits only where a write is likely to carry it.
+
+### Open
+
+- **Overload can pass for a broken link.** Ten seconds after a SIGKILL at peak, a healthy node was shunned
+  because it and its peers "cannot reach each other", and was back 16 s later. Two puts timed out. That
+  happened in one of three losses at peak. A complaint needs only 1.5 s of silence that lasts 2.5 s more,
+  and ordinary waits at peak were already 1.5 s. Shunning then adds a second repair to the load.
+- We blamed repair, whose default rate is five times what these machines can send. At 8 MiB/s no second
+  node was shunned, but the waits were as long, and five operations timed out on one live node. So the
+  held puts and their reads are enough. The destroyed machine, which took its 50 clients with it, went better.
+- `weights` without mirrors got two live nodes marked down, and one of them was then shunned for 26 s.
+- The time until every object had two copies again was not measured in these runs.
+
+### Mistakes
+
+- Two machines seemed to hang in `weights`. The script had reused a barrier's name, so they probably took
+  another start time and seed, and waited for shards that nobody published. With fresh names it never recurred.
+- We first counted TCP segments, which included the tunnel's own and hid the trend. The tunnel device's
+  packets showed it.
