@@ -142,3 +142,9 @@ profile), io_uring (system call entry is 3%, mostly in polling), and sending a b
 Half of the node's time had been spinning on one lock. The fix that was planned, a fair lock, was not needed:
 once 64 grants are one addition, the lock is mostly free. Tokens are consecutive numbers, so they can all be
 made and signed after it is let go. A batch of different keys gains nothing from this.
+
+### What the gain came to
+
+The closed loop is 2.3 times the baseline's. The lead over memcached grew less, since two of the findings
+helped it too: with Reno and more threads, its sustained rate went from 187,000 to between 236,000 and
+288,000. With 18 threads on 24 cores it held 214,000, and the ratio would have read 2.05, not 1.5.

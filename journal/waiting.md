@@ -40,6 +40,21 @@ never yields, a node that polls for 50 µs or 3 ms, clients that poll for 1 or 2
 a 300 µs time slice for node threads by `sched_setattr` (put p99 190 ms against 34), and clients that poll
 for only 100 µs (485k against 772k).
 
+A second trial, at a rate that the machine could just hold (400,000/s, 32 writers, 32 cores, three runs), did
+show differences. It used the same switches, and one for a longer pause between polls, which changed nothing.
+
+| | Put p99, ms | Read p99, ms | The same by TCP at 270,000/s: put p99 |
+|---|--:|--:|--:|
+| Poll 300 µs | 36; 19; 55 | 58; 25; 43 | 7; 9; 6 |
+| Never poll | 103; 82; 43 | 289; 175; 126 | 11; 8; 8 |
+| Node polls 30 µs, and writers sleep | 137; 55; 57 | 289; 114; 79 | 10; 7; 7 |
+| Clients poll 1 ms, with 56 control threads | 10; 12; 10 | 5; 7; 5 | 17; 12; 13 |
+
+So clients on rings poll for 1 ms, and those on sockets for 300 µs (`e90167d`). The last row changed two
+things, and the sustained rate did not rise as much as it promised: 314,000 with the default threads, on a
+contended host, and 342,000 with 56. A worker takes over 1 ms for a batch on that machine, so a writer's own
+queue is what reaches 10 ms. Splitting one writer's batch over several threads is the next thing to try.
+
 ## Threads
 
 A connection stays with one control thread, so each thread is a queue of its own, and a reader's lookup

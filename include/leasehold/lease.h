@@ -47,7 +47,8 @@ class Lease {
   Version version() const;
   Duration remaining() const;  // Zero once expired or released.
 
-  // Verified reads. They fail with kLeaseInvalid, and never take a new lease.
+  // Verified reads. They fail with kLeaseInvalid, and never look the key up again. A slow one
+  // renews this lease.
   Result<std::string> read() const;
   Result<uint64_t> read_into(MutableBytes buffer, uint64_t offset = 0) const;
   Result<View> view() const;
