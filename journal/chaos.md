@@ -69,6 +69,44 @@ The longest wait of any probe in the run of seed 32 at 703dc34, over each kind's
 
 Unaffected probes had a p99 of 3 to 29 ms during those faults, against 20 ms with no fault.
 
+## After 0.1.0
+
+A third model, which wrote none of the product, added what the release's test could not reach.
+
+| Promise | Added | How we know that it is reached |
+|---|---|---|
+| A restart and then a lost machine lose nothing | `restart-and-lose`, `return-and-lose` | 0.1.0 fails the first with 690 violations in 4 faults (seed 103) |
+| Catching up by difference brings nothing back | `late-bounce`, `return-and-lose`, `--repair-rate` | Not shown: no bug was planted |
+| A cluster stored by 0.1.0 opens whole | `--upgrade-from`, run with the 0.1.0 Python package | Nodes were stopped together in 2 runs, and one by one in 6 |
+| Sweeps take nothing that is kept or leased | `--mib 1024` now has time to fill | A temporary log line counted 94 sweeps on one node, and 115 on four (seeds 107, 113). That is few |
+| Runs of grants and releases of one key | The role `crowd` | It sends such batches; the node's side was not counted |
+| Mirrors fed by mirrors | The role `weights` | A temporary log line counted 7 feeders assigned in 40 s on 6 nodes (seed 108) |
+
+All ran on 8 cores that other work shared, up to three at a time. "New" is the three new faults.
+
+| Commit | Runs | Operations | Faults | Violations |
+|---|---|---|---|---|
+| f080870 | Seeds 101, 102, 104 to 108 and 111 to 118: mostly new faults and upgrades, on 1 to 6 nodes | 8.3 million | 114 | 1: the harness, see below |
+| f0c41e4 | Seed 121: every fault, 4 nodes of 22 MiB. Seed 122: new, `kill-two` and `pair`, 6 nodes, 3 copies | 3.7 million | 53 | 0 |
+| e90167d | Seed 32 as above, with the release's 30 faults and its load | 16.5 million | 90 | 0 |
+| e90167d | Every fault: seed 131 (5 nodes, 3 copies), 134 (4 nodes of 24 MiB) and 138 (1 node, then 4) | 6.2 million | 108 | 0 |
+| e90167d | `--mib 1024`: seed 132 (4 nodes; new, `wipe`, `client-crash`) and 133 (1 node) | 7.1 million | 14 | 0 |
+| e90167d | New faults and some others, with repair at 2 or 4 MiB/s: seed 135 (7 nodes), 136 (4) and 137 (6, 3 copies) | 3.6 million | 57 | 0 |
+| e90167d | Upgrades from 9552bd5: seed 201 (4 nodes) and 208 (5, 3 copies) | 0.3 million | 6 | 0 |
+
+- **The first `restart-and-lose` passed on 0.1.0.** It lost the machine after a random wait, mostly before
+  the restarted nodes had been admitted and had erased anything. Four times in five it now waits until they
+  serve. Seeds 101, 102 and 104 to 106 ran the weaker form. Run each new fault on the build that has the bug.
+- **A P3 report was the checker's** (4 nodes, seed 72, `slow-link,wipe`). A read took 3.9 s, the client
+  renewed its lease meanwhile, and a `renew` then succeeded 4.9 s after the last grant that the record had.
+  A renewal is a new grant. Counting every slow read as one would excuse too much, so a read counts only if
+  the lease's token changed within the call. The time until which a lease must work is not moved.
+- **A client ignored SIGTERM** (seed 104), and worked on for 60 s with no call stuck. Python runs a handler
+  only when the main thread wakes, and a signal that another thread takes does not wake it. Ten lines without
+  Leasehold show that; that it happened here is inferred. The main thread now wakes every 0.1 s.
+- The checker has no excuse for a miss that ends when the last complete copy is lost, which
+  `docs/cluster.md` allows. No run has produced one.
+
 ## Decisions
 
 **Eviction lines need times.** On a full node nearly every plain object is in the eviction log in the
