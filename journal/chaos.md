@@ -77,7 +77,7 @@ A third model, which wrote none of the product, added what the release's test co
 |---|---|---|
 | A restart and then a lost machine lose nothing | `restart-and-lose`, `return-and-lose` | 0.1.0 fails the first with 690 violations in 4 faults (seed 103) |
 | Catching up by difference brings nothing back | `late-bounce`, `return-and-lose`, `--repair-rate` | Not shown: no bug was planted |
-| A cluster stored by 0.1.0 opens whole | `--upgrade-from`, run with the 0.1.0 Python package | Nodes were stopped together in 2 runs, and one by one in 6 |
+| A cluster stored by 0.1.0 opens whole | `--upgrade-from`, run with the 0.1.0 Python package | Nodes were stopped together in 3 runs, and one by one in 5 |
 | Sweeps take nothing that is kept or leased | `--mib 1024` now has time to fill | A temporary log line counted 94 sweeps on one node, and 115 on four (seeds 107, 113). That is few |
 | Runs of grants and releases of one key | The role `crowd` | It sends such batches; the node's side was not counted |
 | Mirrors fed by mirrors | The role `weights` | A temporary log line counted 7 feeders assigned in 40 s on 6 nodes (seed 108) |
