@@ -55,6 +55,9 @@ things, and the sustained rate did not rise as much as it promised: 314,000 with
 contended host, and 342,000 with 56. A worker takes over 1 ms for a batch on that machine, so a writer's own
 queue is what reaches 10 ms. Splitting one writer's batch over several threads is the next thing to try.
 
+One loss remains. Beside 80 busy loops on 32 cores, small gets from Python run at half of memcached's rate
+(10,000/s against 20,000). It was not profiled. The 25 µs of polling may cost a thread its turn at waking.
+
 ## Threads
 
 A connection stays with one control thread, so each thread is a queue of its own, and a reader's lookup
