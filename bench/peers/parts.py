@@ -109,12 +109,8 @@ def squeeze_beside_relay(context: Context) -> Lines:
         search |= {"search_writers": writers, "search_readers": readers}
         peak = context.bench("relay", options | search)[-1][1]
         rate = int(0.8 * peak["offered_per_second"])
-        yield (
-            transport,
-            context.bench(
-                "squeeze", options | {"rate": rate, "writers": writers, "holders": 1000}
-            )[0][1],
-        )
+        beside = options | {"rate": rate, "writers": writers, "holders": 1000}
+        yield transport, context.bench("squeeze", beside)[0][1]
 
 
 def cluster(context: Context) -> Lines:
