@@ -48,3 +48,15 @@ tightened, 30,000 seeds passed.
 | Seven mutants follow their lines | No. | Yes, by reading. Each plants the same bug, and every line in the file matches once. Fourteen are new. |
 | `OneNode` decodes hints, the mirror fixture takes its hosts, and the fuzzers know `Enlist` | No. | Yes. No assertion changed. |
 | `Restart.Of*` and the planner's tests are left out under sanitizers: the first under both, the second under ThreadSanitizer | No. | The first are new. The second have one thread, and took over three minutes there. That change is the second model's own. |
+
+Another model, which wrote none of them, judged the changes below, two of which are the second model's
+own. It read the code and ran nothing. One is looser than its cause requires, and has not been tightened.
+
+| Test and change | Was it wrong? | As strict? |
+|---|---|---|
+| Chaos: a read renews its lease if the token changed within the call (f8065e3) | Yes. The client renews during a long read, and only a granted renewal changes the token. | **Not quite.** `granted` moves to the end of the read, even one that failed, and P5 uses it too. If a read renews and its node is then killed before it returns, a later `renew` that succeeds is no longer reported. P5 should use the first grant's time. P3 gains the time from the last renewal to the read's end. An explicit `renew` already had both gaps. The read itself, and the time until which a lease must work, are judged as before. |
+| Chaos: the client's main thread wakes every 0.1 s (f8065e3) | Yes. Python runs handlers only in that thread. That this caused the hang of seed 104 is inferred. | Yes. A role's exception still fails the client, and a stuck call still runs into the same 60 s limit. |
+| Chaos: the wait for full nodes grows with their size (f8065e3) | Yes, for large nodes: the load's rate does not grow with them. | Yes. It is 60 s up to 240 MiB, which covers both defaults, and 256 s at 1 GiB. It comes before any fault, and what counts as full is unchanged. |
+| The planner's tests are left out under ThreadSanitizer (bea8346) | No, only slow. | Yes. Neither they nor the planner start a thread. The three filters still cover every test, and the planner's still run optimised and under AddressSanitizer. |
+| Simulator: a miss before a fall back needs the excuse of the value then held (6a57bea) | Yes, too loose. | Stricter. It drops only misses that were dropped before, and those that it now keeps cannot change the value held. One gap remains: a put that was never answered counts as unshared even after it was read and overwritten, so its eviction or `ttl` still drops the misses of a later kept value. |
+| Simulator: giving up old copies excuses a loss only with a lost machine (6a57bea) | Yes, too loose. | Stricter. The new condition implies the old. Becoming whole clears it only if no machine was lost meanwhile. Once both have happened, the budget is gone for every partition and for the rest of the run, as with any other excess. |
