@@ -50,7 +50,7 @@ tightened, 30,000 seeds passed.
 | `Restart.Of*` and the planner's tests are left out under sanitizers: the first under both, the second under ThreadSanitizer | No. | The first are new. The second have one thread, and took over three minutes there. That change is the second model's own. |
 
 Another model, which wrote none of them, judged the changes below, two of which are the second model's
-own. It read the code and ran nothing. One is looser than its cause requires, and has not been tightened.
+own. It read the code and ran nothing. One is looser than its cause requires, and has since been tightened as it proposed: P5 now uses the first grant's time.
 
 | Test and change | Was it wrong? | As strict? |
 |---|---|---|

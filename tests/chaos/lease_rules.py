@@ -24,9 +24,9 @@ def broken_lease_rules(op: Op, setting: Setting) -> Iterator[tuple[str, str]]:
         # A view renews its own lease, so it has no fixed end.
         if op.kind != "view" and op.start > op.granted + setting.lease_ttl + setting.skew:
             yield "P3", "a lease still worked after its TTL and the skew bound"
-        for fault in faults:
+        for fault in setting.during(min(op.asked, op.first_granted), op.end):
             before, after = fault.start - setting.uncertainty, fault.landed + setting.uncertainty
-            if node in fault.killed and op.granted < before and after < op.start:
+            if node in fault.killed and op.first_granted < before and after < op.start:
                 yield "P5", "a lease still worked after its node had ended"
     elif op.status != "pending" and not op.released:
         renews_itself = op.kind == "view" and setting.calm(op.asked, op.end)

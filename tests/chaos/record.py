@@ -55,6 +55,7 @@ class Op:
     node: str = ""  # The node that granted the lease.
     asked: float = 0  # The start and the end of the call that granted or last renewed the lease.
     granted: float = 0
+    first_granted: float = 0  # The end of the call that granted it, whatever renewed it since.
     released: bool = False
     error: str = ""
 

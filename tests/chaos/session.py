@@ -161,7 +161,8 @@ class Session:
     def lease(self, keys: Sequence[str]) -> Sequence[Held]:
         asked = time.time()
         answers = self._keyed("lease", keys, _leased)
-        times = {"asked": asked, "granted": time.time()}
+        granted = time.time()
+        times = {"asked": asked, "granted": granted, "first_granted": granted}
         return [
             Held(key, lease, {"version": lease.version, "node": lease.node, **times})
             for key, lease in zip(keys, answers, strict=True)

@@ -39,7 +39,8 @@ def evict(start, version):
 def leased(kind, start, status="ok", **fields):
     """A call under a lease on put 1, which node `a` granted between times 2 and 3."""
     seen = {"value": 1, "size": 100} if status == "ok" else {}
-    return op(kind, start, status, version=1, node="a:1", asked=2, granted=3, **seen | fields)
+    times = {"asked": 2, "granted": 3, "first_granted": 3}
+    return op(kind, start, status, version=1, node="a:1", **times | seen | fields)
 
 
 def fault(start, **fields):
