@@ -5,23 +5,6 @@
 #include "base/random.h"
 
 namespace leasehold::node {
-namespace {
-
-constexpr Duration kDialTime = 1s;
-constexpr Duration kConnectTime = 500ms;  // TCP would repeat a lost first packet only after 1 s.
-constexpr Duration kRedialPause = 100ms;
-// TCP backs off for ever longer after a cut, so a link that is stuck this long is made anew.
-constexpr Duration kStuckLink = 2s;
-constexpr Duration kUnheardLink =
-    1s;  // The same for live bytes that the peer's kernel has not had.
-constexpr uint64_t kMaxHintBacklog = 4 * kMiB;
-// An idle hint leaves with the next frame, or once it has waited this long or has this much
-// company.
-constexpr Duration kIdleHintWait = 100ms;
-constexpr uint64_t kIdleHintBytes = 4 * kKiB;
-constexpr Duration kBusyAfterWrite = 500ms;
-
-}  // namespace
 
 // A connection that a client or a peer opened to this node.
 class Worker::Client final : public wire::Connection, public cluster::Outlet {
@@ -83,87 +66,6 @@ class Worker::Client final : public wire::Connection, public cluster::Outlet {
   std::atomic<bool> closed_{false};
 };
 
-// A connection from this worker to a peer. Frames queue on it while it is being dialled.
-class Worker::Link final : public wire::Connection {
- public:
-  Link(Worker& worker, std::shared_ptr<cluster::Peer> peer, bool bulk)
-      : Connection(wire::Channel(Fd())), worker_(worker), peer_(std::move(peer)), bulk_(bulk) {}
-
-  // It blocks, so it runs on a thread of its own.
-  void dial() {
-    const Time deadline = boot_time() + kDialTime;
-    auto dialed = std::make_shared<Result<wire::Dialed>>(
-        wire::greet(wire::connect_tcp(peer_->member.address, boot_time() + kConnectTime),
-                    wire::Role::kPeer, worker_.options_.credentials, deadline));
-    if (dialed->ok() && (*dialed)->welcome.incarnation != peer_->member.incarnation) {
-      *dialed = Error{Errc::kUnavailable, "another process is there now"};
-    }
-    if (!dialed->ok()) {
-      spdlog::log(
-          dialed->error().code == Errc::kUnavailable ? spdlog::level::debug : spdlog::level::err,
-          "cannot reach the peer {}: {}", peer_->member.address, dialed->error().message);
-      std::this_thread::sleep_for(kRedialPause);
-    }
-    worker_.loop_.post([self = std::static_pointer_cast<Link>(shared_from_this()), dialed] {
-      if (!dialed->ok()) return self->on_closed();
-      wire::give_up_after((*dialed)->socket, self->bulk_ ? kStuckLink : kUnheardLink);
-      self->channel_ = wire::Channel(std::move((*dialed)->socket));
-      self->worker_.loop_.add(self);
-    });
-  }
-
-  void expect_reply() {
-    ++unanswered_;
-    busy_for_ = kBusyAfterWrite;
-  }
-
-  // A hint waits only on a link that has carried a write of late, and so is likely to again.
-  void flush_for(cluster::Traffic traffic) {
-    if (traffic != cluster::Traffic::kIdleHint || busy_for_ <= 0s || out_.size() >= kIdleHintBytes)
-      flush_soon();
-  }
-
-  void end_hint_wait() {
-    busy_for_ = std::max<Duration>(busy_for_ - kIdleHintWait, 0s);
-    if (!out_.empty()) flush_soon();
-  }
-
- private:
-  size_t on_bytes(Bytes bytes) override {
-    cluster::Context context = worker_.context();
-    bool sound = true;
-    for (Bytes rest = bytes; sound && !rest.empty();) {
-      const std::optional<wire::Frame> frame = frames_.next(rest);
-      sound = frame ? worker_.engine_.on_peer_reply(context, *peer_, frame->header, frame->body)
-                    : !frames_.oversized();
-      if (frame) --unanswered_;
-    }
-    worker_.engine_.leave(context);
-    if (!sound) close();
-    return bytes.size();
-  }
-
-  void on_silence(Duration silence) override {
-    if (peer_->retired || (silence > kStuckLink && (unanswered_ > 0 || !out_.empty()))) close();
-  }
-
-  void on_closed() override {
-    worker_.engine_.link_broke(*peer_);
-    worker_.links_.erase({peer_.get(), bulk_});
-  }
-
-  bool congested() const override { return false; }
-  // A hint must leave before the grant that it tells of, to survive this process's death.
-  bool urgent() const override { return true; }
-
-  Worker& worker_;
-  std::shared_ptr<cluster::Peer> peer_;
-  bool bulk_;
-  Duration busy_for_{0};
-  int64_t unanswered_ = 0;
-  wire::FrameReader frames_{wire::kMaxRequest};
-};
-
 Worker::Worker(cluster::Engine& engine, Options options)
     : engine_(engine),
       options_(std::move(options)),
@@ -171,23 +73,19 @@ Worker::Worker(cluster::Engine& engine, Options options)
       loop_(options_.ticks ? "timers" : "control",
             options_.ticks
                 ? wire::Loop::Hooks{[this] { tick(); }, engine.replica.store().options().tick()}
-                : wire::Loop::Hooks{[this] { flush_idle_hints(); }, kIdleHintWait}) {
+                : wire::Loop::Hooks{[this] { links_.tick(); }, Links::kTick}),
+      links_(engine, evictor_, loop_, options_.credentials) {
   loop_.start();
 }
 
 void Worker::stop() {
   loop_.stop();
-  dialers_.clear();
   links_.clear();
 }
 
 void Worker::tick() {
   cluster::Context ticking = context();
   engine_.tick(ticking);
-}
-
-void Worker::flush_idle_hints() {
-  for (const auto& [name, link] : links_) link->end_hint_wait();
 }
 
 void Worker::serve(wire::Channel channel, const wire::Hello& hello) {
@@ -202,29 +100,6 @@ void Worker::add_counts(std::map<std::string, ClientCounts>& by_name) {
     sum.grants += counts->grants;
     sum.releases += counts->releases;
   }
-}
-
-void Worker::send(const std::shared_ptr<cluster::Peer>& peer, cluster::Traffic traffic,
-                  std::string_view frame, std::span<const Bytes> value, std::string_view trailer) {
-  const bool bulk = traffic == cluster::Traffic::kBulk;
-  std::shared_ptr<Link>& link = links_[{peer.get(), bulk}];
-  if (!link) {
-    link = std::make_shared<Link>(*this, peer, bulk);
-    std::erase_if(dialers_, [](const auto& dialer) {
-      return dialer.wait_for(0s) == std::future_status::ready;
-    });
-    dialers_.push_back(std::async(std::launch::async, [raw = link.get()] { raw->dial(); }));
-  }
-  wire::OutQueue& out = link->out();
-  if (is_answered(traffic)) {
-    link->expect_reply();
-  } else if (out.held() > kMaxHintBacklog) {
-    return;
-  }
-  out.text().append(frame);
-  for (const Bytes part : value) out.borrow(part, true);
-  out.text().append(trailer);
-  link->flush_for(traffic);
 }
 
 }  // namespace leasehold::node

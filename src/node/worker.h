@@ -4,12 +4,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <future>
 #include <map>
 
 #include "cluster/session.h"
-#include "wire/dial.h"
-#include "wire/loop.h"
+#include "node/links.h"
 
 namespace leasehold::node {
 
@@ -18,7 +16,7 @@ struct ClientCounts {
   uint64_t releases = 0;
 };
 
-class Worker final : public cluster::Links {
+class Worker {
  public:
   struct Options {
     wire::Credentials credentials;
@@ -28,7 +26,7 @@ class Worker final : public cluster::Links {
   };
 
   Worker(cluster::Engine& engine, Options options);
-  ~Worker() override { stop(); }
+  ~Worker() { stop(); }
   void stop();
 
   // Any thread may call these.
@@ -36,27 +34,19 @@ class Worker final : public cluster::Links {
   void add_counts(std::map<std::string, ClientCounts>& by_name);
   wire::Loop& loop() { return loop_; }
 
-  void send(const std::shared_ptr<cluster::Peer>& peer, cluster::Traffic traffic,
-            std::string_view frame, std::span<const Bytes> value,
-            std::string_view trailer) override;
-
  private:
   class Client;
-  class Link;
 
-  cluster::Context context() { return {store::Guard(engine_.replica.store()), evictor_, *this}; }
+  cluster::Context context() { return {store::Guard(engine_.replica.store()), evictor_, links_}; }
   void tick();
-  void flush_idle_hints();
 
   cluster::Engine& engine_;
   Options options_;
   store::Evictor evictor_;
-  // By peer, and whether the link is for bulk traffic.
-  absl::flat_hash_map<std::pair<cluster::Peer*, bool>, std::shared_ptr<Link>> links_;
-  std::vector<std::future<void>> dialers_;
   Mutex mutex_;
   absl::flat_hash_map<const cluster::SessionCounts*, std::string> names_ ABSL_GUARDED_BY(mutex_);
   wire::Loop loop_;
+  Links links_;
 };
 
 }  // namespace leasehold::node

@@ -1,0 +1,137 @@
+#include "node/links.h"
+
+#include <spdlog/spdlog.h>
+
+#include "wire/frame_reader.h"
+
+namespace leasehold::node {
+namespace {
+
+constexpr Duration kDialTime = 1s;
+constexpr Duration kConnectTime = 500ms;  // TCP would repeat a lost first packet only after 1 s.
+constexpr Duration kRedialPause = 100ms;
+// TCP backs off for ever longer after a cut, so a link that is stuck this long is made anew.
+constexpr Duration kStuckLink = 2s;
+constexpr Duration kUnheardLink =
+    1s;  // The same for live bytes that the peer's kernel has not had.
+constexpr uint64_t kMaxHintBacklog = 4 * kMiB;
+// An idle hint leaves with the next frame, at the next tick, or once it has this much company.
+constexpr uint64_t kIdleHintBytes = 4 * kKiB;
+constexpr Duration kBusyAfterWrite = 500ms;
+
+}  // namespace
+
+// A connection from this thread to a peer. Frames queue on it while it is being dialled.
+class Links::Link final : public wire::Connection {
+ public:
+  Link(Links& owner, std::shared_ptr<cluster::Peer> peer, bool bulk)
+      : Connection(wire::Channel(Fd())), owner_(owner), peer_(std::move(peer)), bulk_(bulk) {}
+
+  // It blocks, so it runs on a thread of its own.
+  void dial() {
+    const Time deadline = boot_time() + kDialTime;
+    auto dialed = std::make_shared<Result<wire::Dialed>>(
+        wire::greet(wire::connect_tcp(peer_->member.address, boot_time() + kConnectTime),
+                    wire::Role::kPeer, owner_.credentials_, deadline));
+    if (dialed->ok() && (*dialed)->welcome.incarnation != peer_->member.incarnation) {
+      *dialed = Error{Errc::kUnavailable, "another process is there now"};
+    }
+    if (!dialed->ok()) {
+      spdlog::log(
+          dialed->error().code == Errc::kUnavailable ? spdlog::level::debug : spdlog::level::err,
+          "cannot reach the peer {}: {}", peer_->member.address, dialed->error().message);
+      std::this_thread::sleep_for(kRedialPause);
+    }
+    owner_.loop_.post([self = std::static_pointer_cast<Link>(shared_from_this()), dialed] {
+      if (!dialed->ok()) return self->on_closed();
+      wire::give_up_after((*dialed)->socket, self->bulk_ ? kStuckLink : kUnheardLink);
+      self->channel_ = wire::Channel(std::move((*dialed)->socket));
+      self->owner_.loop_.add(self);
+    });
+  }
+
+  void expect_reply() {
+    ++unanswered_;
+    busy_for_ = kBusyAfterWrite;
+  }
+
+  // A hint waits only on a link that has carried a write of late, and so is likely to again.
+  void flush_for(cluster::Traffic traffic) {
+    if (traffic != cluster::Traffic::kIdleHint || busy_for_ <= 0s || out_.size() >= kIdleHintBytes)
+      flush_soon();
+  }
+
+  void end_hint_wait() {
+    busy_for_ = std::max<Duration>(busy_for_ - kTick, 0s);
+    if (!out_.empty()) flush_soon();
+  }
+
+ private:
+  size_t on_bytes(Bytes bytes) override {
+    cluster::Context context{store::Guard(owner_.engine_.replica.store()), owner_.evictor_, owner_};
+    bool sound = true;
+    for (Bytes rest = bytes; sound && !rest.empty();) {
+      const std::optional<wire::Frame> frame = frames_.next(rest);
+      sound = frame ? owner_.engine_.on_peer_reply(context, *peer_, frame->header, frame->body)
+                    : !frames_.oversized();
+      if (frame) --unanswered_;
+    }
+    owner_.engine_.leave(context);
+    if (!sound) close();
+    return bytes.size();
+  }
+
+  void on_silence(Duration silence) override {
+    if (peer_->retired || (silence > kStuckLink && (unanswered_ > 0 || !out_.empty()))) close();
+  }
+
+  void on_closed() override {
+    owner_.engine_.link_broke(*peer_);
+    owner_.links_.erase({peer_.get(), bulk_});
+  }
+
+  bool congested() const override { return false; }
+  // A hint must leave before the grant that it tells of, to survive this process's death.
+  bool urgent() const override { return true; }
+
+  Links& owner_;
+  std::shared_ptr<cluster::Peer> peer_;
+  bool bulk_;
+  Duration busy_for_{0};
+  int64_t unanswered_ = 0;
+  wire::FrameReader frames_{wire::kMaxRequest};
+};
+
+void Links::tick() {
+  for (const auto& [name, link] : links_) link->end_hint_wait();
+}
+
+void Links::clear() {
+  dialers_.clear();
+  links_.clear();
+}
+
+void Links::send(const std::shared_ptr<cluster::Peer>& peer, cluster::Traffic traffic,
+                 std::string_view frame, std::span<const Bytes> value, std::string_view trailer) {
+  const bool bulk = traffic == cluster::Traffic::kBulk;
+  std::shared_ptr<Link>& link = links_[{peer.get(), bulk}];
+  if (!link) {
+    link = std::make_shared<Link>(*this, peer, bulk);
+    std::erase_if(dialers_, [](const auto& dialer) {
+      return dialer.wait_for(0s) == std::future_status::ready;
+    });
+    dialers_.push_back(std::async(std::launch::async, [raw = link.get()] { raw->dial(); }));
+  }
+  wire::OutQueue& out = link->out();
+  if (is_answered(traffic)) {
+    link->expect_reply();
+  } else if (out.held() > kMaxHintBacklog) {
+    return;
+  }
+  out.text().append(frame);
+  for (const Bytes part : value) out.borrow(part, true);
+  out.text().append(trailer);
+  link->flush_for(traffic);
+}
+
+}  // namespace leasehold::node

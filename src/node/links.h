@@ -1,0 +1,41 @@
+// One thread's connections to the other nodes. Each is dialled when first needed, and made anew
+// after it breaks. Only the loop's thread may use them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <future>
+
+#include "cluster/engine.h"
+#include "wire/dial.h"
+#include "wire/loop.h"
+
+namespace leasehold::node {
+
+class Links final : public cluster::Links {
+ public:
+  static constexpr Duration kTick = 100ms;
+
+  Links(cluster::Engine& engine, store::Evictor& evictor, wire::Loop& loop,
+        wire::Credentials credentials)
+      : engine_(engine), evictor_(evictor), loop_(loop), credentials_(std::move(credentials)) {}
+
+  void send(const std::shared_ptr<cluster::Peer>& peer, cluster::Traffic traffic,
+            std::string_view frame, std::span<const Bytes> value,
+            std::string_view trailer) override;
+  void tick();   // Call every kTick, on a thread that serves clients.
+  void clear();  // Call once the loop has stopped.
+
+ private:
+  class Link;
+
+  cluster::Engine& engine_;
+  store::Evictor& evictor_;
+  wire::Loop& loop_;
+  wire::Credentials credentials_;
+  // By peer, and whether the link is for bulk traffic.
+  absl::flat_hash_map<std::pair<cluster::Peer*, bool>, std::shared_ptr<Link>> links_;
+  std::vector<std::future<void>> dialers_;
+};
+
+}  // namespace leasehold::node
