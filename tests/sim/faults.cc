@@ -14,7 +14,7 @@ Faults::Faults(Fleet& fleet) : fleet_(fleet), world_(fleet.world), menu_{&Faults
         &Faults::forget, &Faults::pause, &Faults::isolate, &Faults::split, &Faults::cut_one_way,
         &Faults::cut_from_etcd, &Faults::stop_etcd, &Faults::revoke_leases, &Faults::stall_messages,
         &Faults::step_clock, &Faults::join, &Faults::drain, &Faults::crash_then_wipe,
-        &Faults::stop_etcd_at_an_edit}) {
+        &Faults::lose_survivors, &Faults::stop_etcd_at_an_edit}) {
     if (world_.percent(35)) menu_.push_back(fault);
   }
 }
@@ -75,6 +75,23 @@ Task<> Faults::crash_then_wipe() {
   co_await (this->*first)();
   co_await Sleep(world_, a_while() / 2);
   co_await wipe();
+  co_return {};
+}
+
+// The machines that have served without a crashed one are lost, and its old copies take over.
+Task<> Faults::lose_survivors() {
+  Machine& crashed = any();
+  fleet_.kill(crashed);
+  co_await Sleep(world_, 3s + world_.up_to(3s));
+  Tasks restarts;
+  for (int lost = 1; lost < fleet_.setting.copies; ++lost) {
+    Machine& machine = any();
+    if (&machine == &crashed) continue;
+    fleet_.wipe(machine);
+    restarts.spawn(restart_later(machine));
+  }
+  co_await restart_later(crashed);
+  while (!restarts.finished()) co_await Sleep(world_, 100ms);
   co_return {};
 }
 

@@ -26,6 +26,7 @@ class Faults {
   Task<> crash();
   Task<> crash_all();
   Task<> crash_then_wipe();
+  Task<> lose_survivors();
   Task<> stop_cleanly();
   Task<> wipe();
   Task<> forget();

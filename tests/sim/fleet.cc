@@ -31,24 +31,6 @@ std::string describe(const PartitionMap& map) {
   return text;
 }
 
-// Whether every copy that was in sync with some others has been written off.
-bool fell_back(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
-  const auto gone = [&](const std::vector<Copy>& copies) {
-    return !copies.empty() && std::all_of(copies.begin(), copies.end(), [&](const Copy& copy) {
-      return copy.state == CopyState::kJoining || !to.find(from.members[copy.member].id);
-    });
-  };
-  const std::vector<Layer>& dormant = from.partitions[id].dormant;
-  return gone(from.partitions[id].chain) || std::any_of(dormant.begin(), dormant.end(), gone);
-}
-
-// Whether a copy may answer for a remove that too few others have: its chain is short, or it has
-// been revived with what it had in flight.
-bool may_act_alone(const PartitionMap& map, PartitionId id) {
-  const Partition& partition = map.partitions[id];
-  return partition.chain.size() < map.copies || !partition.dormant.empty();
-}
-
 // The map counts losses without naming them. A partition can have lost a layer only if a holder of
 // that layer, or a copy that was about to become one, is no longer among its holders.
 bool may_have_lost(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
@@ -202,7 +184,7 @@ void Fleet::follow_map() {
   if (world.tracing()) world.trace("{}", describe(next));
   if (const Result<> lawful = control::check_step(map_, next); !lawful.ok())
     world.violate("map: {}", lawful.error().message);
-  if (map_.epoch != 0) note_fallbacks(next);
+  if (map_.epoch != 0) note_old_copies_given_up(next);
   if (next.lost_partitions > map_.lost_partitions) {
     if (within_budget_) world.violate("P7: a partition was lost within the fault budget");
     note_loss([&](PartitionId id) {
@@ -218,16 +200,8 @@ void Fleet::follow_map() {
   if (lost_during_repair_) keys_are_safe_ &= std::ssize(lost_since_whole_) < setting.copies;
 }
 
-void Fleet::note_fallbacks(const PartitionMap& next) {
-  for (auto& [name, key] : history.keys) {
-    const PartitionId id = partition_of(hash_key(name));
-    if (fell_back(map_, next, id)) key.fallbacks.push_back({world.now(), acted_alone_[id]});
-  }
+void Fleet::note_old_copies_given_up(const PartitionMap& next) {
   for (PartitionId id = 0; id < kPartitions; ++id) {
-    const std::vector<Copy>& chain = next.partitions[id].chain;
-    const bool revived = !chain.empty() && next.members[chain[0].member].changed == next.epoch;
-    acted_alone_[id] =
-        !control::is_whole(next) && (acted_alone_[id] || revived || may_act_alone(next, id));
     // Tombstones fill only a table of long keys, and the old copies are then given up.
     const bool given_up =
         next.partitions[id].fallback.margin == 0 && map_.partitions[id].fallback.margin > 0 &&

@@ -2,8 +2,6 @@
 // each edit to the map's rules and to the fault budget.
 #pragma once
 
-#include <bitset>
-
 #include "history.h"
 #include "lease_oracle.h"
 #include "process.h"
@@ -83,15 +81,15 @@ class Fleet {
   void write_off(const Machine& machine);
   void count_losses();
   void follow_map();
-  void note_fallbacks(const PartitionMap& next);
+  void note_old_copies_given_up(const PartitionMap& next);
   void note_loss(const std::function<bool(PartitionId)>& lost);
   void expire_leases();
 
   PartitionMap map_;
   std::set<NodeId> wiped_;
   std::set<NodeId> lost_since_whole_;
-  std::bitset<kPartitions> acted_alone_;  // Since the cluster was whole.
-  bool gave_up_old_copies_ = false;  // Likewise. It excuses a loss only if a machine is lost too.
+  // Since the cluster was whole. It excuses a loss only if a machine is lost too.
+  bool gave_up_old_copies_ = false;
   bool lost_during_repair_ = false;
   bool within_budget_;  // No partition may be counted lost.
   bool keys_are_safe_;  // No key may be lost.

@@ -26,7 +26,6 @@ Time nth(const Times& times, Version version, size_t count) {
 // A call, with the time from which the value that it put may be missing.
 struct Step : Call {
   Time gone_from = kNever;
-  bool fleeting = false;  // A miss that needs an excuse like any other, but need not last.
 };
 
 // Looks for an order, depth first. Puts go in the order of their versions, a value stays until all
@@ -60,7 +59,6 @@ class Search {
   // Whether `step` is answered rightly, and changes nothing.
   static bool observes(const Register& now, const Step& step) {
     if (is_hit(step)) return now.held != nullptr && now.held->value == step.value;
-    if (step.fleeting && now.held != nullptr) return now.held->gone_from <= step.ended;
     return step.answer == Answer::kNo && (step.kind == Kind::kPut) == (now.held != nullptr);
   }
 
@@ -149,8 +147,6 @@ class KeyCheck {
              (step.kind == Kind::kGet && step.answer == Answer::kNone);
     });
     if (!world_.violation().empty()) return;
-    if (!key_.fallbacks.empty() && Search(steps_).run()) return;
-    for (const TakeOver& fallback : key_.fallbacks) forget_misses(fallback);
     Search search(steps_);
     if (search.run()) return;
     world_.violate("P6: {} has no order of its calls{} that gets past: {}", name_,
@@ -159,33 +155,6 @@ class KeyCheck {
   }
 
  private:
-  // An eviction is one copy's own, and so is the end of a ttl. So is a remove or a last read that
-  // was never acknowledged, if the copy was on its own. Misses that they caused go with that copy.
-  // The search finds the value that each of them is excused by, unless no other copy had that
-  // write.
-  void forget_misses(const TakeOver& fallback) {
-    Time first = kNever;
-    Time first_unshared = kNever;
-    for (const auto& [version, time] : key_.evictions) first = std::min(first, time);
-    for (const Step& step : steps_) {
-      const bool put = step.kind == Kind::kPut;
-      const bool vanishes =
-          put ? step.retention.ttl > 0s || (step.retention.reads > 0 && fallback.acted_alone)
-              : step.kind == Kind::kRemove && step.ended > fallback.at && fallback.acted_alone;
-      const Time from = put ? step.gone_from : step.began;
-      if (vanishes) first = std::min(first, from);
-      if ((put || vanishes) && step.ended > fallback.at)
-        first_unshared = std::min(first_unshared, from);
-    }
-    for (Step& step : steps_) {
-      step.fleeting |= step.kind == Kind::kGet && step.answer == Answer::kNo &&
-                       step.ended >= first && step.began < fallback.at;
-    }
-    std::erase_if(steps_, [&](const Step& step) {
-      return step.fleeting && step.ended >= first_unshared && step.began < fallback.at;
-    });
-  }
-
   void match_reads() {
     std::map<uint64_t, Step*> puts;
     for (Step& step : steps_) {

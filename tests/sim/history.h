@@ -3,8 +3,8 @@
 //
 // A key is linearizable if its calls have an order, within their times, in which a single register
 // would give the same answers. A call with no answer takes effect once, at any later time, or
-// never. A value may read as missing only with an excuse from before the answer, and
-// must then stay missing, unless the excuse was known only to a machine that has since been lost.
+// never. A value may read as missing only with an excuse from before the answer, and must then stay
+// missing.
 #pragma once
 
 #include <deque>
@@ -37,19 +37,12 @@ struct Call {
   std::string text() const;
 };
 
-// The last complete copy of a partition was lost, and older ones took over.
-struct TakeOver {
-  Time at{0};
-  bool acted_alone = false;  // That copy may have served with a remove that no other had.
-};
-
 struct KeyHistory {
   std::deque<Call> calls;
   std::multimap<Version, Time> evictions;       // On any copy.
   std::multimap<Version, Time> grants;          // Renewals too.
   std::multimap<Version, Time> verified_reads;  // When each lease's release first left.
   std::vector<Time> losses;                     // Counted ones, of the key's partition.
-  std::vector<TakeOver> fallbacks;
 };
 
 struct History {
