@@ -206,6 +206,7 @@ void Chain::settle(const Locked& at, size_t index, Status status) {
 void Chain::finish(const Locked& at, Pending& pending, Status status) {
   const wire::Write& write = pending.write;
   if (pending.repair) return finish_repair(at, pending, status);
+  if (pending.is_miss() && took_effect(status)) status = record_miss(at, pending);
   if (pending.hold != Hold::kNothing && reached_all(at.partition, pending, status))
     pending.object.slot().unconfirmed = 0;
   if (pending.hold == Hold::kPinned) {

@@ -22,8 +22,11 @@ class Chain {
   void count(const Locked& at, const Key& key, Version version, uint64_t id);
   // Asks the head about a value of an old copy, and drops it if it is out of date.
   void check(const Locked& at, store::Object value);
-  // On the head, sends a value that is in doubt down the chain again.
+  // On the head, sends a value that is in doubt down the chain again, or else its lack of one.
   void confirm(const Locked& at, const Key& key);
+  // For a key with no value here and nothing pending: whether this copy may say so yet. If not, it
+  // takes the first step towards that.
+  bool may_miss(const Locked& at, const Key& key);
   void on_reply(Context& context, const wire::Header& header, const wire::Outcome& outcome);
   // Sends again what needs it, and settles what has no one left to wait for.
   void pump(const Locked& at);
@@ -44,7 +47,7 @@ class Chain {
   Verdict without_room(const Locked& at, Pending& pending);
   static Verdict apply_remove(const Locked& at, Pending& pending);
   static Verdict apply_count(const Locked& at, Pending& pending);
-  static Verdict answer_check(const Locked& at, Pending& pending);
+  Verdict answer_check(const Locked& at, Pending& pending);
   static Verdict compare(const Locked& at, const Pending& pending);
   static Verdict pass_on_absence(const Locked& at, Pending& pending);
   static bool needs_no_tombstone(const Locked& at, const Pending& pending);
@@ -63,6 +66,10 @@ class Chain {
   // chain_checks.cc: an old copy's questions to the head.
   void pump_checks(const Locked& at);
   static void on_check_reply(const Locked& at, const wire::Header& header, Version held);
+
+  // chain_misses.cc: making a miss last.
+  Verdict begin_miss(const Locked& at, Pending& pending);
+  Status record_miss(const Locked& at, const Pending& pending);
 
   Replica& replica_;
   std::atomic<uint64_t> repair_bytes_{0};

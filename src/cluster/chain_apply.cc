@@ -39,12 +39,15 @@ void raise_verified(Object entry, const wire::Write& write) {
   });
 }
 
-// Repair never overrides what the chain has written since.
+// Repair never overrides what the chain has written since. In a merge, a value loses to its own
+// tombstone, on which a miss may rest.
 bool is_superseded(const Role& role, const wire::Write& write, Object entry) {
   if (!entry || role.voids(entry.version())) return false;
   if (write.origin == Origin::kFill)
     return entry.version() > write.relayed.version && !is_old(role, entry);
-  return role.merging == 0 || entry.version() >= write.relayed.version;
+  if (role.merging == 0) return true;
+  return write.kind == WriteKind::kRemove ? entry.version() > write.relayed.version
+                                          : entry.version() >= write.relayed.version;
 }
 
 // What a copy knows of a put that is sent again, and that it does not hold.
@@ -136,6 +139,7 @@ Chain::Verdict Chain::admit(const Locked& at, const Upload& upload) {
 Chain::Verdict Chain::apply(const Locked& at, Upload& upload, Pending& pending) {
   wire::Write& write = pending.write;
   if (pending.repair) return offer(at, pending);
+  if (pending.is_miss()) return std::nullopt;
   if (write.kind == WriteKind::kCheck)
     return pending.origin == Origin::kFill ? compare(at, pending) : answer_check(at, pending);
   if (pending.origin == Origin::kClient) {
@@ -332,6 +336,7 @@ Chain::Verdict Chain::answer_check(const Locked& at, Pending& pending) {
   if (!entry && at.partition.role.incomplete()) return Status::kUnknown;
   const bool held = at.shard.readable(entry);
   const Version theirs = write.relayed.version;
+  if (!held && theirs == 0) return begin_miss(at, pending);
   write.relayed = {.version = held ? entry.version() : 0, .resent = true};
   if (!held || (entry.version() >= theirs && !at.in_doubt(entry))) return Status::kOk;
   LH_PROBE("chain.value_confirmed");

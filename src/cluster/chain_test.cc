@@ -28,14 +28,19 @@ class OneNode : public testing::Test, public Links {
     ASSERT_TRUE(wire::decode(frame.substr(sizeof sent_header_), sent_));
   }
 
-  void adopt(const leasehold::Partition& partition, std::optional<uint16_t> down = {}) {
+  std::shared_ptr<PartitionMap> map_with(const leasehold::Partition& partition,
+                                         std::optional<uint16_t> down = {}) const {
     auto map = std::make_shared<PartitionMap>(PartitionMap{.cluster = 1, .copies = 2});
     for (uint16_t i = 0; i < 4; ++i)
       map->members.push_back({.id = i, .incarnation = i, .up = i != down});
     map->partitions.resize(kPartitions);
     map->partitions[key_.partition()] = partition;
+    return map;
+  }
+
+  void adopt(const leasehold::Partition& partition, std::optional<uint16_t> down = {}) {
     term_ = partition.term;
-    engine_.adopt(map);
+    engine_.adopt(map_with(partition, down));
     engine_.serve_until(kNever);
     pass(20ms);
     pass(20ms);
@@ -69,6 +74,28 @@ class OneNode : public testing::Test, public Links {
     return engine_.reads.contains(here, key_.text);
   }
 
+  Status concede(Version up_to) {
+    Context here = context();
+    return engine_.reads.concede(here, {key_.text, term_, up_to});
+  }
+
+  // Another key of the same partition.
+  std::string next_key() {
+    for (;;) {
+      std::string text = std::to_string(keys_++);
+      if (Key(text).partition() == key_.partition()) return text;
+    }
+  }
+
+  void remove_other_keys(uint64_t count) {
+    for (; count > 0; --count) {
+      const std::string text = next_key();
+      ASSERT_TRUE(
+          store::Guard(*store_).lock(store::shard_of(key_.partition())).remove(Key(text), 1, 0));
+    }
+    pass(20ms);
+  }
+
   store::Object entry() {
     return store::Guard(*store_).lock(store::shard_of(key_.partition())).find(key_);
   }
@@ -86,6 +113,7 @@ class OneNode : public testing::Test, public Links {
   wire::Header sent_header_;
   wire::Write sent_;
   int8_t hinted_ = 0;
+  uint64_t keys_ = 0;
 };
 
 TEST_F(OneNode, AChainWithAMemberDownTakesNoWrite) {
@@ -232,6 +260,89 @@ TEST_F(OneNode, ARemoveThatWasDoneAloneGoesDownTheChainWhenItIsRetried) {
   EXPECT_EQ(answer->status, Status::kOk);
 }
 
+TEST_F(OneNode, AMissWaitsInEachTermUntilEnoughCopiesHaveRecordedIt) {
+  adopt(with_old_copy(2, {in_sync(0)}));
+  EXPECT_EQ(contains(), Status::kBusy);
+  for (const Term term : {3, 4}) {
+    adopt(with_old_copy(term, {in_sync(0), joining(term - 1, term)}));
+    EXPECT_EQ(contains(), Status::kBusy);
+    next_copy_answers(Status::kFull);
+    EXPECT_EQ(contains(), Status::kBusy);
+    next_copy_answers(Status::kOk);
+    EXPECT_EQ(contains(), Status::kAbsent);
+  }
+}
+
+TEST_F(OneNode, AMissIsNotRecordedIfEveryHolderCanBeAsked) {
+  adopt(with_old_copy(2, {in_sync(0), joining(1, 2)}));
+  EXPECT_EQ(contains(), Status::kAbsent);
+  EXPECT_FALSE(entry());
+}
+
+TEST_F(OneNode, AMissWaitsForACopyThatIsDownAndMayHaveLeftAlready) {
+  adopt({.term = 1, .chain = {in_sync(0), in_sync(1)}, .fallback = {.margin = 1}}, 1);
+  EXPECT_EQ(contains(), Status::kBusy);
+}
+
+TEST_F(OneNode, AnUnacknowledgedRemoveAboveALayerIsNoMissYet) {
+  adopt({.term = 2, .chain = {in_sync(0)}, .dormant = {{in_sync(2)}}, .fallback = {.margin = 1}});
+  EXPECT_EQ(write({.kind = wire::WriteKind::kRemove})->status, Status::kTooOld);
+  EXPECT_EQ(contains(), Status::kBusy);
+}
+
+TEST_F(OneNode, ACopyInSyncServesAValueThatTheHeadRecordsAsMissing) {
+  adopt(with_old_copy(2, {in_sync(2), in_sync(0), joining(3, 2)}));
+  write({.origin = Origin::kChain, .relayed = {.version = first_version(2) + 1}});
+  next_copy_answers(Status::kOk);
+  const auto answer = write({.kind = wire::WriteKind::kCheck,
+                             .origin = Origin::kChain,
+                             .relayed = {.version = first_version(2) + 2}});
+  EXPECT_EQ(contains(), Status::kOk);
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(answer->status, Status::kOk);
+  EXPECT_EQ(contains(), Status::kOk);
+}
+
+TEST_F(OneNode, AJoinerConcedesNothingToAnswersFromBeforeAHolderLeft) {
+  adopt(with_old_copy(3, {in_sync(2), joining(0, 3)}));
+  EXPECT_EQ(concede(first_version(2) + 9), Status::kBusy);
+  EXPECT_EQ(concede(first_version(3)), Status::kAbsent);
+}
+
+TEST_F(OneNode, AReturnedJoinerConcedesOnlyOnceItCanDropItsOldValue) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  write({});
+  term_ = 3;
+  engine_.adopt(map_with({.term = term_,
+                          .chain = {in_sync(1), joining(0, 3)},
+                          .fallback = {.margin = 1, .old_copies = {{0, 1}}}}));
+  EXPECT_EQ(concede(first_version(3)), Status::kBusy);
+}
+
+TEST_F(OneNode, MissesRunOutOfRoomBeforeTheyCostAnOldCopy) {
+  adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
+  const uint64_t limit = memory_.geometry().slots / 4;
+  uint64_t misses = 0;
+  std::string text;
+  for (; misses <= limit; ++misses) {
+    key_ = Key(text = next_key());
+    contains();
+    next_copy_answers(Status::kOk);
+    if (contains() != Status::kAbsent) break;
+  }
+  EXPECT_EQ(misses, limit / 2);
+  remove_other_keys(limit);
+  EXPECT_TRUE(engine_.report().crowded.empty());
+}
+
+TEST_F(OneNode, AMergeLetsATombstoneBeatTheValueThatLeftIt) {
+  adopt({.term = 4, .chain = {in_sync(0)}, .dormant = {{in_sync(2)}}, .fallback = {.merging = 4}});
+  for (const auto kind : {wire::WriteKind::kPut, wire::WriteKind::kRemove, wire::WriteKind::kPut})
+    write({.kind = kind, .origin = Origin::kRestore, .relayed = {.version = first_version(1)}});
+  adopt({5, {in_sync(0)}});
+  EXPECT_EQ(contains(), Status::kAbsent);
+}
+
 TEST_F(OneNode, AMergeServesNoOldValueAndKeepsTheNewest) {
   adopt({1, {in_sync(1), in_sync(0)}});
   write({.origin = Origin::kChain, .relayed = {.version = first_version(1) + 5}});
@@ -273,15 +384,8 @@ TEST_F(OneNode, TombstonesForAnOldCopyAreReportedLongBeforeTheyFillTheTable) {
   adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
   const uint64_t slots = memory_.geometry().slots;
   uint64_t removed = 0;
-  for (uint64_t i = 0; engine_.report().crowded.empty() && removed < slots / 2; pass(20ms)) {
-    for (const uint64_t goal = removed + 256; removed < goal;) {
-      const std::string text = std::to_string(i++);
-      const Key key(text);
-      if (key.partition() != key_.partition()) continue;
-      removed +=
-          store::Guard(*store_).lock(store::shard_of(key.partition())).remove(key, 1, 0) ? 1 : 0;
-    }
-  }
+  for (; engine_.report().crowded.empty() && removed < slots / 2; removed += 256)
+    remove_other_keys(256);
   EXPECT_NEAR(removed, static_cast<double>(slots) / 4, 256);
 }
 

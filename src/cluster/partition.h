@@ -50,6 +50,9 @@ struct Pending {
   std::vector<Upload> behind;
 
   Key key() const { return {write.key, hash}; }
+  bool is_miss() const {
+    return write.kind == wire::WriteKind::kCheck && write.origin == wire::Origin::kChain;
+  }
   // Until it settles, this copy cannot tell which value readers of the last copy see.
   bool blocks_reads() const {
     return hold == Hold::kStaged || (write.kind == wire::WriteKind::kRemove && !repair);
@@ -77,8 +80,10 @@ struct Role {
   bool unchecked = false;  // It has `returned`, and may still hold values that the head does not.
   bool guarded = false;    // Old copies may have to stand in for this chain.
   bool missed_writes = false;  // It is guarded, and some holder may lack an acknowledged write.
-  uint32_t layers = 0;         // That are dormant. Above any, no entry does not mean no value.
-  Term merging = 0;            // See Fallback.
+  // A holder that no miss can ask may have to stand in for this chain. See chain_misses.cc.
+  bool records_misses = false;
+  uint32_t layers = 0;  // That are dormant. Above any, no entry does not mean no value.
+  Term merging = 0;     // See Fallback.
   Term void_before = 0;
   std::optional<wire::Origin> repairs;  // kFill or kRestore, if it must send all it has to `next`.
   std::shared_ptr<Peer> head;

@@ -46,7 +46,7 @@ Status Reads::find(const Locked& at, const Key& key, Object& object) {
     Queries::ask_for(at, key);
     return Status::kUnknown;
   }
-  return Status::kAbsent;
+  return chain_.may_miss(at, key) ? Status::kAbsent : Status::kBusy;
 }
 
 Status Reads::lookup(Context& context, const wire::Lookup& request, uint64_t hash,
@@ -182,18 +182,20 @@ Version Reads::absent_up_to(Context& context, std::string_view key) {
 Status Reads::concede(Context& context, const wire::Concede& request) {
   const Key key(request.key);
   const Locked at = replica_.lock(context, key.partition());
-  if (!at.partition.role.in_chain || at.partition.role.term != request.term)
-    return Status::kWrongNode;
-  if (!at.partition.ready) return Status::kAbsent;
+  const Role& role = at.partition.role;
+  if (!role.in_chain || role.term != request.term) return Status::kWrongNode;
+  // In an earlier term, the head may have seen no need to record the miss.
+  if (role.records_misses && request.up_to < first_version(role.term)) return Status::kBusy;
+  if (!at.partition.ready)
+    return role.returned() || role.records_misses ? Status::kBusy : Status::kAbsent;
   if (at.partition.pending_for(key) != nullptr) return Status::kBusy;
   const Object entry = at.shard.find(key);
-  if (!at.shard.readable(entry)) return Status::kAbsent;
-  if (at.partition.role.unchecked && entry.version() < first_version(at.partition.role.since))
+  if (!at.shard.readable(entry)) return chain_.may_miss(at, key) ? Status::kAbsent : Status::kBusy;
+  if (role.unchecked && entry.version() < first_version(role.since))
     return at.shard.remove(key, entry.version(), 0) ? Status::kAbsent : Status::kBusy;
   const bool awaits_reads = entry.counted() && entry.terms().granted < int64_t{entry.terms().reads};
   // A copy that is leaving will soon be gone or in sync, so the client can wait for that.
-  if (!at.partition.role.joining || entry.version() > request.up_to || entry.has(store::kKeep) ||
-      awaits_reads)
+  if (!role.joining || entry.version() > request.up_to || entry.has(store::kKeep) || awaits_reads)
     return Status::kBusy;
   LH_PROBE("reads.conceded");
   at.shard.report_eviction(key.text, entry.version());

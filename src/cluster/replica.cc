@@ -13,7 +13,15 @@ constexpr size_t kSweepPage = 128;
 // Their pages are never given back, so tombstones may take about a tenth of the node's memory.
 constexpr uint64_t kMemoryForATombstone = 1024;
 constexpr uint64_t kFewTombstones = 4096;  // In a shard.
+constexpr double kCrowdedHeap = 0.75;
+constexpr double kHeapForMisses = 0.7;
 constexpr Duration kLongestMembership = 5s;
+
+uint64_t tombstone_limit(const Locked& at) {
+  const segment::Geometry& geometry = at.shard.table().geometry();
+  return std::min(std::max(geometry.memory / kMemoryForATombstone / store::kShards, kFewTombstones),
+                  (geometry.slots - at.shard.counters()[store::kObjects]) / 4);
+}
 
 bool holds(const std::vector<Copy>& chain, uint16_t member, Role& role) {
   for (const Copy& copy : chain) {
@@ -29,6 +37,14 @@ bool has_had_extra_holders(const PartitionMap& map, const leasehold::Partition& 
   for (const Copy& copy : partition.chain)
     holders += partition.fallback.find(copy.member) == nullptr ? 1 : 0;
   return holders > map.copies || partition.fallback.margin + 1 < map.copies;
+}
+
+bool has_holders_outside_chain(const leasehold::Partition& partition) {
+  const std::vector<OldCopy>& old = partition.fallback.old_copies;
+  const auto returned = std::count_if(
+      partition.chain.begin(), partition.chain.end(),
+      [&](const Copy& copy) { return partition.fallback.find(copy.member) != nullptr; });
+  return !partition.dormant.empty() || returned < std::ssize(old);
 }
 
 void add_layers(Role& role, const PartitionMap& map, PartitionId id, uint16_t self,
@@ -71,6 +87,9 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
             .merging = fallback.merging,
             .void_before = fallback.void_before};
   role.missed_writes = role.guarded && has_had_extra_holders(map, map.partitions[id]);
+  // A copy that is down may have left already, in a map that a client has and this node has not.
+  role.records_misses =
+      fallback.margin > 0 && (!all_up || has_holders_outside_chain(map.partitions[id]));
   if (!chain.empty() && chain[0].member != self) role.head = peers[chain[0].member];
   add_layers(role, map, id, self, peers);
   if (role.since != 0) return role;
@@ -268,6 +287,7 @@ size_t Replica::sweep(const Locked& at) {
       entry.slot().unconfirmed = 0;
     }
   }
+  at.extras.recorded_misses = std::min(at.extras.recorded_misses, at.shard.tombstones());
   if (partition.erasing && partition.sweep_cursor == kEndPosition) {
     LH_PROBE("replica.erased_old_data");
     finish_erasing(at.id);
@@ -276,15 +296,20 @@ size_t Replica::sweep(const Locked& at) {
   return entries.size() + 1;
 }
 
+double Replica::heap_share(const Locked& at) const {
+  return static_cast<double>(store_.state().shards[at.shard.number()].heap_used) /
+         static_cast<double>(at.shard.table().geometry().heap_bytes);
+}
+
 bool Replica::crowded(const Locked& at) const {
-  const segment::Geometry& geometry = at.shard.table().geometry();
   const uint64_t tombstones = at.shard.tombstones();
-  return tombstones > 0 &&
-         (at.shard.now() < at.extras.starved_until ||
-          tombstones >
-              std::max(geometry.memory / kMemoryForATombstone / store::kShards, kFewTombstones) ||
-          4 * tombstones > geometry.slots - at.shard.counters()[store::kObjects] ||
-          4 * store_.state().shards[at.shard.number()].heap_used > 3 * geometry.heap_bytes);
+  return tombstones > 0 && (at.shard.now() < at.extras.starved_until ||
+                            tombstones > tombstone_limit(at) + at.extras.recorded_misses ||
+                            heap_share(at) > kCrowdedHeap);
+}
+
+bool Replica::has_room_for_a_miss(const Locked& at) const {
+  return at.extras.recorded_misses < tombstone_limit(at) / 2 && heap_share(at) < kHeapForMisses;
 }
 
 void Replica::serve_until(Time deadline) {

@@ -11,7 +11,8 @@ namespace leasehold::cluster {
 struct ShardExtras {
   Time serve_until{0};  // On the shard's clock.
   Watchers watchers;
-  Time starved_until{0};  // A write has lately found no slot.
+  Time starved_until{0};         // A write has lately found no slot.
+  uint64_t recorded_misses = 0;  // At most this many of the tombstones were made for misses.
 };
 
 // A partition whose shard is locked, for as long as the context's guard stays on it.
@@ -63,6 +64,8 @@ class Replica {
   // Whether tombstones take too much memory, or are close to costing the shard's values their
   // slots.
   bool crowded(const Locked& at) const;
+  // Misses have a share of their own, so that no number of them makes the shard crowded.
+  bool has_room_for_a_miss(const Locked& at) const;
   void advance_ticks();
 
   Version next_version(const Locked& at);
@@ -92,6 +95,7 @@ class Replica {
 
   Peers update_peers(const PartitionMap& map);
   void assume(store::Shard& shard, PartitionId id, Role role, bool listed);
+  double heap_share(const Locked& at) const;
   void finish_erasing(PartitionId id);
   void begin_part(PartitionId id);
 

@@ -97,8 +97,9 @@ void Session::answer_read(uint32_t id, Status status) {
   reply(id, status, 0,
         status == Status::kWrongNode ? "the node does not serve that partition now"
         : status == Status::kUnknown ? "no complete copy of the key's partition is up"
-        : status == Status::kBusy    ? "a write to the key is in flight"
-                                     : "");
+        : status == Status::kBusy
+            ? "a write to the key is in flight, or its miss cannot be recorded on enough copies yet"
+            : "");
 }
 
 void Session::answer_key(Context& context, uint32_t id, std::string_view key, Status status) {

@@ -239,7 +239,9 @@ enum class WriteKind : uint8_t {
   kPut,  // The frame is followed by `size` bytes and their 4-byte digest.
   kRemove,
   kCount,  // Between nodes: one more verified read of version `target`.
-  kCheck,  // Between nodes: whether the receiver holds `relayed.version`. No value follows.
+  // Between nodes: whether the receiver holds `relayed.version`. No value follows. With
+  // Origin::kChain: the head has no value, and `relayed.version` is for the key's tombstones.
+  kCheck,
 };
 
 enum class Origin : uint8_t {

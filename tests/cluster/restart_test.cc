@@ -34,6 +34,16 @@ class Restart : public ClusterTest {
     }
   }
 
+  // Other keys of the same partition.
+  static std::vector<std::string> keys_beside(const std::string& key, size_t count) {
+    std::vector<std::string> keys;
+    for (uint64_t i = 0; keys.size() < count; ++i) {
+      const std::string other = numbered("beside", i);
+      if (Key(other).partition() == Key(key).partition()) keys.push_back(other);
+    }
+    return keys;
+  }
+
   void restart_all() {
     for (const auto& node : nodes_) node->kill();
     for (const auto& node : nodes_) node->restart();
@@ -84,6 +94,26 @@ TEST_F(Restart, OfOneNodeAndThenTheLossOfAnotherBringsNothingOldBack) {
   expect_every_key();
 }
 
+TEST_F(Restart, OfAnOldCopyDoesNotUndoAMissOfAKeyThatOnlyTheLostMachineHadEvicted) {
+  durable_ = true;
+  start(3, {"--repair-rate", "16KiB"});
+  const std::string evicted = key_on({0, 1});
+  put(evicted, "value");
+  for (const std::string& key : keys_beside(evicted, 16)) {  // These draw the repair out.
+    put(key, "value", {{.keep = true}});
+    expected_[key] = "value";
+  }
+  while (holds(0, evicted)) put(key_on({0, 2}), test_value(0, kMiB));
+  ASSERT_TRUE(holds(1, evicted));
+  nodes_[1]->kill();
+  expected_[evicted].reset();
+  expect_every_key();
+  ASSERT_GT(cluster_stat("copies_missing"), 0);
+  lose_machine(0);
+  nodes_[1]->restart();
+  expect_every_key();
+}
+
 TEST_F(Restart, SendsOnlyWhatTheNodeHasMissed) {
   start_with_keys(2, "512MiB");
   nodes_[1]->restart();
@@ -108,11 +138,7 @@ TEST_F(Restart, OfBothHoldersRestoresAKeptValueIntoATableFullOfTombstones) {
   durable_ = true;
   start(4, {"--max-objects", "1"});
   const std::string kept = key_on({2, 3});
-  std::vector<std::string> removed;
-  for (uint64_t i = 0; removed.size() < kSlots; ++i) {
-    const std::string key = numbered("removed", i);
-    if (Key(key).partition() == Key(kept).partition()) removed.push_back(key);
-  }
+  const std::vector<std::string> removed = keys_beside(kept, kSlots);
   for (const std::string& key : {kept, removed[0]}) put(key, "value", {{.keep = true}});
   kill_holders_of(removed[1]);
   for (const std::string& key : removed) {

@@ -9,12 +9,16 @@ constexpr size_t kMaxMachines = 6;
 
 // Each seed has only some kinds of fault, so that each kind meets each other often somewhere.
 Faults::Faults(Fleet& fleet) : fleet_(fleet), world_(fleet.world), menu_{&Faults::break_links} {
-  for (const Fault fault :
-       {&Faults::crash, &Faults::crash, &Faults::crash_all, &Faults::stop_cleanly, &Faults::wipe,
-        &Faults::forget, &Faults::pause, &Faults::isolate, &Faults::split, &Faults::cut_one_way,
-        &Faults::cut_from_etcd, &Faults::stop_etcd, &Faults::revoke_leases, &Faults::stall_messages,
-        &Faults::step_clock, &Faults::join, &Faults::drain, &Faults::crash_then_wipe,
-        &Faults::lose_survivors, &Faults::stop_etcd_at_an_edit}) {
+  for (const Fault fault : {&Faults::crash,          &Faults::crash,
+                            &Faults::crash_all,      &Faults::stop_cleanly,
+                            &Faults::wipe,           &Faults::forget,
+                            &Faults::pause,          &Faults::isolate,
+                            &Faults::split,          &Faults::cut_one_way,
+                            &Faults::cut_from_etcd,  &Faults::stop_etcd,
+                            &Faults::revoke_leases,  &Faults::stall_messages,
+                            &Faults::step_clock,     &Faults::join,
+                            &Faults::drain,          &Faults::crash_then_wipe,
+                            &Faults::lose_survivors, &Faults::stop_etcd_at_an_edit}) {
     if (world_.percent(35)) menu_.push_back(fault);
   }
 }
