@@ -37,9 +37,9 @@ them before the partition is whole. So while fewer than `copies` are written off
 - **A retry that finds itself done goes down the chain again**, since it may have been done alone. And a
   retry is not told `Full` or `Exists` while its first attempt may be on an old copy.
 
-Two things are given up. A miss that only the lost machine had cause for may not last. Making it last
-would need `copies` nodes up for every miss, and a tombstone for each. And the records in etcd changed, so
-0.1.0 cannot be upgraded one node at a time.
+Two things were given up. A miss that only the lost machine had cause for might not last, which
+[is now mended](#making-a-miss-last). And the records in etcd changed, so 0.1.0 cannot be upgraded one
+node at a time.
 
 ## Figures
 
@@ -68,3 +68,56 @@ run showed no such wait, on 0.1.0 or with or without that change, so the guess i
 - "A merge that loses a layer can just empty the chain, since the loss is counted." That also erased puts
   that both copies had, one of them acknowledged after the count. 120,000 seeds missed it. A run with
   crashes and slow repair in every seed found it in its 3,535th. Only what is older than the chain is now void.
+
+## Making a miss last
+
+A evicts a key while the partition is whole, so it keeps no tombstone. B, which still has the value,
+crashes. The key misses on A, A is lost, and B brings it back. A remove that A served alone ends the same
+way. P6 admitted this, and the simulator's checker excused it.
+
+Without the excuse, 2 of the first 3,000 seeds failed. With a new fault, which loses the machines that
+served while another was down, 10 of the first 6,000 did (4a34736).
+
+A cannot tell a key that it evicted from one that never was, so every miss has to pay.
+
+| Design | Why not |
+|---|---|
+| No miss until the partition is whole | After any failover, misses would wait for the whole repair |
+| After a miss, a merge drops the old copies' evictable values, or those in a Bloom filter | Loses values that no node evicted |
+| Each copy leaves a tombstone as it says `Absent` or concedes | Needs no extra trip. But only the head knows that no earlier put is still on its way, and a copy that left with such a tombstone would beat that put in a merge |
+| The client ends a miss with a new step | Released clients would keep the gap |
+| The head sends an ordinary remove | Takes the value from a copy in sync that has not evicted it. And a copy with no slot would hold up the key's puts |
+| **The head says `Busy`, and sends a check down the chain that leaves tombstones on its way back** | Chosen, and the only one built |
+
+What it needed:
+
+- **Once in each term.** A copy in sync keeps its value, and may then leave the chain with it.
+- **A tombstone beats its own value in a merge.** That copy's later eviction leaves one of the same version.
+- **A node may be a map behind its client.** So a copy gives no `Absent` while its chain has a member down,
+  and a joiner does not concede to answers from an earlier term.
+- **A returned joiner that was not ready conceded without looking**, though it held its old value.
+- **A share of their own for these tombstones.** Counted with the rest, enough misses would have had the old
+  copies given up, and so weakened P7. Stopping at half of the common limit would have let evictions alone
+  stop misses. The count is in memory, so after a restart they do count with the rest.
+
+A node of the last release answers the check without recording it. A rolling upgrade therefore works, and
+has the gap until it ends.
+
+The price is that a chain with too few nodes up gives no misses. The rest was timed once, from Python, on
+three nodes of one busy machine, with one killed and the repair slowed. Each mean is of 2,000 keys.
+
+| | Before | After |
+|---|--:|--:|
+| From the kill until misses go on | 3.4 s | 3.2 s |
+| A miss, in a whole cluster | 9 µs | 8 µs |
+| A key's first miss during the repair, two thirds of the partitions being in it | 6 µs | 183 µs |
+| Its second | 5 µs | 8 µs |
+| A batch of 10,000 first misses | 11 ms | 172 ms |
+
+100,000 seeds then passed. So did the P6 check in 15,000 seeds of a harsher setting, not committed, with
+slow repair, mostly reads and that fault in every seed. With the recording switched off, 544 of those failed
+it. Three with it and five without overran the minute allowed for repair, which there moved about one key a second.
+
+**Still open.** A listing asks only the copies in sync, so `remove_prefix` passes over a key that only a
+joiner or an old copy has. The restart test of this case fails if `remove_prefix` takes the place of its
+miss. There is no key to record, so the simple cure is to make `remove_prefix` wait for every repair and move.
