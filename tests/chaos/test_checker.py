@@ -119,6 +119,12 @@ TWINS = [
     ("lease outlives its time", "P3", [FIRST], [leased("read", 35)], [leased("read", 30)]),
     ("lease outlives its node", "P5", [FIRST, fault(5, killed=["a"])],
      [leased("read", 9)], [leased("read", 4)]),
+    ("renewal hides the node's end", "P5", [FIRST, fault(5, killed=["a"])],
+     [leased("read", 9, granted=8)],
+     [leased("read", 9, asked=8.2, granted=8.5, first_granted=8.5)]),
+    ("renewal after the heal hides the node's end", "P5", [FIRST, fault(5, killed=["a"])],
+     [leased("read", 9, asked=8.2, granted=8.5)],
+     [leased("read", 9, asked=8.2, granted=8.5, first_granted=8.5)]),
     ("failure in calm", "service", [op("get", 5, "unavailable")],
      [fault(4, harmless=True)], [fault(4)]),
 ]  # fmt: skip
