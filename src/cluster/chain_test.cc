@@ -17,8 +17,9 @@ Copy joining(uint16_t member, Term since) { return {member, CopyState::kJoining,
 // The node is member 0. All writes are of one key, and have one id unless they are given another.
 class OneNode : public testing::Test, public Links {
  protected:
-  void send(const std::shared_ptr<Peer>& /*peer*/, Traffic traffic, std::string_view frame,
+  void send(const std::shared_ptr<Peer>& peer, Traffic traffic, std::string_view frame,
             std::span<const Bytes> /*value*/, std::string_view /*trailer*/) override {
+    sent_to_ = peer;
     if (wire::Hint hint; !is_answered(traffic)) {
       ASSERT_TRUE(wire::decode(frame.substr(sizeof sent_header_), hint));
       hinted_ = hint.change;
@@ -110,6 +111,7 @@ class OneNode : public testing::Test, public Links {
   Engine engine_{*store_, clock_, {}};
   store::Evictor evictor_;
   Term term_ = 0;
+  std::shared_ptr<Peer> sent_to_;
   wire::Header sent_header_;
   wire::Write sent_;
   int8_t hinted_ = 0;
@@ -132,6 +134,21 @@ TEST_F(OneNode, AWriteStaysPendingWhileItsHeadIsMarkedDown) {
   EXPECT_EQ(contains(), Status::kBusy);
   next_copy_answers(Status::kOk);
   EXPECT_EQ(contains(), Status::kOk);
+}
+
+TEST_F(OneNode, ComplainsSoonOfAPeerOutOfReachAndLateOfABusyOne) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  write({});
+  pass(2s);
+  EXPECT_TRUE(engine_.report().unreachable.empty());
+  engine_.link_broke(*sent_to_);
+  pass(20ms);
+  EXPECT_EQ(engine_.report().unreachable, std::vector<NodeId>{1});
+  sent_to_->out_of_reach = false;
+  pass(2s);
+  EXPECT_TRUE(engine_.report().unreachable.empty());
+  pass(2s);
+  EXPECT_EQ(engine_.report().unreachable, std::vector<NodeId>{1});
 }
 
 TEST_F(OneNode, AFloorFromAnEarlierProcessIsStale) {

@@ -9,12 +9,14 @@ namespace {
 constexpr size_t kSweepBudget = 16384;
 constexpr size_t kUrgentSweep = 4096;
 constexpr Duration kPatience = 1500ms;
+// For a peer that is in reach, and so is busy or hung. It is out before a client's 10 s have gone.
+constexpr Duration kBusyPatience = 5s;
 constexpr uint64_t kSlowestBytesPerMs = 20'000;
 
 // Silent means no answer to this write or any other, for longer than its bytes could take.
 bool silent(const Peer& peer, const Pending& pending, Time now, Time raw_now) {
-  const Duration limit =
-      kPatience + std::chrono::milliseconds(pending.write.size / kSlowestBytesPerMs);
+  const Duration limit = (peer.out_of_reach ? kPatience : kBusyPatience) +
+                         std::chrono::milliseconds(pending.write.size / kSlowestBytesPerMs);
   return !peer.retired && pending.attempt.since != Time(0) && now - pending.attempt.since > limit &&
          raw_now - Time(peer.heard_at.load()) > limit;
 }
@@ -125,10 +127,16 @@ bool Engine::on_peer_reply(Context& context, Peer& peer, const wire::Header& hea
   if (std::chrono::abs(now - Time(peer.heard_at.load())) > 10ms ||
       header.status == wire::Status::kStale) {
     peer.heard_at = now.count();
+    peer.out_of_reach = false;
     peer.ticks = outcome.ticks;
   }
   chain.on_reply(context, header, outcome);
   return true;
+}
+
+void Engine::link_broke(Peer& peer) {
+  peer.out_of_reach = true;
+  replica.break_link(peer);
 }
 
 void Engine::leave(Context& context) {

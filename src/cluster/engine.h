@@ -43,7 +43,7 @@ class Engine final : public control::DataPlane {
   bool on_peer_reply(Context& context, Peer& peer, const wire::Header& header,
                      std::string_view body);
   // Some of what was sent to `peer` may be lost. All that is unanswered is sent again.
-  void link_broke(Peer& peer) { replica.break_link(peer); }
+  void link_broke(Peer& peer);
   // Call at the end of each use of a Context.
   void leave(Context& context);
 

@@ -17,6 +17,9 @@ struct Peer {
   std::atomic<bool> retired{false};  // The map no longer lists it as up.
   std::atomic<uint64_t> link{0};     // See wire::Relayed::link.
   std::atomic<int64_t> heard_at{0};
+  // A link has broken, or seems cut, and nothing has been seen to arrive since. Links may set and
+  // clear this by what they know of the network.
+  std::atomic<bool> out_of_reach{false};
   std::atomic<uint64_t> ticks{0};  // Its own, in a recent reply.
 };
 

@@ -2,18 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/hearing.h"
 #include "wire/frame_reader.h"
 
 namespace leasehold::node {
 namespace {
 
-constexpr Duration kDialTime = 1s;
-constexpr Duration kConnectTime = 500ms;  // TCP would repeat a lost first packet only after 1 s.
+constexpr Duration kConnectTime = 1s;  // TCP repeats a lost first packet then, and later rarely.
+constexpr Duration kDialTime = 3s;
 constexpr Duration kRedialPause = 100ms;
-// TCP backs off for ever longer after a cut, so a link that is stuck this long is made anew.
-constexpr Duration kStuckLink = 2s;
-constexpr Duration kUnheardLink =
-    1s;  // The same for live bytes that the peer's kernel has not had.
+constexpr Duration kStuckLink = 10s;  // For one that the peer's kernel still hears.
 constexpr uint64_t kMaxHintBacklog = 4 * kMiB;
 // An idle hint leaves with the next frame, at the next tick, or once it has this much company.
 constexpr uint64_t kIdleHintBytes = 4 * kKiB;
@@ -44,7 +42,6 @@ class Links::Link final : public wire::Connection {
     }
     owner_.loop_.post([self = std::static_pointer_cast<Link>(shared_from_this()), dialed] {
       if (!dialed->ok()) return self->on_closed();
-      wire::give_up_after((*dialed)->socket, self->bulk_ ? kStuckLink : kUnheardLink);
       self->channel_ = wire::Channel(std::move((*dialed)->socket));
       self->owner_.loop_.add(self);
     });
@@ -57,6 +54,7 @@ class Links::Link final : public wire::Connection {
 
   // A hint waits only on a link that has carried a write of late, and so is likely to again.
   void flush_for(cluster::Traffic traffic) {
+    in_use_ = true;
     if (traffic != cluster::Traffic::kIdleHint || busy_for_ <= 0s || out_.size() >= kIdleHintBytes)
       flush_soon();
   }
@@ -66,8 +64,25 @@ class Links::Link final : public wire::Connection {
     if (!out_.empty()) flush_soon();
   }
 
+  // True if the link is cut. TCP backs off for ever longer then, so a new one will be through
+  // sooner. A link whose replies keep coming costs no system call.
+  bool watch(Time now) {
+    if (std::exchange(replied_, false)) {
+      hearing_.reset();
+      return false;
+    }
+    if (!in_use_ || !channel_.socket()) return false;
+    using enum Hearing::State;
+    const Hearing::State state = hearing_.look(channel_.socket(), unanswered_ > 0, now);
+    if (state != kWaiting) peer_->out_of_reach = state == kDoubted || state == kCut;
+    in_use_ = state != kIdle || unanswered_ > 0 || !out_.empty();
+    if (state == kCut) spdlog::warn("the peer {} does not hear this node", peer_->member.address);
+    return state == kCut;
+  }
+
  private:
   size_t on_bytes(Bytes bytes) override {
+    replied_ = true;
     cluster::Context context{store::Guard(owner_.engine_.replica.store()), owner_.evictor_, owner_};
     bool sound = true;
     for (Bytes rest = bytes; sound && !rest.empty();) {
@@ -99,11 +114,26 @@ class Links::Link final : public wire::Connection {
   bool bulk_;
   Duration busy_for_{0};
   int64_t unanswered_ = 0;
+  bool in_use_ = false;   // Something may be unsent, unheard or unanswered.
+  bool replied_ = false;  // Since the last watch().
+  Hearing hearing_;
   wire::FrameReader frames_{wire::kMaxRequest};
 };
 
 void Links::tick() {
   for (const auto& [name, link] : links_) link->end_hint_wait();
+  watch();
+}
+
+void Links::watch() {
+  const Time now = clock_.now();
+  if (now < next_watch_) return;
+  next_watch_ = now + kTick / 2;
+  std::vector<std::shared_ptr<Link>> cut;
+  for (const auto& [name, link] : links_) {
+    if (link->watch(now)) cut.push_back(link);
+  }
+  for (const std::shared_ptr<Link>& link : cut) link->close();
 }
 
 void Links::clear() {

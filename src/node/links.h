@@ -1,5 +1,6 @@
 // One thread's connections to the other nodes. Each is dialled when first needed, and made anew
-// after it breaks. Only the loop's thread may use them.
+// after it breaks. A break has all that is unanswered sent again, so a link is given up for being
+// cut, and not for being slow. Only the loop's thread may use them.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -24,6 +25,7 @@ class Links final : public cluster::Links {
             std::string_view frame, std::span<const Bytes> value,
             std::string_view trailer) override;
   void tick();   // Call every kTick, on a thread that serves clients.
+  void watch();  // On any other thread, call this at least as often.
   void clear();  // Call once the loop has stopped.
 
  private:
@@ -33,6 +35,8 @@ class Links final : public cluster::Links {
   store::Evictor& evictor_;
   wire::Loop& loop_;
   wire::Credentials credentials_;
+  ForwardTime clock_{boot_clock()};
+  Time next_watch_{0};
   // By peer, and whether the link is for bulk traffic.
   absl::flat_hash_map<std::pair<cluster::Peer*, bool>, std::shared_ptr<Link>> links_;
   std::vector<std::future<void>> dialers_;

@@ -86,6 +86,7 @@ void Worker::stop() {
 void Worker::tick() {
   cluster::Context ticking = context();
   engine_.tick(ticking);
+  links_.watch();
 }
 
 void Worker::serve(wire::Channel channel, const wire::Hello& hello) {

@@ -16,6 +16,7 @@ class Channel {
   explicit Channel(Fd socket, std::optional<Rings> rings = {})
       : socket_(std::move(socket)), rings_(std::move(rings)) {}
 
+  const Fd& socket() const { return socket_; }
   int fd() const { return socket_.get(); }
   Fd take_socket() { return std::move(socket_); }
   Rings* rings() { return rings_ ? &*rings_ : nullptr; }

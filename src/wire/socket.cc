@@ -165,13 +165,13 @@ Result<Fd> connect_tcp(std::string_view address, Time deadline) {
 void tune_tcp(const Fd& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 45);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  probe_when_idle(socket, false);
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 4);
 }
 
-void give_up_after(const Fd& socket, Duration patience) {
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(patience / 1ms));
+void probe_when_idle(const Fd& socket, bool eagerly) {
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, eagerly ? 1 : 45);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, eagerly ? 1 : 5);
 }
 
 Result<> await(const Fd& socket, int16_t events, Time deadline) {

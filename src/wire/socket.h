@@ -50,8 +50,8 @@ Result<Fd> connect_local(std::string_view name);  // kInvalidArgument if there i
 
 // Sends at once, and notices a peer that has vanished within a minute or so.
 void tune_tcp(const Fd& socket);
-// Makes the connection fail once bytes have gone unacknowledged for that long.
-void give_up_after(const Fd& socket, Duration patience);
+// Has the kernel check that the other end is there: each second, or else about once a minute.
+void probe_when_idle(const Fd& socket, bool eagerly);
 
 // Gives how many bytes had arrived, which may be 0. Descriptors travel only over Unix sockets.
 Result<size_t> receive_some(const Fd& socket, MutableBytes buffer, std::vector<Fd>& fds);

@@ -1,0 +1,33 @@
+// Tells a link that is cut from one whose peer is busy. A kernel acknowledges what it is sent
+// however far behind its process is, and says so even when it has no room for more.
+#pragma once
+
+#include <optional>
+
+#include "base/clock.h"
+#include "base/fd.h"
+
+namespace leasehold::node {
+
+class Hearing {
+ public:
+  enum class State : uint8_t {
+    kIdle,     // The peer's kernel has all that was sent.
+    kHeard,    // It has acknowledged something since the last look.
+    kWaiting,  // It has not, but it is too soon to tell.
+    kDoubted,
+    kCut,
+  };
+
+  // Call several times a second, until it gives kIdle. While a reply is `awaited` an idle
+  // connection is probed, so go on calling.
+  State look(const Fd& socket, bool awaited, Time now);
+  // Call when the peer has shown by other means that it hears.
+  void reset() { waiting_since_.reset(); }
+
+ private:
+  std::optional<Time> waiting_since_;
+  bool probing_ = false;
+};
+
+}  // namespace leasehold::node
