@@ -5,12 +5,16 @@
 #include "base/error.h"
 #include "base/host.h"
 #include "client/round.h"
+#include "wire/map_changes.h"
 
 namespace leasehold::client {
 namespace {
 
 constexpr Duration kRefreshGap = 40ms;
+constexpr Duration kSilenceGap = 120ms;  // However many of a batch's nodes are silent.
+constexpr Duration kLongestRest = 1s;
 constexpr Duration kRefreshTime = 400ms;
+constexpr Duration kLongestRefresh = 2s;
 constexpr Duration kSeedTime = 1s;
 
 }  // namespace
@@ -58,7 +62,7 @@ Result<std::shared_ptr<const Routes>> Router::routes(Call& call) {
     call.note(fetched.error());
     LH_TRY(call.pause());
   }
-  if (has_newer_.load(std::memory_order_relaxed) != nullptr) refresh(call);
+  if (has_newer_.load(std::memory_order_relaxed) != nullptr && has_rested(0s, 10)) refresh(call);
   return current();
 }
 
@@ -86,16 +90,23 @@ Result<> Router::check_only_lone_node(Call& call, const Endpoint& found) {
 }
 
 Result<> Router::fetch(Call& call, Endpoint& from, bool seed) {
-  const Result<std::string> body = ask(call, from, wire::MapRequest{});
-  LH_TRY(body);
-  PartitionMap map;
-  if (!wire::decode(*body, map) || !well_formed(map) || map.epoch == 0) {
-    return fail(Errc::kUnavailable, "{} sent a malformed map", from.address());
-  }
   const std::shared_ptr<const Routes> old = current();
+  const PartitionMap* held = old && !seed ? &old->map : nullptr;
+  std::string request;
+  wire::Encoder{request}(
+      wire::Header{.type = wire::Type::kMap, .id = 1, .epoch = held != nullptr ? held->epoch : 0});
+  const Result<std::string> body = ask_frame(call, from, request);
+  LH_TRY(body);
+  const auto malformed = [&] {
+    return fail(Errc::kUnavailable, "{} sent a malformed map", from.address());
+  };
+  wire::MapReply reply;
+  if (!reply.decode(*body)) return malformed();
+  PartitionMap& map = reply.map;
   if (old && old->map.cluster == map.cluster && map.epoch <= old->map.epoch) return {};
   // Only the addresses that the program gave can say that it now belongs to another cluster.
   if (old && old->map.cluster != map.cluster && !seed) return fetch_first(call);
+  if (!reply.complete(held)) return malformed();
   if (map.cluster == 0) LH_TRY(check_only_lone_node(call, from));
   install(std::move(map), from);
   return {};
@@ -141,30 +152,48 @@ Endpoint* Router::pick_to_ask(Call& call, const Routes& routes, const Endpoint* 
   return candidates.empty() ? nullptr : candidates[call.random() % candidates.size()];
 }
 
-// A process that the map does not list may be in a new cluster, whose epochs start again.
-bool Router::has_another_map(Call& call, const Routes& routes, Endpoint& node) {
-  return ask(call, node, wire::Ping{}).ok() &&
-         (has_newer_.exchange(nullptr) != nullptr ||
-          (routes.map.cluster != 0 && !routes.lists(node, node.incarnation())));
+Result<> Router::follow(Call& call, const Routes& routes, Endpoint& from, bool newer) {
+  const bool alone = routes.map.cluster == 0;
+  const bool seed = !alone && std::count(seeds_.begin(), seeds_.end(), &from) > 0;
+  if (!newer && !seed) {
+    LH_TRY(ask(call, from, wire::Ping{}));
+    // A process that the map does not list may be in a new cluster, whose epochs start again.
+    if (has_newer_.exchange(nullptr) == nullptr &&
+        (alone || routes.lists(from, from.incarnation())))
+      return {};
+  }
+  return fetch(call, from, seed || alone);
 }
 
+bool Router::has_rested(Duration least, int times_the_last) const {
+  return std::chrono::abs(boot_time() - Time(refreshed_at_.load())) >=
+         std::clamp(times_the_last * refresh_took_.load(), least, kLongestRest);
+}
+
+// The slower the nodes answer, the less often they are asked and the longer they are given. A fixed
+// limit would keep a new map from the clients of a busy cluster, and have them ask for it for ever.
 void Router::refresh(Call& call, const Endpoint* avoid) {
   const std::shared_ptr<const Routes> routes = current();
-  const Time now = boot_time();
   if (!routes || call.brief() ||
-      (has_newer_ == nullptr && std::chrono::abs(now - Time(refreshed_at_.load())) < kRefreshGap))
+      (has_newer_ == nullptr && !has_rested(avoid != nullptr ? kSilenceGap : kRefreshGap, 4)))
     return;
   if (fetching_.exchange(true)) return;
   const absl::Cleanup done = [this] { fetching_ = false; };
-  refreshed_at_ = now.count();
+  const Time began = boot_time();
+  refreshed_at_ = began.count();
   Endpoint* newer = has_newer_.exchange(nullptr);
   Endpoint* from = newer != nullptr ? newer : pick_to_ask(call, *routes, avoid);
   if (from == nullptr) return;
-  Call brief = call.briefly(kRefreshTime);
-  const bool alone = routes->map.cluster == 0;
-  const bool seed = !alone && std::count(seeds_.begin(), seeds_.end(), from) > 0;
-  if (newer != nullptr || seed || has_another_map(brief, *routes, *from))
-    (void)fetch(brief, *from, seed || alone);
+  const Duration limit =
+      std::clamp(std::max(kRefreshTime * (1 << failed_refreshes_), 3 * refresh_took_.load()),
+                 kRefreshTime, kLongestRefresh);
+  Call brief = call.briefly(limit);
+  if (follow(brief, *routes, *from, newer != nullptr).ok()) {
+    refresh_took_ = boot_time() - began;
+    failed_refreshes_ = 0;
+  } else if (brief.remaining() <= 0s) {
+    failed_refreshes_ = std::min(failed_refreshes_ + 1, 3);
+  }
 }
 
 }  // namespace leasehold::client

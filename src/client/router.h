@@ -30,7 +30,8 @@ class Router {
 
   // Null before the first map has been fetched.
   std::shared_ptr<const Routes> current() const;
-  // The current routes, fetched first if there are none or a node has shown a newer epoch.
+  // The current routes, fetched first if there are none, or if a node has shown a newer epoch and
+  // they have not taken much of this client's time of late.
   Result<std::shared_ptr<const Routes>> routes(Call& call);
   // Asks some node other than `avoid` whether the map has changed.
   void refresh(Call& call, const Endpoint* avoid = nullptr);
@@ -43,7 +44,8 @@ class Router {
   Result<> check_only_lone_node(Call& call, const Endpoint& found);
   Result<> fetch(Call& call, Endpoint& from, bool seed);
   Endpoint* pick_to_ask(Call& call, const Routes& routes, const Endpoint* avoid) const;
-  bool has_another_map(Call& call, const Routes& routes, Endpoint& node);
+  Result<> follow(Call& call, const Routes& routes, Endpoint& from, bool newer);
+  bool has_rested(Duration least, int times_the_last) const;
   void install(PartitionMap map, Endpoint& from);
   Endpoint& endpoint(const std::string& address, NodeId id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -54,6 +56,8 @@ class Router {
   std::atomic<Endpoint*> has_newer_{nullptr};
   std::atomic<bool> fetching_{false};
   std::atomic<int64_t> refreshed_at_{0};
+  std::atomic<Duration> refresh_took_{0s};  // The last that was answered.
+  std::atomic<int> failed_refreshes_{0};    // Since then.
   mutable Mutex mutex_;
   std::shared_ptr<const Routes> routes_ ABSL_GUARDED_BY(mutex_);
   std::map<std::pair<std::string, NodeId>, Endpoint> endpoints_ ABSL_GUARDED_BY(mutex_);

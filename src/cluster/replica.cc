@@ -214,9 +214,9 @@ void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
     }
   }
   listed_up_ = listed && map->members[*self].up;
-  auto encoded = std::make_shared<const std::string>(wire::encode(*map));
+  auto published = std::make_shared<const wire::PublishedMap>(*map, published_map().get());
   const Lock lock(mutex_);
-  encoded_map_ = std::move(encoded);
+  published_map_.swap(published);
   epoch_ = map->epoch;
 }
 
@@ -323,9 +323,9 @@ void Replica::serve_until(Time deadline) {
   }
 }
 
-std::shared_ptr<const std::string> Replica::encoded_map() const {
+std::shared_ptr<const wire::PublishedMap> Replica::published_map() const {
   const Lock lock(mutex_);
-  return encoded_map_;
+  return published_map_;
 }
 
 size_t Replica::watchers() {

@@ -5,6 +5,7 @@
 
 #include "cluster/partition.h"
 #include "cluster/watchers.h"
+#include "wire/map_changes.h"
 
 namespace leasehold::cluster {
 
@@ -84,7 +85,7 @@ class Replica {
   Duration time_since(uint64_t earlier_ticks) const;
   static uint64_t ticks_in(Duration time);
   uint32_t epoch() const { return epoch_.load(std::memory_order_relaxed); }
-  std::shared_ptr<const std::string> encoded_map() const;
+  std::shared_ptr<const wire::PublishedMap> published_map() const;
   bool serving() const { return listed_up_ && clock_.now().count() < deadline_; }
   // Set if the segment's objects belong to another cluster. The node then takes no part.
   bool foreign() const { return foreign_; }
@@ -119,7 +120,7 @@ class Replica {
 
   Peers peers_;  // Only adopt() uses this.
   mutable Mutex mutex_;
-  std::shared_ptr<const std::string> encoded_map_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<const wire::PublishedMap> published_map_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace leasehold::cluster

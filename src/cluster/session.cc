@@ -52,7 +52,8 @@ bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) 
     case Type::kPing:
       return handle<wire::Ping>(context, frame);
     case Type::kMap:
-      return handle<wire::MapRequest>(context, frame);
+      if (frame.body.empty()) send_map(frame.header);
+      return frame.body.empty();
     case Type::kLookup:
       return serve_lookups(context, frame, rest);
     case Type::kRelease:
@@ -125,12 +126,14 @@ void Session::on(Context& /*context*/, uint32_t id, const wire::Ping& /*request*
   reply(id, Status::kOk);
 }
 
-void Session::on(Context& /*context*/, uint32_t id, const wire::MapRequest& /*request*/) {
-  const std::shared_ptr<const std::string> map = engine_.replica.encoded_map();
-  if (!map) return reply(id, Status::kBusy, 0, "the node has not joined its cluster yet");
-  wire::Encoder{ports_.out}(wire::Header{
-      .size = static_cast<uint32_t>(map->size()), .id = id, .epoch = engine_.replica.epoch()});
-  ports_.out.append(*map);
+void Session::send_map(const wire::Header& request) {
+  const std::shared_ptr<const wire::PublishedMap> map = engine_.replica.published_map();
+  if (!map) return reply(request.id, Status::kBusy, 0, "the node has not joined its cluster yet");
+  const std::string body = map->since(request.epoch);
+  wire::Encoder{ports_.out}(wire::Header{.size = static_cast<uint32_t>(body.size()),
+                                         .id = request.id,
+                                         .epoch = engine_.replica.epoch()});
+  ports_.out.append(body);
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Renew& request) {

@@ -78,7 +78,7 @@ class Session {
   void submit(Context& context, Upload upload);
 
   void on(Context& context, uint32_t id, const wire::Ping& request);
-  void on(Context& context, uint32_t id, const wire::MapRequest& request);
+  void send_map(const wire::Header& request);
   void on(Context& context, uint32_t id, const wire::Renew& request);
   void on(Context& context, uint32_t id, const wire::Contains& request);
   void on(Context& context, uint32_t id, const wire::Concede& request);

@@ -70,7 +70,7 @@ struct Header {
   Status status = Status::kOk;
   uint16_t reserved = 0;
   uint32_t id = 0;
-  uint32_t epoch = 0;  // In a reply, that of the node's map.
+  uint32_t epoch = 0;  // In a reply, that of the node's map. In a MapRequest, the client's.
 };
 static_assert(sizeof(Header) == 16);
 
@@ -124,7 +124,7 @@ struct Bare : Empty {
   static constexpr Type kType = type;
 };
 using Ping = Bare<Type::kPing>;
-using MapRequest = Bare<Type::kMap>;      // The reply is a PartitionMap.
+using MapRequest = Bare<Type::kMap>;      // The reply is a MapReply.
 using StatsRequest = Bare<Type::kStats>;  // The reply's message is JSON.
 
 struct Admin {

@@ -54,12 +54,17 @@ class PageConnection {
     incarnation = welcome.bytes(8);
   }
 
-  void send(uint8_t type, const std::string& body, const std::string& trailer = "") const {
+  void send(uint8_t type, const std::string& body, const std::string& trailer = "",
+            uint32_t epoch = 0) const {
     const auto size = static_cast<uint32_t>(body.size());
-    socket_.send(pack(size, type, uint8_t{0}, uint16_t{0}, 7, 0) + body + trailer);
+    socket_.send(pack(size, type, uint8_t{0}, uint16_t{0}, 7, epoch) + body + trailer);
   }
   Fields call(uint8_t type, const std::string& body, const std::string& trailer = "") const {
     send(type, body, trailer);
+    return receive(0);
+  }
+  Fields map_since(uint32_t epoch) const {
+    send(4, "", "", epoch);
     return receive(0);
   }
   std::string bytes(size_t size) const { return socket_.receive(size).value(); }
@@ -88,8 +93,8 @@ class PageConnection {
   std::string secret_;
 };
 
-// Reads the whole map of a node on its own, and gives the last partition's term.
-uint32_t term_in(Fields map) {
+// Reads the map of a node on its own, as far as its partitions.
+void skip_members(Fields& map) {
   map.bytes(8 + 4 + 8 + 1 + 8);
   EXPECT_EQ(map.number(32), 1U);
   map.bytes(8 + 8 + 8);
@@ -97,6 +102,11 @@ uint32_t term_in(Fields map) {
   map.text();
   EXPECT_EQ(map.number(64), kMemory);
   map.bytes(1 + 1 + 4 + 1 + 1 + 1 + 1);
+}
+
+// Reads the whole of such a map, and gives the last partition's term.
+uint32_t term_in(Fields map) {
+  skip_members(map);
   EXPECT_EQ(map.number(32), 4096U);
   uint32_t term = 0;
   for (int partition = 0; partition < 4096; ++partition) {
@@ -110,6 +120,14 @@ uint32_t term_in(Fields map) {
 }
 
 using ProtocolPage = TcpNodeTest;
+
+TEST_F(ProtocolPage, AMapLeavesOutWhatTheClientHas) {
+  start();
+  const PageConnection control(node_->address(), 0, "");
+  Fields changes = control.map_since(1);
+  skip_members(changes);
+  EXPECT_EQ(changes.rest, pack(0, 0));  // No partitions, and no numbers for them.
+}
 
 TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   start({"--secret-file", scratch_.write("secret", "sesame\n")}, {.secret = "sesame"});

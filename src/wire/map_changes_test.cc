@@ -1,0 +1,72 @@
+#include "wire/map_changes.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace leasehold::wire {
+namespace {
+
+PartitionMap first_map() {
+  PartitionMap map = lone_map({.id = 1});
+  map.cluster = 7;
+  return map;
+}
+
+std::optional<PartitionMap> follow(const PartitionMap* held, std::string_view body) {
+  MapReply reply;
+  if (!reply.decode(body) || !reply.complete(held)) return std::nullopt;
+  return reply.map;
+}
+
+TEST(MapChanges, BringAnyEarlierMapUpToDateThoughTheNodeSkippedIt) {
+  std::mt19937 random(1);
+  std::vector<PartitionMap> history{first_map()};
+  std::optional<PublishedMap> published;
+  for (int edit = 0; edit < 60; ++edit) {
+    PartitionMap map = history.back();
+    ++map.epoch;
+    if (random() % 4 == 0) map.members.push_back({.id = map.epoch});
+    for (size_t left = random() % 200; left > 0; --left) {
+      Partition& partition = map.partitions[random() % kPartitions];
+      partition.chain = {{.member = static_cast<uint16_t>(random() % map.members.size())}};
+      ++partition.term;
+    }
+    history.push_back(map);
+    if (random() % 2 == 0) continue;
+    published = PublishedMap(map, published ? &*published : nullptr);
+    for (const PartitionMap& held : history)
+      ASSERT_TRUE(follow(&held, published->since(held.epoch)) == map) << held.epoch;
+  }
+}
+
+TEST(MapChanges, AreSmallButAClientWithNoMapGetsItWhole) {
+  PartitionMap map = first_map();
+  const PublishedMap before(map, nullptr);
+  map.epoch = ++map.partitions[5].term + 1;
+  const PublishedMap after(map, &before);
+  EXPECT_LT(after.since(1).size(), 200U);
+  EXPECT_EQ(after.since(0), encode(map));
+  map.cluster = 8;
+  EXPECT_EQ(PublishedMap(map, &after).since(1), encode(map));
+}
+
+TEST(MapChanges, ThatDoNotFitAreRefused) {
+  const PartitionMap held = first_map();
+  PartitionMap changes = held;
+  changes.partitions.resize(1);
+  const auto at = [&](const std::vector<uint16_t>& places) {
+    return encode(changes) + encode(places);
+  };
+  EXPECT_TRUE(follow(&held, at({kPartitions - 1})));
+  EXPECT_FALSE(follow(nullptr, at({0})));
+  EXPECT_FALSE(follow(&held, at({kPartitions})));
+  EXPECT_FALSE(follow(&held, at({0, 1})));
+  EXPECT_FALSE(follow(&held, at({0}) + "x"));
+  EXPECT_FALSE(follow(&held, encode(changes)));
+  changes.partitions[0].chain[0].member = 1;
+  EXPECT_FALSE(follow(&held, at({0})));
+}
+
+}  // namespace
+}  // namespace leasehold::wire
