@@ -49,6 +49,7 @@ void Call::progressed(Time now) {
 // A transfer that is still moving may run past the deadline. The longer it has taken, the longer
 // its node may need to pass it on.
 bool Call::out_of_time(Time now, Duration silence, Duration transfer) const {
+  if (give_way_ && give_way_(now)) return true;
   const Duration timeout = core_->options.timeout;
   return now >= deadline_ && (brief_ || silence >= std::min(timeout, timeout / 16 + 2 * transfer));
 }

@@ -10,6 +10,8 @@ class Call {
   explicit Call(Core& core, Duration wait = {});
   // These never fetch the map, and end on time.
   static Call in_background(Core& core, Duration limit);
+  // Has a call in the background end before its limit, once `when` says so.
+  void give_way(std::function<bool(Time now)> when) { give_way_ = std::move(when); }
   Call briefly(Duration limit);
 
   Core& core() const { return *core_; }
@@ -47,6 +49,7 @@ class Call {
   bool background_ = false;
   bool interrupted_ = false;
   Call* parent_ = nullptr;  // Of a brief call.
+  std::function<bool(Time)> give_way_;
   std::string why_;
 };
 

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kLookEvery = 100ms;
 constexpr Duration kIdleLookEvery = 2s;
 constexpr Duration kChoreTime = 500ms;
+constexpr Duration kLongestChore = 8s;
 constexpr int kFailuresWhileClosing = 3;
 constexpr int kLanesPerLook = 64;
 
@@ -42,11 +43,14 @@ class Keeper::Renewals final : public Conversation {
  public:
   explicit Renewals(Keeper& keeper) : keeper_(keeper) {}
 
-  void add(Holding& holding) { due_.push_back({&holding, holding.token()}); }
+  void add(Holding& holding) {
+    due_.push_back({&holding, holding.token()});
+    ttl_ = holding.grant.ttl;
+  }
 
   bool run(Endpoint& endpoint) {
     Core& core = keeper_.core_;
-    Call call = Call::in_background(core, kChoreTime);
+    Call call = keeper_.chore(std::clamp(ttl_ / 16, kChoreTime, kLongestChore), true);
     asked_at_ = call.started();
     Round round(call, *this);
     for (size_t i = 0; i < due_.size(); ++i) round.add(endpoint, i);
@@ -86,6 +90,7 @@ class Keeper::Renewals final : public Conversation {
   Keeper& keeper_;
   std::vector<Due> due_;
   std::vector<wire::Release> spare_;
+  Duration ttl_{0};
   Time asked_at_{0};
   bool answered_ = true;
 };
@@ -128,6 +133,18 @@ void Keeper::keep_renewed(Holding& holding) {
 void Keeper::stop_renewing(Holding& holding) {
   const Lock lock(mutex_);
   renewed_.erase(&holding);
+}
+
+// Giving up on a node costs the connection, and a busy node can least afford to greet all its
+// clients again. So after kChoreTime a chore goes on, for as long as nothing better is waiting.
+Call Keeper::chore(Duration limit, bool urgent) {
+  Call call = Call::in_background(core_, limit);
+  call.give_way([this, urgent, began = call.started()](Time now) {
+    if (now - began < kChoreTime) return false;
+    const Lock lock(mutex_);
+    return stopping_ || (!urgent && (woken_ || now >= next_renewal_));
+  });
+  return call;
 }
 
 void Keeper::run() {
@@ -174,14 +191,18 @@ void Keeper::renew_due() {
 bool Keeper::tidy(bool closing) {
   bool later = false;
   std::vector<Endpoint*> wanting;
+  const std::shared_ptr<const Routes> routes = core_.router.current();
   for (Endpoint* node : core_.router.endpoints()) {
     const Endpoint::Chores chores = node->tidy(boot_time(), closing);
     later |= chores.later;
-    if (chores.flush && !(closing && node->suspect(boot_time()))) wanting.push_back(node);
+    // Every client has releases for a node that has died, and would dial it at each look.
+    const bool gone =
+        routes && routes->map.cluster != 0 && !routes->lists(*node, node->incarnation());
+    if (chores.flush && !((closing || gone) && node->suspect(boot_time()))) wanting.push_back(node);
   }
   visit_soundest_first(wanting, closing ? kFailuresWhileClosing : 1, [&](Endpoint& node) {
     for (int lanes = 0; lanes < kLanesPerLook && node.tidy(boot_time(), closing).flush; ++lanes) {
-      Call call = Call::in_background(core_, kChoreTime);
+      Call call = chore(kLongestChore, false);
       if (!ask(call, node, wire::Ping{}).ok()) return false;
     }
     return true;

@@ -16,6 +16,7 @@
 
 namespace leasehold::client {
 
+class Call;
 class Core;
 class Holding;
 
@@ -37,6 +38,7 @@ class Keeper {
  private:
   class Renewals;
 
+  Call chore(Duration limit, bool urgent);
   void run();
   void renew_due();
   bool tidy(bool closing);

@@ -12,6 +12,7 @@ namespace {
 using wire::Status;
 
 constexpr Duration kPatience = 1s;
+constexpr Duration kLastPatience = 4s;  // Every copy has failed of late, so all may just be busy.
 constexpr Duration kWatchSlice = 1s;
 constexpr uint64_t kAlwaysInline = 4 * kKiB;
 constexpr uint64_t kInlineForEachNode = 256 * kKiB;
@@ -77,7 +78,9 @@ class Lookups final : public Conversation {
       return call_.note({Errc::kUnavailable, "a copy that may hold the key is down"});
     }
     round.add(*routes.endpoints[partition.chain[item.asked].member], i,
-              candidates > 1 ? kPatience : kNever);
+              candidates == 1 ? kNever
+              : best > 1      ? kPatience
+                              : kLastPatience);
   }
 
   bool emit(size_t i, uint32_t id, Lane& lane) override {

@@ -10,12 +10,16 @@ add_dependencies(across_nodes_test leasehold)
 # Most of the time goes in waiting for clusters to form, so the parts can run side by side.
 # Those that only wait longer, or move more bytes, are left out under a sanitizer.
 set(long "*HoweverLong*:*ASmallPart*:*ALongBatch*:*MadeAnew")
+set(overload "Overload.*")
 set(restarts "Restart.Of*")
 add_test(NAME across_nodes_long COMMAND across_nodes_test --gtest_filter=${long})
 add_test(NAME across_nodes_restarts COMMAND across_nodes_test --gtest_filter=${restarts})
-set_tests_properties(across_nodes_long across_nodes_restarts PROPERTIES LABELS release-only)
+add_test(NAME across_nodes_overload COMMAND across_nodes_test --gtest_filter=${overload})
+set_tests_properties(across_nodes_long across_nodes_restarts across_nodes_overload
+                     PROPERTIES LABELS release-only)
 foreach(part RANGE 1)
-  add_test(NAME across_nodes_${part} COMMAND across_nodes_test --gtest_filter=-${long}:${restarts})
+  add_test(NAME across_nodes_${part} COMMAND across_nodes_test
+           --gtest_filter=-${long}:${restarts}:${overload})
   set_tests_properties(across_nodes_${part} PROPERTIES
                        ENVIRONMENT "GTEST_TOTAL_SHARDS=2;GTEST_SHARD_INDEX=${part}")
 endforeach()

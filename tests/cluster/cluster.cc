@@ -1,9 +1,11 @@
 #include "cluster.h"
 
 #include <fmt/core.h>
+#include <sys/ptrace.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "support/raw.h"
@@ -53,8 +55,12 @@ void ClusterTest::start(const std::vector<Host>& hosts, const Arguments& flags) 
   nodes_.resize(hosts.size());
   const auto started = std::make_shared<std::latch>(hosts.size());
   for (size_t i = 0; i < hosts.size(); ++i) {
-    Arguments own{"--etcd", etcd_url_, "--listen", next_address(hosts[i]),
-                  "--allow-unauthenticated"};
+    const std::string listen = next_address(hosts[i]);
+    Arguments own{"--etcd", etcd_url_, "--listen", listen, "--allow-unauthenticated"};
+    if (i < proxies_.size()) {
+      proxies_[i].forward_to(listen);
+      own.insert(own.end(), {"--advertise", proxies_[i].address()});
+    }
     if (hosts[i] == Host::kFar) own.insert(own.end(), {"--host", "far"});
     if (durable_) own.insert(own.end(), {"--segment", segment_of(i)});
     own.insert(own.end(), flags.begin(), flags.end());
@@ -151,5 +157,23 @@ Frozen::Frozen(const NodeProcess& node) : pid_(node.pid()) {
 }
 
 Frozen::~Frozen() { kill(pid_, SIGCONT); }
+
+Swamped::Swamped(const NodeProcess& node) {
+  for (const auto& task :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", node.pid()))) {
+    std::string name;
+    std::ifstream(task.path() / "comm") >> name;
+    if (name != "control") continue;
+    const pid_t thread = threads_.emplace_back(std::stoi(task.path().filename()));
+    LH_CHECK(ptrace(PTRACE_SEIZE, thread, 0, 0) == 0 &&
+             ptrace(PTRACE_INTERRUPT, thread, 0, 0) == 0);
+    waitpid(thread, nullptr, __WALL);
+  }
+  LH_CHECK(!threads_.empty());
+}
+
+Swamped::~Swamped() {
+  for (const pid_t thread : threads_) ptrace(PTRACE_DETACH, thread, 0, 0);
+}
 
 }  // namespace leasehold::support

@@ -1,12 +1,14 @@
 // A test with a real etcd, some node processes, and a client on the near host.
 #pragma once
 
+#include <deque>
 #include <latch>
 #include <thread>
 
 #include "cli/child.h"
 #include "hosts.h"
 #include "support/fixture.h"
+#include "support/proxy.h"
 #include "wire/partition_map.h"
 
 namespace leasehold::support {
@@ -33,7 +35,8 @@ class ClusterTest : public testing::Test {
   uint64_t stat(size_t node, const std::string& name) const;
   uint64_t total(const std::string& name) const;
 
-  bool durable_ = false;  // Whether nodes are started with segments that outlive them.
+  bool durable_ = false;       // Whether nodes are started with segments that outlive them.
+  std::deque<Proxy> proxies_;  // Each of the first nodes advertises one of these, if there are any.
   Scratch scratch_;
   std::string etcd_url_;
   std::optional<cli::Child> etcd_;
@@ -60,6 +63,18 @@ class Frozen {
 
  private:
   pid_t pid_;
+};
+
+// Stops a node's control threads, as a long queue of work would. The rest of it goes on.
+class Swamped {
+ public:
+  explicit Swamped(const NodeProcess& node);
+  Swamped(const Swamped&) = delete;
+  Swamped& operator=(const Swamped&) = delete;
+  ~Swamped();
+
+ private:
+  std::vector<pid_t> threads_;
 };
 
 }  // namespace leasehold::support

@@ -6,6 +6,8 @@
 #include <gtest/gtest.h>
 #include <sched.h>
 
+#include <sstream>
+
 #include "base/fd.h"
 
 namespace leasehold::support {
@@ -64,6 +66,17 @@ bool sends_unheard_to(const std::string& address) {
   const std::string command =
       fmt::format("ss -Htn state established dst {} | grep -Eq '^[0-9]+ +[1-9]'", address);
   return std::system(command.c_str()) == 0;
+}
+
+std::set<std::string> connections_to(const std::string& address) {
+  const Scratch scratch;
+  run_on(Host::kNear,
+         fmt::format("ss -Htn state established dst {} >{}", address, scratch.path("list")));
+  std::istringstream lines(scratch.read("list"));
+  std::set<std::string> ends;
+  for (std::string unread, unsent, near, far; lines >> unread >> unsent >> near >> far;)
+    ends.insert(near);
+  return ends;
 }
 
 }  // namespace leasehold::support

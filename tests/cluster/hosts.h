@@ -2,6 +2,7 @@
 // Neither has a way out.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "support/node_process.h"
@@ -34,5 +35,7 @@ class Blackhole {
 
 // Whether a connection from the near host to that address has bytes that are not acknowledged.
 bool sends_unheard_to(const std::string& address);
+// The near ends of the connections from the near host to that address.
+std::set<std::string> connections_to(const std::string& address);
 
 }  // namespace leasehold::support

@@ -43,6 +43,7 @@ void Proxy::relay(const std::stop_token& stop, const Fd& client, const Fd& node)
     const ssize_t size = read((request ? client : node).get(), buffer.data(), buffer.size());
     if (size <= 0 || (request ? lose_request : lose_reply).exchange(false)) return;
     std::this_thread::sleep_for(pause.load() * size / std::ssize(buffer));
+    if (!request) std::this_thread::sleep_for(latency.load());
     if (!request && size >= 4096) std::this_thread::sleep_for(stall.exchange(0s));
     const std::string_view bytes(buffer.data(), size);
     if (!wire::send_all(request ? node : client, bytes, boot_time() + kPatience).ok()) return;

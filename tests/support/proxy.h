@@ -14,8 +14,9 @@ class Proxy {
   std::string address() const { return listener_.address.text(); }
   void forward_to(const std::string& node);
 
-  std::atomic<Duration> pause{0s};  // Before each 64 KiB.
-  std::atomic<Duration> stall{0s};  // Once, before the next 4 KiB or more that a node sends.
+  std::atomic<Duration> pause{0s};    // Before each 64 KiB.
+  std::atomic<Duration> latency{0s};  // Before each piece that a node sends.
+  std::atomic<Duration> stall{0s};    // Once, before the next 4 KiB or more that a node sends.
   // While one of these is set, the next bytes that go that way are lost, with their connection.
   std::atomic<bool> lose_request{false};
   std::atomic<bool> lose_reply{false};

@@ -1,0 +1,127 @@
+// A node that is slow must not pass for one that is cut off or dead, since all that follows from
+// that is more work for it and for the others.
+#include <future>
+
+#include "cluster.h"
+#include "support/raw.h"
+
+namespace leasehold::support {
+namespace {
+
+constexpr std::string_view kShunned = "cannot reach each other";
+
+class Overload : public ClusterTest {
+ protected:
+  bool logged(std::string_view text) const {
+    return nodes_[0]->log().find(text) != std::string::npos;
+  }
+  bool still_open(const std::set<std::string>& ends, size_t node) const {
+    return !ends.empty() && std::ranges::includes(connections_to(nodes_[node]->address()), ends);
+  }
+  void slow_down(Duration latency) {
+    for (Proxy& proxy : proxies_) proxy.latency = latency;
+  }
+};
+
+// The large batch is more than the sockets hold, so the copy's window closes.
+TEST_F(Overload, ABusyCopyKeepsItsLinksAndItsPlace) {
+  start(3, {"--memory", "64MiB", "--threads", "1"});
+  const std::string value = test_value(1, 512 * kKiB);
+  std::vector<std::string> keys(40);
+  std::vector<PutItem> items;
+  for (std::string& key : keys)
+    items.push_back({.key = key = key_on({0, 1}), .data = as_bytes(value)});
+  put(key_on({2, 1}), "value");
+  put(keys[0], "value");
+  client_ = connect();
+  const std::set<std::string> links = connections_to(nodes_[1]->address());
+  const std::string small = key_on({2, 1});
+
+  std::optional<Swamped> swamped(*nodes_[1]);
+  auto large = std::async([&] { return client_->put_many(items); });
+  auto lone = std::async([&] { put(small, "value"); });
+  std::this_thread::sleep_for(5s);
+  swamped.reset();
+  lone.get();
+  for (const auto& result : large.get()) EXPECT_EQ(error_text(result), "no error");
+  EXPECT_TRUE(still_open(links, 1));
+  EXPECT_FALSE(logged(kShunned));
+}
+
+TEST_F(Overload, ACopyThatNeverAnswersIsTakenOut) {
+  start(3);
+  const std::string key = key_on({0, 1});
+  client_ = connect({.timeout = kPatience});
+  const Swamped swamped(*nodes_[1]);
+  put(key, "value");
+  EXPECT_TRUE(logged(kShunned));
+}
+
+// Nothing is in flight when the cut comes, so only a probe can find it.
+TEST_F(Overload, ALinkToABusyCopyIsGivenUpOnceItIsCut) {
+  start({Host::kNear, Host::kFar}, {"--threads", "1"});
+  const std::string key = key_on({0, 1});
+  const std::string& far = nodes_[1]->address();
+  put(key, "value");
+  client_ = connect({.timeout = kPatience});
+  const std::set<std::string> links = connections_to(far);
+
+  std::optional<Swamped> swamped(*nodes_[1]);
+  auto writing = std::async([&] { put(key, "again"); });
+  std::this_thread::sleep_for(500ms);
+  {
+    const Blackhole cut(must(wire::HostPort::parse(far)).port);
+    EXPECT_TRUE(eventually([&] { return logged("does not hear"); }));
+  }
+  swamped.reset();
+  writing.get();
+  EXPECT_FALSE(still_open(links, 1));
+}
+
+TEST_F(Overload, AClientWaitsForABusyNodeToConfirmItsReleases) {
+  start(1, {"--copies", "1"});
+  client_ = connect({.transport = Transport::kTcp});
+  put("key", "value");
+  must(client_->lease("key")).reset();
+  const std::set<std::string> lanes = connections_to(nodes_[0]->address());
+  const Swamped swamped(*nodes_[0]);
+  std::this_thread::sleep_for(4s);
+  EXPECT_TRUE(still_open(lanes, 0));
+}
+
+TEST_F(Overload, AReadIsAnsweredThoughEveryCopyIsSlow) {
+  proxies_.resize(2);
+  start(2);
+  client_ = connect({.transport = Transport::kTcp, .timeout = kPatience});
+  put("key", "value");
+  slow_down(1200ms);
+  EXPECT_EQ(get("key"), "value");
+  slow_down(0s);
+}
+
+TEST_F(Overload, AViewIsRenewedByASlowNode) {
+  proxies_.resize(1);
+  start(1, {"--copies", "1", "--lease-ttl", "12s"});
+  put("key", "value");
+  const Client remote = connect({.transport = Transport::kTcp});
+  const View view = must(must(remote.lease("key"))->view());
+  slow_down(600ms);
+  std::this_thread::sleep_for(12s);
+  EXPECT_EQ(error_text(view.check()), "no error");
+  slow_down(0s);
+}
+
+TEST_F(Overload, AClientLearnsOfAFailoverFromSlowNodes) {
+  proxies_.resize(3);
+  start(3);
+  client_ = connect({.transport = Transport::kTcp, .timeout = kPatience});
+  const std::string key = key_on({2, 1});
+  put(key, "value");
+  slow_down(500ms);
+  nodes_[2]->kill();
+  put(key, "again");
+  slow_down(0s);
+}
+
+}  // namespace
+}  // namespace leasehold::support
