@@ -210,9 +210,12 @@ void Controller::watch() {
                       [this] { poll_soon(); });
 }
 
-// A node registers only once it has seen that its options suit the cluster.
+// A node registers only once it has seen that its options suit the cluster. Keep-alives get through
+// where reads are too slow to be of use, so one that cannot serve must stop them to be replaced.
 void Controller::publish() {
-  if (!contacted_) return;
+  if (!contacted_ ||
+      context_.now() - std::max(last_read_, freshness_.serve_until()) > kLongestLapse)
+    return;
   presence_.reconnected = freshness_.reconnected();
   registration_.maintain(presence_);
   joined_ |= registration_.age().has_value();

@@ -70,6 +70,24 @@ TEST_F(ControllerTest, ANodeWhoseRepliesFromEtcdAreOftenLostStillBecomesTheEdito
   }
 }
 
+TEST_F(ControllerTest, ANodeBehindLongQueuesIsNotTakenForDead) {
+  SimCluster& sim = form(4);
+  const size_t slow = follower();
+  sim.delay_etcd(slow, 1200ms);
+  EXPECT_FALSE(sim.run_until([&] { return !sim.listed_up(slow); }, 20s));
+}
+
+TEST_F(ControllerTest, ANodeThatStaysTooSlowToServeIsMarkedDown) {
+  SimCluster& sim = form(2);  // So that it is not shunned.
+  const size_t slow = follower();
+  sim.delay_etcd(slow, 400ms);
+  sim.cut(slow, follower(0));
+  EXPECT_TRUE(sim.run_until([&] { return !sim.listed_up(slow); }, 8s));
+  sim.delay_etcd(slow, 0s);
+  sim.heal();
+  EXPECT_TRUE(heals());
+}
+
 TEST_F(ControllerTest, ACleanStopFailsOverWithoutWaiting) {
   SimCluster& sim = form(4);
   for (const size_t nth : {1, 0}) {

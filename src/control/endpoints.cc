@@ -6,7 +6,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/clock.h"
 #include "base/error.h"
 #include "base/units.h"
 
@@ -126,18 +125,18 @@ Endpoints::Connection Endpoints::connect(size_t turn) const {
   return client;
 }
 
-Result<json> Endpoints::post(const std::string& path, const json& body, Duration timeout) {
+Result<json> Endpoints::post(const std::string& path, const json& body, Timeouts timeouts) {
   Result<std::string> current = token("");
   LH_TRY(current);
-  Result<json> reply = exchange(path, body, *current, timeout);
+  Result<json> reply = exchange(path, body, *current, timeouts);
   if (reply.ok() || !token_is_stale(reply.error())) return reply;
   current = token(*current);
   LH_TRY(current);
-  return exchange(path, body, *current, timeout);
+  return exchange(path, body, *current, timeouts);
 }
 
 Result<json> Endpoints::exchange(const std::string& path, const json& body,
-                                 const std::string& token, Duration timeout) {
+                                 const std::string& token, Timeouts timeouts) {
   Connection client;
   size_t turn = 0;
   {
@@ -149,7 +148,8 @@ Result<json> Endpoints::exchange(const std::string& path, const json& body,
     }
   }
   if (!client) client = connect(turn);
-  client->set_read_timeout(timeout);
+  client->set_connection_timeout(timeouts.connect);
+  client->set_read_timeout(timeouts.reply);
   const std::string text = body.dump(-1, ' ', false, json::error_handler_t::replace);
   const httplib::Result response =
       client->Post(path, headers_with(token), text, "application/json");
@@ -178,7 +178,8 @@ Result<std::string> Endpoints::token(const std::string& rejected) {
   const Lock lock(token_mutex_);
   if (options_.etcd_user.empty() || (!token_.empty() && token_ != rejected)) return token_;
   const json login{{"name", options_.etcd_user}, {"password", options_.etcd_password}};
-  const Result<json> reply = exchange("/v3/auth/authenticate", login, "", kLoginTimeout);
+  const Result<json> reply =
+      exchange("/v3/auth/authenticate", login, "", {kConnectTimeout, kLoginTimeout});
   LH_TRY(reply);
   return token_ = reply->value("token", "");
 }

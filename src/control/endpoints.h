@@ -8,6 +8,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <set>
 
+#include "base/clock.h"
 #include "base/mutex.h"
 #include "control/options.h"
 #include "leasehold/result.h"
@@ -23,12 +24,17 @@ Result<> check_etcd_options(const ClusterOptions& options);
 
 class Endpoints {
  public:
+  struct Timeouts {
+    Duration connect;
+    Duration reply;
+  };
+
   // `first` chooses the member to start with, so that nodes spread over them.
   Endpoints(ClusterOptions options, size_t first);
   ~Endpoints();
 
   Result<nlohmann::json> post(const std::string& path, const nlohmann::json& body,
-                              Duration timeout);
+                              Timeouts timeouts);
 
   // Calls `received` as each piece of an endless reply arrives. Returns when that gives false, the
   // connection ends, `end_stream` is called, or calls move to another member. One thread at a time.
@@ -41,7 +47,7 @@ class Endpoints {
 
   Connection connect(size_t turn) const;
   Result<nlohmann::json> exchange(const std::string& path, const nlohmann::json& body,
-                                  const std::string& token, Duration timeout);
+                                  const std::string& token, Timeouts timeouts);
   // The token to send. A new one is fetched if there is none, or if it equals `rejected`.
   Result<std::string> token(const std::string& rejected);
   void give_up_on(size_t turn);

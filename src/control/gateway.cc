@@ -9,7 +9,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kWorkers = 5;  // A poll, a keep-alive, a report, an edit and an order.
+constexpr size_t kWorkers = 4 + kMaxKeepAlives;  // A poll, a report, an edit and an order.
 // Short, so that a node leaves a silent member well inside its lease.
 constexpr Duration kTimeout = 500ms;
 // Once writes have failed twice in a row, the cause may be a slow disk rather than one member.
@@ -35,13 +35,19 @@ Gateway::~Gateway() {
   workers_.shutdown();
 }
 
+// A keep-alive is of use for as long as its lease, and the polls find out a silent member.
+Endpoints::Timeouts Gateway::timeouts_of(Kind kind) const {
+  if (kind == Kind::kKeepAlive) return {kLeaseTtl, kLeaseTtl};
+  const bool slow = kind == Kind::kWrite && failed_writes_ >= kFailuresOfASlowDisk;
+  return {kTimeout, slow ? kSlowWriteTimeout : kTimeout};
+}
+
 template <typename T, typename Parse>
-void Gateway::request(const char* path, json body, bool writes, Parse parse, Callback<T> done) {
-  const auto call = [this, path, body = std::move(body), writes, parse]() -> Result<T> {
+void Gateway::request(const char* path, json body, Kind kind, Parse parse, Callback<T> done) {
+  const auto call = [this, path, body = std::move(body), kind, parse]() -> Result<T> {
     try {
-      const bool slow = writes && failed_writes_ >= kFailuresOfASlowDisk;
-      const Result<json> reply = endpoints_.post(path, body, slow ? kSlowWriteTimeout : kTimeout);
-      if (writes)
+      const Result<json> reply = endpoints_.post(path, body, timeouts_of(kind));
+      if (kind == Kind::kWrite)
         failed_writes_ = reply.ok() ? 0 : std::min(failed_writes_ + 1, kFailuresOfASlowDisk);
       LH_TRY(reply);
       return parse(*reply);
@@ -56,23 +62,23 @@ void Gateway::request(const char* path, json body, bool writes, Parse parse, Cal
 
 void Gateway::grant(Duration ttl, Callback<LeaseId> done) {
   request(
-      "/v3/lease/grant", {{"TTL", ttl / 1s}}, /*writes=*/true,
+      "/v3/lease/grant", {{"TTL", ttl / 1s}}, Kind::kWrite,
       [](const json& reply) { return number_in(reply, "ID"); }, std::move(done));
 }
 
 void Gateway::keep_alive(LeaseId lease, Callback<bool> done) {
   request(
-      "/v3/lease/keepalive", {{"ID", std::to_string(lease)}}, /*writes=*/false,
+      "/v3/lease/keepalive", {{"ID", std::to_string(lease)}}, Kind::kKeepAlive,
       [](const json& reply) { return number_in(reply.at("result"), "TTL") > 0; }, std::move(done));
 }
 
 void Gateway::transact(Transaction transaction, Callback<Outcome> done) {
   json body = transaction_json(transaction);
-  const bool writes = !transaction.writes.empty();
+  const Kind kind = transaction.writes.empty() ? Kind::kRead : Kind::kWrite;
   auto parse = [transaction = std::move(transaction)](const json& reply) {
     return outcome_in(reply, transaction);
   };
-  request("/v3/kv/txn", std::move(body), writes, std::move(parse), std::move(done));
+  request("/v3/kv/txn", std::move(body), kind, std::move(parse), std::move(done));
 }
 
 void Gateway::watch(KeyRange range, std::function<void()> changed) {

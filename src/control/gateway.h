@@ -29,8 +29,11 @@ class Gateway final : public Etcd {
     std::function<void()> changed;
   };
 
+  enum class Kind : uint8_t { kRead, kWrite, kKeepAlive };
+
+  Endpoints::Timeouts timeouts_of(Kind kind) const;
   template <typename T, typename Parse>
-  void request(const char* path, nlohmann::json body, bool writes, Parse parse, Callback<T> done);
+  void request(const char* path, nlohmann::json body, Kind kind, Parse parse, Callback<T> done);
   std::shared_ptr<const Watch> current_watch();
   void ring(const Watch& watch);
   void run_watch();

@@ -5,8 +5,9 @@
 namespace leasehold::control {
 
 void Registration::maintain(Presence presence) {
-  if (leasing_.start(context_.now())) lease_ == 0 ? grant() : keep_alive();
+  if (lease_ == 0 && granting_.start(context_.now())) grant();
   if (lease_ == 0) return;
+  if (context_.now() >= next_keep_alive_ && keep_alives_ < kMaxKeepAlives) keep_alive();
   presence.cluster = cluster_;
   std::string value = wire::encode(presence);
   if (value != stored_ && writing_.start(context_.now())) write(std::move(value));
@@ -31,20 +32,27 @@ std::optional<Duration> Registration::age() const {
 
 void Registration::grant() {
   context_.etcd.grant(kLeaseTtl, [this](const Result<LeaseId>& lease) {
-    leasing_.finish(context_.now() + kRetryPeriod);
+    granting_.finish(context_.now() + kRetryPeriod);
     if (!lease.ok()) return failed_(lease.error());
     lease_ = *lease;
     cluster_ = context_.map->cluster;
   });
 }
 
+// None waits for the one before, so that the lease lasts however long the network's queues are.
 void Registration::keep_alive() {
-  context_.etcd.keep_alive(lease_, [this, sent = context_.now()](const Result<bool>& alive) {
-    leasing_.finish(sent + (alive.ok() ? kKeepAlivePeriod : kRetryPeriod));
-    if (!alive.ok()) return failed_(alive.error());
-    if (*alive) return;
+  const Time sent = context_.now();
+  next_keep_alive_ = sent + kKeepAlivePeriod;
+  ++keep_alives_;
+  context_.etcd.keep_alive(lease_, [this, sent, lease = lease_](const Result<bool>& alive) {
+    --keep_alives_;
+    if (!alive.ok()) {
+      next_keep_alive_ = std::min(next_keep_alive_, sent + kRetryPeriod);
+      return failed_(alive.error());
+    }
+    if (*alive || lease != lease_) return;
     LH_PROBE("control.lease_ended");
-    leasing_.hurry();
+    granting_.hurry();
     lease_ = 0;
     since_.reset();
     stored_.clear();
@@ -57,7 +65,7 @@ void Registration::write(std::string value) {
   auto done = [this, value = std::move(value), lease = lease_](const Result<Outcome>& outcome) {
     writing_.finish(context_.now() + (outcome.ok() ? 0s : kRetryPeriod));
     if (!outcome.ok()) {
-      leasing_.hurry();
+      next_keep_alive_ = Time{0};
       return failed_(outcome.error());
     }
     if (lease != lease_) return;

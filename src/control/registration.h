@@ -31,7 +31,9 @@ class Registration {
 
   Context& context_;
   Failed failed_;
-  Pacer leasing_;
+  Pacer granting_;
+  Time next_keep_alive_{0};
+  int keep_alives_ = 0;  // In flight.
   Pacer writing_;
   LeaseId lease_ = 0;
   uint64_t cluster_ = 0;

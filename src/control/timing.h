@@ -24,6 +24,9 @@ inline constexpr Duration kOrderTimeout = 4s;
 
 inline constexpr Duration kLeaseTtl = 2s;  // The least that etcd grants by default.
 inline constexpr Duration kKeepAlivePeriod = 400ms;
+inline constexpr int kMaxKeepAlives = kLeaseTtl / kKeepAlivePeriod;  // In flight.
+// A node that has had no way to confirm its map for this long lets its lease end.
+inline constexpr Duration kLongestLapse = 4s;
 
 // How long membership must stand still before the first map, and before data moves for balance.
 inline constexpr Duration kSettleTime = 500ms;

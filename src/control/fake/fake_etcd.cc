@@ -1,6 +1,7 @@
 #include "control/fake/fake_etcd.h"
 
 #include "base/error.h"
+#include "control/timing.h"
 
 namespace leasehold::control {
 namespace {
@@ -99,9 +100,10 @@ void FakeEtcd::notify(const std::string& key) {
 }
 
 template <typename T>
-void FakeLink::exchange(std::function<Result<T>(FakeEtcd&)> serve, Callback<T> done) {
+void FakeLink::exchange(std::function<Result<T>(FakeEtcd&)> serve, Callback<T> done,
+                        Duration timeout) {
   done = first_only(std::move(done));
-  wiring_.at_node(wiring_.timeout, [done] { done(fail(Errc::kUnavailable, "timed out")); });
+  wiring_.at_node(timeout, [done] { done(fail(Errc::kUnavailable, "timed out")); });
   const std::optional<Duration> out = wiring_.travel_time();
   if (!out) return;
   wiring_.at_etcd(*out, [server = &server_, wiring = wiring_, serve = std::move(serve), done] {
@@ -114,17 +116,19 @@ void FakeLink::exchange(std::function<Result<T>(FakeEtcd&)> serve, Callback<T> d
 }
 
 void FakeLink::grant(Duration ttl, Callback<LeaseId> done) {
-  exchange<LeaseId>([ttl](FakeEtcd& server) { return server.grant(ttl); }, std::move(done));
+  exchange<LeaseId>([ttl](FakeEtcd& server) { return server.grant(ttl); }, std::move(done),
+                    wiring_.timeout);
 }
 
 void FakeLink::keep_alive(LeaseId lease, Callback<bool> done) {
-  exchange<bool>([lease](FakeEtcd& server) { return server.keep_alive(lease); }, std::move(done));
+  exchange<bool>([lease](FakeEtcd& server) { return server.keep_alive(lease); }, std::move(done),
+                 kLeaseTtl);
 }
 
 void FakeLink::transact(Transaction transaction, Callback<Outcome> done) {
   exchange<Outcome>([transaction = std::move(transaction)](
                         FakeEtcd& server) { return server.transact(transaction); },
-                    std::move(done));
+                    std::move(done), wiring_.timeout);
 }
 
 void FakeLink::watch(KeyRange range, std::function<void()> changed) {

@@ -64,7 +64,7 @@ class FakeLink final : public Etcd {
     // How long the next message takes, or nothing if it is lost. One that takes longer than
     // `timeout` still arrives. It may be called after the link is gone.
     std::function<std::optional<Duration>()> travel_time;
-    Duration timeout = 500ms;
+    Duration timeout = 500ms;  // A keep-alive has as long as its lease.
   };
 
   FakeLink(FakeEtcd& server, Wiring wiring) : server_(server), wiring_(std::move(wiring)) {}
@@ -76,7 +76,7 @@ class FakeLink final : public Etcd {
 
  private:
   template <typename T>
-  void exchange(std::function<Result<T>(FakeEtcd&)> serve, Callback<T> done);
+  void exchange(std::function<Result<T>(FakeEtcd&)> serve, Callback<T> done, Duration timeout);
 
   FakeEtcd& server_;
   Wiring wiring_;

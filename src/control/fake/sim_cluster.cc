@@ -164,6 +164,7 @@ void SimCluster::schedule_at_node(size_t node, uint64_t incarnation, Duration de
 
 std::optional<Duration> SimCluster::travel_to_etcd(size_t node) {
   if (etcd_down_ || machines_[node].etcd_cut) return std::nullopt;
+  if (machines_[node].etcd_delay > 0s) return machines_[node].etcd_delay;
   if (static_cast<double>(draw(1000)) >= 1000 * flakiness_) return 1us * (200 + draw(2000));
   if (draw(2) == 0) return std::nullopt;
   return 1ms * draw(3000);

@@ -29,6 +29,7 @@ class SimCluster {
   void pause(size_t node, Duration duration);
   void step_clock_back(size_t node, Duration step);
   void cut_from_etcd(size_t node, bool cut);
+  void delay_etcd(size_t node, Duration each_way) { machines_[node].etcd_delay = each_way; }
   void cut(size_t from, size_t to) { cuts_.emplace(from, to); }
   void set_etcd_down(bool down);
   // Each message to or from etcd is lost, or held for seconds, with about this probability.
@@ -71,6 +72,7 @@ class SimCluster {
     std::unique_ptr<Process> process;
     Time paused_until{0};
     bool etcd_cut = false;
+    Duration etcd_delay{0};
   };
 
   void schedule(Duration delay, std::function<void()> task);
