@@ -50,7 +50,9 @@ class Keeper::Renewals final : public Conversation {
 
   bool run(Endpoint& endpoint) {
     Core& core = keeper_.core_;
-    Call call = keeper_.chore(std::clamp(ttl_ / 16, kChoreTime, kLongestChore), true);
+    // One that has just failed comes after the sound ones, so it can have longer.
+    const Duration limit = endpoint.suspect(boot_time()) ? ttl_ / 8 : 0s;
+    Call call = keeper_.chore(std::clamp(limit, kChoreTime, kLongestChore), true);
     asked_at_ = call.started();
     Round round(call, *this);
     for (size_t i = 0; i < due_.size(); ++i) round.add(endpoint, i);

@@ -94,21 +94,22 @@ TEST_F(Overload, AReadIsAnsweredThoughEveryCopyIsSlow) {
   start(2);
   client_ = connect({.transport = Transport::kTcp, .timeout = kPatience});
   put("key", "value");
-  slow_down(1200ms);
+  slow_down(2s);
   EXPECT_EQ(get("key"), "value");
   slow_down(0s);
 }
 
-TEST_F(Overload, AViewIsRenewedByASlowNode) {
+// A batch keeps the leases that it has renewed while it waits for the rest.
+TEST_F(Overload, ALeaseIsRenewedByASlowNode) {
   proxies_.resize(1);
   start(1, {"--copies", "1", "--lease-ttl", "12s"});
+  client_ = connect({.transport = Transport::kTcp});
   put("key", "value");
-  const Client remote = connect({.transport = Transport::kTcp});
-  const View view = must(must(remote.lease("key"))->view());
-  slow_down(600ms);
-  std::this_thread::sleep_for(12s);
-  EXPECT_EQ(error_text(view.check()), "no error");
+  slow_down(750ms);
+  const std::array<std::string_view, 2> keys{"key", "absent"};
+  auto leases = client_->lease_many(keys, 13s);
   slow_down(0s);
+  EXPECT_EQ(error_text(must(std::move(leases[0])).value().renew()), "no error");
 }
 
 TEST_F(Overload, AClientLearnsOfAFailoverFromSlowNodes) {
