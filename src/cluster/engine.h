@@ -44,6 +44,8 @@ class Engine final : public control::DataPlane {
                      std::string_view body);
   // Some of what was sent to `peer` may be lost. All that is unanswered is sent again.
   void link_broke(Peer& peer);
+  // What was sent to `peer` is still on its way, so no answer is due yet.
+  void link_moved(Peer& peer) const { peer.heard_at = replica.clock().now().count(); }
   // Call at the end of each use of a Context.
   void leave(Context& context);
 

@@ -1,7 +1,9 @@
 #include "node/hearing.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 
@@ -10,10 +12,13 @@
 namespace leasehold::node {
 namespace {
 
-// Both come on top of an allowance for the queues on the path.
 constexpr Duration kDoubtAfter = 250ms;
-constexpr Duration kCutAfter = 900ms;
 constexpr Duration kLongestAllowance = 3s;
+
+bool has_unsent(const Fd& socket) {
+  int bytes = 0;
+  return ioctl(socket.get(), SIOCOUTQNSD, &bytes) == 0 && bytes > 0;
+}
 
 }  // namespace
 
@@ -30,12 +35,13 @@ Hearing::State Hearing::look(const Fd& socket, bool awaited, Time now) {
   const bool first = !waiting_since_;
   if (first || now - std::chrono::milliseconds(info.tcpi_last_ack_recv) > *waiting_since_) {
     waiting_since_ = now;
-    return first ? State::kWaiting : State::kHeard;
+    if (first) return State::kWaiting;
+    return info.tcpi_unacked > 0 && has_unsent(socket) ? State::kMoving : State::kHeard;
   }
   const std::chrono::microseconds slow_round_trip(info.tcpi_rtt + uint64_t{4} * info.tcpi_rttvar);
   const Duration overdue =
       now - *waiting_since_ - std::min<Duration>(2 * slow_round_trip, kLongestAllowance);
-  return overdue >= kCutAfter     ? State::kCut
+  return overdue >= patience_     ? State::kCut
          : overdue >= kDoubtAfter ? State::kDoubted
                                   : State::kWaiting;
 }

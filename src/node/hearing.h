@@ -14,10 +14,14 @@ class Hearing {
   enum class State : uint8_t {
     kIdle,     // The peer's kernel has all that was sent.
     kHeard,    // It has acknowledged something since the last look.
-    kWaiting,  // It has not, but it is too soon to tell.
+    kMoving,   // It has, and more is queued here: the network is the limit, not the peer.
+    kWaiting,  // It has acknowledged nothing, but it is too soon to tell.
     kDoubted,
     kCut,
   };
+
+  // `patience` comes on top of an allowance for the queues on the path.
+  explicit Hearing(Duration patience) : patience_(patience) {}
 
   // Call several times a second, until it gives kIdle. While a reply is `awaited` an idle
   // connection is probed, so go on calling.
@@ -26,6 +30,7 @@ class Hearing {
   void reset() { waiting_since_.reset(); }
 
  private:
+  Duration patience_;
   std::optional<Time> waiting_since_;
   bool probing_ = false;
 };

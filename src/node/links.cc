@@ -11,7 +11,9 @@ namespace {
 constexpr Duration kConnectTime = 1s;  // TCP repeats a lost first packet then, and later rarely.
 constexpr Duration kDialTime = 3s;
 constexpr Duration kRedialPause = 100ms;
-constexpr Duration kStuckLink = 10s;  // For one that the peer's kernel still hears.
+constexpr Duration kUnheardLink = 900ms;
+constexpr Duration kUnheardBulk = 2s;  // There is more to send again.
+constexpr Duration kStuckLink = 10s;   // For one that the peer's kernel still hears.
 constexpr uint64_t kMaxHintBacklog = 4 * kMiB;
 // An idle hint leaves with the next frame, at the next tick, or once it has this much company.
 constexpr uint64_t kIdleHintBytes = 4 * kKiB;
@@ -75,6 +77,10 @@ class Links::Link final : public wire::Connection {
     using enum Hearing::State;
     const Hearing::State state = hearing_.look(channel_.socket(), unanswered_ > 0, now);
     if (state != kWaiting) peer_->out_of_reach = state == kDoubted || state == kCut;
+    if (state == kMoving) {
+      moved_at_ = now;
+      owner_.engine_.link_moved(*peer_);
+    }
     in_use_ = state != kIdle || unanswered_ > 0 || !out_.empty();
     if (state == kCut) spdlog::warn("the peer {} does not hear this node", peer_->member.address);
     return state == kCut;
@@ -97,7 +103,8 @@ class Links::Link final : public wire::Connection {
   }
 
   void on_silence(Duration silence) override {
-    if (peer_->retired || (silence > kStuckLink && (unanswered_ > 0 || !out_.empty()))) close();
+    const Duration still = std::min(silence, owner_.clock_.now() - moved_at_);
+    if (peer_->retired || (still > kStuckLink && (unanswered_ > 0 || !out_.empty()))) close();
   }
 
   void on_closed() override {
@@ -116,7 +123,8 @@ class Links::Link final : public wire::Connection {
   int64_t unanswered_ = 0;
   bool in_use_ = false;   // Something may be unsent, unheard or unanswered.
   bool replied_ = false;  // Since the last watch().
-  Hearing hearing_;
+  Time moved_at_{0};
+  Hearing hearing_{bulk_ ? kUnheardBulk : kUnheardLink};
   wire::FrameReader frames_{wire::kMaxRequest};
 };
 

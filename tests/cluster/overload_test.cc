@@ -48,6 +48,14 @@ TEST_F(Overload, ABusyCopyKeepsItsLinksAndItsPlace) {
   EXPECT_FALSE(logged(kShunned));
 }
 
+TEST_F(Overload, ACopyIsNotBlamedForAValueThatIsLongOnItsWay) {
+  start({Host::kNear, Host::kFar, Host::kNear, Host::kFar}, {"--memory", "128MiB"});
+  client_ = connect({.timeout = 2 * kPatience});
+  const SlowLink slow;
+  put(key_on({1, 0}), test_value(1, 56 * kMiB));
+  EXPECT_FALSE(logged(kShunned));
+}
+
 TEST_F(Overload, ACopyThatNeverAnswersIsTakenOut) {
   start(3);
   const std::string key = key_on({0, 1});
