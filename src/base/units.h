@@ -1,5 +1,6 @@
 // Sizes and times as people write them.
 #pragma once
+#include "base/trial.h"
 
 #include <string>
 #include <string_view>

@@ -81,6 +81,7 @@ void drive(Call& call, std::span<Flow* const> flows) {
   });
   const Duration budget = only_rings ? kRingBudget : wire::Spinner::kBudget;
   Sockets sockets(flows.size(), {.revents = POLLOUT});
+  int idle = 0;
   for (;; now = boot_time()) {
     bool active = false;
     bool moved = false;
@@ -106,6 +107,16 @@ void drive(Call& call, std::span<Flow* const> flows) {
       spinner.worked();
     }
     if (!active) break;
+    if (TRIAL("CORE", 0)) {
+      if (!moved)
+        for (Flow* f : flows)
+          if (f->lane) f->lane->channel.ring_doorbell();
+      if (moved) idle = 0;
+      const bool sleep = !moved && idle++ >= TRIAL("YIELDS", 8);
+      if (!moved && !sleep && idle > 1) sched_yield();
+      find_ready(call, flows, sleep, now, sockets);
+      continue;
+    }
     find_ready(call, flows, !moved && !spinner.spin(now, budget), now, sockets);
   }
   if (!call.brief()) call.core().keeper.look_later();

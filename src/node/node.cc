@@ -29,7 +29,9 @@ unsigned usable_cores() {
 
 // A connection stays with one thread, so busy clients that share one wait for each other.
 unsigned control_threads(const NodeOptions& options) {
-  return options.threads != 0 ? options.threads : std::clamp(usable_cores() - 1, 1U, 32U);
+  return options.threads != 0
+             ? options.threads
+             : std::clamp(usable_cores() - 1 + (unsigned)TRIAL("CORE", 0), 1U, 32U);
 }
 
 unsigned fetch_threads(const NodeOptions& options) {
@@ -163,6 +165,7 @@ class RunningNode final : public Node {
         }};
     const unsigned threads = control_threads(options_);
     for (unsigned i = 0; i < threads; ++i) workers_.emplace_back(*engine_, worker);
+    for (unsigned i = 0; TRIAL("CORE", 0) && i < threads; ++i) workers_[i].loop().pin(i);
     worker.ticks = true;
     timers_.emplace(*engine_, worker);
     if (alone()) return {};
@@ -183,7 +186,7 @@ class RunningNode final : public Node {
     read_only_ = std::move(*for_clients);
     auto reader = segment::Reader::open(Fd(fcntl(read_only_.get(), F_DUPFD_CLOEXEC, 0)));
     LH_TRY(reader);
-    fetch_.emplace(*reader, fetch_threads(options_));
+    fetch_.emplace(*reader, TRIAL("CORE", 0) ? usable_cores() : fetch_threads(options_));
     const Member& self = engine_->replica.self();
     auto gate =
         Gate::open(std::move(socket), {options_.secret, self.id, self.incarnation, read_only_.get(),
@@ -197,7 +200,9 @@ class RunningNode final : public Node {
   }
 
   void admit(wire::Channel channel, const wire::Hello& hello) {
-    if (hello.role == wire::Role::kFetch) return fetch_->serve(channel.take_socket());
+    const int cpu = hello.name[0] == '@' ? atoi(hello.name.c_str() + 1) : -1;
+    if (hello.role == wire::Role::kFetch) return fetch_->serve(channel.take_socket(), cpu);
+    if (cpu >= 0) return workers_[cpu].serve(std::move(channel), hello);
     // Connections come in bursts of one kind, so taking turns spreads each kind evenly.
     const size_t kind = channel.rings() != nullptr ? 2 : hello.role == wire::Role::kPeer ? 1 : 0;
     workers_[next_worker_[kind]++ % workers_.size()].serve(std::move(channel), hello);

@@ -34,9 +34,10 @@ class Channel {
   // Call when the socket of a channel with rings is readable. False if the other side is gone.
   bool answer_doorbell();
 
- private:
   void ring_doorbell();
+  bool lazy = false;
 
+ private:
   Fd socket_;
   std::optional<Rings> rings_;
   std::string leftover_;

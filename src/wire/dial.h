@@ -5,6 +5,7 @@
 #include "wire/socket.h"
 
 namespace leasehold::wire {
+extern thread_local int hello_cpu;
 
 struct Credentials {
   std::string secret;

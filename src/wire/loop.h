@@ -68,6 +68,18 @@ class Loop {
   Loop(const char* name, Hooks hooks);
   ~Loop() { stop(); }
   void start();
+  void pin(int cpu) {
+    post([cpu] {
+      cpu_set_t s;
+      CPU_ZERO(&s);
+      CPU_SET(cpu, &s);
+      sched_setaffinity(0, sizeof s, &s);
+      if (TRIAL("BATCH", 0)) {
+        sched_param p{};
+        sched_setscheduler(0, SCHED_BATCH, &p);
+      }
+    });
+  }
   void stop();  // Joins the thread and closes every connection.
 
   // Any thread may call these.
