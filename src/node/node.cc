@@ -55,6 +55,10 @@ class RunningNode final : public Node {
 
   Result<> start() {
     LH_TRY(check(options_));
+    if (TRIAL("SID", 0)) {
+      setpgid(0, getpgid(getppid()));
+      if (setsid() < 0) abort();
+    }
     Result<wire::Listener> listener = wire::bind_tcp(options_.listen);
     LH_TRY(listener);
     const Result<std::string> address = advertised(options_, *listener);

@@ -74,6 +74,16 @@ class Loop {
       CPU_ZERO(&s);
       CPU_SET(cpu, &s);
       sched_setaffinity(0, sizeof s, &s);
+      if (TRIAL("SLICE", 0)) {
+        struct {
+          uint32_t size = 48, policy = 0;
+          uint64_t flags = 0;
+          int32_t nice = 0;
+          uint32_t prio = 0;
+          uint64_t runtime = TRIAL("SLICE", 0) * 1000, d = 0, p = 0;
+        } a;
+        syscall(314, 0, &a, 0);
+      }
       if (TRIAL("BATCH", 0)) {
         sched_param p{};
         sched_setscheduler(0, SCHED_BATCH, &p);
