@@ -1,6 +1,5 @@
 // All time comes from one injected clock. Readings of different machines are never compared.
 #pragma once
-#include "base/trial.h"
 
 #include <chrono>
 

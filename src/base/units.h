@@ -1,6 +1,5 @@
 // Sizes and times as people write them.
 #pragma once
-#include "base/trial.h"
 
 #include <string>
 #include <string_view>

@@ -19,8 +19,6 @@ class Dial {
   // Call when fd() is readable. True once `tcp` and `local` are final.
   Result<bool> advance(Time now);
 
-  int cpu() const { return cpu_; }
-  int cpu_ = 0;
   wire::Role role() const { return role_; }
   int fd() const { return handshake_->dialed.socket.get(); }
   Time moved_at() const { return moved_at_; }

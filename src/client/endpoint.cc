@@ -18,10 +18,6 @@ constexpr Duration kConfirmTcpAfter = 1500ms;
 constexpr Duration kTrimAfter = 1s;
 constexpr Duration kTicksLast = 2s;
 
-bool keeper_thread() {
-  thread_local bool k = gettid() != getpid();
-  return k;
-}
 // A write into a connection that has died cannot be told from one that the node applied.
 bool still_open(Lane& lane, Time now) {
   if (lane.segment && !lane.segment->alive(lane.incarnation)) return false;
@@ -41,8 +37,7 @@ void Lane::add_value(Bytes bytes) {
   if (wire::Rings* rings = channel.rings(); rings != nullptr && bytes.size() >= kDirectBytes) {
     out.flush(channel);
     const MutableBytes room = out.empty() ? rings->room(bytes.size() - 1) : MutableBytes();
-    sending.chunker.add(bytes.first(room.size()), room.data(),
-                        TRIAL("NT", 1) ? Reuse::kLater : Reuse::kSoon);
+    sending.chunker.add(bytes.first(room.size()), room.data());
     rings->add(room.size());
     sending.bytes += room.size();
     bytes = bytes.subspan(room.size(), out.empty() ? 1 : 0);
@@ -60,12 +55,6 @@ void Lane::add_releases(std::span<const wire::Release> releases) {
 std::unique_ptr<Lane> Endpoint::take(Role role, Time now) {
   const Lock lock(mutex_);
   auto& lanes = idle(role);
-  if (TRIAL("CORE", 0)) {
-    const int cpu = sched_getcpu();
-    auto it = std::find_if(lanes.begin(), lanes.end(), [&](auto& l) { return l->cpu == cpu; });
-    if (it == lanes.end() && lanes.size() < 60 && !keeper_thread()) return nullptr;
-    if (it != lanes.end()) std::swap(*it, lanes.back());
-  }
   while (!lanes.empty()) {
     std::unique_ptr<Lane> lane = std::move(lanes.back());
     lanes.pop_back();
@@ -112,7 +101,6 @@ Result<std::unique_ptr<Lane>> Endpoint::advance(Dial& dial, Time now) {
   Result<std::unique_ptr<Lane>> lane = make_lane(dial);
   LH_TRY(lane);
   note_lane(**lane);
-  (*lane)->channel.lazy = TRIAL("CORE", 0);
   const Lock lock(mutex_);
   if (dial.role() == Role::kControl) (*lane)->add_releases(std::exchange(unsent_, {}));
   return lane;
@@ -182,9 +170,7 @@ bool Endpoint::release(std::span<const wire::Release> releases) {
   }
   Lane& lane = *idle_control_.back();
   lane.add_releases(releases);
-  const bool ok = lane.out.flush(lane.channel).has_value() && lane.out.empty();
-  lane.channel.ring_doorbell();
-  return ok;
+  return lane.out.flush(lane.channel).has_value() && lane.out.empty();
 }
 
 Endpoint::Chores Endpoint::tidy(Time now, bool closing) {

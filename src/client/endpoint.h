@@ -27,7 +27,6 @@ struct Lane {
   wire::FrameReader frames{wire::kMaxReply};
   std::vector<wire::Release> unconfirmed;
   Time used_at{0};
-  int cpu = wire::hello_cpu;
   // How much of the value that is being sent has been queued.
   struct Sending {
     bool begun = false;

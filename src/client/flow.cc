@@ -81,9 +81,6 @@ void drive(Call& call, std::span<Flow* const> flows) {
   });
   const Duration budget = only_rings ? kRingBudget : wire::Spinner::kBudget;
   Sockets sockets(flows.size(), {.revents = POLLOUT});
-  int idle = 0;
-  bool pinned = false;
-  cpu_set_t before;
   for (;; now = boot_time()) {
     bool active = false;
     bool moved = false;
@@ -109,27 +106,8 @@ void drive(Call& call, std::span<Flow* const> flows) {
       spinner.worked();
     }
     if (!active) break;
-    if (TRIAL("CORE", 0)) {
-      if (!moved)
-        for (Flow* f : flows)
-          if (f->lane) f->lane->channel.ring_doorbell();
-      if (moved) idle = 0;
-      const bool sleep = !moved && idle++ >= TRIAL("YIELDS", 8);
-      if (!moved && !sleep && idle > 1) sched_yield();
-      if (sleep && TRIAL("PIN", 0) && !pinned) {
-        pinned = true;
-        sched_getaffinity(0, sizeof before, &before);
-        cpu_set_t s;
-        CPU_ZERO(&s);
-        CPU_SET(sched_getcpu(), &s);
-        sched_setaffinity(0, sizeof s, &s);
-      }
-      find_ready(call, flows, sleep, now, sockets);
-      continue;
-    }
     find_ready(call, flows, !moved && !spinner.spin(now, budget), now, sockets);
   }
-  if (pinned) sched_setaffinity(0, sizeof before, &before);
   if (!call.brief()) call.core().keeper.look_later();
 }
 

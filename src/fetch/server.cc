@@ -62,11 +62,9 @@ class Server::Connection final : public wire::Connection {
 Server::Server(std::shared_ptr<const segment::Reader> segment, unsigned threads)
     : segment_(std::move(segment)) {
   for (unsigned i = 0; i < threads; ++i) loops_.emplace_back("fetch", wire::Loop::Hooks{}).start();
-  for (unsigned i = 0; TRIAL("CORE", 0) && i < threads; ++i) loops_[i].pin(i);
 }
 
-void Server::serve(Fd socket, int cpu) {
-  if (cpu >= 0) return loops_[cpu].add(std::make_shared<Connection>(*this, std::move(socket)));
+void Server::serve(Fd socket) {
   const auto idlest = std::min_element(
       loops_.begin(), loops_.end(),
       [](const auto& a, const auto& b) { return a.connections() < b.connections(); });

@@ -29,9 +29,7 @@ unsigned usable_cores() {
 
 // A connection stays with one thread, so busy clients that share one wait for each other.
 unsigned control_threads(const NodeOptions& options) {
-  return options.threads != 0
-             ? options.threads
-             : std::clamp(usable_cores() - 1 + (unsigned)TRIAL("CORE", 0), 1U, 32U);
+  return options.threads != 0 ? options.threads : std::clamp(usable_cores() - 1, 1U, 32U);
 }
 
 unsigned fetch_threads(const NodeOptions& options) {
@@ -55,10 +53,6 @@ class RunningNode final : public Node {
 
   Result<> start() {
     LH_TRY(check(options_));
-    if (TRIAL("SID", 0)) {
-      setpgid(0, getpgid(getppid()));
-      if (setsid() < 0) abort();
-    }
     Result<wire::Listener> listener = wire::bind_tcp(options_.listen);
     LH_TRY(listener);
     const Result<std::string> address = advertised(options_, *listener);
@@ -169,7 +163,6 @@ class RunningNode final : public Node {
         }};
     const unsigned threads = control_threads(options_);
     for (unsigned i = 0; i < threads; ++i) workers_.emplace_back(*engine_, worker);
-    for (unsigned i = 0; TRIAL("CORE", 0) && i < threads; ++i) workers_[i].loop().pin(i);
     worker.ticks = true;
     timers_.emplace(*engine_, worker);
     if (alone()) return {};
@@ -190,7 +183,7 @@ class RunningNode final : public Node {
     read_only_ = std::move(*for_clients);
     auto reader = segment::Reader::open(Fd(fcntl(read_only_.get(), F_DUPFD_CLOEXEC, 0)));
     LH_TRY(reader);
-    fetch_.emplace(*reader, TRIAL("CORE", 0) ? usable_cores() : fetch_threads(options_));
+    fetch_.emplace(*reader, fetch_threads(options_));
     const Member& self = engine_->replica.self();
     auto gate =
         Gate::open(std::move(socket), {options_.secret, self.id, self.incarnation, read_only_.get(),
@@ -204,9 +197,7 @@ class RunningNode final : public Node {
   }
 
   void admit(wire::Channel channel, const wire::Hello& hello) {
-    const int cpu = hello.name[0] == '@' ? atoi(hello.name.c_str() + 1) : -1;
-    if (hello.role == wire::Role::kFetch) return fetch_->serve(channel.take_socket(), cpu);
-    if (cpu >= 0) return workers_[cpu].serve(std::move(channel), hello);
+    if (hello.role == wire::Role::kFetch) return fetch_->serve(channel.take_socket());
     // Connections come in bursts of one kind, so taking turns spreads each kind evenly.
     const size_t kind = channel.rings() != nullptr ? 2 : hello.role == wire::Role::kPeer ? 1 : 0;
     workers_[next_worker_[kind]++ % workers_.size()].serve(std::move(channel), hello);

@@ -34,10 +34,9 @@ class Channel {
   // Call when the socket of a channel with rings is readable. False if the other side is gone.
   bool answer_doorbell();
 
-  void ring_doorbell();
-  bool lazy = false;
-
  private:
+  void ring_doorbell();
+
   Fd socket_;
   std::optional<Rings> rings_;
   std::string leftover_;

@@ -23,7 +23,6 @@ Result<> finish(const Fd& socket, Time deadline, Step step) {
 
 }  // namespace
 
-thread_local int hello_cpu;
 Error error_of(Status status, std::string_view body) {
   Outcome outcome;
   if (!decode(body, outcome)) return not_a_node();
@@ -85,7 +84,6 @@ Result<> Handshake::answer_challenge() {
 
   nonce_ = random_value<Nonce>();
   Hello hello{.role = role_, .nonce = nonce_, .name = credentials_.name};
-  if (TRIAL("CORE", 0)) hello.name = "@" + std::to_string(hello_cpu = sched_getcpu());
   hello.proof = prove(credentials_.secret, Side::kClient, challenge_->nonce, nonce_);
   std::string frame;
   append_request(frame, 0, hello);

@@ -5,7 +5,6 @@
 #include "wire/socket.h"
 
 namespace leasehold::wire {
-extern thread_local int hello_cpu;
 
 struct Credentials {
   std::string secret;

@@ -97,11 +97,11 @@ void Loop::run() {
   now_ = clock_.now();
   for (Time checked_at = now_; running_;) {
     bool worked = poll_hot(false);
-    if (!TRIAL("CORE", 0) && (hot_.empty() || now_ - checked_at >= kCheckSocketsEvery)) {
+    if (hot_.empty() || now_ - checked_at >= kCheckSocketsEvery) {
       checked_at = now_;
       worked |= dispatch_events(0);
     }
-    if (!worked && dirty_.empty() && (TRIAL("CORE", 0) || !spinner_.spin(now_)))
+    if (!worked && dirty_.empty() && !spinner_.spin(now_))
       worked = poll_hot(true) || !hot_.empty() || sleep();
     if (flush_dirty() || worked) spinner_.worked();
     now_ = clock_.now();

@@ -68,28 +68,6 @@ class Loop {
   Loop(const char* name, Hooks hooks);
   ~Loop() { stop(); }
   void start();
-  void pin(int cpu) {
-    post([cpu] {
-      cpu_set_t s;
-      CPU_ZERO(&s);
-      CPU_SET(cpu, &s);
-      sched_setaffinity(0, sizeof s, &s);
-      if (TRIAL("SLICE", 0)) {
-        struct {
-          uint32_t size = 48, policy = 0;
-          uint64_t flags = 0;
-          int32_t nice = 0;
-          uint32_t prio = 0;
-          uint64_t runtime = TRIAL("SLICE", 0) * 1000, d = 0, p = 0;
-        } a;
-        syscall(314, 0, &a, 0);
-      }
-      if (TRIAL("BATCH", 0)) {
-        sched_param p{};
-        sched_setscheduler(0, SCHED_BATCH, &p);
-      }
-    });
-  }
   void stop();  // Joins the thread and closes every connection.
 
   // Any thread may call these.

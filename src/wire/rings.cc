@@ -12,9 +12,9 @@
 namespace leasehold::wire {
 namespace {
 
-const uint64_t kRequestBytes = TRIAL("RING", 1024) * kKiB;
+constexpr uint64_t kRequestBytes = kMiB;
 constexpr uint64_t kReplyBytes = 64 * kKiB;
-const uint64_t kFileSize = kPageSize + kRequestBytes + kReplyBytes;
+constexpr uint64_t kFileSize = kPageSize + kRequestBytes + kReplyBytes;
 constexpr uint64_t kMaxPeek = 256 * kKiB;  // So that room comes back while the writer carries on.
 
 constexpr uint32_t kForInput = 1;
