@@ -16,7 +16,7 @@ uint32_t crc32c(Bytes bytes, uint32_t crc) {
   return crc;
 }
 
-void Chunker::add(Bytes bytes, std::byte* copy_to) {
+void Chunker::add(Bytes bytes, std::byte* copy_to, Reuse reuse) {
   while (!bytes.empty()) {
     if (room_ == 0) {
       checksums_.push_back(0);
@@ -24,8 +24,7 @@ void Chunker::add(Bytes bytes, std::byte* copy_to) {
     }
     const Bytes part = bytes.first(std::min(bytes.size(), room_));
     uint32_t& crc = checksums_.back();
-    crc =
-        copy_to == nullptr ? crc32c(part, crc) : copy_and_crc32c(copy_to, part, crc, Reuse::kLater);
+    crc = copy_to == nullptr ? crc32c(part, crc) : copy_and_crc32c(copy_to, part, crc, reuse);
     if (copy_to != nullptr) copy_to += part.size();
     bytes = bytes.subspan(part.size());
     room_ -= part.size();

@@ -32,7 +32,7 @@ inline uint32_t digest_of(std::span<const uint32_t> checksums) {
 class Chunker {
  public:
   // If `copy_to` is given, the bytes are copied there in the same pass.
-  void add(Bytes bytes, std::byte* copy_to = nullptr);
+  void add(Bytes bytes, std::byte* copy_to = nullptr, Reuse reuse = Reuse::kLater);
   std::span<const uint32_t> checksums() const { return checksums_; }
   uint32_t digest() const { return digest_of(checksums_); }
 

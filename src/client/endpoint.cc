@@ -28,16 +28,26 @@ bool still_open(Lane& lane, Time now) {
   return unasked && unasked->empty();
 }
 
+Seat seat_of(const wire::Dialed& dialed, Role role) {
+  return {dialed.welcome.local_socket, role, wire::ticket_of(dialed.nonce)};
+}
+
 }  // namespace
 
-// Into a ring, the value goes in one pass with its checksum, and past this core's cache, which the
-// node would otherwise have to fetch it from. A last byte is always queued, so that the flush which
-// follows publishes the rest, or waits for room.
+wire::Spinner& station_spinner() {
+  thread_local wire::Spinner spinner;
+  return spinner;
+}
+
+// Into a ring, the value goes in one pass with its checksum. For a node on another core it goes
+// past this one's cache, which that would otherwise have to fetch it from. A last byte is always
+// queued, so that the flush which follows publishes the rest, or waits for room.
 void Lane::add_value(Bytes bytes) {
   if (wire::Rings* rings = channel.rings(); rings != nullptr && bytes.size() >= kDirectBytes) {
     out.flush(channel);
     const MutableBytes room = out.empty() ? rings->room(bytes.size() - 1) : MutableBytes();
-    sending.chunker.add(bytes.first(room.size()), room.data());
+    sending.chunker.add(bytes.first(room.size()), room.data(),
+                        rings->is_narrow() ? Reuse::kSoon : Reuse::kLater);
     rings->add(room.size());
     sending.bytes += room.size();
     bytes = bytes.subspan(room.size(), out.empty() ? 1 : 0);
@@ -121,8 +131,8 @@ Result<std::unique_ptr<Lane>> Endpoint::make_lane(Dial& dial) {
     if (local.ok() || transport_ == Transport::kShm || local.error().code == Errc::kUnavailable)
       return local;
   }
-  return std::make_unique<Lane>(
-      Lane{wire::Channel(std::move(dial.tcp.socket)), dial.role(), welcome.incarnation});
+  return std::make_unique<Lane>(Lane{wire::Channel(std::move(dial.tcp.socket)), dial.role(),
+                                     welcome.incarnation, seat_of(dial.tcp, dial.role())});
 }
 
 Result<std::unique_ptr<Lane>> Endpoint::map_lane(Result<wire::Dialed> dialed) {
@@ -140,7 +150,7 @@ Result<std::unique_ptr<Lane>> Endpoint::map_lane(Result<wire::Dialed> dialed) {
   }
   return std::make_unique<Lane>(Lane{wire::Channel(std::move(dialed->socket), std::move(*rings)),
                                      Role::kControl, dialed->welcome.incarnation,
-                                     std::move(segment)});
+                                     seat_of(*dialed, Role::kControl), std::move(segment)});
 }
 
 void Endpoint::give_back(std::unique_ptr<Lane> lane, Time now) {
@@ -163,14 +173,23 @@ void Endpoint::queue(std::span<const wire::Release> releases) {
 }
 
 bool Endpoint::release(std::span<const wire::Release> releases) {
-  const Lock lock(mutex_);
-  if (idle_control_.empty() || idle_control_.back()->unconfirmed.size() >= kMaxUnsent) {
-    queue(releases);
-    return false;
+  const Time now = boot_time();
+  bool sent = false;
+  {
+    const Lock lock(mutex_);
+    if (idle_control_.empty() || idle_control_.back()->unconfirmed.size() >= kMaxUnsent) {
+      queue(releases);
+      return false;
+    }
+    Lane& lane = *idle_control_.back();
+    lane.seat.take(now);
+    lane.add_releases(releases);
+    sent = lane.out.flush(lane.channel).has_value() && lane.out.empty();
+    lane.channel.ring_doorbell();
+    if (!lane.seat.at_station()) return sent;
   }
-  Lane& lane = *idle_control_.back();
-  lane.add_releases(releases);
-  return lane.out.flush(lane.channel).has_value() && lane.out.empty();
+  station_spinner().step_aside(now);
+  return sent;
 }
 
 Endpoint::Chores Endpoint::tidy(Time now, bool closing) {

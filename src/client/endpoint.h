@@ -11,17 +11,23 @@
 #include "base/checksum.h"
 #include "base/mutex.h"
 #include "client/dial.h"
+#include "client/seat.h"
 #include "leasehold/client.h"
 #include "segment/reader.h"
 #include "wire/channel.h"
 #include "wire/frame_reader.h"
+#include "wire/spinner.h"
 
 namespace leasehold::client {
+
+// This thread's way of waiting for a station.
+wire::Spinner& station_spinner();
 
 struct Lane {
   wire::Channel channel;
   wire::Role role = wire::Role::kControl;
   uint64_t incarnation = 0;
+  Seat seat;
   std::shared_ptr<const segment::Reader> segment;  // Null over TCP.
   wire::OutQueue out;
   wire::FrameReader frames{wire::kMaxReply};

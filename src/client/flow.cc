@@ -69,13 +69,28 @@ void check_silence(Call& call, Flow& flow, Time now) {
   }
 }
 
+// Says whether any of the lanes is served on this core.
+bool take_seats(std::span<Flow* const> flows, Time now) {
+  bool at_station = false;
+  for (Flow* flow : flows) {
+    if (!flow->lane) continue;
+    Lane& lane = *flow->lane;
+    if (lane.seat.take(now)) station_spinner().step_aside(now);
+    if (wire::Rings* rings = lane.channel.rings()) rings->narrow(lane.seat.at_station());
+    at_station |= lane.seat.at_station();
+  }
+  return at_station;
+}
+
 }  // namespace
 
 void drive(Call& call, std::span<Flow* const> flows) {
-  thread_local wire::Spinner spinner;
+  thread_local wire::Spinner poller;
   Time now = boot_time();
   connect(call, flows, now);
   for (Flow* flow : flows) flow->began_at = flow->moved_at = now;
+  const bool at_station = take_seats(flows, now);
+  wire::Spinner& spinner = at_station ? station_spinner() : poller;
   const bool only_rings = std::all_of(flows.begin(), flows.end(), [](Flow* flow) {
     return flow->lane && flow->lane->channel.rings() != nullptr;
   });
@@ -93,6 +108,7 @@ void drive(Call& call, std::span<Flow* const> flows) {
       if (!step) {
         abort_flow(*flow, Errc::kUnavailable, "the connection was closed");
       } else if (flow->finished()) {
+        flow->lane->seat.leave(flow->began_at, now);
         flow->endpoint->give_back(std::move(flow->lane), now);
       } else if (call.interrupted(now) || (!*step && now - flow->moved_at > 1ms)) {
         check_silence(call, *flow, now);
@@ -106,7 +122,8 @@ void drive(Call& call, std::span<Flow* const> flows) {
       spinner.worked();
     }
     if (!active) break;
-    find_ready(call, flows, !moved && !spinner.spin(now, budget), now, sockets);
+    const bool awake = moved || (at_station ? spinner.give_way(now) : spinner.spin(now, budget));
+    find_ready(call, flows, !awake, now, sockets);
   }
   if (!call.brief()) call.core().keeper.look_later();
 }

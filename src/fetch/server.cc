@@ -59,16 +59,31 @@ class Server::Connection final : public wire::Connection {
   wire::FrameReader frames_{wire::kMaxRequest};
 };
 
-Server::Server(std::shared_ptr<const segment::Reader> segment, unsigned threads)
-    : segment_(std::move(segment)) {
+Server::Server(std::shared_ptr<const segment::Reader> segment, unsigned threads,
+               std::string local_socket)
+    : segment_(std::move(segment)),
+      stations_(std::move(local_socket), wire::Role::kFetch),
+      threads_(threads) {
   for (unsigned i = 0; i < threads; ++i) loops_.emplace_back("fetch", wire::Loop::Hooks{}).start();
 }
 
-void Server::serve(Fd socket) {
+// Connections move between the loops, so all stop before any is destroyed.
+Server::~Server() {
+  for (wire::Loop& loop : loops_) loop.stop();
+}
+
+Result<> Server::add_station(int core) {
+  loops_.emplace_back("fetch", wire::Loop::Hooks{}).start();
+  return stations_.open(loops_.back(), core);
+}
+
+void Server::serve(Fd socket, const wire::Hello& hello) {
   const auto idlest = std::min_element(
-      loops_.begin(), loops_.end(),
+      loops_.begin(), loops_.begin() + threads_,
       [](const auto& a, const auto& b) { return a.connections() < b.connections(); });
-  idlest->add(std::make_shared<Connection>(*this, std::move(socket)));
+  const auto connection = std::make_shared<Connection>(*this, std::move(socket));
+  idlest->add(connection);
+  stations_.enrol(hello, connection);
 }
 
 size_t Server::connections() const {

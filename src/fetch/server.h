@@ -5,16 +5,20 @@
 #include <deque>
 
 #include "segment/reader.h"
-#include "wire/loop.h"
+#include "wire/stations.h"
 
 namespace leasehold::fetch {
 
 class Server {
  public:
-  Server(std::shared_ptr<const segment::Reader> segment, unsigned threads);
+  Server(std::shared_ptr<const segment::Reader> segment, unsigned threads,
+         std::string local_socket);
+  ~Server();
+
+  Result<> add_station(int core);
 
   // Takes a socket whose handshake is done.
-  void serve(Fd socket);
+  void serve(Fd socket, const wire::Hello& hello);
   size_t connections() const;
   uint64_t fetched_bytes() const { return fetched_bytes_; }
 
@@ -23,7 +27,9 @@ class Server {
 
   std::shared_ptr<const segment::Reader> segment_;
   std::atomic<uint64_t> fetched_bytes_{0};
-  std::deque<wire::Loop> loops_;
+  wire::Stations stations_;
+  unsigned threads_;
+  std::deque<wire::Loop> loops_;  // The stations come last.
 };
 
 }  // namespace leasehold::fetch

@@ -30,6 +30,10 @@ bool same_user(int socket) {
 
 }  // namespace
 
+std::string local_socket_name(uint64_t incarnation) {
+  return fmt::format("leasehold-{:016x}", incarnation);
+}
+
 class Gate::Greeting final : public wire::Connection {
  public:
   Greeting(Gate& gate, Fd socket, bool local)
@@ -115,7 +119,7 @@ class Gate::Greeting final : public wire::Connection {
 
 Gate::Gate(Options options)
     : options_(std::move(options)),
-      local_name_(fmt::format("leasehold-{:016x}", options_.incarnation)),
+      local_name_(local_socket_name(options_.incarnation)),
       stop_(eventfd(0, EFD_CLOEXEC)) {}
 
 Result<std::unique_ptr<Gate>> Gate::open(Fd tcp, Options options) {

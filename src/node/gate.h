@@ -11,6 +11,8 @@
 
 namespace leasehold::node {
 
+std::string local_socket_name(uint64_t incarnation);
+
 class Gate {
  public:
   struct Options {

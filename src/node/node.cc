@@ -2,7 +2,6 @@
 
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
-#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include <latch>
@@ -21,20 +20,15 @@
 namespace leasehold::node {
 namespace {
 
-unsigned usable_cores() {
-  cpu_set_t allowed;
-  sched_getaffinity(0, sizeof allowed, &allowed);
-  return CPU_COUNT(&allowed);
-}
+unsigned core_count() { return wire::usable_cores().size(); }
 
 // A connection stays with one thread, so busy clients that share one wait for each other.
 unsigned control_threads(const NodeOptions& options) {
-  return options.threads != 0 ? options.threads : std::clamp(usable_cores() - 1, 1U, 32U);
+  return options.threads != 0 ? options.threads : std::clamp(core_count() - 1, 1U, 32U);
 }
 
 unsigned fetch_threads(const NodeOptions& options) {
-  return options.fetch_threads != 0 ? options.fetch_threads
-                                    : std::clamp(usable_cores() / 2, 1U, 16U);
+  return options.fetch_threads != 0 ? options.fetch_threads : std::clamp(core_count() / 2, 1U, 16U);
 }
 
 class RunningNode final : public Node {
@@ -98,6 +92,10 @@ class RunningNode final : public Node {
  private:
   bool alone() const { return options_.cluster.etcd.empty(); }
 
+  std::vector<int> station_cores() const {
+    return options_.no_stations ? std::vector<int>() : wire::usable_cores();
+  }
+
   Error foreign_segment() const {
     return fail(Errc::kInvalidArgument,
                 "cannot use the segment {}: it holds the objects of {}; start the node as before, "
@@ -127,7 +125,7 @@ class RunningNode final : public Node {
     LH_TRY(segment);
     segment_ = std::move(*segment);
     auto store =
-        store::Store::open(*segment_, boot_clock(), std::move(store_options), usable_cores());
+        store::Store::open(*segment_, boot_clock(), std::move(store_options), core_count());
     if (!store.ok()) {
       return fail(store.error().code, "cannot use the segment {}: it is damaged: {}",
                   options_.segment, store.error().message);
@@ -161,8 +159,10 @@ class RunningNode final : public Node {
         [this](wire::Type type, std::string json, const cluster::Waiter& waiter) {
           delegate(type, std::move(json), waiter);
         }};
-    const unsigned threads = control_threads(options_);
-    for (unsigned i = 0; i < threads; ++i) workers_.emplace_back(*engine_, worker);
+    for (unsigned i = 0; i < threads_; ++i) workers_.emplace_back(*engine_, worker);
+    stations_.emplace(local_socket_name(header.incarnation), wire::Role::kControl);
+    for (const int core : station_cores())
+      LH_TRY(stations_->open(workers_.emplace_back(*engine_, worker).loop(), core));
     worker.ticks = true;
     timers_.emplace(*engine_, worker);
     if (alone()) return {};
@@ -183,8 +183,9 @@ class RunningNode final : public Node {
     read_only_ = std::move(*for_clients);
     auto reader = segment::Reader::open(Fd(fcntl(read_only_.get(), F_DUPFD_CLOEXEC, 0)));
     LH_TRY(reader);
-    fetch_.emplace(*reader, fetch_threads(options_));
     const Member& self = engine_->replica.self();
+    fetch_.emplace(*reader, fetch_threads(options_), local_socket_name(self.incarnation));
+    for (const int core : station_cores()) LH_TRY(fetch_->add_station(core));
     auto gate =
         Gate::open(std::move(socket), {options_.secret, self.id, self.incarnation, read_only_.get(),
                                        options_.max_connections, [this] { return connections(); },
@@ -197,10 +198,12 @@ class RunningNode final : public Node {
   }
 
   void admit(wire::Channel channel, const wire::Hello& hello) {
-    if (hello.role == wire::Role::kFetch) return fetch_->serve(channel.take_socket());
+    if (hello.role == wire::Role::kFetch) return fetch_->serve(channel.take_socket(), hello);
     // Connections come in bursts of one kind, so taking turns spreads each kind evenly.
     const size_t kind = channel.rings() != nullptr ? 2 : hello.role == wire::Role::kPeer ? 1 : 0;
-    workers_[next_worker_[kind]++ % workers_.size()].serve(std::move(channel), hello);
+    const auto connection =
+        workers_[next_worker_[kind]++ % threads_].serve(std::move(channel), hello);
+    if (hello.role == wire::Role::kControl) stations_->enrol(hello, connection);
   }
 
   size_t connections() const {
@@ -234,7 +237,9 @@ class RunningNode final : public Node {
   Fd read_only_;
   std::unique_ptr<segment::Segment> segment_;
   std::unique_ptr<store::Store> store_;
-  mutable std::deque<Worker> workers_;
+  std::optional<wire::Stations> stations_;
+  unsigned threads_ = control_threads(options_);
+  mutable std::deque<Worker> workers_;  // The stations come after the first `threads_`.
   std::array<size_t, 3> next_worker_{};
   std::optional<Worker> timers_;
   std::unique_ptr<cluster::Engine> engine_;

@@ -5,8 +5,13 @@
 #include "base/random.h"
 
 namespace leasehold::node {
+namespace {
 
-// A connection that a client or a peer opened to this node.
+thread_local Worker* current_worker = nullptr;
+
+}  // namespace
+
+// A connection that a client or a peer opened to this node. It may move on from its first worker.
 class Worker::Client final : public wire::Connection, public cluster::Outlet {
  public:
   Client(Worker& worker, wire::Channel channel) : Connection(std::move(channel)), worker_(worker) {}
@@ -26,20 +31,19 @@ class Worker::Client final : public wire::Connection, public cluster::Outlet {
 
   void reply(uint32_t id, wire::Status status, Version version, std::string message) override {
     if (closed_) return;
-    if (worker_.loop_.is_current()) {
+    if (owner().is_current()) {
       session_->reply(id, status, version, std::move(message));
       return flush_soon();
     }
-    worker_.loop_.post(
-        [self = std::static_pointer_cast<Client>(shared_from_this()), id, status, version,
-         message = std::move(message)] { self->reply(id, status, version, message); });
+    owner().post([self = std::static_pointer_cast<Client>(shared_from_this()), id, status, version,
+                  message = std::move(message)] { self->reply(id, status, version, message); });
   }
 
   bool closed() const override { return closed_; }
 
  private:
   size_t on_bytes(Bytes bytes) override {
-    cluster::Context context = worker_.context();
+    cluster::Context context = current_worker->context();
     const size_t used = session_->feed(context, bytes);
     if (session_->broken()) close_after_flush();
     return used;
@@ -75,6 +79,7 @@ Worker::Worker(cluster::Engine& engine, Options options)
                 ? wire::Loop::Hooks{[this] { tick(); }, engine.replica.store().options().tick()}
                 : wire::Loop::Hooks{[this] { links_.tick(); }, Links::kTick}),
       links_(engine, evictor_, loop_, options_.credentials) {
+  loop_.post([this] { current_worker = this; });
   loop_.start();
 }
 
@@ -89,8 +94,10 @@ void Worker::tick() {
   links_.watch();
 }
 
-void Worker::serve(wire::Channel channel, const wire::Hello& hello) {
-  loop_.add(Client::open(*this, std::move(channel), hello));
+std::shared_ptr<wire::Connection> Worker::serve(wire::Channel channel, const wire::Hello& hello) {
+  std::shared_ptr<wire::Connection> client = Client::open(*this, std::move(channel), hello);
+  loop_.add(client);
+  return client;
 }
 
 void Worker::add_counts(std::map<std::string, ClientCounts>& by_name) {

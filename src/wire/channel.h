@@ -34,9 +34,11 @@ class Channel {
   // Call when the socket of a channel with rings is readable. False if the other side is gone.
   bool answer_doorbell();
 
- private:
+  // Wakes the other side if it asked for that. After a send into a narrow ring, that is left to the
+  // caller, since the node would take the core before the ring was full.
   void ring_doorbell();
 
+ private:
   Fd socket_;
   std::optional<Rings> rings_;
   std::string leftover_;

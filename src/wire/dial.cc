@@ -69,7 +69,7 @@ Result<bool> Handshake::advance() {
   }
   if (!decode(arrival_.body, dialed.welcome)) return not_a_node();
   if (!same_proof(dialed.welcome.proof,
-                  prove(credentials_.secret, Side::kNode, challenge_->nonce, nonce_))) {
+                  prove(credentials_.secret, Side::kNode, challenge_->nonce, dialed.nonce))) {
     return Error{Errc::kUnauthorized, "the node did not prove that it holds the secret"};
   }
   return true;
@@ -82,9 +82,9 @@ Result<> Handshake::answer_challenge() {
   if (!decoder.ok()) return not_a_node();
   arrival_ = Arrival(Type::kReply, kMaxRequest);
 
-  nonce_ = random_value<Nonce>();
-  Hello hello{.role = role_, .nonce = nonce_, .name = credentials_.name};
-  hello.proof = prove(credentials_.secret, Side::kClient, challenge_->nonce, nonce_);
+  dialed.nonce = random_value<Nonce>();
+  Hello hello{.role = role_, .nonce = dialed.nonce, .name = credentials_.name};
+  hello.proof = prove(credentials_.secret, Side::kClient, challenge_->nonce, dialed.nonce);
   std::string frame;
   append_request(frame, 0, hello);
   return send_all(dialed.socket, frame, Time(0));  // It fits in an empty socket.

@@ -13,6 +13,7 @@ struct Credentials {
 
 struct Dialed {
   Fd socket;
+  Nonce nonce{};  // That the hello had.
   Welcome welcome;
   std::vector<Fd> files;  // Over a Unix socket: the rings, then the segment.
 };
@@ -53,7 +54,6 @@ class Handshake {
   const Credentials& credentials_;
   Arrival arrival_{Type::kChallenge, kMaxRequest};
   std::optional<Challenge> challenge_;
-  Nonce nonce_{};
 };
 
 // Runs a whole handshake on `socket`, which may be a failure to connect. It blocks.

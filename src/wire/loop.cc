@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
@@ -37,12 +38,24 @@ Fd Connection::detach() {
   return channel_.take_socket();
 }
 
+void Connection::move_to(Loop* loop) {
+  Loop* const from = owner_;
+  if (from == nullptr) return;
+  Loop& to = loop != nullptr ? *loop : *home_;
+  if (from == &to) return;
+  const auto move = [from, &to, self = shared_from_this()] { from->hand_over(self, to); };
+  if (from->is_current()) return move();
+  const std::unique_lock asleep(from->awake_, std::try_to_lock);
+  asleep ? move() : void(from->post(move));
+}
+
 Loop::Loop(const char* name, Hooks hooks)
     : name_(name),
       hooks_(std::move(hooks)),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       wake_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      scratch_(kScratch) {
+      scratch_(map_memory(kScratch, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS)) {
+  LH_CHECK(scratch_);
   epoll_event event{.events = EPOLLIN, .data = {.ptr = nullptr}};
   LH_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, wake_.get(), &event) == 0);
 }
@@ -55,21 +68,23 @@ void Loop::stop() {
   if (!thread_.joinable()) return;
   post([this] { running_ = false; });
   thread_.join();
-  const Lock lock(mutex_);
-  posted_.clear();
 }
 
 bool Loop::is_current() const { return current_loop == this; }
 
-void Loop::post(std::function<void()> task) {
+bool Loop::post(std::function<void()> task) {
   const Lock lock(mutex_);
+  if (stopped_) return false;
   if (posted_.empty()) eventfd_write(wake_.get(), 1);
   posted_.push_back(std::move(task));
+  return true;
 }
 
-void Loop::add(std::shared_ptr<Connection> connection) {
+void Loop::add(const std::shared_ptr<Connection>& connection) {
   ++count_;
-  auto task = [this, connection = std::move(connection)] {
+  if (connection->home_ == nullptr) connection->home_ = this;
+  connection->owner_ = this;
+  auto task = [this, connection] {
     connections_.emplace(connection.get(), connection);
     connection->loop_ = this;
     connection->active_at_ = now_;
@@ -81,7 +96,43 @@ void Loop::add(std::shared_ptr<Connection> connection) {
     if (connection->channel_.rings() != nullptr) heat(*connection);
     connection->flush_soon();
   };
-  is_current() ? task() : post(std::move(task));
+  if (is_current()) {
+    task();
+  } else if (!post(std::move(task))) {
+    connection->on_closed();
+  }
+}
+
+void Loop::station(int core, Fd socket, std::function<void(std::string_view)> on_datagram) {
+  post([this, core, socket = std::make_shared<Fd>(std::move(socket)),
+        on_datagram = std::move(on_datagram)] {
+    cpu_set_t only{};
+    CPU_SET(core, &only);
+    epoll_event event{.events = EPOLLIN, .data = {.ptr = &datagrams_}};
+    // Where the kernel refuses, the socket closes, and so clients are not told of a station.
+    if (sched_setaffinity(0, sizeof only, &only) != 0 ||
+        epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket->get(), &event) != 0) {
+      return;
+    }
+    datagrams_ = std::move(*socket);
+    on_datagram_ = on_datagram;
+  });
+}
+
+void Loop::read_datagram() {
+  std::array<char, 64> bytes{};
+  const ssize_t size = recv(datagrams_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
+  if (size >= 0) on_datagram_({bytes.data(), static_cast<size_t>(size)});
+}
+
+// The caller holds awake_, and is not going through hot_ or dirty_.
+void Loop::hand_over(const std::shared_ptr<Connection>& connection, Loop& to) {
+  if (!connections_.contains(connection.get())) return;
+  remove(*connection);
+  removed_.pop_back();
+  if (std::exchange(connection->hot_, false)) std::erase(hot_, connection);
+  if (std::exchange(connection->dirty_, false)) std::erase(dirty_, connection);
+  to.add(connection);
 }
 
 void Loop::remove(Connection& connection) {
@@ -94,20 +145,27 @@ void Loop::remove(Connection& connection) {
 void Loop::run() {
   current_loop = this;
   pthread_setname_np(pthread_self(), name_);
+  const std::lock_guard awake(awake_);
   now_ = clock_.now();
-  for (Time checked_at = now_; running_;) {
+  while (running_) {
     bool worked = poll_hot(false);
-    if (hot_.empty() || now_ - checked_at >= kCheckSocketsEvery) {
-      checked_at = now_;
+    const bool polls = !datagrams_;
+    const bool due = now_ - checked_at_ >= kCheckSocketsEvery;
+    if (polls ? hot_.empty() || due : due && (worked || !dirty_.empty())) {
       worked |= dispatch_events(0);
     }
-    if (!worked && dirty_.empty() && !spinner_.spin(now_))
+    if (!worked && dirty_.empty() && !(polls && spinner_.spin(now_)))
       worked = poll_hot(true) || !hot_.empty() || sleep();
     if (flush_dirty() || worked) spinner_.worked();
     now_ = clock_.now();
     run_timers();
     removed_.clear();
   }
+  {
+    const Lock lock(mutex_);
+    stopped_ = true;
+  }
+  run_posted();
   while (!connections_.empty()) connections_.begin()->first->close();
   hot_.clear();
   dirty_.clear();
@@ -115,6 +173,7 @@ void Loop::run() {
 }
 
 bool Loop::sleep() {
+  if (datagrams_ && connections_.empty()) return dispatch_events(-1);
   const Duration wait = std::max(std::min(next_tick_, next_sweep_) - now_, Duration(0));
   return dispatch_events(
       static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(wait).count()));
@@ -122,13 +181,20 @@ bool Loop::sleep() {
 
 bool Loop::dispatch_events(int timeout_ms) {
   std::array<epoll_event, 64> events;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  if (timeout_ms != 0) awake_.unlock();
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
-  if (timeout_ms > 0) now_ = clock_.now();
+  if (timeout_ms != 0) {
+    awake_.lock();
+    now_ = clock_.now();
+  }
+  checked_at_ = now_;
   for (int i = 0; i < count; ++i) {
     auto* connection = static_cast<Connection*>(events[i].data.ptr);
     if (connection == nullptr) {
       run_posted();
-    } else if (connection->loop_ == nullptr) {
+    } else if (events[i].data.ptr == &datagrams_) {
+      read_datagram();
+    } else if (!connections_.contains(connection)) {
       continue;
     } else if (connection->channel_.rings() == nullptr) {
       if ((events[i].events & ~EPOLLIN) != 0) connection->flush_soon();
@@ -159,7 +225,7 @@ void Loop::run_posted() {
 
 bool Loop::read(Connection& connection) {
   if (connection.loop_ == nullptr || connection.closing_ || connection.congested()) return false;
-  const std::optional<Bytes> bytes = connection.channel_.peek(scratch_);
+  const std::optional<Bytes> bytes = connection.channel_.peek({scratch_.get(), kScratch});
   if (!bytes) connection.close();
   if (!bytes || bytes->empty()) return false;
   connection.active_at_ = now_;
@@ -268,6 +334,7 @@ void Loop::run_timers() {
       if (Rings* rings = connection->channel_.rings()) rings->trim();
     }
     if (connection->loop_ != nullptr) connection->on_silence(silence);
+    if (silence >= kTrimAfter && connection->home_ != this) connection->move_to(nullptr);
   }
 }
 

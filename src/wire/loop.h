@@ -1,5 +1,5 @@
-// One thread that serves many connections. A connection belongs to one loop, and only that loop's
-// thread touches it; other threads post work.
+// One thread that serves many connections. A connection belongs to one loop at a time, and only
+// that loop's thread touches it; other threads post work.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -7,6 +7,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <thread>
 
 #include "base/mutex.h"
@@ -32,6 +33,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Leaves the loop with the socket still open.
   Fd detach();
 
+  // Any thread may call these, once it has been added to a loop.
+  Loop& owner() const { return *owner_; }
+  // Null is the loop that it was first added to. A move that meets another may come to nothing.
+  void move_to(Loop* loop);
+
  protected:
   // Gives how many of the bytes it used. It must use some, unless congested().
   virtual size_t on_bytes(Bytes bytes) = 0;
@@ -48,7 +54,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   friend class Loop;
 
-  Loop* loop_ = nullptr;
+  Loop* loop_ = nullptr;  // Null while it is on its way to `owner_`, and once it has left.
+  std::atomic<Loop*> owner_ = nullptr;
+  Loop* home_ = nullptr;
   Time active_at_{0};
   uint32_t events_ = 0;
   bool hot_ = false;  // Polled on every turn, without waiting for its socket.
@@ -71,8 +79,10 @@ class Loop {
   void stop();  // Joins the thread and closes every connection.
 
   // Any thread may call these.
-  void post(std::function<void()> task);
-  void add(std::shared_ptr<Connection> connection);
+  bool post(std::function<void()> task);  // False once it has stopped.
+  void add(const std::shared_ptr<Connection>& connection);
+  // Keeps the thread on that core, where it never polls, and has it read datagrams from `socket`.
+  void station(int core, Fd socket, std::function<void(std::string_view)> on_datagram);
   size_t connections() const { return count_; }
   bool is_current() const;
 
@@ -90,20 +100,28 @@ class Loop {
   void heat(Connection& connection);
   void watch(Connection& connection, uint32_t events);
   void remove(Connection& connection);
+  void hand_over(const std::shared_ptr<Connection>& connection, Loop& to);
+  void read_datagram();
   void run_timers();
 
   const char* name_;
   Hooks hooks_;
   Fd epoll_;
   Fd wake_;
+  Fd datagrams_;  // Only a station has it.
+  std::function<void(std::string_view)> on_datagram_;
   std::thread thread_;
+  // The thread holds it except while it sleeps. Another may then take a connection without waking
+  // it.
+  std::mutex awake_;
   bool running_ = true;
   ForwardTime clock_{boot_clock()};
   Time now_{0};
+  Time checked_at_{0};  // The sockets.
   Time next_tick_{0};
   Time next_sweep_{0};
   Spinner spinner_;
-  std::vector<std::byte> scratch_;
+  Mapping scratch_;
   absl::flat_hash_map<Connection*, std::shared_ptr<Connection>> connections_;
   std::vector<std::shared_ptr<Connection>> hot_;
   std::vector<std::shared_ptr<Connection>> dirty_;
@@ -111,6 +129,7 @@ class Loop {
   std::atomic<size_t> count_{0};
   Mutex mutex_;
   std::vector<std::function<void()>> posted_ ABSL_GUARDED_BY(mutex_);
+  bool stopped_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace leasehold::wire

@@ -51,27 +51,35 @@ class Spinner {
 
   // Call when there was nothing to do. False means sleep.
   bool spin(Time now, Duration budget = kBudget) {
-    if (!spinning_) {
-      if (skips_ > 0) {
-        --skips_;
-        return false;
-      }
-      spinning_ = true;
-      since_ = offered_at_ = now;
-    }
+    if (!begin(now)) return false;
     const bool courteous = courtesy_.in_force(now);
     if (now < since_ || now - since_ >= (courteous ? budget : kBriefBudget)) {
       back_off();
       return false;
     }
     if (now - offered_at_ >= kOfferEvery && courteous) {
-      sched_yield();
-      offered_at_ = boot_time();
-      courtesy_.note(offered_at_, offered_at_ - now);
+      offered_at_ = offer(now);
     } else {
       for (int i = 0; i < 4; ++i) relax();
     }
     return true;
+  }
+
+  // The same, for a wait on a thread that needs this very core. An offer does not reach a thread in
+  // another scheduling group, so a few are enough to tell.
+  bool give_way(Time now) {
+    if (!begin(now)) return false;
+    if (++offers_ > kFewOffers || !courtesy_.in_force(now)) {
+      back_off();
+      return false;
+    }
+    offer(now);
+    return true;
+  }
+
+  // Offers the core once, unless that has proved too dear.
+  void step_aside(Time now) {
+    if (courtesy_.in_force(now)) offer(now);
   }
 
   // Call when there was something to do.
@@ -83,7 +91,26 @@ class Spinner {
  private:
   static constexpr Duration kBriefBudget = 25us;  // Without courtesy.
   static constexpr Duration kOfferEvery = 5us;
+  static constexpr int kFewOffers = 16;
   static constexpr int kMaxSkips = 63;
+
+  bool begin(Time now) {
+    if (spinning_) return true;
+    if (skips_ > 0) {
+      --skips_;
+      return false;
+    }
+    since_ = offered_at_ = now;
+    offers_ = 0;
+    return spinning_ = true;
+  }
+
+  Time offer(Time now) {
+    sched_yield();
+    const Time back = boot_time();
+    courtesy_.note(back, back - now);
+    return back;
+  }
 
   void back_off() {
     spinning_ = false;
@@ -94,6 +121,7 @@ class Spinner {
   Courtesy courtesy_;
   Time since_{0};
   Time offered_at_{0};
+  int offers_ = 0;
   int skips_ = 0;
   int penalty_ = 0;
   bool spinning_ = false;

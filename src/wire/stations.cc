@@ -1,0 +1,66 @@
+#include "wire/stations.h"
+
+#include <sched.h>
+
+#include "base/error.h"
+#include "wire/socket.h"
+
+namespace leasehold::wire {
+namespace {
+
+std::string name_of(std::string_view local_socket, Role role, int core) {
+  return fmt::format("{}/{}/{}", local_socket, static_cast<int>(role), core);
+}
+
+}  // namespace
+
+uint64_t ticket_of(const Nonce& from_hello) {
+  uint64_t ticket = 0;
+  std::memcpy(&ticket, from_hello.data(), sizeof ticket);
+  return ticket;
+}
+
+std::vector<int> usable_cores() {
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &allowed)) cores.push_back(core);
+  }
+  return cores;
+}
+
+bool summon(std::string_view local_socket, Role role, int core, Summons summons) {
+  return send_datagram(name_of(local_socket, role, core), encode(summons));
+}
+
+Result<> Stations::open(Loop& loop, int core) {
+  Result<Fd> socket = bind_datagrams(name_of(local_socket_, role_, core));
+  LH_TRY(socket);
+  loop.station(core, *std::move(socket),
+               [this, &loop](std::string_view datagram) { answer(loop, datagram); });
+  return {};
+}
+
+void Stations::enrol(const Hello& hello, const std::shared_ptr<Connection>& connection) {
+  const Lock lock(mutex_);
+  if (tickets_.size() >= prune_at_) {
+    absl::erase_if(tickets_, [](const auto& entry) { return entry.second.expired(); });
+    prune_at_ = tickets_.size() + tickets_.size() / 4 + 16;
+  }
+  tickets_.try_emplace(ticket_of(hello.nonce), connection);
+}
+
+void Stations::answer(Loop& loop, std::string_view datagram) {
+  Summons summons;
+  if (!decode(datagram, summons)) return;
+  std::shared_ptr<Connection> connection;
+  {
+    const Lock lock(mutex_);
+    if (const auto found = tickets_.find(summons.ticket); found != tickets_.end())
+      connection = found->second.lock();
+  }
+  if (connection) connection->move_to(summons.stay ? &loop : nullptr);
+}
+
+}  // namespace leasehold::wire
