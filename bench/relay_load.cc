@@ -2,7 +2,7 @@
 
 #include <array>
 #include <cmath>
-#include <queue>
+#include <deque>
 
 #include "bench/failure.h"
 
@@ -113,17 +113,17 @@ class RelayLoad::Reader {
         waits_(tally.times["read_wait"]) {}
 
   Time next_tick(Time after) const { return (after / tick_ + 1) * tick_; }
-  bool idle() const { return queue_.empty(); }
-  Duration lag(Time now) const { return idle() ? Duration{} : now - queue_.top().due; }
+  bool idle() const { return ticks_.empty(); }
+  Duration lag(Time now) const { return idle() ? Duration{} : now - first_due_; }
 
   void schedule(const Stored& stored) {
     for (ObjectId id = stored.first; id < stored.first + stored.count; ++id) {
       const Time first = due(id, 0, stored.time);
       if (reads_of(objects_, id) == 1) {
-        queue_.push({first, id, kNever});
+        push({first, id, kNever});
       } else {
         const Time second = due(id, 1, stored.time);
-        queue_.push({std::min(first, second), id, std::max(first, second)});
+        push({std::min(first, second), id, std::max(first, second)});
       }
     }
   }
@@ -131,8 +131,8 @@ class RelayLoad::Reader {
   // Reads one batch of what is due. False if nothing is.
   bool read_due(Time now, Window window) {
     taken_.clear();
-    for (; taken_.size() < batch_ && !idle() && queue_.top().due <= now; queue_.pop()) {
-      const Read& read = taken_.emplace_back(queue_.top());
+    for (; taken_.size() < batch_ && !idle() && first_due_ <= now;) {
+      const Read& read = taken_.emplace_back(pop());
       ReadOp& op = session_.add_read(read.id);
       op.abandon = fraction(objects_.draw(read.id, kLeak + read.is_last())) < leak_share_;
       op.remove = deletes_ && read.is_last() && !op.abandon;
@@ -141,7 +141,7 @@ class RelayLoad::Reader {
     const Time done = session_.arrival();
     for (size_t i = 0; i < ops.size(); ++i) {
       const Read& read = taken_[i];
-      if (!read.is_last()) queue_.push({read.again, read.id, kNever});
+      if (!read.is_last()) push({read.again, read.id, kNever});
       if (ops[i].outcome == Outcome::kMiss) ++lost_;
       if (window.holds(read.due)) waits_.add(done - read.due);
       if (ops[i].outcome == Outcome::kDone && window.holds(done)) {
@@ -159,8 +159,22 @@ class RelayLoad::Reader {
     ObjectId id;
     Time again;  // When its second read is due.
     uint64_t is_last() const { return again == kNever ? 1 : 0; }
-    bool operator<(const Read& other) const { return due > other.due; }
   };
+
+  void push(const Read& read) {
+    if (idle()) first_due_ = read.due;
+    for (; read.due < first_due_; first_due_ -= tick_) ticks_.emplace_front();
+    const size_t index = (read.due - first_due_) / tick_;
+    if (index >= ticks_.size()) ticks_.resize(index + 1);
+    ticks_[index].push_back(read);
+  }
+
+  Read pop() {
+    const Read read = ticks_.front().back();
+    ticks_.front().pop_back();
+    for (; !idle() && ticks_.front().empty(); first_due_ += tick_) ticks_.pop_front();
+    return read;
+  }
 
   Time due(ObjectId id, uint64_t pass, Time stored) const {
     const double share = fraction(objects_.draw(id, kDelay + pass));
@@ -179,7 +193,8 @@ class RelayLoad::Reader {
   uint64_t& finished_;
   uint64_t& lost_;
   Histogram& waits_;
-  std::priority_queue<Read> queue_;
+  std::deque<std::vector<Read>> ticks_;  // The reads that are due at each, from `first_due_` on.
+  Time first_due_{};
   std::vector<Read> taken_;
 };
 
