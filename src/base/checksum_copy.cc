@@ -23,7 +23,7 @@ constexpr size_t kLanes = 4;
 constexpr size_t kStride = kLanes * kLine;
 constexpr size_t kWorthwhile = 2048;
 // The processor's own prefetching needs longer than most objects last to get up to speed.
-constexpr size_t kFetchAhead = 4096;
+constexpr size_t kFetchAhead = 8192;
 
 // x to that power, modulo the CRC-32C polynomial, with its bits reflected.
 constexpr int64_t power_of_x(size_t exponent) {
@@ -51,7 +51,7 @@ template <Reuse reuse>
     const std::byte* coming =
         at + ahead < from.size() ? from.data() + at + ahead : next + (at + ahead - from.size());
     for (size_t lane = 0; lane < kLanes; ++lane) {
-      __builtin_prefetch(coming + lane * kLine, 0, 2);
+      __builtin_prefetch(coming + lane * kLine, 0, 0);
       const __m512i line = _mm512_loadu_si512(from.data() + at + lane * kLine);
       auto* place = reinterpret_cast<__m512i*>(to + at + lane * kLine);
       // A streaming store does not first read the line that it overwrites.

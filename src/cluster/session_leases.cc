@@ -81,6 +81,7 @@ void for_each_key(const Replica& replica, std::span<Asked> run, Serve serve) {
       },
       [&](size_t i) {
         if (slots[i]) shard(i).prefetch_around(*slots[i]);
+        shard(i).prefetch_for_grant();
       },
       [&](size_t i) { serve(keys[i]); });
 }
@@ -203,6 +204,10 @@ bool Session::serve_releases(Context& context, const wire::Frame& frame, Bytes& 
         if (hot) return;
         shard(i).prefetch();
         shard(i).prefetch_around(slot(i));
+        shard(i).prefetch_token(tokens[starts[i]].sequence);
+      },
+      [&](size_t i) {
+        if (!hot) shard(i).prefetch_for_release();
       },
       [&](size_t i) {
         const size_t count = starts[i + 1] - starts[i];

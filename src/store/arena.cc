@@ -10,7 +10,6 @@ namespace {
 
 constexpr uint64_t kMaxRegions = 64;
 constexpr uint64_t kMinRegion = 256 * kMiB;
-constexpr uint64_t kTiny = kKiB;
 // From this size on, pieces are cut at page boundaries so that a view can map them side by side.
 constexpr uint64_t kAlignedObject = kMiB;
 constexpr uint64_t kAlignedPiece = 64 * kKiB;
@@ -28,7 +27,9 @@ Arena::Arena(Extent bounds)
           round_up(divide_up(bounds.length,
                              std::clamp<uint64_t>(bounds.length / kMinRegion, 1, kMaxRegions)),
                    2 * kMiB)),
-      regions_(divide_up(bounds.length, region_size_)) {}
+      regions_(divide_up(bounds.length, region_size_)) {
+  for (size_t i = 0; i < regions_.size(); ++i) regions_[i].start = bounds.offset + i * region_size_;
+}
 
 size_t Arena::region_of(uint64_t offset) const {
   return (offset - bounds_.offset) / region_size_ % regions_.size();
@@ -45,16 +46,35 @@ void Arena::note_largest(Region& region) {
   if (largest != region.largest.load(std::memory_order_relaxed)) region.largest = largest;
 }
 
-bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out) {
-  if (length == 0) return true;
-  const size_t first = region_of(near);
-  if (fit != Fit::kPieces && regions_[first].largest.load(std::memory_order_relaxed) < length &&
-      (fit == Fit::kNear || roomiest().largest.load(std::memory_order_relaxed) < length))
-    return false;
+bool Arena::count_out(uint64_t length) {
   uint64_t available = free_bytes_.load();
   do {
     if (available < length) return false;
   } while (!free_bytes_.compare_exchange_weak(available, available - length));
+  return true;
+}
+
+std::optional<Extent> Arena::take_hole(uint64_t least, uint64_t most, uint64_t near) {
+  Region& region = regions_[region_of(near)];
+  if (region.largest.load(std::memory_order_relaxed) < least) return std::nullopt;
+  const Lock lock(region.mutex);
+  Extent hole = region.space.best_fit(most).value_or(region.space.largest());
+  hole.length = std::min(hole.length, most);
+  if (hole.length < least || !count_out(hole.length)) return std::nullopt;
+  region.space.remove(hole);
+  note_largest(region);
+  return hole;
+}
+
+uint64_t Arena::roomiest_place() { return roomiest().start; }
+
+bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out) {
+  if (length == 0) return true;
+  const size_t first = region_of(near);
+  if (fit != Fit::kPieces && regions_[first].largest.load(std::memory_order_relaxed) < length &&
+      roomiest().largest.load(std::memory_order_relaxed) < length)
+    return false;
+  if (!count_out(length)) return false;
 
   for (size_t i = 0; i < regions_.size() && length <= kMaxExtent; ++i) {
     if (take_whole(regions_[(first + i) % regions_.size()], length, out)) return true;
@@ -77,9 +97,7 @@ bool Arena::take_whole(Region& region, uint64_t length, Extents& out) {
   const Lock lock(region.mutex);
   const std::optional<Extent> hole = region.space.best_fit(length);
   if (!hole) return false;
-  // Tiny objects gather at the far ends of holes, apart from the rest.
-  const uint64_t skip = length < kTiny ? hole->length - length : 0;
-  region.space.remove(out.emplace_back(Extent{hole->offset + skip, length}));
+  region.space.remove(out.emplace_back(part_of(*hole, length)));
   note_largest(region);
   return true;
 }

@@ -25,7 +25,12 @@ inline constexpr uint64_t kMaxExtent = kGiB;
 constexpr uint64_t footprint(uint64_t size) { return round_up(size, kGranule); }
 constexpr uint64_t max_extents(uint64_t size) { return std::min(size / kGranule, kMiB); }
 
-enum class Fit : uint8_t { kNear, kWhole, kPieces };
+// Which of a hole's bytes a value gets. Tiny ones gather at the far end, apart from the rest.
+constexpr Extent part_of(Extent hole, uint64_t length) {
+  return {hole.offset + (length < kKiB ? hole.length - length : 0), length};
+}
+
+enum class Fit : uint8_t { kWhole, kPieces };
 
 class Arena {
  public:
@@ -34,6 +39,10 @@ class Arena {
 
   // `length` is a multiple of kGranule. The region that holds offset `near` is tried first.
   bool allocate(uint64_t length, Fit fit, uint64_t near, Extents& out);
+  // Takes `most` bytes in one piece from that region, or else its largest hole, if that has
+  // `least`.
+  std::optional<Extent> take_hole(uint64_t least, uint64_t most, uint64_t near);
+  uint64_t roomiest_place();  // An offset in the region that has the largest hole.
   void free(Extent extent);
   void free_all(std::span<Extent> extents);  // It sorts them.
 
@@ -42,6 +51,7 @@ class Arena {
 
  private:
   struct alignas(kCacheLine) Region {
+    uint64_t start = 0;
     Mutex mutex;
     FreeSpace space ABSL_GUARDED_BY(mutex);
     alignas(kCacheLine) std::atomic<uint64_t> largest{0};  // A hint that is read without the lock.
@@ -49,6 +59,7 @@ class Arena {
 
   size_t region_of(uint64_t offset) const;
   Region& roomiest();
+  bool count_out(uint64_t length);
   static void note_largest(Region& region) ABSL_EXCLUSIVE_LOCKS_REQUIRED(region.mutex);
   static bool take_whole(Region& region, uint64_t length, Extents& out);
   static uint64_t take_pieces(Region& region, uint64_t wanted, bool align, Extents& out);

@@ -22,7 +22,6 @@ constexpr int kSamples = 3;
 
 // A victim takes its neighbours with it only where they are a negligible part of the whole.
 constexpr uint64_t kSweptObjects = 128 * Neighbours::kEntries;
-constexpr uint64_t kSmallPut = 64 * kKiB;
 constexpr uint64_t kApartShare = 128;
 constexpr uint64_t kSweptCapacity = 512 * Neighbours::kBlock;
 
@@ -47,11 +46,57 @@ struct Oldest {
 
 }  // namespace
 
+bool Store::is_large() const { return capacity() >= kSweptCapacity; }
+
+Pocket& Store::pocket_of(Evictor& evictor) {
+  if (!evictor.pocket) evictor.pocket = pockets_given_++ % pockets_.size();
+  return pockets_[*evictor.pocket];
+}
+
+std::span<Pocket> Store::pockets() const {
+  return std::span(pockets_).first(std::min<size_t>(pockets_given_, pockets_.size()));
+}
+
 std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t patience) {
   if (size > capacity()) return std::nullopt;
-  const uint64_t length = footprint(size);
   if (evictor.near == 0)
     evictor.near = bounds_.offset + (next_random(evictor) << 12) % bounds_.length;
+  if (!is_large()) return from_arena(size, evictor, patience);
+  if (size > 0 && size <= Pocket::helping(arena_) / 4) {
+    if (const auto part = from_pocket(footprint(size), evictor)) return Room(arena_, {*part}, size);
+  }
+  if (std::optional<Room> room = from_arena(size, evictor, patience)) return room;
+  for (Pocket& pocket : pockets()) {
+    const Lock lock(pocket.mutex);
+    pocket.empty(arena_);
+  }
+  return arena_.free_bytes() >= size || patience == UINT64_MAX ? from_arena(size, evictor, patience)
+                                                               : std::nullopt;
+}
+
+std::optional<Extent> Store::from_pocket(uint64_t length, Evictor& evictor) {
+  Pocket& pocket = pocket_of(evictor);
+  for (int tries = 0; tries < 3; ++tries) {
+    {
+      const Lock lock(pocket.mutex);
+      if (const std::optional<Extent> part = pocket.cut(length)) return part;
+      if (const auto hole = arena_.take_hole(length, Pocket::helping(arena_), evictor.near)) {
+        pocket.add(*hole, arena_);
+        return pocket.cut(length);
+      }
+    }
+    // A thread that sweeps makes its own room, rather than crowd into another's.
+    if (evictor.sweeps && arena_.free_bytes() < capacity() / kApartShare) {
+      evict_some(evictor);
+    } else {
+      evictor.near = arena_.roomiest_place();
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Room> Store::from_arena(uint64_t size, Evictor& evictor, uint64_t patience) {
+  const uint64_t length = footprint(size);
   bool may_evict = true;
   bool checked = false;
   uint64_t evicted = 0;
@@ -61,14 +106,7 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t pat
     if (free >= length) {
       const bool settle =
           !may_evict || extra++ >= kExtraVictims || free >= length + capacity() / kSlackShare;
-      // A thread that sweeps makes its own room, rather than crowd into another's.
-      const bool apart =
-          evictor.sweeps && extra == 1 && length <= kSmallPut && free < capacity() / kApartShare;
-      if (arena_.allocate(length,
-                          settle  ? Fit::kPieces
-                          : apart ? Fit::kNear
-                                  : Fit::kWhole,
-                          evictor.near, extents)) {
+      if (arena_.allocate(length, settle ? Fit::kPieces : Fit::kWhole, evictor.near, extents)) {
         if (!extents.empty()) evictor.near = extents.back().offset;
         return Room(arena_, std::move(extents), size);
       }
@@ -81,13 +119,19 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t pat
     if (!std::exchange(checked, true) && !could_fit(length, next_random(evictor) % kShards)) {
       return std::nullopt;
     }
-    const std::optional<Victim> victim = evict_one(evictor);
-    if (victim && victim->size > 0) {
-      evictor.near = victim->offset;
-      evicted += victim->size + (evictor.sweeps ? sweep(*victim, evictor) : 0);
-    }
-    may_evict = victim && evicted < patience;
+    const std::optional<uint64_t> freed = evict_some(evictor);
+    evicted += freed.value_or(0);
+    may_evict = freed && evicted < patience;
   }
+}
+
+// One victim, and perhaps its neighbours. Gives their bytes, or nothing if there is no victim.
+std::optional<uint64_t> Store::evict_some(Evictor& evictor) {
+  const std::optional<Victim> victim = evict_one(evictor);
+  if (!victim) return std::nullopt;
+  if (victim->size == 0) return 0;
+  evictor.near = victim->offset;
+  return victim->size + (evictor.sweeps ? sweep(*victim, evictor) : 0);
 }
 
 // Gives the bytes that it evicted. Each step fetches what a later one needs, so that the waits for
@@ -97,6 +141,7 @@ uint64_t Store::sweep(const Victim& victim, Evictor& evictor) {
   std::sort(slots.begin(), slots.end(),
             [](uint32_t a, uint32_t b) { return a % kShards < b % kShards; });
   Sweep sweep{neighbours_.block_of(victim.offset), evictor.queue, victim.age / 2};
+  const Lock lock(pocket_of(evictor).mutex);
   Guard guard(*this);
   const auto shard = [&](size_t i) -> const Shard& { return unlocked(slots[i] % kShards); };
   const auto id = [&](size_t i) { return slots[i] / kShards; };
@@ -154,7 +199,7 @@ std::optional<uint32_t> Store::survey(Evictor& evictor) const {
     evictor.queue = static_cast<Place>(queue);
     evictor.credit = std::min(survey[queue].objects / kObjectsPerCredit, kMaxCredit);
     evictor.fewest = survey[queue].objects / kShards / 2;
-    evictor.sweeps = survey[queue].objects >= kSweptObjects && capacity() >= kSweptCapacity;
+    evictor.sweeps = survey[queue].objects >= kSweptObjects && is_large();
   }
   return chosen;
 }

@@ -30,12 +30,21 @@ uint32_t Places::new_head() {
   return list;
 }
 
+void Places::make_newest(uint32_t list, Time rings) {
+  if (newest_ != 0) timer_heads_[newest_ - kQueues] = queues_[kQueues];
+  if (list != 0) queues_[kQueues] = timer_heads_[list - kQueues];
+  newest_ = list;
+  newest_rings_ = rings;
+}
+
 uint32_t Places::timer_for(Time wake) {
+  if (newest_ != 0 && wake <= newest_rings_ && wake > newest_rings_ - tick_) return newest_;
   const Time rings = (wake + tick_ - 1ns) / tick_ * tick_;
-  if (!timers_.empty() && timers_.rbegin()->first == rings) return timers_.rbegin()->second;
   const auto [timer, added] = timers_.try_emplace(rings);
-  if (added) timer->second = new_head();
-  return timer->second;
+  if (!added) return timer->second;
+  timer->second = new_head();
+  make_newest(timer->second, rings);
+  return newest_;
 }
 
 void Places::account(Object object, int64_t sign) {
@@ -94,6 +103,7 @@ Object Places::due(Time now) {
   while (!timers_.empty() && timers_.begin()->first <= now) {
     const uint32_t list = timers_.begin()->second;
     if (const uint32_t first = head(list).links.next; first < kHead) return table_.at(first - 1);
+    if (list == newest_) make_newest(0, Time(0));
     spare_heads_.push_back(list);
     timers_.erase(timers_.begin());
   }
@@ -103,7 +113,8 @@ Object Places::due(Time now) {
 uint64_t Places::leased_bytes_waking_before(Time time) const {
   uint64_t bytes = 0;
   for (auto timer = timers_.begin(); timer != timers_.end() && timer->first < time; ++timer) {
-    bytes += timer_heads_[timer->second - kQueues].leased_bytes;
+    bytes += (timer->second == newest_ ? queues_[kQueues] : timer_heads_[timer->second - kQueues])
+                 .leased_bytes;
   }
   return bytes;
 }

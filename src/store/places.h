@@ -52,6 +52,8 @@ class Places {
     prefetch_link(racy(queues_[static_cast<size_t>(queue)].links.previous));
   }
 
+  void prefetch_newest_timer() const { prefetch_link(racy(queues_[kQueues].links.previous)); }
+
   Object front(Place queue) const;
   Object due(Time now);  // An object whose timer has rung. The caller must move it.
   uint64_t leased_bytes_waking_before(Time time) const;
@@ -68,17 +70,22 @@ class Places {
   };
 
   Head& head(uint32_t index) {
-    return index < kQueues ? queues_[index] : timer_heads_[index - kQueues];
+    return index < kQueues    ? queues_[index]
+           : index == newest_ ? queues_[kQueues]
+                              : timer_heads_[index - kQueues];
   }
   Links& links(uint32_t link);
   uint32_t new_head();
+  void make_newest(uint32_t list, Time rings);
   uint32_t timer_for(Time wake);
   void account(Object object, int64_t sign);
 
   Occupancy occupancy_;
-  std::array<Head, kQueues> queues_;
+  std::array<Head, kQueues + 1> queues_;    // The last is that of the timer that most leases join.
   alignas(kCacheLine) const Table& table_;  // From here on, it seldom changes.
   Duration tick_;
+  uint32_t newest_ = 0;  // That timer's list, or 0.
+  Time newest_rings_{0};
   std::vector<Head> timer_heads_;
   std::vector<uint32_t> spare_heads_;
   absl::btree_map<Time, uint32_t> timers_;

@@ -88,6 +88,10 @@ class Shard {
   }
   // The slot, log entry and queue that the next put will probably take.
   void prefetch_for_put() const;
+  void prefetch_token(uint64_t sequence) const { leases_.prefetch(sequence); }
+  // The ends of the lists that an object will probably join.
+  void prefetch_for_grant() const { places_.prefetch_newest_timer(); }
+  void prefetch_for_release() const { places_.prefetch_back(options_.policy->queue_for(1)); }
 
   // The slot that find() will probably give. It gives up rather than wait for the lock.
   std::optional<uint32_t> guess_slot(uint64_t hash) const;

@@ -84,6 +84,11 @@ Result<> Store::recover(unsigned threads) {
 }
 
 void Store::expire() {
+  for (Pocket& pocket : pockets()) {
+    if (pocket.bytes() == 0 || !pocket.mutex.try_lock()) continue;
+    pocket.empty(arena_);
+    pocket.mutex.unlock();
+  }
   for (uint32_t number = 0; number < kShards; ++number) {
     while (Guard(*this).lock(number).expire()) {
     }
@@ -102,6 +107,7 @@ Usage Store::usage() const {
               .unread = in(Place::kUnread),
               .leased = in(Place::kLeased),
               .kept = in(Place::kKept)};
+  for (const Pocket& pocket : pockets()) usage.free += pocket.bytes();
   usage.writing =
       capacity() - std::min(capacity(), usage.free + usage.evictable + usage.leased + usage.kept);
   return usage;

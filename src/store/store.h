@@ -1,11 +1,12 @@
 // A node's objects: shards that each have a lock, over one arena. It does no I/O.
 //
-// Locks are taken in the order shard, then arena region, and never two shards at once.
+// Locks are taken in the order pocket, shard, arena region, and never two of a kind at once.
 #pragma once
 
 #include <memory>
 #include <optional>
 
+#include "store/pocket.h"
 #include "store/shard.h"
 
 namespace leasehold::store {
@@ -27,6 +28,7 @@ struct Evictor {
   uint32_t fewest = 0;  // A shard with fewer objects in `queue` shows that the survey is stale.
   bool sweeps = false;  // Whether its victims take their neighbours with them.
   uint64_t near = 0;    // Where it last found or made room. Threads that keep apart share less.
+  std::optional<uint32_t> pocket;
 };
 
 class Store {
@@ -57,6 +59,12 @@ class Store {
   friend class Guard;
 
   Result<> recover(unsigned threads);
+  bool is_large() const;
+  Pocket& pocket_of(Evictor& evictor);
+  std::span<Pocket> pockets() const;
+  std::optional<Extent> from_pocket(uint64_t length, Evictor& evictor);
+  std::optional<Room> from_arena(uint64_t size, Evictor& evictor, uint64_t patience);
+  std::optional<uint64_t> evict_some(Evictor& evictor);
   const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
   bool could_fit(uint64_t length, uint32_t first_shard) const;
   std::optional<uint32_t> survey(Evictor& evictor) const;
@@ -71,6 +79,8 @@ class Store {
   Extent bounds_;
   Arena arena_;
   Neighbours neighbours_;
+  mutable std::array<Pocket, 256> pockets_;
+  std::atomic<uint32_t> pockets_given_{0};
   std::array<std::unique_ptr<Shard>, kShards> shards_;
 };
 

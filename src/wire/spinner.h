@@ -91,7 +91,7 @@ class Spinner {
  private:
   static constexpr Duration kBriefBudget = 25us;  // Without courtesy.
   static constexpr Duration kOfferEvery = 5us;
-  static constexpr int kFewOffers = 16;
+  static constexpr int kFewOffers = 200;
   static constexpr int kMaxSkips = 63;
 
   bool begin(Time now) {
