@@ -23,24 +23,6 @@ enum class Reuse : uint8_t { kSoon, kLater };
 uint32_t copy_and_crc32c(std::byte* to, Bytes from, uint32_t crc, Reuse reuse,
                          const std::byte* next = nullptr);
 
-struct Ahead {
-  const Bytes* next;
-  const Bytes* end;
-  const std::byte* at = nullptr;
-  const std::byte* stop = nullptr;
-  template <int H>
-  void step() {
-    if (at >= stop) {
-      if (next == end) return;
-      at = next->data();
-      stop = at + next->size();
-      ++next;
-    }
-    for (int l = 0; l < 4; ++l) __builtin_prefetch(at + 64 * l, 0, H);
-    at += 256;
-  }
-};
-uint32_t copy_variant(int v, std::byte* to, Bytes from, uint32_t crc, Ahead& a);
 // One number for a whole value: the CRC-32C of its chunks' checksums.
 inline uint32_t digest_of(std::span<const uint32_t> checksums) {
   return crc32c(std::as_bytes(checksums));

@@ -37,7 +37,7 @@ constexpr int64_t kLowFactor = power_of_x(8 * kStride + 31);
 constexpr int64_t kHighFactor = power_of_x(8 * kStride - 33);
 
 // NOLINTBEGIN(portability-simd-intrinsics, modernize-avoid-c-arrays)
-template <Reuse reuse, int R = 0>
+template <Reuse reuse>
 [[gnu::target("avx512f,vpclmulqdq")]] uint32_t in_one_pass(std::byte* to, Bytes from, uint32_t crc,
                                                            const std::byte* next) {
   const size_t ahead = std::min(kFetchAhead, from.size());
@@ -68,66 +68,17 @@ template <Reuse reuse, int R = 0>
   if (reuse == Reuse::kLater) _mm_sfence();
   return crc;
 }
-template <int V, int HINT, bool PW>
-[[gnu::noinline, gnu::target("avx512f,vpclmulqdq,prfchw")]] uint32_t variant(std::byte* to,
-                                                                             Bytes from,
-                                                                             uint32_t crc,
-                                                                             Ahead& ah) {
-  const size_t lead = -reinterpret_cast<uintptr_t>(to) % kLine;
-  crc = in_two_passes(to, from.first(lead), crc);
-  const __m512i factors = _mm512_set4_epi64(kHighFactor, kLowFactor, kHighFactor, kLowFactor);
-  __m512i seed = _mm512_maskz_set1_epi32(1, static_cast<int>(~crc));
-  __m512i folded[kLanes] = {};
-  size_t at = lead;
-  Ahead a = ah;
-  for (; at + kStride <= from.size(); at += kStride) {
-    a.step<HINT>();
-    for (size_t lane = 0; lane < kLanes; ++lane) {
-      if (PW) __builtin_prefetch(to + at + 2048 + lane * kLine, 1, 3);
-      const __m512i line = _mm512_loadu_si512(from.data() + at + lane * kLine);
-      _mm512_store_si512(reinterpret_cast<__m512i*>(to + at + lane * kLine), line);
-      folded[lane] = _mm512_clmulepi64_epi128(folded[lane], factors, 0x00) ^
-                     _mm512_clmulepi64_epi128(folded[lane], factors, 0x11) ^ line;
-    }
-    folded[0] ^= seed;
-    seed = _mm512_setzero_si512();
-  }
-  if (at < from.size()) a.step<HINT>();
-  ah = a;
-  crc = crc32c({reinterpret_cast<const std::byte*>(folded), kStride}, UINT32_MAX);
-  return in_two_passes(to + at, from.subspan(at), crc);
-}
 // NOLINTEND(portability-simd-intrinsics, modernize-avoid-c-arrays)
 
 #endif
 
 }  // namespace
 
-uint32_t copy_variant(int v, std::byte* to, Bytes from, uint32_t crc, Ahead& a) {
-  if (from.size() < kWorthwhile) {
-    for (size_t i = 0; i < from.size(); i += 256) a.step<0>();
-    return in_two_passes(to, from, crc);
-  }
-  switch (v) {
-    case 1:
-      return variant<1, 2, false>(to, from, crc, a);
-    case 2:
-      return variant<2, 0, false>(to, from, crc, a);
-    case 3:
-      return variant<3, 0, true>(to, from, crc, a);
-    case 4:
-      return variant<4, 0, false>(to, from, crc, a);
-    default:
-      return variant<5, 3, false>(to, from, crc, a);
-  }
-}
 uint32_t copy_and_crc32c(std::byte* to, Bytes from, uint32_t crc, [[maybe_unused]] Reuse reuse,
                          [[maybe_unused]] const std::byte* next) {
 #ifdef __x86_64__
   if (from.size() >= kWorthwhile && __builtin_cpu_supports("avx512f") &&
       __builtin_cpu_supports("vpclmulqdq")) {
-    if (next != nullptr && reuse == Reuse::kSoon)
-      return in_one_pass<Reuse::kSoon, 1>(to, from, crc, next);
     if (next == nullptr) next = from.data() + from.size();
     return reuse == Reuse::kLater ? in_one_pass<Reuse::kLater>(to, from, crc, next)
                                   : in_one_pass<Reuse::kSoon>(to, from, crc, next);

@@ -72,28 +72,6 @@ void Transfer::accept(const Piece& piece) {
 void Transfer::copy(const segment::Reader& segment, uint64_t incarnation, bool in_place) {
   const Reuse reuse = bytes_ >= kUncachedBytes ? Reuse::kLater : Reuse::kSoon;
   const segment::Geometry& geometry = segment.geometry();
-  static thread_local unsigned turn = 0;
-  const int v = turn++ % 6;
-  if (v > 0 && !in_place) {
-    absl::InlinedVector<Bytes, 160> src;
-    for (const Piece& p : pieces_)
-      if (p.kind != Kind::kStamp) src.emplace_back(segment.base() + p.offset, p.length);
-    Ahead a{src.data(), src.data() + src.size()};
-    for (int i = 0; i < (v == 4 ? 64 : 32); ++i) v == 1 ? a.step<2>() : a.step<0>();
-    for (const Piece& p : pieces_) {
-      if (p.kind != Kind::kStamp) {
-        crc_ = copy_variant(v, p.to, {segment.base() + p.offset, p.length}, crc_, a);
-        accept(p);
-      } else
-        prefetch_to_read(segment.base() + p.offset);
-    }
-    for (const Piece& p : pieces_)
-      if (p.kind == Kind::kStamp) {
-        reads_[p.read].stamp = segment.stamp(p.offset);
-        accept(p);
-      }
-    return;
-  }
   const Piece* ahead = pieces_.begin();
   for (const Piece& piece : pieces_) {
     // Short pieces are fetched at once, up to the next long one, which this copy will lead into.
