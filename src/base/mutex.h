@@ -24,7 +24,7 @@ class ABSL_LOCKABLE Mutex {
 
   void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() {
     for (int spins = 0; spins < kSpins; ++spins) {
-      if (__atomic_load_n(&mutex_.__data.__lock, __ATOMIC_RELAXED) == 0 && try_lock()) return;
+      if (!seems_held() && try_lock()) return;
       relax();
     }
     pthread_mutex_lock(&mutex_);
@@ -33,6 +33,7 @@ class ABSL_LOCKABLE Mutex {
     return pthread_mutex_trylock(&mutex_) == 0;
   }
   void unlock() ABSL_UNLOCK_FUNCTION() { pthread_mutex_unlock(&mutex_); }
+  bool seems_held() const { return __atomic_load_n(&mutex_.__data.__lock, __ATOMIC_ACQUIRE) != 0; }
 
  private:
   // About 50 microseconds, which is what sleeping and being woken costs.

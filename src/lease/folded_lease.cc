@@ -84,10 +84,7 @@ void LeaseBook::expire(FoldedLease& lease, Time now) {
     expired_holders_ += window(oldest).count;
     discard(lease, oldest);
   }
-  if (!lease.held(now)) {
-    expired_holders_ += lease.count;
-    lease.count = 0;
-  }
+  if (lease.count > 0 && !lease.held(now)) expired_holders_ += std::exchange(lease.count, 0);
   settle(lease);
 }
 

@@ -67,6 +67,7 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t pat
   }
   if (std::optional<Room> room = from_arena(size, evictor, patience)) return room;
   for (Pocket& pocket : pockets()) {
+    if (!pocket.mutex.seems_held() && pocket.bytes() == 0) continue;
     const Lock lock(pocket.mutex);
     pocket.empty(arena_);
   }

@@ -1,6 +1,7 @@
 // Eviction in a store so large that a victim takes its neighbours with it. No value has bytes.
 #include <gtest/gtest.h>
 
+#include <future>
 #include <random>
 #include <thread>
 
@@ -110,6 +111,40 @@ TEST_F(LargeStore, AThreadThatLastEvictedUnreadObjectsSparesThemOnceTheyAreFew) 
   put(8 * kPerBlock, false);
   EXPECT_EQ(store_.count(kEvictedUnread), before);
   EXPECT_EQ(missing(first, next_), 0U);
+}
+
+TEST_F(LargeStore, APutGetsTheBytesThatOtherThreadsHaveInHand) {
+  std::array<Evictor, 8> others;
+  for (size_t i = 0; i < others.size(); ++i)
+    ASSERT_TRUE(store_.put_with(others[i], name_of(i), kGranule, {.keep = true}));
+  const uint64_t rest = kGiB - others.size() * kGranule;
+  EXPECT_EQ(store_->usage().free, rest);
+  EXPECT_TRUE(store_.put_with(evictor_, "the rest", rest, {.keep = true}));
+  EXPECT_EQ(store_->usage().free, 0U);
+}
+
+// The sweep is held up once it has evicted 40 objects, whose bytes it has yet to free.
+TEST(SweepingThreads, DoNotCostAPutTheBytesThatTheyAreFreeing) {
+  std::function<void()> on_eviction;
+  TestStore store(kGiB,
+                  {.before_eviction = [&](auto /*key*/, auto /*version*/) { on_eviction(); }});
+  for (uint64_t i = 0; i < kFilling; ++i) {
+    store.step_clock(1ms);
+    ASSERT_TRUE(store.put_size(name_of(i), kValue));
+  }
+  std::future<bool> fitted;
+  std::atomic<int> evictions = 0;
+  on_eviction = [&] {
+    if (++evictions != 40) return;
+    fitted = std::async(std::launch::async, [&] {
+      Evictor evictor;
+      return store->reserve(kGiB - 16 * kValue, evictor).has_value();
+    });
+    fitted.wait_for(200ms);
+  };
+  Evictor sweeper;
+  store->reserve(kValue, sweeper);
+  EXPECT_TRUE(fitted.get());
 }
 
 // Both the neighbours' times and those of the queues wrap within the second filling.

@@ -14,7 +14,7 @@ namespace leasehold::store {
 
 class alignas(kCacheLine) Pocket {
  public:
-  // The most that it takes at a time, and a third of the most that it holds.
+  // The most that it takes at a time. It holds three at most.
   static uint64_t helping(const Arena& arena);
 
   // Its owner holds this through a sweep too, so that an emptier also waits for those bytes.

@@ -66,9 +66,9 @@ Object Shard::create(const Description& description, uint64_t size,
 Object Shard::stage(const Key& key, const Description& description, Room& room, uint64_t id) {
   const Object object = create(description, room.size(), room.extents());
   if (!object) return {};
-  room.keep();
   if (object.size() > 0)
-    neighbours_.add(start_of(object), object.id() * kShards + number_, queue_time(now_));
+    neighbours_.add(room.extents()[0].offset, object.id() * kShards + number_, queue_time(now_));
+  room.keep();
   note_bytes(object, true);
   if (!object.has(kMirror)) log_.add(key.partition(), id, description.version, object);
   object.set_state(State::kStaged);
