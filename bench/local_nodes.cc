@@ -18,7 +18,8 @@ constexpr std::string_view kReady = "ready ";
 
 }  // namespace
 
-LocalNodes::LocalNodes(const Settings& settings) : arguments_{"leasehold"} {
+LocalNodes::LocalNodes(const Settings& settings)
+    : arguments_{"leasehold"}, apart_(settings.flag("apart")) {
   const auto add = [this](std::initializer_list<std::string> words) {
     arguments_.insert(arguments_.end(), words);
   };
@@ -50,8 +51,8 @@ void LocalNodes::crash_and_restart() {
 }
 
 void LocalNodes::start() {
-  child_ =
-      std::make_unique<cli::Child>(std::filesystem::read_symlink("/proc/self/exe"), arguments_);
+  child_ = std::make_unique<cli::Child>(std::filesystem::read_symlink("/proc/self/exe"), arguments_,
+                                        "", apart_);
   const Time limit = boot_time() + kStartLimit;
   for (Time now{}; now < limit && !child_->status(); now = wait_until(boot_time() + 1ms)) {
     if (const auto line = child_->first_line(); line && line->starts_with(kReady)) {

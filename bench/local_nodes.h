@@ -24,6 +24,7 @@ class LocalNodes {
   void start();
 
   std::vector<std::string> arguments_;
+  bool apart_;
   std::string address_;
   Fd segment_;  // It has no name, so it cannot be left behind.
   std::unique_ptr<cli::Child> child_;

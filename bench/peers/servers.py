@@ -42,6 +42,7 @@ class Setup:
     lease_ttl: str = "30s"
     extra: str = ""  # More options for the server.
     name: str = ""
+    apart: bool = False  # The servers have a scheduling group of their own.
     relay: Options = field(default_factory=dict)  # What suits it best in `relay`.
 
     @property
@@ -52,10 +53,11 @@ class Setup:
 class Servers:
     """Server processes that end when `stack` does."""
 
-    def __init__(self, stack: ExitStack) -> None:
+    def __init__(self, stack: ExitStack, apart: bool) -> None:
         if [name for _, name in socket.if_nameindex()] != ["lo"]:
             raise RuntimeError("peers run only in a network namespace with nothing but loopback")
         self.stack = stack
+        self.apart = apart
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         self.pids: list[int] = []
 
@@ -68,6 +70,7 @@ class Servers:
                 stdout=output,
                 stderr=output,
                 cwd=self.folder,
+                start_new_session=self.apart,
             )
         self.stack.callback(process.wait)
         self.stack.callback(process.kill)
@@ -172,10 +175,11 @@ def running(setup: Setup, memory: int) -> Iterator[Options]:
             "transport": transport,
             "node_threads": setup.threads,
             "node_options": setup.extra,
+            "apart": setup.apart,
         }
         return
     with ExitStack() as stack:
-        servers = Servers(stack)
+        servers = Servers(stack, setup.apart)
         if setup.store == "mooncake":
             options |= mooncake(servers, setup, memory)
         else:

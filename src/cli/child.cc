@@ -37,8 +37,8 @@ pid_t fork_or_quit() {
 
 }  // namespace
 
-Child::Child(const std::string& program, std::vector<std::string> arguments,
-             const std::string& log) {
+Child::Child(const std::string& program, std::vector<std::string> arguments, const std::string& log,
+             bool own_session) {
   std::vector<char*> argv;
   argv.reserve(arguments.size() + 1);
   for (std::string& argument : arguments) argv.push_back(argument.data());
@@ -49,7 +49,7 @@ Child::Child(const std::string& program, std::vector<std::string> arguments,
   if (pid_ == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() != parent) _exit(kCannotRun);
-    setpgid(0, 0);
+    own_session ? setsid() : setpgid(0, 0);
     std::signal(SIGTTOU, SIG_IGN);
     dup2(output.to.get(), STDOUT_FILENO);
     if (!log.empty()) dup2(open(log.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), STDERR_FILENO);

@@ -16,9 +16,10 @@ namespace leasehold::cli {
 class Child {
  public:
   // `program` is looked for on PATH. The child has its own process group, so that Ctrl-C reaches
-  // only its parent. It shares this process's standard error, unless `log` names a file.
-  Child(const std::string& program, std::vector<std::string> arguments,
-        const std::string& log = "");
+  // only its parent. It shares this process's standard error, unless `log` names a file. A
+  // session of its own also makes it a scheduling group, as a service is.
+  Child(const std::string& program, std::vector<std::string> arguments, const std::string& log = "",
+        bool own_session = false);
   Child(const Child&) = delete;
   Child& operator=(const Child&) = delete;
   ~Child();  // Stops it, by force if need be.
