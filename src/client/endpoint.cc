@@ -34,9 +34,16 @@ Seat seat_of(const wire::Dialed& dialed, Role role) {
 
 }  // namespace
 
-wire::Spinner& station_spinner() {
-  thread_local wire::Spinner spinner;
-  return spinner;
+Habits& habits() {
+  thread_local Habits own;
+  return own;
+}
+
+bool Lane::take_seat(Time now) {
+  wire::Rings* rings = channel.rings();
+  const bool summoned = seat.take(now, !habits().pace.wants_polling());
+  if (rings != nullptr) rings->narrow(seat.at_station());
+  return summoned;
 }
 
 // Into a ring, the value goes in one pass with its checksum. For a node on another core it goes
@@ -182,13 +189,13 @@ bool Endpoint::release(std::span<const wire::Release> releases) {
       return false;
     }
     Lane& lane = *idle_control_.back();
-    lane.seat.take(now);
+    lane.take_seat(now);
     lane.add_releases(releases);
     sent = lane.out.flush(lane.channel).has_value() && lane.out.empty();
     lane.channel.ring_doorbell();
     if (!lane.seat.at_station()) return sent;
   }
-  station_spinner().step_aside(now);
+  habits().at_station.step_aside(now);
   return sent;
 }
 

@@ -11,6 +11,7 @@
 #include "base/checksum.h"
 #include "base/mutex.h"
 #include "client/dial.h"
+#include "client/pace.h"
 #include "client/seat.h"
 #include "leasehold/client.h"
 #include "segment/reader.h"
@@ -20,8 +21,13 @@
 
 namespace leasehold::client {
 
-// This thread's way of waiting for a station.
-wire::Spinner& station_spinner();
+// What a thread has learnt about waiting for nodes.
+struct Habits {
+  wire::Spinner polling;
+  wire::Spinner at_station;
+  Pace pace;
+};
+Habits& habits();
 
 struct Lane {
   wire::Channel channel;
@@ -40,6 +46,8 @@ struct Lane {
     Chunker chunker;
   } sending;
 
+  // Call before sending. True if a summons went out, which the station needs the core to answer.
+  bool take_seat(Time now);
   // Queues or sends the front of the value that is being sent, and checksums it.
   void add_value(Bytes bytes);
   void add_releases(std::span<const wire::Release> releases);

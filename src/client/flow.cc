@@ -74,10 +74,8 @@ bool take_seats(std::span<Flow* const> flows, Time now) {
   bool at_station = false;
   for (Flow* flow : flows) {
     if (!flow->lane) continue;
-    Lane& lane = *flow->lane;
-    if (lane.seat.take(now)) station_spinner().step_aside(now);
-    if (wire::Rings* rings = lane.channel.rings()) rings->narrow(lane.seat.at_station());
-    at_station |= lane.seat.at_station();
+    if (flow->lane->take_seat(now)) habits().at_station.step_aside(now);
+    at_station |= flow->lane->seat.at_station();
   }
   return at_station;
 }
@@ -85,12 +83,12 @@ bool take_seats(std::span<Flow* const> flows, Time now) {
 }  // namespace
 
 void drive(Call& call, std::span<Flow* const> flows) {
-  thread_local wire::Spinner poller;
+  Habits& own = habits();
   Time now = boot_time();
   connect(call, flows, now);
   for (Flow* flow : flows) flow->began_at = flow->moved_at = now;
   const bool at_station = take_seats(flows, now);
-  wire::Spinner& spinner = at_station ? station_spinner() : poller;
+  wire::Spinner& spinner = at_station ? own.at_station : own.polling;
   const bool only_rings = std::all_of(flows.begin(), flows.end(), [](Flow* flow) {
     return flow->lane && flow->lane->channel.rings() != nullptr;
   });
@@ -108,7 +106,6 @@ void drive(Call& call, std::span<Flow* const> flows) {
       if (!step) {
         abort_flow(*flow, Errc::kUnavailable, "the connection was closed");
       } else if (flow->finished()) {
-        flow->lane->seat.leave(flow->began_at, now);
         flow->endpoint->give_back(std::move(flow->lane), now);
       } else if (call.interrupted(now) || (!*step && now - flow->moved_at > 1ms)) {
         check_silence(call, *flow, now);
@@ -123,8 +120,10 @@ void drive(Call& call, std::span<Flow* const> flows) {
     }
     if (!active) break;
     const bool awake = moved || (at_station ? spinner.give_way(now) : spinner.spin(now, budget));
+    if (!awake) own.pace.note_sleep();
     find_ready(call, flows, !awake, now, sockets);
   }
+  own.pace.note_call();
   if (!call.brief()) call.core().keeper.look_later();
 }
 

@@ -20,6 +20,7 @@ class Server {
   // Takes a socket whose handshake is done.
   void serve(Fd socket, const wire::Hello& hello);
   size_t connections() const;
+  uint64_t summonses() const { return stations_.summonses(); }
   uint64_t fetched_bytes() const { return fetched_bytes_; }
 
  private:

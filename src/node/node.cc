@@ -71,6 +71,7 @@ class RunningNode final : public Node {
     result["clients"] = client_statistics(clients);
     result["connections"] = connections();
     result["fetched_bytes"] = fetch_->fetched_bytes();
+    result["summonses"] = stations_->summonses() + fetch_->summonses();
     result["uptime_seconds"] = std::chrono::duration<double>(boot_time() - started_).count();
     result["recovered_objects"] = recovered_objects_;
     result["recovery_seconds"] = std::chrono::duration<double>(recovery_time_).count();

@@ -127,6 +127,7 @@ void Loop::read_datagram() {
 
 // The caller holds awake_, and is not going through hot_ or dirty_.
 void Loop::hand_over(const std::shared_ptr<Connection>& connection, Loop& to) {
+  if (connection->dirty_ && is_current()) flush_dirty();  // What is urgent still leaves first.
   if (!connections_.contains(connection.get())) return;
   remove(*connection);
   removed_.pop_back();

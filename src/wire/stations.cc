@@ -60,7 +60,9 @@ void Stations::answer(Loop& loop, std::string_view datagram) {
     if (const auto found = tickets_.find(summons.ticket); found != tickets_.end())
       connection = found->second.lock();
   }
-  if (connection) connection->move_to(summons.stay ? &loop : nullptr);
+  if (!connection) return;
+  ++summonses_;
+  connection->move_to(summons.stay ? &loop : nullptr);
 }
 
 }  // namespace leasehold::wire

@@ -31,7 +31,8 @@ class Stations {
       : local_socket_(std::move(local_socket)), role_(role) {}
 
   Result<> open(Loop& loop, int core);
-  // Any thread may call it.
+  // Any thread may call these.
+  uint64_t summonses() const { return summonses_; }
   void enrol(const Hello& hello, const std::shared_ptr<Connection>& connection);
 
  private:
@@ -40,6 +41,7 @@ class Stations {
   std::string local_socket_;
   Role role_;
   Mutex mutex_;
+  std::atomic<uint64_t> summonses_{0};  // That named a connection.
   absl::flat_hash_map<uint64_t, std::weak_ptr<Connection>> tickets_ ABSL_GUARDED_BY(mutex_);
   size_t prune_at_ ABSL_GUARDED_BY(mutex_) = 0;
 };

@@ -3,6 +3,8 @@
 // change.
 #include <sodium.h>
 
+#include <nlohmann/json.hpp>
+
 #include "support/fixture.h"
 #include "support/raw.h"
 
@@ -52,6 +54,7 @@ class PageConnection {
     EXPECT_EQ(welcome.bytes(32), hmac('\1' + nonces));
     welcome.number(64);
     incarnation = welcome.bytes(8);
+    local_socket = welcome.text();
   }
 
   void send(uint8_t type, const std::string& body, const std::string& trailer = "",
@@ -70,6 +73,7 @@ class PageConnection {
   std::string bytes(size_t size) const { return socket_.receive(size).value(); }
 
   std::string incarnation;
+  std::string local_socket;
 
  private:
   Fields receive(uint8_t type) const {
@@ -163,6 +167,23 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   EXPECT_TRUE(fetch.bytes(value.size() + 4) == value + stamp);
   control.send(6, token + pack(true));
   EXPECT_TRUE(stat_becomes("consumed", 1));
+}
+
+TEST_F(ProtocolPage, IsEnoughToSummonAConnection) {
+  start({}, {});
+  const PageConnection fetch(node_->address(), 1, "");
+  const PageConnection control(node_->address(), 0, "");
+  fetch.call(16, pack(uint32_t{0}));
+  const std::string station = fetch.local_socket + "/1/" + std::to_string(sched_getcpu());
+  const auto summonses = [&] {
+    Fields stats = control.call(14, "");
+    stats.bytes(16);
+    return nlohmann::json::parse(stats.text()).at("summonses");
+  };
+  EXPECT_EQ(summonses(), 0);
+  EXPECT_TRUE(wire::send_datagram(station, std::string(8, '\1') + pack(true)));
+  EXPECT_TRUE(eventually([&] { return summonses() == 1; }));
+  fetch.call(16, pack(uint32_t{0}));
 }
 
 }  // namespace
