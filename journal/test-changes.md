@@ -60,3 +60,10 @@ own. It read the code and ran nothing. One is looser than its cause requires, an
 | The planner's tests are left out under ThreadSanitizer (bea8346) | No, only slow. | Yes. Neither they nor the planner start a thread. The three filters still cover every test, and the planner's still run optimised and under AddressSanitizer. |
 | Simulator: a miss before a fall back needs the excuse of the value then held (6a57bea) | Yes, too loose. | Stricter. It drops only misses that were dropped before, and those that it now keeps cannot change the value held. One gap remains: a put that was never answered counts as unshared even after it was read and overwritten, so its eviction or `ttl` still drops the misses of a later kept value. |
 | Simulator: giving up old copies excuses a loss only with a lost machine (6a57bea) | Yes, too loose. | Stricter. The new condition implies the old. Becoming whole clears it only if no machine was lost meanwhile. Once both have happened, the budget is gone for every partition and for the rest of the run, as with any other excess. |
+
+A second, independent model review found that tightening, 7395163, at least as strict as the rule before
+it. Two pairs of histories in `test_checker.py` now pin it: a lease first granted before its node's death
+is rejected however late it was renewed, and one first granted after the heal is accepted.
+
+The work on [overload](overload.md) changed no assertion. The fake etcd now gives a keep-alive 2 s, not
+0.5 s, as the real gateway does, and keep-alives overlap, so earlier seeds replay only at their own commits.

@@ -29,6 +29,7 @@ TEST_F(Overload, ABusyCopyKeepsItsLinksAndItsPlace) {
   const std::string value = test_value(1, 512 * kKiB);
   std::vector<std::string> keys(40);
   std::vector<PutItem> items;
+  items.reserve(keys.size());
   for (std::string& key : keys)
     items.push_back({.key = key = key_on({0, 1}), .data = as_bytes(value)});
   put(key_on({2, 1}), "value");
