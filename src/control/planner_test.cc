@@ -32,6 +32,10 @@ size_t dormant(const IdealCluster& cluster) {
   return count_partitions(cluster, [](const Partition& each) { return !each.dormant.empty(); });
 }
 
+size_t handovers(const IdealCluster& cluster) {
+  return count_partitions(cluster, [](const Partition& each) { return each.handover; });
+}
+
 size_t on_one_host(const IdealCluster& cluster) {
   const std::vector<Member>& members = cluster.map().members;
   return count_partitions(cluster, [&](const Partition& each) {
@@ -74,19 +78,28 @@ TEST(Planner, SixtyNodesAreEvenAndAJoinMovesLittle) {
 TEST(Planner, ARestartedNodeGetsHeadsBackButOnlyFromAHeadThatIsQuiet) {
   IdealCluster cluster = cluster_of(3);
   cluster.restart(1);
-  const auto handovers = [&] {
-    return count_partitions(cluster, [](const Partition& each) { return each.handover; });
-  };
-  for (int i = 0; i < 100 && handovers() == 0; ++i) cluster.step();
-  ASSERT_GT(handovers(), 0);
+  for (int i = 0; i < 100 && handovers(cluster) == 0; ++i) cluster.step();
+  ASSERT_GT(handovers(cluster), 0);
   cluster.deaf = {2, 3};
   cluster.step(kHandoverTimeout);
   cluster.step();
-  EXPECT_EQ(handovers(), 0);
+  EXPECT_EQ(handovers(cluster), 0);
   EXPECT_EQ(cluster.loads(true)[0], 0);
   cluster.deaf = {};
   EXPECT_EQ(cluster.settle().recruits, 0);
   EXPECT_LE(highest(cluster.loads(true)), 1.1 * kPartitions / 3);
+}
+
+TEST(Planner, AWaivedHandoverChangesNoHeadThoughItWasReportedQuiet) {
+  IdealCluster cluster = cluster_of(3);
+  cluster.restart(1);
+  for (int i = 0; i < 100 && handovers(cluster) == 0; ++i) cluster.step();
+  ASSERT_GT(handovers(cluster), 0);
+  const std::vector<int> heads = cluster.loads(true);
+  cluster.handovers_waived = true;
+  cluster.step();
+  EXPECT_EQ(handovers(cluster), 0);
+  EXPECT_EQ(cluster.loads(true), heads);
 }
 
 TEST(Planner, TheRepairOfOneNodeIsSpreadOverMany) {

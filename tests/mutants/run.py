@@ -24,6 +24,7 @@ UNITS = ("cluster", "lease", "segment", "store")
 SUITES = {
     "simulator": (["simulate"], ""),
     "unit tests": ([f"{unit}_test" for unit in UNITS], f"^({'|'.join(UNITS)})$"),
+    "planner tests": (["control_test"], "^control_planner$"),
     "promises": (["promises_test"], "^promises_[0-9]$"),
 }
 

@@ -78,7 +78,8 @@ Presence IdealCluster::obey(Presence node) const {
 }
 
 bool IdealCluster::step(Duration elapsed) {
-  Situation situation{.orders = orders_, .registered_for = 1h};
+  Situation situation{
+      .orders = orders_, .registered_for = 1h, .handovers_waived = handovers_waived};
   for (const NodeId id : running_) situation.nodes.push_back(obey(node(id)));
   timers_.begin_round(now_);
   now_ += elapsed;

@@ -44,6 +44,7 @@ class IdealCluster {
 
   std::set<NodeId> full;  // These have no room for a fill.
   std::set<NodeId> deaf;  // These stay registered, but do nothing.
+  bool handovers_waived = false;
 
  private:
   Presence obey(Presence node) const;
