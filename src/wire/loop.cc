@@ -127,8 +127,9 @@ void Loop::read_datagram() {
 
 // The caller holds awake_, and is not going through hot_ or dirty_.
 void Loop::hand_over(const std::shared_ptr<Connection>& connection, Loop& to) {
-  if (connection->dirty_ && is_current()) flush_dirty();  // What is urgent still leaves first.
   if (!connections_.contains(connection.get())) return;
+  if (connection->dirty_ && is_current()) flush_dirty();  // What is urgent still leaves first.
+  if (connection->loop_ == nullptr) return;
   remove(*connection);
   removed_.pop_back();
   if (std::exchange(connection->hot_, false)) std::erase(hot_, connection);
