@@ -352,6 +352,20 @@ TEST_F(OneNode, MissesRunOutOfRoomBeforeTheyCostAnOldCopy) {
   EXPECT_TRUE(engine_.report().crowded.empty());
 }
 
+TEST_F(OneNode, AMissGivesItsRoomBackWhenItsKeyIsPut) {
+  adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
+  std::string text;
+  for (uint64_t id = 1; id <= memory_.geometry().slots / 4; ++id) {
+    key_ = Key(text = next_key());
+    contains();
+    next_copy_answers(Status::kOk);
+    ASSERT_EQ(contains(), Status::kAbsent) << "miss " << id;
+    const auto answer = write({.id = id});
+    next_copy_answers(Status::kOk);
+    ASSERT_EQ(answer->status, Status::kOk);
+  }
+}
+
 TEST_F(OneNode, AMergeLetsATombstoneBeatTheValueThatLeftIt) {
   adopt({.term = 4, .chain = {in_sync(0)}, .dormant = {{in_sync(2)}}, .fallback = {.merging = 4}});
   for (const auto kind : {wire::WriteKind::kPut, wire::WriteKind::kRemove, wire::WriteKind::kPut})

@@ -23,6 +23,11 @@ uint64_t tombstone_limit(const Locked& at) {
                   (geometry.slots - at.shard.counters()[store::kObjects]) / 4);
 }
 
+// Tombstones are not marked as a miss's, and both the sweep and a put of their key end them.
+void recount_misses(const Locked& at) {
+  at.extras.recorded_misses = std::min(at.extras.recorded_misses, at.shard.tombstones());
+}
+
 bool holds(const std::vector<Copy>& chain, uint16_t member, Role& role) {
   for (const Copy& copy : chain) {
     if (copy.member == member) role.base = role.since = copy.since;
@@ -287,7 +292,7 @@ size_t Replica::sweep(const Locked& at) {
       entry.slot().unconfirmed = 0;
     }
   }
-  at.extras.recorded_misses = std::min(at.extras.recorded_misses, at.shard.tombstones());
+  recount_misses(at);
   if (partition.erasing && partition.sweep_cursor == kEndPosition) {
     LH_PROBE("replica.erased_old_data");
     finish_erasing(at.id);
@@ -309,6 +314,7 @@ bool Replica::crowded(const Locked& at) const {
 }
 
 bool Replica::has_room_for_a_miss(const Locked& at) const {
+  recount_misses(at);
   return at.extras.recorded_misses < tombstone_limit(at) / 2 && heap_share(at) < kHeapForMisses;
 }
 
