@@ -47,6 +47,12 @@ bool may_have_lost(const PartitionMap& from, const PartitionMap& to, PartitionId
   return !std::includes(after.begin(), after.end(), before.begin(), before.end());
 }
 
+// Each costs a partition one of its margin at most.
+std::ptrdiff_t members_gone(const PartitionMap& from, const PartitionMap& to) {
+  return std::count_if(from.members.begin(), from.members.end(),
+                       [&](const Member& member) { return !to.find(member.id); });
+}
+
 }  // namespace
 
 std::string bytes_of(uint64_t value, size_t size) {
@@ -203,10 +209,8 @@ void Fleet::follow_map() {
 void Fleet::note_old_copies_given_up(const PartitionMap& next) {
   for (PartitionId id = 0; id < kPartitions; ++id) {
     // Tombstones fill only a table of long keys, and the old copies are then given up.
-    const bool given_up =
-        next.partitions[id].fallback.margin == 0 && map_.partitions[id].fallback.margin > 0 &&
-        std::all_of(map_.members.begin(), map_.members.end(),
-                    [&](const Member& member) { return next.find(member.id).has_value(); });
+    const bool given_up = next.partitions[id].fallback.margin == 0 &&
+                          map_.partitions[id].fallback.margin > members_gone(map_, next);
     gave_up_old_copies_ |= given_up && setting.long_keys;
   }
   if (gave_up_old_copies_ && !lost_since_whole_.empty()) within_budget_ = keys_are_safe_ = false;
