@@ -10,8 +10,13 @@ constexpr Duration kSummonAgain = 100ms;
 constexpr Duration kLongestRefusal = 64s;
 
 // A real-time thread would keep the station off its core, perhaps while that holds a lock.
-bool takes_turns() {
-  thread_local const int policy = sched_getscheduler(0) & ~SCHED_RESET_ON_FORK;
+bool takes_turns(Time now) {
+  thread_local int policy = 0;
+  thread_local Time asked_at = now - kSummonAgain;
+  if (std::chrono::abs(now - asked_at) >= kSummonAgain) {
+    policy = sched_getscheduler(0) & ~SCHED_RESET_ON_FORK;
+    asked_at = now;
+  }
   return policy == SCHED_OTHER || policy == SCHED_BATCH;
 }
 
@@ -19,7 +24,7 @@ bool takes_turns() {
 
 bool Seat::take(Time now, bool wants_station) {
   const Duration since = std::chrono::abs(now - summoned_at_);
-  const bool wanted = wants_station && since >= refused_for_ && takes_turns();
+  const bool wanted = wants_station && since >= refused_for_ && takes_turns(now);
   const int core = wanted ? sched_getcpu() : kNowhere;
   if (core == core_ && (core == kNowhere || since < kSummonAgain)) return false;
   if (core != kNowhere) {

@@ -62,8 +62,8 @@ class Server::Connection final : public wire::Connection {
 Server::Server(std::shared_ptr<const segment::Reader> segment, unsigned threads,
                std::string local_socket)
     : segment_(std::move(segment)),
-      stations_(std::move(local_socket), wire::Role::kFetch),
-      threads_(threads) {
+      threads_(threads),
+      stations_(std::move(local_socket), wire::Role::kFetch) {
   for (unsigned i = 0; i < threads; ++i) loops_.emplace_back("fetch", wire::Loop::Hooks{}).start();
 }
 

@@ -28,9 +28,9 @@ class Server {
 
   std::shared_ptr<const segment::Reader> segment_;
   std::atomic<uint64_t> fetched_bytes_{0};
-  wire::Stations stations_;
   unsigned threads_;
   std::deque<wire::Loop> loops_;  // The stations come last.
+  wire::Stations stations_;
 };
 
 }  // namespace leasehold::fetch

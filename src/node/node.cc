@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <latch>
 
@@ -29,6 +30,18 @@ unsigned control_threads(const NodeOptions& options) {
 
 unsigned fetch_threads(const NodeOptions& options) {
   return options.fetch_threads != 0 ? options.fetch_threads : std::clamp(core_count() / 2, 1U, 16U);
+}
+
+// Stations may have an eighth of the process's files.
+std::vector<int> station_cores(const NodeOptions& options) {
+  constexpr uint64_t kFilesPerCore = 6;
+  if (options.no_stations) return {};
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  const uint64_t needed = 8 * kFilesPerCore * core_count();
+  if (files.rlim_cur >= needed) return wire::usable_cores();
+  spdlog::warn("running no stations; raise the limit on open files to {}", needed);
+  return {};
 }
 
 class RunningNode final : public Node {
@@ -92,10 +105,6 @@ class RunningNode final : public Node {
 
  private:
   bool alone() const { return options_.cluster.etcd.empty(); }
-
-  std::vector<int> station_cores() const {
-    return options_.no_stations ? std::vector<int>() : wire::usable_cores();
-  }
 
   Error foreign_segment() const {
     return fail(Errc::kInvalidArgument,
@@ -162,7 +171,7 @@ class RunningNode final : public Node {
         }};
     for (unsigned i = 0; i < threads_; ++i) workers_.emplace_back(*engine_, worker);
     stations_.emplace(local_socket_name(header.incarnation), wire::Role::kControl);
-    for (const int core : station_cores())
+    for (const int core : station_cores_)
       LH_TRY(stations_->open(workers_.emplace_back(*engine_, worker).loop(), core));
     worker.ticks = true;
     timers_.emplace(*engine_, worker);
@@ -186,7 +195,7 @@ class RunningNode final : public Node {
     LH_TRY(reader);
     const Member& self = engine_->replica.self();
     fetch_.emplace(*reader, fetch_threads(options_), local_socket_name(self.incarnation));
-    for (const int core : station_cores()) LH_TRY(fetch_->add_station(core));
+    for (const int core : station_cores_) LH_TRY(fetch_->add_station(core));
     auto gate =
         Gate::open(std::move(socket), {options_.secret, self.id, self.incarnation, read_only_.get(),
                                        options_.max_connections, [this] { return connections(); },
@@ -238,9 +247,10 @@ class RunningNode final : public Node {
   Fd read_only_;
   std::unique_ptr<segment::Segment> segment_;
   std::unique_ptr<store::Store> store_;
-  std::optional<wire::Stations> stations_;
   unsigned threads_ = control_threads(options_);
+  std::vector<int> station_cores_ = station_cores(options_);
   mutable std::deque<Worker> workers_;  // The stations come after the first `threads_`.
+  std::optional<wire::Stations> stations_;
   std::array<size_t, 3> next_worker_{};
   std::optional<Worker> timers_;
   std::unique_ptr<cluster::Engine> engine_;

@@ -49,10 +49,10 @@ class Worker::Client final : public wire::Connection, public cluster::Outlet {
     return used;
   }
 
+  bool within_request() const override { return session_->within_request() || session_->broken(); }
+
   void on_silence(Duration silence) override {
-    if (silence < worker_.options_.stall_timeout ||
-        !(session_->within_request() || session_->broken()))
-      return;
+    if (silence < worker_.options_.stall_timeout || !within_request()) return;
     spdlog::warn("closed a connection that stalled in the middle of a request");
     close();
   }

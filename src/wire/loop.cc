@@ -1,5 +1,6 @@
 #include "wire/loop.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
@@ -13,6 +14,7 @@
 namespace leasehold::wire {
 namespace {
 
+constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr size_t kScratch = 256 * kKiB;
 constexpr Duration kHotFor = 500us;
 constexpr Duration kSweepEvery = 250ms;
@@ -99,6 +101,7 @@ void Loop::add(const std::shared_ptr<Connection>& connection) {
   if (is_current()) {
     task();
   } else if (!post(std::move(task))) {
+    --count_;
     connection->on_closed();
   }
 }
@@ -106,17 +109,20 @@ void Loop::add(const std::shared_ptr<Connection>& connection) {
 void Loop::station(int core, Fd socket, std::function<void(std::string_view)> on_datagram) {
   post([this, core, socket = std::make_shared<Fd>(std::move(socket)),
         on_datagram = std::move(on_datagram)] {
-    cpu_set_t only{};
-    CPU_SET(core, &only);
     epoll_event event{.events = EPOLLIN, .data = {.ptr = &datagrams_}};
     // Where the kernel refuses, the socket closes, and so clients are not told of a station.
-    if (sched_setaffinity(0, sizeof only, &only) != 0 ||
-        epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket->get(), &event) != 0) {
+    if (!pin_.set(core) || epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket->get(), &event) != 0) {
       return;
     }
     datagrams_ = std::move(*socket);
     on_datagram_ = on_datagram;
   });
+}
+
+std::optional<uint64_t> Loop::turn_due() const {
+  pollfd events{epoll_.get(), POLLIN};
+  if (asleep_ && (count_ == 0 || poll(&events, 1, 0) != 1)) return std::nullopt;
+  return turn_;
 }
 
 void Loop::read_datagram() {
@@ -162,6 +168,7 @@ void Loop::run() {
     now_ = clock_.now();
     run_timers();
     removed_.clear();
+    if (!polls) turn_.store(turn_.load(kRelaxed) + 1, kRelaxed);
   }
   {
     const Lock lock(mutex_);
@@ -172,6 +179,7 @@ void Loop::run() {
   hot_.clear();
   dirty_.clear();
   removed_.clear();
+  asleep_ = true;
 }
 
 bool Loop::sleep() {
@@ -183,9 +191,13 @@ bool Loop::sleep() {
 
 bool Loop::dispatch_events(int timeout_ms) {
   std::array<epoll_event, 64> events;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  if (timeout_ms != 0) awake_.unlock();
+  if (timeout_ms != 0) {
+    asleep_.store(true, kRelaxed);
+    awake_.unlock();
+  }
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
   if (timeout_ms != 0) {
+    asleep_.store(false, kRelaxed);
     awake_.lock();
     now_ = clock_.now();
   }
@@ -336,7 +348,8 @@ void Loop::run_timers() {
       if (Rings* rings = connection->channel_.rings()) rings->trim();
     }
     if (connection->loop_ != nullptr) connection->on_silence(silence);
-    if (silence >= kTrimAfter && connection->home_ != this) connection->move_to(nullptr);
+    if (silence >= kTrimAfter && connection->loop_ != nullptr && !connection->within_request())
+      connection->move_to(nullptr);
   }
 }
 

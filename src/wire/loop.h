@@ -12,6 +12,7 @@
 
 #include "base/mutex.h"
 #include "wire/channel.h"
+#include "wire/pin.h"
 #include "wire/spinner.h"
 
 namespace leasehold::wire {
@@ -45,6 +46,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Called several times a second, with how long nothing has come or gone.
   virtual void on_silence(Duration /*silence*/) {}
   virtual bool congested() const { return out_.held() > kMaxBacklog; }
+  // Such a connection is not sent back for being idle, which would start its silence anew.
+  virtual bool within_request() const { return false; }
   // Such a connection is flushed before the others.
   virtual bool urgent() const { return false; }
 
@@ -85,6 +88,9 @@ class Loop {
   void station(int core, Fd socket, std::function<void(std::string_view)> on_datagram);
   size_t connections() const { return count_; }
   bool is_current() const;
+  // The number of the turn that a station is in or has been woken for. Nothing if it is idle.
+  std::optional<uint64_t> turn_due() const;
+  Pin& pin() { return pin_; }
 
  private:
   friend class Connection;
@@ -110,6 +116,9 @@ class Loop {
   Fd wake_;
   Fd datagrams_;  // Only a station has it.
   std::function<void(std::string_view)> on_datagram_;
+  Pin pin_;
+  std::atomic<uint64_t> turn_{0};
+  std::atomic<bool> asleep_{false};
   std::thread thread_;
   // The thread holds it except while it sleeps. Another may then take a connection without waking
   // it.

@@ -2,11 +2,15 @@
 
 #include <sched.h>
 
+#include <condition_variable>
+
 #include "base/error.h"
 #include "wire/socket.h"
 
 namespace leasehold::wire {
 namespace {
+
+constexpr Duration kLookEvery = 20ms;
 
 std::string name_of(std::string_view local_socket, Role role, int core) {
   return fmt::format("{}/{}/{}", local_socket, static_cast<int>(role), core);
@@ -39,7 +43,23 @@ Result<> Stations::open(Loop& loop, int core) {
   LH_TRY(socket);
   loop.station(core, *std::move(socket),
                [this, &loop](std::string_view datagram) { answer(loop, datagram); });
+  if (!watcher_.joinable())
+    watcher_ = std::jthread([this](const std::stop_token& stop) { watch(stop); });
+  const Lock lock(watch_mutex_);
+  watched_.push_back({&loop});
   return {};
+}
+
+void Stations::watch(const std::stop_token& stop) {
+  std::condition_variable_any stopping;
+  const Lock lock(watch_mutex_);
+  while (
+      !stopping.wait_for(watch_mutex_, stop, kLookEvery, [&] { return stop.stop_requested(); })) {
+    for (auto& [loop, turn_due] : watched_) {
+      const std::optional<uint64_t> before = std::exchange(turn_due, loop->turn_due());
+      if (turn_due && turn_due == before) loop->pin().lift();
+    }
+  }
 }
 
 void Stations::enrol(const Hello& hello, const std::shared_ptr<Connection>& connection) {
@@ -62,6 +82,7 @@ void Stations::answer(Loop& loop, std::string_view datagram) {
   }
   if (!connection) return;
   ++summonses_;
+  if (summons.stay) loop.pin().restore();
   connection->move_to(summons.stay ? &loop : nullptr);
 }
 

@@ -3,6 +3,9 @@
 // core to wake, and what one writes is still in the cache when the other reads it.
 //
 // A summons is only advice. A connection works wherever it is, so one may be lost or overtaken.
+//
+// Another program may take a station's core, even while the station holds a lock. A station that
+// has work and finishes no turn is therefore moved off its core, until it is next summoned.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -24,7 +27,7 @@ std::vector<int> usable_cores();
 // Never blocks. False if no such station is listening.
 bool summon(std::string_view local_socket, Role role, int core, Summons summons);
 
-// The node's end, for one role. The loops must stop before it is destroyed.
+// The node's end, for one role. The loops must stop before it is destroyed, and outlive it.
 class Stations {
  public:
   Stations(std::string local_socket, Role role)
@@ -36,7 +39,13 @@ class Stations {
   void enrol(const Hello& hello, const std::shared_ptr<Connection>& connection);
 
  private:
+  struct Watched {
+    Loop* loop = nullptr;
+    std::optional<uint64_t> turn_due;  // At the last look.
+  };
+
   void answer(Loop& loop, std::string_view datagram);
+  void watch(const std::stop_token& stop);
 
   std::string local_socket_;
   Role role_;
@@ -44,6 +53,9 @@ class Stations {
   std::atomic<uint64_t> summonses_{0};  // That named a connection.
   absl::flat_hash_map<uint64_t, std::weak_ptr<Connection>> tickets_ ABSL_GUARDED_BY(mutex_);
   size_t prune_at_ ABSL_GUARDED_BY(mutex_) = 0;
+  Mutex watch_mutex_;  // No station takes it.
+  std::vector<Watched> watched_ ABSL_GUARDED_BY(watch_mutex_);
+  std::jthread watcher_;
 };
 
 }  // namespace leasehold::wire

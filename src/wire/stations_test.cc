@@ -17,15 +17,30 @@ class Echo final : public Connection {
   using Connection::Connection;
   std::atomic<int> core{-1};
   std::atomic<bool> closed{false};
+  std::atomic<pid_t> thread{0};
+  std::atomic<bool> held_up{false};
+  std::atomic<bool> midway{false};
+  std::atomic<Duration> silent_for{0s};
 
  private:
   size_t on_bytes(Bytes bytes) override {
     core = sched_getcpu();
+    thread = gettid();
+    held_up.wait(true);
     out_.text().append(as_text(bytes));
     return bytes.size();
   }
   void on_closed() override { closed = true; }
+  void on_silence(Duration silence) override { silent_for = silence; }
+  bool within_request() const override { return midway; }
 };
+
+bool eventually(const std::function<bool()>& condition) {
+  for (const Time end = boot_time() + 60s; boot_time() < end; std::this_thread::sleep_for(1ms)) {
+    if (condition()) return true;
+  }
+  return false;
+}
 
 // The parameter says whether the connection has rings.
 class StationsTest : public testing::TestWithParam<bool> {
@@ -76,16 +91,20 @@ class StationsTest : public testing::TestWithParam<bool> {
   }
 
   bool arrives_at(const Loop& loop) {
-    for (const Time end = boot_time() + 60s; &echo_->owner() != &loop && boot_time() < end;)
-      std::this_thread::sleep_for(1ms);
-    return &echo_->owner() == &loop;
+    return eventually([&] { return &echo_->owner() == &loop; });
+  }
+
+  bool may_run_on(int core) {
+    cpu_set_t allowed{};
+    return sched_getaffinity(echo_->thread, sizeof allowed, &allowed) == 0 &&
+           CPU_ISSET(core, &allowed);
   }
 
   std::string name_ = "stations-test-" + std::to_string(random_value<uint64_t>());
   std::vector<int> cores_ = usable_cores();
   Hello hello_{.nonce = random_value<Nonce>()};
-  Stations stations_{name_, Role::kControl};
   std::deque<Loop> loops_;
+  Stations stations_{name_, Role::kControl};
   Channel client_{Fd()};
   std::shared_ptr<Echo> echo_;
 };
@@ -96,8 +115,10 @@ TEST_P(StationsTest, AConnectionIsServedOnTheCoreThatItIsSummonedTo) {
   for (size_t i = 0; i < cores_.size(); ++i) {
     ASSERT_TRUE(summon_to(cores_[i]));
     ASSERT_TRUE(arrives_at(loops_[i + 1]));
-    EXPECT_EQ(round_trip("where?"), "where?");
-    EXPECT_EQ(echo_->core, cores_[i]);
+    // On a busy machine, the station may have been moved off its core.
+    EXPECT_TRUE(eventually([&] {
+      return summon_to(cores_[i]) && round_trip("where?") == "where?" && echo_->core == cores_[i];
+    }));
   }
   EXPECT_EQ(loops_[0].connections(), 0U);
 }
@@ -111,6 +132,30 @@ TEST_P(StationsTest, AConnectionGoesBackWhenDismissedOrIdle) {
     EXPECT_TRUE(arrives_at(loops_[0]));
     EXPECT_EQ(round_trip("home"), "home");
   }
+}
+
+TEST_P(StationsTest, AConnectionThatStallsWithinARequestStaysAndItsSilenceGoesOn) {
+  echo_->midway = true;
+  ASSERT_TRUE(summon_to(cores_[0]));
+  ASSERT_TRUE(arrives_at(loops_[1]));
+  EXPECT_EQ(round_trip("half"), "half");
+  EXPECT_TRUE(eventually([&] { return echo_->silent_for.load() > 1500ms; }));
+  EXPECT_EQ(&echo_->owner(), &loops_[1]);
+}
+
+TEST_P(StationsTest, AStationThatMakesNoProgressLeavesItsCoreUntilItIsSummoned) {
+  if (cores_.size() < 2) GTEST_SKIP() << "there is no other core";
+  ASSERT_TRUE(summon_to(cores_[0]));
+  ASSERT_TRUE(arrives_at(loops_[1]));
+  EXPECT_EQ(round_trip("here"), "here");
+  echo_->held_up = true;
+  std::jthread caller([&] { EXPECT_EQ(round_trip("stuck"), "stuck"); });
+  EXPECT_TRUE(eventually([&] { return may_run_on(cores_[1]) && !may_run_on(cores_[0]); }));
+  echo_->held_up = false;
+  echo_->held_up.notify_all();
+  caller.join();
+  EXPECT_TRUE(eventually(
+      [&] { return summon_to(cores_[0]) && may_run_on(cores_[0]) && !may_run_on(cores_[1]); }));
 }
 
 TEST_P(StationsTest, BadDatagramsChangeNothing) {

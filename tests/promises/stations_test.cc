@@ -66,5 +66,16 @@ TEST_P(Wandering, ThreadsAreServedByANodeThatMayUseOneCore) {
   EXPECT_TRUE(stat_becomes("consumed", 180));
 }
 
+TEST_P(Wandering, ThreadsAreServedByANodeWithTooFewFilesForStations) {
+  node_.emplace(Arguments{"--threads", "1", "--fetch-threads", "1"},
+                Arguments{"prlimit", "--nofile=47"});
+  ASSERT_TRUE(node_->ready()) << node_->log();
+  client_ = connect();
+  wander_at_once();
+  EXPECT_TRUE(stat_becomes("consumed", 180));
+  EXPECT_EQ(stat("summonses"), 0U);
+  EXPECT_CONTAINS(node_->log(), "running no stations");
+}
+
 }  // namespace
 }  // namespace leasehold::support
