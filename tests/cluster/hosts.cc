@@ -68,14 +68,17 @@ bool sends_unheard_to(const std::string& address) {
   return std::system(command.c_str()) == 0;
 }
 
-std::set<std::string> connections_to(const std::string& address) {
+std::set<std::string> connections_to(const std::string& address, const NodeProcess* from) {
   const Scratch scratch;
   run_on(Host::kNear,
-         fmt::format("ss -Htn state established dst {} >{}", address, scratch.path("list")));
+         fmt::format("ss -Htnp state established dst {} >{}", address, scratch.path("list")));
   std::istringstream lines(scratch.read("list"));
   std::set<std::string> ends;
-  for (std::string unread, unsent, near, far; lines >> unread >> unsent >> near >> far;)
-    ends.insert(near);
+  for (std::string unread, unsent, near, rest;
+       std::getline(lines >> unread >> unsent >> near, rest);) {
+    if (from == nullptr || rest.find(fmt::format("pid={},", from->pid())) != std::string::npos)
+      ends.insert(near);
+  }
   return ends;
 }
 

@@ -35,7 +35,7 @@ class Blackhole {
 
 // Whether a connection from the near host to that address has bytes that are not acknowledged.
 bool sends_unheard_to(const std::string& address);
-// The near ends of the connections from the near host to that address.
-std::set<std::string> connections_to(const std::string& address);
+// The near ends of the connections from the near host to that address: all, or one node's.
+std::set<std::string> connections_to(const std::string& address, const NodeProcess* from = nullptr);
 
 }  // namespace leasehold::support

@@ -18,6 +18,10 @@ class Overload : public ClusterTest {
   bool still_open(const std::set<std::string>& ends, size_t node) const {
     return !ends.empty() && std::ranges::includes(connections_to(nodes_[node]->address()), ends);
   }
+  // Any of a node's threads may take a write, so ask once the write is on its way.
+  std::set<std::string> links_between(size_t from, size_t to) const {
+    return connections_to(nodes_[to]->address(), &*nodes_[from]);
+  }
   void slow_down(Duration latency) {
     for (Proxy& proxy : proxies_) proxy.latency = latency;
   }
@@ -35,13 +39,15 @@ TEST_F(Overload, ABusyCopyKeepsItsLinksAndItsPlace) {
   put(key_on({2, 1}), "value");
   put(keys[0], "value");
   client_ = connect();
-  const std::set<std::string> links = connections_to(nodes_[1]->address());
+  std::set<std::string> links = connections_to(nodes_[1]->address());
   const std::string small = key_on({2, 1});
 
   std::optional<Swamped> swamped(*nodes_[1]);
   auto large = std::async([&] { return client_->put_many(items); });
   auto lone = std::async([&] { put(small, "value"); });
-  std::this_thread::sleep_for(5s);
+  std::this_thread::sleep_for(500ms);
+  for (const size_t head : {0, 2}) links.merge(links_between(head, 1));
+  std::this_thread::sleep_for(4500ms);
   swamped.reset();
   lone.get();
   for (const auto& result : large.get()) EXPECT_EQ(error_text(result), "no error");
@@ -73,11 +79,12 @@ TEST_F(Overload, ALinkToABusyCopyIsGivenUpOnceItIsCut) {
   const std::string& far = nodes_[1]->address();
   put(key, "value");
   client_ = connect({.timeout = kPatience});
-  const std::set<std::string> links = connections_to(far);
 
   std::optional<Swamped> swamped(*nodes_[1]);
   auto writing = std::async([&] { put(key, "again"); });
   std::this_thread::sleep_for(500ms);
+  const std::set<std::string> links = links_between(0, 1);
+  EXPECT_FALSE(links.empty());
   {
     const Blackhole cut(must(wire::HostPort::parse(far)).port);
     EXPECT_TRUE(eventually([&] { return logged("does not hear"); }));
