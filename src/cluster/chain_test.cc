@@ -277,6 +277,14 @@ TEST_F(OneNode, ARemoveThatWasDoneAloneGoesDownTheChainWhenItIsRetried) {
   EXPECT_EQ(answer->status, Status::kOk);
 }
 
+TEST_F(OneNode, AMissNamesItsTermSoThatAClientWithAnOldMapAsksAgain) {
+  for (const Term term : {1, 2}) {
+    adopt({term, {in_sync(0), in_sync(1)}});
+    Context here = context();
+    EXPECT_EQ(engine_.reads.absent_up_to(here, key_.text) >> kTermShift, term);
+  }
+}
+
 TEST_F(OneNode, AMissWaitsInEachTermUntilEnoughCopiesHaveRecordedIt) {
   adopt(with_old_copy(2, {in_sync(0)}));
   EXPECT_EQ(contains(), Status::kBusy);
