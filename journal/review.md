@@ -57,3 +57,32 @@ Suspicions that were wrong:
 - "The clocks' wraps evict young objects." The neighbours' times only nominate, and the slot's own time decides.
 
 Left as it is: the bytes of a sweep are neither free nor evictable until it ends. A put that needs the node's last 4 MiB just then is refused, as it would be beside any put in flight. One that waits is served when the sweeping thread leaves the engine.
+
+## Stations and pockets
+
+A model that had written none of this code read it and ran it, on 8 cores shared with other work.
+
+| Bug | How it showed | Fix | Test |
+|---|---|---|---|
+| A station could not leave a core that another program had taken. | A real-time thread took a client's core for 300 ms. In 4 of 16 tries a call waited all that time; with `--no-stations`, 7 ms at worst | A thread of its own moves a stuck station away. 38 ms at worst in 32 tries | `AStationThatMakesNoProgressLeavesItsCoreUntilItIsSummoned` |
+| Stations took six files for each core, whatever the limit. | On 8 cores the node aborted with 48 files and gave up with 64. 0.1.0 started with both | No stations unless they fit in an eighth of the limit | `ThreadsAreServedByANodeWithTooFewFilesForStations` |
+| A move that had been overtaken read a flag of a connection on another loop. | ThreadSanitizer | It looks for the connection first | `AStreamStaysWholeWhileItMovesAndEndsWithTheLoops` |
+| An idle connection's silence began anew when it was sent back, so a stalled writer kept its room about 1 s too long. | Reading | It stays while within a request | `AConnectionThatStallsWithinARequestStaysAndItsSilenceGoesOn` |
+| A thread that became real-time after its first call went on summoning. | Reading | It asks again every 100 ms | `IsGivenUpByAThreadThatStopsTakingTurns` |
+
+Summoning again from the client's new core would not free a stuck station that is in mid-turn, where it may hold a shard. The timer thread cannot watch for the same reason: it locks every shard. The two watchers raise an idle node's CPU from 0.6% of a core to 1.0%.
+
+Found in the evictor:
+
+- A thread could fill its pocket again between another's emptying it and using the bytes. With four threads and 48 KiB free, up to 18 of 800,000 puts that fitted were refused.
+- A small put that could not fit evicted first, if its thread had been sweeping.
+- A put evicts without looking in other threads' pockets. Filling 1 GiB exactly, after 15 other threads had each put once and with no tick between, evicted 136 objects.
+
+Each station also has its own links. In a busy cluster of 10 on one host, a node had about 280 connections where 0.1.0 had 40, and links count towards `--max-connections`.
+
+Nothing came of these:
+
+- 330,000 summonses under the sanitizers, most sent at random so as to move connections within requests, while forked clients were killed. Nodes were then stopped under that load. A cluster of three ran the same load.
+- 0.1.0 clients with new nodes and the reverse, by both transports.
+- One core, two cores, a changing CPU set, a quota of one core, another network namespace, and SIGKILL with pockets in use.
+- "A client that computes after its release keeps the station from seeing it." On quiet cores, none of 1,200 waits for the room took 5 ms. With several times more threads than cores, 18 of 400 did, against 2 of 400 with no stations.
