@@ -35,6 +35,8 @@ def _run(args: argparse.Namespace) -> int:
         sys.exit(f"--faults: not possible with --nodes {args.nodes or 1}: {', '.join(unknown)}")
     if args.copies == 3 and (args.nodes or 0) < 5:
         sys.exit("--copies 3 needs --nodes 5 or more")
+    if args.mix_with and args.upgrade_from:
+        sys.exit("--mix-with and --upgrade-from both name the first build; give one of them")
     if args.isolated:
         run.drive(args)
         return 0
@@ -65,6 +67,7 @@ def _add_run_options(add: argparse.ArgumentParser) -> None:
     option("--mib", type=int, help="each node's memory")
     option("--repair-rate", help="the nodes' option; a low one makes faults overlap repairs")
     option("--upgrade-from", type=Path, help="an earlier command, which the first fault replaces")
+    option("--mix-with", type=Path, help="nodes begin on this command, and swap at each restart")
     option("--clients", type=int, help="client processes")
     option("--rate", type=float, help="rollouts a second, over all clients")
     option("--gap", type=float, help="calm seconds between faults")

@@ -87,6 +87,12 @@ class Node(Program):
         self.evictions = bed.records / f"{name}.evictions"
         self.wrapper: list[str] = []
         self.program: Path = bed.args.upgrade_from or bed.args.leasehold
+        self._mixed = itertools.cycle((bed.args.mix_with, bed.args.leasehold))
+
+    def start(self) -> None:
+        if self._bed.args.mix_with:
+            self.program = next(self._mixed)
+        super().start()
 
     def _serve(self) -> list[object]:
         bed, args = self._bed, self._bed.args
