@@ -67,3 +67,28 @@ is rejected however late it was renewed, and one first granted after the heal is
 
 The work on [overload](overload.md) changed no assertion. The fake etcd now gives a keep-alive 2 s, not
 0.5 s, as the real gateway does, and keep-alives overlap, so earlier seeds replay only at their own commits.
+
+## Since 7395163
+
+A model that wrote none of them read every test line that the work on misses and on overload changed or
+removed. No change hid a wrong answer.
+
+| Test and change | Was it wrong? | As strict? |
+|---|---|---|
+| Simulator: no miss may lapse at a fall back (4a34736) | Yes, too loose. It excused a gap in P6. | Stricter. Only excuses were taken out. |
+| Simulator: a fault that loses the survivors, and a required probe (4a34736, 5c9babc) | No. | Stricter, but each seed draws another schedule. One planted bug slipped through that way and was scripted in d51e3f7. Another is in the next table. |
+| Three mutants follow their lines (5c9babc) | No. | Yes. Each returns the same value at the same point, and each is caught. |
+| `OneNode` and `Restart` share their loops over a partition's keys (5c9babc) | No. | Yes. The keys' names differ, and their number and the assertions do not. A remove that fails is now an error, where it was skipped. |
+| The fake etcd gives a keep-alive 2 s (b300e80) | Yes, once the real gateway did. | Yes. A late keep-alive reached the fake before too, so only the node's view changes. Reads and writes keep 0.5 s, and safety rests on those. |
+| `AViewIsRenewedByASlowNode` became `ALeaseIsRenewedByASlowNode` (3b8a14c) | Yes. A view over TCP is a copy, whose check cannot fail. | Stricter. The lease must outlive its TTL, and the node is slower. |
+| `AReadIsAnsweredThoughEveryCopyIsSlow` waits 2 s, not 1.2 s (3b8a14c) | No. | Stricter. |
+| The planner's tests share `handovers`, and the mutants try them (d51e3f7) | No. | Yes. No assertion changed, and handovers are waived only in the new test. |
+| `ProtocolPage` can send an epoch; the proxy can add latency; `Overload.*` is left out under sanitizers | No. | Yes. The defaults are as before, and those tests are new. |
+
+The changes below are that model's own, and no other has judged them.
+
+| Test and change | Was it wrong? | As strict? |
+|---|---|---|
+| Simulator: old copies may be given up in an edit that also forgets a member (1bae211) | Yes. In seed 28675, of 40,000, one edit took a margin from 2 to 0: one for a forgotten member, and the rest for a crowded table. No miss had been recorded. The simulator saw only the first, and called the later loss a breach of P7. | **Looser by that case.** The margin must have been more than the members that went. It still needs long keys and a lost machine. |
+| The two tests of a busy copy look at its links once the write is on its way (e253fae) | Yes, since stations. The write often went by a second link, which was given up rightly, and one test failed 6 times in 8. The other could watch an idle link. | Stricter. A client's connection no longer passes for a link. Both failed 3 times in 3 with their bugs planted. The load and the waits are the same. |
+| `a-miss-trusts-an-old-map` leaves a node on its own alone (4cdd1e3) | Yes. It planted two bugs. The one that it is named for survived 1,500 seeds, and the other was caught in its place. | Stricter. It plants only the first, which now has a scripted test. |
