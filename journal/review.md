@@ -72,7 +72,7 @@ A model that had written none of this code read it and ran it, on 8 cores shared
 
 Summoning again from the client's new core would not free a stuck station that is in mid-turn, where it may hold a shard. The timer thread cannot watch for the same reason: it locks every shard. The two watchers raise an idle node's CPU from 0.6% of a core to 1.0%.
 
-Found in the evictor:
+Found in the evictor. The first two are fixed, with tests:
 
 - A thread could fill its pocket again between another's emptying it and using the bytes. With four threads and 48 KiB free, up to 18 of 800,000 puts that fitted were refused.
 - A small put that could not fit evicted first, if its thread had been sweeping.

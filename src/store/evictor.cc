@@ -1,5 +1,7 @@
 // Makes room. The choice of victim reads the shards' occupancy without a lock, as a filter; the
 // claim is made under the shard's lock, which grants also take.
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/probe.h"
@@ -66,6 +68,8 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t pat
     if (const auto part = from_pocket(footprint(size), evictor)) return Room(arena_, {*part}, size);
   }
   if (std::optional<Room> room = from_arena(size, evictor, patience)) return room;
+  ++emptying_;
+  const absl::Cleanup done = [this] { --emptying_; };
   for (Pocket& pocket : pockets()) {
     if (!pocket.mutex.seems_held() && pocket.bytes() == 0) continue;
     const Lock lock(pocket.mutex);
@@ -81,6 +85,7 @@ std::optional<Extent> Store::from_pocket(uint64_t length, Evictor& evictor) {
     {
       const Lock lock(pocket.mutex);
       if (const std::optional<Extent> part = pocket.cut(length)) return part;
+      if (emptying_ > 0) return std::nullopt;
       if (const auto hole = arena_.take_hole(length, Pocket::helping(arena_), evictor.near)) {
         pocket.add(*hole, arena_);
         return pocket.cut(length);
@@ -88,6 +93,7 @@ std::optional<Extent> Store::from_pocket(uint64_t length, Evictor& evictor) {
     }
     // A thread that sweeps makes its own room, rather than crowd into another's.
     if (evictor.sweeps && arena_.free_bytes() < capacity() / kApartShare) {
+      if (!could_fit(length, next_random(evictor) % kShards)) break;
       evict_some(evictor);
     } else {
       evictor.near = arena_.roomiest_place();

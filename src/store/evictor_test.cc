@@ -123,6 +123,34 @@ TEST_F(LargeStore, APutGetsTheBytesThatOtherThreadsHaveInHand) {
   EXPECT_EQ(store_->usage().free, 0U);
 }
 
+TEST_F(LargeStore, ThreadsThatShareTheLastFreeBytesAreNeverRefused) {
+  constexpr uint64_t kLeft = 48 * kKiB;
+  ASSERT_TRUE(store_.put_size("kept", kGiB - kLeft, {.keep = true}));
+  std::atomic<uint64_t> refused = 0;
+  std::vector<std::jthread> threads(4);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      Evictor evictor;
+      for (int round = 0; round < 50'000; ++round) {
+        std::array<std::optional<Room>, 4> rooms;
+        for (std::optional<Room>& room : rooms) {
+          room = store_->reserve(2 * kKiB, evictor);
+          refused += room ? 0 : 1;
+        }
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(refused, 0U);
+}
+
+TEST_F(LargeStore, ASmallPutThatCannotFitEvictsNothing) {
+  put(kFilling + kPerBlock);
+  for (uint64_t i = kPerBlock; i + 1 < next_; ++i) ASSERT_TRUE(store_.lease(name_of(i)));
+  EXPECT_FALSE(store_.put_with(evictor_, "too large", 2 * kValue));
+  EXPECT_EQ(missing(next_ - 1, next_), 0U);
+}
+
 // The sweep is held up once it has evicted 40 objects, whose bytes it has yet to free.
 TEST(SweepingThreads, DoNotCostAPutTheBytesThatTheyAreFreeing) {
   std::function<void()> on_eviction;

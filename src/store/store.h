@@ -81,7 +81,9 @@ class Store {
   Neighbours neighbours_;
   mutable std::array<Pocket, 256> pockets_;
   std::atomic<uint32_t> pockets_given_{0};
-  std::array<std::unique_ptr<Shard>, kShards> shards_;
+  // Puts that are emptying the pockets or using what was in them. None is filled meanwhile.
+  std::atomic<uint32_t> emptying_{0};
+  alignas(kCacheLine) std::array<std::unique_ptr<Shard>, kShards> shards_;
 };
 
 // Holds at most one shard's lock, and keeps it while the same shard is asked for, so that a run of
