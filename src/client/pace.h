@@ -1,28 +1,39 @@
-// Tells whether a thread does nothing but make short calls. A node's thread that polls from another
-// core then answers it sooner than a station can, which takes two switches of thread for each.
+// Tells when a thread is better served by a node's thread that polls from another core than by a
+// station. A poller answers short calls without two switches of thread, and moves bytes while the
+// caller does. But it needs a core, and is slow to wake.
 #pragma once
 
 #include "base/clock.h"
 
 namespace leasehold::client {
 
+struct Usage {  // A thread's, since it began.
+  Duration cpu{0};
+  int64_t sleeps = 0;
+};
+Usage thread_usage();
+
+// Whether the host has at most one thread to run for every two cores that this one may use.
+bool cores_to_spare();
+
 class Pace {
  public:
   static constexpr int kCalls = 32;  // It is judged after each so many.
 
-  struct Usage {  // The thread's, since it began.
-    Duration cpu{0};
-    int64_t sleeps = 0;
-  };
-  static Usage usage_now();
+  explicit Pace(Usage (*usage)() = thread_usage, bool (*spare)() = cores_to_spare)
+      : usage_(usage), spare_(spare) {}
 
-  bool wants_polling() const { return polling_; }
+  bool wants_polling() const { return polling_ || bulk_calls_ > 0; }
+  void expect(uint64_t bytes);  // Call before moving that much through a lane.
   void note_sleep() { ++sleeps_in_calls_; }
-  void note_call(Usage (*measure)() = usage_now);
+  void note_call();
 
  private:
+  Usage (*usage_)();
+  bool (*spare_)();
   Usage last_;
   int calls_ = 0;
+  int bulk_calls_ = 0;  // How many more are taken to belong to a large transfer.
   int64_t sleeps_in_calls_ = 0;
   bool polling_ = false;
   bool stumbled_ = false;  // One bad verdict is forgiven.

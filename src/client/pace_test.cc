@@ -2,11 +2,22 @@
 #include "client/pace.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
+
+#include <thread>
+
+#include "base/units.h"
 
 namespace leasehold::client {
 namespace {
 
-Pace::Usage used;
+Usage used;
+bool spare = false;
+
+Pace make_pace() {
+  spare = false;
+  return Pace([] { return used; }, [] { return spare; });
+}
 
 enum class Sleeps : uint8_t { kNever, kBetweenCalls, kInCalls };
 
@@ -16,13 +27,13 @@ bool wants_polling(Pace& pace, int verdicts, Duration each, Sleeps sleeps = Slee
     used.cpu += each;
     used.sleeps += sleeps == Sleeps::kNever ? 0 : 1;
     if (sleeps == Sleeps::kInCalls) pace.note_sleep();
-    pace.note_call([] { return used; });
+    pace.note_call();
   }
   return pace.wants_polling();
 }
 
-TEST(Pace, WantsPollingOnlyForShortCallsWithNoPauses) {
-  Pace pace;
+TEST(Pace, OnABusyHostWantsPollingOnlyForShortCallsWithNoPauses) {
+  Pace pace = make_pace();
   EXPECT_FALSE(wants_polling(pace, 50, 500us));
   EXPECT_FALSE(wants_polling(pace, 50, 5us, Sleeps::kBetweenCalls));
   EXPECT_TRUE(wants_polling(pace, 50, 5us));
@@ -31,8 +42,38 @@ TEST(Pace, WantsPollingOnlyForShortCallsWithNoPauses) {
   EXPECT_TRUE(wants_polling(pace, 1, 5us));
 }
 
+TEST(Pace, WantsPollingForLongCallsWhileCoresAreSpare) {
+  Pace pace = make_pace();
+  spare = true;
+  EXPECT_FALSE(wants_polling(pace, 50, 500us, Sleeps::kBetweenCalls));
+  EXPECT_TRUE(wants_polling(pace, 50, 500us));
+  spare = false;
+  EXPECT_FALSE(wants_polling(pace, 2, 500us));
+}
+
+TEST(Pace, WantsPollingAtOnceForALargeTransferButNotForLong) {
+  Pace pace = make_pace();
+  pace.expect(kGiB);
+  EXPECT_FALSE(pace.wants_polling());
+  spare = true;
+  pace.expect(kMiB);
+  EXPECT_FALSE(pace.wants_polling());
+  pace.expect(kGiB);
+  EXPECT_TRUE(pace.wants_polling());
+  EXPECT_FALSE(wants_polling(pace, 1, 5us, Sleeps::kBetweenCalls));
+}
+
+TEST(Pace, AThreadWithOneCoreHasNoneToSpare) {
+  const std::jthread confined([] {
+    cpu_set_t one{};
+    CPU_SET(sched_getcpu(), &one);
+    ASSERT_EQ(sched_setaffinity(0, sizeof one, &one), 0);
+    EXPECT_FALSE(cores_to_spare());
+  });
+}
+
 TEST(Pace, TriesPollingEverMoreRarelyWhileThePollerLacksACore) {
-  Pace pace;
+  Pace pace = make_pace();
   wants_polling(pace, 1, 500us);
   std::vector<int> waits;
   while (waits.size() < 7) {

@@ -143,6 +143,7 @@ void read_all(Call& call, std::span<RangeRead> reads) {
       if (!read->holding->grant.released) pins.emplace_back(*read->holding);
     }
     read_from_mirrors(call, wanted);
+    habits().pace.expect(bytes);
   }
   for (int attempt = 0; attempt < kFetchAttempts && !wanted.empty(); ++attempt)
     transfer(call, wanted);
