@@ -3,6 +3,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <vector>
+
 #include "base/units.h"
 #include "leasehold/types.h"
 
@@ -22,6 +24,10 @@ enum class Reuse : uint8_t { kSoon, kLater };
 // the memory there starts on its way to the cache as this copy ends.
 uint32_t copy_and_crc32c(std::byte* to, Bytes from, uint32_t crc, Reuse reuse,
                          const std::byte* next = nullptr);
+
+// The ways of doing that which this processor has, fastest first. They need 512 bytes or more.
+using Copier = uint32_t (*)(std::byte* to, Bytes from, uint32_t crc, Reuse, const std::byte* next);
+std::vector<Copier> copiers();
 
 // One number for a whole value: the CRC-32C of its chunks' checksums.
 inline uint32_t digest_of(std::span<const uint32_t> checksums) {

@@ -49,6 +49,22 @@ TEST(Checksum, CopyingIsExactAtEverySizeAndAlignment) {
   }
 }
 
+TEST(Checksum, EveryWayOfCopyingThatThisProcessorHasIsExact) {
+  const std::vector<std::byte> source = noise(kChunkSize);
+  for (const Copier copier : copiers()) {
+    for (size_t size = 512; size < 12 * kKiB; size += 61) {
+      const Bytes from = Bytes(source).subspan(size % 67, size);
+      std::vector<std::byte> expected(size + 128, std::byte{0x55});
+      std::vector<std::byte> copy = expected;
+      std::copy(from.begin(), from.end(), &expected[size % 64]);
+      ASSERT_EQ(copier(&copy[size % 64], from, crc32c(Bytes(source).first(size % 67)),
+                       size % 3 == 0 ? Reuse::kSoon : Reuse::kLater, source.data()),
+                bitwise_crc32c(Bytes(source).first(size % 67 + size)));
+      ASSERT_TRUE(copy == expected) << size << " bytes";
+    }
+  }
+}
+
 TEST(Checksum, CopyingReadsNothingPastItsSourceNorAtTheAddressThatComesNext) {
   constexpr size_t kReadable = 4 * kPageSize;
   const Mapping pages =
