@@ -63,15 +63,6 @@ struct Bits256 {
   }
 };
 
-struct Bits128 {
-  using Vector = __m128i;
-  static constexpr size_t kLanes = 8;
-  [[gnu::target("pclmul")]] static void multiply(Vector& lane, const Vector& by) {
-    lane = _mm_clmulepi64_si128(lane, by, 0x00) ^ _mm_clmulepi64_si128(lane, by, 0x11);
-  }
-  static void stream(Vector* to, const Vector& value) { _mm_stream_si128(to, value); }
-};
-
 template <typename Width>
 [[gnu::always_inline]] inline uint32_t in_one_pass(std::byte* to, Bytes from, uint32_t crc,
                                                    Reuse reuse, const std::byte* next) {
@@ -128,11 +119,6 @@ template <typename Width>
   return in_one_pass<Bits256>(to, from, crc, reuse, next);
 }
 
-[[gnu::target("pclmul")]] uint32_t by_128(std::byte* to, Bytes from, uint32_t crc, Reuse reuse,
-                                          const std::byte* next) {
-  return in_one_pass<Bits128>(to, from, crc, reuse, next);
-}
-
 #endif
 
 }  // namespace
@@ -144,7 +130,6 @@ std::vector<Copier> copiers() {
     if (__builtin_cpu_supports("avx512f")) usable.push_back(by_512);
     if (__builtin_cpu_supports("avx2")) usable.push_back(by_256);
   }
-  if (__builtin_cpu_supports("pclmul")) usable.push_back(by_128);
 #endif
   usable.push_back(in_two_passes);
   return usable;
