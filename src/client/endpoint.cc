@@ -1,8 +1,7 @@
 #include "client/endpoint.h"
 
-#include <sys/socket.h>
-
 #include "base/error.h"
+#include "wire/socket.h"
 
 namespace leasehold::client {
 namespace {
@@ -166,9 +165,8 @@ void Endpoint::give_back(std::unique_ptr<Lane> lane, Time now) {
   idle(lane->role).push_back(std::move(lane));
 }
 
-// Closing is not enough. If a forked child has the socket too, the node would keep its requests.
 void Endpoint::discard(std::unique_ptr<Lane> lane) {
-  shutdown(lane->channel.fd(), SHUT_RDWR);
+  wire::hang_up(lane->channel.fd());
   const Lock lock(mutex_);
   queue(lane->unconfirmed);
 }

@@ -172,6 +172,12 @@ Result<Fd> connect_tcp(std::string_view address, Time deadline) {
   return Error{Errc::kUnavailable, errno_text(code)};
 }
 
+void hang_up(int socket) {
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+  shutdown(socket, SHUT_RDWR);
+}
+
 void tune_tcp(const Fd& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);

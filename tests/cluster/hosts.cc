@@ -68,6 +68,11 @@ bool sends_unheard_to(const std::string& address) {
   return std::system(command.c_str()) == 0;
 }
 
+bool lingers_to(const std::string& address) {
+  const std::string command = fmt::format("ss -Htn state fin-wait-1 dst {} | grep -q .", address);
+  return std::system(command.c_str()) == 0;
+}
+
 std::set<std::string> connections_to(const std::string& address, const NodeProcess* from) {
   const Scratch scratch;
   run_on(Host::kNear,

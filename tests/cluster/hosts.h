@@ -35,6 +35,8 @@ class Blackhole {
 
 // Whether a connection from the near host to that address has bytes that are not acknowledged.
 bool sends_unheard_to(const std::string& address);
+// Whether one that has been closed is still trying to send.
+bool lingers_to(const std::string& address);
 // The near ends of the connections from the near host to that address: all, or one node's.
 std::set<std::string> connections_to(const std::string& address, const NodeProcess* from = nullptr);
 

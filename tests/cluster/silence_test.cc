@@ -41,6 +41,19 @@ TEST_F(SilentNode, CostsALongBatchOneTimeout) {
         << i;
 }
 
+// Otherwise the write could land long after the cut has healed.
+TEST_F(SilentNode, IsSentNoMoreOfAWriteThatWasGivenUp) {
+  start(std::vector{Host::kFar}, {"--copies", "1"});
+  const std::string& far = nodes_[0]->address();
+  client_ = connect({.transport = Transport::kTcp, .timeout = 1s});
+  put("warm", "up");
+  ASSERT_TRUE(eventually([&] { return !lingers_to(far); }));
+
+  const Blackhole cut(must(wire::HostPort::parse(far)).port);
+  EXPECT_EQ(error_code(client_->put("late", as_bytes("value"))), Errc::kUnavailable);
+  EXPECT_FALSE(lingers_to(far));
+}
+
 // TCP would wait ever longer between tries, and hold up what is sent after the cut has healed.
 TEST_F(SilentNode, IsGivenUpOnByALinkThatCarriesOnlyHints) {
   start({Host::kNear, Host::kFar});
