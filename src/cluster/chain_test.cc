@@ -374,6 +374,29 @@ TEST_F(OneNode, AMissGivesItsRoomBackWhenItsKeyIsPut) {
   }
 }
 
+TEST_F(OneNode, AShardThatWasOnceFullOfKeysHasRoomForMissesAgain) {
+  adopt({1, {in_sync(0)}});
+  adopt({2, {in_sync(0), in_sync(1)}});
+  const Key first = key_;
+  const uint32_t shard = store::shard_of(first.partition());
+  std::deque<std::string> keys;
+  for (uint64_t i = 0;
+       store_->state().shards[shard].heap_used < memory_.geometry().heap_bytes / 5 * 4; ++i) {
+    const std::string text = std::to_string(i) + std::string(900, 'x');
+    if (Key(text).partition() != first.partition()) continue;
+    key_ = Key(keys.emplace_back(text));
+    write({.id = i + 1});
+    next_copy_answers(Status::kOk);
+  }
+  for (const std::string& text : keys) store::Guard(*store_).lock(shard).remove(Key(text), 1, 0);
+  key_ = first;
+  adopt(with_old_copy(3, {in_sync(0), joining(2, 3)}));
+  contains();
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(contains(), Status::kAbsent);
+  EXPECT_TRUE(engine_.report().crowded.empty());
+}
+
 TEST_F(OneNode, AMergeLetsATombstoneBeatTheValueThatLeftIt) {
   adopt({.term = 4, .chain = {in_sync(0)}, .dormant = {{in_sync(2)}}, .fallback = {.merging = 4}});
   for (const auto kind : {wire::WriteKind::kPut, wire::WriteKind::kRemove, wire::WriteKind::kPut})

@@ -83,7 +83,7 @@ void Engine::tend(Context& context, PartitionId id, size_t& sweep_budget, contro
 
   const Locked at = replica.lock(context, id);
   const Role& role = at.partition.role;
-  if (role.sheds && role.in_chain && at.partition.ready && sweep_budget > 0 && replica.crowded(at))
+  if (role.sheds && role.in_chain && at.partition.ready && sweep_budget > 0 && replica.cramped(at))
     sweep_budget -= std::min(sweep_budget, Queries::shed(at));
   add_to(report, at);
 }

@@ -128,6 +128,10 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
   return role;
 }
 
+double heap_share(const Locked& at, uint64_t bytes) {
+  return static_cast<double>(bytes) / static_cast<double>(at.shard.table().geometry().heap_bytes);
+}
+
 }  // namespace
 
 Replica::Replica(store::Store& store, const Clock& clock, Member self,
@@ -301,21 +305,22 @@ size_t Replica::sweep(const Locked& at) {
   return entries.size() + 1;
 }
 
-double Replica::heap_share(const Locked& at) const {
-  return static_cast<double>(store_.state().shards[at.shard.number()].heap_used) /
-         static_cast<double>(at.shard.table().geometry().heap_bytes);
-}
-
 bool Replica::crowded(const Locked& at) const {
   const uint64_t tombstones = at.shard.tombstones();
   return tombstones > 0 && (at.shard.now() < at.extras.starved_until ||
                             tombstones > tombstone_limit(at) + at.extras.recorded_misses ||
-                            heap_share(at) > kCrowdedHeap);
+                            heap_share(at, at.shard.table().record_bytes()) > kCrowdedHeap);
+}
+
+bool Replica::cramped(const Locked& at) const {
+  return crowded(at) ||
+         (at.shard.tombstones() > 0 && heap_share(at, at.shard.table().heap_used()) > kCrowdedHeap);
 }
 
 bool Replica::has_room_for_a_miss(const Locked& at) const {
   recount_misses(at);
-  return at.extras.recorded_misses < tombstone_limit(at) / 2 && heap_share(at) < kHeapForMisses;
+  return at.extras.recorded_misses < tombstone_limit(at) / 2 &&
+         heap_share(at, at.shard.table().record_bytes()) < kHeapForMisses;
 }
 
 void Replica::serve_until(Time deadline) {

@@ -65,6 +65,8 @@ class Replica {
   // Whether tombstones take too much memory, or are close to costing the shard's values their
   // slots.
   bool crowded(const Locked& at) const;
+  // The same, but free records count as used, since they may be too scattered to use.
+  bool cramped(const Locked& at) const;
   // Misses have a share of their own, so that no number of them makes the shard crowded.
   bool has_room_for_a_miss(const Locked& at) const;
   void advance_ticks();
@@ -96,7 +98,6 @@ class Replica {
 
   Peers update_peers(const PartitionMap& map);
   void assume(store::Shard& shard, PartitionId id, Role role, bool listed);
-  double heap_share(const Locked& at) const;
   void finish_erasing(PartitionId id);
   void begin_part(PartitionId id);
 

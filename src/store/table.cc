@@ -37,6 +37,7 @@ Object Table::create(const Description& description, uint64_t size,
   if (!record) return {};
 
   first_free_ = slot.links.next;
+  record_bytes_ += record_size;
   slot.record = static_cast<uint32_t>(*record / 4);
   slot.links = {};
   slot.place = static_cast<uint8_t>(Place::kNowhere);
@@ -56,6 +57,7 @@ void Table::destroy(Object object) {
   Slot& slot = object.slot();
   object.set_state(State::kFree);
   const uint64_t size = object.record_size();
+  record_bytes_ -= size;
   if (size / 4 < kCachedSizes && cached_records_[size / 4].size() < kCachedRecords) {
     cached_records_[size / 4].push_back(slot.record);
   } else {
@@ -158,6 +160,7 @@ Result<> Table::recover() {
     if (start < end) return fail(Errc::kInvalidArgument, "two objects share a record");
     if (start > end) heap_space_.add({end * 4, (start - end) * 4});
     end = uint64_t{start} + length;
+    record_bytes_ += uint64_t{length} * 4;
   }
   if (end * 4 < state_.heap_used) heap_space_.add({end * 4, state_.heap_used - end * 4});
   return {};

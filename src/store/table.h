@@ -26,6 +26,7 @@ class Table {
   uint64_t bytes() const { return slots_used() * sizeof(Slot) + state_.heap_used; }
 
   uint64_t heap_used() const { return state_.heap_used; }
+  uint64_t record_bytes() const { return record_bytes_; }  // Of those that are in use.
   void prefetch() const { prefetch_to_write(&first_free_); }
   void prefetch_next() const { prefetch_to_write(slots_ + racy(first_free_) - 1); }
 
@@ -55,6 +56,7 @@ class Table {
   std::byte* heap_;
   // One more than its id. Free slots are chained through `links.next`.
   alignas(kCacheLine) uint32_t first_free_ = 0;
+  uint64_t record_bytes_ = 0;
   FreeSpace heap_space_;
   std::array<std::vector<uint32_t>, kCachedSizes> cached_records_;
 };
