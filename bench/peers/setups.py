@@ -27,6 +27,10 @@ def candidates(same_host: bool) -> list[Setup]:
         Setup("memcached", same_host, scaled(24), extra=FLAT_LRU),
         Setup("memcached", same_host, scaled(56), extra=FLAT_LRU),
         Setup("memcached", same_host, scaled(8), 2, extra=FLAT_LRU),
+        Setup("memcached", same_host, scaled(24), 2, extra=FLAT_LRU),
+        Setup("memcached", same_host, scaled(12), 4, extra=FLAT_LRU),
+        Setup("memcached", same_host, scaled(48), 2, extra=FLAT_LRU),
+        Setup("memcached", same_host, scaled(96), extra=FLAT_LRU),
         Setup("memcached", same_host, scaled(4), 4),
         Setup("valkey", same_host, scaled(12)),
         Setup("valkey", same_host, scaled(4), 4),
@@ -41,16 +45,23 @@ def candidates(same_host: bool) -> list[Setup]:
 
 def best(same_host: bool) -> list[Setup]:
     if same_host:
-        leasehold = Setup("leasehold", True, 0, relay=clients(14, 16))
-        leasehold.relay.update(search_writers=scaled(18), search_readers=scaled(12))
+        leasehold = Setup("leasehold", True, 0, relay=clients(14, 18))
+        leasehold.relay.update(search_writers=scaled(24), search_readers=scaled(22))
         mooncake = Setup("mooncake", True, scaled(24), relay=clients(10, 16))
     else:
-        leasehold = Setup("leasehold", False, 0, relay=clients(12, 20))
+        leasehold = Setup("leasehold", False, 0, relay=clients(16, 26))
+        leasehold.relay.update(search_writers=scaled(32), search_readers=scaled(32))
         mooncake = Setup("mooncake", False, 1, scaled(12), relay=clients(6, 10))
+    memcached = Setup("memcached", same_host, scaled(48), 2, extra=FLAT_LRU, relay=clients(20, 24))
+    # Clients on other hosts cannot use stations.
+    remote = replace(leasehold, name="leasehold no stations", extra="--no-stations")
     return [
         leasehold,
         replace(leasehold, name="leasehold reads=", relay=leasehold.relay | {"reads": True}),
-        Setup("memcached", same_host, scaled(56), extra=FLAT_LRU, relay=clients(16, 22)),
+        replace(leasehold, name="leasehold apart", apart=True),
+        *([] if same_host else [remote]),
+        memcached,
+        replace(memcached, name="memcached apart", apart=True),
         Setup("valkey", same_host, scaled(4), 4, relay=clients(10, 16, delete=True)),
         replace(mooncake, lease_ttl="1s", relay=mooncake.relay | {"delete": same_host}),
         replace(mooncake, name="mooncake 30s"),
