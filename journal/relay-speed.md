@@ -6,7 +6,8 @@ The baseline, `a63d8f8`, tied with memcached on the same host and lost to it by 
 ([baseline.md](baseline.md)). More threads did not help. The targets were five times and twice
 memcached. **Neither was reached**; `docs/performance.md` has the figures. This is what was tried.
 
-The first part is up to `9552bd5`. [The second pass](#the-second-pass) overturned two of its conclusions.
+The first part is up to `9552bd5`. [The second pass](#the-second-pass) overturned two of its conclusions, and
+[the third](#the-third-pass) changed where a client is served.
 
 Rates are closed-loop puts/s on an idle 32-vCPU EPYC VM that clients and node share, with an 8 GiB node
 and runs of 1.5 to 3 s. Each has three runs, all shown. The host had other tenants, and a round in which
@@ -148,3 +149,60 @@ made and signed after it is let go. A batch of different keys gains nothing from
 The closed loop is 2.3 times the baseline's. The lead over memcached grew less, since two of the findings
 helped it too: with Reno and more threads, its sustained rate went from 187,000 to between 236,000 and
 288,000. With 18 threads on 24 cores it held 214,000, and the ratio would have read 2.05, not 1.5.
+
+## The third pass
+
+The large changes were [stations](stations.md) and [pockets](sweeps.md#pockets). The rest:
+
+| Change | Commit | Effect |
+|---|---|---|
+| The harness keeps due reads in a wheel, not a heap | `e8f9423` | Less client CPU for every store |
+| Non-temporal prefetch on AMD, 8 KiB ahead | `ffd23b1` | Alone, four threads on 1 MiB: 101 to 108 GB/s on Zen 5, and no change on Zen 3 |
+| A prefetch cursor that runs across objects | `4d3b176` | Nothing. Taken out |
+| A plain send in place of `splice`, now that both ends share a core | | Equal |
+| One pass with 256-bit vectors | `0466cdb` | Below |
+| One pass with 128-bit vectors | `0466cdb` | Below. Taken out |
+
+Large reads had met their target on one machine and missed it on another, and we had put that down to slower
+cores. The second machine was a Zen 3, with no AVX-512, so it had never run the one-pass copy at all.
+
+| Four threads, cold source, GB/s at 16 KiB, 1 MiB, 16 MiB | Zen 3 | Zen 5 |
+|---|--:|--:|
+| `memcpy`, with no checksum | 43, 53, 26 | 60, 69, 85 |
+| `memcpy`, then isa-l | 26, 32, 21 | 48, 79, 72 |
+| 128 bits | 31, 33, 25 | 57, 64, 63 |
+| 256 bits | 39, 47, 27 | 73, 96, 90 |
+| 512 bits | | 72, 108, 97 |
+
+At 128 bits the multiplier is the limit, on these two at least. No Intel processor was measured. Through the
+whole read path on Zen 3, 1 MiB went from 69%, 63% and 63% of `memcpy` to 99%, 93% and 90%.
+
+### What is left
+
+CPU for each object in the closed loop, in µs, on 24 cores of a quiet Zen 5 host:
+
+| | Shared memory | TCP |
+|---|--:|--:|
+| Copies and checksums | 5.0 | 5.1 |
+| The harness's comparison | 1.2 | 1.1 |
+| The rest of the node: index, leases, room | 7.0 | 5.6 |
+| The rest of the client | 1.8 | 1.9 |
+| The kernel, apart from copies | 2.1 | 13.6 |
+| Idle | 1.3 | 2.4 |
+| All | 18 | 30 |
+
+memcached takes 41 to 44 there. Five times its rate would leave under 9 µs, and 6 of those are the workload's own
+copying and checking. The node's 7 µs are cache misses spread over thirty functions, none above 0.8. By TCP no
+kernel function but the copy is above 1.4 µs: pinning pages is that, and making a pipe for each send is 0.4.
+
+### The peer was under-tuned
+
+We had tried memcached in several processes only with few threads each, and with many threads only in one
+process. On a faster host, one process stopped at about 470,000 whatever its threads, on 24 cores or 32.
+
+| Processes and threads | 1 x 56 | 1 x 96 | 2 x 8 | 2 x 24 | 2 x 48 | 3 x 32 | 4 x 12 | 8 x 8 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Closed loop by TCP, thousands | 495 | 477 | 404 | 569; 573 | 670 | 632 | 576 | 492 |
+
+These are single runs, and the host is noisy. The comparison now uses 2 x 48. Against 1 x 56, the ratios in
+`docs/performance.md` would read about a quarter higher, and earlier ones were probably flattered too.

@@ -53,3 +53,23 @@ examined once at most. So the work is bounded by the number of puts, however muc
   a 16 GiB node, at random places, so runs are a few objects long. The gain is mostly that they are freed
   in address order and taken again at once. On a 400 GB node the pinned share is about 1%.
 - "Slack is what keeps objects whole." With sweeps the node keeps a fifth as much free, and has fewer pieces.
+
+## Pockets
+
+With [stations](stations.md), the arena's trees were again the node's largest cost: about 4 µs for each object,
+since every put took a region's lock and walked two trees that another core had just changed. Each thread
+now keeps up to eight holes and cuts small values from them (`00a3440`), which removed nearly all of that.
+
+The danger is room that nobody can see. A pocket therefore has a lock, any thread may empty it, all are emptied
+before a put is refused, and a sweep holds its pocket's lock so that an emptier waits for those bytes too.
+That last rule also cured an older fault, a put refused during another thread's sweep.
+[The review](review.md#stations-and-pockets) still found two ways to break the rules.
+
+| Also tried | Result |
+|---|---|
+| 256 and 512 shards | No clear gain |
+| Huge pages for the heap | No clear gain |
+| Chaining cached records through the table | Dropped, as too risky for stored data |
+
+`reads=` gains less, since its objects are freed one at a time, in a shuffled order, and each still costs a walk
+of both trees. That is 2.7 of its 12.5 µs on the node, and it runs about a quarter slower than plain puts.

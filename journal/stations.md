@@ -1,0 +1,106 @@
+# Serving a client on its own core
+
+## The problem
+
+At `7395163` the closed loop moved 800,000 objects a second on 24 cores, but the sustained rate was little
+over half of that. At 560,000/s the put p99 was 12 to 20 ms. Every call needed two running threads, the
+client and its node thread, and with 42 clients on 24 cores one of them was usually queued behind someone
+else's poll. A put's bytes also crossed between cores, and a line took about 400 ns to do so on that VM.
+[Tuning the polling](waiting.md) had stopped paying, so we looked for a design in which nothing polls.
+
+Rates are puts a second in `relay`, on 24 cores of a Zen 5 VM unless another is named. Runs were of 2.5 s,
+and the host's other tenants moved them by up to 2x, so only runs made in turn are compared.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Let the client write to the arena itself, and call no thread at all | Dropped on paper. A stalled writer could damage reused memory |
+| Split one writer's batch over several node threads | Dropped on paper. It needs more running threads, and those were what was short |
+| A node thread pinned to each core, and a connection for each core that a client finds itself on (`94c0dbb`) | The right idea. But 3,000 wandering clients would each hold 32 rings |
+| The client pins itself (`6e7eabf`) | Put p99 of 3 s. Two busy clients stayed on one core |
+| The client sleeps for each reply, and never yields (`6e7eabf`) | Closed loop 386,000, about half |
+| `SCHED_BATCH` or a short slice for the pinned threads (`6e7eabf`) | No change |
+| **Pinned threads, and the one connection moves to the caller's core** (`b468ae7`) | Kept: stations |
+
+| | Pollers | A thread on the client's core |
+|---|--:|--:|
+| Shared memory at 560,000/s: put p99 | 12.5 to 20 ms | 3.7 to 5.2 ms |
+| TCP at 380,000/s: put p99 | 26 ms, with readers behind | 6 to 8 ms |
+| TCP, closed loop | 350,000 | 467,000 to 510,000 |
+| One get every so often: p50 | 85 to 104 µs | 45 to 55 µs |
+
+The summons is a datagram to the station, not a request on the connection. The connection's present thread
+may be asleep or queued on another core, and waiting for it is the cost that we were removing.
+
+With both ends on one core, the ring should stay in that core's cache. Copying cost for each object:
+
+| Ring | µs |
+|---|--:|
+| 1 MiB, streaming stores, as for a poller | 9.2 |
+| 1 MiB, ordinary stores | 7.6 |
+| 512 KiB | 7.3 |
+| **256 KiB** | 6.4 |
+| 128 KiB | 6.6 |
+
+## What stations cost, and who is sent back
+
+A station is worse than a poller in two cases. We found both only by timing workloads other than `relay`.
+
+**Short calls, back to back.** Each takes two switches of thread. 200 clients of 4 KiB gets fell from 830,000 a
+second to 430,000, since a poller serves many of them in one turn. A thread that uses under 40 µs of CPU for
+each call, and does not sleep, now goes back to a poller (`5380fd9`). That gives 700,000 to 750,000, **still 10 to
+16% under `7395163`**. By TCP they rose from 340,000 to between 400,000 and 470,000.
+
+**Much to copy, and idle cores.** A poller copies while its client does, and a station only takes turns.
+
+| One writer or four readers, GB/s | `7395163` | Stations always |
+|---|--:|--:|
+| 1 MiB puts, shared memory | 19.4; 15.2 | 10.6; 11.2 |
+| Rollouts, shared memory | 9.0; 9.6 | 6.8; 7.0 |
+| 64 MiB puts, TCP | 5.9; 5.8 | 4.1; 4.0 |
+| 1 MiB gets, shared memory | 81; 79; 77 | 54; 57; 57 |
+
+The first fix looked only at the thread: poll if the node has little to do for each call. That restored the
+gets (79; 85; 79), and could do nothing for puts. It was not committed. What decides both is whether a second
+core is free, so the client now asks the kernel how many threads can run (`251e964`). On a 32-core Zen 3 VM, in
+three runs each, with the [256-bit copier](relay-speed.md#the-third-pass) too:
+
+| GB/s | `7395163` | Now | Now, `--no-stations` |
+|---|--:|--:|--:|
+| 1 MiB puts, shared memory | 6.0; 4.0; 6.9 | 10.2; 11.7; 9.8 | 9.0; 10.3; 10.1 |
+| 64 MiB puts, shared memory | 3.6; 3.8; 4.5 | 6.0; 8.7; 6.4 | 7.4; 7.1; 7.5 |
+| Rollouts, 3 writers and 6 readers, shared memory | 6.8; 6.7; 7.6 | 10.3; 12.1; 13.1 | 12.0; 12.1; 12.0 |
+| 64 MiB puts, TCP | 2.8; 2.6; 2.6 | 2.7; 3.2; 3.6 | 3.0; 2.9; 2.9 |
+| Rollouts, 3 writers and 6 readers, TCP | 5.2; 5.1; 5.9 | **4.3; 4.7; 4.5** | 5.1; 6.0; 6.3 |
+
+The last row is a loss that remains: a few clients that pause between batches, by TCP, on an idle host. Such
+clients would normally use shared memory.
+
+Stations also cost two threads and six files for each core, and each has its own links to other nodes.
+[The review](review.md#stations-and-pockets) found that a real-time program could hold one up.
+
+## Scheduling groups
+
+A yield gives the core only to a thread of the same scheduling group. The benchmark had always started its
+node in its own session, so the two shared one. A node under systemd or in a container does not.
+
+| Put p99, ms | One group | Apart |
+|---|--:|--:|
+| Pollers, shared memory, 450,000/s | 7.5 | 20 |
+| Stations, the same | 3.3 | 7.6 |
+| Pollers, TCP, 280,000/s | 5.7 | 7.2 |
+| Stations, the same | | 4.5 |
+| memcached, TCP, 280,000/s | 7.9 | 10.2 |
+
+So every earlier figure was the kinder case. The comparison now runs both. When apart, a client gives up
+yielding after 200 tries and sleeps, which does reach the station; 16 tries were too few in one group. A wide
+ring when apart, and summoning again after each sleep, gained nothing.
+
+## Wrong guesses
+
+- "TCP over loopback stands for TCP." With stations it no longer does, since a client on another host has none.
+  The comparison has a line without them for that reason.
+- "`getrusage` gives a thread's CPU time." It moves at the kernel's tick, so over 32 short calls it was either
+  nothing or 4 ms. The thread's CPU clock is exact.
+- "If `relay` gains, so does the rest." See above.
