@@ -1,7 +1,7 @@
 # Runs on separate machines
 
 `docs/scale.md` has the figures. This is how they were got, and what they left open. The first runs had
-15 machines. [The later ones](#sixty-machines) had 60.
+15 machines. [The later ones](#sixty-machines) had 60, and were [repeated](#sixty-machines-again) on 60 others.
 
 ## Choices
 
@@ -25,7 +25,7 @@ fan-out of the real shape, but cannot measure throughput for each node, so scale
 | One etcd outage of two stopped reads and puts for 4.4 s | It began 10 s after a repair ended. The guess is an edit in doubt, for which the editor will not vouch | Changed, as [late-and-lost.md](late-and-lost.md) says, and not run again here |
 | With two nodes down for 3 to 5 s, reads waited over 9 s | Both times | Changed, as [late-and-lost.md](late-and-lost.md) says, and not run again here |
 | Some of 3,000 clients that start at once get no answer for 10 s | 2 runs of 3 on 15 machines, both while a node joined, and 1 of 2 on one overloaded machine. Errors were "cannot connect: no answer", often from the client's own host, and "does not serve that partition now". No TCP listen queue overflowed | See `connecting.md`. None in eight runs on 60 machines |
-| Throughput for each node falls to 72% from 6 machines to 15 | Below | Open. It is 47% at 60 |
+| Throughput for each node falls to 72% from 6 machines to 15 | Below | Open. It is 41% to 47% at 60 |
 
 ## Why scale-out misses
 
@@ -105,7 +105,9 @@ This was found by reading, and not measured alone. `8e7c910` pings them at once.
 anything. A link that carries only hints would then hold each for 100 ms, while another thread's puts
 evicted the object. Now a hint waits only where a write is likely to carry it.
 
-### Open
+### Left open at the time
+
+[overload.md](overload.md) takes these up.
 
 - **Overload can pass for a broken link.** Ten seconds after a SIGKILL at peak, a healthy node was shunned
   because it and its peers "cannot reach each other", and was back 16 s later. Two puts timed out. That
@@ -123,3 +125,44 @@ evicted the object. Now a hint waits only where a write is likely to carry it.
   another start time and seed, and waited for shards that nobody published. With fresh names it never recurred.
 - We first counted TCP segments, which included the tunnel's own and hid the trend. The tunnel device's
   packets showed it.
+
+## Sixty machines again
+
+The runs were repeated to judge the work on [overload](overload.md), and stations, against `7395163`.
+Each build got a new cluster and a new fill on the same 60 machines, and paired runs had the same seeds and
+the same victim. The first set's `hot` options were not recorded in full, so the page now gives commands.
+
+**Peak had to be found again.** At the old peak of 24,000 puts a second these machines were 52% busy, not
+80%. At 39,000 the mean was about 70%, but one machine was at 91% to 99%, of which a quarter was stolen
+time. Half an hour later 30,000 kept the same machines 76% busy under `7395163`.
+
+**Stations cost a cluster's clients CPU.** In µs for each of `relay`'s operations:
+
+| Build | Closed loop on 60 | Its puts/s for each node | 3,000 clients at 39,000 | At 30,000, later |
+|---|---|---|---|---|
+| `7395163` | 62, 65, 66 | 926, 925, 984 | 77, 84, 82 | 121, 123 |
+| `d51e3f7` at 39,000, otherwise `d6d693b` | 133, 117, 114 | 954, 843, 766 | 107, 113, 114 | 165, 170 |
+| The same with `--no-stations` | 70, 69, 70 | 990, 976, 903 | 82, 87 | |
+| A trial: give way only if every lane of the call is at a station | 76, 77, 76 | 802, 731, 897 | | 120, 119 |
+
+A call with one lane at a station gave way up to 200 times, with a `poll` of all its sockets for each,
+though what it waited for was on other hosts. A profile of one machine had the clients' main threads at
+9.6% of samples, against 5.9% without stations, with task switches and `poll` on top. The trial changed
+`take_seats` in `flow.cc` from any to all, and took back most of the CPU. Its put p99 at 30,000 was 1.4 and
+0.85 s, against 1.1 and 2.6 s without it and 0.99 and 1.2 s for `7395163`. It showed no gain in the closed
+loop, but it ran last, as the machines slowed, with no control beside it. It was not committed from these runs.
+
+### Open
+
+- Whether stations lower the rate at 60. The mean is 11% under that with `--no-stations`, but the ranges
+  overlap, and the builds ran one after another. At 6, both are 4% to 5% under `7395163`.
+- Full nodes held 98.4% of `--memory` at 60, and 98.8% to 99.5% at 6, with or without stations. `7395163`
+  held 99.9%. The cause was not looked for. Pockets came in between.
+- A node in a session of its own, as a service is, was not run. Nor were mixed builds.
+
+### Mistakes
+
+- The script once started a node before its predecessor had let go of a port, so the first two runs with
+  `--no-stations` had 59 nodes. The 82 µs above is from one of them.
+- Every `hot` has the same seed, so that all agree on the values. So all 60 also overwrite or refill the
+  same key at the same moment, which is harsher than a real hot set.
