@@ -69,13 +69,14 @@ void check_silence(Call& call, Flow& flow, Time now) {
   }
 }
 
-// Says whether any of the lanes is served on this core.
+// Says whether all of the lanes are served on this core.
 bool take_seats(std::span<Flow* const> flows, Time now) {
-  bool at_station = false;
+  bool at_station = true;
   for (Flow* flow : flows) {
     if (!flow->lane) continue;
     if (flow->lane->take_seat(now)) habits().at_station.step_aside(now);
-    at_station |= flow->lane->seat.at_station();
+    if (flow->lane->seat.refused(now)) habits().pace.note_remote_node();
+    at_station &= flow->lane->seat.at_station();
   }
   return at_station;
 }

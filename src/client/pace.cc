@@ -43,6 +43,7 @@ void Pace::expect(uint64_t bytes) {
 // Sleeping on a poller shows that it lacks a core. Polling is then tried ever more rarely.
 void Pace::note_call() {
   bulk_calls_ = std::max(bulk_calls_ - 1, 0);
+  remote_calls_ = std::max(remote_calls_ - 1, 0);
   if (++calls_ < kCalls) return;
   calls_ = 0;
   const Usage before = std::exchange(last_, usage_());

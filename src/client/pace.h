@@ -23,8 +23,10 @@ class Pace {
   explicit Pace(Usage (*usage)() = thread_usage, bool (*spare)() = cores_to_spare)
       : usage_(usage), spare_(spare) {}
 
-  bool wants_polling() const { return polling_ || bulk_calls_ > 0; }
+  bool wants_polling() const { return polling_ || bulk_calls_ > 0 || remote_calls_ > 0; }
   void expect(uint64_t bytes);  // Call before moving that much through a lane.
+  // Giving way on this core only wastes it while the answers come from other hosts.
+  void note_remote_node() { remote_calls_ = 8 * kCalls; }
   void note_sleep() { ++sleeps_in_calls_; }
   void note_call();
 
@@ -33,7 +35,8 @@ class Pace {
   bool (*spare_)();
   Usage last_;
   int calls_ = 0;
-  int bulk_calls_ = 0;  // How many more are taken to belong to a large transfer.
+  int bulk_calls_ = 0;    // How many more are taken to belong to a large transfer.
+  int remote_calls_ = 0;  // The same, to work that spans hosts.
   int64_t sleeps_in_calls_ = 0;
   bool polling_ = false;
   bool stumbled_ = false;  // One bad verdict is forgiven.

@@ -63,6 +63,13 @@ TEST(Pace, WantsPollingAtOnceForALargeTransferButNotForLong) {
   EXPECT_FALSE(wants_polling(pace, 1, 5us, Sleeps::kBetweenCalls));
 }
 
+TEST(Pace, KeepsFromStationsForAWhileAfterARemoteNode) {
+  Pace pace = make_pace();
+  pace.note_remote_node();
+  EXPECT_TRUE(wants_polling(pace, 2, 500us, Sleeps::kBetweenCalls));
+  EXPECT_FALSE(wants_polling(pace, 20, 500us, Sleeps::kBetweenCalls));
+}
+
 TEST(Pace, AThreadWithOneCoreHasNoneToSpare) {
   const std::jthread confined([] {
     cpu_set_t one{};

@@ -24,7 +24,7 @@ bool takes_turns(Time now) {
 
 bool Seat::take(Time now, bool wants_station) {
   const Duration since = std::chrono::abs(now - summoned_at_);
-  const bool wanted = wants_station && since >= refused_for_ && takes_turns(now);
+  const bool wanted = wants_station && !refused(now) && takes_turns(now);
   const int core = wanted ? sched_getcpu() : kNowhere;
   if (core == core_ && (core == kNowhere || since < kSummonAgain)) return false;
   if (core != kNowhere) {

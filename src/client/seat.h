@@ -14,6 +14,8 @@ class Seat {
   // True if a summons went out.
   bool take(Time now, bool wants_station);
   bool at_station() const { return core_ != kNowhere; }
+  // Whether a summons has just found no station, as on a node that is on another host.
+  bool refused(Time now) const { return std::chrono::abs(now - summoned_at_) < refused_for_; }
 
  private:
   static constexpr int kNowhere = -1;
