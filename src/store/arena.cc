@@ -58,7 +58,7 @@ std::optional<Extent> Arena::take_hole(uint64_t least, uint64_t most, uint64_t n
   Region& region = regions_[region_of(near)];
   if (region.largest.load(std::memory_order_relaxed) < least) return std::nullopt;
   const Lock lock(region.mutex);
-  Extent hole = region.space.best_fit(most).value_or(region.space.largest());
+  Extent hole = region.space.best_fit(least).value_or(Extent{});
   hole.length = std::min(hole.length, most);
   if (hole.length < least || !count_out(hole.length)) return std::nullopt;
   region.space.remove(hole);

@@ -39,8 +39,8 @@ class Arena {
 
   // `length` is a multiple of kGranule. The region that holds offset `near` is tried first.
   bool allocate(uint64_t length, Fit fit, uint64_t near, Extents& out);
-  // Takes `most` bytes in one piece from that region, or else its largest hole, if that has
-  // `least`.
+  // Takes up to `most` bytes of that region's smallest hole that has `least`. Small values must not
+  // eat the large holes, or large ones are stored in pieces, which leave ever smaller holes.
   std::optional<Extent> take_hole(uint64_t least, uint64_t most, uint64_t near);
   uint64_t roomiest_place();  // An offset in the region that has the largest hole.
   void free(Extent extent);

@@ -88,6 +88,22 @@ INSTANTIATE_TEST_SUITE_P(Simulated, ArenaOfSize,
                          testing::Values(kMiB + 16, 600 * kMiB, 400'000'000'000,
                                          segment::kMaxMemory));
 
+TEST(Arena, APocketGetsTheSmallestHoleThatFits) {
+  Arena arena({0, 64 * kMiB});
+  for (const Extent hole :
+       {Extent{0, kKiB}, {kMiB, 8 * kKiB}, {2 * kMiB, kMiB}, {8 * kMiB, 8 * kMiB}})
+    arena.free(hole);
+  const auto take = [&](uint64_t least) {
+    const Extent hole = arena.take_hole(least, 2 * kMiB, 0).value_or(Extent{});
+    return std::pair(hole.offset, hole.length);
+  };
+  EXPECT_EQ(take(4 * kKiB), std::pair(kMiB, 8 * kKiB));
+  EXPECT_EQ(take(4 * kKiB), std::pair(2 * kMiB, kMiB));
+  EXPECT_EQ(take(4 * kKiB), std::pair(8 * kMiB, 2 * kMiB));
+  EXPECT_EQ(take(7 * kMiB).second, 0U);
+  EXPECT_EQ(arena.free_bytes(), 6 * kMiB + kKiB);
+}
+
 TEST(Arena, ThreadsThatShareItLoseNoByte) {
   constexpr uint64_t kMemory = kGiB;
   Arena arena({kBase, kMemory});
