@@ -53,20 +53,27 @@ class Search {
       const double middle = std::sqrt(low * high);
       (sustains(brief, middle, "trial") ? low : high) = middle;
     }
-    double step = kStepDown;
-    for (uint64_t attempt = 0; low >= lowest && attempt < full.count("attempts"); ++attempt) {
-      if (sustains(full, low, "full run")) {
-        rows_.back().label = "sustained";
-        break;
-      }
-      low *= step;
-      step *= kStepDown;
-    }
-    if (rows_.back().label != "sustained") rows_.back().label = "none sustained";
+    const bool held = confirm(full, low, lowest);
+    rows_.back().label = held ? "sustained" : "none sustained";
     return std::move(rows_);
   }
 
  private:
+  // Leaves the best run as the last row. A long step down is halved once it has held.
+  bool confirm(const Settings& full, double rate, double lowest) {
+    double step = 1;
+    for (uint64_t attempt = 0; rate >= lowest && attempt < full.count("attempts"); ++attempt) {
+      if (sustains(full, rate, "full run")) {
+        if (step < kStepDown && !sustains(full, rate / std::sqrt(step), "full run"))
+          std::iter_swap(rows_.end() - 2, rows_.end() - 1);
+        return true;
+      }
+      step *= kStepDown;
+      rate *= step;
+    }
+    return false;
+  }
+
   bool sustains(const Settings& settings, double rate, const char* label) {
     const std::string whole = std::to_string(std::llround(rate));
     Tally tally = trial(stage_, settings.with("rate", whole), objects_);
