@@ -105,7 +105,53 @@ All ran on 8 cores that other work shared, up to three at a time. "New" is the t
   only when the main thread wakes, and a signal that another thread takes does not wake it. Ten lines without
   Leasehold show that; that it happened here is inferred. The main thread now wakes every 0.1 s.
 - The checker has no excuse for a miss that ends when the last complete copy is lost, which
-  `docs/cluster.md` allows. No run has produced one.
+  `docs/cluster.md` allowed then. No run has produced one.
+
+## After 7395163
+
+A model that wrote none of the product or the test compared the design's P1 to P7, the README,
+`guarantees.md` and `cluster.md` with the checker's rules. The rules are unchanged since 7395163, and each
+of P1 and P3 to P7 has one. P2 has none, and P3's is only that an expired lease reads nothing and that
+memory comes back.
+
+| Promise that is new or changed | What checks it |
+|---|---|
+| A miss lasts through the loss of the last complete copy | The checker, which never excused it. The simulator aims a fault at it; chaos does not |
+| A miss is `Unavailable` with too few nodes, or no room for its tombstone | `make test`. Chaos excuses errors during a fault |
+| A slow node is waited for, and a cut one is not | `Overload.*`. Chaos has `slow-link` and `pause`, and asserts no time |
+| Stations and pockets change no answer | Every rule. Only nodes of 1 GiB have pockets |
+| Two builds share a cluster | `--mix-with` |
+
+The runs at 0e6cfdf shared 12 cores, two at a time, with builds beside them.
+
+| Commit | Options of `run` | Operations | Faults | Violations |
+|---|---|---|---|---|
+| Before 2844677 | `--nodes 4 --seed 13`, mixed with 7395163, and that release's client | 4.3 million | 33 | 1: the late put |
+| 0e6cfdf | `--nodes 4 --seed 13 --mix-with` 7395163, and the new client | 4.3 million | 33 | 0 |
+| 0e6cfdf | `--nodes 5 --seed 3705389181` | 4.7 million | 33 | 0 |
+| 0e6cfdf | `--nodes 1 --mib 1024 --seed 3689991332` | 3.8 million | 9 | 0 |
+| 0e6cfdf | `--nodes 4 --mib 1024 --seed 2132233588` | 5.1 million | 0 | 1: a node did not fill |
+| 7395163's nodes, with the new client | The same, as a control | 8.8 million | 33 | 0 |
+
+8,000 simulator seeds from 7310000 also passed at 0e6cfdf.
+
+- **The late put.** Memory was not free 4 s after the load: two nodes held one object of 18,948 bytes. A put
+  of that size began 7 ms into the last fault, a cut, and its client gave it up. The kernel went on sending
+  it, and it landed 13 s late, after the final `remove_prefix`. `once` allows that, so no answer was wrong.
+  2844677 has closing drop the unsent bytes. One clean repeat is weak evidence, since a seed does not fix the
+  interleaving; `IsSentNoMoreOfAWriteThatWasGivenUp` is the test. The released client still does it.
+- **That fix does not cover a forked child that has the socket**, since only the last close drops anything.
+  With `hang_up`'s calls on a plain socket, 113,152 of 4,196,352 bytes arrived. With a second descriptor
+  open, all did. Adding a `connect` to `AF_UNSPEC` gave 113,152 again. Not fixed.
+- **A node did not fill, so that run injected no fault.** It was not repeated. After the 256 s allowed, one
+  node held 786 MB, with one mirror and no eviction. The other three were full, each about half with mirrors.
+  So objects alone came at 3.1 MB/s, where the test assumes 4 MiB/s. The inferred cause is that this node had
+  copies of all three large keys, and so nothing to mirror. Node ids are random, so the seed does not fix
+  that, and it would happen in nearly half of such runs. As a control, 7395163's nodes ran the same seed: three
+  evicted after 69 to 154 s, and the last after 209 s. That fits a node that mirrors only the weights, but
+  does not rule out a change in the product. Not fixed: the test should fill large nodes itself.
+- **Pockets have met faults on one node only, and sweeps hardly at all.** That run logged 4,633 evictions, and
+  no client saw one as a miss. Sweeps were not counted.
 
 ## Decisions
 

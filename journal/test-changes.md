@@ -85,10 +85,21 @@ removed. No change hid a wrong answer.
 | The planner's tests share `handovers`, and the mutants try them (d51e3f7) | No. | Yes. No assertion changed, and handovers are waived only in the new test. |
 | `ProtocolPage` can send an epoch; the proxy can add latency; `Overload.*` is left out under sanitizers | No. | Yes. The defaults are as before, and those tests are new. |
 
-The changes below are that model's own, and no other has judged them.
+The changes below are that model's own. Another judges them after this table.
 
 | Test and change | Was it wrong? | As strict? |
 |---|---|---|
 | Simulator: old copies may be given up in an edit that also forgets a member (1bae211) | Yes. In seed 28675, of 40,000, one edit took a margin from 2 to 0: one for a forgotten member, and the rest for a crowded table. No miss had been recorded. The simulator saw only the first, and called the later loss a breach of P7. | **Looser by that case.** The margin must have been more than the members that went. It still needs long keys and a lost machine. |
 | The two tests of a busy copy look at its links once the write is on its way (e253fae) | Yes, since stations. The write often went by a second link, which was given up rightly, and one test failed 6 times in 8. The other could watch an idle link. | Stricter. A client's connection no longer passes for a link. Both failed 3 times in 3 with their bugs planted. The load and the waits are the same. |
 | `a-miss-trusts-an-old-map` leaves a node on its own alone (4cdd1e3) | Yes. It planted two bugs. The one that it is named for survived 1,500 seeds, and the other was caught in its place. | Stricter. It plants only the first, which now has a scripted test. |
+
+A model that wrote none of the three upheld each, and changed none.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| 1bae211 | Yes. Replayed at that commit, seed 28675 fails with the old rule and passes with the new. Epoch 31 takes one partition's margin from 2 to 1 and another's from 2 to 0, and `control.old_copies_given_up` is reached. | Yes. The one new excuse is a fall from 2 to 0 as one member goes, which costs 1 at most. The only other thing that lowers a margin is an old snapshot's return, which the simulator never makes. Counting only members that held the partition would excuse more. At 0e6cfdf that seed gives up no old copies, so it no longer pins the rule. |
+| e253fae | Yes, by reading. The links were listed before the write had chosen one. | Stricter, with two gaps. The cut test passes if any of the head's links closes, though it also needs the log line. The busy test does not require that it found a head's link. Each passed 3 times in 3. |
+| 4cdd1e3 | Yes. The inverted condition also broke a node on its own. | Stricter. With the bug planted, the new test is the only one of the 40 in `src/cluster` that fails. It checks the term that a miss names, and not that a client then asks again. |
+
+It also read 03c2282, 2844677, 6718c3d and 9f8c8a7, and found one gap, in
+[2844677](chaos.md#after-7395163).
