@@ -142,7 +142,7 @@ The runs at 0e6cfdf shared 12 cores, two at a time, with builds beside them.
   interleaving; `IsSentNoMoreOfAWriteThatWasGivenUp` is the test. The released client still does it.
 - **That fix does not cover a forked child that has the socket**, since only the last close drops anything.
   With `hang_up`'s calls on a plain socket, 113,152 of 4,196,352 bytes arrived. With a second descriptor
-  open, all did. Adding a `connect` to `AF_UNSPEC` gave 113,152 again. Not fixed.
+  open, all did. Adding a `connect` to `AF_UNSPEC` gave 113,152 again. `hang_up` now does that, and its test has a child.
 - **A node did not fill, so that run injected no fault.** It was not repeated. After the 256 s allowed, one
   node held 786 MB, with one mirror and no eviction. The other three were full, each about half with mirrors.
   So objects alone came at 3.1 MB/s, where the test assumes 4 MiB/s. The inferred cause is that this node had

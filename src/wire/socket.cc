@@ -173,9 +173,9 @@ Result<Fd> connect_tcp(std::string_view address, Time deadline) {
 }
 
 void hang_up(int socket) {
-  const linger at_once{.l_onoff = 1, .l_linger = 0};
-  setsockopt(socket, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
   shutdown(socket, SHUT_RDWR);
+  const sockaddr nowhere{.sa_family = AF_UNSPEC};
+  (void)connect(socket, &nowhere, sizeof nowhere);  // This resets a TCP connection.
 }
 
 void tune_tcp(const Fd& socket) {

@@ -56,7 +56,7 @@ void tune_tcp(const Fd& socket);
 // Has the kernel check that the other end is there: each second, or else about once a minute.
 void probe_when_idle(const Fd& socket, bool eagerly);
 
-// Ends the connection, even if a forked child has it too, and has closing drop what is unsent.
+// Ends the connection and drops what is unsent, even if a forked child has it too.
 void hang_up(int socket);
 
 // Gives how many bytes had arrived, which may be 0. Descriptors travel only over Unix sockets.

@@ -1,5 +1,9 @@
 // What a client does for its other keys while one node is silent. With one copy, that node's keys
 // stay unavailable for longer than these tests run.
+#include <sys/wait.h>
+
+#include <csignal>
+
 #include "cluster.h"
 #include "support/raw.h"
 #include "wire/socket.h"
@@ -49,9 +53,15 @@ TEST_F(SilentNode, IsSentNoMoreOfAWriteThatWasGivenUp) {
   put("warm", "up");
   ASSERT_TRUE(eventually([&] { return !lingers_to(far); }));
 
+  const pid_t child = fork();  // It has the connection too.
+  if (child == 0) _exit(pause());
+  ASSERT_GT(child, 0);
+
   const Blackhole cut(must(wire::HostPort::parse(far)).port);
   EXPECT_EQ(error_code(client_->put("late", as_bytes("value"))), Errc::kUnavailable);
   EXPECT_FALSE(lingers_to(far));
+  kill(child, SIGKILL);
+  waitpid(child, nullptr, 0);
 }
 
 // TCP would wait ever longer between tries, and hold up what is sent after the cut has healed.
