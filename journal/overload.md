@@ -35,7 +35,7 @@ was chosen so that this ends before a client's 10 s. A lost release may be sent 
 
 ## On 60 machines
 
-`docs/scale.md` has every run and the commands, and [scale.md](scale.md#sixty-machines-again) the method.
+`docs/scale.md` has the commands, and [scale.md](scale.md#sixty-machines-again) the method and the runs.
 These are the four pairs with a SIGKILL at peak. The later builds have stations and other changes too.
 
 | | `7395163` | `d51e3f7` three times, then `d6d693b` |
@@ -56,10 +56,32 @@ that feeds on itself, but the slow machine was not profiled.
 `weights` without mirrors ran three times at `d6d693b`, and no node was marked down. `7395163` was not run
 beside it. When a machine was destroyed, 71 links were given up within 2.5 s, all of them to it.
 
+### After the fix to stations
+
+With no fault, those builds' waits at peak were longer than `7395163`'s in four pairs of five. We blamed
+stations' cost in CPU. `6718c3d` [removed that cost](scale.md#away-from-stations), and on 60 other machines
+its put waits were shorter in three pairs of three.
+
+| | `7395163` | `6718c3d` |
+|---|---|---|
+| No fault, at peak: put p99, s | 1.1, 1.7, 9.2 | 0.78, 0.68, 1.7 |
+| Its failures in `relay` and `hot` | 0, 0, 46 | 0, 0, 0 |
+| No fault, a fifth over peak: puts done, of those offered | 77% | 93% |
+| Its failures | 350 | 0 |
+| SIGKILL at peak: put p99, s | 18 | 6.6, 5.9 |
+| Its puts done | 77% | 97%, 99% |
+| Its failures in `relay` | 36 | 0, 0 |
+| Its failures in `hot` | 60, and two runs gave up | 0, 21 |
+| Live nodes shunned | 3 | 0, 0 |
+
+Nothing was wrong or lost. The 21 were reads under leases already held, probably from the killed node.
+Over peak, `relay`'s read wait p99 was longer, 3.4 s against 2.6 s, with a fifth more puts done.
+
 ## Open
 
-- **Calls still time out when one machine is saturated.** Of 14 runs of the later builds at peak, five had
-  timeouts. Two of the five are in `docs/scale.md`, and three had `--no-stations`:
+- **Calls can still time out when one machine is saturated.** Of 14 runs of `d51e3f7` and `d6d693b` at peak,
+  five had timeouts. Six runs of `6718c3d` showed none, which is too few to call it cured. Two of the five
+  are in [scale.md](scale.md#sixty-machines-again), and three had `--no-stations`:
 
   | `--no-stations`, 39,000 puts a second | Put p99, s | Timeouts in `relay`, in `hot` | Two copies again after, s |
   |---|--:|---|--:|
@@ -72,7 +94,5 @@ beside it. When a machine was destroyed, 71 links were given up within 2.5 s, al
 - **Reads of one key can time out on "a write to the key is in flight".** That was the error of all 18
   failures above, from one node, and `7395163` gives it too. Sixty clients write one key at once in this
   load, so a queue of writes behind a slow copy is the likely cause. It was not traced.
-- **With no fault, waits at peak were longer than `7395163`'s in four pairs of five.** Stations'
-  [cost in CPU](scale.md#sixty-machines-again) is the likely cause.
 - Links to live nodes were given up as unheard now and then, and made anew. None led to a shunning. Six
   within 1.5 s were all to or from one machine, which suggests that it had stalled.

@@ -1,7 +1,8 @@
 # Runs on separate machines
 
 `docs/scale.md` has the figures. This is how they were got, and what they left open. The first runs had
-15 machines. [The later ones](#sixty-machines) had 60, and were [repeated](#sixty-machines-again) on 60 others.
+15 machines. [The later ones](#sixty-machines) had 60, and were [repeated](#sixty-machines-again) on 60 others,
+and [once more](#away-from-stations) after a fix.
 
 ## Choices
 
@@ -25,7 +26,7 @@ fan-out of the real shape, but cannot measure throughput for each node, so scale
 | One etcd outage of two stopped reads and puts for 4.4 s | It began 10 s after a repair ended. The guess is an edit in doubt, for which the editor will not vouch | Changed, as [late-and-lost.md](late-and-lost.md) says, and not run again here |
 | With two nodes down for 3 to 5 s, reads waited over 9 s | Both times | Changed, as [late-and-lost.md](late-and-lost.md) says, and not run again here |
 | Some of 3,000 clients that start at once get no answer for 10 s | 2 runs of 3 on 15 machines, both while a node joined, and 1 of 2 on one overloaded machine. Errors were "cannot connect: no answer", often from the client's own host, and "does not serve that partition now". No TCP listen queue overflowed | See `connecting.md`. None in eight runs on 60 machines |
-| Throughput for each node falls to 72% from 6 machines to 15 | Below | Open. It is 41% to 47% at 60 |
+| Throughput for each node falls to 72% from 6 machines to 15 | Below | Open. It is 48% at 60 |
 
 ## Why scale-out misses
 
@@ -136,6 +137,31 @@ the same victim. The first set's `hot` options were not recorded in full, so the
 80%. At 39,000 the mean was about 70%, but one machine was at 91% to 99%, of which a quarter was stolen
 time. Half an hour later 30,000 kept the same machines 76% busy under `7395163`.
 
+Scale-out, where Leasehold is `d6d693b`:
+
+| | Puts/s for each node at 6 | At 60 | Share | Packets for each put at 6, at 60 | KB sent for each put | Client CPU for each operation, µs |
+|---|---|---|--:|---|---|---|
+| Leasehold | 2,075, 2,115, 2,013 | 954, 843, 766 | **41%** | 5.1, 16 | 78, 95 | 32, 121 |
+| With `--no-stations` | 2,109, 2,092, 2,067 | 990, 976, 903 | 46% | 4.9, 16 | 78, 96 | 31, 70 |
+| `7395163` | 2,212, 2,190, 2,104 | 926, 925, 984 | 44% | 5.0, 16 | 78, 96 | 28, 64 |
+
+The 3,000 clients, with waits in seconds. `docs/scale.md` still has the later builds' runs below peak, and
+the destroyed machine. `7395163` shunned one live node, for 11 s, in its second SIGKILL at 39,000.
+
+| Fault | Puts/s offered | Build | Put wait p50 | Put wait p99 | Read wait p99 | Timeouts in `relay` | In `hot` | Puts not sent, thousands | Two copies again after |
+|---|--:|---|---|---|---|---|---|---|---|
+| None | 12,000 | `7395163` | 0.02 | 0.57 | 0.10 | 0 | 0 | 0 | |
+| None | 24,000 | `7395163` | 0.08 | 1.0 | 0.51 | 0 | 0 | 0.4 | |
+| None | 39,000 | `d51e3f7` | 0.38, 0.57, 1.6 | 2.3, 3.1, 8.1 | 1.3, 1.5, 2.4 | 0, 0, **1** | 0, 0, **4** | 1.6, 4.6, 73 | |
+| | | `7395163` | 0.12, 2.3, 0.24 | 1.2, 18, 1.2 | 0.78, 2.3, 1.0 | 0, 520, 0 | 0, 91, 0 | 0.9, 175, 1.4 | |
+| None | 30,000 | `d6d693b` | 0.25, 0.44 | 1.1, 2.6 | 0.85, 1.6 | 0, 0 | 0, 0 | 0.1, 0.3 | |
+| | | `7395163` | 0.27, 0.28 | 0.99, 1.2 | 0.91, 1.1 | 0, 0 | 0, 0 | 0.1, 1.0 | |
+| SIGKILL | 24,000 | `7395163` | 0.17 | 3.3 | 1.5 | 3 | 0 | 1.2 | 24 |
+| SIGKILL | 39,000 | `d51e3f7` | 1.7, 0.91, 1.6 | 8.5, 4.6, 7.3 | 2.7, 2.1, 2.7 | 0, 0, 0 | 0, 0, **18** | 26, 3.0, 22 | 8, 12, 12 |
+| | | `7395163` | 5.9, 2.4, 1.1 | 26, 13, 13 | 2.2, 3.0, 2.7 | 1,183, 6, 42 | 84, 72, 0 | 481, 129, 111 | 27, 25, 17 |
+| SIGKILL | 30,000 | `d6d693b` | 1.3 | 7.9 | 2.7 | 0 | 0 | 14 | 23 |
+| | | `7395163` | 2.5 | 17 | 2.9 | 183 | 48 | 117 | 26 |
+
 **Stations cost a cluster's clients CPU.** In µs for each of `relay`'s operations:
 
 | Build | Closed loop on 60 | Its puts/s for each node | 3,000 clients at 39,000 | At 30,000, later |
@@ -152,7 +178,7 @@ though what it waited for was on other hosts. A profile of one machine had the c
 0.85 s, against 1.1 and 2.6 s without it and 0.99 and 1.2 s for `7395163`. It showed no gain in the closed
 loop, but it ran last, as the machines slowed, with no control beside it. It was not committed from these runs.
 
-### Open
+### Left open by these runs
 
 - Whether stations lower the rate at 60. The mean is 11% under that with `--no-stations`, but the ranges
   overlap, and the builds ran one after another. At 6, both are 4% to 5% under `7395163`.
@@ -166,3 +192,36 @@ loop, but it ran last, as the machines slowed, with no control beside it. It was
   `--no-stations` had 59 nodes. The 82 µs above is from one of them.
 - Every `hot` has the same seed, so that all agree on the values. So all 60 also overwrite or refill the
   same key at the same moment, which is harsher than a real hot set.
+
+## Away from stations
+
+`6718c3d` keeps a thread that calls other hosts away from stations, and gives way only if every lane of a
+call is at one. It ran on a third set of 60 machines. This time the builds took turns, three each, and a
+turn was ten new clusters of 6, a new one of 60, and the 3,000 clients on that. Paired runs of the 3,000
+had the same seeds. `docs/scale.md` has the rates and waits.
+
+**The cost in CPU is gone.** In µs for each of `relay`'s operations:
+
+| Build | Closed loop on 6 | On 60 | 3,000 clients at 30,000 |
+|---|---|---|---|
+| `6718c3d` | 45, 46, 45 | 91, 96, 96 | 131, 138, 144 |
+| `7395163` | 44, 44, 46 | 92, 93, 104 | 136, 134, 156 |
+
+These machines were slower: `7395163` took 96 µs where it had taken 64. So only figures from one set
+compare. The share at 60 rose for both builds, and its rise from 41% to 48% is mostly the machines. The
+gap to `7395163` went from three points to one.
+
+**Peak was found with one run.** At 36,000 puts a second the busiest machine was 99% busy and queues grew.
+`7395163` ran that rate too. At 30,000 the busiest was 92% to 98% busy, and the mean 79% to 85%.
+
+### Open
+
+- Whether the closed loop on 60 is still slower. It was 5% under `7395163` in two pairs and 6% over in the
+  third, and the means differ by 1.5%. In that third turn `7395163` was also 5% slower at 6 than before, so
+  the machines had probably slowed. That flatters `6718c3d` in the third pair at peak, and in the SIGKILL
+  that followed. Its second SIGKILL came after those, and went no worse than its first.
+- Full nodes still held 98.4% of `--memory` at 60 and 98.9% at 6, against 99.9%. `8c8e93a` changed where
+  pockets go after these runs.
+- After the second SIGKILL, 21 machines' `hot` each had one failed read under a lease that it held. That is
+  allowed if the killed node granted it. `check_lease` counts such a failure without printing its error,
+  so this was not confirmed.
