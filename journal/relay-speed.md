@@ -195,6 +195,9 @@ memcached takes 41 to 44 there. Five times its rate would leave under 9 µs, and
 copying and checking. The node's 7 µs are cache misses spread over thirty functions, none above 0.8. By TCP no
 kernel function but the copy is above 1.4 µs: pinning pages is that, and making a pipe for each send is 0.4.
 
+Short trials overstate all this. That host held 1,116,000/s for 3 s, and about 800,000 for 60 s, by when leaked
+leases pin a fifth of a 48 GiB node. [One cause](sweeps.md#which-hole-a-pocket-takes) was ours, and is fixed.
+
 ### The peer was under-tuned
 
 We had tried memcached in several processes only with few threads each, and with many threads only in one

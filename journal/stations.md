@@ -80,6 +80,14 @@ clients would normally use shared memory.
 Stations also cost two threads and six files for each core, and each has its own links to other nodes.
 [The review](review.md#stations-and-pockets) found that a real-time program could hold one up.
 
+## Clusters
+
+On 60 machines stations gained nothing, and nearly doubled the clients' CPU: 121 µs for each operation
+against 64. A batch has one lane at a station and 59 elsewhere, and the client gave way 200 times for each
+wait, polling every socket. A thread that finds a node with no station for it now keeps to the pollers
+(`6718c3d`), which gave 94 µs against 96 on slower machines. **So stations help only where all of a client's
+nodes are on its host.** We had measured on one machine alone, where that is always so.
+
 ## Scheduling groups
 
 A yield gives the core only to a thread of the same scheduling group. The benchmark had always started its

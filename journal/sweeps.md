@@ -71,5 +71,34 @@ That last rule also cured an older fault, a put refused during another thread's 
 | Huge pages for the heap | No clear gain |
 | Chaining cached records through the table | Dropped, as too risky for stored data |
 
-`reads=` gains less, since its objects are freed one at a time, in a shuffled order, and each still costs a walk
+### Which hole a pocket takes
+
+At first it took the largest, so as to go back to the trees seldom. Every trial had lasted 3 s, and in those
+that was right. The first runs of 60 s collapsed: at 1,040,000 puts/s the put p99 was 9 s and plain objects were
+evicted unread, and with `reads=` even 716,000/s failed. CPU at a fixed rate rose for as long as the run lasted.
+
+Small values were eating the holes that large ones needed. Those were then stored in pieces, each piece left a
+smaller hole, and so on. It is the textbook failure of worst fit. Aged for 28 s, on 10 cores and 20 GiB each:
+
+| A pocket takes | Plain puts/s | With `reads=` |
+|---|--:|--:|
+| The largest hole | 426,000 | 342,000 |
+| The largest if it has 512 KiB, or else the smallest that fits | 456,000 | 392,000 |
+| **The smallest that fits** (`8c8e93a`) | 475,000 | 383,000 |
+
+Those are single runs side by side, and a later round showed that the choice of cores alone moves them by 15%.
+The runs on all 32 cores decided it:
+
+| 40 s or more, 48 GiB | Largest | Smallest that fits |
+|---|---|---|
+| 1,000,000/s: user CPU at the start and end; put p99 | 44% to 65%; 56 ms | 40% to 51%; 7.9 ms |
+| 750,000/s with `reads=`: the same | 41% to 77%; 10.8 s | 35% to 38%; 3.9 ms |
+
+We feared that it would cost a walk of the trees for each put again. With little pinned, node CPU was 3.3 to 3.6 µs
+for each operation under all three rules, and memory in use went from 98.4% back to 99.7%. A snug hole is there
+only when the space is broken up; otherwise the smallest that fits is itself large. One doubt remains: on a Zen 3,
+the sustained rate was 611,000 in a run before the change and 521,000 in one after, on different VMs, with the same
+closed loop and the same rate for memcached. The two were not run in turn.
+
+`reads=` gains less from pockets, since its objects are freed one at a time, in a shuffled order, and each still costs a walk
 of both trees. That is 2.7 of its 12.5 µs on the node, and it runs about a quarter slower than plain puts.
