@@ -153,6 +153,39 @@ The runs at 0e6cfdf shared 12 cores, two at a time, with builds beside them.
 - **Pockets have met faults on one node only, and sweeps hardly at all.** That run logged 4,633 evictions, and
   no client saw one as a miss. Sweeps were not counted.
 
+### After f62cd13
+
+Another model that wrote none of it ran these once each, side by side on 14 cores, with test builds beside them.
+
+| Commit | Options of `run` | Operations | Faults | Violations |
+|---|---|---|---|---|
+| 30c5a02 | `--nodes 5 --seed 1994217809` | 4,738,611 | 33 | 0 |
+| 30c5a02 | `--nodes 3 --mib 1024 --seed 599578992 --faults kill,bounce,kill-editor,pause,pause-editor,isolate,cut-cluster,cut-peers` | 5,073,031 | 0 | 1: a node did not fill |
+
+- **Five nodes.** Memory was free 1.7 s after the load. After `kill` and `kill-editor`, reads waited at most
+  11 ms and puts 3.2 s. After one node was paused or cut from its peers, they waited at most 1.1 s and 4.2 s.
+  One view's bytes changed, during a `wipe`, and its check failed as it should. P2 was not checked.
+- **A node did not fill again, so pockets have still met no fault in a cluster.** The run was not repeated, and
+  does not replace the failure on four nodes. Its calls broke no other rule. After 256 s one node held 880 MB,
+  with one mirror and no eviction. The others were full, with 66 and 109 mirrors. That is 3.4 MB/s against the
+  4 MiB/s that the test assumes, and fits the cause inferred above; the keys' placement was not read. Three
+  nodes make it likelier: one has all three large keys in 7 runs of 9. `--help` asks for 1 node, or 4 and up.
+  Not fixed.
+
+**f62cd13's test is stricter in one way and weaker in another.** Its assertions and limits are the same, and
+it adds a child that has the socket. Each form was linked with three forms of `hang_up`:
+
+| `hang_up` | `IsSentNoMoreOfAWriteThatWasGivenUp` before | Now |
+|---|---|---|
+| Present | Passes | Passes |
+| Before f62cd13 | Passes | Fails |
+| Empty | Fails | **Passes** |
+
+The test looks only for a socket in `FIN-WAIT-1`, and the child keeps an untouched one `ESTABLISHED`.
+`AnInterruptedPutLeavesTheQueueThoughAChildHasItsSocket` fails with the empty form, so the suite still catches it.
+Running the test both with and without a child would close the gap. Not fixed. Reading found no fault in
+`hang_up` itself.
+
 ## Decisions
 
 **Eviction lines need times.** On a full node nearly every plain object is in the eviction log in the
