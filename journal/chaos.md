@@ -139,7 +139,7 @@ The runs at 0e6cfdf shared 12 cores, two at a time, with builds beside them.
   of that size began 7 ms into the last fault, a cut, and its client gave it up. The kernel went on sending
   it, and it landed 13 s late, after the final `remove_prefix`. `once` allows that, so no answer was wrong.
   2844677 has closing drop the unsent bytes. One clean repeat is weak evidence, since a seed does not fix the
-  interleaving; `IsSentNoMoreOfAWriteThatWasGivenUp` is the test. The released client still does it.
+  interleaving; `GivenUpWrite` is the test. The released client still does it.
 - **That fix does not cover a forked child that has the socket**, since only the last close drops anything.
   With `hang_up`'s calls on a plain socket, 113,152 of 4,196,352 bytes arrived. With a second descriptor
   open, all did. Adding a `connect` to `AF_UNSPEC` gave 113,152 again. `hang_up` now does that, and its test has a child.
@@ -175,7 +175,7 @@ Another model that wrote none of it ran these once each, side by side on 14 core
 **f62cd13's test is stricter in one way and weaker in another.** Its assertions and limits are the same, and
 it adds a child that has the socket. Each form was linked with three forms of `hang_up`:
 
-| `hang_up` | `IsSentNoMoreOfAWriteThatWasGivenUp` before | Now |
+| `hang_up` | `GivenUpWrite` before | Now |
 |---|---|---|
 | Present | Passes | Passes |
 | Before f62cd13 | Passes | Fails |
@@ -231,3 +231,5 @@ excuse one later miss. On a fixed key they would pile up and blunt the check.
 - A `remove_prefix` excuses the later loss of a value whose put overlapped it.
 - Errors are excused from a fault's start until the cluster is whole, on every partition.
 - Clock steps beyond the skew bound, and drift, are not injected.
+
+`GivenUpWrite` now runs both with and without the child, as that review asked.

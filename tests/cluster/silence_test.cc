@@ -45,21 +45,25 @@ TEST_F(SilentNode, CostsALongBatchOneTimeout) {
         << i;
 }
 
-// Otherwise the write could land long after the cut has healed.
-TEST_F(SilentNode, IsSentNoMoreOfAWriteThatWasGivenUp) {
+class GivenUpWrite : public ClusterTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutAChild, GivenUpWrite, testing::Bool());
+
+// Otherwise it could land long after the cut has healed.
+TEST_P(GivenUpWrite, IsSentNoFurther) {
   start(std::vector{Host::kFar}, {"--copies", "1"});
   const std::string& far = nodes_[0]->address();
   client_ = connect({.transport = Transport::kTcp, .timeout = 1s});
   put("warm", "up");
   ASSERT_TRUE(eventually([&] { return !lingers_to(far); }));
 
-  const pid_t child = fork();  // It has the connection too.
+  const pid_t child = GetParam() ? fork() : -1;  // It has the connection too.
   if (child == 0) _exit(pause());
-  ASSERT_GT(child, 0);
+  ASSERT_EQ(child > 0, GetParam());
 
   const Blackhole cut(must(wire::HostPort::parse(far)).port);
   EXPECT_EQ(error_code(client_->put("late", as_bytes("value"))), Errc::kUnavailable);
   EXPECT_FALSE(lingers_to(far));
+  if (child < 0) return;
   kill(child, SIGKILL);
   waitpid(child, nullptr, 0);
 }
