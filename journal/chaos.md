@@ -233,3 +233,7 @@ excuse one later miss. On a fixed key they would pile up and blunt the check.
 - Clock steps beyond the skew bound, and drift, are not injected.
 
 `GivenUpWrite` now runs both with and without the child, as that review asked.
+
+The driver now fills large nodes itself, with unrecorded objects of 24 KiB; the limit and the rules are as they
+were. The failed four-node seed, 2132233588, then filled in 10 s. With ten faults chosen to save time, it made
+1.5 million operations, in which clients saw 1,709 evictions, with no violation.

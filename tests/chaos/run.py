@@ -26,6 +26,7 @@ _SHORT_SINGLE = ("bounce", "client-crash")
 _SCRATCH = Path("/dev/shm")
 _FULL = 0.8
 _SLOWEST_FILL = 4 << 20  # Bytes a second.
+_FILLER_SIZE = 24 << 10
 _LEAST_MIRRORED = 4 << 20
 
 
@@ -56,6 +57,14 @@ def _schedule(args: argparse.Namespace) -> list[str]:
     return first + [kind for _ in range(args.rounds) for kind in rng.sample(kinds, len(kinds))]
 
 
+def _put_filler(bed: Testbed, size: int) -> None:
+    """Unrecorded objects, enough to fill every node. They are many, so that nodes sweep."""
+    client = bed.nodes[0].client(timeout=10)
+    value = bytes(_FILLER_SIZE)
+    for first in range(0, size * len(bed.nodes) // bed.args.copies // _FILLER_SIZE, 256):
+        client.put_many({f"chaos/filler/{n}": value for n in range(first, first + 256)}, wait=10)
+
+
 def _fill(bed: Testbed) -> None:
     def full() -> bool:
         return len(bed.nodes) == sum(
@@ -64,6 +73,8 @@ def _fill(bed: Testbed) -> None:
         )
 
     size = bed.args.mib << 20
+    if bed.etcd and size > 60 * _SLOWEST_FILL:  # The load alone is too slow for these.
+        _put_filler(bed, size)
     wait_until("the nodes to be full", full, max(60, size / _SLOWEST_FILL))
 
 
