@@ -175,7 +175,7 @@ Another model that wrote none of it ran these once each, side by side on 14 core
 **f62cd13's test is stricter in one way and weaker in another.** Its assertions and limits are the same, and
 it adds a child that has the socket. Each form was linked with three forms of `hang_up`:
 
-| `hang_up` | `GivenUpWrite` before | Now |
+| `hang_up` | The test before f62cd13 | At f62cd13 |
 |---|---|---|
 | Present | Passes | Passes |
 | Before f62cd13 | Passes | Fails |
@@ -237,3 +237,26 @@ excuse one later miss. On a fixed key they would pile up and blunt the check.
 The driver now fills large nodes itself, with unrecorded objects of 24 KiB; the limit and the rules are as they
 were. The failed four-node seed, 2132233588, then filled in 10 s. With ten faults chosen to save time, it made
 1.5 million operations, in which clients saw 1,709 evictions, with no violation.
+
+### Review of the filler (af5c156) and of `GivenUpWrite` (5677406)
+
+Another model that wrote neither ran this once. The nodes filled within 8 s of the start.
+
+| Commit | Options of `run` | Operations | Faults | Violations |
+|---|---|---|---|---|
+| af5c156 | `--nodes 4 --mib 1024 --seed 1287980168 --faults kill,late-bounce,pause-editor,split,return-and-lose,drain-and-join,client-crash,rolling-restart,kill-two` | 1,244,663 | 9 | 0 |
+
+Nodes logged 151,599 evictions, 127,636 of them of filler, and clients saw 2,472 values vanish by eviction.
+Memory was free 0.3 s after the load. Sweeps were not counted. The two runs that did not fill remain failures.
+
+- **The old test was wrong.** It assumed 4 MiB/s of a paced load that brought 3.1 to 3.4 MB/s to a node with
+  little to mirror. That is no promise of the product's. Why that node had so few mirrors is still inferred.
+- **The filler cannot excuse a miss.** Excuses go by key, and no client uses its keys. A failed filler put
+  stops the run, and the final `remove_prefix`, scan and free-memory check cover it.
+- **It narrows two things.** Nobody reads the filler, so its loss or damage goes unseen. And it alone can
+  satisfy the wait for full nodes, so a pass does not show that recorded values were evicted: read the report's
+  count. The wait's limit is the same, but starts after the filler is in.
+- **Default runs are unchanged.** Only clusters with `--mib` above 240 get filler; the defaults are 96 and 32.
+- **`GivenUpWrite` is stricter.** Its two cases are the two earlier forms, with the same assertions and limits.
+  By the table above, one fails with an empty `hang_up` and the other with that before f62cd13. This was
+  judged by reading, and not run.
