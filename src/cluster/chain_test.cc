@@ -2,6 +2,7 @@
 // reaches only once in thousands of seeds.
 #include <gtest/gtest.h>
 
+#include "../../tests/support/sanitized.h"
 #include "cluster/engine.h"
 #include "cluster/test_outlet.h"
 
@@ -375,6 +376,7 @@ TEST_F(OneNode, AMissGivesItsRoomBackWhenItsKeyIsPut) {
 }
 
 TEST_F(OneNode, AShardThatWasOnceFullOfKeysHasRoomForMissesAgain) {
+  if (kSanitized) GTEST_SKIP() << "finding so many long keys in one partition takes minutes";
   adopt({1, {in_sync(0)}});
   adopt({2, {in_sync(0), in_sync(1)}});
   const Key first = key_;
