@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/units.h"
+#include "wire/pin.h"
 
 namespace leasehold::client {
 namespace {
@@ -72,9 +73,7 @@ TEST(Pace, KeepsFromStationsForAWhileAfterARemoteNode) {
 
 TEST(Pace, AThreadWithOneCoreHasNoneToSpare) {
   const std::jthread confined([] {
-    cpu_set_t one{};
-    CPU_SET(sched_getcpu(), &one);
-    ASSERT_EQ(sched_setaffinity(0, sizeof one, &one), 0);
+    ASSERT_TRUE(wire::Pin().set(sched_getcpu()));
     EXPECT_FALSE(cores_to_spare());
   });
 }

@@ -1,9 +1,8 @@
 // Stations serve only those threads whose nodes are all on their own host.
 #include "wire/stations.h"
 
-#include <sched.h>
-
 #include "cluster.h"
+#include "wire/pin.h"
 
 namespace leasehold::support {
 namespace {
@@ -19,9 +18,7 @@ TEST_F(Stations, AreLeftByAThreadThatAlsoCallsAnotherHost) {
   std::jthread([&] {
     const std::vector<int> cores = wire::usable_cores();
     for (uint64_t call = 0; call < kCalls; ++call) {
-      cpu_set_t only{};
-      CPU_SET(cores[call % cores.size()], &only);
-      ASSERT_EQ(sched_setaffinity(0, sizeof only, &only), 0);
+      ASSERT_TRUE(wire::Pin().set(cores[call % cores.size()]));
       for (Result<bool>& removed : client_->remove_many(keys)) must(std::move(removed));
     }
   }).join();

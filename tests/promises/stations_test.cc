@@ -6,15 +6,12 @@
 #include <thread>
 
 #include "support/fixture.h"
+#include "wire/pin.h"
 
 namespace leasehold::support {
 namespace {
 
-void move_this_thread(int core) {
-  cpu_set_t only{};
-  CPU_SET(core, &only);
-  ASSERT_EQ(sched_setaffinity(0, sizeof only, &only), 0);
-}
+void move_this_thread(int core) { ASSERT_TRUE(wire::Pin().set(core)); }
 
 class Wandering : public NodeTest {
  protected:
