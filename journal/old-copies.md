@@ -121,3 +121,18 @@ it. Three with it and five without overran the minute allowed for repair, which 
 **Still open.** A listing asks only the copies in sync, so `remove_prefix` passes over a key that only a
 joiner or an old copy has. The restart test of this case fails if `remove_prefix` takes the place of its
 miss. There is no key to record, so the simple cure is to make `remove_prefix` wait for every repair and move.
+
+## How full a table is
+
+A shard's fullness was its record heap's high-water mark, which never falls. So one that had once been full of
+keys refused misses in every later repair, and gave up its old copies for a single tombstone.
+
+| Judged by | Old copies given up, in 15,000 seeds | Tombstones shed |
+|---|--:|--:|
+| The high-water mark | 4,232 | 675 |
+| Live records | 578 | 123 |
+| **Live records, but the mark for shedding** (`03c2282`; half of 30,000 seeds) | 571 | 585 |
+
+Live records alone failed the simulator, whose 1,500 seeds no longer reached a shed. Shedding early costs no data,
+and free records may be too scattered to use, so it keeps the mark. The simulator's heaps grow in one step, which
+exaggerates the first row.
