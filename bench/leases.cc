@@ -1,5 +1,9 @@
 #include "bench/leases.h"
 
+#include <fmt/core.h>
+
+#include <atomic>
+
 #include "bench/failure.h"
 
 namespace leasehold::bench {
@@ -19,6 +23,8 @@ size_t lease_all(const Client& client, Keys keys, std::vector<Lease>& leases) {
 void check_lease(const Lease& lease, const Objects& objects, ObjectId id, Tally& tally) {
   const auto value = lease.read();
   if (!value.ok()) {
+    static std::atomic<bool> warned{false};
+    if (!warned.exchange(true)) fmt::print(stderr, "first failure: {}\n", value.error().message);
     ++tally.counts["failed"];
   } else if (!objects.matches(id, as_bytes(*value))) {
     ++tally.counts["wrong"];
