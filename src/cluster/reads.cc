@@ -27,6 +27,30 @@ bool worth_a_hint(const Locked& at, Object object, uint32_t grants = 1) {
          -at.shard.counters()[store::kGrants] % kHintEvery < grants;
 }
 
+void add_page(const Locked& at, const wire::List& request, wire::Survey& survey) {
+  const Role& role = at.partition.role;
+  std::vector<Object> entries;
+  survey.listing.next = at.shard.scan(at.id, request.from, kListPage, entries);
+  for (const Object entry : entries) {
+    if (!at.shard.readable(entry) || !entry.key().starts_with(request.prefix) ||
+        role.voids(entry.version()))
+      continue;
+    if (role.unchecked && entry.version() < first_version(role.since)) {
+      survey.unsettled.emplace_back(entry.key());
+      continue;
+    }
+    survey.listing.objects.push_back(
+        {std::string(entry.key()), entry.size(), entry.version(), entry.has(store::kKeep),
+         entry.counted() ? entry.terms().reads - entry.terms().verified : 0});
+  }
+  for (const Pending& pending : at.partition.pending) {
+    const uint32_t position = position_of(pending.hash);
+    if (pending.hold != Hold::kNothing && position >= request.from &&
+        position < survey.listing.next && pending.write.key.starts_with(request.prefix))
+      survey.unsettled.push_back(pending.write.key);
+  }
+}
+
 }  // namespace
 
 Status Reads::find(const Locked& at, const Key& key, Object& object) {
@@ -218,21 +242,19 @@ void Reads::watch(Context& context, const wire::Watch& request, Waiter waiter) {
 }
 
 // A key with a write in flight is listed as this copy last published it.
-Status Reads::list(Context& context, const wire::List& request, wire::Listing& listing) {
-  if (request.partition >= kPartitions) return Status::kInvalid;
-  const Locked at = replica_.lock(context, request.partition);
-  if (!at.answers_reads()) return Status::kWrongNode;
-  if (at.partition.role.incomplete()) return Status::kUnknown;
-  std::vector<Object> entries;
-  listing.next = at.shard.scan(at.id, request.from, kListPage, entries);
-  for (const Object entry : entries) {
-    if (!at.shard.readable(entry) || !entry.key().starts_with(request.prefix) ||
-        at.partition.role.voids(entry.version()))
-      continue;
-    listing.objects.push_back({std::string(entry.key()), entry.size(), entry.version(),
-                               entry.has(store::kKeep),
-                               entry.counted() ? entry.terms().reads - entry.terms().verified : 0});
-  }
+Status Reads::list(Context& context, const wire::List& request, wire::Survey& survey) {
+  const PartitionId id = request.partition & ~wire::List::kSurvey;
+  if (id >= kPartitions) return Status::kInvalid;
+  const Locked at = replica_.lock(context, id);
+  const Role& role = at.partition.role;
+  if (id == request.partition ? !at.answers_reads() : !role.in_chain || !at.fresh())
+    return Status::kWrongNode;
+  if (role.incomplete()) return Status::kUnknown;
+  survey = {
+      .listing = {.next = kEndPosition}, .term = role.term, .holders_outside = role.records_misses};
+  // What a new joiner is still erasing will never be served.
+  if (!at.partition.ready) return role.returned() ? Status::kBusy : Status::kOk;
+  add_page(at, request, survey);
   context.guard.unlock();
   return Status::kOk;
 }

@@ -38,7 +38,8 @@ class Reads {
   Version absent_up_to(Context& context, std::string_view key);
   Status concede(Context& context, const wire::Concede& request);
   void watch(Context& context, const wire::Watch& request, Waiter waiter);
-  Status list(Context& context, const wire::List& request, wire::Listing& listing);
+  // Unless the request is for a survey, only the listing counts.
+  Status list(Context& context, const wire::List& request, wire::Survey& survey);
   void take_hint(Context& context, const wire::Hint& hint);
   uint64_t foreign_tokens() const { return foreign_tokens_; }
   uint64_t damaged_tokens() const { return damaged_tokens_; }

@@ -165,9 +165,10 @@ void Session::on(Context& context, uint32_t id, const wire::Enlist& request) {
 }
 
 void Session::on(Context& context, uint32_t id, const wire::List& request) {
-  wire::Listing listing;
-  const Status status = engine_.reads.list(context, request, listing);
-  status == Status::kOk ? answer(id, listing) : answer_read(id, status);
+  wire::Survey survey;
+  const Status status = engine_.reads.list(context, request, survey);
+  if (status != Status::kOk) return answer_read(id, status);
+  (request.partition & wire::List::kSurvey) != 0 ? answer(id, survey) : answer(id, survey.listing);
 }
 
 void Session::on(Context& /*context*/, uint32_t id, const wire::StatsRequest& /*request*/) {

@@ -214,6 +214,9 @@ struct Feeder {
 
 struct List {
   static constexpr Type kType = Type::kList;
+  // Added to `partition`, this asks for a Survey. A node that has none answers kInvalid, and unlike
+  // for a type that it does not know, keeps the connection.
+  static constexpr PartitionId kSurvey = 0x8000;
   PartitionId partition = 0;
   uint32_t from = 0;
   std::string_view prefix;
@@ -233,6 +236,16 @@ struct Listing {
   uint64_t next = 0;  // The position after those covered, or kEndPosition.
   std::vector<Listed> objects;
   LH_FIELDS(m.next, m.objects)
+};
+
+// A listing from any copy in the chain, in sync or not.
+struct Survey {
+  Listing listing;
+  // Keys that it may yet serve or pass on: those in flight, or in an old copy that is unchecked.
+  std::vector<std::string> unsettled;
+  Term term = 0;
+  bool holders_outside = false;  // No survey reaches them. See PrefixMark.
+  LH_FIELDS(m.listing, m.unsettled, m.term, m.holders_outside)
 };
 
 enum class WriteKind : uint8_t {
