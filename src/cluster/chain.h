@@ -71,6 +71,12 @@ class Chain {
   Verdict begin_miss(const Locked& at, Pending& pending);
   Status record_miss(const Locked& at, const Pending& pending);
 
+  // chain_marks.cc: making the removal of a prefix last.
+  bool admit_mark(const Locked& at, const Pending& pending);
+  Verdict screen(const Locked& at, wire::Write& write);
+  // Says whether the chain is now clear of all that the mark covers.
+  bool clear_page(const Locked& at, KnownMark& known);
+
   Replica& replica_;
   std::atomic<uint64_t> repair_bytes_{0};
 };

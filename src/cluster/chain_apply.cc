@@ -149,6 +149,9 @@ Chain::Verdict Chain::apply(const Locked& at, Upload& upload, Pending& pending) 
     if (verdict || repeated) return verdict;
     write.relayed = {.version = replica_.next_version(at)};
   } else if (pending.origin != Origin::kChain) {
+    if (pending.origin == Origin::kRestore && at.partition.role.merging != 0) {
+      if (const Verdict verdict = screen(at, write)) return verdict;
+    }
     if (is_superseded(at.partition.role, write, at.shard.find(pending.key()))) {
       LH_PROBE("chain.repair_superseded");
       return Status::kOk;
@@ -160,7 +163,7 @@ Chain::Verdict Chain::apply(const Locked& at, Upload& upload, Pending& pending) 
     case WriteKind::kPut:
       return apply_put(at, upload, pending);
     case WriteKind::kRemove:
-      return apply_remove(at, pending);
+      return admit_mark(at, pending) ? apply_remove(at, pending) : Status::kFull;
     case WriteKind::kCount:
       return apply_count(at, pending);
     case WriteKind::kCheck:

@@ -81,6 +81,25 @@ class OneNode : public testing::Test, public Links {
     return engine_.reads.concede(here, {key_.text, term_, up_to});
   }
 
+  wire::Survey survey() {
+    Context here = context();
+    wire::Survey found;
+    const auto id = static_cast<PartitionId>(key_.partition() | wire::List::kSurvey);
+    EXPECT_EQ(engine_.reads.list(here, {id}, found), Status::kOk);
+    return found;
+  }
+
+  std::shared_ptr<Answer> write_mark(std::string_view prefix, Term term, Origin origin) {
+    const PartitionId id = key_.partition();
+    const std::string text = wire::PrefixMark::of(prefix, term).keys_in({id})[id];
+    const Key usual = std::exchange(key_, Key(text));
+    auto answer = write({.kind = wire::WriteKind::kRemove,
+                         .origin = origin,
+                         .relayed = {.version = first_version(term) + 1}});
+    key_ = usual;
+    return answer;
+  }
+
   // Another key of the same partition.
   std::string next_key() {
     for (;;) {
@@ -397,6 +416,80 @@ TEST_F(OneNode, AShardThatWasOnceFullOfKeysHasRoomForMissesAgain) {
   next_copy_answers(Status::kOk);
   EXPECT_EQ(contains(), Status::kAbsent);
   EXPECT_TRUE(engine_.report().crowded.empty());
+}
+
+TEST_F(OneNode, ASurveyNamesAPutInFlightButDoesNotListIt) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  write({});
+  EXPECT_EQ(survey().unsettled, std::vector<std::string>{"key"});
+  EXPECT_TRUE(survey().listing.objects.empty());
+}
+
+TEST_F(OneNode, ASurveyNamesAnUncheckedOldValueButDoesNotListIt) {
+  adopt({1, {in_sync(1), in_sync(0)}});
+  write({.origin = Origin::kChain, .relayed = {.version = first_version(1) + 1}});
+  adopt({.term = 3,
+         .chain = {in_sync(1), joining(0, 3)},
+         .fallback = {.margin = 1, .old_copies = {{0, 1}}}});
+  EXPECT_EQ(survey().unsettled, std::vector<std::string>{"key"});
+  EXPECT_TRUE(survey().listing.objects.empty());
+  EXPECT_FALSE(survey().holders_outside);
+}
+
+// Member 2 is being merged into a chain of term 4.
+leasehold::Partition merging(std::vector<Copy> chain) {
+  return {
+      .term = 4, .chain = std::move(chain), .dormant = {{in_sync(2)}}, .fallback = {.merging = 4}};
+}
+
+TEST_F(OneNode, AMergeDropsOnlyTheValuesThatAMarkFromAnEarlierTermCovers) {
+  adopt(with_old_copy(2, {in_sync(3), joining(0, 2)}));
+  write_mark("ke", 2, Origin::kChain);
+  write_mark("other", 3, Origin::kChain);
+  adopt(merging({in_sync(0, 2)}));
+  write({.origin = Origin::kRestore, .relayed = {.version = first_version(1) + 1}});
+  EXPECT_NE(entry().state(), store::State::kLive);
+  write({.origin = Origin::kRestore, .relayed = {.version = first_version(2) + 1}});
+  EXPECT_EQ(entry().state(), store::State::kLive);
+}
+
+TEST_F(OneNode, AMergeTakesAMarkOnlyOnceTheWholeChainHasDroppedWhatItCovers) {
+  adopt(merging({in_sync(0), in_sync(1)}));
+  write({.origin = Origin::kRestore, .relayed = {.version = first_version(1) + 1}});
+  EXPECT_EQ(write_mark("", 2, Origin::kRestore)->status, Status::kBusy);
+  next_copy_answers(Status::kOk);
+  for (int tries = 0; tries < 2; ++tries)
+    EXPECT_EQ(write_mark("", 2, Origin::kRestore)->status, Status::kBusy);
+  ASSERT_EQ(sent_.key, "key");
+  ASSERT_EQ(sent_.kind, wire::WriteKind::kRemove);
+  next_copy_answers(Status::kOk);
+  const auto answer = write_mark("", 2, Origin::kRestore);
+  next_copy_answers(Status::kAbsent);
+  EXPECT_EQ(answer->status, Status::kAbsent);
+  EXPECT_NE(entry().state(), store::State::kLive);
+}
+
+TEST_F(OneNode, MarksRunOutOfRoomBeforeTheyCostAnOldCopy) {
+  adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}));
+  const uint64_t limit = memory_.geometry().slots / 4;
+  uint64_t marks = 0;
+  while (marks <= limit &&
+         write_mark(std::to_string(marks), 2, Origin::kChain)->status != Status::kFull)
+    ++marks;
+  EXPECT_EQ(marks, limit / 2);
+  remove_other_keys(limit);
+  EXPECT_TRUE(engine_.report().crowded.empty());
+}
+
+TEST_F(OneNode, AFillDoesNotSendAMarkThatTheChainHasBrought) {
+  term_ = 2;
+  engine_.adopt(map_with(with_old_copy(term_, {in_sync(0), joining(2, 2)})));
+  engine_.serve_until(kNever);
+  write_mark("", 2, Origin::kClient);
+  ASSERT_EQ(sent_.origin, Origin::kChain);
+  next_copy_answers(Status::kAbsent);
+  pass(20ms);
+  EXPECT_EQ(engine_.report().filled.size(), 1);
 }
 
 TEST_F(OneNode, AMergeLetsATombstoneBeatTheValueThatLeftIt) {

@@ -9,6 +9,7 @@
 
 #include "base/checksum.h"
 #include "cluster/environment.h"
+#include "wire/prefix_mark.h"
 
 namespace leasehold::cluster {
 
@@ -105,6 +106,12 @@ struct Role {
   bool checks() const { return unchecked && in_chain && !incomplete(); }
 };
 
+struct KnownMark {
+  wire::PrefixMark mark;
+  uint64_t cleared = 0;  // Below this position, the head has no entry that the mark covers.
+};
+
+// It lasts for one term.
 struct RepairJob {
   uint64_t cursor = 0;
   std::vector<std::string> keys;    // Found by the cursor, or to be sent again.
@@ -114,6 +121,7 @@ struct RepairJob {
   size_t outstanding = 0;
   Time paused_until{0};
   bool no_room = false;
+  std::optional<std::vector<KnownMark>> marks;  // On the head of a merge, once it has looked.
 
   void wait_for_room(Time now) {
     no_room = true;

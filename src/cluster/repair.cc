@@ -8,6 +8,13 @@ constexpr double kBurstSeconds = 0.04;
 constexpr size_t kMaxChecks = 256;  // In flight for one partition.
 constexpr double kCheckCost = 512;
 
+// The joiner has had it by the chain. There is one in each partition for each remove_prefix, so
+// sending them again would draw a repair out.
+bool is_new_mark(const Role& role, store::Object entry) {
+  return entry.version() >= first_version(role.term) && entry.state() != store::State::kLive &&
+         wire::PrefixMark::in(entry.key());
+}
+
 }  // namespace
 
 void Repair::refill(Duration elapsed) {
@@ -24,7 +31,9 @@ bool Repair::step(const Locked& at) {
   if (job.keys.empty() && job.wanted.empty() && job.cursor < kEndPosition) {
     std::vector<store::Object> entries;
     job.cursor = at.shard.scan(at.id, job.cursor, kPage, entries);
-    for (const store::Object entry : entries) job.keys.emplace_back(entry.key());
+    for (const store::Object entry : entries) {
+      if (!is_new_mark(role, entry)) job.keys.emplace_back(entry.key());
+    }
   }
   for (size_t sent = 0; sent < kPage && !(job.keys.empty() && job.wanted.empty()); ++sent) {
     const uint64_t before = chain_.repair_bytes_in_flight();

@@ -13,7 +13,7 @@ struct ShardExtras {
   Time serve_until{0};  // On the shard's clock.
   Watchers watchers;
   Time starved_until{0};         // A write has lately found no slot.
-  uint64_t recorded_misses = 0;  // At most this many of the tombstones were made for misses.
+  uint64_t recorded_misses = 0;  // At most this many of the tombstones are of misses or marks.
 };
 
 // A partition whose shard is locked, for as long as the context's guard stays on it.

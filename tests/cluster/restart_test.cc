@@ -44,6 +44,32 @@ class Restart : public ClusterTest {
     return keys;
   }
 
+  // A key on nodes 0 and 1, whose partition will take seconds to repair.
+  std::string start_with_a_slow_partition() {
+    durable_ = true;
+    start(3, {"--repair-rate", "16KiB"});
+    const std::string key = key_on({0, 1});
+    for (const std::string& other : keys_beside(key, 16)) {
+      put(other, "value", {{.keep = true}});
+      expected_[other] = "value";
+    }
+    return key;
+  }
+
+  // Takes room on that node alone, until it has let go of the key. A lookup would record the miss.
+  void evict_from(size_t node, const std::string& key) const {
+    const Raw raw(nodes_[node]->address(), wire::Role::kControl);
+    const auto listed = [&] {
+      wire::Listing listing;
+      EXPECT_TRUE(wire::decode(raw.call(wire::List{Key(key).partition(), 0, key}).body, listing));
+      return !listing.objects.empty();
+    };
+    for (uint64_t id = 1, size = kMiB; size > 0 && listed(); ++id) {
+      if (raw.call(wire::Reserve{id, size}).header.status != wire::Status::kOk) size /= 2;
+    }
+    ASSERT_FALSE(listed());
+  }
+
   void restart_all() {
     for (const auto& node : nodes_) node->kill();
     for (const auto& node : nodes_) node->restart();
@@ -112,6 +138,49 @@ TEST_F(Restart, OfAnOldCopyDoesNotUndoAMissOfAKeyThatOnlyTheLostMachineHadEvicte
   lose_machine(0);
   nodes_[1]->restart();
   expect_every_key();
+}
+
+TEST_F(Restart, OfAnOldCopyDoesNotUndoARemovePrefix) {
+  const std::string evicted = start_with_a_slow_partition();
+  put(evicted, "value");
+  evict_from(0, evicted);
+  nodes_[1]->kill();
+  ASSERT_TRUE(eventually([&] { return cluster_stat("copies_missing") == 1; }));
+  ASSERT_EQ(must(client_->remove_prefix("key")), 0);
+  ASSERT_GT(cluster_stat("copies_missing"), 0);
+  lose_machine(0);
+  nodes_[1]->restart();
+  expected_[evicted].reset();
+  expect_every_key();
+}
+
+TEST_F(Restart, OfAnOldCopyBeforeTheCopyThatKnowsOfARemovePrefixDoesNotUndoIt) {
+  const std::string evicted = start_with_a_slow_partition();
+  put(evicted, "value");
+  evict_from(0, evicted);
+  nodes_[1]->kill();
+  ASSERT_TRUE(eventually([&] { return cluster_stat("copies_missing") == 1; }));
+  ASSERT_EQ(must(client_->remove_prefix("key")), 0);
+  ASSERT_GT(cluster_stat("copies_missing"), 0);
+  nodes_[2]->kill();
+  lose_machine(0);
+  nodes_[1]->restart();
+  ASSERT_TRUE(eventually([&] { return client_->put("any", as_bytes("value")).ok(); }));
+  nodes_[2]->restart();
+  expected_[evicted].reset();
+  expect_every_key();
+}
+
+TEST_F(Restart, AKeyThatOnlyAJoinerHasIsListedAndRemovedByPrefix) {
+  const std::string evicted = start_with_a_slow_partition();
+  nodes_[1]->kill();
+  put(evicted, "value");
+  evict_from(0, evicted);
+  EXPECT_EQ(must(client_->list("key")).objects.size(), 1);
+  EXPECT_EQ(must(client_->remove_prefix("key")), 1);
+  ASSERT_GT(cluster_stat("copies_missing"), 0);
+  ASSERT_TRUE(eventually([&] { return cluster_stat("copies_missing") == 0; }));
+  EXPECT_EQ(get(evicted), std::nullopt);
 }
 
 TEST_F(Restart, SendsOnlyWhatTheNodeHasMissed) {

@@ -1,4 +1,4 @@
-// Calls in general, and writes. Reads are in client_reads.cc.
+// Calls in general, and writes. The rest are in client_reads.cc and client_prefixes.cc.
 #include "client.h"
 
 #include "base/probe.h"
@@ -34,7 +34,7 @@ const leasehold::Partition* Client::partition_of_key(const std::string& key) con
 
 Task<Call> Client::put(std::string key, Put put) {
   Call& call = begin(key, Call::Kind::kPut);
-  call.value = uint64_t{1'000'000} * host_ + ++writes_;
+  call.value = next_write_id();
   call.retention = put.retention;
   call.if_absent = put.if_absent;
   std::string value = bytes_of(call.value, put.size);
@@ -51,7 +51,7 @@ Task<Call> Client::put(std::string key, Put put) {
 
 Task<Call> Client::remove(std::string key) {
   Call& call = begin(key, Call::Kind::kRemove);
-  call.value = uint64_t{1'000'000} * host_ + ++writes_;
+  call.value = next_write_id();
   return write(call, {.kind = wire::WriteKind::kRemove, .id = call.value, .key = std::move(key)},
                "", 0s);
 }

@@ -33,6 +33,7 @@ class Client {
 
   Task<Call> put(std::string key, Put put);
   Task<Call> remove(std::string key);
+  Task<> remove_prefix(std::string prefix);
   // It ends with the grant. The read and the release follow in the background.
   Task<Call> get(std::string key);
   // What each in-sync copy holds: a version, or 0 for nothing. Empty unless all of them answer.
@@ -45,9 +46,14 @@ class Client {
   Task<> pause(int& pauses);
   const leasehold::Partition* partition_of_key(const std::string& key) const;
 
+  uint64_t next_write_id() { return uint64_t{1'000'000} * host_ + ++writes_; }
   Task<Call> write(Call& call, wire::Write write, std::string value, Duration wait);
   Task<Reply> attempt(wire::Write& write, Version& least_floor, const std::string& value);
   Task<> reserve(const wire::Write& write, Time until);
+
+  Task<bool> clear(PartitionId id, const std::string& prefix, Time until);
+  Task<std::optional<wire::Survey>> ask_chain(wire::List request);
+  Task<bool> write_mark(const std::string& key);
 
   Task<Call::Answer> look_up(const std::string& key, Call& call);
   Task<> hold(std::string key, size_t node, Reply reply, Time asked);

@@ -83,7 +83,10 @@ class Run {
     while (working_) {
       co_await Sleep(world_, world_.up_to(2 * setting_.think_time));
       const std::string& key = keys_[world_.below(world_.below(keys_.size()) + 1)];
-      if (world_.percent(gets_percent)) {
+      if (setting_.prefix_percent > 0 && world_.percent(setting_.prefix_percent)) {
+        const std::string prefix = key.substr(0, world_.below(4));
+        co_await client.remove_prefix(prefix);
+      } else if (world_.percent(gets_percent)) {
         co_await client.get(key);
       } else if (world_.percent(setting_.remove_percent)) {
         co_await client.remove(key);

@@ -27,7 +27,8 @@ struct Setting {
         think_time(world.one_of<Duration>({30ms, 100ms, 300ms})),
         fault_gap(world.one_of<Duration>({600ms, 2s, 5s})),
         kept_percent(world.one_of({0, 30, 60, 100})),
-        remove_percent(world.one_of({2, 10, 25})) {}
+        remove_percent(world.one_of({2, 10, 25})),
+        prefix_percent(world.one_of({0, 0, 1, 8})) {}
 
   std::string text() const {
     return fmt::format("{} nodes{}, {} copies, {} keys of up to {} bytes, {}, a log of {}", nodes,
@@ -53,6 +54,7 @@ struct Setting {
   Duration fault_gap;
   size_t kept_percent;
   size_t remove_percent;
+  size_t prefix_percent;  // Of all calls, those that remove a prefix.
 };
 
 }  // namespace leasehold::sim

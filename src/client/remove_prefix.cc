@@ -1,0 +1,112 @@
+// Each pass removes all that it can see before it waits for anything: for a partition that does not
+// answer, or for the marks that stand in for holders outside the chains.
+#include <deque>
+#include <map>
+
+#include "base/error.h"
+#include "client/prefix_walk.h"
+#include "client/survey.h"
+#include "wire/prefix_mark.h"
+
+namespace leasehold {
+namespace {
+
+using client::PrefixWalk;
+using Step = PrefixWalk::Step;
+
+class Removal {
+ public:
+  Removal(const Client& client, client::Core& core, std::string_view prefix)
+      : client_(client), prefix_(prefix), call_(core), surveyor_(call_, prefix) {
+    for (uint32_t id = 0; id < kPartitions; ++id) due_.push_back({static_cast<PartitionId>(id)});
+  }
+
+  Result<uint64_t> run() {
+    while (!due_.empty()) {
+      while (!due_.empty()) LH_TRY(take_pages());
+      if (!to_mark_.empty()) LH_TRY(write_marks());
+      if (due_.empty() && !stuck_.empty()) {
+        LH_TRY(call_.pause());
+        due_.swap(stuck_);
+      }
+    }
+    return removed_;
+  }
+
+ private:
+  Result<> take_pages() {
+    std::vector<client::Page> pages;
+    for (size_t i = 0; i < std::min(due_.size(), client::kMaxPagesAtOnce); ++i)
+      pages.push_back({due_[i].partition, due_[i].from});
+    LH_TRY(surveyor_.fetch(pages));
+    LH_TRY(remove_keys_of(pages));
+    for (const client::Page& page : pages) {
+      PrefixWalk walk = due_.front();
+      due_.pop_front();
+      if (page.error) {
+        if (page.error->code != Errc::kUnavailable) return *page.error;
+        call_.note(*page.error);
+        stuck_.push_back(walk);
+        continue;
+      }
+      walk.advance(page.survey);
+      if (walk.step != Step::kMark) call_.progressed(boot_time());
+      if (walk.step != Step::kDone) (walk.step == Step::kMark ? to_mark_ : due_).push_back(walk);
+    }
+    return {};
+  }
+
+  Result<> remove_keys_of(const std::vector<client::Page>& pages) {
+    std::vector<std::string_view> keys;
+    for (const client::Page& page : pages) {
+      if (page.error) continue;
+      for (const wire::Listed& object : page.survey.listing.objects) keys.emplace_back(object.key);
+      keys.insert(keys.end(), page.survey.unsettled.begin(), page.survey.unsettled.end());
+    }
+    std::sort(keys.begin(), keys.end());
+    keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+    for (const Result<bool>& existed : client_.remove_many(keys)) {
+      LH_TRY(existed);
+      removed_ += *existed ? 1 : 0;
+    }
+    return {};
+  }
+
+  Result<> write_marks() {
+    std::map<Term, std::set<PartitionId>> by_term;
+    for (const PrefixWalk& walk : to_mark_) by_term[walk.mark_term].insert(walk.partition);
+    std::map<PartitionId, std::string> marks;
+    for (auto& [term, partitions] : by_term)
+      marks.merge(wire::PrefixMark::of(prefix_, term).keys_in(std::move(partitions)));
+    std::vector<std::string_view> keys;
+    for (const PrefixWalk& walk : to_mark_) keys.emplace_back(marks[walk.partition]);
+    for (const Result<bool>& written : client_.remove_many(keys)) {
+      if (!written.ok() && written.error().code != Errc::kFull) return written.error();
+      if (!written.ok())
+        call_.note({Errc::kUnavailable, "a repair has no room to record a prefix"});
+      to_mark_.front().tried_mark(written.ok());
+      (written.ok() ? due_ : stuck_).push_back(to_mark_.front());
+      to_mark_.pop_front();
+    }
+    return {};
+  }
+
+  const Client& client_;
+  std::string_view prefix_;
+  client::Call call_;
+  client::Surveyor surveyor_;
+  std::deque<PrefixWalk> due_;
+  std::deque<PrefixWalk> to_mark_;
+  std::deque<PrefixWalk> stuck_;
+  uint64_t removed_ = 0;
+};
+
+}  // namespace
+
+Result<uint64_t> Client::remove_prefix(std::string_view prefix) const {
+  if (prefix.size() > kMaxKeySize)
+    return Error{Errc::kInvalidArgument, "a prefix is at most 1024 bytes"};
+  return Removal(*this, *cores_->core(), prefix).run();
+}
+
+}  // namespace leasehold

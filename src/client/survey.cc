@@ -1,0 +1,103 @@
+#include "client/survey.h"
+
+#include "base/error.h"
+
+namespace leasehold::client {
+namespace {
+
+using wire::Listed;
+
+// Only below `next` has every copy told all that it has.
+void merge(wire::Listing& listing) {
+  std::vector<std::pair<uint32_t, Listed>> placed;
+  for (Listed& object : listing.objects) {
+    const uint32_t position = position_of(hash_key(object.key));
+    if (position < listing.next) placed.emplace_back(position, std::move(object));
+  }
+  std::sort(placed.begin(), placed.end(), [](const auto& a, const auto& b) {
+    return std::tie(a.first, a.second.key, b.second.version) <
+           std::tie(b.first, b.second.key, a.second.version);
+  });
+  listing.objects.clear();
+  for (auto& [position, object] : placed) {
+    if (listing.objects.empty() || listing.objects.back().key != object.key)
+      listing.objects.push_back(std::move(object));
+  }
+}
+
+}  // namespace
+
+Result<> Surveyor::fetch(std::span<Page> pages) {
+  const auto routes = call_.core().router.routes(call_);
+  LH_TRY(routes);
+  routes_ = *routes;
+  pages_ = pages;
+  progress_.assign(pages.size(), {});
+  for (Page& page : pages) {
+    const Partition& partition = routes_->partition(page.partition);
+    page.survey = {.listing = {.next = kEndPosition}, .term = partition.term};
+    page.error.reset();
+    if (partition.chain.empty()) page.error = {Errc::kUnavailable, "some keys have no copy up"};
+    for (const Copy& copy : partition.chain) {
+      if (!routes_->map.members[copy.member].up)
+        page.error = {Errc::kUnavailable, "a copy of some keys is down"};
+    }
+  }
+  for (bool asked = true; std::exchange(asked, false);) {
+    Round round(call_, *this);
+    for (size_t i = 0; i < pages.size(); ++i) asked |= ask(round, i);
+    round.run();
+  }
+  for (Page& page : pages) merge(page.survey.listing);
+  return {};
+}
+
+bool Surveyor::ask(Round& round, size_t i) {
+  if (pages_[i].error) return false;
+  const std::vector<Copy>& chain = routes_->partition(pages_[i].partition).chain;
+  for (Progress& progress = progress_[i]; progress.place < chain.size(); ++progress.place) {
+    const Copy& copy = chain[progress.place];
+    Endpoint& endpoint = *routes_->endpoints[copy.member];
+    progress.plain = is_older(endpoint);
+    if (progress.plain && copy.state != CopyState::kInSync) continue;
+    round.add(endpoint, i);
+    return true;
+  }
+  return false;
+}
+
+bool Surveyor::is_older(const Endpoint& endpoint) const {
+  return std::find(older_.begin(), older_.end(), &endpoint) != older_.end();
+}
+
+bool Surveyor::emit(size_t i, uint32_t id, Lane& lane) {
+  wire::List request{pages_[i].partition, pages_[i].from, prefix_};
+  if (!progress_[i].plain) request.partition |= wire::List::kSurvey;
+  wire::append_request(lane.out.text(), id, request);
+  return true;
+}
+
+void Surveyor::on_reply(size_t i, const Reply& reply) {
+  const bool plain = progress_[i].plain;
+  if (reply.status == wire::Status::kInvalid && !plain) {
+    if (!is_older(reply.endpoint)) older_.push_back(&reply.endpoint);
+    return;
+  }
+  wire::Survey& all = pages_[i].survey;
+  wire::Survey one{.term = all.term};
+  if (reply.status != wire::Status::kOk ||
+      !(plain ? wire::decode(reply.body, one.listing) : wire::decode(reply.body, one)))
+    return on_failure(i, reply.error(), true);
+  if (one.term != all.term)
+    return on_failure(i, {Errc::kUnavailable, "the partition of some keys has changed"}, true);
+  ++progress_[i].place;
+  all.holders_outside |= one.holders_outside;
+  all.listing.next = std::min(all.listing.next, one.listing.next);
+  std::move(one.listing.objects.begin(), one.listing.objects.end(),
+            std::back_inserter(all.listing.objects));
+  std::move(one.unsettled.begin(), one.unsettled.end(), std::back_inserter(all.unsettled));
+}
+
+void Surveyor::on_failure(size_t i, const Error& error, bool /*sent*/) { pages_[i].error = error; }
+
+}  // namespace leasehold::client

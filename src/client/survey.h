@@ -1,0 +1,51 @@
+// Asks every copy of some partitions for a short page of keys, so that no node is held up. The
+// pages are merged, since each copy evicts on its own.
+//
+// Invariant: a page is answered only if every copy in one term's chain has told of it, each after
+// those before it. Values travel that way, so none slips from a copy that has yet to answer to one
+// that has.
+#pragma once
+
+#include "client/round.h"
+
+namespace leasehold::client {
+
+inline constexpr size_t kMaxPagesAtOnce = 256;
+
+struct Page {
+  PartitionId partition = 0;
+  uint32_t from = 0;
+  // Unless there is an error, all the copies' answers. Its listing has each key once, at its
+  // highest version, in the order of their positions.
+  wire::Survey survey;
+  std::optional<Error> error;
+};
+
+class Surveyor final : private Conversation {
+ public:
+  Surveyor(Call& call, std::string_view prefix) : call_(call), prefix_(prefix) {}
+
+  // A partition that cannot answer fails only its own page.
+  Result<> fetch(std::span<Page> pages);
+
+ private:
+  bool ask(Round& round, size_t i);
+  bool is_older(const Endpoint& endpoint) const;
+  bool emit(size_t i, uint32_t id, Lane& lane) override;
+  void on_reply(size_t i, const Reply& reply) override;
+  void on_failure(size_t i, const Error& error, bool sent) override;
+
+  struct Progress {
+    size_t place = 0;    // Of the next copy to ask.
+    bool plain = false;  // That copy is asked for a Listing.
+  };
+
+  Call& call_;
+  std::string_view prefix_;
+  std::shared_ptr<const Routes> routes_;
+  std::span<Page> pages_;
+  std::vector<Progress> progress_;
+  std::vector<const Endpoint*> older_;  // Nodes that have no surveys, and list only if in sync.
+};
+
+}  // namespace leasehold::client

@@ -1,0 +1,56 @@
+// Says that a partition's values from before a term, under some prefix, are all gone: each was
+// removed, or no copy in that term's chain had it. A holder outside the chain may still have one.
+//
+// A mark is the tombstone of a key that spells it out. So it is written with an ordinary remove,
+// and is copied, recovered and swept like any other. cluster/chain_marks.cc acts on it.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "wire/partition_map.h"
+
+namespace leasehold::wire {
+
+struct PrefixMark {
+  static constexpr std::string_view kTag{"\xff\0leasehold-mark", 16};
+
+  uint64_t hash = 0;  // Of the prefix, which may be as long as a key.
+  uint32_t size = 0;
+  Term term = 0;
+
+  static PrefixMark of(std::string_view prefix, Term term) {
+    return {hash_key(prefix), static_cast<uint32_t>(prefix.size()), term};
+  }
+
+  static std::optional<PrefixMark> in(std::string_view key) {
+    if (!key.starts_with(kTag)) return std::nullopt;
+    Decoder decoder(key.substr(kTag.size()));
+    PrefixMark mark;
+    uint32_t salt = 0;
+    decoder(mark, salt);
+    return decoder.finished() ? std::optional(mark) : std::nullopt;
+  }
+
+  // Its key in each of those partitions. The salt is tried until the key's hash falls there.
+  std::map<PartitionId, std::string> keys_in(std::set<PartitionId> partitions) const {
+    std::map<PartitionId, std::string> keys;
+    std::string key = std::string(kTag) + encode(*this) + encode(uint32_t{0});
+    for (uint32_t salt = 0; !partitions.empty(); ++salt) {
+      std::memcpy(key.data() + key.size() - sizeof salt, &salt, sizeof salt);
+      if (const PartitionId id = Key(key).partition(); partitions.erase(id) > 0) keys[id] = key;
+    }
+    return keys;
+  }
+
+  bool matches(std::string_view key) const {
+    return key.size() >= size && hash_key(key.substr(0, size)) == hash && !in(key);
+  }
+  // No value has this version, and those that the mark covers have lower ones.
+  Version version() const { return first_version(term); }
+
+  bool operator==(const PrefixMark&) const = default;
+  LH_FIELDS(m.hash, m.size, m.term)
+};
+
+}  // namespace leasehold::wire
