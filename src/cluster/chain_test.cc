@@ -436,6 +436,12 @@ TEST_F(OneNode, ASurveyNamesAnUncheckedOldValueButDoesNotListIt) {
   EXPECT_FALSE(survey().holders_outside);
 }
 
+TEST_F(OneNode, ASurveyTellsOfAHolderThatItCannotReach) {
+  adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
+  EXPECT_TRUE(survey().holders_outside);
+  EXPECT_EQ(survey().term, 2);
+}
+
 // Member 2 is being merged into a chain of term 4.
 leasehold::Partition merging(std::vector<Copy> chain) {
   return {
