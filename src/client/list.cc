@@ -16,6 +16,32 @@ std::vector<client::Page> pages_from(uint64_t cursor, size_t partitions) {
   return pages;
 }
 
+// Lengthens the pages side by side, until each ends with its partition, they have `wanted` objects
+// between them, or one fails.
+Result<> lengthen(client::Call& call, client::Surveyor& surveyor, std::span<client::Page> pages,
+                  size_t wanted) {
+  for (;;) {
+    std::vector<client::Page> more;
+    size_t found = 0;
+    for (const client::Page& page : pages) {
+      if (page.error) return {};
+      found += page.survey.listing.objects.size();
+      if (page.survey.listing.next < kEndPosition)
+        more.push_back({page.partition, static_cast<uint32_t>(page.survey.listing.next)});
+    }
+    if (more.empty() || found >= wanted) return {};
+    call.progressed(boot_time());
+    LH_TRY(surveyor.fetch(more));
+    for (client::Page& next : more) {
+      if (next.error) return {};
+      wire::Listing& listing = pages[next.partition - pages[0].partition].survey.listing;
+      std::vector<wire::Listed>& objects = next.survey.listing.objects;
+      std::move(objects.begin(), objects.end(), std::back_inserter(listing.objects));
+      listing.next = next.survey.listing.next;
+    }
+  }
+}
+
 // Takes the page's objects and moves `cursor` past it, or else sets `listed.next`.
 void take(client::Page& page, size_t limit, uint64_t& cursor, ListPage& listed) {
   const uint64_t start = uint64_t{page.partition} << 32;
@@ -47,6 +73,7 @@ Result<ListPage> Client::list(std::string_view prefix, uint64_t cursor, size_t l
   for (size_t partitions = 4; cursor < kEndCursor;) {
     std::vector<client::Page> pages = pages_from(cursor, partitions);
     LH_TRY(surveyor.fetch(pages));
+    LH_TRY(lengthen(call, surveyor, pages, limit - std::min(limit, listed.objects.size())));
     partitions = std::min(2 * partitions, client::kMaxPagesAtOnce);
     for (client::Page& page : pages) {
       if (page.error) {

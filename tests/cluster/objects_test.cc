@@ -177,6 +177,26 @@ TEST_F(AcrossNodes, APrefixIsListedOnceAndRemovedFromEveryCopy) {
   EXPECT_EQ(get("step-10"), "another prefix");
 }
 
+TEST_F(AcrossNodes, PartitionsOfSeveralPagesAreListedOnceAndRemoved) {
+  start(3);
+  std::set<std::string> stored;
+  for (uint64_t i = 0; stored.size() < 1500; ++i) {
+    const std::string key = numbered("step/", i);
+    if (Key(key).partition() % 2048 < 1 + i % 2) put(*stored.insert(key).first, "abc");
+  }
+  for (const size_t limit : {7, 600, 10'000}) {
+    std::multiset<std::string> listed;
+    for (std::optional<uint64_t> cursor = 0; cursor;) {
+      const ListPage page = must(client_->list("step/", *cursor, limit));
+      for (const ObjectInfo& object : page.objects) listed.insert(object.key);
+      cursor = page.next;
+    }
+    EXPECT_TRUE(std::equal(listed.begin(), listed.end(), stored.begin(), stored.end())) << limit;
+  }
+  EXPECT_EQ(must(client_->remove_prefix("step/")), stored.size());
+  EXPECT_EQ(total("objects"), 0U);
+}
+
 TEST_F(AcrossNodes, ATokenFindsItsNodeFromAnyClient) {
   start(3);
   std::vector<std::string> tokens;

@@ -183,6 +183,15 @@ TEST_F(Restart, AKeyThatOnlyAJoinerHasIsListedAndRemovedByPrefix) {
   EXPECT_EQ(get(evicted), std::nullopt);
 }
 
+TEST_F(Restart, APrefixIsRemovedFromEveryPartitionThatAnswers) {
+  start(4);
+  std::vector<std::string> keys;
+  for (int i = 0; i < 20; ++i) put(keys.emplace_back(key_on({0, 1})), "value");
+  kill_holders_of(key_on({2, 3}));
+  EXPECT_EQ(error_code(connect({.timeout = 1s}).remove_prefix("key")), Errc::kUnavailable);
+  for (const std::string& key : keys) EXPECT_EQ(get(key), std::nullopt);
+}
+
 TEST_F(Restart, SendsOnlyWhatTheNodeHasMissed) {
   start_with_keys(2, "512MiB");
   nodes_[1]->restart();
