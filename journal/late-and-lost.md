@@ -33,6 +33,36 @@ cannot be replayed. On slow, lossy links the longest put was 0.6 to 4.0 s with t
 If each copy has missed some lease, or the granting machine is gone, no copy knows that all were
 granted. Only a grant that waited for the other copies would close that.
 
+### Why a grant still does not wait
+
+Suppose that A is cut off from B, grants a lease whose reader then dies, and is lost. B is in the same state as if
+nobody had asked. So whatever B does with that object, it also does with one that was never read. A design can have
+only two of these: no eviction before k leases, no object that stays for ever, and grants while a copy is out of reach.
+
+None of these was built.
+
+| Design | What it costs |
+|---|---|
+| A counted grant waits until the other copies have heard of it | A trip between nodes in every read of a rollout. And those reads would stop for a failover as puts do: 3.0 to 3.5 s after a kill, where they now stop for 21 to 48 ms ([cluster.md](../docs/cluster.md#measured-failover)) |
+| It waits, but only briefly | The same trip, and the wait is given up in just the faults that lose hints |
+| Evict, after some long time, what has lived through a fault | Evicts unread objects. A `ttl` does this for those who want it |
+| Acknowledge hints in the background, or keep a count for each copy | Covers copies that each missed a lease, but not a lost granter. Needs a record for each read, or a new segment format |
+| An old copy says what is spent before it is erased | Covers a granter that was cut off and replaced, if that word is not lost too |
+
+The trip was measured by a stand-in: a remove of an absent key, which goes to the other copy and back, beside a
+`contains`, which does not. Three nodes shared eight busy cores, with TCP over loopback and 20,000 calls in each of four runs.
+
+| | p50 | p99 |
+|---|--:|--:|
+| `contains` | 25–35 µs | 133–267 µs |
+| The remove | 53–134 µs | 172–994 µs |
+| `lease` of a `reads=1` object | 38–61 µs | 142–374 µs |
+
+So waiting would add 28 to 99 µs to a lease, which is 70 to 160%. The stall weighs more: every failover would stop the main
+job's reads, and break the 100 ms that is promised. What waiting would save is small. A counted hint leaves before
+its grant, so a crash of the process loses none that an open link can take. An object stays only if its lease was granted in
+the few seconds of a cut or as a machine died, and its reader also never released. `remove_prefix` or a `ttl` still frees it.
+
 ## A ttl that gains time
 
 1 of 10,000 seeds served a value over a skew bound after its ttl. A put that is under way is right to count

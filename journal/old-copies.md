@@ -118,9 +118,59 @@ three nodes of one busy machine, with one killed and the repair slowed. Each mea
 slow repair, mostly reads and that fault in every seed. With the recording switched off, 544 of those failed
 it. Three with it and five without overran the minute allowed for repair, which there moved about one key a second.
 
-**Still open.** A listing asks only the copies in sync, so `remove_prefix` passes over a key that only a
-joiner or an old copy has. The restart test of this case fails if `remove_prefix` takes the place of its
-miss. There is no key to record, so the simple cure is to make `remove_prefix` wait for every repair and move.
+## Making the removal of a prefix last
+
+A listing asked only the copies in sync, so `remove_prefix` passed over a key that only a joiner or an old copy had.
+Three tests on real processes showed the key coming back: from a joiner that became in sync, from an old copy merged
+into the joiner, and from an old copy that was revived first.
+
+Joiners can simply be asked, in the chain's order and in one term, as for a miss. A holder outside the chain is
+usually down, and there is no key to record.
+
+| Design | Why not |
+|---|---|
+| Wait until the partition is whole | Jobs call it at every step, and it would fail for the whole of every repair |
+| Give up the old copies | Any `remove_prefix` would take P7 from a repair |
+| Skip the wait if the chain has evicted nothing | Full nodes always have, and a filled copy inherits its source's evictions |
+| Record the prefix in the map | Puts etcd on the path of a call, and changes its records |
+| Record the prefix first, with the version of that write | If the call then failed, or the record landed late, a merge would drop values that were still being served |
+| Each copy drops what its own records cover when a merge ends | A joiner may have been filled with the value, and not yet with the record |
+| **Remove, then record that the prefix's values from before this term are gone** | Chosen, and the only one built. It is true whenever it lands |
+
+The record is the tombstone of a reserved key, so nothing changed in the segment, in etcd or between nodes. What it needed:
+
+- **One term for the listing and the mark.** An old copy that rejoined between them would hold both the mark and
+  the value, and could be revived with nothing to merge.
+- **A covered value becomes a remove.** Were it only ignored, a still older value on the head would stay.
+- **A mark that comes after its values waits for their removal**, which the head sends down the chain a page at a time.
+- **The misses' share.** Losing one node of three makes up to 2,730 marks a call. Counted with other tombstones, 48
+  calls would have had the smallest nodes give up their old copies.
+- **The fill skips marks of its own term**, which the joiner has had by the chain. This was seen when a test at 16 KiB/s
+  timed out restoring 2,730 of them. A restore still sends every mark, each costing 4 KiB of `--repair-rate`.
+- **A flag in `List`, not a new type.** A released node closes the connection on a type that it does not know. It
+  says `Invalid` to the flag, and the client falls back. So a rolling upgrade works, and has the gap until it ends.
+
+The simulator now removes prefixes in half of its seeds. With joiners left out it fails at seed 82. With the marks left
+out it passes 4,000 seeds, so scripted tests guard those. A harsher setting, not committed, had slow repair, lost
+survivors in most seeds, and little but `remove_prefix` during a repair. Of its first 10,000 seeds, 23 failed P6 with
+merges ignoring marks, and none with the fix.
+
+Times are for 10,000 keys, by TCP, on three nodes that shared eight busy cores. Each is the median of 7 calls, in two runs.
+
+| Other keys | Call | Before | After |
+|---|---|--:|--:|
+| 200,000 | `list` | 106–110 ms | 122–130 ms |
+| 200,000 | `remove_prefix` | 170–188 ms | 212–221 ms |
+| 200,000, one node lost | `remove_prefix` | 150–153 ms | 206–222 ms |
+| 2,000,000 | `list` | 1.6–1.8 s | 1.0 s |
+| 2,000,000 | `remove_prefix` | 1.7–1.9 s | 1.1 s |
+
+Asking copies in turn doubles the round trips, which at first made the larger listing 65% slower. Both calls now walk up
+to 256 partitions side by side, where they used to take any partition of over a page alone.
+
+**A listing is not a miss.** It may leave out a key that the whole chain has evicted, and a merge may bring that key back.
+To make that last, the chain would have to record which of the prefix's keys it still has, which is most of a repair. The
+alternative is no listing during any repair. Neither was thought worth it, since a listing removes nothing.
 
 ## How full a table is
 
