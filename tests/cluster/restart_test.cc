@@ -48,7 +48,7 @@ class Restart : public ClusterTest {
   std::string start_with_a_slow_partition() {
     durable_ = true;
     start(3, {"--repair-rate", "16KiB"});
-    const std::string key = key_on({0, 1});
+    std::string key = key_on({0, 1});
     for (const std::string& other : keys_beside(key, 16)) {
       put(other, "value", {{.keep = true}});
       expected_[other] = "value";
