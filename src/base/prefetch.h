@@ -33,10 +33,11 @@ ABSL_ATTRIBUTE_NO_SANITIZE_THREAD T racy(const T& value) {
   return *static_cast<const volatile T*>(&value);
 }
 
-// Calls each stage for items 0 to `count - 1`, with every stage `kLead` items ahead of the next. So
+// Calls each stage for items 0 to `count - 1`, with every stage some items ahead of the next. So
 // what one stage prefetches has time to arrive.
-template <size_t kLead, typename... Stages>
+template <typename... Stages>
 void in_stages(size_t count, Stages... stages) {
+  constexpr size_t kLead = 8;
   for (size_t step = 0; step < count + (sizeof...(stages) - 1) * kLead; ++step) {
     size_t item = step + kLead;
     (((item -= kLead) < count ? stages(item) : void()), ...);

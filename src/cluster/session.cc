@@ -31,6 +31,7 @@ size_t Session::feed(Context& context, Bytes bytes) {
           frame ? fmt::format("malformed frame of type {}", static_cast<int>(frame->header.type))
                 : fmt::format("malformed frame: a request is at most {} bytes", wire::kMaxRequest));
   }
+  submit_arrived(context);
   engine_.leave(context);
   if (drained_ > 0) {
     engine_.release_times.add(std::max(engine_.replica.clock().now() - arrived, Duration(0)),
@@ -48,6 +49,7 @@ bool Session::handle(Context& context, const wire::Frame& frame) {
 }
 
 bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) {
+  if (frame.header.type != Type::kWrite) submit_arrived(context);
   switch (frame.header.type) {
     case Type::kPing:
       return handle<wire::Ping>(context, frame);
@@ -81,7 +83,7 @@ bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) 
     case Type::kAdmin:
       return handle<wire::Admin>(context, frame);
     case Type::kHint:
-      return role_ == wire::Role::kPeer && handle<wire::Hint>(context, frame);
+      return serve_hints(context, frame, rest);
     default:
       return false;
   }
@@ -178,10 +180,6 @@ void Session::on(Context& /*context*/, uint32_t id, const wire::StatsRequest& /*
 void Session::on(Context& /*context*/, uint32_t id, const wire::Admin& request) {
   if (auto waiter = defer(id))
     ports_.delegate(Type::kAdmin, std::string(request.json), std::move(*waiter));
-}
-
-void Session::on(Context& context, uint32_t /*id*/, const wire::Hint& hint) {
-  engine_.reads.take_hint(context, hint);
 }
 
 }  // namespace leasehold::cluster

@@ -57,6 +57,7 @@ class Session {
   bool dispatch(Context& context, const wire::Frame& frame, Bytes& rest);
   bool serve_lookups(Context& context, const wire::Frame& frame, Bytes& rest);
   bool serve_releases(Context& context, const wire::Frame& frame, Bytes& rest);
+  bool serve_hints(Context& context, const wire::Frame& frame, Bytes& rest);
   template <typename Request>
   bool handle(Context& context, const wire::Frame& frame);
   template <typename Body>
@@ -76,6 +77,7 @@ class Session {
   void answer_inline(Context& context, uint32_t id, const wire::Grant& grant);
   void receive_value(Context& context, Bytes& bytes);
   void submit(Context& context, Upload upload);
+  bool submit_arrived(Context& context);  // False if there were none.
 
   void on(Context& context, uint32_t id, const wire::Ping& request);
   void send_map(const wire::Header& request);
@@ -90,7 +92,6 @@ class Session {
   void on(Context& context, uint32_t id, const wire::Cancel& request);
   void on(Context& context, uint32_t id, const wire::StatsRequest& request);
   void on(Context& context, uint32_t id, const wire::Admin& request);
-  void on(Context& context, uint32_t id, const wire::Hint& hint);
 
   Engine& engine_;
   wire::Role role_;

@@ -1,15 +1,17 @@
-// Lookups and releases, a run at a time. Decoding, signing and encoding happen outside the locks,
-// so a hot key's lock is held only to count, and what a later request will touch is fetched early.
+// Lookups, releases and hints, a run at a time. Decoding, signing and encoding happen outside the
+// locks, so a hot key's lock is held only to count, and what a later request will touch is fetched
+// early.
 #include <bit>
 
 #include "cluster/session.h"
+#include "store/turns.h"
 
 namespace leasehold::cluster {
 namespace {
 
 constexpr size_t kLongestRun = 64;
-constexpr size_t kLead = 2;  // How many requests ahead each stage of prefetching runs.
-constexpr uint64_t kRunReplyBytes = 128 * kKiB;
+constexpr uint64_t kRunInlineBytes = 256 * kKiB;
+constexpr uint64_t kRunReplyBytes = 2 * kMiB;  // Past this, the rest of a run must ask again.
 
 // Decodes the frame at the front of `rest`, and steps past it, if it is a whole, sound Request.
 template <typename Request>
@@ -29,25 +31,54 @@ bool take_another(Bytes& rest, uint32_t& id, Request& request) {
 struct Asked {
   uint32_t id = 0;
   wire::Lookup request;
-  uint64_t hash = 0;
-  Bytes rest;                    // What follows it.
   wire::Grant* grant = nullptr;  // Twins share one, and take its token and those after it.
 
-  bool goes_inline() const {
-    return grant->size > 0 && grant->size <= std::min(request.inline_limit, wire::kMaxInline);
-  }
+  uint64_t inline_limit() const { return std::min(request.inline_limit, wire::kMaxInline); }
+  bool goes_inline() const { return grant->size > 0 && grant->size <= inline_limit(); }
   uint64_t reply_bytes() const {
     return (goes_inline() ? grant->size : 0) + grant->extents.size() * sizeof(Extent) +
            grant->checksums.size() * sizeof(uint32_t);
   }
 };
 
+using Hashes = absl::InlinedVector<uint64_t, kLongestRun>;
+
+// Calls `serve` with the number of each key, once the memory that it will touch is on its way.
+template <typename Serve>
+void for_each_key(const Replica& replica, store::Guard& guard, const Hashes& hashes, Serve serve) {
+  const auto shard = [&](size_t i) -> const store::Shard& {
+    return replica.store().unlocked(store::shard_of(partition_of(hashes[i])));
+  };
+  if (hashes.size() == 1) {
+    replica.prefetch(hashes[0]);
+    serve(0);
+    return guard.unlock();
+  }
+  store::Turns<kLongestRun> turns;
+  {
+    const store::Index::Guessing guessing;
+    std::array<std::optional<uint32_t>, kLongestRun> slots;
+    in_stages(
+        hashes.size(), [&](size_t i) { replica.prefetch(hashes[i]); },
+        [&](size_t i) { shard(i).prefetch_key(hashes[i]); },
+        [&](size_t i) {
+          slots[i] = shard(i).guess_slot(hashes[i], guessing);
+          if (slots[i]) shard(i).prefetch_slot(*slots[i]);
+        },
+        [&](size_t i) {
+          if (slots[i]) shard(i).prefetch_around(*slots[i]);
+          turns.add(shard(i).number());
+        });
+  }
+  turns.take(
+      guard, [](const store::Shard& /*next*/) {},
+      [](const store::Shard& next) { next.prefetch_for_grant(); }, serve);
+}
+
 // Requests for one key that follow each other.
 using Twins = std::span<Asked>;
 
-// Calls `serve` for each key in turn, with the memory that it will touch already on its way.
-template <typename Serve>
-void for_each_key(const Replica& replica, std::span<Asked> run, Serve serve) {
+absl::InlinedVector<Twins, kLongestRun> twins_in(std::span<Asked> run) {
   absl::InlinedVector<Twins, kLongestRun> keys;
   for (Asked& asked : run) {
     const wire::Lookup* last = keys.empty() ? nullptr : &keys.back()[0].request;
@@ -55,35 +86,10 @@ void for_each_key(const Replica& replica, std::span<Asked> run, Serve serve) {
         (last->mirror | asked.request.mirror) == 0) {
       keys.back() = {keys.back().data(), keys.back().size() + 1};
     } else {
-      asked.hash = hash_key(asked.request.key);
       keys.emplace_back(&asked, 1);
     }
   }
-  const auto hash = [&](size_t i) { return keys[i][0].hash; };
-  const auto shard = [&](size_t i) -> const store::Shard& {
-    return replica.store().unlocked(store::shard_of(partition_of(hash(i))));
-  };
-  if (keys.size() == 1) {
-    replica.prefetch(hash(0));
-    if (run.size() == 1) shard(0).prefetch();
-    return serve(keys[0]);
-  }
-  std::array<std::optional<uint32_t>, kLongestRun> slots;
-  in_stages<kLead>(
-      keys.size(), [&](size_t i) { replica.prefetch(hash(i)); },
-      [&](size_t i) {
-        shard(i).prefetch();
-        shard(i).prefetch_key(hash(i));
-      },
-      [&](size_t i) {
-        slots[i] = shard(i).guess_slot(hash(i));
-        if (slots[i]) shard(i).prefetch_slot(*slots[i]);
-      },
-      [&](size_t i) {
-        if (slots[i]) shard(i).prefetch_around(*slots[i]);
-        shard(i).prefetch_for_grant();
-      },
-      [&](size_t i) { serve(keys[i]); });
+  return keys;
 }
 
 }  // namespace
@@ -92,33 +98,39 @@ bool Session::serve_lookups(Context& context, const wire::Frame& frame, Bytes& r
   absl::InlinedVector<Asked, kLongestRun> run(1);
   run[0].id = frame.header.id;
   if (!wire::decode(frame.body, run[0].request)) return false;
-  for (Bytes next = rest;;) {
-    run.back().rest = next;
-    uint32_t id = 0;
-    wire::Lookup request;
-    if (run.size() == kLongestRun || !take_another(next, id, request)) break;
-    run.push_back({id, request});
+  for (uint64_t inline_bytes = 0;
+       run.size() < kLongestRun && (inline_bytes += run.back().inline_limit()) < kRunInlineBytes;) {
+    Asked next;
+    if (!take_another(rest, next.id, next.request)) break;
+    run.push_back(next);
   }
 
   absl::InlinedVector<wire::Grant, kLongestRun> grants;
   uint64_t reply_bytes = 0;
-  for_each_key(engine_.replica, run, [&](Twins twins) {
+  const auto keys = twins_in(run);
+  Hashes hashes;
+  for (const Twins twins : keys) hashes.push_back(hash_key(twins[0].request.key));
+  if (run.size() == 1)
+    engine_.replica.store().unlocked(store::shard_of(partition_of(hashes[0]))).prefetch();
+  for_each_key(engine_.replica, context.guard, hashes, [&](size_t i) {
+    const Twins twins = keys[i];
     size_t more = 0;
     wire::Grant* grant = nullptr;
     for (Asked& asked : twins) {
-      if (reply_bytes >= kRunReplyBytes) break;
-      rest = asked.rest;
+      if (reply_bytes >= kRunReplyBytes) {
+        reply(asked.id, wire::Status::kBusy, 0, "the replies to this batch are too large");
+        continue;
+      }
       if (grant != nullptr) {
         ++more;
-      } else if (look_up(context, asked.id, asked.request, twins[0].hash, grants.emplace_back())) {
+      } else if (look_up(context, asked.id, asked.request, hashes[i], grants.emplace_back())) {
         grant = &grants.back();
       }
       asked.grant = grant;
       reply_bytes += grant != nullptr ? asked.reply_bytes() : 0;
     }
     if (more > 0)
-      engine_.reads.grant_more(context, {twins[0].request.key, twins[0].hash}, grant->token, more);
-    context.guard.unlock();
+      engine_.reads.grant_more(context, {twins[0].request.key, hashes[i]}, grant->token, more);
   });
 
   for (Asked& asked : run) {
@@ -169,6 +181,20 @@ void Session::answer_inline(Context& context, uint32_t id, const wire::Grant& gr
   context.guard.unlock();
 }
 
+bool Session::serve_hints(Context& context, const wire::Frame& frame, Bytes& rest) {
+  wire::Hint hint;
+  if (role_ != wire::Role::kPeer || !wire::decode(frame.body, hint)) return false;
+  absl::InlinedVector<wire::Hint, kLongestRun> hints;
+  Hashes hashes;
+  uint32_t id = 0;
+  do {
+    hashes.push_back(hash_key(hints.emplace_back(hint).key));
+  } while (hints.size() < kLongestRun && take_another(rest, id, hint));
+  for_each_key(engine_.replica, context.guard, hashes,
+               [&](size_t i) { engine_.reads.take_hint(context, hints[i]); });
+  return true;
+}
+
 bool Session::serve_releases(Context& context, const wire::Frame& frame, Bytes& rest) {
   wire::Release request;
   if (!wire::decode(frame.body, request)) return false;
@@ -193,30 +219,28 @@ bool Session::serve_releases(Context& context, const wire::Frame& frame, Bytes& 
   const auto shard = [&](size_t i) -> const store::Shard& {
     return engine_.replica.store().unlocked(tokens[starts[i]].slot % store::kShards);
   };
+  const auto release = [&](size_t i) {
+    const size_t count = starts[i + 1] - starts[i];
+    if (engine_.reads.release(context, {&tokens[starts[i]], count}, {&verified[starts[i]], count}))
+      ++drained_;
+  };
   // The lines of a hot key are in use, and fetching them early would only hold up their user.
-  const bool hot = objects == 1 && tokens.size() > 1;
-  in_stages<kLead>(
-      objects,
+  if (objects == 1 && tokens.size() > 1) {
+    release(0);
+    context.guard.unlock();
+    return true;
+  }
+  store::Turns<kLongestRun> turns;
+  in_stages(
+      objects, [&](size_t i) { shard(i).prefetch_slot(slot(i)); },
       [&](size_t i) {
-        if (!hot) shard(i).prefetch_slot(slot(i));
-      },
-      [&](size_t i) {
-        if (hot) return;
-        shard(i).prefetch();
+        turns.add(shard(i).number());
         shard(i).prefetch_around(slot(i));
         shard(i).prefetch_token(tokens[starts[i]].sequence);
-      },
-      [&](size_t i) {
-        if (!hot) shard(i).prefetch_for_release();
-      },
-      [&](size_t i) {
-        const size_t count = starts[i + 1] - starts[i];
-        drained_ += engine_.reads.release(context, {&tokens[starts[i]], count},
-                                          {&verified[starts[i]], count})
-                        ? 1
-                        : 0;
-        context.guard.unlock();
       });
+  turns.take(
+      context.guard, [](const store::Shard& /*next*/) {},
+      [](const store::Shard& next) { next.prefetch_for_release(); }, release);
   return true;
 }
 

@@ -1,7 +1,8 @@
-// Lookups and releases that arrive together must act as if they had come one by one.
+// Requests that arrive together must act as if they had come one by one.
 #include <gtest/gtest.h>
 
 #include <map>
+#include <set>
 
 #include "cluster/session.h"
 #include "store/test_store.h"
@@ -61,6 +62,36 @@ class Runs : public testing::Test, public Links {
     return releases;
   }
 
+  static std::string put_frame(const std::string& key, std::string_view value,
+                               Retention retention = {}, bool if_absent = false) {
+    std::string frame;
+    wire::append_request(
+        frame, 0,
+        wire::Write{
+            .key = key, .size = value.size(), .retention = retention, .if_absent = if_absent});
+    Chunker chunker;
+    chunker.add(as_bytes(value));
+    return frame.append(value).append(wire::encode(chunker.digest()));
+  }
+
+  // Feeds it all at once, and gives the statuses of the writes in it.
+  std::multiset<wire::Status> write(const std::string& frames) {
+    struct Statuses final : Outlet {
+      void reply(uint32_t /*id*/, wire::Status status, Version /*version*/,
+                 std::string /*message*/) override {
+        all.insert(status);
+      }
+      bool closed() const override { return false; }
+      std::multiset<wire::Status> all;
+    };
+    const auto statuses = std::make_shared<Statuses>();
+    Session session(engine_, wire::Role::kControl,
+                    {out_, statuses, [] { return false; }, {}, counts_});
+    Context context{store::Guard(*store_), evictor_, *this};
+    EXPECT_EQ(session.feed(context, as_bytes(frames)), frames.size());
+    return statuses->all;
+  }
+
   bool leased() const { return store_->usage().leased > 0; }
 
   store::TestStore store_{kMiB};
@@ -87,6 +118,29 @@ TEST_F(Runs, AnObjectIsHeldUntilEveryLeaseOfARunIsReleasedHoweverOftenTheOthersA
   feed(std::vector{all[0]});
   EXPECT_FALSE(leased());
   EXPECT_EQ(store_.count(store::kReleases), all.size() + 1);
+}
+
+TEST_F(Runs, WritesOfOneKeyApplyInOrderAndALaterRequestSeesThem) {
+  std::string frames;
+  for (int i = 0; i < 200; ++i) frames += put_frame(std::to_string(i % 50), std::to_string(i));
+  frames += put_frame("49", "other", {}, true) + put_frame("last", "value");
+  wire::append_request(frames, 0, wire::Contains{"last"});
+  const std::multiset<wire::Status> statuses = write(frames);
+  EXPECT_EQ(statuses.count(wire::Status::kOk), 201U);
+  EXPECT_EQ(statuses.count(wire::Status::kExists), 1U);
+  Bytes replies = as_bytes(out_);
+  EXPECT_EQ(wire::FrameReader(wire::kMaxReply).next(replies).value().header.status,
+            wire::Status::kOk);
+  for (int i = 150; i < 200; ++i)
+    EXPECT_EQ(store_.read(store_.find(std::to_string(i % 50))), std::to_string(i));
+}
+
+TEST_F(Runs, AnOverwriteGetsTheRoomThatTheOneBeforeItFreed) {
+  const std::string value(64, 'v');
+  ASSERT_TRUE(store_.put_size("kept", kMiB - 9 * value.size(), {.keep = true}));
+  std::string frames;
+  for (int i = 0; i < 24; ++i) frames += put_frame(std::to_string(i % 8), value, {.keep = true});
+  EXPECT_EQ(write(frames).count(wire::Status::kOk), 24U);
 }
 
 TEST_F(Runs, EachLookupGetsItsOwnAnswerHoweverTheStreamIsCut) {

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "cluster/session.h"
+#include "store/turns.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -11,6 +12,14 @@ namespace {
 using wire::Origin;
 using wire::Status;
 using wire::WriteKind;
+
+constexpr size_t kLongestRun = 64;
+// Until a write is submitted, what it replaces is not freed, so the next may evict in its stead.
+constexpr uint64_t kRunShare = 1024;
+
+// Writes that have all their bytes, and are submitted together. It is empty between feeds.
+thread_local std::vector<Upload> arrived;
+thread_local uint64_t arrived_bytes = 0;
 
 }  // namespace
 
@@ -57,18 +66,19 @@ void Session::on(Context& context, uint32_t id, wire::Write& write) {
   }
   Incoming& incoming = incoming_.emplace(Incoming{.answered = !waiter, .missing = write.size});
   if (!waiter) return;
+  if (write.if_absent) submit_arrived(context);
   incoming.found_key = write.if_absent && holds(context, {write.key, hash});
   context.guard.unlock();
   store::Store& store = engine_.replica.store();
   const store::Shard& shard = store.unlocked(store::shard_of(partition_of(hash)));
   engine_.replica.prefetch(hash);
-  shard.prefetch();
-  shard.prefetch_tables();
   prefetch_to_write(&store.state().partitions[partition_of(hash)]);
-  if (!incoming.found_key)
-    incoming.upload.room = engine_.rooms.take(context.evictor, write.id, write.size);
+  std::optional<store::Room>& room = incoming.upload.room;
+  if (!incoming.found_key) room = engine_.rooms.take(context.evictor, write.id, write.size);
+  // The writes before it may free what they replace, or be evictable themselves.
+  if (!incoming.found_key && !room && submit_arrived(context))
+    room = engine_.rooms.take(context.evictor, write.id, write.size);
   shard.prefetch_key(hash);
-  shard.prefetch_for_put();
   incoming.upload.write = std::move(write);
   incoming.upload.hash = hash;
   incoming.upload.waiter = std::move(*waiter);
@@ -116,8 +126,26 @@ void Session::receive_value(Context& context, Bytes& bytes) {
 void Session::submit(Context& context, Upload upload) {
   if (upload.write.origin == Origin::kMirror)
     return engine_.reads.mirrors.finish(context, std::move(upload));
-  const Locked at = engine_.replica.lock(context, partition_of(upload.hash));
-  engine_.chain.submit(at, std::move(upload));
+  arrived_bytes += arrived.emplace_back(std::move(upload)).write.size;
+  if (arrived.size() == kLongestRun ||
+      arrived_bytes > engine_.replica.store().capacity() / kRunShare)
+    submit_arrived(context);
+}
+
+bool Session::submit_arrived(Context& context) {
+  if (arrived.empty()) return false;
+  store::Turns<kLongestRun> turns;
+  for (const Upload& upload : arrived) turns.add(store::shard_of(partition_of(upload.hash)));
+  turns.take(
+      context.guard, [](const store::Shard& next) { next.prefetch_tables(); },
+      [](const store::Shard& next) { next.prefetch_for_put(); },
+      [&](size_t i) {
+        const Locked at = engine_.replica.lock(context, partition_of(arrived[i].hash));
+        engine_.chain.submit(at, std::move(arrived[i]));
+      });
+  arrived.clear();
+  arrived_bytes = 0;
+  return true;
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Reserve& request) {

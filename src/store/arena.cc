@@ -13,6 +13,7 @@ constexpr uint64_t kMinRegion = 256 * kMiB;
 // From this size on, pieces are cut at page boundaries so that a view can map them side by side.
 constexpr uint64_t kAlignedObject = kMiB;
 constexpr uint64_t kAlignedPiece = 64 * kKiB;
+constexpr uint64_t kViewPieces = 16;
 
 Extent whole_pages(Extent hole) {
   const uint64_t start = round_up(hole.offset, kPageSize);
@@ -20,6 +21,20 @@ Extent whole_pages(Extent hole) {
 }
 
 }  // namespace
+
+std::span<Extent> join_neighbours(std::span<Extent> extents) {
+  std::sort(extents.begin(), extents.end(),
+            [](const Extent& a, const Extent& b) { return a.offset < b.offset; });
+  size_t runs = 0;
+  for (const Extent extent : extents) {
+    if (runs > 0 && extents[runs - 1].offset + extents[runs - 1].length == extent.offset) {
+      extents[runs - 1].length += extent.length;
+    } else {
+      extents[runs++] = extent;
+    }
+  }
+  return extents.first(runs);
+}
 
 Arena::Arena(Extent bounds)
     : bounds_(bounds),
@@ -71,17 +86,24 @@ uint64_t Arena::roomiest_place() { return roomiest().start; }
 bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out) {
   if (length == 0) return true;
   const size_t first = region_of(near);
-  if (fit != Fit::kPieces && regions_[first].largest.load(std::memory_order_relaxed) < length &&
-      roomiest().largest.load(std::memory_order_relaxed) < length)
-    return false;
+  const auto has = [](const Region& region, uint64_t hole) {
+    return region.largest.load(std::memory_order_relaxed) >= hole;
+  };
+  const bool align = length >= kAlignedObject;
+  const uint64_t least = fit == Fit::kPieces ? 0
+                         : align             ? std::max(length / kViewPieces, kGoodPiece)
+                                             : length;
+  if (!has(regions_[first], least) && !has(roomiest(), least)) return false;
   if (!count_out(length)) return false;
 
   for (size_t i = 0; i < regions_.size() && length <= kMaxExtent; ++i) {
     if (take_whole(regions_[(first + i) % regions_.size()], length, out)) return true;
   }
   uint64_t missing = length;
-  while (fit == Fit::kPieces && missing > 0 && out.size() < max_extents(length)) {
-    missing -= take_pieces(roomiest(), missing, length >= kAlignedObject, out);
+  while (missing > 0 && out.size() < max_extents(length) && least < length) {
+    Region& region = roomiest();
+    if (!has(region, std::min(least, missing))) break;
+    missing -= take_pieces(region, missing, align, out);
   }
   if (missing == 0 && out.size() <= max_extents(length)) return true;
 
@@ -123,15 +145,12 @@ uint64_t Arena::take_pieces(Region& region, uint64_t wanted, bool align, Extents
   return taken;
 }
 
-void Arena::free_all(std::span<Extent> extents) {
-  std::sort(extents.begin(), extents.end(),
-            [](const Extent& a, const Extent& b) { return a.offset < b.offset; });
-  Extent run;
-  for (const Extent& extent : extents) {
-    if (run.offset + run.length != extent.offset) free(std::exchange(run, {extent.offset, 0}));
-    run.length += extent.length;
-  }
-  free(run);
+void Arena::take_all_in(Extent block, std::vector<Extent>& out) {
+  Region& region = regions_[region_of(block.offset)];
+  const Lock lock(region.mutex);
+  for (Extent hole; (hole = region.space.first_in(block)).length > 0 && count_out(hole.length);)
+    region.space.remove(out.emplace_back(hole));
+  note_largest(region);
 }
 
 void Arena::free(Extent extent) {

@@ -21,6 +21,7 @@ using Extents = absl::InlinedVector<Extent, 4>;
 
 inline constexpr uint64_t kGranule = 16;
 inline constexpr uint64_t kMaxExtent = kGiB;
+inline constexpr uint64_t kGoodPiece = 128 * kKiB;  // Of a large value.
 
 constexpr uint64_t footprint(uint64_t size) { return round_up(size, kGranule); }
 constexpr uint64_t max_extents(uint64_t size) { return std::min(size / kGranule, kMiB); }
@@ -30,6 +31,10 @@ constexpr Extent part_of(Extent hole, uint64_t length) {
   return {hole.offset + (length < kKiB ? hole.length - length : 0), length};
 }
 
+// Sorts them, and gives the runs that they make.
+std::span<Extent> join_neighbours(std::span<Extent> extents);
+
+// A large value counts as whole in a few pieces that a view can map side by side.
 enum class Fit : uint8_t { kWhole, kPieces };
 
 class Arena {
@@ -42,9 +47,10 @@ class Arena {
   // Takes up to `most` bytes of that region's smallest hole that has `least`. Small values must not
   // eat the large holes, or large ones are stored in pieces, which leave ever smaller holes.
   std::optional<Extent> take_hole(uint64_t least, uint64_t most, uint64_t near);
+  // Takes the free bytes of a block that lies within one region.
+  void take_all_in(Extent block, std::vector<Extent>& out);
   uint64_t roomiest_place();  // An offset in the region that has the largest hole.
   void free(Extent extent);
-  void free_all(std::span<Extent> extents);  // It sorts them.
 
   uint64_t free_bytes() const { return free_bytes_.load(); }
   uint64_t capacity() const { return bounds_.length; }

@@ -13,7 +13,7 @@ namespace {
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
 // If every put took the scraps that were just freed, objects would end up in ever smaller pieces.
-// So a put whose room is in pieces may evict a few more victims first, while little is free.
+// So a put that finds no good room may evict a few more victims first, while little is free.
 constexpr int kExtraVictims = 32;
 constexpr uint64_t kSlackShare = 64;
 
@@ -23,8 +23,8 @@ constexpr uint64_t kMaxCredit = 64;
 constexpr int kSamples = 3;
 
 // A victim takes its neighbours with it only where they are a negligible part of the whole.
-constexpr uint64_t kSweptObjects = 128 * Neighbours::kEntries;
-constexpr uint64_t kApartShare = 128;
+constexpr uint64_t kSweptObjects = 64 * Neighbours::kEntries;
+constexpr int kRefills = 32;
 constexpr uint64_t kSweptCapacity = 512 * Neighbours::kBlock;
 
 uint64_t next_random(Evictor& evictor) {
@@ -64,8 +64,10 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t pat
   if (evictor.near == 0)
     evictor.near = bounds_.offset + (next_random(evictor) << 12) % bounds_.length;
   if (!is_large()) return from_arena(size, evictor, patience);
-  if (size > 0 && size <= Pocket::helping(arena_) / 4) {
-    if (const auto part = from_pocket(footprint(size), evictor)) return Room(arena_, {*part}, size);
+  if (size > 0 && size < Pocket::helping(arena_) / 2) {
+    if (Extents parts = from_pocket(footprint(size), evictor); !parts.empty()) {
+      return Room(arena_, std::move(parts), size);
+    }
   }
   if (std::optional<Room> room = from_arena(size, evictor, patience)) return room;
   ++emptying_;
@@ -79,27 +81,31 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t pat
                                                                : std::nullopt;
 }
 
-std::optional<Extent> Store::from_pocket(uint64_t length, Evictor& evictor) {
+Extents Store::from_pocket(uint64_t length, Evictor& evictor) {
   Pocket& pocket = pocket_of(evictor);
-  for (int tries = 0; tries < 3; ++tries) {
+  const uint64_t helping = Pocket::helping(arena_);
+  for (int tries = 0; tries < kRefills; ++tries) {
+    bool sweeps = false;
     {
       const Lock lock(pocket.mutex);
-      if (const std::optional<Extent> part = pocket.cut(length)) return part;
-      if (emptying_ > 0) return std::nullopt;
-      if (const auto hole = arena_.take_hole(length, Pocket::helping(arena_), evictor.near)) {
-        pocket.add(*hole, arena_);
+      if (Extents parts = pocket.cut(length); !parts.empty() || emptying_ > 0) return parts;
+      // A thread that sweeps makes its own room, rather than crowd into another's.
+      sweeps = evictor.sweeps && arena_.free_bytes() < capacity() / kSlackShare;
+      const uint64_t least = sweeps ? std::max(length, helping / 4) : length;
+      if (const auto hole = arena_.take_hole(least, helping, evictor.near)) {
+        pocket.add_patch({&*hole, 1}, arena_);
         return pocket.cut(length);
       }
     }
-    // A thread that sweeps makes its own room, rather than crowd into another's.
-    if (evictor.sweeps && arena_.free_bytes() < capacity() / kApartShare) {
+    if (sweeps) {
       if (!could_fit(length, next_random(evictor) % kShards)) break;
-      evict_some(evictor);
-    } else {
-      evictor.near = arena_.roomiest_place();
+      evict_some(evictor, UINT64_MAX);
+    } else if (const uint64_t roomiest = arena_.roomiest_place();
+               std::exchange(evictor.near, roomiest) == roomiest) {
+      break;
     }
   }
-  return std::nullopt;
+  return {};
 }
 
 std::optional<Room> Store::from_arena(uint64_t size, Evictor& evictor, uint64_t patience) {
@@ -126,49 +132,19 @@ std::optional<Room> Store::from_arena(uint64_t size, Evictor& evictor, uint64_t 
     if (!std::exchange(checked, true) && !could_fit(length, next_random(evictor) % kShards)) {
       return std::nullopt;
     }
-    const std::optional<uint64_t> freed = evict_some(evictor);
+    const std::optional<uint64_t> freed = evict_some(evictor, std::min(length, kGoodPiece));
     evicted += freed.value_or(0);
     may_evict = freed && evicted < patience;
   }
 }
 
 // One victim, and perhaps its neighbours. Gives their bytes, or nothing if there is no victim.
-std::optional<uint64_t> Store::evict_some(Evictor& evictor) {
+std::optional<uint64_t> Store::evict_some(Evictor& evictor, uint64_t wanted) {
   const std::optional<Victim> victim = evict_one(evictor);
   if (!victim) return std::nullopt;
   if (victim->size == 0) return 0;
   evictor.near = victim->offset;
-  return victim->size + (evictor.sweeps ? sweep(*victim, evictor) : 0);
-}
-
-// Gives the bytes that it evicted. Each step fetches what a later one needs, so that the waits for
-// memory overlap.
-uint64_t Store::sweep(const Victim& victim, Evictor& evictor) {
-  Neighbours::Slots slots = neighbours_.take(victim.offset, victim.time, victim.age / 4 * 3);
-  std::sort(slots.begin(), slots.end(),
-            [](uint32_t a, uint32_t b) { return a % kShards < b % kShards; });
-  Sweep sweep{neighbours_.block_of(victim.offset), evictor.queue, victim.age / 2};
-  const Lock lock(pocket_of(evictor).mutex);
-  Guard guard(*this);
-  const auto shard = [&](size_t i) -> const Shard& { return unlocked(slots[i] % kShards); };
-  const auto id = [&](size_t i) { return slots[i] / kShards; };
-  std::array<uint64_t, Neighbours::kEntries> hashes{};
-  in_stages<2>(
-      slots.size(), [&](size_t i) { shard(i).prefetch_slot(id(i)); },
-      [&](size_t i) { shard(i).prefetch_around(id(i)); },
-      [&](size_t i) { shard(i).prefetch_index(hashes[i] = shard(i).guess_hash(id(i))); },
-      [&](size_t i) {
-        shard(i).prefetch_key(hashes[i]);
-        if (i > 0 && &shard(i) == &shard(i - 1)) return;
-        shard(i).prefetch();
-        shard(i).prefetch_tables();
-      },
-      [&](size_t i) {
-        guard.lock(shard(i).number()).sweep(id(i), sweep);
-        if (i + 1 == slots.size() || &shard(i + 1) != &shard(i)) guard.unlock();
-      });
-  arena_.free_all(sweep.freed);
-  return sweep.bytes;
+  return victim->size + (evictor.sweeps ? sweep(*victim, evictor, wanted) : 0);
 }
 
 bool Store::could_fit(uint64_t length, uint32_t first_shard) const {

@@ -66,6 +66,42 @@ TEST_F(LargeStore, ANeighbourThatIsLeasedKeptUnreadOrLatelyReadStays) {
   for (const TestLease& lease : leases) EXPECT_TRUE(store_.read(lease));
 }
 
+TEST_F(LargeStore, TheHolesAroundLeasedObjectsServeOneValueAndNoOtherBlockIsEvicted) {
+  put(kFilling + kPerBlock);
+  std::vector<TestLease> leases;
+  for (uint64_t i = 1; i < kPerBlock; i += 2)
+    leases.push_back(store_.lease(name_of(kPerBlock + i)).value());
+  ASSERT_TRUE(store_.put_with(evictor_, "pieces", 3 * kValue));
+  EXPECT_EQ(store_.find("pieces").value().extents.size(), 3U);
+  EXPECT_EQ(store_.count(kEvictions), kPerBlock + kPerBlock / 2);
+  EXPECT_EQ(store_->usage().writing, 0U);
+  for (const TestLease& lease : leases) EXPECT_TRUE(store_.read(lease));
+}
+
+TEST_F(LargeStore, AnObjectWhoseLeaseOutlastedASweepGoesWithTheNext) {
+  put(kFilling);
+  ASSERT_TRUE(store_.lease(name_of(1)));
+  put(kFilling / 4);
+  ASSERT_EQ(missing(0, kPerBlock), kPerBlock - 1);
+  store_.pass(31s);
+  store_.pass(60s);
+  put(kFilling - kFilling / 16);
+  EXPECT_EQ(missing(kFilling, kFilling + kPerBlock - 1), kPerBlock - 1);
+  EXPECT_EQ(missing(1, 2), 1U);
+}
+
+TEST_F(LargeStore, ALargeValueTakesAFewPiecesThatAViewCanJoinRatherThanEvictMore) {
+  put(kFilling);
+  std::vector<TestLease> leases;
+  for (uint64_t i = kPerBlock / 2; i < kFilling; i += kPerBlock)
+    leases.push_back(store_.lease(name_of(i)).value());
+  ASSERT_TRUE(store_.put_with(evictor_, "large", 3 * kMiB));
+  const Extents pieces = store_.find("large").value().extents;
+  EXPECT_LE(pieces.size(), 4U);
+  for (const Extent& piece : pieces) EXPECT_EQ((piece.offset | piece.length) % kPageSize, 0U);
+  EXPECT_LE(store_.count(kEvictedBytes), 2 * Neighbours::kBlock);
+}
+
 TEST_F(LargeStore, ASmallPutDoesNotCostALargeNeighbour) {
   constexpr uint64_t kLarge = 128 * kMiB;
   put(1, false);
@@ -181,6 +217,7 @@ TEST_F(LargeStore, StaysFullAndOrderlyAcrossARestartAndAWrapOfItsClocks) {
   store_.step_clock(wrap - store_.now() % wrap - 3 * kFilling * 1ms / 2);
   put(kFilling / 2);
   ASSERT_TRUE(store_.restart().ok());
+  evictor_ = {};  // No thread outlives its process.
   put(2 * kFilling);
   EXPECT_EQ(missing(next_ - kFilling * 7 / 10, next_), 0U);
   EXPECT_LE(store_->usage().free, kGiB / 64);

@@ -49,6 +49,13 @@ std::optional<Extent> FreeSpace::best_fit(uint64_t length) const {
   return Extent{hole->second, hole->first};
 }
 
+Extent FreeSpace::first_in(Extent range) const {
+  const auto hole = by_end_.upper_bound(range.offset);
+  if (hole == by_end_.end() || hole->second >= range.offset + range.length) return {};
+  const uint64_t start = std::max(hole->second, range.offset);
+  return {start, std::min(hole->first, range.offset + range.length) - start};
+}
+
 Extent FreeSpace::largest() const {
   if (by_length_.empty()) return {};
   return {by_length_.rbegin()->second, by_length_.rbegin()->first};

@@ -18,7 +18,8 @@ class FreeSpace {
 
   // The smallest hole of at least `length` bytes, and among equals the lowest.
   std::optional<Extent> best_fit(uint64_t length) const;
-  // Empty if there are no holes.
+  // The lowest free bytes of `range`. These two are empty if there are none.
+  Extent first_in(Extent range) const;
   Extent largest() const;
 
  private:

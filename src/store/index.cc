@@ -5,8 +5,43 @@
 
 #include "base/check.h"
 #include "base/key.h"
+#include "base/mutex.h"
 
 namespace leasehold::store {
+namespace {
+
+constexpr size_t kLongestGuess = 32;
+
+alignas(kCacheLine) std::atomic<uint32_t> guessers{0};
+
+// Frees a table that new guesses cannot reach, now or with a later one.
+template <typename Table>
+void retire(Table table) {
+  static Mutex mutex;
+  static std::vector<Table> retired;
+  const Lock lock(mutex);
+  retired.push_back(std::move(table));
+  if (guessers == 0) retired.clear();
+}
+
+}  // namespace
+
+Index::Guessing::Guessing() { ++guessers; }
+Index::Guessing::~Guessing() { --guessers; }
+
+std::optional<uint32_t> Index::guess(uint32_t position, const Guessing& /*guessing*/) const {
+  const uint32_t resizes = resizes_;
+  const Entry* entries = hinted_entries_;
+  const size_t size = hinted_size_;
+  if (resizes % 2 != 0 || resizes != resizes_) return std::nullopt;
+  const size_t first = position * size >> 32;
+  for (size_t i = first; i < std::min(size, first + kLongestGuess); ++i) {
+    const Entry entry{racy(entries[i].position), racy(entries[i].id_plus_one)};
+    if (!entry.used()) break;
+    if (entry.position == position) return entry.id();
+  }
+  return std::nullopt;
+}
 
 void Index::insert(uint32_t position, uint32_t id) {
   if (++size_ * 100 > entries_.size() * 85) resize();
@@ -21,11 +56,15 @@ void Index::place(Entry entry) {
 
 void Index::resize() {
   const size_t capacity = size_ * 100 / 68 + 8;
-  for (const Entry& entry : std::exchange(entries_, std::vector<Entry>(capacity))) {
+  std::vector<Entry> old = std::exchange(entries_, std::vector<Entry>(capacity));
+  for (const Entry& entry : old) {
     if (entry.used()) place(entry);
   }
-  hinted_entries_.store(entries_.data(), std::memory_order_relaxed);
-  hinted_size_.store(capacity, std::memory_order_relaxed);
+  ++resizes_;
+  hinted_entries_ = entries_.data();
+  hinted_size_ = capacity;
+  ++resizes_;
+  retire(std::move(old));
 }
 
 void Index::erase(uint32_t position, uint32_t id) {

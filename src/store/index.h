@@ -31,7 +31,18 @@ class alignas(kCacheLine) Index {
   // Adds the slots of about `count` entries, from position `from`, and gives the next position.
   uint64_t scan(uint64_t from, size_t count, std::vector<uint32_t>& ids) const;
 
-  // Needs no lock.
+  // While one of these lives, no table that guess() may be reading is freed.
+  class Guessing {
+   public:
+    Guessing();
+    Guessing(const Guessing&) = delete;
+    Guessing& operator=(const Guessing&) = delete;
+    ~Guessing();
+  };
+
+  // These two need no lock. The guess is a slot that has been used, and probably that of
+  // `position`.
+  std::optional<uint32_t> guess(uint32_t position, const Guessing& guessing) const;
   void prefetch(uint32_t position) const {
     const uint64_t home = position * hinted_size_.load(std::memory_order_relaxed) >> 32;
     prefetch_to_read(hinted_entries_.load(std::memory_order_relaxed) + home);
@@ -57,6 +68,7 @@ class alignas(kCacheLine) Index {
   size_t size_ = 0;
   std::atomic<const Entry*> hinted_entries_{nullptr};
   std::atomic<size_t> hinted_size_{0};
+  std::atomic<uint32_t> resizes_{0};  // Odd while those two may not match.
 };
 
 }  // namespace leasehold::store

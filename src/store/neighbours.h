@@ -14,6 +14,7 @@
 
 #include "base/check.h"
 #include "base/fd.h"
+#include "base/prefetch.h"
 #include "base/units.h"
 
 namespace leasehold::store {
@@ -21,7 +22,7 @@ namespace leasehold::store {
 class Neighbours {
  public:
   static constexpr uint64_t kBlock = 2 * kMiB;
-  static constexpr size_t kEntries = 127;
+  static constexpr size_t kEntries = 255;
 
   using Slots = absl::InlinedVector<uint32_t, kEntries>;  // Numbered across all the shards.
 
@@ -45,6 +46,7 @@ class Neighbours {
   // Gives and forgets those in the block at `offset` that were added at least `age` ago.
   Slots take(uint64_t offset, uint32_t now, uint32_t age) {
     Block& block = block_at(offset);
+    prefetch_to_write(&block, sizeof block);
     const uint16_t least = coarse(std::min(age, kOldest));
     Slots taken;
     for (size_t i = 0; i < kEntries; ++i) {

@@ -66,14 +66,18 @@ Object Shard::create(const Description& description, uint64_t size,
 Object Shard::stage(const Key& key, const Description& description, Room& room, uint64_t id) {
   const Object object = create(description, room.size(), room.extents());
   if (!object) return {};
-  if (object.size() > 0)
-    neighbours_.add(room.extents()[0].offset, object.id() * kShards + number_, queue_time(now_));
+  list_as_neighbour(object, now_);
   room.keep();
   note_bytes(object, true);
   if (!object.has(kMirror)) log_.add(key.partition(), id, description.version, object);
   object.set_state(State::kStaged);
   log_.end();
   return object;
+}
+
+void Shard::list_as_neighbour(Object object, Time put) {
+  if (object.size() > 0)
+    neighbours_.add(start_of(object), object.id() * kShards + number_, queue_time(put));
 }
 
 void Shard::note_bytes(Object object, bool held) {
@@ -319,7 +323,11 @@ bool Shard::expire() {
       object = table_.at(deadlines_.extract(deadlines_.begin()).value().second);
     }
     if (!object) return false;
+    const bool leased = object.place() == Place::kLeased;
     refile(object);
+    // Any sweep that came by meanwhile has forgotten it.
+    if (leased && object.holds_bytes() && is_queue(object.place()))
+      list_as_neighbour(object, now_ - options_.timing.span());
   }
   return true;
 }

@@ -75,6 +75,7 @@ class Shard {
   // The hash of its key, or nonsense if the slot is changing.
   uint64_t guess_hash(uint32_t id) const;
 
+  bool busy() const { return mutex_.seems_held(); }
   // What every operation writes.
   void prefetch() const {
     prefetch_to_write(&mutex_, reinterpret_cast<const char*>(&counters_[kRemoves]) -
@@ -93,8 +94,10 @@ class Shard {
   void prefetch_for_grant() const { places_.prefetch_newest_timer(); }
   void prefetch_for_release() const { places_.prefetch_back(options_.policy->queue_for(1)); }
 
-  // The slot that find() will probably give. It gives up rather than wait for the lock.
-  std::optional<uint32_t> guess_slot(uint64_t hash) const;
+  // The slot that find() will probably give.
+  std::optional<uint32_t> guess_slot(uint64_t hash, const Index::Guessing& guessing) const {
+    return indexes_[index_of(hash, false)].guess(position_of(hash), guessing);
+  }
 
   // The key's entry, which may be a tombstone.
   Object find(const Key& key, bool mirror = false) const;
@@ -153,6 +156,7 @@ class Shard {
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents);
   void recover_entry(Object object);
   void retire(Object entry, uint64_t hash, bool leave_tombstone);
+  void list_as_neighbour(Object object, Time put);
   void note_bytes(Object object, bool held);
   void note_live(Object object, bool live);
   void retire_value(Object entry);

@@ -25,14 +25,6 @@ uint64_t Shard::guess_hash(uint32_t id) const {
   return hash;
 }
 
-std::optional<uint32_t> Shard::guess_slot(uint64_t hash) const {
-  if (!mutex_.try_lock()) return std::nullopt;
-  const auto id =
-      indexes_[index_of(hash, false)].find(position_of(hash), [](uint32_t) { return true; });
-  mutex_.unlock();
-  return id;
-}
-
 void Shard::prefetch_for_put() const {
   table_.prefetch_next();
   log_.prefetch_next();

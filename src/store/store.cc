@@ -86,7 +86,7 @@ Result<> Store::recover(unsigned threads) {
 void Store::expire() {
   for (Pocket& pocket : pockets()) {
     if (pocket.bytes() == 0 || !pocket.mutex.try_lock()) continue;
-    pocket.empty(arena_);
+    pocket.empty_if_idle(arena_);
     pocket.mutex.unlock();
   }
   for (uint32_t number = 0; number < kShards; ++number) {

@@ -62,15 +62,18 @@ class Store {
   bool is_large() const;
   Pocket& pocket_of(Evictor& evictor);
   std::span<Pocket> pockets() const;
-  std::optional<Extent> from_pocket(uint64_t length, Evictor& evictor);
+  Extents from_pocket(uint64_t length, Evictor& evictor);
   std::optional<Room> from_arena(uint64_t size, Evictor& evictor, uint64_t patience);
-  std::optional<uint64_t> evict_some(Evictor& evictor);
+  std::optional<uint64_t> evict_some(Evictor& evictor, uint64_t wanted);
   const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
   bool could_fit(uint64_t length, uint32_t first_shard) const;
   std::optional<uint32_t> survey(Evictor& evictor) const;
   std::optional<uint32_t> sample(Evictor& evictor) const;
   std::optional<Victim> evict_one(Evictor& evictor);
-  uint64_t sweep(const Victim& victim, Evictor& evictor);
+
+  // sweep.cc. Holes of `wanted` bytes or more are left in the arena, for the caller.
+  uint64_t sweep(const Victim& victim, Evictor& evictor, uint64_t wanted);
+  void evict_neighbours(const Neighbours::Slots& slots, Sweep& sweep);
 
   std::byte* base_;
   const Clock& clock_;
@@ -100,18 +103,33 @@ class Guard {
     if (wanted != held_) {
       unlock();
       wanted->mutex_.lock();
-      wanted->prefetch();  // Any sooner, it would take the lines from a thread that holds the lock.
-      wanted->now_ = wanted->clock_.now();
-      held_ = wanted;
+      enter(wanted);
     }
     return *wanted;
   }
+
+  bool try_lock(uint32_t number) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    Shard* wanted = store_.shards_[number].get();
+    if (wanted == held_) return true;
+    unlock();
+    if (wanted->busy() || !wanted->mutex_.try_lock()) return false;
+    enter(wanted);
+    return true;
+  }
+
+  const Store& store() const { return store_; }
 
   void unlock() ABSL_NO_THREAD_SAFETY_ANALYSIS {
     if (held_ != nullptr) std::exchange(held_, nullptr)->mutex_.unlock();
   }
 
  private:
+  void enter(Shard* shard) {
+    shard->prefetch();  // Any sooner, it would take the lines from a thread that holds the lock.
+    shard->now_ = shard->clock_.now();
+    held_ = shard;
+  }
+
   Store& store_;
   Shard* held_ = nullptr;
 };
