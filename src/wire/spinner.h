@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <bit>
 #include <thread>
+#include <utility>
 
 #include "base/clock.h"
 #include "base/mutex.h"
@@ -67,8 +68,12 @@ class Spinner {
 
   // The same, for a wait on a thread that needs this very core. An offer does not reach a thread in
   // another scheduling group, so a few are enough to tell.
+  //
+  // After an offer that a third thread took, it sleeps once. The kernel looks for an idle core when
+  // it wakes a thread, and is slow to move one that only ever yields.
   bool give_way(Time now) {
     if (!begin(now)) return false;
+    if (std::exchange(crowded_, false)) return spinning_ = false;
     if (++offers_ > kFewOffers || !courtesy_.in_force(now)) {
       back_off();
       return false;
@@ -91,6 +96,7 @@ class Spinner {
  private:
   static constexpr Duration kBriefBudget = 25us;  // Without courtesy.
   static constexpr Duration kOfferEvery = 5us;
+  static constexpr Duration kLongestTurn = 400us;  // That a station takes over one call.
   static constexpr int kFewOffers = 200;
   static constexpr int kMaxSkips = 63;
 
@@ -109,6 +115,7 @@ class Spinner {
     sched_yield();
     const Time back = boot_time();
     courtesy_.note(back, back - now);
+    crowded_ |= back - now > kLongestTurn;
     return back;
   }
 
@@ -125,6 +132,7 @@ class Spinner {
   int skips_ = 0;
   int penalty_ = 0;
   bool spinning_ = false;
+  bool crowded_ = false;
 };
 
 }  // namespace leasehold::wire
