@@ -153,7 +153,7 @@ The record is the tombstone of a reserved key, so nothing changed in the segment
 The simulator now removes prefixes in half of its seeds. With joiners left out it fails at seed 82. With the marks left
 out it passes 4,000 seeds, so scripted tests guard those. A harsher setting, not committed, had slow repair, lost
 survivors in most seeds, and little but `remove_prefix` during a repair. Of its first 10,000 seeds, 23 failed P6 with
-merges ignoring marks, and none with the fix.
+merges ignoring marks. With the fix, none of 40,000 did.
 
 Times are for 10,000 keys, by TCP, on three nodes that shared eight busy cores. Each is the median of 7 calls, in two runs.
 
