@@ -25,7 +25,8 @@ class Courtesy {
   // Call with how long the core was away after an offer.
   void note(Time now, Duration away) {
     if (away < kSwitch) return;
-    usual_ += (std::min(away, 2 * kSlice) - usual_) / 8;
+    away = std::min(away, 2 * kSlice);
+    usual_ += (away - usual_) * away.count() / (6 * kSlice.count());
     if (usual_ <= kSlice) return;
     const bool soon_again = now - resumes_at_ < pause_;
     pause_ = soon_again ? std::clamp(4 * pause_, kFirstPause, kLongestPause) : kFirstPause;
@@ -43,7 +44,9 @@ class Courtesy {
 
   Time resumes_at_{0};
   Duration pause_{0};
-  Duration usual_{0};  // A moving mean of the absences.
+  // A moving mean of the absences, each weighted by its length. Otherwise many short turns of the
+  // other side would hide the few slices that take most of the time.
+  Duration usual_{0};
 };
 
 class Spinner {

@@ -38,6 +38,12 @@ TEST(Courtesy, OutlastsOneLongAbsence) {
   EXPECT_TRUE(courtesy.in_force(1h));
 }
 
+TEST(Courtesy, PausesWhenRareLongAbsencesTakeMostOfTheTime) {
+  Courtesy courtesy;
+  for (int i = 0; i < 300; ++i) courtesy.note(1h, i % 30 == 0 ? 10ms : 10us);
+  EXPECT_FALSE(courtesy.in_force(1h));
+}
+
 TEST(Courtesy, PausesBesideProgramsThatComputeForLongerEachTimeButNotForEver) {
   Courtesy courtesy;
   Time now = 1h;
