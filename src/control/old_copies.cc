@@ -9,6 +9,26 @@
 namespace leasehold::control {
 namespace {
 
+// One holder speaks for its layer only if all of them have seen every other holder's time. One that
+// came later may lack a tombstone that the rest have, since a restore does not always bring those.
+std::vector<Layer> split_unlike(const std::vector<Layer>& layers) {
+  std::vector<Layer> split;
+  for (const Layer& layer : layers) {
+    Term latest = 0;
+    for (const Copy& holder : layer) latest = std::max(latest, holder.since);
+    const auto has_earlier = [&](const Layer& other) {
+      return &other != &layer && std::any_of(other.begin(), other.end(),
+                                             [&](const Copy& copy) { return copy.since < latest; });
+    };
+    if (std::none_of(layers.begin(), layers.end(), has_earlier)) {
+      split.push_back(layer);
+    } else {
+      for (const Copy& holder : layer) split.push_back({holder});
+    }
+  }
+  return split;
+}
+
 // Every old copy becomes a layer. Their order no longer matters, and all must be restored.
 void fall_back(Partition& partition) {
   LH_PROBE("control.fell_back");
@@ -16,6 +36,7 @@ void fall_back(Partition& partition) {
   for (const OldCopy& old : std::exchange(partition.fallback.old_copies, {})) {
     partition.dormant.push_back({{.member = old.member, .since = old.since}});
   }
+  partition.dormant = split_unlike(partition.dormant);
   Term& merging = partition.fallback.merging;
   merging = std::max(merging, partition.chain.empty() ? partition.term : partition.chain[0].since);
   if (partition.dormant.empty()) merging = 0;
