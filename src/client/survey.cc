@@ -59,6 +59,7 @@ bool Surveyor::ask(Round& round, size_t i) {
     const Copy& copy = chain[progress.place];
     Endpoint& endpoint = *routes_->endpoints[copy.member];
     progress.plain = is_older(endpoint);
+    pages_[i].has_older_node |= progress.plain;
     if (progress.plain && copy.state != CopyState::kInSync) continue;
     round.add(endpoint, i);
     return true;

@@ -19,6 +19,7 @@ struct Page {
   // highest version, in the order of their positions.
   wire::Survey survey;
   std::optional<Error> error;
+  bool has_older_node = false;  // Its chain has a node that gives no survey.
 };
 
 class Surveyor final : private Conversation {
