@@ -143,8 +143,13 @@ The record is the tombstone of a reserved key, so nothing changed in the segment
   the value, and could be revived with nothing to merge.
 - **A covered value becomes a remove.** Were it only ignored, a still older value on the head would stay.
 - **A mark that comes after its values waits for their removal**, which the head sends down the chain a page at a time.
-- **The misses' share.** Losing one node of three makes up to 2,730 marks a call. Counted with other tombstones, 48
-  calls would have had the smallest nodes give up their old copies.
+- **A share of their own.** Losing one node of three makes up to 2,730 marks a call. Counted with other tombstones, 48
+  calls would have had the smallest nodes give up their old copies. Counted with the misses, as they were at first, 24
+  made every new miss `Unavailable`.
+- **No mark may name a later term than its own write's.** A client that had surveyed a cluster since made anew could have
+  written one, and it would have covered later puts.
+- **No mark in a chain with a released node.** Its listing leaves out puts in flight, so the mark might not be true. And as
+  a head it would keep marks that the next copy refused, until it gave up its old copies.
 - **The fill skips marks of its own term**, which the joiner has had by the chain. This was seen when a test at 16 KiB/s
   timed out restoring 2,730 of them. A restore still sends every mark, each costing 4 KiB of `--repair-rate`.
 - **A flag in `List`, not a new type.** A released node closes the connection on a type that it does not know. It
@@ -168,9 +173,43 @@ Times are for 10,000 keys, by TCP, on three nodes that shared eight busy cores. 
 Asking copies in turn doubles the round trips, which at first made the larger listing 65% slower. Both calls now walk up
 to 256 partitions side by side, where they used to take any partition of over a page alone.
 
+**The share can still run out**, in a repair that lasts for many steps of a job. Keys are then removed and freed, but the
+call is `Unavailable`. Two marks cannot be merged as they stand, since each has only a hash. They could be widened, which
+is not built: each copy would say how many bytes of the prefix it shares with any other key from before the term, and the
+client would mark just one byte more. Later steps would mostly name the same mark, and take no room. It needs one more
+field in `Survey`. But a mistake would then drop keys that nobody removed, and the committed simulator seldom reaches a
+merge that needs a mark.
+
 **A listing is not a miss.** It may leave out a key that the whole chain has evicted, and a merge may bring that key back.
 To make that last, the chain would have to record which of the prefix's keys it still has, which is most of a repair. The
 alternative is no listing during any repair. Neither was thought worth it, since a listing removes nothing.
+
+## A layer of several holders
+
+A merge took one holder of each layer, as a plain restore does. But holders can differ. The restore of the last layer
+brings no tombstones, so the new head lacks those that the layer's holders keep. If they then rejoin it, and all go down
+together, they are one layer, and a merge may read only the head.
+
+With `--copies 4`, that broke P6 within the budget:
+
+1. Node 1 is down, with a value. Nodes 2 to 5 take its remove, and go down.
+2. A new head is restored. Nodes 2 and 3 rejoin it, and all three go down.
+3. Nodes 4 and 5 are lost, and so is the head of a still newer chain, which starts a merge.
+4. The merge reads the head of step 2, and node 1. The value is back.
+
+A planner test takes these steps, and showed that neither 2 nor 3 was read. The value's return follows from the code, and
+was not run. The simulator has at most three copies.
+
+With three or fewer, the count has one holder to spare. Such a layer forms only where no other lies beneath it, and it is
+short of `copies`, or the old copies would have gone. So it hides at most `copies - 2` holders of the tombstone. The loss
+that starts the merge is of a newer node, which leaves `copies - 2` more. Those sum to `copies` only from four on. This
+assumes that no single edit both ends the chain's last fill and makes it a layer. The fix does not.
+
+| Design | Why not |
+|---|---|
+| Every restore brings tombstones | A table that is full of them could never finish its restore |
+| A merge takes every holder of every layer | It would wait for both holders of a layer that was whole, and lose all with either |
+| **It does so where some other holder came before one of the layer's** | Chosen. Otherwise each of them has every write that the others have missed |
 
 ## How full a table is
 

@@ -15,6 +15,12 @@ using wire::PrefixMark;
 
 constexpr size_t kPage = 1024;
 
+// A mark that names a later term than its own write's would cover puts that came after it.
+std::optional<PrefixMark> mark_in(std::string_view key, Version written) {
+  const std::optional<PrefixMark> mark = PrefixMark::in(key);
+  return mark && mark->version() <= written ? mark : std::nullopt;
+}
+
 std::vector<KnownMark>& marks_of(const Locked& at) {
   std::optional<std::vector<KnownMark>>& marks = at.partition.repair.marks;
   if (marks) return *marks;
@@ -24,7 +30,7 @@ std::vector<KnownMark>& marks_of(const Locked& at) {
     from = at.shard.scan(at.id, from, kPage, entries);
     for (const Object entry : entries) {
       if (entry.state() == store::State::kLive) continue;
-      if (const auto mark = PrefixMark::in(entry.key())) marks->push_back({*mark});
+      if (const auto mark = mark_in(entry.key(), entry.version())) marks->push_back({*mark});
     }
   }
   return *marks;
@@ -39,22 +45,22 @@ bool has_pending(const Partition& partition, const PrefixMark& mark) {
 
 }  // namespace
 
-// New marks come out of the misses' share, so that no number of them costs an old copy. Any other
-// remove is let through.
+// New marks have a share of their own, so that no number of them costs an old copy or a miss. Any
+// other remove is let through.
 bool Chain::admit_mark(const Locked& at, const Pending& pending) {
   if (!PrefixMark::in(pending.write.key) || !at.shard.keeps_tombstones(at.id) ||
       pending.write.relayed.version < first_version(at.partition.role.term) ||
       at.shard.find(pending.key()))
     return true;
-  if (!replica_.has_room_for_a_miss(at)) return false;
-  ++at.extras.recorded_misses;
+  if (!replica_.has_room_for_a_mark(at)) return false;
+  ++at.extras.recorded_marks;
   return true;
 }
 
 Chain::Verdict Chain::screen(const Locked& at, wire::Write& write) {
   std::vector<KnownMark>& marks = marks_of(at);
   if (write.kind == wire::WriteKind::kRemove) {
-    if (const auto mark = PrefixMark::in(write.key)) {
+    if (const auto mark = mark_in(write.key, write.relayed.version)) {
       auto known = std::find_if(marks.begin(), marks.end(),
                                 [&](const KnownMark& each) { return each.mark == *mark; });
       if (known == marks.end()) known = marks.insert(known, {*mark});

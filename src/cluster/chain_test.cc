@@ -89,13 +89,14 @@ class OneNode : public testing::Test, public Links {
     return found;
   }
 
-  std::shared_ptr<Answer> write_mark(std::string_view prefix, Term term, Origin origin) {
+  std::shared_ptr<Answer> write_mark(std::string_view prefix, Term term, Origin origin,
+                                     std::optional<Term> written_in = {}) {
     const PartitionId id = key_.partition();
     const std::string text = wire::PrefixMark::of(prefix, term).keys_in({id})[id];
     const Key usual = std::exchange(key_, Key(text));
     auto answer = write({.kind = wire::WriteKind::kRemove,
                          .origin = origin,
-                         .relayed = {.version = first_version(term) + 1}});
+                         .relayed = {.version = first_version(written_in.value_or(term)) + 1}});
     key_ = usual;
     return answer;
   }
@@ -106,6 +107,20 @@ class OneNode : public testing::Test, public Links {
       std::string text = std::to_string(keys_++);
       if (Key(text).partition() == key_.partition()) return text;
     }
+  }
+
+  uint64_t misses_until_refused(uint64_t most) {
+    const Key usual = key_;
+    uint64_t misses = 0;
+    for (; misses <= most; ++misses) {
+      const std::string text = next_key();
+      key_ = Key(text);
+      contains();
+      next_copy_answers(Status::kOk);
+      if (contains() != Status::kAbsent) break;
+    }
+    key_ = usual;
+    return misses;
   }
 
   void remove_other_keys(uint64_t count) {
@@ -367,15 +382,7 @@ TEST_F(OneNode, AReturnedJoinerConcedesOnlyOnceItCanDropItsOldValue) {
 TEST_F(OneNode, MissesRunOutOfRoomBeforeTheyCostAnOldCopy) {
   adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
   const uint64_t limit = memory_.geometry().slots / 4;
-  uint64_t misses = 0;
-  std::string text;
-  for (; misses <= limit; ++misses) {
-    key_ = Key(text = next_key());
-    contains();
-    next_copy_answers(Status::kOk);
-    if (contains() != Status::kAbsent) break;
-  }
-  EXPECT_EQ(misses, limit / 2);
+  EXPECT_EQ(misses_until_refused(limit), limit / 2);
   remove_other_keys(limit);
   EXPECT_TRUE(engine_.report().crowded.empty());
 }
@@ -473,6 +480,46 @@ TEST_F(OneNode, AMergeTakesAMarkOnlyOnceTheWholeChainHasDroppedWhatItCovers) {
   next_copy_answers(Status::kAbsent);
   EXPECT_EQ(answer->status, Status::kAbsent);
   EXPECT_NE(entry().state(), store::State::kLive);
+}
+
+// Its client may have surveyed a cluster that has since been made anew, and so has lower terms.
+TEST_F(OneNode, AMarkThatNamesATermStillToComeCoversNothing) {
+  adopt(with_old_copy(2, {in_sync(3), joining(0, 2)}));
+  write_mark("k", 9, Origin::kChain, 2);
+  adopt(merging({in_sync(0, 2)}));
+  write({.origin = Origin::kRestore, .relayed = {.version = first_version(3) + 1}});
+  EXPECT_EQ(entry().state(), store::State::kLive);
+  write({.id = 2});
+  write_mark("ke", 9, Origin::kRestore, 2);
+  EXPECT_EQ(entry().state(), store::State::kLive);
+}
+
+TEST_F(OneNode, AValueWhoseKeyIsSpeltLikeAMarkIsServedAndCoversNothing) {
+  adopt({2, {in_sync(0), in_sync(1)}});
+  const PartitionId id = key_.partition();
+  const std::string text = wire::PrefixMark::of("", 2).keys_in({id})[id];
+  const Key usual = std::exchange(key_, Key(text));
+  write({});
+  next_copy_answers(Status::kOk);
+  adopt(merging({in_sync(0)}));
+  key_ = usual;
+  write({.origin = Origin::kRestore, .relayed = {.version = first_version(1) + 1}});
+  adopt({5, {in_sync(0)}});
+  EXPECT_EQ(survey().listing.objects.size(), 2);
+  key_ = Key(text);
+  EXPECT_EQ(contains(), Status::kOk);
+}
+
+TEST_F(OneNode, MarksLeaveMissesAllTheirRoomAndAreNotListed) {
+  adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
+  for (uint64_t i = 0; write_mark(std::to_string(i), 2, Origin::kClient)->status != Status::kFull;
+       ++i)
+    next_copy_answers(Status::kAbsent);
+  EXPECT_TRUE(survey().listing.objects.empty() && survey().unsettled.empty());
+  const uint64_t limit = memory_.geometry().slots / 4;
+  EXPECT_EQ(misses_until_refused(limit), limit / 2);
+  remove_other_keys(limit);
+  EXPECT_TRUE(engine_.report().crowded.empty());
 }
 
 TEST_F(OneNode, MarksRunOutOfRoomBeforeTheyCostAnOldCopy) {

@@ -15,6 +15,7 @@ constexpr uint64_t kMemoryForATombstone = 1024;
 constexpr uint64_t kFewTombstones = 4096;  // In a shard.
 constexpr double kCrowdedHeap = 0.75;
 constexpr double kHeapForMisses = 0.7;
+constexpr double kHeapForMarks = 0.65;
 constexpr Duration kLongestMembership = 5s;
 
 uint64_t tombstone_limit(const Locked& at) {
@@ -24,8 +25,11 @@ uint64_t tombstone_limit(const Locked& at) {
 }
 
 // Tombstones are not marked as a miss's, and both the sweep and a put of their key end them.
-void recount_misses(const Locked& at) {
-  at.extras.recorded_misses = std::min(at.extras.recorded_misses, at.shard.tombstones());
+void recount_shares(const Locked& at) {
+  ShardExtras& extras = at.extras;
+  extras.recorded_marks = std::min(extras.recorded_marks, at.shard.tombstones());
+  extras.recorded_misses =
+      std::min(extras.recorded_misses, at.shard.tombstones() - extras.recorded_marks);
 }
 
 bool holds(const std::vector<Copy>& chain, uint16_t member, Role& role) {
@@ -296,7 +300,7 @@ size_t Replica::sweep(const Locked& at) {
       entry.slot().unconfirmed = 0;
     }
   }
-  recount_misses(at);
+  recount_shares(at);
   if (partition.erasing && partition.sweep_cursor == kEndPosition) {
     LH_PROBE("replica.erased_old_data");
     finish_erasing(at.id);
@@ -307,9 +311,10 @@ size_t Replica::sweep(const Locked& at) {
 
 bool Replica::crowded(const Locked& at) const {
   const uint64_t tombstones = at.shard.tombstones();
-  return tombstones > 0 && (at.shard.now() < at.extras.starved_until ||
-                            tombstones > tombstone_limit(at) + at.extras.recorded_misses ||
-                            heap_share(at, at.shard.table().record_bytes()) > kCrowdedHeap);
+  const uint64_t shares = at.extras.recorded_misses + at.extras.recorded_marks;
+  return tombstones > 0 &&
+         (at.shard.now() < at.extras.starved_until || tombstones > tombstone_limit(at) + shares ||
+          heap_share(at, at.shard.table().record_bytes()) > kCrowdedHeap);
 }
 
 bool Replica::cramped(const Locked& at) const {
@@ -318,9 +323,15 @@ bool Replica::cramped(const Locked& at) const {
 }
 
 bool Replica::has_room_for_a_miss(const Locked& at) const {
-  recount_misses(at);
+  recount_shares(at);
   return at.extras.recorded_misses < tombstone_limit(at) / 2 &&
          heap_share(at, at.shard.table().record_bytes()) < kHeapForMisses;
+}
+
+bool Replica::has_room_for_a_mark(const Locked& at) const {
+  recount_shares(at);
+  return at.extras.recorded_marks < tombstone_limit(at) / 2 &&
+         heap_share(at, at.shard.table().record_bytes()) < kHeapForMarks;
 }
 
 void Replica::serve_until(Time deadline) {

@@ -13,7 +13,8 @@ struct ShardExtras {
   Time serve_until{0};  // On the shard's clock.
   Watchers watchers;
   Time starved_until{0};         // A write has lately found no slot.
-  uint64_t recorded_misses = 0;  // At most this many of the tombstones are of misses or marks.
+  uint64_t recorded_misses = 0;  // At most this many of the tombstones are of misses.
+  uint64_t recorded_marks = 0;   // The same, for marks.
 };
 
 // A partition whose shard is locked, for as long as the context's guard stays on it.
@@ -67,8 +68,9 @@ class Replica {
   bool crowded(const Locked& at) const;
   // The same, but free records count as used, since they may be too scattered to use.
   bool cramped(const Locked& at) const;
-  // Misses have a share of their own, so that no number of them makes the shard crowded.
+  // Misses and marks each have a share, so that no number of them makes the shard crowded.
   bool has_room_for_a_miss(const Locked& at) const;
+  bool has_room_for_a_mark(const Locked& at) const;
   void advance_ticks();
 
   Version next_version(const Locked& at);

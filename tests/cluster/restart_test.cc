@@ -4,6 +4,7 @@
 
 #include "cluster.h"
 #include "support/raw.h"
+#include "wire/prefix_mark.h"
 
 namespace leasehold::support {
 namespace {
@@ -181,6 +182,24 @@ TEST_F(Restart, AKeyThatOnlyAJoinerHasIsListedAndRemovedByPrefix) {
   ASSERT_GT(cluster_stat("copies_missing"), 0);
   ASSERT_TRUE(eventually([&] { return cluster_stat("copies_missing") == 0; }));
   EXPECT_EQ(get(evicted), std::nullopt);
+}
+
+TEST_F(Restart, WithNoRoomForMarksAPrefixIsStillFreedAndItsKeysMiss) {
+  start(3, {"--repair-rate", "1KiB", "--max-objects", "1"});  // A key takes 4 s.
+  const std::string key = key_on({0, 1});
+  for (const std::string& other : keys_beside(key, 64)) put(other, "value", {{.keep = true}});
+  nodes_[1]->kill();
+  ASSERT_TRUE(eventually([&] { return cluster_stat("copies_missing") == 1; }));
+  const PartitionId id = Key(key).partition();
+  Result<bool> marked = false;
+  for (uint64_t i = 0; marked.ok() && i < 1024; ++i)
+    marked = client_->remove(wire::PrefixMark::of(numbered("step", i), 1).keys_in({id})[id]);
+  ASSERT_EQ(error_code(marked), Errc::kFull);
+  put(key, std::string(kMiB, 'x'), {{.keep = true}});
+  EXPECT_EQ(error_code(connect({.timeout = 2s}).remove_prefix("key")), Errc::kUnavailable);
+  for (const size_t node : {0, 2}) EXPECT_LT(stat(node, "kept_bytes"), kMiB);
+  EXPECT_EQ(get(key), std::nullopt);
+  EXPECT_EQ(get(keys_beside(key, 65).back()), std::nullopt);
 }
 
 TEST_F(Restart, APrefixIsRemovedFromEveryPartitionThatAnswers) {
