@@ -14,6 +14,7 @@ constexpr uint64_t kMinRegion = 256 * kMiB;
 constexpr uint64_t kAlignedObject = kMiB;
 constexpr uint64_t kAlignedPiece = 64 * kKiB;
 constexpr uint64_t kViewPieces = 16;
+constexpr int kHolesAtOnce = 256;
 
 Extent whole_pages(Extent hole) {
   const uint64_t start = round_up(hole.offset, kPageSize);
@@ -102,7 +103,7 @@ bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out) {
   uint64_t missing = length;
   while (missing > 0 && out.size() < max_extents(length) && least < length) {
     Region& region = roomiest();
-    if (!has(region, std::min(least, missing))) break;
+    if (!has(region, std::min(least, missing + kPageSize))) break;
     missing -= take_pieces(region, missing, align, out);
   }
   if (missing == 0 && out.size() <= max_extents(length)) return true;
@@ -148,8 +149,11 @@ uint64_t Arena::take_pieces(Region& region, uint64_t wanted, bool align, Extents
 void Arena::take_all_in(Extent block, std::vector<Extent>& out) {
   Region& region = regions_[region_of(block.offset)];
   const Lock lock(region.mutex);
-  for (Extent hole; (hole = region.space.first_in(block)).length > 0 && count_out(hole.length);)
+  for (int i = 0; i < kHolesAtOnce; ++i) {
+    const Extent hole = region.space.first_in(block);
+    if (hole.length == 0 || !count_out(hole.length)) break;
     region.space.remove(out.emplace_back(hole));
+  }
   note_largest(region);
 }
 

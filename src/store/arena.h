@@ -47,7 +47,7 @@ class Arena {
   // Takes up to `most` bytes of that region's smallest hole that has `least`. Small values must not
   // eat the large holes, or large ones are stored in pieces, which leave ever smaller holes.
   std::optional<Extent> take_hole(uint64_t least, uint64_t most, uint64_t near);
-  // Takes the free bytes of a block that lies within one region.
+  // Takes the free bytes of a block that lies within one region, up to a few hundred holes.
   void take_all_in(Extent block, std::vector<Extent>& out);
   uint64_t roomiest_place();  // An offset in the region that has the largest hole.
   void free(Extent extent);

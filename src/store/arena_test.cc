@@ -7,6 +7,7 @@
 #include <random>
 #include <thread>
 
+#include "base/fd.h"
 #include "store/object.h"
 
 namespace leasehold::store {
@@ -102,6 +103,28 @@ TEST(Arena, APocketGetsTheSmallestHoleThatFits) {
   EXPECT_EQ(take(4 * kKiB), std::pair(8 * kMiB, 2 * kMiB));
   EXPECT_EQ(take(7 * kMiB).second, 0U);
   EXPECT_EQ(arena.free_bytes(), 6 * kMiB + kKiB);
+}
+
+TEST(Arena, ALargeValueIsWholeOnlyIfItsLastPieceCanBeginAtAPageToo) {
+  Arena arena({0, 64 * kMiB});
+  arena.free({0, kMiB});
+  arena.free({2 * kMiB + kGranule, 8 * kKiB});
+  Extents pieces;
+  EXPECT_FALSE(arena.allocate(kMiB + 8 * kKiB, Fit::kWhole, 0, pieces));
+  EXPECT_EQ(arena.free_bytes(), kMiB + 8 * kKiB);
+  arena.free({2 * kMiB + kGranule + 8 * kKiB, kPageSize});
+  ASSERT_TRUE(arena.allocate(kMiB + 8 * kKiB, Fit::kWhole, 0, pieces));
+  EXPECT_EQ(pieces, (Extents{{0, kMiB}, {2 * kMiB + kPageSize, 8 * kKiB}}));
+}
+
+TEST(Arena, ABlockOfManyHolesIsTakenOnlyInPart) {
+  constexpr uint64_t kHoles = 10'000;
+  Arena arena({0, 64 * kMiB});
+  for (uint64_t i = 0; i < kHoles; ++i) arena.free({2 * i * kGranule, kGranule});
+  std::vector<Extent> taken;
+  arena.take_all_in({0, 2 * kMiB}, taken);
+  EXPECT_EQ(taken.size(), 256U);
+  EXPECT_EQ(arena.free_bytes(), (kHoles - taken.size()) * kGranule);
 }
 
 TEST(Arena, ThreadsThatShareItLoseNoByte) {

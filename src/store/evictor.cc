@@ -84,6 +84,8 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t pat
 Extents Store::from_pocket(uint64_t length, Evictor& evictor) {
   Pocket& pocket = pocket_of(evictor);
   const uint64_t helping = Pocket::helping(arena_);
+  // Values of one size must leave no scraps between them, which would split later ones.
+  const bool alike = std::exchange(evictor.last_length, length) == length;
   for (int tries = 0; tries < kRefills; ++tries) {
     bool sweeps = false;
     {
@@ -92,7 +94,8 @@ Extents Store::from_pocket(uint64_t length, Evictor& evictor) {
       // A thread that sweeps makes its own room, rather than crowd into another's.
       sweeps = evictor.sweeps && arena_.free_bytes() < capacity() / kSlackShare;
       const uint64_t least = sweeps ? std::max(length, helping / 4) : length;
-      if (const auto hole = arena_.take_hole(least, helping, evictor.near)) {
+      const uint64_t most = alike ? helping / length * length : helping;
+      if (const auto hole = arena_.take_hole(least, most, evictor.near)) {
         pocket.add_patch({&*hole, 1}, arena_);
         return pocket.cut(length);
       }
@@ -171,6 +174,7 @@ std::optional<uint32_t> Store::survey(Evictor& evictor) const {
   const uint32_t now = queue_time(clock_.now());
   std::optional<uint32_t> chosen;
   double highest = 0;
+  evictor.sweeps = false;
   for (size_t queue = 0; queue < kQueues; ++queue) {
     if (!oldest[queue].shard) continue;
     survey[queue].share /= static_cast<double>(capacity());

@@ -102,6 +102,41 @@ TEST_F(LargeStore, ALargeValueTakesAFewPiecesThatAViewCanJoinRatherThanEvictMore
   EXPECT_LE(store_.count(kEvictedBytes), 2 * Neighbours::kBlock);
 }
 
+TEST_F(LargeStore, ValuesOfOneAwkwardSizeStayWhole) {
+  constexpr uint64_t kSize = 100'000;
+  uint64_t in_pieces = 0;
+  for (uint64_t i = 0; i < 3 * kGiB / kSize; ++i) {
+    store_.step_clock(1ms);
+    ASSERT_TRUE(store_.put_with(evictor_, name_of(i), kSize));
+    in_pieces += store_.find(name_of(i)).value().extents.size() > 1 ? 1 : 0;
+  }
+  EXPECT_LE(in_pieces, kGiB / kSize / 100);
+}
+
+TEST_F(LargeStore, AValueIsNotCutFromTheDustOfASweptBlock) {
+  constexpr uint64_t kTiny = 64;
+  constexpr uint64_t kHalf = Neighbours::kBlock / 2;
+  for (uint64_t i = 0; i < kHalf / kTiny; ++i)
+    ASSERT_TRUE(store_.put_with(evictor_, "tiny" + name_of(i), kTiny, {.keep = true}));
+  put(kFilling - kHalf / kValue);
+  for (uint64_t i = 0; i < kHalf / kTiny; i += 2) store_.remove("tiny" + name_of(i));
+  ASSERT_TRUE(store_.put_with(evictor_, "first", kValue));
+  for (uint64_t i = 0; i < kPerBlock / 4; ++i) {
+    put(1);
+    EXPECT_EQ(store_.find(name_of(next_ - 1)).value().extents.size(), 1U);
+  }
+}
+
+// Or each of its puts would look for victims many times over.
+TEST_F(LargeStore, AThreadStopsSweepingOnceNothingIsEvictable) {
+  put(kFilling + kPerBlock);
+  store_.remove(name_of(next_ - 1));
+  for (uint64_t i = kPerBlock; i + 1 < next_; ++i) ASSERT_TRUE(store_.lease(name_of(i)));
+  ASSERT_TRUE(evictor_.sweeps);
+  put(1);
+  EXPECT_FALSE(evictor_.sweeps);
+}
+
 TEST_F(LargeStore, ASmallPutDoesNotCostALargeNeighbour) {
   constexpr uint64_t kLarge = 128 * kMiB;
   put(1, false);

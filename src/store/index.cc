@@ -14,17 +14,30 @@ constexpr size_t kLongestGuess = 32;
 
 alignas(kCacheLine) std::atomic<uint32_t> guessers{0};
 
-// Frees a table that new guesses cannot reach, now or with a later one.
-template <typename Table>
-void retire(Table table) {
-  static Mutex mutex;
-  static std::vector<Table> retired;
-  const Lock lock(mutex);
-  retired.push_back(std::move(table));
-  if (guessers == 0) retired.clear();
+}  // namespace
+
+// Tables that new guesses cannot reach.
+struct Index::Retired {
+  static Retired& all() {
+    static auto* retired = new Retired;  // A thread may still tick while the process exits.
+    return *retired;
+  }
+
+  Mutex mutex;
+  std::vector<std::vector<Entry>> tables ABSL_GUARDED_BY(mutex);
+};
+
+void Index::free_retired() {
+  Retired& retired = Retired::all();
+  const Lock lock(retired.mutex);
+  if (guessers == 0) retired.tables.clear();
 }
 
-}  // namespace
+size_t Index::retired_tables() {
+  Retired& retired = Retired::all();
+  const Lock lock(retired.mutex);
+  return retired.tables.size();
+}
 
 Index::Guessing::Guessing() { ++guessers; }
 Index::Guessing::~Guessing() { --guessers; }
@@ -64,7 +77,10 @@ void Index::resize() {
   hinted_entries_ = entries_.data();
   hinted_size_ = capacity;
   ++resizes_;
-  retire(std::move(old));
+  Retired& retired = Retired::all();
+  const Lock lock(retired.mutex);
+  retired.tables.push_back(std::move(old));
+  if (guessers == 0) retired.tables.clear();
 }
 
 void Index::erase(uint32_t position, uint32_t id) {

@@ -39,6 +39,9 @@ class alignas(kCacheLine) Index {
     Guessing& operator=(const Guessing&) = delete;
     ~Guessing();
   };
+  // Frees the tables, of any index, that had to outlast a Guessing, unless one lives now.
+  static void free_retired();
+  static size_t retired_tables();
 
   // These two need no lock. The guess is a slot that has been used, and probably that of
   // `position`.
@@ -52,6 +55,7 @@ class alignas(kCacheLine) Index {
   size_t bytes() const { return entries_.size() * sizeof(Entry); }
 
  private:
+  struct Retired;
   struct Entry {
     uint32_t position = 0;
     uint32_t id_plus_one = 0;

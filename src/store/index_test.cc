@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/key.h"
+#include "store/test_store.h"
 
 namespace leasehold::store {
 namespace {
@@ -74,6 +75,18 @@ TEST(Index, AGuessWithoutTheLockNamesAUsedSlotWhileTheTableGrowsAndShrinks) {
     ASSERT_LT(index.guess(position(id), Index::Guessing()).value_or(0), kMost);
   EXPECT_EQ(index.guess(position(0), Index::Guessing()), 0U);
   EXPECT_EQ(index.guess(position(1), Index::Guessing()), std::nullopt);
+}
+
+TEST(Index, AnOldTableOutlastsAGuessAndGoesAtTheNextTick) {
+  TestStore store(kMiB);
+  {
+    const Index::Guessing guessing;
+    ASSERT_TRUE(store.put("key", "value"));
+    store.pass(1ms);
+    EXPECT_EQ(Index::retired_tables(), 1U);
+  }
+  store.pass(1ms);
+  EXPECT_EQ(Index::retired_tables(), 0U);
 }
 
 }  // namespace

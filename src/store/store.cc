@@ -84,6 +84,7 @@ Result<> Store::recover(unsigned threads) {
 }
 
 void Store::expire() {
+  Index::free_retired();
   for (Pocket& pocket : pockets()) {
     if (pocket.bytes() == 0 || !pocket.mutex.try_lock()) continue;
     pocket.empty_if_idle(arena_);

@@ -21,6 +21,7 @@ struct Usage {
 };
 
 // What one thread remembers between evictions, so that it need not survey every shard for each.
+// It must not outlive its store, whose pocket it names.
 struct Evictor {
   uint64_t random = 0x9e3779b97f4a7c15;
   Place queue = Place::kRead;
@@ -29,6 +30,7 @@ struct Evictor {
   bool sweeps = false;  // Whether its victims take their neighbours with them.
   uint64_t near = 0;    // Where it last found or made room. Threads that keep apart share less.
   std::optional<uint32_t> pocket;
+  uint64_t last_length = 0;  // That it wanted from its pocket.
 };
 
 class Store {

@@ -3,6 +3,12 @@
 #include "store/turns.h"
 
 namespace leasehold::store {
+namespace {
+
+// Smaller holes stay in the arena, or one value could be cut from thousands of them.
+constexpr uint64_t kLeastHole = kKiB;
+
+}  // namespace
 
 // Gives the bytes that it evicted.
 uint64_t Store::sweep(const Victim& victim, Evictor& evictor, uint64_t wanted) {
@@ -21,7 +27,7 @@ uint64_t Store::sweep(const Victim& victim, Evictor& evictor, uint64_t wanted) {
   for (const Extent& hole : join_neighbours(sweep.freed)) {
     const bool in_block = hole.offset < sweep.block.offset + sweep.block.length &&
                           hole.offset + hole.length > sweep.block.offset;
-    if (refills && in_block && hole.length < wanted) {
+    if (refills && in_block && hole.length >= kLeastHole && hole.length < wanted) {
       patch.push_back(hole);
     } else {
       arena_.free(hole);

@@ -40,6 +40,7 @@ class TestStore {
   // Forgets all that is not in the segment.
   Result<> restart() {
     store_.reset();
+    evictor_ = {};
     Result<std::unique_ptr<Store>> opened = Store::open(*memory_, clock_, options_);
     LH_TRY(opened);
     store_ = *std::move(opened);
