@@ -143,6 +143,60 @@ TEST_F(Runs, AnOverwriteGetsTheRoomThatTheOneBeforeItFreed) {
   EXPECT_EQ(write(frames).count(wire::Status::kOk), 24U);
 }
 
+TEST_F(Runs, ALargePutGetsTheRoomOfARemovalBeforeItAndEvictsNothing) {
+  ASSERT_TRUE(store_.put_size("bystander", kMiB / 2));
+  ASSERT_TRUE(store_.put_size("old", kMiB / 2, {.keep = true}));
+  std::string frames;
+  wire::append_request(frames, 0, wire::Write{.kind = wire::WriteKind::kRemove, .key = "old"});
+  frames += put_frame("new", test_value(1, kMiB / 2));
+  EXPECT_EQ(write(frames).count(wire::Status::kOk), 2U);
+  EXPECT_TRUE(store_.find("bystander"));
+}
+
+TEST_F(Runs, WritesBeforeABrokenFrameTakeEffectAndThoseAfterItDoNot) {
+  std::string frames = put_frame("before", "value");
+  wire::append_frame(frames, {.type = wire::Type::kWrite}, wire::Contains{"not a write"});
+  frames += put_frame("after", "value");
+  EXPECT_EQ(write(frames), std::multiset{wire::Status::kOk});
+  EXPECT_EQ(store_.read(store_.find("before")), "value");
+  EXPECT_FALSE(store_.find("after"));
+}
+
+TEST_F(Runs, LookupsPastTheBoundOnRepliesAreBusyTakeNoLeaseAndSucceedWhenAskedAgain) {
+  // Every other granule is taken, so each grant has an extent for each granule of its value.
+  std::vector<store::Room> granules;
+  while (auto room = store_->reserve(store::kGranule, evictor_))
+    granules.push_back(*std::move(room));
+  std::erase_if(granules, [](const store::Room& room) {
+    return room.extents()[0].offset % (2 * store::kGranule) == 0;
+  });
+  constexpr uint64_t kSize = 96 * kKiB;
+  std::vector<wire::Lookup> left;
+  for (const char* key : {"a", "b", "c", "d"}) {
+    ASSERT_TRUE(store_.put_size(key, kSize));
+    left.insert(left.end(), 16, {key});
+  }
+  int rounds = 0;
+  for (; !left.empty(); ++rounds) {
+    std::vector<wire::Lookup> busy;
+    std::vector<wire::Release> releases;
+    uint64_t bytes = 0;
+    for (const auto& [id, reply] : look_up(left)) {
+      bytes += reply.grant.extents.size() * sizeof(Extent);
+      reply.status == wire::Status::kBusy ? busy.push_back(left[id])
+                                          : releases.push_back({reply.grant.token});
+    }
+    EXPECT_LE(bytes, 2 * kMiB + kSize);
+    ASSERT_LT(busy.size(), left.size());
+    feed(releases);
+    EXPECT_FALSE(leased());
+    left = busy;
+  }
+  EXPECT_EQ(rounds, 3);
+  EXPECT_EQ(store_.count(store::kGrants), 64U);
+  EXPECT_EQ(store_.count(store::kReleases), 64U);
+}
+
 TEST_F(Runs, EachLookupGetsItsOwnAnswerHoweverTheStreamIsCut) {
   const std::map<std::string_view, std::string> values{{"a", test_value(1, 10)},
                                                        {"b", test_value(2, 50'000)}};

@@ -13,8 +13,9 @@ using wire::Origin;
 using wire::Status;
 using wire::WriteKind;
 
-constexpr size_t kLongestRun = 64;
+constexpr size_t kMostWrites = 64;
 // Until a write is submitted, what it replaces is not freed, so the next may evict in its stead.
+// The puts of one run therefore take at most this share of the memory, unless there is only one.
 constexpr uint64_t kRunShare = 1024;
 
 // Writes that have all their bytes, and are submitted together. It is empty between feeds.
@@ -66,10 +67,11 @@ void Session::on(Context& context, uint32_t id, wire::Write& write) {
   }
   Incoming& incoming = incoming_.emplace(Incoming{.answered = !waiter, .missing = write.size});
   if (!waiter) return;
-  if (write.if_absent) submit_arrived(context);
+  store::Store& store = engine_.replica.store();
+  if (write.if_absent || arrived_bytes + write.size > store.capacity() / kRunShare)
+    submit_arrived(context);
   incoming.found_key = write.if_absent && holds(context, {write.key, hash});
   context.guard.unlock();
-  store::Store& store = engine_.replica.store();
   const store::Shard& shard = store.unlocked(store::shard_of(partition_of(hash)));
   engine_.replica.prefetch(hash);
   prefetch_to_write(&store.state().partitions[partition_of(hash)]);
@@ -127,14 +129,12 @@ void Session::submit(Context& context, Upload upload) {
   if (upload.write.origin == Origin::kMirror)
     return engine_.reads.mirrors.finish(context, std::move(upload));
   arrived_bytes += arrived.emplace_back(std::move(upload)).write.size;
-  if (arrived.size() == kLongestRun ||
-      arrived_bytes > engine_.replica.store().capacity() / kRunShare)
-    submit_arrived(context);
+  if (arrived.size() == kMostWrites) submit_arrived(context);
 }
 
 bool Session::submit_arrived(Context& context) {
   if (arrived.empty()) return false;
-  store::Turns<kLongestRun> turns;
+  store::Turns<kMostWrites> turns;
   for (const Upload& upload : arrived) turns.add(store::shard_of(partition_of(upload.hash)));
   turns.take(
       context.guard, [](const store::Shard& next) { next.prefetch_tables(); },
