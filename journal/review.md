@@ -86,3 +86,31 @@ Nothing came of these:
 - 0.1.0 clients with new nodes and the reverse, by both transports.
 - One core, two cores, a changing CPU set, a quota of one core, another network namespace, and SIGKILL with pockets in use.
 - "A client that computes after its release keeps the station from seeing it." On quiet cores, none of 1,200 waits for the room took 5 ms. With several times more threads than cores, 18 of 400 did, against 2 of 400 with no stations.
+
+## Refilled blocks and turns
+
+A model that did not write dbe3367 read it and ran it. The shares of values below are from the store alone: four evictors on one thread put five times its memory, and 1% of leases leaked.
+
+| Bug | How it showed | Fix | Test |
+|---|---|---|---|
+| Each helping left a scrap, and later values were put together from scraps, which a view must copy. Pockets now took values twice as large, so it grew. | 22% of 100,000 B values at 1 GiB, and 11% of 900,000 B values at 8 GiB. Before the commit, none | After two puts of one length, a helping is a multiple of it. 0.3% at worst, over six sizes | `ValuesOfOneAwkwardSizeStayWhole` |
+| A patch took a block's lowest holes, however small and many. | 32 KiB in 512 pieces, beside a hole of nearly 1 MiB | Holes under 1 KiB stay in the arena, and a sweep takes 256 from it at most | `AValueIsNotCutFromTheDustOfASweptBlock`, `ABlockOfManyHolesIsTakenOnlyInPart` |
+| A value counted as whole though its last piece began within a page. | Its view would be a copy | That hole must have a page to spare | `ALargeValueIsWholeOnlyIfItsLastPieceCanBeginAtAPageToo` |
+| A put of any size took its room before the run ahead of it was submitted. | A remove and then a put, each of half the node, evicted the other half | The run's bound counts the put that is about to take room | `ALargePutGetsTheRoomOfARemovalBeforeItAndEvictsNothing` |
+| A thread went on sweeping when nothing was evictable. | By reading, 32 surveys for each small put on a leased node | An empty survey ends it | `AThreadStopsSweepingOnceNothingIsEvictable` |
+| An index's old table, if retired during a guess, stayed until some later resize met no guess. | Reading | Each tick tries too | `AnOldTableOutlastsAGuessAndGoesAtTheNextTick` |
+
+For the first, the old limit of a quarter of a helping cured only the largest sizes, and left 3% to 4% of some others in pieces. Rounding every helping did as well as the fix, but changed mixed sizes too.
+
+Left as they are:
+
+- Mixed sizes under 1 MiB are in pieces more often. Log-uniform from 64 B to 4 MB at 8 GiB, 1% are, where none were. From 1 KB to 1 MB at 1 GiB, 9% of those over 256 KiB are, where 4% were. The rollout sizes stay under 0.1%.
+- A small put may take 32 victims and their neighbours, where it took 3. It stops once 1/64 of memory is free.
+- A run of lookups answers `Busy` past 2 MiB of extents and checksums, which is 32 GiB of values. It always serves one, but the client pauses for up to 80 ms between rounds.
+
+Nothing came of these:
+
+- Four threads and a timer, on 1 GiB and 9 GiB, with sizes from 16 B to 64 MiB. No put was refused, and afterwards one value could take the whole node.
+- "`Turns` can starve a shard." Once it has found every remaining shard busy, it waits for one.
+- "A guess can read a freed table, or name an unused slot." The count of guessers rises before the table is read, and is read after it is replaced. A torn entry still names a slot that has been used.
+- "A run reorders writes, or loses them at a broken frame." One partition's writes share a shard and keep their order, and every feed ends by submitting. `WritesBeforeABrokenFrameTakeEffectAndThoseAfterItDoNot` checks the second.

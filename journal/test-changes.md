@@ -103,3 +103,9 @@ A model that wrote none of the three upheld each, and changed none.
 
 It also read 03c2282, 2844677, 6718c3d and 9f8c8a7, and found one gap, in
 [2844677](chaos.md#after-7395163).
+
+A model that did not write dbe3367 upheld its one change to a test.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| `StaysFullAndOrderlyAcrossARestartAndAWrapOfItsClocks` takes a new `Evictor` after its restart | Yes. The old one named a pocket that the new store had never given out, and so neither counted nor emptied. A node's evictors end with its store. | Yes. No assertion changed. Without the reset only `writing` fails, by the 64 KiB in that pocket. With the pocket's number alone cleared, and the rest of the old evictor kept, all four pass. `TestStore` had the same flaw, and now resets its own. |
