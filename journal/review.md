@@ -98,7 +98,7 @@ A model that did not write dbe3367 read it and ran it. The shares of values belo
 | A value counted as whole though its last piece began within a page. | Its view would be a copy | That hole must have a page to spare | `ALargeValueIsWholeOnlyIfItsLastPieceCanBeginAtAPageToo` |
 | A put of any size took its room before the run ahead of it was submitted. | A remove and then a put, each of half the node, evicted the other half | The run's bound counts the put that is about to take room | `ALargePutGetsTheRoomOfARemovalBeforeItAndEvictsNothing` |
 | A thread went on sweeping when nothing was evictable. | By reading, 32 surveys for each small put on a leased node | An empty survey ends it | `AThreadStopsSweepingOnceNothingIsEvictable` |
-| An index's old table, if retired during a guess, stayed until some later resize met no guess. | Reading | Each tick tries too | `AnOldTableOutlastsAGuessAndGoesAtTheNextTick` |
+| An index's old table, if retired during a guess, stayed until some later resize met no guess. | The test of guesses left 32 tables behind | Each tick tries too | `AnOldTableOutlastsAGuessAndGoesAtTheNextTick` |
 
 For the first, the old limit of a quarter of a helping cured only the largest sizes, and left 3% to 4% of some others in pieces. Rounding every helping did as well as the fix, but changed mixed sizes too.
 

@@ -79,6 +79,7 @@ TEST(Index, AGuessWithoutTheLockNamesAUsedSlotWhileTheTableGrowsAndShrinks) {
 
 TEST(Index, AnOldTableOutlastsAGuessAndGoesAtTheNextTick) {
   TestStore store(kMiB);
+  Index::free_retired();  // Those of earlier tests.
   {
     const Index::Guessing guessing;
     ASSERT_TRUE(store.put("key", "value"));
