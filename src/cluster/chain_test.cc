@@ -512,11 +512,13 @@ TEST_F(OneNode, AValueWhoseKeyIsSpeltLikeAMarkIsServedAndCoversNothing) {
 
 TEST_F(OneNode, MarksLeaveMissesAllTheirRoomAndAreNotListed) {
   adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
-  for (uint64_t i = 0; write_mark(std::to_string(i), 2, Origin::kClient)->status != Status::kFull;
-       ++i)
-    next_copy_answers(Status::kAbsent);
-  EXPECT_TRUE(survey().listing.objects.empty() && survey().unsettled.empty());
   const uint64_t limit = memory_.geometry().slots / 4;
+  for (uint64_t i = 0; i < limit / 2; ++i) {
+    write_mark(std::to_string(i), 2, Origin::kClient);
+    next_copy_answers(Status::kAbsent);
+  }
+  ASSERT_EQ(write_mark("one more", 2, Origin::kClient)->status, Status::kFull);
+  EXPECT_TRUE(survey().listing.objects.empty() && survey().unsettled.empty());
   EXPECT_EQ(misses_until_refused(limit), limit / 2);
   remove_other_keys(limit);
   EXPECT_TRUE(engine_.report().crowded.empty());
