@@ -13,7 +13,7 @@ namespace {
 using store::Object;
 using wire::PrefixMark;
 
-constexpr size_t kPage = 1024;
+constexpr size_t kScanned = 1024;
 
 // A mark that names a later term than its own write's would cover puts that came after it.
 std::optional<PrefixMark> mark_in(std::string_view key, Version written) {
@@ -27,7 +27,7 @@ std::vector<KnownMark>& marks_of(const Locked& at) {
   marks.emplace();
   for (uint64_t from = 0; from < kEndPosition;) {
     std::vector<Object> entries;
-    from = at.shard.scan(at.id, from, kPage, entries);
+    from = at.shard.scan(at.id, from, kScanned, entries);
     for (const Object entry : entries) {
       if (entry.state() == store::State::kLive) continue;
       if (const auto mark = mark_in(entry.key(), entry.version())) marks->push_back({*mark});
@@ -83,7 +83,7 @@ bool Chain::clear_page(const Locked& at, KnownMark& known) {
   if (has_pending(at.partition, mark)) return false;
   if (known.cleared == kEndPosition) return true;
   std::vector<Object> entries;
-  const uint64_t next = at.shard.scan(at.id, known.cleared, kPage, entries);
+  const uint64_t next = at.shard.scan(at.id, known.cleared, kScanned, entries);
   std::vector<std::string> covered;
   for (const Object entry : entries) {
     if (entry.version() < mark.version() && mark.matches(entry.key()))
