@@ -186,6 +186,48 @@ The test looks only for a socket in `FIN-WAIT-1`, and the child keeps an untouch
 Running the test both with and without a child would close the gap. Not fixed. Reading found no fault in
 `hang_up` itself.
 
+## After 0bcf9fa
+
+A model that wrote none of the product or the test ran each of these once, at 591502c, on 20 cores. The first
+four ran side by side, and then the last two, with builds and the simulator beside them. The checker is
+unchanged since 0bcf9fa. One promise is stronger: no key comes back after `remove_prefix`, even from an old copy.
+
+| Options of `run` | Operations | Faults | Evictions logged | `remove_prefix` calls | Of those, during a crash, pause or cut | Violations |
+|---|---|---|---|---|---|---|
+| `--nodes 5 --seed 1271804733` | 4,079,741 | 33 | 647,499 | 990 | 405 | 0 |
+| `--nodes 4 --mib 1024 --seed 2024744935` | 4,277,482 | 33 | 198,450 | 983 | 396 | 0 |
+| `--nodes 4 --mib 20 --seed 3395764323` | 2,511,155 | 33 | 296,827 | 308 | 104 | 0 |
+| `--nodes 4 --seed 2653524376 --mix-with` 0bcf9fa | 4,109,703 | 33 | 674,555 | 989 | 440 | 0 |
+| `--nodes 4 --repair-rate 4MiB --seed 1387095243 --faults kill,late-bounce,kill-two,restart-and-lose,return-and-lose,old-segment,split,pair` | 1,700,340 | 8 | 254,609 | 437 | 232 | 0 |
+| `--nodes 4 --mib 1024 --seed 1504549711 --rounds 2 --faults kill,bounce,late-bounce,pause,restart-all,kill-two` | 1,326,075 | 12 | 160,338 | 368 | 118 | 0 |
+
+A fault lasts until the cluster is whole. The simulator passed 20,000 seeds from 1 and 20,000 from 13003955,
+both with `--require-probes`.
+
+- **What was reached.** The small nodes refused 40,563 puts. Clients saw 4,792 and 2,640 values vanish by
+  eviction in the two large runs. The last run was sampled with `perf`, which found pockets, sweeps between 6
+  and 86 s, and the admission of marks. A sample of 20 s in the middle of the other large run found pockets
+  and no sweep. Two thirds or more of those runs' evictions were of filler, which nobody reads.
+- **16 views changed, and each one's check failed.** 14 were on a wiped node, and 2 in a client stalled past
+  its lease.
+- **`remove_prefix` waits for the merge after both copies of a partition were down.** In the slow run, calls
+  took up to 18.6 s with a `timeout` of 6 s, and succeeded as the repair ended. After a single `kill` they took
+  0.1 s. A partition with old copies still to merge answers no listing, and each one that finishes counts as
+  progress. It is not new, nor for want of room for marks: with `--faults split,kill-two` and that seed,
+  0bcf9fa's nodes took up to 21.9 s (450,454 operations), and so did 591502c's with `--mib 1024 --repair-rate
+  40MiB` (941,504). Neither control had a violation. The table in `cluster.md` lacks this case, and its "does
+  not wait for the repair" can be read as covering it.
+- **The small nodes took 26.7 s to become whole after a `split`**, and 13.2 s after a `cut-out`. The inferred
+  cause is that a node with no room for a copy is passed over for 30 s. The logs do not say.
+- **After a `kill` or `kill-editor`**, reads waited at most 67 ms and puts 3.5 s. On the small nodes, where
+  puts also wait for room, puts took 4.6 s.
+- **A mark seldom has anything to stop.** The simulator wrote 21,588 marks. A value came after its mark 31
+  times, and a mark after its value twice, both in the first 20,000 seeds. Neither probe is required. Chaos
+  does not count them, so the new promise rests mostly on the scripted tests.
+- **Not covered.** P2; P3's bound for each lease; listings during a fault; marks that run out of room, which
+  no `remove_prefix` reported; 0bcf9fa's client; `--copies` 1 and 3; a node on its own; and more than 2
+  threads in a node.
+
 ## Decisions
 
 **Eviction lines need times.** On a full node nearly every plain object is in the eviction log in the

@@ -109,3 +109,18 @@ A model that did not write dbe3367 upheld its one change to a test.
 | Change | Was it wrong? | As strict? |
 |---|---|---|
 | `StaysFullAndOrderlyAcrossARestartAndAWrapOfItsClocks` takes a new `Evictor` after its restart | Yes. The old one named a pocket that the new store had never given out, and so neither counted nor emptied. A node's evictors end with its store. | Yes. No assertion changed. Without the reset only `writing` fails, by the 64 KiB in that pocket. With the pocket's number alone cleared, and the rest of the old evictor kept, all four pass. `TestStore` had the same flaw, and now resets its own. |
+
+A model that wrote neither 77f84c3 nor 9dc2a96 upheld their changes to tests. It planted the mutants at 591502c.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The loop of `MissesRunOutOfRoomBeforeTheyCostAnOldCopy` moves into `misses_until_refused` | No. A second test needs the loop. | Yes. The calls, the bound and both assertions are the same. The helper puts `key_` back, and the rest of the test uses only its partition, which is the same. |
+| `misses-cost-the-old-copies` follows its line | No. The line changed. | Yes, for misses: `MissesRunOutOfRoomBeforeTheyCostAnOldCopy` catches it. It once took away the marks' allowance too, which now has no mutant. Planted by hand, that fails `MarksLeaveMissesAllTheirRoomAndAreNotListed`. |
+| `a-put-leaves-its-miss-counted` follows its line | No. The function was renamed. | Yes. It drops the same recount, and `AMissGivesItsRoomBackWhenItsKeyIsPut` catches it. |
+| `marks-cost-the-old-copies` follows its line | No. Marks have their own counter. | Yes. Marks still go uncounted, and `MarksLeaveMissesAllTheirRoomAndAreNotListed` catches it. |
+| `MarksLeaveMissesAllTheirRoomAndAreNotListed` writes a fixed number of marks | Yes. Its loop waited for a refusal that a bug could withhold. | Stricter. It now requires a refusal after half the limit. |
+
+**One gap came with the marks' own counter.** Nothing tests that marks give their share back. With
+`recount_shares` changed never to lower `recorded_marks`, the unit, planner and promise tests and 1,500 seeds
+all pass. `tests/cluster` was not tried. With that bug, a node that had once used the share would refuse marks
+until it restarted. The code is right by reading. Not fixed.
