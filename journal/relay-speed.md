@@ -7,7 +7,7 @@ The baseline, `a63d8f8`, tied with memcached on the same host and lost to it by 
 memcached. **Neither was reached**; `docs/performance.md` has the figures. This is what was tried.
 
 The first part is up to `9552bd5`. [The second pass](#the-second-pass) overturned two of its conclusions, and
-[the third](#the-third-pass) changed where a client is served.
+[the third](#the-third-pass) changed where a client is served. [The fourth](#the-fourth-pass) went after the node's shared memory.
 
 Rates are closed-loop puts/s on an idle 32-vCPU EPYC VM that clients and node share, with an 8 GiB node
 and runs of 1.5 to 3 s. Each has three runs, all shown. The host had other tenants, and a round in which
@@ -209,3 +209,27 @@ process. On a faster host, one process stopped at about 470,000 whatever its thr
 
 These are single runs, and the host is noisy. The comparison now uses 2 x 48. Against 1 x 56, the ratios in
 `docs/performance.md` would read about a quarter higher, and earlier ones were probably flattered too.
+
+## The fourth pass
+
+The third pass called the node's 7 µs "cache misses spread over thirty functions". By source line they were two things:
+[spinning for locks](turns.md) and [the arena's trees](sweeps.md#refilling-a-block). Inlining had hidden the first. The gap between the
+closed loop and the sustained rate was partly [two clients sharing a core](stations.md#two-clients-on-one-core).
+
+TCP gains only the node's share. Without stations, at 400,000 puts/s on 24 cores, the machine is simply full: about 58 µs for each
+object, over half of it in the kernel. These were tried as switches in the work tree, three or four runs each, and none was kept:
+
+| Variant | Result |
+|---|---|
+| The client never polls, or the node, or neither; or both poll for 30 µs | CPU fell by under a tenth, and reads were later. So polling is not the cost |
+| Plain sends for fetches, which spare the stamps' round trip | Node CPU 28 µs against 25, and the read p99 138 to 281 ms against 17 to 55 |
+| Plain sends for puts too | 30 µs, and worse again |
+| One pipe for each thread; small pieces sent by reference; the pages for copies faulted in bulk | Closed loop 507,000 to 581,000 against 527,000 to 556,000 |
+| A private pool of bytes in each writer, so that they do not share page counts | No change |
+| Link-time optimisation, by shared memory | No change |
+
+One idea was left alone on purpose. On loopback the reader's kernel copies from cold memory at 6 GB/s, and a station could
+prefetch for it. That would move the benchmark and help no client on another host.
+
+With two copies on one machine, an object costs about 100 µs, and the profile is led by waking the next node's thread. Hints now go in
+runs, which did not move the rate.

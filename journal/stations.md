@@ -105,6 +105,20 @@ So every earlier figure was the kinder case. The comparison now runs both. When 
 yielding after 200 tries and sleeps, which does reach the station; 16 tries were too few in one group. A wide
 ring when apart, and summoning again after each sleep, gained nothing.
 
+## Two clients on one core
+
+Near the highest rate, a reader could fall half a second behind while an eighth of the machine was idle. Our reading is that a
+thread which only yields always looks cache-hot, so the kernel is slow to move it, and two busy clients go on sharing a core. A
+wake-up does look for an idle core. So a client whose offer lasted over 400 µs now sleeps for its next reply.
+
+| 24 cores, three runs, p99 in ms | Shared memory at 820,000/s: put | Read | TCP at 440,000/s: put | Read |
+|---|---|---|---|---|
+| Only yield | 8.4; 11.3; 4.3 | 194; 510; 145 | 25; 8.3; 8.0 | 323; 142; 29 |
+| Sleep after an offer of 200 µs | 8.3; 4.8; 4.5 | 21; 19; 13 | 17; 6.0; 6.3 | 32; 6.4; 6.9 |
+| The same at 500 µs | 9.3; 4.2; 5.6 | 19; 11; 20 | 8.5; 6.7; 8.6 | 13; 8.2; 15 |
+
+A wide ring on a shared core, so that a batch needs fewer turns, was clearly worse. The same sleep did nothing for pollers.
+
 ## Wrong guesses
 
 - "TCP over loopback stands for TCP." With stations it no longer does, since a client on another host has none.

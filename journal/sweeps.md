@@ -102,3 +102,44 @@ closed loop and the same rate for memcached. The two were not run in turn.
 
 `reads=` gains less from pockets, since its objects are freed one at a time, in a shuffled order, and each still costs a walk
 of both trees. That is 2.7 of its 12.5 µs on the node, and it runs about a quarter slower than plain puts.
+
+## Refilling a block
+
+Sweeps worked far less well than we believed. On an aged node, one object in three was still evicted as a victim of its
+own, and the trees were changed 2.4 times for each put. We had never counted either.
+
+The design that we kept (`dbe3367`) gives the holes of a swept block straight to the thread's pocket, so that the block is
+filled at one time and evicted at one time. It took five tries to make that last. The first four were switches in the work
+tree and were not committed, since each was a fault in the same design. Counts are for each put, on a real node after 18 to 28 s.
+
+| Try | Holes that sweeps left | Victims | What went wrong |
+|---|--:|--:|---|
+| Pocket every sweep, and use up the scraps as pieces | 1.0 | 0.13 | A lone victim's hole was filled at once, and stayed out of step with its block for good |
+| Leave small sweeps in the arena | 0.41 | 0.05 | Scraps of one block became pieces of a value in the next |
+| Finish one block before the next | 0.24 | 0.05 | The one value that straddled two blocks was enough, in time |
+| Cut each value from one block | 0.20 to 0.25 | 0.05 to 0.09 | Good for 30 s. After 100 s node CPU had gone from 10.7 µs to 15 |
+| List an object again when its lease expires | | | Stable: 10.0 to 10.8 µs over 100 s |
+
+A sweep forgets every entry that it looks at. So an object that was leased at the time could only ever leave as a victim, and
+leaked leases made enough of those to fill the slack. Small holes were then reused, which puts a block out of step again.
+
+We found that with a scratch simulation of the store alone: 8 GiB, six evictors, rates scaled to a 40 GiB node, and the last
+30 s of 120. It should have come first. It also showed a cliff. When an object's life is near the 500 ms over which it is read,
+many neighbours have been read too lately to go, and sweeps fall apart. Lowering that rule from half the victim's age to a
+quarter moved the cliff. These figures are from before [the review's fixes](review.md).
+
+| Puts/s | Tree changes: before, after | Victims | Values in pieces | Needed reads lost |
+|---|---|---|---|---|
+| 200,000 | 0.69, 0.18 | 0.11, 0.01 | 0.1%, 2.3% | 0, 0 |
+| 900,000 | 2.40, 0.21 | 0.32, 0.02 | 5.6%, 7.3% | 0, 0 |
+| 900,000, with a tenth read again later | 3.09, 0.86 | 0.61, 0.08 | 9.5%, 10.5% | 0, 0 |
+| 600,000, with 2.5% of reads leaking | 2.12, 0.62 | 0.14, 0.04 | 4.4%, 11.1% | 0, 0 |
+| 1,100,000 | 3.17, 0.28 | 0.74, 0.03 | 9.8%, 8.9% | 0, 0 |
+| 1,250,000 | 3.20, 2.24 | 0.77, 0.16 | 10%, 13% | 282,908, 0 |
+| 1,400,000, too much for the node | 3.24, 3.51 | 0.79, 0.47 | 10%, 14% | 608,459, 703,093 |
+
+The price is more values in pieces, whose views are copies. `hot`'s hit ratio did not move (0.887 and 0.888). Objects a tenth
+the size gain nothing, since a block lists only its last 255.
+
+Two refinements were dropped as needless: a flag that counted an expired lease's TTL towards the object's age (0.45 tree changes
+against 0.47), and refusing blocks whose holes were short (0.47 against 0.27 without it).

@@ -58,6 +58,22 @@ queue is what reaches 10 ms. Splitting one writer's batch over several threads i
 One loss remains. Beside 80 busy loops on 32 cores, small gets from Python run at half of memcached's rate
 (10,000/s against 20,000). It was not profiled. The 25 µs of polling may cost a thread its turn at waking.
 
+That loss was later traced. When a poller and its client share a core with busy loops, most offers come back in microseconds and
+one in some dozens costs a whole slice. Their plain mean stayed under a slice, so the yielding never stopped. Each absence is now
+weighted by its length (`5a473bb`). One client of 4 KiB gets, beside 60 busy loops on 24 cores, three runs:
+
+| | Thousands a second | p99 |
+|---|---|---|
+| Plain mean | 9.3; 9.8; 12.8 | 3.3 to 4.0 ms |
+| Weighted, moving 1/4 for a slice | 21.1; 20.5; 22.6 | 71 to 104 µs |
+| The same, 1/8 | 27.8; 22.2; 20.4; 12.5; 21.1; 18.4 | 64 to 108 µs, and once 2.9 ms |
+| Never yield | 27.8; 25.5; 31.1 | 62 to 86 µs |
+| memcached | 15.9; 10.2; 4.0 | 78 µs to 6.9 ms |
+
+We took 1/6, the most that one long absence cannot trip. With 200 clients the weighted mean was a tenth slower in one set of
+runs and level in the next. From Python beside 80 loops, twelve ratios to the best peer ran from 0.3x to 5.3x before, with a
+median of 0.65, and from 0.5x to 3.0x after, with a median of 1.0.
+
 ## Threads
 
 A connection stays with one control thread, so each thread is a queue of its own, and a reader's lookup
