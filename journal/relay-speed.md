@@ -233,3 +233,6 @@ prefetch for it. That would move the benchmark and help no client on another hos
 
 With two copies on one machine, an object costs about 100 µs, and the profile is led by waking the next node's thread. Hints now go in
 runs, which did not move the rate.
+
+The last search on the Zen 5 found no sustained rate, down to 345,000. Its host was taking back 15% of the cores' time, and in bursts far more. We
+first suspected the new rule for yielding, but at 600,000 a second `0bcf9fa` fell behind just as badly whenever stolen time was high.
