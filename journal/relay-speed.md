@@ -236,3 +236,6 @@ runs, which did not move the rate.
 
 The last search on the Zen 5 found no sustained rate, down to 345,000. Its host was taking back 15% of the cores' time, and in bursts far more. We
 first suspected the new rule for yielding, but at 600,000 a second `0bcf9fa` fell behind just as badly whenever stolen time was high.
+
+Ten minutes later no time was being stolen, and that machine held 895,000 a second by TCP against memcached's 392,000. That would meet the
+target, and we do not count it: shared memory had held only 650,000 just before, so the machine had changed speed between the lines.
