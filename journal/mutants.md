@@ -58,3 +58,9 @@ At 251e187 all 33 were caught: 28 by the simulator, 3 by unit tests and 2 by `te
   tries more.
 - The simulator cannot catch a liveness mutex that is not robust, since it plays the kernel's part, nor
   a missing checksum, since it damages no stored byte.
+
+## After the simulator gained prefix removals
+
+Its seeds now replay differently. At `591502c`, `a-tombstone-goes-before-its-key-is-forgotten` survives the default 1,500 seeds, so
+`make mutants` fails. With more seeds it is caught at 1546. It needs a scripted test, which has not been written; the default was left alone.
+Of the other 61 mutants, 58 were caught and 0 survived in a run that had a time limit.
