@@ -1,157 +1,12 @@
 // One node, with its maps and its peers' answers scripted. These are the cases that tests/sim
 // reaches only once in thousands of seeds.
-#include <gtest/gtest.h>
-
 #include "../../tests/support/sanitized.h"
-#include "cluster/engine.h"
-#include "cluster/test_outlet.h"
+#include "cluster/test_node.h"
 
 namespace leasehold::cluster {
 namespace {
 
 using wire::Origin;
-using wire::Status;
-
-Copy in_sync(uint16_t member, Term since = 1) { return {member, CopyState::kInSync, since}; }
-Copy joining(uint16_t member, Term since) { return {member, CopyState::kJoining, since}; }
-
-// The node is member 0. All writes are of one key, and have one id unless they are given another.
-class OneNode : public testing::Test, public Links {
- protected:
-  void send(const std::shared_ptr<Peer>& peer, Traffic traffic, std::string_view frame,
-            std::span<const Bytes> /*value*/, std::string_view /*trailer*/) override {
-    sent_to_ = peer;
-    if (wire::Hint hint; !is_answered(traffic)) {
-      ASSERT_TRUE(wire::decode(frame.substr(sizeof sent_header_), hint));
-      hinted_ = hint.change;
-      return;
-    }
-    ASSERT_TRUE(wire::decode(frame.substr(0, sizeof sent_header_), sent_header_));
-    ASSERT_TRUE(wire::decode(frame.substr(sizeof sent_header_), sent_));
-  }
-
-  std::shared_ptr<PartitionMap> map_with(const leasehold::Partition& partition,
-                                         std::optional<uint16_t> down = {}) const {
-    auto map = std::make_shared<PartitionMap>(PartitionMap{.cluster = 1, .copies = 2});
-    for (uint16_t i = 0; i < 4; ++i)
-      map->members.push_back({.id = i, .incarnation = i, .up = i != down});
-    map->partitions.resize(kPartitions);
-    map->partitions[key_.partition()] = partition;
-    return map;
-  }
-
-  void adopt(const leasehold::Partition& partition, std::optional<uint16_t> down = {}) {
-    term_ = partition.term;
-    engine_.adopt(map_with(partition, down));
-    engine_.serve_until(kNever);
-    pass(20ms);
-    pass(20ms);
-  }
-
-  void pass(Duration time) {
-    clock_.advance(time);
-    Context here = context();
-    engine_.tick(here);
-  }
-
-  std::shared_ptr<Answer> write(wire::Write write) {
-    write.key = key_.text;
-    write.term = term_;
-    if (write.id == 0) write.id = 1;
-    if (write.floor == 0) write.floor = first_version(term_) + engine_.replica.ticks();
-    auto answer = std::make_shared<Answer>();
-    Upload upload{write, key_.hash, {answer}, store_->reserve(0, evictor_)};
-    Context here = context();
-    engine_.chain.submit(engine_.replica.lock(here, key_.partition()), std::move(upload));
-    return answer;
-  }
-
-  void next_copy_answers(Status status) {
-    Context here = context();
-    engine_.chain.on_reply(here, {.status = status, .id = sent_header_.id}, {});
-  }
-
-  Status contains() {
-    Context here = context();
-    return engine_.reads.contains(here, key_.text);
-  }
-
-  Status concede(Version up_to) {
-    Context here = context();
-    return engine_.reads.concede(here, {key_.text, term_, up_to});
-  }
-
-  wire::Survey survey() {
-    Context here = context();
-    wire::Survey found;
-    const auto id = static_cast<PartitionId>(key_.partition() | wire::List::kSurvey);
-    EXPECT_EQ(engine_.reads.list(here, {id}, found), Status::kOk);
-    return found;
-  }
-
-  std::shared_ptr<Answer> write_mark(std::string_view prefix, Term term, Origin origin,
-                                     std::optional<Term> written_in = {}) {
-    const PartitionId id = key_.partition();
-    const std::string text = wire::PrefixMark::of(prefix, term).keys_in({id})[id];
-    const Key usual = std::exchange(key_, Key(text));
-    auto answer = write({.kind = wire::WriteKind::kRemove,
-                         .origin = origin,
-                         .relayed = {.version = first_version(written_in.value_or(term)) + 1}});
-    key_ = usual;
-    return answer;
-  }
-
-  // Another key of the same partition.
-  std::string next_key() {
-    for (;;) {
-      std::string text = std::to_string(keys_++);
-      if (Key(text).partition() == key_.partition()) return text;
-    }
-  }
-
-  uint64_t misses_until_refused(uint64_t most) {
-    const Key usual = key_;
-    uint64_t misses = 0;
-    for (; misses <= most; ++misses) {
-      const std::string text = next_key();
-      key_ = Key(text);
-      contains();
-      next_copy_answers(Status::kOk);
-      if (contains() != Status::kAbsent) break;
-    }
-    key_ = usual;
-    return misses;
-  }
-
-  void remove_other_keys(uint64_t count) {
-    for (; count > 0; --count) {
-      const std::string text = next_key();
-      ASSERT_TRUE(
-          store::Guard(*store_).lock(store::shard_of(key_.partition())).remove(Key(text), 1, 0));
-    }
-    pass(20ms);
-  }
-
-  store::Object entry() {
-    return store::Guard(*store_).lock(store::shard_of(key_.partition())).find(key_);
-  }
-  store::Terms terms() { return entry().terms(); }
-
-  Context context() { return {store::Guard(*store_), evictor_, *this}; }
-
-  Key key_{"key"};
-  ManualClock clock_;
-  segment::PrivateMemory memory_{segment::Geometry::for_memory(kMiB, 0)};
-  std::unique_ptr<store::Store> store_ = *store::Store::open(memory_, clock_, {});
-  Engine engine_{*store_, clock_, {}};
-  store::Evictor evictor_;
-  Term term_ = 0;
-  std::shared_ptr<Peer> sent_to_;
-  wire::Header sent_header_;
-  wire::Write sent_;
-  int8_t hinted_ = 0;
-  uint64_t keys_ = 0;
-};
 
 TEST_F(OneNode, AChainWithAMemberDownTakesNoWrite) {
   adopt({1, {in_sync(0), in_sync(1)}}, 1);
@@ -261,10 +116,7 @@ TEST_F(OneNode, ALeaseCountsOnceOnAJoinerThoughItsFillAndItsHintBothTellOfIt) {
          .retention = {.reads = 3},
          .relayed = {.version = 7, .granted = 1}});
   for (const int32_t leases : {1, 2}) {
-    {
-      Context here = context();
-      engine_.reads.take_hint(here, {key_.text, 7, 1, leases});
-    }
+    take_hint({key_.text, 7, 1, leases});
     EXPECT_EQ(terms().granted, leases);
   }
 }
@@ -277,12 +129,6 @@ TEST_F(OneNode, AShortChainAboveALayerRemovesWithoutAcknowledging) {
   EXPECT_EQ(write({.id = 2})->status, Status::kBusy);
   EXPECT_EQ(write({.kind = wire::WriteKind::kRemove, .id = 3})->status, Status::kUnsure);
   EXPECT_EQ(contains(), Status::kAbsent);
-}
-
-// Member 1 has left the chain with its data.
-leasehold::Partition with_old_copy(Term term, std::vector<Copy> chain) {
-  return {
-      .term = term, .chain = std::move(chain), .fallback = {.margin = 1, .old_copies = {{1, 1}}}};
 }
 
 TEST_F(OneNode, AValueThatTheOldCopyMayLackIsServedOnlyOnceAnotherHasIt) {
@@ -449,104 +295,6 @@ TEST_F(OneNode, ASurveyTellsOfAHolderThatItCannotReach) {
   EXPECT_EQ(survey().term, 2);
 }
 
-// Member 2 is being merged into a chain of term 4.
-leasehold::Partition merging(std::vector<Copy> chain) {
-  return {
-      .term = 4, .chain = std::move(chain), .dormant = {{in_sync(2)}}, .fallback = {.merging = 4}};
-}
-
-TEST_F(OneNode, AMergeDropsOnlyTheValuesThatAMarkFromAnEarlierTermCovers) {
-  adopt(with_old_copy(2, {in_sync(3), joining(0, 2)}));
-  write_mark("ke", 2, Origin::kChain);
-  write_mark("other", 3, Origin::kChain);
-  adopt(merging({in_sync(0, 2)}));
-  write({.origin = Origin::kRestore, .relayed = {.version = first_version(1) + 1}});
-  EXPECT_NE(entry().state(), store::State::kLive);
-  write({.origin = Origin::kRestore, .relayed = {.version = first_version(2) + 1}});
-  EXPECT_EQ(entry().state(), store::State::kLive);
-}
-
-TEST_F(OneNode, AMergeTakesAMarkOnlyOnceTheWholeChainHasDroppedWhatItCovers) {
-  adopt(merging({in_sync(0), in_sync(1)}));
-  write({.origin = Origin::kRestore, .relayed = {.version = first_version(1) + 1}});
-  EXPECT_EQ(write_mark("", 2, Origin::kRestore)->status, Status::kBusy);
-  next_copy_answers(Status::kOk);
-  for (int tries = 0; tries < 2; ++tries)
-    EXPECT_EQ(write_mark("", 2, Origin::kRestore)->status, Status::kBusy);
-  ASSERT_EQ(sent_.key, "key");
-  ASSERT_EQ(sent_.kind, wire::WriteKind::kRemove);
-  next_copy_answers(Status::kOk);
-  const auto answer = write_mark("", 2, Origin::kRestore);
-  next_copy_answers(Status::kAbsent);
-  EXPECT_EQ(answer->status, Status::kAbsent);
-  EXPECT_NE(entry().state(), store::State::kLive);
-}
-
-// Its client may have surveyed a cluster that has since been made anew, and so has lower terms.
-TEST_F(OneNode, AMarkThatNamesATermStillToComeCoversNothing) {
-  adopt(with_old_copy(2, {in_sync(3), joining(0, 2)}));
-  write_mark("k", 9, Origin::kChain, 2);
-  adopt(merging({in_sync(0, 2)}));
-  write({.origin = Origin::kRestore, .relayed = {.version = first_version(3) + 1}});
-  EXPECT_EQ(entry().state(), store::State::kLive);
-  write({.id = 2});
-  write_mark("ke", 9, Origin::kRestore, 2);
-  EXPECT_EQ(entry().state(), store::State::kLive);
-}
-
-TEST_F(OneNode, AValueWhoseKeyIsSpeltLikeAMarkIsServedAndCoversNothing) {
-  adopt({2, {in_sync(0), in_sync(1)}});
-  const PartitionId id = key_.partition();
-  const std::string text = wire::PrefixMark::of("", 2).keys_in({id})[id];
-  const Key usual = std::exchange(key_, Key(text));
-  write({});
-  next_copy_answers(Status::kOk);
-  adopt(merging({in_sync(0)}));
-  key_ = usual;
-  write({.origin = Origin::kRestore, .relayed = {.version = first_version(1) + 1}});
-  adopt({5, {in_sync(0)}});
-  EXPECT_EQ(survey().listing.objects.size(), 2);
-  key_ = Key(text);
-  EXPECT_EQ(contains(), Status::kOk);
-}
-
-TEST_F(OneNode, MarksLeaveMissesAllTheirRoomAndAreNotListed) {
-  adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
-  const uint64_t limit = memory_.geometry().slots / 4;
-  for (uint64_t i = 0; i < limit / 2; ++i) {
-    write_mark(std::to_string(i), 2, Origin::kClient);
-    next_copy_answers(Status::kAbsent);
-  }
-  ASSERT_EQ(write_mark("one more", 2, Origin::kClient)->status, Status::kFull);
-  EXPECT_TRUE(survey().listing.objects.empty() && survey().unsettled.empty());
-  EXPECT_EQ(misses_until_refused(limit), limit / 2);
-  remove_other_keys(limit);
-  EXPECT_TRUE(engine_.report().crowded.empty());
-}
-
-TEST_F(OneNode, MarksRunOutOfRoomBeforeTheyCostAnOldCopy) {
-  adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}));
-  const uint64_t limit = memory_.geometry().slots / 4;
-  uint64_t marks = 0;
-  while (marks <= limit &&
-         write_mark(std::to_string(marks), 2, Origin::kChain)->status != Status::kFull)
-    ++marks;
-  EXPECT_EQ(marks, limit / 2);
-  remove_other_keys(limit);
-  EXPECT_TRUE(engine_.report().crowded.empty());
-}
-
-TEST_F(OneNode, AFillDoesNotSendAMarkThatTheChainHasBrought) {
-  term_ = 2;
-  engine_.adopt(map_with(with_old_copy(term_, {in_sync(0), joining(2, 2)})));
-  engine_.serve_until(kNever);
-  write_mark("", 2, Origin::kClient);
-  ASSERT_EQ(sent_.origin, Origin::kChain);
-  next_copy_answers(Status::kAbsent);
-  pass(20ms);
-  EXPECT_EQ(engine_.report().filled.size(), 1);
-}
-
 TEST_F(OneNode, AMergeLetsATombstoneBeatTheValueThatLeftIt) {
   adopt({.term = 4, .chain = {in_sync(0)}, .dormant = {{in_sync(2)}}, .fallback = {.merging = 4}});
   for (const auto kind : {wire::WriteKind::kPut, wire::WriteKind::kRemove, wire::WriteKind::kPut})
@@ -584,10 +332,7 @@ TEST_F(OneNode, AnObjectWhoseLeaseWasNeverHeardOfBecomesEvictableOnceAnotherCopy
   for (int ticks = 0; ticks < 10'000 && hinted_ != wire::Hint::kStillKept; ++ticks) pass(1s);
   ASSERT_EQ(hinted_, wire::Hint::kStillKept);
   EXPECT_EQ(entry().place(), store::Place::kKept);
-  {
-    Context here = context();
-    engine_.reads.take_hint(here, {key_.text, 7, wire::Hint::kSpent});
-  }
+  take_hint({key_.text, 7, wire::Hint::kSpent});
   pass(1min);
   EXPECT_TRUE(store::is_queue(entry().place()));
 }

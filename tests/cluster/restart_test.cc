@@ -71,6 +71,18 @@ class Restart : public ClusterTest {
     ASSERT_FALSE(listed());
   }
 
+  // Node 1 is left down with the key, and node 2 is still being filled from node 0.
+  void remove_a_prefix_that_only_an_old_copy_has() {
+    const std::string evicted = start_with_a_slow_partition();
+    put(evicted, "value");
+    evict_from(0, evicted);
+    nodes_[1]->kill();
+    ASSERT_TRUE(eventually([&] { return cluster_stat("copies_missing") == 1; }));
+    ASSERT_EQ(must(client_->remove_prefix("key")), 0);
+    ASSERT_GT(cluster_stat("copies_missing"), 0);
+    expected_[evicted].reset();
+  }
+
   void restart_all() {
     for (const auto& node : nodes_) node->kill();
     for (const auto& node : nodes_) node->restart();
@@ -142,33 +154,19 @@ TEST_F(Restart, OfAnOldCopyDoesNotUndoAMissOfAKeyThatOnlyTheLostMachineHadEvicte
 }
 
 TEST_F(Restart, OfAnOldCopyDoesNotUndoARemovePrefix) {
-  const std::string evicted = start_with_a_slow_partition();
-  put(evicted, "value");
-  evict_from(0, evicted);
-  nodes_[1]->kill();
-  ASSERT_TRUE(eventually([&] { return cluster_stat("copies_missing") == 1; }));
-  ASSERT_EQ(must(client_->remove_prefix("key")), 0);
-  ASSERT_GT(cluster_stat("copies_missing"), 0);
+  ASSERT_NO_FATAL_FAILURE(remove_a_prefix_that_only_an_old_copy_has());
   lose_machine(0);
   nodes_[1]->restart();
-  expected_[evicted].reset();
   expect_every_key();
 }
 
 TEST_F(Restart, OfAnOldCopyBeforeTheCopyThatKnowsOfARemovePrefixDoesNotUndoIt) {
-  const std::string evicted = start_with_a_slow_partition();
-  put(evicted, "value");
-  evict_from(0, evicted);
-  nodes_[1]->kill();
-  ASSERT_TRUE(eventually([&] { return cluster_stat("copies_missing") == 1; }));
-  ASSERT_EQ(must(client_->remove_prefix("key")), 0);
-  ASSERT_GT(cluster_stat("copies_missing"), 0);
+  ASSERT_NO_FATAL_FAILURE(remove_a_prefix_that_only_an_old_copy_has());
   nodes_[2]->kill();
   lose_machine(0);
   nodes_[1]->restart();
   ASSERT_TRUE(eventually([&] { return client_->put("any", as_bytes("value")).ok(); }));
   nodes_[2]->restart();
-  expected_[evicted].reset();
   expect_every_key();
 }
 

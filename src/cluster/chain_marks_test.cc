@@ -1,0 +1,123 @@
+// Prefix marks on one scripted node. In tests/sim, a mark seldom has anything to stop.
+#include "cluster/test_node.h"
+
+namespace leasehold::cluster {
+namespace {
+
+using wire::Origin;
+
+// Member 2 is being merged into a chain of term 4.
+leasehold::Partition merging(std::vector<Copy> chain) {
+  return {
+      .term = 4, .chain = std::move(chain), .dormant = {{in_sync(2)}}, .fallback = {.merging = 4}};
+}
+
+class Marks : public OneNode {
+ protected:
+  std::shared_ptr<Answer> write_mark(std::string_view prefix, Term term, Origin origin,
+                                     std::optional<Term> written_in = {}) {
+    const PartitionId id = key_.partition();
+    const std::string text = wire::PrefixMark::of(prefix, term).keys_in({id})[id];
+    const Key usual = std::exchange(key_, Key(text));
+    auto answer = write({.kind = wire::WriteKind::kRemove,
+                         .origin = origin,
+                         .relayed = {.version = first_version(written_in.value_or(term)) + 1}});
+    key_ = usual;
+    return answer;
+  }
+};
+
+TEST_F(Marks, AMergeDropsOnlyTheValuesThatAMarkFromAnEarlierTermCovers) {
+  adopt(with_old_copy(2, {in_sync(3), joining(0, 2)}));
+  write_mark("ke", 2, Origin::kChain);
+  write_mark("other", 3, Origin::kChain);
+  adopt(merging({in_sync(0, 2)}));
+  write({.origin = Origin::kRestore, .relayed = {.version = first_version(1) + 1}});
+  EXPECT_NE(entry().state(), store::State::kLive);
+  write({.origin = Origin::kRestore, .relayed = {.version = first_version(2) + 1}});
+  EXPECT_EQ(entry().state(), store::State::kLive);
+}
+
+TEST_F(Marks, AMergeTakesAMarkOnlyOnceTheWholeChainHasDroppedWhatItCovers) {
+  adopt(merging({in_sync(0), in_sync(1)}));
+  write({.origin = Origin::kRestore, .relayed = {.version = first_version(1) + 1}});
+  EXPECT_EQ(write_mark("", 2, Origin::kRestore)->status, Status::kBusy);
+  next_copy_answers(Status::kOk);
+  for (int tries = 0; tries < 2; ++tries)
+    EXPECT_EQ(write_mark("", 2, Origin::kRestore)->status, Status::kBusy);
+  ASSERT_EQ(sent_.key, "key");
+  ASSERT_EQ(sent_.kind, wire::WriteKind::kRemove);
+  next_copy_answers(Status::kOk);
+  const auto answer = write_mark("", 2, Origin::kRestore);
+  next_copy_answers(Status::kAbsent);
+  EXPECT_EQ(answer->status, Status::kAbsent);
+  EXPECT_NE(entry().state(), store::State::kLive);
+}
+
+// Its client may have surveyed a cluster that has since been made anew, and so has lower terms.
+TEST_F(Marks, AMarkThatNamesATermStillToComeCoversNothing) {
+  adopt(with_old_copy(2, {in_sync(3), joining(0, 2)}));
+  write_mark("k", 9, Origin::kChain, 2);
+  adopt(merging({in_sync(0, 2)}));
+  write({.origin = Origin::kRestore, .relayed = {.version = first_version(3) + 1}});
+  EXPECT_EQ(entry().state(), store::State::kLive);
+  write({.id = 2});
+  write_mark("ke", 9, Origin::kRestore, 2);
+  EXPECT_EQ(entry().state(), store::State::kLive);
+}
+
+TEST_F(Marks, AValueWhoseKeyIsSpeltLikeAMarkIsServedAndCoversNothing) {
+  adopt({2, {in_sync(0), in_sync(1)}});
+  const PartitionId id = key_.partition();
+  const std::string text = wire::PrefixMark::of("", 2).keys_in({id})[id];
+  const Key usual = std::exchange(key_, Key(text));
+  write({});
+  next_copy_answers(Status::kOk);
+  adopt(merging({in_sync(0)}));
+  key_ = usual;
+  write({.origin = Origin::kRestore, .relayed = {.version = first_version(1) + 1}});
+  adopt({5, {in_sync(0)}});
+  EXPECT_EQ(survey().listing.objects.size(), 2);
+  key_ = Key(text);
+  EXPECT_EQ(contains(), Status::kOk);
+}
+
+TEST_F(Marks, MarksLeaveMissesAllTheirRoomAndAreNotListed) {
+  adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
+  const uint64_t limit = memory_.geometry().slots / 4;
+  for (uint64_t i = 0; i < limit / 2; ++i) {
+    write_mark(std::to_string(i), 2, Origin::kClient);
+    next_copy_answers(Status::kAbsent);
+  }
+  ASSERT_EQ(write_mark("one more", 2, Origin::kClient)->status, Status::kFull);
+  EXPECT_TRUE(survey().listing.objects.empty() && survey().unsettled.empty());
+  EXPECT_EQ(misses_until_refused(limit), limit / 2);
+  remove_other_keys(limit);
+  EXPECT_TRUE(engine_.report().crowded.empty());
+}
+
+TEST_F(Marks, MarksRunOutOfRoomBeforeTheyCostAnOldCopy) {
+  adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}));
+  const uint64_t limit = memory_.geometry().slots / 4;
+  uint64_t marks = 0;
+  while (marks <= limit &&
+         write_mark(std::to_string(marks), 2, Origin::kChain)->status != Status::kFull)
+    ++marks;
+  EXPECT_EQ(marks, limit / 2);
+  remove_other_keys(limit);
+  EXPECT_TRUE(engine_.report().crowded.empty());
+}
+
+TEST_F(Marks, AFillDoesNotSendAMarkThatTheChainHasBrought) {
+  term_ = 2;
+  engine_.adopt(map_with(with_old_copy(term_, {in_sync(0), joining(2, 2)})));
+  engine_.serve_until(kNever);
+  write_mark("", 2, Origin::kClient);
+  ASSERT_EQ(sent_.origin, Origin::kChain);
+  next_copy_answers(Status::kAbsent);
+  pass(20ms);
+  EXPECT_EQ(engine_.report().filled.size(), 1);
+}
+
+}  // namespace
+}  // namespace leasehold::cluster

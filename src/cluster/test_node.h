@@ -1,0 +1,153 @@
+// For tests: one node, with its maps and its peers' answers scripted.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "cluster/engine.h"
+#include "cluster/test_outlet.h"
+
+namespace leasehold::cluster {
+
+inline Copy in_sync(uint16_t member, Term since = 1) { return {member, CopyState::kInSync, since}; }
+inline Copy joining(uint16_t member, Term since) { return {member, CopyState::kJoining, since}; }
+
+// Member 1 has left the chain with its data.
+inline leasehold::Partition with_old_copy(Term term, std::vector<Copy> chain) {
+  return {
+      .term = term, .chain = std::move(chain), .fallback = {.margin = 1, .old_copies = {{1, 1}}}};
+}
+
+// The node is member 0. All writes are of one key, and have one id unless they are given another.
+class OneNode : public testing::Test, public Links {
+ protected:
+  using Status = wire::Status;
+
+  void send(const std::shared_ptr<Peer>& peer, Traffic traffic, std::string_view frame,
+            std::span<const Bytes> /*value*/, std::string_view /*trailer*/) override {
+    sent_to_ = peer;
+    if (wire::Hint hint; !is_answered(traffic)) {
+      ASSERT_TRUE(wire::decode(frame.substr(sizeof sent_header_), hint));
+      hinted_ = hint.change;
+      return;
+    }
+    ASSERT_TRUE(wire::decode(frame.substr(0, sizeof sent_header_), sent_header_));
+    ASSERT_TRUE(wire::decode(frame.substr(sizeof sent_header_), sent_));
+  }
+
+  std::shared_ptr<PartitionMap> map_with(const leasehold::Partition& partition,
+                                         std::optional<uint16_t> down = {}) const {
+    auto map = std::make_shared<PartitionMap>(PartitionMap{.cluster = 1, .copies = 2});
+    for (uint16_t i = 0; i < 4; ++i)
+      map->members.push_back({.id = i, .incarnation = i, .up = i != down});
+    map->partitions.resize(kPartitions);
+    map->partitions[key_.partition()] = partition;
+    return map;
+  }
+
+  void adopt(const leasehold::Partition& partition, std::optional<uint16_t> down = {}) {
+    term_ = partition.term;
+    engine_.adopt(map_with(partition, down));
+    engine_.serve_until(kNever);
+    pass(20ms);
+    pass(20ms);
+  }
+
+  void pass(Duration time) {
+    clock_.advance(time);
+    Context here = context();
+    engine_.tick(here);
+  }
+
+  std::shared_ptr<Answer> write(wire::Write write) {
+    write.key = key_.text;
+    write.term = term_;
+    if (write.id == 0) write.id = 1;
+    if (write.floor == 0) write.floor = first_version(term_) + engine_.replica.ticks();
+    auto answer = std::make_shared<Answer>();
+    Upload upload{write, key_.hash, {answer}, store_->reserve(0, evictor_)};
+    Context here = context();
+    engine_.chain.submit(engine_.replica.lock(here, key_.partition()), std::move(upload));
+    return answer;
+  }
+
+  void next_copy_answers(Status status) {
+    Context here = context();
+    engine_.chain.on_reply(here, {.status = status, .id = sent_header_.id}, {});
+  }
+
+  Status contains() {
+    Context here = context();
+    return engine_.reads.contains(here, key_.text);
+  }
+
+  void take_hint(const wire::Hint& hint) {
+    Context here = context();
+    engine_.reads.take_hint(here, hint);
+  }
+
+  Status concede(Version up_to) {
+    Context here = context();
+    return engine_.reads.concede(here, {key_.text, term_, up_to});
+  }
+
+  wire::Survey survey() {
+    Context here = context();
+    wire::Survey found;
+    const auto id = static_cast<PartitionId>(key_.partition() | wire::List::kSurvey);
+    EXPECT_EQ(engine_.reads.list(here, {id}, found), Status::kOk);
+    return found;
+  }
+
+  // Another key of the same partition.
+  std::string next_key() {
+    for (;;) {
+      std::string text = std::to_string(keys_++);
+      if (Key(text).partition() == key_.partition()) return text;
+    }
+  }
+
+  uint64_t misses_until_refused(uint64_t most) {
+    const Key usual = key_;
+    uint64_t misses = 0;
+    for (; misses <= most; ++misses) {
+      const std::string text = next_key();
+      key_ = Key(text);
+      contains();
+      next_copy_answers(Status::kOk);
+      if (contains() != Status::kAbsent) break;
+    }
+    key_ = usual;
+    return misses;
+  }
+
+  void remove_other_keys(uint64_t count) {
+    for (; count > 0; --count) {
+      const std::string text = next_key();
+      ASSERT_TRUE(
+          store::Guard(*store_).lock(store::shard_of(key_.partition())).remove(Key(text), 1, 0));
+    }
+    pass(20ms);
+  }
+
+  store::Object entry() {
+    return store::Guard(*store_).lock(store::shard_of(key_.partition())).find(key_);
+  }
+  store::Terms terms() { return entry().terms(); }
+
+  Context context() { return {store::Guard(*store_), evictor_, *this}; }
+
+  Key key_{"key"};
+  ManualClock clock_;
+  segment::PrivateMemory memory_{segment::Geometry::for_memory(kMiB, 0)};
+  std::unique_ptr<store::Store> store_ = *store::Store::open(memory_, clock_, {});
+  Engine engine_{*store_, clock_, {}};
+  store::Evictor evictor_;
+  Term term_ = 0;
+  std::shared_ptr<Peer> sent_to_;
+  wire::Header sent_header_;
+  wire::Write sent_;
+  int8_t hinted_ = 0;
+  uint64_t keys_ = 0;
+};
+
+}  // namespace leasehold::cluster
