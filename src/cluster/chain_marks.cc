@@ -52,8 +52,8 @@ bool Chain::admit_mark(const Locked& at, const Pending& pending) {
       pending.write.relayed.version < first_version(at.partition.role.term) ||
       at.shard.find(pending.key()))
     return true;
-  if (!replica_.has_room_for_a_mark(at)) return false;
-  ++at.extras.recorded_marks;
+  if (!replica_.has_room_in(at, at.extras.marks)) return false;
+  ++at.extras.marks.used;
   return true;
 }
 

@@ -25,7 +25,8 @@ bool Chain::may_miss(const Locked& at, const Key& key) {
 
 // Nothing is pending on the key, so a new version is above all its values and below all to come.
 Chain::Verdict Chain::begin_miss(const Locked& at, Pending& pending) {
-  if (!at.shard.find(pending.key()) && !replica_.has_room_for_a_miss(at)) return Status::kFull;
+  if (!at.shard.find(pending.key()) && !replica_.has_room_in(at, at.extras.misses))
+    return Status::kFull;
   pending.write.origin = wire::Origin::kChain;
   pending.write.relayed = {.version = replica_.next_version(at)};
   return std::nullopt;
@@ -36,14 +37,14 @@ Chain::Status Chain::record_miss(const Locked& at, const Pending& pending) {
   const Key key = pending.key();
   if (!at.partition.role.joining && at.shard.readable(at.find(key))) return Status::kOk;
   const bool needs_slot = !at.shard.find(key);
-  if ((needs_slot && !replica_.has_room_for_a_miss(at)) ||
+  if ((needs_slot && !replica_.has_room_in(at, at.extras.misses)) ||
       !at.shard.remove(key, pending.write.relayed.version, 0)) {
     return Status::kFull;
   }
   if (const Object tombstone = at.shard.find(key)) {
     LH_PROBE("chain.miss_recorded");
     tombstone.slot().unconfirmed = 0;
-    if (needs_slot) ++at.extras.recorded_misses;
+    if (needs_slot) ++at.extras.misses.used;
   }
   return Status::kOk;
 }

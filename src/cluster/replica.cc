@@ -13,9 +13,7 @@ constexpr size_t kSweepPage = 128;
 // Their pages are never given back, so tombstones may take about a tenth of the node's memory.
 constexpr uint64_t kMemoryForATombstone = 1024;
 constexpr uint64_t kFewTombstones = 4096;  // In a shard.
-constexpr double kCrowdedHeap = 0.75;
-constexpr double kHeapForMisses = 0.7;
-constexpr double kHeapForMarks = 0.65;
+constexpr double kCrowdedHeap = 0.75;      // Above the heap_limit of each TombstoneShare.
 constexpr Duration kLongestMembership = 5s;
 
 uint64_t tombstone_limit(const Locked& at) {
@@ -24,12 +22,12 @@ uint64_t tombstone_limit(const Locked& at) {
                   (geometry.slots - at.shard.counters()[store::kObjects]) / 4);
 }
 
-// Tombstones are not marked as a miss's, and both the sweep and a put of their key end them.
+// A tombstone does not say whose share it is in, and both the sweep and a put of their key end
+// them.
 void recount_shares(const Locked& at) {
   ShardExtras& extras = at.extras;
-  extras.recorded_marks = std::min(extras.recorded_marks, at.shard.tombstones());
-  extras.recorded_misses =
-      std::min(extras.recorded_misses, at.shard.tombstones() - extras.recorded_marks);
+  extras.marks.used = std::min(extras.marks.used, at.shard.tombstones());
+  extras.misses.used = std::min(extras.misses.used, at.shard.tombstones() - extras.marks.used);
 }
 
 bool holds(const std::vector<Copy>& chain, uint16_t member, Role& role) {
@@ -311,7 +309,7 @@ size_t Replica::sweep(const Locked& at) {
 
 bool Replica::crowded(const Locked& at) const {
   const uint64_t tombstones = at.shard.tombstones();
-  const uint64_t shares = at.extras.recorded_misses + at.extras.recorded_marks;
+  const uint64_t shares = at.extras.misses.used + at.extras.marks.used;
   return tombstones > 0 &&
          (at.shard.now() < at.extras.starved_until || tombstones > tombstone_limit(at) + shares ||
           heap_share(at, at.shard.table().record_bytes()) > kCrowdedHeap);
@@ -322,16 +320,10 @@ bool Replica::cramped(const Locked& at) const {
          (at.shard.tombstones() > 0 && heap_share(at, at.shard.table().heap_used()) > kCrowdedHeap);
 }
 
-bool Replica::has_room_for_a_miss(const Locked& at) const {
+bool Replica::has_room_in(const Locked& at, const TombstoneShare& share) const {
   recount_shares(at);
-  return at.extras.recorded_misses < tombstone_limit(at) / 2 &&
-         heap_share(at, at.shard.table().record_bytes()) < kHeapForMisses;
-}
-
-bool Replica::has_room_for_a_mark(const Locked& at) const {
-  recount_shares(at);
-  return at.extras.recorded_marks < tombstone_limit(at) / 2 &&
-         heap_share(at, at.shard.table().record_bytes()) < kHeapForMarks;
+  return share.used < tombstone_limit(at) / 2 &&
+         heap_share(at, at.shard.table().record_bytes()) < share.heap_limit;
 }
 
 void Replica::serve_until(Time deadline) {

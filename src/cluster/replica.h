@@ -9,12 +9,19 @@
 
 namespace leasehold::cluster {
 
+// Misses and marks each have a share of a shard's tombstones, so that no number of them makes the
+// shard crowded.
+struct TombstoneShare {
+  double heap_limit;  // It takes no more once records fill this much of their room.
+  uint64_t used = 0;  // At most this many of the tombstones are its own.
+};
+
 struct ShardExtras {
   Time serve_until{0};  // On the shard's clock.
   Watchers watchers;
-  Time starved_until{0};         // A write has lately found no slot.
-  uint64_t recorded_misses = 0;  // At most this many of the tombstones are of misses.
-  uint64_t recorded_marks = 0;   // The same, for marks.
+  Time starved_until{0};  // A write has lately found no slot.
+  TombstoneShare misses{.heap_limit = 0.7};
+  TombstoneShare marks{.heap_limit = 0.65};
 };
 
 // A partition whose shard is locked, for as long as the context's guard stays on it.
@@ -68,9 +75,8 @@ class Replica {
   bool crowded(const Locked& at) const;
   // The same, but free records count as used, since they may be too scattered to use.
   bool cramped(const Locked& at) const;
-  // Misses and marks each have a share, so that no number of them makes the shard crowded.
-  bool has_room_for_a_miss(const Locked& at) const;
-  bool has_room_for_a_mark(const Locked& at) const;
+  // `share` is one of the shard's two.
+  bool has_room_in(const Locked& at, const TombstoneShare& share) const;
   void advance_ticks();
 
   Version next_version(const Locked& at);
