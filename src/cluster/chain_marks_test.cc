@@ -25,6 +25,15 @@ class Marks : public OneNode {
     key_ = usual;
     return answer;
   }
+
+  // On the last copy of the chain.
+  uint64_t marks_until_refused(uint64_t most) {
+    uint64_t marks = 0;
+    while (marks <= most &&
+           write_mark(std::to_string(marks), term_, Origin::kChain)->status != Status::kFull)
+      ++marks;
+    return marks;
+  }
 };
 
 TEST_F(Marks, AMergeDropsOnlyTheValuesThatAMarkFromAnEarlierTermCovers) {
@@ -99,13 +108,20 @@ TEST_F(Marks, MarksLeaveMissesAllTheirRoomAndAreNotListed) {
 TEST_F(Marks, MarksRunOutOfRoomBeforeTheyCostAnOldCopy) {
   adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}));
   const uint64_t limit = memory_.geometry().slots / 4;
-  uint64_t marks = 0;
-  while (marks <= limit &&
-         write_mark(std::to_string(marks), 2, Origin::kChain)->status != Status::kFull)
-    ++marks;
-  EXPECT_EQ(marks, limit / 2);
+  EXPECT_EQ(marks_until_refused(limit), limit / 2);
   remove_other_keys(limit);
   EXPECT_TRUE(engine_.report().crowded.empty());
+}
+
+// The next repair's first tombstones must not be taken for the marks that have gone.
+TEST_F(Marks, MarksGiveTheirShareBackOnceThePartitionIsWhole) {
+  adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}));
+  const uint64_t limit = memory_.geometry().slots / 4;
+  ASSERT_EQ(marks_until_refused(limit), limit / 2);
+  adopt({3, {in_sync(2), in_sync(0, 2)}});
+  adopt(with_old_copy(4, {in_sync(2), in_sync(0, 2)}));
+  remove_other_keys(limit / 2);
+  EXPECT_EQ(marks_until_refused(limit), limit / 2);
 }
 
 TEST_F(Marks, AFillDoesNotSendAMarkThatTheChainHasBrought) {

@@ -1,7 +1,8 @@
 """Plants each bug of mutants.toml in a scratch copy of the tree, and says which test catches it.
 
-The suites are tried in order, up to the first that fails. A suite's failure counts only if it
-passes without the bug. The exit code is 1 unless every bug is caught.
+The suites are tried in order, up to the first that fails. For a bug that names a unit test, only
+that test is. A failure counts only if the same tests pass without the bug. The exit code is 1
+unless every bug is caught.
 """
 
 import argparse
@@ -37,8 +38,8 @@ class Tree:
         shutil.copy(ROOT / "CMakeLists.txt", root)
         self.must("cmake", "-Bbuild", "-GNinja", "-DCMAKE_CXX_COMPILER_LAUNCHER=ccache")
 
-    def run(self, *command: str) -> subprocess.CompletedProcess[str]:
-        environment = os.environ | {"CCACHE_BASEDIR": str(self.root)}
+    def run(self, *command: str, tests: str = "*") -> subprocess.CompletedProcess[str]:
+        environment = os.environ | {"CCACHE_BASEDIR": str(self.root), "GTEST_FILTER": tests}
         return subprocess.run(
             command,
             cwd=self.root,
@@ -52,12 +53,13 @@ class Tree:
         if (done := self.run(*command)).returncode != 0:
             sys.exit(f"{' '.join(command)} failed:\n{done.stdout[-4000:]}{done.stderr}")
 
-    def failure(self, suite: str) -> str | None:
+    def failure(self, suite: str, tests: str) -> str | None:
         targets, pattern = SUITES[suite]
         self.must("ninja", "-Cbuild", "-j", self.jobs, *targets)
         if pattern:
             options = ["--output-on-failure", "--no-tests=error", "--stop-on-failure"]
-            done = self.run("ctest", "--test-dir", "build", "-j4", "-R", pattern, *options)
+            command = ["ctest", "--test-dir", "build", "-j4", "-R", pattern, *options]
+            done = self.run(*command, tests=tests)
             found = re.search(r"FAILED  \] (\S+\.[^\s,]+)", done.stdout)
         else:
             options = ["--seeds", self.seeds, "--jobs", self.jobs, "--max-failures", "1"]
@@ -96,9 +98,12 @@ def main() -> int:
         tree = Tree(Path(scratch), arguments.jobs, arguments.seeds)
         failure_without_bugs = functools.cache(tree.failure)
         for name in arguments.names:
-            with tree.planted(**mutants[name]):
-                caught = next(((s, how) for s in SUITES if (how := tree.failure(s))), None)
-            if caught and (broken := failure_without_bugs(caught[0])):
+            bug = mutants[name]
+            tests = bug.get("test", "*")
+            suites = ["unit tests"] if "test" in bug else list(SUITES)
+            with tree.planted(bug["file"], bug["old"], bug["new"]):
+                caught = next(((s, how) for s in suites if (how := tree.failure(s, tests))), None)
+            if caught and (broken := failure_without_bugs(caught[0], tests)):
                 sys.exit(f"with no bug planted, the {caught[0]} failed: {broken}")
             survivors += caught is None
             print(f"{name:34} {': '.join(caught or ['SURVIVED'])}", flush=True)
