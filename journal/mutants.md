@@ -61,6 +61,26 @@ At 251e187 all 33 were caught: 28 by the simulator, 3 by unit tests and 2 by `te
 
 ## After the simulator gained prefix removals
 
-Its seeds now replay differently. At `591502c`, `a-tombstone-goes-before-its-key-is-forgotten` survives the default 1,500 seeds, so
-`make mutants` fails. With more seeds it is caught at 1546. It needs a scripted test, which has not been written; the default was left alone.
-Of the other 61 mutants, 58 were caught and 0 survived in a run that had a time limit.
+Its seeds now replay differently. At `591502c`, `a-tombstone-goes-before-its-key-is-forgotten` survived the default 1,500
+seeds, and fell at seed 1546. It has a holder say that it has forgotten a key, and keep the value. The seeds were left alone,
+and it got a scripted test.
+
+A mutant may now name its unit test. Only that test is then run, so the mutant no longer depends on where the seeds fall, and
+it survives if the test is weakened or removed.
+
+The full run at `591502c` had a time limit. It caught 58 of the other 61, and did not reach the last three. At `e3b1833`
+these were run by name: that mutant, those three, three new ones, and two whose lines had changed. The rest were not run again.
+
+| Bug | Caught by | Named by the mutant |
+|---|---|---|
+| `a-tombstone-goes-before-its-key-is-forgotten` | `Shedding.TheLastHolderDropsItsValueBeforeItLetsTheTombstoneGo` | Yes |
+| `marks-cost-the-old-copies` | `Marks.MarksLeaveMissesAllTheirRoomAndAreNotListed` | |
+| `a-mark-may-name-a-later-term` | `Marks.AMarkThatNamesATermStillToComeCoversNothing` | |
+| `a-merge-takes-one-holder-of-any-layer` | `Merge.TakesEachHolderOfALayerIfOneOfThemCameAfterAnOldCopy` | |
+| `marks-have-no-allowance` (new) | `Marks.MarksRunOutOfRoomBeforeTheyCostAnOldCopy` | Yes |
+| `marks-keep-their-share` (new) | `Marks.MarksGiveTheirShareBackOnceThePartitionIsWhole` | Yes |
+| `the-sweep-gives-no-share-back` (new) | The same | Yes |
+| `misses-cost-the-old-copies` | `Marks.MarksLeaveMissesAllTheirRoomAndAreNotListed` | |
+| `a-put-leaves-its-miss-counted` | `OneNode.AMissGivesItsRoomBackWhenItsKeyIsPut` | |
+
+The five that name no test all passed the simulator's 1,500 seeds first.

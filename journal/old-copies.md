@@ -180,9 +180,36 @@ client would mark just one byte more. Later steps would mostly name the same mar
 field in `Survey`. But a mistake would then drop keys that nobody removed, and the committed simulator seldom reaches a
 merge that needs a mark.
 
-**A listing is not a miss.** It may leave out a key that the whole chain has evicted, and a merge may bring that key back.
-To make that last, the chain would have to record which of the prefix's keys it still has, which is most of a repair. The
-alternative is no listing during any repair. Neither was thought worth it, since a listing removes nothing.
+## A listing is not a miss
+
+A listing may leave out a key that the whole chain has evicted, and a merge may bring that key back. This is still so.
+It was looked at twice, and no design was found that is both sound and cheap.
+
+It was shown once on real processes, with the steps of `Restart.OfAnOldCopyDoesNotUndoARemovePrefix` and a `list` in place
+of the `remove_prefix`. A evicts a key while the partition is whole. B, which has it, is killed, and C joins. The listing is
+empty, and neither A nor C names the key as unsettled. A is lost, B restarts, and a `get` finds the value.
+
+**No node that is up knows the key's name**, so nothing can be settled key by key. Compare a history in which A has not
+evicted it. There the listing has the key, and P7 says that the merge must keep it. B is the same in both, and A is lost. So
+for the merges to differ, C must have been told before the listing returned. All that A can tell it is which keys it does
+have. A sound listing therefore writes down a chain, in proportion to what it lists, or waits for the fill to do so.
+
+With no C it cannot be done at all. On two nodes with one killed, a miss is `Unavailable` and a listing works, which was
+also run. Any sound design that learns of the key only after the fault would make that listing `Unavailable` too.
+
+| Design | Why not |
+|---|---|
+| Ask the old copies too, and settle the keys that only they have with `contains` | An old copy is usually one whose node is down. This would cover only those that are back, so the promise would read the same |
+| The chain leaves a tombstone at each eviction during a repair | It does already, once another node has joined. The eviction above came before the fault |
+| Each eviction leaves a tombstone until every other copy has evicted the key too | Sound, since A could then name the key. But a whole cluster pays a slot and a message for each eviction, on the path of every put to a full node |
+| A mark that covers a page's range of the prefix, except for the hashes of the keys listed | Sound. But a key holds about 120 hashes, and each change of the set needs a new mark. Three small nodes have room for some 24 calls in a repair, after which `list` and `remove_prefix` would both fail. And a mistake in a call that only reads would drop keys |
+| The same, with a Bloom filter, or only while there is room | Makes the return rarer, so the promise would read the same |
+| The fill sends all its keys before any value, and a listing waits for that | Sound. It needs a new kind of entry in the segment and a new step of repair, and listings still wait after every fault |
+| No listing until the partition is whole | Sound, and one line. Listings would fail for the whole of every repair |
+| A merge drops the evictable values that are older than a listing | Loses values that no node evicted, and so breaks P7 |
+
+All of these were judged on paper. A listing removes nothing, and the key that returns has the newest acknowledged value. A caller
+that needs a key's absence to last can ask `contains`, or call `remove_prefix`.
 
 ## A layer of several holders
 
