@@ -20,7 +20,12 @@ constexpr uint64_t kRunShare = 1024;
 
 // Writes that have all their bytes, and are submitted together. It is empty between feeds.
 thread_local std::vector<Upload> arrived;
-thread_local uint64_t arrived_bytes = 0;
+
+uint64_t arrived_bytes() {
+  uint64_t bytes = 0;
+  for (const Upload& upload : arrived) bytes += upload.write.size;
+  return bytes;
+}
 
 }  // namespace
 
@@ -68,7 +73,7 @@ void Session::on(Context& context, uint32_t id, wire::Write& write) {
   Incoming& incoming = incoming_.emplace(Incoming{.answered = !waiter, .missing = write.size});
   if (!waiter) return;
   store::Store& store = engine_.replica.store();
-  if (write.if_absent || arrived_bytes + write.size > store.capacity() / kRunShare)
+  if (write.if_absent || arrived_bytes() + write.size > store.capacity() / kRunShare)
     submit_arrived(context);
   incoming.found_key = write.if_absent && holds(context, {write.key, hash});
   context.guard.unlock();
@@ -128,7 +133,7 @@ void Session::receive_value(Context& context, Bytes& bytes) {
 void Session::submit(Context& context, Upload upload) {
   if (upload.write.origin == Origin::kMirror)
     return engine_.reads.mirrors.finish(context, std::move(upload));
-  arrived_bytes += arrived.emplace_back(std::move(upload)).write.size;
+  arrived.push_back(std::move(upload));
   if (arrived.size() == kMostWrites) submit_arrived(context);
 }
 
@@ -144,7 +149,6 @@ bool Session::submit_arrived(Context& context) {
         engine_.chain.submit(at, std::move(arrived[i]));
       });
   arrived.clear();
-  arrived_bytes = 0;
   return true;
 }
 

@@ -23,6 +23,11 @@ struct Index::Retired {
     return *retired;
   }
 
+  void add(std::vector<Entry> table) {
+    const Lock lock(mutex);
+    tables.push_back(std::move(table));
+  }
+
   Mutex mutex;
   std::vector<std::vector<Entry>> tables ABSL_GUARDED_BY(mutex);
 };
@@ -77,10 +82,8 @@ void Index::resize() {
   hinted_entries_ = entries_.data();
   hinted_size_ = capacity;
   ++resizes_;
-  Retired& retired = Retired::all();
-  const Lock lock(retired.mutex);
-  retired.tables.push_back(std::move(old));
-  if (guessers == 0) retired.tables.clear();
+  Retired::all().add(std::move(old));
+  free_retired();
 }
 
 void Index::erase(uint32_t position, uint32_t id) {
