@@ -231,12 +231,24 @@ bool Session::serve_releases(Context& context, const wire::Frame& frame, Bytes& 
     return true;
   }
   store::Turns<kLongestRun> turns;
+  std::array<std::optional<uint64_t>, kLongestRun> hashes;
   in_stages(
       objects, [&](size_t i) { shard(i).prefetch_slot(slot(i)); },
       [&](size_t i) {
         turns.add(shard(i).number());
         shard(i).prefetch_around(slot(i));
         shard(i).prefetch_token(tokens[starts[i]].sequence);
+      },
+      [&](size_t i) {
+        // Counting a read finds the key again, and may free it.
+        if (!verified[starts[i]] || !shard(i).guess_has_terms(slot(i))) return;
+        const uint64_t hash = hashes[i].emplace(shard(i).guess_hash(slot(i)));
+        engine_.replica.prefetch(hash);
+        prefetch_to_write(&engine_.replica.store().state().partitions[partition_of(hash)]);
+        shard(i).prefetch_to_free(slot(i));
+      },
+      [&](size_t i) {
+        if (hashes[i]) shard(i).prefetch_key(*hashes[i]);
       });
   turns.take(
       context.guard, [](const store::Shard& /*next*/) {},

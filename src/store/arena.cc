@@ -1,6 +1,7 @@
 #include "store/arena.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/fd.h"
 #include "base/probe.h"
@@ -14,7 +15,9 @@ constexpr uint64_t kMinRegion = 256 * kMiB;
 constexpr uint64_t kAlignedObject = kMiB;
 constexpr uint64_t kAlignedPiece = 64 * kKiB;
 constexpr uint64_t kViewPieces = 16;
-constexpr int kHolesAtOnce = 256;
+constexpr uint64_t kLargeArena = 512 * kBlock;
+constexpr uint64_t kHelpings = 4096;
+constexpr uint64_t kRoomyBlock = 32 * kKiB;
 
 Extent whole_pages(Extent hole) {
   const uint64_t start = round_up(hole.offset, kPageSize);
@@ -42,8 +45,13 @@ Arena::Arena(Extent bounds)
       region_size_(
           round_up(divide_up(bounds.length,
                              std::clamp<uint64_t>(bounds.length / kMinRegion, 1, kMaxRegions)),
-                   2 * kMiB)),
-      regions_(divide_up(bounds.length, region_size_)) {
+                   kBlock)),
+      regions_(divide_up(bounds.length, region_size_)),
+      helping_(
+          bounds.length < kLargeArena ? 0 : footprint(std::min(kBlock, bounds.length / kHelpings))),
+      lists_(bounds),
+      free_(helping_ / 2),
+      promoting_(bounds.offset) {
   for (size_t i = 0; i < regions_.size(); ++i) regions_[i].start = bounds.offset + i * region_size_;
 }
 
@@ -62,21 +70,13 @@ void Arena::note_largest(Region& region) {
   if (largest != region.largest.load(std::memory_order_relaxed)) region.largest = largest;
 }
 
-bool Arena::count_out(uint64_t length) {
-  uint64_t available = free_bytes_.load();
-  do {
-    if (available < length) return false;
-  } while (!free_bytes_.compare_exchange_weak(available, available - length));
-  return true;
-}
-
 std::optional<Extent> Arena::take_hole(uint64_t least, uint64_t most, uint64_t near) {
   Region& region = regions_[region_of(near)];
   if (region.largest.load(std::memory_order_relaxed) < least) return std::nullopt;
   const Lock lock(region.mutex);
   Extent hole = region.space.best_fit(least).value_or(Extent{});
   hole.length = std::min(hole.length, most);
-  if (hole.length < least || !count_out(hole.length)) return std::nullopt;
+  if (hole.length < least || !free_.take(hole.length)) return std::nullopt;
   region.space.remove(hole);
   note_largest(region);
   return hole;
@@ -94,22 +94,35 @@ bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out) {
   const uint64_t least = fit == Fit::kPieces ? 0
                          : align             ? std::max(length / kViewPieces, kGoodPiece)
                                              : length;
+  // The lists may have it whole, or in long pieces.
+  for (uint64_t seen = 0; is_large() && seen < 2 * length && !has(roomiest(), length);) {
+    const uint64_t more = promote({.least = std::min(length, kBlock) / 2});
+    if (more == 0) break;
+    seen += more;
+  }
   if (!has(regions_[first], least) && !has(roomiest(), least)) return false;
-  if (!count_out(length)) return false;
+  if (!free_.take(length)) return false;
 
   for (size_t i = 0; i < regions_.size() && length <= kMaxExtent; ++i) {
     if (take_whole(regions_[(first + i) % regions_.size()], length, out)) return true;
   }
   uint64_t missing = length;
+  bool listed = is_large();
   while (missing > 0 && out.size() < max_extents(length) && least < length) {
+    if (fit == Fit::kPieces && listed && !has(roomiest(), std::min(missing, kGoodPiece)))
+      listed = promote({.least = kRoomyBlock}) > 0 || promote({.reach = SIZE_MAX}) > 0;
     Region& region = roomiest();
+    if (fit == Fit::kPieces && !has(region, kGranule)) {
+      listed = is_large();  // Another thread has the bytes in hand, and is about to put them back.
+      std::this_thread::yield();
+    }
     if (!has(region, std::min(least, missing + kPageSize))) break;
     missing -= take_pieces(region, missing, align, out);
   }
   if (missing == 0 && out.size() <= max_extents(length)) return true;
 
   if (fit == Fit::kPieces) LH_PROBE("arena.too_many_pieces");
-  free_bytes_ += missing;
+  free_.add(missing);
   for (const Extent& extent : out) free(extent);
   out.clear();
   return false;
@@ -146,18 +159,12 @@ uint64_t Arena::take_pieces(Region& region, uint64_t wanted, bool align, Extents
   return taken;
 }
 
-void Arena::take_all_in(Extent block, std::vector<Extent>& out) {
-  Region& region = regions_[region_of(block.offset)];
-  const Lock lock(region.mutex);
-  for (int i = 0; i < kHolesAtOnce; ++i) {
-    const Extent hole = region.space.first_in(block);
-    if (hole.length == 0 || !count_out(hole.length)) break;
-    region.space.remove(out.emplace_back(hole));
-  }
-  note_largest(region);
+void Arena::free(Extent extent) {
+  add_to_trees(extent);
+  free_.add(extent.length);
 }
 
-void Arena::free(Extent extent) {
+void Arena::add_to_trees(Extent extent) {
   while (extent.length > 0) {
     const size_t index = region_of(extent.offset);
     const uint64_t region_end = bounds_.offset + (index + 1) * region_size_;
@@ -168,7 +175,6 @@ void Arena::free(Extent extent) {
       region.space.add({extent.offset, length});
       note_largest(region);
     }
-    free_bytes_ += length;
     extent = {extent.offset + length, extent.length - length};
   }
 }

@@ -1,8 +1,9 @@
 // Hands out the bytes of the arena. An address may be several extents, so freed bytes serve any put
-// wherever they lie. The arena is cut into regions, each with its own lock.
+// wherever they lie. The arena is cut into regions, each with its own lock and its own trees of
+// holes. In a large arena, small holes first wait in lists, from which pockets take them in bulk.
 //
-// Invariant: free_bytes() never exceeds what the regions hold, so an allocation that has taken its
-// bytes from that counter is sure to find them.
+// Invariant: the count of free bytes never exceeds what the trees and lists hold, with what is on
+// its way between them. So an allocation that has taken its bytes from it is sure to find them.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -13,7 +14,9 @@
 #include "base/mutex.h"
 #include "base/prefetch.h"
 #include "base/units.h"
+#include "store/free_count.h"
 #include "store/free_space.h"
+#include "store/hole_lists.h"
 
 namespace leasehold::store {
 
@@ -29,6 +32,12 @@ constexpr uint64_t max_extents(uint64_t size) { return std::min(size / kGranule,
 // Which of a hole's bytes a value gets. Tiny ones gather at the far end, apart from the rest.
 constexpr Extent part_of(Extent hole, uint64_t length) {
   return {hole.offset + (length < kKiB ? hole.length - length : 0), length};
+}
+
+constexpr uint64_t bytes_in(std::span<const Extent> extents) {
+  uint64_t bytes = 0;
+  for (const Extent& extent : extents) bytes += extent.length;
+  return bytes;
 }
 
 // Sorts them, and gives the runs that they make.
@@ -47,13 +56,31 @@ class Arena {
   // Takes up to `most` bytes of that region's smallest hole that has `least`. Small values must not
   // eat the large holes, or large ones are stored in pieces, which leave ever smaller holes.
   std::optional<Extent> take_hole(uint64_t least, uint64_t most, uint64_t near);
-  // Takes the free bytes of a block that lies within one region, up to a few hundred holes.
-  void take_all_in(Extent block, std::vector<Extent>& out);
   uint64_t roomiest_place();  // An offset in the region that has the largest hole.
   void free(Extent extent);
 
-  uint64_t free_bytes() const { return free_bytes_.load(); }
+  // arena_lists.cc. This frees them too, and is far quicker for small ones, but an allocation may
+  // then take longer to find those whole.
+  void recycle(std::span<const Extent> extents);
+  void prefetch_to_recycle(uint64_t offset) const { lists_.prefetch(offset); }
+  // Takes the larger listed holes of a few blocks from `hand` on, each of which lists `least`
+  // bytes.
+  std::vector<Extent> take_listed(uint64_t least, uint64_t& hand);
+  // Takes the free bytes of a block, as up to a few hundred holes in order.
+  std::vector<Extent> take_all_in(Extent block);
+  // Looks at a few more blocks, and moves to the trees the lists that have not grown since it last
+  // came by. So at rest, every hole is joined to its neighbours.
+  void tidy();
+
+  uint64_t free_bytes() const { return free_.all(); }
+  uint64_t most_free_bytes() const { return free_.most(); }  // Quicker, and a little short.
   uint64_t capacity() const { return bounds_.length; }
+  uint64_t metadata_bytes() const { return lists_.metadata_bytes(); }
+
+  // Only a large arena has lists, pockets and sweeps.
+  bool is_large() const { return helping_ > 0; }
+  uint64_t helping() const { return helping_; }  // The most that a pocket takes at a time.
+  bool is_small(uint64_t length) const { return length < helping_ / 2; }
 
  private:
   struct alignas(kCacheLine) Region {
@@ -65,7 +92,9 @@ class Arena {
 
   size_t region_of(uint64_t offset) const;
   Region& roomiest();
-  bool count_out(uint64_t length);
+  void add_to_trees(Extent extent);
+  std::vector<Extent> count_out(std::vector<Extent> listed);
+  uint64_t promote(HoleLists::Search search);
   static void note_largest(Region& region) ABSL_EXCLUSIVE_LOCKS_REQUIRED(region.mutex);
   static bool take_whole(Region& region, uint64_t length, Extents& out);
   static uint64_t take_pieces(Region& region, uint64_t wanted, bool align, Extents& out);
@@ -73,7 +102,11 @@ class Arena {
   Extent bounds_;
   uint64_t region_size_;
   std::deque<Region> regions_;
-  alignas(kCacheLine) std::atomic<uint64_t> free_bytes_{0};
+  uint64_t helping_;
+  HoleLists lists_;
+  FreeCount free_;
+  std::atomic<uint64_t> promoting_;  // Where the next search for holes to promote begins.
+  std::atomic<uint64_t> tidied_{0};  // Blocks looked at.
 };
 
 // Bytes taken from the arena for an object that is not stored yet. They go back unless kept.

@@ -22,10 +22,12 @@ constexpr uint64_t kObjectsPerCredit = 4096;
 constexpr uint64_t kMaxCredit = 64;
 constexpr int kSamples = 3;
 
-// A victim takes its neighbours with it only where they are a negligible part of the whole.
+// A victim takes others with it only where they are a negligible part of the whole.
 constexpr uint64_t kSweptObjects = 64 * Neighbours::kEntries;
-constexpr int kRefills = 32;
-constexpr uint64_t kSweptCapacity = 512 * Neighbours::kBlock;
+// A block remembers too few of any smaller objects.
+constexpr uint64_t kListedSize = kBlock / Neighbours::kEntries;
+constexpr int kMostSweeps = 32;  // For one value.
+constexpr int kRefills = 2;
 
 uint64_t next_random(Evictor& evictor) {
   evictor.random = evictor.random * 6364136223846793005 + 1442695040888963407;
@@ -48,8 +50,6 @@ struct Oldest {
 
 }  // namespace
 
-bool Store::is_large() const { return capacity() >= kSweptCapacity; }
-
 Pocket& Store::pocket_of(Evictor& evictor) {
   if (!evictor.pocket) evictor.pocket = pockets_given_++ % pockets_.size();
   return pockets_[*evictor.pocket];
@@ -62,9 +62,9 @@ std::span<Pocket> Store::pockets() const {
 std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t patience) {
   if (size > capacity()) return std::nullopt;
   if (evictor.near == 0)
-    evictor.near = bounds_.offset + (next_random(evictor) << 12) % bounds_.length;
-  if (!is_large()) return from_arena(size, evictor, patience);
-  if (size > 0 && size < Pocket::helping(arena_) / 2) {
+    evictor.near = evictor.hand = bounds_.offset + (next_random(evictor) << 12) % bounds_.length;
+  if (!arena_.is_large()) return from_arena(size, evictor, patience);
+  if (size > 0 && arena_.is_small(size)) {
     if (Extents parts = from_pocket(footprint(size), evictor); !parts.empty()) {
       return Room(arena_, std::move(parts), size);
     }
@@ -82,33 +82,41 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t pat
 }
 
 Extents Store::from_pocket(uint64_t length, Evictor& evictor) {
-  Pocket& pocket = pocket_of(evictor);
-  const uint64_t helping = Pocket::helping(arena_);
-  // Values of one size must leave no scraps between them, which would split later ones.
-  const bool alike = std::exchange(evictor.last_length, length) == length;
-  for (int tries = 0; tries < kRefills; ++tries) {
-    bool sweeps = false;
-    {
-      const Lock lock(pocket.mutex);
-      if (Extents parts = pocket.cut(length); !parts.empty() || emptying_ > 0) return parts;
-      // A thread that sweeps makes its own room, rather than crowd into another's.
-      sweeps = evictor.sweeps && arena_.free_bytes() < capacity() / kSlackShare;
-      const uint64_t least = sweeps ? std::max(length, helping / 4) : length;
-      const uint64_t most = alike ? helping / length * length : helping;
-      if (const auto hole = arena_.take_hole(least, most, evictor.near)) {
-        pocket.add_patch({&*hole, 1}, arena_);
-        return pocket.cut(length);
-      }
-    }
-    if (sweeps) {
-      if (!could_fit(length, next_random(evictor) % kShards)) break;
-      evict_some(evictor, UINT64_MAX);
-    } else if (const uint64_t roomiest = arena_.roomiest_place();
-               std::exchange(evictor.near, roomiest) == roomiest) {
-      break;
-    }
+  {
+    Pocket& pocket = pocket_of(evictor);
+    const Lock lock(pocket.mutex);
+    if (Extents parts = pocket.cut(length, Fit::kWhole); !parts.empty()) return parts;
   }
-  return {};
+  // While little is free, a thread that sweeps makes its own room, rather than fill scraps.
+  for (int tries = 0; tries < kMostSweeps && evictor.sweeps && emptying_ == 0 &&
+                      arena_.most_free_bytes() < capacity() / kSlackShare;
+       ++tries) {
+    if (Extents parts = refill(length, arena_.helping() / 4, evictor); !parts.empty()) return parts;
+    if (!could_fit(length, next_random(evictor) % kShards)) break;
+    evict_some(evictor, UINT64_MAX);
+    if (evictor.by_age) break;  // That leaves only scraps.
+  }
+  Extents parts = refill(length, std::min(length, arena_.helping() / 32), evictor);
+  for (int tries = 0; tries < kRefills && parts.empty(); ++tries)
+    parts = refill(length, 0, evictor);
+  return parts;
+}
+
+// Tries blocks that list `least` bytes, then a hole that has as many, and then pieces.
+Extents Store::refill(uint64_t length, uint64_t least, Evictor& evictor) {
+  Pocket& pocket = pocket_of(evictor);
+  const Lock lock(pocket.mutex);
+  if (Extents parts = pocket.cut(length, Fit::kWhole); !parts.empty()) return parts;
+  if (emptying_ > 0) return pocket.cut(length, Fit::kPieces);
+  pocket.add_patch(arena_.take_listed(least, evictor.hand), arena_);
+  if (Extents parts = pocket.cut(length, Fit::kWhole); !parts.empty()) return parts;
+  // Values of one size must leave no scraps between them, which would split later ones.
+  const uint64_t most = arena_.helping() / length * length;
+  least = std::max(least, length);
+  std::optional<Extent> hole = arena_.take_hole(least, most, evictor.near);
+  if (!hole) hole = arena_.take_hole(least, most, evictor.near = arena_.roomiest_place());
+  if (hole) pocket.add_patch({&*hole, 1}, arena_);
+  return pocket.cut(length, Fit::kPieces);
 }
 
 std::optional<Room> Store::from_arena(uint64_t size, Evictor& evictor, uint64_t patience) {
@@ -141,13 +149,15 @@ std::optional<Room> Store::from_arena(uint64_t size, Evictor& evictor, uint64_t 
   }
 }
 
-// One victim, and perhaps its neighbours. Gives their bytes, or nothing if there is no victim.
+// One victim, and perhaps a sweep. Gives their bytes, or nothing if there is no victim.
 std::optional<uint64_t> Store::evict_some(Evictor& evictor, uint64_t wanted) {
   const std::optional<Victim> victim = evict_one(evictor);
   if (!victim) return std::nullopt;
   if (victim->size == 0) return 0;
   evictor.near = victim->offset;
-  return victim->size + (evictor.sweeps ? sweep(*victim, evictor, wanted) : 0);
+  if (!evictor.sweeps) return victim->size;
+  return victim->size +
+         (evictor.by_age ? sweep_by_age(*victim, evictor) : sweep_block(*victim, evictor, wanted));
 }
 
 bool Store::could_fit(uint64_t length, uint32_t first_shard) const {
@@ -186,7 +196,9 @@ std::optional<uint32_t> Store::survey(Evictor& evictor) const {
     evictor.queue = static_cast<Place>(queue);
     evictor.credit = std::min(survey[queue].objects / kObjectsPerCredit, kMaxCredit);
     evictor.fewest = survey[queue].objects / kShards / 2;
-    evictor.sweeps = survey[queue].objects >= kSweptObjects && is_large();
+    evictor.sweeps = survey[queue].objects >= kSweptObjects && arena_.is_large();
+    evictor.by_age = survey[queue].share * static_cast<double>(capacity()) <
+                     static_cast<double>(survey[queue].objects * kListedSize);
   }
   return chosen;
 }

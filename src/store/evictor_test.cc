@@ -12,7 +12,7 @@ namespace {
 
 constexpr uint64_t kValue = 32 * kKiB;
 constexpr uint64_t kFilling = kGiB / kValue;
-constexpr uint64_t kPerBlock = Neighbours::kBlock / kValue;
+constexpr uint64_t kPerBlock = kBlock / kValue;
 
 std::string name_of(uint64_t i) { return std::to_string(i); }
 
@@ -44,7 +44,7 @@ TEST_F(LargeStore, AVictimTakesItsNeighboursAndLeavesOneHole) {
   EXPECT_EQ(missing(0, kPerBlock), kPerBlock);
   EXPECT_EQ(store_.count(kEvictions), kPerBlock);
   EXPECT_EQ(store_->usage().writing, 0U);
-  ASSERT_TRUE(store_.put_with(evictor_, "large", Neighbours::kBlock - kValue));
+  ASSERT_TRUE(store_.put_with(evictor_, "large", kBlock - kValue));
   EXPECT_EQ(store_.find("large").value().extents.size(), 1U);
   EXPECT_EQ(store_.count(kEvictions), kPerBlock);
 }
@@ -99,7 +99,7 @@ TEST_F(LargeStore, ALargeValueTakesAFewPiecesThatAViewCanJoinRatherThanEvictMore
   const Extents pieces = store_.find("large").value().extents;
   EXPECT_LE(pieces.size(), 4U);
   for (const Extent& piece : pieces) EXPECT_EQ((piece.offset | piece.length) % kPageSize, 0U);
-  EXPECT_LE(store_.count(kEvictedBytes), 2 * Neighbours::kBlock);
+  EXPECT_LE(store_.count(kEvictedBytes), 2 * kBlock);
 }
 
 TEST_F(LargeStore, ValuesOfOneAwkwardSizeStayWhole) {
@@ -115,7 +115,7 @@ TEST_F(LargeStore, ValuesOfOneAwkwardSizeStayWhole) {
 
 TEST_F(LargeStore, AValueIsNotCutFromTheDustOfASweptBlock) {
   constexpr uint64_t kTiny = 64;
-  constexpr uint64_t kHalf = Neighbours::kBlock / 2;
+  constexpr uint64_t kHalf = kBlock / 2;
   for (uint64_t i = 0; i < kHalf / kTiny; ++i)
     ASSERT_TRUE(store_.put_with(evictor_, "tiny" + name_of(i), kTiny, {.keep = true}));
   put(kFilling - kHalf / kValue);
@@ -144,7 +144,7 @@ TEST_F(LargeStore, ASmallPutDoesNotCostALargeNeighbour) {
   store_.pass(1s);
   put(kFilling - kLarge / kValue, false);
   EXPECT_EQ(missing(0, 1), 1U);
-  EXPECT_LE(store_.count(kEvictedBytes), 2 * Neighbours::kBlock + kValue);
+  EXPECT_LE(store_.count(kEvictedBytes), 2 * kBlock + kValue);
 }
 
 TEST_F(LargeStore, APutThatCannotFitEvictsNothingAndOneThatJustFitsIsTaken) {
@@ -170,6 +170,68 @@ TEST_F(LargeStore, TheRoomOfALastReleaseServesTheNextPut) {
     ASSERT_TRUE(store_.put_with(evictor_, "next" + name_of(i), kValue, {.keep = true}));
     ASSERT_TRUE(store_.read(leases[i + 1]));
   }
+}
+
+TEST_F(LargeStore, TheRoomOfOneRemovedObjectServesAnotherThreadsNextPut) {
+  for (; store_.put_with(evictor_, name_of(next_), kValue, {.keep = true});) ++next_;
+  for (uint64_t i = 0; i < next_; i += 1000) {
+    std::thread([&] { store_.remove(name_of(i)); }).join();
+    ASSERT_EQ(store_->usage().free, kValue);
+    ASSERT_TRUE(store_.put_with(evictor_, name_of(i), kValue, {.keep = true}));
+  }
+}
+
+TEST_F(LargeStore, AThreadThatSweepsFillsRemovedBlocksBeforeItEvictsMore) {
+  put(kFilling + kPerBlock, false);
+  const uint64_t before = store_.count(kEvictions);
+  for (uint64_t i = 0; i < 4 * kPerBlock; ++i) store_.remove(name_of(kFilling / 2 + i));
+  put(3 * kPerBlock, false);
+  EXPECT_EQ(store_.count(kEvictions), before);
+}
+
+TEST_F(LargeStore, ObjectsThatComeAndGoEvictNothingUnreadBeyondTheSlack) {
+  put(kFilling, false);
+  constexpr uint64_t kInFlight = 1000;
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 100'000; ++round) {
+    const std::string name = "passing" + name_of(random() % kInFlight);
+    store_.step_clock(10us);
+    store_.remove(name);
+    ASSERT_TRUE(store_.put_with(evictor_, name, 1 + random() % (2 * kValue), {.reads = 1}));
+  }
+  EXPECT_LE(store_.count(kEvictedBytes), kInFlight * kValue * 11 / 10 + kGiB / 64 + 2 * kBlock);
+  EXPECT_EQ(store_->usage().writing, 0U);
+}
+
+TEST_F(LargeStore, ObjectsThatCannotBeEvictedDoNotMakeABlockForgetTheOthers) {
+  put(kPerBlock / 2);
+  for (size_t i = 0; i < Neighbours::kEntries; ++i)
+    ASSERT_TRUE(store_.put_with(evictor_, "counted" + name_of(i), kKiB, {.reads = 1}));
+  while (store_.count(kEvictions) == 0) put(1);
+  EXPECT_EQ(missing(0, kPerBlock / 2), kPerBlock / 2);
+  EXPECT_LE(store_.count(kEvictions), kPerBlock);
+  EXPECT_LE(store_.count(kEvictionCandidates), store_.count(kEvictions) + 1);
+}
+
+TEST_F(LargeStore, SmallObjectsGoManyAtATimeInOrderOfAgeAndLeasedOnesStay) {
+  constexpr uint64_t kSmall = 4 * kKiB;
+  constexpr uint64_t kMany = kGiB / kSmall;
+  const auto put_small = [&](uint64_t count) {
+    for (const uint64_t end = next_ + count; next_ < end; ++next_) {
+      store_.step_clock(100us);
+      ASSERT_TRUE(store_.put_with(evictor_, name_of(next_), kSmall));
+    }
+  };
+  put_small(kMany);
+  const TestLease held = store_.lease(name_of(1)).value();
+  put_small(1);
+  EXPECT_GE(store_.count(kEvictions), 100U);
+  EXPECT_EQ(missing(kMany / 100, next_), 0U);
+  put_small(kMany);
+  EXPECT_EQ(missing(next_ - kMany * 9 / 10, next_), 0U);
+  EXPECT_TRUE(store_.read(held));
+  EXPECT_LE(store_->usage().free, kGiB / 50);
+  EXPECT_LE(store_.count(kEvictionCandidates), store_.count(kEvictions) * 11 / 10);
 }
 
 TEST_F(LargeStore, AThreadThatLastEvictedUnreadObjectsSparesThemOnceTheyAreFew) {
@@ -279,16 +341,20 @@ class StrictMemory final : public segment::Memory {
   segment::PrivateMemory memory_{segment::Geometry::for_memory(kGiB, 0)};
 };
 
-TEST(SweepingThreads, KeepLeasedObjectsLoseNoByteAndReadOnlyReservedMemory) {
+// The parameter is the mean size, which decides how they sweep.
+class ThreadsThatSweep : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(ThreadsThatSweep, KeepLeasedObjectsLoseNoByteAndReadOnlyReservedMemory) {
+  const uint64_t filling = kGiB / GetParam();
   TestStore store(std::make_unique<StrictMemory>(), {});
   const auto work = [&](uint64_t seed) {
     std::mt19937_64 random(seed);
     Evictor evictor{.random = seed};
-    for (uint64_t i = 0; i < kFilling; ++i) {
-      const uint64_t number = random() % (2 * kFilling);
+    for (uint64_t i = 0; i < filling; ++i) {
+      const uint64_t number = random() % (2 * filling);
       const std::string name = name_of(number) + std::string(number % 200, '.');
       const std::optional<TestLease> held = store.lease(name);
-      ASSERT_TRUE(store.put_with(evictor, name, 1 + random() % (2 * kValue)));
+      ASSERT_TRUE(store.put_with(evictor, name, 1 + random() % (2 * GetParam())));
       if (!held) continue;
       ASSERT_EQ(store.memory().at<std::atomic<uint32_t>>(held->stamp_offset)->load(), held->stamp);
       store.release(*held);
@@ -296,10 +362,12 @@ TEST(SweepingThreads, KeepLeasedObjectsLoseNoByteAndReadOnlyReservedMemory) {
   };
   std::array threads{std::thread(work, 1), std::thread(work, 2), std::thread(work, 3)};
   for (std::thread& thread : threads) thread.join();
-  EXPECT_GT(store.count(kEvictions), kFilling / 2);
+  EXPECT_GT(store.count(kEvictions), filling / 2);
   EXPECT_EQ(store->usage().writing, 0U);
   EXPECT_TRUE(store.put_size("whole", kGiB));
 }
+
+INSTANTIATE_TEST_SUITE_P(ByBlockAndByAge, ThreadsThatSweep, testing::Values(kValue, 7 * kKiB));
 
 }  // namespace
 }  // namespace leasehold::store

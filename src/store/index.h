@@ -48,7 +48,8 @@ class alignas(kCacheLine) Index {
   std::optional<uint32_t> guess(uint32_t position, const Guessing& guessing) const;
   void prefetch(uint32_t position) const {
     const uint64_t home = position * hinted_size_.load(std::memory_order_relaxed) >> 32;
-    prefetch_to_read(hinted_entries_.load(std::memory_order_relaxed) + home);
+    // An insertion or an erasure goes on to the end of the run, which is often in the next line.
+    prefetch_to_read(hinted_entries_.load(std::memory_order_relaxed) + home, 2 * kCacheLine);
   }
 
   size_t size() const { return size_; }

@@ -16,12 +16,12 @@
 #include "base/fd.h"
 #include "base/prefetch.h"
 #include "base/units.h"
+#include "store/hole_lists.h"
 
 namespace leasehold::store {
 
 class Neighbours {
  public:
-  static constexpr uint64_t kBlock = 2 * kMiB;
   static constexpr size_t kEntries = 255;
 
   using Slots = absl::InlinedVector<uint32_t, kEntries>;  // Numbered across all the shards.

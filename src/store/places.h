@@ -54,6 +54,13 @@ class Places {
 
   void prefetch_newest_timer() const { prefetch_link(racy(queues_[kQueues].links.previous)); }
 
+  std::optional<uint32_t> guess_front(Place queue) const {
+    return follow(queues_[static_cast<size_t>(queue)].links);
+  }
+  std::optional<uint32_t> guess_next(uint32_t id) const {
+    return follow(table_.at(id).slot().links);
+  }
+
   Object front(Place queue) const;
   Object due(Time now);  // An object whose timer has rung. The caller must move it.
   uint64_t leased_bytes_waking_before(Time time) const;
@@ -73,6 +80,11 @@ class Places {
     return index < kQueues    ? queues_[index]
            : index == newest_ ? queues_[kQueues]
                               : timer_heads_[index - kQueues];
+  }
+  std::optional<uint32_t> follow(const Links& links) const {
+    const uint32_t link = racy(links.next);
+    prefetch_link(link);
+    return link - 1 < kHead - 1 ? std::optional(link - 1) : std::nullopt;
   }
   Links& links(uint32_t link);
   uint32_t new_head();

@@ -2,8 +2,8 @@
 // another thread uses. Any thread may empty it, so nothing in it is ever lost to a put that needs
 // it.
 //
-// Invariant: all the pieces of a value come from one patch, which is one hole or the holes of one
-// block. So the objects that a sweep evicts together leave holes that join up again.
+// It takes holes a patch at a time, and soon gives back what is left of each patch, so that those
+// scraps can join their neighbours.
 #pragma once
 
 #include <atomic>
@@ -15,15 +15,12 @@ namespace leasehold::store {
 
 class alignas(kCacheLine) Pocket {
  public:
-  // The most that it takes at a time. It holds three at most.
-  static uint64_t helping(const Arena& arena);
-
-  // Its owner holds this through a sweep too, so that an emptier also waits for those bytes.
+  // Its owner holds this while it sweeps or takes holes, so that an emptier waits for those bytes.
   Mutex mutex;
 
-  // Empty if no patch is large enough.
-  Extents cut(uint64_t length) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
-  // What it has no space for goes to the arena.
+  // From the smallest hole that fits, or if `fit` allows, in a few pieces. Empty if it cannot.
+  Extents cut(uint64_t length, Fit fit) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  // It keeps a helping of them at most, and three in all. The rest goes to the arena.
   void add_patch(std::span<const Extent> holes, Arena& arena) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void empty(Arena& arena) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   // Empties it unless it has been cut from since the last call.
@@ -31,19 +28,27 @@ class alignas(kCacheLine) Pocket {
   uint64_t bytes() const { return bytes_.load(std::memory_order_relaxed); }
 
  private:
-  static constexpr size_t kPatches = 8;
+  static constexpr size_t kPatches = 16;
+  static constexpr size_t kHoles = 512;  // It takes no patch while it has more.
 
-  struct Patch {
-    uint64_t bytes = 0;
-    absl::InlinedVector<Extent, 1> holes;
+  struct Hole {
+    uint64_t offset;
+    uint32_t length;
+    uint32_t patch;
   };
+  using Holes = std::vector<Hole>;
 
+  Holes::iterator first_that_fits(uint64_t length) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  Extent cut_from(Holes::iterator hole, uint64_t length) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void give_back_oldest(Arena& arena) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void set_bytes(uint64_t bytes) { bytes_.store(bytes, std::memory_order_relaxed); }
 
   std::atomic<uint64_t> bytes_{0};
   bool used_ ABSL_GUARDED_BY(mutex) = false;
-  absl::InlinedVector<Patch, kPatches> patches_ ABSL_GUARDED_BY(mutex);
+  // The numbers of its patches.
+  uint32_t oldest_ ABSL_GUARDED_BY(mutex) = 0;
+  uint32_t next_ ABSL_GUARDED_BY(mutex) = 0;
+  Holes holes_ ABSL_GUARDED_BY(mutex);  // The shortest is first.
 };
 
 }  // namespace leasehold::store

@@ -66,7 +66,8 @@ Object Shard::create(const Description& description, uint64_t size,
 Object Shard::stage(const Key& key, const Description& description, Room& room, uint64_t id) {
   const Object object = create(description, room.size(), room.extents());
   if (!object) return {};
-  list_as_neighbour(object, now_);
+  // One that is not going to be evictable would only crowd out those that are.
+  if (!object.has(kKeep) && !object.counted()) list_as_neighbour(object, now_);
   room.keep();
   note_bytes(object, true);
   if (!object.has(kMirror)) log_.add(key.partition(), id, description.version, object);
@@ -194,10 +195,10 @@ void Shard::file_live(Object object) {
 void Shard::free_bytes(Object object) {
   object.slot().stamp.fetch_add(1);
   note_bytes(object, false);
-  for (const PackedExtent& packed : object.extents()) {
-    const Extent extent = packed.unpack(table_.arena_offset());
-    freed_ != nullptr ? freed_->push_back(extent) : arena_.free(extent);
-  }
+  Extents extents;
+  for (const PackedExtent& packed : object.extents())
+    extents.push_back(packed.unpack(table_.arena_offset()));
+  arena_.recycle(extents);
 }
 
 uint64_t Shard::start_of(Object object) const {
@@ -281,7 +282,7 @@ std::optional<Victim> Shard::evict(Place queue) {
   if (!front) return std::nullopt;
   table_.prefetch();
   places_.prefetch_neighbours(front);
-  const Victim victim{start_of(front), front.size(), queue_time(now_),
+  const Victim victim{number_, start_of(front), front.size(), queue_time(now_),
                       queue_time(now_) - front.slot().queued};
   evict(front);
   return victim;
@@ -292,14 +293,12 @@ void Shard::sweep(uint32_t id, Sweep& sweep) {
   const Object object = table_.at(id);
   if (!object.holds_bytes() || object.place() != sweep.queue ||
       queue_time(now_) - object.slot().queued < sweep.least_age ||
-      start_of(object) - sweep.block.offset >= sweep.block.length ||
-      sweep.bytes + object.size() > 2 * sweep.block.length) {
+      start_of(object) - sweep.within.offset >= sweep.within.length ||
+      sweep.bytes + object.size() > 2 * kBlock) {
     return;
   }
   sweep.bytes += object.size();
-  freed_ = &sweep.freed;
   evict(object);
-  freed_ = nullptr;
 }
 
 void Shard::evict(Object victim) {

@@ -30,19 +30,19 @@ struct Options {
 };
 
 struct Victim {
+  uint32_t shard = 0;
   uint64_t offset = 0;  // Where its bytes began.
   uint64_t size = 0;
   uint32_t time = 0;  // Of its eviction, as a queue_time.
   uint32_t age = 0;   // In its queue.
 };
 
-// The eviction of a victim's neighbours. Their bytes gather in `freed`, for the caller to free.
+// The eviction of other objects along with a victim.
 struct Sweep {
-  Extent block;
+  Extent within;
   Place queue;
   uint32_t least_age = 0;
   uint64_t bytes = 0;  // Of those evicted so far.
-  std::vector<Extent> freed;
 };
 
 class Shard {
@@ -72,8 +72,12 @@ class Shard {
   void prefetch_slot(uint32_t id) const { prefetch_to_write(&table_.at(id).slot()); }
   // The record and the list neighbours of a slot that has been used.
   void prefetch_around(uint32_t id) const;
+  // What freeing its bytes would write.
+  void prefetch_to_free(uint32_t id) const;
   // The hash of its key, or nonsense if the slot is changing.
   uint64_t guess_hash(uint32_t id) const;
+  // Whether it probably has `reads` or a ttl.
+  bool guess_has_terms(uint32_t id) const;
 
   bool busy() const { return mutex_.seems_held(); }
   // What every operation writes.
@@ -93,6 +97,11 @@ class Shard {
   // The ends of the lists that an object will probably join.
   void prefetch_for_grant() const { places_.prefetch_newest_timer(); }
   void prefetch_for_release() const { places_.prefetch_back(options_.policy->queue_for(1)); }
+
+  // These follow a queue. They give slots that have been used, and start fetching them.
+  std::optional<uint32_t> guess_front(Place queue) const { return places_.guess_front(queue); }
+  std::optional<uint32_t> guess_next(uint32_t id) const { return places_.guess_next(id); }
+  uint32_t guess_queued(uint32_t id) const { return racy(table_.at(id).slot().queued); }
 
   // The slot that find() will probably give.
   std::optional<uint32_t> guess_slot(uint64_t hash, const Index::Guessing& guessing) const {
@@ -139,8 +148,8 @@ class Shard {
 
   // Evicts the front of a queue.
   std::optional<Victim> evict(Place queue);
-  // Evicts the object in that slot, if it begins in `sweep`'s block, is in its queue, is old
-  // enough, and keeps the sweep within twice the block's size.
+  // Evicts the object in that slot, if it begins in `sweep`'s range, is in its queue, is old
+  // enough, and keeps the sweep within two blocks' worth.
   void sweep(uint32_t id, Sweep& sweep);
   void report_eviction(std::string_view key, Version version) const;
   // Handles a bounded number of timers, and says whether more are due.
@@ -179,7 +188,6 @@ class Shard {
   alignas(kCacheLine) mutable Mutex mutex_;
   ForwardTime clock_;
   Time now_{0};
-  std::vector<Extent>* freed_ = nullptr;  // Set during a sweep.
   Counters counters_{};
   lease::LeaseBook leases_;
   Places places_;

@@ -25,6 +25,25 @@ uint64_t Shard::guess_hash(uint32_t id) const {
   return hash;
 }
 
+bool Shard::guess_has_terms(uint32_t id) const {
+  ABSL_ANNOTATE_IGNORE_READS_BEGIN();
+  const bool has_terms = table_.at(id).has(kHasTerms);
+  ABSL_ANNOTATE_IGNORE_READS_END();
+  return has_terms;
+}
+
+void Shard::prefetch_to_free(uint32_t id) const {
+  const Object object = table_.at(id);
+  ABSL_ANNOTATE_IGNORE_READS_BEGIN();
+  const uint32_t record = racy(object.slot().record);
+  const uint64_t at = object.extents_at();
+  if (uint64_t{record} * 4 + at + sizeof(PackedExtent) <= table_.heap_used()) {
+    const auto* first = reinterpret_cast<const PackedExtent*>(object.record(record) + at);
+    arena_.prefetch_to_recycle(first->unpack(table_.arena_offset()).offset);
+  }
+  ABSL_ANNOTATE_IGNORE_READS_END();
+}
+
 void Shard::prefetch_for_put() const {
   table_.prefetch_next();
   log_.prefetch_next();

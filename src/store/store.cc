@@ -85,6 +85,7 @@ Result<> Store::recover(unsigned threads) {
 
 void Store::expire() {
   Index::free_retired();
+  if (arena_.most_free_bytes() > capacity() / 32) arena_.tidy();
   for (Pocket& pocket : pockets()) {
     if (pocket.bytes() == 0 || !pocket.mutex.try_lock()) continue;
     pocket.empty_if_idle(arena_);
@@ -116,7 +117,7 @@ Usage Store::usage() const {
 
 Counters Store::counters() {
   Counters total{};
-  total[kMetadataBytes] = neighbours_.bytes();
+  total[kMetadataBytes] = neighbours_.bytes() + arena_.metadata_bytes();
   for (uint32_t number = 0; number < kShards; ++number) {
     const Counters counters = Guard(*this).lock(number).snapshot();
     for (size_t i = 0; i < total.size(); ++i) total[i] += counters[i];

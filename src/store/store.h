@@ -1,6 +1,7 @@
 // A node's objects: shards that each have a lock, over one arena. It does no I/O.
 //
-// Locks are taken in the order pocket, shard, arena region, and never two of a kind at once.
+// Locks are taken in the order pocket, shard, arena region or list, and never two of a kind at
+// once.
 #pragma once
 
 #include <memory>
@@ -27,10 +28,11 @@ struct Evictor {
   Place queue = Place::kRead;
   uint32_t credit = 0;  // How many more victims `queue` may give before the next survey.
   uint32_t fewest = 0;  // A shard with fewer objects in `queue` shows that the survey is stale.
-  bool sweeps = false;  // Whether its victims take their neighbours with them.
+  bool sweeps = false;  // Whether its victims take others with them.
+  bool by_age = false;  // Whether those are the next oldest, and not their neighbours.
   uint64_t near = 0;    // Where it last found or made room. Threads that keep apart share less.
+  uint64_t hand = 0;    // Where it next looks for listed holes.
   std::optional<uint32_t> pocket;
-  uint64_t last_length = 0;  // That it wanted from its pocket.
 };
 
 class Store {
@@ -61,10 +63,10 @@ class Store {
   friend class Guard;
 
   Result<> recover(unsigned threads);
-  bool is_large() const;
   Pocket& pocket_of(Evictor& evictor);
   std::span<Pocket> pockets() const;
   Extents from_pocket(uint64_t length, Evictor& evictor);
+  Extents refill(uint64_t length, uint64_t least, Evictor& evictor);
   std::optional<Room> from_arena(uint64_t size, Evictor& evictor, uint64_t patience);
   std::optional<uint64_t> evict_some(Evictor& evictor, uint64_t wanted);
   const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
@@ -73,9 +75,11 @@ class Store {
   std::optional<uint32_t> sample(Evictor& evictor) const;
   std::optional<Victim> evict_one(Evictor& evictor);
 
-  // sweep.cc. Holes of `wanted` bytes or more are left in the arena, for the caller.
-  uint64_t sweep(const Victim& victim, Evictor& evictor, uint64_t wanted);
-  void evict_neighbours(const Neighbours::Slots& slots, Sweep& sweep);
+  // sweep.cc. These two give the bytes that they evicted. Holes of `wanted` bytes or more are left
+  // in the arena, for the caller.
+  uint64_t sweep_block(const Victim& victim, Evictor& evictor, uint64_t wanted);
+  uint64_t sweep_by_age(const Victim& victim, Evictor& evictor);
+  void evict_all(const Neighbours::Slots& slots, Sweep& sweep);
 
   std::byte* base_;
   const Clock& clock_;

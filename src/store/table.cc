@@ -60,6 +60,7 @@ void Table::destroy(Object object) {
   record_bytes_ -= size;
   if (size / 4 < kCachedSizes && cached_records_[size / 4].size() < kCachedRecords) {
     cached_records_[size / 4].push_back(slot.record);
+    if (size / 4 == likely_size_) note_likely(size / 4);
   } else {
     heap_space_.add({uint64_t{slot.record} * 4, size});
   }
@@ -84,13 +85,14 @@ std::optional<uint64_t> Table::allocate_record(uint64_t size) {
   if (size / 4 < kCachedSizes && !cached_records_[size / 4].empty()) {
     const uint64_t record = cached_records_[size / 4].back();
     cached_records_[size / 4].pop_back();
+    note_likely(size / 4);
     return record * 4;
   }
   if (heap_space_.largest().length < size) {
     const Extent more{state_.heap_used, round_up(size, kHeapStep)};
     if (more.offset + more.length > memory_.geometry().heap_bytes ||
         !memory_.reserve(heap_offset_ + more.offset, more.length)) {
-      return std::nullopt;
+      return uncache_records() ? allocate_record(size) : std::nullopt;
     }
     state_.heap_used += more.length;
     heap_space_.add(more);
@@ -98,6 +100,23 @@ std::optional<uint64_t> Table::allocate_record(uint64_t size) {
   const uint64_t offset = heap_space_.best_fit(size).value_or(Extent{}).offset;
   heap_space_.remove({offset, size});
   return offset;
+}
+
+void Table::note_likely(uint32_t size) {
+  likely_size_ = size;
+  if (cached_records_[size].empty()) return;
+  likely_entry_ = &cached_records_[size].back();
+  likely_record_ = *likely_entry_;
+}
+
+bool Table::uncache_records() {
+  bool any = false;
+  for (uint64_t size = 0; size < kCachedSizes; ++size) {
+    for (const uint64_t record : cached_records_[size]) heap_space_.add({record * 4, size * 4});
+    any |= !cached_records_[size].empty();
+    cached_records_[size].clear();
+  }
+  return any;
 }
 
 // Trusts nothing: each bound is checked before the bytes behind it are read.

@@ -1,0 +1,36 @@
+#include "store/table.h"
+
+#include <gtest/gtest.h>
+
+namespace leasehold::store {
+namespace {
+
+// It gives a table its first step of slots and its first of records, and no more.
+class ScantMemory final : public segment::Memory {
+ public:
+  std::byte* base() const override { return memory_.base(); }
+  const segment::Geometry& geometry() const override { return memory_.geometry(); }
+  bool reserve(uint64_t /*offset*/, uint64_t /*length*/) override { return ++steps_ <= 2; }
+
+ private:
+  segment::PrivateMemory memory_{segment::Geometry::for_memory(kMiB, 0)};
+  int steps_ = 0;
+};
+
+TEST(Table, RecordsOfOneSizeMakeRoomForAnotherWhenItCannotGrow) {
+  ScantMemory memory;
+  Table table(memory, 0);
+  const auto fill_and_empty = [&](size_t key_size) {
+    const std::string key(key_size, 'k');
+    std::vector<Object> objects;
+    while (const Object object = table.create({.key = key}, 0, {})) objects.push_back(object);
+    for (const Object object : objects) table.destroy(object);
+    return objects.size();
+  };
+  const size_t smaller = fill_and_empty(128);
+  ASSERT_GT(smaller, 0U);
+  EXPECT_EQ(fill_and_empty(256), smaller / 2);
+}
+
+}  // namespace
+}  // namespace leasehold::store
