@@ -3,6 +3,7 @@
 #include <isa-l/crc.h>
 
 #include <algorithm>
+#include "base/trial.h"
 
 namespace leasehold {
 
@@ -10,6 +11,7 @@ uint32_t crc32c(Bytes bytes, uint32_t crc) {
   while (!bytes.empty()) {
     const size_t step = std::min<size_t>(bytes.size(), kGiB);
     auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
+    if (step > 1024 && TRIAL("crc_twice", 0) != 0) crc32_iscsi(data, static_cast<int>(step), crc);
     crc = ~crc32_iscsi(data, static_cast<int>(step), ~crc);
     bytes = bytes.subspan(step);
   }

@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include "base/error.h"
+#include "base/trial.h"
 #include "client/connect.h"
 #include "wire/spinner.h"
 
@@ -93,7 +94,7 @@ void drive(Call& call, std::span<Flow* const> flows) {
   const bool only_rings = std::all_of(flows.begin(), flows.end(), [](Flow* flow) {
     return flow->lane && flow->lane->channel.rings() != nullptr;
   });
-  const Duration budget = only_rings ? kRingBudget : wire::Spinner::kBudget;
+  const Duration budget = only_rings ? kRingBudget : TRIAL("client_poll", 300) * 1us;
   Sockets sockets(flows.size(), {.revents = POLLOUT});
   for (;; now = boot_time()) {
     bool active = false;

@@ -1,6 +1,7 @@
 #include "client/round.h"
 
 #include "base/error.h"
+#include "base/trial.h"
 
 namespace leasehold::client {
 namespace {
@@ -47,7 +48,8 @@ void Round::Exchange::report_failure() {
 std::optional<bool> Round::Exchange::advance(Time now) {
   const bool rings = lane->channel.rings() != nullptr;
   const size_t before = emitted_;
-  while (emitted_ < items.size() && lane->out.size() < (rings ? kRingRefill : kSocketRefill)) {
+  while (emitted_ < items.size() &&
+         lane->out.size() < (rings ? kRingRefill : TRIAL("refill", 512) * kKiB)) {
     if (!round_->conversation_.emit(items[emitted_].number, emitted_ + 1, *lane)) break;
     ++emitted_;
   }

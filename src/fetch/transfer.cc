@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/prefetch.h"
+#include "base/trial.h"
 
 namespace leasehold::fetch {
 namespace {
@@ -111,7 +112,7 @@ void Transfer::copy_inline(Bytes value) {
 // A large read asks for its bytes late, which spares the node a copy, and then for the stamps. Each
 // request covers kMaxFetchExtents pieces, so that is how often a reply's header comes.
 void Transfer::request_more(wire::OutQueue& out) {
-  const bool late = requested_ == 0 && bytes_ >= kLateBytes;
+  const bool late = requested_ == 0 && bytes_ >= TRIAL("late_kb", 128) * kKiB;
   first_requested_ = requested_;
   requested_ =
       late ? std::stable_partition(pieces_.begin(), pieces_.end(),
@@ -150,8 +151,8 @@ std::optional<size_t> Transfer::receive(wire::Channel& channel) {
   const size_t end = std::min<size_t>(
       requested_,
       first_requested_ + round_up(received_ - first_requested_ + 1, wire::kMaxFetchExtents));
-  for (uint64_t i = received_, total = 0; i < end && count < parts.size() && total < kReceiveBytes;
-       ++i) {
+  for (uint64_t i = received_, total = 0;
+       i < end && count < parts.size() && total < TRIAL("recv", 512) * kKiB; ++i) {
     const uint32_t skip = i == received_ ? partly_received_ : 0;
     parts[count++] = {destination(pieces_[i]) + skip, pieces_[i].length - skip};
     total += pieces_[i].length;

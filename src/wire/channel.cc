@@ -5,6 +5,7 @@
 #include <array>
 #include <cerrno>
 
+#include "base/trial.h"
 #include "base/units.h"
 #include "wire/splice.h"
 
@@ -85,8 +86,9 @@ std::optional<size_t> OutQueue::flush(Channel& channel) {
   size_t total = 0;
   std::array<bool, kMaxParts> lasting;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   size_t lasting_bytes = 0;
+  const size_t most = TRIAL("flush", 1024) * kKiB;
   const auto add = [&](const void* data, size_t size, bool lasts = false) {
-    size = std::min(size, kMaxFlush - total);
+    size = std::min(size, most - total);
     if (size == 0 || count == parts.size()) return;
     lasting[count] = lasts;
     lasting_bytes += lasts && size >= kSmallestReference ? size : 0;
@@ -94,16 +96,16 @@ std::optional<size_t> OutQueue::flush(Channel& channel) {
     total += size;
   };
   size_t owned_at = owned_sent_;
-  for (size_t i = borrowed_sent_; i < borrowed_.size() && count < parts.size() && total < kMaxFlush;
+  for (size_t i = borrowed_sent_; i < borrowed_.size() && count < parts.size() && total < most;
        ++i) {
     add(owned_.data() + owned_at, borrowed_[i].after - owned_at);
     add(borrowed_[i].bytes.data(), borrowed_[i].bytes.size(), borrowed_[i].lasting);
     owned_at = borrowed_[i].after;
   }
   add(owned_.data() + owned_at, owned_.size() - owned_at);
-  const std::optional<size_t> sent =
-      channel.send(std::span(parts).first(count),
-                   std::span(lasting).first(lasting_bytes >= kWorthReferring ? count : 0));
+  const std::optional<size_t> sent = channel.send(
+      std::span(parts).first(count),
+      std::span(lasting).first(lasting_bytes >= TRIAL("refer", 128) * kKiB ? count : 0));
   if (sent) advance(*sent);
   return sent;
 }

@@ -96,6 +96,7 @@ class Loop {
   friend class Connection;
 
   void run();
+  bool must_flush() const;
   bool sleep();
   bool dispatch_events(int timeout_ms);
   void run_posted();
@@ -124,6 +125,9 @@ class Loop {
   // it.
   std::mutex awake_;
   bool running_ = true;
+  bool feeding_ = false;
+  bool flush_due_ = false;
+  Time held_since_{0};
   ForwardTime clock_{boot_clock()};
   Time now_{0};
   Time checked_at_{0};  // The sockets.

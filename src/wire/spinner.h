@@ -12,6 +12,7 @@
 
 #include "base/clock.h"
 #include "base/mutex.h"
+#include "base/trial.h"
 
 namespace leasehold::wire {
 
@@ -77,7 +78,7 @@ class Spinner {
   bool give_way(Time now) {
     if (!begin(now)) return false;
     if (std::exchange(crowded_, false)) return spinning_ = false;
-    if (++offers_ > kFewOffers || !courtesy_.in_force(now)) {
+    if (++offers_ > TRIAL("offers", kFewOffers) || !courtesy_.in_force(now)) {
       back_off();
       return false;
     }
@@ -99,7 +100,6 @@ class Spinner {
  private:
   static constexpr Duration kBriefBudget = 25us;  // Without courtesy.
   static constexpr Duration kOfferEvery = 5us;
-  static constexpr Duration kLongestTurn = 400us;  // That a station takes over one call.
   static constexpr int kFewOffers = 200;
   static constexpr int kMaxSkips = 63;
 
@@ -118,7 +118,7 @@ class Spinner {
     sched_yield();
     const Time back = boot_time();
     courtesy_.note(back, back - now);
-    crowded_ |= back - now > kLongestTurn;
+    crowded_ |= back - now > TRIAL("turn", 400) * 1us;
     return back;
   }
 
