@@ -7,7 +7,12 @@
 
 namespace leasehold {
 
+uint32_t long_crc32c(Bytes bytes, uint32_t crc);
+
 uint32_t crc32c(Bytes bytes, uint32_t crc) {
+  if (bytes.size() >= 2048 && bytes.size() >= static_cast<size_t>(TRIAL("fuse", 1 << 30)) &&
+      __builtin_cpu_supports("vpclmulqdq"))
+    return long_crc32c(bytes, crc);
   while (!bytes.empty()) {
     const size_t step = std::min<size_t>(bytes.size(), kGiB);
     auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));

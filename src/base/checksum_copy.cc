@@ -2,6 +2,7 @@
 // carry-less multiplication, so the checksum costs almost nothing beside the copy.
 #include <array>
 #include <cstring>
+#include <utility>
 
 #include "base/checksum.h"
 #include "base/prefetch.h"
@@ -44,6 +45,9 @@ constexpr int64_t power_of_x(size_t exponent) {
 // What differs between the widths. A streaming store does not first read the line that it fills.
 struct Bits512 {
   using Vector = __m512i;
+  [[gnu::target("sse4.2")]] static uint64_t extend(uint64_t crc, uint64_t word) {
+    return _mm_crc32_u64(crc, word);
+  }
   static constexpr size_t kLanes = 4;
   [[gnu::target("avx512f,vpclmulqdq")]] static void multiply(Vector& lane, const Vector& by) {
     lane = _mm512_clmulepi64_epi128(lane, by, 0x00) ^ _mm512_clmulepi64_epi128(lane, by, 0x11);
@@ -55,6 +59,9 @@ struct Bits512 {
 
 struct Bits256 {
   using Vector = __m256i;
+  [[gnu::target("sse4.2")]] static uint64_t extend(uint64_t crc, uint64_t word) {
+    return _mm_crc32_u64(crc, word);
+  }
   static constexpr size_t kLanes = 8;
   [[gnu::target("avx2,vpclmulqdq")]] static void multiply(Vector& lane, const Vector& by) {
     lane = _mm256_clmulepi64_epi128(lane, by, 0x00) ^ _mm256_clmulepi64_epi128(lane, by, 0x11);
@@ -108,6 +115,45 @@ template <typename Width>
   if (reuse == Reuse::kLater && TRIAL("fence", 1) != 0) _mm_sfence();
   return crc;
 }
+
+// The CRC instruction and the multiplier work side by side. Each lane's vector follows kWords words
+// that the instruction takes, and their CRC goes into its front.
+template <typename Width, size_t kLanes, size_t kWords>
+[[gnu::always_inline]] inline uint32_t side_by_side(Bytes bytes, uint32_t crc) {
+  using Vector = typename Width::Vector;
+  struct Lane {
+    std::array<uint64_t, kWords> words;
+    std::array<std::byte, sizeof(Vector)> vector;
+  };
+  constexpr size_t kStride = kLanes * sizeof(Lane);
+  constexpr std::array kFactors{power_of_x(8 * kStride + 31), power_of_x(8 * kStride - 33)};
+  Vector factors{};
+  for (size_t i = 0; i < sizeof factors / sizeof factors[0]; ++i) factors[i] = kFactors[i % 2];
+  Vector folded[kLanes] = {};
+  uint64_t front = ~crc;
+  for (; bytes.size() >= kStride; bytes = bytes.subspan(kStride)) {
+#pragma GCC unroll 8
+    for (size_t lane = 0; lane < kLanes; ++lane) {
+      const std::byte* at = bytes.data() + lane * sizeof(Lane);
+#pragma GCC unroll 8
+      for (uint64_t i = 0, word = 0; i < kWords; ++i, at += sizeof word) {
+        std::memcpy(&word, at, sizeof word);
+        front = Width::extend(front, word);
+      }
+      Vector value;
+      std::memcpy(&value, at, sizeof value);
+      Width::multiply(folded[lane], factors);
+      folded[lane] ^= value ^ Vector { static_cast<int64_t>(std::exchange(front, 0)) };
+    }
+  }
+  std::array<Lane, kLanes> left{};
+#pragma GCC unroll 8
+  for (size_t lane = 0; lane < kLanes; ++lane) {
+    const Vector value = folded[lane];
+    std::memcpy(left[lane].vector.data(), &value, sizeof value);
+  }
+  return crc32c(bytes, crc32c(std::as_bytes(std::span(left)), UINT32_MAX));
+}
 // NOLINTEND(portability-simd-intrinsics, modernize-avoid-c-arrays)
 
 [[gnu::target("avx512f,vpclmulqdq")]] uint32_t by_512(std::byte* to, Bytes from, uint32_t crc,
@@ -120,9 +166,21 @@ template <typename Width>
   return in_one_pass<Bits256>(to, from, crc, reuse, next);
 }
 
+[[gnu::target("avx512f,vpclmulqdq")]] uint32_t sum_by_512(Bytes bytes, uint32_t crc) {
+  return side_by_side<Bits512, 3, 8>(bytes, crc);
+}
+
+[[gnu::target("avx2,vpclmulqdq")]] uint32_t sum_by_256(Bytes bytes, uint32_t crc) {
+  return side_by_side<Bits256, 4, 4>(bytes, crc);
+}
+
 #endif
 
 }  // namespace
+
+uint32_t long_crc32c(Bytes bytes, uint32_t crc) {
+  return __builtin_cpu_supports("avx512f") ? sum_by_512(bytes, crc) : sum_by_256(bytes, crc);
+}
 
 std::vector<Copier> copiers() {
   std::vector<Copier> usable;

@@ -162,6 +162,7 @@ Result<std::unique_ptr<Lane>> Endpoint::map_lane(Result<wire::Dialed> dialed) {
 
 void Endpoint::give_back(std::unique_ptr<Lane> lane, Time now) {
   lane->used_at = now;
+  if (TRIAL("reuse", 1) != 0) lane->channel.splicer().all_received();
   const Lock lock(mutex_);
   idle(lane->role).push_back(std::move(lane));
 }
@@ -215,7 +216,7 @@ Endpoint::Chores Endpoint::tidy(Time now, bool closing) {
       chores = {.flush = true, .later = true};
       break;
     }
-    if (idle_for > kTrimAfter && lane->segment) lane->channel.rings()->trim();
+    if (idle_for > kTrimAfter) lane->channel.trim();
     chores.later |= idle_for <= 2 * kTrimAfter;
   }
   if (now - unsent_since_ > kGiveUpReleases) unsent_.clear();

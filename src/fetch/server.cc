@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/trial.h"
 #include "wire/frame_reader.h"
 
 namespace leasehold::fetch {
@@ -26,6 +27,7 @@ class Server::Connection final : public wire::Connection {
         close_after_flush();
         return bytes.size();
       }
+      if (TRIAL("reuse", 1) != 0 && !late && out_.empty()) channel_.splicer().all_received();
       answer(frame->header.id, fetch, late);
     }
     return bytes.size() - rest.size();

@@ -7,7 +7,6 @@
 
 #include "base/trial.h"
 #include "base/units.h"
-#include "wire/splice.h"
 
 namespace leasehold::wire {
 namespace {
@@ -32,7 +31,7 @@ std::optional<size_t> Channel::send(std::span<const iovec> parts, std::span<cons
   if (!rings_) {
     // Where the kernel will not take references, or the socket has failed, a plain send tells
     // which.
-    const ssize_t sent = lasting.empty() ? -1 : send_by_reference(fd(), parts, lasting);
+    const ssize_t sent = lasting.empty() ? -1 : splicer_.send(fd(), parts, lasting);
     if (sent > 0 || (!lasting.empty() && errno == EAGAIN)) return transferred(sent);
     const msghdr message = message_of(parts);
     return transferred(sendmsg(fd(), &message, MSG_DONTWAIT | MSG_NOSIGNAL));
@@ -64,6 +63,8 @@ std::optional<size_t> Channel::receive(std::span<const iovec> parts) {
   return transferred(recvmsg(fd(), &message, MSG_DONTWAIT));
 }
 
+void Channel::trim() { rings_ ? rings_->trim() : splicer_.trim(); }
+
 void Channel::ring_doorbell() {
   if (rings_ && rings_->take_wake_up()) ::send(fd(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
@@ -86,7 +87,7 @@ std::optional<size_t> OutQueue::flush(Channel& channel) {
   size_t total = 0;
   std::array<bool, kMaxParts> lasting;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   size_t lasting_bytes = 0;
-  const size_t most = TRIAL("flush", 1024) * kKiB;
+  const size_t most = TRIAL("flush", 4096) * kKiB;
   const auto add = [&](const void* data, size_t size, bool lasts = false) {
     size = std::min(size, most - total);
     if (size == 0 || count == parts.size()) return;

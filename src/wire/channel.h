@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "wire/rings.h"
+#include "wire/splice.h"
 
 namespace leasehold::wire {
 
@@ -20,6 +21,8 @@ class Channel {
   int fd() const { return socket_.get(); }
   Fd take_socket() { return std::move(socket_); }
   Rings* rings() { return rings_ ? &*rings_ : nullptr; }
+  Splicer& splicer() { return splicer_; }
+  void trim();  // Gives back the memory that only a busy stream needs.
 
   // `lasting` is empty, or says which parts a socket may send by reference.
   std::optional<size_t> send(std::span<const iovec> parts, std::span<const bool> lasting = {});
@@ -41,6 +44,7 @@ class Channel {
  private:
   Fd socket_;
   std::optional<Rings> rings_;
+  Splicer splicer_;
   std::string leftover_;
 };
 

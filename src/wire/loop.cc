@@ -205,7 +205,7 @@ void Loop::run() {
 }
 
 bool Loop::must_flush() const {
-  return !dirty_.empty() && (flush_due_ || now_ - held_since_ >= TRIAL("hold", 0) * 1us);
+  return !dirty_.empty() && (flush_due_ || now_ - held_since_ >= TRIAL("hold", 1000) * 1us);
 }
 
 bool Loop::sleep() {
@@ -242,7 +242,6 @@ bool Loop::dispatch_events(int timeout_ms) {
       if ((events[i].events & ~EPOLLOUT) != 0) read(*connection);
     } else if (connection->channel_.answer_doorbell()) {
       heat(*connection);
-      if (TRIAL("hold", 0) == 0) connection->flush_soon();
       read(*connection);
     } else {
       // A client that has exited may have left releases in its ring.
@@ -381,7 +380,7 @@ void Loop::run_timers() {
     const Duration silence = now_ - connection->active_at_;
     if (silence >= kTrimAfter && !std::exchange(connection->trimmed_, true)) {
       connection->out_.trim();
-      if (Rings* rings = connection->channel_.rings()) rings->trim();
+      connection->channel_.trim();
     }
     if (connection->loop_ != nullptr) connection->on_silence(silence);
     if (silence >= kTrimAfter && connection->loop_ != nullptr && !connection->within_request())
