@@ -12,7 +12,6 @@
 namespace leasehold::wire {
 namespace {
 
-constexpr int kPipeBytes = kMiB;
 constexpr size_t kCopiesBytes = 128 * kKiB;
 
 // splice() has no MSG_NOSIGNAL.
@@ -75,16 +74,17 @@ ssize_t Splicer::send(int socket, std::span<const iovec> parts, std::span<const 
   if (pages.empty()) return -1;
   thread_local Fd from;
   thread_local Fd to;
-  thread_local bool wide = false;
+  thread_local int64_t wide = 0;
+  const int64_t width = TRIAL("pipe_kb", 1024) * kKiB;
   const int64_t keep = TRIAL("keep_pipe", 0);
   if (!from) {
     std::array<int, 2> ends{};
     if (pipe2(ends.data(), O_NONBLOCK | O_CLOEXEC) != 0) return -1;
     from = Fd(ends[0]);
     to = Fd(ends[1]);
-    wide = false;
+    wide = 0;
   }
-  if (!std::exchange(wide, true) && fcntl(to.get(), F_SETPIPE_SZ, kPipeBytes) < 0) return -1;
+  if (std::exchange(wide, width) != width && fcntl(to.get(), F_SETPIPE_SZ, width) < 0) return -1;
   ssize_t total = 0;
   std::span<iovec> rest(pages.data(), pages.size());
   bool empty = true;
@@ -103,7 +103,7 @@ ssize_t Splicer::send(int socket, std::span<const iovec> parts, std::span<const 
     to = Fd();
   } else if (keep == 1) {
     fcntl(to.get(), F_SETPIPE_SZ, kPageSize);
-    wide = false;
+    wide = 0;
   }
   errno = cause;
   return total > 0 ? total : -1;
