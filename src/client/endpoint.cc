@@ -41,7 +41,8 @@ Habits& habits() {
 
 bool Lane::take_seat(Time now) {
   wire::Rings* rings = channel.rings();
-  const bool summoned = seat.take(now, !habits().pace.wants_polling());
+  const bool summoned =
+      seat.take(now, TRIAL("always_seated", 0) != 0 || !habits().pace.wants_polling());
   if (rings != nullptr) rings->narrow(seat.at_station());
   return summoned;
 }

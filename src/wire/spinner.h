@@ -28,7 +28,7 @@ class Courtesy {
     if (away < kSwitch) return;
     away = std::min(away, 2 * kSlice);
     usual_ += (away - usual_) * away.count() / (6 * kSlice.count());
-    if (usual_ <= kSlice) return;
+    if (usual_ <= std::min<Duration>(kSlice, TRIAL("rude", 9999) * 1us)) return;
     const bool soon_again = now - resumes_at_ < pause_;
     pause_ = soon_again ? std::clamp(4 * pause_, kFirstPause, kLongestPause) : kFirstPause;
     resumes_at_ = now + pause_;
@@ -62,7 +62,7 @@ class Spinner {
       back_off();
       return false;
     }
-    if (now - offered_at_ >= kOfferEvery && courteous) {
+    if (now - offered_at_ >= TRIAL("offer_every", 5) * 1us && courteous) {
       offered_at_ = offer(now);
     } else {
       for (int i = 0; i < 4; ++i) relax();
@@ -99,7 +99,6 @@ class Spinner {
 
  private:
   static constexpr Duration kBriefBudget = 25us;  // Without courtesy.
-  static constexpr Duration kOfferEvery = 5us;
   static constexpr int kFewOffers = 200;
   static constexpr int kMaxSkips = 63;
 

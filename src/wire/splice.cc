@@ -76,7 +76,7 @@ ssize_t Splicer::send(int socket, std::span<const iovec> parts, std::span<const 
   thread_local Fd to;
   thread_local int64_t wide = 0;
   const int64_t width = TRIAL("pipe_kb", 1024) * kKiB;
-  const int64_t keep = TRIAL("keep_pipe", 0);
+  const int64_t keep = TRIAL("keep_pipe", 1);
   if (!from) {
     std::array<int, 2> ends{};
     if (pipe2(ends.data(), O_NONBLOCK | O_CLOEXEC) != 0) return -1;
