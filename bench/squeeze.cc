@@ -2,7 +2,6 @@
 // On its own, the node is otherwise fully leased, and the put waits for the object's memory.
 // Beside the relay there is always other room, so the object has reads = holders, and the put is
 // an if_absent of the same key, repeated until the last release has freed it.
-#include "base/trial.h"
 #include "bench/failure.h"
 #include "bench/leases.h"
 #include "bench/relay_load.h"
@@ -90,9 +89,6 @@ class Squeeze {
       const Time last = *std::max_element(&released_[0], &released_[0] + processes_);
       if (accepted < last) ++worker.tally.counts["wrong"];  // It took memory that was leased.
       waits.add(accepted - last);
-      ++LH_CELL("rounds");
-      LH_CELL("over_half") += accepted - last > 500us ? 1 : 0;
-      LH_CELL("over_one") += accepted - last > 1ms ? 1 : 0;
       round_->held = load_ ? next : next++;
     }
     round_->over = true;

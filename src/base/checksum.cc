@@ -3,20 +3,13 @@
 #include <isa-l/crc.h>
 
 #include <algorithm>
-#include "base/trial.h"
 
 namespace leasehold {
 
-uint32_t long_crc32c(Bytes bytes, uint32_t crc);
-
 uint32_t crc32c(Bytes bytes, uint32_t crc) {
-  if (bytes.size() >= 2048 && bytes.size() >= static_cast<size_t>(TRIAL("fuse", 1 << 30)) &&
-      __builtin_cpu_supports("vpclmulqdq"))
-    return long_crc32c(bytes, crc);
   while (!bytes.empty()) {
     const size_t step = std::min<size_t>(bytes.size(), kGiB);
     auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
-    if (step > 1024 && TRIAL("crc_twice", 0) != 0) crc32_iscsi(data, static_cast<int>(step), crc);
     crc = ~crc32_iscsi(data, static_cast<int>(step), ~crc);
     bytes = bytes.subspan(step);
   }

@@ -2,11 +2,9 @@
 // carry-less multiplication, so the checksum costs almost nothing beside the copy.
 #include <array>
 #include <cstring>
-#include <utility>
 
 #include "base/checksum.h"
 #include "base/prefetch.h"
-#include "base/trial.h"
 
 #ifdef __x86_64__
 #include <immintrin.h>
@@ -45,9 +43,6 @@ constexpr int64_t power_of_x(size_t exponent) {
 // What differs between the widths. A streaming store does not first read the line that it fills.
 struct Bits512 {
   using Vector = __m512i;
-  [[gnu::target("sse4.2")]] static uint64_t extend(uint64_t crc, uint64_t word) {
-    return _mm_crc32_u64(crc, word);
-  }
   static constexpr size_t kLanes = 4;
   [[gnu::target("avx512f,vpclmulqdq")]] static void multiply(Vector& lane, const Vector& by) {
     lane = _mm512_clmulepi64_epi128(lane, by, 0x00) ^ _mm512_clmulepi64_epi128(lane, by, 0x11);
@@ -59,9 +54,6 @@ struct Bits512 {
 
 struct Bits256 {
   using Vector = __m256i;
-  [[gnu::target("sse4.2")]] static uint64_t extend(uint64_t crc, uint64_t word) {
-    return _mm_crc32_u64(crc, word);
-  }
   static constexpr size_t kLanes = 8;
   [[gnu::target("avx2,vpclmulqdq")]] static void multiply(Vector& lane, const Vector& by) {
     lane = _mm256_clmulepi64_epi128(lane, by, 0x00) ^ _mm256_clmulepi64_epi128(lane, by, 0x11);
@@ -79,8 +71,8 @@ template <typename Width>
   // Multiplying the halves of 128 bits by these moves them one stride further along the message.
   constexpr std::array kFactors{power_of_x(8 * kStride + 31), power_of_x(8 * kStride - 33)};
   // Non-temporal prefetches spare the destination's place in the cache. Intel's allow few at once.
-  const bool passing = __builtin_cpu_is("amd") && TRIAL("passing", 1) != 0;
-  const size_t ahead = std::min<size_t>(TRIAL("ahead", kFetchAhead), from.size());
+  const bool passing = __builtin_cpu_is("amd");
+  const size_t ahead = std::min(kFetchAhead, from.size());
   const size_t lead = -reinterpret_cast<uintptr_t>(to) % kCacheLine;
   const size_t tail = (from.size() - lead) % kStride;
   prefetch_to_write(to + from.size() - tail, tail);
@@ -112,47 +104,8 @@ template <typename Width>
   for (size_t lane = 0; lane < Width::kLanes; ++lane) left[lane] = folded[lane];
   crc = crc32c({reinterpret_cast<const std::byte*>(left), kStride}, UINT32_MAX);
   crc = in_two_passes(to + at, from.subspan(at), crc);
-  if (reuse == Reuse::kLater && TRIAL("fence", 1) != 0) _mm_sfence();
+  if (reuse == Reuse::kLater) _mm_sfence();
   return crc;
-}
-
-// The CRC instruction and the multiplier work side by side. Each lane's vector follows kWords words
-// that the instruction takes, and their CRC goes into its front.
-template <typename Width, size_t kLanes, size_t kWords>
-[[gnu::always_inline]] inline uint32_t side_by_side(Bytes bytes, uint32_t crc) {
-  using Vector = typename Width::Vector;
-  struct Lane {
-    std::array<uint64_t, kWords> words;
-    std::array<std::byte, sizeof(Vector)> vector;
-  };
-  constexpr size_t kStride = kLanes * sizeof(Lane);
-  constexpr std::array kFactors{power_of_x(8 * kStride + 31), power_of_x(8 * kStride - 33)};
-  Vector factors{};
-  for (size_t i = 0; i < sizeof factors / sizeof factors[0]; ++i) factors[i] = kFactors[i % 2];
-  Vector folded[kLanes] = {};
-  uint64_t front = ~crc;
-  for (; bytes.size() >= kStride; bytes = bytes.subspan(kStride)) {
-#pragma GCC unroll 8
-    for (size_t lane = 0; lane < kLanes; ++lane) {
-      const std::byte* at = bytes.data() + lane * sizeof(Lane);
-#pragma GCC unroll 8
-      for (uint64_t i = 0, word = 0; i < kWords; ++i, at += sizeof word) {
-        std::memcpy(&word, at, sizeof word);
-        front = Width::extend(front, word);
-      }
-      Vector value;
-      std::memcpy(&value, at, sizeof value);
-      Width::multiply(folded[lane], factors);
-      folded[lane] ^= value ^ Vector { static_cast<int64_t>(std::exchange(front, 0)) };
-    }
-  }
-  std::array<Lane, kLanes> left{};
-#pragma GCC unroll 8
-  for (size_t lane = 0; lane < kLanes; ++lane) {
-    const Vector value = folded[lane];
-    std::memcpy(left[lane].vector.data(), &value, sizeof value);
-  }
-  return crc32c(bytes, crc32c(std::as_bytes(std::span(left)), UINT32_MAX));
 }
 // NOLINTEND(portability-simd-intrinsics, modernize-avoid-c-arrays)
 
@@ -166,21 +119,9 @@ template <typename Width, size_t kLanes, size_t kWords>
   return in_one_pass<Bits256>(to, from, crc, reuse, next);
 }
 
-[[gnu::target("avx512f,vpclmulqdq")]] uint32_t sum_by_512(Bytes bytes, uint32_t crc) {
-  return side_by_side<Bits512, 3, 8>(bytes, crc);
-}
-
-[[gnu::target("avx2,vpclmulqdq")]] uint32_t sum_by_256(Bytes bytes, uint32_t crc) {
-  return side_by_side<Bits256, 4, 4>(bytes, crc);
-}
-
 #endif
 
 }  // namespace
-
-uint32_t long_crc32c(Bytes bytes, uint32_t crc) {
-  return __builtin_cpu_supports("avx512f") ? sum_by_512(bytes, crc) : sum_by_256(bytes, crc);
-}
 
 std::vector<Copier> copiers() {
   std::vector<Copier> usable;

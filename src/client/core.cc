@@ -3,19 +3,13 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include "base/forks.h"
 #include "base/host.h"
 #include "base/random.h"
 #include "client/holding.h"
 
 namespace leasehold::client {
 namespace {
-
-std::atomic<uint64_t> forks{0};
-
-uint64_t forks_so_far() {
-  [[maybe_unused]] static const int registered = pthread_atfork(nullptr, nullptr, [] { ++forks; });
-  return forks.load(std::memory_order_relaxed);
-}
 
 std::string name_of(const ClientOptions& options) {
   if (!options.name.empty()) return options.name.substr(0, 128);

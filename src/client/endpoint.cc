@@ -1,7 +1,6 @@
 #include "client/endpoint.h"
 
 #include "base/error.h"
-#include "base/trial.h"
 #include "wire/socket.h"
 
 namespace leasehold::client {
@@ -41,8 +40,7 @@ Habits& habits() {
 
 bool Lane::take_seat(Time now) {
   wire::Rings* rings = channel.rings();
-  const bool summoned =
-      seat.take(now, TRIAL("always_seated", 0) != 0 || !habits().pace.wants_polling());
+  const bool summoned = seat.take(now, !habits().pace.wants_polling());
   if (rings != nullptr) rings->narrow(seat.at_station());
   return summoned;
 }
@@ -163,7 +161,8 @@ Result<std::unique_ptr<Lane>> Endpoint::map_lane(Result<wire::Dialed> dialed) {
 
 void Endpoint::give_back(std::unique_ptr<Lane> lane, Time now) {
   lane->used_at = now;
-  if (TRIAL("reuse", 1) != 0) lane->channel.splicer().all_received();
+  // All is answered. The node may yet read the end of a put that it has refused, but ignores it.
+  lane->channel.note_all_received();
   const Lock lock(mutex_);
   idle(lane->role).push_back(std::move(lane));
 }
@@ -194,7 +193,7 @@ bool Endpoint::release(std::span<const wire::Release> releases) {
     lane.add_releases(releases);
     sent = lane.out.flush(lane.channel).has_value() && lane.out.empty();
     lane.channel.ring_doorbell();
-    if (!lane.seat.at_station() || TRIAL("aside", 1) == 0) return sent;
+    if (!lane.seat.at_station()) return sent;
   }
   habits().at_station.step_aside(now);
   return sent;

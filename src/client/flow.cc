@@ -3,7 +3,6 @@
 #include <poll.h>
 
 #include "base/error.h"
-#include "base/trial.h"
 #include "client/connect.h"
 #include "wire/spinner.h"
 
@@ -94,7 +93,7 @@ void drive(Call& call, std::span<Flow* const> flows) {
   const bool only_rings = std::all_of(flows.begin(), flows.end(), [](Flow* flow) {
     return flow->lane && flow->lane->channel.rings() != nullptr;
   });
-  const Duration budget = only_rings ? kRingBudget : TRIAL("client_poll", 300) * 1us;
+  const Duration budget = only_rings ? kRingBudget : wire::Spinner::kBudget;
   Sockets sockets(flows.size(), {.revents = POLLOUT});
   for (;; now = boot_time()) {
     bool active = false;

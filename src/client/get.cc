@@ -27,6 +27,7 @@ void for_each_present(Call& call, Keys keys, Want want, Duration wait,
     while (!todo.empty() && going.ok()) {
       client::look_up(call, keys, todo, want);
       FoundList present;
+      present.reserve(todo.size());
       FoundList missing;
       const bool waiting = wait > 0s && boot_time() < until;
       for (Found& item : todo) {

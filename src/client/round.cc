@@ -1,13 +1,12 @@
 #include "client/round.h"
 
 #include "base/error.h"
-#include "base/trial.h"
 
 namespace leasehold::client {
 namespace {
 
 // How much to queue before sending. Rings take less, so that the node starts sooner.
-constexpr uint64_t kSocketRefill = 512 * kKiB;
+constexpr uint64_t kSocketRefill = kMiB;
 constexpr uint64_t kRingRefill = 32 * kKiB;
 
 }  // namespace
@@ -48,8 +47,7 @@ void Round::Exchange::report_failure() {
 std::optional<bool> Round::Exchange::advance(Time now) {
   const bool rings = lane->channel.rings() != nullptr;
   const size_t before = emitted_;
-  while (emitted_ < items.size() &&
-         lane->out.size() < (rings ? kRingRefill : TRIAL("refill", 512) * kKiB)) {
+  while (emitted_ < items.size() && lane->out.size() < (rings ? kRingRefill : kSocketRefill)) {
     if (!round_->conversation_.emit(items[emitted_].number, emitted_ + 1, *lane)) break;
     ++emitted_;
   }

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "base/trial.h"
 #include "wire/frame_reader.h"
 
 namespace leasehold::fetch {
@@ -27,7 +26,7 @@ class Server::Connection final : public wire::Connection {
         close_after_flush();
         return bytes.size();
       }
-      if (TRIAL("reuse", 1) != 0 && !late && out_.empty()) channel_.splicer().all_received();
+      if (frame->header.epoch == wire::Fetch::kCaughtUp) channel_.note_all_received();
       answer(frame->header.id, fetch, late);
     }
     return bytes.size() - rest.size();

@@ -6,7 +6,6 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/prefetch.h"
-#include "base/trial.h"
 
 namespace leasehold::fetch {
 namespace {
@@ -112,7 +111,7 @@ void Transfer::copy_inline(Bytes value) {
 // A large read asks for its bytes late, which spares the node a copy, and then for the stamps. Each
 // request covers kMaxFetchExtents pieces, so that is how often a reply's header comes.
 void Transfer::request_more(wire::OutQueue& out) {
-  const bool late = requested_ == 0 && bytes_ >= TRIAL("late_kb", 128) * kKiB;
+  const bool late = requested_ == 0 && bytes_ >= kLateBytes;
   first_requested_ = requested_;
   requested_ =
       late ? std::stable_partition(pieces_.begin(), pieces_.end(),
@@ -120,8 +119,10 @@ void Transfer::request_more(wire::OutQueue& out) {
                  pieces_.begin()
            : pieces_.size();
   for (size_t first = first_requested_; first < requested_; first += wire::kMaxFetchExtents) {
-    wire::LateFetch fetch;
-    for (size_t i = first; i < std::min<size_t>(requested_, first + wire::kMaxFetchExtents); ++i) {
+    const size_t end = std::min<size_t>(requested_, first + wire::kMaxFetchExtents);
+    wire::Fetch fetch;
+    fetch.extents.reserve(end - first);
+    for (size_t i = first; i < end; ++i) {
       const Piece& piece = pieces_[i];
       Extent* last = fetch.extents.empty() ? nullptr : &fetch.extents.back();
       if (last != nullptr && piece.kind != Kind::kStamp &&
@@ -131,8 +132,10 @@ void Transfer::request_more(wire::OutQueue& out) {
         fetch.extents.push_back({piece.offset, piece.length});
       }
     }
-    late ? wire::append_request(out.text(), 0, fetch)
-         : wire::append_request<wire::Fetch>(out.text(), 0, fetch);
+    wire::append_frame(out.text(),
+                       {.type = late ? wire::Type::kLateFetch : wire::Type::kFetch,
+                        .epoch = first == first_requested_ ? wire::Fetch::kCaughtUp : 0},
+                       fetch);
   }
 }
 
@@ -151,8 +154,8 @@ std::optional<size_t> Transfer::receive(wire::Channel& channel) {
   const size_t end = std::min<size_t>(
       requested_,
       first_requested_ + round_up(received_ - first_requested_ + 1, wire::kMaxFetchExtents));
-  for (uint64_t i = received_, total = 0;
-       i < end && count < parts.size() && total < TRIAL("recv", 512) * kKiB; ++i) {
+  for (uint64_t i = received_, total = 0; i < end && count < parts.size() && total < kReceiveBytes;
+       ++i) {
     const uint32_t skip = i == received_ ? partly_received_ : 0;
     parts[count++] = {destination(pieces_[i]) + skip, pieces_[i].length - skip};
     total += pieces_[i].length;

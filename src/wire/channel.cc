@@ -5,14 +5,13 @@
 #include <array>
 #include <cerrno>
 
-#include "base/trial.h"
 #include "base/units.h"
 
 namespace leasehold::wire {
 namespace {
 
 constexpr size_t kMaxParts = 512;
-constexpr size_t kMaxFlush = kMiB;
+constexpr size_t kMaxFlush = 4 * kMiB;
 constexpr size_t kWorthReferring = 128 * kKiB;
 
 std::optional<size_t> transferred(ssize_t result) {
@@ -87,9 +86,8 @@ std::optional<size_t> OutQueue::flush(Channel& channel) {
   size_t total = 0;
   std::array<bool, kMaxParts> lasting;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   size_t lasting_bytes = 0;
-  const size_t most = TRIAL("flush", 4096) * kKiB;
   const auto add = [&](const void* data, size_t size, bool lasts = false) {
-    size = std::min(size, most - total);
+    size = std::min(size, kMaxFlush - total);
     if (size == 0 || count == parts.size()) return;
     lasting[count] = lasts;
     lasting_bytes += lasts && size >= kSmallestReference ? size : 0;
@@ -97,16 +95,16 @@ std::optional<size_t> OutQueue::flush(Channel& channel) {
     total += size;
   };
   size_t owned_at = owned_sent_;
-  for (size_t i = borrowed_sent_; i < borrowed_.size() && count < parts.size() && total < most;
+  for (size_t i = borrowed_sent_; i < borrowed_.size() && count < parts.size() && total < kMaxFlush;
        ++i) {
     add(owned_.data() + owned_at, borrowed_[i].after - owned_at);
     add(borrowed_[i].bytes.data(), borrowed_[i].bytes.size(), borrowed_[i].lasting);
     owned_at = borrowed_[i].after;
   }
   add(owned_.data() + owned_at, owned_.size() - owned_at);
-  const std::optional<size_t> sent = channel.send(
-      std::span(parts).first(count),
-      std::span(lasting).first(lasting_bytes >= TRIAL("refer", 128) * kKiB ? count : 0));
+  const std::optional<size_t> sent =
+      channel.send(std::span(parts).first(count),
+                   std::span(lasting).first(lasting_bytes >= kWorthReferring ? count : 0));
   if (sent) advance(*sent);
   return sent;
 }

@@ -21,11 +21,11 @@ class Channel {
   int fd() const { return socket_.get(); }
   Fd take_socket() { return std::move(socket_); }
   Rings* rings() { return rings_ ? &*rings_ : nullptr; }
-  Splicer& splicer() { return splicer_; }
-  void trim();  // Gives back the memory that only a busy stream needs.
 
   // `lasting` is empty, or says which parts a socket may send by reference.
   std::optional<size_t> send(std::span<const iovec> parts, std::span<const bool> lasting = {});
+  void note_all_received() { splicer_.note_all_received(); }
+  void trim();  // Gives back the memory that only a busy stream needs.
 
   // What has arrived, perhaps in `scratch`. Call consume() before `scratch` is used again.
   std::optional<Bytes> peek(MutableBytes scratch);

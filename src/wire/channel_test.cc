@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 
 #include <deque>
 #include <random>
@@ -31,6 +32,14 @@ class TcpChannel : public testing::Test {
     receiver_.consume(bytes, bytes.size());
   }
 
+  // Sends and receives until that many bytes have come.
+  bool deliver(size_t total) {
+    const Time deadline = boot_time() + 60s;
+    while (received_.size() < total && boot_time() < deadline && out_.flush(sender_))
+      receive_some();
+    return received_.size() == total;
+  }
+
   Channel sender_{Fd()};
   Channel receiver_{Fd()};
   OutQueue out_;
@@ -57,11 +66,46 @@ TEST_F(TcpChannel, CopiedAndReferencedPartsArriveWholeAndInOrder) {
     ASSERT_TRUE(i % 4 != 0 || out_.flush(sender_));
     if (i % 16 == 0) receive_some();
   }
-  while (received_.size() < expected.size()) {
-    ASSERT_TRUE(out_.flush(sender_));
-    receive_some();
-  }
+  ASSERT_TRUE(deliver(expected.size()));
   EXPECT_TRUE(received_ == expected);
+}
+
+TEST_F(TcpChannel, CopiesAreOverwrittenOnlyOnceTheyHaveBeenReceived) {
+  const std::string value(200 * kKiB, 'v');
+  std::string expected;
+  for (char round = 'a'; round <= 'z'; ++round) {
+    out_.text().append(1000, round);
+    out_.borrow(as_bytes(value), true);
+    expected += std::string(1000, round) + value;
+    ASSERT_TRUE(out_.flush(sender_));
+    if (round % 5 == 0) sender_.trim();
+    if (round % 3 != 0) continue;
+    ASSERT_TRUE(deliver(expected.size()));
+    sender_.note_all_received();
+  }
+  ASSERT_TRUE(deliver(expected.size()));
+  EXPECT_TRUE(received_ == expected);
+}
+
+TEST_F(TcpChannel, AForkedChildSendsByReferenceWithoutItsParentsPipe) {
+  const auto sends_whole = [&](char letter) {
+    const std::string value(300 * kKiB, letter);
+    received_.clear();
+    out_.borrow(as_bytes(value), true);
+    return deliver(value.size()) && received_ == value;
+  };
+  ASSERT_TRUE(sends_whole('p'));
+  const pid_t child = fork();
+  if (child == 0) {
+    SetUp();
+    bool whole = true;
+    for (int i = 0; i < 300 && whole; ++i) whole = sends_whole('c');
+    _exit(whole ? 0 : 1);
+  }
+  for (int i = 0; i < 300 && !HasFailure(); ++i) EXPECT_TRUE(sends_whole('p'));
+  int status = -1;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
 }
 
 TEST_F(TcpChannel, SendingByReferenceToAClosedPeerFailsWithoutASignal) {

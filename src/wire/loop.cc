@@ -4,50 +4,40 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
 
 #include "base/check.h"
-#include "base/trial.h"
 #include "base/units.h"
 
 namespace leasehold::wire {
 namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
-constexpr size_t kScratch = 1024 * kKiB;
+constexpr size_t kScratch = 256 * kKiB;
 constexpr Duration kHotFor = 500us;
+constexpr uint64_t kMostHeld = 512 * kKiB;
+constexpr Duration kHoldFor = 1ms;
+constexpr Duration kNapWhileHolding = 5ms;  // A timer before the kernel's next tick costs more.
 constexpr Duration kSweepEvery = 250ms;
 constexpr Duration kTrimAfter = 1s;
 constexpr Duration kCheckSocketsEvery = 4us;  // While polling rings.
 
 thread_local const Loop* current_loop = nullptr;
 
-void try_scheduling(bool fetches) {
-  struct Attributes {
-    uint32_t size = 48, policy = 0;
-    uint64_t flags = 0;
-    int32_t nice = 0;
-    uint32_t priority = 0;
-    uint64_t slice = 0, deadline = 0, period = 0;
-    bool operator==(const Attributes&) const = default;
-  };
-  thread_local Attributes has;
-  const Attributes wanted{
-      .policy = static_cast<uint32_t>(fetches ? TRIAL("fetch_policy", 0) : TRIAL("policy", 0)),
-      .nice = static_cast<int32_t>(fetches ? TRIAL("fetch_nice", 0) : -TRIAL("mean", 0)),
-      .slice = static_cast<uint64_t>(fetches ? TRIAL("fetch_slice", 0) : TRIAL("slice", 0)) * 1000};
-  if (std::exchange(has, wanted) != wanted) syscall(SYS_sched_setattr, 0, &wanted, 0);
-}
-
 }  // namespace
 
 void Connection::flush_soon() {
-  if (loop_ != nullptr && (!loop_->feeding_ || out_.size() >= TRIAL("hold_kb", 512) * kKiB))
-    loop_->flush_due_ = true;
-  if (loop_ != nullptr && !std::exchange(dirty_, true)) loop_->dirty_.push_back(shared_from_this());
+  flush_with_replies();
+  if (loop_ != nullptr && loop_->reading_ != this) loop_->flush_at_ = Time(0);
+}
+
+void Connection::flush_with_replies() {
+  if (loop_ == nullptr) return;
+  if (!std::exchange(dirty_, true)) loop_->dirty_.push_back(shared_from_this());
+  const bool may_wait = loop_->reading_ != nullptr && out_.size() < kMostHeld && !congested();
+  loop_->flush_at_ = std::min(loop_->flush_at_, may_wait ? loop_->now_ + kHoldFor : Time(0));
 }
 
 void Connection::close() {
@@ -183,12 +173,11 @@ void Loop::run() {
     if (polls ? hot_.empty() || due : due && (worked || must_flush())) {
       worked |= dispatch_events(0);
     }
-    if (!worked && !must_flush() && !(polls && spinner_.spin(now_, TRIAL("node_poll", 300) * 1us)))
+    if (!worked && !must_flush() && !(polls && spinner_.spin(now_)))
       worked = poll_hot(true) || !hot_.empty() || sleep();
     if ((must_flush() && flush_dirty()) || worked) spinner_.worked();
     now_ = clock_.now();
     run_timers();
-    try_scheduling(name_[0] == 'f');
     removed_.clear();
     if (!polls) turn_.store(turn_.load(kRelaxed) + 1, kRelaxed);
   }
@@ -204,14 +193,12 @@ void Loop::run() {
   asleep_ = true;
 }
 
-bool Loop::must_flush() const {
-  return !dirty_.empty() && (flush_due_ || now_ - held_since_ >= TRIAL("hold", 1000) * 1us);
-}
+bool Loop::must_flush() const { return !dirty_.empty() && now_ >= flush_at_; }
 
 bool Loop::sleep() {
-  if (!dirty_.empty()) return dispatch_events(5);
-  if (datagrams_ && connections_.empty()) return dispatch_events(-1);
-  const Duration wait = std::max(std::min(next_tick_, next_sweep_) - now_, Duration(0));
+  if (datagrams_ && connections_.empty() && dirty_.empty()) return dispatch_events(-1);
+  const Duration wait = std::clamp(std::min(next_tick_, next_sweep_) - now_, Duration(0),
+                                   dirty_.empty() ? kNever : kNapWhileHolding);
   return dispatch_events(
       static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(wait).count()));
 }
@@ -265,20 +252,15 @@ void Loop::run_posted() {
 
 bool Loop::read(Connection& connection) {
   if (connection.loop_ == nullptr || connection.closing_ || connection.congested()) return false;
-  const std::optional<Bytes> bytes =
-      connection.channel_.peek({scratch_.get(), TRIAL("scratch", 256) * kKiB});
+  const std::optional<Bytes> bytes = connection.channel_.peek({scratch_.get(), kScratch});
   if (!bytes) connection.close();
   if (!bytes || bytes->empty()) return false;
   connection.active_at_ = now_;
-  if (dirty_.empty()) {
-    held_since_ = now_;
-    flush_due_ = false;
-  }
-  feeding_ = true;
+  reading_ = &connection;
   connection.channel_.consume(*bytes, connection.on_bytes(*bytes));
   if (!connection.out_.empty() || connection.closing_) connection.flush_soon();
-  feeding_ = false;
-  flush_due_ |= !connection.within_request() || connection.closing_;
+  reading_ = nullptr;
+  if (!dirty_.empty() && (connection.closing_ || !connection.within_request())) flush_at_ = Time(0);
   if (connection.channel_.has_leftover()) heat(connection);
   return true;
 }
@@ -318,8 +300,7 @@ bool Loop::poll_hot(bool cool_all) {
 }
 
 bool Loop::flush_dirty() {
-  if (dirty_.empty()) return false;
-  flush_due_ = false;
+  flush_at_ = kNever;
   const auto count = static_cast<ptrdiff_t>(dirty_.size());
   std::partition(dirty_.begin(), dirty_.end(), [](const auto& each) { return each->urgent(); });
   bool worked = false;

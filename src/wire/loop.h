@@ -1,5 +1,9 @@
 // One thread that serves many connections. A connection belongs to one loop at a time, and only
 // that loop's thread touches it; other threads post work.
+//
+// Output leaves at the end of each turn, unless all of it came of a request stream that has stopped
+// in the middle of a request. More is then on its way, so the output waits briefly to share
+// packets.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -29,6 +33,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   OutQueue& out() { return out_; }
   void flush_soon();
+  // The same, but it may wait with the replies to the connection that is being read.
+  void flush_with_replies();
   void close();
   void close_after_flush() { closing_ = true; }
   // Leaves the loop with the socket still open.
@@ -125,9 +131,8 @@ class Loop {
   // it.
   std::mutex awake_;
   bool running_ = true;
-  bool feeding_ = false;
-  bool flush_due_ = false;
-  Time held_since_{0};
+  const Connection* reading_ = nullptr;
+  Time flush_at_ = kNever;  // For dirty_.
   ForwardTime clock_{boot_clock()};
   Time now_{0};
   Time checked_at_{0};  // The sockets.

@@ -70,7 +70,7 @@ struct Header {
   Status status = Status::kOk;
   uint16_t reserved = 0;
   uint32_t id = 0;
-  uint32_t epoch = 0;  // In a reply, that of the node's map. In a MapRequest, the client's.
+  uint32_t epoch = 0;  // In a reply, that of the node's map. See also MapRequest and Fetch.
 };
 static_assert(sizeof(Header) == 16);
 
@@ -309,16 +309,14 @@ struct Cancel {
   LH_FIELDS(m.id)
 };
 
-struct Fetch {  // An empty reply is followed by the bytes of the extents, read in this order.
+// An empty reply is followed by the bytes of the extents, read in this order. As a kLateFetch, it
+// lets the node send them by reference, which reads them late and in any order. Stamps must then be
+// fetched afterwards, once the bytes have arrived.
+struct Fetch {
   static constexpr Type kType = Type::kFetch;
+  static constexpr uint32_t kCaughtUp = 1;  // As the header's epoch: every earlier reply has come.
   std::vector<Extent> extents;
   LH_FIELDS(m.extents)
-};
-
-// The same, but the node may send the bytes by reference, which reads them late and in any order.
-// Stamps must then be fetched afterwards, once the bytes have arrived.
-struct LateFetch : Fetch {
-  static constexpr Type kType = Type::kLateFetch;
 };
 
 struct Hint {  // Between nodes, with no reply: a lease was granted (1) or taken back (-1).

@@ -12,7 +12,6 @@
 
 #include "base/clock.h"
 #include "base/mutex.h"
-#include "base/trial.h"
 
 namespace leasehold::wire {
 
@@ -28,7 +27,7 @@ class Courtesy {
     if (away < kSwitch) return;
     away = std::min(away, 2 * kSlice);
     usual_ += (away - usual_) * away.count() / (6 * kSlice.count());
-    if (usual_ <= std::min<Duration>(kSlice, TRIAL("rude", 9999) * 1us)) return;
+    if (usual_ <= kSlice) return;
     const bool soon_again = now - resumes_at_ < pause_;
     pause_ = soon_again ? std::clamp(4 * pause_, kFirstPause, kLongestPause) : kFirstPause;
     resumes_at_ = now + pause_;
@@ -62,7 +61,7 @@ class Spinner {
       back_off();
       return false;
     }
-    if (now - offered_at_ >= TRIAL("offer_every", 5) * 1us && courteous) {
+    if (now - offered_at_ >= kOfferEvery && courteous) {
       offered_at_ = offer(now);
     } else {
       for (int i = 0; i < 4; ++i) relax();
@@ -78,7 +77,7 @@ class Spinner {
   bool give_way(Time now) {
     if (!begin(now)) return false;
     if (std::exchange(crowded_, false)) return spinning_ = false;
-    if (++offers_ > TRIAL("offers", kFewOffers) || !courtesy_.in_force(now)) {
+    if (++offers_ > kFewOffers || !courtesy_.in_force(now)) {
       back_off();
       return false;
     }
@@ -99,6 +98,8 @@ class Spinner {
 
  private:
   static constexpr Duration kBriefBudget = 25us;  // Without courtesy.
+  static constexpr Duration kOfferEvery = 5us;
+  static constexpr Duration kLongestTurn = 400us;  // That a station takes over one call.
   static constexpr int kFewOffers = 200;
   static constexpr int kMaxSkips = 63;
 
@@ -117,7 +118,7 @@ class Spinner {
     sched_yield();
     const Time back = boot_time();
     courtesy_.note(back, back - now);
-    crowded_ |= back - now > TRIAL("turn", 400) * 1us;
+    crowded_ |= back - now > kLongestTurn;
     return back;
   }
 

@@ -5,14 +5,32 @@
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <tuple>
 
-#include "base/trial.h"
+#include "base/forks.h"
 #include "base/units.h"
 
 namespace leasehold::wire {
 namespace {
 
+constexpr int kPipeBytes = kMiB;
 constexpr size_t kCopiesBytes = 128 * kKiB;
+
+// Each thread has one, which is empty and narrow between sends. Wide pipes count against a small
+// allowance for each user, and once that is spent, all the user's new pipes are tiny.
+struct Pipe {
+  Fd from;
+  Fd to;
+  uint64_t forks = forks_so_far();
+};
+
+// False if the kernel refuses. A forked child leaks its parent's pipe, which it may have closed.
+bool widen(std::unique_ptr<Pipe>& pipe) {
+  if (pipe && pipe->forks != forks_so_far()) std::ignore = pipe.release();
+  if (std::array<int, 2> ends{}; !pipe && pipe2(ends.data(), O_NONBLOCK | O_CLOEXEC) == 0)
+    pipe = std::make_unique<Pipe>(Pipe{Fd(ends[0]), Fd(ends[1])});
+  return pipe && fcntl(pipe->to.get(), F_SETPIPE_SZ, kPipeBytes) >= 0;
+}
 
 // splice() has no MSG_NOSIGNAL.
 ssize_t quietly_splice(const Fd& pipe, int socket, size_t size, bool more) {
@@ -66,45 +84,24 @@ Splicer::Pages Splicer::lasting_pages(std::span<const iovec> parts, std::span<co
   return pages;
 }
 
-// The pipe lasts for one call. Large pipes count against a small allowance for each user, and once
-// that is spent, all the user's new pipes are tiny. Closing it also drops what the socket refused.
 ssize_t Splicer::send(int socket, std::span<const iovec> parts, std::span<const bool> lasting) {
+  thread_local std::unique_ptr<Pipe> pipe;
   Pages pages = lasting_pages(parts, lasting);
   errno = ENOBUFS;
-  if (pages.empty()) return -1;
-  thread_local Fd from;
-  thread_local Fd to;
-  thread_local int64_t wide = 0;
-  const int64_t width = TRIAL("pipe_kb", 1024) * kKiB;
-  const int64_t keep = TRIAL("keep_pipe", 1);
-  if (!from) {
-    std::array<int, 2> ends{};
-    if (pipe2(ends.data(), O_NONBLOCK | O_CLOEXEC) != 0) return -1;
-    from = Fd(ends[0]);
-    to = Fd(ends[1]);
-    wide = 0;
-  }
-  if (std::exchange(wide, width) != width && fcntl(to.get(), F_SETPIPE_SZ, width) < 0) return -1;
+  if (pages.empty() || !widen(pipe)) return -1;
   ssize_t total = 0;
-  std::span<iovec> rest(pages.data(), pages.size());
-  bool empty = true;
-  while (!rest.empty() && empty) {
-    const ssize_t taken = vmsplice(to.get(), rest.data(), rest.size(), SPLICE_F_NONBLOCK);
+  bool drained = true;
+  for (std::span<iovec> rest(pages); !rest.empty() && drained;) {
+    const ssize_t taken = vmsplice(pipe->to.get(), rest.data(), rest.size(), SPLICE_F_NONBLOCK);
     if (taken <= 0) break;
     rest = after(rest, taken);
-    const ssize_t sent =
-        quietly_splice(from, socket, taken, !rest.empty() && TRIAL("more", 1) != 0);
+    const ssize_t sent = quietly_splice(pipe->from, socket, taken, !rest.empty());
     total += std::max<ssize_t>(sent, 0);
-    empty = sent == taken;
+    drained = sent == taken;
   }
   const int cause = errno;
-  if (keep == 0 || !empty) {
-    from = Fd();
-    to = Fd();
-  } else if (keep == 1) {
-    fcntl(to.get(), F_SETPIPE_SZ, kPageSize);
-    wide = 0;
-  }
+  // Closing it drops what the socket refused.
+  if (!drained || fcntl(pipe->to.get(), F_SETPIPE_SZ, kPageSize) < 0) pipe.reset();
   errno = cause;
   return total > 0 ? total : -1;
 }

@@ -24,7 +24,7 @@ class Splicer {
   // whether it may be read late.
   ssize_t send(int socket, std::span<const iovec> parts, std::span<const bool> lasting);
   // Call if the other end has received all that was sent. That spares fresh pages for the copies.
-  void all_received() { used_ = 0; }
+  void note_all_received() { used_ = 0; }
   void trim() { *this = {}; }
 
  private:

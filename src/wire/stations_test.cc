@@ -143,6 +143,14 @@ TEST_P(StationsTest, AConnectionThatStallsWithinARequestStaysAndItsSilenceGoesOn
   EXPECT_EQ(&echo_->owner(), &loops_[1]);
 }
 
+TEST_P(StationsTest, RepliesLeaveThoughTheStreamStopsWithinARequest) {
+  echo_->midway = true;
+  EXPECT_EQ(round_trip("at home"), "at home");
+  ASSERT_TRUE(summon_to(cores_[0]));
+  ASSERT_TRUE(arrives_at(loops_[1]));
+  EXPECT_EQ(round_trip("at a station"), "at a station");
+}
+
 TEST_P(StationsTest, AStationThatMakesNoProgressLeavesItsCoreUntilItIsSummoned) {
   if (cores_.size() < 2) GTEST_SKIP() << "there is no other core";
   ASSERT_TRUE(summon_to(cores_[0]));
