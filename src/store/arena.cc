@@ -94,11 +94,12 @@ bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out) {
   const uint64_t least = fit == Fit::kPieces ? 0
                          : align             ? std::max(length / kViewPieces, kGoodPiece)
                                              : length;
-  // The lists may have it whole, or in long pieces.
+  // The lists may have it whole, or in long pieces. This looks at about twice its length of them.
+  const uint64_t roomy = std::min(fit == Fit::kWhole ? least : length, kBlock / 2);
   for (uint64_t seen = 0; is_large() && seen < 2 * length && !has(roomiest(), length);) {
-    const uint64_t more = promote({.least = std::min(length, kBlock) / 2});
+    const uint64_t more = promote({.least = roomy});
     if (more == 0) break;
-    seen += more;
+    seen += std::max(more, roomy);
   }
   if (!has(regions_[first], least) && !has(roomiest(), least)) return false;
   if (!free_.take(length)) return false;

@@ -87,13 +87,16 @@ Extents Store::from_pocket(uint64_t length, Evictor& evictor) {
     const Lock lock(pocket.mutex);
     if (Extents parts = pocket.cut(length, Fit::kWhole); !parts.empty()) return parts;
   }
-  // While little is free, a thread that sweeps makes its own room, rather than fill scraps.
-  for (int tries = 0; tries < kMostSweeps && evictor.sweeps && emptying_ == 0 &&
-                      arena_.most_free_bytes() < capacity() / kSlackShare;
-       ++tries) {
-    if (Extents parts = refill(length, arena_.helping() / 4, evictor); !parts.empty()) return parts;
-    if (!could_fit(length, next_random(evictor) % kShards)) break;
-    evict_some(evictor, UINT64_MAX);
+  // While little is free, a thread that sweeps makes its own room. If it filled scraps then, the
+  // slack would never build up, and they would get ever smaller.
+  for (int tries = 0;
+       evictor.sweeps && emptying_ == 0 && arena_.most_free_bytes() < capacity() / kSlackShare;) {
+    if (!evictor.by_age) {
+      Extents parts = refill(length, arena_.helping() / 4, evictor);
+      if (!parts.empty() || tries++ == kMostSweeps) return parts;
+    }
+    if (!could_fit(length, next_random(evictor) % kShards) || !evict_some(evictor, UINT64_MAX))
+      break;
     if (evictor.by_age) break;  // That leaves only scraps.
   }
   Extents parts = refill(length, std::min(length, arena_.helping() / 32), evictor);
