@@ -234,6 +234,14 @@ TEST_F(LargeStore, SmallObjectsGoManyAtATimeInOrderOfAgeAndLeasedOnesStay) {
   EXPECT_LE(store_.count(kEvictionCandidates), store_.count(kEvictions) * 11 / 10);
 }
 
+TEST_F(LargeStore, ALargeValueTakesLongListedHolesRatherThanEvict) {
+  constexpr uint64_t kRun = 8;
+  put(kFilling);
+  for (uint64_t i = 0; i < 6 * kRun; ++i) store_.remove(name_of(i / kRun * kPerBlock + i % kRun));
+  ASSERT_TRUE(store_.put_with(evictor_, "large", kMiB));
+  EXPECT_EQ(store_.count(kEvictions), 0U);
+}
+
 TEST_F(LargeStore, AThreadThatLastEvictedUnreadObjectsSparesThemOnceTheyAreFew) {
   put(kFilling + 1, false);
   for (uint64_t i = 0; i < next_; ++i) store_.touch(name_of(i));

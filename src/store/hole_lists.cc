@@ -61,9 +61,13 @@ void HoleLists::spill(Block& block) {
 void HoleLists::join(Block& block) {
   spill(block);
   std::vector<Hole>& holes = block.older;
-  const auto by_offset = [](Hole a, Hole b) { return a.offset < b.offset; };
-  std::sort(holes.begin() + block.joined, holes.end(), by_offset);
-  std::inplace_merge(holes.begin(), holes.begin() + block.joined, holes.end(), by_offset);
+  if (holes.size() == block.joined) return;
+  absl::InlinedVector<Hole, 64> added(holes.begin() + block.joined, holes.end());
+  std::sort(added.begin(), added.end(), [](Hole a, Hole b) { return a.offset < b.offset; });
+  for (size_t old = block.joined, left = added.size(); left > 0;) {
+    Hole& last = holes[old + left - 1];
+    last = old > 0 && holes[old - 1].offset > added[left - 1].offset ? holes[--old] : added[--left];
+  }
   size_t runs = 0;
   uint32_t end = 0;
   for (const Hole hole : holes) {
@@ -79,14 +83,15 @@ void HoleLists::join(Block& block) {
   block.joined = runs;
 }
 
-HoleLists::Blocks HoleLists::find(uint64_t& hand, Search search) const {
+HoleLists::Blocks HoleLists::find(uint64_t& hand, Search search) {
   Blocks found;
   const uint8_t too_low = std::max<uint8_t>(rank_of(search.least), 1) - 1;
   const size_t first = index_of(hand) % ranks_.size();
   const size_t end = first + std::min(search.reach, ranks_.size());
   const auto wrapped = [&](size_t i) { return i < ranks_.size() ? i : i - ranks_.size(); };
+  prefetch_to_read(&ranks_[first], kMostFound * kRivals / 2);
   size_t next = first;
-  for (uint64_t bytes = 0; next < end && bytes <= search.enough && found.size() < 8;) {
+  for (uint64_t bytes = 0; next < end && bytes <= search.enough && found.size() < kMostFound;) {
     uint8_t highest = too_low;
     const size_t last = std::min(next + kRivals, end);
     for (size_t i = std::exchange(next, last); i < last; ++i) {
@@ -99,6 +104,12 @@ HoleLists::Blocks HoleLists::find(uint64_t& hand, Search search) const {
     bytes += highest * (kBlock / 256);
   }
   hand = start_ + wrapped(next) * kBlock;
+  for (const uint64_t offset : found) {
+    Block& block = blocks_[index_of(offset)];
+    const Lock lock(block.mutex);
+    prefetch_to_write(block.older.data(),
+                      std::min(block.older.size() + block.count, kShortList) * sizeof(Hole));
+  }
   return found;
 }
 

@@ -22,7 +22,8 @@ inline constexpr uint64_t kBlock = 2 * kMiB;
 
 class HoleLists {
  public:
-  using Blocks = absl::InlinedVector<uint64_t, 8>;  // An offset in each.
+  static constexpr size_t kMostFound = 8;
+  using Blocks = absl::InlinedVector<uint64_t, kMostFound>;  // An offset in each.
 
   struct Search {
     uint64_t least = 0;   // Bytes in each block, give or take a few KiB.
@@ -39,8 +40,9 @@ class HoleLists {
   void add(std::span<const Extent> holes);
   void prefetch(uint64_t offset) const;
 
-  // A few blocks that have more bytes than those around them, from `hand` on, which it moves.
-  Blocks find(uint64_t& hand, Search search) const;
+  // A few blocks that have more bytes than those around them, from `hand` on, which it moves. It
+  // starts fetching their lists.
+  Blocks find(uint64_t& hand, Search search);
   // Adds to `out` up to `most` of a block's holes. If it has more, they are among its larger ones.
   void take(uint64_t offset, size_t most, Dust dust, std::vector<Extent>& out);
   // Whether the block has holes, and none has been added since the last call.

@@ -64,6 +64,7 @@ Object Shard::create(const Description& description, uint64_t size,
 }
 
 Object Shard::stage(const Key& key, const Description& description, Room& room, uint64_t id) {
+  log_.prefetch_horizon();
   const Object object = create(description, room.size(), room.extents());
   if (!object) return {};
   // One that is not going to be evictable would only crowd out those that are.

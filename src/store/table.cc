@@ -37,6 +37,7 @@ Object Table::create(const Description& description, uint64_t size,
   if (!record) return {};
 
   first_free_ = slot.links.next;
+  prefetch_next();
   record_bytes_ += record_size;
   slot.record = static_cast<uint32_t>(*record / 4);
   slot.links = {};

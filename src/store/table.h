@@ -40,9 +40,10 @@ class Table {
   void destroy(Object object);
 
  private:
-  // Records of one size are freed and made again at the same rate, so a few skip the free space.
+  // Records of one size are freed and made again at about the same rate, so they skip the free
+  // space.
   static constexpr size_t kCachedSizes = 64;
-  static constexpr size_t kCachedRecords = 256;
+  static constexpr size_t kCachedRecords = 2048;
 
   bool grow_slots();
   std::optional<uint64_t> allocate_record(uint64_t size);
