@@ -35,10 +35,12 @@ class Weights {
     Session session(settings_, shards_, worker.tally);
     const Retention retention{.keep = true, .ttl = settings_.time("duration")};
     const Time start = begin(worker);
-    for (ObjectId id = worker.index; id < settings_.count("shards"); id += publishers_) {
+    for (ObjectId id = worker.index, added = 1; id < settings_.count("shards");
+         id += publishers_, ++added) {
       session.add_put(id, {.retention = retention, .wait = 1s});
-      session.put_all();
+      if (added % settings_.positive("shards_per_call") == 0) session.put_all();
     }
+    session.put_all();
     worker.tally.values["publish_seconds"] = seconds(boot_time() - start);
     finish();
   }

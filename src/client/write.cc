@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "client/head_ticks.h"
 #include "client/lookup.h"
+#include "client/reservations.h"
 
 namespace leasehold::client {
 namespace {
@@ -90,32 +91,47 @@ class Writes final : public Conversation {
     --left_;
   }
 
-  // Items go out in order, so that they get room in that order.
+  // Items ask for room in order. Large ones that have it are then sent side by side, so that some
+  // are being copied between nodes while others are still arriving.
   void attempt(const Routes& routes) {
-    Round round(call_, *this);
     ticks_.forget();
     const Time now = boot_time();
     for (const State& state : states_) {
       if (Endpoint* head = head_of(routes, state.partition); head != nullptr && !state.done)
         ticks_.want(*head, now);
     }
+    Round unreserved(call_, *this);
+    Round reserved(call_, *this);
+    Reservations rooms(call_, routes);
+    const auto send_unreserved = [&] {
+      holds_room_ = !rooms.empty();
+      unreserved.run();
+      holds_room_ = false;
+    };
+    const auto send_reserved = [&] {
+      reserved.run();
+      rooms.end([&](size_t i) { return states_[i].done && results_[i].ok() && *results_[i]; });
+    };
     for (size_t i = 0; i < items_.size(); ++i) {
-      if (states_[i].done) continue;
-      if (!states_[i].needs_room) {
-        route(routes, i, round);
+      const State& state = states_[i];
+      if (state.done) continue;
+      if (!state.needs_room) {
+        route(routes, i, unreserved);
         continue;
       }
-      round.run();
-      absl::InlinedVector<Endpoint*, 4> reserved;
-      if (reserve(routes, i, reserved)) route(routes, i, round);
-      round.run();
-      if (states_[i].done && results_[i].ok() && *results_[i]) continue;
-      for (Endpoint* node : reserved) {
-        Call brief = call_.briefly(500ms);
-        (void)ask(brief, *node, wire::Cancel{states_[i].id});
-      }
+      send_unreserved();
+      const bool may_be_stored = state.first_floor != 0;
+      if (!may_be_stored && items_[i].options.if_absent && !is_absent(i)) continue;
+      const Reservations::Put put{i, state.id, size_of(items_[i]), state.partition};
+      const bool overlaps = put.size >= kReserveFirst && routes.map.members.size() > 1;
+      const bool added = overlaps && !may_be_stored && !rooms.empty() && rooms.add(put);
+      if (!added) send_reserved();
+      const bool ready = added || may_be_stored || wait_for_room(rooms, put);
+      if (ready) route(routes, i, reserved);
+      if (!ready || !overlaps || may_be_stored) send_reserved();
     }
-    round.run();
+    send_unreserved();
+    send_reserved();
   }
 
   // Asked before reserving, since a reservation might evict the very key.
@@ -127,31 +143,14 @@ class Writes final : public Conversation {
     return !states_[i].done;
   }
 
-  // Reserves on every copy, in one order for all clients, so that two puts cannot block each other.
-  bool reserve(const Routes& routes, size_t i, absl::InlinedVector<Endpoint*, 4>& reserved) {
-    if (states_[i].first_floor != 0) return true;  // It may be stored already.
-    if (items_[i].options.if_absent && !is_absent(i)) return false;
-    absl::InlinedVector<uint16_t, 4> members;
-    for (const Copy& copy : routes.map.partitions[states_[i].partition].chain)
-      members.push_back(copy.member);
-    std::sort(members.begin(), members.end());
-    for (const uint16_t member : members) {
-      const Duration wait = std::max<Duration>(wait_ends(i) - boot_time(), 0s);
-      const Result<std::string> answer =
-          routes.map.members[member].up
-              ? ask(call_, *routes.endpoints[member],
-                    wire::Reserve{states_[i].id, size_of(items_[i]), wait})
-              : Error{Errc::kUnavailable, "a copy of the key's partition is down"};
-      if (!answer.ok()) {
-        // The node times a wait by its own clock, which may step ahead of this one.
-        const bool early = answer.error().code == Errc::kFull && boot_time() < wait_ends(i);
-        stuck_ |= early;
-        if (!early) on_failure(i, answer.error(), false);
-        return false;
-      }
-      reserved.push_back(routes.endpoints[member]);
-    }
-    return true;
+  bool wait_for_room(Reservations& rooms, const Reservations::Put& put) {
+    const Result<> got = rooms.reserve(put, wait_ends(put.item));
+    if (got.ok()) return true;
+    // The node times a wait by its own clock, which may step ahead of this one.
+    const bool early = got.error().code == Errc::kFull && boot_time() < wait_ends(put.item);
+    stuck_ |= early;
+    if (!early) on_failure(put.item, got.error(), false);
+    return false;
   }
 
   void route(const Routes& routes, size_t i, Round& round) {
@@ -213,7 +212,7 @@ class Writes final : public Conversation {
       case Status::kFull:
       case Status::kCopyFull:
         state.first_floor = 0;  // The head has checked that no earlier attempt took effect.
-        if (reply.now >= wait_ends(i)) return settle(i, reply.error());
+        if (reply.now >= wait_ends(i) && !holds_room_) return settle(i, reply.error());
         stuck_ |= std::exchange(state.needs_room, true);
         return;
       case Status::kStale:
@@ -241,6 +240,7 @@ class Writes final : public Conversation {
   HeadTicks ticks_{call_};
   size_t left_;
   bool stuck_ = false;
+  bool holds_room_ = false;  // For other items, so a refusal may be this call's own doing.
 };
 
 // A window ends before a key comes again, since a retry of the earlier write would land last.

@@ -1,0 +1,52 @@
+#include "client/reservations.h"
+
+#include "base/error.h"
+#include "client/round.h"
+
+namespace leasehold::client {
+namespace {
+
+constexpr size_t kMostPuts = 8;
+constexpr uint64_t kMostBytes = kGiB;  // Room lapses if its put is long in coming.
+// What a put replaces is freed only once it is stored, so until then its room may cost evictions.
+constexpr uint64_t kShareOfNode = 8;
+
+}  // namespace
+
+Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
+  absl::InlinedVector<uint16_t, 4> members;
+  for (const Copy& copy : routes_.partition(put.partition).chain) members.push_back(copy.member);
+  std::sort(members.begin(), members.end());
+  for (const uint16_t member : members) {
+    if (!routes_.map.members[member].up)
+      return Error{Errc::kUnavailable, "a copy of the key's partition is down"};
+    const Duration wait = std::max<Duration>(until - boot_time(), 0s);
+    LH_TRY(ask(call, *routes_.endpoints[member], wire::Reserve{put.id, put.size, wait}));
+    held_.push_back({put, member});
+  }
+  return {};
+}
+
+bool Reservations::add(const Put& put) {
+  const std::vector<Copy>& chain = routes_.partition(put.partition).chain;
+  uint64_t in_all = put.size * chain.size();
+  for (const Held& each : held_) in_all += each.put.size;
+  if (held_.size() >= kMostPuts * chain.size() || in_all > kMostBytes * chain.size()) return false;
+  for (const Copy& copy : chain) {
+    uint64_t there = put.size;
+    for (const Held& each : held_) there += each.member == copy.member ? each.put.size : 0;
+    if (there > routes_.map.members[copy.member].memory / kShareOfNode) return false;
+  }
+  Call brief = call_.briefly(1s);
+  return reserve(brief, put, Time(0)).ok();
+}
+
+void Reservations::end(absl::FunctionRef<bool(size_t item)> stored) {
+  for (const Held& each : std::exchange(held_, {})) {
+    if (stored(each.put.item)) continue;
+    Call brief = call_.briefly(500ms);
+    (void)ask(brief, *routes_.endpoints[each.member], wire::Cancel{each.put.id});
+  }
+}
+
+}  // namespace leasehold::client

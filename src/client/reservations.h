@@ -1,0 +1,46 @@
+// The room that one call holds on nodes, for puts that it has yet to finish.
+//
+// Invariant: a put reserves on its copies in one order for all clients, and it waits only if no
+// other put of its call holds room. So two calls cannot block each other.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "client/call.h"
+#include "client/router.h"
+
+namespace leasehold::client {
+
+class Reservations {
+ public:
+  struct Put {
+    size_t item = 0;
+    uint64_t id = 0;
+    uint64_t size = 0;
+    PartitionId partition = 0;
+  };
+
+  Reservations(Call& call, const Routes& routes) : call_(call), routes_(routes) {}
+
+  bool empty() const { return held_.empty(); }
+  // Call only if it is empty. It may wait until `until`.
+  Result<> reserve(const Put& put, Time until) { return reserve(call_, put, until); }
+  // Reserves beside the others, if the room is there at once and the call holds little so far.
+  bool add(const Put& put);
+  // Gives back the room of the items that were not stored, and forgets the rest.
+  void end(absl::FunctionRef<bool(size_t item)> stored);
+
+ private:
+  struct Held {
+    Put put;
+    uint16_t member = 0;
+  };
+
+  Result<> reserve(Call& call, const Put& put, Time until);
+
+  Call& call_;
+  const Routes& routes_;
+  std::vector<Held> held_;
+};
+
+}  // namespace leasehold::client
