@@ -1,5 +1,4 @@
 // Drives Leasehold through its public client alone.
-#include "base/trial.h"
 #include "base/units.h"
 #include "bench/failure.h"
 #include "bench/store.h"
@@ -41,7 +40,6 @@ class LeaseholdStore final : public Store {
     if (ops.size() == 1 && !ops[0].abandon) {
       get(ops[0], places_[0]);
     } else {
-      leases_for_all_ = TRIAL("leases", 1) != 0;
       if (!leases_for_all_) get_many(ops);
       read_leased(ops);
     }

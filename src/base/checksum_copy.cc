@@ -5,7 +5,6 @@
 
 #include "base/checksum.h"
 #include "base/prefetch.h"
-#include "base/trial.h"
 
 #ifdef __x86_64__
 #include <immintrin.h>
@@ -72,9 +71,8 @@ template <typename Width>
   // Multiplying the halves of 128 bits by these moves them one stride further along the message.
   constexpr std::array kFactors{power_of_x(8 * kStride + 31), power_of_x(8 * kStride - 33)};
   // Non-temporal prefetches spare the destination's place in the cache. Intel's allow few at once.
-  const int64_t hint = TRIAL("hint", 0);
-  const int64_t to_ahead = reuse == Reuse::kSoon ? TRIAL("to_ahead", 0) : 0;
-  const size_t ahead = std::min<size_t>(TRIAL("ahead", kFetchAhead), from.size());
+  const bool passing = __builtin_cpu_is("amd");
+  const size_t ahead = std::min(kFetchAhead, from.size());
   const size_t lead = -reinterpret_cast<uintptr_t>(to) % kCacheLine;
   const size_t tail = (from.size() - lead) % kStride;
   prefetch_to_write(to + from.size() - tail, tail);
@@ -86,12 +84,8 @@ template <typename Width>
   for (; at + kStride <= from.size(); at += kStride) {
     const std::byte* coming =
         at + ahead < from.size() ? from.data() + at + ahead : next + (at + ahead - from.size());
-    for (size_t line = 0; line < kStride; line += kCacheLine) {
-      if (hint == 0) __builtin_prefetch(coming + line, 0, 0);
-      if (hint == 2) __builtin_prefetch(coming + line, 0, 2);
-      if (hint == 3) __builtin_prefetch(coming + line, 0, 3);
-      if (to_ahead != 0) __builtin_prefetch(to + at + to_ahead + line, 0, 2);
-    }
+    for (size_t line = 0; line < kStride; line += kCacheLine)
+      passing ? __builtin_prefetch(coming + line, 0, 0) : __builtin_prefetch(coming + line, 0, 2);
 #pragma GCC unroll 8
     for (size_t lane = 0; lane < Width::kLanes; ++lane) {
       Vector value;
@@ -110,7 +104,7 @@ template <typename Width>
   for (size_t lane = 0; lane < Width::kLanes; ++lane) left[lane] = folded[lane];
   crc = crc32c({reinterpret_cast<const std::byte*>(left), kStride}, UINT32_MAX);
   crc = in_two_passes(to + at, from.subspan(at), crc);
-  if (reuse == Reuse::kLater && TRIAL("fence", 1) != 0) _mm_sfence();
+  if (reuse == Reuse::kLater) _mm_sfence();
   return crc;
 }
 // NOLINTEND(portability-simd-intrinsics, modernize-avoid-c-arrays)

@@ -6,12 +6,12 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/prefetch.h"
-#include "base/trial.h"
 
 namespace leasehold::fetch {
 namespace {
 
 // A buffer this large will not be in any cache by the time its owner reads it.
+constexpr uint64_t kUncachedBytes = 16 * kMiB;
 // What one receive asks for, so that it is still in the cache when it is checked.
 constexpr uint64_t kReceiveBytes = 512 * kKiB;
 constexpr uint32_t kShortPiece = 512;
@@ -70,7 +70,7 @@ void Transfer::accept(const Piece& piece) {
 }
 
 void Transfer::copy(const segment::Reader& segment, uint64_t incarnation, bool in_place) {
-  const Reuse reuse = bytes_ >= TRIAL("uncached", 16384) * kKiB ? Reuse::kLater : Reuse::kSoon;
+  const Reuse reuse = bytes_ >= kUncachedBytes ? Reuse::kLater : Reuse::kSoon;
   const segment::Geometry& geometry = segment.geometry();
   const Piece* ahead = pieces_.begin();
   for (const Piece& piece : pieces_) {
