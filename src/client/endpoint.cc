@@ -1,7 +1,6 @@
 #include "client/endpoint.h"
 
 #include "base/error.h"
-#include "base/trial.h"
 #include "wire/socket.h"
 
 namespace leasehold::client {
@@ -194,10 +193,7 @@ bool Endpoint::release(std::span<const wire::Release> releases) {
     lane.add_releases(releases);
     sent = lane.out.flush(lane.channel).has_value() && lane.out.empty();
     lane.channel.ring_doorbell();
-    if (!lane.seat.at_station() || TRIAL("aside", 1) == 0) return sent;
-    if (TRIAL("aside", 1) == 2 && lane.channel.rings() != nullptr &&
-        lane.channel.rings()->all_consumed())
-      return sent;
+    if (!lane.seat.at_station()) return sent;
   }
   habits().at_station.step_aside(now);
   return sent;

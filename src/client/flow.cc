@@ -3,7 +3,6 @@
 #include <poll.h>
 
 #include "base/error.h"
-#include "base/trial.h"
 #include "client/connect.h"
 #include "wire/spinner.h"
 
@@ -96,9 +95,7 @@ void drive(Call& call, std::span<Flow* const> flows) {
   });
   const Duration budget = only_rings ? kRingBudget : wire::Spinner::kBudget;
   Sockets sockets(flows.size(), {.revents = POLLOUT});
-  for (Time before = now;; before = std::exchange(now, boot_time())) {
-    if (at_station && TRIAL("gap", 0) != 0 && now - before > TRIAL("gap", 0) * 1us)
-      spinner.note_crowd();
+  for (;; now = boot_time()) {
     bool active = false;
     bool moved = false;
     for (size_t i = 0; i < flows.size(); ++i) {
@@ -125,15 +122,7 @@ void drive(Call& call, std::span<Flow* const> flows) {
     if (!active) break;
     const bool awake = moved || (at_station ? spinner.give_way(now) : spinner.spin(now, budget));
     if (!awake) own.pace.note_sleep();
-    if (!awake) LH_CELL("sleeps") += 1000;
-    if (!at_station) LH_CELL("away") += 1;
     find_ready(call, flows, !awake, now, sockets);
-  }
-  if (at_station && TRIAL("nap", 0) != 0) {
-    if (boot_time() - now > TRIAL("nap", 0) * 1us || spinner.take_crowd()) {
-      LH_CELL("naps") += 1;
-      std::this_thread::sleep_for(1us);
-    }
   }
   own.pace.note_call();
   if (!call.brief()) call.core().keeper.look_later();

@@ -1,7 +1,6 @@
 #include "client/seat.h"
 
 #include <sched.h>
-#include "base/trial.h"
 
 namespace leasehold::client {
 namespace {
@@ -30,7 +29,6 @@ bool Seat::take(Time now, bool wants_station) {
   if (core == core_ && (core == kNowhere || since < kSummonAgain)) return false;
   if (core != kNowhere) {
     summoned_at_ = now;
-    LH_CELL("summons") += 1000;
     if (wire::summon(local_socket_, role_, core, {ticket_})) {
       core_ = core;
       refused_for_ = 0s;

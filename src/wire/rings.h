@@ -36,7 +36,6 @@ class Rings {
   // cache. The change is made only if the ring is empty.
   void narrow(bool narrow);
   bool is_narrow() const;
-  bool all_consumed() const { return *out_.consumed == written_; }
 
   // Asks to be woken for input, for room, or both. False if that is there already.
   bool prepare_to_sleep(bool for_input, bool for_room);

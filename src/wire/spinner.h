@@ -12,7 +12,6 @@
 
 #include "base/clock.h"
 #include "base/mutex.h"
-#include "base/trial.h"
 
 namespace leasehold::wire {
 
@@ -77,19 +76,14 @@ class Spinner {
   // it wakes a thread, and is slow to move one that only ever yields.
   bool give_way(Time now) {
     if (!begin(now)) return false;
-    if (std::exchange(crowded_, false) && TRIAL("crowd", 1) != 0) return spinning_ = false;
-    if (++offers_ > TRIAL("offers", kFewOffers) || !courtesy_.in_force(now)) {
-      (courtesy_.in_force(now) ? LH_CELL("gave_up") : LH_CELL("rude")) += 1000;
+    if (std::exchange(crowded_, false)) return spinning_ = false;
+    if (++offers_ > kFewOffers || !courtesy_.in_force(now)) {
       back_off();
-      if (TRIAL("skips", 1) == 0) skips_ = 0;
       return false;
     }
     offer(now);
     return true;
   }
-
-  void note_crowd() { crowded_ = true; }
-  bool take_crowd() { return std::exchange(crowded_, false); }
 
   // Offers the core once, unless that has proved too dear.
   void step_aside(Time now) {
@@ -125,7 +119,6 @@ class Spinner {
     const Time back = boot_time();
     courtesy_.note(back, back - now);
     crowded_ |= back - now > kLongestTurn;
-    LH_CELL("yields") += 1;
     return back;
   }
 
