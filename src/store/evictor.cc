@@ -25,7 +25,7 @@ constexpr int kSamples = 3;
 // A victim takes others with it only where they are a negligible part of the whole.
 constexpr uint64_t kSweptObjects = 64 * Neighbours::kEntries;
 // A block remembers too few of any smaller objects.
-constexpr uint64_t kListedSize = kBlock / Neighbours::kEntries;
+constexpr uint64_t kRememberedSize = kBlock / Neighbours::kEntries;
 constexpr int kMostSweeps = 32;  // For one value.
 constexpr int kRefills = 2;
 
@@ -91,26 +91,25 @@ Extents Store::from_pocket(uint64_t length, Evictor& evictor) {
   // slack would never build up, and they would get ever smaller.
   for (int tries = 0;
        evictor.sweeps && emptying_ == 0 && arena_.most_free_bytes() < capacity() / kSlackShare;) {
-    if (!evictor.by_age) {
-      Extents parts = refill(length, arena_.helping() / 4, evictor);
-      if (!parts.empty() || tries++ == kMostSweeps) return parts;
-    }
+    const Fit fit = evictor.by_age ? Fit::kWhole : Fit::kPieces;
+    Extents parts = refill(length, fit, arena_.helping() / 4, evictor);
+    if (!parts.empty() || tries++ == kMostSweeps) return parts;
     if (!could_fit(length, next_random(evictor) % kShards) || !evict_some(evictor, UINT64_MAX))
       break;
-    if (evictor.by_age) break;  // That leaves only scraps.
+    if (evictor.by_age) break;  // Such a sweep leaves only scraps.
   }
-  Extents parts = refill(length, std::min(length, arena_.helping() / 32), evictor);
+  Extents parts = refill(length, Fit::kPieces, std::min(length, arena_.helping() / 32), evictor);
   for (int tries = 0; tries < kRefills && parts.empty(); ++tries)
-    parts = refill(length, 0, evictor);
+    parts = refill(length, Fit::kPieces, 0, evictor);
   return parts;
 }
 
-// Tries blocks that list `least` bytes, then a hole that has as many, and then pieces.
-Extents Store::refill(uint64_t length, uint64_t least, Evictor& evictor) {
+// Tries blocks that list `least` bytes, then a hole that has as many, and then perhaps pieces.
+Extents Store::refill(uint64_t length, Fit fit, uint64_t least, Evictor& evictor) {
   Pocket& pocket = pocket_of(evictor);
   const Lock lock(pocket.mutex);
   if (Extents parts = pocket.cut(length, Fit::kWhole); !parts.empty()) return parts;
-  if (emptying_ > 0) return pocket.cut(length, Fit::kPieces);
+  if (emptying_ > 0) return pocket.cut(length, fit);
   pocket.add_patch(arena_.take_listed(least, evictor.hand), arena_);
   if (Extents parts = pocket.cut(length, Fit::kWhole); !parts.empty()) return parts;
   // Values of one size must leave no scraps between them, which would split later ones.
@@ -119,7 +118,7 @@ Extents Store::refill(uint64_t length, uint64_t least, Evictor& evictor) {
   std::optional<Extent> hole = arena_.take_hole(least, most, evictor.near);
   if (!hole) hole = arena_.take_hole(least, most, evictor.near = arena_.roomiest_place());
   if (hole) pocket.add_patch({&*hole, 1}, arena_);
-  return pocket.cut(length, Fit::kPieces);
+  return pocket.cut(length, fit);
 }
 
 std::optional<Room> Store::from_arena(uint64_t size, Evictor& evictor, uint64_t patience) {
@@ -201,7 +200,7 @@ std::optional<uint32_t> Store::survey(Evictor& evictor) const {
     evictor.fewest = survey[queue].objects / kShards / 2;
     evictor.sweeps = survey[queue].objects >= kSweptObjects && arena_.is_large();
     evictor.by_age = survey[queue].share * static_cast<double>(capacity()) <
-                     static_cast<double>(survey[queue].objects * kListedSize);
+                     static_cast<double>(survey[queue].objects * kRememberedSize);
   }
   return chosen;
 }

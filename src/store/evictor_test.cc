@@ -13,6 +13,8 @@ namespace {
 constexpr uint64_t kValue = 32 * kKiB;
 constexpr uint64_t kFilling = kGiB / kValue;
 constexpr uint64_t kPerBlock = kBlock / kValue;
+constexpr uint64_t kSmall = 4 * kKiB;
+constexpr uint64_t kMany = kGiB / kSmall;
 
 std::string name_of(uint64_t i) { return std::to_string(i); }
 
@@ -27,6 +29,13 @@ class LargeStore : public testing::Test {
     }
   }
   void put(uint64_t count, bool read = true) { put(count, read, evictor_); }
+
+  void put_small(uint64_t count) {
+    for (const uint64_t end = next_ + count; next_ < end; ++next_) {
+      store_.step_clock(100us);
+      ASSERT_TRUE(store_.put_with(evictor_, name_of(next_), kSmall));
+    }
+  }
 
   uint64_t missing(uint64_t from, uint64_t to) const {
     uint64_t count = 0;
@@ -214,14 +223,6 @@ TEST_F(LargeStore, ObjectsThatCannotBeEvictedDoNotMakeABlockForgetTheOthers) {
 }
 
 TEST_F(LargeStore, SmallObjectsGoManyAtATimeInOrderOfAgeAndLeasedOnesStay) {
-  constexpr uint64_t kSmall = 4 * kKiB;
-  constexpr uint64_t kMany = kGiB / kSmall;
-  const auto put_small = [&](uint64_t count) {
-    for (const uint64_t end = next_ + count; next_ < end; ++next_) {
-      store_.step_clock(100us);
-      ASSERT_TRUE(store_.put_with(evictor_, name_of(next_), kSmall));
-    }
-  };
   put_small(kMany);
   const TestLease held = store_.lease(name_of(1)).value();
   put_small(1);
@@ -232,6 +233,14 @@ TEST_F(LargeStore, SmallObjectsGoManyAtATimeInOrderOfAgeAndLeasedOnesStay) {
   EXPECT_TRUE(store_.read(held));
   EXPECT_LE(store_->usage().free, kGiB / 50);
   EXPECT_LE(store_.count(kEvictionCandidates), store_.count(kEvictions) * 11 / 10);
+}
+
+TEST_F(LargeStore, AThreadThatSweepsByAgeFillsRemovedBlocksBeforeItEvictsMore) {
+  put_small(kMany + 1);
+  const uint64_t before = store_.count(kEvictions);
+  for (uint64_t i = 0; i < 4 * kBlock / kSmall; ++i) store_.remove(name_of(kMany / 2 + i));
+  put_small(3 * kBlock / kSmall);
+  EXPECT_EQ(store_.count(kEvictions), before);
 }
 
 TEST_F(LargeStore, ALargeValueTakesLongListedHolesRatherThanEvict) {

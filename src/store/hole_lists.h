@@ -36,7 +36,7 @@ class HoleLists {
 
   explicit HoleLists(Extent arena);
 
-  // Each goes to the block in which it begins. None may be longer than a block.
+  // Each goes to the block in which it begins. None may be much longer than a block.
   void add(std::span<const Extent> holes);
   void prefetch(uint64_t offset) const;
 

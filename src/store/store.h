@@ -66,7 +66,7 @@ class Store {
   Pocket& pocket_of(Evictor& evictor);
   std::span<Pocket> pockets() const;
   Extents from_pocket(uint64_t length, Evictor& evictor);
-  Extents refill(uint64_t length, uint64_t least, Evictor& evictor);
+  Extents refill(uint64_t length, Fit fit, uint64_t least, Evictor& evictor);
   std::optional<Room> from_arena(uint64_t size, Evictor& evictor, uint64_t patience);
   std::optional<uint64_t> evict_some(Evictor& evictor, uint64_t wanted);
   const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
