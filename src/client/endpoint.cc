@@ -34,6 +34,7 @@ Seat seat_of(const wire::Dialed& dialed, Role role) {
 }  // namespace
 
 Habits& habits() {
+  static_assert(std::is_trivially_destructible_v<Habits>);  // See per_thread.h.
   thread_local Habits own;
   return own;
 }

@@ -1,6 +1,7 @@
 #include "client/round.h"
 
 #include "base/error.h"
+#include "base/per_thread.h"
 
 namespace leasehold::client {
 namespace {
@@ -8,6 +9,10 @@ namespace {
 // How much to queue before sending. Rings take less, so that the node starts sooner.
 constexpr uint64_t kSocketRefill = kMiB;
 constexpr uint64_t kRingRefill = 32 * kKiB;
+
+struct Scratch {
+  std::vector<std::byte> bytes = std::vector<std::byte>(256 * kKiB);
+};
 
 }  // namespace
 
@@ -60,9 +65,10 @@ std::optional<bool> Round::Exchange::advance(Time now) {
 }
 
 std::optional<bool> Round::Exchange::receive(Time now) {
-  thread_local std::vector<std::byte> scratch;
-  if (scratch.empty() && !lane->segment) scratch.resize(256 * kKiB);
-  const std::optional<Bytes> bytes = lane->channel.peek(scratch);
+  std::array<std::byte, kKiB> spare;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  Scratch* const own = lane->segment ? nullptr : per_thread<Scratch>();
+  const std::optional<Bytes> bytes =
+      lane->channel.peek(own != nullptr ? MutableBytes(own->bytes) : spare);
   if (!bytes) return std::nullopt;
   for (Bytes rest = *bytes; !rest.empty();) {
     const std::optional<wire::Frame> frame = lane->frames.next(rest);

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
+#include "base/per_thread.h"
 #include "client/head_ticks.h"
 #include "client/lookup.h"
 #include "client/reservations.h"
@@ -173,7 +174,9 @@ class Writes final : public Conversation {
     Lane::Sending& sending = lane.sending;
     if (!std::exchange(sending.begun, kind_ == wire::WriteKind::kPut)) {
       const State& state = states_[i];
-      thread_local wire::Write write;
+      std::optional<wire::Write> spare;
+      auto* const own = per_thread<wire::Write>();  // So that the key needs no allocation.
+      wire::Write& write = own != nullptr ? *own : spare.emplace();
       write.kind = kind_;
       write.term = state.term;
       write.id = state.id;

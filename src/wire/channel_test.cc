@@ -1,18 +1,26 @@
 #include "wire/channel.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <deque>
+#include <filesystem>
 #include <random>
+#include <thread>
 
 #include "base/units.h"
 #include "wire/socket.h"
 
 namespace leasehold::wire {
 namespace {
+
+ptrdiff_t open_files() {
+  return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+}
 
 class TcpChannel : public testing::Test {
  protected:
@@ -38,6 +46,13 @@ class TcpChannel : public testing::Test {
     while (received_.size() < total && boot_time() < deadline && out_.flush(sender_))
       receive_some();
     return received_.size() == total;
+  }
+
+  bool sends_whole(char letter) {
+    const std::string value(300 * kKiB, letter);
+    received_.clear();
+    out_.borrow(as_bytes(value), true);
+    return deliver(value.size()) && received_ == value;
   }
 
   Channel sender_{Fd()};
@@ -88,12 +103,6 @@ TEST_F(TcpChannel, CopiesAreOverwrittenOnlyOnceTheyHaveBeenReceived) {
 }
 
 TEST_F(TcpChannel, AForkedChildSendsByReferenceWithoutItsParentsPipe) {
-  const auto sends_whole = [&](char letter) {
-    const std::string value(300 * kKiB, letter);
-    received_.clear();
-    out_.borrow(as_bytes(value), true);
-    return deliver(value.size()) && received_ == value;
-  };
   ASSERT_TRUE(sends_whole('p'));
   const pid_t child = fork();
   if (child == 0) {
@@ -106,6 +115,29 @@ TEST_F(TcpChannel, AForkedChildSendsByReferenceWithoutItsParentsPipe) {
   int status = -1;
   ASSERT_EQ(waitpid(child, &status, 0), child);
   EXPECT_EQ(status, 0);
+}
+
+// It may have closed what it inherited, and opened files of its own under the same numbers.
+TEST_F(TcpChannel, AForkedChildClosesNoFilesAsItExits) {
+  ASSERT_TRUE(sends_whole('p'));
+  const pid_t child = fork();
+  if (child == 0) {
+    static const ptrdiff_t before = open_files();
+    if (std::atexit([] { _exit(open_files() == before ? 0 : 1); }) != 0) _exit(2);
+    std::exit(3);
+  }
+  int status = -1;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+}
+
+TEST_F(TcpChannel, AThreadMaySendAsItEndsAndLeavesNoPipe) {
+  const ptrdiff_t before = open_files();
+  std::jthread([&] {
+    thread_local const absl::Cleanup last = [&] { EXPECT_TRUE(sends_whole('b')); };
+    EXPECT_TRUE(sends_whole('a'));
+  }).join();
+  EXPECT_EQ(open_files(), before);
 }
 
 TEST_F(TcpChannel, SendingByReferenceToAClosedPeerFailsWithoutASignal) {

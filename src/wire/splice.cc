@@ -5,9 +5,9 @@
 #include <array>
 #include <csignal>
 #include <cstring>
-#include <tuple>
 
 #include "base/forks.h"
+#include "base/per_thread.h"
 #include "base/units.h"
 
 namespace leasehold::wire {
@@ -18,28 +18,44 @@ constexpr size_t kCopiesBytes = 128 * kKiB;
 
 // Each thread has one, which is empty and narrow between sends. Wide pipes count against a small
 // allowance for each user, and once that is spent, all the user's new pipes are tiny.
-struct Pipe {
-  Fd from;
-  Fd to;
-  uint64_t forks = forks_so_far();
+class Pipe {
+ public:
+  ~Pipe() { close(); }
+
+  int from() const { return ends_[0]; }
+  int to() const { return ends_[1]; }
+
+  // False if the kernel refuses.
+  bool widen() {
+    if (inherited()) close();
+    if (to() < 0 && pipe2(ends_.data(), O_NONBLOCK | O_CLOEXEC) != 0) return false;
+    return fcntl(to(), F_SETPIPE_SZ, kPipeBytes) >= 0;
+  }
+  bool narrow() const { return fcntl(to(), F_SETPIPE_SZ, kPageSize) >= 0; }
+
+  // A forked child only forgets its parent's pipe, since the numbers may be other files by now.
+  void close() {
+    for (const int end : std::exchange(ends_, {-1, -1})) {
+      if (end >= 0 && !inherited()) ::close(end);
+    }
+    forks_ = forks_so_far();
+  }
+
+ private:
+  bool inherited() const { return forks_ != forks_so_far(); }
+
+  std::array<int, 2> ends_{-1, -1};
+  uint64_t forks_ = forks_so_far();
 };
 
-// False if the kernel refuses. A forked child leaks its parent's pipe, which it may have closed.
-bool widen(std::unique_ptr<Pipe>& pipe) {
-  if (pipe && pipe->forks != forks_so_far()) std::ignore = pipe.release();
-  if (std::array<int, 2> ends{}; !pipe && pipe2(ends.data(), O_NONBLOCK | O_CLOEXEC) == 0)
-    pipe = std::make_unique<Pipe>(Pipe{Fd(ends[0]), Fd(ends[1])});
-  return pipe && fcntl(pipe->to.get(), F_SETPIPE_SZ, kPipeBytes) >= 0;
-}
-
 // splice() has no MSG_NOSIGNAL.
-ssize_t quietly_splice(const Fd& pipe, int socket, size_t size, bool more) {
+ssize_t quietly_splice(int pipe, int socket, size_t size, bool more) {
   sigset_t broken_pipe;
   sigset_t before;
   sigemptyset(&broken_pipe);
   sigaddset(&broken_pipe, SIGPIPE);
   pthread_sigmask(SIG_BLOCK, &broken_pipe, &before);
-  const ssize_t sent = splice(pipe.get(), nullptr, socket, nullptr, size,
+  const ssize_t sent = splice(pipe, nullptr, socket, nullptr, size,
                               SPLICE_F_NONBLOCK | (more ? SPLICE_F_MORE : 0));
   const int cause = errno;
   const timespec at_once{};
@@ -85,23 +101,23 @@ Splicer::Pages Splicer::lasting_pages(std::span<const iovec> parts, std::span<co
 }
 
 ssize_t Splicer::send(int socket, std::span<const iovec> parts, std::span<const bool> lasting) {
-  thread_local std::unique_ptr<Pipe> pipe;
+  Pipe* const pipe = per_thread<Pipe>();
   Pages pages = lasting_pages(parts, lasting);
   errno = ENOBUFS;
-  if (pages.empty() || !widen(pipe)) return -1;
+  if (pages.empty() || pipe == nullptr || !pipe->widen()) return -1;
   ssize_t total = 0;
   bool drained = true;
   for (std::span<iovec> rest(pages); !rest.empty() && drained;) {
-    const ssize_t taken = vmsplice(pipe->to.get(), rest.data(), rest.size(), SPLICE_F_NONBLOCK);
+    const ssize_t taken = vmsplice(pipe->to(), rest.data(), rest.size(), SPLICE_F_NONBLOCK);
     if (taken <= 0) break;
     rest = after(rest, taken);
-    const ssize_t sent = quietly_splice(pipe->from, socket, taken, !rest.empty());
+    const ssize_t sent = quietly_splice(pipe->from(), socket, taken, !rest.empty());
     total += std::max<ssize_t>(sent, 0);
     drained = sent == taken;
   }
   const int cause = errno;
   // Closing it drops what the socket refused.
-  if (!drained || fcntl(pipe->to.get(), F_SETPIPE_SZ, kPageSize) < 0) pipe.reset();
+  if (!drained || !pipe->narrow()) pipe->close();
   errno = cause;
   return total > 0 ? total : -1;
 }
