@@ -36,6 +36,10 @@ Call Call::briefly(Duration limit) {
   return call;
 }
 
+void Call::held_up() {
+  if (const std::function<void()> work = std::exchange(when_held_up_, {})) work();
+}
+
 uint64_t Call::random() {
   random_ = random_ * 6364136223846793005 + 1442695040888963407;
   return random_ >> 32;
@@ -73,6 +77,7 @@ Duration Call::nap(Time now, Time since, Duration patience) const {
 }
 
 Result<> Call::pause() {
+  held_up();
   // A long transfer that broke has used its time well, and gets another go.
   if (pauses_ == 0 && !brief_) deadline_ = std::max(deadline_, moved_at_ + allowance_);
   if (interrupted(boot_time())) return Error{Errc::kInterrupted, "interrupted"};

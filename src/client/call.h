@@ -13,6 +13,9 @@ class Call {
   // Has a call in the background end before its limit, once `when` says so.
   void give_way(std::function<bool(Time now)> when) { give_way_ = std::move(when); }
   Call briefly(Duration limit);
+  // Has `work` done once, if the call should meet a silent node or have to try again.
+  void when_held_up(std::function<void()> work) { when_held_up_ = std::move(work); }
+  void held_up();
 
   Core& core() const { return *core_; }
   bool brief() const { return brief_; }
@@ -50,6 +53,7 @@ class Call {
   bool interrupted_ = false;
   Call* parent_ = nullptr;  // Of a brief call.
   std::function<bool(Time)> give_way_;
+  std::function<void()> when_held_up_;
   std::string why_;
 };
 

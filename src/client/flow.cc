@@ -59,6 +59,7 @@ void check_silence(Call& call, Flow& flow, Time now) {
   if (silence >= flow.patience || call.out_of_time(now, silence, flow.moved_at - flow.began_at))
     return abort_flow(flow, Errc::kUnavailable, "no answer");
   if (silence < kAskOthersAfter || call.brief()) return;
+  call.held_up();
   Router& router = call.core().router;
   if (Duration(call.random()) % kAskOthersEvery < call.nap(now, flow.moved_at, kNever))
     router.refresh(call, flow.endpoint);

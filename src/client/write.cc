@@ -92,6 +92,14 @@ class Writes final : public Conversation {
     --left_;
   }
 
+  // What one attempt has yet to send.
+  struct Unsent {
+    const Routes& routes;
+    Round unreserved;
+    Round reserved;
+    Reservations rooms;
+  };
+
   // Items ask for room in order. Large ones that have it are then sent side by side, so that some
   // are being copied between nodes while others are still arriving.
   void attempt(const Routes& routes) {
@@ -101,47 +109,64 @@ class Writes final : public Conversation {
       if (Endpoint* head = head_of(routes, state.partition); head != nullptr && !state.done)
         ticks_.want(*head, now);
     }
-    Round unreserved(call_, *this);
-    Round reserved(call_, *this);
-    Reservations rooms(call_, routes);
-    const auto send_unreserved = [&] {
-      holds_room_ = !rooms.empty();
-      unreserved.run();
-      holds_room_ = false;
-    };
-    const auto send_reserved = [&] {
-      reserved.run();
-      rooms.end([&](size_t i) { return states_[i].done && results_[i].ok() && *results_[i]; });
-    };
+    Unsent unsent{routes, {call_, *this}, {call_, *this}, {call_, routes}};
     for (size_t i = 0; i < items_.size(); ++i) {
-      const State& state = states_[i];
-      if (state.done) continue;
-      if (!state.needs_room) {
-        route(routes, i, unreserved);
-        continue;
-      }
-      send_unreserved();
-      const bool may_be_stored = state.first_floor != 0;
-      if (!may_be_stored && items_[i].options.if_absent && !is_absent(i)) continue;
-      const Reservations::Put put{i, state.id, size_of(items_[i]), state.partition};
-      const bool overlaps = put.size >= kReserveFirst && routes.map.members.size() > 1;
-      const bool added = overlaps && !may_be_stored && !rooms.empty() && rooms.add(put);
-      if (!added) send_reserved();
-      const bool ready = added || may_be_stored || wait_for_room(rooms, put);
-      if (ready) route(routes, i, reserved);
-      if (!ready || !overlaps || may_be_stored) send_reserved();
+      if (states_[i].done) continue;
+      states_[i].needs_room ? reserve_and_route(i, unsent) : route(routes, i, unsent.unreserved);
     }
-    send_unreserved();
-    send_reserved();
+    send_reserved(unsent);
+    unsent.unreserved.run();
+  }
+
+  void reserve_and_route(size_t i, Unsent& unsent) {
+    send_unreserved(unsent);
+    const State& state = states_[i];
+    const bool may_be_stored = state.first_floor != 0;
+    if (!may_be_stored && items_[i].options.if_absent) {
+      ahead_of_reserved(unsent, [&] { settle_if_present(i); });
+      if (state.done) return;
+    }
+    const Reservations::Put put{i, state.id, size_of(items_[i]), state.partition};
+    const bool overlaps =
+        put.size >= kReserveFirst && !may_be_stored && unsent.routes.map.members.size() > 1;
+    const bool added = overlaps && !unsent.rooms.empty() && unsent.rooms.add(put);
+    if (!added) send_reserved(unsent);
+    const bool ready = added || may_be_stored || wait_for_room(unsent.rooms, put);
+    if (ready) route(unsent.routes, i, unsent.reserved);
+    if (!ready || !overlaps) send_reserved(unsent);
+  }
+
+  void send_reserved(Unsent& unsent) {
+    unsent.reserved.run();
+    unsent.rooms.end([&](size_t i) { return states_[i].done && results_[i].ok() && *results_[i]; });
+  }
+
+  // The room that earlier items hold may crowd these out. They then get their turn after those.
+  void send_unreserved(Unsent& unsent) {
+    std::vector<size_t> refused;
+    crowded_out_ = unsent.rooms.empty() ? nullptr : &refused;
+    ahead_of_reserved(unsent, [&] { unsent.unreserved.run(); });
+    crowded_out_ = nullptr;
+    if (refused.empty()) return;
+    send_reserved(unsent);
+    std::sort(refused.begin(), refused.end());
+    for (const size_t i : refused) route(unsent.routes, i, unsent.unreserved);
+    unsent.unreserved.run();
+  }
+
+  // If the step is held up, the puts that have room go meanwhile, and do not sit on it.
+  void ahead_of_reserved(Unsent& unsent, absl::FunctionRef<void()> step) {
+    call_.when_held_up([&] { send_reserved(unsent); });
+    step();
+    call_.when_held_up({});
   }
 
   // Asked before reserving, since a reservation might evict the very key.
-  bool is_absent(size_t i) {
+  void settle_if_present(size_t i) {
     Found found;
     look_up(call_, {&items_[i].key, 1}, {&found, 1}, Want::kPresence);
     if (found.error) settle(i, *found.error);
     if (found.present) settle(i, std::optional<Version>());
-    return !states_[i].done;
   }
 
   bool wait_for_room(Reservations& rooms, const Reservations::Put& put) {
@@ -215,7 +240,8 @@ class Writes final : public Conversation {
       case Status::kFull:
       case Status::kCopyFull:
         state.first_floor = 0;  // The head has checked that no earlier attempt took effect.
-        if (reply.now >= wait_ends(i) && !holds_room_) return settle(i, reply.error());
+        if (crowded_out_ != nullptr && !state.needs_room) return crowded_out_->push_back(i);
+        if (reply.now >= wait_ends(i)) return settle(i, reply.error());
         stuck_ |= std::exchange(state.needs_room, true);
         return;
       case Status::kStale:
@@ -243,7 +269,7 @@ class Writes final : public Conversation {
   HeadTicks ticks_{call_};
   size_t left_;
   bool stuck_ = false;
-  bool holds_room_ = false;  // For other items, so a refusal may be this call's own doing.
+  std::vector<size_t>* crowded_out_ = nullptr;  // Set while puts go ahead of some that hold room.
 };
 
 // A window ends before a key comes again, since a retry of the earlier write would land last.

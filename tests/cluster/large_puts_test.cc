@@ -1,4 +1,6 @@
 // Batches of puts that are large enough to reserve their room first.
+#include <absl/cleanup/cleanup.h>
+
 #include <future>
 
 #include "cluster.h"
@@ -18,8 +20,14 @@ class LargePuts : public ClusterTest {
   void expect_stored(const std::vector<Maybe<Version>>& results) const {
     for (size_t i = 0; i < items_.size(); ++i) {
       EXPECT_EQ(error_text(results[i]), "no error") << i;
-      EXPECT_TRUE(get(keys_[i]) == values_[i]) << i;
+      EXPECT_TRUE(get(items_[i].key) == as_text(items_[i].data)) << i;
     }
+  }
+
+  // `interrupted` sees each long wait of a call, before the call does anything about it.
+  void connect_and_poll(std::function<bool()> interrupted) {
+    client_ = connect({.timeout = 2 * kPatience, .interrupted = std::move(interrupted)});
+    put(key_on({1}), "so that the client is connected");
   }
 
   // Keeps objects on two nodes until only that much of each is free.
@@ -38,15 +46,18 @@ class LargePuts : public ClusterTest {
 
 TEST_F(LargePuts, ReserveTogetherUpToAShareOfTheNode) {
   start(2, {"--memory", "128MiB", "--copies", "1"});
-  put(key_on({1}), "so that the client is connected");
+  std::atomic<bool> seen = false;
+  connect_and_poll([&] {
+    if (stat(0, "kept_bytes") == 4 * kShard && stat(0, "writing_bytes") == 3 * kShard) seen = true;
+    return false;
+  });
   for (int i = 0; i < 7; ++i) add(key_on({0}), kShard, {{.keep = true}});
   add(key_on({1}), 1);
-  std::optional<Frozen> frozen(*nodes_[1]);
+  add(key_on({0}), kShard, {{.keep = true}});
+  std::optional<Swamped> swamped(*nodes_[1]);
   auto batch = std::async([&] { return client_->put_many(items_); });
-  EXPECT_TRUE(eventually([&] {
-    return stat(0, "kept_bytes") == 4 * kShard && stat(0, "writing_bytes") == 3 * kShard;
-  }));
-  frozen.reset();
+  EXPECT_TRUE(eventually([&] { return seen.load(); }));
+  swamped.reset();
   expect_stored(batch.get());
 }
 
@@ -57,6 +68,69 @@ TEST_F(LargePuts, OverwriteInTurnIfThereIsRoomForOnlyOne) {
   for (const PutItem& item : items_) put(item.key, test_value(99, item.data.size()), item.options);
   leave_free(kShard);
   expect_stored(client_->put_many(items_));
+}
+
+TEST_F(LargePuts, LeaveASmallOneBetweenThemItsTurnAtTheRoom) {
+  start(2, flags_);
+  add("overwritten", kShard, {{.keep = true}});
+  add("also overwritten", 64 * kKiB, {{.keep = true}});
+  for (const PutItem& item : items_) put(item.key, test_value(99, item.data.size()), item.options);
+  add("new", kShard, {{.keep = true}});
+  leave_free(kShard);
+  expect_stored(client_->put_many(items_));
+}
+
+TEST_F(LargePuts, DoNotSitOnTheirRoomWhileAnotherItemsNodeIsSilent) {
+  start(2, {"--memory", "128MiB", "--copies", "1"});
+  uint64_t kept = 0;
+  for (const uint64_t size : {uint64_t{1}, kShard}) {
+    connect_and_poll({});
+    add(key_on({0}), kShard, {{.keep = true}});
+    add(key_on({1}), size, {.if_absent = true});
+    add(key_on({0}), kShard);
+    std::optional<Swamped> swamped(*nodes_[1]);
+    auto batch = std::async([&] { return client_->put_many(items_); });
+    kept += kShard;
+    EXPECT_TRUE(eventually([&] { return stat(0, "kept_bytes") == kept; })) << size;
+    swamped.reset();
+    expect_stored(batch.get());
+    items_.clear();
+  }
+}
+
+TEST_F(LargePuts, AreStoredBeforeASmallOneThatEndsTheirBatch) {
+  proxies_.resize(2);
+  start(2, flags_);
+  for (uint64_t i = 0; i < 3; ++i) add(numbered("shard", i), kShard, {{.keep = true}});
+  add("manifest", 1);
+  const Client reader = connect();
+  proxies_[0].pause = proxies_[1].pause = 1ms;
+  auto batch = std::async([&] { return client_->put_many(items_); });
+  ASSERT_TRUE(must(reader.get("manifest", kPatience)));
+  EXPECT_EQ(stat(0, "kept_bytes"), 3 * kShard);
+  expect_stored(batch.get());
+}
+
+TEST_F(LargePuts, ThatAreInterruptedLeaveNoRoomReserved) {
+  start(2, {"--memory", "128MiB", "--copies", "1", "--stall-timeout", "1h"});
+  connect_and_poll([&] { return stat(0, "writing_bytes") == 3 * kShard; });
+  for (int i = 0; i < 3; ++i) add(key_on({0}), kShard);
+  add(key_on({1}), 1);
+  add(key_on({0}), kShard);
+  const Swamped swamped(*nodes_[1]);
+  EXPECT_EQ(error_code(client_->put_many(items_)[3]), Errc::kInterrupted);
+  EXPECT_TRUE(eventually([&] { return stat(0, "writing_bytes") == 0; }));
+}
+
+// As from the destructor of a static or thread-local object that is older than the first call.
+TEST_F(LargePuts, GoThroughWhileTheirThreadEnds) {
+  start(2, flags_);
+  client_ = connect({.transport = Transport::kTcp});
+  add(std::string(100, 'k'), kShard);
+  std::jthread([&] {
+    thread_local const absl::Cleanup last = [&] { expect_stored(client_->put_many(items_)); };
+    put(keys_[0], test_value(99, kShard));
+  }).join();
 }
 
 TEST_F(LargePuts, ThatAreRefusedLeaveNoRoomReserved) {
