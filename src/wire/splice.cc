@@ -55,8 +55,8 @@ ssize_t quietly_splice(int pipe, int socket, size_t size, bool more) {
   sigemptyset(&broken_pipe);
   sigaddset(&broken_pipe, SIGPIPE);
   pthread_sigmask(SIG_BLOCK, &broken_pipe, &before);
-  const ssize_t sent = splice(pipe, nullptr, socket, nullptr, size,
-                              SPLICE_F_NONBLOCK | (more ? SPLICE_F_MORE : 0));
+  const ssize_t sent =
+      splice(pipe, nullptr, socket, nullptr, size, SPLICE_F_NONBLOCK | (more ? SPLICE_F_MORE : 0));
   const int cause = errno;
   const timespec at_once{};
   if (sent != static_cast<ssize_t>(size)) sigtimedwait(&broken_pipe, nullptr, &at_once);

@@ -21,6 +21,8 @@ class Echo final : public Connection {
   std::atomic<bool> held_up{false};
   std::atomic<bool> midway{false};
   std::atomic<Duration> silent_for{0s};
+  std::atomic<Connection*> also_to{nullptr};
+  bool is_urgent = false;
 
  private:
   size_t on_bytes(Bytes bytes) override {
@@ -28,11 +30,16 @@ class Echo final : public Connection {
     thread = gettid();
     held_up.wait(true);
     out_.text().append(as_text(bytes));
+    if (Connection* other = also_to) {
+      other->out().text().append(as_text(bytes));
+      other->flush_soon();
+    }
     return bytes.size();
   }
   void on_closed() override { closed = true; }
   void on_silence(Duration silence) override { silent_for = silence; }
   bool within_request() const override { return midway; }
+  bool urgent() const override { return is_urgent; }
 };
 
 bool eventually(const std::function<bool()>& condition) {
@@ -149,6 +156,25 @@ TEST_P(StationsTest, RepliesLeaveThoughTheStreamStopsWithinARequest) {
   ASSERT_TRUE(summon_to(cores_[0]));
   ASSERT_TRUE(arrives_at(loops_[1]));
   EXPECT_EQ(round_trip("at a station"), "at a station");
+}
+
+TEST_P(StationsTest, WhatIsUrgentLeavesFirstThoughTheStreamStopsWithinARequest) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);
+  const Fd peer(ends[0]);
+  const auto link = std::make_shared<Echo>(Channel(Fd(ends[1])));
+  link->is_urgent = true;
+  loops_[0].post([this, link] {
+    loops_[0].add(link);
+    echo_->also_to = link.get();
+  });
+  ASSERT_TRUE(eventually([&] { return echo_->also_to != nullptr; }));
+  echo_->midway = true;
+  for (int i = 0; i < 20; ++i) {
+    ASSERT_EQ(round_trip("x"), "x");
+    char hint = 0;
+    ASSERT_EQ(recv(peer.get(), &hint, 1, 0), 1) << i;
+  }
 }
 
 TEST_P(StationsTest, AStationThatMakesNoProgressLeavesItsCoreUntilItIsSummoned) {
