@@ -114,3 +114,30 @@ Nothing came of these:
 - "`Turns` can starve a shard." Once it has found every remaining shard busy, it waits for one.
 - "A guess can read a freed table, or name an unused slot." The count of guessers rises before the table is read, and is read after it is replaced. A torn entry still names a slot that has been used.
 - "A run reorders writes, or loses them at a broken frame." One partition's writes share a shard and keep their order, and every feed ends by submitting. `WritesBeforeABrokenFrameTakeEffectAndThoseAfterItDoNot` checks the second.
+
+## Reused pages, held output and large puts side by side
+
+A model that did not write 63c6a45 and 055e6e7 read them and ran them.
+
+| Bug | How it showed | Fix | Test |
+|---|---|---|---|
+| A small put that its own batch's room crowded out was retried after the later large puts. | Two overwrites and a new key, with room for one large value: the small overwrite got `Full`. One at a time, all three fit | The puts that hold room go, then the small one, then the rest | `LeaveASmallOneBetweenThemItsTurnAtTheRoom` |
+| Reserved puts waited behind a small put, or an `if_absent` check, on a silent node. | Room on a healthy node stayed reserved and empty for the whole `timeout` | They go after 200 ms of silence, or at the first retry | `DoNotSitOnTheirRoomWhileAnotherItemsNodeIsSilent` |
+| The small puts at the end of a batch overtook its large ones. | A manifest was readable before any shard. No order is promised | They go last | `AreStoredBeforeASmallOneThatEndsTheirBatch` |
+| A call from a static or thread-local destructor used the thread's pipe, receive buffer and write frame after their destruction. The last two are older. | A corrupt heap, and a leaked pipe | `per_thread()` gives null by then | `GoThroughWhileTheirThreadEnds`, `AThreadMaySendAsItEndsAndLeavesNoPipe` |
+| A forked child closed its parent's pipe at exit, though the numbers might be other files. | Two descriptors were gone before `atexit` ran | It only forgets them | `AForkedChildClosesNoFilesAsItExits` |
+
+For the second, a limit on the small put's patience would have cost its connection, and with it the reservations made there. Ending the group at each small put is simplest, but a batch that alternates sizes would lose all overlap.
+
+Of 14 planted bugs, the tests first missed four: a child that shares its parent's pipe, a pipe left wide, no `Cancel`, and no 5 ms nap. The first three are caught now. The nap only a timed test could catch, since the sweep wakes the loop within 250 ms anyway.
+
+Left as they are:
+
+- A refused attempt to reserve beside other puts, and a small put that is crowded out, count in `puts_refused` though they are then stored.
+- Room lapses after `--stall-timeout`, so on a slow link the last puts of a group may arrive without it. They then take room as any put does.
+- No test checks that a read of over 4,096 pieces marks only its first request as caught up.
+
+Nothing came of these, by reading:
+
+- "A page is overwritten while the kernel refers to it." A lane is given back only when all is answered, and one that fails, times out or is interrupted is reset. Releases on an idle lane and a mirror's fill are never sent by reference. Trimming unmaps.
+- "A hint leaves after its grant, or a watcher waits." Output for any connection but the one being read ends the hold, unless it is a write passed on.

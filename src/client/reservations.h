@@ -1,6 +1,6 @@
 // The room that one call holds on nodes, for puts that it has yet to finish.
 //
-// Invariant: a put reserves on its copies in one order for all clients, and it waits only if no
+// Invariant: a put reserves on its copies in one order for all clients, and it queues only if no
 // other put of its call holds room. So two calls cannot block each other.
 #pragma once
 

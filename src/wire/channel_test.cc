@@ -8,7 +8,6 @@
 #include <sys/wait.h>
 
 #include <deque>
-#include <filesystem>
 #include <random>
 #include <thread>
 
@@ -18,8 +17,12 @@
 namespace leasehold::wire {
 namespace {
 
-ptrdiff_t open_files() {
-  return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+std::vector<int> open_files() {
+  std::vector<int> files;
+  for (int file = 0; file < 1024; ++file) {
+    if (fcntl(file, F_GETFD) >= 0) files.push_back(file);
+  }
+  return files;
 }
 
 class TcpChannel : public testing::Test {
@@ -48,11 +51,14 @@ class TcpChannel : public testing::Test {
     return received_.size() == total;
   }
 
-  bool sends_whole(char letter) {
-    const std::string value(300 * kKiB, letter);
+  // The socket takes this little at once, so the pipe is drained and stays open.
+  bool sends_by_reference() {
+    const std::string value(kSmallestReference, 'v');
+    const iovec part{const_cast<char*>(value.data()), value.size()};
+    const bool lasting = true;
     received_.clear();
-    out_.borrow(as_bytes(value), true);
-    return deliver(value.size()) && received_ == value;
+    return sender_.send({&part, 1}, {&lasting, 1}) == value.size() && deliver(value.size()) &&
+           received_ == value;
   }
 
   Channel sender_{Fd()};
@@ -102,27 +108,37 @@ TEST_F(TcpChannel, CopiesAreOverwrittenOnlyOnceTheyHaveBeenReceived) {
   EXPECT_TRUE(received_ == expected);
 }
 
+TEST_F(TcpChannel, ThePipeIsKeptButIsNarrowBetweenSends) {
+  const std::vector<int> before = open_files();
+  std::jthread([&] {
+    ASSERT_TRUE(sends_by_reference());
+    EXPECT_EQ(open_files().size(), before.size() + 2);
+    for (const int file : open_files()) {
+      if (std::ranges::count(before, file) != 0) continue;
+      EXPECT_LE(fcntl(file, F_GETPIPE_SZ), 64 * 1024);
+    }
+  }).join();
+}
+
 TEST_F(TcpChannel, AForkedChildSendsByReferenceWithoutItsParentsPipe) {
-  ASSERT_TRUE(sends_whole('p'));
+  ASSERT_TRUE(sends_by_reference());
   const pid_t child = fork();
   if (child == 0) {
-    SetUp();
-    bool whole = true;
-    for (int i = 0; i < 300 && whole; ++i) whole = sends_whole('c');
-    _exit(whole ? 0 : 1);
+    const size_t inherited = open_files().size();
+    _exit(sends_by_reference() && open_files().size() == inherited + 2 ? 0 : 1);
   }
-  for (int i = 0; i < 300 && !HasFailure(); ++i) EXPECT_TRUE(sends_whole('p'));
   int status = -1;
   ASSERT_EQ(waitpid(child, &status, 0), child);
   EXPECT_EQ(status, 0);
+  EXPECT_TRUE(sends_by_reference());
 }
 
 // It may have closed what it inherited, and opened files of its own under the same numbers.
 TEST_F(TcpChannel, AForkedChildClosesNoFilesAsItExits) {
-  ASSERT_TRUE(sends_whole('p'));
+  ASSERT_TRUE(sends_by_reference());
   const pid_t child = fork();
   if (child == 0) {
-    static const ptrdiff_t before = open_files();
+    static const std::vector<int> before = open_files();
     if (std::atexit([] { _exit(open_files() == before ? 0 : 1); }) != 0) _exit(2);
     std::exit(3);
   }
@@ -132,10 +148,10 @@ TEST_F(TcpChannel, AForkedChildClosesNoFilesAsItExits) {
 }
 
 TEST_F(TcpChannel, AThreadMaySendAsItEndsAndLeavesNoPipe) {
-  const ptrdiff_t before = open_files();
+  const std::vector<int> before = open_files();
   std::jthread([&] {
-    thread_local const absl::Cleanup last = [&] { EXPECT_TRUE(sends_whole('b')); };
-    EXPECT_TRUE(sends_whole('a'));
+    thread_local const absl::Cleanup last = [&] { EXPECT_TRUE(sends_by_reference()); };
+    EXPECT_TRUE(sends_by_reference());
   }).join();
   EXPECT_EQ(open_files(), before);
 }

@@ -1,9 +1,8 @@
 // One thread that serves many connections. A connection belongs to one loop at a time, and only
 // that loop's thread touches it; other threads post work.
 //
-// Output leaves at the end of each turn, unless all of it came of a request stream that has stopped
-// in the middle of a request. More is then on its way, so the output waits briefly to share
-// packets.
+// Output leaves at the end of each turn, unless all of it came from a stream that has stopped in
+// the middle of a request. More is then on its way, so the output waits briefly to share packets.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "cluster.h"
+#include "support/raw.h"
 
 namespace leasehold::support {
 namespace {
@@ -133,14 +134,20 @@ TEST_F(LargePuts, GoThroughWhileTheirThreadEnds) {
   }).join();
 }
 
-TEST_F(LargePuts, ThatAreRefusedLeaveNoRoomReserved) {
-  start(2, flags_);
-  leave_free(2 * kShard);
+TEST_F(LargePuts, ThatEitherCopyRefusesLeaveNoRoomReserved) {
+  start(2, {"--memory", "128MiB", "--stall-timeout", "1h"});
+  leave_free(3 * kShard);
   for (uint64_t i = 0; i < 4; ++i) add(numbered("shard", i), kShard, {{.keep = true}});
-  const std::vector<Maybe<Version>> results = client_->put_many(items_);
-  for (size_t i = 0; i < results.size(); ++i)
-    EXPECT_EQ(error_code(results[i]), i < 2 ? std::nullopt : std::optional(Errc::kFull)) << i;
-  EXPECT_EQ(total("writing_bytes"), 0U);
+  for (const auto& fuller : nodes_) {
+    const Raw rival(fuller->address(), wire::Role::kControl);
+    ASSERT_EQ(rival.call(wire::Reserve{1, kShard}).header.status, wire::Status::kOk);
+    const std::vector<Maybe<Version>> results = client_->put_many(items_);
+    for (size_t i = 0; i < results.size(); ++i)
+      EXPECT_EQ(error_code(results[i]), i < 2 ? std::nullopt : std::optional(Errc::kFull)) << i;
+    rival.call(wire::Cancel{1});
+    EXPECT_EQ(total("writing_bytes"), 0U);
+    for (const std::string& key : keys_) must(client_->remove(key));
+  }
 }
 
 // Only what a batch has stored can be evicted for the rest, so none may wait while it holds room.
