@@ -102,6 +102,7 @@ closed loop and the same rate for memcached. The two were not run in turn.
 
 `reads=` gains less from pockets, since its objects are freed one at a time, in a shuffled order, and each still costs a walk
 of both trees. That is 2.7 of its 12.5 µs on the node, and it runs about a quarter slower than plain puts.
+[Lists of holes](frees.md) later removed that.
 
 ## Refilling a block
 
@@ -139,7 +140,7 @@ quarter moved the cliff. These figures are from before [the review's fixes](revi
 | 1,400,000, too much for the node | 3.24, 3.51 | 0.79, 0.47 | 10%, 14% | 608,459, 703,093 |
 
 The price is more values in pieces, whose views are copies. `hot`'s hit ratio did not move (0.887 and 0.888). Objects a tenth
-the size gain nothing, since a block lists only its last 255.
+the size gain nothing, since a block lists only its last 255. They are now [swept by age](frees.md#small-objects).
 
 Two refinements were dropped as needless: a flag that counted an expired lease's TTL towards the object's age (0.45 tree changes
 against 0.47), and refusing blocks whose holes were short (0.47 against 0.27 without it).

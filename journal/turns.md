@@ -48,3 +48,4 @@ On a Zen 3 the two changes together gave less: medians of 7% and 17% in two sets
 - A write that waits for its run has not yet freed what it replaces. A run therefore holds at most 1/1024 of the memory.
   [The review](review.md) found that a large put slipped past that bound.
 - Nothing changed for `reads=`, whose frees still walk the arena's trees under the shard's lock: 4.9 of its 13.9 µs.
+  [Lists of holes](frees.md) came later.
