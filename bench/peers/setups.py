@@ -46,15 +46,15 @@ def candidates(same_host: bool) -> list[Setup]:
 def best(same_host: bool) -> list[Setup]:
     if same_host:
         leasehold = Setup("leasehold", True, 0, relay=clients(14, 18))
-        leasehold.relay.update(search_writers=scaled(32), search_readers=scaled(22))
         mooncake = Setup("mooncake", True, scaled(24), relay=clients(10, 16))
     else:
         leasehold = Setup("leasehold", False, 0, relay=clients(16, 26))
-        leasehold.relay.update(search_writers=scaled(32), search_readers=scaled(28))
         mooncake = Setup("mooncake", False, 1, scaled(12), relay=clients(6, 10))
+    leasehold.relay.update(search_writers=scaled(32), search_readers=scaled(22))
     memcached = Setup("memcached", same_host, scaled(48), 2, extra=FLAT_LRU, relay=clients(20, 24))
     # Clients on other hosts cannot use stations.
     remote = replace(leasehold, name="leasehold no stations", extra="--no-stations")
+    remote.relay = remote.relay | {"search_readers": scaled(28)}
     return [
         leasehold,
         replace(leasehold, name="leasehold reads=", relay=leasehold.relay | {"reads": True}),
