@@ -54,7 +54,7 @@ def best(same_host: bool) -> list[Setup]:
     memcached = Setup("memcached", same_host, scaled(48), 2, extra=FLAT_LRU, relay=clients(20, 24))
     # Clients on other hosts cannot use stations.
     remote = replace(leasehold, name="leasehold no stations", extra="--no-stations")
-    remote.relay = remote.relay | {"search_readers": scaled(28)}
+    remote = replace(remote, relay=remote.relay | {"search_readers": scaled(28)})
     return [
         leasehold,
         replace(leasehold, name="leasehold reads=", relay=leasehold.relay | {"reads": True}),
