@@ -89,11 +89,13 @@ std::optional<uint64_t> Table::allocate_record(uint64_t size) {
     note_likely(size / 4);
     return record * 4;
   }
+  // The heap never shrinks, so it must not grow for the sake of sizes that are no longer used.
+  if (heap_space_.largest().length < size) uncache_records(record_bytes_ / 4);
   if (heap_space_.largest().length < size) {
     const Extent more{state_.heap_used, round_up(size, kHeapStep)};
     if (more.offset + more.length > memory_.geometry().heap_bytes ||
         !memory_.reserve(heap_offset_ + more.offset, more.length)) {
-      return uncache_records() ? allocate_record(size) : std::nullopt;
+      return uncache_records(0) ? allocate_record(size) : std::nullopt;
     }
     state_.heap_used += more.length;
     heap_space_.add(more);
@@ -110,14 +112,19 @@ void Table::note_likely(uint32_t size) {
   likely_record_ = *likely_entry_;
 }
 
-bool Table::uncache_records() {
-  bool any = false;
+// If more than `allowed` bytes are cached, frees the size that has the most, and gives true.
+bool Table::uncache_records(uint64_t allowed) {
+  const auto bytes = [&](uint64_t size) { return size * 4 * cached_records_[size].size(); };
+  uint64_t total = 0;
+  uint64_t fullest = 0;
   for (uint64_t size = 0; size < kCachedSizes; ++size) {
-    for (const uint64_t record : cached_records_[size]) heap_space_.add({record * 4, size * 4});
-    any |= !cached_records_[size].empty();
-    cached_records_[size].clear();
+    total += bytes(size);
+    if (bytes(size) > bytes(fullest)) fullest = size;
   }
-  return any;
+  if (total <= allowed) return false;
+  for (const uint64_t record : cached_records_[fullest]) heap_space_.add({record * 4, fullest * 4});
+  cached_records_[fullest].clear();
+  return true;
 }
 
 // Trusts nothing: each bound is checked before the bytes behind it are read.

@@ -48,7 +48,7 @@ class Table {
   bool grow_slots();
   std::optional<uint64_t> allocate_record(uint64_t size);
   void note_likely(uint32_t size);
-  bool uncache_records();
+  bool uncache_records(uint64_t allowed);
   bool within_bounds(Object object) const;
   Result<> check_marks();
   Result<> migrate();

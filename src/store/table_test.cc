@@ -32,5 +32,22 @@ TEST(Table, RecordsOfOneSizeMakeRoomForAnotherWhenItCannotGrow) {
   EXPECT_EQ(fill_and_empty(256), smaller / 2);
 }
 
+TEST(Table, DoesNotGrowToKeepRecordsOfSizesThatAreNoLongerUsed) {
+  constexpr size_t kObjects = 2000;
+  constexpr size_t kLongestKey = 200;
+  segment::PrivateMemory memory(segment::Geometry::for_memory(kGiB, 0));
+  Table table(memory, 0);
+  std::vector<Object> objects(kObjects);
+  for (size_t key_size = 8; key_size <= kLongestKey; key_size += 4) {
+    const std::string key(key_size, 'k');
+    for (Object& object : objects) {
+      if (object) table.destroy(object);
+      object = table.create({.key = key}, 0, {});
+      ASSERT_TRUE(object);
+    }
+  }
+  EXPECT_LE(table.heap_used(), 2 * kObjects * kLongestKey);
+}
+
 }  // namespace
 }  // namespace leasehold::store
