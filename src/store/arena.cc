@@ -94,6 +94,9 @@ bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out) {
   const uint64_t least = fit == Fit::kPieces ? 0
                          : align             ? std::max(length / kViewPieces, kGoodPiece)
                                              : length;
+  // A victim's hole is listed there, where a search might not come for a long time.
+  if (is_small(length) && !has(roomiest(), length))
+    promote_block(bounds_.offset + (near - bounds_.offset) % bounds_.length);
   // The lists may have it whole, or in long pieces. This looks at about twice its length of them.
   const uint64_t roomy = std::min(fit == Fit::kWhole ? least : length, kBlock / 2);
   for (uint64_t seen = 0; is_large() && seen < 2 * length && !has(roomiest(), length);) {

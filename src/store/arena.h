@@ -51,7 +51,7 @@ class Arena {
   // Starts with nothing free: free() what is not in use.
   explicit Arena(Extent bounds);
 
-  // `length` is a multiple of kGranule. The region that holds offset `near` is tried first.
+  // `length` is a multiple of kGranule. What is free around offset `near` is tried first.
   bool allocate(uint64_t length, Fit fit, uint64_t near, Extents& out);
   // Takes up to `most` bytes of that region's smallest hole that has `least`. Small values must not
   // eat the large holes, or large ones are stored in pieces, which leave ever smaller holes.
@@ -64,7 +64,7 @@ class Arena {
   void recycle(std::span<const Extent> extents);
   void prefetch_to_recycle(uint64_t offset) const { lists_.prefetch(offset); }
   // Takes the larger listed holes of a few blocks from `hand` on, each of which lists `least`
-  // bytes.
+  // bytes. With 0 it looks through the whole arena, and otherwise only nearby.
   std::vector<Extent> take_listed(uint64_t least, uint64_t& hand);
   // Takes the free bytes of a block, as up to a few hundred holes in order.
   std::vector<Extent> take_all_in(Extent block);
@@ -74,6 +74,7 @@ class Arena {
 
   uint64_t free_bytes() const { return free_.all(); }
   uint64_t most_free_bytes() const { return free_.most(); }  // Quicker, and a little short.
+  bool has_free(uint64_t bytes) const { return free_.most() >= bytes || free_.all() >= bytes; }
   uint64_t capacity() const { return bounds_.length; }
   uint64_t metadata_bytes() const { return lists_.metadata_bytes(); }
 
@@ -95,6 +96,7 @@ class Arena {
   void add_to_trees(Extent extent);
   std::vector<Extent> count_out(std::vector<Extent> listed);
   uint64_t promote(HoleLists::Search search);
+  uint64_t promote_block(uint64_t offset);
   static void note_largest(Region& region) ABSL_EXCLUSIVE_LOCKS_REQUIRED(region.mutex);
   static bool take_whole(Region& region, uint64_t length, Extents& out);
   static uint64_t take_pieces(Region& region, uint64_t wanted, bool align, Extents& out);

@@ -33,7 +33,9 @@ std::vector<Extent> Arena::count_out(std::vector<Extent> listed) {
 
 std::vector<Extent> Arena::take_listed(uint64_t least, uint64_t& hand) {
   std::vector<Extent> holes;
-  for (const uint64_t block : lists_.find(hand, {.least = least, .enough = helping_ / 2})) {
+  HoleLists::Search search{.least = least, .enough = helping_ / 2};
+  if (least == 0) search.reach = SIZE_MAX;
+  for (const uint64_t block : lists_.find(hand, search)) {
     if (holes.empty()) holes.reserve(kHolesAtOnce / 4);
     if (holes.size() < kHolesAtOnce)
       lists_.take(block, kHolesAtOnce, HoleLists::Dust::kLeave, holes);
@@ -61,10 +63,14 @@ std::vector<Extent> Arena::take_all_in(Extent block) {
 // many blocks at once would leave the pockets only scraps.
 uint64_t Arena::promote(HoleLists::Search search) {
   uint64_t hand = promoting_.load(std::memory_order_relaxed);
-  std::vector<Extent> holes;
-  for (const uint64_t block : lists_.find(hand, search))
-    lists_.take(block, kHolesAtOnce, HoleLists::Dust::kLeave, holes);
+  const HoleLists::Blocks found = lists_.find(hand, search);
   promoting_.store(hand, std::memory_order_relaxed);
+  return found.empty() ? 0 : promote_block(found.front());
+}
+
+uint64_t Arena::promote_block(uint64_t offset) {
+  std::vector<Extent> holes;
+  lists_.take(offset, kHolesAtOnce, HoleLists::Dust::kLeave, holes);
   const uint64_t bytes = bytes_in(holes);
   uint64_t worthwhile = 0;
   for (const Extent& hole : holes) worthwhile = std::clamp(hole.length / 2, worthwhile, kGoodPiece);

@@ -99,7 +99,7 @@ Extents Store::from_pocket(uint64_t length, Evictor& evictor) {
     if (evictor.by_age) break;  // Such a sweep leaves only scraps.
   }
   Extents parts = refill(length, Fit::kPieces, std::min(length, arena_.helping() / 32), evictor);
-  for (int tries = 0; tries < kRefills && parts.empty(); ++tries)
+  for (int tries = 0; tries < kRefills && parts.empty() && arena_.has_free(length); ++tries)
     parts = refill(length, Fit::kPieces, 0, evictor);
   return parts;
 }

@@ -301,7 +301,47 @@ TEST_F(LargeStore, ASmallPutThatCannotFitEvictsNothing) {
   EXPECT_EQ(missing(next_ - 1, next_), 0U);
 }
 
-// The sweep is held up once it has evicted 40 objects, whose bytes it has yet to free.
+// A full store with many times the blocks that a search of the lists usually looks at. Only a few
+// small objects, far apart, are evictable.
+class VastStore : public testing::Test {
+ protected:
+  static constexpr uint64_t kObjects = 64;
+
+  void SetUp() override {
+    for (uint64_t i = 0; i < kObjects; ++i) {
+      ASSERT_TRUE(store_.put_size("gap" + name_of(i), kBlock, {.keep = true}));
+      ASSERT_TRUE(store_.put_size("kept" + name_of(i), kGiB - kBlock, {.keep = true}));
+    }
+    for (uint64_t i = 0; i < kObjects; ++i) {
+      store_.remove("gap" + name_of(i));
+      ASSERT_TRUE(store_.put_size(name_of(i), kSmall));
+      store_.pass(1ms);
+      store_.pass(1ms);  // The idle pocket gives the rest back.
+      ASSERT_TRUE(store_.put_size("gap" + name_of(i), kBlock - kSmall, {.keep = true}));
+    }
+    ASSERT_EQ(store_->usage().free, 0U);
+    ASSERT_EQ(store_.count(kEvictions), 0U);
+  }
+
+  TestStore store_{kObjects * kGiB};
+};
+
+TEST_F(VastStore, APutEvictsOnlyTheObjectWhoseRoomItTakes) {
+  for (uint64_t i = 1; i <= 8; ++i) {
+    ASSERT_TRUE(store_.put_size("new" + name_of(i), kSmall, {.keep = true}));
+    ASSERT_EQ(store_.count(kEvictions), i);
+  }
+}
+
+TEST_F(VastStore, APutTakesTheRoomOfARemovedObjectWhereverItLies) {
+  for (uint64_t i = 0; i < kObjects; i += 9) {
+    store_.remove(name_of(i));
+    ASSERT_TRUE(store_.put_size(name_of(i), kSmall));
+    ASSERT_EQ(store_.count(kEvictions), 0U);
+  }
+}
+
+// The sweep is held up once it has evicted 40 objects.
 TEST(SweepingThreads, DoNotCostAPutTheBytesThatTheyAreFreeing) {
   std::function<void()> on_eviction;
   TestStore store(kGiB,
