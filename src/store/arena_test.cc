@@ -196,6 +196,33 @@ TEST_F(ListingArena, ThreadsThatShareItsLastBytesAreNeverRefused) {
   EXPECT_EQ(arena_.free_bytes(), kThreads * kValue);
 }
 
+// An allocation that has counted on the bytes often finds that a pocket has them in hand.
+TEST_F(ListingArena, PocketsAndAllocationsThatRaceForOneHoleNeverBothGetIt) {
+  recycle({kBase, kValue});
+  std::atomic<int> holders = 0;
+  std::atomic<uint64_t> shared = 0;
+  const auto use = [&](std::span<const Extent> extents) {
+    if (extents.empty()) return;
+    shared += holders++;
+    --holders;
+    arena_.recycle(extents);
+  };
+  std::jthread pocket([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      uint64_t hand = kBase;
+      use(arena_.take_listed(0, hand));
+      use(arena_.take_all_in({kBase, kBlock}));
+    }
+  });
+  for (int round = 0; round < 100'000; ++round) {
+    Extents extents;
+    if (arena_.allocate(kValue, Fit::kPieces, kBase + kBlock, extents)) use(extents);
+  }
+  pocket = {};
+  EXPECT_EQ(shared, 0U);
+  EXPECT_EQ(arena_.free_bytes(), kValue);
+}
+
 TEST(Arena, ThreadsThatShareItLoseNoByte) {
   constexpr uint64_t kMemory = kGiB;
   Arena arena({kBase, kMemory});

@@ -243,6 +243,39 @@ TEST_F(LargeStore, AThreadThatSweepsByAgeFillsRemovedBlocksBeforeItEvictsMore) {
   EXPECT_EQ(store_.count(kEvictions), before);
 }
 
+TEST_F(LargeStore, ASweepByAgeSparesObjectsFarYoungerThanItsVictim) {
+  constexpr uint64_t kOld = 16;
+  put_small(kOld);
+  store_.step_clock(10s);
+  put_small(kMany - kOld + 1);
+  EXPECT_GT(missing(0, kOld), 0U);
+  EXPECT_EQ(missing(kOld, next_), 0U);
+}
+
+TEST_F(LargeStore, AThreadThatSweepsFillsScrapsOnceTheyPassTheSlack) {
+  put_small(kMany + 1);
+  const uint64_t before = store_.count(kEvictions);
+  for (uint64_t i = 0; i < kMany; i += 40) store_.remove(name_of(i));
+  put_small(kMany / 200);
+  EXPECT_EQ(store_.count(kEvictions), before);
+}
+
+TEST_F(LargeStore, ASmallHoleBetweenLargeOnesJoinsThemAtRest) {
+  constexpr uint64_t kLarge = 64 * kMiB;
+  const auto keep = [&](std::string_view name, uint64_t size) {
+    ASSERT_TRUE(store_.put_with(evictor_, name, size, {.keep = true}));
+    for (int tick = 0; tick < 2; ++tick) store_.pass(20ms);  // The idle pocket empties.
+  };
+  keep("before", kLarge);
+  keep("small", kSmall);
+  keep("after", kLarge);
+  keep("the rest", store_->usage().free);
+  for (const char* name : {"before", "small", "after"}) store_.remove(name);
+  for (int tick = 0; tick < 4; ++tick) store_.pass(20ms);
+  keep("all", 2 * kLarge + kSmall);
+  EXPECT_EQ(store_.find("all").value().extents.size(), 1U);
+}
+
 TEST_F(LargeStore, ALargeValueTakesLongListedHolesRatherThanEvict) {
   constexpr uint64_t kRun = 8;
   put(kFilling);
