@@ -143,7 +143,7 @@ class Testbed:
         # A client on a node's host reads that node by shared memory, and shares its partitions.
         hosts = itertools.cycle([self.outside, *(node.host for node in self.nodes)])
         self.clients = [
-            self.make_client(f"client{n}", next(hosts), "relay,shared") for n in range(args.clients)
+            self.make_client(f"client{n}", next(hosts), args.roles) for n in range(args.clients)
         ]
         self.prober = self.make_client("probe", self.outside, "probe")
         self.last_stats: list[Stats] = []

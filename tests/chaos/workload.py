@@ -5,6 +5,8 @@ GROUP/cold/N         many keys that change rarely, so that they live through sev
 GROUP/shard/N        large values that every client reads and overwrites
 GROUP/weights        a large value that every client reads at the same instant
 GROUP/crowd/SLOT/... values that one batch leases, reads or releases many times
+GROUP/batch/ERA/...  large and small values that every client overwrites, many to a call
+GROUP/churn/SLOT/... small values, so many that a large node frees and evicts them in bulk
 GROUP/fading/...     plain values that one client watches until they are evicted
 GROUP/relay/SLOT/... rollouts that one client writes once, reads, audits and sweeps
 GROUP/probe/...      see report.py
@@ -36,6 +38,10 @@ _BATCH = 64
 _STEPS_ALIVE = 4
 _WEIGHTS_SECONDS = 2
 _CROWD_KEYS = 64
+_LARGE_KEYS = 10
+_MIDDLING_KEYS = 96
+_CHURN_BATCH = 200
+_CHURN_BATCHES_WATCHED = 600
 
 
 @dataclass
@@ -177,6 +183,64 @@ def fading(load: Load, rng: random.Random) -> None:
         load.writer.put({watched[-1]: values.rollout_size(rng)})
         load.writer.get([watched[-1]])
         load.reader.contains(rng.sample(watched, min(len(watched), 40)))
+
+
+def _batch_prefix(load: Load, eras_ago: int = 0) -> str:
+    return load.hot_prefix(eras_ago).replace("/hot/", "/batch/")
+
+
+def large_batches(load: Load, rng: random.Random) -> None:
+    """Large puts that reserve room together and travel side by side, with small ones between."""
+    for _ in load.paced(load.rate / 400):
+        prefix = _batch_prefix(load)
+        large = [f"{prefix}large{n}" for n in rng.sample(range(_LARGE_KEYS), rng.randint(2, 6))]
+        small = [f"{prefix}{n}" for n in rng.sample(range(_MIDDLING_KEYS), rng.choice((0, 3, 12)))]
+        keys = rng.sample(large + small, len(large + small))
+        sizes = {key: rng.randint(4 << 20, values.MAX_SIZE) for key in large}
+        sizes |= {key: values.rollout_size(rng) for key in small}
+        options = _retention(rng, plain=4, keep=3, reads=1)
+        if options:  # Or they could leave no room for a repair.
+            options["ttl"] = round(rng.uniform(1, 4), 3)
+        load.session(rng).put(
+            {key: sizes[key] for key in keys},
+            wait=rng.choice((0, 0.3, 1)),
+            if_absent=rng.random() < 0.3,
+            **options,
+        )
+        load.session(rng).get(keys)
+        load.session(rng).remove(rng.sample(keys, rng.randint(1, len(keys))))
+        if rng.random() < 0.1:
+            load.writer.sweep(_batch_prefix(load, 2))
+
+
+def wide_batches(load: Load, rng: random.Random) -> None:
+    """Batches that TCP sends partly by reference and partly as copies, and in several pieces."""
+    for _ in load.paced(load.rate / 100):
+        keys = [f"{_batch_prefix(load)}{n}" for n in range(_MIDDLING_KEYS)]
+        sizes = {
+            key: rng.randint(16, rng.choice((500, 8 << 10, 64 << 10, 300 << 10)))
+            for key in rng.sample(keys, rng.choice((8, _BATCH)))
+        }
+        load.reader.put(sizes, wait=rng.choice((0, 1)), if_absent=rng.random() < 0.2)
+        load.reader.get(rng.sample(keys, _BATCH))
+
+
+def churn(load: Load, rng: random.Random) -> None:
+    """Frees small values among others that stay, and reads those once the holes are reused."""
+    watched: deque[list[str]] = deque(maxlen=_CHURN_BATCHES_WATCHED)
+
+    def put(keys: list[str], **options: Any) -> list[str]:
+        sizes = {key: rng.randint(16, rng.choice((500, 6000, 12_000))) for key in keys}
+        return load.session(rng).put(sizes, wait=1, **options)
+
+    for _ in load.paced(load.rate / 40):
+        batch = f"{load.group}/churn/{load.slot}/{rng.getrandbits(40):x}"
+        watched.append([f"{batch}-{n}" for n in range(_CHURN_BATCH)])
+        put(watched[-1])
+        once = put([f"{batch}-once{n}" for n in range(20)], reads=1, ttl=30)
+        put(rng.sample(rng.choice(watched), 20))
+        load.session(rng).get(once + rng.sample(rng.choice(watched), 40))
+        load.session(rng).remove(rng.sample(rng.choice(watched), 20))
 
 
 def audit(load: Load, _: random.Random) -> None:
@@ -329,6 +393,8 @@ Role = Callable[[Load, random.Random], None]
 ROLES: dict[str, list[Role]] = {
     "relay": [relay],
     "shared": [hot, hot, cold, holder, viewer, shards, fading, weights, crowd],
+    "batches": [large_batches, wide_batches],
+    "churn": [churn],
     "probe": [partial(_probe, True), partial(_probe, False)] * _PROBES,
     "audit": [audit],
 }
