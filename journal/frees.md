@@ -102,3 +102,34 @@ The counts are for each put, in the simulation, on 4 GiB.
   in each shard, and its cache held 32 records, and then 256. A limit on its total bytes failed too, as records of a size that was no longer used filled it.
 - The first count of free bytes gathered each thread's share once and then gave up. A test with four threads showed it refusing
   bytes that had been free throughout.
+
+## Review
+
+A model that had not written the change reviewed it, and found two faults.
+
+| Fault | `c2af452` | Before | After |
+|---|---|---|---|
+| A search of the lists covered 2 GiB. Objects evicted for one put of 4 KiB, on a full 400 GiB store with 200 evictable | 1 | 24 | 1 |
+| The same, just after such an object was removed | 0 | 23 | 0 |
+| The heap grew while its cache held records of sizes no longer used. MiB of metadata on 1 GiB, once keys had grown from 8 to 236 bytes | 34 | 493 | 28 |
+
+A small put now looks first at its victim's block, and a pocket's last tries search every block, which took up to 0.3 ms on 400 GiB.
+Before the heap grows, the fullest size is freed if the cache holds over a quarter as much as is in use.
+
+**The lost reads are real, and few.** Within about 10% of the cliff, objects go up to 6% younger, and the cliff comes perhaps 1% sooner.
+More values are in pieces there, which probably mixes the ages in a block. That was not proved, and is not fixed.
+
+| Load | `c2af452` | New |
+|---|---|---|
+| Simulated, 16 GiB, 450,000/s: age at eviction in ms, least and median | 780, 1,166 | 778, 1,169 |
+| Simulated, 4 GiB, 125,000/s: the same | 505, 674 | 504, 647 |
+| The same at 127,000/s: lost reads, for each seed | 0, 0 | 169, 0 |
+| At 129,000/s | 5,788, 33,061, 9,296 | 17,051, 28,811, 18,431 |
+| `relay` on a 2 GiB node with a TTL of 4 s, at 76,000, 84,000 and 90,000/s: lost reads in nine runs | 0 | 0 |
+| At 97,000/s, of about 570,000 | 1,243, 4,924, 6,531 | 2,182, 6,167, 7,381 |
+
+The tests missed 9 of 25 planted bugs, and now miss one: taking the pocket's lock out of `sweep_by_age`. That lock only covers the
+moment in which an evicted object is neither evictable nor free, which a single eviction leaves open too.
+
+The longest removal took 1.4 ms against 0.3, in a block of 16-byte values, whose list is sorted under the shard's lock. A block's list
+may also keep 1 KiB of unused space, which `metadata_bytes` does not count.
