@@ -84,3 +84,5 @@ these were run by name: that mutant, those three, three new ones, and two whose 
 | `a-put-leaves-its-miss-counted` | `OneNode.AMissGivesItsRoomBackWhenItsKeyIsPut` | |
 
 The five that name no test all passed the simulator's 1,500 seeds first.
+
+A full run at `3c7dd8a` caught all 65.

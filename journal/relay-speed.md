@@ -7,7 +7,8 @@ The baseline, `a63d8f8`, tied with memcached on the same host and lost to it by 
 memcached. **Neither was reached**; `docs/performance.md` has the figures. This is what was tried.
 
 The first part is up to `9552bd5`. [The second pass](#the-second-pass) overturned two of its conclusions, and
-[the third](#the-third-pass) changed where a client is served. [The fourth](#the-fourth-pass) went after the node's shared memory.
+[the third](#the-third-pass) changed where a client is served. [The fourth](#the-fourth-pass) went after the node's shared memory, and the fifth after
+[sends](sending.md) and [frees](frees.md).
 
 Rates are closed-loop puts/s on an idle 32-vCPU EPYC VM that clients and node share, with an 8 GiB node
 and runs of 1.5 to 3 s. Each has three runs, all shown. The host had other tenants, and a round in which

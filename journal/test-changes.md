@@ -123,4 +123,4 @@ A model that wrote neither 77f84c3 nor 9dc2a96 upheld their changes to tests. It
 **One gap came with the marks' own counter.** Nothing tests that marks give their share back. With
 `recount_shares` changed never to lower `recorded_marks`, the unit, planner and promise tests and 1,500 seeds
 all pass. `tests/cluster` was not tried. With that bug, a node that had once used the share would refuse marks
-until it restarted. The code is right by reading. Not fixed.
+until it restarted. The code is right by reading. `e3b1833` added the test.
