@@ -2,7 +2,7 @@
 
 `docs/scale.md` has the figures. This is how they were got, and what they left open. The first runs had
 15 machines. [The later ones](#sixty-machines) had 60, and were [repeated](#sixty-machines-again) on 60 others,
-and [once more](#away-from-stations) after a fix.
+[once more](#away-from-stations) after a fix, and [again](#after-held-output-and-lists-of-holes) for the current figures.
 
 ## Choices
 
@@ -145,8 +145,8 @@ Scale-out, where Leasehold is `d6d693b`:
 | With `--no-stations` | 2,109, 2,092, 2,067 | 990, 976, 903 | 46% | 4.9, 16 | 78, 96 | 31, 70 |
 | `7395163` | 2,212, 2,190, 2,104 | 926, 925, 984 | 44% | 5.0, 16 | 78, 96 | 28, 64 |
 
-The 3,000 clients, with waits in seconds. `docs/scale.md` still has the later builds' runs below peak, and
-the destroyed machine. `7395163` shunned one live node, for 11 s, in its second SIGKILL at 39,000.
+The 3,000 clients, with waits in seconds. [A later table](#the-figures-of-these-runs) has the later builds' runs below
+peak, and the destroyed machine. `7395163` shunned one live node, for 11 s, in its second SIGKILL at 39,000.
 
 | Fault | Puts/s offered | Build | Put wait p50 | Put wait p99 | Read wait p99 | Timeouts in `relay` | In `hot` | Puts not sent, thousands | Two copies again after |
 |---|--:|---|---|---|---|---|---|---|---|
@@ -198,7 +198,7 @@ loop, but it ran last, as the machines slowed, with no control beside it. It was
 `6718c3d` keeps a thread that calls other hosts away from stations, and gives way only if every lane of a
 call is at one. It ran on a third set of 60 machines. This time the builds took turns, three each, and a
 turn was ten new clusters of 6, a new one of 60, and the 3,000 clients on that. Paired runs of the 3,000
-had the same seeds. `docs/scale.md` has the rates and waits.
+had the same seeds. The rates and waits are [below](#the-figures-of-these-runs).
 
 **The cost in CPU is gone.** In µs for each of `relay`'s operations:
 
@@ -225,3 +225,117 @@ gap to `7395163` went from three points to one.
 - After the second SIGKILL, 21 machines' `hot` each had one failed read under a lease that it held. That is
   allowed if the killed node granted it. `check_lease` counts such a failure without printing its error,
   so this was not confirmed.
+
+### The figures of these runs
+
+Leasehold is `6718c3d`. The machines were probably slower for the third turn of `7395163`, which includes
+its SIGKILL. Scale-out:
+
+| | Puts/s for each node at 6 | At 60 | Share | Packets for each put at 6, at 60 | KB sent for each put | Client CPU for each operation, µs |
+|---|---|---|--:|---|---|---|
+| Leasehold | 1,536, 1,482, 1,552 | 722, 735, 747 | **48%** | 4.9, 16 | 78, 96 | 45, 94 |
+| `7395163` | 1,550, 1,546, 1,472 | 759, 774, 705 | 49% | 4.9, 16 | 78, 96 | 45, 96 |
+
+These ran at `50e2925`, on 60 slower machines:
+
+| | Puts/s for each node at 6 | At 60 | Share | Packets for each put at 6, at 60 | KB sent for each put |
+|---|---|---|--:|---|---|
+| Leasehold | 1,329, 1,359, 1,340 | 616, 648, 630 | 47% | 5.0, 17 | 79, 100 |
+| Reading by `get_many` (`--leases false`) | 1,374 | 740 | 54% | 4.5, 12 | 80, 96 |
+| memcached, one copy, one thread | 1,825, 1,680 | 1,229, 1,002 | 64% | 2.6, 6.5 | 59, 69 |
+
+`weights` on 60 hosts at `d6d693b` took 4.07, 4.23 and 4.20 s with mirrors, and 40.3, 36.1 and 36.9 s
+without: 9.9x, 8.5x and 8.8x.
+
+The 3,000 clients, with about 3,300 connections to each node. 
+Peak is the rate at which the busiest machine was about 95% busy: 30,000 puts a second.
+`7395163` has [fixed waits](overload.md) for slow nodes.
+
+**No read was wrong or lost in any run.** Waits are in seconds, and a timeout is 10 s.
+
+| Fault | Puts/s offered | Build | Put wait p50 | Put wait p99 | Read wait p99 | Failures in `relay` | In `hot` | Puts not sent, thousands | Two copies again after |
+|---|--:|---|---|---|---|---|---|---|---|
+| None | 30,000 | `6718c3d` | 0.19, 0.20, 0.45 | 0.78, 0.68, 1.7 | 1.1, 1.0, 1.6 | 0, 0, 0 | 0, 0, 0 | 0.1, 0, 0.2 | |
+| | | `7395163` | 0.33, 0.34, 1.3 | 1.1, 1.7, 9.2 | 1.1, 1.3, 2.5 | 0, 0, 14 | 0, 0, 32 | 0.1, 0.1, 37 | |
+| None | 36,000 | `6718c3d` | 2.2 | 10 | 3.4 | 0 | 0 | 59 | |
+| | | `7395163` | 2.3 | 17 | 2.6 | 312 | 38 | 277 | |
+| SIGKILL | 30,000 | `6718c3d` | 1.2, 1.3 | 6.6, 5.9 | 2.7, 2.5 | 0, 0 | 0, **21** | 6.2, 5.5 | 17, 10 |
+| | | `7395163` | 3.2 | 18 | 3.5 | 36 | 60 or more | 209 | 28 |
+
+These ran on other machines, whose peak was 39,000 for `d51e3f7` and 30,000 for `d6d693b`:
+
+| Fault | Puts/s offered | Build | Put wait p50 | Put wait p99 | Read wait p99 | Failures in `relay` | In `hot` | Puts not sent, thousands | Two copies again after |
+|---|--:|---|---|---|---|---|---|---|---|
+| None | 12,000 | `d51e3f7` | 0.02 | 0.21 | 0.05 | 0 | 0 | 0 | |
+| None | 24,000 | `d51e3f7` | 0.04 | 0.98 | 0.34 | 0 | 0 | 0.5 | |
+| SIGKILL | 24,000 | `d51e3f7` | 0.05 | 3.0 | 1.3 | 0 | 0 | 0.2 | 8 |
+| Machine destroyed | 29,500 | `d6d693b` | 0.69 | 4.6 | 2.4 | 0 | 0 | 0.5 | 9 |
+
+- No live node was marked down or shunned, except three by `7395163` after its SIGKILL.
+- After a SIGKILL, `hot`'s read wait p99 was 8 to 11 s. The load stopped 22 s after the fault, so longer
+  repairs ended without it. The destroyed machine's clients and report went with it.
+
+## After held output and lists of holes
+
+Since the release `c2af452`, a node holds output for up to 1 ms while a batch arrives, reuses its pipes, and
+lists freed holes, and a client sends a batch's large puts side by side. The question was whether any of it
+does harm between machines. Each turn had a new cluster of full 2 GiB nodes, and clients of the same build.
+
+### Six machines, at `dab97e9`
+
+The machines had 2 cores, and a round trip took about 3 ms. So a delay of 1 ms is hard to see here.
+
+| Three turns each | `dab97e9` | `c2af452` |
+|---|---|---|
+| Closed loop, puts/s for each node | 1,312, 1,156, 1,211 | 1,210, 1,167, 1,140 |
+
+Single puts of 256 B ran beside a second `relay` that put only batches of 64. Waits are in ms, and rates are
+for each machine. The first set had 4 writers at 100 puts a second, `c2af452` went first, and its figures are
+the median machine's. The second had 16 writers at 50, `dab97e9` went first, and its histograms are merged.
+
+| Beside | Set | p50, `dab97e9` | p50, `c2af452` | p99, `dab97e9` | p99, `c2af452` |
+|---|---|---|---|---|---|
+| Nothing | First | 4.1, 4.7, 4.1 | 3.5, 4.4, 3.9 | 11, 12, 14 | 8.5, 14, 9.6 |
+| 500 puts a second | First | 5.2, 10.4, 7.2 | 7.1, 13.2, 9.0 | 52, 88, 54 | 90, 230, 73 |
+| 500 puts a second | Second | 7.1, 9.0, 8.7 | 8.3, 7.8, 7.3 | **103, 83, 84** | 64, 51, 60 |
+| A closed loop | Second | 47, 50, 45 | 54, 49, 45 | 258, 306, 344 | 292, 294, 302 |
+
+The two sets disagree. At 500 a second, the new build's p99 was lower in all three pairs of the first, and
+about 1.5 times as high in all three of the second. There its batches were slower too: a p99 of 287, 247 and
+267 ms, against 247, 191 and 177. With nothing beside it, its p50 was 0.2 to 0.6 ms higher in all three
+pairs. So harm is neither shown nor ruled out. That needs a quiet network with a short round trip.
+
+One publisher put 16 shards of 32 MiB in 20.6, 19.4, 16.5 and 16.1 s one by one, and in 6.6, 5.0, 6.6 and
+6.2 s with eight in a call.
+
+A cluster with three nodes of each build ran `relay` with clients of both, `hot`, and `weights` published
+by each build and read by the other. Nothing was wrong, failed or lost.
+
+A trial of the SIGKILL run, with 300 clients and more load than six machines could take, had four failures
+in `hot`. All were reads under a lease from the killed node: "the lease's node is gone or out of reach", or
+"has stopped or restarted". That makes the same cause likely for the 21 above. Two copies took 21 s.
+
+### Sixty machines, at `43ff9a5`
+
+`docs/scale.md` has the figures. The order was ten clusters of 6, one of 60 (closed loop, 3,000 clients,
+`weights`), the release on 60, the new build on 60 again, and the release in tens of 6. The two turns of the
+new build on 60 differ by 1%, so these machines did not drift. They were the slowest yet, and the builds
+cannot be told apart on them: 584 against 583 puts a second, and 123 µs of client CPU for both.
+
+- Full nodes now hold 99.4% to 99.8% of `--memory` under `relay`, as the release does.
+- Peak was guessed as 0.68 of the closed loop's rate, as on the last two sets. At that rate, 24,000, the
+  busiest machine was 97% busy and puts fell behind, so the full runs used 21,000. There it was 95% to 96%.
+- The last two of 136 missing copies took 7 s more than the rest. The cause was not looked for.
+- The killed node was started again, empty, before `weights`. The first run with mirrors came just after
+  its repair, and was the slowest.
+- Without mirrors, up to two nodes did not answer a request for statistics. None was marked down.
+- The release did not run the 3,000 clients or `weights` here. So their longer times, against the earlier
+  sets, cannot be divided between machines and code.
+
+### Mistakes
+
+- The first set's merged figures were printed and cut off, and only each machine's percentiles were saved.
+- Four writers could not keep up 100 single puts a second beside a closed loop. Their waits of seconds were
+  their own queue, under both builds, so the second set had 16 writers.
+- Each set always ran one build first, and in both the first build had the worse p99. The order should
+  have alternated.
