@@ -228,6 +228,59 @@ both with `--require-probes`.
   no `remove_prefix` reported; 0bcf9fa's client; `--copies` 1 and 3; a node on its own; and more than 2
   threads in a node.
 
+## After c2af452
+
+A model that wrote none of the product ran each of these once, at d6a3a67, four side by side on 4 cores each. The
+last two ran at 3874987 and f3dd155, whose product is the same. The checker is unchanged.
+
+The old load never put two large values in one batch, and had few small objects for a 1 GiB node. So `--roles` can
+now add two loads. `batches` (B) has `put_many` of 2 to 6 values of 4 to 5 MiB among small ones, with `if_absent`,
+`keep`, `reads` and waits, and TCP batches of up to 64 values of up to 300 KiB. `churn` (C) puts, consumes, overwrites,
+removes and rereads values of about 3 KiB. Each run has `relay,shared` too, unless it says otherwise.
+
+| Options of `run` | Added | Operations | Faults | Violations |
+|---|---|---|---|---|
+| `--nodes 4 --mib 256 --rate 1200 --seed 1366887752` | B | 2,825,093 | 33 | 0 |
+| `--nodes 4 --mib 1024 --rate 1000 --seed 2586474034` | B, C | 4,208,117 | 33 | 0 |
+| `--nodes 4 --mib 20 --rate 1000 --seed 2183538473` | B | 2,060,602 | 33 | 0 |
+| `--nodes 1 --mib 1024 --seed 1064895741` | B, C, C | 2,529,953 | 9 | 0 |
+| `--nodes 1 --mib 20 --seed 2863211903` | B | 435,364 | 9 | 0 |
+| `--nodes 5 --copies 3 --mib 256 --rate 1000 --seed 1775234346 --faults kill,kill-two,wipe-two,pause,late-bounce,cut-peers,cut-one-peer,slow-link,split,restart-and-lose,return-and-lose,pair` | B | 924,368 | 12 | 0 |
+| `--nodes 4 --mib 1024 --rate 1000 --seed 1699251515 --faults kill,bounce,restart-all,client-crash,late-bounce,pause` | C, C, C; no `shared` | 832,038 | 6 | 0 |
+| `--nodes 4 --seed 2544225763 --rounds 3 --faults kill,kill-editor,pause,isolate` | | 1,380,083 | 12 | 0 |
+| `--nodes 4 --mib 1024 --rate 1000 --seed 236338514 --faults kill,bounce,late-bounce,restart-all,rolling-restart,kill-two,pause,cut-peers,slow-link,return-and-lose,old-segment,client-crash --mix-with` c2af452 | B, C | 1,524,377 | 12 | 0 |
+| `--nodes 4 --mib 128 --rate 1200 --seed 3664951539 --rounds 3 --faults kill,kill-editor,bounce,pause,slow-link,cut-clients --upgrade-from` c2af452 | B | 1,505,513 | 19 | 0 |
+| `--nodes 4 --mib 128 --rate 1200 --seed 2942004461 --mix-with` c2af452 | B | 3,051,802 | 33 | 0 |
+| `--nodes 4 --mib 1024 --rate 1000 --seed 645432730 --faults kill,bounce,restart-all,pause,kill-two,return-and-lose,rolling-restart,old-segment --upgrade-from` c2af452 | B, C | 1,292,012 | 9 | 0 |
+
+That is 22,569,322 operations and 220 faults. Five trials of the new loads at 1f6d67f, before the last fixes to the
+store, had no violation either, in 5,755,036 operations and 48 faults.
+
+- **What was reached**, counted with hardware breakpoints. In 30 s, one client of the first run asked 21 times for
+  room beside room that it held, and made 1,267 sends by reference. In 8 s, one node of the seventh run took from the
+  lists 9,638 times, and swept 1,982 times by block and 163 by age. In a trial, one node made about 850 sends by reference
+  in 15 s. Held output was not counted. The small nodes refused 70,413 puts.
+- **Reads after one node was killed** passed the documented 100 ms four times: 103, 108 and 163 ms in the second run
+  (205 ms with no fault), and one read of 259 ms in the tenth (71 ms with no fault), 3.3 s after the kill, as the
+  failover ended. The cause was not found. Puts took at most 3.8 s.
+- **After one node went silent**, puts passed 5 s once: 5.2 s after `cut-peers` on the small nodes, where they also wait
+  for room. After `cut-clients` they took up to 7.1 s, as before; c2af452's nodes took 6.2 to 8.6 s, with longer cuts
+  (`--nodes 4 --faults cut-clients,kill --rounds 3 --seed 3214647507`, no violation).
+- **The p99 of other partitions** more than doubled in 6 of 57 kills, pauses and isolations of one node in a cluster:
+  2.1 to 2.9 times, and once 4.8. The two worst, and a `restart-all` of 5.4 s, fell in a minute in which three runs
+  slowed together and the breakpoints were counting.
+- **Not covered.** c2af452's client; values over 5 MiB, and so a batch's limit of 1 GiB; the order in which a batch gets
+  room; `get_many_into` and `read_many`; the count that `remove_prefix` gives; and an upgrade that stops nodes one by
+  one, since both seeds stopped them together.
+
+Another model ran `--nodes 4 --seed 3395764323 --faults kill,kill-editor --rounds 8` twice at 7275d0c, on 4 cores. Each
+run had 16 kills and no violation.
+
+| Nodes | Stalled puts | Also |
+|---|---|---|
+| 20 MiB | First answered 2.95 to 3.55 s after the kill, but succeeded only after up to 6.4 s | A put of 4 to 5 MiB that could not fit beside 16 MiB of kept data blocked the first-come queue for room. This explains the 4.6 s above |
+| 96 MiB | 2.93 to 3.94 s, with no refusal | Reads took 191 and 200 ms after two kills, against the documented 100 ms (113 ms with no fault) |
+
 ## Decisions
 
 **Eviction lines need times.** On a full node nearly every plain object is in the eviction log in the
