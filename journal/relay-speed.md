@@ -240,3 +240,27 @@ first suspected the new rule for yielding, but at 600,000 a second `0bcf9fa` fel
 
 Ten minutes later no time was being stolen, and that machine held 895,000 a second by TCP against memcached's 392,000. That would meet the
 target, and we do not count it: shared memory had held only 650,000 just before, so the machine had changed speed between the lines.
+
+### Its searches
+
+At `591502c` unless named. Its main pairs on B were 664,300 against 261,300 on the same host, and 413,400 against 238,700 by TCP.
+
+| Sustained puts/s | Leasehold | memcached | Ratio |
+|---|--:|--:|--:|
+| B, same host, at `a9c1e4c` | 596,200 | 267,400 | 2.2 |
+| B, same host, at `0bcf9fa`, on that VM | 573,700 | 267,400 | 2.1 |
+| B, TCP | 400,500 | 208,800, with its search cut short | |
+| A, same host, while drifting | 650,400 | 271,300 | |
+| A, TCP, while drifting | 895,500 | 391,500 | |
+| A, TCP without stations, while drifting | 646,600 | 391,500 | |
+| A, same host, at `f62cd13` | 798,600 | 485,800 | 1.6 |
+| A, TCP, at `f62cd13` | 491,700 | 438,700 | 1.1 |
+| A, TCP without stations, at `f62cd13` | 375,000 | 438,700 | **0.85** |
+
+Closed loops, in turn:
+
+| Run | Older commit | Its rates | This one's | Ratio of medians |
+|---|---|---|---|--:|
+| Shared memory, 12 writers and 16 readers, 32 GiB, 3 s | The baseline, `a63d8f8` | 264,303; 289,206; 284,456 | 944,398; 970,703; 978,163 | 3.41 |
+| TCP, 16 and 24 | The baseline | 203,042; 205,327; 207,019 | 568,009; 607,124; 534,340 | 2.77 |
+| Shared memory, 14 and 18, 48 GiB, 6 s after 6 s | `0bcf9fa` | 844,000; 865,000; 742,000 | 781,000; 987,000; 1,100,000 | 1.17 |
