@@ -7,7 +7,7 @@ namespace leasehold::client {
 namespace {
 
 // How much to queue before sending. Rings take less, so that the node starts sooner.
-constexpr uint64_t kSocketRefill = kMiB;
+constexpr uint64_t kSocketRefill = 512 * kKiB;
 constexpr uint64_t kRingRefill = 32 * kKiB;
 
 struct Scratch {

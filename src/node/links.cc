@@ -57,7 +57,6 @@ class Links::Link final : public wire::Connection {
   // A hint waits only on a link that has carried a write of late, and so is likely to again.
   void flush_for(cluster::Traffic traffic) {
     in_use_ = true;
-    if (is_answered(traffic)) return flush_with_replies();
     if (traffic != cluster::Traffic::kIdleHint || busy_for_ <= 0s || out_.size() >= kIdleHintBytes)
       flush_soon();
   }

@@ -19,6 +19,7 @@ class Worker::Client final : public wire::Connection, public cluster::Outlet {
   static std::shared_ptr<Client> open(Worker& worker, wire::Channel channel,
                                       const wire::Hello& hello) {
     auto client = std::make_shared<Client>(worker, std::move(channel));
+    client->from_peer_ = hello.role == wire::Role::kPeer;
     client->session_.emplace(
         worker.engine_, hello.role,
         cluster::Session::Ports{client->out_.text(), client,
@@ -50,6 +51,8 @@ class Worker::Client final : public wire::Connection, public cluster::Outlet {
   }
 
   bool within_request() const override { return session_->within_request() || session_->broken(); }
+  // A peer's stream carries the writes of many clients, and each awaits its own reply.
+  bool within_batch() const override { return !from_peer_ && session_->within_request(); }
 
   void on_silence(Duration silence) override {
     if (silence < worker_.options_.stall_timeout || !within_request()) return;
@@ -65,6 +68,7 @@ class Worker::Client final : public wire::Connection, public cluster::Outlet {
   }
 
   Worker& worker_;
+  bool from_peer_ = false;
   cluster::SessionCounts counts_;
   std::optional<cluster::Session> session_;
   std::atomic<bool> closed_{false};

@@ -17,7 +17,6 @@ namespace {
 constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr size_t kScratch = 256 * kKiB;
 constexpr Duration kHotFor = 500us;
-constexpr uint64_t kMostHeld = 512 * kKiB;
 constexpr Duration kHoldFor = 1ms;
 constexpr Duration kNapWhileHolding = 5ms;  // A timer before the kernel's next tick costs more.
 constexpr Duration kSweepEvery = 250ms;
@@ -29,14 +28,9 @@ thread_local const Loop* current_loop = nullptr;
 }  // namespace
 
 void Connection::flush_soon() {
-  flush_with_replies();
-  if (loop_ != nullptr && loop_->reading_ != this) loop_->flush_at_ = Time(0);
-}
-
-void Connection::flush_with_replies() {
   if (loop_ == nullptr) return;
   if (!std::exchange(dirty_, true)) loop_->dirty_.push_back(shared_from_this());
-  const bool may_wait = loop_->reading_ != nullptr && out_.size() < kMostHeld && !congested();
+  const bool may_wait = loop_->reading_ == this && !congested();
   loop_->flush_at_ = std::min(loop_->flush_at_, may_wait ? loop_->now_ + kHoldFor : Time(0));
 }
 
@@ -260,7 +254,7 @@ bool Loop::read(Connection& connection) {
   connection.channel_.consume(*bytes, connection.on_bytes(*bytes));
   if (!connection.out_.empty() || connection.closing_) connection.flush_soon();
   reading_ = nullptr;
-  if (!dirty_.empty() && (connection.closing_ || !connection.within_request())) flush_at_ = Time(0);
+  if (!dirty_.empty() && (connection.closing_ || !connection.within_batch())) flush_at_ = Time(0);
   if (connection.channel_.has_leftover()) heat(connection);
   return true;
 }

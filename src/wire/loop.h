@@ -1,8 +1,8 @@
 // One thread that serves many connections. A connection belongs to one loop at a time, and only
 // that loop's thread touches it; other threads post work.
 //
-// Output leaves at the end of each turn, unless all of it came from a stream that has stopped in
-// the middle of a request. More is then on its way, so the output waits briefly to share packets.
+// Output leaves at the end of each turn, unless all of it is for a sender that is still busy with a
+// batch. It then waits briefly, to share packets with the replies to the rest.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -32,8 +32,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   OutQueue& out() { return out_; }
   void flush_soon();
-  // The same, but it may wait with the replies to the connection that is being read.
-  void flush_with_replies();
   void close();
   void close_after_flush() { closing_ = true; }
   // Leaves the loop with the socket still open.
@@ -53,6 +51,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual bool congested() const { return out_.held() > kMaxBacklog; }
   // Such a connection is not sent back for being idle, which would start its silence anew.
   virtual bool within_request() const { return false; }
+  // Whether its sender has more to send before it needs any reply.
+  virtual bool within_batch() const { return false; }
   // Such a connection is flushed before the others.
   virtual bool urgent() const { return false; }
 

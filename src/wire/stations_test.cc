@@ -39,6 +39,7 @@ class Echo final : public Connection {
   void on_closed() override { closed = true; }
   void on_silence(Duration silence) override { silent_for = silence; }
   bool within_request() const override { return midway; }
+  bool within_batch() const override { return midway; }
   bool urgent() const override { return is_urgent; }
 };
 
