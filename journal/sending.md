@@ -25,9 +25,9 @@ against its own reference.
 | Variant | Commit | Change | Kept |
 |---|---|--:|---|
 | Reuse the pages that headers and small values are copied to | `57e8351` | +4.4%; +4.8% | Yes |
-| Hold replies while a batch is still arriving | `7c9f99d` | +3.7%; -0.4%; +2.1% | Yes |
+| Hold replies while a batch is still arriving | `7c9f99d` | +3.7%; -0.4%; +2.1% | A client's only |
 | Flush up to 4 MiB through one pipe | `57e8351` | +1.6% | Yes |
-| Queue 2 MiB of puts before sending, not 512 KiB | `57e8351` | -0.1%; +0.9% | As 1 MiB |
+| Queue 2 MiB of puts before sending, not 512 KiB | `57e8351` | -0.1%; +0.9% | No |
 | Keep a 1 MiB pipe for each thread | `533e520` | +3.6%; +3.4% | No |
 | The same of 512, 256 and 128 KiB | `533e520` | +2.3%, +0.4%, -1.7% | No |
 | **Keep the pipe, but narrow it between sends** | `533e520` | +1.6%; +2.1% | Yes |
@@ -38,8 +38,22 @@ against its own reference.
 | Read by `get_many`, and lease only what is abandoned | `9b5b036` | -3.7% | No |
 | A private pool of bytes in every client | Not committed | -5.5% | No |
 
-All that was kept, against none of it: 12% on the Zen 5 (with the wide pipe), and 7.5% on 32 cores of a Zen 3. Without stations it was
-7% there. With two copies on three local nodes, holding the writes that are passed on gave 8% more puts.
+The savings together, against none of them: 12% on the Zen 5 (with the wide pipe), and 7.5% on 32 cores of a Zen 3. Without stations it was
+7% there.
+As whole builds in turn on the Zen 3, `c2af452` gave 524,000, 530,000 and 551,000 puts a second, and `ad679f3` 576,000, 545,000 and 611,000.
+
+**Holding what passes between nodes** gave 8% more puts with two copies on three local nodes, and was on main from `63c6a45`. But the job is judged
+by its waits. One set of runs [on separate machines](scale.md) hinted at harm, and a quiet machine showed it. At 30,000 puts a second, with one call
+in a hundred a batch:
+
+| Put wait, µs | p50 | p99 |
+|---|---|---|
+| `c2af452` | 1,475; 618; 717 | 15,532; 3,899; 3,850 |
+| With that hold, in turn | 2,212; 946; 1,122 | 34,341; 5,931; 5,669 |
+| `c2af452`, on another VM | 565; 729; 700; 639; 453; 537 | 3,375; 3,719; 4,112; 3,490; 3,211; 3,703 |
+| Without it (`ad679f3`), in turn | 692; 602; 508; 492; 688; 541 | 3,654; 3,178; 3,031; 3,097; 3,686; 3,277 |
+
+That commit also went back to queueing 512 KiB before a send, from 1 MiB. The two were not measured apart.
 
 **The pages.** A send by reference leaves the kernel pointing at its small parts too, so those were copied to fresh pages, and the old
 ones dropped. That was 68,000 page faults and 2,000 flushes of every core's TLB each second. Pages can be reused once the other end has
@@ -76,4 +90,5 @@ thing to try on a real card.
 
 - "One pipe for each thread, and pages faulted in bulk, gain nothing." Together they gain 7%. The instrument was too coarse.
 - "The writers contend for the reference counts of their shared pool." They may, but private pools cost more in cache.
+- "A gain in the closed loop is a gain." Holding the second copy's writes cost half as much again in waits.
 - "A faster checksum in a loop is a faster checksum."
