@@ -281,6 +281,29 @@ run had 16 kills and no violation.
 | 20 MiB | First answered 2.95 to 3.55 s after the kill, but succeeded only after up to 6.4 s | A put of 4 to 5 MiB that could not fit beside 16 MiB of kept data blocked the first-come queue for room. This explains the 4.6 s above |
 | 96 MiB | 2.93 to 3.94 s, with no refusal | Reads took 191 and 200 ms after two kills, against the documented 100 ms (113 ms with no fault) |
 
+### After ad679f3
+
+A node now holds back only a client's own replies. A model that wrote none of the product ran each of these once at
+ad679f3, side by side on 4 cores each, while the machine also ran the test suite (load 37). Each has `--nodes 4 --roles
+relay,shared,batches,churn --jobs 4`, and took under 3 minutes.
+
+| Options of `run` | Operations | Faults | Violations |
+|---|---|---|---|
+| `--mib 256 --rate 1200 --seed 2505696919 --faults kill,bounce,kill-editor,pause,isolate,cut-one-peer,cut-clients,slow-link,wipe,restart-and-lose,client-stall,pair` | 1,474,103 | 12 | 0 |
+| `--mib 1024 --rate 1000 --seed 1590275515 --faults kill,kill-two,late-bounce,pause-editor,split,cut-in,wipe-two,restart-all,return-and-lose,client-crash` | 1,150,305 | 10 | 0 |
+| `--mib 128 --rate 1200 --seed 3601721918 --faults kill,bounce,late-bounce,rolling-restart,restart-all,pause,cut-peers,cut-out,slow-link,wipe,old-segment,return-and-lose --mix-with` c2af452 | 1,529,048 | 12 | 0 |
+
+That is 4,153,456 operations and 34 faults. Four views were torn and said so, each in a fault that erased a segment.
+
+- **After one node was killed**, the probes' reads took at most 76 ms and their puts 3.7 s, within the documented times.
+- **After one node went silent**, their puts passed 5 s once: 6.8 s after `cut-clients`, as before. Faults on several
+  nodes stalled probes for up to 9.6 s. The slowest call of the load was a put of 10.3 s, which spanned `cut-peers` and
+  `slow-link` in the third run and succeeded.
+- **The p99 of other partitions** more than doubled in 1 of 8 kills, pauses and isolations of one node: 3.0 times, after
+  the second run's `kill`. It also did in that run's `late-bounce` (3.0), `cut-in` (2.3) and faults on two nodes (up to
+  3.7), and in the third run's `rolling-restart` (2.5).
+- **Not covered.** Faults of etcd's members, clock steps, drains and joins, a node on its own, and `--copies 3`.
+
 ## Decisions
 
 **Eviction lines need times.** On a full node nearly every plain object is in the eviction log in the
