@@ -40,6 +40,20 @@ void describe_value(wire::Write& write, Object value, Time now) {
   write.relayed.granted = terms.granted;
 }
 
+uint32_t next_request_id(const Locked& at) {
+  constexpr uint32_t kAttempts = UINT32_MAX / kPartitions;
+  at.partition.attempts = at.partition.attempts % kAttempts + 1;
+  return at.partition.attempts * kPartitions + at.id;
+}
+
+// It lasts until the thread's next.
+std::string_view frame_of(uint32_t id, const wire::Write& write) {
+  thread_local std::string frame;
+  frame.clear();
+  wire::append_request(frame, id, write);
+  return frame;
+}
+
 // Whether a value is now known to be on `copies` nodes, or to have been evicted from them.
 bool reached_all(const Partition& partition, const Pending& pending, Status status) {
   const bool stored =
@@ -116,42 +130,59 @@ void Chain::start(const Locked& at, Upload upload) {
     pending.write.origin = Origin::kChain;
   }
   Pending& waiting = at.partition.pending.emplace_back(std::move(pending));
-  send_on(at, waiting);
+  send_on(at, waiting, upload.in_pieces);
 }
 
 // The floor lets the next node tell how long a value took at most. One that keeps coming late is
 // allowed more for its bytes, and in the end any time, so that no link is too slow for it.
-void Chain::send_on(const Locked& at, Pending& pending) {
+void Chain::send_on(const Locked& at, Pending& pending, bool in_pieces) {
   const std::shared_ptr<Peer>& next = at.partition.role.next;
   if (pending.write.relayed.resent || pending.repair) {
     const Duration transfer(pending.write.size * (1 + pending.came_late));  // At 1 GB/s, at first.
     pending.write.floor =
         pending.came_late < kMaxLate ? next->ticks + Replica::ticks_in(transfer) : UINT64_MAX;
   }
-  send(at, next, pending.write, pending.attempt, pending.object);
+  send(at, next, pending.write, pending.attempt, pending.object, in_pieces);
 }
 
 void Chain::send(const Locked& at, const std::shared_ptr<Peer>& peer, wire::Write& write,
-                 Attempt& attempt, Object value) {
-  constexpr uint32_t kAttempts = UINT32_MAX / kPartitions;
+                 Attempt& attempt, Object value, bool in_pieces) {
   if (write.term != at.partition.role.term) attempt.since = Time(0);
   write.term = at.partition.role.term;
   attempt.id = 0;
   if (peer->retired) return;
-  at.partition.attempts = at.partition.attempts % kAttempts + 1;
-  attempt.id = at.partition.attempts * kPartitions + at.id;
+  attempt.id = next_request_id(at);
   attempt.link = write.relayed.link = peer->link;
   if (attempt.since == Time(0)) attempt.since = at.shard.now();
 
-  thread_local std::string frame;
-  frame.clear();
-  if (value) describe_value(write, value, at.shard.now());
-  wire::append_request(frame, attempt.id, write);
-  if (!value) return at.context.links.send(peer, Traffic::kLive, frame);
-  const bool bulk = write.size >= kBulkSize || write.origin != Origin::kChain;
+  Links& links = at.context.links;
+  if (!value) return links.send(peer, Traffic::kLive, frame_of(attempt.id, write));
+  describe_value(write, value, at.shard.now());
   const uint32_t digest = digest_of(value.checksums());
-  at.context.links.send(peer, bulk ? Traffic::kBulk : Traffic::kLive, frame,
-                        bytes_of(at, replica_.store().base(), value), wire::encode(digest));
+  if (in_pieces) {
+    wire::Write last = write;
+    last.kind = WriteKind::kPutOfPieces;
+    last.target = digest;
+    return links.send(peer, Traffic::kBulk, frame_of(attempt.id, last));
+  }
+  const bool bulk = write.size >= kBulkSize || write.origin != Origin::kChain;
+  links.send(peer, bulk ? Traffic::kBulk : Traffic::kLive, frame_of(attempt.id, write),
+             bytes_of(at, replica_.store().base(), value), wire::encode(digest));
+}
+
+// Its reply matches no attempt. If it is lost or refused, the reply to the put says so.
+void Chain::send_piece(const Locked& at, const wire::Write& write, uint64_t offset,
+                       std::span<const Bytes> bytes) {
+  const Role& role = at.partition.role;
+  if (!role.next || role.next->retired || role.term != write.term) return;
+  wire::Write piece{.origin = Origin::kPiece,
+                    .term = write.term,
+                    .id = write.id,
+                    .key = write.key,
+                    .target = offset};
+  for (const Bytes part : bytes) piece.size += part.size();
+  at.context.links.send(role.next, Traffic::kBulk, frame_of(next_request_id(at), piece), bytes,
+                        wire::encode(uint32_t{0}));
 }
 
 void Chain::on_reply(Context& context, const wire::Header& header, const wire::Outcome& outcome) {

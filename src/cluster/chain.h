@@ -18,6 +18,9 @@ class Chain {
   explicit Chain(Replica& replica) : replica_(replica) {}
 
   void submit(const Locked& at, Upload upload);
+  // Passes on some bytes of a put that has not been submitted yet.
+  static void send_piece(const Locked& at, const wire::Write& write, uint64_t offset,
+                         std::span<const Bytes> bytes);
   // Has the head count one verified read. `id` names the read, so that it counts once.
   void count(const Locked& at, const Key& key, Version version, uint64_t id);
   // Asks the head about a value of an old copy, and drops it if it is out of date.
@@ -55,9 +58,9 @@ class Chain {
 
   // chain.cc: its passage between nodes.
   void start(const Locked& at, Upload upload);
-  void send_on(const Locked& at, Pending& pending);
+  void send_on(const Locked& at, Pending& pending, bool in_pieces = false);
   void send(const Locked& at, const std::shared_ptr<Peer>& peer, wire::Write& write,
-            Attempt& attempt, store::Object value);
+            Attempt& attempt, store::Object value, bool in_pieces = false);
   void settle(const Locked& at, size_t index, Status status);
   void finish(const Locked& at, Pending& pending, Status status);
   void finish_repair(const Locked& at, Pending& pending, Status status);

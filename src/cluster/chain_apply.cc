@@ -167,6 +167,7 @@ Chain::Verdict Chain::apply(const Locked& at, Upload& upload, Pending& pending) 
     case WriteKind::kCount:
       return apply_count(at, pending);
     case WriteKind::kCheck:
+    case WriteKind::kPutOfPieces:
       break;
   }
   return Status::kInvalid;

@@ -35,6 +35,7 @@ Engine::Engine(store::Store& store, const Clock& clock, const EngineOptions& opt
       chain(replica),
       reads(replica, chain, options.token_secret),
       rooms(store, clock, options.stall_timeout),
+      piece_size(options.piece_size),
       repair_(chain, options.repair_rate),
       tick_clock_(clock),
       last_tick_(tick_clock_.now()) {}

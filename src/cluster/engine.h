@@ -15,6 +15,7 @@ struct EngineOptions {
   lease::TokenSigner::Secret token_secret{};
   Duration stall_timeout = 10s;
   uint64_t repair_rate = 512 * kMiB;
+  uint64_t piece_size = kMiB;  // A larger value with reserved room is passed on as it arrives.
 };
 
 // How long releases took from their arrival to making memory reusable.
@@ -53,6 +54,7 @@ class Engine final : public control::DataPlane {
   Chain chain;
   Reads reads;
   RoomQueue rooms;
+  const uint64_t piece_size;
   alignas(64) ReleaseTimes release_times;
   std::atomic<uint64_t> puts_refused{0};
   std::atomic<uint64_t> protocol_errors{0};

@@ -20,7 +20,8 @@ struct Upload {
   Waiter waiter;
   std::optional<store::Room> room;  // Empty for a put that found none.
   Chunker chunker;
-  bool local = false;  // It began on this node: a count, or repair's request to send a key.
+  bool local = false;      // It began on this node: a count, or repair's request to send a key.
+  bool in_pieces = false;  // Its value was passed on as it arrived.
 
   Key key() const { return {write.key, hash}; }
 };

@@ -31,9 +31,11 @@ void RoomQueue::recount() {
 std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id, uint64_t size) {
   if (holding_ > 0) {
     const Lock lock(mutex_);
-    auto found = reserved_.extract(id);
+    std::optional<Landing> landing =
+        borrow(id, [&](const Landing& it) { return it.room.size() == size; });
+    reserved_.erase(id);
     recount();
-    if (found && found.mapped().room.size() == size) return std::move(found.mapped().room);
+    if (landing) return std::move(landing->room);
   }
   // Outside the lock, `waiting_` also counts a request that is about to be served.
   if (waiting_ > 0) {
@@ -52,7 +54,7 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
   std::optional<store::Room> room =
       plenty ? store_.reserve(request.size, evictor, kMostEvicted * request.size) : std::nullopt;
   const Lock lock(mutex_);
-  if (reserved_.contains(request.id)) return waiter.reply(wire::Status::kOk);
+  if (holds_locked(request.id)) return waiter.reply(wire::Status::kOk);
   if (room) return grant(request.id, std::move(*room), waiter);
   queue_.push_back({request.id, request.size, clock_.now() + request.wait, std::move(waiter)});
   recount();
@@ -65,11 +67,57 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
 
 bool RoomQueue::holds(uint64_t id) {
   const Lock lock(mutex_);
-  return reserved_.contains(id);
+  return holds_locked(id);
+}
+
+// Room that is lent may never come back.
+bool RoomQueue::holds_locked(uint64_t id) const {
+  const auto found = reserved_.find(id);
+  return found != reserved_.end() && found->second.landing;
+}
+
+std::optional<Landing> RoomQueue::borrow(uint64_t id,
+                                         absl::FunctionRef<bool(const Landing&)> suits) {
+  if (!holds_locked(id)) return std::nullopt;
+  std::optional<Landing>& landing = reserved_.at(id).landing;
+  return suits(*landing) ? std::exchange(landing, std::nullopt) : std::nullopt;
+}
+
+std::optional<Landing> RoomQueue::lend(uint64_t id, uint64_t offset, uint64_t size) {
+  const Lock lock(mutex_);
+  std::optional<Landing> landing = borrow(id, [&](const Landing& it) {
+    return (offset == 0 || offset == it.size) && size <= it.room.size() - offset;
+  });
+  if (landing && offset == 0) {
+    landing->size = 0;
+    landing->chunker = {};
+  }
+  return landing;
+}
+
+void RoomQueue::give_back(uint64_t id, Landing landing) {
+  const Lock lock(mutex_);
+  const auto found = reserved_.find(id);
+  if (found == reserved_.end() || found->second.landing) return;
+  found->second.landing = std::move(landing);
+  found->second.deadline = clock_.now() + hold_;
+}
+
+std::optional<Landing> RoomQueue::take_landed(uint64_t id, uint64_t size, uint64_t digest) {
+  const Lock lock(mutex_);
+  std::optional<Landing> landing = borrow(id, [&](const Landing& it) {
+    return it.size == size && it.room.size() == size && it.chunker.digest() == digest;
+  });
+  if (landing) reserved_.erase(id);
+  recount();
+  return landing;
 }
 
 void RoomQueue::grant(uint64_t id, store::Room room, const Waiter& waiter) {
-  reserved_.try_emplace(id, Reservation{std::move(room), clock_.now() + hold_, waiter.outlet});
+  Reservation& reservation = reserved_[id];
+  reservation.landing.emplace(std::move(room));
+  reservation.deadline = clock_.now() + hold_;
+  reservation.outlet = waiter.outlet;
   holding_ = reserved_.size();
   waiter.reply(wire::Status::kOk);
 }

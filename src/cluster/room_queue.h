@@ -3,9 +3,11 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 
+#include "base/checksum.h"
 #include "base/prefetch.h"
 #include "cluster/environment.h"
 
@@ -13,6 +15,15 @@ namespace leasehold::cluster {
 
 // Says what holds the memory.
 std::string why_full(const store::Store& store, uint64_t size);
+
+// Reserved room, with the pieces of its value that have come so far.
+struct Landing {
+  explicit Landing(store::Room reserved) : room(std::move(reserved)) {}
+
+  store::Room room;
+  uint64_t size = 0;
+  Chunker chunker;
+};
 
 class RoomQueue {
  public:
@@ -24,6 +35,15 @@ class RoomQueue {
   std::optional<store::Room> take(store::Evictor& evictor, uint64_t id, uint64_t size);
   void reserve(store::Evictor& evictor, const wire::Reserve& request, Waiter waiter);
   void cancel(uint64_t id);
+  bool holds(uint64_t id);
+
+  // Lends the room of write `id`, if the piece fits and is its first or its next. The borrower owns
+  // the memory, so nothing that ends the reservation meanwhile can free it under the copy.
+  std::optional<Landing> lend(uint64_t id, uint64_t offset, uint64_t size);
+  // Renews the reservation, unless it has ended.
+  void give_back(uint64_t id, Landing landing);
+  // Ends the reservation only if it holds the whole of that value.
+  std::optional<Landing> take_landed(uint64_t id, uint64_t size, uint64_t digest);
 
   // Call after anything that may have made room.
   void serve(store::Evictor& evictor);
@@ -39,12 +59,14 @@ class RoomQueue {
     Waiter waiter;
   };
   struct Reservation {
-    store::Room room;
+    std::optional<Landing> landing;  // Empty while it is lent.
     Time deadline;
     std::shared_ptr<Outlet> outlet;
   };
 
-  bool holds(uint64_t id);
+  bool holds_locked(uint64_t id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::optional<Landing> borrow(uint64_t id, absl::FunctionRef<bool(const Landing&)> suits)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void grant(uint64_t id, store::Room room, const Waiter& waiter)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void serve_locked(store::Evictor& evictor) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -1,4 +1,4 @@
-// The stream, and the requests that read. The rest are in session_leases.cc and session_writes.cc.
+// The stream, and the requests that read. The rest are in the other session_*.cc files.
 #include "cluster/session.h"
 
 #include <fmt/core.h>

@@ -44,6 +44,8 @@ class Session {
     bool answered = false;
     bool found_key = false;  // It is if-absent, and has taken no room.
     uint64_t missing = 0;
+    uint64_t landed = 0;     // Of the value, in its room.
+    uint64_t passed_on = 0;  // Of those.
     size_t extent = 0;
     uint64_t filled = 0;  // Of that extent.
     std::string digest;
@@ -75,9 +77,16 @@ class Session {
   bool look_up(Context& context, uint32_t id, const wire::Lookup& request, uint64_t hash,
                wire::Grant& grant);
   void answer_inline(Context& context, uint32_t id, const wire::Grant& grant);
+  void take_room(Context& context, Incoming& incoming);
   void receive_value(Context& context, Bytes& bytes);
   void submit(Context& context, Upload upload);
   bool submit_arrived(Context& context);  // False if there were none.
+
+  // session_pieces.cc
+  void begin_piece(Context& context, Incoming& piece);
+  void end_piece(Incoming& piece);
+  void pass_on(Context& context, Incoming& incoming);
+  void submit_pieces(Context& context, Upload upload);
 
   void on(Context& context, uint32_t id, const wire::Ping& request);
   void send_map(const wire::Header& request);

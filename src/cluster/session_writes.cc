@@ -20,12 +20,7 @@ constexpr uint64_t kRunShare = 1024;
 
 // Writes that have all their bytes, and are submitted together. It is empty between feeds.
 thread_local std::vector<Upload> arrived;
-
-uint64_t arrived_bytes() {
-  uint64_t bytes = 0;
-  for (const Upload& upload : arrived) bytes += upload.write.size;
-  return bytes;
-}
+thread_local uint64_t arrived_bytes = 0;
 
 }  // namespace
 
@@ -38,8 +33,10 @@ std::string Session::objection_to_size(uint64_t size) const {
 
 std::string Session::objection_to(const wire::Write& write) const {
   const bool peer = role_ == wire::Role::kPeer;
-  if (write.kind > (peer ? WriteKind::kCheck : WriteKind::kRemove) ||
-      write.origin > (peer ? Origin::kRestore : Origin::kMirror)) {
+  if (write.kind > (peer ? WriteKind::kPutOfPieces : WriteKind::kRemove) ||
+      write.origin > (peer ? Origin::kPiece : Origin::kMirror) ||
+      (write.origin == Origin::kPiece && write.kind != WriteKind::kPut) ||
+      (write.kind == WriteKind::kPutOfPieces && write.origin != Origin::kChain)) {
     return "there is no such kind of write";
   }
   if (write.retention.reads > wire::kMaxReads) return "reads is out of range";
@@ -64,31 +61,40 @@ void Session::on(Context& context, uint32_t id, wire::Write& write) {
     waiter = defer(id);
   }
   if (write.origin == Origin::kClient) write.relayed = {};
-  const uint64_t hash = hash_key(write.key);
-  if (write.kind != WriteKind::kPut) {
-    if (waiter)
-      submit(context, {.write = std::move(write), .hash = hash, .waiter = std::move(*waiter)});
-    return;
-  }
-  Incoming& incoming = incoming_.emplace(Incoming{.answered = !waiter, .missing = write.size});
+  const bool has_value = write.kind == WriteKind::kPut;
+  if (has_value) incoming_.emplace(Incoming{.answered = !waiter, .missing = write.size});
   if (!waiter) return;
+  Upload bare;
+  Upload& upload = has_value ? incoming_->upload : bare;
+  upload.hash = hash_key(write.key);
+  upload.write = std::move(write);
+  upload.waiter = std::move(*waiter);
+  if (upload.write.kind == WriteKind::kPutOfPieces) return submit_pieces(context, std::move(bare));
+  if (!has_value) return submit(context, std::move(bare));
+  upload.write.origin == Origin::kPiece ? begin_piece(context, *incoming_)
+                                        : take_room(context, *incoming_);
+}
+
+void Session::take_room(Context& context, Incoming& incoming) {
+  Upload& upload = incoming.upload;
+  const wire::Write& write = upload.write;
   store::Store& store = engine_.replica.store();
-  if (write.if_absent || arrived_bytes() + write.size > store.capacity() / kRunShare)
+  if (write.if_absent || arrived_bytes + write.size > store.capacity() / kRunShare)
     submit_arrived(context);
-  incoming.found_key = write.if_absent && holds(context, {write.key, hash});
+  incoming.found_key = write.if_absent && holds(context, upload.key());
   context.guard.unlock();
-  const store::Shard& shard = store.unlocked(store::shard_of(partition_of(hash)));
-  engine_.replica.prefetch(hash);
-  prefetch_to_write(&store.state().partitions[partition_of(hash)]);
-  std::optional<store::Room>& room = incoming.upload.room;
-  if (!incoming.found_key) room = engine_.rooms.take(context.evictor, write.id, write.size);
+  if (incoming.found_key) return;
+  const PartitionId partition = partition_of(upload.hash);
+  engine_.replica.prefetch(upload.hash);
+  prefetch_to_write(&store.state().partitions[partition]);
+  // A client that has reserved room here has done so on every copy.
+  upload.in_pieces = write.origin == Origin::kClient && write.size > engine_.piece_size &&
+                     engine_.rooms.holds(write.id);
+  upload.room = engine_.rooms.take(context.evictor, write.id, write.size);
   // The writes before it may free what they replace, or be evictable themselves.
-  if (!incoming.found_key && !room && submit_arrived(context))
-    room = engine_.rooms.take(context.evictor, write.id, write.size);
-  shard.prefetch_key(hash);
-  incoming.upload.write = std::move(write);
-  incoming.upload.hash = hash;
-  incoming.upload.waiter = std::move(*waiter);
+  if (!upload.room && submit_arrived(context))
+    upload.room = engine_.rooms.take(context.evictor, write.id, write.size);
+  store.unlocked(store::shard_of(partition)).prefetch_key(upload.hash);
 }
 
 void Session::receive_value(Context& context, Bytes& bytes) {
@@ -102,6 +108,7 @@ void Session::receive_value(Context& context, Bytes& bytes) {
       step = std::min(step, extent.length - incoming.filled);
       upload.chunker.add(bytes.first(step),
                          engine_.replica.store().base() + extent.offset + incoming.filled);
+      incoming.landed += step;
       incoming.filled += step;
       if (incoming.filled == extent.length) {
         ++incoming.extent;
@@ -111,13 +118,16 @@ void Session::receive_value(Context& context, Bytes& bytes) {
     incoming.missing -= step;
     bytes = bytes.subspan(step);
   }
+  if (upload.in_pieces) pass_on(context, incoming);
   const size_t step = std::min(bytes.size(), sizeof(uint32_t) - incoming.digest.size());
   incoming.digest.append(as_text(bytes.first(step)));
   bytes = bytes.subspan(step);
   uint32_t digest = 0;
   if (!wire::decode(incoming.digest, digest)) return;
 
-  if (upload.room && digest != upload.chunker.digest()) {
+  if (upload.write.origin == Origin::kPiece) {
+    end_piece(incoming);
+  } else if (upload.room && digest != upload.chunker.digest()) {
     LH_PROBE("session.wrong_digest");
     upload.waiter.reply(
         Status::kInvalid, 0,
@@ -133,6 +143,7 @@ void Session::receive_value(Context& context, Bytes& bytes) {
 void Session::submit(Context& context, Upload upload) {
   if (upload.write.origin == Origin::kMirror)
     return engine_.reads.mirrors.finish(context, std::move(upload));
+  arrived_bytes += upload.write.size;
   arrived.push_back(std::move(upload));
   if (arrived.size() == kMostWrites) submit_arrived(context);
 }
@@ -149,6 +160,7 @@ bool Session::submit_arrived(Context& context) {
         engine_.chain.submit(at, std::move(arrived[i]));
       });
   arrived.clear();
+  arrived_bytes = 0;
   return true;
 }
 

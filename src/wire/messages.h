@@ -255,6 +255,9 @@ enum class WriteKind : uint8_t {
   // Between nodes: whether the receiver holds `relayed.version`. No value follows. With
   // Origin::kChain: the head has no value, and `relayed.version` is for the key's tombstones.
   kCheck,
+  // Between nodes: a put whose value has come in pieces. `target` is its digest. A node that lacks
+  // any of it answers kInvalid, and is then sent a kPut.
+  kPutOfPieces,
 };
 
 enum class Origin : uint8_t {
@@ -263,6 +266,9 @@ enum class Origin : uint8_t {
   kChain,    // From the copy before.
   kFill,     // From the copy before, to a joining copy, which does not pass it on.
   kRestore,  // From a dormant layer's holder or an old copy, to the head.
+  // From the copy before: `size` bytes at offset `target` of a value that is still arriving there,
+  // for the room that write `id` has reserved. They mean nothing until a kPutOfPieces comes.
+  kPiece,
 };
 
 // What only nodes send.

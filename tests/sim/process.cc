@@ -10,6 +10,7 @@ constexpr size_t kWorkers = 3;
 constexpr Duration kRedialPause = 100ms;
 constexpr Duration kStuckLink = 2s;
 constexpr Duration kStallTimeout = 2s;
+constexpr uint64_t kPieceSize = 16;
 
 std::string describe(std::string_view frame) {
   wire::Header header;
@@ -182,7 +183,8 @@ Process::Process(Fleet& fleet, Machine& machine)
   cluster::EngineOptions engine{.self = {header.node_id, header.incarnation, header.boots, address,
                                          address, header.geometry.memory},
                                 .stall_timeout = kStallTimeout,
-                                .repair_rate = fleet.setting.repair_rate};
+                                .repair_rate = fleet.setting.repair_rate,
+                                .piece_size = kPieceSize};
   for (unsigned char& byte : engine.token_secret) byte = world.bits();
   if (fleet.setting.lone)
     engine.lone_origin = 1h + world.now() + fleet.history.clock_jumps + world.now() / 10;
