@@ -84,6 +84,7 @@ chaos-short: test-setup
 sim: test-packages cli ## Run SEEDS seeded simulations, about 50 core-minutes by default
 	cmake --build build --target simulate
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes
+	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes --large-puts
 
 mutants: test-packages ## Plant bugs one at a time, and see that a test catches each
 	python3 tests/mutants/run.py --jobs $(JOBS)

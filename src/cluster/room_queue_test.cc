@@ -72,5 +72,67 @@ TEST_F(Rooms, ALargePutIsNotStarvedBySmallOnesThatTakeWhatItEvicts) {
   EXPECT_LE(store_.count(store::kEvictedBytes), 6 * kLarge);
 }
 
+class Pieces : public Rooms {
+ protected:
+  void SetUp() override { ASSERT_EQ(reserve(1, kLarge)->status, wire::Status::kOk); }
+
+  bool land(uint64_t offset, uint64_t size, char byte = 'a') {
+    std::optional<Landing> landing = rooms_.lend(1, offset, size);
+    if (!landing) return false;
+    landing->size += size;
+    landing->chunker.add(as_bytes(std::string(size, byte)));
+    rooms_.give_back(1, std::move(*landing));
+    return true;
+  }
+
+  bool take_value(uint64_t size = kLarge) {
+    Chunker chunker;
+    chunker.add(as_bytes(std::string(size, 'a')));
+    return rooms_.take_landed(1, size, chunker.digest()).has_value();
+  }
+};
+
+TEST_F(Pieces, LandOnlyInOrderAndWithinTheirRoom) {
+  EXPECT_FALSE(rooms_.lend(2, 0, kSmall));
+  EXPECT_FALSE(land(kSmall, kSmall));
+  EXPECT_FALSE(land(0, kLarge + 1));
+  EXPECT_TRUE(land(0, kSmall));
+  EXPECT_FALSE(land(2 * kSmall, kSmall));
+  EXPECT_FALSE(land(kSmall, kLarge));
+  EXPECT_FALSE(rooms_.lend(1, kSmall, UINT64_MAX));
+  EXPECT_FALSE(take_value(kSmall));
+  EXPECT_FALSE(take_value());
+  EXPECT_TRUE(land(kSmall, kLarge - kSmall));
+  EXPECT_TRUE(take_value());
+  EXPECT_FALSE(rooms_.holds(1));
+}
+
+TEST_F(Pieces, OfOtherBytesAreNotTakenAndALaterAttemptStartsAnew) {
+  ASSERT_TRUE(land(0, kSmall, 'b') && land(kSmall, kLarge - kSmall));
+  EXPECT_FALSE(take_value());
+  EXPECT_TRUE(land(0, kLarge));
+  EXPECT_TRUE(take_value());
+}
+
+TEST_F(Pieces, KeepTheirMemoryWhileTheyAreCopiedButNotTheirReservation) {
+  Landing landing = rooms_.lend(1, 0, kSmall).value();
+  EXPECT_FALSE(rooms_.lend(1, 0, kSmall));
+  rooms_.cancel(1);
+  EXPECT_EQ(store_->usage().writing, kLarge);
+  rooms_.give_back(1, std::move(landing));
+  EXPECT_EQ(store_->usage().writing, 0U);
+}
+
+TEST_F(Pieces, RenewTheirReservation) {
+  for (uint64_t offset = 0; offset < 3 * kSmall; offset += kSmall) {
+    clock_.advance(9s);
+    rooms_.expire();
+    EXPECT_TRUE(land(offset, kSmall));
+  }
+  clock_.advance(10s);
+  rooms_.expire();
+  EXPECT_EQ(store_->usage().writing, 0U);
+}
+
 }  // namespace
 }  // namespace leasehold::cluster

@@ -107,7 +107,7 @@ class Run {
   }
 
   std::string write(bool unusual) {
-    wire::Write write{.kind = static_cast<wire::WriteKind>(below(unusual ? 4 : 2)),
+    wire::Write write{.kind = static_cast<wire::WriteKind>(below(unusual ? 5 : 2)),
                       .id = below(4),
                       .floor = engine_->replica.ticks(),
                       .first_floor = below(2) * version_,
@@ -116,9 +116,9 @@ class Run {
                       .retention = {below(4) == 1, static_cast<uint32_t>(below(3)), time()},
                       .if_absent = below(4) == 1};
     if (unusual) {
-      write.origin = static_cast<wire::Origin>(below(6));
+      write.origin = static_cast<wire::Origin>(below(7));
       write.term = below(2);
-      write.target = below(2) == 0 ? 1 : version_;
+      write.target = std::array{uint64_t{1}, version_, size()}.at(below(3));
       write.relayed = {version_ + below(3) - 1, below(3), below(2) == 1};
     }
     if (write.kind != wire::WriteKind::kPut) return frame(write);

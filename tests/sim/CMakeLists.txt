@@ -18,6 +18,7 @@ target_link_libraries(simulate simulated)
 
 if(NOT LEASEHOLD_SANITIZE)
   add_test(NAME simulation COMMAND simulate --seeds 1500 --require-probes)
+  add_test(NAME simulation_of_large_puts COMMAND simulate --seeds 1500 --large-puts --require-probes)
   add_test(NAME a_seed_replays COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_replay.sh
                                        $<TARGET_FILE:simulate>)
 endif()

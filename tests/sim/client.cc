@@ -58,6 +58,7 @@ Task<Call> Client::remove(std::string key) {
 
 Task<Call> Client::write(Call& call, wire::Write write, std::string value, Duration wait) {
   Version least_floor = 0;
+  if (fleet_.setting.large_puts && write.size % 2 == 1) co_await reserve(write, call.began + wait);
   for (int pauses = 0; world_.now() < call.began + wait + timeout_;) {
     const Reply reply = co_await attempt(write, least_floor, value);
     const Status status = reply.status.value_or(reply.sent ? Status::kUnsure : Status::kBusy);

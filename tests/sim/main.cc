@@ -66,6 +66,7 @@ constexpr std::array kRequiredProbes{"chain.absence_passed_on",
                                      "sim.read_of_freed_memory",
                                      "sim.unanswered_put_was_read",
                                      "store.table_full"};
+constexpr std::array kLargePutProbes{"session.pieces_missing", "session.put_of_pieces"};
 
 thread_local uint64_t running_seed = 0;
 
@@ -82,6 +83,7 @@ struct Options {
   uint64_t seeds = 1;
   unsigned jobs = std::min(std::thread::hardware_concurrency(), 8U);
   uint64_t max_failures = 10;
+  bool large_puts = false;
   bool trace = false;
   bool require_probes = false;
 };
@@ -95,7 +97,7 @@ int simulate(const Options& options) {
   const auto work = [&] {
     while (failures < options.max_failures &&
            (running_seed = next++) < options.first + options.seeds) {
-      const Verdict verdict = run_seed(running_seed, options.trace);
+      const Verdict verdict = run_seed(running_seed, options.large_puts, options.trace);
       const Lock lock(mutex);
       total.fingerprint ^= verdict.fingerprint;
       total.calls += verdict.calls;
@@ -116,7 +118,8 @@ int simulate(const Options& options) {
   for (const auto& [name, count] : probes) fmt::print("{:>12} {}\n", count, name);
   fmt::print("fingerprint {:016x}\n{} seeds, {} calls, {} answered, {} seeds failed\n",
              total.fingerprint, finished, total.calls, total.answered, failures.load());
-  for (const char* name : kRequiredProbes) {
+  using Names = std::span<const char* const>;
+  for (const char* name : options.large_puts ? Names(kLargePutProbes) : Names(kRequiredProbes)) {
     if (!options.require_probes || probes.contains(name)) continue;
     fmt::print("never reached: {}\n", name);
     ++failures;
@@ -135,6 +138,8 @@ int main(int argc, char** argv) {
   app.add_option("--seeds", options.seeds, "How many seeds");
   app.add_option("--jobs", options.jobs, "How many at a time")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", options.max_failures, "Stop after this many");
+  app.add_flag("--large-puts", options.large_puts,
+               "Have half of the puts reserve room, and travel in pieces");
   app.add_flag("--trace", options.trace, "Print every fault, map, message between nodes and call");
   app.add_flag("--require-probes", options.require_probes,
                "Fail unless the rare branches were reached");

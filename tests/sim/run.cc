@@ -16,9 +16,9 @@ constexpr Duration kLeasesEnd = 8s;
 
 class Run {
  public:
-  explicit Run(World& world)
+  Run(World& world, bool large_puts)
       : world_(world),
-        setting_(world),
+        setting_(world, large_puts),
         fleet_(world, setting_),
         faults_(fleet_),
         auditor_(fleet_, kFirstClientHost - 1, {}, 2s) {
@@ -247,9 +247,9 @@ class Run {
 
 }  // namespace
 
-Verdict run_seed(uint64_t seed, bool tracing) {
+Verdict run_seed(uint64_t seed, bool large_puts, bool tracing) {
   World world(seed, tracing);
-  return Run(world).judge();
+  return Run(world, large_puts).judge();
 }
 
 }  // namespace leasehold::sim

@@ -13,6 +13,6 @@ struct Verdict {
   uint64_t answered = 0;
 };
 
-Verdict run_seed(uint64_t seed, bool tracing);
+Verdict run_seed(uint64_t seed, bool large_puts, bool tracing);
 
 }  // namespace leasehold::sim

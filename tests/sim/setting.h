@@ -12,7 +12,7 @@ inline constexpr lease::Timing kTiming{.ttl = 1s, .skew = 400ms};
 inline constexpr int kDriftPermille = 20;  // The most that a node's clock gains or loses.
 
 struct Setting {
-  explicit Setting(World& world)
+  Setting(World& world, bool large)
       : lone(world.percent(5)),
         copies(lone ? 1 : world.one_of({1, 2, 2, 2, 3, 3})),
         nodes(lone ? 1 : copies + world.below(3)),
@@ -28,7 +28,8 @@ struct Setting {
         fault_gap(world.one_of<Duration>({600ms, 2s, 5s})),
         kept_percent(world.one_of({0, 30, 60, 100})),
         remove_percent(world.one_of({2, 10, 25})),
-        prefix_percent(world.one_of({0, 0, 1, 8})) {}
+        prefix_percent(world.one_of({0, 0, 1, 8})),
+        large_puts(large) {}
 
   std::string text() const {
     return fmt::format("{} nodes{}, {} copies, {} keys of up to {} bytes, {}, a log of {}", nodes,
@@ -55,6 +56,8 @@ struct Setting {
   size_t kept_percent;
   size_t remove_percent;
   size_t prefix_percent;  // Of all calls, those that remove a prefix.
+  // Half of the puts are treated as large: they reserve room first, and travel in pieces.
+  bool large_puts;
 };
 
 }  // namespace leasehold::sim

@@ -21,6 +21,7 @@ class Proxy {
   std::atomic<bool> lose_request{false};
   std::atomic<bool> lose_reply{false};
   std::atomic<uint64_t> connections{0};
+  std::atomic<uint64_t> bytes_to_node{0};
 
  private:
   void relay(const std::stop_token& stop, const Fd& client, const Fd& node);
