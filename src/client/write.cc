@@ -96,7 +96,7 @@ class Writes final : public Conversation {
   struct Unsent {
     const Routes& routes;
     Round unreserved;
-    Round reserved;
+    Round reserved;  // The group: puts that have room, and will travel together.
     Reservations rooms;
   };
 
@@ -121,23 +121,50 @@ class Writes final : public Conversation {
   void reserve_and_route(size_t i, Unsent& unsent) {
     send_unreserved(unsent);
     const State& state = states_[i];
-    const bool may_be_stored = state.first_floor != 0;
-    if (!may_be_stored && items_[i].options.if_absent) {
+    if (state.first_floor != 0) return retry_without_room(i, unsent);
+    if (items_[i].options.if_absent) {
       ahead_of_reserved(unsent, [&] { settle_if_present(i); });
       if (state.done) return;
     }
     const Reservations::Put put{i, state.id, size_of(items_[i]), state.partition};
-    const bool overlaps =
-        put.size >= kReserveFirst && !may_be_stored && unsent.routes.map.members.size() > 1;
-    const bool added = overlaps && !unsent.rooms.empty() && unsent.rooms.add(put);
-    if (!added) send_reserved(unsent);
-    const bool ready = added || may_be_stored || wait_for_room(unsent.rooms, put);
-    if (ready) route(unsent.routes, i, unsent.reserved);
-    if (!ready || !overlaps) send_reserved(unsent);
+    const bool in_cluster = unsent.routes.map.members.size() > 1;
+    if (put.size >= kReserveFirst && in_cluster) return queue_beside_others(put, unsent);
+    send_alone(put, unsent);
+  }
+
+  // An earlier attempt may have stored the value, and then it needs no more room.
+  void retry_without_room(size_t i, Unsent& unsent) {
+    send_reserved(unsent);
+    route(unsent.routes, i, unsent.reserved);
+    send_reserved(unsent);
+  }
+
+  // Joins the puts that have room, or else sends them and begins the next group.
+  void queue_beside_others(const Reservations::Put& put, Unsent& unsent) {
+    if (!unsent.rooms.empty() && unsent.rooms.add(put))
+      return route(unsent.routes, put.item, unsent.reserved);
+    begin_group(put, unsent);
+  }
+
+  void send_alone(const Reservations::Put& put, Unsent& unsent) {
+    begin_group(put, unsent);
+    send_reserved(unsent);
+  }
+
+  // The last group goes first, since a call that holds room may not wait for more.
+  void begin_group(const Reservations::Put& put, Unsent& unsent) {
+    send_reserved(unsent);
+    if (wait_for_room(unsent.rooms, put)) return route(unsent.routes, put.item, unsent.reserved);
+    end_group(unsent);  // Some of its copies may have given it room.
   }
 
   void send_reserved(Unsent& unsent) {
     unsent.reserved.run();
+    end_group(unsent);
+  }
+
+  // Gives back the room of the puts that were not stored.
+  void end_group(Unsent& unsent) {
     unsent.rooms.end([&](size_t i) { return states_[i].done && results_[i].ok() && *results_[i]; });
   }
 
