@@ -80,6 +80,8 @@ chaos: all ## Check the promises on a cluster under faults, for about ten minute
 
 chaos-short: test-setup
 	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short
+	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short --nodes 4 --mib 96 \
+	  --roles relay,batches,buffers --faults kill,bounce,pause --records build/chaos/batches
 
 sim: test-packages cli ## Run SEEDS seeded simulations, about 50 core-minutes by default
 	cmake --build build --target simulate

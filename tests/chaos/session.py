@@ -49,6 +49,10 @@ def _done(_: object) -> Fields:
     return {"status": "ok"}
 
 
+def _filled(buffer: bytearray, offset: int, size: int | None) -> Fields:
+    return _fetched(None) if size is None else values.identify(buffer[:size], offset)
+
+
 @dataclass
 class Held:
     """A lease, and what each later record about it must say."""
@@ -155,7 +159,31 @@ class Session:
             key,
             {"offset": offset, "length": length},
             lambda: self.client.get_into(key, buffer, offset=offset),
-            lambda size: _fetched(None) if size is None else values.identify(buffer[:size], offset),
+            lambda size: _filled(buffer, offset, size),
+        )
+
+    def _batch_into(
+        self,
+        kind: str,
+        ranges: Sequence[tuple[str, Fields]],
+        call: Callable[[list[bytearray]], Sequence[Any]],
+    ) -> Sequence[Any]:
+        """Gives `call` a buffer for each range, and records what it left there."""
+        buffers = [bytearray(given["length"]) for _, given in ranges]
+
+        def fill() -> Sequence[Any]:
+            return [
+                size if isinstance(size, Exception) else (buffer, given["offset"], size)
+                for (_, given), buffer, size in zip(ranges, buffers, call(buffers), strict=True)
+            ]
+
+        return self._batch(kind, ranges, fill, lambda answer: _filled(*answer))
+
+    def get_many_into(self, lengths: dict[str, int]) -> None:
+        self._batch_into(
+            "range",
+            [(key, {"offset": 0, "length": length}) for key, length in lengths.items()],
+            lambda into: self.client.get_many_into(list(lengths), into, return_exceptions=True),
         )
 
     def lease(self, keys: Sequence[str]) -> Sequence[Held]:
@@ -176,6 +204,22 @@ class Session:
         if held.lease.token != token:
             held.facts["granted"] = time.time()
         held.verified |= not isinstance(answer, Exception)
+
+    def read_many(self, reads: Sequence[tuple[Held, int, int]]) -> None:
+        """Reads an offset and a length under each lease. Renewals are noted as by `read`."""
+        leases = [held.lease for held, _, _ in reads]
+        offsets = [offset for _, offset, _ in reads]
+        tokens = [lease.token for lease in leases]
+        answers = self._batch_into(
+            "read",
+            [(h.key, h.facts | {"offset": at, "length": length}) for h, at, length in reads],
+            lambda into: self.client.read_many(leases, into, offsets, return_exceptions=True),
+        )
+        for (held, offset, length), token, answer in zip(reads, tokens, answers, strict=True):
+            if held.lease.token != token:
+                held.facts["granted"] = time.time()
+            whole = offset == 0 and length >= held.lease.size
+            held.verified |= whole and not isinstance(answer, Exception)
 
     def view(self, held: Held, seconds: float) -> None:
         """Opens a view, and looks at its bytes only after `seconds`."""

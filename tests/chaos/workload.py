@@ -6,6 +6,7 @@ GROUP/shard/N        large values that every client reads and overwrites
 GROUP/weights        a large value that every client reads at the same instant
 GROUP/crowd/SLOT/... values that one batch leases, reads or releases many times
 GROUP/batch/ERA/...  large and small values that every client overwrites, many to a call
+GROUP/buffers/ERA/N  values that every client overwrites, and reads many at a time into buffers
 GROUP/churn/SLOT/... small values, so many that a large node frees and evicts them in bulk
 GROUP/fading/...     plain values that one client watches until they are evicted
 GROUP/relay/SLOT/... rollouts that one client writes once, reads, audits and sweeps
@@ -40,6 +41,7 @@ _WEIGHTS_SECONDS = 2
 _CROWD_KEYS = 64
 _LARGE_KEYS = 10
 _MIDDLING_KEYS = 96
+_BUFFER_KEYS = 48
 _CHURN_BATCH = 200
 _CHURN_BATCHES_WATCHED = 600
 
@@ -225,6 +227,31 @@ def wide_batches(load: Load, rng: random.Random) -> None:
         load.reader.get(rng.sample(keys, _BATCH))
 
 
+def _some_range(rng: random.Random, size: int) -> tuple[int, int]:
+    """An offset and a length, which may reach past the end. Half begin at the start."""
+    return rng.choice((0, rng.randint(0, size - 8))), rng.randint(8, 2 * size)
+
+
+def buffers(load: Load, rng: random.Random) -> None:
+    """Batches that fill the caller's buffers, some under leases on values that have since gone."""
+    for _ in load.paced(load.rate / 20):
+        prefix = load.hot_prefix().replace("/hot/", "/buffers/")
+        keys = [f"{prefix}{n}" for n in range(_BUFFER_KEYS)]
+        session = load.session(rng)
+        leased = session.lease(rng.choices(keys, k=12))
+        sizes = {key: values.rollout_size(rng) for key in rng.sample(keys, 8)}
+        if rng.random() < 0.05:
+            sizes[keys[0]] = rng.randint(4 << 20, values.MAX_SIZE)
+        load.session(rng).put(sizes, wait=1)
+        load.session(rng).remove(rng.sample(keys, 2))
+        session.read_many([(held, *_some_range(rng, held.lease.size)) for held in leased])
+        session.release_many(leased)
+        lengths = {key: 2 * values.rollout_size(rng) for key in rng.sample(keys, 16)}
+        if keys[0] in lengths:
+            lengths[keys[0]] = values.MAX_SIZE
+        load.session(rng).get_many_into(lengths)
+
+
 def churn(load: Load, rng: random.Random) -> None:
     """Frees small values among others that stay, and reads those once the holes are reused."""
     watched: deque[list[str]] = deque(maxlen=_CHURN_BATCHES_WATCHED)
@@ -394,6 +421,7 @@ ROLES: dict[str, list[Role]] = {
     "relay": [relay],
     "shared": [hot, hot, cold, holder, viewer, shards, fading, weights, crowd],
     "batches": [large_batches, wide_batches],
+    "buffers": [buffers],
     "churn": [churn],
     "probe": [partial(_probe, True), partial(_probe, False)] * _PROBES,
     "audit": [audit],
