@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <span>
 #include <thread>
 
 #include "base/mutex.h"
