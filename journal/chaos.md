@@ -304,6 +304,48 @@ That is 4,153,456 operations and 34 faults. Four views were torn and said so, ea
   3.7), and in the third run's `rolling-restart` (2.5).
 - **Not covered.** Faults of etcd's members, clock steps, drains and joins, a node on its own, and `--copies 3`.
 
+## After 7d1b70d
+
+A model that wrote none of the product or the test did this, on 8 cores that other work shared.
+
+### Batches in CI
+
+The role `buffers` calls `get_many_into` with buffers that are too short or too long, and `read_many` on random
+ranges, under leases whose values may since have been overwritten or removed. It is a role of its own, so that no
+earlier load changes. The checker is unchanged. `make chaos-short` gains one run, with `--short --nodes 4 --roles
+relay,batches,buffers --faults kill,bounce,pause`. Each of these ran once, on 2 cores.
+
+| `--mib` | Seconds to fill, of 60 allowed | Seconds in all | Operations | Reads by `get_many_into`, `read_many` | Violations |
+|---|---|---|---|---|---|
+| 128 | 31 | 63 | 203,995 | About 15,000, and 9,000 | 0 |
+| 96, chosen | 12 | 41 | 116,591 | About 8,000, and 5,000 | 0 |
+
+A call may reserve an eighth of a node, so two large puts still overlap at 96 MiB; at the short form's 32 MiB none
+would. `buffers` puts nothing with `reads`, so consumption by these two calls is not covered.
+
+### Puts after `cut-clients`
+
+They had taken 5.2 to 7.1 s, against the documented 5 s. There are two causes.
+
+- **The 5 s never applied.** It is the time of a failover. This fault cuts a node from one host of clients, and
+  its peers and etcd see nothing wrong. So puts wait as long as the cut, which is 3.5 to 8 s. The docs now say so.
+- **TCP's backoff adds up to as long again**, which is a defect. A put is sent again after about 0.4, 0.8, 1.7, 3.3,
+  6.7 and 13 s. Links between nodes are made anew for this reason, but a client's are not.
+
+| Option | Cut, s | Longest put, s |
+|---|---|---|
+| As at 7d1b70d (`--faults cut-clients --rounds 8 --rate 600 --seed 3214647507`) | 4.3; 6.7; 7.2 to 8.1 | 6.8; 6.7; 8.1 to 8.6 |
+| `TCP_RTO_MAX_MS` of 2 s on every connection, the same seed | 4.2; 6.6; 7.2 to 8.1 | 5.4; 7.7; 8.1 |
+| The same, with `--rounds 6 --longest-fault 6 --seed 11` | 3.9 to 4.9 | 5.4 to 5.6 |
+| The client connects anew, as nodes do | Not tried | |
+
+The probes give up after 7 s and connect anew, which hides the try at 13 s. The cap bounds the excess at 2 s, and
+needs Linux 6.15. A cap of 1 s would be under the round trips that nodes allow a loaded link. Connecting anew works on
+any kernel, but turns each put into a retry. A retry is `Unavailable` once the write log has wrapped, which a million
+writes can do, so a busy node would fail puts that now succeed.
+
+The read of 259 ms after a kill was not traced.
+
 ## Decisions
 
 **Eviction lines need times.** On a full node nearly every plain object is in the eviction log in the

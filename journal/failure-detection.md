@@ -108,3 +108,25 @@ The figures are in `docs/cluster.md`. Four things came of taking them.
 - **Polling is not free.** 390 requests a second from 60 idle nodes cost etcd about a core through its
   JSON gateway. At 600 nodes it would be worth passing confirmations between nodes all the time, as is
   done now only when etcd is late.
+
+## The last copies of a repair
+
+On 60 machines, 134 of 136 missing copies were back 9.9 s after a kill, and the last two at 16.0 and 17.1 s
+([scale.md](scale.md)). The nodes logged no cut link and no node but the killed one down.
+
+The same kill was made on one machine with `bench/hosts.sh`: 60 full nodes of 256 MiB, links of 50 Mbit/s, and
+`relay` at 2,000 puts a second from a host with no limit. Each row is one run, sampled every 0.3 to 1.3 s.
+
+| One host's link | Copies missing, by seconds after the kill | Last to send |
+|---|---|---|
+| As the others | 133 at 4.4, 88 at 5.6, 19 at 6.9, none at 8.0 | The node with most to send: 3.1 times the median |
+| 22 Mbit/s | 86 at 5.7, 2 at 7.2, 1 at 7.5, none at 13.8 | That host |
+| 12 Mbit/s, too little for its clients | 52 at 5.2, 3 at 8.4, and still 3 at 40 | That host |
+
+So equal hosts leave no tail, and one slow host leaves one of this shape. Each node sends about 2.3 partitions and
+takes as many, and repair gets only what its clients leave. In the real run the busiest machine was 95% busy against
+a mean of 78%, and one lost 27% of its time to its host. That this was the cause is inferred: the run did not record
+which partitions came last. No timer in `src/control` or `repair.cc` is near 6 s. A link that is heard but not
+answered is made anew after 10 s, with no log line, so that is not ruled out.
+
+Nothing was changed. With two copies a partition has one possible source, so placement cannot avoid a slow machine.

@@ -124,3 +124,12 @@ A model that wrote neither 77f84c3 nor 9dc2a96 upheld their changes to tests. It
 `recount_shares` changed never to lower `recorded_marks`, the unit, planner and promise tests and 1,500 seeds
 all pass. `tests/cluster` was not tried. With that bug, a node that had once used the share would refuse marks
 until it restarted. The code is right by reading. `e3b1833` added the test.
+
+## Since c2af452
+
+A model that wrote neither change upheld both.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| Chaos: `--roles`, with the loads `batches` and `churn` (3874987) | No. It adds loads. | Yes. The default is the list that was fixed before, in the same order, so each thread has the same seed. No rule, limit or fault changed. The new loads check less than they seem to: a kept value of a large batch has a `ttl` of 1 to 4 s, so its loss in a failover of 3 s is mostly excused. `--roles` replaces the list, so a run that leaves out `shared` has no keys that clients fight over with leases, and nothing to audit. |
+| Two tests of `remove_prefix` in `restart_test.cc` share their setup (ee104d3) | No. | Yes. The seven statements and their order are the same. The key is marked as gone sooner, and nothing reads that before `expect_every_key`. A failure within `evict_from` now also ends the test. Both pass. |
