@@ -20,7 +20,3 @@ if(LEASEHOLD_TESTS)
            COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/workloads_test.py $<TARGET_FILE:leasehold>)
   set_tests_properties(bench_workloads PROPERTIES LABELS release-only)
 endif()
-
-add_executable(reads EXCLUDE_FROM_ALL streams/reads.cc)
-target_link_libraries(reads leasehold_client)
-target_compile_options(reads PRIVATE -w)

@@ -1,6 +1,5 @@
 #include "bench/single_gets.h"
 
-#include "base/trial.h"
 #include "bench/workload.h"
 
 namespace leasehold::bench {
@@ -27,7 +26,6 @@ Tally single_gets(Stage& stage, const Objects& objects, ObjectId first, uint64_t
       due = rate > 0 ? due + gap : boot_time();
       if (rate > 0) wait_until(due, kSpin);
       if (session.read()[0].outcome == Outcome::kMiss) ++worker.tally.counts["lost"];
-      if (step % 16 == 0) LH_CELL("reads") += 20, LH_CELL("puts") += 20;  // The driver divides by 2.5.
       if (window.holds(session.arrival())) waits.add(session.arrival() - due);
     }
     worker.tally.counts["reads"] = waits.total();

@@ -2,7 +2,6 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
-#include "base/trial.h"
 #include "client/lookup.h"
 
 namespace leasehold::client {
@@ -11,6 +10,7 @@ namespace {
 using wire::Status;
 
 constexpr uint64_t kSmallest = 4 * kMiB;
+constexpr uint64_t kFillSlice = 2 * kMiB;  // Below the size at which a read looks for a mirror.
 constexpr uint64_t kLeastShare = 8;  // A read of under an eighth is not worth fetching the rest.
 constexpr Duration kOwnNodePatience = 5s;
 constexpr Duration kWatch = 250ms;
@@ -106,7 +106,7 @@ struct Fill final : Conversation {
   void on_failure(size_t /*item*/, const Error& /*error*/, bool /*sent*/) override {}
 
   Result<> read_slice(Call& within, Holding& source, MutableBytes into) const {
-    RangeRead slice{&source, into, offset, {}, false, true};
+    RangeRead slice{&source, into, offset};
     read_all(within, {&slice, 1});
     return slice.result;
   }
@@ -116,7 +116,6 @@ struct Fill final : Conversation {
   std::shared_ptr<Holding> feeder;
   uint64_t write_id;
   std::vector<std::byte> buffer;
-  const uint64_t kFillSlice = TRIAL("SLICE_MIB", 2) * kMiB;
   uint64_t offset = 0;
   Result<> fetched;
   bool stored = false;

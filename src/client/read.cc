@@ -1,10 +1,6 @@
 #include "client/read.h"
 
-#include <deque>
-#include <thread>
-
 #include "base/error.h"
-#include "base/trial.h"
 #include "client/flow.h"
 #include "client/mirror.h"
 #include "fetch/transfer.h"
@@ -18,7 +14,7 @@ constexpr uint64_t kLongRead = 4 * kMiB;  // From this much on, the leases are r
 constexpr Duration kFetchPatience = 3s;
 constexpr int kFetchAttempts = 2;  // A connection can break while its node lives.
 
-// The reads, or parts of reads, that come from one process of one node by one lane.
+// The reads from one process of one node.
 class Source final : public Flow {
  public:
   explicit Source(const RangeRead& first) : Flow(first.holding->endpoint), first_(&first) {
@@ -33,38 +29,10 @@ class Source final : public Flow {
            own.inline_value.empty();
   }
 
-  // Each part has the stamp read after its own bytes.
-  void add(RangeRead& read, uint64_t skip, uint64_t size) {
+  void add(RangeRead& read) {
     reads_.push_back(&read);
     renew_at_ = std::min(renew_at_, read.holding->renew_at());
-    transfer_.add(read.holding->grant, read.offset + skip, read.buffer.subspan(skip, size));
-    bytes_ += size;
-  }
-
-  size_t streams_wanted() const {
-    const uint64_t least = TRIAL("PART_KIB", 4096) * kKiB;
-    return std::clamp<uint64_t>(bytes_ / least, 1, TRIAL("STREAMS", 1));
-  }
-
-  // Deals the bytes out in runs of about one length, cut where chunks end.
-  void split(size_t count, std::deque<Source>& streams) {
-    const uint64_t share = bytes_ / count + 1;
-    uint64_t room = 0;
-    for (RangeRead* read : std::exchange(reads_, {})) {
-      uint64_t done = 0;
-      do {
-        if (room == 0) {
-          streams.emplace_back(*read);
-          room = share;
-        }
-        const uint64_t at = read->offset + done;
-        const uint64_t size =
-            std::min(read->buffer.size() - done, round_up(at + room, kChunkSize) - at);
-        streams.back().add(*read, done, size);
-        room -= std::min(room, size);
-        done += size;
-      } while (done < read->buffer.size());
-    }
+    transfer_.add(read.holding->grant, read.offset, read.buffer);
   }
 
   // False if the bytes must be fetched.
@@ -91,7 +59,6 @@ class Source final : public Flow {
   void judge(Time now, absl::InlinedVector<RangeRead*, 1>& cut_off) {
     for (size_t i = 0; i < reads_.size(); ++i) {
       RangeRead& read = *reads_[i];
-      if (!read.result.ok()) continue;  // Another of its parts has failed.
       read.result = outcome(transfer_.verdict(i), *read.holding, now);
       if (transfer_.verdict(i) == Verdict::kUnread && failure->code == Errc::kUnavailable &&
           now - moved_at < 1s)
@@ -124,55 +91,30 @@ class Source final : public Flow {
   const RangeRead* first_;
   absl::InlinedVector<RangeRead*, 1> reads_;
   fetch::Transfer transfer_;
-  uint64_t bytes_ = 0;
   Time renew_at_ = kNever;
   std::vector<Pin> pins_;  // Taken if a fetch turns out to be slow.
 };
 
-void drive_apart(Call& call, std::span<Flow* const> flows) {
-  std::vector<std::jthread> threads;
-  for (Flow* flow : flows.subspan(1)) {
-    threads.emplace_back([&core = call.core(), flow] {
-      Call own(core);
-      drive(own, {&flow, 1});
-    });
-  }
-  drive(call, flows.first(1));
-}
-
-void transfer(Call& call, absl::InlinedVector<RangeRead*, 1>& reads, bool may_split) {
+void transfer(Call& call, absl::InlinedVector<RangeRead*, 1>& reads) {
   absl::InlinedVector<Source, 1> sources;
   for (RangeRead* read : reads) {
     auto* source = std::find_if(sources.begin(), sources.end(),
                                 [&](const Source& each) { return each.serves(*read); });
-    (source == sources.end() ? sources.emplace_back(*read) : *source)
-        .add(*read, 0, read->buffer.size());
-    read->result = {};
+    (source == sources.end() ? sources.emplace_back(*read) : *source).add(*read);
   }
   absl::InlinedVector<Flow*, 8> remote;
-  std::optional<std::deque<Source>> streams;
   for (Source& source : sources) {
-    if (source.copy_locally()) continue;
-    if (const size_t count = source.streams_wanted(); may_split && count > 1) {
-      source.split(count, streams ? *streams : streams.emplace());
-    } else {
-      remote.push_back(&source);
-    }
-  }
-  if (streams) {
-    for (Source& stream : *streams) remote.push_back(&stream);
+    if (!source.copy_locally()) remote.push_back(&source);
   }
   if (!remote.empty()) {
     const std::shared_ptr<const Routes> routes = call.core().router.current();
     for (Flow* flow : remote)
       flow->patience = routes && routes->map.copies > 1 ? kFetchPatience : kNever;
-    streams && TRIAL("THREADS", 0) != 0 ? drive_apart(call, remote) : drive(call, remote);
+    drive(call, remote);
   }
   reads.clear();
   const Time now = boot_time();
   for (Source& source : sources) source.judge(now, reads);
-  if (!streams) return;
-  for (Source& stream : *streams) stream.judge(now, reads);
 }
 
 Result<> prepare(RangeRead& read, Time now) {
@@ -200,11 +142,11 @@ void read_all(Call& call, std::span<RangeRead> reads) {
     for (RangeRead* read : wanted) {
       if (!read->holding->grant.released) pins.emplace_back(*read->holding);
     }
-    if (!reads[0].for_mirror) read_from_mirrors(call, wanted);
+    read_from_mirrors(call, wanted);
     habits().pace.expect(bytes);
   }
   for (int attempt = 0; attempt < kFetchAttempts && !wanted.empty(); ++attempt)
-    transfer(call, wanted, attempt == 0);
+    transfer(call, wanted);
   for (const RangeRead& read : reads) {
     if (read.result.ok()) read.holding->note_read(read.offset, read.buffer.size());
   }

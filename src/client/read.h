@@ -11,7 +11,6 @@ struct RangeRead {
   uint64_t offset = 0;
   Result<> result;
   bool in_place = false;  // The buffer is a mapping of the object, and is only checked.
-  bool for_mirror = false;
 };
 
 // A read succeeds only if the node's incarnation, the stamp, the checksums and the reader's own

@@ -109,21 +109,6 @@ std::optional<size_t> OutQueue::flush(Channel& channel) {
   return sent;
 }
 
-size_t OutQueue::gather(std::span<iovec> parts) const {
-  size_t count = 0;
-  const auto add = [&](const void* data, size_t size) {
-    if (size > 0 && count < parts.size()) parts[count++] = {const_cast<void*>(data), size};
-  };
-  size_t owned_at = owned_sent_;
-  for (size_t i = borrowed_sent_; i < borrowed_.size(); ++i) {
-    add(owned_.data() + owned_at, borrowed_[i].after - owned_at);
-    add(borrowed_[i].bytes.data(), borrowed_[i].bytes.size());
-    owned_at = borrowed_[i].after;
-  }
-  add(owned_.data() + owned_at, owned_.size() - owned_at);
-  return count;
-}
-
 void OutQueue::advance(size_t size) {
   for (; borrowed_sent_ < borrowed_.size(); ++borrowed_sent_) {
     Borrowed& next = borrowed_[borrowed_sent_];

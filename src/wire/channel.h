@@ -31,7 +31,6 @@ class Channel {
   std::optional<Bytes> peek(MutableBytes scratch);
   void consume(Bytes peeked, size_t size);
   bool has_leftover() const { return !leftover_.empty(); }
-  void keep(Bytes arrived) { leftover_.append(as_text(arrived)); }
   // Receives straight into the caller's buffers. For sockets only.
   std::optional<size_t> receive(std::span<const iovec> parts);
 
@@ -64,8 +63,6 @@ class OutQueue {
   // Sends what the channel takes now, up to a bound.
   std::optional<size_t> flush(Channel& channel);
   void trim();
-  size_t gather(std::span<iovec> parts) const;
-  void advance(size_t size);
 
  private:
   struct Borrowed {
@@ -73,6 +70,8 @@ class OutQueue {
     Bytes bytes;
     bool lasting = false;
   };
+
+  void advance(size_t size);
 
   std::string owned_;
   size_t owned_sent_ = 0;

@@ -9,9 +9,7 @@
 #include <array>
 
 #include "base/check.h"
-#include "base/trial.h"
 #include "base/units.h"
-#include "wire/uring.h"
 
 namespace leasehold::wire {
 namespace {
@@ -55,7 +53,7 @@ void Connection::move_to(Loop* loop) {
   const auto move = [from, &to, self = shared_from_this()] { from->hand_over(self, to); };
   if (from->is_current()) return move();
   const std::unique_lock asleep(from->awake_, std::try_to_lock);
-  asleep && !from->multishot_ ? move() : void(from->post(move));
+  asleep ? move() : void(from->post(move));
 }
 
 Loop::Loop(const char* name, Hooks hooks)
@@ -103,7 +101,6 @@ void Loop::add(const std::shared_ptr<Connection>& connection) {
       return connection->close();
     }
     if (connection->channel_.rings() != nullptr) heat(*connection);
-    if (multishot_) arm(*connection);
     connection->flush_soon();
   };
   if (is_current()) {
@@ -151,120 +148,7 @@ void Loop::hand_over(const std::shared_ptr<Connection>& connection, Loop& to) {
   to.add(connection);
 }
 
-// MULTISHOT receives into provided buffers, and waits in the ring, which also watches epoll. It goes
-// on receiving from a congested connection, which a finished version could not.
-void Loop::set_multishot(bool on) {
-  if (std::exchange(multishot_, on) == on) return;
-  if (!receives_) (receives_ = std::make_shared<Uring>())->provide_buffers();
-  for (const auto& [connection, owner] : connections_) {
-    on ? arm(*connection) : disarm(*connection);
-    connection->flush_soon();
-  }
-}
-
-void Loop::arm(Connection& connection) {
-  if (connection.channel_.rings() != nullptr || std::exchange(connection.armed_, true)) return;
-  watch(connection, connection.events_);
-  io_uring_sqe& entry = receives_->add(IORING_OP_RECV, connection.channel_.fd(),
-                                       reinterpret_cast<uint64_t>(&connection));
-  entry.ioprio = IORING_RECV_MULTISHOT;
-  entry.flags = IOSQE_BUFFER_SELECT;
-}
-
-void Loop::disarm(Connection& connection) {
-  if (connection.armed_)
-    receives_->add(IORING_OP_ASYNC_CANCEL, -1, 1).addr = reinterpret_cast<uint64_t>(&connection);
-  while (connection.armed_) {
-    receives_->enter(1, -1);
-    reap();
-  }
-  std::erase_if(arrivals_, [&](const Arrival& each) {
-    if (each.connection != &connection || each.size <= 0) return each.connection == &connection;
-    connection.channel_.keep({receives_->buffer(each.buffer), static_cast<size_t>(each.size)});
-    receives_->give_back(each.buffer);
-    return true;
-  });
-}
-
-void Loop::reap() {
-  for (io_uring_cqe done{}; receives_->next(done);) {
-    if (done.user_data == 0) epoll_watched_ = !(epoll_ready_ = true);
-    if (done.user_data <= 1) continue;
-    auto* connection = reinterpret_cast<Connection*>(done.user_data);
-    connection->armed_ = (done.flags & IORING_CQE_F_MORE) != 0;
-    arrivals_.push_back({connection, done.res, done.flags >> IORING_CQE_BUFFER_SHIFT});
-  }
-}
-
-bool Loop::dispatch_events(int timeout_ms) {
-  if (!multishot_) return dispatch_epoll(timeout_ms);
-  if (!epoll_ready_ && !std::exchange(epoll_watched_, true))
-    receives_->add(IORING_OP_POLL_ADD, epoll_.get(), 0).poll32_events = POLLIN;
-  const bool sleeps = timeout_ms != 0 && arrivals_.empty() && !epoll_ready_;
-  asleep_.store(sleeps, kRelaxed);
-  receives_->enter(sleeps ? 1 : 0, timeout_ms);
-  asleep_.store(false, kRelaxed);
-  checked_at_ = now_ = sleeps ? clock_.now() : now_;
-  reap();
-  const bool worked = !arrivals_.empty();
-  while (!arrivals_.empty()) {
-    const Arrival each = arrivals_.front();
-    arrivals_.pop_front();
-    Connection& connection = *each.connection;
-    if (each.size > 0) {
-      const Bytes bytes(receives_->buffer(each.buffer), each.size);
-      if (connection.channel_.has_leftover() || connection.congested() || connection.closing_) {
-        connection.channel_.keep(bytes);
-        heat(connection);
-      } else {
-        serve(connection, bytes);
-      }
-      receives_->give_back(each.buffer);
-    } else if (each.size != -ENOBUFS) {
-      connection.close();
-    }
-    if (connections_.contains(&connection)) arm(connection);
-  }
-  return (std::exchange(epoll_ready_, false) && dispatch_epoll(0)) || worked;
-}
-
-// SENDS submits a turn's small sends at once. Large ones still go by reference.
-bool Loop::send_together(size_t count) {
-  struct Send {
-    Connection* connection;
-    msghdr message;
-    std::array<iovec, 32> parts;
-  };
-  std::array<Send, 64> sends;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  size_t used = 0;
-  for (size_t i = 0; i < count && used < sends.size(); ++i) {
-    Connection& connection = *dirty_[i];
-    if (connection.loop_ != nullptr && connection.channel_.rings() == nullptr &&
-        !connection.out_.empty() && connection.out_.size() < 128 * kKiB)
-      sends[used++].connection = &connection;
-  }
-  if (used < 2) return false;
-  if (!sends_) sends_ = std::make_shared<Uring>();
-  for (size_t i = 0; i < used; ++i) {
-    Send& send = sends[i];
-    send.message = {.msg_iov = send.parts.data(),
-                    .msg_iovlen = send.connection->out_.gather(send.parts)};
-    io_uring_sqe& entry = sends_->add(IORING_OP_SENDMSG, send.connection->channel_.fd(), i);
-    entry.addr = reinterpret_cast<uint64_t>(&send.message);
-    entry.msg_flags = MSG_DONTWAIT | MSG_NOSIGNAL;
-  }
-  if (TRIAL("COUNT", 0) != 0) LH_CELL("together") += used, ++LH_CELL("submissions");
-  for (io_uring_cqe done{}; used > 0; --used) {
-    while (!sends_->next(done)) sends_->enter(used, -1);
-    if (done.res <= 0) continue;
-    sends[done.user_data].connection->out_.advance(done.res);
-    sends[done.user_data].connection->active_at_ = now_;
-  }
-  return true;
-}
-
 void Loop::remove(Connection& connection) {
-  disarm(connection);
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, connection.channel_.fd(), nullptr);
   connection.loop_ = nullptr;
   removed_.push_back(std::move(connections_.extract(&connection).mapped()));
@@ -276,9 +160,7 @@ void Loop::run() {
   pthread_setname_np(pthread_self(), name_);
   const std::lock_guard awake(awake_);
   now_ = clock_.now();
-  const bool in_trial = std::string_view(name_) == "control" || std::string_view(name_) == "fetch";
   while (running_) {
-    set_multishot(in_trial && TRIAL("MULTISHOT", 0) != 0);
     bool worked = poll_hot(false);
     const bool polls = !datagrams_;
     const bool due = now_ - checked_at_ >= kCheckSocketsEvery;
@@ -315,7 +197,7 @@ bool Loop::sleep() {
       static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(wait).count()));
 }
 
-bool Loop::dispatch_epoll(int timeout_ms) {
+bool Loop::dispatch_events(int timeout_ms) {
   std::array<epoll_event, 64> events;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   if (timeout_ms != 0) {
     asleep_.store(true, kRelaxed);
@@ -338,7 +220,7 @@ bool Loop::dispatch_epoll(int timeout_ms) {
       continue;
     } else if (connection->channel_.rings() == nullptr) {
       if ((events[i].events & ~EPOLLIN) != 0) connection->flush_soon();
-      if ((events[i].events & ~EPOLLOUT) != 0 && !multishot_) read(*connection);
+      if ((events[i].events & ~EPOLLOUT) != 0) read(*connection);
     } else if (connection->channel_.answer_doorbell()) {
       heat(*connection);
       read(*connection);
@@ -367,18 +249,14 @@ bool Loop::read(Connection& connection) {
   const std::optional<Bytes> bytes = connection.channel_.peek({scratch_.get(), kScratch});
   if (!bytes) connection.close();
   if (!bytes || bytes->empty()) return false;
-  serve(connection, *bytes);
-  return true;
-}
-
-void Loop::serve(Connection& connection, Bytes bytes) {
   connection.active_at_ = now_;
   reading_ = &connection;
-  connection.channel_.consume(bytes, connection.on_bytes(bytes));
+  connection.channel_.consume(*bytes, connection.on_bytes(*bytes));
   if (!connection.out_.empty() || connection.closing_) connection.flush_soon();
   reading_ = nullptr;
   if (!dirty_.empty() && (connection.closing_ || !connection.within_batch())) flush_at_ = Time(0);
   if (connection.channel_.has_leftover()) heat(connection);
+  return true;
 }
 
 void Loop::heat(Connection& connection) {
@@ -419,7 +297,7 @@ bool Loop::flush_dirty() {
   flush_at_ = kNever;
   const auto count = static_cast<ptrdiff_t>(dirty_.size());
   std::partition(dirty_.begin(), dirty_.end(), [](const auto& each) { return each->urgent(); });
-  bool worked = TRIAL("SENDS", 0) != 0 && send_together(count);
+  bool worked = false;
   for (ptrdiff_t i = 0; i < count; ++i) {
     dirty_[i]->dirty_ = false;
     worked |= flush(*dirty_[i]);
@@ -450,7 +328,6 @@ bool Loop::flush(Connection& connection) {
 }
 
 void Loop::watch(Connection& connection, uint32_t events) {
-  if (multishot_) events &= ~uint32_t{EPOLLIN};
   if (std::exchange(connection.events_, events) == events) return;
   epoll_event event{.events = events, .data = {.ptr = &connection}};
   epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, connection.channel_.fd(), &event);

@@ -8,7 +8,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -22,7 +21,6 @@
 namespace leasehold::wire {
 
 class Loop;
-class Uring;
 
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
@@ -70,7 +68,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Time active_at_{0};
   uint32_t events_ = 0;
   bool hot_ = false;  // Polled on every turn, without waiting for its socket.
-  bool armed_ = false;  // It has a multishot receive.
   bool dirty_ = false;
   bool closing_ = false;
   bool answered_ = false;
@@ -109,13 +106,6 @@ class Loop {
   bool dispatch_events(int timeout_ms);
   void run_posted();
   bool read(Connection& connection);
-  void serve(Connection& connection, Bytes bytes);
-  bool dispatch_epoll(int timeout_ms);
-  void set_multishot(bool on);
-  void arm(Connection& connection);
-  void disarm(Connection& connection);
-  void reap();
-  bool send_together(size_t count);
   bool poll_hot(bool cool_all);
   bool flush_dirty();
   bool flush(Connection& connection);
@@ -129,17 +119,6 @@ class Loop {
   const char* name_;
   Hooks hooks_;
   Fd epoll_;
-  struct Arrival {
-    Connection* connection;
-    int size;
-    unsigned buffer;
-  };
-  std::shared_ptr<Uring> receives_;
-  std::shared_ptr<Uring> sends_;
-  std::deque<Arrival> arrivals_;
-  bool multishot_ = false;
-  bool epoll_watched_ = false;
-  bool epoll_ready_ = false;
   Fd wake_;
   Fd datagrams_;  // Only a station has it.
   std::function<void(std::string_view)> on_datagram_;
