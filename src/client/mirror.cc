@@ -10,7 +10,8 @@ namespace {
 using wire::Status;
 
 constexpr uint64_t kSmallest = 4 * kMiB;
-constexpr uint64_t kFillSlice = 2 * kMiB;  // Below the size at which a read looks for a mirror.
+// Too small for a read to look for a mirror, and large enough for it to use two streams.
+constexpr uint64_t kFillSlice = 2 * kMiB;
 constexpr uint64_t kLeastShare = 8;  // A read of under an eighth is not worth fetching the rest.
 constexpr Duration kOwnNodePatience = 5s;
 constexpr Duration kWatch = 250ms;

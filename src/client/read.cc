@@ -1,5 +1,6 @@
 #include "client/read.h"
 
+#include "base/checksum.h"
 #include "base/error.h"
 #include "client/flow.h"
 #include "client/mirror.h"
@@ -13,26 +14,43 @@ using fetch::Verdict;
 constexpr uint64_t kLongRead = 4 * kMiB;  // From this much on, the leases are renewed meanwhile.
 constexpr Duration kFetchPatience = 3s;
 constexpr int kFetchAttempts = 2;  // A connection can break while its node lives.
+// One TCP stream is often slower than its link, so a read of this much is fetched in two halves.
+constexpr uint64_t kWorthTwoStreams = 2 * kMiB;
 
-// The reads from one process of one node.
+// A read, or half of one. Each is checked in full, with the stamp read after its own bytes.
+struct Part {
+  RangeRead* read;
+  uint64_t skip;  // Of the read's buffer.
+  uint64_t size;
+  bool second_stream = false;
+};
+using Parts = absl::InlinedVector<Part, 1>;
+
+// The parts that come from one process of one node, by one lane.
 class Source final : public Flow {
  public:
-  explicit Source(const RangeRead& first) : Flow(first.holding->endpoint), first_(&first) {
+  explicit Source(const Part& first)
+      : Flow(first.read->holding->endpoint),
+        first_(first.read),
+        second_stream_(first.second_stream) {
     role = wire::Role::kFetch;
-    incarnation = first.holding->incarnation;
+    incarnation = first_->holding->incarnation;
   }
 
-  bool serves(const RangeRead& read) const {
+  bool serves(const Part& part) const {
+    const RangeRead& read = *part.read;
     const Holding& own = *first_->holding;
     return read.holding->incarnation == incarnation && read.holding->segment == own.segment &&
            read.in_place == first_->in_place && read.holding->inline_value.empty() &&
-           own.inline_value.empty();
+           own.inline_value.empty() && part.second_stream == second_stream_;
   }
 
-  void add(RangeRead& read) {
-    reads_.push_back(&read);
+  void add(const Part& part) {
+    const RangeRead& read = *part.read;
+    parts_.push_back(part);
     renew_at_ = std::min(renew_at_, read.holding->renew_at());
-    transfer_.add(read.holding->grant, read.offset, read.buffer);
+    transfer_.add(read.holding->grant, read.offset + part.skip,
+                  read.buffer.subspan(part.skip, part.size));
   }
 
   // False if the bytes must be fetched.
@@ -48,21 +66,25 @@ class Source final : public Flow {
 
   std::optional<bool> advance(Time now) override {
     if (pins_.empty() && now >= renew_at_) {
-      for (RangeRead* read : reads_) pins_.emplace_back(*read->holding);
+      for (const Part& part : parts_) pins_.emplace_back(*part.read->holding);
     }
     return transfer_.advance(lane->channel, lane->out);
   }
   bool finished() const override { return transfer_.finished(); }
   bool sending() const override { return transfer_.must_ask() || Flow::sending(); }
 
-  // Adds the reads that a broken connection cut off to `cut_off`.
-  void judge(Time now, absl::InlinedVector<RangeRead*, 1>& cut_off) {
-    for (size_t i = 0; i < reads_.size(); ++i) {
-      RangeRead& read = *reads_[i];
-      read.result = outcome(transfer_.verdict(i), *read.holding, now);
-      if (transfer_.verdict(i) == Verdict::kUnread && failure->code == Errc::kUnavailable &&
-          now - moved_at < 1s)
-        cut_off.push_back(&read);
+  // A part that fails makes its read fail. With `retry`, one that is unread goes in `again`
+  // instead.
+  void judge(Time now, bool retry, Parts& again) const {
+    for (size_t i = 0; i < parts_.size(); ++i) {
+      const Part& part = parts_[i];
+      if (retry && transfer_.verdict(i) == Verdict::kUnread) {
+        again.push_back({part.read, part.skip, part.size});
+        continue;
+      }
+      Result<> result = outcome(transfer_.verdict(i), *part.read->holding, now);
+      if (!result.ok() && (part.read->result.ok() || result.error().code == Errc::kInterrupted))
+        part.read->result = std::move(result);
     }
   }
 
@@ -89,18 +111,28 @@ class Source final : public Flow {
   }
 
   const RangeRead* first_;
-  absl::InlinedVector<RangeRead*, 1> reads_;
+  bool second_stream_;
+  Parts parts_;
   fetch::Transfer transfer_;
   Time renew_at_ = kNever;
   std::vector<Pin> pins_;  // Taken if a fetch turns out to be slow.
 };
 
-void transfer(Call& call, absl::InlinedVector<RangeRead*, 1>& reads) {
+// Whether its connection broke, or was never made, though its node may well be there.
+bool cut_off(const Source& source, std::span<const Source> all, Time now) {
+  return source.failure && source.failure->code == Errc::kUnavailable &&
+         std::any_of(all.begin(), all.end(), [&](const Source& each) {
+           return each.endpoint == source.endpoint && now - each.moved_at < 1s;
+         });
+}
+
+// With `may_retry`, it leaves in `parts` those that were cut off, all for the first stream.
+void transfer(Call& call, Parts& parts, bool may_retry) {
   absl::InlinedVector<Source, 1> sources;
-  for (RangeRead* read : reads) {
+  for (const Part& part : parts) {
     auto* source = std::find_if(sources.begin(), sources.end(),
-                                [&](const Source& each) { return each.serves(*read); });
-    (source == sources.end() ? sources.emplace_back(*read) : *source).add(*read);
+                                [&](const Source& each) { return each.serves(part); });
+    (source == sources.end() ? sources.emplace_back(part) : *source).add(part);
   }
   absl::InlinedVector<Flow*, 8> remote;
   for (Source& source : sources) {
@@ -112,9 +144,24 @@ void transfer(Call& call, absl::InlinedVector<RangeRead*, 1>& reads) {
       flow->patience = routes && routes->map.copies > 1 ? kFetchPatience : kNever;
     drive(call, remote);
   }
-  reads.clear();
+  parts.clear();
   const Time now = boot_time();
-  for (Source& source : sources) source.judge(now, reads);
+  for (const Source& source : sources)
+    source.judge(now, may_retry && cut_off(source, sources, now), parts);
+}
+
+// The halves meet where a chunk ends, so that none is fetched twice. A node that has just failed,
+// perhaps by refusing a second connection, is asked for only one.
+void add_parts(RangeRead& read, Parts& parts) {
+  const Holding& holding = *read.holding;
+  const uint64_t size = read.buffer.size();
+  if (size < kWorthTwoStreams || holding.segment || !holding.inline_value.empty() ||
+      holding.endpoint.suspect(boot_time())) {
+    return parts.push_back({&read, 0, size});
+  }
+  const uint64_t half = round_up(read.offset + size / 2, kChunkSize) - read.offset;
+  parts.push_back({&read, 0, half});
+  parts.push_back({&read, half, size - half, true});
 }
 
 Result<> prepare(RangeRead& read, Time now) {
@@ -145,8 +192,10 @@ void read_all(Call& call, std::span<RangeRead> reads) {
     read_from_mirrors(call, wanted);
     habits().pace.expect(bytes);
   }
-  for (int attempt = 0; attempt < kFetchAttempts && !wanted.empty(); ++attempt)
-    transfer(call, wanted);
+  Parts parts;
+  parts.reserve(wanted.size());
+  for (RangeRead* read : wanted) add_parts(*read, parts);
+  for (int attempt = 1; !parts.empty(); ++attempt) transfer(call, parts, attempt < kFetchAttempts);
   for (const RangeRead& read : reads) {
     if (read.result.ok()) read.holding->note_read(read.offset, read.buffer.size());
   }
