@@ -30,7 +30,7 @@ enum Counter : uint8_t {
   kRepairBytes,
   kMirrorObjects,
   kMirrorBytes,
-  kExpiredLeases,
+  kExpiredLeases,  // From here on, only a snapshot has them.
   kSealedWindows,
   kSealedPoolOverflows,
   kAwaitingExpiryBytes,

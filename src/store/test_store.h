@@ -35,7 +35,15 @@ class TestStore {
   Store& operator*() const { return *store_; }
   segment::Memory& memory() const { return *memory_; }
   Time now() const { return clock_.now(); }
-  uint64_t count(Counter counter) const { return store_->counters()[counter]; }
+
+  // A snapshot walks every timer, and those pile up in a test that only steps the clock.
+  uint64_t count(Counter counter) const {
+    if (counter >= kExpiredLeases) return store_->counters()[counter];
+    uint64_t total = 0;
+    for (uint32_t shard = 0; shard < kShards; ++shard)
+      total += Guard(*store_).lock(shard).counters()[counter];
+    return total;
+  }
 
   // Forgets all that is not in the segment.
   Result<> restart() {
