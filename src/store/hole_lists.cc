@@ -44,13 +44,15 @@ void HoleLists::add(std::span<const Extent> holes) {
     }
     if (block.older.size() > size_t{2} * block.joined + kShortList) join(block);
     block.changed = true;
-    set_bytes(block, bytes);
+    account(block, bytes);
   }
 }
 
-void HoleLists::set_bytes(Block& block, uint32_t bytes) {
+void HoleLists::account(Block& block, uint32_t bytes) {
   block.bytes = bytes;
   ranks_[&block - blocks_.data()].store(rank_of(bytes), std::memory_order_relaxed);
+  const size_t capacity = block.older.capacity();
+  if (capacity != block.allotted) allotted_ += capacity - std::exchange(block.allotted, capacity);
 }
 
 void HoleLists::spill(Block& block) {
@@ -131,7 +133,7 @@ void HoleLists::take(uint64_t offset, size_t most, Dust dust, std::vector<Extent
   });
   block.joined = block.older.size();
   if (block.older.capacity() > size_t{4} * block.joined + kShortList) block.older.shrink_to_fit();
-  set_bytes(block, bytes);
+  account(block, bytes);
 }
 
 bool HoleLists::rests(uint64_t offset) {

@@ -48,7 +48,9 @@ class HoleLists {
   // Whether the block has holes, and none has been added since the last call.
   bool rests(uint64_t offset);
 
-  uint64_t metadata_bytes() const { return blocks_.size() * (sizeof(Block) + 1); }
+  uint64_t metadata_bytes() const {
+    return blocks_.size() * (sizeof(Block) + 1) + allotted_ * sizeof(Hole);
+  }
 
  private:
   struct Hole {
@@ -59,8 +61,9 @@ class HoleLists {
   struct alignas(kCacheLine) Block {
     Mutex mutex;
     uint32_t bytes ABSL_GUARDED_BY(mutex) = 0;
-    uint32_t joined ABSL_GUARDED_BY(mutex) = 0;  // So many of `older` are in order, and apart.
-    uint8_t count ABSL_GUARDED_BY(mutex) = 0;    // Of `newest`.
+    uint32_t joined ABSL_GUARDED_BY(mutex) = 0;    // So many of `older` are in order, and apart.
+    uint32_t allotted ABSL_GUARDED_BY(mutex) = 0;  // The capacity of `older`, as last counted.
+    uint8_t count ABSL_GUARDED_BY(mutex) = 0;      // Of `newest`.
     bool changed ABSL_GUARDED_BY(mutex) = false;
     std::array<Hole, 14> newest ABSL_GUARDED_BY(mutex);
     std::vector<Hole> older ABSL_GUARDED_BY(mutex);
@@ -68,13 +71,14 @@ class HoleLists {
 
   size_t index_of(uint64_t offset) const { return (offset - start_) / kBlock; }
   uint8_t rank(size_t index) const { return ranks_[index].load(std::memory_order_relaxed); }
-  void set_bytes(Block& block, uint32_t bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(block.mutex);
+  void account(Block& block, uint32_t bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(block.mutex);
   static void spill(Block& block) ABSL_EXCLUSIVE_LOCKS_REQUIRED(block.mutex);
   static void join(Block& block) ABSL_EXCLUSIVE_LOCKS_REQUIRED(block.mutex);
 
   uint64_t start_;
   std::vector<Block> blocks_;
   std::vector<std::atomic<uint8_t>> ranks_;  // Each block's bytes, coarsely, to search by.
+  alignas(kCacheLine) std::atomic<uint64_t> allotted_{0};  // The sum of the blocks'.
 };
 
 }  // namespace leasehold::store

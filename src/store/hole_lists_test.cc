@@ -85,6 +85,17 @@ TEST_F(Lists, RestOnlyIfNothingWasAddedSinceTheyWereLastAsked) {
   EXPECT_FALSE(lists_.rests(kStart));
 }
 
+TEST_F(Lists, CountTheMemoryThatTheyKeepWhetherOrNotItIsInUse) {
+  const uint64_t before = lists_.metadata_bytes();
+  for (uint64_t i = 0; i < 1000; ++i) add(i * 64, 16);
+  EXPECT_GE(lists_.metadata_bytes() - before, 7000U);
+  take(SIZE_MAX, kTake);
+  EXPECT_EQ(lists_.metadata_bytes(), before);
+  for (uint64_t i = 0; i < 50; ++i) add(i * 64, 16);
+  take(SIZE_MAX, kTake);
+  EXPECT_GE(lists_.metadata_bytes() - before, 400U);
+}
+
 TEST_F(Lists, StopTheNodeIfAHoleIsAddedTwice) {
   add(0, 64);
   add(48, 16);
