@@ -12,6 +12,8 @@ namespace {
 // The best of a wider field is too often a block whose holes a pocket has just given back.
 constexpr size_t kRivals = 64;
 constexpr size_t kShortList = 128;
+// Holes are added under a shard's lock, so no sort may be long.
+constexpr size_t kLongestSort = 1024;
 
 uint8_t rank_of(uint64_t bytes) {
   return std::min<uint64_t>(divide_up(bytes, kBlock / 256), UINT8_MAX);
@@ -42,7 +44,8 @@ void HoleLists::add(std::span<const Extent> holes) {
                                      static_cast<uint32_t>(hole->length)};
       bytes += hole->length;
     }
-    if (block.older.size() > size_t{2} * block.joined + kShortList) join(block);
+    const size_t unsorted = block.older.size() - block.joined;
+    if (unsorted > std::min(block.joined + kShortList, kLongestSort)) join(block);
     block.changed = true;
     account(block, bytes);
   }

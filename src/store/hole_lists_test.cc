@@ -102,5 +102,14 @@ TEST_F(Lists, StopTheNodeIfAHoleIsAddedTwice) {
   EXPECT_DEATH(take(10, kTake), "offset >= end");
 }
 
+// A hole that was added twice shows when its list is next sorted.
+TEST_F(Lists, SortEvenALongListAfterAFewMoreHoles) {
+  const auto add_apart = [&](uint64_t from, uint64_t count) {
+    for (uint64_t i = from; i < from + count; ++i) add(i * 32, 16);
+  };
+  add_apart(0, 20'000);
+  EXPECT_DEATH(add_apart(19'999, 1100), "offset >= end");
+}
+
 }  // namespace
 }  // namespace leasehold::store
