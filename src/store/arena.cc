@@ -1,8 +1,8 @@
 #include "store/arena.h"
 
 #include <algorithm>
-#include <thread>
 
+#include "base/check.h"
 #include "base/fd.h"
 #include "base/probe.h"
 
@@ -18,10 +18,17 @@ constexpr uint64_t kViewPieces = 16;
 constexpr uint64_t kLargeArena = 512 * kBlock;
 constexpr uint64_t kHelpings = 4096;
 constexpr uint64_t kRoomyBlock = 32 * kKiB;
+// Searches in a row that may find nothing. A thousand cover the largest arena.
+constexpr int kMostMisses = 100'000;
 
 Extent whole_pages(Extent hole) {
   const uint64_t start = round_up(hole.offset, kPageSize);
   return {start, (hole.offset + hole.length) / kPageSize * kPageSize - start};
+}
+
+uint64_t shortest_piece(uint64_t length, Fit fit) {
+  if (fit == Fit::kPieces) return 0;
+  return length < kAlignedObject ? length : std::max(length / kViewPieces, kGoodPiece);
 }
 
 }  // namespace
@@ -50,8 +57,7 @@ Arena::Arena(Extent bounds)
       helping_(
           bounds.length < kLargeArena ? 0 : footprint(std::min(kBlock, bounds.length / kHelpings))),
       lists_(bounds),
-      free_(helping_ / 2),
-      promoting_(bounds.offset) {
+      free_(helping_ / 2) {
   for (size_t i = 0; i < regions_.size(); ++i) regions_[i].start = bounds.offset + i * region_size_;
 }
 
@@ -86,50 +92,39 @@ uint64_t Arena::roomiest_place() { return roomiest().start; }
 
 bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out) {
   if (length == 0) return true;
-  const size_t first = region_of(near);
-  const auto has = [](const Region& region, uint64_t hole) {
-    return region.largest.load(std::memory_order_relaxed) >= hole;
-  };
-  const bool align = length >= kAlignedObject;
-  const uint64_t least = fit == Fit::kPieces ? 0
-                         : align             ? std::max(length / kViewPieces, kGoodPiece)
-                                             : length;
-  // A victim's hole is listed there, where a search might not come for a long time.
-  if (is_small(length) && !has(roomiest(), length))
-    promote_block(bounds_.offset + (near - bounds_.offset) % bounds_.length);
+  const uint64_t least = shortest_piece(length, fit);
   // The lists may have it whole, or in long pieces. This looks at about twice its length of them.
   const uint64_t roomy = std::min(fit == Fit::kWhole ? least : length, kBlock / 2);
-  for (uint64_t seen = 0; is_large() && seen < 2 * length && !has(roomiest(), length);) {
-    const uint64_t more = promote({.least = roomy});
-    if (more == 0) break;
-    seen += std::max(more, roomy);
-  }
-  if (!has(regions_[first], least) && !has(roomiest(), least)) return false;
-  if (!free_.take(length)) return false;
+  uint64_t hand = near;
+  promote(length, 2 * length / roomy, roomy, hand);
+  if (largest_hole() < least || !free_.take(length)) return false;
 
+  const size_t first = region_of(near);
   for (size_t i = 0; i < regions_.size() && length <= kMaxExtent; ++i) {
     if (take_whole(regions_[(first + i) % regions_.size()], length, out)) return true;
   }
-  uint64_t missing = length;
-  bool listed = is_large();
-  while (missing > 0 && out.size() < max_extents(length) && least < length) {
-    if (fit == Fit::kPieces && listed && !has(roomiest(), std::min(missing, kGoodPiece)))
-      listed = promote({.least = kRoomyBlock}) > 0 || promote({.reach = SIZE_MAX}) > 0;
-    Region& region = roomiest();
-    if (fit == Fit::kPieces && !has(region, kGranule)) {
-      listed = is_large();  // Another thread has the bytes in hand, and is about to put them back.
-      std::this_thread::yield();
-    }
-    if (!has(region, std::min(least, missing + kPageSize))) break;
-    missing -= take_pieces(region, missing, align, out);
-  }
-  if (missing == 0 && out.size() <= max_extents(length)) return true;
+  if (least < length && gather(length, least, hand, out)) return true;
 
   if (fit == Fit::kPieces) LH_PROBE("arena.too_many_pieces");
-  free_.add(missing);
+  free_.add(length - bytes_in(out));
   for (const Extent& extent : out) free(extent);
   out.clear();
   return false;
+}
+
+// Finds bytes that have been taken from the count, in pieces of about `least` or more.
+bool Arena::gather(uint64_t length, uint64_t least, uint64_t hand, Extents& out) {
+  uint64_t missing = length;
+  for (int misses = 0; missing > 0 && out.size() < max_extents(length);) {
+    const uint64_t roomy = misses == 0 ? kRoomyBlock : 0;  // Scraps come last.
+    if (least == 0) promote(std::min(missing, kGoodPiece), 1, roomy, hand);
+    if (largest_hole() < std::min(least, missing + kPageSize)) break;
+    const uint64_t taken = take_pieces(roomiest(), missing, length >= kAlignedObject, out);
+    missing -= taken;
+    misses = taken > 0 ? 0 : misses + 1;
+    LH_CHECK(misses < kMostMisses);  // Or the count has bytes that are nowhere.
+  }
+  return missing == 0 && out.size() <= max_extents(length);
 }
 
 bool Arena::take_whole(Region& region, uint64_t length, Extents& out) {

@@ -2,8 +2,9 @@
 // wherever they lie. The arena is cut into regions, each with its own lock and its own trees of
 // holes. In a large arena, small holes first wait in lists, from which pockets take them in bulk.
 //
-// Invariant: the count of free bytes never exceeds what the trees and lists hold, with what is on
-// its way between them. So an allocation that has taken its bytes from it is sure to find them.
+// Invariant: the count of free bytes never exceeds what the trees and lists hold. Bytes leave the
+// count before they leave those, and a hole stays on its list until it is in the trees. So an
+// allocation that has taken its bytes from the count is sure to find them.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -24,7 +25,6 @@ using Extents = absl::InlinedVector<Extent, 4>;
 
 inline constexpr uint64_t kGranule = 16;
 inline constexpr uint64_t kMaxExtent = kGiB;
-inline constexpr uint64_t kGoodPiece = 128 * kKiB;  // Of a large value.
 
 constexpr uint64_t footprint(uint64_t size) { return round_up(size, kGranule); }
 constexpr uint64_t max_extents(uint64_t size) { return std::min(size / kGranule, kMiB); }
@@ -63,9 +63,8 @@ class Arena {
   // then take longer to find those whole.
   void recycle(std::span<const Extent> extents);
   void prefetch_to_recycle(uint64_t offset) const { lists_.prefetch(offset); }
-  // Takes the larger listed holes of a few blocks from `hand` on, each of which lists `least`
-  // bytes. With 0 it looks through the whole arena, and otherwise only nearby.
-  std::vector<Extent> take_listed(uint64_t least, uint64_t& hand);
+  // Takes the larger listed holes of a few blocks from `hand` on.
+  std::vector<Extent> take_listed(HoleLists::Search search, uint64_t& hand);
   // Takes the free bytes of a block, as up to a few hundred holes in order.
   std::vector<Extent> take_all_in(Extent block);
   // Looks at a few more blocks, and moves to the trees the lists that have not grown since it last
@@ -94,9 +93,13 @@ class Arena {
   size_t region_of(uint64_t offset) const;
   Region& roomiest();
   void add_to_trees(Extent extent);
-  std::vector<Extent> count_out(std::vector<Extent> listed);
-  uint64_t promote(HoleLists::Search search);
-  uint64_t promote_block(uint64_t offset);
+  uint64_t largest_hole() { return roomiest().largest.load(std::memory_order_relaxed); }
+  void take_from_list(uint64_t block, HoleLists::Pick pick, std::vector<Extent>& out);
+  size_t move_to_trees(uint64_t block, HoleLists::Pick pick);
+  // Moves holes from the lists to the trees until those have one of `length`. It tries up to that
+  // many `blocks`, each of which lists `least` bytes, from `hand` on.
+  void promote(uint64_t length, uint64_t blocks, uint64_t least, uint64_t& hand);
+  bool gather(uint64_t length, uint64_t least, uint64_t hand, Extents& out);
   static void note_largest(Region& region) ABSL_EXCLUSIVE_LOCKS_REQUIRED(region.mutex);
   static bool take_whole(Region& region, uint64_t length, Extents& out);
   static uint64_t take_pieces(Region& region, uint64_t wanted, bool align, Extents& out);
@@ -107,7 +110,6 @@ class Arena {
   uint64_t helping_;
   HoleLists lists_;
   FreeCount free_;
-  std::atomic<uint64_t> promoting_;  // Where the next search for holes to promote begins.
   std::atomic<uint64_t> tidied_{0};  // Blocks looked at.
 };
 

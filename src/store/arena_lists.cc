@@ -24,29 +24,28 @@ void Arena::recycle(std::span<const Extent> extents) {
   free_.add(bytes_in(extents));
 }
 
-// An allocation may have counted on the bytes meanwhile, and be looking for them.
-std::vector<Extent> Arena::count_out(std::vector<Extent> listed) {
-  if (listed.empty() || free_.take(bytes_in(listed))) return listed;
-  lists_.add(listed);
-  return {};
+// An allocation may have counted on the bytes, and then they stay for it to find.
+void Arena::take_from_list(uint64_t block, HoleLists::Pick pick, std::vector<Extent>& out) {
+  lists_.offer(block, kHolesAtOnce, pick, [&](Extent hole) {
+    if (!free_.take(hole.length)) return false;
+    out.push_back(hole);
+    return true;
+  });
 }
 
-std::vector<Extent> Arena::take_listed(uint64_t least, uint64_t& hand) {
+std::vector<Extent> Arena::take_listed(HoleLists::Search search, uint64_t& hand) {
   std::vector<Extent> holes;
-  HoleLists::Search search{.least = least, .enough = helping_ / 2};
-  if (least == 0) search.reach = SIZE_MAX;
+  search.enough = helping_ / 2;
   for (const uint64_t block : lists_.find(hand, search)) {
     if (holes.empty()) holes.reserve(kHolesAtOnce / 4);
-    if (holes.size() < kHolesAtOnce)
-      lists_.take(block, kHolesAtOnce, HoleLists::Dust::kLeave, holes);
+    if (holes.size() < kHolesAtOnce) take_from_list(block, HoleLists::Pick::kNoDust, holes);
   }
-  return count_out(std::move(holes));
+  return holes;
 }
 
 std::vector<Extent> Arena::take_all_in(Extent block) {
   std::vector<Extent> holes;
-  lists_.take(block.offset, kHolesAtOnce, HoleLists::Dust::kTake, holes);
-  holes = count_out(std::move(holes));
+  take_from_list(block.offset, HoleLists::Pick::kAll, holes);
   Region& region = regions_[region_of(block.offset)];
   const Lock lock(region.mutex);
   for (size_t i = 0; i < kHolesAtOnce; ++i) {
@@ -59,36 +58,32 @@ std::vector<Extent> Arena::take_all_in(Extent block) {
   return holes;
 }
 
-// Moves the larger holes of one block to the trees, and gives the bytes that it looked at. Skimming
-// many blocks at once would leave the pockets only scraps.
-uint64_t Arena::promote(HoleLists::Search search) {
-  uint64_t hand = promoting_.load(std::memory_order_relaxed);
-  const HoleLists::Blocks found = lists_.find(hand, search);
-  promoting_.store(hand, std::memory_order_relaxed);
-  return found.empty() ? 0 : promote_block(found.front());
+// Gives how many holes it moved.
+size_t Arena::move_to_trees(uint64_t block, HoleLists::Pick pick) {
+  size_t moved = 0;
+  lists_.offer(block, kHolesAtOnce, pick, [&](Extent hole) {
+    add_to_trees(hole);
+    ++moved;
+    return true;
+  });
+  return moved;
 }
 
-uint64_t Arena::promote_block(uint64_t offset) {
-  std::vector<Extent> holes;
-  lists_.take(offset, kHolesAtOnce, HoleLists::Dust::kLeave, holes);
-  const uint64_t bytes = bytes_in(holes);
-  uint64_t worthwhile = 0;
-  for (const Extent& hole : holes) worthwhile = std::clamp(hole.length / 2, worthwhile, kGoodPiece);
-  std::erase_if(holes, [&](const Extent& hole) {
-    if (hole.length >= worthwhile) add_to_trees(hole);
-    return hole.length >= worthwhile;
-  });
-  lists_.add(holes);
-  return bytes;
+// It takes from one block at a time, and only its longest holes, or pockets would get only scraps.
+void Arena::promote(uint64_t length, uint64_t blocks, uint64_t least, uint64_t& hand) {
+  for (; is_large() && blocks > 0 && largest_hole() < length; --blocks) {
+    const HoleLists::Blocks found = lists_.find(hand, {.least = least});
+    if (found.empty()) return;
+    move_to_trees(found.front(), HoleLists::Pick::kLongest);
+  }
 }
 
 void Arena::tidy() {
-  std::vector<Extent> holes;
-  for (size_t i = 0; is_large() && i < kBlocksPerTidy && holes.size() < kHolesAtOnce; ++i) {
+  size_t holes = 0;
+  for (size_t i = 0; is_large() && i < kBlocksPerTidy && holes < kHolesAtOnce; ++i) {
     const uint64_t block = bounds_.offset + tidied_++ % divide_up(capacity(), kBlock) * kBlock;
-    if (lists_.rests(block)) lists_.take(block, kHolesAtOnce, HoleLists::Dust::kTake, holes);
+    if (lists_.rests(block)) holes += move_to_trees(block, HoleLists::Pick::kAll);
   }
-  for (const Extent& hole : holes) add_to_trees(hole);
 }
 
 }  // namespace leasehold::store

@@ -172,8 +172,16 @@ TEST_F(ListingArena, AListThatRestsGoesToTheTrees) {
   recycle({kBase + kMiB, kValue});
   arena_.free({kBase + kMiB + kValue, kMiB});
   for (int round = 0; round < 4; ++round) arena_.tidy();
-  EXPECT_TRUE(arena_.take_listed(0, hand_).empty());
+  EXPECT_TRUE(arena_.take_listed({}, hand_).empty());
   EXPECT_EQ(arena_.take_hole(2 * kMiB, kGiB, kBase), (Extent{kBase, 2 * kMiB + kValue}));
+}
+
+// No value can use a hole of half a granule.
+TEST_F(ListingArena, StopsTheNodeIfItCannotFindBytesThatItCountedAsFree) {
+  arena_.free({kBase, kGranule / 2});
+  arena_.free({kBase + kMiB, kGranule / 2});
+  Extents pieces;
+  EXPECT_DEATH(arena_.allocate(kGranule, Fit::kPieces, kBase, pieces), "misses < kMostMisses");
 }
 
 TEST_F(ListingArena, ThreadsThatShareItsLastBytesAreNeverRefused) {
@@ -196,7 +204,7 @@ TEST_F(ListingArena, ThreadsThatShareItsLastBytesAreNeverRefused) {
   EXPECT_EQ(arena_.free_bytes(), kThreads * kValue);
 }
 
-// An allocation that has counted on the bytes often finds that a pocket has them in hand.
+// A pocket often comes to a hole that an allocation has counted on, and not yet found.
 TEST_F(ListingArena, PocketsAndAllocationsThatRaceForOneHoleNeverBothGetIt) {
   recycle({kBase, kValue});
   std::atomic<int> holders = 0;
@@ -210,7 +218,7 @@ TEST_F(ListingArena, PocketsAndAllocationsThatRaceForOneHoleNeverBothGetIt) {
   std::jthread pocket([&](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       uint64_t hand = kBase;
-      use(arena_.take_listed(0, hand));
+      use(arena_.take_listed({}, hand));
       use(arena_.take_all_in({kBase, kBlock}));
     }
   });
@@ -221,6 +229,14 @@ TEST_F(ListingArena, PocketsAndAllocationsThatRaceForOneHoleNeverBothGetIt) {
   pocket = {};
   EXPECT_EQ(shared, 0U);
   EXPECT_EQ(arena_.free_bytes(), kValue);
+}
+
+TEST(Arena, TheLargestFindsItsOnlyFreeBytesInTheFarthestList) {
+  Arena arena({kBase, segment::kMaxMemory});
+  arena.recycle({{{kBase, kGranule}}});
+  Extents pieces;
+  ASSERT_TRUE(arena.allocate(kGranule, Fit::kPieces, kBase + kBlock, pieces));
+  EXPECT_EQ(pieces, (Extents{{kBase, kGranule}}));
 }
 
 TEST(Arena, ThreadsThatShareItLoseNoByte) {

@@ -27,7 +27,6 @@ constexpr uint64_t kSweptObjects = 64 * Neighbours::kEntries;
 // A block remembers too few of any smaller objects.
 constexpr uint64_t kRememberedSize = kBlock / Neighbours::kEntries;
 constexpr int kMostSweeps = 32;  // For one value.
-constexpr int kRefills = 2;
 
 uint64_t next_random(Evictor& evictor) {
   evictor.random = evictor.random * 6364136223846793005 + 1442695040888963407;
@@ -87,34 +86,36 @@ Extents Store::from_pocket(uint64_t length, Evictor& evictor) {
     const Lock lock(pocket.mutex);
     if (Extents parts = pocket.cut(length, Fit::kWhole); !parts.empty()) return parts;
   }
-  // While little is free, a thread that sweeps makes its own room. If it filled scraps then, the
-  // slack would never build up, and they would get ever smaller.
-  for (int tries = 0;
+  // While little is free, a thread that sweeps takes only good room, and otherwise makes its own.
+  // If it filled scraps then, the slack would never build up, and they would get ever smaller.
+  for (int sweeps = 0;
        evictor.sweeps && emptying_ == 0 && arena_.most_free_bytes() < capacity() / kSlackShare;) {
     const Fit fit = evictor.by_age ? Fit::kWhole : Fit::kPieces;
-    Extents parts = refill(length, fit, arena_.helping() / 4, evictor);
-    if (!parts.empty() || tries++ == kMostSweeps) return parts;
+    Extents parts = refill(length, fit, {.least = arena_.helping() / 4}, evictor);
+    if (!parts.empty() || sweeps++ == kMostSweeps) return parts;
     if (!could_fit(length, next_random(evictor) % kShards) || !evict_some(evictor, UINT64_MAX))
       break;
     if (evictor.by_age) break;  // Such a sweep leaves only scraps.
   }
-  Extents parts = refill(length, Fit::kPieces, std::min(length, arena_.helping() / 32), evictor);
-  for (int tries = 0; tries < kRefills && parts.empty() && arena_.has_free(length); ++tries)
-    parts = refill(length, Fit::kPieces, 0, evictor);
-  return parts;
+  // Otherwise it takes modest room nearby, and only then any scraps from the whole arena.
+  const uint64_t modest = std::min(length, arena_.helping() / 32);
+  Extents parts = refill(length, Fit::kPieces, {.least = modest}, evictor);
+  if (!parts.empty() || !arena_.has_free(length)) return parts;
+  return refill(length, Fit::kPieces, {.reach = SIZE_MAX}, evictor);
 }
 
-// Tries blocks that list `least` bytes, then a hole that has as many, and then perhaps pieces.
-Extents Store::refill(uint64_t length, Fit fit, uint64_t least, Evictor& evictor) {
+// Cuts the value whole from what a sweep has left in the pocket, or else from the lists that
+// `search` finds. Failing that it adds a hole from the trees, and cuts as `fit` allows.
+Extents Store::refill(uint64_t length, Fit fit, HoleLists::Search search, Evictor& evictor) {
   Pocket& pocket = pocket_of(evictor);
   const Lock lock(pocket.mutex);
   if (Extents parts = pocket.cut(length, Fit::kWhole); !parts.empty()) return parts;
   if (emptying_ > 0) return pocket.cut(length, fit);
-  pocket.add_patch(arena_.take_listed(least, evictor.hand), arena_);
+  pocket.add_patch(arena_.take_listed(search, evictor.hand), arena_);
   if (Extents parts = pocket.cut(length, Fit::kWhole); !parts.empty()) return parts;
+  const uint64_t least = std::max(search.least, length);
   // Values of one size must leave no scraps between them, which would split later ones.
   const uint64_t most = arena_.helping() / length * length;
-  least = std::max(least, length);
   std::optional<Extent> hole = arena_.take_hole(least, most, evictor.near);
   if (!hole) hole = arena_.take_hole(least, most, evictor.near = arena_.roomiest_place());
   if (hole) pocket.add_patch({&*hole, 1}, arena_);
@@ -158,8 +159,8 @@ std::optional<uint64_t> Store::evict_some(Evictor& evictor, uint64_t wanted) {
   if (victim->size == 0) return 0;
   evictor.near = victim->offset;
   if (!evictor.sweeps) return victim->size;
-  return victim->size +
-         (evictor.by_age ? sweep_by_age(*victim, evictor) : sweep_block(*victim, evictor, wanted));
+  return victim->size + (evictor.by_age ? sweep_by_age(*victim, evictor.queue)
+                                        : sweep_block(*victim, evictor, wanted));
 }
 
 bool Store::could_fit(uint64_t length, uint32_t first_shard) const {

@@ -118,18 +118,27 @@ HoleLists::Blocks HoleLists::find(uint64_t& hand, Search search) {
   return found;
 }
 
-void HoleLists::take(uint64_t offset, size_t most, Dust dust, std::vector<Extent>& out) {
+uint32_t HoleLists::shortest_offered(const Block& block, size_t most, Pick pick) {
+  const uint32_t mean = block.bytes / block.older.size();
+  uint32_t least = block.older.size() > most ? mean : pick == Pick::kAll ? 0 : mean / 2;
+  if (pick != Pick::kLongest) return least;
+  for (const Hole hole : block.older)
+    least = std::max(least, std::min<uint32_t>(hole.length / 2, kGoodPiece));
+  return least;
+}
+
+void HoleLists::offer(uint64_t offset, size_t most, Pick pick,
+                      absl::FunctionRef<bool(Extent)> taker) {
   const size_t index = index_of(offset);
   Block& block = blocks_[index];
   const Lock lock(block.mutex);
   join(block);
   if (block.older.empty()) return;
-  const uint32_t mean = block.bytes / block.older.size();
-  const uint32_t least = block.older.size() > most ? mean : dust == Dust::kLeave ? mean / 2 : 0;
+  const uint32_t least = shortest_offered(block, most, pick);
   uint32_t bytes = block.bytes;
   std::erase_if(block.older, [&](Hole hole) {
     if (hole.length < least || most == 0) return false;
-    out.push_back({start_ + index * kBlock + hole.offset, hole.length});
+    if (!taker({start_ + index * kBlock + hole.offset, hole.length})) return false;
     bytes -= hole.length;
     --most;
     return true;

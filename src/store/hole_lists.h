@@ -5,6 +5,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <atomic>
@@ -19,6 +20,7 @@
 namespace leasehold::store {
 
 inline constexpr uint64_t kBlock = 2 * kMiB;
+inline constexpr uint64_t kGoodPiece = 128 * kKiB;  // Of a large value.
 
 class HoleLists {
  public:
@@ -31,8 +33,12 @@ class HoleLists {
     size_t reach = 1024;  // How many blocks to look at.
   };
 
-  // A block's dust is its holes of under half their mean size.
-  enum class Dust : uint8_t { kLeave, kTake };
+  // Which of a block's holes to offer.
+  enum class Pick : uint8_t {
+    kAll,
+    kNoDust,   // Those of at least half the mean length.
+    kLongest,  // Of those, the good pieces and any that are at least half as long as the longest.
+  };
 
   explicit HoleLists(Extent arena);
 
@@ -43,8 +49,9 @@ class HoleLists {
   // A few blocks that have more bytes than those around them, from `hand` on, which it moves. It
   // starts fetching their lists.
   Blocks find(uint64_t& hand, Search search);
-  // Adds to `out` up to `most` of a block's holes. If it has more, they are among its larger ones.
-  void take(uint64_t offset, size_t most, Dust dust, std::vector<Extent>& out);
+  // Offers up to `most` of a block's holes to `taker`, which says whether it took each. If there
+  // are more, they are among the larger ones. The list stays locked meanwhile.
+  void offer(uint64_t offset, size_t most, Pick pick, absl::FunctionRef<bool(Extent)> taker);
   // Whether the block has holes, and none has been added since the last call.
   bool rests(uint64_t offset);
 
@@ -72,6 +79,8 @@ class HoleLists {
   size_t index_of(uint64_t offset) const { return (offset - start_) / kBlock; }
   uint8_t rank(size_t index) const { return ranks_[index].load(std::memory_order_relaxed); }
   void account(Block& block, uint32_t bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(block.mutex);
+  static uint32_t shortest_offered(const Block& block, size_t most, Pick pick)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(block.mutex);
   static void spill(Block& block) ABSL_EXCLUSIVE_LOCKS_REQUIRED(block.mutex);
   static void join(Block& block) ABSL_EXCLUSIVE_LOCKS_REQUIRED(block.mutex);
 

@@ -10,17 +10,18 @@ namespace leasehold::store {
 namespace {
 
 constexpr uint64_t kStart = 18 * kMiB;
-constexpr auto kTake = HoleLists::Dust::kTake;
-constexpr auto kLeave = HoleLists::Dust::kLeave;
+using enum HoleLists::Pick;
 
 class Lists : public testing::Test {
  protected:
   void add(uint64_t offset, uint64_t length) { lists_.add({{{kStart + offset, length}}}); }
 
-  std::vector<Extent> take(size_t most, HoleLists::Dust dust) {
+  std::vector<Extent> take(size_t most, HoleLists::Pick pick) {
     std::vector<Extent> holes;
-    lists_.take(kStart, most, dust, holes);
-    for (Extent& hole : holes) hole.offset -= kStart;
+    lists_.offer(kStart, most, pick, [&](Extent hole) {
+      holes.push_back({hole.offset - kStart, hole.length});
+      return true;
+    });
     return holes;
   }
 
@@ -45,7 +46,7 @@ TEST_F(Lists, GiveBackWhatWasAddedAsRuns) {
     std::shuffle(added.begin(), added.end(), random);
     for (const Extent& hole : added) add(hole.offset, hole.length);
     added.resize(join_neighbours(added).size());
-    EXPECT_EQ(take(SIZE_MAX, kTake), added);
+    EXPECT_EQ(take(SIZE_MAX, kAll), added);
     EXPECT_TRUE(find({.reach = SIZE_MAX}).empty());
   }
 }
@@ -53,15 +54,31 @@ TEST_F(Lists, GiveBackWhatWasAddedAsRuns) {
 TEST_F(Lists, LeaveDustWhereItCanJoinALaterHole) {
   add(0, 64);
   add(kMiB, 8 * kKiB);
-  EXPECT_EQ(take(10, kLeave), (std::vector<Extent>{{kMiB, 8 * kKiB}}));
+  EXPECT_EQ(take(10, kNoDust), (std::vector<Extent>{{kMiB, 8 * kKiB}}));
   add(64, kKiB);
-  EXPECT_EQ(take(10, kLeave), (std::vector<Extent>{{0, 64 + kKiB}}));
+  EXPECT_EQ(take(10, kNoDust), (std::vector<Extent>{{0, 64 + kKiB}}));
+}
+
+TEST_F(Lists, GiveALargeValueOnlyGoodPiecesOrTheirLongestHoles) {
+  add(0, 40 * kKiB);
+  add(64 * kKiB, 100 * kKiB);
+  add(256 * kKiB, kGoodPiece);
+  add(kMiB, 3 * kGoodPiece);
+  EXPECT_EQ(bytes_in(take(10, kLongest)), 4 * kGoodPiece);
+  EXPECT_EQ(bytes_in(take(10, kLongest)), 100 * kKiB);
+}
+
+TEST_F(Lists, KeepAHoleThatWasOfferedAndNotTaken) {
+  add(0, 64);
+  lists_.offer(kStart, 10, kAll, [](Extent /*hole*/) { return false; });
+  EXPECT_EQ(find({}).size(), 1U);
+  EXPECT_EQ(take(10, kAll), (std::vector<Extent>{{0, 64}}));
 }
 
 TEST_F(Lists, GiveTheLargerOfTooManyHoles) {
   for (uint64_t i = 0; i < 10; ++i) add(i * 64 * kKiB, i < 7 ? kKiB : 4 * kKiB);
-  EXPECT_EQ(bytes_in(take(2, kTake)), 8 * kKiB);
-  EXPECT_EQ(bytes_in(take(10, kTake)), 11 * kKiB);
+  EXPECT_EQ(bytes_in(take(2, kAll)), 8 * kKiB);
+  EXPECT_EQ(bytes_in(take(10, kAll)), 11 * kKiB);
 }
 
 TEST_F(Lists, FindTheRoomiestBlockNearbyAndGoOnFromThere) {
@@ -89,17 +106,17 @@ TEST_F(Lists, CountTheMemoryThatTheyKeepWhetherOrNotItIsInUse) {
   const uint64_t before = lists_.metadata_bytes();
   for (uint64_t i = 0; i < 1000; ++i) add(i * 64, 16);
   EXPECT_GE(lists_.metadata_bytes() - before, 7000U);
-  take(SIZE_MAX, kTake);
+  take(SIZE_MAX, kAll);
   EXPECT_EQ(lists_.metadata_bytes(), before);
   for (uint64_t i = 0; i < 50; ++i) add(i * 64, 16);
-  take(SIZE_MAX, kTake);
+  take(SIZE_MAX, kAll);
   EXPECT_GE(lists_.metadata_bytes() - before, 400U);
 }
 
 TEST_F(Lists, StopTheNodeIfAHoleIsAddedTwice) {
   add(0, 64);
   add(48, 16);
-  EXPECT_DEATH(take(10, kTake), "offset >= end");
+  EXPECT_DEATH(take(10, kAll), "offset >= end");
 }
 
 // A hole that was added twice shows when its list is next sorted.

@@ -15,7 +15,7 @@ namespace leasehold::store {
 
 class alignas(kCacheLine) Pocket {
  public:
-  // Its owner holds this while it sweeps or takes holes, so that an emptier waits for those bytes.
+  // Its owner holds this while it sweeps a block or takes holes, so an emptier waits for the bytes.
   Mutex mutex;
 
   // From the smallest hole that fits, or if `fit` allows, in a few pieces. Empty if it cannot.

@@ -1,7 +1,6 @@
 // A node's objects: shards that each have a lock, over one arena. It does no I/O.
 //
-// Locks are taken in the order pocket, shard, arena region or list, and never two of a kind at
-// once.
+// Locks are taken in the order pocket, shard, list, arena region, and never two of a kind at once.
 #pragma once
 
 #include <memory>
@@ -66,7 +65,7 @@ class Store {
   Pocket& pocket_of(Evictor& evictor);
   std::span<Pocket> pockets() const;
   Extents from_pocket(uint64_t length, Evictor& evictor);
-  Extents refill(uint64_t length, Fit fit, uint64_t least, Evictor& evictor);
+  Extents refill(uint64_t length, Fit fit, HoleLists::Search search, Evictor& evictor);
   std::optional<Room> from_arena(uint64_t size, Evictor& evictor, uint64_t patience);
   std::optional<uint64_t> evict_some(Evictor& evictor, uint64_t wanted);
   const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
@@ -78,7 +77,7 @@ class Store {
   // sweep.cc. These two give the bytes that they evicted. Holes of `wanted` bytes or more are left
   // in the arena, for the caller.
   uint64_t sweep_block(const Victim& victim, Evictor& evictor, uint64_t wanted);
-  uint64_t sweep_by_age(const Victim& victim, Evictor& evictor);
+  uint64_t sweep_by_age(const Victim& victim, Place queue);
   void evict_all(const Neighbours::Slots& slots, Sweep& sweep);
 
   std::byte* base_;

@@ -40,13 +40,13 @@ uint64_t Store::sweep_block(const Victim& victim, Evictor& evictor, uint64_t wan
 }
 
 // Takes the fronts of the victim's queue in a few shards, which it walks side by side.
-uint64_t Store::sweep_by_age(const Victim& victim, Evictor& evictor) {
-  Sweep sweep{bounds_, evictor.queue, victim.age - victim.age / 16};
+uint64_t Store::sweep_by_age(const Victim& victim, Place queue) {
+  Sweep sweep{bounds_, queue, victim.age - victim.age / 16};
   const auto shard = [&](uint32_t i) -> const Shard& {
     return unlocked((victim.shard + i) % kShards);
   };
   std::array<std::optional<uint32_t>, kShardsByAge> next;
-  for (uint32_t i = 0; i < kShardsByAge; ++i) next[i] = shard(i).guess_front(sweep.queue);
+  for (uint32_t i = 0; i < kShardsByAge; ++i) next[i] = shard(i).guess_front(queue);
   Neighbours::Slots slots;
   for (size_t step = 0; step < kShardsByAge * kObjectsByAge; ++step) {
     const uint32_t i = step % kShardsByAge;
@@ -55,7 +55,6 @@ uint64_t Store::sweep_by_age(const Victim& victim, Evictor& evictor) {
     slots.push_back(*id * kShards + shard(i).number());
     next[i] = shard(i).guess_next(*id);
   }
-  const Lock lock(pocket_of(evictor).mutex);
   evict_all(slots, sweep);
   return sweep.bytes;
 }
