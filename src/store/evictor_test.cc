@@ -75,6 +75,17 @@ TEST_F(LargeStore, ANeighbourThatIsLeasedKeptUnreadOrLatelyReadStays) {
   for (const TestLease& lease : leases) EXPECT_TRUE(store_.read(lease));
 }
 
+// Objects that were put together are read at different times. Any that stay mix a block's ages.
+TEST_F(LargeStore, ANeighbourGoesOnceItHasWaitedASixthAsLongAsTheVictim) {
+  put(kFilling - kFilling / 5);
+  store_.touch(name_of(1));
+  put(kFilling / 5 - kFilling / 7);
+  store_.touch(name_of(2));
+  put(kFilling / 7 + 1);
+  EXPECT_EQ(missing(0, kPerBlock), kPerBlock - 1);
+  EXPECT_TRUE(store_.find(name_of(2)));
+}
+
 TEST_F(LargeStore, TheHolesAroundLeasedObjectsServeOneValueAndNoOtherBlockIsEvicted) {
   put(kFilling + kPerBlock);
   std::vector<TestLease> leases;

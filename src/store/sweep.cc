@@ -16,7 +16,7 @@ constexpr size_t kObjectsByAge = 32;  // Of each.
 // at one time, the block is then evicted at one time again, and seldom touches the arena's trees.
 uint64_t Store::sweep_block(const Victim& victim, Evictor& evictor, uint64_t wanted) {
   const Neighbours::Slots slots = neighbours_.take(victim.offset, victim.time, victim.age / 4 * 3);
-  Sweep sweep{neighbours_.block_of(victim.offset), evictor.queue, victim.age / 4};
+  Sweep sweep{neighbours_.block_of(victim.offset), evictor.queue, victim.age / 6};
   Pocket& pocket = pocket_of(evictor);
   const Lock lock(pocket.mutex);
   evict_all(slots, sweep);
