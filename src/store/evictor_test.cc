@@ -86,6 +86,14 @@ TEST_F(LargeStore, ANeighbourGoesOnceItHasWaitedASixthAsLongAsTheVictim) {
   EXPECT_TRUE(store_.find(name_of(2)));
 }
 
+TEST_F(LargeStore, ANeighbourThatWasPutAFifthLaterThanTheVictimStays) {
+  put(kPerBlock / 2);
+  store_.step_clock(kFilling * 1ms / 4);
+  put(kFilling - kPerBlock / 2 + 1);
+  EXPECT_EQ(missing(0, kPerBlock / 2), kPerBlock / 2);
+  EXPECT_EQ(missing(kPerBlock / 2, next_), 0U);
+}
+
 TEST_F(LargeStore, TheHolesAroundLeasedObjectsServeOneValueAndNoOtherBlockIsEvicted) {
   put(kFilling + kPerBlock);
   std::vector<TestLease> leases;

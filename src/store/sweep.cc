@@ -15,7 +15,7 @@ constexpr size_t kObjectsByAge = 32;  // Of each.
 // Takes the victim's neighbours, and hands the holes of their block to the thread's pocket. Filled
 // at one time, the block is then evicted at one time again, and seldom touches the arena's trees.
 uint64_t Store::sweep_block(const Victim& victim, Evictor& evictor, uint64_t wanted) {
-  const Neighbours::Slots slots = neighbours_.take(victim.offset, victim.time, victim.age / 4 * 3);
+  const Neighbours::Slots slots = neighbours_.take(victim.offset, victim.time, victim.age / 8 * 7);
   Sweep sweep{neighbours_.block_of(victim.offset), evictor.queue, victim.age / 6};
   Pocket& pocket = pocket_of(evictor);
   const Lock lock(pocket.mutex);
