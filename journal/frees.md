@@ -117,7 +117,7 @@ A small put now looks first at its victim's block, and a pocket's last tries sea
 Before the heap grows, the fullest size is freed if the cache holds over a quarter as much as is in use.
 
 **The lost reads are real, and few.** Within about 10% of the cliff, objects go up to 6% younger, and the cliff comes perhaps 1% sooner.
-More values are in pieces there, which probably mixes the ages in a block. That was not proved, and is not fixed.
+More values are in pieces there, which probably mixes the ages in a block. That was not proved. [The sweep's rules](sweeps.md#moving-the-cliff) later mended it.
 
 | Load | `c2af452` | New |
 |---|---|---|
@@ -128,8 +128,34 @@ More values are in pieces there, which probably mixes the ages in a block. That 
 | `relay` on a 2 GiB node with a TTL of 4 s, at 76,000, 84,000 and 90,000/s: lost reads in nine runs | 0 | 0 |
 | At 97,000/s, of about 570,000 | 1,243, 4,924, 6,531 | 2,182, 6,167, 7,381 |
 
-The tests missed 9 of 25 planted bugs, and now miss one: taking the pocket's lock out of `sweep_by_age`. That lock only covers the
-moment in which an evicted object is neither evictable nor free, which a single eviction leaves open too.
+The tests missed 9 of 25 planted bugs, and then one: taking the pocket's lock out of `sweep_by_age`. That lock only covered the
+moment in which an evicted object is neither evictable nor free, which a single eviction leaves open too, so it is gone.
 
-The longest removal took 1.4 ms against 0.3, in a block of 16-byte values, whose list is sorted under the shard's lock. A block's list
-may also keep 1 KiB of unused space, which `metadata_bytes` does not count.
+## Mending
+
+| Fault | Cause | Change |
+|---|---|---|
+| `allocate` would spin for ever on a miscounted byte | Threads held free bytes between the lists and the trees, so it had to wait for them | A hole stays on its locked list until it has moved. 100,000 empty searches in a row stop the node |
+| Removing 16-byte values held a shard's lock for long | A list was sorted each time that it doubled | At most 1,024 holes are sorted. The longest of 400,000 removals took 2.2 to 2.5 ms, and takes 0.11 to 0.18; at `c2af452` it was 0.06 |
+| `metadata_bytes` missed the lists' vectors | | It counts their capacity |
+| One test took 434 s under the thread sanitizer, and 295 of the address sanitizer's run | It took 32,768 snapshots, and each walked up to 52,000 timers that the test never let expire | Tests read plain counters directly: 2.6 s and 0.4 s |
+
+There is now one way to promote listed holes. It starts at the caller's last victim, which replaced both a shared hand and a special
+case for that victim's block. A roomier block among the next 64 may now be tried in its place. A pocket searches the whole arena once, where it did so twice.
+Four further cuts were tried in the simulation, and undone:
+
+| Cut | Load | With the rule, and without |
+|---|---|---|
+| Promote all but a block's dust, and not only its longest holes | `reads=`, 4 GiB | 1.26 and 1.43 extents for each value |
+| Let a pocket take any nearby block, however little it lists | Plain at a tenth the size | 1.02 and 1.44 |
+| Promote two blocks for each round of pieces | Half with `reads=` | 1.69 and 1.80 |
+| Take pieces from any block, and not first from those that list 32 KiB | `reads=`, 1 and 8 GiB | At most 350 and 1,450 extents in one value |
+
+`relay` ran as above, on shared cores, with `7d1b70d` and the new code in turn. The new code has the new rules for sweeps.
+
+| Load | Node CPU for each operation, µs: old; new | Thousand puts/s: old; new |
+|---|---|---|
+| Plain | 2.77, 2.61, 2.60; 2.63, 2.71, 2.76 | 461, 467, 480; 485, 438, 430 |
+| `reads=` | 3.19, 2.96, 2.74; 2.87, 2.87, 2.91 | 420, 479, 446; 460, 490, 443 |
+| Plain, before the rule of seven eighths, on a busy machine | 2.58, 2.66, 2.75; 2.51, 2.95, 2.77 | 502, 554, 477; 469, 439, 378 |
+| The same, on a quieter one | 2.51, 2.61, 2.71, 2.69; 2.37, 2.41, 2.72, 2.70 | 508, 493, 493, 490; 569, 510, 442, 461 |

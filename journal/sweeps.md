@@ -144,3 +144,36 @@ the size gain nothing, since a block lists only its last 255. They are now [swep
 
 Two refinements were dropped as needless: a flag that counted an expired lease's TTL towards the object's age (0.45 tree changes
 against 0.47), and refusing blocks whose holes were short (0.47 against 0.27 without it).
+
+## Moving the cliff
+
+With [lists of holes](frees.md#review), objects near the cliff went up to 6% younger. The lists were the wrong place to look. Trying the
+trees first, ignoring the lists while sweeping, taking one block at a time, asking for roomier blocks, and refilling after sweeps of an eighth or a half
+of a block all left the median age between 679 and 691 ms, at 128,000 puts/s.
+
+A neighbour goes if it has waited some share of the victim's time in the queue, and was put another share of that time ago.
+Those two shares decide it. This is the simulation on 4 GiB with a TTL of 30 s, for 45 s, with two seeds.
+
+| Waited; put | At 128,000/s: age in ms, least and median | Values in pieces | Reads lost at 128,000/s | At 132,000/s | At 137,000/s |
+|---|---|---|---|---|---|
+| 1/4; 3/4, at `c2af452` | 437, 701 | 13% | 18, 2,298 | 56,680, 38,438 | |
+| 1/4; 3/4 | 438, 681 | 20% | 318, 3,164 | 65,391, 49,111 | 127,302, 132,968 |
+| 1/3; 3/4 | 403, 864 | 27% | 64,211, 77,762 | | |
+| 1/4; 1/2 | 269, 868 | 26% | 199,055, 204,002 | | |
+| 1/6; 3/4 | 505, 781 | 6.6% | 0, 0 | 1, 0 | 872, 2,074 |
+| 1/4; 7/8 | 571, 757 | 8.3% | 0, 0 | 0, 0 | 10,438, 26,987 |
+| **1/6; 7/8** | 571, 764 | 6.9% | 0, 0 | 0, 0 | 0, 0 |
+| 1/4; 1 | 271, 750 | 9.3% | 1, 0 | | |
+
+Ages and pieces are of the second seed. A real node of 2 GiB, with a TTL of 4 s, agreed:
+
+| Waited; put | Reads lost at 84,000/s | At 94,000/s | At 97,000/s | Node CPU for each operation at 97,000/s, µs |
+|---|---|---|---|---|
+| 1/4; 3/4 | 0 | 3,009 | 13,759, 14,482, 21,660 | 4.9, 4.7, 4.9 |
+| 1/6; 3/4 | 0, 1 | 0, 12, 0 | 2, 2, 2 | 4.1, 4.1, 4.2 |
+| **1/6; 7/8** | | 0, 0, 0 | 0 | 4.3 |
+
+A sixth alone costs nothing anywhere, but leaves the youngest victims no older, and that one read was lost well short of the cliff.
+Seven eighths makes them about 12% older at every rate. Its price is more values in pieces on a small node: 3.5% against 2.2% with
+plain puts on 4 GiB and a TTL of 12 s, and 17% against 13% when half have `reads`. On 8 and 16 GiB, plain puts did not change.
+`hot`'s hit ratio was 0.855 with a quarter and with a sixth, and was not measured with seven eighths.
