@@ -126,6 +126,16 @@ void drive(Call& call, std::span<Flow* const> flows) {
     find_ready(call, flows, !awake, now, sockets);
   }
   own.pace.note_call();
+  static const int nap = getenv("NAP") ? atoi(getenv("NAP")) : 0;
+  thread_local Time looked_at{0};
+  thread_local int64_t sleeps = 0;
+  if (nap != 0 && at_station && now - looked_at > nap * 1ms) {
+    looked_at = now;
+    if (const int64_t so_far = thread_usage().sleeps; std::exchange(sleeps, so_far) == so_far) {
+      std::this_thread::sleep_for(1us);
+      ++sleeps;
+    }
+  }
   if (!call.brief()) call.core().keeper.look_later();
 }
 
