@@ -4,7 +4,6 @@
 #include <cmath>
 #include <deque>
 
-#include "base/trial.h"
 #include "bench/failure.h"
 
 namespace leasehold::bench {
@@ -57,9 +56,6 @@ bool PacedWriter::put_next(Window window, OnStored stored) {
     wait_until(due_);
     refused = session_.put(window.end + kOverrun, [&](const Stored& run) {
       stored(run);
-      LH_CELL("puts") += run.count;
-      LH_CELL("wait") += run.count * ((run.time - due_) / 1us);
-      if (run.time - due_ > 5ms) LH_CELL("late") += run.count;
       if (window.holds(due_) || window.holds(run.time)) waits_.add(run.time - due_, run.count);
       if (!window.holds(run.time)) return;
       puts_ += run.count;
@@ -143,10 +139,6 @@ class RelayLoad::Reader {
     }
     const auto ops = session_.read();
     const Time done = session_.arrival();
-    if (!ops.empty()) {
-      LH_CELL("reads") += ops.size();
-      LH_CELL("rwait") += ops.size() * ((done - taken_[0].due) / 1us);
-    }
     for (size_t i = 0; i < ops.size(); ++i) {
       const Read& read = taken_[i];
       if (!read.is_last()) push({read.again, read.id, kNever});

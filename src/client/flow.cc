@@ -96,13 +96,7 @@ void drive(Call& call, std::span<Flow* const> flows) {
   });
   const Duration budget = only_rings ? kRingBudget : wire::Spinner::kBudget;
   Sockets sockets(flows.size(), {.revents = POLLOUT});
-  bool crowded = false;
-  for (Time before = now;; before = std::exchange(now, boot_time())) {
-    crowded |= now - before > TRIAL("G", 500) * 1us;
-    if (TRIAL("I", 0) != 0 && at_station && now - before > TRIAL("G", 500) * 1us) {
-      std::this_thread::sleep_for(TRIAL("I", 0) * 1us);
-      now = boot_time();
-    }
+  for (;; now = boot_time()) {
     bool active = false;
     bool moved = false;
     for (size_t i = 0; i < flows.size(); ++i) {
@@ -132,31 +126,6 @@ void drive(Call& call, std::span<Flow* const> flows) {
     find_ready(call, flows, !awake, now, sockets);
   }
   own.pace.note_call();
-  static const int nap = getenv("NAP") ? atoi(getenv("NAP")) : 0;
-  thread_local Time hopped_at{0};
-  crowded |= TRIAL("H", 0) != 0 && boot_time() - now > TRIAL("G", 500) * 1us;
-  thread_local int strikes = 0;
-  thread_local int seen_on = -1;
-  if (std::exchange(seen_on, sched_getcpu()) != seen_on) strikes = 0;
-  if (TRIAL("H", 0) != 0 && at_station && crowded && ++strikes >= TRIAL("H", 0)) {
-    hopped_at = now;
-    cpu_set_t all;
-    sched_getaffinity(0, sizeof all, &all);
-    cpu_set_t others = all;
-    CPU_CLR(sched_getcpu(), &others);
-    sched_setaffinity(0, sizeof others, &others);
-    sched_setaffinity(0, sizeof all, &all);
-    LH_CELL("hops") += 1000;
-  }
-  thread_local Time looked_at{0};
-  thread_local int64_t sleeps = 0;
-  if (nap != 0 && at_station && now - looked_at > nap * 1ms) {
-    looked_at = now;
-    if (const int64_t so_far = thread_usage().sleeps; std::exchange(sleeps, so_far) == so_far) {
-      std::this_thread::sleep_for(1us);
-      ++sleeps;
-    }
-  }
   if (!call.brief()) call.core().keeper.look_later();
 }
 

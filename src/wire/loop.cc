@@ -4,13 +4,11 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
 
 #include "base/check.h"
-#include "base/trial.h"
 #include "base/units.h"
 
 namespace leasehold::wire {
@@ -169,32 +167,7 @@ void Loop::run() {
     if (polls ? hot_.empty() || due : due && (worked || must_flush())) {
       worked |= dispatch_events(0);
     }
-    const int y = TRIAL("Y", 0);
-    const auto gives_way = [&] {
-      if (y == 0) return false;
-      if (y < 3 && (hot_.size() != 1 || hot_[0]->channel_.rings() == nullptr)) return false;
-      if (y == 1 && !hot_[0]->within_batch()) return false;
-      if (y == 4 && name_[0] != 'f') return false;
-      if (y == 5 && name_[0] == 'f') return false;
-      if (++offers_ > TRIAL("N", 1)) return false;
-      spinner_.step_aside(now_);
-      return true;
-    };
-    if (worked) offers_ = 0;
-    thread_local int64_t slice = 0;
-    if (!polls && TRIAL("P", 0) != slice) {
-      slice = TRIAL("P", 0);
-      struct {
-        uint32_t size = 48, policy = 0;
-        uint64_t flags = 0;
-        int32_t nice = 0;
-        uint32_t priority = 0;
-        uint64_t runtime = 0, deadline = 0, period = 0;
-      } attr;
-      attr.runtime = slice * 1000;
-      syscall(SYS_sched_setattr, 0, &attr, 0);
-    }
-    if (!worked && !must_flush() && !(polls ? spinner_.spin(now_) : gives_way()))
+    if (!worked && !must_flush() && !(polls && spinner_.spin(now_)))
       worked = poll_hot(true) || !hot_.empty() || sleep();
     if ((must_flush() && flush_dirty()) || worked) spinner_.worked();
     now_ = clock_.now();

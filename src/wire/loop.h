@@ -130,7 +130,6 @@ class Loop {
   // it.
   std::mutex awake_;
   bool running_ = true;
-  int offers_ = 0;
   const Connection* reading_ = nullptr;
   Time flush_at_ = kNever;  // For dirty_.
   ForwardTime clock_{boot_clock()};

@@ -12,7 +12,6 @@
 
 #include "base/clock.h"
 #include "base/mutex.h"
-#include "base/trial.h"
 
 namespace leasehold::wire {
 
@@ -119,7 +118,7 @@ class Spinner {
     sched_yield();
     const Time back = boot_time();
     courtesy_.note(back, back - now);
-    crowded_ |= back - now > TRIAL("L", 400) * 1us;
+    crowded_ |= back - now > kLongestTurn;
     return back;
   }
 

@@ -6,11 +6,8 @@
 #include <csignal>
 #include <cstring>
 
-#include "base/checksum.h"
 #include "base/forks.h"
 #include "base/per_thread.h"
-#include "base/prefetch.h"
-#include "base/trial.h"
 #include "base/units.h"
 
 namespace leasehold::wire {
@@ -105,41 +102,7 @@ Splicer::Pages Splicer::lasting_pages(std::span<const iovec> parts, std::span<co
 
 ssize_t Splicer::send(int socket, std::span<const iovec> parts, std::span<const bool> lasting) {
   Pipe* const pipe = per_thread<Pipe>();
-  thread_local const bool is_fetch = [] {
-    char n[16];
-    pthread_getname_np(pthread_self(), n, 16);
-    return n[0] == 'f';
-  }();
-  const int mode = is_fetch ? TRIAL("F", 0) : TRIAL("W", 0);
-  Pages pages;
-  if (mode == 1 || mode == 3) {
-    if (big_ == nullptr) {
-      big_ = static_cast<std::byte*>(aligned_alloc(2 * kMiB, 64 * kMiB));
-      madvise(big_, 64 * kMiB, MADV_HUGEPAGE);
-    }
-    const size_t start = big_used_;
-    const size_t most = TRIAL("M", 4096) * kKiB;
-    for (size_t i = 0; i < parts.size() && big_used_ - start < most; ++i) {
-      size_t n = i + 1;
-      while (n < parts.size() && parts[n].iov_len < 512)
-        prefetch_to_read(parts[n].iov_base, parts[n].iov_len), ++n;
-      copy_and_crc32c(
-          big_ + big_used_, {static_cast<std::byte*>(parts[i].iov_base), parts[i].iov_len}, 0,
-          Reuse::kSoon, n < parts.size() ? static_cast<std::byte*>(parts[n].iov_base) : nullptr);
-      big_used_ += parts[i].iov_len;
-    }
-    pages.push_back({big_ + start, big_used_ - start});
-  } else {
-    pages = lasting_pages(parts, lasting);
-    if (mode == 2) {
-      for (const iovec& part : parts) prefetch_to_read(part.iov_base, part.iov_len);
-    }
-    if (mode == 4) {
-      for (const iovec& part : parts)
-        for (size_t at = 0; at < part.iov_len; at += 64)
-          __builtin_prefetch(static_cast<char*>(part.iov_base) + at, 0, 2);
-    }
-  }
+  Pages pages = lasting_pages(parts, lasting);
   errno = ENOBUFS;
   if (pages.empty() || pipe == nullptr || !pipe->widen()) return -1;
   ssize_t total = 0;

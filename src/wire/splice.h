@@ -24,7 +24,7 @@ class Splicer {
   // whether it may be read late.
   ssize_t send(int socket, std::span<const iovec> parts, std::span<const bool> lasting);
   // Call if the other end has received all that was sent. That spares fresh pages for the copies.
-  void note_all_received() { used_ = big_used_ = 0; }
+  void note_all_received() { used_ = 0; }
   void trim() { *this = {}; }
 
  private:
@@ -34,8 +34,6 @@ class Splicer {
 
   Mapping copies_;
   size_t used_ = 0;
-  std::byte* big_ = nullptr;
-  size_t big_used_ = 0;
 };
 
 }  // namespace leasehold::wire
