@@ -335,7 +335,7 @@ They had taken 5.2 to 7.1 s, against the documented 5 s. There are two causes.
 | Option | Cut, s | Longest put, s |
 |---|---|---|
 | As at 7d1b70d (`--faults cut-clients --rounds 8 --rate 600 --seed 3214647507`) | 4.3; 6.7; 7.2 to 8.1 | 6.8; 6.7; 8.1 to 8.6 |
-| `TCP_RTO_MAX_MS` of 2 s on every connection, the same seed | 4.2; 6.6; 7.2 to 8.1 | 5.4; 7.7; 8.1 |
+| Chosen: `TCP_RTO_MAX_MS` of 2 s on every connection, the same seed | 4.2; 6.6; 7.2 to 8.1 | 5.4; 7.7; 8.1 |
 | The same, with `--rounds 6 --longest-fault 6 --seed 11` | 3.9 to 4.9 | 5.4 to 5.6 |
 | The client connects anew, as nodes do | Not tried | |
 

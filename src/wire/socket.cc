@@ -19,6 +19,7 @@ namespace {
 constexpr int kDatagrams = SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kStream = SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr size_t kMaxFds = 2;
+constexpr int kTcpRtoMaxMs = 44;  // TCP_RTO_MAX_MS, which kernels before Linux 6.15 refuse.
 
 using Resolved = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
 
@@ -183,6 +184,8 @@ void tune_tcp(const Fd& socket) {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   probe_when_idle(socket, false);
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 4);
+  // Otherwise the wait between tries doubles, and a call outlasts a cut by up to as long again.
+  set_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, 2000);
 }
 
 void probe_when_idle(const Fd& socket, bool eagerly) {
