@@ -37,6 +37,10 @@ class Host:
             self.enter,
         )
 
+    def cap(self, mbit: int) -> None:
+        """Caps what the host receives, for good, behind a short queue."""
+        _shell(f"tc qdisc add dev {self._link} root tbf rate {mbit}mbit burst 256kb latency 20ms")
+
     def ignore(self, others: Iterable["Host"]) -> None:
         """Drops every packet that comes from `others`."""
         sources = ",".join(other.ip for other in others)

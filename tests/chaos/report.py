@@ -18,6 +18,7 @@ _AFFECTED_SECONDS = 0.5
 _SLOW_SECONDS = 0.02
 _VIOLATIONS_KEPT = 20  # For each promise.
 _CALM = -1
+_LARGE = {"put": 4 << 20, "get": 2 << 20, "range": 2 << 20, "read": 2 << 20}
 
 
 @dataclass
@@ -26,6 +27,7 @@ class Tally:
 
     counts: Counter[tuple[str, str]] = field(default_factory=Counter)
     causes: Counter[str] = field(default_factory=Counter)
+    struck: Counter[tuple[int, bool]] = field(default_factory=Counter)  # By fault, and if a put.
     broken: Counter[str] = field(default_factory=Counter)
     violations: list[Violation] = field(default_factory=list)
     slowest: dict[int, list[tuple[float, str]]] = field(default_factory=lambda: defaultdict(list))
@@ -48,6 +50,8 @@ class Tally:
             self.first, self.last = min(self.first, op.start), max(self.last, op.start)
             if op.kind == "put" and op.status == "ok":
                 self.bytes_put += op.size or 0
+            if (op.size or op.length) >= _LARGE.get(op.kind, math.inf):
+                self.struck.update((place, op.kind == "put") for place in _landed_in(op, setting))
             took = op.end - op.start
             on_purpose = op.kind == "view" or (op.wait and op.status == "miss")
             if _SLOW_SECONDS < took < math.inf and not on_purpose:
@@ -81,6 +85,7 @@ class Tally:
     def merge(self, other: "Tally") -> None:
         self.counts += other.counts
         self.causes += other.causes
+        self.struck += other.struck
         self.add_violations(other.violations)
         self.broken += other.broken - Counter(v.promise for v in other.violations)
         for place, calls in other.slowest.items():
@@ -95,6 +100,12 @@ class Tally:
 
 def _places(op: Op, setting: Setting) -> list[int]:
     return [setting.faults.index(f) for f in setting.during(op.start, op.end)] or [_CALM]
+
+
+def _landed_in(op: Op, setting: Setting) -> list[int]:
+    """The faults that landed during a call. One that never returned counts for the next only."""
+    places = [n for n, fault in enumerate(setting.faults) if op.start < fault.landed < op.end]
+    return places[:1] if op.status == "pending" else places
 
 
 def _milliseconds(seconds: float | None) -> str:
@@ -130,6 +141,9 @@ def render(tally: Tally, setting: Setting) -> Iterator[str]:
     yield "Values seen to vanish, by cause: " + ", ".join(
         f"{n} {cause}" for cause, n in tally.causes.most_common()
     )
+    for is_put, name in ((True, "Puts of 4 MiB"), (False, "Reads of 2 MiB")):
+        struck = [n for (_, put), n in tally.struck.items() if put == is_put]
+        yield f"{name} or more under way as a fault landed: {sum(struck)}, in {len(struck)} faults"
     operations = sum(n for (kind, _), n in tally.counts.items() if kind != "evict")
     yield (
         f"{operations} operations and {tally.bytes_put / 1e9:.1f} GB put in "

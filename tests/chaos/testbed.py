@@ -139,6 +139,8 @@ class Testbed:
             node.wrapper = clock.wrapper
         self.etcd = self._make_etcd(3) if args.nodes > 1 else []
         self.outside = self.network.add_host()  # It has clients only.
+        for host in self.network.hosts if args.link_mbit else ():
+            host.cap(args.link_mbit)
         self._client_numbers = itertools.count(1)
         # A client on a node's host reads that node by shared memory, and shares its partitions.
         hosts = itertools.cycle([self.outside, *(node.host for node in self.nodes)])

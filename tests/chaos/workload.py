@@ -7,6 +7,7 @@ GROUP/weights        a large value that every client reads at the same instant
 GROUP/crowd/SLOT/... values that one batch leases, reads or releases many times
 GROUP/batch/ERA/...  large and small values that every client overwrites, many to a call
 GROUP/buffers/ERA/N  values that every client overwrites, and reads many at a time into buffers
+GROUP/stream/...     large values that are always on their way, so that faults land inside them
 GROUP/churn/SLOT/... small values, so many that a large node frees and evicts them in bulk
 GROUP/fading/...     plain values that one client watches until they are evicted
 GROUP/relay/SLOT/... rollouts that one client writes once, reads, audits and sweeps
@@ -42,6 +43,7 @@ _CROWD_KEYS = 64
 _LARGE_KEYS = 10
 _MIDDLING_KEYS = 96
 _BUFFER_KEYS = 48
+_STREAM_KEYS = 4
 _CHURN_BATCH = 200
 _CHURN_BATCHES_WATCHED = 600
 
@@ -225,6 +227,34 @@ def wide_batches(load: Load, rng: random.Random) -> None:
         }
         load.reader.put(sizes, wait=rng.choice((0, 1)), if_absent=rng.random() < 0.2)
         load.reader.get(rng.sample(keys, _BATCH))
+
+
+def stream_puts(load: Load, rng: random.Random) -> None:
+    """Large puts, one after another. Those of one key are kept, so that no miss has an excuse."""
+    own = f"{load.group}/stream/{load.slot}"
+    for _ in load.paced(load.rate / 5):
+        size = rng.randint(4 << 20, values.MAX_SIZE)
+        if rng.random() < 0.3:
+            load.session(rng).get([own])
+            load.session(rng).put({own: size}, wait=1, keep=True)
+            continue
+        key = f"{load.group}/stream/{rng.randrange(_STREAM_KEYS)}"
+        if rng.random() < 0.15:
+            load.session(rng).remove([key])
+        load.session(rng).put({key: size}, wait=rng.choice((0, 1)), if_absent=rng.random() < 0.2)
+
+
+def stream_reads(load: Load, rng: random.Random) -> None:
+    """TCP reads that come in two halves, and are too short for a mirror to serve them."""
+    for _ in load.paced(load.rate / 5):
+        key = f"{load.group}/stream/{rng.randrange(_STREAM_KEYS)}"
+        offset, length = rng.randrange(2 << 20), rng.randrange(2 << 20, 4 << 20)
+        if rng.random() < 0.7:
+            load.reader.get_range(key, offset, length)
+            continue
+        for held in load.reader.lease([key]):
+            load.reader.read_many([(held, offset, length)])
+            load.reader.release(held)
 
 
 def _some_range(rng: random.Random, size: int) -> tuple[int, int]:
@@ -423,6 +453,7 @@ ROLES: dict[str, list[Role]] = {
     "batches": [large_batches, wide_batches],
     "buffers": [buffers],
     "churn": [churn],
+    "streams": [stream_puts, stream_reads],
     "probe": [partial(_probe, True), partial(_probe, False)] * _PROBES,
     "audit": [audit],
 }
