@@ -12,6 +12,7 @@ from .check import check
 from .key_rules import KeyCheck
 from .linearize import ABSENT, ANY, PRESENT, Excuse, History, Step, linearize
 from .record import Fault, Lines, Op, Recorder
+from .report import Tally
 from .setting import Setting
 
 
@@ -217,3 +218,18 @@ def test_files_excuse_a_miss_only_by_an_earlier_eviction(tmp_path, logged_after,
     tally = check(tmp_path, Setting(30, 1, 0), jobs=1)
     assert set(tally.broken) == promises
     assert tally.counts["get", "pending"] == 1
+
+
+def test_the_report_counts_large_calls_that_a_fault_landed_in():
+    large = {"size": 4 << 20}
+    calls = [
+        op("put", 10.5, **large),
+        op("put", 10.5, size=100),
+        op("put", 12, **large),
+        op("put", 10, "pending", **large),
+        op("range", 20.5, "unavailable", length=2 << 20),
+        op("lease", 20.5, **large),
+    ]
+    tally = Tally()
+    tally.add_key(calls, Setting(30, 1, 0, [fault(10), fault(20)]))
+    assert tally.struck == {(0, True): 2, (1, False): 1}
