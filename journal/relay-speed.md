@@ -83,6 +83,8 @@ is the first thing to profile next.
 
 ## Not tried
 
+The first three were built later: [io_uring](io-uring.md), [streams](streams.md) and [pieces](large-puts.md#pieces).
+
 - **io_uring.** A batch is already one system call each way, and container runtimes often block it.
 - **Several streams for one large object.** One reader thread is bound by its own receive copy.
 - **Streaming a put to its second copy as it arrives.** It would shorten a large put, not raise the rate.

@@ -80,6 +80,20 @@ That was too little for 45 more lines of vector code.
 
 With the node apart, we watched two readers that were behind share one core for a second. They never sleep, so no wake-up moves them.
 
+## Spending a copy to spare the kernel
+
+The reader's kernel copies from cold memory at 8 GB/s, and the page references miss the cache too. So we tried copying a whole send into a warm, packed
+buffer of huge pages, with our prefetching copier, and referring to that (`d555b35`). We expected 7%. Against 470,000 puts a second, with a standard error of 0.9%:
+
+| Variant | Change |
+|---|--:|
+| The fetch thread copies | -9.8% |
+| The writer copies | -3.5% |
+| The fetch thread only prefetches, to the nearest cache or the second | -4.3%; -3.9% |
+
+The trial still made the stamps' round trip, which a copy could spare. That is worth about 2%. A batch is 1.7 MB, so it does not stay in a core's cache, and
+is then fetched twice.
+
 ## What is left
 
 For each object, on the Zen 5, about 4.5 µs go to the 64 KiB segments and 5 µs to taking and dropping references to 4 KiB pages. Copies take 5.

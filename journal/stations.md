@@ -119,6 +119,35 @@ wake-up does look for an idle core. So a client whose offer lasted over 400 µs 
 
 A wide ring on a shared core, so that a batch needs fewer turns, was clearly worse. The same sleep did nothing for pollers.
 
+## Cheaper turns, and clients that stay together
+
+A turn costs about 12 µs, and there is one for every five objects, so turns are a tenth of `relay`'s CPU. `8249526` and `a13d784` have these
+switches. **None was kept.** The first two were [compared within one run](sending.md#comparing-within-one-run), on 20 cores of a Zen 5.
+
+| Variant | Closed loop | At a fixed rate |
+|---|---|---|
+| A station yields before it sleeps, which spares a wake-up | +4% to +6% by shared memory; -1% to +1% by TCP | Puts over 5 ms rose from 8.7% to 14%, and from 1.3% to 5.2% |
+| The same, only in the middle of a batch | +2% to +4% | From 8.7% to 12% |
+| A slice of 0.1 to 2 ms for stations, so that they preempt their client | -1% | Better in one run of five, and worse by TCP |
+
+A yield forfeits the rest of a slice. With both ends of a put yielding, a reader on that core gets most of it.
+
+**A node in its own scheduling group** sustains less, and we now know what happens. Two readers shared one core for up to 700 ms, against 90 to 140 ms in one
+group, while a fifth of the cores were idle. Naps did not part them: they slept 10 to 30 times in such a spell, and woke where they were. Our reading is that the
+kernel leaves a thread that has had more than its share on its queue while it sleeps, and so looks for no other core at the wake-up. We did not trace that.
+
+What does part them is for the client to take its core out of its affinity, and put it back. On 32 cores of a Zen 3, with p99 in ms:
+
+| | Unchanged: put | Read | Moving after three slow calls: put | Read |
+|---|---|---|---|---|
+| Apart, 680,000/s | 36; 7.5; 7.3 | 518; 186; 154 | 9.9; 9.3; 9.8 | 45; 82; 45 |
+| One group, 750,000/s | 13; 11; 12 | 25; 21; 24 | 13; 12; 11 | 26; 20; 16 |
+| TCP, one group, 450,000/s | 7.7; 6.1; 6.7 | 9.0; 6.3; 6.9 | 7.1; 5.8; 6.7 | 7.8; 5.6; 6.9 |
+
+Apart at 620,000/s, the read p99 was 67 to 99 ms unchanged, and 120 to 185 with a nap every 3 ms. So moving is worth about a tenth of the sustained rate there, and nothing
+elsewhere. **We left it out.** A library would be rewriting the affinity of its caller's thread. That can undo a `taskset` made at the same moment, leaves a mask that
+the kernel remembers when the container gains cores, and may cross to another socket. It helps only a few saturated clients beside idle cores.
+
 ## Wrong guesses
 
 - "TCP over loopback stands for TCP." With stations it no longer does, since a client on another host has none.

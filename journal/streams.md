@@ -64,6 +64,9 @@ a batch needs no dealing out. Each half is a whole read to the fetch layer, with
 | 25 readers of four new mirrors | | -2% | -2% |
 | `relay` by TCP, with a standard error of 1.3% | -1.9% | +0.1% | |
 
+**On separate machines** a flow was limited by more than its link. `leasehold get` of 200 MB, in turn, took 3.4 to 3.9 s with `7d1b70d`. With two streams it took 1.8 to
+2.2 s in seven runs, and 4.0 s in one. With a round trip of 60 ms, 192 MiB took 5.1, 7.3 and 7.3 s, against 3.3, 4.9 and 4.2. Four streams were not run there.
+
 **The gain on veth may not carry over to a card.** BBR saw a least round trip of 4 µs there, and kept the window at 290 to 510 KB. So it shows
 what a second stream does for a flow that is limited by its window, and not how often real flows are.
 
