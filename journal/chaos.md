@@ -346,6 +346,75 @@ writes can do, so a busy node would fail puts that now succeed.
 
 The read of 259 ms after a kill was not traced.
 
+### Values in pieces and halves, at cacef75
+
+Another model that wrote none of the product or the test compared P1 to P7, `guarantees.md` and `cluster.md` with the
+checker, whose rules are unchanged. P1 and P4 to P7 have rules, P3 has one only for the reader, and P2 has none.
+
+On this machine a put of 5 MiB is over too soon for a fault to land in it. So `--link-mbit` caps what each host
+receives, and the role `streams` makes large puts and TCP reads of 2 to 4 MiB in a tight loop. No earlier load
+changes. The report now counts the large calls that were under way as a fault landed, one for each key.
+
+Each of these ran once, up to three at a time on 8 shared cores, with a load average of up to 78. All have `--roles
+relay,shared,streams`, and unless they say otherwise `--nodes 4 --mib 256 --rate 600 --link-mbit 1000 --gap 2`. "Mixed"
+is `--mix-with` 7d1b70d. The last three counts are from uprobes on the programs under test.
+
+| Run | Seed | Operations | Faults | Violations | Large puts, reads under way | Puts of pieces taken, refused | Reads in halves | Sweeps by block, age |
+|---|---|---|---|---|---|---|---|---|
+| Every fault | 2790119203 | 1,225,955 | 33 | 0 | 124, 99 | 4,920, 188 | 9,690 | |
+| Every fault, `--nodes 5 --copies 3` | 4120286854 | 1,180,915 | 33 | 0 | 144, 89 | 8,491, 224 | 10,309 | |
+| Mixed, with `batches` | 430266556 | 973,337 | 28 | 0 | 236, 120 | 461, 19 | 10,419 | |
+| Mixed, `--nodes 5 --copies 3` | 976170543 | 765,505 | 20 | 0 | 96, 82 | 581, 16 | 7,287 | |
+| Mixed, with `batches` and 7d1b70d's client | 138554359 | 492,980 | 12 | **1: a late failover** | 64, 64 | 316, 4 | 0 | |
+| `--mib 1024 --rate 800`, with `churn`, no cap | 3021396885 | 1,337,867 | 18 | 0 | 54, 38 | 4,879, 48 | 11,776 | 22,790, 546 |
+| `--nodes 1 --mib 1024 --rate 1000 --gap 3`, `churn` twice, no cap | 678165446 | 1,363,693 | 9 | 0 | 29, 24 | | 3,826 | 22,049, 1,275 |
+| `--mib 32 --rate 1000 --clients 3` | 218712267 | 298,012 | 11 | 0 | 30, 26 | 1,030, 17 | 2,249 | |
+| `--clients 3 --gap 3 --longest-fault 45` | 37584392 | 1,331,251 | 14 | 0 | 30, 21 | 5,066, 61 | 11,252 | |
+| The same, with `--mib 128 --rate 300` | 1255685743 | 194,492 | 0 | **1: nodes did not fill** | | | | |
+| Timing of failovers | 1774103709 | 760,218 | 18 | 0 | 68, 55 | 2,557, 118 | 6,813 | |
+
+That is 9,924,225 operations and 196 faults, with no wrong bytes and no wrong answer about a key.
+
+| Seed | `--faults` |
+|---|---|
+| 430266556 | `kill,bounce,late-bounce,kill-two,rolling-restart,restart-all,pause,cut-peers,cut-one-peer,slow-link,wipe,return-and-lose,client-crash,drain-and-join --rounds 2` |
+| 976170543 | `kill,bounce,late-bounce,kill-two,wipe-two,rolling-restart,pause,cut-peers,cut-one-peer,restart-and-lose --rounds 2` |
+| 138554359 | `kill,bounce,late-bounce,kill-two,rolling-restart,pause,cut-peers,cut-one-peer,cut-clients,wipe,return-and-lose,client-crash` |
+| 3021396885 | `kill,bounce,late-bounce,kill-two,kill-editor,restart-all,rolling-restart,pause,isolate,cut-peers,split,slow-link,wipe,old-segment,restart-and-lose,return-and-lose,client-crash,client-stall` |
+| 218712267 | `kill,bounce,late-bounce,pause,cut-peers,cut-one-peer,slow-link,wipe,return-and-lose,client-crash,client-stall` |
+| 37584392, 1255685743 | `cut-clients,cut-peers,isolate,cut-etcd,cut-one-peer,pause,client-stall --rounds 2` |
+| 1774103709 | `kill,kill-editor,cut-peers --rounds 6` |
+| 4099437603 | `kill,bounce,pause,cut-peers,cut-one-peer,wipe,late-bounce,restart-and-lose --rounds 2` |
+
+- **A late failover broke `service`.** A `cut-peers` of 3.8 s was undone before its node had been taken out, so every node's
+  statistics at once said that the cluster was whole. The editor took the node out 0.35 s later, for complaints about
+  the cut, and let it back after 2 s. An `if_absent` put of 5,032,072 bytes began 0.18 s after the cut, met that
+  failover, and ended 0.91 s later in `Unavailable`: "the node cannot tell what the write did". Its client, the editor and
+  the node that answered were 7d1b70d's, and `src/control` has not changed since. Either the editor should not act on a cut that
+  has ended, or a cluster with open complaints should not be called whole. Not fixed, and not repeated.
+- **Two nodes did not fill in 60 s**, so that run injected no fault. The load was too light: they had no mirrors, and held
+  102 and 107 MB of 134. It remains a failure. The long cuts ran with another seed, on nodes that get filler.
+- **The load finds a planted bug.** A node that acknowledged a put whose pieces were missing broke P6 on 5 keys in 16
+  faults (seed 4099437603). That run is not in the totals.
+- **TCP.** In the long cuts, `ss` showed no wait between tries above 2,000 ms. Connections reached their 15th try and
+  were dropped about 28 s into a cut. The kernel counted 216 timeouts, of any kind. After `cut-clients`, puts went on
+  within 2.0 s of the cut's end in every run.
+- **After one node was killed**, reads passed the documented 100 ms in 7 of 24 kills, taking up to 250 ms, and puts
+  passed 4 s in 4, taking up to 4.5 s. With no fault, reads took up to 240 ms. As a control, 7d1b70d's nodes ran seed
+  1774103709 side by side with the new ones, with no violation in 749,090 operations. In 12 kills each, their reads
+  passed 100 ms twice (226 ms) against three times, and their puts passed 4 s four times (4.5 s) against never.
+- **After one node was cut from peers**, puts passed 5 s twice, at 5.02 and 5.03 s, in the first mixed run. The control
+  took 5.1 s once. The p99 of other partitions more than doubled in a `pause` of a 1 GiB node (2.4 times).
+- **Calls outlasted their `timeout` of 6 s.** `remove_prefix` gave up after 22.8 and 15.3 s of a `cut-clients`, and
+  batches of puts that spanned two faults after up to 18.2 s. By reading, each partition that finishes restarts the
+  former's clock; that code is unchanged. The batches were not traced.
+- **A mixed cluster's large puts are slower**: a median of 279 ms against 195 with three copies, in calm periods of
+  different runs. By reading, an earlier node refuses the pieces and is then sent the value again. Those refusals were not
+  counted; new nodes offered 16 to 21 pieces for each put of pieces taken, against 10 to 12 in clusters of one build.
+- **Not covered.** P2; P3's bound on the node; values over 5 MiB, and so more than five pieces; sweeps in a mixed cluster
+  or with three copies; whether a sweep chose the right neighbours, beyond sparing what is kept, leased or unread under
+  `reads`; the loss of only one of a read's two connections; `--copies 1`; and listings during a fault.
+
 ## Decisions
 
 **Eviction lines need times.** On a full node nearly every plain object is in the eviction log in the
