@@ -153,6 +153,7 @@ void Chain::send(const Locked& at, const std::shared_ptr<Peer>& peer, wire::Writ
   if (peer->retired) return;
   attempt.id = next_request_id(at);
   attempt.link = write.relayed.link = peer->link;
+  attempt.of_pieces = in_pieces;
   if (attempt.since == Time(0)) attempt.since = at.shard.now();
 
   Links& links = at.context.links;
@@ -196,7 +197,10 @@ void Chain::on_reply(Context& context, const wire::Header& header, const wire::O
       return settle(at, i, header.status == Status::kFull ? Status::kCopyFull : header.status);
     }
     if (header.status == Status::kStale && pending[i].came_late < kMaxLate) ++pending[i].came_late;
+    // The next copy has not seen a put whose pieces it lacks, so the whole value is no resend.
+    const bool unseen = header.status == Status::kInvalid && pending[i].attempt.of_pieces;
     pending[i].attempt = {};
+    if (unseen && at.partition.role.next) send_on(at, pending[i]);
     return;
   }
   on_check_reply(at, header, outcome.version);

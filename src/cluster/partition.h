@@ -30,6 +30,7 @@ struct Upload {
 struct Attempt {
   uint32_t id = 0;  // 0 while none is in flight.
   uint64_t link = 0;
+  bool of_pieces = false;
   Time since{0};  // When the peer last had nothing of this left to answer, or 0.
 };
 

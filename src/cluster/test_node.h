@@ -140,7 +140,7 @@ class OneNode : public testing::Test, public Links {
   ManualClock clock_;
   segment::PrivateMemory memory_{segment::Geometry::for_memory(kMiB, 0)};
   std::unique_ptr<store::Store> store_ = *store::Store::open(memory_, clock_, {});
-  Engine engine_{*store_, clock_, {}};
+  Engine engine_{*store_, clock_, {.piece_size = kKiB}};
   store::Evictor evictor_;
   Term term_ = 0;
   std::shared_ptr<Peer> sent_to_;

@@ -1,0 +1,74 @@
+// A head that passes a client's value on while it arrives, with the next copy's answers scripted.
+#include "cluster/session.h"
+#include "cluster/test_node.h"
+
+namespace leasehold::cluster {
+namespace {
+
+using wire::WriteKind;
+
+class Head : public OneNode {
+ protected:
+  static constexpr uint64_t kHalf = 2 * kKiB;
+
+  void feed(std::string_view bytes) {
+    Context here = context();
+    ASSERT_EQ(session_.feed(here, as_bytes(bytes)), bytes.size());
+  }
+
+  void send_first_half(Retention retention = {}) {
+    std::string frames;
+    wire::append_request(frames, 1, wire::Reserve{.id = 1, .size = 2 * kHalf});
+    wire::append_request(frames, 2,
+                         wire::Write{.term = term_,
+                                     .id = 1,
+                                     .floor = first_version(term_) + engine_.replica.ticks(),
+                                     .key = std::string(key_.text),
+                                     .size = 2 * kHalf,
+                                     .retention = retention});
+    feed(frames + half_);
+  }
+
+  void send_the_rest() {
+    Chunker chunker;
+    chunker.add(as_bytes(half_ + half_));
+    feed(half_ + wire::encode(chunker.digest()));
+  }
+
+  const std::string half_ = std::string(kHalf, 'a');
+  const std::shared_ptr<Answer> answer_ = std::make_shared<Answer>();
+  std::string out_;
+  SessionCounts counts_;
+  Session session_{
+      engine_, wire::Role::kControl, {out_, answer_, [] { return false; }, nullptr, counts_}};
+};
+
+// A value that is marked as resent is refused if it has a ttl and its link is slow.
+TEST_F(Head, SendsTheWholeValueAtOnceAndAsNewIfItsPiecesAreMissing) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  send_first_half({.ttl = 1h});
+  EXPECT_EQ(sent_.origin, wire::Origin::kPiece);
+  send_the_rest();
+  EXPECT_EQ(sent_.kind, WriteKind::kPutOfPieces);
+  next_copy_answers(Status::kInvalid);
+  EXPECT_EQ(sent_.kind, WriteKind::kPut);
+  pass(20ms);
+  EXPECT_FALSE(sent_.relayed.resent);
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(contains(), Status::kOk);
+}
+
+TEST_F(Head, SendsAWholeValueThatIsCalledInvalidAgainOnlyAtTheNextTick) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  send_first_half();
+  send_the_rest();
+  next_copy_answers(Status::kInvalid);
+  const uint32_t whole = sent_header_.id;
+  next_copy_answers(Status::kInvalid);
+  EXPECT_EQ(sent_header_.id, whole);
+  pass(20ms);
+  EXPECT_NE(sent_header_.id, whole);
+}
+
+}  // namespace
+}  // namespace leasehold::cluster
