@@ -172,10 +172,13 @@ void Chain::send(const Locked& at, const std::shared_ptr<Peer>& peer, wire::Writ
 }
 
 // Its reply matches no attempt. If it is lost or refused, the reply to the put says so.
-void Chain::send_piece(const Locked& at, const wire::Write& write, uint64_t offset,
+bool Chain::send_piece(const Locked& at, const Upload& upload, uint64_t offset,
                        std::span<const Bytes> bytes) {
   const Role& role = at.partition.role;
-  if (!role.next || role.next->retired || role.term != write.term) return;
+  const wire::Write& write = upload.write;
+  if (!role.next || role.next->retired || role.term != write.term) return false;
+  // A refused put frees its room at once, so nothing would bound the pieces of its retries.
+  if (write.origin == Origin::kClient && admit(at, upload).has_value()) return false;
   wire::Write piece{.origin = Origin::kPiece,
                     .term = write.term,
                     .id = write.id,
@@ -184,6 +187,7 @@ void Chain::send_piece(const Locked& at, const wire::Write& write, uint64_t offs
   for (const Bytes part : bytes) piece.size += part.size();
   at.context.links.send(role.next, Traffic::kBulk, frame_of(next_request_id(at), piece), bytes,
                         wire::encode(uint32_t{0}));
+  return true;
 }
 
 void Chain::on_reply(Context& context, const wire::Header& header, const wire::Outcome& outcome) {

@@ -18,9 +18,9 @@ class Chain {
   explicit Chain(Replica& replica) : replica_(replica) {}
 
   void submit(const Locked& at, Upload upload);
-  // Passes on some bytes of a put that has not been submitted yet.
-  static void send_piece(const Locked& at, const wire::Write& write, uint64_t offset,
-                         std::span<const Bytes> bytes);
+  // Passes on some bytes of a put that has not been submitted yet. False if it does not.
+  bool send_piece(const Locked& at, const Upload& upload, uint64_t offset,
+                  std::span<const Bytes> bytes);
   // Has the head count one verified read. `id` names the read, so that it counts once.
   void count(const Locked& at, const Key& key, Version version, uint64_t id);
   // Asks the head about a value of an old copy, and drops it if it is out of date.

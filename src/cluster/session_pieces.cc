@@ -10,12 +10,13 @@
 namespace leasehold::cluster {
 
 void Session::pass_on(Context& context, Incoming& incoming) {
+  Upload& upload = incoming.upload;
   const uint64_t from = incoming.passed_on;
   const uint64_t to = incoming.landed;
   if (from == to || (incoming.missing > 0 && to - from < engine_.piece_size)) return;
   absl::InlinedVector<Bytes, 4> parts;
   uint64_t start = 0;
-  for (const Extent& extent : incoming.upload.room->extents()) {
+  for (const Extent& extent : upload.room->extents()) {
     const uint64_t first = std::max(from, start);
     const uint64_t last = std::min(to, start + extent.length);
     if (first < last)
@@ -23,8 +24,8 @@ void Session::pass_on(Context& context, Incoming& incoming) {
                          last - first);
     start += extent.length;
   }
-  Chain::send_piece(engine_.replica.lock(context, partition_of(incoming.upload.hash)),
-                    incoming.upload.write, from, parts);
+  upload.in_pieces = engine_.chain.send_piece(
+      engine_.replica.lock(context, partition_of(upload.hash)), upload, from, parts);
   context.guard.unlock();
   incoming.passed_on = to;
 }

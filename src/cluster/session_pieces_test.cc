@@ -70,5 +70,24 @@ TEST_F(Head, SendsAWholeValueThatIsCalledInvalidAgainOnlyAtTheNextTick) {
   EXPECT_NE(sent_header_.id, whole);
 }
 
+// Its client tries again and again, and may well be faster than the link.
+TEST_F(Head, PassesOnNoPiecesOfAPutThatItWillRefuse) {
+  adopt({1, {in_sync(0), in_sync(1), in_sync(2)}}, 2);
+  send_first_half();
+  send_the_rest();
+  EXPECT_EQ(answer_->status, Status::kBusy);
+  EXPECT_EQ(sent_to_, nullptr);
+}
+
+TEST_F(Head, SendsNoMorePiecesOnceItHasHeldOneBack) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  engine_.serve_until(Time(0));
+  send_first_half();
+  engine_.serve_until(kNever);
+  send_the_rest();
+  EXPECT_EQ(sent_.kind, WriteKind::kPut);
+  EXPECT_EQ(sent_.size, 2 * kHalf);
+}
+
 }  // namespace
 }  // namespace leasehold::cluster
