@@ -183,9 +183,8 @@ Process::Process(Fleet& fleet, Machine& machine)
   cluster::EngineOptions engine{.self = {header.node_id, header.incarnation, header.boots, address,
                                          address, header.geometry.memory},
                                 .stall_timeout = kStallTimeout,
-                                .repair_rate = fleet.setting.repair_rate,
-                                .piece_size = kPieceSize};
-  if (fleet.setting.large_puts) engine.piece_size = 16;
+                                .repair_rate = fleet.setting.repair_rate};
+  if (fleet.setting.large_puts) engine.piece_size = kPieceSize;
   for (unsigned char& byte : engine.token_secret) byte = world.bits();
   if (fleet.setting.lone)
     engine.lone_origin = 1h + world.now() + fleet.history.clock_jumps + world.now() / 10;
