@@ -138,6 +138,7 @@ Result<std::unique_ptr<Lane>> Endpoint::make_lane(Dial& dial) {
     if (local.ok() || transport_ == Transport::kShm || local.error().code == Errc::kUnavailable)
       return local;
   }
+  if (dial.role() == Role::kFetch) wire::outlast_cuts(dial.tcp.socket);
   return std::make_unique<Lane>(Lane{wire::Channel(std::move(dial.tcp.socket)), dial.role(),
                                      welcome.incarnation, seat_of(dial.tcp, dial.role())});
 }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "wire/frame_reader.h"
+#include "wire/socket.h"
 
 namespace leasehold::fetch {
 
@@ -82,6 +83,7 @@ void Server::serve(Fd socket, const wire::Hello& hello) {
   const auto idlest = std::min_element(
       loops_.begin(), loops_.begin() + threads_,
       [](const auto& a, const auto& b) { return a.connections() < b.connections(); });
+  wire::outlast_cuts(socket);
   const auto connection = std::make_shared<Connection>(*this, std::move(socket));
   idlest->add(connection);
   stations_.enrol(hello, connection);

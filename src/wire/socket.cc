@@ -188,6 +188,8 @@ void tune_tcp(const Fd& socket) {
   set_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, 2000);
 }
 
+void outlast_cuts(const Fd& socket) { set_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, 120'000); }
+
 void probe_when_idle(const Fd& socket, bool eagerly) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, eagerly ? 1 : 45);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, eagerly ? 1 : 5);

@@ -53,6 +53,9 @@ bool send_datagram(std::string_view name, std::string_view bytes);
 
 // Sends at once, and notices a peer that has vanished within a minute or so.
 void tune_tcp(const Fd& socket);
+// The kernel gives a tuned connection up after 27 s of vain tries. This restores its 15 minutes,
+// for a fetch, which fails with its connection.
+void outlast_cuts(const Fd& socket);
 // Has the kernel check that the other end is there: each second, or else about once a minute.
 void probe_when_idle(const Fd& socket, bool eagerly);
 

@@ -35,5 +35,22 @@ TEST_F(CutClient, KeepsTryingHoweverLongTheCut) {
   EXPECT_EQ(error_text(stored.get()), "no error");
 }
 
+// Tries that come every 2 s run out after 27 s, and a read under a lease has no other connection.
+TEST_F(CutClient, ReadsOnOneConnectionHoweverLongTheCut) {
+  start(std::vector{Host::kFar}, {"--copies", "1"});
+  const std::string& far = nodes_[0]->address();
+  const std::string value = test_value(1, kMiB);
+  put("shard", value);
+  const Client reader = connect({.transport = Transport::kTcp, .timeout = kPatience});
+  const Lease held = must(reader.lease("shard")).value();
+  EXPECT_TRUE(must(held.read()) == value);
+
+  std::optional<Blackhole> cut(must(wire::HostPort::parse(far)).port);
+  auto reading = std::async([&] { return held.read(); });
+  EXPECT_TRUE(eventually([&] { return tcp_shows(far, " rto:[3-9][0-9]{3} "); }));
+  cut.reset();
+  EXPECT_TRUE(must(reading.get()) == value);
+}
+
 }  // namespace
 }  // namespace leasehold::support
