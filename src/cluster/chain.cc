@@ -208,14 +208,7 @@ void Chain::on_reply(Context& context, const wire::Header& header, const wire::O
     return;
   }
   on_check_reply(at, header, outcome.version);
-  std::erase_if(at.partition.counts, [&](HeadRequest& report) {
-    if (report.attempt.id != header.id) return false;
-    report.attempt = {};
-    if (header.status == Status::kStale) report.write.floor = outcome.version;
-    if (header.status == Status::kUnsure && report.write.first_floor == 0)
-      report.write.first_floor = report.write.floor;
-    return took_effect(header.status) || header.status == Status::kTooOld;
-  });
+  on_count_reply(at, header, outcome.version);
 }
 
 void Chain::settle(const Locked& at, size_t index, Status status) {
@@ -372,6 +365,21 @@ void Chain::count(const Locked& at, const Key& key, Version version, uint64_t id
     return;  // The read then counts as one that expired.
   HeadRequest& report = at.partition.counts.emplace_back(HeadRequest{std::move(write)});
   if (at.partition.role.head) send(at, at.partition.role.head, report.write, report.attempt, {});
+}
+
+void Chain::on_count_reply(const Locked& at, const wire::Header& header, Version fence) {
+  std::erase_if(at.partition.counts, [&](HeadRequest& report) {
+    if (report.attempt.id != header.id) return false;
+    report.attempt = {};
+    wire::Write& write = report.write;
+    const bool new_floor =
+        header.status == Status::kStale && std::exchange(write.floor, fence) != fence;
+    // Retries raise the fence at every tick, so a first attempt must pass between two of those.
+    if (new_floor && write.first_floor == 0 && at.partition.role.head)
+      send(at, at.partition.role.head, write, report.attempt, {});
+    if (header.status == Status::kUnsure && write.first_floor == 0) write.first_floor = write.floor;
+    return took_effect(header.status) || header.status == Status::kTooOld;
+  });
 }
 
 // A report is retried as a client retries a write.

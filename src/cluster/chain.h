@@ -64,6 +64,7 @@ class Chain {
   void settle(const Locked& at, size_t index, Status status);
   void finish(const Locked& at, Pending& pending, Status status);
   void finish_repair(const Locked& at, Pending& pending, Status status);
+  void on_count_reply(const Locked& at, const wire::Header& header, Version fence);
   void pump_counts(const Locked& at);
 
   // chain_checks.cc: an old copy's questions to the head.

@@ -46,6 +46,22 @@ TEST_F(OneNode, AFloorFromAnEarlierProcessIsStale) {
   EXPECT_EQ(write({.floor = first_version(1) + 1'000'000})->status, Status::kStale);
 }
 
+// By the next tick, the retry of another count may have raised the fence again.
+TEST_F(OneNode, ANewCountThatIsStaleGoesAgainAtOnce) {
+  adopt({1, {in_sync(1), in_sync(0)}});
+  const Version fence = first_version(1) + 1000;
+  Context here = context();
+  const auto head_refuses = [&] {
+    engine_.chain.on_reply(here, {.status = Status::kStale, .id = sent_header_.id}, {fence});
+  };
+  engine_.chain.count(engine_.replica.lock(here, key_.partition()), key_, first_version(1), 1);
+  head_refuses();
+  EXPECT_EQ(sent_.floor, fence);
+  const uint32_t second = sent_header_.id;
+  head_refuses();
+  EXPECT_EQ(sent_header_.id, second);
+}
+
 TEST_F(OneNode, ACopyThatWasErasedDoesNotVouchForARetry) {
   adopt({1, {in_sync(0), in_sync(1)}});
   write({});
