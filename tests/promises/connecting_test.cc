@@ -1,6 +1,7 @@
 // Opening connections: to nodes that are slow to greet, to many nodes, and by many clients.
 #include <poll.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <deque>
@@ -60,6 +61,7 @@ TEST_P(Connecting, AClientKeepsItsPlaceWithANodeThatIsSlowToGreet) {
   const Client client =
       must(Client::open(proxy.address(), {.transport = transport(), .timeout = 600ms}));
   kill(node_->pid(), SIGSTOP);
+  waitpid(node_->pid(), nullptr, WUNTRACED);
   for (int call = 0; call < 2; ++call)
     EXPECT_CONTAINS(error_text(client.contains("key")), "no answer");
   kill(node_->pid(), SIGCONT);
@@ -70,6 +72,7 @@ TEST_P(Connecting, AClientKeepsItsPlaceWithANodeThatIsSlowToGreet) {
 TEST_P(Connecting, ADialThatWasLeftWaitingDoesNotOutliveItsNode) {
   start({}, {.timeout = 100ms});
   kill(node_->pid(), SIGSTOP);
+  waitpid(node_->pid(), nullptr, WUNTRACED);
   EXPECT_EQ(error_code(client_->contains("key")), Errc::kUnavailable);
   node_->restart();
   EXPECT_TRUE(eventually([&] { return client_->put("key", as_bytes("value")).ok(); }));
