@@ -141,3 +141,29 @@ Nothing came of these, by reading:
 
 - "A page is overwritten while the kernel refers to it." A lane is given back only when all is answered, and one that fails, times out or is interrupted is reset. Releases on an idle lane and a mirror's fill are never sent by reference. Trimming unmaps.
 - "A hint leaves after its grant, or a watcher waits." Output for any connection but the one being read ends the hold, unless it is a write passed on.
+
+## Pieces, two streams and TCP's tries
+
+A model that wrote none of `7d1b70d..cacef75` read it and ran it.
+
+| Bug | How it showed | Fix | Test |
+|---|---|---|---|
+| A value whose pieces were refused went whole at the next tick, marked as resent. With a `ttl`, a slow link then made it late each time. | With a released next copy and a link of 12 MB/s, a put of 12 MiB failed after 10 s and 118 MiB. Two released nodes took 1 s | It goes at once, as new: 2 s and 24 MiB | `SendsTheWholeValueAtOnceAndAsNewIfItsPiecesAreMissing` |
+| The head passed on the pieces of a put that it would refuse. The refusal frees the room, so nothing bounded the link's queue. | With two of three copies up, the retries of one put of 12 MiB sent 1,980 MiB | Each piece is admitted as its put would be: 0 MiB | `PassesOnNoPiecesOfAPutThatItWillRefuse` |
+| Trying every 2 s also makes the kernel give a connection up after 27 s. | With one copy, a long lease and a `timeout` of 200 s, a read failed 27.9 s into a cut. One that was cut midway for 40 s failed too | Fetch connections keep the kernel's usual waits. Both reads finish | `ReadsOnOneConnectionHoweverLongTheCut`, for the client's end only |
+| Each retried count raises the fence, one at every tick, so a new count was always stale. This is older than pieces. | Seed 5645 with `--large-puts`: an object outlived its last read by over 500 ms | A first attempt goes again at once | `ANewCountThatIsStaleGoesAgainAtOnce` |
+
+`TCP_USER_TIMEOUT` would restore the time too, but it also ends a connection to a process that is only paused. A longest wait of 6 s would give 72 s, and lose most of the gain for puts.
+
+Left as they are:
+
+- A released copy refuses pieces, so it is sent each large value twice until it is upgraded.
+- The pieces of a put whose writer has gone are still sent.
+- Retried counts pass one at each tick for a partition, and all the rest are sent again in vain.
+- Idle fetch connections are never closed, and a large read now leaves two. They count towards `--max-connections`.
+
+Nothing came of these:
+
+- Released nodes in a chain of three: each one of them in turn, and two at once. Each run had 90 large puts, some with a `ttl` or `if_absent`. Every copy had the right bytes, and no room stayed taken.
+- A node or a reader that is paused for 45 s with a full window keeps its connection. A put with a long `timeout` outlasts a cut of 45 s.
+- By reading: the stamps and renewals of two halves, a cancel or expiry while room is lent, blame of a peer that answers pieces, and the order of the arena's locks.

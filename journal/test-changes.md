@@ -133,3 +133,23 @@ A model that wrote neither change upheld both.
 |---|---|---|
 | Chaos: `--roles`, with the loads `batches` and `churn` (3874987) | No. It adds loads. | Yes. The default is the list that was fixed before, in the same order, so each thread has the same seed. No rule, limit or fault changed. The new loads check less than they seem to: a kept value of a large batch has a `ttl` of 1 to 4 s, so its loss in a failover of 3 s is mostly excused. `--roles` replaces the list, so a run that leaves out `shared` has no keys that clients fight over with leases, and nothing to audit. |
 | Two tests of `remove_prefix` in `restart_test.cc` share their setup (ee104d3) | No. | Yes. The seven statements and their order are the same. The key is marked as gone sooner, and nothing reads that before `expect_every_key`. A failure within `evict_from` now also ends the test. Both pass. |
+
+## Since 7d1b70d
+
+A model that wrote none of these upheld all but the first.
+
+| Change | As strict? |
+|---|---|
+| The simulator's `--large-puts` (bf5744c, cb97f61) | No. It also set the size of a piece to 16 bytes without the flag, so the old seeds ran other schedules, and few reserved puts went whole. With that undone, 1,500 seeds had the fingerprint of 7d1b70d again, `c659db24386aca9c`. The later fix to stale counts changes schedules through the system itself. The flag requires only its own two probes. |
+| Chaos: the role `buffers`, and a second short run | Yes. The default roles, rules, limits and faults are the same. |
+| Fuzzing of requests: one more kind, origin and target | Yes. Every old value can still be drawn, and no corpus is kept. |
+| `TestStore::count` takes no snapshot, and one more test runs under TSan (7335859) | Yes. A snapshot changes only the counters that still come from one. |
+| The tests of the arena and the lists use `offer` and `Search` | Yes. `{}` reaches 1,024 blocks, which is all of their arena. Expectations, rounds and seeds are the same. |
+| The proxy counts bytes | Yes. |
+
+`tests/mutants` was not changed, but `ack-before-the-second-copy` no longer matched the code, which stopped `make mutants`. It matches again.
+
+That model also made two changes, which no one else has judged:
+
+- Two tests in `connecting_test.cc` now wait until `SIGSTOP` has taken effect. One had failed in a parallel run because its node still answered. Their limits and assertions are the same.
+- `OneNode` has pieces of 1 KiB. None of its earlier tests reserves room.
