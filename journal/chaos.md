@@ -391,7 +391,9 @@ That is 9,924,225 operations and 196 faults, with no wrong bytes and no wrong an
   the cut, and let it back after 2 s. An `if_absent` put of 5,032,072 bytes began 0.18 s after the cut, met that
   failover, and ended 0.91 s later in `Unavailable`: "the node cannot tell what the write did". Its client, the editor and
   the node that answered were 7d1b70d's, and `src/control` has not changed since. Either the editor should not act on a cut that
-  has ended, or a cluster with open complaints should not be called whole. Not fixed, and not repeated.
+  has ended, or a cluster with open complaints should not be called whole. The second is now so:
+  a node counts the copies on a peer that it complains of in `copies_missing`, until 1 s after it stops. All through that cut, the statistics had
+  shown nothing wrong. The first cannot be had, since a complaint ends only when a write gets through, and the editor learns that later still.
 - **Two nodes did not fill in 60 s**, so that run injected no fault. The load was too light: they had no mirrors, and held
   102 and 107 MB of 134. It remains a failure. The long cuts ran with another seed, on nodes that get filler.
 - **The load finds a planted bug.** A node that acknowledged a put whose pieces were missing broke P6 on 5 keys in 16

@@ -55,6 +55,9 @@ void Controller::tick() {
   if (now >= next_report_) {
     next_report_ = now + (repairing_ ? 0s : kRetryPeriod);
     presence_.report = data_.report();
+    for (const NodeId peer : presence_.report.unreachable) complained_at_[peer] = now;
+    std::erase_if(complained_at_,
+                  [&](const auto& entry) { return now - entry.second > kComplaintEcho; });
   }
   publish();
 }
@@ -280,8 +283,10 @@ void Controller::stop(std::function<void()> done) {
 }
 
 Status Controller::status() const {
-  return {context_.map, context_.copies, editor_.seated() && etcd_reachable_, etcd_reachable_,
-          health_};
+  Status status{context_.map, context_.copies, editor_.seated() && etcd_reachable_, etcd_reachable_,
+                health_};
+  for (const auto& [peer, time] : complained_at_) status.silent.insert(peer);
+  return status;
 }
 
 }  // namespace leasehold::control

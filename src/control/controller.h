@@ -63,6 +63,7 @@ class Controller {
   Pacer reseeding_;
   Presence presence_;
   std::list<PendingOrder> orders_;
+  std::map<NodeId, Time> complained_at_;
   std::optional<bool> watching_all_;
   Time next_report_{0};
   Time deadline_{0};

@@ -1,6 +1,8 @@
 // Controllers in a simulated cluster. All times here are simulated.
 #include <gtest/gtest.h>
+
 #include <spdlog/spdlog.h>
+#include <nlohmann/json.hpp>
 
 #include "base/probe.h"
 #include "control/fake/sim_cluster.h"
@@ -279,6 +281,35 @@ TEST_F(ControllerTest, ANodeCutFromItsPeersIsShunnedUntilItReachesThemAgain) {
     ASSERT_TRUE(heals());
     sim.run_for(3s);
   }
+}
+
+// The cut ends at each moment around the one at which the editor acts on it.
+TEST_F(ControllerTest, NobodyIsShunnedOnceEveryNodeHasReportedNoCopyMissing) {
+  int shunned = 0;
+  for (Duration cut = 3s; cut < 5s; cut += 100ms) {
+    SimCluster& sim = form(4);
+    const size_t victim = follower();
+    const auto none_missing = [&] {
+      const std::array<size_t, 4> nodes{0, 1, 2, 3};
+      return std::all_of(nodes.begin(), nodes.end(), [&](size_t node) {
+        return describe(sim.status(node))["copies_missing"] == 0;
+      });
+    };
+    for (size_t peer = 0; peer < 4; ++peer) {
+      if (peer != victim) sim.cut(victim, peer);
+    }
+    const uint64_t before = probe_counts()["control.shunned"];
+    sim.run_for(cut);
+    EXPECT_FALSE(sim.listed_up(victim) && none_missing());
+    sim.heal();
+    ASSERT_TRUE(sim.run_until(none_missing));
+    const uint64_t by_then = probe_counts()["control.shunned"];
+    sim.run_for(2s);
+    EXPECT_EQ(probe_counts()["control.shunned"], by_then) << cut.count();
+    shunned += by_then > before ? 1 : 0;
+  }
+  EXPECT_GT(shunned, 0);
+  EXPECT_LT(shunned, 20);
 }
 
 TEST_F(ControllerTest, ComplainingOfDyingNodesGetsNobodyShunned) {

@@ -18,12 +18,17 @@ struct Totals {
   std::vector<uint64_t> held;
 };
 
-void add(const PartitionMap& map, const Partition& partition, Totals& totals) {
+void add(const Status& status, const Partition& partition, Totals& totals) {
+  const PartitionMap& map = *status.map;
   int in_sync = 0;
+  int answering = 0;  // Of those.
   bool changing = !partition.dormant.empty() && map.members[partition.dormant[0][0].member].up;
   for (const Copy& copy : partition.chain) {
     ++totals.held[copy.member];
-    in_sync += map.members[copy.member].up && copy.state != CopyState::kJoining ? 1 : 0;
+    const Member& member = map.members[copy.member];
+    const bool complete = member.up && copy.state != CopyState::kJoining;
+    in_sync += complete ? 1 : 0;
+    answering += complete && !status.silent.contains(member.id) ? 1 : 0;
     changing |= copy.state != CopyState::kInSync;
   }
   for (const Layer& layer : partition.dormant) {
@@ -33,8 +38,8 @@ void add(const PartitionMap& map, const Partition& partition, Totals& totals) {
     totals.held[old.member] += holds(partition.chain, old.member) ? 0 : 1;
   }
   // Until a layer is restored, no copy holds the whole partition.
-  if (!partition.dormant.empty()) in_sync = 0;
-  totals.missing += std::max(0, map.copies - in_sync);
+  if (!partition.dormant.empty()) in_sync = answering = 0;
+  totals.missing += std::max(0, map.copies - answering);
   totals.repairing += changing ? 1 : 0;
   totals.no_room += partition.no_room ? 1 : 0;
   totals.unavailable += in_sync == 0 ? 1 : 0;
@@ -50,7 +55,7 @@ const char* state_of(const Member& member) {
 nlohmann::json describe(const Status& status) {
   const PartitionMap& map = *status.map;
   Totals totals{.held = std::vector<uint64_t>(map.members.size())};
-  for (const Partition& partition : map.partitions) add(map, partition, totals);
+  for (const Partition& partition : map.partitions) add(status, partition, totals);
   if (map.partitions.empty()) {
     totals.missing = uint64_t{kPartitions} * status.copies;
     totals.unavailable = kPartitions;

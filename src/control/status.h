@@ -1,8 +1,10 @@
-// Describes the cluster to operators, from the map alone, so every node tells the same story.
+// Describes the cluster to operators. It goes by the map, so every node tells the same story,
+// except that each also knows which peers leave its own writes unanswered.
 #pragma once
 
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 
 #include "leasehold/result.h"
 #include "wire/partition_map.h"
@@ -15,6 +17,7 @@ struct Status {
   bool editor = false;
   bool etcd_reachable = false;
   Result<> health;
+  std::set<NodeId> silent;  // Peers that this node has complained of lately.
 };
 
 // The "cluster" object of a node's statistics.

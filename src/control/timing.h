@@ -43,6 +43,8 @@ inline constexpr Duration kMemberRetention = 24h;
 
 // Outlasts a dead node's lease, so that what remains is a fault of the network.
 inline constexpr Duration kComplaintWait = 2500ms;
+// The editor may still act on a complaint for about this long after it has been withdrawn.
+inline constexpr Duration kComplaintEcho = 1s;
 inline constexpr Duration kFirstShunWait = 2s;  // Doubles each time.
 inline constexpr Duration kShunMemory = 10min;
 inline constexpr Duration kFirstFullWait = 30s;  // Doubles each time.

@@ -354,9 +354,13 @@ bool SimCluster::listed_up(size_t node) const {
   return index && stored_.members[*index].up;
 }
 
+Status SimCluster::status(size_t node) const {
+  return machines_[node].process->controller().status();
+}
+
 std::optional<size_t> SimCluster::editor() const {
   for (size_t node = 0; node < machines_.size(); ++node) {
-    if (running(node) && machines_[node].process->controller().status().editor) return node;
+    if (running(node) && status(node).editor) return node;
   }
   return std::nullopt;
 }

@@ -50,6 +50,7 @@ class SimCluster {
   bool serving(size_t node) const;
   bool listed_up(size_t node) const;
   std::optional<size_t> editor() const;
+  Status status(size_t node) const;  // Of one that is running.
   // Whether any head admits no writes, for a handover.
   bool holding_writes() const;
   // Whether the last round of writes was acknowledged in every sampled partition.
