@@ -106,3 +106,17 @@ not stay out: the baseline's closed loop gave 118,000 puts/s at a load average o
   The guess is the request rings.
 - `drift` did not end within the 30 s that it was given, so it has no figure.
 - A run without a search once dropped its count of faults, so Valkey's and Mooncake's are blank.
+
+## The runs at `cacef75`
+
+Machine B, 48 GiB. "Taken" is the core-seconds that the host took away during the run. The first VM ran
+these in this order, with the quick parts between the pairs.
+
+| `relay` by TCP, 60 s | Puts/s | Put p99 µs | Closed loop | Taken | A full run that missed first |
+|---|--:|--:|--:|--:|---|
+| Leasehold | 436,600 | 8,782 | 583,800 | 42 | |
+| memcached | 231,300 | 7,537 | 320,900 | 6 | 248,458: put p99 12.0 ms |
+| Leasehold | 452,900 | 8,847 | 585,000 | 8 | |
+| memcached | 234,800 | 7,340 | 316,400 | 9 | 252,951: 22.4 ms |
+| Leasehold | 355,600 | 6,259 | 493,100 | 133 | 381,827: 16.5 ms |
+| memcached | 226,200 | 7,963 | 292,200 | 6 | |
