@@ -417,6 +417,51 @@ That is 9,924,225 operations and 196 faults, with no wrong bytes and no wrong an
   or with three copies; whether a sweep chose the right neighbours, beyond sparing what is kept, leased or unread under
   `reads`; the loss of only one of a read's two connections; `--copies 1`; and listings during a fault.
 
+### After the fixes to pieces and `copies_missing`, at a9fc99e
+
+Another model that wrote none of the product or the test repeated that check, with the same rules, so with the same
+coverage of the promises. Each run was made once, one at a time on 8 cores of a busy machine. All have `--roles
+relay,shared,streams --mib 256 --rate 600 --link-mbit 1000 --gap 2`, and `--nodes 4` unless they say otherwise. "Cuts" is
+`--faults cut-peers,cut-one-peer`, each held for 3.5 s or more.
+
+| Run | Seed | Operations | Faults | Violations | Large puts, reads under way |
+|---|---|---|---|---|---|
+| Every fault | 3722236335 | 1,451,889 | 33 | 0 | 122, 112 |
+| `--nodes 5 --copies 3` | 1544559653 | 378,749 | 10 | 0 | 46, 35 |
+| `--mix-with` 7d1b70d | 1038501654 | 563,781 | 11 | 0 | 55, 39 |
+| Cuts, `--rounds 14 --longest-fault 4.5` | 2824832375 | 1,507,126 | 17 of 28 | **1: not whole in 60 s** | 55, 60 |
+| Cuts, `--rounds 3 --longest-fault 4.5` | 1779532988 | 433,383 | 6 | 0 | |
+| The same | 1443301916 | 306,001 | 6 | 0 | |
+| Cuts, `--rounds 3 --longest-fault 3.7` | 3819107053 | 232,768 | 6 | 0 | |
+
+That is 4,873,697 operations and 89 faults, with no wrong bytes and no wrong answer about a key.
+
+| Seed | `--faults` |
+|---|---|
+| 1544559653 | `kill,bounce,late-bounce,kill-two,wipe-two,pause,cut-peers,cut-one-peer,restart-and-lose,return-and-lose` |
+| 1038501654 | `kill,bounce,late-bounce,kill-two,rolling-restart,pause,cut-peers,cut-one-peer,cut-clients,wipe,return-and-lose` |
+
+- **Seed 2824832375 broke `service`, and remains a failure.** Its 17th cut took `cache3` out for the sixth time in 4 minutes.
+  The wait before a node returns doubles, as `cluster.md` says: it had been 2, 4, 8, 16 and 32 s, and was now 64 s. The driver
+  waits 60 s. The other three nodes had every copy and served meanwhile. So the test's limit and the documented wait of up to
+  128 s disagree, and any run that takes one node out six times fails. The run ended there, with no audit, and its
+  node was not seen to return. The later runs of cuts are short so as to stay below six. They do not replace it.
+- **The late failover is now reported.** Of the 35 short cuts, 28 took a node out, 18 of them after the cut had ended, by up to
+  0.53 s. None came after the cluster had been called whole. Seven calls failed, all `if_absent` puts that began during a cut and
+  ended within 1.1 s of its end. So the fix changes the statistics: an ended cut still costs a failover and a repair, and such a
+  put can still be `Unavailable`. [Test changes](test-changes.md) has how much later "whole" comes.
+- **One failover took 6.3 s, against the documented 5 s.** In the three-copy run's `cut-one-peer`, `cache1` ignored `cache2`, the
+  editor. Both logged an unheard link by 1.2 s, and the last such line was at 3.3 s. `cache1` was taken out at 6.26 s, where the short
+  cuts took 4.1 to 4.3 s. A probe's puts waited 6.37 s, and a put ended in `Unavailable`. The cause was not found, since complaints are not
+  logged. One guess, from reading: any idle link to the peer clears `out_of_reach` in `Link::watch`, which could withdraw a
+  complaint and restart its 2.5 s.
+- **Other documented times that were passed.** Puts waited 4.66 s after `kill-editor` (4 s) and 5.24 s in `cut-in` (5 s). Reads waited
+  222 ms after a `wipe`, and 521 ms in a mixed `late-bounce` of one node (100 ms). With no fault, reads took up to 238 ms. The p99 of other
+  partitions never doubled. In the mixed run a put and a `remove_prefix` succeeded after 9.7 and 9.8 s, with a `timeout` of 6 s.
+- **Not covered.** All that the last section leaves out; cuts of over 27 s, which the change to fetch connections is for;
+  7d1b70d's client; and nodes so small that they refuse puts. Pieces were not counted, so the new paths for refused pieces
+  are not shown to have run.
+
 ## Decisions
 
 **Eviction lines need times.** On a full node nearly every plain object is in the eviction log in the

@@ -149,7 +149,28 @@ A model that wrote none of these upheld all but the first.
 
 `tests/mutants` was not changed, but `ack-before-the-second-copy` no longer matched the code, which stopped `make mutants`. It matches again.
 
-That model also made two changes, which no one else has judged:
+That model also made two changes:
 
 - Two tests in `connecting_test.cc` now wait until `SIGSTOP` has taken effect. One had failed in a parallel run because its node still answered. Their limits and assertions are the same.
 - `OneNode` has pieces of 1 KiB. None of its earlier tests reserves room.
+
+A model that wrote neither of those, nor a9fc99e, judged all three. It judged the first two by reading.
+
+| Change | Was it wrong? | As strict? |
+|---|---|---|
+| The two tests wait for `SIGSTOP` (6efc0f2) | Yes. `kill` returns before every thread has stopped, so the node could still answer. | Yes. `waitpid` with `WUNTRACED` returns once all have, and reaps no stopped child, so the later restart works as before. No limit or assertion changed. Its result is not checked, but a failure would only bring back the old race. |
+| `OneNode` has pieces of 1 KiB | No. New tests need it. | Yes. The size matters only to a client's put whose room was reserved by its id. No earlier test on that fixture makes one. |
+| `copies_missing` counts a silent peer (a9fc99e), and the chaos test waits for it to be 0 | The statistic was. It called a cluster whole that was about to fail over. | **No, slightly less**, after a cut that ends before a node is taken out. See below. No rule or limit changed. |
+
+To measure it, each poll of the driver's wait was also judged by the map alone, as before a9fc99e, in the same runs.
+
+| Faults | Count | "Whole" comes later by |
+|---|---|---|
+| Those of the three-copy and mixed runs in [chaos.md](chaos.md) | 21 | 0 |
+| Cuts of 3.5 to 4.5 s whose node was out before they ended | 6 | 0 |
+| The same, with no node taken out | 5 | 1.1 to 1.6 s |
+| The same, with a node taken out after they ended | 7 | 5.5 to 12.2 s: the failover, the wait to return and the repair |
+
+In the last row the old answer was false. The third row is the real loss: for that long, `service` and `waits` excuse calls, and
+the rules for leases and `reads` are looser. No call that began in any of the added time ended in `Unavailable`. The test also now
+trusts the nodes' complaints: one that stayed too long would excuse errors for up to the driver's 60 s, and show only in the report's `heal s`.
