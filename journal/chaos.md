@@ -446,6 +446,7 @@ That is 4,873,697 operations and 89 faults, with no wrong bytes and no wrong ans
   waits 60 s. The other three nodes had every copy and served meanwhile. So the test's limit and the documented wait of up to
   128 s disagree, and any run that takes one node out six times fails. The run ended there, with no audit, and its
   node was not seen to return. The later runs of cuts are short so as to stay below six. They do not replace it.
+  The wait now stops doubling at 32 s. The cost is that a node which reaches its peers, yet keeps failing their writes, holds those up every 40 s, not every 135.
 - **The late failover is now reported.** Of the 35 short cuts, 28 took a node out, 18 of them after the cut had ended, by up to
   0.53 s. None came after the cluster had been called whole. Seven calls failed, all `if_absent` puts that began during a cut and
   ended within 1.1 s of its end. So the fix changes the statistics: an ended cut still costs a failover and a repair, and such a

@@ -283,6 +283,19 @@ TEST_F(ControllerTest, ANodeCutFromItsPeersIsShunnedUntilItReachesThemAgain) {
   }
 }
 
+TEST_F(ControllerTest, ANodeThatIsShunnedOftenIsStillBackWithinAMinute) {
+  SimCluster& sim = form(4);
+  const size_t victim = follower();
+  for (int cuts = 0; cuts <= kMaxDoublings; ++cuts) {
+    for (size_t peer = 0; peer < 4; ++peer) {
+      if (peer != victim) sim.cut(victim, peer);
+    }
+    ASSERT_TRUE(sim.run_until([&] { return !sim.listed_up(victim); }));
+    sim.heal();
+    ASSERT_TRUE(sim.run_until([&] { return sim.healthy(); }, 1min)) << cuts;
+  }
+}
+
 // The cut ends at each moment around the one at which the editor acts on it.
 TEST_F(ControllerTest, NobodyIsShunnedOnceEveryNodeHasReportedNoCopyMissing) {
   int shunned = 0;

@@ -143,7 +143,8 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
     member.draining = draining;
   } else if (member.shunned) {
     if (node.reconnected != member.changed ||
-        draft.time_in_state(member) < back_off(kFirstShunWait, member.shuns)) {
+        draft.time_in_state(member) <
+            std::min(back_off(kFirstShunWait, member.shuns), kLongestShunWait)) {
       return;
     }
     member.shunned = false;

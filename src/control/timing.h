@@ -46,6 +46,8 @@ inline constexpr Duration kComplaintWait = 2500ms;
 // The editor may still act on a complaint for about this long after it has been withdrawn.
 inline constexpr Duration kComplaintEcho = 1s;
 inline constexpr Duration kFirstShunWait = 2s;  // Doubles each time.
+// So that a node whose faults have all ended is back within a minute, however many they were.
+inline constexpr Duration kLongestShunWait = 32s;
 inline constexpr Duration kShunMemory = 10min;
 inline constexpr Duration kFirstFullWait = 30s;  // Doubles each time.
 inline constexpr uint8_t kMaxDoublings = 7;
