@@ -120,3 +120,145 @@ these in this order, with the quick parts between the pairs.
 | memcached | 234,800 | 7,340 | 316,400 | 9 | 252,951: 22.4 ms |
 | Leasehold | 355,600 | 6,259 | 493,100 | 133 | 381,827: 16.5 ms |
 | memcached | 226,200 | 7,963 | 292,200 | 6 | |
+
+A second VM ran these, with a scale-out run after each. Time ran out before memcached by TCP could run on it.
+
+| `relay`, 60 s | Puts/s | Taken | Full runs that missed first |
+|---|--:|--:|---|
+| Leasehold, same host | 560,400 | 42 | None. Its closed loop was only 770,700 |
+| memcached, same host | 269,700 | 3 | |
+| Leasehold, apart | 556,300 | 3 | 642,739 and 597,748: reads late |
+| memcached, apart | 281,700 | 9 | |
+| Leasehold, `reads=` | 647,300 | 2 | 748,729 and 696,318: reads late, and the first's puts too |
+| Leasehold, TCP without stations | 352,600 | 2 | 378,382: both limits |
+
+The host took at most 2 core-seconds from any quick part.
+
+### The figures that they replaced
+
+Machine B, at `d6a3a67` unless another commit is named. At `d6a3a67`, `cluster` held back what passes between
+nodes, which gave two copies up to 8% more.
+
+`relay`: Machine B, 48 GiB, with each rate held for 60 s, or 20 s for `reads=`. The lines come from several VMs, but each `memcached` line shares one with its `leasehold` line. The plain same-host pair is at `1f6d67f`. `apart`, `no stations`, Valkey and Mooncake are at `591502c`. Mooncake had held no rate when its search was cut short: its put p99 was still 12 ms at 1,253 puts a second.
+
+|  | Puts/s | Put p99 µs | GB/s | Closed loop puts/s | Server CPU µs/op | Client CPU µs/op | Wrong, failed or lost |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| leasehold same host | 673,200 | 8,651 | 18.31 | 1,170,000 | 5.43 | 9.278 | 0 |
+| leasehold reads= same host | 654,600 | 9,503 | 17.81 | 817,700 | 6.263 | 9.568 | 0 |
+| leasehold apart same host | 410,900 | 9,765 | 11.17 | 686,000 | 6.038 | 10.6 | 0 |
+| memcached same host | 258,400 | 7,766 | 7.004 | 383,800 | 19.34 | 16.79 | 0 |
+| memcached apart same host | 251,000 | 8,651 | 6.823 | 346,200 | 18.74 | 15.52 | 0 |
+| leasehold TCP | 400,900 | 6,390 | 10.89 | 522,600 | 11.23 | 11.94 | 0 |
+| leasehold no stations TCP | 381,800 | 9,961 | 10.38 | 475,900 | 13.3 | 15.94 | 0 |
+| memcached TCP | 238,400 | 9,372 | 6.474 | 329,000 | 18.71 | 22.15 | 0 |
+
+`cluster`: Machine B, 48 GiB in all.
+
+|  | Closed loop puts/s | Server CPU µs/op | Client CPU µs/op | Wrong, failed or lost |
+| --- | --: | --: | --: | --: |
+| shm, copies 1 | 794,600 | 5.479 | 7.764 | 0 |
+| shm, copies 2 | 260,000 | 22.96 | 13.38 | 0 |
+| tcp, copies 1 | 431,400 | 11.47 | 11.82 | 0 |
+| tcp, copies 2 | 229,800 | 29.94 | 17.61 | 0 |
+
+`get`: Machine B, at `f62cd13`. Leasehold polls briefly; the peers sleep, and waking an idle virtual core is slow here. With no free core, [the lead can vanish](python.md#single-calls).
+
+|  | p50 µs | p99 µs | Gets/s | Wrong, failed or lost |
+| --- | --: | --: | --: | --: |
+| leasehold same host, 4KiB | 4.351 | 8.575 | 1,625,000 | 0 |
+| leasehold same host, 32KiB | 7.007 | 11.58 | 956,500 | 0 |
+| memcached same host, 4KiB | 48.38 | 219.1 | 118,100 | 0 |
+| memcached same host, 32KiB | 74.75 | 218.1 | 100,200 | 0 |
+| leasehold TCP, 4KiB | 24.96 | 53.76 | 299,100 | 0 |
+| leasehold TCP, 32KiB | 35.33 | 81.41 | 212,500 | 0 |
+| memcached TCP, 4KiB | 78.33 | 229.4 | 95,280 | 0 |
+| memcached TCP, 32KiB | 103.4 | 254 | 79,020 | 0 |
+
+`large`: Machine B, at `f62cd13`. The plain streams are a weak yardstick: on other runs memcached has beaten them too.
+
+|  | MB/s | Share of memcpy or plain TCP | Wrong, failed or lost |
+| --- | --: | --: | --: |
+| leasehold same host, 1MiB | 55,840 | 0.89 | 0 |
+| leasehold same host, 16MiB | 36,180 | 1.183 | 0 |
+| memcached same host, 1MiB | 10,560 | 0.1649 | 0 |
+| memcached same host, 16MiB | 11,680 | 0.2837 | 0 |
+| leasehold TCP, 1MiB | 9,387 | 1.474 | 0 |
+| leasehold TCP, 16MiB | 15,140 | 1.169 | 0 |
+| memcached TCP, 1MiB | 5,735 | 0.768 | 0 |
+| memcached TCP, 16MiB | 9,308 | 0.7641 | 0 |
+
+`squeeze`: Machine B.
+
+|  | p50 µs | p99 µs | p99.9 µs | Max µs | Share over 5 ms | Wrong, failed or lost |
+| --- | --: | --: | --: | --: | --: | --: |
+| shm, 1 holders | 100.4 | 203.8 | 409.6 | 1,114 | 0 | 0 |
+| shm, 100 holders | 110.6 | 234.5 | 376.8 | 466.9 | 0 | 0 |
+| shm, 1000 holders | 144.4 | 342 | 454.7 | 741.4 | 0 | 0 |
+| tcp, 1 holders | 157.7 | 352.3 | 1,483 | 4,522 | 0 | 0 |
+| tcp, 100 holders | 147.5 | 315.4 | 479.2 | 3,424 | 0 | 0 |
+| tcp, 1000 holders | 178.2 | 536.6 | 839.7 | 1,696 | 0 | 0 |
+
+`loaded`: Machine B. The peaks came from 5 s runs.
+
+|  | p50 µs | p99 µs | p99.9 µs | Max µs | Share over 5 ms | Puts/s | Put p99 µs | Wrong, failed or lost |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| shm | 23.68 | 201.7 | 651.3 | 962.6 | 0 | 427,900 | 4,391 | 0 |
+| tcp | 60.93 | 1,012 | 4,915 | 4,915 | 0 | 307,600 | 5,997 | 0 |
+
+`holders`: Machine B, with `--no-stations`, so that the node has only its 8 threads.
+
+|  | Pairs/s | Grant p50 µs | p99 µs | Wrong, failed or lost |
+| --- | --: | --: | --: | --: |
+| shm, one hot key | 23,790,000 | 7.615 | 30.85 | 0 |
+| shm, cold keys | 10,530,000 | 9.279 | 40.19 | 0 |
+| tcp, one hot key | 14,830,000 | 30.34 | 82.94 | 0 |
+| tcp, cold keys | 8,221,000 | 129.5 | 226.3 | 0 |
+
+`sweep`: Machine B, at `591502c`.
+
+|  | Puts/s | Put p99 µs | Refusals | Candidates per eviction | Wrong, failed or lost |
+| --- | --: | --: | --: | --: | --: |
+| shm, release | 49,870 | 1,597 | 0 | 1.049 | 0 |
+| shm, expiry only | 0 | 14,160,000 | 141,500 | 1.432 | 0 |
+| tcp, release | 49,650 | 4,817 | 0 | 1.077 | 0 |
+| tcp, expiry only | 0 | 13,490,000 | 55,560 | 1.325 | 0 |
+
+`hot`: Machine B, at `f62cd13`.
+
+|  | Reads/s | p99 µs | Hit ratio | LRU's | Wrong, failed or lost |
+| --- | --: | --: | --: | --: | --: |
+| leasehold same host | 871,500 | 387.1 | 0.8761 | 0.8728 | 0 |
+| memcached same host | 362,900 | 1,106 | 0.8617 | 0.8727 | 0 |
+| leasehold TCP | 483,800 | 720.9 | 0.8773 | 0.8744 | 0 |
+| memcached TCP | 355,300 | 1,028 | 0.8614 | 0.8738 | 0 |
+
+`drift`: Machine B, at `591502c`.
+
+|  | Memory used at refusal | Lowest while evicting | Bytes evicted per byte put | Wrong, failed or lost |
+| --- | --: | --: | --: | --: |
+| drift | 0.9992 | 0.981 | 1.001 | 0 |
+
+`weights`: Machine B, at `591502c`.
+
+|  | Publish s | Slowest reader s | Puts/s | Put p99 µs | Wrong, failed or lost |
+| --- | --: | --: | --: | --: | --: |
+| shm | 1.017 | 2.324 | 50,960 | 25,430 | 0 |
+| tcp | 0.7603 | 4.419 | 50,420 | 23,860 | 0 |
+
+`census`: Machine B, at `591502c`.
+
+|  | Bytes per client | Idle share of a core | Metadata B | p50 µs | p99 µs | Slowest put batch µs | Restart s | Wrong, failed or lost |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| 3000 clients | 5,539 | 0.03242 | - | - | - | - | - | 0 |
+| 10000 clients | 3,362 | 0.04193 | - | - | - | - | - | 0 |
+| 150000 objects | - | - | 113.7 | 4.047 | 7.391 | 1,384 | - | 0 |
+| 15000000 objects | - | - | 87.32 | 5.119 | 9.919 | 1,966 | - | 0 |
+| restarted | - | - | - | 4.927 | 9.727 | - | 1.306 | 0 |
+
+Other runs of the `relay` search:
+
+| Sustained puts/s | Leasehold | memcached | Ratio |
+|---|--:|--:|--:|
+| B, TCP, at `1f6d67f`, with the host busy during Leasehold's turn | 355,600 | 217,100 | 1.6 |
+| The next pair on that VM, which was faster during Leasehold's turn | 484,200 | 233,800 | 2.1 |
+| B, TCP, at `dab97e9`, held for 10 s | 437,500 | 240,100 | 1.8 |

@@ -339,3 +339,22 @@ cannot be told apart on them: 584 against 583 puts a second, and 123 µs of clie
   their own queue, under both builds, so the second set had 16 writers.
 - Each set always ran one build first, and in both the first build had the worse p99. The order should
   have alternated.
+
+## Scale-out where links are the limit, at `cacef75`
+
+The 46% came from VMs whose tunnels used up the processors. `bench/scale_out.sh` limits the nodes' links
+instead. A first try on a busy machine, with 3 s of warm-up and 8 s measured, gave 408 and 359 for each
+node, with reads 5 s late at 60. So the script warms up for 10 s, measures for 20 s, and the figure counts
+only relayed objects. Reads are still 4 s late at 60, but kept within 2% of the puts. Every run on machine B:
+
+| Nodes | Relayed/s for each node | Puts/s in all | Read p99 s | Node, client CPU µs/op | Core-seconds taken by the host |
+|--:|--:|--:|--:|---|--:|
+| 6 | 393.1 | 2,358 | 0.63 | 99, 57 | 0.0 |
+| 60 | 394.5 | 24,032 | 4.50 | 216, 113 | 1.3 |
+| 6 | 409.6 | 2,458 | 0.64 | 98, 57 | 0.0 |
+| 60 | 392.4 | 23,975 | 4.26 | 215, 114 | 0.9 |
+| 6 | 408.4 | 2,450 | 0.68 | 88, 52 | 0.0 |
+| 60 | 391.6 | 23,786 | 4.21 | 230, 119 | 2.5 |
+
+The load average was 36 to 40 on 32 cores after the runs at 60, so processors were not far from a limit too.
+The clients' links are unlimited, which leaves out the loss of local bytes (83% by arithmetic).
