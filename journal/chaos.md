@@ -463,6 +463,33 @@ That is 4,873,697 operations and 89 faults, with no wrong bytes and no wrong ans
   7d1b70d's client; and nodes so small that they refuse puts. Pieces were not counted, so the new paths for refused pieces
   are not shown to have run.
 
+### After the wait stopped doubling at 32 s, at ef94a29
+
+Another model that wrote none of the product or the test ran the failed seed again, and every fault with a fresh seed. The test and
+the load are those of the last section. Each run was made once, side by side on 8 cores of a busy machine.
+
+| Run | Seed | Operations | Faults | Violations | Large puts, reads under way |
+|---|---|---|---|---|---|
+| Cuts, `--rounds 14 --longest-fault 4.5` | 2824832375 | 2,961,782 | 28 | 0 | 108, 89 |
+| Every fault | 3014293919 | 1,309,885 | 33 | 0 | 133, 117 |
+
+That is 4,271,667 operations and 61 faults. The run at a9fc99e remains a failure of that commit.
+
+- **The case that failed was reached.** `cache3` was taken out 12 times. It returned after 2, 4, 8 and 16 s, and then eight times after
+  32.0 to 32.3 s. The cluster was whole at most 37.1 s after a cut ended, where the driver allows 60. The other nodes were taken out
+  5, 4 and 3 times. All 24 came 4.0 to 4.3 s into a cut, so the failover of 6.3 s did not recur, and is still unexplained.
+- **The probes met the documented times in faults of one node.** After a kill, reads waited up to 99 ms (100 ms) and puts up to 3.7 s
+  (4 s). After a cut or a pause, reads waited up to 1.04 s and puts up to 4.99 s (5 s). The p99 of other partitions doubled only in
+  `slow-link`, from 40 to 279 ms, for which no figure is promised. With no fault, reads took up to 230 ms.
+- **Other calls did not.** In each of the 28 short cuts some call took over 5 s, and the longest, a batch of 64 puts, 7.0 s. Among
+  every fault, a read of 5.2 MB took 7.3 s in `cut-in`, and puts of 4.4 MB with `wait=1` ended in `Unavailable` after 7.2 s in
+  `cut-peers` and 7.0 s in `cut-one-peer`. Against a kill's 4 s, puts took 4.3 s in `kill`, 4.6 s in `late-bounce` and 5.0 s in `wipe`.
+  These were not traced. The slowest calls in a9fc99e's cuts were alike, at 5.4 to 6.9 s.
+- **Faults of several nodes** held probes for up to 8.5 s (`pair`), and a `remove_prefix` succeeded after 10.6 s in `split`, with a
+  `timeout` of 6 s, as the known limits allow.
+- **Not covered.** All that the last section leaves out; three copies; mixed builds, where an earlier editor would still wait up to
+  128 s; and the cost of the shorter wait, since no fault here keeps a node failing writes while it reaches its peers.
+
 ## Decisions
 
 **Eviction lines need times.** On a full node nearly every plain object is in the eviction log in the
