@@ -134,6 +134,11 @@ A second VM ran these, with a scale-out run after each. Time ran out before memc
 
 The host took at most 2 core-seconds from any quick part.
 
+The same-host line had been disturbed, so two more pairs ran at `aaf0e59`. That VM's host was far busier. Leasehold held 68,020 and 265,400,
+and memcached 115,900 and 183,500, with 703, 1,426, 852 and 1,075 core-seconds taken in the order run. Leasehold's closed loops were 151,500 and 528,700,
+and memcached's 279,000 and 292,400. So Leasehold may suffer more from a starved host. A shard's lock, or a station, on a core that the host has taken away
+would do that. It was not traced.
+
 ### The figures that they replaced
 
 Machine B, at `d6a3a67` unless another commit is named. At `d6a3a67`, `cluster` held back what passes between
