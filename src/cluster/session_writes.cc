@@ -61,18 +61,22 @@ void Session::on(Context& context, uint32_t id, wire::Write& write) {
     waiter = defer(id);
   }
   if (write.origin == Origin::kClient) write.relayed = {};
-  const bool has_value = write.kind == WriteKind::kPut;
-  if (has_value) incoming_.emplace(Incoming{.answered = !waiter, .missing = write.size});
+  const WriteKind kind = write.kind;
+  const bool is_piece = write.origin == Origin::kPiece;
+  if (kind == WriteKind::kPut)
+    incoming_.emplace(Incoming{.answered = !waiter, .missing = write.size});
   if (!waiter) return;
-  Upload bare;
-  Upload& upload = has_value ? incoming_->upload : bare;
-  upload.hash = hash_key(write.key);
-  upload.write = std::move(write);
-  upload.waiter = std::move(*waiter);
-  if (upload.write.kind == WriteKind::kPutOfPieces) return submit_pieces(context, std::move(bare));
-  if (!has_value) return submit(context, std::move(bare));
-  upload.write.origin == Origin::kPiece ? begin_piece(context, *incoming_)
-                                        : take_room(context, *incoming_);
+  const uint64_t hash = hash_key(write.key);
+  if (kind != WriteKind::kPut) {
+    Upload upload{.write = std::move(write), .hash = hash, .waiter = std::move(*waiter)};
+    if (kind == WriteKind::kPutOfPieces) return submit_pieces(context, std::move(upload));
+    return submit(context, std::move(upload));
+  }
+  Incoming& incoming = *incoming_;
+  incoming.upload.write = std::move(write);
+  incoming.upload.hash = hash;
+  incoming.upload.waiter = std::move(*waiter);
+  is_piece ? begin_piece(context, incoming) : take_room(context, incoming);
 }
 
 void Session::take_room(Context& context, Incoming& incoming) {
