@@ -55,6 +55,20 @@ TEST(Objects, EvenTheSmallestAreDistinct) {
   EXPECT_EQ(values.size(), 10000);
 }
 
+TEST(Objects, KeysShareATagOnlyWithinAGroup) {
+  const Objects objects(1, "run/", "16B", 0, 24);
+  std::map<std::string, std::set<ObjectId>> groups;
+  std::set<std::string> keys;
+  for (ObjectId id = 0; id < 240; ++id) {
+    const std::string key = *keys.insert(objects.key(id)).first;
+    groups[key.substr(0, key.find('}'))].insert(id / 24);
+  }
+  EXPECT_EQ(keys.size(), 240);
+  EXPECT_EQ(groups.size(), 10);
+  for (const auto& [tag, numbers] : groups) EXPECT_EQ(numbers.size(), 1) << tag;
+  EXPECT_EQ(Objects(1, "run/", "16B", 0).key(0x1f), "run/0000000000001f");
+}
+
 TEST(Objects, RolloutSizesHaveTheMeanOfTheirMixture) {
   const Objects objects(1, "", Settings("relay").text("sizes"), 8 * kMiB);
   // 0.3 * 264 + 0.67 * 12 KiB * e^0.5 + 0.03 * 320 KiB * e^0.32

@@ -5,6 +5,7 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <cstring>
 #include <numbers>
@@ -18,6 +19,13 @@ namespace {
 
 constexpr uint64_t kWindowStarts = 256 * kKiB;
 constexpr size_t kIdDigits = 14;
+constexpr size_t kTagDigits = 16;
+
+void append_hex(uint64_t number, size_t digits, std::string& text) {
+  text.resize(text.size() + digits);
+  for (char* digit = text.data() + text.size(); digits-- > 0; number >>= 4)
+    *--digit = "0123456789abcdef"[number & 15];
+}
 
 double normal_quantile(double share) {
   double low = -8;
@@ -55,8 +63,9 @@ void add_part(const std::string& part, size_t total, std::vector<uint64_t>& size
 
 }  // namespace
 
-Objects::Objects(uint64_t seed, std::string prefix, const std::string& sizes, uint64_t max_size)
-    : seed_(mix(seed)), prefix_(std::move(prefix)) {
+Objects::Objects(uint64_t seed, std::string prefix, const std::string& sizes, uint64_t max_size,
+                 uint64_t group)
+    : seed_(mix(seed)), group_(group), prefix_(std::move(prefix)) {
   if (sizes.find('%') == std::string::npos) {
     sizes_.assign(kQuantiles, must(parse_size(sizes)));
   } else {
@@ -76,9 +85,13 @@ Objects::Objects(uint64_t seed, std::string prefix, const std::string& sizes, ui
 }
 
 void Objects::write_key(ObjectId id, std::string& key) const {
-  key.resize(prefix_.size() + kIdDigits);
-  prefix_.copy(key.data(), prefix_.size());
-  for (size_t i = key.size(); i > prefix_.size(); id >>= 4) key[--i] = "0123456789abcdef"[id & 15];
+  key = prefix_;
+  if (group_ == 1) return append_hex(id, kIdDigits, key);
+  // The tag alone places a key, and machines use the same ids, so it depends on the seed too.
+  key += '{';
+  append_hex(draw(group_of(id), 0), kTagDigits, key);
+  key += '}';
+  append_hex(id % group_, divide_up(std::bit_width(group_ - 1), 4), key);
 }
 
 std::string Objects::key(ObjectId id) const {

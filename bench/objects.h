@@ -29,10 +29,16 @@ class Objects {
   static constexpr size_t kTagSize = sizeof(Tag);
 
   // `sizes` is one size, or parts such as "30% uniform 16B 512B + 70% lognormal 12KiB 1".
-  Objects(uint64_t seed, std::string prefix, const std::string& sizes, uint64_t max_size);
+  // The `group` ids from each multiple of it are one group, whose keys share a {tag}.
+  Objects(uint64_t seed, std::string prefix, const std::string& sizes, uint64_t max_size,
+          uint64_t group = 1);
 
   // Random bits that depend only on the seed, the object and what they are for.
   uint64_t draw(ObjectId id, uint64_t purpose) const { return mix(mix(id ^ seed_) + purpose); }
+
+  // The first id of the object's group, and of the first group that begins at `id` or later.
+  ObjectId group_of(ObjectId id) const { return id - id % group_; }
+  ObjectId group_from(ObjectId id) const { return group_of(id + group_ - 1); }
 
   void write_key(ObjectId id, std::string& key) const;
   std::string key(ObjectId id) const;
@@ -52,6 +58,7 @@ class Objects {
   static constexpr size_t kQuantiles = 16384;
 
   uint64_t seed_;
+  uint64_t group_;
   std::string prefix_;
   std::vector<uint64_t> sizes_;  // Evenly spaced quantiles, so the mean is the same on every run.
   std::vector<uint64_t> pool_;

@@ -18,7 +18,9 @@ constexpr Duration kThrottleLag =
     50ms;                           // Without a rate, writers pass over readers this far behind.
 constexpr Duration kBlockLag = 2s;  // A reader this far behind takes no more work.
 
-uint32_t reads_of(const Objects& objects, ObjectId id) { return 1 + objects.draw(id, kReads) % 2; }
+uint32_t reads_of(const Objects& objects, ObjectId id) {
+  return 1 + objects.draw(objects.group_of(id), kReads) % 2;
+}
 
 }  // namespace
 
@@ -26,7 +28,7 @@ PacedWriter::PacedWriter(const Settings& settings, const Objects& objects, Objec
                          Tally& tally)
     : objects_(objects),
       session_(settings, objects, tally),
-      next_(first),
+      next_(objects.group_from(first)),
       batch_(settings.positive("batch")),
       single_share_(std::min(settings.number("single_share"), 1.0)),
       calls_per_second_(settings.number("rate") / settings.number("writers") /
@@ -46,10 +48,10 @@ bool PacedWriter::put_next(Window window, OnStored stored) {
   }
   if (due_ >= window.end) return false;
   const uint64_t count = fraction(objects_.draw(next_, kSingle)) < single_share_ ? 1 : batch_;
-  const ObjectId first = std::exchange(next_, next_ + count);
+  const ObjectId first = std::exchange(next_, objects_.group_from(next_ + count));
   uint64_t refused = count;
   if (boot_time() < window.end + kOverrun) {
-    for (ObjectId id = first; id < next_; ++id) {
+    for (ObjectId id = first; id < first + count; ++id) {
       const Retention retention{.reads = counted_reads_ ? reads_of(objects_, id) : 0};
       session_.add_put(id, {.retention = retention, .wait = room_wait_});
     }
@@ -117,46 +119,53 @@ class RelayLoad::Reader {
   Duration lag(Time now) const { return idle() ? Duration{} : now - first_due_; }
 
   void schedule(const Stored& stored) {
-    for (ObjectId id = stored.first; id < stored.first + stored.count; ++id) {
+    const ObjectId last = stored.first + stored.count;
+    for (ObjectId id = stored.first, end = 0; id < last; id = end) {
+      end = std::min(objects_.group_from(id + 1), last);
       const Time first = due(id, 0, stored.time);
       if (reads_of(objects_, id) == 1) {
-        push({first, id, kNever});
+        push({first, id, end - id, kNever});
       } else {
         const Time second = due(id, 1, stored.time);
-        push({std::min(first, second), id, std::max(first, second)});
+        push({std::min(first, second), id, end - id, std::max(first, second)});
       }
     }
   }
 
-  // Reads one batch of what is due. False if nothing is.
+  // Reads one batch of the groups that are due. False if none is.
   bool read_due(Time now, Window window) {
     taken_.clear();
-    for (; taken_.size() < batch_ && !idle() && first_due_ <= now;) {
+    for (uint64_t room = batch_; !idle() && first_due_ <= now && peek().count <= room;) {
       const Read& read = taken_.emplace_back(pop());
-      ReadOp& op = session_.add_read(read.id);
-      op.abandon = fraction(objects_.draw(read.id, kLeak + read.is_last())) < leak_share_;
-      op.remove = deletes_ && read.is_last() && !op.abandon;
-    }
-    const auto ops = session_.read();
-    const Time done = session_.arrival();
-    for (size_t i = 0; i < ops.size(); ++i) {
-      const Read& read = taken_[i];
-      if (!read.is_last()) push({read.again, read.id, kNever});
-      if (ops[i].outcome == Outcome::kMiss) ++lost_;
-      if (window.holds(read.due)) waits_.add(done - read.due);
-      if (ops[i].outcome == Outcome::kDone && window.holds(done)) {
-        ++reads_;
-        bytes_ += ops[i].size;
-        finished_ += read.is_last();
+      room -= read.count;
+      for (ObjectId id = read.first; id < read.first + read.count; ++id) {
+        ReadOp& op = session_.add_read(id);
+        op.abandon = fraction(objects_.draw(id, kLeak + read.is_last())) < leak_share_;
+        op.remove = deletes_ && read.is_last() && !op.abandon;
       }
     }
-    return !ops.empty();
+    auto ops = session_.read();
+    const Time done = session_.arrival();
+    for (const Read& read : taken_) {
+      if (!read.is_last()) push({read.again, read.first, read.count, kNever});
+      if (window.holds(read.due)) waits_.add(done - read.due, read.count);
+      for (const ReadOp& op : ops.first(read.count)) {
+        if (op.outcome == Outcome::kMiss) ++lost_;
+        if (op.outcome != Outcome::kDone || !window.holds(done)) continue;
+        ++reads_;
+        bytes_ += op.size;
+        finished_ += read.is_last();
+      }
+      ops = ops.subspan(read.count);
+    }
+    return !taken_.empty();
   }
 
  private:
-  struct Read {
+  struct Read {  // Of a group.
     Time due;
-    ObjectId id;
+    ObjectId first;
+    uint64_t count;
     Time again;  // When its second read is due.
     uint64_t is_last() const { return again == kNever ? 1 : 0; }
   };
@@ -169,15 +178,17 @@ class RelayLoad::Reader {
     ticks_[index].push_back(read);
   }
 
+  const Read& peek() const { return ticks_.front().back(); }
+
   Read pop() {
-    const Read read = ticks_.front().back();
+    const Read read = peek();
     ticks_.front().pop_back();
     for (; !idle() && ticks_.front().empty(); first_due_ += tick_) ticks_.pop_front();
     return read;
   }
 
   Time due(ObjectId id, uint64_t pass, Time stored) const {
-    const double share = fraction(objects_.draw(id, kDelay + pass));
+    const double share = fraction(objects_.draw(objects_.group_of(id), kDelay + pass));
     return next_tick(stored + from_seconds(share * seconds(max_delay_)));
   }
 

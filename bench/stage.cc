@@ -48,8 +48,14 @@ Stage::Stage(Settings settings) : settings_(std::move(settings)) {
   settings_.choose("address", nodes_.emplace(settings_).address());
 }
 
-Objects Stage::objects(const std::string& sizes) const {
-  return {settings_.count("seed"), settings_.text("prefix"), sizes, settings_.count("max_size")};
+Objects Stage::objects() const {
+  const bool has_groups = settings_.entries().contains("group");
+  return objects(settings_.text("sizes"), has_groups ? settings_.positive("group") : 1);
+}
+
+Objects Stage::objects(const std::string& sizes, uint64_t group) const {
+  return {settings_.count("seed"), settings_.text("prefix"), sizes, settings_.count("max_size"),
+          group};
 }
 
 ObjectId Stage::take_lanes(size_t count) {

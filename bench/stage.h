@@ -19,9 +19,9 @@ class Stage {
 
   // With the store's address.
   const Settings& settings() const { return settings_; }
-  // Objects of the setting `sizes`, or of other sizes.
-  Objects objects() const { return objects(settings_.text("sizes")); }
-  Objects objects(const std::string& sizes) const;
+  // Objects of the settings `sizes` and `group`, or of others.
+  Objects objects() const;
+  Objects objects(const std::string& sizes, uint64_t group = 1) const;
   // The first id of `count` lanes that nothing has used. A lane is one writer's run of ids.
   static ObjectId take_lanes(size_t count);
   static constexpr ObjectId kLane = ObjectId{1} << 36;

@@ -44,6 +44,11 @@ class Workloads(unittest.TestCase):
             self.assertGreater(row["full_before"], 0.9)
             self.assertGreater(row["operations"], 2 * row["puts"])
 
+    def test_relay_in_groups_reads_each_group_whole(self):
+        (row,) = self.bench("relay", f"{ROLLOUTS} --batch 6 --group 3 --single-share 0")
+        self.assertGreater(row["reads"], 0)
+        self.assertEqual((row["reads"] % 3, row["objects_finished"] % 3), (0, 0))
+
     def test_relay_reports_loss_when_unread_data_outgrows_the_node(self):
         options = f"{ROLLOUTS} --memory 4MiB --read-delay 1s --rate 5000"
         row = json.loads(self.finish(start("relay", options)))["rows"][0]["figures"]
