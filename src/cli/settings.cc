@@ -188,8 +188,6 @@ std::vector<Setting> describe(Settings& settings) {
       {"threads", kShared, count(node.threads), "Control threads. Default: follows the cores"},
       {"fetch-threads", kShared, count(node.fetch_threads),
        "Threads for reads over TCP. Default: follows the cores"},
-      {"no-stations", kShared, toggle(node.no_stations),
-       "Never serve a client on this host by a thread on its own core"},
       {"stall-timeout", kShared, time(node.stall_timeout),
        "How long a silent writer may hold room"},
       {"etcd", kPerNode, urls(cluster.etcd), "Joins the cluster that this etcd records"},

@@ -27,34 +27,16 @@ bool still_open(Lane& lane, Time now) {
   return unasked && unasked->empty();
 }
 
-Seat seat_of(const wire::Dialed& dialed, Role role) {
-  return {dialed.welcome.local_socket, role, wire::ticket_of(dialed.nonce)};
-}
-
 }  // namespace
 
-Habits& habits() {
-  static_assert(std::is_trivially_destructible_v<Habits>);  // See per_thread.h.
-  thread_local Habits own;
-  return own;
-}
-
-bool Lane::take_seat(Time now) {
-  wire::Rings* rings = channel.rings();
-  const bool summoned = seat.take(now, !habits().pace.wants_polling());
-  if (rings != nullptr) rings->narrow(seat.at_station());
-  return summoned;
-}
-
-// Into a ring, the value goes in one pass with its checksum. For a node on another core it goes
-// past this one's cache, which that would otherwise have to fetch it from. A last byte is always
+// Into a ring, the value goes in one pass with its checksum. It goes past this core's cache,
+// which the node would otherwise have to fetch it from. A last byte is always
 // queued, so that the flush which follows publishes the rest, or waits for room.
 void Lane::add_value(Bytes bytes) {
   if (wire::Rings* rings = channel.rings(); rings != nullptr && bytes.size() >= kDirectBytes) {
     out.flush(channel);
     const MutableBytes room = out.empty() ? rings->room(bytes.size() - 1) : MutableBytes();
-    sending.chunker.add(bytes.first(room.size()), room.data(),
-                        rings->is_narrow() ? Reuse::kSoon : Reuse::kLater);
+    sending.chunker.add(bytes.first(room.size()), room.data());
     rings->add(room.size());
     sending.bytes += room.size();
     bytes = bytes.subspan(room.size(), out.empty() ? 1 : 0);
@@ -139,8 +121,8 @@ Result<std::unique_ptr<Lane>> Endpoint::make_lane(Dial& dial) {
       return local;
   }
   if (dial.role() == Role::kFetch) wire::outlast_cuts(dial.tcp.socket);
-  return std::make_unique<Lane>(Lane{wire::Channel(std::move(dial.tcp.socket)), dial.role(),
-                                     welcome.incarnation, seat_of(dial.tcp, dial.role())});
+  return std::make_unique<Lane>(
+      Lane{wire::Channel(std::move(dial.tcp.socket)), dial.role(), welcome.incarnation});
 }
 
 Result<std::unique_ptr<Lane>> Endpoint::map_lane(Result<wire::Dialed> dialed) {
@@ -158,7 +140,7 @@ Result<std::unique_ptr<Lane>> Endpoint::map_lane(Result<wire::Dialed> dialed) {
   }
   return std::make_unique<Lane>(Lane{wire::Channel(std::move(dialed->socket), std::move(*rings)),
                                      Role::kControl, dialed->welcome.incarnation,
-                                     seat_of(*dialed, Role::kControl), std::move(segment)});
+                                     std::move(segment)});
 }
 
 void Endpoint::give_back(std::unique_ptr<Lane> lane, Time now) {
@@ -182,23 +164,14 @@ void Endpoint::queue(std::span<const wire::Release> releases) {
 }
 
 bool Endpoint::release(std::span<const wire::Release> releases) {
-  const Time now = boot_time();
-  bool sent = false;
-  {
-    const Lock lock(mutex_);
-    if (idle_control_.empty() || idle_control_.back()->unconfirmed.size() >= kMaxUnsent) {
-      queue(releases);
-      return false;
-    }
-    Lane& lane = *idle_control_.back();
-    lane.take_seat(now);
-    lane.add_releases(releases);
-    sent = lane.out.flush(lane.channel).has_value() && lane.out.empty();
-    lane.channel.ring_doorbell();
-    if (!lane.seat.at_station()) return sent;
+  const Lock lock(mutex_);
+  if (idle_control_.empty() || idle_control_.back()->unconfirmed.size() >= kMaxUnsent) {
+    queue(releases);
+    return false;
   }
-  habits().at_station.step_aside(now);
-  return sent;
+  Lane& lane = *idle_control_.back();
+  lane.add_releases(releases);
+  return lane.out.flush(lane.channel).has_value() && lane.out.empty();
 }
 
 Endpoint::Chores Endpoint::tidy(Time now, bool closing) {

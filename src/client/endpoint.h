@@ -11,29 +11,17 @@
 #include "base/checksum.h"
 #include "base/mutex.h"
 #include "client/dial.h"
-#include "client/pace.h"
-#include "client/seat.h"
 #include "leasehold/client.h"
 #include "segment/reader.h"
 #include "wire/channel.h"
 #include "wire/frame_reader.h"
-#include "wire/spinner.h"
 
 namespace leasehold::client {
-
-// What a thread has learnt about waiting for nodes.
-struct Habits {
-  wire::Spinner polling;
-  wire::Spinner at_station;
-  Pace pace;
-};
-Habits& habits();
 
 struct Lane {
   wire::Channel channel;
   wire::Role role = wire::Role::kControl;
   uint64_t incarnation = 0;
-  Seat seat;
   std::shared_ptr<const segment::Reader> segment;  // Null over TCP.
   wire::OutQueue out;
   wire::FrameReader frames{wire::kMaxReply};
@@ -46,8 +34,6 @@ struct Lane {
     Chunker chunker;
   } sending;
 
-  // Call before sending. True if a summons went out, which the station needs the core to answer.
-  bool take_seat(Time now);
   // Queues or sends the front of the value that is being sent, and checksums it.
   void add_value(Bytes bytes);
   void add_releases(std::span<const wire::Release> releases);

@@ -70,27 +70,13 @@ void check_silence(Call& call, Flow& flow, Time now) {
   }
 }
 
-// Says whether all of the lanes are served on this core.
-bool take_seats(std::span<Flow* const> flows, Time now) {
-  bool at_station = true;
-  for (Flow* flow : flows) {
-    if (!flow->lane) continue;
-    if (flow->lane->take_seat(now)) habits().at_station.step_aside(now);
-    if (flow->lane->seat.refused(now)) habits().pace.note_remote_node();
-    at_station &= flow->lane->seat.at_station();
-  }
-  return at_station;
-}
-
 }  // namespace
 
 void drive(Call& call, std::span<Flow* const> flows) {
-  Habits& own = habits();
   Time now = boot_time();
   connect(call, flows, now);
   for (Flow* flow : flows) flow->began_at = flow->moved_at = now;
-  const bool at_station = take_seats(flows, now);
-  wire::Spinner& spinner = at_station ? own.at_station : own.polling;
+  thread_local wire::Spinner spinner;
   const bool only_rings = std::all_of(flows.begin(), flows.end(), [](Flow* flow) {
     return flow->lane && flow->lane->channel.rings() != nullptr;
   });
@@ -121,11 +107,9 @@ void drive(Call& call, std::span<Flow* const> flows) {
       spinner.worked();
     }
     if (!active) break;
-    const bool awake = moved || (at_station ? spinner.give_way(now) : spinner.spin(now, budget));
-    if (!awake) own.pace.note_sleep();
+    const bool awake = moved || spinner.spin(now, budget);
     find_ready(call, flows, !awake, now, sockets);
   }
-  own.pace.note_call();
   if (!call.brief()) call.core().keeper.look_later();
 }
 

@@ -190,7 +190,6 @@ void read_all(Call& call, std::span<RangeRead> reads) {
       if (!read->holding->grant.released) pins.emplace_back(*read->holding);
     }
     read_from_mirrors(call, wanted);
-    habits().pace.expect(bytes);
   }
   Parts parts;
   parts.reserve(wanted.size());

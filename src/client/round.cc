@@ -57,7 +57,6 @@ std::optional<bool> Round::Exchange::advance(Time now) {
     ++emitted_;
   }
   const std::optional<size_t> sent = lane->out.flush(lane->channel);
-  lane->channel.ring_doorbell();
   if (sent > 0 && !rings) return true;
   const std::optional<bool> received = receive(now);
   if (!received || (!sent && !*received)) return std::nullopt;

@@ -60,15 +60,12 @@ class Writes final : public Conversation {
         left_(items.size()) {}
 
   void run() {
-    uint64_t bytes = 0;
     for (size_t i = 0; i < items_.size(); ++i) {
-      bytes += size_of(items_[i]);
       states_[i] = {.id = call_.core().next_write_id(),
                     .partition = partition_of(hash_key(items_[i].key)),
                     .needs_room = size_of(items_[i]) >= kReserveFirst};
       if (const Result<> valid = check_item(items_[i]); !valid.ok()) settle(i, valid.error());
     }
-    habits().pace.expect(bytes);
     Result<> going;
     while (left_ > 0 && going.ok()) {
       const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);

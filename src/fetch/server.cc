@@ -61,32 +61,17 @@ class Server::Connection final : public wire::Connection {
   wire::FrameReader frames_{wire::kMaxRequest};
 };
 
-Server::Server(std::shared_ptr<const segment::Reader> segment, unsigned threads,
-               std::string local_socket)
-    : segment_(std::move(segment)),
-      threads_(threads),
-      stations_(std::move(local_socket), wire::Role::kFetch) {
+Server::Server(std::shared_ptr<const segment::Reader> segment, unsigned threads)
+    : segment_(std::move(segment)) {
   for (unsigned i = 0; i < threads; ++i) loops_.emplace_back("fetch", wire::Loop::Hooks{}).start();
 }
 
-// Connections move between the loops, so all stop before any is destroyed.
-Server::~Server() {
-  for (wire::Loop& loop : loops_) loop.stop();
-}
-
-Result<> Server::add_station(int core) {
-  loops_.emplace_back("fetch", wire::Loop::Hooks{}).start();
-  return stations_.open(loops_.back(), core);
-}
-
-void Server::serve(Fd socket, const wire::Hello& hello) {
+void Server::serve(Fd socket) {
   const auto idlest = std::min_element(
-      loops_.begin(), loops_.begin() + threads_,
+      loops_.begin(), loops_.end(),
       [](const auto& a, const auto& b) { return a.connections() < b.connections(); });
   wire::outlast_cuts(socket);
-  const auto connection = std::make_shared<Connection>(*this, std::move(socket));
-  idlest->add(connection);
-  stations_.enrol(hello, connection);
+  idlest->add(std::make_shared<Connection>(*this, std::move(socket)));
 }
 
 size_t Server::connections() const {

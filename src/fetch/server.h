@@ -5,22 +5,17 @@
 #include <deque>
 
 #include "segment/reader.h"
-#include "wire/stations.h"
+#include "wire/loop.h"
 
 namespace leasehold::fetch {
 
 class Server {
  public:
-  Server(std::shared_ptr<const segment::Reader> segment, unsigned threads,
-         std::string local_socket);
-  ~Server();
-
-  Result<> add_station(int core);
+  Server(std::shared_ptr<const segment::Reader> segment, unsigned threads);
 
   // Takes a socket whose handshake is done.
-  void serve(Fd socket, const wire::Hello& hello);
+  void serve(Fd socket);
   size_t connections() const;
-  uint64_t summonses() const { return stations_.summonses(); }
   uint64_t fetched_bytes() const { return fetched_bytes_; }
 
  private:
@@ -28,9 +23,7 @@ class Server {
 
   std::shared_ptr<const segment::Reader> segment_;
   std::atomic<uint64_t> fetched_bytes_{0};
-  unsigned threads_;
-  std::deque<wire::Loop> loops_;  // The stations come last.
-  wire::Stations stations_;
+  std::deque<wire::Loop> loops_;
 };
 
 }  // namespace leasehold::fetch

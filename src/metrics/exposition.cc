@@ -71,7 +71,6 @@ constexpr Figure kCounters[] = {
     {"removes", "Objects removed."},
     {"consumed", "Objects freed by the last of their reads."},
     {"ttl_expired", "Objects removed by their ttl."},
-    {"summonses", "Times that a client on this host asked to be served on its own core."},
     {"fetched_bytes", "Bytes read over TCP."},
     {"protocol_errors", "Connections closed for a malformed message."},
     {"repair_objects", "Objects copied by repair."},

@@ -2,8 +2,8 @@
 
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <latch>
 
@@ -21,7 +21,11 @@
 namespace leasehold::node {
 namespace {
 
-unsigned core_count() { return wire::usable_cores().size(); }
+unsigned core_count() {
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  return CPU_COUNT(&allowed);
+}
 
 // A connection stays with one thread, so busy clients that share one wait for each other.
 unsigned control_threads(const NodeOptions& options) {
@@ -30,18 +34,6 @@ unsigned control_threads(const NodeOptions& options) {
 
 unsigned fetch_threads(const NodeOptions& options) {
   return options.fetch_threads != 0 ? options.fetch_threads : std::clamp(core_count() / 2, 1U, 16U);
-}
-
-// Stations may have an eighth of the process's files.
-std::vector<int> station_cores(const NodeOptions& options) {
-  constexpr uint64_t kFilesPerCore = 6;
-  if (options.no_stations) return {};
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  const uint64_t needed = 8 * kFilesPerCore * core_count();
-  if (files.rlim_cur >= needed) return wire::usable_cores();
-  spdlog::warn("running no stations; raise the limit on open files to {}", needed);
-  return {};
 }
 
 class RunningNode final : public Node {
@@ -84,7 +76,6 @@ class RunningNode final : public Node {
     result["clients"] = client_statistics(clients);
     result["connections"] = connections();
     result["fetched_bytes"] = fetch_->fetched_bytes();
-    result["summonses"] = stations_->summonses() + fetch_->summonses();
     result["uptime_seconds"] = std::chrono::duration<double>(boot_time() - started_).count();
     result["recovered_objects"] = recovered_objects_;
     result["recovery_seconds"] = std::chrono::duration<double>(recovery_time_).count();
@@ -170,9 +161,6 @@ class RunningNode final : public Node {
           delegate(type, std::move(json), waiter);
         }};
     for (unsigned i = 0; i < threads_; ++i) workers_.emplace_back(*engine_, worker);
-    stations_.emplace(local_socket_name(header.incarnation), wire::Role::kControl);
-    for (const int core : station_cores_)
-      LH_TRY(stations_->open(workers_.emplace_back(*engine_, worker).loop(), core));
     worker.ticks = true;
     timers_.emplace(*engine_, worker);
     if (alone()) return {};
@@ -194,8 +182,7 @@ class RunningNode final : public Node {
     auto reader = segment::Reader::open(Fd(fcntl(read_only_.get(), F_DUPFD_CLOEXEC, 0)));
     LH_TRY(reader);
     const Member& self = engine_->replica.self();
-    fetch_.emplace(*reader, fetch_threads(options_), local_socket_name(self.incarnation));
-    for (const int core : station_cores_) LH_TRY(fetch_->add_station(core));
+    fetch_.emplace(*reader, fetch_threads(options_));
     auto gate =
         Gate::open(std::move(socket), {options_.secret, self.id, self.incarnation, read_only_.get(),
                                        options_.max_connections, [this] { return connections(); },
@@ -208,12 +195,10 @@ class RunningNode final : public Node {
   }
 
   void admit(wire::Channel channel, const wire::Hello& hello) {
-    if (hello.role == wire::Role::kFetch) return fetch_->serve(channel.take_socket(), hello);
+    if (hello.role == wire::Role::kFetch) return fetch_->serve(channel.take_socket());
     // Connections come in bursts of one kind, so taking turns spreads each kind evenly.
     const size_t kind = channel.rings() != nullptr ? 2 : hello.role == wire::Role::kPeer ? 1 : 0;
-    const auto connection =
-        workers_[next_worker_[kind]++ % threads_].serve(std::move(channel), hello);
-    if (hello.role == wire::Role::kControl) stations_->enrol(hello, connection);
+    workers_[next_worker_[kind]++ % threads_].serve(std::move(channel), hello);
   }
 
   size_t connections() const {
@@ -248,9 +233,7 @@ class RunningNode final : public Node {
   std::unique_ptr<segment::Segment> segment_;
   std::unique_ptr<store::Store> store_;
   unsigned threads_ = control_threads(options_);
-  std::vector<int> station_cores_ = station_cores(options_);
-  mutable std::deque<Worker> workers_;  // The stations come after the first `threads_`.
-  std::optional<wire::Stations> stations_;
+  mutable std::deque<Worker> workers_;
   std::array<size_t, 3> next_worker_{};
   std::optional<Worker> timers_;
   std::unique_ptr<cluster::Engine> engine_;

@@ -26,7 +26,6 @@ struct NodeOptions {
   std::string eviction_log;  // A file that gets "HEXKEY VERSION" before each eviction. For audits.
   unsigned threads = 0;      // The defaults follow the number of cores.
   unsigned fetch_threads = 0;
-  bool no_stations = false;
   unsigned max_connections = 65536;
   Duration stall_timeout = 10s;       // How long a silent writer may hold room.
   uint64_t repair_rate = 512 * kMiB;  // Bytes a second that repair may send.

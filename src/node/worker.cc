@@ -5,13 +5,7 @@
 #include "base/random.h"
 
 namespace leasehold::node {
-namespace {
-
-thread_local Worker* current_worker = nullptr;
-
-}  // namespace
-
-// A connection that a client or a peer opened to this node. It may move on from its first worker.
+// A connection that a client or a peer opened to this node.
 class Worker::Client final : public wire::Connection, public cluster::Outlet {
  public:
   Client(Worker& worker, wire::Channel channel) : Connection(std::move(channel)), worker_(worker) {}
@@ -44,13 +38,13 @@ class Worker::Client final : public wire::Connection, public cluster::Outlet {
 
  private:
   size_t on_bytes(Bytes bytes) override {
-    cluster::Context context = current_worker->context();
+    cluster::Context context = worker_.context();
     const size_t used = session_->feed(context, bytes);
     if (session_->broken()) close_after_flush();
     return used;
   }
 
-  bool within_request() const override { return session_->within_request() || session_->broken(); }
+  bool within_request() const { return session_->within_request() || session_->broken(); }
   // A peer's stream carries the writes of many clients, and each awaits its own reply.
   bool within_batch() const override { return !from_peer_ && session_->within_request(); }
 
@@ -83,7 +77,6 @@ Worker::Worker(cluster::Engine& engine, Options options)
                 ? wire::Loop::Hooks{[this] { tick(); }, engine.replica.store().options().tick()}
                 : wire::Loop::Hooks{[this] { links_.tick(); }, Links::kTick}),
       links_(engine, evictor_, loop_, options_.credentials) {
-  loop_.post([this] { current_worker = this; });
   loop_.start();
 }
 
@@ -98,10 +91,8 @@ void Worker::tick() {
   links_.watch();
 }
 
-std::shared_ptr<wire::Connection> Worker::serve(wire::Channel channel, const wire::Hello& hello) {
-  std::shared_ptr<wire::Connection> client = Client::open(*this, std::move(channel), hello);
-  loop_.add(client);
-  return client;
+void Worker::serve(wire::Channel channel, const wire::Hello& hello) {
+  loop_.add(Client::open(*this, std::move(channel), hello));
 }
 
 void Worker::add_counts(std::map<std::string, ClientCounts>& by_name) {

@@ -30,7 +30,7 @@ class Worker {
   void stop();
 
   // Any thread may call these.
-  std::shared_ptr<wire::Connection> serve(wire::Channel channel, const wire::Hello& hello);
+  void serve(wire::Channel channel, const wire::Hello& hello);
   void add_counts(std::map<std::string, ClientCounts>& by_name);
   wire::Loop& loop() { return loop_; }
 

@@ -36,7 +36,7 @@ std::optional<size_t> Channel::send(std::span<const iovec> parts, std::span<cons
     return transferred(sendmsg(fd(), &message, MSG_DONTWAIT | MSG_NOSIGNAL));
   }
   const std::optional<size_t> written = rings_->write(parts);
-  if (!rings_->is_narrow()) ring_doorbell();
+  ring_doorbell();
   return written;
 }
 

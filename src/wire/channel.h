@@ -37,11 +37,9 @@ class Channel {
   // Call when the socket of a channel with rings is readable. False if the other side is gone.
   bool answer_doorbell();
 
-  // Wakes the other side if it asked for that. After a send into a narrow ring, that is left to the
-  // caller, since the node would take the core before the ring was full.
-  void ring_doorbell();
-
  private:
+  void ring_doorbell();  // Wakes the other side if it asked for that.
+
   Fd socket_;
   std::optional<Rings> rings_;
   Splicer splicer_;

@@ -1,6 +1,5 @@
 #include "wire/loop.h"
 
-#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
@@ -14,7 +13,6 @@
 namespace leasehold::wire {
 namespace {
 
-constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr size_t kScratch = 256 * kKiB;
 constexpr Duration kHotFor = 500us;
 constexpr Duration kHoldFor = 1ms;
@@ -43,17 +41,6 @@ void Connection::close() {
 Fd Connection::detach() {
   loop_->remove(*this);
   return channel_.take_socket();
-}
-
-void Connection::move_to(Loop* loop) {
-  Loop* const from = owner_;
-  if (from == nullptr) return;
-  Loop& to = loop != nullptr ? *loop : *home_;
-  if (from == &to) return;
-  const auto move = [from, &to, self = shared_from_this()] { from->hand_over(self, to); };
-  if (from->is_current()) return move();
-  const std::unique_lock asleep(from->awake_, std::try_to_lock);
-  asleep ? move() : void(from->post(move));
 }
 
 Loop::Loop(const char* name, Hooks hooks)
@@ -89,7 +76,6 @@ bool Loop::post(std::function<void()> task) {
 
 void Loop::add(const std::shared_ptr<Connection>& connection) {
   ++count_;
-  if (connection->home_ == nullptr) connection->home_ = this;
   connection->owner_ = this;
   auto task = [this, connection] {
     connections_.emplace(connection.get(), connection);
@@ -111,43 +97,6 @@ void Loop::add(const std::shared_ptr<Connection>& connection) {
   }
 }
 
-void Loop::station(int core, Fd socket, std::function<void(std::string_view)> on_datagram) {
-  post([this, core, socket = std::make_shared<Fd>(std::move(socket)),
-        on_datagram = std::move(on_datagram)] {
-    epoll_event event{.events = EPOLLIN, .data = {.ptr = &datagrams_}};
-    // Where the kernel refuses, the socket closes, and so clients are not told of a station.
-    if (!pin_.set(core) || epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket->get(), &event) != 0) {
-      return;
-    }
-    datagrams_ = std::move(*socket);
-    on_datagram_ = on_datagram;
-  });
-}
-
-std::optional<uint64_t> Loop::turn_due() const {
-  pollfd events{epoll_.get(), POLLIN};
-  if (asleep_ && (count_ == 0 || poll(&events, 1, 0) != 1)) return std::nullopt;
-  return turn_;
-}
-
-void Loop::read_datagram() {
-  std::array<char, 64> bytes{};
-  const ssize_t size = recv(datagrams_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
-  if (size >= 0) on_datagram_({bytes.data(), static_cast<size_t>(size)});
-}
-
-// The caller holds awake_, and is not going through hot_ or dirty_.
-void Loop::hand_over(const std::shared_ptr<Connection>& connection, Loop& to) {
-  if (!connections_.contains(connection.get())) return;
-  if (connection->dirty_ && is_current()) flush_dirty();  // What is urgent still leaves first.
-  if (connection->loop_ == nullptr) return;
-  remove(*connection);
-  removed_.pop_back();
-  if (std::exchange(connection->hot_, false)) std::erase(hot_, connection);
-  if (std::exchange(connection->dirty_, false)) std::erase(dirty_, connection);
-  to.add(connection);
-}
-
 void Loop::remove(Connection& connection) {
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, connection.channel_.fd(), nullptr);
   connection.loop_ = nullptr;
@@ -158,22 +107,16 @@ void Loop::remove(Connection& connection) {
 void Loop::run() {
   current_loop = this;
   pthread_setname_np(pthread_self(), name_);
-  const std::lock_guard awake(awake_);
   now_ = clock_.now();
   while (running_) {
     bool worked = poll_hot(false);
-    const bool polls = !datagrams_;
-    const bool due = now_ - checked_at_ >= kCheckSocketsEvery;
-    if (polls ? hot_.empty() || due : due && (worked || must_flush())) {
-      worked |= dispatch_events(0);
-    }
-    if (!worked && !must_flush() && !(polls && spinner_.spin(now_)))
+    if (hot_.empty() || now_ - checked_at_ >= kCheckSocketsEvery) worked |= dispatch_events(0);
+    if (!worked && !must_flush() && !spinner_.spin(now_))
       worked = poll_hot(true) || !hot_.empty() || sleep();
     if ((must_flush() && flush_dirty()) || worked) spinner_.worked();
     now_ = clock_.now();
     run_timers();
     removed_.clear();
-    if (!polls) turn_.store(turn_.load(kRelaxed) + 1, kRelaxed);
   }
   {
     const Lock lock(mutex_);
@@ -184,13 +127,11 @@ void Loop::run() {
   hot_.clear();
   dirty_.clear();
   removed_.clear();
-  asleep_ = true;
 }
 
 bool Loop::must_flush() const { return !dirty_.empty() && now_ >= flush_at_; }
 
 bool Loop::sleep() {
-  if (datagrams_ && connections_.empty() && dirty_.empty()) return dispatch_events(-1);
   const Duration wait = std::clamp(std::min(next_tick_, next_sweep_) - now_, Duration(0),
                                    dirty_.empty() ? kNever : kNapWhileHolding);
   return dispatch_events(
@@ -199,23 +140,13 @@ bool Loop::sleep() {
 
 bool Loop::dispatch_events(int timeout_ms) {
   std::array<epoll_event, 64> events;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  if (timeout_ms != 0) {
-    asleep_.store(true, kRelaxed);
-    awake_.unlock();
-  }
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
-  if (timeout_ms != 0) {
-    asleep_.store(false, kRelaxed);
-    awake_.lock();
-    now_ = clock_.now();
-  }
+  if (timeout_ms != 0) now_ = clock_.now();
   checked_at_ = now_;
   for (int i = 0; i < count; ++i) {
     auto* connection = static_cast<Connection*>(events[i].data.ptr);
     if (connection == nullptr) {
       run_posted();
-    } else if (events[i].data.ptr == &datagrams_) {
-      read_datagram();
     } else if (!connections_.contains(connection)) {
       continue;
     } else if (connection->channel_.rings() == nullptr) {
@@ -358,8 +289,6 @@ void Loop::run_timers() {
       connection->channel_.trim();
     }
     if (connection->loop_ != nullptr) connection->on_silence(silence);
-    if (silence >= kTrimAfter && connection->loop_ != nullptr && !connection->within_request())
-      connection->move_to(nullptr);
   }
 }
 

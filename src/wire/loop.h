@@ -1,4 +1,4 @@
-// One thread that serves many connections. A connection belongs to one loop at a time, and only
+// One thread that serves many connections. A connection belongs to one loop, and only
 // that loop's thread touches it; other threads post work.
 //
 // Output leaves at the end of each turn, unless all of it is for a sender that is still busy with a
@@ -10,12 +10,10 @@
 #include <atomic>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <thread>
 
 #include "base/mutex.h"
 #include "wire/channel.h"
-#include "wire/pin.h"
 #include "wire/spinner.h"
 
 namespace leasehold::wire {
@@ -37,10 +35,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Leaves the loop with the socket still open.
   Fd detach();
 
-  // Any thread may call these, once it has been added to a loop.
+  // Any thread may call this, once it has been added to a loop.
   Loop& owner() const { return *owner_; }
-  // Null is the loop that it was first added to. A move that meets another may come to nothing.
-  void move_to(Loop* loop);
 
  protected:
   // Gives how many of the bytes it used. It must use some, unless congested().
@@ -49,8 +45,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Called several times a second, with how long nothing has come or gone.
   virtual void on_silence(Duration /*silence*/) {}
   virtual bool congested() const { return out_.held() > kMaxBacklog; }
-  // Such a connection is not sent back for being idle, which would start its silence anew.
-  virtual bool within_request() const { return false; }
   // Whether its sender has more to send before it needs any reply.
   virtual bool within_batch() const { return false; }
   // Such a connection is flushed before the others.
@@ -62,9 +56,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   friend class Loop;
 
-  Loop* loop_ = nullptr;  // Null while it is on its way to `owner_`, and once it has left.
-  std::atomic<Loop*> owner_ = nullptr;
-  Loop* home_ = nullptr;
+  Loop* loop_ = nullptr;  // Null until `owner_` has taken it, and once it has left.
+  Loop* owner_ = nullptr;
   Time active_at_{0};
   uint32_t events_ = 0;
   bool hot_ = false;  // Polled on every turn, without waiting for its socket.
@@ -89,13 +82,8 @@ class Loop {
   // Any thread may call these.
   bool post(std::function<void()> task);  // False once it has stopped.
   void add(const std::shared_ptr<Connection>& connection);
-  // Keeps the thread on that core, where it never polls, and has it read datagrams from `socket`.
-  void station(int core, Fd socket, std::function<void(std::string_view)> on_datagram);
   size_t connections() const { return count_; }
   bool is_current() const;
-  // The number of the turn that a station is in or has been woken for. Nothing if it is idle.
-  std::optional<uint64_t> turn_due() const;
-  Pin& pin() { return pin_; }
 
  private:
   friend class Connection;
@@ -112,23 +100,13 @@ class Loop {
   void heat(Connection& connection);
   void watch(Connection& connection, uint32_t events);
   void remove(Connection& connection);
-  void hand_over(const std::shared_ptr<Connection>& connection, Loop& to);
-  void read_datagram();
   void run_timers();
 
   const char* name_;
   Hooks hooks_;
   Fd epoll_;
   Fd wake_;
-  Fd datagrams_;  // Only a station has it.
-  std::function<void(std::string_view)> on_datagram_;
-  Pin pin_;
-  std::atomic<uint64_t> turn_{0};
-  std::atomic<bool> asleep_{false};
   std::thread thread_;
-  // The thread holds it except while it sleeps. Another may then take a connection without waking
-  // it.
-  std::mutex awake_;
   bool running_ = true;
   const Connection* reading_ = nullptr;
   Time flush_at_ = kNever;  // For dirty_.

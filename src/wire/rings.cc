@@ -13,7 +13,6 @@ namespace leasehold::wire {
 namespace {
 
 constexpr uint64_t kRequestBytes = kMiB;
-constexpr uint64_t kNarrowBytes = 256 * kKiB;
 constexpr uint64_t kReplyBytes = 64 * kKiB;
 constexpr uint64_t kFileSize = kPageSize + kRequestBytes + kReplyBytes;
 constexpr uint64_t kMaxPeek = 256 * kKiB;  // So that room comes back while the writer carries on.
@@ -26,7 +25,6 @@ constexpr uint32_t kForRoom = 2;
 struct Rings::Shared {
   struct OneSide {
     alignas(128) std::atomic<uint64_t> written;
-    std::atomic<uint32_t> narrow;
     alignas(128) std::atomic<uint64_t> consumed;
     alignas(128) std::atomic<uint32_t> sleep;
   };
@@ -52,7 +50,6 @@ Result<Rings> Rings::map(const Fd& file, Side side) {
   auto& [client, node] = reinterpret_cast<Shared*>(base)->sides;
   rings.out_ = {base + kPageSize, kRequestBytes, &client.written, &node.consumed};
   rings.in_ = {base + kPageSize + kRequestBytes, kReplyBytes, &node.written, &client.consumed};
-  rings.narrow_ = &client.narrow;
   rings.own_sleep_ = &client.sleep;
   rings.other_sleep_ = &node.sleep;
   if (side == Side::kNode) {
@@ -107,8 +104,6 @@ std::optional<size_t> Rings::write(std::span<const iovec> parts) {
 
 std::optional<Bytes> Rings::peek() {
   const uint64_t waiting = in_.written->load(std::memory_order_acquire) - consumed_;
-  if (side_ == Side::kNode && waiting > 0)
-    in_.capacity = *narrow_ != 0 ? kNarrowBytes : kRequestBytes;
   if (waiting > in_.capacity) return std::nullopt;
   const uint64_t at = consumed_ & (in_.capacity - 1);
   return Bytes(in_.data + at, std::min({waiting, in_.capacity - at, kMaxPeek}));
@@ -120,14 +115,6 @@ void Rings::consume(size_t size) {
   in_.consumed->store(consumed_);
   notice_sleeper();
 }
-
-void Rings::narrow(bool narrow) {
-  if (narrow == is_narrow() || (known_consumed_ = *out_.consumed) != written_) return;
-  out_.capacity = narrow ? kNarrowBytes : kRequestBytes;
-  narrow_->store(narrow ? 1 : 0);
-}
-
-bool Rings::is_narrow() const { return out_.capacity == kNarrowBytes; }
 
 bool Rings::prepare_to_sleep(bool for_input, bool for_room) {
   own_sleep_->store((for_input ? kForInput : 0) | (for_room ? kForRoom : 0));

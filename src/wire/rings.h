@@ -32,11 +32,6 @@ class Rings {
   MutableBytes room(size_t wanted);
   void add(size_t size) { written_ += size; }
 
-  // A client that shares its node's core uses only the front of its ring, which so stays in the
-  // cache. The change is made only if the ring is empty.
-  void narrow(bool narrow);
-  bool is_narrow() const;
-
   // Asks to be woken for input, for room, or both. False if that is there already.
   bool prepare_to_sleep(bool for_input, bool for_room);
   void cancel_sleep();
@@ -61,7 +56,6 @@ class Rings {
   Mapping mapping_;
   Ring out_;
   Ring in_;
-  std::atomic<uint32_t>* narrow_ = nullptr;
   std::atomic<uint32_t>* own_sleep_ = nullptr;
   std::atomic<uint32_t>* other_sleep_ = nullptr;
   uint64_t written_ = 0;

@@ -16,7 +16,6 @@
 namespace leasehold::wire {
 namespace {
 
-constexpr int kDatagrams = SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kStream = SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr size_t kMaxFds = 2;
 constexpr int kTcpRtoMaxMs = 44;  // TCP_RTO_MAX_MS, which kernels before Linux 6.15 refuse.
@@ -70,10 +69,10 @@ void stop_pacing(const Fd& socket) {
 }
 
 template <typename Call>
-Result<Fd> local_socket(std::string_view name, Call call, int type = kStream) {
+Result<Fd> local_socket(std::string_view name, Call call) {
   sockaddr_un address{.sun_family = AF_UNIX};
   const size_t length = name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
-  Fd socket(::socket(AF_UNIX, type, 0));
+  Fd socket(::socket(AF_UNIX, kStream, 0));
   if (!socket || call(socket.get(), reinterpret_cast<sockaddr*>(&address),
                       offsetof(sockaddr_un, sun_path) + 1 + length) != 0) {
     return Error{errno == ECONNREFUSED ? Errc::kInvalidArgument : Errc::kUnavailable, errno_text()};
@@ -126,15 +125,6 @@ Result<Listener> bind_tcp(std::string_view address) {
 Result<Fd> bind_local(std::string_view name) { return local_socket(name, bind); }
 
 Result<Fd> connect_local(std::string_view name) { return local_socket(name, connect); }
-
-Result<Fd> bind_datagrams(std::string_view name) { return local_socket(name, bind, kDatagrams); }
-
-bool send_datagram(std::string_view name, std::string_view bytes) {
-  const auto send = [&](int socket, const sockaddr* address, socklen_t length) {
-    return sendto(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL, address, length) < 0 ? -1 : 0;
-  };
-  return local_socket(name, send, kDatagrams).ok();
-}
 
 Result<Connector> Connector::to(std::string_view address) {
   Result<Resolved> resolved = resolve(address);

@@ -46,10 +46,7 @@ class Connector {
 Result<Listener> bind_tcp(std::string_view address);
 Result<Fd> bind_local(std::string_view name);
 Result<Fd> connect_tcp(std::string_view address, Time deadline);
-Result<Fd> connect_local(std::string_view name);   // kInvalidArgument if there is no such socket.
-Result<Fd> bind_datagrams(std::string_view name);  // A local socket too.
-
-bool send_datagram(std::string_view name, std::string_view bytes);
+Result<Fd> connect_local(std::string_view name);  // kInvalidArgument if there is no such socket.
 
 // Sends at once, and notices a peer that has vanished within a minute or so.
 void tune_tcp(const Fd& socket);

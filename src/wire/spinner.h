@@ -69,27 +69,6 @@ class Spinner {
     return true;
   }
 
-  // The same, for a wait on a thread that needs this very core. An offer does not reach a thread in
-  // another scheduling group, so a few are enough to tell.
-  //
-  // After an offer that a third thread took, it sleeps once. The kernel looks for an idle core when
-  // it wakes a thread, and is slow to move one that only ever yields.
-  bool give_way(Time now) {
-    if (!begin(now)) return false;
-    if (std::exchange(crowded_, false)) return spinning_ = false;
-    if (++offers_ > kFewOffers || !courtesy_.in_force(now)) {
-      back_off();
-      return false;
-    }
-    offer(now);
-    return true;
-  }
-
-  // Offers the core once, unless that has proved too dear.
-  void step_aside(Time now) {
-    if (courtesy_.in_force(now)) offer(now);
-  }
-
   // Call when there was something to do.
   void worked() {
     if (spinning_) penalty_ -= (penalty_ + 7) / 8;
@@ -99,8 +78,6 @@ class Spinner {
  private:
   static constexpr Duration kBriefBudget = 25us;  // Without courtesy.
   static constexpr Duration kOfferEvery = 5us;
-  static constexpr Duration kLongestTurn = 400us;  // That a station takes over one call.
-  static constexpr int kFewOffers = 200;
   static constexpr int kMaxSkips = 63;
 
   bool begin(Time now) {
@@ -110,7 +87,6 @@ class Spinner {
       return false;
     }
     since_ = offered_at_ = now;
-    offers_ = 0;
     return spinning_ = true;
   }
 
@@ -118,7 +94,6 @@ class Spinner {
     sched_yield();
     const Time back = boot_time();
     courtesy_.note(back, back - now);
-    crowded_ |= back - now > kLongestTurn;
     return back;
   }
 
@@ -131,11 +106,9 @@ class Spinner {
   Courtesy courtesy_;
   Time since_{0};
   Time offered_at_{0};
-  int offers_ = 0;
   int skips_ = 0;
   int penalty_ = 0;
   bool spinning_ = false;
-  bool crowded_ = false;
 };
 
 }  // namespace leasehold::wire

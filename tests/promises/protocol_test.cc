@@ -169,22 +169,5 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   EXPECT_TRUE(stat_becomes("consumed", 1));
 }
 
-TEST_F(ProtocolPage, IsEnoughToSummonAConnection) {
-  start({}, {});
-  const PageConnection fetch(node_->address(), 1, "");
-  const PageConnection control(node_->address(), 0, "");
-  fetch.call(16, pack(uint32_t{0}));
-  const std::string station = fetch.local_socket + "/1/" + std::to_string(sched_getcpu());
-  const auto summonses = [&] {
-    Fields stats = control.call(14, "");
-    stats.bytes(16);
-    return nlohmann::json::parse(stats.text()).at("summonses");
-  };
-  EXPECT_EQ(summonses(), 0);
-  EXPECT_TRUE(wire::send_datagram(station, std::string(8, '\1') + pack(true)));
-  EXPECT_TRUE(eventually([&] { return summonses() == 1; }));
-  fetch.call(16, pack(uint32_t{0}));
-}
-
 }  // namespace
 }  // namespace leasehold::support
