@@ -16,14 +16,11 @@ struct PrefixWalk {
   uint32_t from = 0;   // Of the next survey.
   Term mark_term = 0;  // 0 if it needs no mark.
 
-  // Call once the survey's keys have been removed. A chain with a node of an earlier release gets
-  // no mark: that node tells of no put in flight, and would give up old copies to make room for
-  // marks.
-  void advance(const wire::Survey& survey, bool has_older_node = false) {
-    const bool needs_mark = survey.holders_outside && !has_older_node;
+  // Call once the survey's keys have been removed.
+  void advance(const wire::Survey& survey) {
     if (step == Step::kSurvey && from == 0) {
-      mark_term = needs_mark ? survey.term : 0;
-    } else if (mark_term != 0 ? survey.term != mark_term : needs_mark) {
+      mark_term = survey.holders_outside ? survey.term : 0;
+    } else if (mark_term != 0 ? survey.term != mark_term : survey.holders_outside) {
       *this = {partition};
       return;
     }

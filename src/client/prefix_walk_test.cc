@@ -19,12 +19,6 @@ TEST(PrefixWalk, NeedsNoMarkInAWholePartitionWhateverItsTerms) {
   EXPECT_EQ(walk.step, Step::kDone);
 }
 
-TEST(PrefixWalk, LeavesNoMarkInAChainWithAnOlderNode) {
-  PrefixWalk walk;
-  for (const uint64_t next : {uint64_t{100}, kEndPosition}) walk.advance(page(2, true, next), true);
-  EXPECT_EQ(walk.step, Step::kDone);
-}
-
 TEST(PrefixWalk, StartsAgainIfAHolderLeavesMidway) {
   PrefixWalk walk;
   walk.advance(page(1, false, 100));

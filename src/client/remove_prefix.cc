@@ -49,7 +49,7 @@ class Removal {
         stuck_.push_back(walk);
         continue;
       }
-      walk.advance(page.survey, page.has_older_node);
+      walk.advance(page.survey);
       if (walk.step != Step::kMark) call_.progressed(boot_time());
       if (walk.step != Step::kDone) (walk.step == Step::kMark ? to_mark_ : due_).push_back(walk);
     }

@@ -32,7 +32,7 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
   LH_TRY(routes);
   routes_ = *routes;
   pages_ = pages;
-  progress_.assign(pages.size(), {});
+  answered_.assign(pages.size(), 0);
   for (Page& page : pages) {
     const Partition& partition = routes_->partition(page.partition);
     page.survey = {.listing = {.next = kEndPosition}, .term = partition.term};
@@ -55,43 +55,25 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
 bool Surveyor::ask(Round& round, size_t i) {
   if (pages_[i].error) return false;
   const std::vector<Copy>& chain = routes_->partition(pages_[i].partition).chain;
-  for (Progress& progress = progress_[i]; progress.place < chain.size(); ++progress.place) {
-    const Copy& copy = chain[progress.place];
-    Endpoint& endpoint = *routes_->endpoints[copy.member];
-    progress.plain = is_older(endpoint);
-    pages_[i].has_older_node |= progress.plain;
-    if (progress.plain && copy.state != CopyState::kInSync) continue;
-    round.add(endpoint, i);
-    return true;
-  }
-  return false;
-}
-
-bool Surveyor::is_older(const Endpoint& endpoint) const {
-  return std::find(older_.begin(), older_.end(), &endpoint) != older_.end();
+  if (answered_[i] == chain.size()) return false;
+  round.add(*routes_->endpoints[chain[answered_[i]].member], i);
+  return true;
 }
 
 bool Surveyor::emit(size_t i, uint32_t id, Lane& lane) {
-  wire::List request{pages_[i].partition, pages_[i].from, prefix_};
-  if (!progress_[i].plain) request.partition |= wire::List::kSurvey;
-  wire::append_request(lane.out.text(), id, request);
+  wire::append_request(lane.out.text(), id,
+                       wire::List{pages_[i].partition, pages_[i].from, prefix_});
   return true;
 }
 
 void Surveyor::on_reply(size_t i, const Reply& reply) {
-  const bool plain = progress_[i].plain;
-  if (reply.status == wire::Status::kInvalid && !plain) {
-    if (!is_older(reply.endpoint)) older_.push_back(&reply.endpoint);
-    return;
-  }
   wire::Survey& all = pages_[i].survey;
-  wire::Survey one{.term = all.term};
-  if (reply.status != wire::Status::kOk ||
-      !(plain ? wire::decode(reply.body, one.listing) : wire::decode(reply.body, one)))
+  wire::Survey one;
+  if (reply.status != wire::Status::kOk || !wire::decode(reply.body, one))
     return on_failure(i, reply.error(), true);
   if (one.term != all.term)
     return on_failure(i, {Errc::kUnavailable, "the partition of some keys has changed"}, true);
-  ++progress_[i].place;
+  ++answered_[i];
   all.holders_outside |= one.holders_outside;
   all.listing.next = std::min(all.listing.next, one.listing.next);
   std::move(one.listing.objects.begin(), one.listing.objects.end(),

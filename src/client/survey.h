@@ -19,7 +19,6 @@ struct Page {
   // highest version, in the order of their positions.
   wire::Survey survey;
   std::optional<Error> error;
-  bool has_older_node = false;  // Its chain has a node that gives no survey.
 };
 
 class Surveyor final : private Conversation {
@@ -31,22 +30,15 @@ class Surveyor final : private Conversation {
 
  private:
   bool ask(Round& round, size_t i);
-  bool is_older(const Endpoint& endpoint) const;
   bool emit(size_t i, uint32_t id, Lane& lane) override;
   void on_reply(size_t i, const Reply& reply) override;
   void on_failure(size_t i, const Error& error, bool sent) override;
-
-  struct Progress {
-    size_t place = 0;    // Of the next copy to ask.
-    bool plain = false;  // That copy is asked for a Listing.
-  };
 
   Call& call_;
   std::string_view prefix_;
   std::shared_ptr<const Routes> routes_;
   std::span<Page> pages_;
-  std::vector<Progress> progress_;
-  std::vector<const Endpoint*> older_;  // Nodes that have no surveys, and list only if in sync.
+  std::vector<size_t> answered_;  // For each page, how many of its copies.
 };
 
 }  // namespace leasehold::client

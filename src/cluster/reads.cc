@@ -243,12 +243,10 @@ void Reads::watch(Context& context, const wire::Watch& request, Waiter waiter) {
 
 // A key with a write in flight is listed as this copy last published it.
 Status Reads::list(Context& context, const wire::List& request, wire::Survey& survey) {
-  const PartitionId id = request.partition & ~wire::List::kSurvey;
-  if (id >= kPartitions) return Status::kInvalid;
-  const Locked at = replica_.lock(context, id);
+  if (request.partition >= kPartitions) return Status::kInvalid;
+  const Locked at = replica_.lock(context, request.partition);
   const Role& role = at.partition.role;
-  if (id == request.partition ? !at.answers_reads() : !role.in_chain || !at.fresh())
-    return Status::kWrongNode;
+  if (!role.in_chain || !at.fresh()) return Status::kWrongNode;
   if (role.incomplete()) return Status::kUnknown;
   survey = {
       .listing = {.next = kEndPosition}, .term = role.term, .holders_outside = role.records_misses};

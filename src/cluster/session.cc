@@ -170,7 +170,7 @@ void Session::on(Context& context, uint32_t id, const wire::List& request) {
   wire::Survey survey;
   const Status status = engine_.reads.list(context, request, survey);
   if (status != Status::kOk) return answer_read(id, status);
-  (request.partition & wire::List::kSurvey) != 0 ? answer(id, survey) : answer(id, survey.listing);
+  answer(id, survey);
 }
 
 void Session::on(Context& /*context*/, uint32_t id, const wire::StatsRequest& /*request*/) {

@@ -93,8 +93,7 @@ class OneNode : public testing::Test, public Links {
   wire::Survey survey() {
     Context here = context();
     wire::Survey found;
-    const auto id = static_cast<PartitionId>(key_.partition() | wire::List::kSurvey);
-    EXPECT_EQ(engine_.reads.list(here, {id}, found), Status::kOk);
+    EXPECT_EQ(engine_.reads.list(here, {key_.partition()}, found), Status::kOk);
     return found;
   }
 

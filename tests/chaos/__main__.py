@@ -35,8 +35,6 @@ def _run(args: argparse.Namespace) -> int:
         sys.exit(f"--faults: not possible with --nodes {args.nodes or 1}: {', '.join(unknown)}")
     if args.copies == 3 and (args.nodes or 0) < 5:
         sys.exit("--copies 3 needs --nodes 5 or more")
-    if args.mix_with and args.upgrade_from:
-        sys.exit("--mix-with and --upgrade-from both name the first build; give one of them")
     if args.isolated:
         run.drive(args)
         return 0
@@ -66,8 +64,6 @@ def _add_run_options(add: argparse.ArgumentParser) -> None:
     option("--rounds", type=int, default=1, help="how often to inject each kind")
     option("--mib", type=int, help="each node's memory")
     option("--repair-rate", help="the nodes' option; a low one makes faults overlap repairs")
-    option("--upgrade-from", type=Path, help="an earlier command, which the first fault replaces")
-    option("--mix-with", type=Path, help="nodes begin on this command, and swap at each restart")
     option("--clients", type=int, help="client processes")
     option("--roles", default="relay,shared", help="also batches, buffers, churn and streams")
     option("--link-mbit", type=int, help="what a host can receive; large values then take a while")

@@ -136,19 +136,6 @@ class Injector:
             for node in lost if self.rng.random() < 0.5 else ():
                 self._forget(node)
 
-    def upgrade(self) -> Injection:
-        """Stops every node, together or one by one, and starts the new program on what is left."""
-        self.fault.killed += _ips(self.order)
-        together = self.rng.random() < 0.5
-        self.fault.detail = "together" if together else "one by one"
-        for nodes in [self.order] if together else [[node] for node in self.order]:
-            end_all(nodes, signal.SIGTERM)
-            time.sleep(self.rng.random())
-        yield
-        for node in self.order:
-            node.program = self.bed.args.leasehold
-            node.start()
-
     def rolling_restart(self) -> Injection:
         self.fault.killed += _ips(self.order)
         for node in self.order:
@@ -295,7 +282,6 @@ FAULTS: dict[str, Callable[[Injector], Injection]] = {
     "return-and-lose": partial(Injector.restart_and_lose, late=True),
 }
 SINGLE_NODE_FAULTS = list(FAULTS)[: list(FAULTS).index("kill-two")]
-UPGRADE = "upgrade"  # It can come only first.
 # These are undone at once. The others are held past the membership lease.
 _BRIEF = (
     "bounce",
@@ -304,7 +290,6 @@ _BRIEF = (
     "client-crash",
     "drain-and-join",
     "late-bounce",
-    UPGRADE,
 )
 
 
@@ -313,7 +298,7 @@ def inject(bed: Testbed, kind: str, rng: random.Random, log: Lines) -> Fault:
     hold = 0 if kind in _BRIEF else rng.uniform(3.5, bed.args.longest_fault)
     fault = Fault(kind, time.time())
     try:
-        for _ in (FAULTS | {UPGRADE: Injector.upgrade})[kind](Injector(bed, rng, fault)):
+        for _ in FAULTS[kind](Injector(bed, rng, fault)):
             fault.landed = time.time()
             time.sleep(hold)
         fault.end = time.time()

@@ -16,7 +16,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from .faults import FAULTS, SINGLE_NODE_FAULTS, UPGRADE, inject
+from .faults import FAULTS, SINGLE_NODE_FAULTS, inject
 from .record import Lines, Violation
 from .testbed import Stats, StuckError, Testbed, end_all, wait_until
 from .values import MAX_SIZE
@@ -53,8 +53,7 @@ def _schedule(args: argparse.Namespace) -> list[str]:
     if args.faults or args.short:
         kinds = args.faults or list(_SHORT if args.nodes > 1 else _SHORT_SINGLE)
     rng = random.Random(args.seed)
-    first = [UPGRADE] if args.upgrade_from else []
-    return first + [kind for _ in range(args.rounds) for kind in rng.sample(kinds, len(kinds))]
+    return [kind for _ in range(args.rounds) for kind in rng.sample(kinds, len(kinds))]
 
 
 def _put_filler(bed: Testbed, size: int) -> None:

@@ -86,20 +86,13 @@ class Node(Program):
         self.segment = bed.scratch / f"{name}.segment"
         self.evictions = bed.records / f"{name}.evictions"
         self.wrapper: list[str] = []
-        self.program: Path = bed.args.upgrade_from or bed.args.leasehold
-        self._mixed = itertools.cycle((bed.args.mix_with, bed.args.leasehold))
-
-    def start(self) -> None:
-        if self._bed.args.mix_with:
-            self.program = next(self._mixed)
-        super().start()
 
     def _serve(self) -> list[object]:
         bed, args = self._bed, self._bed.args
         urls = ",".join(f"http://{member.host.ip}:2379" for member in bed.etcd)
         return [
             *self.wrapper,
-            *(self.program, "serve", "--listen", self.address, "--memory", f"{args.mib}MiB"),
+            *(args.leasehold, "serve", "--listen", self.address, "--memory", f"{args.mib}MiB"),
             *("--lease-ttl", f"{args.lease_ttl}s", "--max-clock-skew", f"{args.skew}s"),
             *("--segment", self.segment, "--secret-file", bed.secret),
             *("--eviction-log", self.evictions, "--threads", 2, "--fetch-threads", 2),

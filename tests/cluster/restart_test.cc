@@ -61,9 +61,9 @@ class Restart : public ClusterTest {
   void evict_from(size_t node, const std::string& key) const {
     const Raw raw(nodes_[node]->address(), wire::Role::kControl);
     const auto listed = [&] {
-      wire::Listing listing;
-      EXPECT_TRUE(wire::decode(raw.call(wire::List{Key(key).partition(), 0, key}).body, listing));
-      return !listing.objects.empty();
+      wire::Survey survey;
+      EXPECT_TRUE(wire::decode(raw.call(wire::List{Key(key).partition(), 0, key}).body, survey));
+      return !survey.listing.objects.empty();
     };
     for (uint64_t id = 1, size = kMiB; size > 0 && listed(); ++id) {
       if (raw.call(wire::Reserve{id, size}).header.status != wire::Status::kOk) size /= 2;

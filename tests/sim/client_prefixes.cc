@@ -63,7 +63,6 @@ Task<std::optional<wire::Survey>> Client::ask_chain(wire::List request) {
   wire::Survey all{.listing = {.next = kEndPosition}, .term = partition.term};
   std::vector<size_t> nodes;
   for (const Copy& copy : partition.chain) nodes.push_back(caller_.node_of(copy));
-  request.partition |= wire::List::kSurvey;
   for (const size_t node : nodes) {
     const Reply reply = co_await caller_.ask(node, request, 1s);
     wire::Survey one;

@@ -75,9 +75,9 @@ Task<std::vector<Version>> Client::survey(std::string key) {
   const wire::List list{partition_of(hash_key(key)), 0, key};
   for (const size_t node : nodes) {
     const Reply reply = co_await caller_.ask(node, list, 1s);
-    wire::Listing listing;
-    if (!reply.ok() || !wire::decode(reply.body, listing)) co_return std::vector<Version>();
-    versions.push_back(listing.objects.empty() ? 0 : listing.objects[0].version);
+    wire::Survey survey;
+    if (!reply.ok() || !wire::decode(reply.body, survey)) co_return std::vector<Version>();
+    versions.push_back(survey.listing.objects.empty() ? 0 : survey.listing.objects[0].version);
   }
   co_return versions;
 }
