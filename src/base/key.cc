@@ -7,7 +7,22 @@
 
 namespace leasehold {
 
-uint64_t hash_key(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
+std::string_view group_of(std::string_view key) {
+  const size_t open = key.find('{');
+  if (open == std::string_view::npos || key.front() == '\xff') return {};
+  const size_t close = key.find('}', open);
+  return close == std::string_view::npos ? "" : key.substr(open + 1, close - open - 1);
+}
+
+uint64_t hash_bytes(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+uint64_t hash_key(std::string_view key) {
+  constexpr uint64_t kGroupBits = uint64_t{kPartitions - 1} * kPartitions;
+  const uint64_t whole = hash_bytes(key);
+  const std::string_view group = group_of(key);
+  return (whole & ~kGroupBits) |
+         (group.empty() ? whole : hash_bytes(group)) % kPartitions * kPartitions;
+}
 
 Result<> check_key(std::string_view key) {
   if (!key.empty() && key.size() <= kMaxKeySize) return {};

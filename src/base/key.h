@@ -1,6 +1,7 @@
 // Where a key lives. The hash is part of the wire protocol and of the segment format.
 #pragma once
 
+#include <bit>
 #include <string_view>
 
 #include "leasehold/result.h"
@@ -14,13 +15,37 @@ namespace leasehold {
 
 using PartitionId = uint16_t;
 inline constexpr uint32_t kPartitions = LEASEHOLD_PARTITIONS;
+static_assert(std::has_single_bit(kPartitions));
 
 Result<> check_key(std::string_view key);
 
+// A key's hash tag, as in Redis Cluster: what lies between its first `{` and the next `}`. It is
+// empty if the key names no group. Keys that begin with byte 0xff, as the cluster's own do, never
+// do.
+std::string_view group_of(std::string_view key);
+
+// What a key's partition is worked out from. The partition map and each segment record it.
+enum class Hashing : uint8_t {
+  kWholeKey,  // Braces mean nothing, as in the releases that had no groups.
+  kByGroup,
+};
+
 // XXH3-64 with seed 0.
+uint64_t hash_bytes(std::string_view bytes);
+
+// The key's hash_bytes(), with a second partition in the middle, so that it serves either Hashing:
+//
+//  63         32 31    24 23                  12 11                     0
+//  | position   |        | partition by group   | partition by whole key |
 uint64_t hash_key(std::string_view key);
 
-constexpr PartitionId partition_of(uint64_t hash) { return hash % kPartitions; }
+constexpr PartitionId partition_of(uint64_t hash, Hashing hashing = Hashing::kByGroup) {
+  return (hashing == Hashing::kByGroup ? hash / kPartitions : hash) % kPartitions;
+}
+
+constexpr bool moved_by_grouping(uint64_t hash) {
+  return partition_of(hash, Hashing::kByGroup) != partition_of(hash, Hashing::kWholeKey);
+}
 
 // The key's place within its partition. Listings and repair walk a partition in this order.
 constexpr uint32_t position_of(uint64_t hash) { return hash >> 32; }

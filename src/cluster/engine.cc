@@ -42,6 +42,7 @@ Engine::Engine(store::Store& store, const Clock& clock, const EngineOptions& opt
 
 control::Report Engine::report() {
   const Lock lock(mutex_);
+  report_.can_group = !replica.store().had_grouped_keys();
   return report_;
 }
 

@@ -36,7 +36,7 @@ Status Mirrors::find(const Locked& at, const Key& key, const std::weak_ptr<Outle
 
 void Mirrors::extend_claim(Context& context, const Upload& upload) {
   const uint64_t hash = hash_key(mirror_key(upload.write.key, upload.write.target));
-  const Locked at = replica_.lock(context, partition_of(hash));
+  const Locked at = replica_.lock(context, replica_.partition_of(hash));
   Claims& claims = claims_[at.shard.number()];
   if (const auto claim = claims.find(hash); claim != claims.end())
     claim->second = {upload.waiter.outlet, at.shard.now() + kClaimTime};
@@ -45,7 +45,7 @@ void Mirrors::extend_claim(Context& context, const Upload& upload) {
 
 wire::Feeder Mirrors::enlist(Context& context, const wire::Enlist& request) {
   const uint64_t hash = hash_key(mirror_key(request.key, request.version));
-  const Locked at = replica_.lock(context, partition_of(hash));
+  const Locked at = replica_.lock(context, replica_.partition_of(hash));
   Claims& claims = claims_[at.shard.number()];
   if (request.node != replica_.self().id)
     return place(rosters_[at.shard.number()], hash, request.node, at.shard.now());
@@ -74,7 +74,7 @@ wire::Feeder Mirrors::place(Rosters& rosters, uint64_t hash, NodeId node, Time n
 void Mirrors::finish(Context& context, Upload upload) {
   const std::string joined = mirror_key(upload.write.key, upload.write.target);
   const Key key(joined);
-  const Locked at = replica_.lock(context, key.partition());
+  const Locked at = replica_.lock(context, replica_.partition_of(key.hash));
   Object object;
   if (upload.room) {
     const store::Description description{.key = joined,

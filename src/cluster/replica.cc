@@ -148,7 +148,9 @@ Replica::Replica(store::Store& store, const Clock& clock, Member self,
       tick_origin_(lone_origin.value_or(Duration(0)).count() >> kLoneTickShift) {
   advance_ticks();
   if (!alone_) return;
-  adopt(std::make_shared<PartitionMap>(lone_map(self_)));
+  auto map = std::make_shared<PartitionMap>(lone_map(self_));
+  if (store.had_grouped_keys()) map->hashing = store.state().hashing;
+  adopt(map);
   serve_until(kNever);
 }
 
@@ -214,6 +216,8 @@ void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
       store::Guard(store_).lock(number).log().clear();
     store_.state().cluster = map->cluster;
   }
+  foreign_ = !store_.hash_by(map->hashing);
+  if (foreign_) return;
   const Peers peers = update_peers(*map);
   const std::optional<uint16_t> self = map->find(self_.id);
   const bool listed = self && map->members[*self].incarnation == self_.incarnation;

@@ -59,6 +59,8 @@ class Replica {
     return {context, context.guard.lock(shard), extras_[shard], id, partitions_[id]};
   }
 
+  PartitionId partition_of(uint64_t hash) const { return store_.partition_of(hash); }
+
   // Starts fetching the partition of a key, and its index. It needs no lock.
   void prefetch(uint64_t hash) const {
     prefetch_to_read(&partitions_[partition_of(hash)],

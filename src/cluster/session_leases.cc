@@ -47,7 +47,7 @@ using Hashes = absl::InlinedVector<uint64_t, kLongestRun>;
 template <typename Serve>
 void for_each_key(const Replica& replica, store::Guard& guard, const Hashes& hashes, Serve serve) {
   const auto shard = [&](size_t i) -> const store::Shard& {
-    return replica.store().unlocked(store::shard_of(partition_of(hashes[i])));
+    return replica.store().unlocked(store::shard_of(replica.partition_of(hashes[i])));
   };
   if (hashes.size() == 1) {
     replica.prefetch(hashes[0]);
@@ -111,7 +111,9 @@ bool Session::serve_lookups(Context& context, const wire::Frame& frame, Bytes& r
   Hashes hashes;
   for (const Twins twins : keys) hashes.push_back(hash_key(twins[0].request.key));
   if (run.size() == 1)
-    engine_.replica.store().unlocked(store::shard_of(partition_of(hashes[0]))).prefetch();
+    engine_.replica.store()
+        .unlocked(store::shard_of(engine_.replica.partition_of(hashes[0])))
+        .prefetch();
   for_each_key(engine_.replica, context.guard, hashes, [&](size_t i) {
     const Twins twins = keys[i];
     size_t more = 0;
@@ -244,7 +246,8 @@ bool Session::serve_releases(Context& context, const wire::Frame& frame, Bytes& 
         if (!verified[starts[i]] || !shard(i).guess_has_terms(slot(i))) return;
         const uint64_t hash = hashes[i].emplace(shard(i).guess_hash(slot(i)));
         engine_.replica.prefetch(hash);
-        prefetch_to_write(&engine_.replica.store().state().partitions[partition_of(hash)]);
+        prefetch_to_write(
+            &engine_.replica.store().state().partitions[engine_.replica.partition_of(hash)]);
         shard(i).prefetch_to_free(slot(i));
       },
       [&](size_t i) {

@@ -25,7 +25,8 @@ void Session::pass_on(Context& context, Incoming& incoming) {
     start += extent.length;
   }
   upload.in_pieces = engine_.chain.send_piece(
-      engine_.replica.lock(context, partition_of(upload.hash)), upload, from, parts);
+      engine_.replica.lock(context, engine_.replica.partition_of(upload.hash)), upload, from,
+      parts);
   context.guard.unlock();
   incoming.passed_on = to;
 }

@@ -48,7 +48,7 @@ std::string Session::objection_to(const wire::Write& write) const {
 
 // Whether an if-absent put would stop here. It must then take no room, which might evict that key.
 bool Session::holds(Context& context, const Key& key) {
-  const Locked at = engine_.replica.lock(context, key.partition());
+  const Locked at = engine_.replica.lock(context, engine_.replica.partition_of(key.hash));
   return !at.partition.role.joining && at.partition.pending_for(key) == nullptr &&
          at.shard.readable(at.shard.find(key));
 }
@@ -88,7 +88,7 @@ void Session::take_room(Context& context, Incoming& incoming) {
   incoming.found_key = write.if_absent && holds(context, upload.key());
   context.guard.unlock();
   if (incoming.found_key) return;
-  const PartitionId partition = partition_of(upload.hash);
+  const PartitionId partition = engine_.replica.partition_of(upload.hash);
   engine_.replica.prefetch(upload.hash);
   prefetch_to_write(&store.state().partitions[partition]);
   // A client that has reserved room here has done so on every copy.
@@ -155,12 +155,14 @@ void Session::submit(Context& context, Upload upload) {
 bool Session::submit_arrived(Context& context) {
   if (arrived.empty()) return false;
   store::Turns<kMostWrites> turns;
-  for (const Upload& upload : arrived) turns.add(store::shard_of(partition_of(upload.hash)));
+  for (const Upload& upload : arrived)
+    turns.add(store::shard_of(engine_.replica.partition_of(upload.hash)));
   turns.take(
       context.guard, [](const store::Shard& next) { next.prefetch_tables(); },
       [](const store::Shard& next) { next.prefetch_for_put(); },
       [&](size_t i) {
-        const Locked at = engine_.replica.lock(context, partition_of(arrived[i].hash));
+        const Locked at =
+            engine_.replica.lock(context, engine_.replica.partition_of(arrived[i].hash));
         engine_.chain.submit(at, std::move(arrived[i]));
       });
   arrived.clear();

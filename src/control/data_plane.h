@@ -25,9 +25,11 @@ struct Report {
   std::vector<PartitionTerm> quiet;     // This node heads a handover, and has no write pending.
   std::vector<PartitionTerm> checked;   // This node has checked its old copy against the head.
   std::vector<PartitionTerm> crowded;   // It has no room for the tombstones that old copies need.
+  bool can_group = false;  // Since it started, it has held no key that hashing by group would move.
 
   bool operator==(const Report&) const = default;
-  LH_FIELDS(m.filled, m.restored, m.no_room, m.unreachable, m.quiet, m.checked, m.crowded)
+  LH_FIELDS(m.filled, m.restored, m.no_room, m.unreachable, m.quiet, m.checked, m.crowded,
+            m.can_group)
 };
 
 class DataPlane {

@@ -16,6 +16,18 @@ bool ready_for_first_map(const Draft& draft) {
          draft.newest.size() >= draft.map.copies;
 }
 
+// A cluster from before groups hashes whole keys, since some may happen to have braces. A process
+// that no map has listed has taken no write. So if every member has come back as one of those, and
+// has found no key that would move, there is none.
+void turn_on_groups(Draft& draft) {
+  const auto can_group = [&](const Member& member) {
+    const Presence* node = draft.running(member.id);
+    return node != nullptr && node->member.boots > member.boots && node->report.can_group;
+  };
+  if (std::all_of(draft.map.members.begin(), draft.map.members.end(), can_group))
+    draft.map.hashing = Hashing::kByGroup;
+}
+
 }  // namespace
 
 Draft::Draft(const PartitionMap& current, const Situation& seen, Timers& editor_timers)
@@ -65,6 +77,7 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
     return std::move(draft.map);
   }
   Draft draft(map, situation, timers);
+  turn_on_groups(draft);
   apply_reports(draft);
   mark_departures(draft);
   drop_down_copies(draft);

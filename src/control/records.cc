@@ -34,9 +34,11 @@ bool patch(std::vector<T>& list, size_t size, std::vector<Changed<T>>& changed) 
 bool decode_edit(std::string_view entry, Edit& edit) {
   wire::Decoder decoder(entry);
   decoder(edit);
+  edit.scalars.hashing = Hashing::kWholeKey;
   if (decoder.finished()) return true;
   std::vector<Fallback> fallbacks;
   decoder(fallbacks);
+  if (!decoder.finished()) decoder(edit.scalars.hashing);
   if (!decoder.finished() || fallbacks.size() != edit.partitions.size()) return false;
   for (size_t i = 0; i < fallbacks.size(); ++i)
     edit.partitions[i].value.fallback = std::move(fallbacks[i]);
@@ -70,7 +72,7 @@ std::string Keys::node(const Member& member) const {
 }
 
 bool differ(const PartitionMap& a, const PartitionMap& b) {
-  return a.members != b.members || a.partitions != b.partitions;
+  return a.members != b.members || a.partitions != b.partitions || a.hashing != b.hashing;
 }
 
 std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
@@ -86,7 +88,7 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
   std::vector<Fallback> fallbacks;
   for (const Changed<Partition>& change : edit.partitions)
     fallbacks.push_back(change.value.fallback);
-  return wire::encode(edit) + wire::encode(fallbacks);
+  return wire::encode(edit) + wire::encode(fallbacks) + wire::encode(to.hashing);
 }
 
 Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_bytes,

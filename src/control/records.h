@@ -78,8 +78,9 @@ std::vector<T> decode_all(const std::vector<Entry>& entries) {
   return records;
 }
 
-// In format 2, each Edit is followed by a list with the Fallback of each of its partitions.
-inline constexpr uint32_t kRecordFormat = 2;
+// In format 2, each Edit is followed by a list with the Fallback of each of its partitions. In
+// format 3, the map's Hashing follows that.
+inline constexpr uint32_t kRecordFormat = 3;
 
 struct Head {
   uint32_t format = kRecordFormat;
@@ -102,7 +103,9 @@ struct Edit {
   uint16_t member_count = 0;
   std::vector<Changed<Member>> members;
   std::vector<Changed<Partition>> partitions;
-  LH_FIELDS(m.base, m.scalars, m.member_count, m.members, m.partitions)
+  LH_FIELDS(m.base, m.scalars.cluster, m.scalars.epoch, m.scalars.author, m.scalars.copies,
+            m.scalars.lost_partitions, m.scalars.members, m.scalars.partitions, m.member_count,
+            m.members, m.partitions)
 };
 
 // Whether two maps differ in more than their epoch and author.

@@ -73,6 +73,7 @@ nlohmann::json describe(const Status& status) {
   }
   return {{"epoch", map.epoch},
           {"copies", status.copies},
+          {"groups", map.hashing == Hashing::kByGroup},
           {"editor", status.editor},
           {"etcd_reachable", status.etcd_reachable},
           {"members", std::move(members)},
@@ -96,6 +97,14 @@ bool is_handing_over(const PartitionMap& map) {
 }
 
 void log_changes(const PartitionMap& from, const PartitionMap& to) {
+  const auto is_new = [&](const Member& member) { return member.up && member.changed == to.epoch; };
+  if (to.hashing == Hashing::kWholeKey &&
+      std::any_of(to.members.begin(), to.members.end(), is_new)) {
+    spdlog::info(
+        "epoch {}: keys are not grouped by {{tag}} until all nodes start together, with no such "
+        "key stored",
+        to.epoch);
+  }
   if (from.epoch == 0) {
     return spdlog::info("epoch {}: the cluster has {} members", to.epoch, to.members.size());
   }

@@ -36,6 +36,7 @@ struct NodeState {
   int64_t longest_span;  // The longest that any process has let a lease run, in nanoseconds.
   std::array<ShardState, kShards> shards;
   std::array<PartitionState, kPartitions> partitions;
+  std::atomic<Hashing> hashing;  // By which its keys are in their partitions.
 };
 static_assert(sizeof(NodeState) <= segment::kStateSize);
 

@@ -22,6 +22,7 @@ Shard::Shard(segment::Memory& memory, uint32_t number, Arena& arena, Neighbours&
       arena_(arena),
       neighbours_(neighbours),
       options_(options),
+      hashing_(memory.at<NodeState>(segment::kStateOffset)->hashing),
       table_(memory, number),
       log_(memory, number),
       clock_(clock),
@@ -71,7 +72,7 @@ Object Shard::stage(const Key& key, const Description& description, Room& room, 
   if (!object.has(kKeep) && !object.counted()) list_as_neighbour(object, now_);
   room.keep();
   note_bytes(object, true);
-  if (!object.has(kMirror)) log_.add(key.partition(), id, description.version, object);
+  if (!object.has(kMirror)) log_.add(partition_of(key.hash), id, description.version, object);
   object.set_state(State::kStaged);
   log_.end();
   return object;
@@ -96,16 +97,21 @@ void Shard::note_live(Object object, bool live) {
   live ? void(deadlines_.insert(entry)) : void(deadlines_.erase(entry));
 }
 
+void Shard::add_to_index(const Key& key, Object entry) {
+  indexes_[index_of(key.hash, entry.has(kMirror))].insert(position_of(key.hash), entry.id());
+  if (moved_by_grouping(key.hash) && !had_grouped_key_) had_grouped_key_ = true;
+}
+
 void Shard::publish(const Key& key, Object staged) {
   if (const Object old = find(key, staged.has(kMirror))) retire(old, key.hash, false);
   staged.set_state(State::kLive);
-  indexes_[index_of(key.hash, staged.has(kMirror))].insert(position_of(key.hash), staged.id());
+  add_to_index(key, staged);
   note_live(staged, true);
   refile(staged);
 }
 
 void Shard::abandon(const Key& key, Object staged, uint64_t id) {
-  log_.take_back(key.partition(), id, staged);
+  log_.take_back(partition_of(key.hash), id, staged);
   staged.set_state(State::kFree);
   free_bytes(staged);
   table_.destroy(staged);
@@ -117,11 +123,11 @@ bool Shard::remove(const Key& key, Version version, uint64_t id) {
   if (!entry && leave_tombstone) {
     entry = create({.key = key.text, .version = version}, 0, {});
     if (!entry) return false;
-    indexes_[index_of(key.hash, false)].insert(position_of(key.hash), entry.id());
+    add_to_index(key, entry);
   }
   const bool changes_state =
       entry && (entry.state() == State::kLive || entry.state() == State::kFree);
-  log_.add(key.partition(), id, version, changes_state ? entry : Object{});
+  log_.add(partition_of(key.hash), id, version, changes_state ? entry : Object{});
   if (entry && entry.state() == State::kFree) {
     entry.set_state(State::kTombstone);
   } else if (entry) {

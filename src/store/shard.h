@@ -159,9 +159,11 @@ class Shard {
   friend class Guard;
   friend class Store;
 
-  static size_t index_of(uint64_t hash, bool mirror) {
+  PartitionId partition_of(uint64_t hash) const { return leasehold::partition_of(hash, hashing_); }
+  size_t index_of(uint64_t hash, bool mirror) const {
     return mirror ? kOwnPartitions : partition_of(hash) / kShards;
   }
+  void add_to_index(const Key& key, Object entry);
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents);
   void recover_entry(Object object);
   void retire(Object entry, uint64_t hash, bool leave_tombstone);
@@ -183,6 +185,8 @@ class Shard {
   Arena& arena_;
   Neighbours& neighbours_;
   const Options& options_;
+  const std::atomic<Hashing>& hashing_;
+  std::atomic<bool> had_grouped_key_{false};  // One that the other Hashing would put elsewhere.
   Table table_;
   WriteLog log_;
   alignas(kCacheLine) mutable Mutex mutex_;

@@ -28,7 +28,8 @@ Result<> Shard::recover(Duration longest_span, std::vector<Extent>& used) {
     }
     if (object.has(kHasTerms) && object.terms().hold_until > latest.count())
       object.change_terms([&](Terms& terms) { terms.hold_until = latest.count(); });
-    if (shard_of(partition_of(hash_key(object.key()))) != number_) {
+    const bool indexed = object.state() != State::kHidden && !object.has(kMirror);
+    if (indexed && shard_of(partition_of(hash_key(object.key()))) != number_) {
       return fail(Errc::kInvalidArgument, "the key '{}' is in the wrong table",
                   printable(object.key()));
     }
@@ -73,7 +74,7 @@ void Shard::recover_entry(Object object) {
     index.erase(position_of(key.hash), rival.id());
     lose(rival);
   }
-  index.insert(position_of(key.hash), object.id());
+  add_to_index(key, object);
   if (object.state() == State::kStaged) {
     LH_PROBE("recovery.staged_write");
     object.set_state(State::kLive);

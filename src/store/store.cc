@@ -42,6 +42,8 @@ Result<std::unique_ptr<Store>> Store::open(segment::Memory& memory, const Clock&
 }
 
 Result<> Store::recover(unsigned threads) {
+  if (state_.hashing > Hashing::kByGroup)
+    return fail(Errc::kInvalidArgument, "its keys are hashed in a way that this version lacks");
   const Duration longest =
       std::clamp<Duration>(Duration(state_.longest_span), options_.timing.span(), 24h * 365);
   state_.longest_span = longest.count();
@@ -95,6 +97,18 @@ void Store::expire() {
     while (Guard(*this).lock(number).expire()) {
     }
   }
+}
+
+bool Store::had_grouped_keys() const {
+  return std::any_of(shards_.begin(), shards_.end(),
+                     [](const auto& shard) { return shard->had_grouped_key_.load(); });
+}
+
+bool Store::hash_by(Hashing hashing) {
+  if (hashing == state_.hashing) return true;
+  if (had_grouped_keys()) return false;
+  state_.hashing = hashing;
+  return true;
 }
 
 Usage Store::usage() const {

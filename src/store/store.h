@@ -51,6 +51,14 @@ class Store {
   // Only for its methods that need no lock.
   const Shard& unlocked(uint32_t shard) const { return *shards_[shard]; }
 
+  PartitionId partition_of(uint64_t hash) const {
+    return leasehold::partition_of(hash, state_.hashing);
+  }
+  // Whether it has held a key, since it was opened, whose partition depends on the Hashing.
+  bool had_grouped_keys() const;
+  // Changes the Hashing, before the store is served from. False if that might lose a key.
+  bool hash_by(Hashing hashing);
+
   Usage usage() const;
   Counters counters();
   std::byte* base() const { return base_; }

@@ -134,10 +134,12 @@ class TestStore {
   }
 
  private:
-  static Shard& lock(Guard& guard, const Key& key) { return guard.lock(shard_of(key.partition())); }
+  Shard& lock(Guard& guard, const Key& key) const {
+    return guard.lock(shard_of(store_->partition_of(key.hash)));
+  }
 
   Version next_version(const Key& key) const {
-    return store_->state().partitions[key.partition()].last_version + 1;
+    return store_->state().partitions[store_->partition_of(key.hash)].last_version + 1;
   }
 
   std::optional<TestLease> look_up(std::string_view name, bool grant) const {

@@ -133,6 +133,10 @@ struct PartitionMap {
   uint64_t lost_partitions = 0;  // How many times a partition's old keys were declared lost.
   std::vector<Member> members;
   std::vector<Partition> partitions;  // kPartitions of them.
+  // It changes only from kWholeKey, and only while no node serves.
+  Hashing hashing = Hashing::kByGroup;
+
+  PartitionId partition_of(uint64_t hash) const { return leasehold::partition_of(hash, hashing); }
 
   std::optional<uint16_t> find(NodeId id) const {
     const auto member = std::find_if(members.begin(), members.end(),
@@ -142,7 +146,8 @@ struct PartitionMap {
   }
 
   bool operator==(const PartitionMap&) const = default;
-  LH_FIELDS(m.cluster, m.epoch, m.author, m.copies, m.lost_partitions, m.members, m.partitions)
+  LH_FIELDS(m.cluster, m.epoch, m.author, m.copies, m.lost_partitions, m.members, m.partitions,
+            m.hashing)
 };
 
 // The map of a node on its own: it heads every partition, in term 0.

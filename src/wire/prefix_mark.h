@@ -20,7 +20,7 @@ struct PrefixMark {
   Term term = 0;
 
   static PrefixMark of(std::string_view prefix, Term term) {
-    return {hash_key(prefix), static_cast<uint32_t>(prefix.size()), term};
+    return {hash_bytes(prefix), static_cast<uint32_t>(prefix.size()), term};
   }
 
   static std::optional<PrefixMark> in(std::string_view key) {
@@ -44,7 +44,7 @@ struct PrefixMark {
   }
 
   bool matches(std::string_view key) const {
-    return key.size() >= size && hash_key(key.substr(0, size)) == hash && !in(key);
+    return key.size() >= size && hash_bytes(key.substr(0, size)) == hash && !in(key);
   }
   // No value has this version, and those that the mark covers have lower ones.
   Version version() const { return first_version(term); }
