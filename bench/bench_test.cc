@@ -8,6 +8,7 @@
 #include "bench/crew.h"
 #include "bench/objects.h"
 #include "bench/settings.h"
+#include "bench/usage.h"
 
 namespace leasehold::bench {
 namespace {
@@ -105,6 +106,18 @@ TEST(Crew, OneFailureEndsThoseWaitingForIt) {
   crew.add(3, [](Worker& worker) { worker.start(); });
   crew.add(1, [](Worker&) { throw std::runtime_error("no store"); });
   EXPECT_THROW(crew.run(), std::runtime_error);
+}
+
+TEST(Usage, CountsDescendants) {
+  const Shared<std::atomic<double>> seen;
+  run_alone([&](Worker&) {
+    const pid_t root = getpid();
+    run_alone([&](Worker&) {
+      while (own_usage().cpu_us < 100e3) continue;
+      seen[0] = usage_of({root}).cpu_us;
+    });
+  });
+  EXPECT_GE(seen[0], 80e3);  // /proc rounds both user and system time down to 10 ms.
 }
 
 TEST(Settings, DefaultsShrinkWithTheMachineAndChoicesDoNot) {

@@ -4,14 +4,15 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <cmath>
 #include <csignal>
-#include <ctime>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <thread>
 
 #include "base/error.h"
 #include "bench/failure.h"
+#include "bench/usage.h"
 
 namespace leasehold::bench {
 namespace {
@@ -19,13 +20,14 @@ namespace {
 constexpr size_t kMaxProcesses = 16384;
 
 // Every worker appends one line of JSON to the same file.
-[[noreturn]] void work(const Crew::Job& job, Worker& worker, const std::clock_t& cpu_at_start,
-                       int results) {
+[[noreturn]] void work(const Crew::Job& job, Worker& worker, const Usage& at_start, int results) {
   nlohmann::json result;
   int status = 0;
   try {
     job(worker);
-    worker.tally.counts["client_cpu_us"] += std::clock() - cpu_at_start;
+    const Usage used = own_usage();
+    worker.tally.counts["client_cpu_us"] += std::llround(used.cpu_us - at_start.cpu_us);
+    worker.tally.counts["client_switches"] += std::llround(used.switches - at_start.switches);
     result = worker.tally.to_json();
   } catch (const std::exception& error) {
     result = {{"error", error.what()}};
@@ -102,7 +104,7 @@ Tally Crew::run(Time not_before) const {
   fcntl(results.get(), F_SETFL, O_APPEND);
   const Barrier barrier(roles_.size());
   const Shared<Time> start_time;
-  std::clock_t cpu_at_start = 0;
+  Usage at_start;
   Worker worker;
   worker.start = [&] {
     if (barrier.wait()) {
@@ -113,7 +115,7 @@ Tally Crew::run(Time not_before) const {
     }
     barrier.wait();
     wait_until(start_time[0]);
-    cpu_at_start = std::clock();
+    at_start = own_usage();
     return start_time[0];
   };
 
@@ -124,7 +126,7 @@ Tally Crew::run(Time not_before) const {
       prctl(PR_SET_PDEATHSIG, SIGKILL);
       prctl(PR_SET_TIMERSLACK, 1);
       worker.index = index;
-      work(job, worker, cpu_at_start, results.get());
+      work(job, worker, at_start, results.get());
     }
     if (pid < 0) {
       const std::string cause = errno_text();

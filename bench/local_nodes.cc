@@ -4,22 +4,13 @@
 #include <fcntl.h>
 
 #include <csignal>
-#include <filesystem>
 
 #include "base/error.h"
-#include "bench/crew.h"
 #include "bench/failure.h"
 
 namespace leasehold::bench {
-namespace {
 
-constexpr Duration kStartLimit = 10min;
-constexpr std::string_view kReady = "ready ";
-
-}  // namespace
-
-LocalNodes::LocalNodes(const Settings& settings)
-    : arguments_{"leasehold"}, apart_(settings.flag("apart")) {
+LocalNodes::LocalNodes(const Settings& settings) : apart_(settings.flag("apart")) {
   const auto add = [this](std::initializer_list<std::string> words) {
     arguments_.insert(arguments_.end(), words);
   };
@@ -41,26 +32,13 @@ LocalNodes::LocalNodes(const Settings& settings)
   for (const auto word : absl::StrSplit(settings.text("node_options"), ' ', absl::SkipEmpty())) {
     arguments_.emplace_back(word);
   }
-  start();
+  service_ = std::make_unique<Service>(arguments_, apart_);
 }
 
 void LocalNodes::crash_and_restart() {
-  kill(child_->pid(), SIGKILL);
-  child_.reset();
-  start();
-}
-
-void LocalNodes::start() {
-  child_ = std::make_unique<cli::Child>(std::filesystem::read_symlink("/proc/self/exe"), arguments_,
-                                        "", apart_);
-  const Time limit = boot_time() + kStartLimit;
-  for (Time now{}; now < limit && !child_->status(); now = wait_until(boot_time() + 1ms)) {
-    if (const auto line = child_->first_line(); line && line->starts_with(kReady)) {
-      address_ = line->substr(kReady.size());
-      return;
-    }
-  }
-  give_up("the node did not start");
+  kill(pid(), SIGKILL);
+  service_.reset();
+  service_ = std::make_unique<Service>(arguments_, apart_);
 }
 
 }  // namespace leasehold::bench

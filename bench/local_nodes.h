@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/fd.h"
+#include "bench/service.h"
 #include "bench/settings.h"
-#include "cli/child.h"
 
 namespace leasehold::bench {
 
@@ -16,18 +16,16 @@ class LocalNodes {
   // Returns once they serve.
   explicit LocalNodes(const Settings& settings);
 
-  const std::string& address() const { return address_; }
+  const std::string& address() const { return service_->address(); }
+  pid_t pid() const { return service_->pid(); }  // Of the node, or of the parent of all of them.
   // Kills a single node and starts it again on the same segment. Its address changes.
   void crash_and_restart();
 
  private:
-  void start();
-
   std::vector<std::string> arguments_;
   bool apart_;
-  std::string address_;
   Fd segment_;  // It has no name, so it cannot be left behind.
-  std::unique_ptr<cli::Child> child_;
+  std::unique_ptr<Service> service_;
 };
 
 }  // namespace leasehold::bench

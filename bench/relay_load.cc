@@ -24,6 +24,18 @@ uint32_t reads_of(const Objects& objects, ObjectId id) {
 
 }  // namespace
 
+Waits::Waits(const Settings& settings, const std::string& name, Tally& tally)
+    : all_(tally.times[name]),
+      timeline_(settings.flag("timeline") ? &tally.timelines[name] : nullptr) {}
+
+void Waits::add(Window window, Time due, Time done, uint64_t count) {
+  all_.add(done - due, count);
+  if (timeline_ == nullptr || !window.holds(due)) return;
+  const size_t second = (due - window.begin) / 1s;
+  if (second >= timeline_->size()) timeline_->resize(second + 1);
+  (*timeline_)[second].add(done - due, count);
+}
+
 PacedWriter::PacedWriter(const Settings& settings, const Objects& objects, ObjectId first,
                          Tally& tally)
     : objects_(objects),
@@ -38,7 +50,7 @@ PacedWriter::PacedWriter(const Settings& settings, const Objects& objects, Objec
       puts_(tally.counts["puts"]),
       bytes_(tally.counts["put_bytes"]),
       unsent_(tally.counts["puts_never_accepted"]),
-      waits_(tally.times["put_wait"]) {}
+      waits_(settings, "put_wait", tally) {}
 
 bool PacedWriter::put_next(Window window, OnStored stored) {
   if (calls_per_second_ > 0) {
@@ -58,13 +70,14 @@ bool PacedWriter::put_next(Window window, OnStored stored) {
     wait_until(due_);
     refused = session_.put(window.end + kOverrun, [&](const Stored& run) {
       stored(run);
-      if (window.holds(due_) || window.holds(run.time)) waits_.add(run.time - due_, run.count);
+      if (window.holds(due_) || window.holds(run.time))
+        waits_.add(window, due_, run.time, run.count);
       if (!window.holds(run.time)) return;
       puts_ += run.count;
       for (uint64_t i = 0; i < run.count; ++i) bytes_ += objects_.size(run.first + i);
     });
   }
-  if (refused > 0) waits_.add(boot_time() - due_, refused);
+  if (refused > 0) waits_.add(window, due_, boot_time(), refused);
   unsent_ += refused;
   return true;
 }
@@ -112,7 +125,7 @@ class RelayLoad::Reader {
         bytes_(tally.counts["read_bytes"]),
         finished_(tally.counts["objects_finished"]),
         lost_(tally.counts["lost"]),
-        waits_(tally.times["read_wait"]) {}
+        waits_(load.settings_, "read_wait", tally) {}
 
   Time next_tick(Time after) const { return (after / tick_ + 1) * tick_; }
   bool idle() const { return ticks_.empty(); }
@@ -148,7 +161,7 @@ class RelayLoad::Reader {
     const Time done = session_.arrival();
     for (const Read& read : taken_) {
       if (!read.is_last()) push({read.again, read.first, read.count, kNever});
-      if (window.holds(read.due)) waits_.add(done - read.due, read.count);
+      if (window.holds(read.due)) waits_.add(window, read.due, done, read.count);
       for (const ReadOp& op : ops.first(read.count)) {
         if (op.outcome == Outcome::kMiss) ++lost_;
         if (op.outcome != Outcome::kDone || !window.holds(done)) continue;
@@ -203,7 +216,7 @@ class RelayLoad::Reader {
   uint64_t& bytes_;
   uint64_t& finished_;
   uint64_t& lost_;
-  Histogram& waits_;
+  Waits waits_;
   std::deque<std::vector<Read>> ticks_;  // The reads that are due at each, from `first_due_` on.
   Time first_due_{};
   std::vector<Read> taken_;

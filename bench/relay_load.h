@@ -6,6 +6,17 @@
 
 namespace leasehold::bench {
 
+// Records waits under one name, and with the setting `timeline` also by the second they began in.
+class Waits {
+ public:
+  Waits(const Settings& settings, const std::string& name, Tally& tally);
+  void add(Window window, Time due, Time done, uint64_t count);
+
+ private:
+  Histogram& all_;
+  std::vector<Histogram>* timeline_;
+};
+
 // Puts at the setting `rate` in a Poisson stream of calls, or as fast as it can at rate 0. A put's
 // wait runs from when its call was due, and one that is never accepted counts with its wait so far.
 class PacedWriter {
@@ -29,7 +40,7 @@ class PacedWriter {
   uint64_t& puts_;
   uint64_t& bytes_;
   uint64_t& unsent_;
-  Histogram& waits_;
+  Waits waits_;
 };
 
 class RelayLoad {

@@ -20,6 +20,7 @@ Session::Session(const Settings& settings, const Objects& objects, Tally& tally)
     : store_(open_store(settings)),
       objects_(objects),
       operations_(tally.counts["operations"]),
+      objects_put_(tally.counts["objects_put"]),
       refusals_(tally.counts["refusals"]),
       wrong_(tally.counts["wrong"]),
       failed_(tally.counts["failed"]) {
@@ -52,6 +53,7 @@ size_t Session::put(Time patience, OnStored stored) {
     for (size_t i = 0; i < left; ++i) {
       if (puts_[i].outcome == Outcome::kDone) {
         ++operations_;
+        ++objects_put_;
         const ObjectId id = put_ids_[i].first;
         if (run.count > 0 && id != run.first + run.count) stored(std::exchange(run, {}));
         if (run.count++ == 0) run = {id, 1, now};

@@ -47,6 +47,7 @@ class Session {
   std::unique_ptr<Store> store_;
   const Objects& objects_;
   uint64_t& operations_;
+  uint64_t& objects_put_;  // In the whole run, as costs are.
   uint64_t& refusals_;
   uint64_t& wrong_;
   uint64_t& failed_;

@@ -1,12 +1,15 @@
 #include "bench/stage.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
-#include <fstream>
+#include <cmath>
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
 #include "bench/failure.h"
+#include "bench/usage.h"
 
 namespace leasehold::bench {
 namespace {
@@ -14,15 +17,13 @@ namespace {
 constexpr double kOverfill = 1.1;
 constexpr uint64_t kLoadBatch = 64;
 
-// proc(5) numbers the fields from 1, and the second is a name in parentheses.
-void add_process(const std::string& pid, Stats& stats) {
-  std::string line;
-  std::getline(std::ifstream("/proc/" + pid + "/stat"), line);
-  if (line.empty()) give_up("server_pids: no process '{}'", printable(pid));
-  const std::vector<std::string> fields = absl::StrSplit(line.substr(line.rfind(')')), ' ');
-  const auto field = [&](size_t number) { return std::stod(fields.at(number - 2)); };
-  stats["cpu_seconds"] += (field(14) + field(15)) / static_cast<double>(sysconf(_SC_CLK_TCK));
-  stats["resident_bytes"] += field(24) * kPageSize;
+std::vector<pid_t> pids_in(const Settings& settings, const std::string& key) {
+  std::vector<pid_t> pids;
+  for (const auto word : absl::StrSplit(settings.text(key), ',', absl::SkipEmpty())) {
+    if (!absl::SimpleAtoi(word, &pids.emplace_back()) || pids.back() <= 0)
+      give_up("{}: '{}' is not a process id", key, printable(std::string(word)));
+  }
+  return pids;
 }
 
 }  // namespace
@@ -42,6 +43,12 @@ Stats stats_of(const Client& client) {
 }
 
 Stage::Stage(Settings settings) : settings_(std::move(settings)) {
+  for (const char* key : {"server_pids", "helper_pids"}) {
+    for (const pid_t pid : pids_in(settings_, key)) {
+      if (!std::filesystem::exists(fmt::format("/proc/{}", pid)))
+        give_up("{}: no process {}", key, pid);
+    }
+  }
   if (!settings_.text("address").empty()) return;
   if (settings_.text("store") != "leasehold")
     give_up("a store other than leasehold needs an address");
@@ -107,6 +114,7 @@ Tally Stage::measure(Crew crew) const {
   // Other machines may be filling the store until the start, so the first reading waits for it.
   crew.add(1, [this](Worker& worker) {
     worker.start();
+    for (const auto& [name, value] : costs()) worker.tally.values["before " + name] = value;
     for (const auto& [name, value] : stats()) worker.tally.values["before " + name] = value;
   });
   Time start{};
@@ -114,6 +122,10 @@ Tally Stage::measure(Crew crew) const {
     start = boot_time() + from_seconds(at) - std::chrono::system_clock::now().time_since_epoch();
   }
   Tally tally = crew.run(start);
+  for (const auto& [name, value] : costs()) {
+    // A server that was killed takes its counts with it.
+    tally.counts[name] = std::llround(std::max(value - tally.values["before " + name], 0.0));
+  }
   Stats after = stats();
   Stats before;
   for (const auto& [name, value] : after) before[name] = tally.values["before " + name];
@@ -140,11 +152,29 @@ Stats Stage::stats() const {
                [this](Worker& worker) { worker.tally.values = stats_of(open_client(settings_)); })
         .values;
   }
-  Stats stats;
-  for (const auto pid : absl::StrSplit(settings_.text("server_pids"), ',', absl::SkipEmpty())) {
-    add_process(std::string(pid), stats);
+  if (settings_.text("server_pids").empty()) return {};
+  const Usage usage = usage_of(pids_in(settings_, "server_pids"));
+  return {{"cpu_seconds", usage.cpu_us / 1e6}, {"resident_bytes", usage.resident_bytes}};
+}
+
+Stats Stage::costs() const {
+  std::map<std::string, std::vector<pid_t>> roles;
+  for (const std::string role : {"server", "helper"})
+    roles[role] = pids_in(settings_, role + "_pids");
+  if (nodes_) roles["server"].push_back(nodes_->pid());
+  for (const Service& helper : helpers_) roles["helper"].push_back(helper.pid());
+  Stats costs = machine_counters();
+  for (const auto& [role, pids] : roles) {
+    if (pids.empty()) continue;
+    const Usage usage = usage_of(pids);
+    costs[role + "_cpu_us"] = usage.cpu_us;
+    costs[role + "_switches"] = usage.switches;
   }
-  return stats;
+  return costs;
+}
+
+std::string Stage::start_helper(const std::vector<std::string>& arguments) {
+  return helpers_.emplace_back(arguments, settings_.flag("apart")).address();
 }
 
 void Stage::crash_and_restart() {

@@ -1,6 +1,7 @@
 // The store under test: an existing one if the settings give an address, otherwise fresh nodes.
 #pragma once
 
+#include <list>
 #include <optional>
 
 #include "bench/local_nodes.h"
@@ -37,10 +38,17 @@ class Stage {
   // For a peer, only the CPU time and resident memory of the setting `server_pids`.
   Stats stats() const;
   void crash_and_restart();
+  // Runs `leasehold ARGUMENTS` beside the clients until the stage ends, and counts what it uses.
+  // Returns the address in its line "ready ADDRESS".
+  std::string start_helper(const std::vector<std::string>& arguments);
 
  private:
+  // What the servers and helpers on this machine have used so far, and the machine's counters.
+  Stats costs() const;
+
   Settings settings_;
   std::optional<LocalNodes> nodes_;
+  std::list<Service> helpers_;
 };
 
 }  // namespace leasehold::bench

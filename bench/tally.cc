@@ -1,5 +1,7 @@
 #include "bench/tally.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
@@ -23,6 +25,39 @@ Duration top_of(size_t bucket) {
 }
 
 double micros(Duration time) { return static_cast<double>(time.count()) / 1e3; }
+
+// Costs cover the whole run, so they are divided by every object put, in the window or not.
+void add_costs(const Tally& tally, nlohmann::ordered_json& out) {
+  const auto real = [&](const std::string& name) { return static_cast<double>(tally.count(name)); };
+  const double objects = real("objects_put");
+  if (objects == 0 || !tally.counts.contains("tcp_messages")) return;
+  out["messages_per_object"] = real("tcp_messages") / objects;
+  out["segments_per_object"] = real("tcp_segments") / objects;
+  for (const std::string cost : {"switches", "cpu_us"}) {
+    double sum = 0;
+    for (const char* role : {"client", "server", "helper"}) {
+      const std::string name = fmt::format("{}_{}", role, cost);
+      if (tally.counts.contains(name)) out[name + "_per_object"] = real(name) / objects;
+      sum += real(name);
+    }
+    // A sum that leaves out the servers would mislead.
+    if (tally.counts.contains("server_" + cost)) out[cost + "_per_object"] = sum / objects;
+  }
+  const double time = real("machine_busy_us") + real("machine_idle_us") + real("machine_stolen_us");
+  out["machine_cpu_us_per_object"] = real("machine_busy_us") / objects;
+  out["machine_busy_share"] = real("machine_busy_us") / time;
+  out["machine_stolen_share"] = real("machine_stolen_us") / time;
+}
+
+void add_timelines(const Tally& tally, nlohmann::ordered_json& out) {
+  for (const auto& [name, timeline] : tally.timelines) {
+    for (const Histogram& second : timeline) {
+      out[name + "_count_each_second"].push_back(second.total());
+      out[name + "_p99_us_each_second"].push_back(micros(second.quantile(0.99)));
+      out[name + "_max_us_each_second"].push_back(micros(second.quantile(1)));
+    }
+  }
+}
 
 }  // namespace
 
@@ -72,7 +107,11 @@ uint64_t Tally::count(const std::string& name) const {
 nlohmann::json Tally::to_json() const {
   auto histograms = nlohmann::json::object();
   for (const auto& [name, histogram] : times) histograms[name] = histogram.to_json();
-  return {{"counts", counts}, {"values", values}, {"times", histograms}};
+  nlohmann::json out = {{"counts", counts}, {"values", values}, {"times", histograms}};
+  for (const auto& [name, timeline] : timelines) {
+    for (const Histogram& second : timeline) out["timelines"][name].push_back(second.to_json());
+  }
+  return out;
 }
 
 double Tally::per_second(const std::string& name) const {
@@ -89,6 +128,12 @@ void Tally::add_json(const nlohmann::json& other) {
     kept = std::max(kept, value);
   }
   for (const auto& item : other.at("times").items()) times[item.key()].add_json(item.value());
+  if (!other.contains("timelines")) return;
+  for (const auto& item : other["timelines"].items()) {
+    std::vector<Histogram>& timeline = timelines[item.key()];
+    timeline.resize(std::max(timeline.size(), item.value().size()));
+    for (size_t i = 0; i < item.value().size(); ++i) timeline[i].add_json(item.value()[i]);
+  }
 }
 
 nlohmann::ordered_json Tally::figures() const {
@@ -115,6 +160,8 @@ nlohmann::ordered_json Tally::figures() const {
       out["node_cpu_us_per_op"] = values.at("node_cpu_seconds") * 1e6 / operations;
     }
   }
+  add_costs(*this, out);
+  add_timelines(*this, out);
   for (const char* fault : {"wrong", "failed", "lost"}) out[fault] = count(fault);
   for (const auto& [name, value] : values) out[name] = value;
   for (const auto& [name, value] : counts) out[name] = value;

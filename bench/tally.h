@@ -34,6 +34,7 @@ struct Tally {
   std::map<std::string, uint64_t> counts;  // These add up.
   std::map<std::string, double> values;    // Of these, the highest is kept.
   std::map<std::string, Histogram> times;
+  std::map<std::string, std::vector<Histogram>> timelines;  // Times again, for each second.
 
   uint64_t count(const std::string& name) const;
   double per_second(const std::string& name) const;

@@ -49,6 +49,21 @@ class Workloads(unittest.TestCase):
         self.assertGreater(row["reads"], 0)
         self.assertEqual((row["reads"] % 3, row["objects_finished"] % 3), (0, 0))
 
+    def test_relay_counts_what_each_object_costs(self):
+        (row,) = self.bench("relay", f"{ROLLOUTS} --transport tcp --batch 1")
+        self.assertGreaterEqual(row["messages_per_object"], 2)  # At least a put and its answer.
+        for cost in ("cpu_us_per_object", "switches_per_object"):
+            self.assertGreater(row[f"server_{cost}"], 0)
+            self.assertAlmostEqual(row[cost], row[f"server_{cost}"] + row[f"client_{cost}"])
+
+    def test_timelines_add_up_second_by_second(self):
+        report = self.finish(start("relay", f"{ROLLOUTS} --timeline true --duration 1500ms"))
+        (row,), both = self.figures(report), self.merged([report, report])
+        for name in ("put_wait", "read_wait"):
+            first, second = row[f"{name}_count_each_second"]
+            self.assertEqual(both[f"{name}_count_each_second"], [2 * first, 2 * second])
+            self.assertEqual(max(both[f"{name}_max_us_each_second"]), row[f"{name}_max_us"])
+
     def test_relay_reports_loss_when_unread_data_outgrows_the_node(self):
         options = f"{ROLLOUTS} --memory 4MiB --read-delay 1s --rate 5000"
         row = json.loads(self.finish(start("relay", options)))["rows"][0]["figures"]
