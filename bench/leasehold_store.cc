@@ -94,29 +94,21 @@ class LeaseholdStore final : public Store {
   void read_leased(std::span<ReadOp> ops) {
     choose(ops, true);
     if (keys_.empty()) return;
-    auto granted = client_.lease_many(keys_);
+    auto granted = client_.get_leased(keys_, [&](std::span<BufferRequest> requests) {
+      for (BufferRequest& request : requests) {
+        const MutableBytes place = places_[chosen_[request.index]];
+        request = {request.index, place.size(), place.data()};
+      }
+    });
     leases_.clear();
-    leases_.reserve(ops.size());
-    reads_.clear();
-    leased_.clear();
     for (size_t n = 0; n < granted.size(); ++n) {
-      const size_t i = chosen_[n];
-      ops[i].outcome = granted[n].ok() ? Outcome::kMiss : outcome_of(granted[n].error());
+      ReadOp& op = ops[chosen_[n]];
+      op.outcome = granted[n].ok() ? Outcome::kMiss : outcome_of(granted[n].error());
       if (!granted[n].ok()) continue;
       if (auto& lease = *granted[n]) {
-        reads_.push_back({&leases_.emplace_back(std::move(*lease)), places_[i]});
-        leased_.push_back(i);
-      }
-    }
-    const auto sizes = client_.read_many(reads_);
-    for (size_t n = 0; n < leased_.size(); ++n) {
-      ReadOp& op = ops[leased_[n]];
-      if (sizes[n].ok()) {
         op.outcome = Outcome::kDone;
-        op.value = reads_[n].buffer.first(leases_[n].size() == op.size ? *sizes[n] : 0);
-        if (op.abandon) leases_[n].abandon();
-      } else {
-        get(op, reads_[n].buffer);  // The node went away under the lease, so ask again.
+        op.value = places_[chosen_[n]].first(lease->size() == op.size ? op.size : 0);
+        op.abandon ? lease->abandon() : void(leases_.emplace_back(std::move(*lease)));
       }
     }
     client_.release_many(leases_);
@@ -130,8 +122,6 @@ class LeaseholdStore final : public Store {
   std::vector<size_t> chosen_;  // The op of each key.
   std::vector<MutableBytes> buffers_;
   std::vector<Lease> leases_;
-  std::vector<ReadItem> reads_;
-  std::vector<size_t> leased_;  // The op of each lease.
   std::vector<MutableBytes> places_;
   std::vector<std::byte> buffer_;
 };

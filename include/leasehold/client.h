@@ -59,15 +59,23 @@ struct ReadItem {
   uint64_t offset = 0;
 };
 
-// Asks the caller for `size` bytes to hold the value of key number `index`.
+// Asks the caller for `size` bytes to hold the value of key number `index`. To read only a range,
+// the caller sets `offset`, and `size` to that of its buffer.
 struct BufferRequest {
   size_t index = 0;
   uint64_t size = 0;
   std::byte* data = nullptr;  // Set by the caller. Null with a non-zero size fails that key.
+  uint64_t offset = 0;
 };
 
 // Called with many keys at a time, and again for a key whose read is retried.
 using BufferSource = std::function<void(std::span<BufferRequest>)>;
+
+// Which leases get_leased() leaves in force.
+enum class Leases : uint8_t {
+  kAll,
+  kCounted,  // Those of `reads` objects. Others may have ended already, which spares a message.
+};
 
 struct ObjectInfo {
   std::string key;
@@ -113,6 +121,9 @@ class Client {
                                              Duration wait = {}) const;
   std::vector<Maybe<uint64_t>> get_many_with(Keys keys, const BufferSource& buffers,
                                              Duration wait = {}) const;
+  // A get that leaves the release to the caller. The read counts towards `reads` only at release().
+  std::vector<Maybe<Lease>> get_leased(Keys keys, const BufferSource& buffers, Duration wait = {},
+                                       Leases held = Leases::kAll) const;
 
   Maybe<Lease> lease(std::string_view key, Duration wait = {}) const;
   std::vector<Maybe<Lease>> lease_many(Keys keys, Duration wait = {}) const;

@@ -54,8 +54,9 @@ class Lease {
   Result<View> view() const;
 
   Result<> renew();
-  void release();  // Does not wait. Repeating it is harmless.
-  void abandon();  // Forgets the lease without releasing it, as a crashed reader would.
+  void release();         // Does not wait. Repeating it is harmless.
+  void release_unread();  // The same, but what was read does not count towards `reads`.
+  void abandon();         // Forgets the lease without releasing it, as a crashed reader would.
 
  private:
   friend class Client;

@@ -53,54 +53,90 @@ void for_each_present(Call& call, Keys keys, Want want, Duration wait,
   }
 }
 
-// `place` gives each read its buffer and offset, or an error.
-template <typename Place>
-std::vector<Maybe<uint64_t>> get_all(client::Core& core, Keys keys, Duration wait, Place place) {
-  std::vector<Maybe<uint64_t>> results(keys.size());
-  Call call(core, bounded(wait));
-  for_each_present(call, keys, Want::kValue, wait, results, [&](FoundList& present) {
-    absl::InlinedVector<client::RangeRead, 1> reads;
-    absl::InlinedVector<client::Holding*, 1> holdings;
-    for (const Found& item : present) {
-      reads.push_back({item.holding.get()});
-      holdings.push_back(item.holding.get());
+// Points each read at the caller's memory, or fails it.
+void place(const BufferSource& buffers, const FoundList& present,
+           std::span<client::RangeRead> reads) {
+  absl::InlinedVector<BufferRequest, 1> requests;
+  for (const Found& item : present) requests.push_back({item.index, item.holding->grant.size});
+  buffers(requests);
+  for (size_t i = 0; i < reads.size(); ++i) {
+    reads[i].holding = present[i].holding.get();
+    reads[i].offset = requests[i].offset;
+    if (requests[i].data != nullptr) {
+      reads[i].buffer = {requests[i].data, requests[i].size};
+    } else if (requests[i].size > 0) {
+      reads[i].result =
+          fail(Errc::kInvalidArgument, "no buffer was given for {}", format_size(requests[i].size));
     }
-    place(present, reads);
+  }
+}
+
+// `take` gives the result of a key whose read has passed its check. The leases that it leaves are
+// released. With an `owner`, those that it takes may outlive the client.
+template <typename T, typename Take>
+std::vector<Maybe<T>> get_all(client::Core& core, Keys keys, const BufferSource& buffers,
+                              Duration wait, Want want, const std::shared_ptr<client::Core>& owner,
+                              Take take) {
+  std::vector<Maybe<T>> results(keys.size());
+  Call call(core, bounded(wait));
+  for_each_present(call, keys, want, wait, results, [&](FoundList& present) {
+    absl::InlinedVector<client::RangeRead, 1> reads(present.size());
+    for (const Found& item : present) item.holding->owner = owner;
+    place(buffers, present, reads);
     client::read_all(call, reads);
-    client::release_all(core, holdings);
     FoundList again;
+    absl::InlinedVector<client::Holding*, 1> left;
     for (size_t i = 0; i < reads.size(); ++i) {
+      Found& item = present[i];
+      std::string().swap(item.holding->inline_value);
       if (reads[i].result.ok()) {
-        results[present[i].index] = std::optional(reads[i].buffer.size());
+        results[item.index] = std::optional(take(item.holding, reads[i].buffer.size()));
       } else if (reads[i].result.error().code != Errc::kLeaseInvalid) {
-        results[present[i].index] = reads[i].result.error();
+        results[item.index] = reads[i].result.error();
       } else {
         call.note(reads[i].result.error());
-        again.push_back({.index = present[i].index, .turn = present[i].next_turn()});
+        again.push_back({.index = item.index, .turn = item.next_turn()});
       }
+      if (item.holding) left.push_back(item.holding.get());
     }
+    client::release_all(core, left);
     present = std::move(again);
   });
   return results;
+}
+
+// Offers each key its own buffer.
+BufferSource source_of(std::span<const MutableBytes>& buffers, const uint64_t& offset) {
+  return [&](std::span<BufferRequest> requests) {
+    for (BufferRequest& request : requests) {
+      const MutableBytes buffer = buffers[request.index];
+      request = {request.index, buffer.size(), buffer.data(), offset};
+    }
+  };
 }
 
 }  // namespace
 
 std::vector<Maybe<uint64_t>> Client::get_many_with(Keys keys, const BufferSource& buffers,
                                                    Duration wait) const {
-  return get_all(*cores_->core(), keys, wait, [&](const FoundList& present, auto& reads) {
-    absl::InlinedVector<BufferRequest, 1> requests;
-    for (const Found& item : present) requests.push_back({item.index, item.holding->grant.size});
-    buffers(requests);
-    for (size_t i = 0; i < reads.size(); ++i) {
-      if (requests[i].data != nullptr) {
-        reads[i].buffer = {requests[i].data, requests[i].size};
-      } else if (requests[i].size > 0) {
-        reads[i].result = fail(Errc::kInvalidArgument, "no buffer was given for {}",
-                               format_size(requests[i].size));
-      }
+  return get_all<uint64_t>(*cores_->core(), keys, buffers, wait, Want::kValue, nullptr,
+                           [](const auto& /*holding*/, uint64_t size) { return size; });
+}
+
+std::vector<Maybe<Lease>> Client::get_leased(Keys keys, const BufferSource& buffers, Duration wait,
+                                             Leases held) const {
+  const std::shared_ptr<client::Core>& core = cores_->core();
+  std::vector<client::Pin> renewed_while_waiting;
+  const auto take = [&](std::shared_ptr<client::Holding>& holding, uint64_t /*size*/) {
+    if (holding->grant.released) {
+      holding->release();
+    } else if (wait > 0s && keys.size() > 1) {
+      renewed_while_waiting.emplace_back(*holding);
     }
-  });
+    return Lease(std::move(holding));
+  };
+  const Want want = held == Leases::kAll ? Want::kLeasedValue : Want::kValue;
+  return get_all<Lease>(*core, keys, buffers, wait, want, core, take);
 }
 
 std::vector<Maybe<uint64_t>> Client::get_many_into(Keys keys, std::span<const MutableBytes> buffers,
@@ -109,18 +145,13 @@ std::vector<Maybe<uint64_t>> Client::get_many_into(Keys keys, std::span<const Mu
     return {keys.size(), fail(Errc::kInvalidArgument, "{} keys need as many buffers, not {}",
                               keys.size(), buffers.size())};
   }
-  return get_all(*cores_->core(), keys, wait, [&](const FoundList& present, auto& reads) {
-    for (size_t i = 0; i < reads.size(); ++i) reads[i].buffer = buffers[present[i].index];
-  });
+  return get_many_with(keys, source_of(buffers, 0), wait);
 }
 
 Maybe<uint64_t> Client::get_into(std::string_view key, MutableBytes buffer, uint64_t offset,
                                  Duration wait) const {
-  return std::move(
-      get_all(*cores_->core(), {&key, 1}, wait, [&](const FoundList& /*present*/, auto& reads) {
-        reads[0].buffer = buffer;
-        reads[0].offset = offset;
-      })[0]);
+  std::span<const MutableBytes> buffers(&buffer, 1);
+  return std::move(get_many_with({&key, 1}, source_of(buffers, offset), wait)[0]);
 }
 
 std::vector<Maybe<std::string>> Client::get_many(Keys keys, Duration wait) const {

@@ -78,6 +78,16 @@ void Holding::note_read(uint64_t offset, uint64_t size) {
   if (owner) core.note_verified(*this, true);
 }
 
+void Holding::forget_read() {
+  if (!grant.counted || core.inherited()) return;
+  {
+    const Lock lock(mutex_);
+    verified_to_ = 0;
+    whole_read_ = false;
+  }
+  core.note_verified(*this, false);
+}
+
 void Holding::pin() {
   const std::lock_guard in_step(pinning_);
   {

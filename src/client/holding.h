@@ -28,6 +28,7 @@ class Holding {
 
   // Ranges that run on from the start to the end add up to one whole read.
   void note_read(uint64_t offset, uint64_t size);
+  void forget_read();
 
   // While pinned, the lease is renewed, and its release waits.
   void pin();
@@ -41,7 +42,7 @@ class Holding {
   Endpoint& endpoint;
   const uint64_t incarnation;
   const std::shared_ptr<const segment::Reader> segment;  // Null over TCP.
-  const std::string inline_value;
+  std::string inline_value;  // Until the get that asked for it has read it.
   const wire::Grant grant;
   // Set for a lease that the program holds.
   std::shared_ptr<Core> owner;

@@ -115,6 +115,11 @@ void Lease::release() {
   if (holding_) holding_->release();
 }
 
+void Lease::release_unread() {
+  if (holding_) holding_->forget_read();
+  release();
+}
+
 void Lease::abandon() { holding_->abandon(); }
 
 std::vector<Result<uint64_t>> Client::read_many(std::span<const ReadItem> items) const {

@@ -90,9 +90,10 @@ class Lookups final : public Conversation {
     } else if (want_ == Want::kPresence) {
       wire::append_request(lane.out.text(), id, wire::Contains{key});
     } else {
-      const uint32_t limit = want_ != Want::kValue || lane.segment ? 0 : inline_limit_;
-      wire::append_request(lane.out.text(), id,
-                           wire::Lookup{key, limit, call_.core().options.release});
+      const uint32_t limit = want_ == Want::kLease || lane.segment ? 0 : inline_limit_;
+      wire::append_request(
+          lane.out.text(), id,
+          wire::Lookup{key, limit, want_ == Want::kValue && call_.core().options.release});
     }
     return true;
   }

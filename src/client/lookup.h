@@ -31,7 +31,8 @@ using FoundList = absl::InlinedVector<Found, 1>;
 enum class Want : uint8_t {
   kPresence,
   kLease,
-  kValue,  // A lease that will be read once, at once.
+  kLeasedValue,  // A lease that will be read at once.
+  kValue,        // The same, and it is not needed afterwards.
 };
 
 Result<> check_wait(Duration wait);
