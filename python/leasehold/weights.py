@@ -9,7 +9,7 @@ import time
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
-from leasehold import _arrays, _tree
+from leasehold import _arrays, _targets, _tree
 from leasehold._errors import Full, InvalidArgument, LeaseInvalid, Unavailable
 from leasehold._leased import Leased
 from leasehold._native import Client
@@ -32,7 +32,7 @@ _POLL_SECONDS = 1.0
 
 
 class Weights(NamedTuple):
-    """One published set. A later set of the same name has a higher version."""
+    """One published set. Until the cluster is rebuilt, a later set has a higher version."""
 
     version: int
     state: Any
@@ -67,7 +67,7 @@ def publish(client: Client, name: str, state: Any, *, wait: float = 0.0) -> int:
 def fetch(
     client: Client, name: str, *, into: Any = None, newer_than: int = 0, wait: float = 0.0
 ) -> Weights | None:
-    """The newest set, or None if none above version `newer_than` appears within `wait` seconds.
+    """The newest set, or None if that is still version `newer_than` after `wait` seconds.
 
     With `into`, such as `model.state_dict()`, only the arrays that it has are read, in place, and
     the others come back as None. If that raises, `into` holds no usable weights.
@@ -104,8 +104,10 @@ def _wait_for_newer(client: Client, name: str, version: int, wait: float) -> Man
         lease = client.lease(name)
         last = lease.version if lease else 0
         del lease
-        manifest = current(client, name) if last > version else None
-        if manifest is not None and manifest.version > version:
+        # The current set never goes back, so any other is newer, even if the cluster has been
+        # rebuilt and numbers it lower.
+        manifest = current(client, name) if last not in (0, version) else None
+        if manifest is not None and manifest.version != version:
             return manifest
         left = deadline - time.monotonic()
         if left <= 0:
@@ -122,6 +124,7 @@ def _read_set(client: Client, manifest: Manifest, into: Any) -> list[Any] | None
     with Leased(client, wanted) as leased:
         if leased.missing:
             return None
+        _targets.note_change(targets.values())
         arrays: list[Any] = [None] * len(layout.specs)
         for batch in _batches(layout.specs, targets):
             raws = {i: _memory_for(targets[i], layout.specs[i]) for i in batch}
@@ -142,6 +145,7 @@ def _match(layout: _tree.Layout, into: Any) -> dict[int, Any]:
             raise InvalidArgument(f"the published weights have no array {[*path]}")
         if spec != (published := layout.specs[numbers[path]]):
             raise InvalidArgument(f"{[*path]} was published as {published}, not {spec}")
+        _targets.check(array, path)
         targets[numbers[path]] = array if spec.kind in ("numpy", "torch") else None
     return targets
 

@@ -349,3 +349,65 @@ def test_a_set_published_by_the_first_release_is_read_and_replaced(client):
     assert weights.fetch(client, "policy").state["bias"].tolist() == [1, 2, 3]
     weights.publish(client, "policy", state_of(2))
     assert len(sets_in(client)) == 1
+
+
+def test_a_sampler_gets_the_new_weights_though_their_version_is_lower(client):
+    version = weights.publish(client, "policy", state_of(1))
+    from_before_a_rebuild = version + (1 << 44)
+    found = weights.fetch(client, "policy", newer_than=from_before_a_rebuild)
+    assert (found.version, steps_in(found.state)) == (version, {1})
+    assert weights.fetch(client, "policy", newer_than=found.version) is None
+
+
+def test_a_sampler_follows_a_cluster_that_is_rebuilt_at_the_same_addresses():
+    with local.cluster(1, "16MiB", copies=1) as first:
+        sampler = leasehold.Client(first.addresses)
+        until(lambda: sampler.stats()[0]["uptime_seconds"] >= 3)
+        version = weights.publish(sampler, "policy", state_of(1))
+    with local.cluster(1, "16MiB", copies=1, port=first.addresses.split(":")[1]) as second:
+        weights.publish(leasehold.Client(second.addresses), "policy", state_of(2))
+        found = weights.fetch(sampler, "policy", newer_than=version, wait=5)
+        assert steps_in(found.state) == {2}
+
+
+@pytest.mark.parametrize("contiguous", [True, False])
+def test_a_fetch_between_forward_and_backward_makes_backward_raise(client, contiguous):
+    model = torch.nn.Linear(4, 4)
+    if not contiguous:
+        model.weight.data = model.weight.data.t()
+    weights.publish(client, "policy", torch.nn.Linear(4, 4).state_dict())
+    loss = model(torch.ones(1, 4, requires_grad=True)).sum()
+    weights.fetch(client, "policy", into=model.state_dict())
+    with pytest.raises(RuntimeError, match="modified by an inplace operation"):
+        loss.backward()
+
+
+def without_storage():
+    tensor = torch.zeros(4)
+    tensor.untyped_storage().resize_(0)
+    return tensor
+
+
+def read_only():
+    array = np.zeros(4, np.float32)
+    array.flags.writeable = False
+    return array
+
+
+@pytest.mark.parametrize(
+    "unfillable",
+    [
+        lambda: torch.zeros(4, device="meta"),
+        lambda: torch.zeros(1).expand(4),
+        without_storage,
+        read_only,
+    ],
+)
+def test_a_target_that_cannot_hold_the_weights_is_refused_before_any_is_written(client, unfillable):
+    bad = unfillable()
+    like = torch.ones(4) if torch.is_tensor(bad) else np.ones(4, np.float32)
+    weights.publish(client, "policy", {"good": torch.ones(4), "bad": like})
+    into = {"good": torch.zeros(4), "bad": bad}
+    with pytest.raises((leasehold.InvalidArgument, TypeError), match="bad"):
+        weights.fetch(client, "policy", into=into)
+    assert not into["good"].any()
