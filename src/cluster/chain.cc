@@ -2,6 +2,7 @@
 #include "cluster/chain.h"
 
 #include "base/probe.h"
+#include "cluster/queue_service.h"
 #include "cluster/room_queue.h"
 
 namespace leasehold::cluster {
@@ -41,7 +42,7 @@ void describe_value(wire::Write& write, Object value, Time now) {
 }
 
 uint32_t next_request_id(const Locked& at) {
-  constexpr uint32_t kAttempts = UINT32_MAX / kPartitions;
+  constexpr uint32_t kAttempts = QueueService::kFirstId / kPartitions - 1;
   at.partition.attempts = at.partition.attempts % kAttempts + 1;
   return at.partition.attempts * kPartitions + at.id;
 }

@@ -40,6 +40,11 @@ Engine::Engine(store::Store& store, const Clock& clock, const EngineOptions& opt
       tick_clock_(clock),
       last_tick_(tick_clock_.now()) {}
 
+void Engine::adopt(std::shared_ptr<const PartitionMap> map) {
+  if (queues != nullptr) queues->adopt(*map);
+  replica.adopt(map);
+}
+
 control::Report Engine::report() {
   const Lock lock(mutex_);
   report_.can_group = !replica.store().had_grouped_keys();
@@ -64,6 +69,7 @@ void Engine::tick(Context& context) {
     }
   }
   if (!replica.alone()) reads.queries.audit(context);
+  if (queues != nullptr) queues->tick(context);
   leave(context);
   const Lock lock(mutex_);
   report_ = std::move(report);
@@ -132,7 +138,11 @@ bool Engine::on_peer_reply(Context& context, Peer& peer, const wire::Header& hea
     peer.out_of_reach = false;
     peer.ticks = outcome.ticks;
   }
-  chain.on_reply(context, header, outcome);
+  if (header.id >= QueueService::kFirstId && queues != nullptr) {
+    queues->on_peer_reply(context, header, outcome);
+  } else {
+    chain.on_reply(context, header, outcome);
+  }
   return true;
 }
 

@@ -2,6 +2,7 @@
 // it, each with its own Context; only one calls tick().
 #pragma once
 
+#include "cluster/queue_service.h"
 #include "cluster/reads.h"
 #include "cluster/repair.h"
 #include "cluster/room_queue.h"
@@ -34,7 +35,7 @@ class Engine final : public control::DataPlane {
  public:
   Engine(store::Store& store, const Clock& clock, const EngineOptions& options);
 
-  void adopt(std::shared_ptr<const PartitionMap> map) override { replica.adopt(map); }
+  void adopt(std::shared_ptr<const PartitionMap> map) override;
   void serve_until(Time deadline) override { replica.serve_until(deadline); }
   control::Report report() override;
 
@@ -54,6 +55,7 @@ class Engine final : public control::DataPlane {
   Chain chain;
   Reads reads;
   RoomQueue rooms;
+  QueueService* queues = nullptr;  // Set before any thread uses the engine.
   const uint64_t piece_size;
   alignas(64) ReleaseTimes release_times;
   std::atomic<uint64_t> puts_refused{0};

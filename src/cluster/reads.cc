@@ -53,6 +53,20 @@ void add_page(const Locked& at, const wire::List& request, wire::Survey& survey)
 
 }  // namespace
 
+void describe_for_reader(const store::Shard& shard, Object object, wire::Grant& grant) {
+  grant.version = object.version();
+  grant.size = object.size();
+  grant.stamp_offset = shard.table().stamp_offset(object.id());
+  grant.stamp = object.slot().stamp.load(std::memory_order_relaxed);
+  grant.counted = object.counted();
+  grant.checksums.assign(object.checksums().begin(), object.checksums().end());
+  for (const store::PackedExtent& extent : object.extents()) {
+    grant.extents.push_back(extent.unpack(shard.table().arena_offset()));
+  }
+  if (!grant.extents.empty())
+    grant.extents.back().length -= store::footprint(grant.size) - grant.size;
+}
+
 Status Reads::find(const Locked& at, const Key& key, Object& object) {
   if (!at.answers_reads()) return Status::kWrongNode;
   const Pending* pending = at.partition.pending_for(key);
@@ -85,18 +99,8 @@ Status Reads::lookup(Context& context, const wire::Lookup& request, uint64_t has
   if (status != Status::kOk) return status;
 
   grant.token = token_for(at.shard, object, grant_on(at, key, object, 1));
-  grant.version = object.version();
-  grant.size = object.size();
   grant.ttl = replica_.store().options().timing.ttl;
-  grant.stamp_offset = at.shard.table().stamp_offset(object.id());
-  grant.stamp = object.slot().stamp.load(std::memory_order_relaxed);
-  grant.counted = object.counted();
-  grant.checksums.assign(object.checksums().begin(), object.checksums().end());
-  for (const store::PackedExtent& extent : object.extents()) {
-    grant.extents.push_back(extent.unpack(at.shard.table().arena_offset()));
-  }
-  if (!grant.extents.empty())
-    grant.extents.back().length -= store::footprint(grant.size) - grant.size;
+  describe_for_reader(at.shard, object, grant);
   return Status::kOk;
 }
 

@@ -9,6 +9,9 @@
 
 namespace leasehold::cluster {
 
+// Fills in where the bytes are and how to check them: all of a grant but its lease.
+void describe_for_reader(const store::Shard& shard, store::Object object, wire::Grant& grant);
+
 class Reads {
  public:
   using Status = wire::Status;

@@ -187,6 +187,7 @@ Version Replica::logged(const Locked& at, uint64_t id) const {
 }
 
 Replica::Peers Replica::update_peers(const PartitionMap& map) {
+  const Lock lock(mutex_);
   absl::flat_hash_map<uint64_t, std::shared_ptr<Peer>> old;
   for (const auto& peer : peers_) {
     if (!peer->retired) old[peer->member.incarnation] = peer;
@@ -344,6 +345,14 @@ void Replica::serve_until(Time deadline) {
 std::shared_ptr<const wire::PublishedMap> Replica::published_map() const {
   const Lock lock(mutex_);
   return published_map_;
+}
+
+std::shared_ptr<Peer> Replica::peer(NodeId id) const {
+  const Lock lock(mutex_);
+  for (const auto& peer : peers_) {
+    if (peer->member.id == id && !peer->retired) return peer;
+  }
+  return nullptr;
 }
 
 size_t Replica::watchers() {

@@ -102,6 +102,8 @@ class Replica {
   // Set if the segment's objects belong to another cluster. The node then takes no part.
   bool foreign() const { return foreign_; }
   size_t watchers();
+  // Null unless the map lists that node as up.
+  std::shared_ptr<Peer> peer(NodeId id) const;
 
  private:
   using Peers = std::vector<std::shared_ptr<Peer>>;
@@ -129,8 +131,8 @@ class Replica {
   std::atomic<bool> listed_up_{false};
   std::atomic<bool> foreign_{false};
 
-  Peers peers_;  // Only adopt() uses this.
   mutable Mutex mutex_;
+  Peers peers_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const wire::PublishedMap> published_map_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -85,7 +85,9 @@ bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) 
     case Type::kHint:
       return serve_hints(context, frame, rest);
     default:
-      return false;
+      if (frame.header.type < QueueService::kFirstType || engine_.queues == nullptr) return false;
+      std::optional<Waiter> waiter = defer(frame.header.id);
+      return !waiter || engine_.queues->serve(context, frame, role_, std::move(*waiter));
   }
 }
 
