@@ -6,7 +6,7 @@ Memory is shared wherever the layout allows. PyTorch is imported only to make a 
 import ast
 import functools
 import sys
-from typing import Any, NamedTuple, cast
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
@@ -15,6 +15,8 @@ from numpy.typing import NDArray
 from leasehold._errors import InvalidArgument
 
 Raw = NDArray[np.uint8]
+
+_USER_DEFINED = 2  # The `isbuiltin` of a dtype that a package has registered, such as bfloat16.
 
 
 class Spec(NamedTuple):
@@ -40,24 +42,62 @@ def allocate(size: int) -> Raw:
 
 
 def describe(array: Any) -> Spec:
+    """Raises TypeError, with the cause, unless plain bytes can stand for `array`."""
     if is_tensor(array):
-        if array.is_nested or array.is_quantized or str(array.layout) != "torch.strided":
-            raise TypeError("only dense tensors can be stored, not nested, sparse or quantized")
+        _check_tensor(array)
         return Spec("torch", str(array.dtype).removeprefix("torch."), [*array.shape], array.nbytes)
     if not isinstance(array, np.ndarray | np.generic):
         return Spec("bytes", "", [len(array)], len(array))
     if isinstance(array, np.ma.MaskedArray):
         raise TypeError("a masked array would lose its mask; store its data and mask")
+    if array.dtype.metadata:
+        raise TypeError("the metadata of a dtype would be lost")
     kind = "numpy" if isinstance(array, np.ndarray) else "scalar"
-    return Spec(kind, _dtype_text(array.dtype), [*array.shape], array.nbytes)
+    dtype: Any = array.dtype
+    return Spec(kind, _dtype_text(dtype, dtype.type), [*array.shape], array.nbytes)
+
+
+def _check_tensor(tensor: Any) -> None:
+    torch = sys.modules["torch"]
+    if tensor.is_nested:
+        raise TypeError("a nested tensor is not one array")
+    if tensor.layout != torch.strided:
+        raise TypeError(f"a tensor of layout {tensor.layout} is not dense; use to_dense()")
+    if tensor.is_quantized:
+        raise TypeError("a quantized tensor would lose its scale; use dequantize() or int_repr()")
+    if tensor.is_meta:
+        raise TypeError("a tensor on the meta device has no data")
+    if type(tensor).__torch_dispatch__ is not torch.Tensor.__torch_dispatch__:
+        raise TypeError(f"a {type(tensor).__name__} wraps other tensors; store those")
+    if tensor.numel() > 0 and tensor.untyped_storage().nbytes() < _reach(tensor):
+        raise TypeError("the tensor's storage has been freed, as FSDP does when it reshards")
+
+
+def _reach(tensor: Any) -> int:
+    """How many bytes of storage a tensor with elements needs."""
+    steps = zip(tensor.shape, tensor.stride(), strict=True)
+    last = tensor.storage_offset() + sum((size - 1) * stride for size, stride in steps)
+    return int((last + 1) * tensor.element_size())
 
 
 @functools.lru_cache(maxsize=256)
-def _dtype_text(dtype: np.dtype[Any]) -> str:
-    """The dtype as in a .npy file."""
-    if dtype.hasobject or descr_to_dtype(dtype_to_descr(dtype)) != dtype:
-        raise TypeError(f"arrays of dtype {dtype} cannot be stored without pickle")
-    return repr(dtype_to_descr(dtype))
+def _dtype_text(dtype: np.dtype[Any], scalar_type: Any) -> str:
+    """The dtype as in a .npy file, or by its code or name where that would give another type."""
+    if dtype.hasobject:
+        raise TypeError(f"the elements of dtype {dtype} hold Python objects, not bytes")
+    if dtype.itemsize == 0:
+        raise TypeError(f"the elements of dtype {dtype} have no bytes")
+    if dtype.isbuiltin == _USER_DEFINED:
+        return repr(dtype.name)
+    try:
+        text = repr(dtype_to_descr(dtype))
+    except ValueError as error:
+        raise TypeError(f"dtype {dtype} has fields that overlap or are out of order") from error
+    if _parse_dtype(text).type is not scalar_type:  # longlong equals int64, but is another type.
+        text = repr(dtype.byteorder + dtype.char)
+    if (parsed := _parse_dtype(text)) != dtype or parsed.type is not scalar_type:
+        raise TypeError(f"dtype {dtype} would not come back the same")
+    return text
 
 
 @functools.lru_cache(maxsize=256)
@@ -65,22 +105,61 @@ def _parse_dtype(text: str) -> np.dtype[Any]:
     return descr_to_dtype(ast.literal_eval(text))
 
 
+class _TensorMemory:
+    """Shows NumPy the bytes of a contiguous tensor on the CPU, and keeps them alive.
+
+    `Tensor.numpy()` would leave the storage unresizable for good, and FSDP frees by resizing.
+    """
+
+    def __init__(self, tensor: Any) -> None:
+        self.tensor = tensor
+        self.__array_interface__ = {
+            "version": 3,
+            "typestr": "|u1",
+            "shape": (tensor.nbytes,),
+            "data": (tensor.data_ptr(), False),
+        }
+
+
 def to_raw(array: Any) -> Raw:
-    """The elements in C order. It is a copy only if they are scattered or on a device."""
+    """The elements in C order. It is a copy only if they are scattered or on a device.
+
+    Otherwise it points into the array, and a tensor's storage must not be resized while it is used.
+    """
     if is_tensor(array):
-        dense = array.detach().resolve_conj().resolve_neg().cpu().contiguous()
-        flat = dense.as_strided((dense.numel(),), (1,))
-        return cast(Raw, flat.view(sys.modules["torch"].uint8).numpy())
+        _check_tensor(array)
+        return np.asarray(_TensorMemory(_dense(array))) if array.numel() > 0 else allocate(0)
     if isinstance(array, np.ndarray | np.generic):
         return np.ascontiguousarray(array).reshape(-1).view(np.uint8)
     return np.frombuffer(array, np.uint8)
 
 
+def _dense(tensor: Any) -> Any:
+    tensor = tensor.detach()
+    if is_raw_shared(tensor):
+        return tensor
+    tensor = tensor.resolve_conj().resolve_neg()
+    if tensor.element_size() == 1:  # The dtypes of under a byte cannot be copied as themselves.
+        tensor = tensor.view(sys.modules["torch"].uint8)
+    return tensor.cpu().contiguous() if tensor.data_ptr() else tensor.clone().cpu().contiguous()
+
+
 def is_raw_shared(array: Any) -> bool:
     """Whether writing to `to_raw(array)` writes to the array."""
     if is_tensor(array):
-        return array.is_cpu and array.is_contiguous() and not (array.is_conj() or array.is_neg())
+        lazy = array.is_conj() or array.is_neg() or (array.data_ptr() == 0 and array.numel() > 0)
+        return array.is_cpu and array.is_contiguous() and not lazy
     return bool(array.flags.c_contiguous)
+
+
+def to_writable_raw(tensor: Any) -> Raw:
+    """The memory of a tensor that is about to be filled. Autograd sees a change in place."""
+    raw = to_raw(tensor)
+    if not is_raw_shared(tensor):
+        raise InvalidArgument("the tensor must be contiguous, and on the CPU")
+    if not tensor.is_inference():
+        sys.modules["torch"].autograd.graph.increment_version(tensor)
+    return raw
 
 
 def from_raw(spec: Spec, raw: Raw) -> Any:

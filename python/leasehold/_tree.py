@@ -1,15 +1,29 @@
-"""Splits nested dicts, lists and tuples into their arrays and a JSON outline of the rest."""
+"""Splits a nested value into its arrays and a JSON outline of the rest.
 
-from collections.abc import Mapping, Sequence
+Whatever `split` accepts, `Layout.build` gives back equal and of the same type. An outline is a JSON
+scalar, or one of these:
+
+    {"array": I}                      array number I
+    {"inline": [SPEC, HEX]}           bytes or a NumPy scalar that is part of a key or of an extra
+    {"list": [...]}, {"tuple": [...]}, {"dict": [[KEY, VALUE], ...]}
+    {CODEC: [CONTENT, EXTRA]}         see `_codecs`; the content has the same path as the value
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
-from leasehold._arrays import Spec, describe, is_array
+import numpy as np
+
+from leasehold import _arrays, _codecs
+from leasehold._arrays import Spec
 
 Path = tuple[Any, ...]
 
+_DEEPEST = 64  # Far within what a reader's stack allows, wherever it decodes.
+
 
 class Layout(NamedTuple):
-    """All of a value but its arrays' bytes. In `outline`, {"array": i} stands for array i."""
+    """All of a value but its arrays' bytes."""
 
     outline: Any
     specs: list[Spec]
@@ -20,30 +34,95 @@ class Layout(NamedTuple):
         return cls(outline, [Spec(*spec) for spec in specs])
 
     def build(self, arrays: Sequence[Any]) -> Any:
+        """The value. Whatever is made of an array that is given as None is None."""
         return _build(self.outline, arrays)
 
 
-def split(value: Any) -> tuple[Layout, dict[Path, Any]]:
-    """The layout of `value`, and its arrays in order, by the keys that lead to each."""
-    arrays: dict[Path, Any] = {}
-    outline = _outline(value, (), arrays)
-    return Layout(outline, [describe(array) for array in arrays.values()]), arrays
+def split(value: Any, *, exact: bool = True) -> tuple[Layout, dict[Path, Any]]:
+    """The layout of `value`, and its arrays in order, by the keys that lead to each.
+
+    With `exact=False`, for a value that is only to be filled, an unknown subclass of a container or
+    an array is taken for its base.
+    """
+    splitter = _Splitter(exact)
+    return Layout(splitter.outline(value, ()), splitter.specs), splitter.arrays
 
 
-def _outline(value: Any, path: Path, arrays: dict[Path, Any]) -> Any:
-    if is_array(value):
-        arrays[path] = value
-        return {"array": len(arrays) - 1}
-    if value is None or isinstance(value, str | int | float):
-        return value
-    if isinstance(value, list | tuple):
-        items = [_outline(item, (*path, i), arrays) for i, item in enumerate(value)]
+class _Refused(TypeError):
+    """Names the place in the value, so the places around it add nothing."""
+
+
+class _Splitter:
+    def __init__(self, exact: bool) -> None:
+        self.exact = exact
+        self.specs: list[Spec] = []
+        self.arrays: dict[Path, Any] = {}
+        self._offsets: dict[int, Any] = {}
+
+    def outline(self, value: Any, path: Path, depth: int = 0, inline: bool = False) -> Any:
+        if _codecs.is_json(value):
+            return value
+        try:
+            if depth > _DEEPEST:
+                raise TypeError(f"it contains itself, or is nested over {_DEEPEST} deep")
+            return self._composite(value, path, depth + 1, inline)
+        except _Refused:
+            raise
+        except TypeError as error:
+            place = f" at {[*path]}" if path else ""
+            raise _Refused(f"the {type(value).__name__}{place} cannot be stored: {error}") from None
+
+    def _composite(self, value: Any, path: Path, depth: int, inline: bool) -> Any:
+        if _codecs.is_plain_array(value):
+            return _inline(value) if inline else self._array(value, path)
+        if type(value) not in (dict, list, tuple):
+            if reduced := _codecs.reduce(value):
+                name, content, extra = reduced
+                inner = self.outline(content, path, depth, inline)
+                return {name: [inner, self.outline(extra, path, depth, inline=True)]}
+            if self.exact or not (_arrays.is_array(value) or _is_container(value)):
+                raise TypeError(_why_not(value))
+            if _arrays.is_array(value):
+                return self._array(value, path)
+        if isinstance(value, Mapping):
+            keys = [self.outline(key, path, depth, inline=True) for key in value]
+            items = [self.outline(item, (*path, key), depth, inline) for key, item in value.items()]
+            return {"dict": [[*pair] for pair in zip(keys, items, strict=True)]}
+        items = [self.outline(item, (*path, i), depth, inline) for i, item in enumerate(value)]
         return {"list" if isinstance(value, list) else "tuple": items}
-    if not isinstance(value, Mapping):
-        raise TypeError(f"a {type(value).__name__}, at {[*path]}, cannot be stored without pickle")
-    if not all(isinstance(key, str | int) for key in value):
-        raise TypeError(f"the keys of the dict at {[*path]} must be str or int")
-    return {"dict": [[key, _outline(item, (*path, key), arrays)] for key, item in value.items()]}
+
+    def _array(self, array: Any, path: Path) -> Any:
+        outline = {"array": len(self.specs)}
+        # Jagged tensors can be added or multiplied only if they have the very same offsets.
+        if path and path[-1] in ("offsets", "lengths") and _arrays.is_tensor(array):
+            first = self._offsets.setdefault(id(array), outline)
+            if first is not outline:
+                return first
+        self.specs.append(_arrays.describe(array))
+        self.arrays[path] = array
+        return outline
+
+
+def _inline(array: Any) -> Any:
+    if not isinstance(array, bytes | np.generic):
+        raise TypeError("an array cannot be part of a key, a set or an attribute")
+    return {"inline": [_arrays.describe(array), _arrays.to_raw(array).tobytes().hex()]}
+
+
+def _is_container(value: Any) -> bool:
+    return isinstance(value, Mapping | list | tuple)
+
+
+def _why_not(value: Any) -> str:
+    if _arrays.is_array(value):
+        _arrays.describe(value)  # It may have a more telling cause.
+        plain = "torch.Tensor" if _arrays.is_tensor(value) else "array"
+        return f"it would come back as a plain {plain}; convert it to one"
+    for base in (Mapping, list, tuple, str, int, float):
+        if isinstance(value, base):
+            name = "dict" if base is Mapping else base.__name__
+            return f"it would come back as a plain {name}; convert it with {name}()"
+    return "only pickle could restore its type"
 
 
 def _build(outline: Any, arrays: Sequence[Any]) -> Any:
@@ -52,12 +131,38 @@ def _build(outline: Any, arrays: Sequence[Any]) -> Any:
     ((kind, content),) = outline.items()
     if kind == "array":
         return arrays[content]
+    if kind == "inline":
+        raw = np.frombuffer(bytes.fromhex(content[1]), np.uint8)
+        return _arrays.from_raw(Spec(*content[0]), raw)
     if kind == "dict":
-        return {key: _build(item, arrays) for key, item in content}
+        return {_build(key, arrays): _build(item, arrays) for key, item in content}
     items = [_build(item, arrays) for item in content]
-    return items if kind == "list" else tuple(items)
+    if kind in ("list", "tuple"):
+        return items if kind == "list" else tuple(items)
+    if items[0] is None and content[0] is not None:
+        return None
+    return _codecs.restore(kind, *items)
 
 
 def paths(layout: Layout) -> list[Path]:
     """The keys that lead to each array of `layout`."""
-    return [*split(layout.build([b""] * len(layout.specs)))[1]]
+    first: dict[int, Path] = {}
+    for number, path in _walk(layout.outline, ()):
+        first.setdefault(number, path)
+    return [*first.values()]
+
+
+def _walk(outline: Any, path: Path) -> Iterator[tuple[int, Path]]:
+    if not isinstance(outline, dict):
+        return
+    ((kind, content),) = outline.items()
+    if kind == "array":
+        yield content, path
+    elif kind == "dict":
+        for key, item in content:
+            yield from _walk(item, (*path, _build(key, [])))
+    elif kind in ("list", "tuple"):
+        for index, item in enumerate(content):
+            yield from _walk(item, (*path, index))
+    elif kind != "inline":
+        yield from _walk(content[0], path)

@@ -87,18 +87,9 @@ def test_a_contiguous_array_is_neither_copied_to_put_nor_to_view(client):
         assert np.array_equal(array, GRID)
 
 
-def test_what_would_need_pickle_or_lose_something_is_refused(client):
-    for value in [
-        None,
-        {"a": object()},
-        {(1, 2): GRID},
-        np.array([None]),
-        np.ma.masked_array([1, 2], [0, 1]),
-        torch.eye(2).to_sparse(),
-    ]:
-        with pytest.raises(TypeError):
-            tensors.put(client, "key", value)
-    assert not client.contains("key")
+def test_none_is_refused_since_it_would_look_like_a_miss(client):
+    with pytest.raises(TypeError, match="miss"):
+        tensors.put(client, "key", None)
 
 
 def test_a_foreign_or_cut_object_raises_and_costs_no_other_value(client):

@@ -1,0 +1,248 @@
+"""The types that are stored as something plainer, and come back as themselves.
+
+A codec reduces a value to its content, which may hold arrays, and an extra, which may not. Codecs
+are named in stored values, so a name and its reduction never change. Restoring imports only the
+modules named here: a user's class is looked for among the modules that are already loaded.
+"""
+
+import dataclasses
+import enum
+import functools
+import importlib
+import inspect
+import re
+import sys
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from leasehold._arrays import is_tensor
+
+_JSON_INT_BITS = 2048  # Python refuses to print or parse very long decimals.
+_SURROGATE = re.compile("[\ud800-\udfff]")  # JSON would join two into one character.
+_FACTORIES = {cls.__name__: cls for cls in (bool, dict, float, int, list, set, str, tuple)}
+
+
+class Codec(NamedTuple):
+    reduce: Callable[[Any], tuple[Any, Any]]
+    restore: Callable[[Any, Any, Any], Any]  # From the class, the content and the extra.
+
+
+def _content(reduce: Callable[[Any], Any]) -> Codec:
+    return Codec(lambda value: (reduce(value), None), lambda cls, content, _: cls(content))
+
+
+def _arguments(reduce: Callable[[Any], list[Any]]) -> Codec:
+    return Codec(lambda value: (None, reduce(value)), lambda cls, _, arguments: cls(*arguments))
+
+
+def _with_attributes(value: Any, attributes: dict[str, Any]) -> Any:
+    for name, attribute in attributes.items():
+        object.__setattr__(value, name, attribute)
+    return value
+
+
+def _reduce_defaultdict(value: Any) -> tuple[Any, Any]:
+    factory = value.default_factory
+    if factory is not None and factory not in _FACTORIES.values():
+        raise TypeError(f"the factory of a defaultdict must be one of {[*_FACTORIES]}")
+    return dict(value), factory and factory.__name__
+
+
+def _reduce_objects(array: Any) -> tuple[Any, Any]:
+    if array.dtype != np.dtype(array.dtype.char):
+        raise TypeError(f"the options of {array.dtype} would be lost")
+    return [*array.flat], [array.dtype.char, array.shape]
+
+
+def _restore_objects(_: Any, items: list[Any], extra: Any) -> Any:
+    array = np.empty(len(items), extra[0])
+    for index, item in enumerate(items):
+        array[index] = item
+    return array.reshape(extra[1])
+
+
+def _reduce_jagged(tensor: Any) -> tuple[Any, Any]:
+    parts = {"values": tensor.values(), "offsets": tensor.offsets(), "lengths": tensor.lengths()}
+    return parts, [tensor._ragged_idx, tensor._maybe_min_seqlen, tensor._maybe_max_seqlen]
+
+
+def _restore_jagged(_: Any, parts: dict[str, Any], extra: Any) -> Any:
+    if parts["values"] is None:
+        return None
+    options = dict(zip(["jagged_dim", "min_seqlen", "max_seqlen"], extra, strict=True))
+    return sys.modules["torch"].nested.nested_tensor_from_jagged(**parts, **options)
+
+
+def _restore_nested(_: Any, rows: list[Any], dtype: Any) -> Any:
+    if any(row is None for row in rows):
+        return None
+    return sys.modules["torch"].nested.nested_tensor(rows, dtype=dtype)
+
+
+def _reduce_tensordict(value: Any) -> tuple[Any, Any]:
+    device = None if value.device is None else "cpu"
+    return dict(value.items()), [value.batch_size, device, value.names]
+
+
+def _restore_tensordict(cls: Any, entries: dict[str, Any], extra: Any) -> Any:
+    batch_size, device, names = extra
+    return cls(entries, batch_size, device=device, names=names if any(names) else None)
+
+
+_STACK = Codec(
+    lambda value: ([*value.tensordicts], value.stack_dim),
+    lambda cls, items, dimension: cls(*items, stack_dim=dimension),
+)
+
+# Each is for exactly the class of that name, and not for its subclasses.
+_BY_CLASS = {
+    "builtins.bytearray": _content(bytes),
+    "builtins.complex": _arguments(lambda value: [value.real, value.imag]),
+    "builtins.frozenset": _arguments(lambda value: [[*value]]),
+    "builtins.int": _arguments(lambda value: [hex(value), 16]),
+    "builtins.range": _arguments(lambda value: [value.start, value.stop, value.step]),
+    "builtins.set": _arguments(lambda value: [[*value]]),
+    "builtins.str": _arguments(
+        lambda value: [value.encode("utf-8", "surrogatepass"), "utf-8", "surrogatepass"]
+    ),
+    "collections.Counter": _content(dict),
+    # A state dict has the versions of its modules in an attribute.
+    "collections.OrderedDict": Codec(
+        lambda value: (dict(value), vars(value)),
+        lambda cls, items, attributes: _with_attributes(cls(items), attributes),
+    ),
+    "collections.defaultdict": Codec(
+        _reduce_defaultdict, lambda cls, items, name: cls(name and _FACTORIES[name], items)
+    ),
+    "collections.deque": Codec(
+        lambda value: ([*value], value.maxlen), lambda cls, items, most: cls(items, most)
+    ),
+    "types.SimpleNamespace": Codec(
+        lambda value: (vars(value), None), lambda cls, attributes, _: cls(**attributes)
+    ),
+    "uuid.UUID": _arguments(lambda value: [value.hex]),
+    # As arrays these would lose their trailing NULs, and could not be empty.
+    "numpy.bytes_": _content(lambda value: bytes(memoryview(value))),
+    "numpy.str_": _content(lambda value: "".join([*value])),
+    "numpy.memmap": Codec(
+        lambda value: (np.asarray(value), None), lambda cls, array, _: array.view(cls)
+    ),
+    "numpy.ndarray": Codec(_reduce_objects, _restore_objects),
+    "torch.Size": _arguments(lambda value: [[*value]]),
+    "torch.Tensor": Codec(lambda value: ([*value.unbind()], value.dtype), _restore_nested),
+    "torch.device": _arguments(lambda value: [str(value)]),
+    "torch.dtype": Codec(
+        lambda value: (None, str(value).removeprefix("torch.")),
+        lambda _, __, name: getattr(sys.modules["torch"], name),
+    ),
+    "torch.nested._internal.nested_tensor.NestedTensor": Codec(_reduce_jagged, _restore_jagged),
+    "torch.nn.Parameter": Codec(
+        lambda value: (value.detach(), value.requires_grad),
+        lambda cls, tensor, requires_grad: cls(tensor, requires_grad),
+    ),
+    "tensordict.LazyStackedTensorDict": _STACK,
+    "tensordict.NonTensorData": Codec(
+        lambda value: ([value.data], value.batch_size),
+        lambda cls, content, batch_size: cls(content[0], batch_size=batch_size),
+    ),
+    "tensordict.NonTensorStack": _STACK,
+    "tensordict.TensorDict": Codec(_reduce_tensordict, _restore_tensordict),
+}
+
+
+def _attributes(value: Any) -> dict[str, Any]:
+    slots = inspect.getmembers(type(value), inspect.ismemberdescriptor)
+    in_slots = {name: getattr(value, name) for name, _ in slots if hasattr(value, name)}
+    return in_slots | getattr(value, "__dict__", {})
+
+
+def _reduce_named_tuple(value: Any) -> tuple[Any, Any]:
+    if getattr(value, "__dict__", None):
+        raise TypeError("the attributes of a named tuple would be lost")
+    return tuple(value), value._fields
+
+
+def _restore_named_tuple(cls: Any, items: tuple[Any, ...], fields: tuple[str, ...]) -> Any:
+    if fields != cls._fields:
+        raise TypeError(f"{cls.__name__} was stored with the fields {fields}, not {cls._fields}")
+    return cls._make(items)
+
+
+# These are for the user's own classes, whose names are stored beside the extra.
+_BY_FAMILY = {
+    "dataclass": Codec(
+        lambda value: (_attributes(value), None),
+        lambda cls, attributes, _: _with_attributes(object.__new__(cls), attributes),
+    ),
+    "enum": _arguments(lambda member: [member.value]),
+    "namedtuple": Codec(_reduce_named_tuple, _restore_named_tuple),
+}
+
+
+def _family(cls: type) -> str | None:
+    if issubclass(cls, enum.Enum):
+        return "enum"
+    if issubclass(cls, tuple) and hasattr(cls, "_make"):
+        return "namedtuple"
+    return "dataclass" if dataclasses.is_dataclass(cls) and cls.__new__ is object.__new__ else None
+
+
+def _loaded(module: str, name: str) -> Any:
+    found = sys.modules.get(module)
+    for part in name.split("."):
+        found = getattr(found, "__dict__", {}).get(part)
+    return found
+
+
+@functools.lru_cache(maxsize=256)
+def _name_of_class(cls: type) -> str | None:
+    return next((name for name in _BY_CLASS if _loaded(*name.rsplit(".", 1)) is cls), None)
+
+
+def is_json(value: Any) -> bool:
+    """Whether `value` is a scalar that JSON gives back unchanged."""
+    cls = type(value)
+    if cls is str:
+        return value.isascii() or not _SURROGATE.search(value)
+    if cls is int:
+        return bool(value.bit_length() <= _JSON_INT_BITS)
+    return value is None or cls is float or cls is bool
+
+
+def is_plain_array(value: Any) -> bool:
+    """Whether `value` comes back as the same type from its dtype, shape and bytes."""
+    cls = type(value)
+    if cls is np.ndarray:
+        return bool(value.dtype.char not in "OT")
+    if is_tensor(value):
+        return cls is sys.modules["torch"].Tensor and not value.is_nested
+    if isinstance(value, np.generic):
+        return cls is value.dtype.type and not isinstance(value, str | bytes)
+    return cls is bytes
+
+
+def reduce(value: Any) -> tuple[str, Any, Any] | None:
+    """The name of the codec for `value`, its content and its extra. None if there is no codec."""
+    cls: Any = type(value)
+    if name := _name_of_class(cls):
+        return name, *_BY_CLASS[name].reduce(value)
+    if not (family := _family(cls)):
+        return None
+    if _loaded(cls.__module__, cls.__qualname__) is not cls:
+        raise TypeError(f"a reader could not find {cls.__qualname__} by name in {cls.__module__}")
+    content, extra = _BY_FAMILY[family].reduce(value)
+    return family, content, [cls.__module__, cls.__qualname__, extra]
+
+
+def restore(name: str, content: Any, extra: Any) -> Any:
+    if name in _BY_FAMILY:
+        module, class_name, extra = extra
+        cls = _loaded(module, class_name)
+        if not isinstance(cls, type) or _family(cls) != name:
+            raise TypeError(f"it needs the {name} {class_name}; import {module} first")
+        return _BY_FAMILY[name].restore(cls, content, extra)
+    codec = _BY_CLASS[name]
+    module, class_name = name.rsplit(".", 1)
+    return codec.restore(getattr(importlib.import_module(module), class_name), content, extra)
