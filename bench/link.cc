@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <arpa/inet.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -15,6 +16,8 @@
 
 namespace leasehold::bench {
 namespace {
+
+constexpr int kTimeoutSeconds = 60;
 
 template <typename Address>
 Fd connect_to(const Address& address, int family, const std::string& name) {
@@ -53,13 +56,12 @@ Link::Link(const std::string& address) : Link(connect_to(address)) {}
 Link::Link(Fd socket) : socket_(std::move(socket)) {
   const int on = 1;
   setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  const timeval patience{.tv_sec = 60};
-  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
-    setsockopt(socket_.get(), SOL_SOCKET, option, &patience, sizeof patience);
-  }
+  const timeval timeout{.tv_sec = kTimeoutSeconds};
+  setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
 }
 
 void Link::add_text(std::string_view text) {
+  if (text.empty()) return;
   if (pieces_.empty() || pieces_.back().iov_base != nullptr) pieces_.push_back({});
   pieces_.back().iov_len += text.size();
   text_ += text;
@@ -74,30 +76,50 @@ void Link::add_bytes(Bytes bytes) {
   }
 }
 
-void Link::flush() {
-  char* text = text_.data();
-  for (iovec& piece : pieces_) {
-    if (piece.iov_base == nullptr) piece.iov_base = std::exchange(text, text + piece.iov_len);
+void Link::flush_all(std::span<Link> links) {
+  for (Link& link : links) {
+    char* text = link.text_.data();
+    for (iovec& piece : link.pieces_) {
+      if (piece.iov_base == nullptr) piece.iov_base = std::exchange(text, text + piece.iov_len);
+    }
   }
-  for (std::span left(pieces_); !left.empty();) {
-    const msghdr message{.msg_iov = left.data(),
-                         .msg_iovlen = std::min<size_t>(left.size(), IOV_MAX)};
-    const ssize_t result = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  for (std::vector<pollfd> full;; full.clear()) {
+    for (Link& link : links) {
+      if (!link.send_some()) full.push_back({.fd = link.socket_.get(), .events = POLLOUT});
+    }
+    if (full.empty()) return;
+    if (poll(full.data(), full.size(), kTimeoutSeconds * 1000) == 0)
+      give_up("the server takes no more requests");
+  }
+}
+
+bool Link::send_some() {
+  while (pieces_sent_ < pieces_.size()) {
+    const msghdr message{.msg_iov = &pieces_[pieces_sent_],
+                         .msg_iovlen = std::min<size_t>(pieces_.size() - pieces_sent_, IOV_MAX)};
+    const ssize_t result = sendmsg(socket_.get(), &message, MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (result < 0 && errno == EAGAIN) return false;
     if (result < 0) give_up("cannot send to the server: {}", errno_text());
-    auto sent = static_cast<size_t>(result);
-    for (; !left.empty() && sent >= left[0].iov_len; left = left.subspan(1))
-      sent -= left[0].iov_len;
-    if (!left.empty())
-      left[0] = {static_cast<char*>(left[0].iov_base) + sent, left[0].iov_len - sent};
+    for (auto sent = static_cast<size_t>(result); sent > 0;) {
+      iovec& piece = pieces_[pieces_sent_];
+      const size_t part = std::min(sent, piece.iov_len);
+      piece = {static_cast<char*>(piece.iov_base) + part, piece.iov_len - part};
+      sent -= part;
+      if (piece.iov_len == 0) ++pieces_sent_;
+    }
   }
   pieces_.clear();
   text_.clear();
+  pieces_sent_ = 0;
+  return true;
 }
 
-void Link::expect(size_t size) {
+void Link::expect(size_t size) { expect({with_room(own_input_, size), size}); }
+
+void Link::expect(MutableBytes room) {
   if (taken_ != received_) give_up("the server sent a reply that nothing asked for");
   taken_ = received_ = 0;
-  with_room(input_, size);
+  input_ = room;
 }
 
 void Link::receive() {

@@ -21,21 +21,27 @@ class Link {
   // Queues text, which is copied, or bytes, which must stay in place until flush().
   void add_text(std::string_view text);
   void add_bytes(Bytes bytes);
-  void flush();
+  void flush() { flush_all({this, 1}); }
+  // Sends on all of them side by side, so that a full one holds up no other.
+  static void flush_all(std::span<Link> links);
 
   // Forgets earlier replies, and makes room for `size` bytes. What the two calls below return
   // stays valid until the next call of this one.
   void expect(size_t size);
+  void expect(MutableBytes room);  // In the caller's memory.
   Bytes take(size_t size);
   std::string_view take_line();  // Without its CRLF.
 
  private:
+  bool send_some();  // Without waiting. True once nothing is left.
   void receive();
 
   Fd socket_;
   std::string text_;
   std::vector<iovec> pieces_;  // A null base stands for the next bytes of text_.
-  std::vector<std::byte> input_;
+  size_t pieces_sent_ = 0;
+  std::vector<std::byte> own_input_;
+  MutableBytes input_;
   size_t taken_ = 0;
   size_t received_ = 0;
 };

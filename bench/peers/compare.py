@@ -6,7 +6,8 @@ import os
 from pathlib import Path
 
 import pages
-from parts import PARTS, Context
+from context import Context
+from parts import PARTS
 from servers import ROOT
 
 RESULTS = ROOT / "bench/results"
@@ -26,6 +27,20 @@ def arguments() -> argparse.Namespace:
     parser.add_argument(
         "--duration", default="60s", help="of the run that confirms a relay rate; 0 for no search"
     )
+    parser.add_argument("--print-only", action="store_true", help="leave the docs as they are")
+    shape = parser.add_argument_group("for the parts `cluster` and `sustained`")
+    shape.add_argument("--groups", type=int, nargs="+", default=[1, 16, 64], metavar="SIZE")
+    shape.add_argument("--turns", type=int, default=1, help="times that each store runs, in turn")
+    shape.add_argument(
+        "--set", action="append", default=[], metavar="NAME=VALUE", help="a setting for Leasehold"
+    )
+    shape.add_argument(
+        "--older",
+        action="append",
+        default=[],
+        metavar="PROGRAM[=NODE_OPTIONS]",
+        help="another build that takes turns too, with independent keys",
+    )
     args = parser.parse_args()
     if unknown := set(args.parts) - {*PARTS, "pages"}:
         parser.error(f"no such part: {', '.join(unknown)}")
@@ -36,33 +51,50 @@ def conditions(part: str, args: argparse.Namespace) -> str:
     text = (
         f"{len(os.sched_getaffinity(0))} cores, load average {os.getloadavg()[0]:.0f} beforehand."
     )
-    if part in ("relay", "loaded", "cluster"):
+    if part in ("cluster", "sustained", "relay", "loaded", "copies"):
         text += f" {args.gib} GiB in all."
-    searched = part == "relay" and args.duration != "0"
+    searched = part in ("sustained", "relay") and args.duration != "0"
     return text + (f" Each rate was held for {args.duration}." if searched else "")
 
 
 def main() -> None:
     args = arguments()
     raw = ROOT / "build/peers/reports.jsonl"
-    context = Context(args.program, args.gib << 30, args.duration, args.only, raw)
+    raw.parent.mkdir(parents=True, exist_ok=True)
+    options = {name: value for name, _, value in (text.partition("=") for text in args.set)}
+    older = [
+        (Path(path).absolute(), extra) for path, _, extra in (t.partition("=") for t in args.older)
+    ]
+    context = Context(
+        args.program.absolute(),
+        args.gib << 30,
+        args.duration,
+        args.only,
+        raw,
+        args.groups,
+        args.turns,
+        options,
+        older,
+    )
     saved = RESULTS / "results.json"
     results: pages.Results = json.loads(saved.read_text())
     summary = []
     wanted = args.parts or PARTS.keys() - {"tune"}
     for name in [name for name in PARTS if name in wanted]:
-        summary.append(f"[{name}]")
+        summary.append("|".join([f"[{name}]", *PARTS[name].columns.values()]))
         # Lines of an earlier run are dropped, so that a table is always one side-by-side run.
         results[name] = {"conditions": conditions(name, args), "lines": {}}
         for label, figures in PARTS[name].run(context):
             kept = {column: figures.get(column) for column in PARTS[name].columns}
             kept = {column: v if v is None else float(f"{v:.4g}") for column, v in kept.items()}
             results[name]["lines"][label] = kept
-            saved.write_text(json.dumps(results, indent=1) + "\n")
+            if not args.print_only:
+                saved.write_text(json.dumps(results, indent=1) + "\n")
             cells = (pages.readable(value).replace(",", "") for value in kept.values())
             summary.append("|".join([label, *cells]))
             print(name, summary[-1], flush=True)
-    pages.write(results, ROOT / "docs/performance.md", RESULTS)
+    if not args.print_only:
+        pages.write(results, ROOT / "docs/performance.md", RESULTS)
     print("", *summary, sep="\n")
 
 

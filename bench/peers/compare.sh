@@ -5,5 +5,7 @@ here=$(cd "$(dirname "$0")" && pwd)
 
 # Leasehold turns TCP pacing off on loopback, so the peers get the same.
 setup='ip link set lo up && echo reno >/proc/sys/net/ipv4/tcp_congestion_control'
+python=$here/../../build/peers/venv/bin/python
+[[ -x $python ]] || python=python3 # Enough for --print-only, without Mooncake.
 exec unshare --net --map-root-user bash -c "$setup"' && exec "$@"' compare \
-  "$here/../../build/peers/venv/bin/python" "$here/compare.py" "$@"
+  "$python" "$here/compare.py" "$@"

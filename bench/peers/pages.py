@@ -4,8 +4,8 @@ import re
 from pathlib import Path
 from typing import TypedDict
 
-import matplotlib.pyplot as plt
-from parts import PARTS, Figures
+from context import Figures
+from parts import PARTS
 
 
 class Result(TypedDict):
@@ -30,6 +30,8 @@ def table(part: str, lines: dict[str, Figures]) -> str:
 
 
 def plot(lines: dict[str, Figures], figure: str, title: str, path: Path) -> None:
+    import matplotlib.pyplot as plt  # A run that only prints does without it.
+
     values = {label: line[figure] for label, line in lines.items() if line.get(figure) is not None}
     canvas, axes = plt.subplots(figsize=(8, 1 + 0.28 * len(values)), layout="constrained")
     colours = ["#1f6feb" if label.startswith("leasehold") else "#9aa4af" for label in values]

@@ -1,48 +1,14 @@
 """The parts of the comparison. Each yields a label and its figures for every line of its table."""
 
-import json
-import subprocess
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, replace
-from pathlib import Path
-from typing import Any
 
+import cluster
 import setups
-from servers import Options, Setup, running
+from context import Context, Lines
+from servers import Options, running
 
-Figures = dict[str, Any]
-Lines = Iterator[tuple[str, Figures]]
 GIB = 1 << 30
-
-
-@dataclass
-class Context:
-    program: Path
-    memory: int  # For `relay`.
-    duration: str
-    only: str
-    raw: Path  # Every report is appended to this file.
-
-    def chosen(self, make: Callable[[bool], list[Setup]] = setups.best) -> list[Setup]:
-        wanted = self.only.split(",")
-        every = make(True) + make(False)
-        return [setup for setup in every if any(text in setup.label for text in wanted)]
-
-    def bench(self, workload: str, options: Options) -> list[tuple[str, Figures]]:
-        command = [str(self.program), "bench", workload, "--json"]
-        for name, value in options.items():
-            text = json.dumps(value) if isinstance(value, bool) else str(value)
-            command += [f"--{name.replace('_', '-')}", text]
-        # Wrong or failed answers make it exit with 1, and they belong in the table.
-        report = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False).stdout
-        with self.raw.open("a") as raw:
-            raw.write(report)
-        if not report:
-            return [("did not finish", {})]
-        rows = json.loads(report)["rows"]
-        for figures in (row["figures"] for row in rows):
-            figures["faults"] = figures["wrong"] + figures["failed"] + figures["lost"]
-        return [(row["label"], row["figures"]) for row in rows]
 
 
 def tune(context: Context) -> Lines:
@@ -113,7 +79,7 @@ def squeeze_beside_relay(context: Context) -> Lines:
         yield transport, context.bench("squeeze", beside)[0][1]
 
 
-def cluster(context: Context) -> Lines:
+def second_copy(context: Context) -> Lines:
     for transport in ("shm", "tcp"):
         for copies in (1, 2):
             options: Options = {"nodes": 3, "copies": copies, "memory": context.memory // 3}
@@ -139,7 +105,17 @@ SQUEEZE = {
     "share_over_5ms": "Share over 5 ms",
 }
 
+COSTS = {
+    "messages_per_object": "Messages",
+    "switches_per_object": "Switches",
+    "cpu_us_per_object": "CPU µs",
+    "client_cpu_us_per_object": "Of it, clients'",
+    "machine_busy_share": "Machine busy",
+}
+
 PARTS = {
+    "cluster": Part(cluster.closed_loop, {"relayed_per_second": "Relayed/s"} | COSTS),
+    "sustained": Part(cluster.sustained, PUTS | COSTS),
     "tune": Part(
         tune,
         {
@@ -197,7 +173,7 @@ PARTS = {
             "restart_seconds": "Restart s",
         },
     ),
-    "cluster": Part(cluster, {"relayed_per_second": "Closed loop puts/s"} | CPU),
+    "copies": Part(second_copy, {"relayed_per_second": "Closed loop puts/s"} | CPU),
 }
 for part in PARTS.values():
     part.columns["faults"] = "Wrong, failed or lost"

@@ -5,6 +5,7 @@ namespace that has nothing but loopback.
 """
 
 import os
+import re
 import socket
 import subprocess
 import sys
@@ -44,6 +45,8 @@ class Setup:
     name: str = ""
     apart: bool = False  # The servers have a scheduling group of their own.
     relay: Options = field(default_factory=dict)  # What suits it best in `relay`.
+    copies: int = 1
+    program: Path | None = None  # Starts a cluster of Leasehold's nodes.
 
     @property
     def label(self) -> str:
@@ -62,7 +65,8 @@ class Servers:
         self.pids: list[int] = []
 
     def start(self, address: str, *command: object) -> str:
-        """Returns `address` once the server accepts connections there."""
+        """Returns `address` once the server accepts connections there, or if that is empty, the
+        address that it prints after "ready"."""
         log = self.folder / f"{len(self.pids)}.log"
         with log.open("w") as output:
             process = subprocess.Popen(
@@ -73,10 +77,12 @@ class Servers:
                 start_new_session=self.apart,
             )
         self.stack.callback(process.wait)
-        self.stack.callback(process.kill)
+        self.stack.callback(process.kill if address else process.terminate)
         self.pids.append(process.pid)
         deadline = time.monotonic() + 300
-        while not accepts(address):
+        while not (address and accepts(address)):
+            if ready := re.search(r"^ready (\S+)\n", log.read_text(), re.MULTILINE):
+                return ready[1]
             if process.poll() is not None or time.monotonic() > deadline:
                 sys.exit(f"{command[0]} did not start:\n{log.read_text()[-2000:]}")
             time.sleep(0.05)
@@ -124,10 +130,29 @@ def valkey(servers: Servers, setup: Setup, memory: int) -> str:
         "io-threads": setup.threads,
         "save": "",
         "disable-thp": "no",
+        "repl-diskless-sync-delay": 0,
+        "client-output-buffer-limit": "replica 0 0 0",  # A burst must not cut a replica off.
     }
+    if behind := len(servers.pids) % setup.copies:
+        settings["replicaof"] = f"127.0.0.1 {int(address.rpartition(':')[2]) - behind}"
     words = [word for name, value in settings.items() for word in (f"--{name}", value)]
     return servers.start(
         address, ROOT / "build/peers/valkey/bin/valkey-server", *words, *setup.extra.split()
+    )
+
+
+def leasehold(servers: Servers, setup: Setup, memory: int) -> str:
+    return servers.start(
+        "",
+        setup.program,
+        "up",
+        f"--nodes={setup.processes}",
+        f"--copies={setup.copies}",
+        f"--memory={memory >> 20}MiB",
+        f"--threads={setup.threads}",
+        f"--lease-ttl={setup.lease_ttl}",
+        "--log-level=warn",
+        *setup.extra.split(),
     )
 
 
@@ -168,8 +193,8 @@ def mooncake(servers: Servers, setup: Setup, memory: int) -> Options:
 @contextmanager
 def running(setup: Setup, memory: int) -> Iterator[Options]:
     """Gives the options of `leasehold bench` for this store, with `memory` bytes in all."""
-    options: Options = {"memory": memory}
-    if setup.store == "leasehold":  # The benchmark starts these nodes itself.
+    options: Options = {"memory": memory // setup.copies}
+    if setup.store == "leasehold" and not setup.program:  # The benchmark starts this node itself.
         transport = "shm" if setup.same_host else "tcp"
         yield options | {
             "transport": transport,
@@ -182,10 +207,16 @@ def running(setup: Setup, memory: int) -> Iterator[Options]:
         servers = Servers(stack, setup.apart)
         if setup.store == "mooncake":
             options |= mooncake(servers, setup, memory)
+        elif setup.store == "leasehold":
+            address = leasehold(servers, setup, memory // setup.processes)
+            options |= {"address": address, "transport": "tcp"}
         else:
             start = {"memcached": memcached, "valkey": valkey}[setup.store]
             each = [
                 start(servers, setup, memory // setup.processes) for _ in range(setup.processes)
             ]
-            options |= {"store": setup.store, "address": ",".join(each)}
+            shards = (
+                "+".join(each[n : n + setup.copies]) for n in range(0, len(each), setup.copies)
+            )
+            options |= {"store": setup.store, "address": ",".join(shards)}
         yield options | {"server_pids": ",".join(map(str, servers.pids))}

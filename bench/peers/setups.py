@@ -52,14 +52,10 @@ def best(same_host: bool) -> list[Setup]:
         mooncake = Setup("mooncake", False, 1, scaled(12), relay=clients(6, 10))
     leasehold.relay.update(search_writers=scaled(32), search_readers=scaled(22))
     memcached = Setup("memcached", same_host, scaled(48), 2, extra=FLAT_LRU, relay=clients(20, 24))
-    # Clients on other hosts cannot use stations.
-    remote = replace(leasehold, name="leasehold no stations", extra="--no-stations")
-    remote = replace(remote, relay=remote.relay | {"search_readers": scaled(28)})
     return [
         leasehold,
         replace(leasehold, name="leasehold reads=", relay=leasehold.relay | {"reads": True}),
         replace(leasehold, name="leasehold apart", apart=True),
-        *([] if same_host else [remote]),
         memcached,
         replace(memcached, name="memcached apart", apart=True),
         Setup("valkey", same_host, scaled(4), 4, relay=clients(10, 16, delete=True)),

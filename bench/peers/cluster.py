@@ -1,0 +1,70 @@
+"""`relay` in the cluster's shape, on one machine: 60 servers, two copies, and clients by TCP."""
+
+from collections.abc import Iterator
+from dataclasses import replace
+
+from context import Context, Figures, Lines
+from servers import Options, Setup, running
+from setups import clients, scaled
+
+SERVERS = 60
+OPERATIONS_PER_OBJECT = 2.5  # One put, and one read or two.
+SMALL_SLABS = "--extended=hashpower=17,no_lru_maintainer,no_lru_crawler,slab_automove=0"
+
+
+def shape(store: str, threads: int, relay: Options, extra: str = "") -> Setup:
+    servers = 2 * scaled(SERVERS // 2)
+    return Setup(store, False, threads, servers, copies=2, extra=extra, relay=relay)
+
+
+def best() -> list[Setup]:
+    search = {"search_writers": scaled(32), "search_readers": scaled(24)}
+    return [
+        shape("leasehold", 2, clients(16, 32) | search, "--fetch-threads 1"),
+        shape("memcached", 1, clients(16, 32) | search, SMALL_SLABS),
+        shape("valkey", 1, clients(16, 32) | search),
+    ]
+
+
+def relay(
+    context: Context, setup: Setup, runs: dict[str, Options]
+) -> Iterator[tuple[str, Figures]]:
+    """Starts the servers and fills them once, for all of `runs`."""
+    program = setup.program or context.program
+    with running(replace(setup, program=program), context.memory) as reach:
+        options = setup.relay | reach
+        if setup.store == "leasehold" and not setup.program:
+            options |= context.options
+        for label, run in runs.items():
+            rows = replace(context, program=program).bench("relay", options | run)
+            options["fill"] = "none"
+            outcome, figures = rows[-1]
+            if "client_cpu_us_per_object" not in figures and figures:  # From an older program.
+                cpu = figures["client_cpu_us_per_op"] + figures["node_cpu_us_per_op"]
+                figures["cpu_us_per_object"] = OPERATIONS_PER_OBJECT * cpu
+            yield label, {} if outcome == "none sustained" else figures
+
+
+def in_turn(context: Context, run: Options) -> Lines:
+    """Every store with every size of group, as many times over as there are turns."""
+    stores = [setup for setup in best() if context.wants(setup)]
+    stores += [
+        replace(best()[0], name=program.name, program=program, extra=extra)
+        for program, extra in context.older
+    ]
+    for turn in range(context.turns):
+        for setup in stores:
+            runs = {"independent keys": run} if 1 in context.groups else {}
+            if not setup.program:
+                runs |= {f"groups of {n}": run | {"group": n} for n in context.groups if n > 1}
+            for label, figures in relay(context, setup, runs):
+                again = f", turn {turn + 1}" if context.turns > 1 else ""
+                yield f"{setup.name or setup.store}, {label}{again}", figures
+
+
+def closed_loop(context: Context) -> Lines:
+    return in_turn(context, {"duration": "5s"})
+
+
+def sustained(context: Context) -> Lines:
+    return in_turn(context, {"search": True, "duration": context.duration})
