@@ -3,10 +3,19 @@
 
 #include <sodium.h>
 
+#include "base/check.h"
+
 namespace leasehold {
+
+// Call it before anything else of libsodium's.
+inline void start_sodium() {
+  static const bool started = sodium_init() >= 0;
+  LH_CHECK(started);
+}
 
 template <typename T>
 T random_value() {
+  start_sodium();
   T value;
   randombytes_buf(&value, sizeof value);
   return value;

@@ -15,10 +15,11 @@ constexpr Duration kGreetingTime = 8s;
 
 }  // namespace
 
-Result<> Dial::begin(const std::string& address, Time now) {
+Result<> Dial::begin(const std::string& address, NodeId node, Time now) {
   Result<wire::Connector> connector = wire::Connector::to(address);
   LH_TRY(connector);
   answering_ = untried_ = *std::move(connector);
+  wanted_ = {node};
   moved_at_ = now;
   return greet(Stage::kTcp, untried_.begin_next());
 }
@@ -26,7 +27,7 @@ Result<> Dial::begin(const std::string& address, Time now) {
 Result<> Dial::greet(Stage stage, Result<Fd> socket) {
   LH_TRY(socket);
   stage_ = stage;
-  handshake_.emplace(std::move(*socket), role_, credentials_);
+  handshake_.emplace(std::move(*socket), role_, credentials_, wanted_);
   return {};
 }
 
@@ -49,13 +50,13 @@ Result<bool> Dial::advance(Time now) {
 }
 
 Result<bool> Dial::begin_local() {
-  Result<Fd> socket = wire::connect_local(tcp.welcome.local_socket);
-  if (socket.ok() || socket.error().code != Errc::kInvalidArgument) {
+  wanted_ = {tcp.welcome.node, tcp.welcome.incarnation};
+  Result<Fd> socket = tcp.welcome.local_socket.connect();
+  if (socket.ok() || socket.error().code == Errc::kUnavailable) {
     LH_TRY(greet(Stage::kLocal, std::move(socket)));
     return false;
   }
-  local = Error{Errc::kInvalidArgument,
-                "shared memory needs the node on this host, in this network namespace"};
+  local = fail(socket.error().code, "no shared memory: {}", socket.error().message);
   if (transport_ != Transport::kShm) return true;
   // A node that has just died has no socket either, and that is no reason to give up.
   untried_ = answering_;

@@ -1,5 +1,5 @@
 // A connection to a node in the making: a handshake by TCP, and then, for shared memory, one over
-// the local socket that the first one named.
+// the local socket that the first one described.
 //
 // Invariant: nothing but resolving the name blocks, and all progress is kept here. So one thread
 // can dial many nodes at once, and a call can stop waiting for a dial that a later one finishes.
@@ -15,12 +15,14 @@ class Dial {
   Dial(wire::Role role, Transport transport, const wire::Credentials& credentials)
       : role_(role), transport_(transport), credentials_(credentials) {}
 
-  Result<> begin(const std::string& address, Time now);
+  // `node` is the one that should be there, or 0 for any.
+  Result<> begin(const std::string& address, NodeId node, Time now);
   // Call when fd() is readable. True once `tcp` and `local` are final.
   Result<bool> advance(Time now);
 
   wire::Role role() const { return role_; }
   int fd() const { return handshake_->dialed.socket.get(); }
+  NodeId answering_node() const { return handshake_->answering_node(); }  // Or 0, if none yet.
   Time moved_at() const { return moved_at_; }
   // Whether a new dial stands a better chance than going on with this one.
   bool hopeless(Time now) const;
@@ -37,6 +39,7 @@ class Dial {
   wire::Role role_;
   Transport transport_;
   const wire::Credentials& credentials_;
+  wire::Identity wanted_;
   wire::Connector answering_;  // The addresses from the one that is being tried.
   wire::Connector untried_;
   Stage stage_ = Stage::kTcp;

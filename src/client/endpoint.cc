@@ -84,7 +84,7 @@ Result<std::unique_ptr<Dial>> Endpoint::dial(Role role, Time now) {
     }
   }
   auto dial = std::make_unique<Dial>(role, transport_, credentials_);
-  LH_TRY(dial->begin(address_, now));
+  LH_TRY(dial->begin(address_, id_, now));
   return dial;
 }
 
@@ -95,6 +95,7 @@ void Endpoint::set_aside(std::unique_ptr<Dial> dial) {
 
 Result<std::unique_ptr<Lane>> Endpoint::advance(Dial& dial, Time now) {
   const Result<bool> finished = dial.advance(now);
+  if (const NodeId node = dial.answering_node(); node != 0) answering_node_ = node;
   LH_TRY(finished);
   if (!*finished) return std::unique_ptr<Lane>();
   Result<std::unique_ptr<Lane>> lane = make_lane(dial);
@@ -111,9 +112,6 @@ void Endpoint::note_lane(const Lane& lane) {
 
 Result<std::unique_ptr<Lane>> Endpoint::make_lane(Dial& dial) {
   const wire::Welcome& welcome = dial.tcp.welcome;
-  answering_node_ = welcome.node;
-  if (id_ != 0 && welcome.node != id_)
-    return Error{Errc::kUnavailable, "another node is there now"};
   if (dial.local) {
     Result<std::unique_ptr<Lane>> local = map_lane(*std::move(dial.local));
     // A node elsewhere, or one whose memory this process may not or cannot map, is reached by TCP.

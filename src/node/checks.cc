@@ -2,19 +2,21 @@
 
 #include "base/error.h"
 #include "store/policy.h"
+#include "wire/secret.h"
 
 namespace leasehold::node {
-namespace {
-
-constexpr unsigned kMaxThreads = 256;
-
-}  // namespace
 
 Result<> check(const NodeOptions& options) {
   constexpr Errc kInvalid = Errc::kInvalidArgument;
   if (options.memory < segment::kMinMemory || options.memory > segment::kMaxMemory) {
     return fail(kInvalid, "--memory must be from {} to {}", format_size(segment::kMinMemory),
                 format_size(segment::kMaxMemory));
+  }
+  if (!options.secret.empty() && options.secret.size() < wire::kMinSecret) {
+    return fail(kInvalid,
+                "the secret in --secret-file must be {} bytes or more; make one with `openssl rand "
+                "-hex 32`",
+                wire::kMinSecret);
   }
   if (options.lease_ttl < 1ms || options.lease_ttl > 24h)
     return fail(kInvalid, "--lease-ttl must be from 1ms to 24h");

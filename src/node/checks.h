@@ -8,6 +8,8 @@
 
 namespace leasehold::node {
 
+inline constexpr unsigned kMaxThreads = 256;
+
 Result<> check(const NodeOptions& options);
 
 // The address to give to others, if `listener` is one that the node may serve on.

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/random.h"
+#include "wire/dial.h"
 #include "wire/frame_reader.h"
 #include "wire/secret.h"
 
@@ -21,24 +22,13 @@ constexpr Duration kGreetingTime = 10s;
 // A crowd of starting clients makes the host busy, and each thread gets only its share of a core.
 constexpr size_t kGreeters = 4;
 
-bool same_user(int socket) {
-  ucred peer{};
-  socklen_t length = sizeof peer;
-  return getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &length) == 0 &&
-         (peer.uid == geteuid() || peer.uid == 0);
-}
-
 }  // namespace
-
-std::string local_socket_name(uint64_t incarnation) {
-  return fmt::format("leasehold-{:016x}", incarnation);
-}
 
 class Gate::Greeting final : public wire::Connection {
  public:
   Greeting(Gate& gate, Fd socket, bool local)
       : Connection(wire::Channel(std::move(socket))), gate_(gate), local_(local) {
-    wire::append_request(out_.text(), 0, wire::Challenge{.nonce = nonce_});
+    wire::append_request(out_.text(), 0, challenge_);
   }
 
  private:
@@ -51,25 +41,24 @@ class Gate::Greeting final : public wire::Connection {
         frame && frame->header.type == wire::Type::kHello && wire::decode(frame->body, hello);
     const Options& options = gate_.options_;
     if (hello.protocol != wire::kProtocol) {
-      refuse(Status::kInvalid,
-             fmt::format("the node speaks protocol {}, not {}", wire::kProtocol, hello.protocol));
+      refuse(Status::kInvalid, wire::other_protocol(wire::kProtocol, hello.protocol));
     } else if (!decoded || !rest.empty() || hello.role > wire::Role::kPeer ||
                (local_ && hello.role != wire::Role::kControl)) {
       refuse(Status::kInvalid,
              "malformed frame: expected a hello, and nothing more until the reply");
-    } else if (!wire::same_proof(hello.proof, wire::prove(options.secret, wire::Side::kClient,
-                                                          nonce_, hello.nonce))) {
+    } else if (!wire::same_proof(hello.proof,
+                                 wire::prove(options.secret, medium_, challenge_, hello))) {
       refuse(Status::kUnauthorized, options.secret.empty()
                                         ? "the client has a secret, and the node has none"
                                         : "the client does not hold the node's secret");
-    } else if (local_ && options.secret.empty() && !same_user(channel_.fd())) {
+    } else if (local_ && options.secret.empty() && !wire::is_own_user(channel_.socket())) {
       refuse(Status::kUnauthorized,
              "without a secret, only the node's own user may map its segment");
     } else if (!gate_.begin_welcome(hello.role)) {
       refuse(Status::kBusy, "the node has as many connections as --max-connections allows");
     } else {
-      hello.name.resize(std::min(hello.name.size(), kMaxName));
       Result<wire::Channel> channel = welcome(hello);
+      hello.name.resize(std::min(hello.name.size(), kMaxName));
       if (!channel.ok()) refuse(Status::kBusy, channel.error().message);
       gate_.end_welcome(std::move(channel), hello);
     }
@@ -88,13 +77,14 @@ class Gate::Greeting final : public wire::Connection {
       Result<wire::Rings> mapped = wire::Rings::map(rings_file, wire::Side::kNode);
       LH_TRY(mapped);
       rings = std::move(*mapped);
-      files = {rings_file.get(), options.segment_file};
+      files = {rings_file.get()};
+      if (options.segment_file >= 0) files.push_back(options.segment_file);
     }
+    wire::Welcome welcome{
+        {}, options.node, options.incarnation, options.ticks(), gate_.local_socket_};
+    welcome.proof = wire::prove(options.secret, medium_, challenge_, hello, welcome);
     std::string frame;
-    wire::append_frame(
-        frame, {},
-        wire::Welcome{wire::prove(options.secret, wire::Side::kNode, nonce_, hello.nonce),
-                      options.node, options.incarnation, gate_.local_name_});
+    wire::append_frame(frame, {}, welcome);
     Fd socket = detach();
     LH_TRY(wire::send_all(socket, frame, Time(0), files));
     return wire::Channel(std::move(socket), std::move(rings));
@@ -113,22 +103,28 @@ class Gate::Greeting final : public wire::Connection {
 
   Gate& gate_;
   bool local_;
-  wire::Nonce nonce_ = random_value<wire::Nonce>();
+  wire::Medium medium_ = wire::medium_of(channel_.socket());
+  wire::Challenge challenge_{.nonce = random_value<wire::Nonce>(),
+                             .node = gate_.options_.node,
+                             .incarnation = gate_.options_.incarnation};
   wire::FrameReader frames_{kMaxHello};
 };
 
 Gate::Gate(Options options)
     : options_(std::move(options)),
-      local_name_(local_socket_name(options_.incarnation)),
+      local_socket_(wire::LocalSocket::here(
+          options_.local_name.empty() ? fmt::format("leasehold-{:016x}", options_.incarnation)
+                                      : options_.local_name)),
       stop_(eventfd(0, EFD_CLOEXEC)) {}
 
 Result<std::unique_ptr<Gate>> Gate::open(Fd tcp, Options options) {
   auto gate = std::make_unique<Gate>(std::move(options));
-  Result<Fd> local = wire::bind_local(gate->local_name_);
+  Result<Fd> local = wire::bind_local(gate->local_socket_.name);
   LH_TRY(local);
   gate->tcp_ = std::move(tcp);
   gate->local_ = std::move(*local);
-  if (listen(gate->tcp_.get(), SOMAXCONN) != 0 || listen(gate->local_.get(), SOMAXCONN) != 0) {
+  if ((gate->tcp_ && listen(gate->tcp_.get(), SOMAXCONN) != 0) ||
+      listen(gate->local_.get(), SOMAXCONN) != 0) {
     return fail(Errc::kInvalidArgument, "cannot listen: {}", errno_text());
   }
   while (gate->greeters_.size() < kGreeters)
@@ -167,8 +163,8 @@ void Gate::accept_one(const Fd& listener, bool local) {
 
 bool Gate::begin_welcome(wire::Role role) {
   const Lock lock(mutex_);
-  if (role != wire::Role::kPeer && options_.connections() + welcoming_ >= options_.max_connections)
-    return false;
+  const size_t extra = role == wire::Role::kPeer ? options_.peer_allowance() : 0;
+  if (options_.connections() + welcoming_ >= options_.max_connections + extra) return false;
   ++welcoming_;
   return true;
 }

@@ -11,20 +11,23 @@
 
 namespace leasehold::node {
 
-std::string local_socket_name(uint64_t incarnation);
-
 class Gate {
  public:
   struct Options {
     std::string secret;
     NodeId node = 0;
     uint64_t incarnation = 0;
-    int segment_file = -1;  // Read-only. Same-host clients get a copy.
+    std::string local_name;  // Of the abstract socket. The default is made from the incarnation.
+    int segment_file = -1;   // Read-only. Local clients get a copy after their rings, if it is set.
     size_t max_connections = 0;
     std::function<size_t()> connections;
+    // How many more the peers may have, so that clients cannot keep them out.
+    std::function<size_t()> peer_allowance = [] { return 0; };
+    std::function<uint64_t()> ticks = [] { return 0; };
     std::function<void(wire::Channel, const wire::Hello&)> admit;  // One call at a time.
   };
 
+  // `tcp` is a bound socket, or empty for a gate that is only local.
   static Result<std::unique_ptr<Gate>> open(Fd tcp, Options options);
   explicit Gate(Options options);
   ~Gate();
@@ -39,7 +42,7 @@ class Gate {
   void end_welcome(Result<wire::Channel> channel, const wire::Hello& hello);
 
   Options options_;
-  std::string local_name_;
+  wire::LocalSocket local_socket_;
   Fd tcp_;
   Fd local_;
   Fd stop_;

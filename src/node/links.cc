@@ -30,12 +30,9 @@ class Links::Link final : public wire::Connection {
   // It blocks, so it runs on a thread of its own.
   void dial() {
     const Time deadline = boot_time() + kDialTime;
-    auto dialed = std::make_shared<Result<wire::Dialed>>(
-        wire::greet(wire::connect_tcp(peer_->member.address, boot_time() + kConnectTime),
-                    wire::Role::kPeer, owner_.credentials_, deadline));
-    if (dialed->ok() && (*dialed)->welcome.incarnation != peer_->member.incarnation) {
-      *dialed = Error{Errc::kUnavailable, "another process is there now"};
-    }
+    auto dialed = std::make_shared<Result<wire::Dialed>>(wire::greet(
+        wire::connect_tcp(peer_->member.address, boot_time() + kConnectTime), wire::Role::kPeer,
+        owner_.credentials_, deadline, {peer_->member.id, peer_->member.incarnation}));
     if (!dialed->ok()) {
       spdlog::log(
           dialed->error().code == Errc::kUnavailable ? spdlog::level::debug : spdlog::level::err,

@@ -183,12 +183,19 @@ class RunningNode final : public Node {
     LH_TRY(reader);
     const Member& self = engine_->replica.self();
     fetch_.emplace(*reader, fetch_threads(options_));
+    if (!segment_->sealed())
+      spdlog::info(
+          "cannot make a read-only mount here, so clients of this user could write to the segment");
     auto gate =
-        Gate::open(std::move(socket), {options_.secret, self.id, self.incarnation, read_only_.get(),
-                                       options_.max_connections, [this] { return connections(); },
-                                       [this](wire::Channel channel, const wire::Hello& hello) {
-                                         admit(std::move(channel), hello);
-                                       }});
+        Gate::open(std::move(socket), {.secret = options_.secret,
+                                       .node = self.id,
+                                       .incarnation = self.incarnation,
+                                       .segment_file = read_only_.get(),
+                                       .max_connections = options_.max_connections,
+                                       .connections = [this] { return connections(); },
+                                       .peer_allowance = [this] { return peer_allowance(); },
+                                       .ticks = [this] { return engine_->replica.ticks(); },
+                                       .admit = std::bind_front(&RunningNode::admit, this)});
     LH_TRY(gate);
     gate_ = std::move(*gate);
     return {};
@@ -199,6 +206,13 @@ class RunningNode final : public Node {
     // Connections come in bursts of one kind, so taking turns spreads each kind evenly.
     const size_t kind = channel.rings() != nullptr ? 2 : hello.role == wire::Role::kPeer ? 1 : 0;
     workers_[next_worker_[kind]++ % threads_].serve(std::move(channel), hello);
+  }
+
+  // Each thread of a peer has two links, and its controller one. Its own place covers a newcomer.
+  size_t peer_allowance() const {
+    if (alone()) return 0;
+    const auto map = engine_->replica.published_map();
+    return (map ? map->members() : 1) * 2 * (kMaxThreads + 2);
   }
 
   size_t connections() const {

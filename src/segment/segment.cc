@@ -44,6 +44,13 @@ Result<struct stat> own_file(const Fd& file) {
   return status;
 }
 
+bool same_file(const Fd& a, const Fd& b) {
+  struct stat first {};
+  struct stat second {};
+  return fstat(a.get(), &first) == 0 && fstat(b.get(), &second) == 0 &&
+         first.st_dev == second.st_dev && first.st_ino == second.st_ino;
+}
+
 decltype(Header::machine_boot) machine_boot() {
   decltype(Header::machine_boot) id{};
   std::ifstream("/proc/sys/kernel/random/boot_id").read(id.data(), id.size());
@@ -105,8 +112,16 @@ Result<std::unique_ptr<Segment>> Segment::open(const std::string& path, const Ge
   auto segment = std::make_unique<Segment>();
   segment->path_ = path;
   segment->geometry_ = geometry;
-  segment->file_ = Fd(path.empty() ? ::open(kDefaultFolder, O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)
-                                   : ::open(path.c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0600));
+  // An unnamed segment needs a name for a moment, to be mounted.
+  const std::string name =
+      path.empty() ? fmt::format("{}/leasehold-{:016x}", kDefaultFolder, random_value<uint64_t>())
+                   : path;
+  segment->file_ =
+      Fd(::open(name.c_str(), O_CREAT | O_RDWR | O_CLOEXEC | (path.empty() ? O_EXCL : 0), 0600));
+  if (!segment->file_) return refusal(path, {Errc::kInvalidArgument, errno_text()});
+  if (auto sealed = ReadOnlyFile::open(name); sealed && same_file(sealed->file, segment->file_))
+    segment->sealed_ = std::move(sealed);
+  if (path.empty()) unlink(name.c_str());
   if (const Result<> attached = segment->attach(); !attached.ok()) {
     return refusal(path, attached.error());
   }
@@ -236,7 +251,8 @@ bool Segment::reserve(uint64_t offset, uint64_t length) {
 }
 
 Result<Fd> Segment::open_read_only() const {
-  Fd file(::open(fmt::format("/proc/self/fd/{}", file_.get()).c_str(), O_RDONLY | O_CLOEXEC));
+  const Fd& source = sealed_ ? sealed_->file : file_;
+  Fd file(::open(fmt::format("/proc/self/fd/{}", source.get()).c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return fail(Errc::kUnavailable, "cannot reopen the segment: {}", errno_text());
   return file;
 }

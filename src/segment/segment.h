@@ -9,6 +9,7 @@
 
 #include "leasehold/result.h"
 #include "segment/memory.h"
+#include "segment/read_only.h"
 
 namespace leasehold::segment {
 
@@ -26,8 +27,9 @@ class Segment final : public Memory {
   bool reserve(uint64_t offset, uint64_t length) override;
 
   const Header& header() const { return *at<Header>(0); }
-  // A descriptor through which the segment can be read, and never written.
+  // Unless sealed(), the node's own user and root can reopen this for writing.
   Result<Fd> open_read_only() const;
+  bool sealed() const { return sealed_.has_value(); }
 
  private:
   Result<> attach();
@@ -38,6 +40,7 @@ class Segment final : public Memory {
 
   std::string path_;
   Fd file_;
+  std::optional<ReadOnlyFile> sealed_;
   Geometry geometry_;
   Mapping mapping_;
   std::promise<void> stopping_;

@@ -119,6 +119,19 @@ TEST_F(SegmentTest, OnlyItsOwnerCanReadItAndAClientCannotWrite) {
   EXPECT_FALSE(map_memory(kPageSize, PROT_READ | PROT_WRITE, MAP_SHARED, file.get()));
 }
 
+TEST_F(SegmentTest, AClientOfItsOwnUserCannotReopenItForWriting) {
+  if (std::system("unshare --user --mount --propagation unchanged true") != 0)
+    GTEST_SKIP() << "this user cannot make namespaces";
+  for (const std::string& path : {path_, std::string()}) {
+    const auto segment = *Segment::open(path, geometry_);
+    const Fd file = *segment->open_read_only();
+    const std::string again = "/proc/self/fd/" + std::to_string(file.get());
+    EXPECT_FALSE(Fd(open(again.c_str(), O_RDWR)));
+    EXPECT_NE(truncate(again.c_str(), 0), 0);
+    EXPECT_NE(fchmod(file.get(), 0666), 0);
+  }
+}
+
 TEST_F(SegmentTest, WipingFreesItsPagesThoughAClientStillMapsThem) {
   const Fd file(open(path_.c_str(), O_RDONLY));
   const auto reader = *Reader::open(Fd(dup(file.get())));

@@ -23,6 +23,11 @@ Result<> finish(const Fd& socket, Time deadline, Step step) {
 
 }  // namespace
 
+std::string other_protocol(uint32_t of_node, uint32_t of_client) {
+  return fmt::format("the node speaks protocol {}, and its caller protocol {}; upgrade the {}",
+                     of_node, of_client, of_node < of_client ? "node" : "caller");
+}
+
 Error error_of(Status status, std::string_view body) {
   Outcome outcome;
   if (!decode(body, outcome)) return not_a_node();
@@ -68,31 +73,36 @@ Result<bool> Handshake::advance() {
     return false;
   }
   if (!decode(arrival_.body, dialed.welcome)) return not_a_node();
-  if (!same_proof(dialed.welcome.proof,
-                  prove(credentials_.secret, Side::kNode, challenge_->nonce, dialed.nonce))) {
+  if (!same_proof(dialed.welcome.proof, prove(credentials_.secret, medium_of(dialed.socket),
+                                              *challenge_, hello_, dialed.welcome))) {
     return Error{Errc::kUnauthorized, "the node did not prove that it holds the secret"};
   }
   return true;
 }
 
 Result<> Handshake::answer_challenge() {
-  // Later versions may add to the challenge, and say whether they still speak this one.
-  Decoder decoder(arrival_.body);
-  decoder(challenge_.emplace());
-  if (!decoder.ok()) return not_a_node();
+  const bool decoded = decode(arrival_.body, challenge_.emplace());
+  if (challenge_->protocol != kProtocol)
+    return Error{Errc::kInvalidArgument, other_protocol(challenge_->protocol, kProtocol)};
+  if (!decoded) return not_a_node();
+  if (wanted_.node != 0 && challenge_->node != wanted_.node)
+    return Error{Errc::kUnavailable, "another node is there now"};
+  if (wanted_.incarnation != 0 && challenge_->incarnation != wanted_.incarnation)
+    return Error{Errc::kUnavailable, "another process is there now"};
   arrival_ = Arrival(Type::kReply, kMaxRequest);
 
-  dialed.nonce = random_value<Nonce>();
-  Hello hello{.role = role_, .nonce = dialed.nonce, .name = credentials_.name};
-  hello.proof = prove(credentials_.secret, Side::kClient, challenge_->nonce, dialed.nonce);
+  hello_.nonce = random_value<Nonce>();
+  hello_.name = credentials_.name;
+  hello_.proof = prove(credentials_.secret, medium_of(dialed.socket), *challenge_, hello_);
   std::string frame;
-  append_request(frame, 0, hello);
+  append_request(frame, 0, hello_);
   return send_all(dialed.socket, frame, Time(0));  // It fits in an empty socket.
 }
 
-Result<Dialed> greet(Result<Fd> socket, Role role, const Credentials& credentials, Time deadline) {
+Result<Dialed> greet(Result<Fd> socket, Role role, const Credentials& credentials, Time deadline,
+                     Identity wanted) {
   LH_TRY(socket);
-  Handshake handshake(std::move(*socket), role, credentials);
+  Handshake handshake(std::move(*socket), role, credentials, wanted);
   LH_TRY(finish(handshake.dialed.socket, deadline, [&] { return handshake.advance(); }));
   return std::move(handshake.dialed);
 }

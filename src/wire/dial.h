@@ -11,9 +11,14 @@ struct Credentials {
   std::string name;
 };
 
+// Whom a dial is for. No proof is sent to anyone else. Zero stands for any.
+struct Identity {
+  NodeId node = 0;
+  uint64_t incarnation = 0;
+};
+
 struct Dialed {
   Fd socket;
-  Nonce nonce{};  // That the hello had.
   Welcome welcome;
   std::vector<Fd> files;  // Over a Unix socket: the rings, then the segment.
 };
@@ -38,26 +43,35 @@ class Arrival {
 // A handshake that never blocks. The node speaks first, so the socket may still be connecting.
 class Handshake {
  public:
-  Handshake(Fd socket, Role role, const Credentials& credentials)
-      : dialed{.socket = std::move(socket)}, role_(role), credentials_(credentials) {}
+  Handshake(Fd socket, Role role, const Credentials& credentials, Identity wanted = {})
+      : dialed{.socket = std::move(socket)},
+        credentials_(credentials),
+        wanted_(wanted),
+        hello_{.role = role} {}
 
   // Call when the socket is readable. True once `dialed` is ready.
   Result<bool> advance();
   bool challenged() const { return challenge_.has_value(); }
+  // Who the other end says that it is, or 0. Only a finished handshake proves it.
+  NodeId answering_node() const { return challenge_ ? challenge_->node : 0; }
 
   Dialed dialed;
 
  private:
   Result<> answer_challenge();
 
-  Role role_;
   const Credentials& credentials_;
+  Identity wanted_;
+  Hello hello_;
   Arrival arrival_{Type::kChallenge, kMaxRequest};
   std::optional<Challenge> challenge_;
 };
 
 // Runs a whole handshake on `socket`, which may be a failure to connect. It blocks.
-Result<Dialed> greet(Result<Fd> socket, Role role, const Credentials& credentials, Time deadline);
+Result<Dialed> greet(Result<Fd> socket, Role role, const Credentials& credentials, Time deadline,
+                     Identity wanted = {});
+
+std::string other_protocol(uint32_t of_node, uint32_t of_client);
 
 // The error that a reply other than kOk stands for.
 Error error_of(Status status, std::string_view body);

@@ -8,7 +8,7 @@ PublishedMap::PublishedMap(const PartitionMap& map, const PublishedMap* previous
     : outline_(map),
       partitions_(std::exchange(outline_.partitions, {})),
       changed_(partitions_.size(), map.epoch),
-      whole_(encode(map)) {
+      whole_(encode(MapReply{map})) {
   if (previous == nullptr || previous->outline_.cluster != map.cluster) return;
   for (size_t id = 0; id < partitions_.size(); ++id) {
     if (partitions_[id] == previous->partitions_[id]) changed_[id] = previous->changed_[id];
@@ -26,20 +26,13 @@ std::string PublishedMap::since(uint32_t epoch) const {
   return encode(changes) + encode(places);
 }
 
-bool MapReply::decode(std::string_view body) {
-  Decoder decoder(body);
-  decoder(map);
-  if (!decoder.finished()) decoder(places.emplace());
-  return decoder.finished() && map.epoch != 0;
-}
-
 bool MapReply::complete(const PartitionMap* held) {
-  if (places) {
-    if (held == nullptr || places->size() != map.partitions.size()) return false;
+  if (map.partitions.size() != kPartitions) {
+    if (held == nullptr || places.size() != map.partitions.size()) return false;
     std::vector<Partition> changes = std::exchange(map.partitions, held->partitions);
     for (size_t i = 0; i < changes.size(); ++i) {
-      if ((*places)[i] >= map.partitions.size()) return false;
-      map.partitions[(*places)[i]] = std::move(changes[i]);
+      if (places[i] >= map.partitions.size()) return false;
+      map.partitions[places[i]] = std::move(changes[i]);
     }
   }
   return well_formed(map);

@@ -12,6 +12,7 @@ class PublishedMap {
   PublishedMap(const PartitionMap& map, const PublishedMap* previous);
   // The body of a reply to a client that has the map of that epoch, or 0 for none.
   std::string since(uint32_t epoch) const;
+  size_t members() const { return outline_.members.size(); }
 
  private:
   PartitionMap outline_;  // Without partitions.
@@ -22,9 +23,10 @@ class PublishedMap {
 
 struct MapReply {
   PartitionMap map;
-  std::optional<std::vector<uint16_t>> places;  // Of its partitions, if it lacks the others.
+  std::vector<uint16_t> places;  // Of its partitions. Empty if it has them all.
+  LH_FIELDS(m.map, m.places)
 
-  bool decode(std::string_view body);
+  bool decode(std::string_view body) { return wire::decode(body, *this) && map.epoch != 0; }
   // Takes what it lacks from the map whose epoch was asked with. False if the result is malformed.
   bool complete(const PartitionMap* held);
 };

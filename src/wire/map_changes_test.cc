@@ -46,9 +46,9 @@ TEST(MapChanges, AreSmallButAClientWithNoMapGetsItWhole) {
   map.epoch = ++map.partitions[5].term + 1;
   const PublishedMap after(map, &before);
   EXPECT_LT(after.since(1).size(), 200U);
-  EXPECT_EQ(after.since(0), encode(map));
+  EXPECT_EQ(after.since(0), encode(MapReply{map}));
   map.cluster = 8;
-  EXPECT_EQ(PublishedMap(map, &after).since(1), encode(map));
+  EXPECT_EQ(PublishedMap(map, &after).since(1), encode(MapReply{map}));
 }
 
 TEST(MapChanges, ThatDoNotFitAreRefused) {

@@ -10,11 +10,12 @@
 
 #include "base/units.h"
 #include "wire/codec.h"
+#include "wire/local_socket.h"
 #include "wire/partition_map.h"
 
 namespace leasehold::wire {
 
-inline constexpr uint32_t kProtocol = 1;
+inline constexpr uint32_t kProtocol = 2;
 inline constexpr uint32_t kMaxRequest = 128 * kKiB;
 inline constexpr uint32_t kMaxReply = 512 * kMiB;
 inline constexpr uint32_t kMaxInline = 64 * kKiB;
@@ -84,11 +85,14 @@ struct Empty {
   static void fields(Self& /*message*/, Coder& /*coder*/) {}
 };
 
+// In every protocol, a challenge and a hello begin with its number.
 struct Challenge {
   static constexpr Type kType = Type::kChallenge;
   uint32_t protocol = kProtocol;
   Nonce nonce{};
-  LH_FIELDS(m.protocol, m.nonce)
+  NodeId node = 0;
+  uint64_t incarnation = 0;
+  LH_FIELDS(m.protocol, m.nonce, m.node, m.incarnation)
 };
 
 enum class Role : uint8_t { kControl, kFetch, kPeer };
@@ -107,8 +111,9 @@ struct Welcome {
   Proof proof{};
   NodeId node = 0;
   uint64_t incarnation = 0;
-  std::string local_socket;  // An abstract Unix socket that hands out shared memory.
-  LH_FIELDS(m.proof, m.node, m.incarnation, m.local_socket)
+  uint64_t ticks = 0;  // As in an Outcome.
+  LocalSocket local_socket;
+  LH_FIELDS(m.proof, m.node, m.incarnation, m.ticks, m.local_socket)
 };
 
 // The body of every reply that has no other, failures included.
@@ -212,11 +217,8 @@ struct Feeder {
   LH_FIELDS(m.node, m.depth)
 };
 
-struct List {
+struct List {  // The reply is a Survey.
   static constexpr Type kType = Type::kList;
-  // Added to `partition`, this asks for a Survey. A node that has none answers kInvalid, and unlike
-  // for a type that it does not know, keeps the connection.
-  static constexpr PartitionId kSurvey = 0x8000;
   PartitionId partition = 0;
   uint32_t from = 0;
   std::string_view prefix;

@@ -3,10 +3,31 @@
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <sodium.h>
+#include <sys/socket.h>
 
 #include "base/error.h"
+#include "base/random.h"
 
 namespace leasehold::wire {
+namespace {
+
+template <typename... Fields>
+Proof hmac(std::string_view secret, const Fields&... fields) {
+  start_sodium();
+  const std::string key(secret);
+  std::string text;
+  Encoder{text}(fields...);
+  crypto_auth_hmacsha256_state state;
+  crypto_auth_hmacsha256_init(&state, reinterpret_cast<const unsigned char*>(key.data()),
+                              key.size());
+  crypto_auth_hmacsha256_update(&state, reinterpret_cast<const unsigned char*>(text.data()),
+                                text.size());
+  Proof proof;
+  crypto_auth_hmacsha256_final(&state, proof.data());
+  return proof;
+}
+
+}  // namespace
 
 Result<std::string> read_secret_file(const std::string& path) {
   std::string secret(4 * kKiB + 1, '\0');
@@ -22,18 +43,22 @@ Result<std::string> read_secret_file(const std::string& path) {
   return secret;
 }
 
-Proof prove(std::string_view secret, Side side, const Nonce& node, const Nonce& client) {
-  const std::string key(secret);
-  std::string text;
-  Encoder{text}(side, node, client);
-  crypto_auth_hmacsha256_state state;
-  crypto_auth_hmacsha256_init(&state, reinterpret_cast<const unsigned char*>(key.data()),
-                              key.size());
-  crypto_auth_hmacsha256_update(&state, reinterpret_cast<const unsigned char*>(text.data()),
-                                text.size());
-  Proof proof;
-  crypto_auth_hmacsha256_final(&state, proof.data());
-  return proof;
+Medium medium_of(const Fd& socket) {
+  int domain = 0;
+  socklen_t length = sizeof domain;
+  getsockopt(socket.get(), SOL_SOCKET, SO_DOMAIN, &domain, &length);
+  return domain == AF_UNIX ? Medium::kLocal : Medium::kTcp;
+}
+
+Proof prove(std::string_view secret, Medium medium, const Challenge& challenge, Hello hello) {
+  hello.proof = {};
+  return hmac(secret, Side::kClient, medium, challenge, hello);
+}
+
+Proof prove(std::string_view secret, Medium medium, const Challenge& challenge, const Hello& hello,
+            Welcome welcome) {
+  welcome.proof = {};
+  return hmac(secret, Side::kNode, medium, challenge, hello, welcome);
 }
 
 bool same_proof(const Proof& a, const Proof& b) {

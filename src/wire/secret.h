@@ -8,11 +8,21 @@
 
 namespace leasehold::wire {
 
+// Whoever sees one handshake can try secrets against it at leisure.
+inline constexpr size_t kMinSecret = 16;
+
 // The file's text, without white space at either end. An empty file is an error.
 Result<std::string> read_secret_file(const std::string& path);
 
-// HMAC-SHA-256, keyed with the secret, of the side's byte and the node's and the client's nonces.
-Proof prove(std::string_view secret, Side side, const Nonce& node, const Nonce& client);
+// The kind of socket that a handshake runs on. Each end sees it for itself.
+enum class Medium : uint8_t { kTcp, kLocal };
+Medium medium_of(const Fd& socket);
+
+// Each proof covers the medium and every field of the handshake so far, so it is of no use for
+// another connection, role, medium or node. The message's own proof counts as zeros.
+Proof prove(std::string_view secret, Medium medium, const Challenge& challenge, Hello hello);
+Proof prove(std::string_view secret, Medium medium, const Challenge& challenge, const Hello& hello,
+            Welcome welcome);
 bool same_proof(const Proof& a, const Proof& b);
 
 }  // namespace leasehold::wire

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "support/raw.h"
+#include "wire/map_changes.h"
 
 namespace leasehold::support {
 namespace {
@@ -90,9 +91,10 @@ void ClusterTest::TearDown() {
 bool ClusterTest::settled() {
   for (const auto& node : nodes_) {
     const Reply reply = Raw(node->address(), wire::Role::kControl).call(wire::MapRequest{});
-    const uint32_t before = map_.epoch;
-    if (!wire::decode(reply.body, map_) || !spread(map_, nodes_.size())) return false;
-    if (map_.epoch != before) return false;
+    wire::MapReply whole;
+    if (!whole.decode(reply.body)) return false;
+    const uint32_t before = std::exchange(map_, std::move(whole.map)).epoch;
+    if (!spread(map_, nodes_.size()) || map_.epoch != before) return false;
   }
   return true;
 }

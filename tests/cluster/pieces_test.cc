@@ -1,6 +1,7 @@
 // A large value goes down the chain while it arrives. The test is its writer, and stops half way.
 #include "cluster.h"
 #include "support/raw.h"
+#include "wire/map_changes.h"
 
 namespace leasehold::support {
 namespace {
@@ -16,8 +17,9 @@ class Pieces : public ClusterTest {
     key_ = key_on({0, 1, 2});
     put(key_, "old");
     for (const auto& node : nodes_) writer_.emplace_back(node->address(), wire::Role::kControl);
-    PartitionMap map;
-    ASSERT_TRUE(wire::decode(writer_[0].call(wire::MapRequest{}).body, map));
+    wire::MapReply reply;
+    ASSERT_TRUE(reply.decode(writer_[0].call(wire::MapRequest{}).body));
+    const PartitionMap& map = reply.map;
     const Partition& partition = map.partitions[partition_of(hash_key(key_))];
     term_ = partition.term;
     for (const Copy& copy : partition.chain) {

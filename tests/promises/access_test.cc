@@ -1,7 +1,6 @@
 // The shared secret, and what a node refuses to start with.
 #include "support/fixture.h"
 #include "support/raw.h"
-#include "wire/secret.h"
 
 namespace leasehold::support {
 namespace {
@@ -39,7 +38,7 @@ class Handshake : public TcpNodeTest {
 
 TEST_F(Handshake, EveryKindOfConnectionNeedsTheSecret) {
   const std::string local =
-      Raw(node_->address(), wire::Role::kControl, kSecret).welcome().local_socket;
+      Raw(node_->address(), wire::Role::kControl, kSecret).welcome().local_socket.name;
   const Time deadline = boot_time() + kPatience;
   for (const wire::Role role : {wire::Role::kControl, wire::Role::kFetch, wire::Role::kPeer}) {
     EXPECT_EQ(error_code(wire::greet(wire::connect_tcp(node_->address(), deadline), role, {"wrong"},
@@ -50,20 +49,6 @@ TEST_F(Handshake, EveryKindOfConnectionNeedsTheSecret) {
             Errc::kUnauthorized);
 }
 
-TEST_F(Handshake, AProofIsGoodForOneConnectionOnly) {
-  const Raw first(node_->address());
-  wire::Challenge challenge;
-  ASSERT_TRUE(wire::decode(first.reply().value().body, challenge));
-  wire::Hello hello;
-  hello.proof = wire::prove(kSecret, wire::Side::kClient, challenge.nonce, hello.nonce);
-  EXPECT_EQ(first.call(hello).header.status, wire::Status::kOk);
-
-  const Raw second(node_->address());
-  second.reply();
-  EXPECT_EQ(second.call(hello).header.status, wire::Status::kUnauthorized);
-  EXPECT_FALSE(second.reply());
-}
-
 TEST_F(Handshake, NoRequestIsServedBeforeIt) {
   put("key", "value");
   const Raw raw(node_->address());
@@ -72,12 +57,6 @@ TEST_F(Handshake, NoRequestIsServedBeforeIt) {
             wire::Status::kOk);
   EXPECT_FALSE(raw.reply());
   EXPECT_TRUE(contains("key"));
-}
-
-TEST_F(Handshake, AnotherVersionOfTheProtocolIsToldSo) {
-  const Raw raw(node_->address());
-  raw.reply();
-  EXPECT_CONTAINS(raw.call(wire::Hello{.protocol = 99}).message(), "protocol");
 }
 
 // These nodes run in namespaces of their own, where there is no network and /dev/shm is private.

@@ -100,8 +100,8 @@ TEST_F(SharedMemoryClient, LetsGoOfADeadNodesSegmentWhileIdle) {
   put("key", "value");
   std::this_thread::sleep_for(3s);  // Until the client has no chores left.
   ASSERT_TRUE(maps(scratch_.path("segment")));
-  node_->kill();
-  EXPECT_TRUE(eventually([&] { return !maps(scratch_.path("segment")); }));
+  node_->kill();  // Its mounts go with it, and with them the name of the folder.
+  EXPECT_TRUE(eventually([&] { return !maps("/segment"); }));
 }
 
 TEST_F(SharedMemoryClient, FallsBackToTcpWithoutAddressSpaceForTheSegment) {

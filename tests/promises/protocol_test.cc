@@ -47,14 +47,18 @@ class PageConnection {
   PageConnection(const std::string& address, uint8_t role, std::string secret)
       : socket_(address), secret_(std::move(secret)) {
     Fields challenge = receive(1);
-    EXPECT_EQ(challenge.number(32), 1U);
-    const std::string nonce(32, static_cast<char>(role));
-    const std::string nonces = challenge.bytes(32) + nonce;
-    Fields welcome = call(2, pack(uint32_t{1}, role) + nonce + hmac('\0' + nonces) + str("page"));
-    EXPECT_EQ(welcome.bytes(32), hmac('\1' + nonces));
+    const std::string before = '\0' + challenge.rest;  // The medium is TCP.
+    EXPECT_EQ(challenge.number(32), 2U);
+    const std::string zeros(32, '\0');
+    const auto hello_with = [&](const std::string& proof) {
+      return pack(uint32_t{2}, role) + std::string(32, 'n') + proof + str("page");
+    };
+    const std::string hello = hello_with(hmac('\0' + before + hello_with(zeros)));
+    Fields welcome = call(2, hello);
+    const std::string proof = welcome.bytes(32);
+    EXPECT_EQ(proof, hmac('\1' + before + hello + zeros + welcome.rest));
     welcome.number(64);
     incarnation = welcome.bytes(8);
-    local_socket = welcome.text();
   }
 
   void send(uint8_t type, const std::string& body, const std::string& trailer = "",
@@ -73,7 +77,6 @@ class PageConnection {
   std::string bytes(size_t size) const { return socket_.receive(size).value(); }
 
   std::string incarnation;
-  std::string local_socket;
 
  private:
   Fields receive(uint8_t type) const {
@@ -119,7 +122,7 @@ uint32_t term_in(Fields map) {
     map.list(0);
     map.bytes(1 + 1);
   }
-  EXPECT_EQ(map.rest.size(), 0U);
+  EXPECT_EQ(map.rest, pack(uint8_t{1}, 0));  // Keys are grouped, and there are no numbers.
   return term;
 }
 
@@ -130,12 +133,13 @@ TEST_F(ProtocolPage, AMapLeavesOutWhatTheClientHas) {
   const PageConnection control(node_->address(), 0, "");
   Fields changes = control.map_since(1);
   skip_members(changes);
-  EXPECT_EQ(changes.rest, pack(0, 0));  // No partitions, and no numbers for them.
+  EXPECT_EQ(changes.rest, pack(0, uint8_t{1}, 0));  // No partitions, and no numbers for them.
 }
 
 TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
-  start({"--secret-file", scratch_.write("secret", "sesame\n")}, {.secret = "sesame"});
-  const PageConnection control(node_->address(), 0, "sesame");
+  start({"--secret-file", scratch_.write("secret", "open sesame, please\n")},
+        {.secret = "open sesame, please"});
+  const PageConnection control(node_->address(), 0, "open sesame, please");
   const uint32_t term = term_in(control.call(4, ""));
   Fields pong = control.call(3, "");
   pong.number(64);
@@ -161,7 +165,7 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   const std::string extents = grant.list(16) + stamp_extent;
   EXPECT_EQ(grant.list(4), chunk_checksums(value));
 
-  const PageConnection fetch(node_->address(), 1, "sesame");
+  const PageConnection fetch(node_->address(), 1, "open sesame, please");
   EXPECT_EQ(fetch.incarnation, control.incarnation);
   fetch.call(16, pack<uint32_t>(extents.size() / 16) + extents);
   EXPECT_TRUE(fetch.bytes(value.size() + 4) == value + stamp);

@@ -63,8 +63,9 @@ void Caller::release(size_t node, const wire::Release& release) {
 Task<> Caller::refresh() {
   const wire::MapRequest request;
   const Reply reply = co_await ask(world_.below(fleet_.machines.size()), request, 200ms);
-  PartitionMap map;
-  if (reply.ok() && wire::decode(reply.body, map) && map.epoch > map_.epoch) map_ = std::move(map);
+  wire::MapReply whole;
+  if (reply.ok() && whole.decode(reply.body) && whole.map.epoch > map_.epoch)
+    map_ = std::move(whole.map);
   co_return {};
 }
 

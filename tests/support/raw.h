@@ -16,6 +16,7 @@ class Raw {
  public:
   // Connects and says nothing.
   explicit Raw(const std::string& address);
+  explicit Raw(Fd accepted) : dialed_{.socket = std::move(accepted)} {}
   // Connects and completes the handshake.
   Raw(const std::string& address, wire::Role role, const std::string& secret = "");
 
