@@ -92,6 +92,8 @@ void Shard::note_bytes(Object object, bool held) {
 void Shard::note_live(Object object, bool live) {
   counters_[kObjects] += live ? 1 : -1;
   if (object.has(kMirror)) counters_[kMirrorObjects] += live ? 1 : -1;
+  if (object.has(kKeep) && !object.has(kMirror) && options_.on_kept)
+    options_.on_kept(*this, object, live);
   if (deadline_of(object) == kNever) return;
   const std::pair entry(deadline_of(object), object.id());
   live ? void(deadlines_.insert(entry)) : void(deadlines_.erase(entry));

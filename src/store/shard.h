@@ -20,10 +20,14 @@
 
 namespace leasehold::store {
 
+class Shard;
+
 struct Options {
   lease::Timing timing;
   const Policy* policy = &kKeepUnread;
   std::function<void(std::string_view key, Version)> before_eviction;
+  // An object with kKeep has become its key's value, or is ceasing to be. The shard is locked.
+  std::function<void(const Shard&, Object, bool live)> on_kept;
 
   // How often Shard::expire() must run, and how coarse its timers are.
   Duration tick() const { return std::min<Duration>(timing.skew / 16, 20ms); }
@@ -57,6 +61,7 @@ class Shard {
   void file_recovered();
 
   uint32_t number() const { return number_; }
+  PartitionId partition_of(uint64_t hash) const { return leasehold::partition_of(hash, hashing_); }
   Time now() const { return now_; }  // Read once the lock was held. It never goes back.
   WriteLog& log() { return log_; }
   const Table& table() const { return table_; }
@@ -159,7 +164,6 @@ class Shard {
   friend class Guard;
   friend class Store;
 
-  PartitionId partition_of(uint64_t hash) const { return leasehold::partition_of(hash, hashing_); }
   size_t index_of(uint64_t hash, bool mirror) const {
     return mirror ? kOwnPartitions : partition_of(hash) / kShards;
   }
