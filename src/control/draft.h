@@ -33,6 +33,8 @@ struct Draft {
   }
   // For how long the stored map has shown the member as up, or as down.
   Duration time_in_state(const Member& member) const;
+  // Moving while nodes come and go would move the same data twice.
+  bool membership_has_settled() const;
   bool is_up(const Copy& copy) const { return map.members[copy.member].up; }
 
   const PartitionMap& old;
@@ -79,6 +81,8 @@ void release_old_copies(Draft& draft);  // old_copies.cc
 void place_copies(Draft& draft);        // placement.cc
 void retire_replaced(Draft& draft);     // chains.cc
 void balance_heads(Draft& draft);       // heads.cc
+
+void place_first_copies(Draft& draft);  // first_map.cc
 
 // The rest are in old_copies.cc.
 

@@ -20,18 +20,27 @@ class HeadCounts {
     }
   }
 
+  // By how much the head would still be ahead of the best other copy, had they changed places.
+  double gap(const std::vector<Copy>& chain) const {
+    return ratio(chain[0].member, -1) - ratio(least_busy(chain)->member, 1);
+  }
+
   // The place of a copy that should head the chain instead, or 0. Counts it as the head.
   size_t choose(const std::vector<Copy>& chain) {
-    const auto best = std::min_element(chain.begin(), chain.end(), [&](auto& a, auto& b) {
-      return ratio(a.member, 1) < ratio(b.member, 1);
-    });
-    if (ratio(chain[0].member, -1) - ratio(best->member, 1) <= kTolerance) return 0;
+    if (gap(chain) <= kTolerance) return 0;
+    const auto best = least_busy(chain);
     --heads_[chain[0].member];
     ++heads_[best->member];
     return best - chain.begin();
   }
 
  private:
+  std::vector<Copy>::const_iterator least_busy(const std::vector<Copy>& chain) const {
+    return std::min_element(chain.begin(), chain.end(), [&](const Copy& a, const Copy& b) {
+      return ratio(a.member, 1) < ratio(b.member, 1);
+    });
+  }
+
   double ratio(MemberIndex member, int extra) const {
     return (heads_[member] + extra) / fair_[member];
   }
@@ -62,7 +71,7 @@ void finish_handover(Draft& draft, HeadCounts& counts, PartitionId id) {
 
 void balance_heads(Draft& draft) {
   HeadCounts counts(draft.map);
-  bool at_rest = true;
+  bool at_rest = draft.membership_has_settled();
   for (PartitionId id = 0; id < kPartitions; ++id) {
     const Partition& partition = draft.map.partitions[id];
     at_rest &= is_quiet(draft, id) && partition.dormant.empty() && !partition.handover;
@@ -74,11 +83,18 @@ void balance_heads(Draft& draft) {
     return;
   }
   // Each batch starts somewhere else, so that one that is called off is not tried again at once.
-  size_t started = 0;
-  for (uint32_t i = 0; i < kPartitions && started < kMaxHandovers; ++i) {
+  std::vector<Partition*> uneven;
+  for (uint32_t i = 0; i < kPartitions; ++i) {
     Partition& partition = draft.map.partitions[(i + draft.map.epoch * 251) % kPartitions];
-    partition.handover = counts.choose(partition.chain) != 0;
-    started += partition.handover ? 1 : 0;
+    if (counts.gap(partition.chain) > kTolerance) uneven.push_back(&partition);
+  }
+  // The widest gap goes first. A member that is back thus heads the runs that it did before.
+  for (size_t started = 0; started < kMaxHandovers && !uneven.empty(); ++started) {
+    const auto widest = std::max_element(uneven.begin(), uneven.end(), [&](auto* a, auto* b) {
+      return counts.gap(a->chain) < counts.gap(b->chain);
+    });
+    (*widest)->handover = counts.choose((*widest)->chain) != 0;
+    uneven.erase(widest);
   }
 }
 

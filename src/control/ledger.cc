@@ -79,22 +79,20 @@ std::optional<MemberIndex> Ledger::pick_old(PartitionId id, Fit fit,
 }
 
 std::optional<MemberIndex> Ledger::pick(PartitionId id, Fit fit, std::optional<MemberIndex> donor) {
-  std::optional<MemberIndex> drawn;
   std::optional<MemberIndex> emptiest;
-  const auto fullness = [&](MemberIndex member) {
-    return (tallies_[member].load + 1) / std::max(shares_.target[member], 1e-3);
-  };
-  size_t lots = 0;
+  float least = 0;  // A float, so that equal shares tie.
+  size_t ties = 0;
   for (size_t i = 0; i < tallies_.size(); ++i) {
     const auto member = static_cast<MemberIndex>(i);
     if (!fits(id, member, fit, donor)) continue;
-    if (!emptiest || fullness(member) < fullness(*emptiest)) emptiest = member;
-    if (excess(member) > -1) continue;
-    const auto shortfall = static_cast<size_t>(-excess(member));
-    lots += shortfall;
-    if (draw(lots) < shortfall) drawn = member;
+    const auto fullness =
+        static_cast<float>((tallies_[i].load + 1) / std::max(shares_.target[i], 1e-3));
+    if (emptiest && fullness > least) continue;
+    ties = emptiest && fullness == least ? ties + 1 : 1;
+    least = fullness;
+    if (draw(ties) == 0) emptiest = member;
   }
-  return drawn ? drawn : emptiest;
+  return emptiest;
 }
 
 }  // namespace leasehold::control

@@ -22,8 +22,7 @@ class Ledger {
   // Whether `member` could take a new copy of the partition, in place of `donor`'s if that is
   // given.
   bool fits(PartitionId id, MemberIndex member, Fit fit, std::optional<MemberIndex> donor) const;
-  // A member that fits. Those short of their share are drawn by lot, which spreads each member's
-  // partners, and so the work of repairing it, over the whole cluster.
+  // The member that fits and is emptiest for its share. Ties are drawn by lot.
   std::optional<MemberIndex> pick(PartitionId id, Fit fit, std::optional<MemberIndex> donor = {});
 
   // A member that fits but for its old copy, with which it could return to the chain. None
@@ -42,7 +41,12 @@ class Ledger {
     return tallies_[member].heads - shares_.target[member] / draft_.map.copies;
   }
   bool can_receive(MemberIndex member) const { return tallies_[member].incoming < move_limit_; }
-  bool can_give(MemberIndex member) const { return tallies_[member].outgoing < move_limit_; }
+  // One that holds several shares, because most of the cluster came after it, sheds them faster.
+  bool can_give(MemberIndex member) const {
+    const double surplus = takes_copies(member) ? excess(member) - shares_.target[member] : 0;
+    return tallies_[member].outgoing < std::max<double>(move_limit_, surplus);
+  }
+  size_t takers() const { return shares_.takers; }
   size_t draw(size_t bound) { return random_() % bound; }
 
  private:

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "control/ledger.h"
+#include "control/partners.h"
 
 namespace leasehold::control {
 namespace {
@@ -80,8 +81,12 @@ class Balancer {
     });
     return std::any_of(willing.begin(), willing.end(), [&](MemberIndex donor) {
       const auto id = best_partition(donor, receiver);
-      if (id) move(ledger_, *id, donor, receiver);
-      return id.has_value();
+      if (!id) return false;
+      const std::vector<Copy>& chain = draft_.map.partitions[*id].chain;
+      partners_->count(chain, -1);
+      move(ledger_, *id, donor, receiver);
+      partners_->count(chain, 1);
+      return true;
     });
   }
 
@@ -91,18 +96,32 @@ class Balancer {
     return ledger_.head_excess(donor) - ledger_.head_excess(chain[1].member) - 1;
   }
 
+  // Best is a move that ends a stray partnership, such as repair leaves, and begins none. A pair
+  // that has a whole run takes no more, so that one partner is not left with all of a repair.
+  std::tuple<bool, bool, int, double> merit(const std::vector<Copy>& chain, MemberIndex donor,
+                                            MemberIndex receiver) const {
+    if (chain.size() < 2) return {};
+    const MemberIndex last = chain[chain.size() - (chain.back().member == donor ? 2 : 1)].member;
+    const auto run = static_cast<int>(run_length(ledger_.takers()));
+    const int with_donor = partners_->shared(last, donor);
+    const int with_receiver = partners_->shared(last, receiver);
+    return {with_receiver <= run, with_receiver > 0, -std::min(with_donor, run / 2),
+            head_gain(chain, donor)};
+  }
+
   std::optional<PartitionId> best_partition(MemberIndex donor, MemberIndex receiver) {
+    if (!partners_) partners_.emplace(draft_.map);
     const std::vector<PartitionId>& held = held_[donor];
     std::optional<PartitionId> best;
-    double best_gain = 0;
+    std::tuple<bool, bool, int, double> highest;
     const size_t start = ledger_.draw(held.size());
     for (size_t i = 0; i < held.size(); ++i) {
       const PartitionId id = held[(start + i) % held.size()];
-      const double gain = head_gain(draft_.map.partitions[id].chain, donor);
-      if (best && gain <= best_gain) continue;
+      const auto rank = merit(draft_.map.partitions[id].chain, donor, receiver);
+      if (best && rank <= highest) continue;
       if (!is_quiet(draft_, id) || !ledger_.fits(id, receiver, Ledger::Fit::kGood, donor)) continue;
       best = id;
-      best_gain = gain;
+      highest = rank;
     }
     return best;
   }
@@ -110,6 +129,7 @@ class Balancer {
   Draft& draft_;
   Ledger& ledger_;
   std::vector<std::vector<PartitionId>> held_;
+  std::optional<Partners> partners_;  // Made only if something has to move.
   std::vector<MemberIndex> donors_;
   std::vector<MemberIndex> receivers_;
 };

@@ -1,5 +1,5 @@
-// Brings every chain up to strength, from the first map on. Repair has no limit on copies in
-// flight, since a short chain takes no writes; the data plane paces the bytes.
+// Brings every chain up to strength. Repair has no limit on copies in flight,
+// since a short chain takes no writes; the data plane paces the bytes.
 #include "base/probe.h"
 #include "control/ledger.h"
 
@@ -8,17 +8,8 @@ namespace {
 
 using Fit = Ledger::Fit;
 
-constexpr int kMaxFirstMapRounds = 64;
-
 size_t staying(const std::vector<Copy>& chain) {
   return std::count_if(chain.begin(), chain.end(), [](const Copy& copy) { return !copy.replaced; });
-}
-
-// The copy whose member heads fewest chains for its share.
-std::vector<Copy>::iterator best_head(const Ledger& ledger, std::vector<Copy>& copies) {
-  return std::min_element(copies.begin(), copies.end(), [&](const Copy& a, const Copy& b) {
-    return ledger.head_excess(a.member) < ledger.head_excess(b.member);
-  });
 }
 
 // A revival on a registration that has outlived its process would leave the partition waiting for
@@ -130,35 +121,6 @@ void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
   if (other) ledger.append(id, *other, CopyState::kJoining);
 }
 
-// The first map holds no data yet, so its moves finish at once and its chains can be reordered.
-void polish_first_map(Draft& draft, Ledger& ledger) {
-  bool moved = true;
-  for (int round = 0; moved && round < kMaxFirstMapRounds; ++round) {
-    moved = false;
-    start_moves(draft, ledger);
-    for (PartitionId id = 0; id < kPartitions; ++id) {
-      ledger.change(id, [&](auto& chain) {
-        moved |= std::erase_if(chain, [](const Copy& copy) { return copy.replaced; }) > 0;
-        chain.back().state = CopyState::kInSync;
-      });
-    }
-  }
-  for (int pass = 0; pass < 2; ++pass) {
-    for (PartitionId id = 0; id < kPartitions; ++id) {
-      ledger.change(id,
-                    [&](auto& chain) { std::iter_swap(chain.begin(), best_head(ledger, chain)); });
-    }
-  }
-}
-
-// Moving while nodes come and go would move the same data twice.
-bool membership_has_settled(const Draft& draft) {
-  uint32_t changed = 0;
-  for (const Member& member : draft.map.members) changed = std::max(changed, member.changed);
-  return draft.timers.age(Timers::Kind::kMembership, changed) >= kSettleTime &&
-         changed != draft.map.epoch;
-}
-
 }  // namespace
 
 void place_copies(Draft& draft) {
@@ -169,11 +131,7 @@ void place_copies(Draft& draft) {
     if (may_revive || !draft.map.partitions[id].chain.empty()) wake_layer(draft, ledger, id);
   }
   for (PartitionId id = 0; id < kPartitions; ++id) recruit(draft, ledger, id);
-  if (draft.old.epoch == 0) {
-    polish_first_map(draft, ledger);
-  } else if (membership_has_settled(draft)) {
-    start_moves(draft, ledger);
-  }
+  if (draft.membership_has_settled()) start_moves(draft, ledger);
 }
 
 }  // namespace leasehold::control

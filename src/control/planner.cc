@@ -64,6 +64,12 @@ Duration Draft::time_in_state(const Member& member) const {
   return timers.age(Timers::Kind::kMemberState, member.id, member.changed);
 }
 
+bool Draft::membership_has_settled() const {
+  uint32_t changed = 0;
+  for (const Member& member : map.members) changed = std::max(changed, member.changed);
+  return timers.age(Timers::Kind::kMembership, changed) >= kSettleTime && changed != map.epoch;
+}
+
 PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& timers) {
   if (map.partitions.empty()) {
     PartitionMap blank = map;
@@ -72,7 +78,7 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
     if (!ready_for_first_map(draft)) return map;
     admit_members(draft);
     if (draft.map.members.size() < map.copies) return map;
-    place_copies(draft);
+    place_first_copies(draft);
     release_old_copies(draft);
     return std::move(draft.map);
   }

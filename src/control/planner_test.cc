@@ -1,11 +1,13 @@
 // IdealCluster holds every step of these tests against the rules in fake/map_rules.h.
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
 
 #include "control/draft.h"
 #include "control/fake/ideal_cluster.h"
 #include "control/fake/map_rules.h"
+#include "control/partners.h"
 #include "control/timing.h"
 
 namespace leasehold::control {
@@ -102,14 +104,51 @@ TEST(Planner, AWaivedHandoverChangesNoHeadThoughItWasReportedQuiet) {
   EXPECT_EQ(cluster.loads(true), heads);
 }
 
-TEST(Planner, TheRepairOfOneNodeIsSpreadOverMany) {
-  const IdealCluster cluster = cluster_of(60);
-  std::set<uint16_t> partners;
-  for (const Partition& partition : cluster.map().partitions) {
-    if (partition.chain[0].member == 0) partners.insert(partition.chain[1].member);
-    if (partition.chain[1].member == 0) partners.insert(partition.chain[0].member);
+TEST(Planner, EachHeadForwardsToFewNodesThroughRestartsAndReplacements) {
+  IdealCluster cluster = cluster_of(60);
+  EXPECT_EQ(cluster.next_copies(), std::vector(60, kNextCopies));
+  cluster.restart(7);
+  cluster.settle();
+  EXPECT_LE(highest(cluster.next_copies()), 2 * kNextCopies);
+  cluster.kill(1);
+  cluster.settle();
+  cluster.add();
+  cluster.settle();
+  const std::vector<int> next = cluster.next_copies();
+  EXPECT_LE(std::accumulate(next.begin(), next.end(), 0), 60 * (kNextCopies + 1));
+}
+
+TEST(Planner, InASmallClusterEveryNodeForwardsToEveryOther) {
+  for (int nodes = 2; nodes <= 5; ++nodes) {
+    for (uint64_t seed = 1; seed <= 3; ++seed) {
+      IdealCluster cluster(2, seed);
+      for (int i = 0; i < nodes; ++i) cluster.add();
+      while (!cluster.step()) continue;
+      EXPECT_EQ(cluster.next_copies(), std::vector(nodes, nodes - 1));
+    }
   }
-  EXPECT_GE(partners.size(), 45);
+}
+
+TEST(Planner, TheRepairOfOneNodeComesFromAllItsPartnersAndGoesToMany) {
+  IdealCluster cluster = cluster_of(60);
+  cluster.kill(1);
+  while (cluster.load(1) > 0) cluster.step();
+  std::set<uint16_t> sources;
+  std::set<uint16_t> receivers;
+  for (const Partition& partition : cluster.map().partitions) {
+    if (!is_joining(partition.chain[1])) continue;
+    sources.insert(partition.chain[0].member);
+    receivers.insert(partition.chain[1].member);
+  }
+  EXPECT_EQ(sources.size(), 2 * kNextCopies);
+  EXPECT_GE(receivers.size(), 45);
+}
+
+TEST(Planner, NodesThatMissTheFirstMapGetTheirSharesInFewEdits) {
+  IdealCluster cluster = cluster_of(2);
+  for (int i = 0; i < 58; ++i) cluster.add();
+  EXPECT_LE(cluster.settle().edits, 100);
+  EXPECT_LE(highest(cluster.loads()), 137);
 }
 
 TEST(Planner, SharesFollowMemoryUpToOneCopyOfEverything) {

@@ -135,4 +135,16 @@ std::vector<int> IdealCluster::loads(bool heads_only) const {
   return counts;
 }
 
+std::vector<int> IdealCluster::next_copies() const {
+  std::set<std::pair<MemberIndex, MemberIndex>> links;
+  std::vector<int> counts(map_.members.size());
+  for (const Partition& partition : map_.partitions) {
+    for (size_t i = 1; i < partition.chain.size(); ++i) {
+      const MemberIndex from = partition.chain[i - 1].member;
+      counts[from] += links.emplace(from, partition.chain[i].member).second ? 1 : 0;
+    }
+  }
+  return counts;
+}
+
 }  // namespace leasehold::control

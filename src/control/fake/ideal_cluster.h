@@ -41,6 +41,8 @@ class IdealCluster {
   // For each member, how many chains it is in, or heads.
   std::vector<int> loads(bool heads_only = false) const;
   int load(NodeId id) const { return loads().at(map_.find(id).value()); }
+  // For each member, how many others it forwards writes to.
+  std::vector<int> next_copies() const;
 
   std::set<NodeId> full;  // These have no room for a fill.
   std::set<NodeId> deaf;  // These stay registered, but do nothing.

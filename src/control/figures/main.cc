@@ -22,9 +22,12 @@ double overshoot(const IdealCluster& cluster, bool heads_only) {
 
 void settle_and_print(IdealCluster& cluster, const char* event, double least_moves) {
   const IdealCluster::Costs costs = cluster.settle();
-  fmt::print("| {} | {} | {:.1f}% | {:.1f}% | {} | {:.1f} | {} | {} | {:.1f} ms |\n",
+  const std::vector<int> next = cluster.next_copies();
+  fmt::print("| {} | {} | {:.1f}% | {:.1f}% | {:.1f}, {} | {} | {:.1f} | {} | {} | {:.1f} ms |\n",
              cluster.map().members.size(), event, overshoot(cluster, false),
-             overshoot(cluster, true), costs.recruits, least_moves, costs.edits,
+             overshoot(cluster, true),
+             std::accumulate(next.begin(), next.end(), 0.0) / static_cast<double>(next.size()),
+             *std::max_element(next.begin(), next.end()), costs.recruits, least_moves, costs.edits,
              format_size(costs.bytes),
              std::chrono::duration<double, std::milli>(costs.longest_plan).count());
 }
@@ -33,16 +36,43 @@ void print_figures(int nodes) {
   IdealCluster cluster(2);
   for (int i = 0; i < nodes; ++i) cluster.add();
   settle_and_print(cluster, "first map", 0);
-  cluster.add();
-  settle_and_print(cluster, "join", 2.0 * kPartitions / (nodes + 1));
-  cluster.kill(1);
-  settle_and_print(cluster, "loss", cluster.load(1));
-  cluster.order(2, Verb::kDrain);
-  settle_and_print(cluster, "drain", cluster.load(2));
   cluster.restart(3);
   settle_and_print(cluster, "restart", cluster.load(3));
+  cluster.kill(1);
+  settle_and_print(cluster, "loss", cluster.load(1));
+  cluster.add();
+  settle_and_print(cluster, "replacement", 2.0 * kPartitions / nodes);
+  cluster.add();
+  settle_and_print(cluster, "join", 2.0 * kPartitions / (nodes + 1));
+  cluster.order(2, Verb::kDrain);
+  settle_and_print(cluster, "drain", cluster.load(2));
   fmt::print(stderr, "clients get a map of {} at {} nodes\n",
              format_size(wire::encode(cluster.map()).size()), nodes);
+}
+
+// What the first map's partners mean for a loss.
+void print_exposure(int nodes) {
+  IdealCluster cluster(2);
+  for (int i = 0; i < nodes; ++i) cluster.add();
+  cluster.settle();
+  std::map<std::pair<int, int>, int> shared;
+  for (const Partition& partition : cluster.map().partitions)
+    ++shared[std::minmax<int>(partition.chain[0].member, partition.chain[1].member)];
+  int most = 0;
+  for (const auto& [pair, count] : shared) most = std::max(most, count);
+  fmt::print(stderr, "of {} pairs of nodes, {} share partitions: {} at most\n",
+             nodes * (nodes - 1) / 2, shared.size(), most);
+}
+
+// The first map has two members, and the rest come in groups of that size.
+void print_growth(int nodes, int group) {
+  IdealCluster cluster(2);
+  for (int added = 0; added < nodes;) {
+    cluster.settle();
+    for (int i = added == 0 ? 2 : group; i > 0; --i, ++added) cluster.add();
+  }
+  settle_and_print(cluster, fmt::format("grown from 2, by {}", group).c_str(),
+                   2.0 * kPartitions * group / nodes);
 }
 
 }  // namespace
@@ -50,8 +80,10 @@ void print_figures(int nodes) {
 
 int main() {
   fmt::print(
-      "| Members | Event | Fullest over mean | Most heads over mean | Copies moved | Least "
-      "possible "
-      "| Edits | Map bytes written | Longest plan |\n|---|---|---|---|---|---|---|---|---|\n");
+      "| Members | Event | Fullest over mean | Most heads over mean | Next copies: mean, most "
+      "| Copies moved | Least possible | Edits | Map bytes written | Longest plan |\n"
+      "|---|---|---|---|---|---|---|---|---|---|\n");
   for (const int nodes : {6, 60, 600}) leasehold::control::print_figures(nodes);
+  leasehold::control::print_exposure(60);
+  for (const int group : {58, 1}) leasehold::control::print_growth(60, group);
 }
