@@ -34,6 +34,7 @@ constexpr std::array kWorkloads = std::to_array<Workload>({
     {"get", run_get},
     {"large", run_large},
     {"holders", run_holders},
+    {"sockets", run_sockets},
 });
 
 struct Request {

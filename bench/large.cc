@@ -1,8 +1,5 @@
 // Large reads beside the machine's own limits. The store, memcpy and a plain TCP stream each bring
 // objects of one working set into a reused buffer. Only that copy is timed; the check follows it.
-#include <arpa/inet.h>
-#include <sys/socket.h>
-
 #include <cstring>
 
 #include "base/error.h"
@@ -61,18 +58,11 @@ class Large {
   }
 
   Tally by_plain_tcp() const {
-    const Fd listener(socket(AF_INET, SOCK_STREAM, 0));
-    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    auto* generic = reinterpret_cast<sockaddr*>(&address);
-    socklen_t length = sizeof address;
-    if (bind(listener.get(), generic, length) != 0 || listen(listener.get(), SOMAXCONN) != 0 ||
-        getsockname(listener.get(), generic, &length) != 0) {
-      give_up("cannot listen on loopback: {}", errno_text());
-    }
+    const Listener listener;
     Crew crew;
     crew.add(clients_, [&](Worker& worker) { send_values(worker, listener); });
     crew.add(clients_, [&](Worker& worker) {
-      Link link(fmt::format("127.0.0.1:{}", ntohs(address.sin_port)));
+      Link link(listener.address());
       const auto ask = [&link](uint64_t n) {
         link.add_text(fmt::format("{}\r\n", n));
         link.flush();
@@ -90,8 +80,8 @@ class Large {
  private:
   Bytes value(uint64_t n) const { return {plain_.get() + n * size_, size_}; }
 
-  void send_values(Worker& worker, const Fd& listener) const {
-    Link link(Fd(accept(listener.get(), nullptr, nullptr)));
+  void send_values(Worker& worker, const Listener& listener) const {
+    Link link(listener.accept());
     worker.start();
     for (;;) {
       link.expect(32);

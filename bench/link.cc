@@ -19,6 +19,11 @@ namespace {
 
 constexpr int kTimeoutSeconds = 60;
 
+void send_at_once(const Fd& socket) {
+  const int on = 1;
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+}
+
 template <typename Address>
 Fd connect_to(const Address& address, int family, const std::string& name) {
   Fd fd(socket(family, SOCK_STREAM | SOCK_CLOEXEC, 0));
@@ -51,11 +56,24 @@ Fd connect_to(const std::string& address) {
 
 }  // namespace
 
+Listener::Listener() : socket_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  auto* generic = reinterpret_cast<sockaddr*>(&address);
+  socklen_t length = sizeof address;
+  if (bind(socket_.get(), generic, length) != 0 || listen(socket_.get(), SOMAXCONN) != 0 ||
+      getsockname(socket_.get(), generic, &length) != 0) {
+    give_up("cannot listen on loopback: {}", errno_text());
+  }
+  send_at_once(socket_);  // Connections inherit it.
+  address_ = fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+}
+
+Fd Listener::accept() const { return Fd(::accept(socket_.get(), nullptr, nullptr)); }
+
 Link::Link(const std::string& address) : Link(connect_to(address)) {}
 
 Link::Link(Fd socket) : socket_(std::move(socket)) {
-  const int on = 1;
-  setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  send_at_once(socket_);
   const timeval timeout{.tv_sec = kTimeoutSeconds};
   setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
 }

@@ -12,6 +12,18 @@
 
 namespace leasehold::bench {
 
+// A free port on loopback.
+class Listener {
+ public:
+  Listener();
+  const std::string& address() const { return address_; }
+  Fd accept() const;
+
+ private:
+  Fd socket_;
+  std::string address_;
+};
+
 class Link {
  public:
   // `address` is IPV4:PORT, or the path of a Unix socket.

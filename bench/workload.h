@@ -26,5 +26,6 @@ Rows run_census(const Settings& settings);
 Rows run_get(const Settings& settings);
 Rows run_large(const Settings& settings);
 Rows run_holders(const Settings& settings);
+Rows run_sockets(const Settings& settings);
 
 }  // namespace leasehold::bench

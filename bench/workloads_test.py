@@ -121,6 +121,12 @@ class Workloads(unittest.TestCase):
             for row in self.bench(workload, options):
                 self.assertGreater(row.get("reads", row.get("pairs")), 0)
 
+    def test_plain_sockets_carry_calls_larger_than_their_buffers(self):
+        options = "--nodes 4 --shards 2 --clients 3 --memory 1MiB --sizes 256KiB --group 64"
+        (row,) = self.bench("sockets", options)
+        self.assertGreater(row["puts"], 0)
+        self.assertEqual(row["put_bytes"], row["puts"] << 18)
+
     def merged(self, reports):
         with tempfile.TemporaryDirectory() as folder:
             paths = [Path(folder, name) for name in "ab"]
