@@ -36,6 +36,20 @@ Call Call::briefly(Duration limit) {
   return call;
 }
 
+Call Call::following_the_map(Core& core, Duration limit) {
+  Call call = in_background(core, limit);
+  call.brief_ = false;
+  return call;
+}
+
+Call Call::one_attempt(Duration wait, Duration patience) {
+  patience = std::min(patience, core_->options.timeout);
+  Call call = in_background(*core_, wait + patience);
+  call.patience_ = patience;
+  call.parent_ = this;
+  return call;
+}
+
 void Call::held_up() {
   if (const std::function<void()> work = std::exchange(when_held_up_, {})) work();
 }
@@ -54,6 +68,7 @@ void Call::progressed(Time now) {
 // its node may need to pass it on.
 bool Call::out_of_time(Time now, Duration silence, Duration transfer) const {
   if (give_way_ && give_way_(now)) return true;
+  if (patience_) return now >= deadline_ && silence >= *patience_;
   const Duration timeout = core_->options.timeout;
   return now >= deadline_ && (brief_ || silence >= std::min(timeout, timeout / 16 + 2 * transfer));
 }
@@ -81,6 +96,7 @@ Result<> Call::pause() {
   // A long transfer that broke has used its time well, and gets another go.
   if (pauses_ == 0 && !brief_) deadline_ = std::max(deadline_, moved_at_ + allowance_);
   if (interrupted(boot_time())) return Error{Errc::kInterrupted, "interrupted"};
+  if (patience_) return Error{Errc::kUnavailable, why_.empty() ? "no answer" : why_};
   const Duration left = remaining();
   if (left <= 0s) {
     allowance_ = std::min(allowance_, kAfterGivingUp);

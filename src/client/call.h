@@ -13,6 +13,11 @@ class Call {
   // Has a call in the background end before its limit, once `when` says so.
   void give_way(std::function<bool(Time now)> when) { give_way_ = std::move(when); }
   Call briefly(Duration limit);
+  // One in the background that does fetch the map.
+  static Call following_the_map(Core& core, Duration limit);
+  // A part of this call that is never retried, for a caller that has somewhere else to go. After
+  // `wait`, it gives up on a node that has been silent for `patience`.
+  Call one_attempt(Duration wait, Duration patience);
   // Has `work` done once, if the call should meet a silent node or have to try again.
   void when_held_up(std::function<void()> work) { when_held_up_ = std::move(work); }
   void held_up();
@@ -44,6 +49,7 @@ class Call {
   // What progress earns. It shrinks once a key has timed out, or each window of a long batch would
   // wait a whole timeout for the same node.
   Duration allowance_;
+  std::optional<Duration> patience_;  // Of one attempt.
   Time moved_at_{0};
   Time polled_at_;
   uint64_t random_;

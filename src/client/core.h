@@ -5,6 +5,8 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "client/keeper.h"
+#include "client/queue_claims.h"
+#include "client/queue_placement.h"
 #include "client/router.h"
 
 namespace leasehold::client {
@@ -24,6 +26,7 @@ class Core {
   const ClientOptions options;
   const uint64_t salt;  // Spreads clients over the copies of a hot object.
   Router router;
+  Placement placement{salt};
 
  private:
   uint64_t forks_;
@@ -32,7 +35,9 @@ class Core {
   absl::flat_hash_set<Holding*> verified_ ABSL_GUARDED_BY(mutex_);
 
  public:
-  Keeper keeper{*this};  // Last, so that it stops first.
+  // Last, so that they stop first.
+  Keeper keeper{*this};
+  Renewer renewer{*this};
 };
 
 class PerProcess {

@@ -1,7 +1,6 @@
 #include "client/keeper.h"
 
-#include <csignal>
-
+#include "base/threads.h"
 #include "client/holding.h"
 #include "client/round.h"
 
@@ -112,14 +111,7 @@ void Keeper::wake() {
   if (stopping_) return;
   watching_ = woken_ = true;
   changed_.notify_all();
-  if (thread_.joinable()) return;
-  // The program's signals are for its own threads.
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
-  thread_ = std::thread([this] { run(); });
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  if (!thread_.joinable()) thread_ = start_without_signals([this] { run(); });
 }
 
 void Keeper::keep_renewed(Holding& holding) {

@@ -19,6 +19,12 @@ constexpr Duration kSeedTime = 1s;
 
 }  // namespace
 
+Endpoint* Routes::head_of(PartitionId id) const {
+  const std::vector<Copy>& chain = partition(id).chain;
+  const bool up = !chain.empty() && map.members[chain[0].member].up;
+  return up ? endpoints[chain[0].member] : nullptr;
+}
+
 bool Routes::lists(const Endpoint& endpoint, uint64_t incarnation) const {
   for (size_t i = 0; i < endpoints.size(); ++i) {
     if (endpoints[i] == &endpoint && map.members[i].up && map.members[i].incarnation == incarnation)

@@ -20,6 +20,7 @@ struct Routes {
   const Partition& partition(PartitionId id) const {
     return map.partitions[map.cluster == 0 ? 0 : id];
   }
+  Endpoint* head_of(PartitionId id) const;  // Null if it is down.
   // Whether the map lists that process as up.
   bool lists(const Endpoint& endpoint, uint64_t incarnation) const;
 };

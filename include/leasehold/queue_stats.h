@@ -1,0 +1,35 @@
+// The figures of one work queue, on one node or on all.
+#pragma once
+
+#include "leasehold/types.h"
+
+namespace leasehold {
+
+struct QueueStats {
+  uint64_t ready = 0;      // Items that wait for a taker.
+  uint64_t taken = 0;      // Items under a lease.
+  uint64_t set_aside = 0;  // Items that were delivered too often, and wait for a look.
+  uint64_t standbys = 0;   // Items put during a fault, and still on their way to their partition.
+  uint64_t bytes = 0;      // Of all four.
+  uint64_t takers = 0;     // That are waiting.
+  Duration oldest{0};      // The age of the oldest ready item.
+
+  // Counts of events. Each node's start again with its process.
+  uint64_t delivered = 0;
+  uint64_t redelivered = 0;
+  uint64_t done = 0;
+  uint64_t dropped = 0;  // For being below a taker's `min_step`.
+  uint64_t expired = 0;  // Gone by their ttl, or by a remove.
+
+  QueueStats& operator+=(const QueueStats& other) {
+    using Stats = QueueStats;
+    for (const auto field : {&Stats::ready, &Stats::taken, &Stats::set_aside, &Stats::standbys,
+                             &Stats::bytes, &Stats::takers, &Stats::delivered, &Stats::redelivered,
+                             &Stats::done, &Stats::dropped, &Stats::expired})
+      this->*field += other.*field;
+    if (other.oldest > oldest) oldest = other.oldest;
+    return *this;
+  }
+};
+
+}  // namespace leasehold

@@ -1,0 +1,33 @@
+#include "client/questions.h"
+
+namespace leasehold::client {
+
+std::vector<Result<std::string>> Questions::ask() {
+  answers_.resize(requests_.size());
+  round_.run();
+  requests_.clear();
+  return std::exchange(answers_, {});
+}
+
+bool Questions::emit(size_t item, uint32_t id, Lane& lane) {
+  const auto& [type, body] = requests_[item];
+  wire::Encoder{lane.out.text()}(
+      wire::Header{.size = static_cast<uint32_t>(body.size()), .type = type, .id = id});
+  lane.out.text().append(body);
+  return true;
+}
+
+void Questions::on_reply(size_t item, const Reply& reply) {
+  wire::Outcome outcome;
+  if (reply.status != wire::Status::kOk) return on_failure(item, reply.error(), true);
+  if (!wire::decode(reply.body, outcome))
+    return on_failure(item, {Errc::kUnavailable, "the node sent a malformed reply"}, true);
+  reply.endpoint.note_ticks(outcome.ticks, reply.now);
+  answers_[item] = std::move(outcome.message);
+}
+
+void Questions::on_failure(size_t item, const Error& error, bool /*sent*/) {
+  answers_[item] = error;
+}
+
+}  // namespace leasehold::client

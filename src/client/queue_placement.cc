@@ -1,0 +1,130 @@
+#include "client/queue_placement.h"
+
+#include "base/host.h"
+
+namespace leasehold::client {
+namespace {
+
+constexpr Duration kLeastPatience = 200ms;
+constexpr uint64_t kSlowestBytesPerMs = 20'000;
+constexpr uint64_t kBytesInATurn = 64 * kMiB;
+
+uint64_t mix(uint64_t one, uint64_t other) {
+  const std::array<uint64_t, 2> parts{one, other};
+  return hash_bytes(as_text(std::as_bytes(std::span(parts))));
+}
+
+Placement::Members members_up(const PartitionMap& map) {
+  Placement::Members members;
+  for (size_t i = 0; i < map.members.size(); ++i) {
+    if (map.members[i].up) members.push_back(i);
+  }
+  return members;
+}
+
+bool takes_writes(const PartitionMap& map, const Partition& partition) {
+  return partition.chain.size() >= map.copies && partition.dormant.empty() && !partition.handover &&
+         partition.chain[0].state == CopyState::kInSync &&
+         std::all_of(partition.chain.begin(), partition.chain.end(),
+                     [&](const Copy& copy) { return map.members[copy.member].up; });
+}
+
+bool in_chain(const PartitionMap& map, const Partition& partition, NodeId node) {
+  return std::any_of(partition.chain.begin(), partition.chain.end(),
+                     [&](const Copy& copy) { return map.members[copy.member].id == node; });
+}
+
+}  // namespace
+
+Placement::Placement(uint64_t salt) : salt_(salt), host_(host_name()) {}
+
+void Placement::prefer(const Routes& routes, std::span<uint16_t> members, uint64_t turn) const {
+  const auto away = std::partition(members.begin(), members.end(), [&](uint16_t member) {
+    return routes.map.members[member].host == host_;
+  });
+  for (const std::span<uint16_t> part :
+       {std::span(members.begin(), away), std::span(away, members.end())}) {
+    if (!part.empty())
+      std::ranges::rotate(part, part.subspan((salt_ + turn) % part.size()).begin());
+  }
+}
+
+Placement::Members Placement::homes(const Routes& routes, uint64_t turn) const {
+  Members members = members_up(routes.map);
+  prefer(routes, members, turn);
+  return members;
+}
+
+// Rendezvous hashing, so that a node's coming or going changes one holder at most.
+Placement::Members Placement::homes_within_limit(const Routes& routes, std::string_view queue,
+                                                 size_t holders, uint64_t turn) const {
+  Members members = members_up(routes.map);
+  const uint64_t name = hash_bytes(queue);
+  std::ranges::sort(members, {},
+                    [&](uint16_t member) { return mix(name, routes.map.members[member].id); });
+  prefer(routes, std::span(members).first(std::min(holders, members.size())), turn);
+  return members;
+}
+
+// An odd stride visits every partition, and spreads the second copies over all of the head's peers.
+std::optional<PartitionId> Placement::partition_on(const Routes& routes, uint16_t head,
+                                                   uint64_t random, bool wary) const {
+  const PartitionMap& map = routes.map;
+  if (wary && avoids(map.members[head].id)) return std::nullopt;
+  const std::vector<Avoided> pairs = wary ? avoided() : std::vector<Avoided>();
+  const uint64_t stride = random / kPartitions | 1;
+  for (uint32_t step = 0; step < kPartitions; ++step) {
+    const PartitionId id = (random + step * stride) % kPartitions;
+    const Partition& partition = routes.partition(id);
+    if (partition.chain.empty() || partition.chain[0].member != head ||
+        !takes_writes(map, partition))
+      continue;
+    if (std::none_of(pairs.begin(), pairs.end(), [&](const Avoided& pair) {
+          return in_chain(map, partition, pair.one) && in_chain(map, partition, pair.other);
+        }))
+      return id;
+  }
+  return std::nullopt;
+}
+
+void Placement::avoid(NodeId one, NodeId other, Duration time) {
+  const Time now = boot_time();
+  const Lock lock(mutex_);
+  std::erase_if(avoided_, [&](const Avoided& each) {
+    return now >= each.until || (each.one == one && each.other == other);
+  });
+  avoided_.push_back({one, other, now + time});
+  avoids_until_ = std::max(avoids_until_.load(), now + time);
+}
+
+std::vector<Placement::Avoided> Placement::avoided() const {
+  const Time now = boot_time();
+  if (now >= avoids_until_.load()) return {};
+  const Lock lock(mutex_);
+  std::vector<Avoided> current = avoided_;
+  std::erase_if(current, [&](const Avoided& each) { return now >= each.until; });
+  return current;
+}
+
+bool Placement::avoids(NodeId node) const {
+  return std::ranges::any_of(
+      avoided(), [&](const Avoided& each) { return each.one == node && each.other == node; });
+}
+
+// A put that is made again costs twice, so under overload the patience must grow with the waits.
+Duration Placement::patience(uint64_t bytes) const {
+  return kLeastPatience + 3 * slow_put_.load(std::memory_order_relaxed) +
+         bytes / kSlowestBytesPerMs * 1ms;
+}
+
+void Placement::note_put(uint64_t bytes, Duration took) {
+  bytes_put_.fetch_add(bytes, std::memory_order_relaxed);
+  const Duration slow = slow_put_.load(std::memory_order_relaxed);
+  slow_put_.store(std::max(took, slow - slow / 16), std::memory_order_relaxed);
+}
+
+uint64_t Placement::turn() const {
+  return bytes_put_.load(std::memory_order_relaxed) / kBytesInATurn;
+}
+
+}  // namespace leasehold::client

@@ -1,0 +1,56 @@
+// Chooses where a process's queue items go, and where its takers wait: on its own host if that has
+// a node, and away from what has lately been silent or full.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/mutex.h"
+#include "client/router.h"
+
+namespace leasehold::client {
+
+class Placement {
+ public:
+  using Members = absl::InlinedVector<uint16_t, 64>;
+
+  explicit Placement(uint64_t salt);
+
+  // The members that are up, the best first. Each `turn` begins at another one.
+  Members homes(const Routes& routes, uint64_t turn) const;
+  // The same for a queue with a limit, but the first `holders` are the same for every client.
+  Members homes_within_limit(const Routes& routes, std::string_view queue, size_t holders,
+                             uint64_t turn) const;
+  // One that `head` heads and that can take a write now. With `wary`, none that is avoided.
+  std::optional<PartitionId> partition_on(const Routes& routes, uint16_t head, uint64_t random,
+                                          bool wary) const;
+
+  // Avoids the chains that have both nodes, which may be the same one.
+  void avoid(NodeId one, NodeId other, Duration time);
+  bool avoids(NodeId node) const;
+
+  // How long a put of that size may go unanswered before it is made elsewhere.
+  Duration patience(uint64_t bytes) const;
+  void note_put(uint64_t bytes, Duration took);
+  // It rises with the bytes put, so that a writer with no node of its own fills none.
+  uint64_t turn() const;
+
+ private:
+  struct Avoided {
+    NodeId one;
+    NodeId other;
+    Time until;
+  };
+
+  std::vector<Avoided> avoided() const;
+  void prefer(const Routes& routes, std::span<uint16_t> members, uint64_t turn) const;
+
+  const uint64_t salt_;
+  const std::string host_;
+  std::atomic<Duration> slow_put_{0s};
+  std::atomic<uint64_t> bytes_put_{0};
+  std::atomic<Time> avoids_until_{0s};
+  mutable Mutex mutex_;
+  std::vector<Avoided> avoided_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace leasehold::client

@@ -1,0 +1,50 @@
+#include "wire/item_key.h"
+
+#include <gtest/gtest.h>
+
+namespace leasehold::wire {
+namespace {
+
+TEST(ItemKey, FallsInThePartitionThatWasAskedFor) {
+  for (const Hashing hashing : {Hashing::kByGroup, Hashing::kWholeKey}) {
+    for (uint32_t id = 0; id < kPartitions; id += hashing == Hashing::kByGroup ? 1 : 97) {
+      const std::string key = ItemKey{"job}7/rollouts", 41, id}.in(id, hashing);
+      const PartitionId other = (id + 5) % kPartitions;
+      const std::string standby = standby_key(key, other, hashing);
+      ASSERT_EQ(partition_of(hash_key(key), hashing), id);
+      ASSERT_EQ(partition_of(hash_key(standby), hashing), other);
+      ASSERT_EQ(item_key_of(standby), key);
+      ASSERT_TRUE(hashing == Hashing::kByGroup || !moved_by_grouping(hash_key(standby)));
+    }
+  }
+}
+
+TEST(ItemKey, GivesBackItsFields) {
+  const std::string key = ItemKey{"q", 41, 0xfedcba9876543210, 7}.in(3, Hashing::kByGroup);
+  for (const std::string& text : {key, standby_key(key, 4, Hashing::kByGroup)}) {
+    const std::optional<ItemKey> parsed = ItemKey::parse(text);
+    ASSERT_TRUE(parsed);
+    EXPECT_EQ(parsed->queue, "q");
+    EXPECT_EQ(parsed->step, 41);
+    EXPECT_EQ(parsed->id, 0xfedcba9876543210);
+    EXPECT_EQ(parsed->format, 7);
+    EXPECT_EQ(parsed->standby, text != key);
+  }
+}
+
+TEST(ItemKey, OtherKeysAreNotItems) {
+  const std::string key = ItemKey{"q", 41, 1}.in(3, Hashing::kByGroup);
+  for (const std::string& text : {std::string("q"), key + "0", key.substr(1), queue_prefix("q"),
+                                  key.substr(0, key.size() - 1) + "x", std::string(100, '0')})
+    EXPECT_FALSE(ItemKey::parse(text)) << text;
+}
+
+TEST(ItemKey, NoQueuesPrefixCoversAnother) {
+  EXPECT_TRUE(check_queue_name("job7/rollouts").ok());
+  for (const std::string& name : std::vector<std::string>{"", "a/~queue", "a/~queue/b", "{a}",
+                                                          "\xff!", std::string(257, 'a')})
+    EXPECT_FALSE(check_queue_name(name).ok()) << name;
+}
+
+}  // namespace
+}  // namespace leasehold::wire

@@ -1,0 +1,144 @@
+// The messages of work queues. docs/queue.md explains them. Every reply is an Outcome, and one that
+// has more to say carries it, encoded, as the Outcome's message.
+#pragma once
+
+#include "wire/item_key.h"
+#include "wire/messages.h"
+
+namespace leasehold::wire {
+
+inline constexpr uint32_t kMaxTake = 1024;  // Items in one request of any kind.
+inline constexpr Duration kLongestPark = std::chrono::seconds(10);
+
+// Names an item on every copy of its partition.
+struct ItemId {
+  PartitionId partition = 0;
+  Version version = 0;
+  auto operator<=>(const ItemId&) const = default;
+  LH_FIELDS(m.partition, m.version)
+};
+
+// The reply is a Delivery.
+struct Take {
+  static constexpr Type kType{64};
+  enum class Via : uint8_t {
+    kHome,   // To the taker's own node, which may send it on to others, or have it wait.
+    kLead,   // To a node that `home` has named.
+    kSweep,  // To a node that has told the taker itself of items. It may take promised ones.
+  };
+
+  std::string_view queue;
+  Via via = Via::kHome;
+  NodeId home = 0;
+  uint64_t taker = 0;  // The same in all the requests of one call.
+  uint64_t claim = 0;  // New for each request. It names the lease on what is delivered.
+  uint32_t count = 0;
+  uint64_t min_step = 0;
+  uint16_t max_deliveries = 0;
+  bool set_aside = false;  // It wants the items that have been set aside, and no others.
+  Duration wait{0};
+  Duration waited{0};  // So far. Takers are served in order of this.
+  LH_FIELDS(m.queue, m.via, m.home, m.taker, m.claim, m.count, m.min_step, m.max_deliveries,
+            m.set_aside, m.wait, m.waited)
+};
+
+struct Delivered {
+  std::string key;
+  PartitionId partition = 0;
+  uint16_t deliveries = 0;   // That this node knows of, this one included.
+  bool redelivered = false;  // It has been delivered before, or may have been.
+  Grant grant;               // It has no token. The item is kept, so it needs no read lease.
+  LH_FIELDS(m.key, m.partition, m.deliveries, m.redelivered, m.grant)
+};
+
+struct Lead {
+  NodeId node = 0;
+  uint32_t count = 0;  // How many items to ask it for.
+  LH_FIELDS(m.node, m.count)
+};
+
+struct Delivery {
+  Duration ttl{0};
+  std::vector<Delivered> items;
+  std::vector<Lead> leads;
+  bool again = false;  // Another request may get more at once.
+  bool cold = false;   // Other nodes have not been telling this one of their items.
+  LH_FIELDS(m.ttl, m.items, m.leads, m.again, m.cold)
+};
+
+struct Held {
+  ItemId item;
+  uint64_t claim = 0;
+  Duration time{0};  // Cut to the node's lease TTL. Zero hands the item back.
+  uint16_t deliveries = 0;
+  LH_FIELDS(m.item, m.claim, m.time, m.deliveries)
+};
+
+// Renews leases on items, or ends them. It does nothing to an item that is under another claim.
+// From a node that no longer heads their partition, it has no reply.
+struct Hold {
+  static constexpr Type kType{65};
+  std::string_view queue;
+  std::vector<Held> items;
+  uint64_t abandoned = 0;  // The claim of a Take whose reply will not be read, or 0.
+  LH_FIELDS(m.queue, m.items, m.abandoned)
+};
+
+// Removes an item, and is retried as a write is. Only one is ever answered kOk.
+struct Finish {
+  static constexpr Type kType{66};
+  Term term = 0;
+  uint64_t id = 0;
+  Version floor = 0;
+  Version first_floor = 0;
+  std::string_view key;
+  LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key)
+};
+
+// The writer of these items has heard that they are stored, and has made no standby for them.
+struct Confirm {
+  static constexpr Type kType{67};
+  std::string_view queue;
+  uint64_t admission = 0;  // That it has now used, or 0.
+  std::vector<ItemId> items;
+  LH_FIELDS(m.queue, m.admission, m.items)
+};
+
+// Asks for leave to put `bytes` more, such that the node then heads at most `share` of the queue.
+struct Admit {
+  static constexpr Type kType{68};
+  std::string_view queue;
+  uint64_t id = 0;
+  uint64_t bytes = 0;
+  uint64_t share = 0;
+  Duration wait{0};
+  LH_FIELDS(m.queue, m.id, m.bytes, m.share, m.wait)
+};
+
+// The reply is the QueueStats of the partitions that the node heads.
+struct Inspect {
+  static constexpr Type kType{69};
+  std::string_view queue;
+  LH_FIELDS(m.queue)
+};
+
+// Between nodes, with no reply.
+struct QueueNotice {
+  static constexpr Type kType{70};
+  enum class Kind : uint8_t {
+    kWant,    // Takers wait here for `count` items, the first of them since `time` ago.
+    kOffer,   // `count` items are promised to them. The sender forgets the want.
+    kPass,    // No one here waits for `count` of those.
+    kAdvert,  // Only to say what is ready.
+  };
+
+  std::string_view queue;
+  NodeId node = 0;
+  Kind kind = Kind::kWant;
+  uint32_t count = 0;
+  uint32_t ready = 0;  // In an offer or an advert, with the age of the oldest as `time`.
+  Duration time{0};
+  LH_FIELDS(m.queue, m.node, m.kind, m.count, m.ready, m.time)
+};
+
+}  // namespace leasehold::wire
