@@ -25,6 +25,7 @@ class View {
   bool zero_copy() const;
   // Succeeds only if bytes() has been the stored value from the view's creation until now.
   Result<> check() const;
+  void forget_read() const;  // As Lease::forget_read.
 
  private:
   friend class Lease;
@@ -45,6 +46,7 @@ class Lease {
   std::span<const Extent> address() const;
   uint64_t size() const;
   Version version() const;
+  bool counted() const;        // Whether the object was put with `reads`.
   Duration remaining() const;  // Zero once expired or released.
 
   // Verified reads. They fail with kLeaseInvalid, and never look the key up again. A slow one
@@ -53,9 +55,14 @@ class Lease {
   Result<uint64_t> read_into(MutableBytes buffer, uint64_t offset = 0) const;
   Result<View> view() const;
 
+  // Whether release() would count towards `reads`: the whole object has been read.
+  bool will_count() const;
+  // What has been read so far will not count towards `reads`. A later whole read will.
+  void forget_read();
+
   Result<> renew();
   void release();         // Does not wait. Repeating it is harmless.
-  void release_unread();  // The same, but what was read does not count towards `reads`.
+  void release_unread();  // forget_read(), then release().
   void abandon();         // Forgets the lease without releasing it, as a crashed reader would.
 
  private:

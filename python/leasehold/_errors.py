@@ -6,8 +6,21 @@ from typing import Any
 class Error(Exception):
     """The base of every error that a call can raise, except `TypeError`."""
 
-    results: list[Any] | None = None
-    """From a batch call: each item's result in order, with an `Error` for each that failed."""
+    __slots__ = ("_returned_reads",)  # Outside __dict__, so that pickling leaves it behind.
+
+    @property
+    def results(self) -> list[Any] | None:
+        """From a batch call: each item's result in order, with an `Error` for each that failed.
+
+        The values in it count towards their objects' `reads` only if this is used.
+        """
+        if reads := getattr(self, "_returned_reads", None):
+            reads.count()
+        return self.__dict__.get("results")
+
+    @results.setter
+    def results(self, results: list[Any] | None) -> None:
+        self.__dict__["results"] = results
 
 
 class Full(Error):

@@ -1,6 +1,5 @@
 import builtins
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextvars import ContextVar
 from os import PathLike
 from typing import Any, Literal, Protocol, TypeAlias, TypeVar, overload
 
@@ -14,14 +13,24 @@ class _Array(Protocol):
     @property
     def __array_interface__(self) -> dict[str, Any]: ...
 
+class _Tensor(Protocol):
+    def data_ptr(self) -> int: ...
+
 _Buffer: TypeAlias = Buffer | _Array
+_Target: TypeAlias = _Buffer | _Tensor
 _Key: TypeAlias = str | bytes
 _Value: TypeAlias = _Buffer | tuple[_Buffer, _Buffer]
 _Items: TypeAlias = Mapping[str, _Value] | Mapping[bytes, _Value] | Iterable[tuple[_Key, _Value]]
-_B = TypeVar("_B", bound=_Buffer)
+_B = TypeVar("_B", bound=_Target)
+_T = TypeVar("_T")
 
 __version__: str
-on_blocked: ContextVar[Callable[[], None]]
+
+class _CallScope:
+    def run(self, function: Callable[[], _T], /) -> _T: ...
+    def cancel(self) -> None: ...
+    def count(self) -> None: ...
+    def give_back(self) -> None: ...
 
 class View:
     @property
@@ -30,6 +39,7 @@ class View:
     def closed(self) -> bool: ...
     def check(self) -> None: ...
     def close(self) -> None: ...
+    def _forget_read(self) -> None: ...
     def tobytes(self) -> bytes: ...
     def __buffer__(self, flags: int, /) -> memoryview: ...
     def __len__(self) -> int: ...
@@ -54,10 +64,11 @@ class Lease:
     @property
     def remaining(self) -> float: ...
     def read(self) -> bytes: ...
-    def read_into(self, buffer: _Buffer, offset: int = 0) -> int: ...
+    def read_into(self, buffer: _Target, offset: int = 0) -> int: ...
     def view(self) -> View: ...
     def renew(self) -> None: ...
     def release(self) -> None: ...
+    def release_unread(self) -> None: ...
     def abandon(self) -> None: ...
     def __enter__(self) -> Self: ...
     def __exit__(self, *raised: object) -> None: ...
@@ -110,13 +121,23 @@ class Client:
         allocate: Callable[[int], _B],
         return_exceptions: bool = False,
     ) -> builtins.list[_B | Any | None]: ...
+    @overload
+    def get_many(
+        self,
+        keys: Iterable[_Key],
+        *,
+        wait: float = 0.0,
+        allocate: Callable[[int], _Target] | None = None,
+        decode: Callable[[Any], _T],
+        return_exceptions: bool = False,
+    ) -> builtins.list[_T | Any | None]: ...
     def get_into(
-        self, key: _Key, buffer: _Buffer, offset: int = 0, *, wait: float = 0.0
+        self, key: _Key, buffer: _Target, offset: int = 0, *, wait: float = 0.0
     ) -> int | None: ...
     def get_many_into(
         self,
         keys: Iterable[_Key],
-        buffers: Iterable[_Buffer],
+        buffers: Iterable[_Target],
         *,
         wait: float = 0.0,
         return_exceptions: bool = False,
@@ -128,7 +149,7 @@ class Client:
     def read_many(
         self,
         leases: Iterable[Lease],
-        buffers: Iterable[_Buffer],
+        buffers: Iterable[_Target],
         offsets: Iterable[int] | None = None,
         *,
         return_exceptions: bool = False,

@@ -1,74 +1,60 @@
-"""The client for asyncio. Each call runs in a worker thread, where it does not hold the GIL.
+"""The client for asyncio.
 
-When a cancelled call raises CancelledError it has stopped, and no longer touches its buffers. As
-after `Unavailable`, it may or may not have taken effect.
+When a cancelled call raises CancelledError it has stopped, and no longer touches its buffers. It
+has used up no `reads`. A write may or may not have taken effect, as after `Unavailable`.
 """
 
 import asyncio
 import contextlib
 import contextvars
 import functools
-import os
-import threading
 from collections.abc import Callable, Coroutine
-from concurrent.futures import CancelledError, ThreadPoolExecutor
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
-from leasehold._native import Client, on_blocked
+from leasehold import _workers
+from leasehold._native import Client, _CallScope
 
 __all__ = ["AsyncClient", "call"]
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
 
-# Threads start on demand. Calls with a `wait` have their own, so that however many there are, the
-# puts and removes that would end their waits still run.
-_THREADS = 32
-_WAITING_THREADS = 1024
-
-
-@functools.cache
-def _pool(waiting: bool) -> ThreadPoolExecutor:
-    return ThreadPoolExecutor(_WAITING_THREADS if waiting else _THREADS, "leasehold")
-
-
-os.register_at_fork(after_in_child=_pool.cache_clear)
-
 
 async def call(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs) -> _T:
-    """Awaits any function that blocks in a client, such as `lease.read` or `weights.fetch`."""
-    cancelled = threading.Event()
+    """Awaits any function that blocks in a client, such as `lease.read` or `weights.fetch`.
 
-    def stop_if_cancelled() -> None:
-        if cancelled.is_set():
-            raise CancelledError
-
+    It runs in a thread. The reads of its last call of a client count once it has been awaited.
+    """
+    scope = _CallScope()
     context = contextvars.copy_context()
-    context.run(on_blocked.set, stop_if_cancelled)
-    # The result stays out of the futures: a traceback keeps those, and would keep a lease too.
+    # The outcome stays out of the futures: a traceback keeps those, and would keep a lease too.
     results: list[_T] = []
-    pool = _pool(bool(kwargs.get("wait")))
-    job = pool.submit(context.run, lambda: results.append(function(*args, **kwargs)))
+    errors: list[BaseException] = []
+
+    def work() -> None:
+        try:
+            results.append(scope.run(lambda: context.run(function, *args, **kwargs)))
+        except BaseException as error:
+            errors.append(error)
+
+    job = _workers.submit(work, waiting=bool(kwargs.get("wait")))
     done = asyncio.wrap_future(job)
     try:
         await asyncio.wait([done])
     except asyncio.CancelledError:
-        cancelled.set()
+        scope.cancel()
         job.cancel()
-        await _outlast(done)
+        while not done.done():
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.wait([done])
+        scope.give_back()
         results.clear()
+        errors.clear()
         raise
-    done.result()
+    scope.count()
+    if errors:
+        raise errors.pop()
     return results.pop()
-
-
-async def _outlast(done: asyncio.Future[None]) -> None:
-    """Returns once `done` is, whatever cancellations come, and discards its exception."""
-    while not done.done():
-        with contextlib.suppress(asyncio.CancelledError):
-            await asyncio.wait([done])
-    if not done.cancelled():
-        done.exception()
 
 
 def _awaitable(

@@ -12,8 +12,8 @@ from typing import Any
 import numpy as np
 
 from leasehold import _arrays, _tree
-from leasehold._errors import Error, InvalidArgument
-from leasehold._native import Client
+from leasehold._errors import InvalidArgument
+from leasehold._native import Client, View
 
 __all__ = ["decode", "encode", "get", "get_many", "put", "put_many"]
 
@@ -46,6 +46,15 @@ def encode(value: Any) -> tuple[bytes, _arrays.Raw]:
 
 def decode(buffer: Any) -> Any:
     """The value in `buffer`, whose memory its arrays share. Over a `View` they are read-only."""
+    try:
+        return _decode(buffer)
+    except BaseException:
+        if isinstance(buffer, View):
+            buffer._forget_read()
+        raise
+
+
+def _decode(buffer: Any) -> Any:
     raw = np.frombuffer(buffer, np.uint8)
     if len(raw) < _PREFIX.size or raw[: len(_MAGIC)].tobytes() != _MAGIC:
         raise InvalidArgument("the object was not stored by leasehold.tensors")
@@ -59,7 +68,7 @@ def decode(buffer: Any) -> Any:
             arrays.append(_arrays.from_raw(spec, raw[start:end]))
         return layout.build(arrays)
     except (AttributeError, LookupError, RuntimeError, SyntaxError, TypeError, ValueError) as error:
-        raise InvalidArgument(f"the object is not a well-formed tensor: {error}") from error
+        raise InvalidArgument(f"the object cannot be decoded: {error}") from error
 
 
 def put(client: Client, key: str | bytes, value: Any, **options: Any) -> int | None:
@@ -79,18 +88,4 @@ def get(client: Client, key: str | bytes, *, wait: float = 0.0) -> Any:
 
 def get_many(client: Client, keys: Iterable[str | bytes], *, wait: float = 0.0) -> list[Any]:
     """`get` for each key, in one batch. An error carries the other values in `results`."""
-    found = client.get_many(keys, wait=wait, allocate=_arrays.allocate, return_exceptions=True)
-    results = [_try_decode(item) for item in found]
-    for index, result in enumerate(results):
-        if isinstance(result, Error):
-            error = type(result)(f"item {index} of {len(results)} failed: {result}")
-            error.results = results
-            raise error
-    return results
-
-
-def _try_decode(item: Any) -> Any:
-    try:
-        return decode(item) if isinstance(item, np.ndarray) else item
-    except InvalidArgument as error:
-        return error
+    return client.get_many(keys, wait=wait, allocate=_arrays.allocate, decode=decode)

@@ -25,6 +25,13 @@ bool holds_objects(std::string_view format) {
   return false;
 }
 
+nb::object with_buffer_protocol(nb::handle target) {
+  if (PyObject_CheckBuffer(target.ptr()) != 0) return nb::borrow(target);
+  const nb::module_ arrays = nb::module_::import_("leasehold._arrays");
+  if (!nb::cast<bool>(arrays.attr("is_tensor")(target))) return nb::borrow(target);
+  return arrays.attr("to_writable_raw")(target);
+}
+
 }  // namespace
 
 Key::Key(nb::handle key) : owner_(nb::borrow(key)) {
@@ -78,10 +85,19 @@ Buffer Buffer::to_read(nb::handle source) {
 
 Buffer Buffer::to_write(nb::handle target) {
   Buffer buffer;
-  const bool contiguous = buffer.open(target);
+  const bool contiguous = buffer.open(with_buffer_protocol(target));
   if (buffer.export_.readonly != 0) raise_type_error("the buffer must be writable", target);
   if (!contiguous) raise({Errc::kInvalidArgument, "the buffer must be contiguous, in C order"});
   return buffer;
+}
+
+std::vector<Buffer> to_targets(nb::handle buffers, size_t count) {
+  std::vector<Buffer> targets;
+  targets.reserve(count);
+  for (const nb::handle buffer : to_tuple(buffers, count, "buffers")) {
+    targets.push_back(Buffer::to_write(buffer));
+  }
+  return targets;
 }
 
 Value::Value(nb::handle value) {

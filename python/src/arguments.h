@@ -20,6 +20,7 @@ class Key {
  public:
   explicit Key(nb::handle key);
   std::string_view text() const { return text_; }
+  Keys alone() const { return {&text_, 1}; }
 
  private:
   nb::object owner_;
@@ -52,6 +53,7 @@ class Buffer {
 
   // The bytes in C order. Only a source that is not contiguous is copied.
   static Buffer to_read(nb::handle source);
+  // The target may also be a PyTorch tensor, which has no buffer protocol.
   static Buffer to_write(nb::handle target);
 
   MutableBytes bytes() const {
@@ -63,6 +65,9 @@ class Buffer {
 
   Py_buffer export_{};  // Its shape and strides may point into it, so only open() reads those.
 };
+
+// The caller's buffers, one for each of a batch's `count` items.
+std::vector<Buffer> to_targets(nb::handle buffers, size_t count);
 
 // What a put stores: one buffer, or the two of a (header, data) tuple, end to end.
 struct Value {

@@ -39,7 +39,7 @@ void construct(PyClient* self, const std::string& addresses, const std::string& 
                               .secret_file = secret_file.value_or("").string(),
                               .name = name.value_or(""),
                               .release = release,
-                              .interrupted = Unlocked::interrupted};
+                              .interrupted = interrupted};
   Client client = unwrap(Unlocked::run([&] { return Client::open(addresses, options); }));
   new (self) PyClient(std::move(client), nb::make_tuple(addresses, transport, timeout, secret,
                                                         secret_file, name, release));

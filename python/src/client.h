@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "gil.h"
+#include "held_reads.h"
 #include "leasehold/client.h"
 
 namespace leasehold::python {
@@ -19,6 +20,7 @@ class PyClient {
   // Runs call(client) without the GIL, on a copy that another thread's close() leaves alone.
   template <typename Call>
   auto run(Call call) const {
+    count_earlier_reads();
     const Client client = open();
     return Unlocked::run([&] { return call(client); });
   }
@@ -36,10 +38,11 @@ class PyClient {
 using ClientClass = nanobind::class_<PyClient>;
 
 ClientClass bind_client(nanobind::module_& module);
+void bind_gets(ClientClass& client);
 void bind_reads(ClientClass& client);
 void bind_writes(ClientClass& client);
 
 // For unwrap_batch, where nanobind knows the conversion.
-inline constexpr auto kCast = [](size_t /*index*/, auto value) { return nanobind::cast(value); };
+inline constexpr auto kCast = [](auto value) { return nanobind::cast(value); };
 
 }  // namespace leasehold::python

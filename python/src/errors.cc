@@ -1,7 +1,5 @@
 #include "errors.h"
 
-#include "base/error.h"
-
 namespace leasehold::python {
 namespace {
 
@@ -22,6 +20,10 @@ const char* class_name(Errc code) {
   return "Unavailable";
 }
 
+nb::object error_class(const char* name) {
+  return nb::module_::import_("leasehold._errors").attr(name);
+}
+
 [[noreturn]] void raise_object(nb::handle exception) {
   PyErr_SetObject(exception.type().ptr(), exception.ptr());
   throw nb::python_error();
@@ -32,7 +34,7 @@ const char* class_name(Errc code) {
 nb::object make_exception(const Error& error) {
   const nb::object message = own(
       PyUnicode_DecodeUTF8(error.message.data(), std::ssize(error.message), "backslashreplace"));
-  return nb::module_::import_("leasehold._errors").attr(class_name(error.code))(message);
+  return error_class(class_name(error.code))(message);
 }
 
 void raise(const Error& error) { raise_object(make_exception(error)); }
@@ -42,12 +44,22 @@ void raise_type_error(const char* expected, nb::handle given) {
   throw nb::python_error();
 }
 
-void raise_for_batch(const Error& error, size_t index, size_t failed, nb::handle results) {
-  // A fresh exception: the one in `results` would make a cycle, and leases would wait for the GC.
-  const nb::object exception =
-      make_exception(fail(error.code, "{} of {} items failed, first item {}: {}", failed,
-                          nb::len(results), index, error.message));
-  exception.attr("results") = results;
+bool is_error(nb::handle value) {
+  return PyExceptionInstance_Check(value.ptr()) && nb::isinstance(value, error_class("Error"));
+}
+
+void BatchResults::add_failure(nb::object exception) {
+  if (failures_++ == 0) first_failure_ = size_;
+  add(std::move(exception));
+}
+
+void BatchResults::raise(nb::handle returned_reads) const {
+  // A fresh exception: the one in the list would make a cycle, and leases would wait for the GC.
+  const nb::object first = list_[first_failure_];
+  const nb::object exception = first.type()(nb::str("{} of {} items failed, first item {}: {}")
+                                                .format(failures_, size_, first_failure_, first));
+  exception.attr("results") = list_;
+  exception.attr("_returned_reads") = returned_reads;
   raise_object(exception);
 }
 

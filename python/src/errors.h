@@ -28,27 +28,38 @@ T unwrap(Result<T> result) {
   return *std::move(result);
 }
 
-// Raises `error` for a whole batch, with every item's result attached.
-[[noreturn]] void raise_for_batch(const Error& error, size_t index, size_t failed,
-                                  nb::handle results);
+bool is_error(nb::handle value);  // Whether it is a leasehold.Error.
 
-// A list of convert(index, value), with an exception in the place of each failure. Unless the
-// caller asked to look for those, the first is raised, so that no failure passes unnoticed.
+// The list that a batch call gives, with an exception in the place of each failure.
+class BatchResults {
+ public:
+  explicit BatchResults(size_t size) : list_(own(PyList_New(static_cast<Py_ssize_t>(size)))) {}
+
+  void add(nb::object value) { PyList_SET_ITEM(list_.ptr(), size_++, value.release().ptr()); }
+  void add_failure(nb::object exception);
+  bool failed() const { return failures_ > 0; }
+  nb::object list() const { return list_; }
+  // Raises the first failure, with the list attached. Taking the list counts `returned_reads`.
+  [[noreturn]] void raise(nb::handle returned_reads = nb::none()) const;
+
+ private:
+  nb::object list_;
+  Py_ssize_t size_ = 0;
+  Py_ssize_t first_failure_ = 0;
+  size_t failures_ = 0;
+};
+
+// A list of convert(value). Unless the caller asked to look for failures in it, the first is
+// raised, so that none passes unnoticed.
 template <typename T, typename Convert>
-nb::object unwrap_batch(std::vector<Result<T>> results, bool return_exceptions, Convert convert) {
-  nb::object list = own(PyList_New(std::ssize(results)));
-  size_t first_failed = 0;
-  size_t failed = 0;
-  for (size_t i = 0; i < results.size(); ++i) {
-    const bool ok = results[i].ok();
-    if (!ok && failed++ == 0) first_failed = i;
-    nb::object item = ok ? convert(i, *std::move(results[i])) : make_exception(results[i].error());
-    PyList_SET_ITEM(list.ptr(), static_cast<Py_ssize_t>(i), item.release().ptr());
+nb::object unwrap_batch(std::vector<Result<T>> items, bool return_exceptions, Convert convert) {
+  BatchResults results(items.size());
+  for (Result<T>& item : items) {
+    item.ok() ? results.add(convert(*std::move(item)))
+              : results.add_failure(make_exception(item.error()));
   }
-  if (failed > 0 && !return_exceptions) {
-    raise_for_batch(results[first_failed].error(), first_failed, failed, list);
-  }
-  return list;
+  if (results.failed() && !return_exceptions) results.raise();
+  return results.list();
 }
 
 }  // namespace leasehold::python

@@ -3,14 +3,11 @@
 #include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
-#include "errors.h"
-
 namespace leasehold::python {
 namespace {
 
 // Null while the thread holds the GIL, so a signal handler may make calls of its own.
 thread_local Unlocked* current = nullptr;
-PyObject* on_blocked = nullptr;
 
 }  // namespace
 
@@ -43,17 +40,6 @@ bool Unlocked::call_python(absl::FunctionRef<void()> callback) {
   return !*scope.raised_;
 }
 
-bool Unlocked::interrupted() {
-  return current != nullptr && !call_python([] {
-           if (PyErr_CheckSignals() != 0) throw nb::python_error();
-           const nb::object hook = nb::handle(on_blocked).attr("get")(nb::none());
-           if (!hook.is_none()) hook();
-         });
-}
-
-void bind_on_blocked(nb::module_& module) {
-  on_blocked = own(PyContextVar_New("leasehold.on_blocked", nullptr)).release().ptr();
-  module.attr("on_blocked") = nb::handle(on_blocked);
-}
+bool Unlocked::inside() { return current != nullptr; }
 
 }  // namespace leasehold::python

@@ -26,8 +26,8 @@ class Unlocked {
   // From inside run(): calls back with the GIL. False if this or an earlier callback raised.
   static bool call_python(absl::FunctionRef<void()> callback);
 
-  // For ClientOptions::interrupted: runs signal handlers, and looks for an asyncio cancellation.
-  static bool interrupted();
+  // Whether this thread is inside run(), and not in a callback.
+  static bool inside();
 
   Unlocked(const Unlocked&) = delete;
   Unlocked& operator=(const Unlocked&) = delete;
@@ -42,9 +42,5 @@ class Unlocked {
   std::exception_ptr* raised_;
   PyThreadState* thread_ = nullptr;
 };
-
-// Defines `on_blocked`, a context variable. Its value, if set, is called whenever a call is
-// blocked, and ends the call by raising.
-void bind_on_blocked(nanobind::module_& module);
 
 }  // namespace leasehold::python

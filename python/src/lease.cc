@@ -7,6 +7,7 @@
 #include "arguments.h"
 #include "errors.h"
 #include "gil.h"
+#include "held_reads.h"
 #include "view.h"
 
 namespace leasehold::python {
@@ -14,17 +15,32 @@ namespace {
 
 using namespace nb::literals;
 
+// Gives convert(what read() gave). The read is forgotten unless that reaches the caller.
+template <typename Read, typename Convert>
+nb::object read_under(PyLease& self, Read read, Convert convert) {
+  count_earlier_reads();
+  HeldReads held;
+  if (self.lease().counted()) held.add_under(nb::find(self));
+  auto result = Unlocked::run(read);
+  if (!result.ok()) held.count();  // It has read nothing, so what was read before it stands.
+  nb::object value = convert(unwrap(std::move(result)));
+  hand_over(std::move(held));
+  return value;
+}
+
 nb::object read(PyLease& self) {
   nb::object bytes = new_bytes(self.lease().size());
   const MutableBytes target = contents(bytes);
-  unwrap(Unlocked::run([&] { return self.lease().read_into(target); }));
-  return bytes;
+  return read_under(
+      self, [&] { return self.lease().read_into(target); }, [&](uint64_t) { return bytes; });
 }
 
-uint64_t read_into(PyLease& self, nb::handle buffer, int64_t offset) {
+nb::object read_into(PyLease& self, nb::handle buffer, int64_t offset) {
   const Buffer target = Buffer::to_write(buffer);
   const uint64_t start = to_unsigned(offset, "offset");
-  return unwrap(Unlocked::run([&] { return self.lease().read_into(target.bytes(), start); }));
+  return read_under(
+      self, [&] { return self.lease().read_into(target.bytes(), start); },
+      [](uint64_t size) { return nb::cast(size); });
 }
 
 void renew(PyLease& self) {
@@ -56,7 +72,9 @@ std::string describe(PyLease& self) {
 }  // namespace
 
 nb::object PyLease::view() {
-  nb::object view = nb::cast(PyView(unwrap(Unlocked::run([&] { return lease_.view(); }))));
+  nb::object view = read_under(
+      *this, [&] { return lease_.view(); },
+      [](View made) { return nb::cast(PyView(std::move(made))); });
   if (!entered_) return view;
   // The new view's check covers those that the caller has dropped, since they share a lease.
   std::erase_if(views_, [](const nb::object& old) { return Py_REFCNT(old.ptr()) == 1; });
@@ -90,6 +108,9 @@ void bind_lease(nb::module_& module) {
       .def(
           "release", [](PyLease& self) { self.lease().release(); },
           "Ends the lease without waiting. Repeating it is harmless.")
+      .def(
+          "release_unread", [](PyLease& self) { self.lease().release_unread(); },
+          "release(), but what was read does not count towards `reads`.")
       .def(
           "abandon", [](PyLease& self) { self.lease().abandon(); },
           "Forgets the lease without releasing it, as a crashed reader would.")

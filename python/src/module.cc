@@ -2,7 +2,7 @@
 #include <nanobind/nanobind.h>
 
 #include "client.h"
-#include "gil.h"
+#include "held_reads.h"
 #include "lease.h"
 #include "view.h"
 
@@ -11,10 +11,11 @@ NB_MODULE(_native, module) {
   // A daemon thread or a forked child may well hold a client at exit.
   nanobind::set_leak_warnings(false);
   module.attr("__version__") = LEASEHOLD_PYTHON_VERSION;
-  bind_on_blocked(module);
+  bind_held_reads(module);
   bind_view(module);
   bind_lease(module);
   ClientClass client = bind_client(module);
+  bind_gets(client);
   bind_reads(client);
   bind_writes(client);
 }

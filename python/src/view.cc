@@ -78,6 +78,10 @@ void bind_view(nb::module_& module) {
       .def_prop_ro("closed", &PyView::closed)
       .def("check", &PyView::check, "Raises LeaseInvalid unless the bytes have been right so far.")
       .def("close", &PyView::close, "Lets go, without a check. Arrays made from it stay valid.")
+      .def("_forget_read",
+           [](const PyView& self) {
+             if (!self.closed()) self.open().forget_read();
+           })
       .def("tobytes", [](nb::handle self) { return own(PyBytes_FromObject(self.ptr())); })
       .def("__len__", [](const PyView& self) { return self.open().bytes().size(); })
       .def("__getitem__",

@@ -2,8 +2,8 @@
 #include <nanobind/stl/optional.h>
 
 #include "arguments.h"
-#include "client.h"
 #include "errors.h"
+#include "operation.h"
 
 namespace leasehold::python {
 namespace {
@@ -35,58 +35,68 @@ std::vector<Entry> to_entries(nb::handle items) {
   return entries;
 }
 
-std::optional<Version> put(const PyClient& self, nb::handle key, nb::handle data, double wait,
-                           bool keep, std::optional<int64_t> reads, std::optional<double> ttl,
-                           bool if_absent) {
-  const Entry entry(key, data);
-  const PutItem item = entry.item(to_put_options(wait, keep, reads, ttl, if_absent));
-  return unwrap(self.run([&](const Client& c) { return std::move(c.put_many({&item, 1})[0]); }));
-}
+class Put {
+ public:
+  Put(nb::handle key, nb::handle data, double wait, bool keep, std::optional<int64_t> reads,
+      std::optional<double> ttl, bool if_absent)
+      : entry_(key, data), item_(entry_.item(to_put_options(wait, keep, reads, ttl, if_absent))) {}
+  void run(const Client& client, WithGil /*with_gil*/) {
+    version_ = std::move(client.put_many({&item_, 1})[0]);
+  }
+  nb::object finish() { return nb::cast(unwrap(std::move(version_))); }
 
-nb::object put_many(const PyClient& self, nb::handle items, double wait, bool keep,
-                    std::optional<int64_t> reads, std::optional<double> ttl, bool if_absent,
-                    bool return_exceptions) {
-  const PutOptions options = to_put_options(wait, keep, reads, ttl, if_absent);
-  const std::vector<Entry> entries = to_entries(items);
-  std::vector<PutItem> batch;
-  batch.reserve(entries.size());
-  for (const Entry& entry : entries) batch.push_back(entry.item(options));
-  return unwrap_batch(self.run([&](const Client& c) { return c.put_many(batch); }),
-                      return_exceptions, kCast);
-}
+ private:
+  Entry entry_;
+  PutItem item_;
+  Maybe<Version> version_;
+};
 
-bool remove(const PyClient& self, nb::handle key) {
-  const Key name(key);
-  return unwrap(self.run([&](const Client& c) { return c.remove(name.text()); }));
-}
+class PutMany {
+ public:
+  PutMany(nb::handle items, double wait, bool keep, std::optional<int64_t> reads,
+          std::optional<double> ttl, bool if_absent, bool return_exceptions)
+      : options_(to_put_options(wait, keep, reads, ttl, if_absent)),
+        entries_(to_entries(items)),
+        return_exceptions_(return_exceptions) {}
 
-nb::object remove_many(const PyClient& self, nb::handle keys, bool return_exceptions) {
-  const KeyList names(keys);
-  return unwrap_batch(self.run([&](const Client& c) { return c.remove_many(names.keys()); }),
-                      return_exceptions, kCast);
-}
+  void run(const Client& client, WithGil /*with_gil*/) {
+    std::vector<PutItem> batch;
+    batch.reserve(entries_.size());
+    for (const Entry& entry : entries_) batch.push_back(entry.item(options_));
+    versions_ = client.put_many(batch);
+  }
 
-uint64_t remove_prefix(const PyClient& self, nb::handle prefix) {
-  const Key start(prefix);
-  return unwrap(self.run([&](const Client& c) { return c.remove_prefix(start.text()); }));
-}
+  nb::object finish() { return unwrap_batch(std::move(versions_), return_exceptions_, kCast); }
+
+ private:
+  PutOptions options_;
+  std::vector<Entry> entries_;
+  bool return_exceptions_;
+  std::vector<Maybe<Version>> versions_;
+};
 
 }  // namespace
 
 void bind_writes(ClientClass& client) {
-  client
-      .def("put", put, "key"_a.none(), "data"_a.none(), nb::kw_only(), "wait"_a = 0.0,
-           "keep"_a = false, "reads"_a = nb::none(), "ttl"_a = nb::none(), "if_absent"_a = false,
-           "Stores any buffer. Gives the new version, or None if `if_absent` found the key.")
-      .def("put_many", put_many, "items"_a, nb::kw_only(), "wait"_a = 0.0, "keep"_a = false,
-           "reads"_a = nb::none(), "ttl"_a = nb::none(), "if_absent"_a = false,
-           "return_exceptions"_a = false, "put() for each item of a mapping, or each pair.")
-      .def("remove", remove, "key"_a.none(),
-           "Hides the key at once, frees it at the last release, and says whether it existed.")
-      .def("remove_many", remove_many, "keys"_a, nb::kw_only(), "return_exceptions"_a = false,
-           "remove() for each key.")
-      .def("remove_prefix", remove_prefix, "prefix"_a.none(),
-           "Removes every key that starts with `prefix`, and gives their number.");
+  using nb::handle;
+  using std::optional;
+  define<Put, handle, handle, double, bool, optional<int64_t>, optional<double>, bool>(
+      client, "put", "key"_a.none(), "data"_a.none(), nb::kw_only(), "wait"_a = 0.0,
+      "keep"_a = false, "reads"_a = nb::none(), "ttl"_a = nb::none(), "if_absent"_a = false,
+      "Stores any buffer. Gives the new version, or None if `if_absent` found the key.");
+  define<PutMany, handle, double, bool, optional<int64_t>, optional<double>, bool, bool>(
+      client, "put_many", "items"_a, nb::kw_only(), "wait"_a = 0.0, "keep"_a = false,
+      "reads"_a = nb::none(), "ttl"_a = nb::none(), "if_absent"_a = false,
+      "return_exceptions"_a = false, "put() for each item of a mapping, or each pair.");
+  define<OnKey<&Client::remove>, handle>(
+      client, "remove", "key"_a.none(),
+      "Hides the key at once, frees it at the last release, and says whether it existed.");
+  define<OnKeys<&Client::remove_many>, handle, bool>(client, "remove_many", "keys"_a, nb::kw_only(),
+                                                     "return_exceptions"_a = false,
+                                                     "remove() for each key.");
+  define<OnKey<&Client::remove_prefix>, handle>(
+      client, "remove_prefix", "prefix"_a.none(),
+      "Removes every key that starts with `prefix`, and gives their number.");
 }
 
 }  // namespace leasehold::python

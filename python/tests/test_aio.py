@@ -1,4 +1,6 @@
 import asyncio
+import subprocess
+import sys
 import threading
 
 import numpy as np
@@ -98,3 +100,34 @@ def test_waiting_for_weights_can_be_awaited_and_timed_out(client):
         assert (await fetch).version == version
 
     asyncio.run(main())
+
+
+@pytest.mark.timeout(60)
+def test_waits_on_a_daemon_threads_loop_do_not_hold_up_exit(node):
+    script = f"""
+import asyncio, threading
+from leasehold import aio
+c = aio.AsyncClient({node.addresses!r})
+async def main():
+    await asyncio.gather(c.get("a", wait=200), aio.call(c.client.get, "b", wait=200))
+threading.Thread(target=asyncio.run, args=[main()], daemon=True).start()
+while c.client.stats()[0]["key_waiters"] < 2:
+    pass
+"""
+    ended = subprocess.run([sys.executable, "-c", script], capture_output=True, check=False)
+    assert (ended.returncode, ended.stderr) == (0, b"")
+
+
+def test_a_loop_that_outlives_the_main_thread_can_still_call(node, client):
+    script = f"""
+import asyncio, threading
+from leasehold import aio
+c = aio.AsyncClient({node.addresses!r})
+def late():
+    threading.main_thread().join()
+    asyncio.run(aio.call(c.client.put, "key", b"late"))
+asyncio.run(aio.call(c.client.contains, "key"))
+threading.Thread(target=late).start()
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)
+    assert client.get("key") == b"late"

@@ -101,3 +101,18 @@ def test_a_foreign_or_cut_object_raises_and_costs_no_other_value(client):
         with pytest.raises(leasehold.InvalidArgument) as raised:
             tensors.get_many(client, ["bad", "good"])
         assert np.array_equal(raised.value.results[1], GRID)
+
+
+def test_a_read_into_a_tensor_leaves_it_resizable_and_tells_autograd(client):
+    client.put("key", np.array([2, 3], np.float32))
+    weight = torch.nn.Parameter(torch.ones(2))
+    loss = weight.square().sum()
+    assert client.get_into("key", weight) == 8
+    assert weight.tolist() == [2, 3]
+    with pytest.raises(RuntimeError, match="modified by an inplace operation"):
+        loss.backward()
+    assert weight.untyped_storage().resize_(0).nbytes() == 0
+    with pytest.raises(TypeError, match="freed"):
+        client.get_into("key", weight)
+    with pytest.raises(leasehold.InvalidArgument, match="contiguous"):
+        client.get_into("key", torch.ones(4)[::2])

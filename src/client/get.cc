@@ -128,11 +128,8 @@ std::vector<Maybe<Lease>> Client::get_leased(Keys keys, const BufferSource& buff
   const std::shared_ptr<client::Core>& core = cores_->core();
   std::vector<client::Pin> renewed_while_waiting;
   const auto take = [&](std::shared_ptr<client::Holding>& holding, uint64_t /*size*/) {
-    if (holding->grant.released) {
-      holding->release();
-    } else if (wait > 0s && keys.size() > 1) {
-      renewed_while_waiting.emplace_back(*holding);
-    }
+    if (held == Leases::kCounted && !holding->grant.counted) return Lease(holding);  // To release.
+    if (wait > 0s && keys.size() > 1) renewed_while_waiting.emplace_back(*holding);
     return Lease(std::move(holding));
   };
   const Want want = held == Leases::kAll ? Want::kLeasedValue : Want::kValue;

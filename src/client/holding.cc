@@ -78,6 +78,12 @@ void Holding::note_read(uint64_t offset, uint64_t size) {
   if (owner) core.note_verified(*this, true);
 }
 
+bool Holding::whole_read() const {
+  if (core.inherited()) return false;
+  const Lock lock(mutex_);
+  return whole_read_;
+}
+
 void Holding::forget_read() {
   if (!grant.counted || core.inherited()) return;
   {

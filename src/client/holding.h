@@ -28,6 +28,7 @@ class Holding {
 
   // Ranges that run on from the start to the end add up to one whole read.
   void note_read(uint64_t offset, uint64_t size);
+  bool whole_read() const;
   void forget_read();
 
   // While pinned, the lease is renewed, and its release waits.

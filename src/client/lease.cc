@@ -46,6 +46,8 @@ Bytes View::bytes() const { return state_->bytes; }
 
 bool View::zero_copy() const { return state_->zero_copy; }
 
+void View::forget_read() const { state_->holding->forget_read(); }
+
 Result<> View::check() const {
   if (!state_->zero_copy) return {};
   // A read of no bytes checks all but the checksums, which held when the view was made.
@@ -70,6 +72,7 @@ std::string Lease::node() const { return holding_->endpoint.address(); }
 std::span<const Extent> Lease::address() const { return holding_->grant.extents; }
 uint64_t Lease::size() const { return holding_->grant.size; }
 Version Lease::version() const { return holding_->grant.version; }
+bool Lease::counted() const { return holding_->grant.counted; }
 Duration Lease::remaining() const { return holding_->remaining(); }
 
 Result<uint64_t> Lease::read_into(MutableBytes buffer, uint64_t offset) const {
@@ -115,8 +118,14 @@ void Lease::release() {
   if (holding_) holding_->release();
 }
 
-void Lease::release_unread() {
+bool Lease::will_count() const { return holding_->grant.counted && holding_->whole_read(); }
+
+void Lease::forget_read() {
   if (holding_) holding_->forget_read();
+}
+
+void Lease::release_unread() {
+  forget_read();
   release();
 }
 
