@@ -11,14 +11,13 @@ namespace {
 
 constexpr uint64_t kMaxRegions = 64;
 constexpr uint64_t kMinRegion = 256 * kMiB;
+constexpr uint64_t kRegionAlignment = 2 * kMiB;
 // From this size on, pieces are cut at page boundaries so that a view can map them side by side.
 constexpr uint64_t kAlignedObject = kMiB;
 constexpr uint64_t kAlignedPiece = 64 * kKiB;
 constexpr uint64_t kViewPieces = 16;
-constexpr uint64_t kLargeArena = 512 * kBlock;
-constexpr uint64_t kHelpings = 4096;
-constexpr uint64_t kRoomyBlock = 32 * kKiB;
-// Searches in a row that may find nothing. A thousand cover the largest arena.
+constexpr uint64_t kGoodPiece = 128 * kKiB;
+// Searches in a row that may find nothing, as when another thread takes the hole first.
 constexpr int kMostMisses = 100'000;
 
 Extent whole_pages(Extent hole) {
@@ -33,33 +32,13 @@ uint64_t shortest_piece(uint64_t length, Fit fit) {
 
 }  // namespace
 
-std::span<Extent> join_neighbours(std::span<Extent> extents) {
-  std::sort(extents.begin(), extents.end(),
-            [](const Extent& a, const Extent& b) { return a.offset < b.offset; });
-  size_t runs = 0;
-  for (const Extent extent : extents) {
-    if (runs > 0 && extents[runs - 1].offset + extents[runs - 1].length == extent.offset) {
-      extents[runs - 1].length += extent.length;
-    } else {
-      extents[runs++] = extent;
-    }
-  }
-  return extents.first(runs);
-}
-
 Arena::Arena(Extent bounds)
     : bounds_(bounds),
       region_size_(
           round_up(divide_up(bounds.length,
                              std::clamp<uint64_t>(bounds.length / kMinRegion, 1, kMaxRegions)),
-                   kBlock)),
-      regions_(divide_up(bounds.length, region_size_)),
-      helping_(
-          bounds.length < kLargeArena ? 0 : footprint(std::min(kBlock, bounds.length / kHelpings))),
-      lists_(bounds),
-      free_(helping_ / 2) {
-  for (size_t i = 0; i < regions_.size(); ++i) regions_[i].start = bounds.offset + i * region_size_;
-}
+                   kRegionAlignment)),
+      regions_(divide_up(bounds.length, region_size_)) {}
 
 size_t Arena::region_of(uint64_t offset) const {
   return (offset - bounds_.offset) / region_size_ % regions_.size();
@@ -76,48 +55,36 @@ void Arena::note_largest(Region& region) {
   if (largest != region.largest.load(std::memory_order_relaxed)) region.largest = largest;
 }
 
-std::optional<Extent> Arena::take_hole(uint64_t least, uint64_t most, uint64_t near) {
-  Region& region = regions_[region_of(near)];
-  if (region.largest.load(std::memory_order_relaxed) < least) return std::nullopt;
-  const Lock lock(region.mutex);
-  Extent hole = region.space.best_fit(least).value_or(Extent{});
-  hole.length = std::min(hole.length, most);
-  if (hole.length < least || !free_.take(hole.length)) return std::nullopt;
-  region.space.remove(hole);
-  note_largest(region);
-  return hole;
+bool Arena::take_from_count(uint64_t length) {
+  uint64_t free = free_;
+  do {
+    if (free < length) return false;
+  } while (!free_.compare_exchange_weak(free, free - length));
+  return true;
 }
-
-uint64_t Arena::roomiest_place() { return roomiest().start; }
 
 bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out) {
   if (length == 0) return true;
   const uint64_t least = shortest_piece(length, fit);
-  // The lists may have it whole, or in long pieces. This looks at about twice its length of them.
-  const uint64_t roomy = std::min(fit == Fit::kWhole ? least : length, kBlock / 2);
-  uint64_t hand = near;
-  promote(length, 2 * length / roomy, roomy, hand);
-  if (largest_hole() < least || !free_.take(length)) return false;
+  if (largest_hole() < least || !take_from_count(length)) return false;
 
   const size_t first = region_of(near);
   for (size_t i = 0; i < regions_.size() && length <= kMaxExtent; ++i) {
     if (take_whole(regions_[(first + i) % regions_.size()], length, out)) return true;
   }
-  if (least < length && gather(length, least, hand, out)) return true;
+  if (least < length && gather(length, least, out)) return true;
 
   if (fit == Fit::kPieces) LH_PROBE("arena.too_many_pieces");
-  free_.add(length - bytes_in(out));
+  free_ += length - bytes_in(out);
   for (const Extent& extent : out) free(extent);
   out.clear();
   return false;
 }
 
 // Finds bytes that have been taken from the count, in pieces of about `least` or more.
-bool Arena::gather(uint64_t length, uint64_t least, uint64_t hand, Extents& out) {
+bool Arena::gather(uint64_t length, uint64_t least, Extents& out) {
   uint64_t missing = length;
   for (int misses = 0; missing > 0 && out.size() < max_extents(length);) {
-    const uint64_t roomy = misses == 0 ? kRoomyBlock : 0;  // Scraps come last.
-    if (least == 0) promote(std::min(missing, kGoodPiece), 1, roomy, hand);
     if (largest_hole() < std::min(least, missing + kPageSize)) break;
     const uint64_t taken = take_pieces(roomiest(), missing, length >= kAlignedObject, out);
     missing -= taken;
@@ -159,11 +126,6 @@ uint64_t Arena::take_pieces(Region& region, uint64_t wanted, bool align, Extents
 }
 
 void Arena::free(Extent extent) {
-  add_to_trees(extent);
-  free_.add(extent.length);
-}
-
-void Arena::add_to_trees(Extent extent) {
   while (extent.length > 0) {
     const size_t index = region_of(extent.offset);
     const uint64_t region_end = bounds_.offset + (index + 1) * region_size_;
@@ -174,6 +136,7 @@ void Arena::add_to_trees(Extent extent) {
       region.space.add({extent.offset, length});
       note_largest(region);
     }
+    free_ += length;
     extent = {extent.offset + length, extent.length - length};
   }
 }

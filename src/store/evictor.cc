@@ -1,7 +1,5 @@
 // Makes room. The choice of victim reads the shards' occupancy without a lock, as a filter; the
 // claim is made under the shard's lock, which grants also take.
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 
 #include "base/probe.h"
@@ -17,112 +15,38 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr int kExtraVictims = 32;
 constexpr uint64_t kSlackShare = 64;
 
-// A survey of all the shards is good for one victim in this many objects, up to a limit.
-constexpr uint64_t kObjectsPerCredit = 4096;
-constexpr uint64_t kMaxCredit = 64;
-constexpr int kSamples = 3;
+// The shard that has the oldest object gives one more for each so many in the queue, up to a limit,
+// before all are surveyed again. Those may be younger than the oldest by one part in kLeeway.
+constexpr uint64_t kObjectsPerCredit = 1024;
+constexpr uint64_t kMaxCredit = 32;
+constexpr int32_t kLeeway = 64;
 
-// A victim takes others with it only where they are a negligible part of the whole.
-constexpr uint64_t kSweptObjects = 64 * Neighbours::kEntries;
-// A block remembers too few of any smaller objects.
-constexpr uint64_t kRememberedSize = kBlock / Neighbours::kEntries;
-constexpr int kMostSweeps = 32;  // For one value.
-
-uint64_t next_random(Evictor& evictor) {
-  evictor.random = evictor.random * 6364136223846793005 + 1442695040888963407;
-  return evictor.random >> 32;
-}
-
-// Finds which of the shards that it is shown has the oldest front in one queue.
-struct Oldest {
-  void show(uint32_t candidate, const Occupancy& occupancy, size_t queue) {
-    if (occupancy.objects[queue].load(kRelaxed) == 0) return;
-    const uint32_t queued = occupancy.oldest[queue].load(kRelaxed);
-    if (shard && static_cast<int32_t>(queued - time) >= 0) return;
-    shard = candidate;
-    time = queued;
+// One queue, over all the shards.
+struct QueueSurvey {
+  void add(uint32_t number, const Occupancy& occupancy, Place queue) {
+    const auto index = static_cast<size_t>(queue);
+    const uint32_t count = occupancy.objects[index].load(kRelaxed);
+    if (count == 0) return;
+    const uint32_t front = occupancy.oldest[index].load(kRelaxed);
+    if (objects == 0 || is_before(front, oldest)) {
+      shard = number;
+      oldest = front;
+    }
+    objects += count;
+    bytes += occupancy.bytes[index].load(kRelaxed);
   }
 
-  std::optional<uint32_t> shard;
-  uint32_t time = 0;
+  uint64_t objects = 0;
+  uint64_t bytes = 0;
+  uint32_t shard = 0;   // Of the oldest object.
+  uint32_t oldest = 0;  // Its queue_time.
 };
 
 }  // namespace
 
-Pocket& Store::pocket_of(Evictor& evictor) {
-  if (!evictor.pocket) evictor.pocket = pockets_given_++ % pockets_.size();
-  return pockets_[*evictor.pocket];
-}
-
-std::span<Pocket> Store::pockets() const {
-  return std::span(pockets_).first(std::min<size_t>(pockets_given_, pockets_.size()));
-}
-
 std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t patience) {
   if (size > capacity()) return std::nullopt;
-  if (evictor.near == 0)
-    evictor.near = evictor.hand = bounds_.offset + (next_random(evictor) << 12) % bounds_.length;
-  if (!arena_.is_large()) return from_arena(size, evictor, patience);
-  if (size > 0 && arena_.is_small(size)) {
-    if (Extents parts = from_pocket(footprint(size), evictor); !parts.empty()) {
-      return Room(arena_, std::move(parts), size);
-    }
-  }
-  if (std::optional<Room> room = from_arena(size, evictor, patience)) return room;
-  ++emptying_;
-  const absl::Cleanup done = [this] { --emptying_; };
-  for (Pocket& pocket : pockets()) {
-    if (!pocket.mutex.seems_held() && pocket.bytes() == 0) continue;
-    const Lock lock(pocket.mutex);
-    pocket.empty(arena_);
-  }
-  return arena_.free_bytes() >= size || patience == UINT64_MAX ? from_arena(size, evictor, patience)
-                                                               : std::nullopt;
-}
-
-Extents Store::from_pocket(uint64_t length, Evictor& evictor) {
-  {
-    Pocket& pocket = pocket_of(evictor);
-    const Lock lock(pocket.mutex);
-    if (Extents parts = pocket.cut(length, Fit::kWhole); !parts.empty()) return parts;
-  }
-  // While little is free, a thread that sweeps takes only good room, and otherwise makes its own.
-  // If it filled scraps then, the slack would never build up, and they would get ever smaller.
-  for (int sweeps = 0;
-       evictor.sweeps && emptying_ == 0 && arena_.most_free_bytes() < capacity() / kSlackShare;) {
-    const Fit fit = evictor.by_age ? Fit::kWhole : Fit::kPieces;
-    Extents parts = refill(length, fit, {.least = arena_.helping() / 4}, evictor);
-    if (!parts.empty() || sweeps++ == kMostSweeps) return parts;
-    if (!could_fit(length, next_random(evictor) % kShards) || !evict_some(evictor, UINT64_MAX))
-      break;
-    if (evictor.by_age) break;  // Such a sweep leaves only scraps.
-  }
-  // Otherwise it takes modest room nearby, and only then any scraps from the whole arena.
-  const uint64_t modest = std::min(length, arena_.helping() / 32);
-  Extents parts = refill(length, Fit::kPieces, {.least = modest}, evictor);
-  if (!parts.empty() || !arena_.has_free(length)) return parts;
-  return refill(length, Fit::kPieces, {.reach = SIZE_MAX}, evictor);
-}
-
-// Cuts the value whole from what a sweep has left in the pocket, or else from the lists that
-// `search` finds. Failing that it adds a hole from the trees, and cuts as `fit` allows.
-Extents Store::refill(uint64_t length, Fit fit, HoleLists::Search search, Evictor& evictor) {
-  Pocket& pocket = pocket_of(evictor);
-  const Lock lock(pocket.mutex);
-  if (Extents parts = pocket.cut(length, Fit::kWhole); !parts.empty()) return parts;
-  if (emptying_ > 0) return pocket.cut(length, fit);
-  pocket.add_patch(arena_.take_listed(search, evictor.hand), arena_);
-  if (Extents parts = pocket.cut(length, Fit::kWhole); !parts.empty()) return parts;
-  const uint64_t least = std::max(search.least, length);
-  // Values of one size must leave no scraps between them, which would split later ones.
-  const uint64_t most = arena_.helping() / length * length;
-  std::optional<Extent> hole = arena_.take_hole(least, most, evictor.near);
-  if (!hole) hole = arena_.take_hole(least, most, evictor.near = arena_.roomiest_place());
-  if (hole) pocket.add_patch({&*hole, 1}, arena_);
-  return pocket.cut(length, fit);
-}
-
-std::optional<Room> Store::from_arena(uint64_t size, Evictor& evictor, uint64_t patience) {
+  if (evictor.near == 0) evictor.near = bounds_.offset + evictor.random % bounds_.length;
   const uint64_t length = footprint(size);
   bool may_evict = true;
   bool checked = false;
@@ -143,24 +67,11 @@ std::optional<Room> Store::from_arena(uint64_t size, Evictor& evictor, uint64_t 
       }
     }
     if (!may_evict) return std::nullopt;
-    if (!std::exchange(checked, true) && !could_fit(length, next_random(evictor) % kShards)) {
-      return std::nullopt;
-    }
-    const std::optional<uint64_t> freed = evict_some(evictor, std::min(length, kGoodPiece));
+    if (!std::exchange(checked, true) && !could_fit(length, evictor.shard)) return std::nullopt;
+    const std::optional<uint64_t> freed = evict_one(evictor);
     evicted += freed.value_or(0);
     may_evict = freed && evicted < patience;
   }
-}
-
-// One victim, and perhaps a sweep. Gives their bytes, or nothing if there is no victim.
-std::optional<uint64_t> Store::evict_some(Evictor& evictor, uint64_t wanted) {
-  const std::optional<Victim> victim = evict_one(evictor);
-  if (!victim) return std::nullopt;
-  if (victim->size == 0) return 0;
-  evictor.near = victim->offset;
-  if (!evictor.sweeps) return victim->size;
-  return victim->size + (evictor.by_age ? sweep_by_age(*victim, evictor.queue)
-                                        : sweep_block(*victim, evictor, wanted));
 }
 
 bool Store::could_fit(uint64_t length, uint32_t first_shard) const {
@@ -173,61 +84,45 @@ bool Store::could_fit(uint64_t length, uint32_t first_shard) const {
   return evictable + arena_.free_bytes() >= length;
 }
 
-// Lets the policy pick a queue, and gives the shard where that queue's front is oldest.
-std::optional<uint32_t> Store::survey(Evictor& evictor) const {
-  Survey survey;
-  std::array<Oldest, kQueues> oldest;
+// Points the evictor at the queue and shard of the object whose turn it is. False if there is none.
+bool Store::survey(Evictor& evictor) const {
+  QueueSurvey unread;
+  QueueSurvey read;
   for (uint32_t shard = 0; shard < kShards; ++shard) {
-    for (size_t queue = 0; queue < kQueues; ++queue) {
-      survey[queue].objects += occupancy(shard).objects[queue].load(kRelaxed);
-      survey[queue].share += static_cast<double>(occupancy(shard).bytes[queue].load(kRelaxed));
-      oldest[queue].show(shard, occupancy(shard), queue);
-    }
+    unread.add(shard, occupancy(shard), Place::kUnread);
+    read.add(shard, occupancy(shard), Place::kRead);
   }
-  const uint32_t now = queue_time(clock_.now());
-  std::optional<uint32_t> chosen;
-  double highest = 0;
-  evictor.sweeps = false;
-  for (size_t queue = 0; queue < kQueues; ++queue) {
-    if (!oldest[queue].shard) continue;
-    survey[queue].share /= static_cast<double>(capacity());
-    survey[queue].age = now - oldest[queue].time;
-    const double urgency = options_.policy->urgency(static_cast<Place>(queue), survey[queue]);
-    if (chosen && urgency < highest) continue;
-    chosen = oldest[queue].shard;
-    highest = urgency;
-    evictor.queue = static_cast<Place>(queue);
-    evictor.credit = std::min(survey[queue].objects / kObjectsPerCredit, kMaxCredit);
-    evictor.fewest = survey[queue].objects / kShards / 2;
-    evictor.sweeps = survey[queue].objects >= kSweptObjects && arena_.is_large();
-    evictor.by_age = survey[queue].share * static_cast<double>(capacity()) <
-                     static_cast<double>(survey[queue].objects * kRememberedSize);
-  }
-  return chosen;
+  const bool spared = static_cast<double>(unread.bytes) <
+                          options_.policy->spared_share * static_cast<double>(capacity()) &&
+                      turnover_.is_young(unread.oldest);
+  const bool takes_unread =
+      read.objects == 0 || (unread.objects > 0 && !spared && is_before(unread.oldest, read.oldest));
+  const QueueSurvey& chosen = takes_unread ? unread : read;
+  const auto age = static_cast<int32_t>(queue_time(clock_.now()) - chosen.oldest);
+  evictor.queue = takes_unread ? Place::kUnread : Place::kRead;
+  evictor.shard = chosen.shard;
+  evictor.credit = std::min(chosen.objects / kObjectsPerCredit, kMaxCredit);
+  evictor.newest = chosen.oldest + std::max(age, 0) / kLeeway;
+  return chosen.objects > 0;
 }
 
-std::optional<uint32_t> Store::sample(Evictor& evictor) const {
-  const auto queue = static_cast<size_t>(evictor.queue);
-  Oldest oldest;
-  for (int i = 0; i < kSamples; ++i) {
-    const uint32_t shard = next_random(evictor) % kShards;
-    if (occupancy(shard).objects[queue].load(kRelaxed) < evictor.fewest) return std::nullopt;
-    oldest.show(shard, occupancy(shard), queue);
-  }
-  return oldest.shard;
-}
-
-std::optional<Victim> Store::evict_one(Evictor& evictor) {
+// Gives the victim's size.
+std::optional<uint64_t> Store::evict_one(Evictor& evictor) {
   for (uint32_t tries = 0; tries < 4 * kShards; ++tries) {
-    std::optional<uint32_t> shard;
-    if (evictor.credit > 0) {
+    const uint32_t front =
+        occupancy(evictor.shard).oldest[static_cast<size_t>(evictor.queue)].load(kRelaxed);
+    if (evictor.credit > 0 && !is_before(evictor.newest, front)) {
       --evictor.credit;
-      shard = sample(evictor);
+    } else if (!survey(evictor)) {
+      break;
     }
-    if (!shard) shard = survey(evictor);
-    if (!shard) break;
-    if (const auto freed = Guard(*this).lock(*shard).evict(evictor.queue)) return freed;
+    if (const auto victim = Guard(*this).lock(evictor.shard).evict(evictor.queue)) {
+      turnover_.add(victim->size, victim->time);
+      if (victim->size > 0) evictor.near = victim->offset;
+      return victim->size;
+    }
     LH_PROBE("evictor.lost_race");
+    evictor.credit = 0;
   }
   return std::nullopt;
 }

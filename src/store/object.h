@@ -26,9 +26,9 @@ enum class State : uint8_t {
 };
 
 // Where an object waits. The first kQueues are the eviction queues.
-enum class Place : uint8_t { kUnread, kRead, kHot, kLeased, kKept, kNowhere };
-inline constexpr size_t kQueues = 3;
-inline constexpr size_t kPlaces = 6;
+enum class Place : uint8_t { kUnread, kRead, kLeased, kKept, kNowhere };
+inline constexpr size_t kQueues = 2;
+inline constexpr size_t kPlaces = 5;
 
 constexpr bool is_queue(Place place) { return static_cast<size_t>(place) < kQueues; }
 

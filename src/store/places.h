@@ -20,6 +20,7 @@ inline constexpr int kQueueTimeShift = 16;
 constexpr uint32_t queue_time(Time now) {
   return static_cast<uint32_t>(now.count() >> kQueueTimeShift);
 }
+constexpr bool is_before(uint32_t a, uint32_t b) { return static_cast<int32_t>(a - b) < 0; }
 
 // Written under the shard's lock, and read without it by the evictor and by statistics.
 struct alignas(kCacheLine) Occupancy {
@@ -54,13 +55,6 @@ class Places {
 
   void prefetch_newest_timer() const { prefetch_link(racy(queues_[kQueues].links.previous)); }
 
-  std::optional<uint32_t> guess_front(Place queue) const {
-    return follow(queues_[static_cast<size_t>(queue)].links);
-  }
-  std::optional<uint32_t> guess_next(uint32_t id) const {
-    return follow(table_.at(id).slot().links);
-  }
-
   Object front(Place queue) const;
   Object due(Time now);  // An object whose timer has rung. The caller must move it.
   uint64_t leased_bytes_waking_before(Time time) const;
@@ -80,11 +74,6 @@ class Places {
     return index < kQueues    ? queues_[index]
            : index == newest_ ? queues_[kQueues]
                               : timer_heads_[index - kQueues];
-  }
-  std::optional<uint32_t> follow(const Links& links) const {
-    const uint32_t link = racy(links.next);
-    prefetch_link(link);
-    return link - 1 < kHead - 1 ? std::optional(link - 1) : std::nullopt;
   }
   Links& links(uint32_t link);
   uint32_t new_head();

@@ -1,32 +1,27 @@
-// An eviction policy sorts evictable objects into queues, and says which queue gives the next
-// victim.
+// Objects are evicted in the order in which they were last put or read. A policy may make one
+// exception: an unread rollout is about to be needed, while one that was read is often done.
 #pragma once
 
-#include <array>
-#include <optional>
 #include <string_view>
 
 #include "store/object.h"
 
 namespace leasehold::store {
 
-// One queue, summed over the shards.
-struct QueueSurvey {
-  uint64_t objects = 0;
-  double share = 0;  // Of the node's memory.
-  double age = 0;    // How long its oldest object has waited, in any unit.
-};
-using Survey = std::array<QueueSurvey, kQueues>;
+// An unread object counts as abandoned once this many times the memory has been evicted since its
+// put. Seconds would not do: a burst of reads makes every other object look younger.
+inline constexpr unsigned kYoungTurnovers = 2;
+
+constexpr Place queue_for(uint8_t heat) { return heat == 0 ? Place::kUnread : Place::kRead; }
 
 struct Policy {
   std::string_view name;
-  Place (*queue_for)(uint8_t heat);
-  // Rates how badly a queue that has objects should give a victim. The highest does.
-  double (*urgency)(Place queue, const QueueSurvey& survey);
+  // Unread objects go last while they are young, and are at most this share of the node.
+  double spared_share = 0;
 };
 
-extern const Policy kKeepUnread;
-extern const Policy kLru;
+inline constexpr Policy kKeepUnread{"keep-unread", 0.3};
+inline constexpr Policy kLru{"lru"};
 
 inline const Policy* find_policy(std::string_view name) {
   for (const Policy* policy : {&kKeepUnread, &kLru}) {

@@ -76,10 +76,10 @@ TEST_P(EveryPolicy, KeepsAKeyThatIsReadOftenAndLetsItGoOnceItCools) {
 INSTANTIATE_TEST_SUITE_P(Eviction, EveryPolicy, testing::Values(Options{}.policy, &kLru),
                          [](const auto& info) { return info.param == &kLru ? "Lru" : "Default"; });
 
-// A fifth of memory waits unread while many times the memory is put, read and done with.
-uint64_t unread_objects_lost(const Policy* policy) {
+// A fifth of memory waits unread, while `count` objects are put, read and done with.
+uint64_t unread_objects_lost(const Policy* policy, uint64_t count) {
   TestStore store(kCount * kSize, {.policy = policy});
-  for (uint64_t i = 0; i < 10 * kCount; ++i) {
+  for (uint64_t i = 0; i < kCount / 5 + count; ++i) {
     store.step_clock(1ms);
     EXPECT_TRUE(store.put_size(key(i), kSize));
     if (i >= kCount / 5) store.touch(key(i));
@@ -87,9 +87,33 @@ uint64_t unread_objects_lost(const Policy* policy) {
   return store.count(kEvictedUnread);
 }
 
-TEST(DefaultPolicy, KeepsUnreadObjectsThatLruLoses) {
-  EXPECT_EQ(unread_objects_lost(Options{}.policy), 0U);
-  EXPECT_EQ(unread_objects_lost(&kLru), kCount / 5);
+TEST(DefaultPolicy, KeepsUnreadObjectsThatLruLosesUntilTwiceTheMemoryHasBeenEvicted) {
+  EXPECT_EQ(unread_objects_lost(&kLru, kCount), kCount / 5);
+  EXPECT_EQ(unread_objects_lost(Options{}.policy, kCount * 27 / 10), 0U);
+  EXPECT_EQ(unread_objects_lost(Options{}.policy, kCount * 31 / 10), kCount / 5);
+}
+
+TEST(DefaultPolicy, KeepsUnreadObjectsThroughALongBurstOfReads) {
+  TestStore store(kCount * kSize);
+  for (uint64_t i = 0; i < kCount; ++i) ASSERT_TRUE(store.put_size(key(i), kSize));
+  store.step_clock(1h);
+  for (uint64_t i = kCount / 5; i < kCount; ++i) store.touch(key(i));
+  for (uint64_t i = 0; i < kCount / 20; ++i) ASSERT_TRUE(store.put_size(key(kCount + i), kSize));
+  EXPECT_EQ(store.count(kEvictedUnread), 0U);
+}
+
+TEST_P(EveryPolicy, LetsAbandonedObjectsGoWhenSlotsAreWhatItLacks) {
+  TestStore store(64 * kMiB, {.policy = GetParam()}, 1);
+  const uint64_t slots = store.memory().geometry().slots * kShards;
+  for (uint64_t i = 0; i < 4 * slots; ++i) {
+    store.step_clock(1ms);
+    ASSERT_TRUE(store.put_size(key(i), 1));
+    if (i >= slots / 5) store.touch(key(i));
+    if (i == slots * 13 / 10) {
+      EXPECT_EQ(store.count(kEvictedUnread), GetParam() == &kLru ? slots / 5 : 0);
+    }
+  }
+  EXPECT_EQ(store->usage().unread, 0U);
 }
 
 }  // namespace

@@ -16,11 +16,10 @@ Time deadline_of(Object object) {
 
 }  // namespace
 
-Shard::Shard(segment::Memory& memory, uint32_t number, Arena& arena, Neighbours& neighbours,
-             const Clock& clock, const Options& options)
+Shard::Shard(segment::Memory& memory, uint32_t number, Arena& arena, const Clock& clock,
+             const Options& options)
     : number_(number),
       arena_(arena),
-      neighbours_(neighbours),
       options_(options),
       hashing_(memory.at<NodeState>(segment::kStateOffset)->hashing),
       table_(memory, number),
@@ -59,28 +58,35 @@ Object Shard::create(const Description& description, uint64_t size,
       return object;
     }
     LH_PROBE("store.table_full");
-    if (!evict(Place::kRead) && !evict(Place::kUnread) && !evict(Place::kHot)) break;
+    if (!evict_for_slot()) break;
   }
   return {};
+}
+
+// The policy's choice, in objects and within this shard. Here a turnover is the read queue's wait.
+bool Shard::evict_for_slot() {
+  const Object unread = places_.front(Place::kUnread);
+  const Object read = places_.front(Place::kRead);
+  if (!unread || !read) return evict(read ? Place::kRead : Place::kUnread).has_value();
+  const auto age = [&](Object object) -> uint64_t {
+    return queue_time(now_) - object.slot().queued;
+  };
+  const bool few = places_.occupancy().objects[static_cast<size_t>(Place::kUnread)] <
+                   options_.policy->spared_share * table_.slots_used();
+  const bool spared = age(unread) <= age(read) * (few ? kYoungTurnovers : 1);
+  return evict(spared ? Place::kRead : Place::kUnread).has_value();
 }
 
 Object Shard::stage(const Key& key, const Description& description, Room& room, uint64_t id) {
   log_.prefetch_horizon();
   const Object object = create(description, room.size(), room.extents());
   if (!object) return {};
-  // One that is not going to be evictable would only crowd out those that are.
-  if (!object.has(kKeep) && !object.counted()) list_as_neighbour(object, now_);
   room.keep();
   note_bytes(object, true);
   if (!object.has(kMirror)) log_.add(partition_of(key.hash), id, description.version, object);
   object.set_state(State::kStaged);
   log_.end();
   return object;
-}
-
-void Shard::list_as_neighbour(Object object, Time put) {
-  if (object.size() > 0)
-    neighbours_.add(start_of(object), object.id() * kShards + number_, queue_time(put));
 }
 
 void Shard::note_bytes(Object object, bool held) {
@@ -197,17 +203,14 @@ void Shard::file_live(Object object) {
     kept = !all_granted || now_ < hold_until;
     if (all_granted) wake = hold_until;
   }
-  places_.move(object, kept ? Place::kKept : options_.policy->queue_for(object.slot().heat), wake,
-               now_);
+  places_.move(object, kept ? Place::kKept : queue_for(object.slot().heat), wake, now_);
 }
 
 void Shard::free_bytes(Object object) {
   object.slot().stamp.fetch_add(1);
   note_bytes(object, false);
-  Extents extents;
   for (const PackedExtent& packed : object.extents())
-    extents.push_back(packed.unpack(table_.arena_offset()));
-  arena_.recycle(extents);
+    arena_.free(packed.unpack(table_.arena_offset()));
 }
 
 uint64_t Shard::start_of(Object object) const {
@@ -291,23 +294,9 @@ std::optional<Victim> Shard::evict(Place queue) {
   if (!front) return std::nullopt;
   table_.prefetch();
   places_.prefetch_neighbours(front);
-  const Victim victim{number_, start_of(front), front.size(), queue_time(now_),
-                      queue_time(now_) - front.slot().queued};
+  const Victim victim{start_of(front), front.size(), queue_time(now_)};
   evict(front);
   return victim;
-}
-
-void Shard::sweep(uint32_t id, Sweep& sweep) {
-  ++counters_[kEvictionCandidates];
-  const Object object = table_.at(id);
-  if (!object.holds_bytes() || object.place() != sweep.queue ||
-      queue_time(now_) - object.slot().queued < sweep.least_age ||
-      start_of(object) - sweep.within.offset >= sweep.within.length ||
-      sweep.bytes + object.size() > 2 * kBlock) {
-    return;
-  }
-  sweep.bytes += object.size();
-  evict(object);
 }
 
 void Shard::evict(Object victim) {
@@ -331,11 +320,7 @@ bool Shard::expire() {
       object = table_.at(deadlines_.extract(deadlines_.begin()).value().second);
     }
     if (!object) return false;
-    const bool leased = object.place() == Place::kLeased;
     refile(object);
-    // Any sweep that came by meanwhile has forgotten it.
-    if (leased && object.holds_bytes() && is_queue(object.place()))
-      list_as_neighbour(object, now_ - options_.timing.span());
   }
   return true;
 }

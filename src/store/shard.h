@@ -13,7 +13,6 @@
 #include "lease/token.h"
 #include "store/counters.h"
 #include "store/index.h"
-#include "store/neighbours.h"
 #include "store/places.h"
 #include "store/policy.h"
 #include "store/write_log.h"
@@ -34,25 +33,15 @@ struct Options {
 };
 
 struct Victim {
-  uint32_t shard = 0;
   uint64_t offset = 0;  // Where its bytes began.
   uint64_t size = 0;
   uint32_t time = 0;  // Of its eviction, as a queue_time.
-  uint32_t age = 0;   // In its queue.
-};
-
-// The eviction of other objects along with a victim.
-struct Sweep {
-  Extent within;
-  Place queue;
-  uint32_t least_age = 0;
-  uint64_t bytes = 0;  // Of those evicted so far.
 };
 
 class Shard {
  public:
-  Shard(segment::Memory& memory, uint32_t number, Arena& arena, Neighbours& neighbours,
-        const Clock& clock, const Options& options);
+  Shard(segment::Memory& memory, uint32_t number, Arena& arena, const Clock& clock,
+        const Options& options);
 
   // Takes over what an earlier process left, and adds the extents in use to `used`.
   Result<> recover(Duration longest_span, std::vector<Extent>& used);
@@ -101,12 +90,7 @@ class Shard {
   void prefetch_token(uint64_t sequence) const { leases_.prefetch(sequence); }
   // The ends of the lists that an object will probably join.
   void prefetch_for_grant() const { places_.prefetch_newest_timer(); }
-  void prefetch_for_release() const { places_.prefetch_back(options_.policy->queue_for(1)); }
-
-  // These follow a queue. They give slots that have been used, and start fetching them.
-  std::optional<uint32_t> guess_front(Place queue) const { return places_.guess_front(queue); }
-  std::optional<uint32_t> guess_next(uint32_t id) const { return places_.guess_next(id); }
-  uint32_t guess_queued(uint32_t id) const { return racy(table_.at(id).slot().queued); }
+  void prefetch_for_release() const { places_.prefetch_back(queue_for(1)); }
 
   // The slot that find() will probably give.
   std::optional<uint32_t> guess_slot(uint64_t hash, const Index::Guessing& guessing) const {
@@ -153,9 +137,6 @@ class Shard {
 
   // Evicts the front of a queue.
   std::optional<Victim> evict(Place queue);
-  // Evicts the object in that slot, if it begins in `sweep`'s range, is in its queue, is old
-  // enough, and keeps the sweep within two blocks' worth.
-  void sweep(uint32_t id, Sweep& sweep);
   void report_eviction(std::string_view key, Version version) const;
   // Handles a bounded number of timers, and says whether more are due.
   bool expire();
@@ -169,9 +150,9 @@ class Shard {
   }
   void add_to_index(const Key& key, Object entry);
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents);
+  bool evict_for_slot();
   void recover_entry(Object object);
   void retire(Object entry, uint64_t hash, bool leave_tombstone);
-  void list_as_neighbour(Object object, Time put);
   void note_bytes(Object object, bool held);
   void note_live(Object object, bool live);
   void retire_value(Object entry);
@@ -187,7 +168,6 @@ class Shard {
 
   uint32_t number_;
   Arena& arena_;
-  Neighbours& neighbours_;
   const Options& options_;
   const std::atomic<Hashing>& hashing_;
   std::atomic<bool> had_grouped_key_{false};  // One that the other Hashing would put elsewhere.

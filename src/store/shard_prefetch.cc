@@ -32,22 +32,12 @@ bool Shard::guess_has_terms(uint32_t id) const {
   return has_terms;
 }
 
-void Shard::prefetch_to_free(uint32_t id) const {
-  const Object object = table_.at(id);
-  ABSL_ANNOTATE_IGNORE_READS_BEGIN();
-  const uint32_t record = racy(object.slot().record);
-  const uint64_t at = object.extents_at();
-  if (uint64_t{record} * 4 + at + sizeof(PackedExtent) <= table_.heap_used()) {
-    const auto* first = reinterpret_cast<const PackedExtent*>(object.record(record) + at);
-    arena_.prefetch_to_recycle(first->unpack(table_.arena_offset()).offset);
-  }
-  ABSL_ANNOTATE_IGNORE_READS_END();
-}
+void Shard::prefetch_to_free(uint32_t id) const { prefetch_around(id); }
 
 void Shard::prefetch_for_put() const {
   table_.prefetch_next();
   log_.prefetch_next();
-  places_.prefetch_back(options_.policy->queue_for(0));
+  places_.prefetch_back(queue_for(0));
 }
 
 }  // namespace leasehold::store

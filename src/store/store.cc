@@ -28,9 +28,9 @@ Store::Store(segment::Memory& memory, const Clock& clock, Options options)
       state_(*memory.at<NodeState>(segment::kStateOffset)),
       bounds_{memory.geometry().arena_offset(), memory.geometry().memory},
       arena_(bounds_),
-      neighbours_(bounds_) {
+      turnover_(bounds_.length) {
   for (uint32_t number = 0; number < kShards; ++number) {
-    shards_[number] = std::make_unique<Shard>(memory, number, arena_, neighbours_, clock, options_);
+    shards_[number] = std::make_unique<Shard>(memory, number, arena_, clock, options_);
   }
 }
 
@@ -87,12 +87,6 @@ Result<> Store::recover(unsigned threads) {
 
 void Store::expire() {
   Index::free_retired();
-  if (arena_.most_free_bytes() > capacity() / 32) arena_.tidy();
-  for (Pocket& pocket : pockets()) {
-    if (pocket.bytes() == 0 || !pocket.mutex.try_lock()) continue;
-    pocket.empty_if_idle(arena_);
-    pocket.mutex.unlock();
-  }
   for (uint32_t number = 0; number < kShards; ++number) {
     while (Guard(*this).lock(number).expire()) {
     }
@@ -119,11 +113,10 @@ Usage Store::usage() const {
   }
   const auto in = [&](Place place) { return bytes[static_cast<size_t>(place)]; };
   Usage usage{.free = arena_.free_bytes(),
-              .evictable = in(Place::kUnread) + in(Place::kRead) + in(Place::kHot),
+              .evictable = in(Place::kUnread) + in(Place::kRead),
               .unread = in(Place::kUnread),
               .leased = in(Place::kLeased),
               .kept = in(Place::kKept)};
-  for (const Pocket& pocket : pockets()) usage.free += pocket.bytes();
   usage.writing =
       capacity() - std::min(capacity(), usage.free + usage.evictable + usage.leased + usage.kept);
   return usage;
@@ -131,7 +124,6 @@ Usage Store::usage() const {
 
 Counters Store::counters() {
   Counters total{};
-  total[kMetadataBytes] = neighbours_.bytes() + arena_.metadata_bytes();
   for (uint32_t number = 0; number < kShards; ++number) {
     const Counters counters = Guard(*this).lock(number).snapshot();
     for (size_t i = 0; i < total.size(); ++i) total[i] += counters[i];

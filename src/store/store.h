@@ -1,13 +1,13 @@
 // A node's objects: shards that each have a lock, over one arena. It does no I/O.
 //
-// Locks are taken in the order pocket, shard, list, arena region, and never two of a kind at once.
+// Locks are taken in the order shard, arena region, and never two of a kind at once.
 #pragma once
 
 #include <memory>
 #include <optional>
 
-#include "store/pocket.h"
 #include "store/shard.h"
+#include "store/turnover.h"
 
 namespace leasehold::store {
 
@@ -21,17 +21,13 @@ struct Usage {
 };
 
 // What one thread remembers between evictions, so that it need not survey every shard for each.
-// It must not outlive its store, whose pocket it names.
 struct Evictor {
-  uint64_t random = 0x9e3779b97f4a7c15;
+  uint64_t random = 0x9e3779b97f4a7c15;  // Decides where it first looks for room.
+  uint64_t near = 0;  // Where it last found or made room. Threads that keep apart share less.
   Place queue = Place::kRead;
-  uint32_t credit = 0;  // How many more victims `queue` may give before the next survey.
-  uint32_t fewest = 0;  // A shard with fewer objects in `queue` shows that the survey is stale.
-  bool sweeps = false;  // Whether its victims take others with them.
-  bool by_age = false;  // Whether those are the next oldest, and not their neighbours.
-  uint64_t near = 0;    // Where it last found or made room. Threads that keep apart share less.
-  uint64_t hand = 0;    // Where it next looks for listed holes.
-  std::optional<uint32_t> pocket;
+  uint32_t shard = 0;
+  uint32_t credit = 0;  // How many more victims those may give before the next survey.
+  uint32_t newest = 0;  // The latest queue_time that such a victim may have.
 };
 
 class Store {
@@ -70,23 +66,10 @@ class Store {
   friend class Guard;
 
   Result<> recover(unsigned threads);
-  Pocket& pocket_of(Evictor& evictor);
-  std::span<Pocket> pockets() const;
-  Extents from_pocket(uint64_t length, Evictor& evictor);
-  Extents refill(uint64_t length, Fit fit, HoleLists::Search search, Evictor& evictor);
-  std::optional<Room> from_arena(uint64_t size, Evictor& evictor, uint64_t patience);
-  std::optional<uint64_t> evict_some(Evictor& evictor, uint64_t wanted);
   const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
   bool could_fit(uint64_t length, uint32_t first_shard) const;
-  std::optional<uint32_t> survey(Evictor& evictor) const;
-  std::optional<uint32_t> sample(Evictor& evictor) const;
-  std::optional<Victim> evict_one(Evictor& evictor);
-
-  // sweep.cc. These two give the bytes that they evicted. Holes of `wanted` bytes or more are left
-  // in the arena, for the caller.
-  uint64_t sweep_block(const Victim& victim, Evictor& evictor, uint64_t wanted);
-  uint64_t sweep_by_age(const Victim& victim, Place queue);
-  void evict_all(const Neighbours::Slots& slots, Sweep& sweep);
+  bool survey(Evictor& evictor) const;
+  std::optional<uint64_t> evict_one(Evictor& evictor);
 
   std::byte* base_;
   const Clock& clock_;
@@ -94,11 +77,7 @@ class Store {
   NodeState& state_;
   Extent bounds_;
   Arena arena_;
-  Neighbours neighbours_;
-  mutable std::array<Pocket, 256> pockets_;
-  std::atomic<uint32_t> pockets_given_{0};
-  // Puts that are emptying the pockets or using what was in them. None is filled meanwhile.
-  std::atomic<uint32_t> emptying_{0};
+  Turnover turnover_;
   alignas(kCacheLine) std::array<std::unique_ptr<Shard>, kShards> shards_;
 };
 
