@@ -31,7 +31,7 @@ Result<Client> Client::open(std::string_view addresses, ClientOptions options) {
 }
 
 std::vector<Maybe<Version>> Client::put_many(std::span<const PutItem> items) const {
-  return client::write_all(*cores_->core(), wire::WriteKind::kPut, items);
+  return client::write_all(*cores_->core(), client::WriteKind::kPut, items);
 }
 
 Maybe<Version> Client::put(std::string_view key, Bytes data, const PutOptions& options) const {
@@ -44,7 +44,7 @@ std::vector<Result<bool>> Client::remove_many(Keys keys) const {
   for (const std::string_view key : keys) items.push_back({key});
   std::vector<Result<bool>> results;
   for (const Maybe<Version>& removed :
-       client::write_all(*cores_->core(), wire::WriteKind::kRemove, items)) {
+       client::write_all(*cores_->core(), client::WriteKind::kRemove, items)) {
     results.push_back(removed.ok() ? Result(removed->has_value()) : Result<bool>(removed.error()));
   }
   return results;

@@ -14,6 +14,8 @@ using wire::Status;
 constexpr Duration kPatience = 1s;
 constexpr Duration kLastPatience = 4s;  // Every copy has failed of late, so all may just be busy.
 constexpr Duration kWatchSlice = 1s;
+constexpr uint8_t kBusyTries = 4;  // At one copy, before the next is asked.
+constexpr uint64_t kGolden = 0x9e3779b97f4a7c15;
 constexpr uint64_t kAlwaysInline = 4 * kKiB;
 constexpr uint64_t kInlineForEachNode = 256 * kKiB;
 
@@ -45,11 +47,12 @@ class Lookups final : public Conversation {
  private:
   void route(const Routes& routes, size_t i, Round& round) {
     Found& item = items_[i];
-    const leasehold::Partition& partition = routes.partition(partition_of(item.hash));
+    const PartitionId id = routes.map.partition_of(item.hash);
+    const leasehold::Partition& partition = routes.partition(id);
     if (std::exchange(item.term, partition.term) != partition.term) item.lacking = 0;
     const size_t copies = std::min<size_t>(partition.chain.size(), 32);
     const size_t first =
-        (item.lacking != 0 ? 0 : (call_.core().salt ^ item.hash >> 12) % 720) + item.turn;
+        (item.lacking != 0 ? 0 : (call_.core().salt ^ id * kGolden >> 32) % 720) + item.turn;
     int best = 0;
     int candidates = 0;
     needed_.resize(items_.size());
@@ -85,15 +88,18 @@ class Lookups final : public Conversation {
 
   bool emit(size_t i, uint32_t id, Lane& lane) override {
     const std::string_view key = keys_[items_[i].index];
-    if (const Found& item = items_[i]; item.conceding) {
+    const Found& item = items_[i];
+    const wire::Search search{item.waited_for, item.lacking != 0};
+    if (item.conceding) {
       wire::append_request(lane.out.text(), id, wire::Concede{key, item.term, item.up_to});
     } else if (want_ == Want::kPresence) {
-      wire::append_request(lane.out.text(), id, wire::Contains{key});
+      wire::append_request(lane.out.text(), id, wire::Contains{key, search});
     } else {
       const uint32_t limit = want_ == Want::kLease || lane.segment ? 0 : inline_limit_;
       wire::append_request(
           lane.out.text(), id,
-          wire::Lookup{key, limit, want_ == Want::kValue && call_.core().options.release});
+          wire::Lookup{key, limit, want_ == Want::kValue && call_.core().options.release, 0,
+                       search});
     }
     return true;
   }
@@ -102,6 +108,8 @@ class Lookups final : public Conversation {
     Found& item = items_[i];
     if (reply.status == Status::kAbsent) {
       on_absent(i, reply);
+    } else if (reply.status == Status::kBusy && !item.conceding) {
+      on_busy(item, reply);
     } else if (reply.status != Status::kOk || item.conceding) {
       const Error error = reply.error();
       call_.note(error);
@@ -112,6 +120,16 @@ class Lookups final : public Conversation {
       item.done = item.present = true;
       if (item.holding && worth_mirroring(*item.holding)) item.holding->key = keys_[item.index];
     }
+  }
+
+  void on_busy(Found& item, const Reply& reply) {
+    call_.note(reply.error());
+    stuck_ = true;
+    wire::Outcome outcome;
+    if (item.waited_for < first_version(item.term) && wire::decode(reply.body, outcome))
+      item.waited_for = outcome.version;
+    if (std::exchange(item.lacking, 0) == 0 && ++item.busy % kBusyTries == 0)
+      item.turn = item.next_turn();
   }
 
   void on_absent(size_t i, const Reply& reply) {

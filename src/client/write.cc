@@ -2,7 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
-#include "base/per_thread.h"
+
 #include "client/head_ticks.h"
 #include "client/lookup.h"
 #include "client/reservations.h"
@@ -50,7 +50,7 @@ struct State {
 
 class Writes final : public Conversation {
  public:
-  Writes(Call& call, wire::WriteKind kind, std::span<const PutItem> items,
+  Writes(Call& call, WriteKind kind, std::span<const PutItem> items,
          std::span<Maybe<Version>> results)
       : call_(call),
         kind_(kind),
@@ -221,22 +221,18 @@ class Writes final : public Conversation {
   bool emit(size_t i, uint32_t id, Lane& lane) override {
     const PutItem& item = items_[i];
     Lane::Sending& sending = lane.sending;
-    if (!std::exchange(sending.begun, kind_ == wire::WriteKind::kPut)) {
-      const State& state = states_[i];
-      std::optional<wire::Write> spare;
-      auto* const own = per_thread<wire::Write>();  // So that the key needs no allocation.
-      wire::Write& write = own != nullptr ? *own : spare.emplace();
-      write.kind = kind_;
-      write.term = state.term;
-      write.id = state.id;
-      write.floor = state.floor;
-      write.first_floor = state.first_floor;
-      write.key = item.key;
-      write.size = size_of(item);
-      write.retention = item.options.retention;
-      write.if_absent = item.options.if_absent;
-      wire::append_request(lane.out.text(), id, write);
-      if (kind_ != wire::WriteKind::kPut) return true;
+    const State& state = states_[i];
+    if (kind_ == WriteKind::kRemove) {
+      wire::append_request(
+          lane.out.text(), id,
+          wire::Remove{state.term, state.id, state.floor, state.first_floor, item.key});
+      return true;
+    }
+    if (!std::exchange(sending.begun, true)) {
+      wire::append_request(
+          lane.out.text(), id,
+          wire::Put{state.term, state.id, state.floor, state.first_floor, item.key, size_of(item),
+                    item.options.retention, item.options.if_absent});
     }
     if (sending.bytes == 0 && item.header.size() < kKiB) lane.add_value(item.header);
     const Bytes rest = sending.bytes < item.header.size()
@@ -286,7 +282,7 @@ class Writes final : public Conversation {
   }
 
   Call& call_;
-  wire::WriteKind kind_;
+  WriteKind kind_;
   std::span<const PutItem> items_;
   std::span<Maybe<Version>> results_;
   absl::InlinedVector<State, 1> states_;
@@ -308,8 +304,7 @@ size_t window_size(std::span<const PutItem> items) {
 
 }  // namespace
 
-std::vector<Maybe<Version>> write_all(Core& core, wire::WriteKind kind,
-                                      std::span<const PutItem> items) {
+std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items) {
   std::vector<Maybe<Version>> results(items.size());
   Duration wait{0};
   for (const PutItem& item : items)

@@ -7,8 +7,9 @@
 
 namespace leasehold::client {
 
+enum class WriteKind : uint8_t { kPut, kRemove };
+
 // A put gives nothing if `if_absent` found the key, and a remove if it did not.
-std::vector<Maybe<Version>> write_all(Core& core, wire::WriteKind kind,
-                                      std::span<const PutItem> items);
+std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items);
 
 }  // namespace leasehold::client

@@ -6,8 +6,6 @@
 namespace leasehold::cluster {
 namespace {
 
-using wire::Origin;
-
 TEST_F(OneNode, AChainWithAMemberDownTakesNoWrite) {
   adopt({1, {in_sync(0), in_sync(1)}}, 1);
   EXPECT_EQ(write({})->status, Status::kBusy);
@@ -41,25 +39,31 @@ TEST_F(OneNode, ComplainsSoonOfAPeerOutOfReachAndLateOfABusyOne) {
   EXPECT_EQ(engine_.report().unreachable, std::vector<NodeId>{1});
 }
 
+TEST_F(OneNode, AReadWaitsOnlyForTheWriteThatItFirstMet) {
+  adopt({2, {in_sync(0), joining(1, 2)}});
+  write({.id = 1});
+  write({.id = 2});
+  const wire::Search search{look_for({}).version};
+  EXPECT_EQ(look_for(search).status, Status::kBusy);
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(contains(), Status::kBusy);
+  EXPECT_EQ(look_for(search).status, Status::kOk);
+  adopt({3, {in_sync(0), joining(2, 3)}});
+  EXPECT_EQ(look_for(search).status, Status::kBusy);
+}
+
+TEST_F(OneNode, AKeyThatIsRemovedWithoutPauseMissesOnceOneRemoveHasReachedEveryCopy) {
+  adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
+  for (const uint64_t id : {1, 2, 3}) write({.kind = Kind::kRemove, .id = id});
+  const wire::Search search{look_for({}).version};
+  EXPECT_EQ(look_for({first_version(2)}).status, Status::kBusy);
+  next_copy_answers(Status::kAbsent);
+  EXPECT_EQ(look_for(search).status, Status::kAbsent);
+}
+
 TEST_F(OneNode, AFloorFromAnEarlierProcessIsStale) {
   adopt({1, {in_sync(0), in_sync(1)}});
   EXPECT_EQ(write({.floor = first_version(1) + 1'000'000})->status, Status::kStale);
-}
-
-// By the next tick, the retry of another count may have raised the fence again.
-TEST_F(OneNode, ANewCountThatIsStaleGoesAgainAtOnce) {
-  adopt({1, {in_sync(1), in_sync(0)}});
-  const Version fence = first_version(1) + 1000;
-  Context here = context();
-  const auto head_refuses = [&] {
-    engine_.chain.on_reply(here, {.status = Status::kStale, .id = sent_header_.id}, {fence});
-  };
-  engine_.chain.count(engine_.replica.lock(here, key_.partition()), key_, first_version(1), 1);
-  head_refuses();
-  EXPECT_EQ(sent_.floor, fence);
-  const uint32_t second = sent_header_.id;
-  head_refuses();
-  EXPECT_EQ(sent_header_.id, second);
 }
 
 TEST_F(OneNode, ACopyThatWasErasedDoesNotVouchForARetry) {
@@ -79,24 +83,25 @@ TEST_F(OneNode, APutIsExposedToAJoinerThatCameAfterItBegan) {
   adopt({1, {in_sync(0), in_sync(1)}});
   write({});
   adopt({2, {in_sync(0), in_sync(1), joining(2, 2)}});
-  EXPECT_FALSE(sent_.relayed.exposed);
+  EXPECT_FALSE(sent_.exposed);
   adopt({3, {in_sync(0), joining(2, 2)}});
-  EXPECT_TRUE(sent_.relayed.exposed);
+  EXPECT_TRUE(sent_.exposed);
 }
 
 TEST_F(OneNode, AFullJoinerRefusesAKeptPutUnlessItWasExposed) {
   adopt({2, {in_sync(1), joining(0, 2)}});
   for (const bool exposed : {false, true}) {
     const auto answer = std::make_shared<Answer>();
-    const wire::Write put{
-        .origin = Origin::kChain,
-        .term = 2,
-        .id = 1,
-        .key = "key",
-        .retention = {.keep = true},
-        .relayed = {.version = first_version(1), .resent = true, .exposed = exposed}};
+    const Operation put{.origin = Origin::kChain,
+                        .term = 2,
+                        .id = 1,
+                        .key = "key",
+                        .retention = {.keep = true},
+                        .version = first_version(1),
+                        .resent = true,
+                        .exposed = exposed};
     Context here = context();
-    engine_.chain.submit(engine_.replica.lock(here, key_.partition()), {put, key_.hash, {answer}});
+    submit(engine_.replica.lock(here, key_.partition()), {put, key_.hash, {answer}});
     EXPECT_EQ(answer->status, exposed ? Status::kNoCopy : Status::kFull);
   }
 }
@@ -113,37 +118,13 @@ TEST_F(OneNode, AValueOnItsWayToAJoinerIsNotAbsentThoughItsTtlHasEnded) {
   EXPECT_EQ(contains(), Status::kAbsent);
 }
 
-TEST_F(OneNode, ACountThatIsSentAgainCountsOnce) {
-  adopt({1, {in_sync(1), in_sync(0)}});
-  write({.origin = Origin::kChain, .retention = {.reads = 3}, .relayed = {.version = 7}});
-  for (const bool resent : {false, true}) {
-    write({.kind = wire::WriteKind::kCount,
-           .origin = Origin::kChain,
-           .id = 2,
-           .target = 7,
-           .relayed = {.version = 8, .resent = resent, .verified = 1}});
-  }
-  EXPECT_EQ(terms().verified, 1);
-}
-
-TEST_F(OneNode, ALeaseCountsOnceOnAJoinerThoughItsFillAndItsHintBothTellOfIt) {
-  adopt({2, {in_sync(1), joining(0, 2)}});
-  write({.origin = Origin::kFill,
-         .retention = {.reads = 3},
-         .relayed = {.version = 7, .granted = 1}});
-  for (const int32_t leases : {1, 2}) {
-    take_hint({key_.text, 7, 1, leases});
-    EXPECT_EQ(terms().granted, leases);
-  }
-}
-
 TEST_F(OneNode, AShortChainAboveALayerRemovesWithoutAcknowledging) {
   adopt({1, {in_sync(0), in_sync(1)}, {{in_sync(2)}}});
   write({});
   next_copy_answers(Status::kOk);
   adopt({2, {in_sync(0)}, {{in_sync(2)}}});
   EXPECT_EQ(write({.id = 2})->status, Status::kBusy);
-  EXPECT_EQ(write({.kind = wire::WriteKind::kRemove, .id = 3})->status, Status::kUnsure);
+  EXPECT_EQ(write({.kind = Kind::kRemove, .id = 3})->status, Status::kUnsure);
   EXPECT_EQ(contains(), Status::kAbsent);
 }
 
@@ -163,13 +144,12 @@ TEST_F(OneNode, ARemoveThatWasDoneAloneGoesDownTheChainWhenItIsRetried) {
   adopt({1, {in_sync(0), in_sync(1)}});
   write({});
   next_copy_answers(Status::kOk);
-  write({.kind = wire::WriteKind::kRemove, .id = 2});
+  write({.kind = Kind::kRemove, .id = 2});
   adopt(with_old_copy(2, {in_sync(0)}));
   adopt(with_old_copy(3, {in_sync(0), joining(1, 3)}));
-  const auto answer =
-      write({.kind = wire::WriteKind::kRemove, .id = 2, .first_floor = first_version(1)});
+  const auto answer = write({.kind = Kind::kRemove, .id = 2, .first_floor = first_version(1)});
   EXPECT_EQ(answer->status, std::nullopt);
-  EXPECT_EQ(sent_.kind, wire::WriteKind::kRemove);
+  EXPECT_EQ(sent_.kind, Kind::kRemove);
   next_copy_answers(Status::kOk);
   EXPECT_EQ(answer->status, Status::kOk);
 }
@@ -177,8 +157,7 @@ TEST_F(OneNode, ARemoveThatWasDoneAloneGoesDownTheChainWhenItIsRetried) {
 TEST_F(OneNode, AMissNamesItsTermSoThatAClientWithAnOldMapAsksAgain) {
   for (const Term term : {1, 2}) {
     adopt({term, {in_sync(0), in_sync(1)}});
-    Context here = context();
-    EXPECT_EQ(engine_.reads.absent_up_to(here, key_.text) >> kTermShift, term);
+    EXPECT_EQ(look_for({}).version >> kTermShift, term);
   }
 }
 
@@ -208,17 +187,16 @@ TEST_F(OneNode, AMissWaitsForACopyThatIsDownAndMayHaveLeftAlready) {
 
 TEST_F(OneNode, AnUnacknowledgedRemoveAboveALayerIsNoMissYet) {
   adopt({.term = 2, .chain = {in_sync(0)}, .dormant = {{in_sync(2)}}, .fallback = {.margin = 1}});
-  EXPECT_EQ(write({.kind = wire::WriteKind::kRemove})->status, Status::kTooOld);
+  EXPECT_EQ(write({.kind = Kind::kRemove})->status, Status::kTooOld);
   EXPECT_EQ(contains(), Status::kBusy);
 }
 
 TEST_F(OneNode, ACopyInSyncServesAValueThatTheHeadRecordsAsMissing) {
   adopt(with_old_copy(2, {in_sync(2), in_sync(0), joining(3, 2)}));
-  write({.origin = Origin::kChain, .relayed = {.version = first_version(2) + 1}});
+  write({.origin = Origin::kChain, .version = first_version(2) + 1});
   next_copy_answers(Status::kOk);
-  const auto answer = write({.kind = wire::WriteKind::kCheck,
-                             .origin = Origin::kChain,
-                             .relayed = {.version = first_version(2) + 2}});
+  const auto answer =
+      write({.kind = Kind::kRecordMiss, .origin = Origin::kChain, .version = first_version(2) + 2});
   EXPECT_EQ(contains(), Status::kOk);
   next_copy_answers(Status::kOk);
   EXPECT_EQ(answer->status, Status::kOk);
@@ -296,7 +274,7 @@ TEST_F(OneNode, ASurveyNamesAPutInFlightButDoesNotListIt) {
 
 TEST_F(OneNode, ASurveyNamesAnUncheckedOldValueButDoesNotListIt) {
   adopt({1, {in_sync(1), in_sync(0)}});
-  write({.origin = Origin::kChain, .relayed = {.version = first_version(1) + 1}});
+  write({.origin = Origin::kChain, .version = first_version(1) + 1});
   adopt({.term = 3,
          .chain = {in_sync(1), joining(0, 3)},
          .fallback = {.margin = 1, .old_copies = {{0, 1}}}});
@@ -313,18 +291,18 @@ TEST_F(OneNode, ASurveyTellsOfAHolderThatItCannotReach) {
 
 TEST_F(OneNode, AMergeLetsATombstoneBeatTheValueThatLeftIt) {
   adopt({.term = 4, .chain = {in_sync(0)}, .dormant = {{in_sync(2)}}, .fallback = {.merging = 4}});
-  for (const auto kind : {wire::WriteKind::kPut, wire::WriteKind::kRemove, wire::WriteKind::kPut})
-    write({.kind = kind, .origin = Origin::kRestore, .relayed = {.version = first_version(1)}});
+  for (const auto kind : {Kind::kPut, Kind::kRemove, Kind::kPut})
+    write({.kind = kind, .origin = Origin::kRestore, .version = first_version(1)});
   adopt({5, {in_sync(0)}});
   EXPECT_EQ(contains(), Status::kAbsent);
 }
 
 TEST_F(OneNode, AMergeServesNoOldValueAndKeepsTheNewest) {
   adopt({1, {in_sync(1), in_sync(0)}});
-  write({.origin = Origin::kChain, .relayed = {.version = first_version(1) + 5}});
+  write({.origin = Origin::kChain, .version = first_version(1) + 5});
   adopt({.term = 4, .chain = {in_sync(0)}, .dormant = {{in_sync(2)}}, .fallback = {.merging = 4}});
   for (const Version sequence : {7, 6})
-    write({.origin = Origin::kRestore, .relayed = {.version = first_version(1) + sequence}});
+    write({.origin = Origin::kRestore, .version = first_version(1) + sequence});
   EXPECT_EQ(contains(), Status::kUnknown);
   adopt({5, {in_sync(0)}});
   EXPECT_EQ(contains(), Status::kOk);
@@ -333,24 +311,13 @@ TEST_F(OneNode, AMergeServesNoOldValueAndKeepsTheNewest) {
 
 TEST_F(OneNode, AJoinerRefusesAValueWithATtlThatWasLongOnItsWay) {
   adopt({2, {in_sync(1), joining(0, 2)}});
-  wire::Write fill{
-      .origin = Origin::kFill, .floor = engine_.replica.ticks(), .retention = {.ttl = 1s}};
+  Operation fill{
+      .origin = Origin::kFill, .retention = {.ttl = 1s}, .sent_at = engine_.replica.ticks()};
   clock_.advance(1s);  // With no tick, as if the process had been stopped.
   EXPECT_EQ(write(fill)->status, Status::kStale);
   pass(20ms);
-  fill.floor = engine_.replica.ticks();
+  fill.sent_at = engine_.replica.ticks();
   EXPECT_EQ(write(fill)->status, Status::kOk);
-}
-
-TEST_F(OneNode, AnObjectWhoseLeaseWasNeverHeardOfBecomesEvictableOnceAnotherCopySaysSo) {
-  adopt({1, {in_sync(1), in_sync(0)}});
-  write({.origin = Origin::kChain, .retention = {.reads = 1}, .relayed = {.version = 7}});
-  for (int ticks = 0; ticks < 10'000 && hinted_ != wire::Hint::kStillKept; ++ticks) pass(1s);
-  ASSERT_EQ(hinted_, wire::Hint::kStillKept);
-  EXPECT_EQ(entry().place(), store::Place::kKept);
-  take_hint({key_.text, 7, wire::Hint::kSpent});
-  pass(1min);
-  EXPECT_TRUE(store::is_queue(entry().place()));
 }
 
 TEST_F(OneNode, TombstonesForAnOldCopyAreReportedLongBeforeTheyFillTheTable) {
@@ -367,7 +334,7 @@ TEST_F(OneNode, AMergeThatLosesALayerDropsWhatItBroughtAndKeepsNewWrites) {
          .chain = {in_sync(0, 3), in_sync(1, 3)},
          .dormant = {{in_sync(2)}},
          .fallback = {.merging = 3}});
-  write({.origin = Origin::kRestore, .relayed = {.version = first_version(1)}});
+  write({.origin = Origin::kRestore, .version = first_version(1)});
   next_copy_answers(Status::kOk);
   const leasehold::Partition lost{
       .term = 5, .chain = {in_sync(0, 3), in_sync(1, 3)}, .fallback = {.void_before = 3}};

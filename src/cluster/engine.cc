@@ -1,6 +1,7 @@
 #include "cluster/engine.h"
 
 #include "base/probe.h"
+#include "replication/chain.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -16,27 +17,26 @@ constexpr uint64_t kSlowestBytesPerMs = 20'000;
 // Silent means no answer to this write or any other, for longer than its bytes could take.
 bool silent(const Peer& peer, const Pending& pending, Time now, Time raw_now) {
   const Duration limit = (peer.out_of_reach ? kPatience : kBusyPatience) +
-                         std::chrono::milliseconds(pending.write.size / kSlowestBytesPerMs);
+                         std::chrono::milliseconds(pending.op.size / kSlowestBytesPerMs);
   return !peer.retired && pending.attempt.since != Time(0) && now - pending.attempt.since > limit &&
          raw_now - Time(peer.heard_at.load()) > limit;
 }
 
 bool is_idle(const Partition& partition) {
   const Role& role = partition.role;
-  return partition.pending.empty() && partition.counts.empty() && !role.repairs &&
-         !role.handing_over && !role.unchecked && !role.missed_writes && !role.sheds &&
-         partition.sweep_cursor == kEndPosition;
+  return partition.pending.empty() && !role.repairs && !role.handing_over && !role.unchecked &&
+         !role.missed_writes && !role.sheds && partition.sweep_cursor == kEndPosition;
 }
 
 }  // namespace
 
 Engine::Engine(store::Store& store, const Clock& clock, const EngineOptions& options)
     : replica(store, clock, options.self, options.lone_origin),
-      chain(replica),
-      reads(replica, chain, options.token_secret),
+      reads(replica, options.token_secret),
       rooms(store, clock, options.stall_timeout),
       piece_size(options.piece_size),
-      repair_(chain, options.repair_rate),
+      repair_(options.repair_rate),
+      audit_(replica),
       tick_clock_(clock),
       last_tick_(tick_clock_.now()) {}
 
@@ -61,24 +61,31 @@ void Engine::tick(Context& context) {
 
   control::Report report;
   size_t sweep_budget = kSweepBudget;
-  for (uint32_t shard = 0; shard < store::kShards; ++shard) {
-    const Locked first = replica.lock(context, shard);
-    first.extras.watchers.expire(first.shard.now());
-    for (uint32_t id = shard; id < kPartitions && !replica.alone(); id += store::kShards) {
-      tend(context, id, sweep_budget, report);
-    }
-  }
-  if (!replica.alone()) reads.queries.audit(context);
+  for (uint32_t shard = 0; shard < store::kShards; ++shard)
+    tend_shard(context, shard, sweep_budget, report);
+  if (!replica.alone()) audit_.step(context);
   if (queues != nullptr) queues->tick(context);
   leave(context);
   const Lock lock(mutex_);
   report_ = std::move(report);
 }
 
+void Engine::tend_shard(Context& context, uint32_t shard, size_t& sweep_budget,
+                        control::Report& report) {
+  const Locked first = replica.lock(context, shard);
+  first.extras.watchers.expire(first.shard.now());
+  const auto wanted = std::exchange(first.extras.to_tend, {});
+  if (wanted.none() || replica.alone()) return;
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    if (wanted[i]) tend(context, i * store::kShards + shard, sweep_budget, report);
+  }
+}
+
 // Lets go of the lock between steps, so that clients come first.
 void Engine::tend(Context& context, PartitionId id, size_t& sweep_budget, control::Report& report) {
   if (is_idle(replica.lock(context, id).partition)) return;
-  chain.pump(replica.lock(context, id));
+  replica.lock(context, id).needs_tending();
+  pump(replica.lock(context, id));
   size_t urgent = replica.lock(context, id).partition.role.since != 0 ? kUrgentSweep : 0;
   for (size_t swept = 1; swept > 0 && (sweep_budget > 0 || urgent > 0); context.guard.unlock()) {
     const Locked at = replica.lock(context, id);
@@ -90,15 +97,15 @@ void Engine::tend(Context& context, PartitionId id, size_t& sweep_budget, contro
   while (repair_.step(replica.lock(context, id))) context.guard.unlock();
 
   const Locked at = replica.lock(context, id);
-  const Role& role = at.partition.role;
+  const Role& role = at.role();
   if (role.sheds && role.in_chain && at.partition.ready && sweep_budget > 0 && replica.cramped(at))
-    sweep_budget -= std::min(sweep_budget, Queries::shed(at));
+    sweep_budget -= std::min(sweep_budget, shed_tombstones(at));
   add_to(report, at);
 }
 
 void Engine::add_to(control::Report& report, const Locked& at) {
   const PartitionId id = at.id;
-  const Role& role = at.partition.role;
+  const Role& role = at.role();
   if (Repair::finished(at.partition)) {
     (role.checks()                         ? report.checked
      : role.repairs == wire::Origin::kFill ? report.filled
@@ -117,11 +124,10 @@ void Engine::add_to(control::Report& report, const Locked& at) {
       std::count(report.unreachable.begin(), report.unreachable.end(), role.next->member.id) > 0)
     return;
   const Time raw_now = replica.clock().now();
-  if (std::any_of(at.partition.pending.begin(), at.partition.pending.end(),
-                  [&](const Pending& each) {
-                    return each.write.term == role.term &&
-                           silent(*role.next, each, at.shard.now(), raw_now);
-                  })) {
+  if (std::any_of(
+          at.partition.pending.begin(), at.partition.pending.end(), [&](const Pending& each) {
+            return each.op.term == role.term && silent(*role.next, each, at.shard.now(), raw_now);
+          })) {
     report.unreachable.push_back(role.next->member.id);
   }
 }
@@ -141,7 +147,8 @@ bool Engine::on_peer_reply(Context& context, Peer& peer, const wire::Header& hea
   if (header.id >= QueueService::kFirstId && queues != nullptr) {
     queues->on_peer_reply(context, header, outcome);
   } else {
-    chain.on_reply(context, header, outcome);
+    on_reply(replica.lock(context, header.id % kPartitions), header.id, header.status,
+             outcome.version);
   }
   return true;
 }

@@ -2,6 +2,7 @@
 // it, each with its own Context; only one calls tick().
 #pragma once
 
+#include "cluster/queries.h"
 #include "cluster/queue_service.h"
 #include "cluster/reads.h"
 #include "cluster/repair.h"
@@ -52,7 +53,7 @@ class Engine final : public control::DataPlane {
   void leave(Context& context);
 
   Replica replica;
-  Chain chain;
+
   Reads reads;
   RoomQueue rooms;
   QueueService* queues = nullptr;  // Set before any thread uses the engine.
@@ -62,10 +63,12 @@ class Engine final : public control::DataPlane {
   std::atomic<uint64_t> protocol_errors{0};
 
  private:
+  void tend_shard(Context& context, uint32_t shard, size_t& sweep_budget, control::Report& report);
   void tend(Context& context, PartitionId id, size_t& sweep_budget, control::Report& report);
   void add_to(control::Report& report, const Locked& at);
 
   Repair repair_;
+  Audit audit_;
   ForwardTime tick_clock_;
   Time last_tick_;
   Mutex mutex_;

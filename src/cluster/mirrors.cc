@@ -4,7 +4,6 @@ namespace leasehold::cluster {
 namespace {
 
 using store::Object;
-using wire::Status;
 
 constexpr size_t kMaxClaims = 256;   // For each shard.
 constexpr Duration kClaimTime = 3s;  // Without any bytes arriving.
@@ -35,7 +34,7 @@ Status Mirrors::find(const Locked& at, const Key& key, const std::weak_ptr<Outle
 }
 
 void Mirrors::extend_claim(Context& context, const Upload& upload) {
-  const uint64_t hash = hash_key(mirror_key(upload.write.key, upload.write.target));
+  const uint64_t hash = hash_key(mirror_key(upload.op.key, upload.op.version));
   const Locked at = replica_.lock(context, replica_.partition_of(hash));
   Claims& claims = claims_[at.shard.number()];
   if (const auto claim = claims.find(hash); claim != claims.end())
@@ -72,13 +71,13 @@ wire::Feeder Mirrors::place(Rosters& rosters, uint64_t hash, NodeId node, Time n
 }
 
 void Mirrors::finish(Context& context, Upload upload) {
-  const std::string joined = mirror_key(upload.write.key, upload.write.target);
+  const std::string joined = mirror_key(upload.op.key, upload.op.version);
   const Key key(joined);
   const Locked at = replica_.lock(context, replica_.partition_of(key.hash));
   Object object;
   if (upload.room) {
     const store::Description description{.key = joined,
-                                         .version = upload.write.target,
+                                         .version = upload.op.version,
                                          .flags = store::kMirror,
                                          .heat = 1,
                                          .checksums = upload.chunker.checksums()};
@@ -87,8 +86,7 @@ void Mirrors::finish(Context& context, Upload upload) {
   if (object) at.shard.publish(key, object);
   claims_[at.shard.number()].erase(key.hash);
   at.extras.watchers.wake(key.hash);
-  upload.waiter.reply(object || upload.write.kind == wire::WriteKind::kRemove ? Status::kOk
-                                                                              : Status::kFull);
+  upload.waiter.reply(object || upload.op.kind == Kind::kRemove ? Status::kOk : Status::kFull);
 }
 
 }  // namespace leasehold::cluster

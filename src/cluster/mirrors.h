@@ -6,7 +6,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "cluster/replica.h"
+#include "cluster/types.h"
 
 namespace leasehold::cluster {
 

@@ -1,7 +1,7 @@
 // The engine's view of the work queues, which src/queue builds on top of it.
 #pragma once
 
-#include "cluster/environment.h"
+#include "cluster/types.h"
 #include "wire/frame_reader.h"
 
 namespace leasehold::cluster {
@@ -10,7 +10,7 @@ class QueueService {
  public:
   // Frames of this type and above are the service's, and so are requests to peers with these ids.
   static constexpr wire::Type kFirstType{64};
-  static constexpr uint32_t kFirstId = 1U << 31;
+  static constexpr uint32_t kFirstId = replication::kFirstForeignId;
 
   virtual ~QueueService() = default;
   // Called before the replica adopts the map, and so before it erases anything.

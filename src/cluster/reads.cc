@@ -3,32 +3,77 @@
 #include <bit>
 
 #include "base/probe.h"
-#include "cluster/room_queue.h"
+#include "cluster/queries.h"
+#include "replication/chain.h"
+#include "replication/checks.h"
+#include "replication/misses.h"
+#include "replication/read_counts.h"
 
 namespace leasehold::cluster {
 namespace {
 
 using store::kShards;
 using store::Object;
-using wire::Status;
+using Answer = Reads::Answer;
 
 constexpr size_t kListPage = 256;
 constexpr size_t kMaxWatchers = 32768;  // For each shard.
 constexpr Duration kLongestWatch = 10s;
-// A hot object is hinted again when it has been idle, and otherwise for one grant in so many.
-constexpr uint32_t kIdleQueueTime = store::queue_time(100ms);
-constexpr uint64_t kHintEvery = 64;
 
-bool worth_a_hint(const Locked& at, Object object, uint32_t grants = 1) {
-  if (at.partition.role.others.empty() || object.has(store::kMirror)) return false;
-  const bool queued = store::is_queue(object.place());
-  return object.counted() || object.slot().heat < store::kMaxHeat ||
-         (queued && store::queue_time(at.shard.now()) - object.slot().queued > kIdleQueueTime) ||
-         -at.shard.counters()[store::kGrants] % kHintEvery < grants;
+// Whether the write began here after the read first found the key busy. What this copy has
+// published was then the last copy's value at some time during the read.
+bool came_later(const Locked& at, const Pending& write, Version waited_for) {
+  return waited_for >= first_version(at.role().term) && write.op.version > waited_for &&
+         !write.op.resent && write.blocks_reads();
+}
+
+Status find_settled(const Locked& at, const Key& key, bool missed_elsewhere, Object object) {
+  if (!at.shard.readable(object)) {
+    if (object || !at.role().incomplete())
+      return may_miss(at, key) ? Status::kAbsent : Status::kBusy;
+    ask_for_restore(at, key);
+    return Status::kUnknown;
+  }
+  if (at.in_doubt(object)) {
+    LH_PROBE("reads.value_in_doubt");
+    confirm(at, key);
+    return Status::kBusy;
+  }
+  if (!missed_elsewhere || !object.counted()) return Status::kOk;
+  // Either the other copy has served its last read, or it has been put since.
+  LH_PROBE("reads.copies_disagree");
+  ask_if_still_kept(at, object);
+  return Status::kBusy;
+}
+
+Answer find(const Locked& at, const Key& key, const wire::Search& search, Object& object) {
+  if (!at.answers_reads()) return {Status::kWrongNode};
+  object = at.find(key);
+  Version up_to = at.state().last_version;
+  if (const Pending* pending = at.pending_for(key)) {
+    if (came_later(at, *pending, search.waited_for)) {
+      LH_PROBE("reads.passed_a_later_write");
+      up_to = pending->op.version - 1;
+    } else if (pending->blocks_reads() || !at.shard.readable(object)) {
+      // Even a value whose ttl has ended here may be on its way to a copy that would serve it.
+      return {Status::kBusy, pending->repair ? 0 : pending->op.version};
+    }
+  }
+  const Status status = find_settled(at, key, search.missed_elsewhere, object);
+  start_follow_ups(at);
+  if (status != Status::kAbsent || at.replica.alone()) return {status};
+  return {status, std::max(up_to, first_version(at.role().term))};
+}
+
+uint64_t grant_on(const Locked& at, Object object, uint32_t count) {
+  const bool hinted = worth_a_hint(at, object, count);
+  const uint64_t sequence = at.shard.grant(object, count);
+  if (hinted) note_grant(at, object);
+  return sequence;
 }
 
 void add_page(const Locked& at, const wire::List& request, wire::Survey& survey) {
-  const Role& role = at.partition.role;
+  const Role& role = at.role();
   std::vector<Object> entries;
   survey.listing.next = at.shard.scan(at.id, request.from, kListPage, entries);
   for (const Object entry : entries) {
@@ -46,8 +91,8 @@ void add_page(const Locked& at, const wire::List& request, wire::Survey& survey)
   for (const Pending& pending : at.partition.pending) {
     const uint32_t position = position_of(pending.hash);
     if (pending.hold != Hold::kNothing && position >= request.from &&
-        position < survey.listing.next && pending.write.key.starts_with(request.prefix))
-      survey.unsettled.push_back(pending.write.key);
+        position < survey.listing.next && pending.op.key.starts_with(request.prefix))
+      survey.unsettled.push_back(pending.op.key);
   }
 }
 
@@ -67,58 +112,32 @@ void describe_for_reader(const store::Shard& shard, Object object, wire::Grant& 
     grant.extents.back().length -= store::footprint(grant.size) - grant.size;
 }
 
-Status Reads::find(const Locked& at, const Key& key, Object& object) {
-  if (!at.answers_reads()) return Status::kWrongNode;
-  const Pending* pending = at.partition.pending_for(key);
-  if (pending != nullptr && pending->blocks_reads()) return Status::kBusy;
-  object = at.find(key);
-  if (at.shard.readable(object)) {
-    if (!at.in_doubt(object)) return Status::kOk;
-    LH_PROBE("reads.value_in_doubt");
-    chain_.confirm(at, key);
-    return Status::kBusy;
-  }
-  // A value whose ttl has ended here may be on its way to a copy that would then serve it.
-  if (pending != nullptr) return Status::kBusy;
-  if (!object && at.partition.role.incomplete()) {
-    Queries::ask_for(at, key);
-    return Status::kUnknown;
-  }
-  return chain_.may_miss(at, key) ? Status::kAbsent : Status::kBusy;
-}
-
-Status Reads::lookup(Context& context, const wire::Lookup& request, uint64_t hash,
+Answer Reads::lookup(Context& context, const wire::Lookup& request, uint64_t hash,
                      const std::weak_ptr<Outlet>& asker, wire::Grant& grant) {
   const bool mirror = request.mirror != 0;
   const std::string joined = mirror ? mirror_key(request.key, request.mirror) : "";
   const Key key = mirror ? Key(joined) : Key(request.key, hash);
-  const Locked at = replica_.lock(context, key.partition());
+  const Locked at = replica_.lock(context, key);
   Object object;
-  const Status status = mirror ? mirrors.find(at, key, asker, object) : find(at, key, object);
-  if (status == Status::kAbsent && !mirror) ++at.shard.counters()[store::kMisses];
-  if (status != Status::kOk) return status;
+  const Answer found =
+      mirror ? Answer{mirrors.find(at, key, asker, object)} : find(at, key, request.search, object);
+  if (found.status == Status::kAbsent && !mirror) ++at.shard.counters()[store::kMisses];
+  if (found.status != Status::kOk) return found;
 
-  grant.token = token_for(at.shard, object, grant_on(at, key, object, 1));
+  grant.token = token_for(at.shard, object, grant_on(at, object, 1));
   grant.ttl = replica_.store().options().timing.ttl;
   describe_for_reader(at.shard, object, grant);
-  return Status::kOk;
+  return found;
 }
 
 // A hint tells of one lease, so those that must all be told of are granted one by one.
 void Reads::grant_more(Context& context, const Key& key, const wire::TokenBytes& granted,
                        uint32_t count) {
-  const Locked at = replica_.lock(context, key.partition());
+  const Locked at = replica_.lock(context, key);
   const Object object = at.shard.table().at(std::bit_cast<lease::Token>(granted).slot / kShards);
   for (; count > 0 && (object.counted() || object.slot().heat < store::kMaxHeat); --count)
-    grant_on(at, key, object, 1);
-  if (count > 0) grant_on(at, key, object, count);
-}
-
-uint64_t Reads::grant_on(const Locked& at, const Key& key, Object object, uint32_t count) {
-  const bool hinted = worth_a_hint(at, object, count);
-  const uint64_t sequence = at.shard.grant(object, count);
-  if (hinted) send_hint(at, key, object, 1);
-  return sequence;
+    grant_on(at, object, 1);
+  if (count > 0) grant_on(at, object, count);
 }
 
 wire::TokenBytes Reads::token_for(const store::Shard& shard, Object object,
@@ -149,31 +168,13 @@ bool Reads::release(Context& context, std::span<const lease::Token> tokens,
   const Object object = shard.holder_of(tokens[0].slot / kShards, tokens[0].generation);
   if (object && !object.counted()) return shard.release_all(object, tokens);
   bool last = false;
-  for (size_t i = 0; i < tokens.size(); ++i)
-    last |= release_counted(context, tokens[i], verified[i]);
-  return last;
-}
-
-// The object has `reads`, or is gone.
-bool Reads::release_counted(Context& context, const lease::Token& token, bool verified) {
-  store::Shard& shard = context.guard.lock(token.slot % kShards);
-  const Object object = shard.holder_of(token.slot / kShards, token.generation);
-  if (!object) {
-    ++shard.counters()[store::kStaleReleases];
-    return false;
-  }
-  // A read counts even if this node has left the partition since, and the release frees its copy.
-  const std::string counted(object.key());
-  const Version version = object.version();
-  const bool stays = shard.readable(object);
-  if (shard.release(object, token.sequence, verified) != lease::Released::kCounted) return false;
-  const bool last = !object.slot().lease.held(shard.now());
-  const Key key(counted);
-  const Locked at = replica_.lock(context, key.partition());
-  if (verified) {
-    chain_.count(at, key, version, token.check);
-  } else if (stays) {
-    send_hint(at, key, object, -1);
+  for (size_t i = 0; i < tokens.size(); ++i) {
+    // Each release may free it.
+    if (const Object held = shard.holder_of(tokens[i].slot / kShards, tokens[i].generation)) {
+      last |= release_counted(replica_, context, shard, held, tokens[i].sequence, verified[i]);
+    } else {
+      ++shard.counters()[store::kStaleReleases];
+    }
   }
   return last;
 }
@@ -189,44 +190,41 @@ Status Reads::renew(Context& context, wire::TokenBytes& token) {
   token = token_for(shard, object, *sequence);
   sign(token);
   const Key key(object.key());
-  const Locked at = replica_.lock(context, key.partition());
-  if (worth_a_hint(at, object)) send_hint(at, key, object, 1);
+  const Locked at = replica_.lock(context, key);
+  if (worth_a_hint(at, object)) note_grant(at, object);
   return Status::kOk;
 }
 
-Status Reads::contains(Context& context, std::string_view key) {
-  const Key hashed(key);
+Answer Reads::contains(Context& context, const wire::Contains& request) {
+  const Key key(request.key);
   Object object;
-  return find(replica_.lock(context, hashed.partition()), hashed, object);
-}
-
-Version Reads::absent_up_to(Context& context, std::string_view key) {
-  if (replica_.alone()) return 0;
-  const Locked at = replica_.lock(context, Key(key).partition());
-  return std::max(replica_.store().state().partitions[at.id].last_version,
-                  first_version(at.partition.role.term));
+  return find(replica_.lock(context, key), key, request.search, object);
 }
 
 Status Reads::concede(Context& context, const wire::Concede& request) {
   const Key key(request.key);
-  const Locked at = replica_.lock(context, key.partition());
-  const Role& role = at.partition.role;
+  const Locked at = replica_.lock(context, key);
+  const Role& role = at.role();
   if (!role.in_chain || role.term != request.term) return Status::kWrongNode;
   // In an earlier term, the head may have seen no need to record the miss.
   if (role.records_misses && request.up_to < first_version(role.term)) return Status::kBusy;
   if (!at.partition.ready)
     return role.returned() || role.records_misses ? Status::kBusy : Status::kAbsent;
-  if (at.partition.pending_for(key) != nullptr) return Status::kBusy;
+  if (at.pending_for(key) != nullptr) return Status::kBusy;
   const Object entry = at.shard.find(key);
-  if (!at.shard.readable(entry)) return chain_.may_miss(at, key) ? Status::kAbsent : Status::kBusy;
+  if (!at.shard.readable(entry)) {
+    const bool lasts = may_miss(at, key);
+    start_follow_ups(at);
+    return lasts ? Status::kAbsent : Status::kBusy;
+  }
   if (role.unchecked && entry.version() < first_version(role.since))
     return at.shard.remove(key, entry.version(), 0) ? Status::kAbsent : Status::kBusy;
-  const bool awaits_reads = entry.counted() && entry.terms().granted < int64_t{entry.terms().reads};
   // A copy that is leaving will soon be gone or in sync, so the client can wait for that.
-  if (!role.joining || entry.version() > request.up_to || entry.has(store::kKeep) || awaits_reads)
-    return Status::kBusy;
+  if (!role.joining || entry.version() > request.up_to) return Status::kBusy;
+  // The copies in sync lack a `reads` object only once it has had its reads, or one was evicted.
+  if (entry.has(store::kKeep) && !entry.counted()) return Status::kBusy;
   LH_PROBE("reads.conceded");
-  at.shard.report_eviction(key.text, entry.version());
+  if (!entry.counted()) at.shard.report_eviction(key.text, entry.version());
   return at.shard.remove(key, entry.version(), 0) ? Status::kAbsent : Status::kBusy;
 }
 
@@ -234,8 +232,8 @@ void Reads::watch(Context& context, const wire::Watch& request, Waiter waiter) {
   const bool mirror = request.mirror != 0;
   const std::string joined = mirror ? mirror_key(request.key, request.mirror) : "";
   const Key key(mirror ? joined : request.key);
-  const Locked at = replica_.lock(context, key.partition());
-  if (!mirror && !(at.partition.ready && at.partition.role.in_chain))
+  const Locked at = replica_.lock(context, key);
+  if (!mirror && !(at.partition.ready && at.role().in_chain))
     return waiter.reply(Status::kWrongNode);
   if (mirror ? !mirrors.claimed(at, key) : at.shard.readable(at.shard.find(key))) {
     return waiter.reply(Status::kOk);
@@ -249,7 +247,7 @@ void Reads::watch(Context& context, const wire::Watch& request, Waiter waiter) {
 Status Reads::list(Context& context, const wire::List& request, wire::Survey& survey) {
   if (request.partition >= kPartitions) return Status::kInvalid;
   const Locked at = replica_.lock(context, request.partition);
-  const Role& role = at.partition.role;
+  const Role& role = at.role();
   if (!role.in_chain || !at.fresh()) return Status::kWrongNode;
   if (role.incomplete()) return Status::kUnknown;
   survey = {
@@ -259,31 +257,6 @@ Status Reads::list(Context& context, const wire::List& request, wire::Survey& su
   add_page(at, request, survey);
   context.guard.unlock();
   return Status::kOk;
-}
-
-void Reads::send_hint(const Locked& at, const Key& key, Object object, int8_t change) {
-  const Role& role = at.partition.role;
-  wire::Hint hint{key.text, object.version(), change};
-  for (size_t i = 0; i < role.others.size(); ++i) {
-    if (i >= role.filled_others && change > 0 && object.counted())
-      hint.at_most = object.terms().granted;
-    // Without `reads`, a hint only orders eviction.
-    send_hint_to(at, role.others[i], hint, object.counted() ? Traffic::kHint : Traffic::kIdleHint);
-  }
-}
-
-void Reads::take_hint(Context& context, const wire::Hint& hint) {
-  const Key key(hint.key);
-  const Locked at = replica_.lock(context, key.partition());
-  if (hint.change > 1) return queries.take(at, key, hint);
-  // The last copy serves a value before the others have published it.
-  const Pending* pending = at.partition.pending_for(key);
-  const bool staged = pending != nullptr && pending->hold == Hold::kStaged &&
-                      pending->object.version() == hint.version;
-  const Object object = staged ? pending->object : at.shard.find(key);
-  if (staged || (at.shard.readable(object) && object.version() == hint.version)) {
-    at.shard.note_remote_lease(object, hint.change > 0 ? 1 : -1, hint.at_most);
-  }
 }
 
 }  // namespace leasehold::cluster

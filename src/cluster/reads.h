@@ -2,9 +2,7 @@
 // only as hints, so that they do not take a popular object for an unread one.
 #pragma once
 
-#include "cluster/chain.h"
 #include "cluster/mirrors.h"
-#include "cluster/queries.h"
 #include "lease/token.h"
 
 namespace leasehold::cluster {
@@ -14,17 +12,17 @@ void describe_for_reader(const store::Shard& shard, store::Object object, wire::
 
 class Reads {
  public:
-  using Status = wire::Status;
+  // For kAbsent and kBusy, `version` is what the reply says with it. See wire::Search.
+  struct Answer {
+    Status status;
+    Version version = 0;
+  };
 
-  Reads(Replica& replica, Chain& chain, const lease::TokenSigner::Secret& secret)
-      : mirrors(replica),
-        queries(replica, chain),
-        replica_(replica),
-        chain_(chain),
-        signer_(secret) {}
+  Reads(Replica& replica, const lease::TokenSigner::Secret& secret)
+      : mirrors(replica), replica_(replica), signer_(secret) {}
 
   // The grant's token is still to be signed.
-  Status lookup(Context& context, const wire::Lookup& request, uint64_t hash,
+  Answer lookup(Context& context, const wire::Lookup& request, uint64_t hash,
                 const std::weak_ptr<Outlet>& asker, wire::Grant& grant);
   // Grants `count` more leases like the one just `granted`, with the sequence numbers after its
   // own. The lock must have been held since.
@@ -36,30 +34,23 @@ class Reads {
   bool release(Context& context, std::span<const lease::Token> tokens,
                std::span<const bool> verified);
   Status renew(Context& context, wire::TokenBytes& token);
-  Status contains(Context& context, std::string_view key);
-  // What a reply of kAbsent says with it. See wire::Concede.
-  Version absent_up_to(Context& context, std::string_view key);
+  Answer contains(Context& context, const wire::Contains& request);
   Status concede(Context& context, const wire::Concede& request);
   void watch(Context& context, const wire::Watch& request, Waiter waiter);
-  // Unless the request is for a survey, only the listing counts.
+
   Status list(Context& context, const wire::List& request, wire::Survey& survey);
-  void take_hint(Context& context, const wire::Hint& hint);
+
   uint64_t foreign_tokens() const { return foreign_tokens_; }
   uint64_t damaged_tokens() const { return damaged_tokens_; }
 
   Mirrors mirrors;
-  Queries queries;
 
  private:
-  Status find(const Locked& at, const Key& key, store::Object& object);
-  static void send_hint(const Locked& at, const Key& key, store::Object object, int8_t change);
-  uint64_t grant_on(const Locked& at, const Key& key, store::Object object, uint32_t count);
-  bool release_counted(Context& context, const lease::Token& token, bool verified);
   wire::TokenBytes token_for(const store::Shard& shard, store::Object object,
                              uint64_t sequence) const;
 
   Replica& replica_;
-  Chain& chain_;
+
   lease::TokenSigner signer_;
   std::atomic<uint64_t> foreign_tokens_{0};
   std::atomic<uint64_t> damaged_tokens_{0};

@@ -1,7 +1,13 @@
 #include "cluster/repair.h"
 
+#include "replication/chain.h"
+#include "replication/checks.h"
+#include "replication/fills.h"
+
 namespace leasehold::cluster {
 namespace {
+
+using replication::RepairJob;
 
 constexpr size_t kPage = 32;
 constexpr double kBurstSeconds = 0.04;
@@ -23,7 +29,7 @@ void Repair::refill(Duration elapsed) {
 }
 
 bool Repair::step(const Locked& at) {
-  const Role& role = at.partition.role;
+  const Role& role = at.role();
   RepairJob& job = at.partition.repair;
   if (!at.partition.ready || at.shard.now() < job.paused_until) return false;
   if (role.checks()) return check(at);
@@ -36,22 +42,22 @@ bool Repair::step(const Locked& at) {
     }
   }
   for (size_t sent = 0; sent < kPage && !(job.keys.empty() && job.wanted.empty()); ++sent) {
-    const uint64_t before = chain_.repair_bytes_in_flight();
+    const uint64_t before = at.replica.repair_bytes_in_flight;
     if (allowance_ <= 0 || static_cast<double>(before) > 2 * rate_ * kBurstSeconds) return false;
     const bool asks = role.next_returned && job.wanted.empty();
     std::vector<std::string>& keys = job.wanted.empty() ? job.keys : job.wanted;
-    Upload upload{.write = {.kind = asks ? wire::WriteKind::kCheck : wire::WriteKind::kPut,
-                            .origin = *role.repairs,
-                            .term = role.term,
-                            .key = std::move(keys.back())},
-                  .local = true};
+    Upload upload{.op = {.kind = asks ? Kind::kOffer : Kind::kPut,
+                         .origin = *role.repairs,
+                         .term = role.term,
+                         .key = std::move(keys.back())},
+                  .repair = true};
     keys.pop_back();
-    upload.hash = hash_key(upload.write.key);
+    upload.hash = hash_key(upload.op.key);
     const store::Object entry = at.shard.find(upload.key());
-    allowance_ -=
-        static_cast<double>(repair_cost(!asks && at.shard.readable(entry) ? entry.size() : 0));
+    allowance_ -= static_cast<double>(
+        replication::repair_cost(!asks && at.shard.readable(entry) ? entry.size() : 0));
     ++job.outstanding;
-    chain_.submit(at, std::move(upload));
+    replication::submit(at, std::move(upload));
   }
   return !job.keys.empty() || !job.wanted.empty() || job.cursor < kEndPosition;
 }
@@ -68,8 +74,8 @@ bool Repair::check(const Locked& at) {
   job.cursor = at.shard.scan(at.id, job.cursor, kPage, entries);
   for (const store::Object entry : entries) {
     allowance_ -= kCheckCost;
-    if (at.shard.readable(entry) && entry.version() < first_version(at.partition.role.since))
-      chain_.check(at, entry);
+    if (at.shard.readable(entry) && entry.version() < first_version(at.role().since))
+      replication::check(at, entry);
   }
   return true;
 }
@@ -82,7 +88,7 @@ bool Repair::finished(const Partition& partition) {
   if (partition.role.checks()) return job.checks.empty() && !job.check_again;
   return partition.role.repairs && job.wanted.empty() && job.keys.empty() && job.outstanding == 0 &&
          std::none_of(partition.pending.begin(), partition.pending.end(), [&](const Pending& each) {
-           return each.write.relayed.resent || each.write.term != partition.role.term;
+           return each.op.resent || each.op.term != partition.role.term;
          });
 }
 

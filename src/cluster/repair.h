@@ -5,14 +5,13 @@
 // out of date. It is then offered each key's version, and is sent only the values that it lacks.
 #pragma once
 
-#include "cluster/chain.h"
+#include "cluster/types.h"
 
 namespace leasehold::cluster {
 
 class Repair {
  public:
-  Repair(Chain& chain, uint64_t bytes_per_second)
-      : chain_(chain), rate_(static_cast<double>(bytes_per_second)) {}
+  explicit Repair(uint64_t bytes_per_second) : rate_(static_cast<double>(bytes_per_second)) {}
 
   // Call once in each round, before step().
   void refill(Duration elapsed);
@@ -23,7 +22,6 @@ class Repair {
  private:
   bool check(const Locked& at);
 
-  Chain& chain_;
   double rate_;
   double allowance_ = 0;
 };

@@ -1,27 +1,18 @@
 #include "cluster/room_queue.h"
 
-#include <fmt/core.h>
-
 #include "base/probe.h"
+#include "replication/admission.h"
 
 namespace leasehold::cluster {
 namespace {
+
+using replication::why_full;
 
 constexpr size_t kMaxWaiting = 65536;
 constexpr uint64_t kPlenty = 16;
 constexpr uint64_t kMostEvicted = 4;  // Outside the lock, in times the size asked for.
 
 }  // namespace
-
-std::string why_full(const store::Store& store, uint64_t size) {
-  const store::Usage usage = store.usage();
-  return fmt::format("no room for {}: of {}, {} is leased, {} is kept and {} is being written{}",
-                     format_size(size), format_size(store.capacity()), format_size(usage.leased),
-                     format_size(usage.kept), format_size(usage.writing),
-                     usage.free + usage.evictable >= size
-                         ? "; the rest is wanted by puts that wait, or --max-objects is reached"
-                         : "");
-}
 
 void RoomQueue::recount() {
   waiting_ = queue_.size();

@@ -9,12 +9,9 @@
 
 #include "base/checksum.h"
 #include "base/prefetch.h"
-#include "cluster/environment.h"
+#include "cluster/types.h"
 
 namespace leasehold::cluster {
-
-// Says what holds the memory.
-std::string why_full(const store::Store& store, uint64_t size);
 
 // Reserved room, with the pieces of its value that have come so far.
 struct Landing {

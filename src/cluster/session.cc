@@ -1,25 +1,28 @@
-// The stream, and the requests that read. The rest are in the other session_*.cc files.
+
 #include "cluster/session.h"
 
 #include <fmt/core.h>
 
-namespace leasehold::cluster {
-namespace {
+#include "replication/read_counts.h"
 
-using wire::Status;
+namespace leasehold::cluster {
+
 using wire::Type;
 
-// Requests of one connection that await a later reply. A peer's are bounded by their partitions.
-constexpr int64_t kMaxDeferred = 4096;
-
-}  // namespace
+Session::Session(Engine& engine, wire::Role role, Ports ports)
+    : engine_(engine),
+      ports_(std::move(ports)),
+      replies_(engine, role, ports_.out, ports_.outlet),
+      leases_(engine, replies_, ports_.counts),
+      writes_(engine, replies_) {}
 
 size_t Session::feed(Context& context, Bytes bytes) {
   const Time arrived = engine_.replica.clock().now();
+
   Bytes rest = bytes;
   while (!rest.empty() && !broken_) {
-    if (incoming_) {
-      receive_value(context, rest);
+    if (writes_.within_value()) {
+      writes_.receive(context, rest);
       continue;
     }
     if (ports_.congested()) break;
@@ -31,11 +34,11 @@ size_t Session::feed(Context& context, Bytes bytes) {
           frame ? fmt::format("malformed frame of type {}", static_cast<int>(frame->header.type))
                 : fmt::format("malformed frame: a request is at most {} bytes", wire::kMaxRequest));
   }
-  submit_arrived(context);
+
   engine_.leave(context);
-  if (drained_ > 0) {
+  if (const uint64_t drained = leases_.take_drained(); drained > 0) {
     engine_.release_times.add(std::max(engine_.replica.clock().now() - arrived, Duration(0)),
-                              std::exchange(drained_, 0));
+                              drained);
   }
   return broken_ ? bytes.size() : bytes.size() - rest.size();
 }
@@ -48,18 +51,51 @@ bool Session::handle(Context& context, const wire::Frame& frame) {
   return true;
 }
 
+template <typename Request>
+bool Session::handle_write(Context& context, const wire::Frame& frame) {
+  Request request;
+  if (!wire::decode(frame.body, request)) return false;
+  writes_.on(context, frame.header.id, request);
+  return true;
+}
+
 bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) {
-  if (frame.header.type != Type::kWrite) submit_arrived(context);
+  if (wire::is_for_peers(frame.header.type) && !replies_.to_peer()) return false;
   switch (frame.header.type) {
+    case Type::kPut:
+      return handle_write<wire::Put>(context, frame);
+    case Type::kRemove:
+      return handle_write<wire::Remove>(context, frame);
+    case Type::kWrite:
+      return handle_write<wire::Write>(context, frame);
+
+    case Type::kReserve:
+      return handle_write<wire::Reserve>(context, frame);
+    case Type::kCancel:
+      return handle_write<wire::Cancel>(context, frame);
+    case Type::kCopyValue:
+      return handle_write<wire::CopyValue>(context, frame);
+    case Type::kPiece:
+      return handle_write<wire::Piece>(context, frame);
+    case Type::kCopyPieces:
+      return handle_write<wire::CopyPieces>(context, frame);
+    case Type::kCopyRemove:
+      return handle_write<wire::CopyRemove>(context, frame);
+    case Type::kRecordMiss:
+      return handle_write<wire::RecordMiss>(context, frame);
+    case Type::kOfferValue:
+      return handle_write<wire::OfferValue>(context, frame);
+    case Type::kCheckValue:
+      return handle_write<wire::CheckValue>(context, frame);
     case Type::kPing:
       return handle<wire::Ping>(context, frame);
     case Type::kMap:
       if (frame.body.empty()) send_map(frame.header);
       return frame.body.empty();
     case Type::kLookup:
-      return serve_lookups(context, frame, rest);
+      return leases_.serve_lookups(context, frame, rest);
     case Type::kRelease:
-      return serve_releases(context, frame, rest);
+      return leases_.serve_releases(context, frame, rest);
     case Type::kRenew:
       return handle<wire::Renew>(context, frame);
     case Type::kContains:
@@ -72,58 +108,19 @@ bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) 
       return handle<wire::Watch>(context, frame);
     case Type::kList:
       return handle<wire::List>(context, frame);
-    case Type::kWrite:
-      return handle<wire::Write>(context, frame);
-    case Type::kReserve:
-      return handle<wire::Reserve>(context, frame);
-    case Type::kCancel:
-      return handle<wire::Cancel>(context, frame);
     case Type::kStats:
       return handle<wire::StatsRequest>(context, frame);
     case Type::kAdmin:
       return handle<wire::Admin>(context, frame);
+    case Type::kNotice:
+      return handle<wire::Notice>(context, frame);
     case Type::kHint:
-      return serve_hints(context, frame, rest);
+      return handle<wire::Hint>(context, frame);
     default:
       if (frame.header.type < QueueService::kFirstType || engine_.queues == nullptr) return false;
-      std::optional<Waiter> waiter = defer(frame.header.id);
-      return !waiter || engine_.queues->serve(context, frame, role_, std::move(*waiter));
+      std::optional<Waiter> waiter = replies_.defer(frame.header.id);
+      return !waiter || engine_.queues->serve(context, frame, replies_.role(), std::move(*waiter));
   }
-}
-
-void Session::reply(uint32_t id, Status status, Version version, std::string message) {
-  if (role_ != wire::Role::kPeer && (status == Status::kFull || status == Status::kCopyFull))
-    ++engine_.puts_refused;
-  wire::append_frame(ports_.out, {.status = status, .id = id, .epoch = engine_.replica.epoch()},
-                     wire::Outcome{version, engine_.replica.ticks(), std::move(message)});
-}
-
-void Session::answer_read(uint32_t id, Status status) {
-  reply(id, status, 0,
-        status == Status::kWrongNode ? "the node does not serve that partition now"
-        : status == Status::kUnknown ? "no complete copy of the key's partition is up"
-        : status == Status::kBusy
-            ? "a write to the key is in flight, or its miss cannot be recorded on enough copies yet"
-            : "");
-}
-
-void Session::answer_key(Context& context, uint32_t id, std::string_view key, Status status) {
-  if (status != Status::kAbsent) return answer_read(id, status);
-  reply(id, status, engine_.reads.absent_up_to(context, key));
-}
-
-bool Session::accept_key(uint32_t id, std::string_view key) {
-  const Result<> valid = check_key(key);
-  if (!valid.ok()) reply(id, Status::kInvalid, 0, valid.error().message);
-  return valid.ok();
-}
-
-// Each waiter holds the outlet, so its use count is how many there are.
-std::optional<Waiter> Session::defer(uint32_t id) {
-  if (role_ == wire::Role::kPeer || ports_.outlet.use_count() < kMaxDeferred)
-    return Waiter{ports_.outlet.lock(), id};
-  reply(id, Status::kBusy, 0, "too many requests are waiting on this connection");
-  return std::nullopt;
 }
 
 void Session::on(Context& /*context*/, uint32_t id, const wire::Ping& /*request*/) {
@@ -141,46 +138,52 @@ void Session::send_map(const wire::Header& request) {
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Renew& request) {
-  wire::TokenBytes token = request.token;
-  if (engine_.reads.renew(context, token) != Status::kOk) {
-    return reply(id, Status::kLeaseInvalid, 0,
-                 "the lease has expired or was released, or its node has restarted");
-  }
-  bump(ports_.counts.grants);
-  answer(id, token);
+  leases_.renew(context, id, request.token);
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Contains& request) {
-  if (accept_key(id, request.key))
-    answer_key(context, id, request.key, engine_.reads.contains(context, request.key));
+  if (replies_.accept_key(id, request.key))
+    replies_.send_read(id, engine_.reads.contains(context, request));
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Concede& request) {
-  if (accept_key(id, request.key)) answer_read(id, engine_.reads.concede(context, request));
+  if (replies_.accept_key(id, request.key))
+    replies_.send_read(id, {engine_.reads.concede(context, request)});
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Watch& request) {
-  if (!accept_key(id, request.key)) return;
-  if (auto waiter = defer(id)) engine_.reads.watch(context, request, std::move(*waiter));
+  if (!replies_.accept_key(id, request.key)) return;
+  if (auto waiter = replies_.defer(id)) engine_.reads.watch(context, request, std::move(*waiter));
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Enlist& request) {
-  if (accept_key(id, request.key)) answer(id, engine_.reads.mirrors.enlist(context, request));
+  if (replies_.accept_key(id, request.key))
+    replies_.send_body(id, engine_.reads.mirrors.enlist(context, request));
 }
 
 void Session::on(Context& context, uint32_t id, const wire::List& request) {
   wire::Survey survey;
   const Status status = engine_.reads.list(context, request, survey);
-  if (status != Status::kOk) return answer_read(id, status);
-  answer(id, survey);
+  if (status != Status::kOk) return replies_.send_read(id, {status});
+  replies_.send_body(id, survey);
+}
+
+void Session::on(Context& context, uint32_t /*id*/, const wire::Hint& hint) {
+  const Key key(hint.key);
+  take_hint(engine_.replica.lock(context, key), key, hint);
+}
+
+void Session::on(Context& context, uint32_t /*id*/, const wire::Notice& notice) {
+  const Key key(notice.key);
+  take_notice(engine_.replica.lock(context, key), key, notice);
 }
 
 void Session::on(Context& /*context*/, uint32_t id, const wire::StatsRequest& /*request*/) {
-  if (auto waiter = defer(id)) ports_.delegate(Type::kStats, "", std::move(*waiter));
+  if (auto waiter = replies_.defer(id)) ports_.delegate(Type::kStats, "", std::move(*waiter));
 }
 
 void Session::on(Context& /*context*/, uint32_t id, const wire::Admin& request) {
-  if (auto waiter = defer(id))
+  if (auto waiter = replies_.defer(id))
     ports_.delegate(Type::kAdmin, std::string(request.json), std::move(*waiter));
 }
 

@@ -5,6 +5,9 @@
 
 #include "cluster/engine.h"
 #include "cluster/test_outlet.h"
+#include "replication/chain.h"
+#include "replication/messages.h"
+#include "replication/read_counts.h"
 
 namespace leasehold::cluster {
 
@@ -20,18 +23,24 @@ inline leasehold::Partition with_old_copy(Term term, std::vector<Copy> chain) {
 // The node is member 0. All writes are of one key, and have one id unless they are given another.
 class OneNode : public testing::Test, public Links {
  protected:
-  using Status = wire::Status;
+  using What = wire::Notice::What;
 
-  void send(const std::shared_ptr<Peer>& peer, Traffic traffic, std::string_view frame,
+  void send(const std::shared_ptr<Peer>& peer, Traffic /*traffic*/, std::string_view frame,
             std::span<const Bytes> /*value*/, std::string_view /*trailer*/) override {
     sent_to_ = peer;
-    if (wire::Hint hint; !is_answered(traffic)) {
-      ASSERT_TRUE(wire::decode(frame.substr(sizeof sent_header_), hint));
-      hinted_ = hint.change;
-      return;
-    }
-    ASSERT_TRUE(wire::decode(frame.substr(0, sizeof sent_header_), sent_header_));
-    ASSERT_TRUE(wire::decode(frame.substr(sizeof sent_header_), sent_));
+    wire::Header header;
+    ASSERT_TRUE(wire::decode(frame.substr(0, sizeof header), header));
+    if (header.id != 0) sent_header_ = header;
+    const auto decode = [&](auto message) {
+      EXPECT_TRUE(wire::decode(frame.substr(sizeof header), message));
+      return message;
+    };
+    using enum wire::Type;
+    using replication::operation_of;
+    if (header.type == kNotice) noticed_ = decode(wire::Notice{}).what;
+    if (header.type == kHint) hinted_ = decode(wire::Hint{}).total;
+    if (header.type == kCopyValue) sent_ = operation_of(decode(wire::CopyValue{}));
+    if (header.type == kCopyRemove) sent_ = operation_of(decode(wire::CopyRemove{}));
   }
 
   std::shared_ptr<PartitionMap> map_with(const leasehold::Partition& partition,
@@ -58,7 +67,7 @@ class OneNode : public testing::Test, public Links {
     engine_.tick(here);
   }
 
-  std::shared_ptr<Answer> write(wire::Write write) {
+  std::shared_ptr<Answer> write(Operation write) {
     write.key = key_.text;
     write.term = term_;
     if (write.id == 0) write.id = 1;
@@ -66,23 +75,29 @@ class OneNode : public testing::Test, public Links {
     auto answer = std::make_shared<Answer>();
     Upload upload{write, key_.hash, {answer}, store_->reserve(0, evictor_)};
     Context here = context();
-    engine_.chain.submit(engine_.replica.lock(here, key_.partition()), std::move(upload));
+    submit(engine_.replica.lock(here, key_.partition()), std::move(upload));
     return answer;
   }
 
   void next_copy_answers(Status status) {
     Context here = context();
-    engine_.chain.on_reply(here, {.status = status, .id = sent_header_.id}, {});
+    on_reply(engine_.replica.lock(here, key_), sent_header_.id, status, 0);
   }
 
-  Status contains() {
+  Reads::Answer look_for(const wire::Search& search) {
     Context here = context();
-    return engine_.reads.contains(here, key_.text);
+    return engine_.reads.contains(here, {key_.text, search});
+  }
+  Status contains() { return look_for({}).status; }
+
+  void hear(const wire::Hint& hint) {
+    Context here = context();
+    take_hint(engine_.replica.lock(here, key_), key_, hint);
   }
 
-  void take_hint(const wire::Hint& hint) {
+  void hear(What what, Version version, Term term) {
     Context here = context();
-    engine_.reads.take_hint(here, hint);
+    take_notice(engine_.replica.lock(here, key_), key_, {what, key_.text, version, term});
   }
 
   Status concede(Version up_to) {
@@ -144,8 +159,9 @@ class OneNode : public testing::Test, public Links {
   Term term_ = 0;
   std::shared_ptr<Peer> sent_to_;
   wire::Header sent_header_;
-  wire::Write sent_;
-  int8_t hinted_ = 0;
+  Operation sent_;
+  std::optional<What> noticed_;
+  std::optional<wire::Tally> hinted_;
   uint64_t keys_ = 0;
 };
 

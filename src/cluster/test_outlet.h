@@ -1,7 +1,7 @@
 // For tests only: where one request's reply goes.
 #pragma once
 
-#include "cluster/environment.h"
+#include "cluster/types.h"
 
 namespace leasehold::cluster {
 

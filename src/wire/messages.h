@@ -35,17 +35,30 @@ enum class Type : uint8_t {
   kContains = 8,
   kWatch = 9,
   kList = 10,
-  kWrite = 11,
+  kPut = 11,
   kReserve = 12,
   kCancel = 13,
   kStats = 14,
   kAdmin = 15,
   kFetch = 16,
-  kHint = 17,
+  kRemove = 17,
   kConcede = 18,
   kLateFetch = 19,
   kEnlist = 20,
+  kWrite = 21,
+  // Only between nodes. See peer_messages.h.
+  kCopyValue = 24,
+  kPiece = 25,
+  kCopyPieces = 26,
+  kCopyRemove = 27,
+  kRecordMiss = 28,
+  kOfferValue = 29,
+  kCheckValue = 30,
+  kHint = 31,
+  kNotice = 32,
 };
+
+constexpr bool is_for_peers(Type type) { return type >= Type::kCopyValue && type <= Type::kNotice; }
 
 enum class Status : uint8_t {
   kOk = 0,
@@ -138,13 +151,27 @@ struct Admin {
   LH_FIELDS(m.json)
 };
 
+// What a read has learnt from its earlier requests.
+struct Search {
+  // The first Outcome::version, in this term, with which a copy said kBusy. Later writes of the key
+  // do not hold the read up.
+  Version waited_for = 0;
+  // Another copy has said kAbsent. A `reads` object may have had its last read there, so this copy
+  // says kBusy until it has found out. The read then starts again.
+  bool missed_elsewhere = false;
+  LH_FIELDS(m.waited_for, m.missed_elsewhere)
+
+  bool operator==(const Search&) const = default;
+};
+
 struct Lookup {
   static constexpr Type kType = Type::kLookup;
   std::string_view key;
   uint32_t inline_limit = 0;    // A value up to this size may come inside the grant.
   bool release_inline = false;  // If it does, the node may release the lease itself.
   Version mirror = 0;           // If set, asks for this host's mirror of that version.
-  LH_FIELDS(m.key, m.inline_limit, m.release_inline, m.mirror)
+  Search search;
+  LH_FIELDS(m.key, m.inline_limit, m.release_inline, m.mirror, m.search)
 };
 
 struct Grant {
@@ -179,7 +206,8 @@ struct Renew {  // The reply is the new TokenBytes.
 struct Contains {
   static constexpr Type kType = Type::kContains;
   std::string_view key;
-  LH_FIELDS(m.key)
+  Search search;
+  LH_FIELDS(m.key, m.search)
 };
 
 // The last step of a miss, to each copy that is not in sync: it might hold what the others have
@@ -250,57 +278,52 @@ struct Survey {
   LH_FIELDS(m.listing, m.unsettled, m.term, m.holders_outside)
 };
 
-enum class WriteKind : uint8_t {
-  kPut,  // The frame is followed by `size` bytes and their 4-byte digest.
-  kRemove,
-  kCount,  // Between nodes: one more verified read of version `target`.
-  // Between nodes: whether the receiver holds `relayed.version`. No value follows. With
-  // Origin::kChain: the head has no value, and `relayed.version` is for the key's tombstones.
-  kCheck,
-  // Between nodes: a put whose value has come in pieces. `target` is its digest. A node that lacks
-  // any of it answers kInvalid, and is then sent a kPut.
-  kPutOfPieces,
-};
-
-enum class Origin : uint8_t {
-  kClient,   // To the head, which gives it a version.
-  kMirror,   // From a client: version `target` of another node's object, for readers on this host.
-  kChain,    // From the copy before.
-  kFill,     // From the copy before, to a joining copy, which does not pass it on.
-  kRestore,  // From a dormant layer's holder or an old copy, to the head.
-  // From the copy before: `size` bytes at offset `target` of a value that is still arriving there,
-  // for the room that write `id` has reserved. They mean nothing until a kPutOfPieces comes.
-  kPiece,
-};
-
-// What only nodes send.
-struct Relayed {
-  Version version = 0;
-  uint64_t link = 0;     // Rises whenever the sender gives up on what it has in flight.
-  bool resent = false;   // It may have been applied, and read, further down the chain.
-  bool exposed = false;  // It may have been read on a copy that the receiver knows nothing of.
-  uint32_t verified = 0;
-  int32_t granted = 0;
-  uint8_t heat = 0;
-  LH_FIELDS(m.version, m.link, m.resent, m.exposed, m.verified, m.granted, m.heat)
-};
-
-struct Write {
-  static constexpr Type kType = Type::kWrite;
-  WriteKind kind = WriteKind::kPut;
-  Origin origin = Origin::kClient;
+// To the head. The frame is followed by `size` bytes and their 4-byte digest.
+struct Put {
+  static constexpr Type kType = Type::kPut;
   Term term = 0;
   uint64_t id = 0;          // The same in each attempt. 0 for a write that is never retried.
   Version floor = 0;        // first_version(term), plus the latest ticks heard from this node.
   Version first_floor = 0;  // The floor of the first attempt that may have happened, or 0.
-  std::string key;
+  std::string_view key;
   uint64_t size = 0;
   Retention retention;
   bool if_absent = false;
+  LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.size, m.retention.keep,
+            m.retention.reads, m.retention.ttl, m.if_absent)
+};
+
+struct Remove {  // Its fields are a Put's.
+  static constexpr Type kType = Type::kRemove;
+  Term term = 0;
+  uint64_t id = 0;
+  Version floor = 0;
+  Version first_floor = 0;
+  std::string_view key;
+  LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key)
+};
+
+// Who sends an operation, and so what its receiver does with it.
+enum class Origin : uint8_t {
+  kClient,   // To the head, which gives it a version. No message names this one.
+  kChain,    // From the copy before, to be passed on.
+  kFill,     // From the copy before, to a joining copy, which does not pass it on.
+  kRestore,  // From a dormant layer's holder or an old copy, to the head.
+  kMirror,
+};
+
+enum class WriteKind : uint8_t { kPut, kRemove };
+
+// Stores this host's mirror of version `target`, or gives up the claim to fetch it.
+struct Write {
+  static constexpr Type kType = Type::kWrite;
+  WriteKind kind = WriteKind::kPut;
+  Origin origin = Origin::kMirror;
+  uint64_t id = 0;
+  std::string_view key;
+  uint64_t size = 0;
   Version target = 0;
-  Relayed relayed;
-  LH_FIELDS(m.kind, m.origin, m.term, m.id, m.floor, m.first_floor, m.key, m.size, m.retention.keep,
-            m.retention.reads, m.retention.ttl, m.if_absent, m.target, m.relayed)
+  LH_FIELDS(m.kind, m.origin, m.id, m.key, m.size, m.target)
 };
 
 struct Reserve {
@@ -325,23 +348,6 @@ struct Fetch {
   static constexpr uint32_t kCaughtUp = 1;  // As the header's epoch: every earlier reply has come.
   std::vector<Extent> extents;
   LH_FIELDS(m.extents)
-};
-
-struct Hint {  // Between nodes, with no reply: a lease was granted (1) or taken back (-1).
-  static constexpr Type kType = Type::kHint;
-  // The other values of `change`.
-  static constexpr int8_t kStillKept = 2;  // The sender still keeps it for reads that are to come.
-  static constexpr int8_t kSpent = 3;      // All of its leases have been granted, and have ended.
-  static constexpr int8_t kWanted = 4;     // To a layer's holder: a reader waits for this key.
-  // To each holder of a layer in turn, and from the last to the chain. `version` is the term.
-  static constexpr int8_t kForget = 5;
-  static constexpr int8_t kForgotten = 6;
-  std::string_view key;
-  Version version = 0;
-  int8_t change = 0;
-  // A joiner's count of leases rises no higher, since its fill may have counted this one already.
-  int32_t at_most = INT32_MAX;
-  LH_FIELDS(m.key, m.version, m.change, m.at_most)
 };
 
 template <typename Body>

@@ -35,11 +35,11 @@ class Pieces : public ClusterTest {
     for (size_t copy = copies_with_room; copy-- > 0;)
       ASSERT_TRUE(
           wire::decode(writer_[chain_[copy]].call(wire::Reserve{kId, kSize}).body, at_head));
-    head().send(Raw::frame(wire::Write{.term = term_,
-                                       .id = kId,
-                                       .floor = first_version(term_) + at_head.ticks,
-                                       .key = key_,
-                                       .size = kSize}));
+    head().send(Raw::frame(wire::Put{.term = term_,
+                                     .id = kId,
+                                     .floor = first_version(term_) + at_head.ticks,
+                                     .key = key_,
+                                     .size = kSize}));
     head().send(Raw::payload(value_).substr(0, kSize / 2));
     ASSERT_TRUE(eventually([&] { return bytes_to(copies_with_room - 1) > kSize / 4; }));
   }

@@ -2,6 +2,7 @@
 // gives the same frames wherever it is cut.
 #include "base/check.h"
 #include "wire/frame_reader.h"
+#include "wire/peer_messages.h"
 
 namespace leasehold::wire {
 namespace {
@@ -44,8 +45,9 @@ void fuzz(std::string_view input) {
   const size_t choice = static_cast<uint8_t>(input.front());
   input.remove_prefix(1);
   round_trip_one<Challenge, Hello, Welcome, Outcome, Admin, Lookup, Grant, Release, Renew, Contains,
-                 Watch, List, Listing, Write, Reserve, Cancel, Fetch, Hint, Concede, PartitionMap,
-                 Enlist, Feeder>(choice, input);
+                 Watch, List, Listing, Put, Remove, CopyValue, Piece, CopyPieces, CopyRemove,
+                 RecordMiss, OfferValue, CheckValue, Notice, Reserve, Cancel, Fetch, Hint, Concede,
+                 PartitionMap, Enlist, Feeder>(choice, input);
   LH_CHECK(frames_of(as_bytes(input), 1 + choice) == frames_of(as_bytes(input), input.size()));
 }
 

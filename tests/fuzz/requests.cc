@@ -64,6 +64,9 @@ class Run {
   uint64_t size() { return below(256) << below(11); }
   Duration time() { return below(4) * 7s; }
   std::string key() { return {static_cast<char>('a' + below(6))}; }
+  wire::Tally tally() {
+    return {static_cast<int32_t>(below(4)) - 1, static_cast<uint32_t>(below(3))};
+  }
   wire::TokenBytes token() { return tokens_.at(below(tokens_.size())); }
   Context context() { return {store::Guard(*store_), evictor_, links_}; }
 
@@ -79,7 +82,7 @@ class Run {
       case 0:
         return input_.ConsumeRandomLengthString();
       case 1: {
-        const auto type = static_cast<wire::Type>(below(21));
+        const auto type = static_cast<wire::Type>(below(34));
         const std::string body = input_.ConsumeRandomLengthString();
         return wire::encode(wire::Header{static_cast<uint32_t>(body.size()), type}) + body;
       }
@@ -99,31 +102,56 @@ class Run {
       case 8:
         return frame(wire::Cancel{below(4)}) + frame(wire::List{Key(key()).partition()});
       case 9:
-        return frame(wire::Hint{key(), version_, static_cast<int8_t>(below(256))}) +
+        return frame(wire::Hint{key(), version_, 1, tally(), tally(), below(2) == 1}) +
+               frame(wire::Notice{static_cast<wire::Notice::What>(below(7)), key(), version_, 1}) +
                frame(wire::Concede{key(), 0, version_});
       default:
-        return write(kind == 13);
+        return kind == 13 ? write_of_a_peer() : write();
     }
   }
 
-  std::string write(bool unusual) {
-    wire::Write write{.kind = static_cast<wire::WriteKind>(below(unusual ? 5 : 2)),
-                      .id = below(4),
-                      .floor = engine_->replica.ticks(),
-                      .first_floor = below(2) * version_,
-                      .key = key(),
-                      .size = size(),
-                      .retention = {below(4) == 1, static_cast<uint32_t>(below(3)), time()},
-                      .if_absent = below(4) == 1};
-    if (unusual) {
-      write.origin = static_cast<wire::Origin>(below(7));
-      write.term = below(2);
-      write.target = std::array{uint64_t{1}, version_, size()}.at(below(3));
-      write.relayed = {version_ + below(3) - 1, below(3), below(2) == 1};
+  std::string value(uint64_t size) {
+    const std::string bytes(size, static_cast<char>(++writes_));
+    return bytes + wire::encode(digest_of_text(bytes));
+  }
+
+  Retention retention() { return {below(4) == 1, static_cast<uint32_t>(below(3)), time()}; }
+
+  std::string write() {
+    const std::string name = key();
+    const wire::Put put{
+        0,           below(4),     engine_->replica.ticks(), below(2) * version_, name, size(),
+        retention(), below(4) == 1};
+    if (below(2) == 1) return frame(wire::Remove{0, put.id, put.floor, put.first_floor, name});
+    return frame(put) + value(put.size);
+  }
+
+  std::string write_of_a_peer() {
+    const std::string name = key();
+    const wire::Envelope envelope{static_cast<wire::Origin>(below(5)),
+                                  static_cast<Term>(below(2)),
+                                  below(3),
+                                  name,
+                                  version_ + below(3) - 1,
+                                  below(2) == 1};
+    const wire::CopyValue copy{envelope, below(4), 0, size(), retention()};
+    switch (below(7)) {
+      case 0:
+        return frame(copy) + value(copy.size);
+      case 1:
+        return frame(wire::Piece{envelope.term, copy.id, name, below(2) * size(), copy.size}) +
+               value(copy.size);
+      case 2:
+        return frame(wire::CopyPieces{copy});
+      case 3:
+        return frame(wire::CopyRemove{envelope, copy.id});
+      case 4:
+        return frame(wire::RecordMiss{envelope});
+      case 5:
+        return frame(wire::OfferValue{envelope, tally()});
+      default:
+        return frame(wire::CheckValue{envelope});
     }
-    if (write.kind != wire::WriteKind::kPut) return frame(write);
-    const std::string value(write.size, static_cast<char>(++writes_));
-    return frame(write) + value + wire::encode(digest_of_text(value));
   }
 
   void feed(size_t who, Bytes bytes) {

@@ -53,8 +53,7 @@ TEST_F(Handshake, NoRequestIsServedBeforeIt) {
   put("key", "value");
   const Raw raw(node_->address());
   raw.reply();
-  EXPECT_NE(raw.call(wire::Write{.kind = wire::WriteKind::kRemove, .key = "key"}).header.status,
-            wire::Status::kOk);
+  EXPECT_NE(raw.call(wire::Remove{.key = "key"}).header.status, wire::Status::kOk);
   EXPECT_FALSE(raw.reply());
   EXPECT_TRUE(contains("key"));
 }

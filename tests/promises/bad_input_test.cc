@@ -4,6 +4,7 @@
 
 #include "support/fixture.h"
 #include "support/raw.h"
+#include "wire/peer_messages.h"
 
 namespace leasehold::support {
 namespace {
@@ -102,11 +103,10 @@ TEST_F(BadFrames, TheNodeChecksWhatTheClientLibraryWouldHave) {
   expect_refusal(open(), Raw::frame(wire::Enlist{.key = too_long}));
   EXPECT_EQ(open().call(wire::List{.partition = kPartitions}).header.status, Status::kInvalid);
   expect_refusal(open(), Raw::frame(wire::Reserve{.id = 1, .size = UINT64_MAX}));
-  for (const wire::Write& write : {wire::Write{.key = too_long},
-                                   {.key = ""},
-                                   {.origin = wire::Origin::kChain, .key = "bystander"},
-                                   {.kind = wire::WriteKind::kCount, .key = "bystander"},
-                                   {.key = "bystander", .retention = {.ttl = -1s}}}) {
+  expect_refusal(open(), Raw::frame(wire::CopyValue{{.key = "bystander"}}) + Raw::payload(""));
+  expect_refusal(open(), Raw::frame(wire::Notice{wire::Notice::What::kGone, "bystander"}));
+  for (const wire::Put& write :
+       {wire::Put{.key = too_long}, {.key = ""}, {.key = "bystander", .retention = {.ttl = -1s}}}) {
     expect_refusal(open(), Raw::frame(write) + Raw::payload(""));
   }
 }
@@ -114,7 +114,7 @@ TEST_F(BadFrames, TheNodeChecksWhatTheClientLibraryWouldHave) {
 TEST_F(BadFrames, AValueThatWasDamagedOnTheWayIsNotStored) {
   std::string payload = Raw::payload("other");
   payload[0] ^= 1;
-  EXPECT_NE(open().call(wire::Write{.key = "bystander", .size = 5}, payload).header.status,
+  EXPECT_NE(open().call(wire::Put{.key = "bystander", .size = 5}, payload).header.status,
             Status::kOk);
 }
 

@@ -97,7 +97,7 @@ TEST_P(FieldFailure, AbandonedPut) {
   put("key", "old");
   {
     const Raw writer(node_->address(), wire::Role::kControl);
-    writer.send(Raw::frame(wire::Write{.key = "key", .size = kMost}) + "the start");
+    writer.send(Raw::frame(wire::Put{.key = "key", .size = kMost}) + "the start");
     ASSERT_TRUE(stat_becomes("writing_bytes", kMost));
     EXPECT_EQ(get("key"), "old");
     EXPECT_TRUE(must(client_->remove("key")));
@@ -110,7 +110,7 @@ TEST_P(FieldFailure, AbandonedPut) {
 TEST_P(FieldFailure, LateCommit) {
   start({"--stall-timeout", "500ms"});
   const std::string first =
-      Raw::frame(wire::Write{.key = "key", .size = kMost}) + Raw::payload(test_value(1, kMost));
+      Raw::frame(wire::Put{.key = "key", .size = kMost}) + Raw::payload(test_value(1, kMost));
   const Raw stalled(node_->address(), wire::Role::kControl);
   stalled.send(first.substr(0, 1000));
   ASSERT_TRUE(eventually([&] { return stat("writing_bytes") > 0; }));

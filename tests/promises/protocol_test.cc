@@ -146,14 +146,13 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   const uint64_t floor = (uint64_t{term} << 44) + pong.number(64);
 
   const std::string value = test_value(1, 150'001);
-  const std::string write = pack(uint8_t{0}, uint8_t{0}, term, uint64_t{99}, floor, uint64_t{0}) +
-                            str("key") + pack(uint64_t{value.size()}, false, 2, int64_t{0}, false) +
-                            std::string(8 + 8 + 8 + 1 + 1 + 4 + 4 + 1, '\0');
+  const std::string write = pack(term, uint64_t{99}, floor, uint64_t{0}) + str("key") +
+                            pack(uint64_t{value.size()}, false, 2, int64_t{0}, false);
   const uint32_t digest = crc32c(as_bytes(chunk_checksums(value)));
   const uint64_t version = control.call(11, write, value + pack(digest)).number(64);
   EXPECT_TRUE(get("key") == value);
 
-  Fields grant = control.call(5, str("key") + pack(0, false, uint64_t{0}));
+  Fields grant = control.call(5, str("key") + pack(0, false, uint64_t{0}, uint64_t{0}, false));
   const std::string token = grant.bytes(32);
   EXPECT_EQ(token.substr(0, 8), control.incarnation);
   EXPECT_EQ(grant.number(64), version);

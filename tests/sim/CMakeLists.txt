@@ -1,7 +1,7 @@
 # The simulator has one thread for each seed, and compiles the production logic a second time, with
 # few partitions and shards. Sanitizer builds make it only when asked for by name.
 set(src ${PROJECT_SOURCE_DIR}/src)
-file(GLOB logic CONFIGURE_DEPENDS ${src}/cluster/*.cc ${src}/control/*.cc ${src}/lease/*.cc
+file(GLOB logic CONFIGURE_DEPENDS ${src}/cluster/*.cc ${src}/replication/*.cc ${src}/control/*.cc ${src}/lease/*.cc
      ${src}/store/*.cc)
 list(FILTER logic EXCLUDE REGEX "(_test|/agent|/endpoints|/gateway[a-z_]*)\\.cc$")
 add_library(simulated OBJECT ${logic} ${src}/control/fake/fake_etcd.cc

@@ -40,23 +40,21 @@ Task<Call> Client::put(std::string key, Put put) {
   std::string value = bytes_of(call.value, put.size);
   Chunker chunker;
   chunker.add(as_bytes(value));
-  return write(call,
-               {.id = call.value,
-                .key = std::move(key),
-                .size = put.size,
-                .retention = put.retention,
-                .if_absent = put.if_absent},
-               value + wire::encode(chunker.digest()), put.wait);
+  return write(
+      call, std::move(key),
+      {.id = call.value, .size = put.size, .retention = put.retention, .if_absent = put.if_absent},
+      value + wire::encode(chunker.digest()), put.wait);
 }
 
 Task<Call> Client::remove(std::string key) {
   Call& call = begin(key, Call::Kind::kRemove);
   call.value = next_write_id();
-  return write(call, {.kind = wire::WriteKind::kRemove, .id = call.value, .key = std::move(key)},
-               "", 0s);
+  return write(call, std::move(key), {.id = call.value}, "", 0s);
 }
 
-Task<Call> Client::write(Call& call, wire::Write write, std::string value, Duration wait) {
+Task<Call> Client::write(Call& call, std::string key, wire::Put write, std::string value,
+                         Duration wait) {
+  write.key = key;
   Version least_floor = 0;
   if (fleet_.setting.large_puts && write.size % 2 == 1) co_await reserve(write, call.began + wait);
   for (int pauses = 0; world_.now() < call.began + wait + timeout_;) {
@@ -64,10 +62,10 @@ Task<Call> Client::write(Call& call, wire::Write write, std::string value, Durat
     const Status status = reply.status.value_or(reply.sent ? Status::kUnsure : Status::kBusy);
     if (status == Status::kOk && call.kind == Call::Kind::kPut)
       call.version = reply.outcome().version;
-    if (status == Status::kOk) co_return end(write.key, call, Answer::kYes);
+    if (status == Status::kOk) co_return end(key, call, Answer::kYes);
     if (status == Status::kAbsent || status == Status::kExists)
-      co_return end(write.key, call, Answer::kNo);
-    if (status == Status::kTooOld) co_return end(write.key, call, Answer::kNone);
+      co_return end(key, call, Answer::kNo);
+    if (status == Status::kTooOld) co_return end(key, call, Answer::kNone);
     if (status == Status::kInvalid) world_.violate("a sound write was called invalid");
     if (status == Status::kUnsure && write.first_floor == 0) write.first_floor = write.floor;
     if (status == Status::kStale && std::exchange(least_floor, reply.outcome().version) == 0)
@@ -75,17 +73,17 @@ Task<Call> Client::write(Call& call, wire::Write write, std::string value, Durat
     if (status == Status::kFull || status == Status::kCopyFull) {
       write.first_floor = 0;
       call.found_full = true;
-      if (world_.now() >= call.began + wait) co_return end(write.key, call, Answer::kRefused);
+      if (world_.now() >= call.began + wait) co_return end(key, call, Answer::kRefused);
       co_await reserve(write, call.began + wait);
     }
     co_await pause(pauses);
   }
-  co_return end(write.key, call, write.first_floor == 0 ? Answer::kRefused : Answer::kNone);
+  co_return end(key, call, write.first_floor == 0 ? Answer::kRefused : Answer::kNone);
 }
 
-Task<Reply> Client::attempt(wire::Write& write, Version& least_floor, const std::string& value) {
+Task<Reply> Client::attempt(wire::Put& write, Version& least_floor, const std::string& value) {
   Reply reply;
-  const leasehold::Partition* partition = partition_of_key(write.key);
+  const leasehold::Partition* partition = partition_of_key(std::string(write.key));
   if (partition == nullptr) co_return reply;
   if (std::exchange(write.term, partition->term) != partition->term) least_floor = 0;
   const size_t head = caller_.node_of(partition->chain[0]);
@@ -99,7 +97,12 @@ Task<Reply> Client::attempt(wire::Write& write, Version& least_floor, const std:
   write.floor = std::max(first_version(write.term) + *ticks, least_floor);
   const auto patience =
       world_.one_of<Duration>({fleet_.setting.latency * 4, 500ms, 3s, 3s, 3s, 3s});
-  reply = co_await caller_.ask(head, write, patience, value);
+  const wire::Remove remove{write.term, write.id, write.floor, write.first_floor, write.key};
+  if (value.empty()) {
+    reply = co_await caller_.ask(head, remove, patience);
+  } else {
+    reply = co_await caller_.ask(head, write, patience, value);
+  }
   if (reply.status) ticks = reply.outcome().ticks;
   world_.trace("client {}: write {} of {} at node {}, floors {:x} {:x}, has status {}", host_,
                write.id, write.key, head, write.first_floor, write.floor,
@@ -108,9 +111,9 @@ Task<Reply> Client::attempt(wire::Write& write, Version& least_floor, const std:
 }
 
 // What it reserves and does not use is left for the node to take back.
-Task<> Client::reserve(const wire::Write& write, Time until) {
+Task<> Client::reserve(const wire::Put& write, Time until) {
   std::set<size_t> nodes;
-  if (const leasehold::Partition* partition = partition_of_key(write.key)) {
+  if (const leasehold::Partition* partition = partition_of_key(std::string(write.key))) {
     for (const Copy& copy : partition->chain) nodes.insert(caller_.node_of(copy));
   }
   for (const size_t node : nodes) {

@@ -47,15 +47,16 @@ class Client {
   const leasehold::Partition* partition_of_key(const std::string& key) const;
 
   uint64_t next_write_id() { return uint64_t{1'000'000} * host_ + ++writes_; }
-  Task<Call> write(Call& call, wire::Write write, std::string value, Duration wait);
-  Task<Reply> attempt(wire::Write& write, Version& least_floor, const std::string& value);
-  Task<> reserve(const wire::Write& write, Time until);
+  // With no value, it is a remove.
+  Task<Call> write(Call& call, std::string key, wire::Put write, std::string value, Duration wait);
+  Task<Reply> attempt(wire::Put& write, Version& least_floor, const std::string& value);
+  Task<> reserve(const wire::Put& write, Time until);
 
   Task<bool> clear(PartitionId id, const std::string& prefix, Time until);
   Task<std::optional<wire::Survey>> ask_chain(wire::List request);
   Task<bool> write_mark(const std::string& key);
 
-  Task<Call::Answer> look_up(const std::string& key, Call& call);
+  Task<Call::Answer> look_up(const std::string& key, Call& call, Version& waited_for);
   Task<> hold(std::string key, size_t node, Reply reply, Time asked);
   bool read(const wire::Grant& grant, const Server& server, Time deadline);
 

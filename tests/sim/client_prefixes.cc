@@ -79,8 +79,8 @@ Task<std::optional<wire::Survey>> Client::ask_chain(wire::List request) {
 // A mark has no history.
 Task<bool> Client::write_mark(const std::string& key) {
   Call call{.kind = Call::Kind::kRemove, .began = world_.now(), .value = next_write_id()};
-  const wire::Write mark{.kind = wire::WriteKind::kRemove, .id = call.value, .key = key};
-  co_await write(call, mark, {}, 0s);
+  const wire::Put mark{.id = call.value};
+  co_await write(call, key, mark, {}, 0s);
   if (call.answer == Answer::kNo) LH_PROBE("sim.prefix_marked");
   co_return call.answer == Answer::kNo;
 }

@@ -11,8 +11,9 @@ using wire::Status;
 
 Task<Call> Client::get(std::string key) {
   Call& call = begin(key, Call::Kind::kGet);
+  Version waited_for = 0;
   for (int pauses = 0; world_.now() < call.began + timeout_;) {
-    const Call::Answer answer = co_await look_up(key, call);
+    const Call::Answer answer = co_await look_up(key, call, waited_for);
     if (answer != Call::Answer::kNone) co_return end(key, call, answer);
     co_await pause(pauses);
   }
@@ -21,7 +22,7 @@ Task<Call> Client::get(std::string key) {
 
 // A key is missing once every copy of one term has said so, each after those before it. One that is
 // not in sync is asked to concede, once the others have answered.
-Task<Call::Answer> Client::look_up(const std::string& key, Call& call) {
+Task<Call::Answer> Client::look_up(const std::string& key, Call& call, Version& waited_for) {
   const leasehold::Partition* partition = partition_of_key(key);
   if (partition == nullptr) co_return Call::Answer::kNone;
   std::vector<size_t> nodes;
@@ -39,13 +40,15 @@ Task<Call::Answer> Client::look_up(const std::string& key, Call& call) {
     const size_t place =
         unasked.empty() ? std::countr_one(lacking) : unasked[world_.below(unasked.size())];
     const size_t node = nodes[place];
+    const wire::Search search{waited_for, lacking != 0};
     lacking = (lacking & ((1U << place) - 1)) | 1U << place;
     if (unasked.empty()) {
       const Reply reply = co_await caller_.ask(node, concede, 1s);
       if (reply.status != Status::kAbsent) co_return Call::Answer::kNone;
       continue;
     }
-    const wire::Lookup lookup{key, world_.percent(10) ? wire::kMaxInline : 0, temper_.leaks == 0};
+    const wire::Lookup lookup{key, world_.percent(10) ? wire::kMaxInline : 0, temper_.leaks == 0, 0,
+                              search};
     const Time asked = world_.now();
     const Reply reply = co_await caller_.ask(node, lookup, 1s);
     world_.trace("client {}: lookup of {} at node {} has status {}", host_, key, node,
@@ -56,6 +59,8 @@ Task<Call::Answer> Client::look_up(const std::string& key, Call& call) {
       holdings_.spawn(hold(key, node, reply, asked));
       co_return Call::Answer::kYes;
     }
+    if (reply.status == Status::kBusy && waited_for < first_version(concede.term))
+      waited_for = reply.outcome().version;
     if (reply.status != Status::kAbsent || reply.outcome().version >> kTermShift > concede.term)
       co_return Call::Answer::kNone;
     concede.up_to = std::min(concede.up_to, reply.outcome().version);

@@ -14,13 +14,13 @@ constexpr uint64_t kPieceSize = 16;
 
 std::string describe(std::string_view frame) {
   wire::Header header;
-  wire::Write write;
-  wire::decode(frame.substr(0, sizeof header), header);
-  if (header.type != wire::Type::kWrite || !wire::decode(frame.substr(sizeof header), write))
-    return "hint";
-  return fmt::format("request {}: {} kind {} origin {} term {} version {:x} link {}", header.id,
-                     write.key, static_cast<int>(write.kind), static_cast<int>(write.origin),
-                     write.term, write.relayed.version, write.relayed.link);
+  wire::Envelope sent;
+  wire::Decoder{frame}(header, sent);
+  if (header.id == 0 || header.type == wire::Type::kPiece)
+    return fmt::format("type {}", static_cast<int>(header.type));
+  return fmt::format("request {}: {} type {} origin {} term {} version {:x} link {}", header.id,
+                     sent.key, static_cast<int>(header.type), static_cast<int>(sent.origin),
+                     sent.term, sent.version, sent.link);
 }
 
 }  // namespace

@@ -230,7 +230,7 @@ class Run {
     const store::Counters counters = store.counters();
     return store.usage().free == store.capacity() && counters[store::kObjects] == 0 &&
            counters[store::kPayloadBytes] == 0 && counters[store::kSealedWindows] == 0 &&
-           machine.process->engine().chain.repair_bytes_in_flight() == 0;
+           machine.process->engine().replica.repair_bytes_in_flight == 0;
   }
 
   World& world_;

@@ -90,6 +90,11 @@ void NodeProcess::kill() {
   EXPECT_EQ(exit_code_, 128 + SIGKILL) << "it had died already:\n" << log();
 }
 
+void NodeProcess::stop() {
+  end(SIGTERM);
+  EXPECT_EQ(exit_code_, 0) << log();
+}
+
 void NodeProcess::end(int signal) {
   LH_CHECK(pid_ > 0);
   ::kill(pid_, signal);

@@ -30,6 +30,7 @@ class NodeProcess {
   uint64_t heap_bytes() const;  // Resident memory other than the segment.
 
   void kill();
+  void stop();  // Cleanly.
   // Starts again on the same address.
   void restart();
 

@@ -1,11 +1,11 @@
 // A segment that meets another cluster.
-#include "cluster/replica.h"
+#include "replication/replica.h"
 
 #include <gtest/gtest.h>
 
 #include "store/test_store.h"
 
-namespace leasehold::cluster {
+namespace leasehold::replication {
 namespace {
 
 class AnotherCluster : public testing::Test {
@@ -46,4 +46,4 @@ TEST_F(AnotherCluster, CanCheckRetriesThoughItsTermsAreLower) {
 }
 
 }  // namespace
-}  // namespace leasehold::cluster
+}  // namespace leasehold::replication

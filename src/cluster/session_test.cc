@@ -67,7 +67,7 @@ class Runs : public testing::Test, public Links {
     std::string frame;
     wire::append_request(
         frame, 0,
-        wire::Write{
+        wire::Put{
             .key = key, .size = value.size(), .retention = retention, .if_absent = if_absent});
     Chunker chunker;
     chunker.add(as_bytes(value));
@@ -147,7 +147,7 @@ TEST_F(Runs, ALargePutGetsTheRoomOfARemovalBeforeItAndEvictsNothing) {
   ASSERT_TRUE(store_.put_size("bystander", kMiB / 2));
   ASSERT_TRUE(store_.put_size("old", kMiB / 2, {.keep = true}));
   std::string frames;
-  wire::append_request(frames, 0, wire::Write{.kind = wire::WriteKind::kRemove, .key = "old"});
+  wire::append_request(frames, 0, wire::Remove{.key = "old"});
   frames += put_frame("new", test_value(1, kMiB / 2));
   EXPECT_EQ(write(frames).count(wire::Status::kOk), 2U);
   EXPECT_TRUE(store_.find("bystander"));
@@ -155,7 +155,7 @@ TEST_F(Runs, ALargePutGetsTheRoomOfARemovalBeforeItAndEvictsNothing) {
 
 TEST_F(Runs, WritesBeforeABrokenFrameTakeEffectAndThoseAfterItDoNot) {
   std::string frames = put_frame("before", "value");
-  wire::append_frame(frames, {.type = wire::Type::kWrite}, wire::Contains{"not a write"});
+  wire::append_frame(frames, {.type = wire::Type::kPut}, wire::Contains{"not a write"});
   frames += put_frame("after", "value");
   EXPECT_EQ(write(frames), std::multiset{wire::Status::kOk});
   EXPECT_EQ(store_.read(store_.find("before")), "value");

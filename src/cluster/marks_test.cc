@@ -4,8 +4,6 @@
 namespace leasehold::cluster {
 namespace {
 
-using wire::Origin;
-
 // Member 2 is being merged into a chain of term 4.
 leasehold::Partition merging(std::vector<Copy> chain) {
   return {
@@ -19,9 +17,9 @@ class Marks : public OneNode {
     const PartitionId id = key_.partition();
     const std::string text = wire::PrefixMark::of(prefix, term).keys_in({id})[id];
     const Key usual = std::exchange(key_, Key(text));
-    auto answer = write({.kind = wire::WriteKind::kRemove,
+    auto answer = write({.kind = Kind::kRemove,
                          .origin = origin,
-                         .relayed = {.version = first_version(written_in.value_or(term)) + 1}});
+                         .version = first_version(written_in.value_or(term)) + 1});
     key_ = usual;
     return answer;
   }
@@ -41,21 +39,21 @@ TEST_F(Marks, AMergeDropsOnlyTheValuesThatAMarkFromAnEarlierTermCovers) {
   write_mark("ke", 2, Origin::kChain);
   write_mark("other", 3, Origin::kChain);
   adopt(merging({in_sync(0, 2)}));
-  write({.origin = Origin::kRestore, .relayed = {.version = first_version(1) + 1}});
+  write({.origin = Origin::kRestore, .version = first_version(1) + 1});
   EXPECT_NE(entry().state(), store::State::kLive);
-  write({.origin = Origin::kRestore, .relayed = {.version = first_version(2) + 1}});
+  write({.origin = Origin::kRestore, .version = first_version(2) + 1});
   EXPECT_EQ(entry().state(), store::State::kLive);
 }
 
 TEST_F(Marks, AMergeTakesAMarkOnlyOnceTheWholeChainHasDroppedWhatItCovers) {
   adopt(merging({in_sync(0), in_sync(1)}));
-  write({.origin = Origin::kRestore, .relayed = {.version = first_version(1) + 1}});
+  write({.origin = Origin::kRestore, .version = first_version(1) + 1});
   EXPECT_EQ(write_mark("", 2, Origin::kRestore)->status, Status::kBusy);
   next_copy_answers(Status::kOk);
   for (int tries = 0; tries < 2; ++tries)
     EXPECT_EQ(write_mark("", 2, Origin::kRestore)->status, Status::kBusy);
   ASSERT_EQ(sent_.key, "key");
-  ASSERT_EQ(sent_.kind, wire::WriteKind::kRemove);
+  ASSERT_EQ(sent_.kind, Kind::kRemove);
   next_copy_answers(Status::kOk);
   const auto answer = write_mark("", 2, Origin::kRestore);
   next_copy_answers(Status::kAbsent);
@@ -68,7 +66,7 @@ TEST_F(Marks, AMarkThatNamesATermStillToComeCoversNothing) {
   adopt(with_old_copy(2, {in_sync(3), joining(0, 2)}));
   write_mark("k", 9, Origin::kChain, 2);
   adopt(merging({in_sync(0, 2)}));
-  write({.origin = Origin::kRestore, .relayed = {.version = first_version(3) + 1}});
+  write({.origin = Origin::kRestore, .version = first_version(3) + 1});
   EXPECT_EQ(entry().state(), store::State::kLive);
   write({.id = 2});
   write_mark("ke", 9, Origin::kRestore, 2);
@@ -84,7 +82,7 @@ TEST_F(Marks, AValueWhoseKeyIsSpeltLikeAMarkIsServedAndCoversNothing) {
   next_copy_answers(Status::kOk);
   adopt(merging({in_sync(0)}));
   key_ = usual;
-  write({.origin = Origin::kRestore, .relayed = {.version = first_version(1) + 1}});
+  write({.origin = Origin::kRestore, .version = first_version(1) + 1});
   adopt({5, {in_sync(0)}});
   EXPECT_EQ(survey().listing.objects.size(), 2);
   key_ = Key(text);

@@ -9,13 +9,16 @@
 #include "store/store.h"
 #include "wire/messages.h"
 
-namespace leasehold::cluster {
+namespace leasehold::replication {
+
+// Requests to peers with this id or a higher one are not the chain's.
+inline constexpr uint32_t kFirstForeignId = 1U << 31;
 
 // One process of another node.
 struct Peer {
   Member member;
   std::atomic<bool> retired{false};  // The map no longer lists it as up.
-  std::atomic<uint64_t> link{0};     // See wire::Relayed::link.
+  std::atomic<uint64_t> link{0};     // See wire::Envelope::link.
   std::atomic<int64_t> heard_at{0};
   // A link has broken, or seems cut, and nothing has been seen to arrive since. Links may set and
   // clear this by what they know of the network.
@@ -65,6 +68,7 @@ struct Context {
   store::Guard guard;
   store::Evictor& evictor;
   Links& links;
+  std::string frame;  // Scratch space.
 };
 
-}  // namespace leasehold::cluster
+}  // namespace leasehold::replication

@@ -3,9 +3,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "cluster/environment.h"
+#include "replication/environment.h"
 
-namespace leasehold::cluster {
+namespace leasehold::replication {
 
 class Watchers {
  public:
@@ -53,4 +53,4 @@ class Watchers {
   size_t size_ = 0;
 };
 
-}  // namespace leasehold::cluster
+}  // namespace leasehold::replication

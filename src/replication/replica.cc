@@ -1,8 +1,9 @@
-#include "cluster/replica.h"
+#include "replication/replica.h"
 
 #include "base/probe.h"
+#include "replication/read_counts.h"
 
-namespace leasehold::cluster {
+namespace leasehold::replication {
 namespace {
 
 // Sequence numbers follow time, so that one number from a node bounds all its partitions. In a
@@ -236,9 +237,10 @@ void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
   epoch_ = map->epoch;
 }
 
-// What is in flight is not touched here. Chain::pump() sends it again or settles it.
+// What is in flight is not touched here. The chain's pump() sends it again or settles it.
 void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed) {
   Partition& partition = partitions_[id];
+  extras_[shard.number()].to_tend.set(id / store::kShards);
   if (role.term != partition.role.term || role.repairs != partition.role.repairs)
     partition.repair = {.outstanding = partition.repair.outstanding};
   if (role.term != partition.role.term) partition.newest_link = 0;
@@ -298,6 +300,7 @@ size_t Replica::sweep(const Locked& at) {
   for (const store::Object entry : entries) {
     if (partition.erasing || entry.state() != store::State::kLive ||
         partition.role.voids(entry.version())) {
+      report_if_spent(at, entry);
       at.shard.erase(entry);
     } else if (!partition.role.guarded && partition.role.enough_copies) {
       entry.slot().unconfirmed = 0;
@@ -365,4 +368,4 @@ size_t Replica::watchers() {
   return total;
 }
 
-}  // namespace leasehold::cluster
+}  // namespace leasehold::replication

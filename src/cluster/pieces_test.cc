@@ -5,7 +5,7 @@
 namespace leasehold::cluster {
 namespace {
 
-using wire::WriteKind;
+using wire::Type;
 
 class Head : public OneNode {
  protected:
@@ -20,12 +20,12 @@ class Head : public OneNode {
     std::string frames;
     wire::append_request(frames, 1, wire::Reserve{.id = 1, .size = 2 * kHalf});
     wire::append_request(frames, 2,
-                         wire::Write{.term = term_,
-                                     .id = 1,
-                                     .floor = first_version(term_) + engine_.replica.ticks(),
-                                     .key = std::string(key_.text),
-                                     .size = 2 * kHalf,
-                                     .retention = retention});
+                         wire::Put{.term = term_,
+                                   .id = 1,
+                                   .floor = first_version(term_) + engine_.replica.ticks(),
+                                   .key = key_.text,
+                                   .size = 2 * kHalf,
+                                   .retention = retention});
     feed(frames + half_);
   }
 
@@ -47,13 +47,13 @@ class Head : public OneNode {
 TEST_F(Head, SendsTheWholeValueAtOnceAndAsNewIfItsPiecesAreMissing) {
   adopt({1, {in_sync(0), in_sync(1)}});
   send_first_half({.ttl = 1h});
-  EXPECT_EQ(sent_.origin, wire::Origin::kPiece);
+  EXPECT_EQ(sent_header_.type, Type::kPiece);
   send_the_rest();
-  EXPECT_EQ(sent_.kind, WriteKind::kPutOfPieces);
+  EXPECT_EQ(sent_header_.type, Type::kCopyPieces);
   next_copy_answers(Status::kInvalid);
-  EXPECT_EQ(sent_.kind, WriteKind::kPut);
+  EXPECT_EQ(sent_header_.type, Type::kCopyValue);
   pass(20ms);
-  EXPECT_FALSE(sent_.relayed.resent);
+  EXPECT_FALSE(sent_.resent);
   next_copy_answers(Status::kOk);
   EXPECT_EQ(contains(), Status::kOk);
 }
@@ -85,7 +85,7 @@ TEST_F(Head, SendsNoMorePiecesOnceItHasHeldOneBack) {
   send_first_half();
   engine_.serve_until(kNever);
   send_the_rest();
-  EXPECT_EQ(sent_.kind, WriteKind::kPut);
+  EXPECT_EQ(sent_header_.type, Type::kCopyValue);
   EXPECT_EQ(sent_.size, 2 * kHalf);
 }
 

@@ -3,11 +3,14 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "cluster/partition.h"
-#include "cluster/watchers.h"
+#include <bitset>
+
+#include "replication/partition.h"
+#include "replication/pending_index.h"
+#include "replication/watchers.h"
 #include "wire/map_changes.h"
 
-namespace leasehold::cluster {
+namespace leasehold::replication {
 
 // Misses and marks each have a share of a shard's tombstones, so that no number of them makes the
 // shard crowded.
@@ -18,22 +21,53 @@ struct TombstoneShare {
 
 struct ShardExtras {
   Time serve_until{0};  // On the shard's clock.
+  PendingIndex pending;
+  std::list<Upload> follow_ups;  // Empty whenever the shard is unlocked.
+  // The partitions that the timer must visit. It clears the bit of one that it finds idle.
+  std::bitset<kPartitions / store::kShards> to_tend;
   Watchers watchers;
   Time starved_until{0};  // A write has lately found no slot.
   TombstoneShare misses{.heap_limit = 0.7};
   TombstoneShare marks{.heap_limit = 0.65};
 };
 
+class Replica;
+
 // A partition whose shard is locked, for as long as the context's guard stays on it.
 struct Locked {
+  Replica& replica;
   Context& context;
   store::Shard& shard;
   ShardExtras& extras;
   PartitionId id;
   Partition& partition;
 
+  const Role& role() const { return partition.role; }
+  store::PartitionState& state() const;
+  Pending* pending_for(const Key& key) const {
+    return partition.pending.empty() ? nullptr : extras.pending.find(key);
+  }
+  void needs_tending() const { extras.to_tend.set(id / store::kShards); }
+  // Has the chain start another operation of this partition, once the present step is over.
+  void follow_up(Upload upload) const { extras.follow_ups.push_back(std::move(upload)); }
+  // Holds a published value for as long as it is being sent.
+  void pin(Pending& pending, store::Object value) const {
+    LH_CHECK(pending.hold == Hold::kNothing);
+    shard.pin(value, true);
+    pending.object = value;
+    pending.hold = Hold::kPinned;
+  }
+
   bool fresh() const { return shard.now() < extras.serve_until; }
   bool answers_reads() const { return partition.ready && partition.role.reads && fresh(); }
+  // Whether this copy has the last word on the key, but for what it has evicted.
+  bool is_settled(const Key& key) const {
+    return answers_reads() && !role().incomplete() && pending_for(key) == nullptr;
+  }
+  // An entry of an old copy says nothing of what the chain has done.
+  bool is_old(store::Object entry) const {
+    return role().returned() && entry.version() < first_version(role().since);
+  }
   // The key's entry, unless a layer that is still to be merged, or was lost, may have a newer one.
   store::Object find(const Key& key) const {
     const store::Object entry = shard.find(key);
@@ -56,17 +90,12 @@ class Replica {
 
   Locked lock(Context& context, PartitionId id) {
     const uint32_t shard = store::shard_of(id);
-    return {context, context.guard.lock(shard), extras_[shard], id, partitions_[id]};
+    return {*this, context, context.guard.lock(shard), extras_[shard], id, partitions_[id]};
   }
+
+  Locked lock(Context& context, const Key& key) { return lock(context, partition_of(key.hash)); }
 
   PartitionId partition_of(uint64_t hash) const { return store_.partition_of(hash); }
-
-  // Starts fetching the partition of a key, and its index. It needs no lock.
-  void prefetch(uint64_t hash) const {
-    prefetch_to_read(&partitions_[partition_of(hash)],
-                     offsetof(Partition, counts) + kCacheLine - 1);
-    store_.unlocked(store::shard_of(partition_of(hash))).prefetch_index(hash);
-  }
 
   void adopt(const std::shared_ptr<const PartitionMap>& map);
   void serve_until(Time deadline);
@@ -105,6 +134,8 @@ class Replica {
   // Null unless the map lists that node as up.
   std::shared_ptr<Peer> peer(NodeId id) const;
 
+  std::atomic<uint64_t> repair_bytes_in_flight{0};
+
  private:
   using Peers = std::vector<std::shared_ptr<Peer>>;
 
@@ -136,4 +167,8 @@ class Replica {
   std::shared_ptr<const wire::PublishedMap> published_map_ ABSL_GUARDED_BY(mutex_);
 };
 
-}  // namespace leasehold::cluster
+inline store::PartitionState& Locked::state() const {
+  return replica.store().state().partitions[id];
+}
+
+}  // namespace leasehold::replication

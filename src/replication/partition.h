@@ -7,64 +7,14 @@
 #include <optional>
 #include <vector>
 
-#include "base/checksum.h"
-#include "cluster/environment.h"
+#include "replication/operation.h"
 #include "wire/prefix_mark.h"
 
-namespace leasehold::cluster {
+namespace leasehold::replication {
 
-// A write whose bytes, if it has any, have arrived.
-struct Upload {
-  wire::Write write;
-  uint64_t hash = 0;
-  Waiter waiter;
-  std::optional<store::Room> room;  // Empty for a put that found none.
-  Chunker chunker;
-  bool local = false;      // It began on this node: a count, or repair's request to send a key.
-  bool in_pieces = false;  // Its value was passed on as it arrived.
-
-  Key key() const { return {write.key, hash}; }
-};
-
-// A message that is sent again until it is answered.
-struct Attempt {
-  uint32_t id = 0;  // 0 while none is in flight.
-  uint64_t link = 0;
-  bool of_pieces = false;
-  Time since{0};  // When the peer last had nothing of this left to answer, or 0.
-};
-
-enum class Hold : uint8_t { kNothing, kStaged, kPinned };
-
-// An operation that is done here, and waits for the next node.
-struct Pending {
-  wire::Write write;  // As the next node gets it.
-  uint64_t hash = 0;
-  Waiter waiter;
-  wire::Origin origin{};  // As it came here.
-  Term began = 0;         // On this node.
-  bool repair = false;
-  bool confirmed = false;  // Repair brought it, from a copy that knew it to be on enough nodes.
-  wire::Status result = wire::Status::kOk;
-  store::Object object;
-  Hold hold = Hold::kNothing;
-  Attempt attempt;
-  uint8_t came_late = 0;  // How often the next node has refused it for the time that it took.
-  std::vector<Upload> behind;
-
-  Key key() const { return {write.key, hash}; }
-  bool is_miss() const {
-    return write.kind == wire::WriteKind::kCheck && write.origin == wire::Origin::kChain;
-  }
-  // Until it settles, this copy cannot tell which value readers of the last copy see.
-  bool blocks_reads() const {
-    return hold == Hold::kStaged || (write.kind == wire::WriteKind::kRemove && !repair);
-  }
-};
-
-// A count of a verified read here, or a check of an old value, on its way to the head.
+// A check of an old value, on its way to the head.
 struct HeadRequest {
-  wire::Write write;
+  Operation op;
   Attempt attempt;
 };
 
@@ -83,7 +33,7 @@ struct Role {
   bool unchecked = false;  // It has `returned`, and may still hold values that the head does not.
   bool guarded = false;    // Old copies may have to stand in for this chain.
   bool missed_writes = false;  // It is guarded, and some holder may lack an acknowledged write.
-  // A holder that no miss can ask may have to stand in for this chain. See chain_misses.cc.
+  // A holder that no miss can ask may have to stand in for this chain. See misses.h.
   bool records_misses = false;
   uint32_t layers = 0;  // That are dormant. Above any, no entry does not mean no value.
   Term merging = 0;     // See Fallback.
@@ -140,18 +90,10 @@ struct Partition {
   Version fence = 0;  // A write whose floor is below this may be an attempt that was given up.
   uint64_t newest_link = 0;  // Of the copy before this one, or of the restorer.
   uint32_t attempts = 0;
-  std::vector<Pending> pending;
-  std::vector<HeadRequest> counts;
+  std::list<Pending> pending;
   RepairJob repair;
   uint64_t shed_cursor = 0;
   Version audited = 0;  // The newest when the audit last came by.
-
-  Pending* pending_for(const Key& key) {
-    for (Pending& each : pending) {
-      if (each.hash == key.hash && each.write.key == key.text) return &each;
-    }
-    return nullptr;
-  }
 };
 
-}  // namespace leasehold::cluster
+}  // namespace leasehold::replication

@@ -1,0 +1,183 @@
+#include "cluster/lease_handler.h"
+
+#include <bit>
+
+namespace leasehold::cluster {
+namespace {
+
+constexpr size_t kLongestRun = 64;
+constexpr uint64_t kRunInlineBytes = 256 * kKiB;
+constexpr uint64_t kRunReplyBytes = 2 * kMiB;  // Past this, the rest of a run must ask again.
+
+void bump(std::atomic<uint64_t>& counter) {
+  counter.store(counter.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+}
+
+// Decodes the frame at the front of `rest`, and steps past it, if it is a whole, sound Request.
+template <typename Request>
+bool take_another(Bytes& rest, uint32_t& id, Request& request) {
+  wire::Header header;
+  wire::Decoder{as_text(rest)}(header);
+  if (header.type != Request::kType ||
+      header.size > std::min<size_t>(rest.size() - sizeof header, wire::kMaxRequest) ||
+      !wire::decode(as_text(rest.subspan(sizeof header, header.size)), request)) {
+    return false;
+  }
+  id = header.id;
+  rest = rest.subspan(sizeof header + header.size);
+  return true;
+}
+
+struct Asked {
+  uint32_t id = 0;
+  wire::Lookup request;
+  wire::Grant* grant = nullptr;  // Twins share one, and take its token and those after it.
+
+  uint64_t inline_limit() const { return std::min(request.inline_limit, wire::kMaxInline); }
+  bool goes_inline() const { return grant->size > 0 && grant->size <= inline_limit(); }
+  uint64_t reply_bytes() const {
+    return (goes_inline() ? grant->size : 0) + grant->extents.size() * sizeof(Extent) +
+           grant->checksums.size() * sizeof(uint32_t);
+  }
+};
+
+// Requests for one key that follow each other.
+using Twins = std::span<Asked>;
+
+absl::InlinedVector<Twins, kLongestRun> twins_in(std::span<Asked> run) {
+  absl::InlinedVector<Twins, kLongestRun> keys;
+  for (Asked& asked : run) {
+    const wire::Lookup* last = keys.empty() ? nullptr : &keys.back()[0].request;
+    if (last != nullptr && last->key == asked.request.key && last->search == asked.request.search &&
+        (last->mirror | asked.request.mirror) == 0) {
+      keys.back() = {keys.back().data(), keys.back().size() + 1};
+    } else {
+      keys.emplace_back(&asked, 1);
+    }
+  }
+  return keys;
+}
+
+}  // namespace
+
+bool LeaseHandler::serve_lookups(Context& context, const wire::Frame& frame, Bytes& rest) {
+  absl::InlinedVector<Asked, kLongestRun> run(1);
+  run[0].id = frame.header.id;
+  if (!wire::decode(frame.body, run[0].request)) return false;
+  for (uint64_t inline_bytes = 0;
+       run.size() < kLongestRun && (inline_bytes += run.back().inline_limit()) < kRunInlineBytes;) {
+    Asked next;
+    if (!take_another(rest, next.id, next.request)) break;
+    run.push_back(next);
+  }
+
+  absl::InlinedVector<wire::Grant, kLongestRun> grants;
+  uint64_t reply_bytes = 0;
+  for (const Twins twins : twins_in(run)) {
+    const Key key(twins[0].request.key);
+    size_t more = 0;
+    wire::Grant* grant = nullptr;
+    for (Asked& asked : twins) {
+      if (reply_bytes >= kRunReplyBytes) {
+        replies_.send(asked.id, wire::Status::kBusy, 0, "the replies to this batch are too large");
+        continue;
+      }
+      if (grant != nullptr) {
+        ++more;
+      } else if (look_up(context, asked.id, asked.request, key.hash, grants.emplace_back())) {
+        grant = &grants.back();
+      }
+      asked.grant = grant;
+      reply_bytes += grant != nullptr ? asked.reply_bytes() : 0;
+    }
+    if (more > 0) engine_.reads.grant_more(context, key, grant->token, more);
+  }
+  context.guard.unlock();
+
+  for (Asked& asked : run) {
+    if (asked.grant == nullptr) continue;
+    wire::Grant& grant = *asked.grant;
+    bump(counts_.grants);
+    engine_.reads.sign(grant.token);
+    grant.released = asked.goes_inline() && asked.request.release_inline && !grant.counted;
+    asked.goes_inline() ? answer_inline(context, asked.id, grant)
+                        : replies_.send_body(asked.id, grant);
+    auto next = std::bit_cast<lease::Token>(grant.token);
+    ++next.sequence;
+    grant.token = std::bit_cast<wire::TokenBytes>(next);
+  }
+  return true;
+}
+
+// If it is false, the request has been answered.
+bool LeaseHandler::look_up(Context& context, uint32_t id, const wire::Lookup& request,
+                           uint64_t hash, wire::Grant& grant) {
+  if (!replies_.accept_key(id, request.key)) return false;
+  const Reads::Answer found =
+      engine_.reads.lookup(context, request, hash, replies_.outlet(), grant);
+  if (found.status != Status::kOk) replies_.send_read(id, found);
+  return found.status == Status::kOk;
+}
+
+// The node plays the reader here: it copies under the lease, with no lock, then checks the stamp.
+void LeaseHandler::answer_inline(Context& context, uint32_t id, const wire::Grant& grant) {
+  const std::byte* base = engine_.replica.store().base();
+  std::string& out = replies_.out();
+  const size_t start = out.size();
+  replies_.send_body(id, grant);
+  const auto size = static_cast<uint32_t>(grant.size);
+  const auto body = static_cast<uint32_t>(out.size() - start - sizeof(wire::Header) + size);
+  std::memcpy(&out[start], &body, sizeof body);
+  std::memcpy(&out[out.size() - sizeof size], &size, sizeof size);
+  for (const Extent& extent : grant.extents)
+    out.append(as_text({base + extent.offset, extent.length}));
+  if (reinterpret_cast<const std::atomic<uint32_t>*>(base + grant.stamp_offset)->load() !=
+      grant.stamp) {
+    out.resize(start);
+    return replies_.send_read(id, {Status::kBusy});
+  }
+  if (!grant.released) return;
+  bump(counts_.releases);
+  const auto token = std::bit_cast<lease::Token>(grant.token);
+  const bool verified = false;
+  drained_ += engine_.reads.release(context, {&token, 1}, {&verified, 1}) ? 1 : 0;
+  context.guard.unlock();
+}
+
+void LeaseHandler::renew(Context& context, uint32_t id, wire::TokenBytes token) {
+  if (engine_.reads.renew(context, token) != Status::kOk) {
+    return replies_.send(id, Status::kLeaseInvalid, 0,
+                         "the lease has expired or was released, or its node has restarted");
+  }
+  bump(counts_.grants);
+  replies_.send_body(id, token);
+}
+
+bool LeaseHandler::serve_releases(Context& context, const wire::Frame& frame, Bytes& rest) {
+  wire::Release request;
+  if (!wire::decode(frame.body, request)) return false;
+  absl::InlinedVector<lease::Token, kLongestRun> tokens;
+  absl::InlinedVector<bool, kLongestRun> verified;
+  absl::InlinedVector<size_t, kLongestRun + 1> starts;  // Of each object's tokens.
+  uint32_t id = 0;
+  do {
+    bump(counts_.releases);
+    const std::optional<lease::Token> token = engine_.reads.open(request.token);
+    if (!token) continue;
+    if (tokens.empty() || token->slot != tokens.back().slot ||
+        token->generation != tokens.back().generation)
+      starts.push_back(tokens.size());
+    tokens.push_back(*token);
+    verified.push_back(request.verified);
+  } while (tokens.size() < kLongestRun && take_another(rest, id, request));
+  starts.push_back(tokens.size());
+  for (size_t i = 0; i + 1 < starts.size(); ++i) {
+    const size_t count = starts[i + 1] - starts[i];
+    if (engine_.reads.release(context, {&tokens[starts[i]], count}, {&verified[starts[i]], count}))
+      ++drained_;
+  }
+  context.guard.unlock();
+  return true;
+}
+
+}  // namespace leasehold::cluster

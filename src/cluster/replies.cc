@@ -1,0 +1,41 @@
+#include "cluster/replies.h"
+
+namespace leasehold::cluster {
+namespace {
+
+// Requests of one connection that await a later reply. A peer's are bounded by their partitions.
+constexpr int64_t kMaxDeferred = 4096;
+
+}  // namespace
+
+void Replies::send(uint32_t id, Status status, Version version, std::string message) {
+  if (!to_peer() && (status == Status::kFull || status == Status::kCopyFull))
+    ++engine_.puts_refused;
+  wire::append_frame(out_, {.status = status, .id = id, .epoch = engine_.replica.epoch()},
+                     wire::Outcome{version, engine_.replica.ticks(), std::move(message)});
+}
+
+void Replies::send_read(uint32_t id, Reads::Answer answer) {
+  const Status status = answer.status;
+  send(id, status, answer.version,
+       status == Status::kWrongNode ? "the node does not serve that partition now"
+       : status == Status::kUnknown ? "no complete copy of the key's partition is up"
+       : status == Status::kBusy
+           ? "a write to the key is in flight, or its miss cannot be recorded on enough copies yet"
+           : "");
+}
+
+bool Replies::accept_key(uint32_t id, std::string_view key) {
+  const Result<> valid = check_key(key);
+  if (!valid.ok()) send(id, Status::kInvalid, 0, valid.error().message);
+  return valid.ok();
+}
+
+// Each waiter holds the outlet, so its use count is how many there are.
+std::optional<Waiter> Replies::defer(uint32_t id) {
+  if (to_peer() || outlet_.use_count() < kMaxDeferred) return Waiter{outlet_.lock(), id};
+  send(id, Status::kBusy, 0, "too many requests are waiting on this connection");
+  return std::nullopt;
+}
+
+}  // namespace leasehold::cluster

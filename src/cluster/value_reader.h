@@ -1,0 +1,33 @@
+// Copies the bytes that follow a frame into their room, and checksums them as it goes.
+#pragma once
+
+#include "cluster/types.h"
+
+namespace leasehold::cluster {
+
+class ValueReader {
+ public:
+  // `size` bytes and a digest are to come. They belong at `offset` in the room.
+  explicit ValueReader(uint64_t size, uint64_t offset = 0)
+      : position_(offset), end_(offset + size), within_extent_(offset) {}
+
+  // Takes what it needs from the front of `bytes`. An upload with no room drops them. Gives the
+  // digest once that has come.
+  std::optional<uint32_t> read(Bytes& bytes, Upload& upload, std::byte* base);
+
+  uint64_t position() const { return position_; }
+  bool has_all_bytes() const { return position_ == end_; }
+
+ private:
+  uint64_t position_;
+  uint64_t end_;
+  size_t extent_ = 0;
+  uint64_t within_extent_;
+  std::string digest_;
+};
+
+// The part of a room from `from` up to `to`.
+absl::InlinedVector<Bytes, 4> slice_of(const store::Room& room, const std::byte* base,
+                                       uint64_t from, uint64_t to);
+
+}  // namespace leasehold::cluster

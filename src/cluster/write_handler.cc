@@ -1,0 +1,187 @@
+#include "cluster/write_handler.h"
+
+#include <fmt/core.h>
+
+#include "base/probe.h"
+#include "replication/chain.h"
+
+namespace leasehold::cluster {
+
+std::string WriteHandler::objection_to(const Operation& op) const {
+  if (op.origin > Origin::kRestore || (op.origin == Origin::kClient && op.kind > Kind::kRemove))
+    return "there is no such origin";
+  if (op.retention.reads > wire::kMaxReads) return "reads is out of range";
+  if (op.retention.ttl < 0s || op.retention.ttl > wire::kMaxDuration) return "ttl is out of range";
+  const uint64_t capacity = engine_.replica.store().capacity();
+  // A copy that is too small for a value is just a full one.
+  if (op.origin != Origin::kClient || op.size <= std::min(capacity, store::kMaxValue)) return "";
+  return fmt::format("a value of {} is larger than the node, which has {}", format_size(op.size),
+                     format_size(capacity));
+}
+
+bool WriteHandler::accept(uint32_t id, Operation op, Upload& upload) {
+  if (std::string objection = objection_to(op); !objection.empty()) {
+    replies_.send(id, Status::kInvalid, 0, std::move(objection));
+    return false;
+  }
+  std::optional<Waiter> waiter =
+      replies_.accept_key(id, op.key) ? replies_.defer(id) : std::nullopt;
+  if (!waiter) return false;
+  upload.hash = hash_key(op.key);
+  upload.op = std::move(op);
+  upload.waiter = std::move(*waiter);
+  return true;
+}
+
+// Whether an if-absent put would stop here. It must then take no room, which might evict that key.
+bool WriteHandler::holds(Context& context, const Key& key) {
+  const Locked at = engine_.replica.lock(context, key);
+  return !at.role().joining && at.pending_for(key) == nullptr &&
+         at.shard.readable(at.shard.find(key));
+}
+
+void WriteHandler::on_operation(Context& context, uint32_t id, Operation op) {
+  if (op.kind != Kind::kPut) {
+    if (Upload upload; accept(id, std::move(op), upload)) submit(context, std::move(upload));
+    return;
+  }
+  Incoming& incoming = incoming_.emplace(Incoming{ValueReader(op.size)});
+  Upload& upload = incoming.upload;
+  if (!accept(id, std::move(op), upload)) return;
+
+  const bool held = upload.op.if_absent && holds(context, upload.key());
+  incoming.use = held ? Use::kPutOfHeldKey : Use::kPut;
+  context.guard.unlock();
+  if (held) return;
+  // A client that has reserved room here has done so on every copy.
+  upload.in_pieces = upload.op.origin == Origin::kClient && upload.op.size > engine_.piece_size &&
+                     engine_.rooms.holds(upload.op.id);
+  upload.room = engine_.rooms.take(context.evictor, upload.op.id, upload.op.size);
+}
+
+void WriteHandler::submit(Context& context, Upload upload) {
+  const Locked at = engine_.replica.lock(context, upload.key());
+  replication::submit(at, std::move(upload));
+}
+
+void WriteHandler::on(Context& context, uint32_t id, const wire::Write& message) {
+  Operation op{.id = message.id,
+               .key = std::string(message.key),
+               .size = message.size,
+               .version = message.target};
+  if (message.kind != wire::WriteKind::kPut) {
+    op.kind = Kind::kRemove;
+    if (Upload upload; accept(id, std::move(op), upload))
+      engine_.reads.mirrors.finish(context, std::move(upload));
+    return;
+  }
+  Incoming& incoming = incoming_.emplace(Incoming{ValueReader(message.size)});
+  if (!accept(id, std::move(op), incoming.upload)) return;
+  incoming.use = Use::kMirror;
+  context.guard.unlock();
+  incoming.upload.room = engine_.rooms.take(context.evictor, message.id, message.size);
+}
+
+void WriteHandler::on(Context& context, uint32_t id, const wire::Piece& message) {
+  Incoming& piece = incoming_.emplace(Incoming{ValueReader(message.size, message.offset)});
+  if (!accept(id,
+              {.origin = Origin::kChain,
+               .term = message.term,
+               .id = message.id,
+               .key = std::string(message.key)},
+              piece.upload))
+    return;
+  piece.use = Use::kPiece;
+  context.guard.unlock();
+  std::optional<Landing> landing = engine_.rooms.lend(message.id, message.offset, message.size);
+  if (!landing) return;
+  piece.passed_on = message.offset;
+  piece.upload.room = std::move(landing->room);
+  piece.upload.chunker = std::move(landing->chunker);
+  piece.upload.in_pieces = true;
+}
+
+void WriteHandler::end_piece(Incoming& piece) {
+  Upload& upload = piece.upload;
+  upload.waiter.reply(upload.room ? Status::kOk : Status::kInvalid);
+  if (!upload.room) return;
+  Landing landing(std::move(*upload.room));
+  landing.size = piece.reader.position();
+  landing.chunker = std::move(upload.chunker);
+  engine_.rooms.give_back(upload.op.id, std::move(landing));
+}
+
+void WriteHandler::on(Context& context, uint32_t id, const wire::CopyPieces& message) {
+  Upload upload;
+  if (!accept(id, replication::operation_of(message.value), upload)) return;
+  context.guard.unlock();
+  std::optional<Landing> landing =
+      engine_.rooms.take_landed(upload.op.id, upload.op.size, message.digest);
+  if (!landing) {
+    LH_PROBE("session.pieces_missing");
+    return upload.waiter.reply(Status::kInvalid, 0, "some pieces of the value are missing");
+  }
+  LH_PROBE("session.put_of_pieces");
+  upload.room = std::move(landing->room);
+  upload.chunker = std::move(landing->chunker);
+  upload.in_pieces = true;
+  submit(context, std::move(upload));
+}
+
+void WriteHandler::pass_on(Context& context, Incoming& incoming) {
+  Upload& upload = incoming.upload;
+  const uint64_t from = incoming.passed_on;
+  const uint64_t to = incoming.reader.position();
+  if (!upload.room || from == to ||
+      (!incoming.reader.has_all_bytes() && to - from < engine_.piece_size))
+    return;
+  Replica& replica = engine_.replica;
+  upload.in_pieces = pass_on_piece(replica.lock(context, upload.key()), upload, from,
+                                   slice_of(*upload.room, replica.store().base(), from, to));
+  context.guard.unlock();
+  incoming.passed_on = to;
+}
+
+void WriteHandler::receive(Context& context, Bytes& bytes) {
+  Incoming& incoming = *incoming_;
+  Upload& upload = incoming.upload;
+  if (incoming.use == Use::kMirror) engine_.reads.mirrors.extend_claim(context, upload);
+  const std::optional<uint32_t> digest =
+      incoming.reader.read(bytes, upload, engine_.replica.store().base());
+  if (upload.in_pieces) pass_on(context, incoming);
+  if (!digest) return;
+
+  if (incoming.use == Use::kPiece) {
+    end_piece(incoming);
+  } else if (upload.room && *digest != upload.chunker.digest()) {
+    LH_PROBE("session.wrong_digest");
+    upload.waiter.reply(
+        Status::kInvalid, 0,
+        "the value does not match its checksum; did its buffer change during the put?");
+  } else if (incoming.use == Use::kMirror) {
+    engine_.reads.mirrors.finish(context, std::move(upload));
+  } else if (incoming.use == Use::kPutOfHeldKey && !holds(context, upload.key())) {
+    upload.waiter.reply(Status::kBusy, 0, "the key changed while the value arrived");
+  } else if (incoming.use != Use::kNone) {
+    submit(context, std::move(upload));
+  }
+  incoming_.reset();
+}
+
+void WriteHandler::on(Context& context, uint32_t id, const wire::Reserve& message) {
+  std::string objection = objection_to({.size = message.size});
+  if (message.wait < 0s || message.wait > wire::kMaxDuration) objection = "wait is out of range";
+  if (!objection.empty()) return replies_.send(id, Status::kInvalid, 0, std::move(objection));
+
+  context.guard.unlock();
+  if (auto waiter = replies_.defer(id))
+    engine_.rooms.reserve(context.evictor, message, std::move(*waiter));
+}
+
+void WriteHandler::on(Context& context, uint32_t id, const wire::Cancel& message) {
+  context.guard.unlock();
+  engine_.rooms.cancel(message.id);
+  replies_.send(id, Status::kOk);
+}
+
+}  // namespace leasehold::cluster

@@ -1,0 +1,67 @@
+// Serves one session's writes. A value goes from the stream into its room with no lock held. Until
+// all of it is there, the key is untouched.
+//
+// A large value is passed down the chain in pieces while it arrives, so that its put takes the time
+// of one transfer, not of one for each copy. Pieces touch only reserved room. The put that follows
+// them takes that room only if it holds all of its value, by the digest, and is otherwise sent
+// again whole.
+#pragma once
+
+#include "cluster/replies.h"
+#include "cluster/value_reader.h"
+
+#include "replication/messages.h"
+
+namespace leasehold::cluster {
+
+class WriteHandler {
+ public:
+  WriteHandler(Engine& engine, Replies& replies) : engine_(engine), replies_(replies) {}
+
+  // Any message that is one operation of the chain.
+  template <typename Message>
+  void on(Context& context, uint32_t id, const Message& message) {
+    on_operation(context, id, replication::operation_of(message));
+  }
+  void on(Context& context, uint32_t id, const wire::Write& message);
+
+  void on(Context& context, uint32_t id, const wire::Piece& message);
+  void on(Context& context, uint32_t id, const wire::CopyPieces& message);
+  void on(Context& context, uint32_t id, const wire::Reserve& message);
+  void on(Context& context, uint32_t id, const wire::Cancel& message);
+
+  // While this is true, the stream's bytes are for receive().
+  bool within_value() const { return incoming_.has_value(); }
+  void receive(Context& context, Bytes& bytes);
+
+ private:
+  // What becomes of a value once it has arrived.
+  enum class Use : uint8_t {
+    kNone,  // Its request has been refused.
+    kPut,
+    kPutOfHeldKey,  // It is if-absent, and has taken no room.
+    kMirror,
+    kPiece,
+  };
+  struct Incoming {
+    ValueReader reader;
+    Use use = Use::kNone;
+    Upload upload;
+    uint64_t passed_on = 0;
+  };
+
+  void on_operation(Context& context, uint32_t id, Operation op);
+  // If it fails, the request has been answered.
+  bool accept(uint32_t id, Operation op, Upload& upload);
+  std::string objection_to(const Operation& op) const;
+  bool holds(Context& context, const Key& key);
+  void submit(Context& context, Upload upload);
+  void pass_on(Context& context, Incoming& incoming);
+  void end_piece(Incoming& piece);
+
+  Engine& engine_;
+  Replies& replies_;
+  std::optional<Incoming> incoming_;
+};
+
+}  // namespace leasehold::cluster

@@ -1,0 +1,1 @@
+leasehold_library(replication USES leasehold_store leasehold_wire)

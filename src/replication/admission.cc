@@ -1,0 +1,85 @@
+#include "replication/admission.h"
+
+#include <fmt/core.h>
+
+#include "base/probe.h"
+
+namespace leasehold::replication {
+namespace {
+
+// A ttl counts from a value's arrival. That is right while its put is under way, but one that has
+// been stored before must not gain the time that it took to come. Its sender tries again with what
+// is left.
+bool came_late(const Replica& replica, const Operation& op) {
+  const bool stored_before = op.origin == Origin::kChain ? op.resent : op.origin != Origin::kClient;
+  return stored_before && op.kind == Kind::kPut && op.retention.ttl > 0s &&
+         replica.time_since(op.sent_at) > replica.store().options().timing.skew / 2;
+}
+
+const char* explain(Status status) {
+  switch (status) {
+    case Status::kBusy:
+      return "the node's membership has lapsed, or the partition is changing or has too few copies "
+             "up";
+    case Status::kWrongNode:
+      return "the node does not head that partition now";
+    case Status::kCopyFull:
+      return "no room on another copy: its memory is leased, kept or being written";
+    case Status::kUnsure:
+      return "the write could not be confirmed on enough copies";
+    case Status::kTooOld:
+      return "the node cannot tell what the write did: it was cut off, or a copy is down";
+    case Status::kUnknown:
+      return "no complete copy of the key's partition is up";
+    default:
+      return "";
+  }
+}
+
+}  // namespace
+
+Verdict admit(const Locked& at, const Upload& upload) {
+  const Operation& op = upload.op;
+  const Role& role = at.role();
+  if (!at.partition.ready || op.term != role.term) return Status::kWrongNode;
+  if (upload.repair) return role.repairs == op.origin ? Verdict() : Status::kWrongNode;
+  if (came_late(at.replica, op)) {
+    LH_PROBE("chain.ttl_came_late");
+    return Status::kStale;
+  }
+  const bool for_head = op.origin != Origin::kChain && op.origin != Origin::kFill;
+  if (!role.in_chain || role.is_head != for_head) return Status::kWrongNode;
+  // These come from one node in each term: the copy before, or the restorer.
+  if (!for_head || (op.origin == Origin::kRestore && op.kind != Kind::kCheck)) {
+    if (op.link < at.partition.newest_link) {
+      LH_PROBE("chain.write_from_old_link");
+      return Status::kBusy;
+    }
+    at.partition.newest_link = op.link;
+    return std::nullopt;
+  }
+  if (role.handing_over) return Status::kBusy;
+  // A short chain may be waiting for a layer's holders, and they for room that only a remove can
+  // make. So that goes ahead, though it is not acknowledged.
+  const bool makes_room = op.kind == Kind::kRemove && role.incomplete();
+  if (op.origin == Origin::kClient && (!at.fresh() || !(role.enough_copies || makes_room)))
+    return Status::kBusy;
+  return std::nullopt;
+}
+
+void answer(const Locked& at, const Waiter& waiter, const Operation& op, Status status) {
+  waiter.reply(status, op.version,
+               status == Status::kFull ? why_full(at.replica.store(), op.size) : explain(status));
+}
+
+std::string why_full(const store::Store& store, uint64_t size) {
+  const store::Usage usage = store.usage();
+  return fmt::format("no room for {}: of {}, {} is leased, {} is kept and {} is being written{}",
+                     format_size(size), format_size(store.capacity()), format_size(usage.leased),
+                     format_size(usage.kept), format_size(usage.writing),
+                     usage.free + usage.evictable >= size
+                         ? "; the rest is wanted by puts that wait, or --max-objects is reached"
+                         : "");
+}
+
+}  // namespace leasehold::replication

@@ -1,0 +1,187 @@
+#include "replication/chain.h"
+
+#include "base/probe.h"
+#include "replication/admission.h"
+#include "replication/checks.h"
+#include "replication/fills.h"
+#include "replication/messages.h"
+#include "replication/misses.h"
+#include "replication/writes.h"
+
+namespace leasehold::replication {
+namespace {
+
+using Entry = PendingIndex::Entry;
+
+constexpr size_t kMaxPending = 4096;  // For each partition, and behind each key.
+constexpr uint8_t kMaxLate = 16;
+
+Verdict apply(const Locked& at, Upload& upload, Pending& pending) {
+  if (pending.repair) return begin_fill(at, pending);
+  switch (pending.op.kind) {
+    case Kind::kPut:
+    case Kind::kRemove:
+      return apply_write(at, upload, pending);
+    case Kind::kOffer:
+      return answer_offer(at, pending.op, pending.key());
+    case Kind::kCheck:
+      return answer_check(at, pending);
+    case Kind::kRecordMiss:
+      break;  // It takes effect on the way back.
+  }
+  return std::nullopt;
+}
+
+void finish(const Locked& at, Pending& pending, Status status) {
+  if (pending.repair) return finish_fill(at, pending, status);
+  if (pending.op.kind == Kind::kRecordMiss && took_effect(status))
+    status = record_miss(at, pending);
+  answer(at, pending.waiter, pending.op, finish_write(at, pending, status));
+}
+
+// A value that keeps coming late is allowed more time for its bytes, and in the end any time, so
+// that no link is too slow for it.
+void send_on(const Locked& at, Entry pending, bool in_pieces = false) {
+  const std::shared_ptr<Peer>& next = at.role().next;
+  const Duration transfer(pending->op.size * (1 + pending->came_late));  // At 1 GB/s, at first.
+  pending->op.sent_at =
+      pending->came_late < kMaxLate ? next->ticks + Replica::ticks_in(transfer) : UINT64_MAX;
+  at.extras.pending.forget_attempt(pending);
+  send(at, next, pending->op, pending->attempt, pending->object, in_pieces);
+  at.extras.pending.note_attempt(pending);
+}
+
+void start(const Locked& at, Upload upload) {
+  const Origin origin = upload.op.origin;
+  Pending pending{.op = std::move(upload.op),
+                  .hash = upload.hash,
+                  .waiter = std::move(upload.waiter),
+                  .origin = origin,
+                  .began = at.role().term,
+                  .repair = upload.repair};
+  if (const Verdict verdict = apply(at, upload, pending)) return finish(at, pending, *verdict);
+  if (!at.role().next || (origin == Origin::kFill && !pending.repair))
+    return finish(at, pending, pending.result);
+  if (pending.repair) {
+    at.replica.repair_bytes_in_flight += repair_cost(pending.op.size);
+  } else {
+    pending.op.origin = Origin::kChain;
+  }
+  std::list<Pending>& all = at.partition.pending;
+  const auto entry = all.insert(all.end(), std::move(pending));
+  at.extras.pending.add(entry);
+  at.needs_tending();
+  send_on(at, entry, upload.in_pieces);
+}
+
+void start_or_queue(const Locked& at, Upload upload) {
+  Pending* earlier = at.pending_for(upload.key());
+  Verdict refusal = admit(at, upload);
+  const size_t queued = earlier != nullptr ? earlier->behind.size() : at.partition.pending.size();
+  if (!refusal && queued >= kMaxPending && !upload.repair) refusal = Status::kBusy;
+  if (refusal) {
+    if (upload.repair) --at.partition.repair.outstanding;
+    upload.op.version = 0;
+    return answer(at, upload.waiter, upload.op, *refusal);
+  }
+  if (earlier == nullptr) return start(at, std::move(upload));
+  if (upload.op.origin == Origin::kChain && earlier->origin == Origin::kChain &&
+      upload.op.version == earlier->op.version) {
+    LH_PROBE("chain.resent_while_pending");
+    earlier->waiter = std::move(upload.waiter);
+  } else {
+    earlier->behind.push_back(std::move(upload));
+  }
+}
+
+void settle(const Locked& at, Entry entry, Status status) {
+  at.extras.pending.remove(entry);
+  Pending pending = std::move(*entry);
+  at.partition.pending.erase(entry);
+  if (pending.repair) at.replica.repair_bytes_in_flight -= repair_cost(pending.op.size);
+  // A remove found the key if any copy had it, and a put has a copy too few if any copy lacks it.
+  if (took_effect(status) && pending.result != Status::kAbsent && status != Status::kNoCopy)
+    status = pending.result;
+  if (status == Status::kNoCopy && !pending.repair && at.role().repairs)
+    at.partition.repair.keys.push_back(pending.op.key);
+  finish(at, pending, status);
+
+  for (; !pending.behind.empty(); pending.behind.pop_front()) {
+    if (Pending* started = at.pending_for(pending.key()))
+      return started->behind.splice(started->behind.end(), pending.behind);
+    submit(at, std::move(pending.behind.front()));
+  }
+}
+
+void pump_one(const Locked& at, Entry pending) {
+  const Role& role = at.role();
+  Operation& op = pending->op;
+  const bool new_term = op.term != role.term;
+  if (!pending->repair && role.suspended && at.partition.ready) {
+    // The chain may resume as it is, and then the next copy still needs this.
+    if (pending->waiter.outlet) LH_PROBE("chain.suspended_with_a_write");
+    answer(at, std::exchange(pending->waiter, {}), {}, Status::kUnsure);
+  } else if (pending->repair ? new_term || !role.repairs : !role.in_chain || !at.partition.ready) {
+    // A write stays, since a later copy may have served it. Its sender finds out by retrying.
+    settle(at, pending, Status::kUnsure);
+  } else if (!role.next) {
+    LH_PROBE("chain.became_the_end");
+    settle(at, pending, pending->result);
+  } else if (new_term || pending->attempt.id == 0 || pending->attempt.link != role.next->link) {
+    LH_PROBE("chain.resent");
+    op.resent = true;
+    op.exposed |= role.next_since > pending->began;
+    // It may have left no tombstone, and a copy that has gone since may have missed it.
+    if (op.kind == Kind::kRemove && !pending->repair && role.missed_writes)
+      at.shard.remove(pending->key(), op.version, 0);
+    send_on(at, pending);
+  }
+}
+
+}  // namespace
+
+void submit(const Locked& at, Upload upload) {
+  start_or_queue(at, std::move(upload));
+  start_follow_ups(at);
+}
+
+void start_follow_ups(const Locked& at) {
+  for (std::list<Upload>& queue = at.extras.follow_ups; !queue.empty(); queue.pop_front())
+    start_or_queue(at, std::move(queue.front()));
+}
+
+bool pass_on_piece(const Locked& at, const Upload& upload, uint64_t offset,
+                   std::span<const Bytes> bytes) {
+  const Role& role = at.role();
+  if (!role.next || role.next->retired || role.term != upload.op.term) return false;
+  // A refused put frees its room at once, so nothing would bound the pieces of its retries.
+  if (upload.op.origin == Origin::kClient && admit(at, upload).has_value()) return false;
+  send_piece(at, upload.op, offset, bytes);
+  return true;
+}
+
+void on_reply(const Locked& at, uint32_t id, Status status, Version version) {
+  const std::optional<Entry> found = at.extras.pending.awaiting(id);
+  if (!found) return on_check_reply(at, id, status, version);
+  const auto pending = *found;
+  if (pending->op.term != at.role().term) return;
+  const bool damaged = status == Status::kInvalid && pending->repair;
+  if (took_effect(status) || refused(status) || damaged)
+    return settle(at, pending, status == Status::kFull ? Status::kCopyFull : status);
+  if (status == Status::kStale && pending->came_late < kMaxLate) ++pending->came_late;
+  // The next copy has not seen a put whose pieces it lacks, so the whole value is no resend.
+  const bool unseen = status == Status::kInvalid && pending->attempt.of_pieces;
+  at.extras.pending.forget_attempt(pending);
+  pending->attempt = {};
+  if (unseen && at.role().next) send_on(at, pending);
+}
+
+// What starts meanwhile joins the end of the list, and needs nothing yet.
+void pump(const Locked& at) {
+  std::list<Pending>& all = at.partition.pending;
+  auto next = all.begin();
+  for (size_t left = all.size(); left > 0; --left) pump_one(at, next++);
+  pump_checks(at);
+}
+
+}  // namespace leasehold::replication

@@ -1,0 +1,82 @@
+#include "replication/checks.h"
+
+#include "base/probe.h"
+#include "replication/messages.h"
+#include "replication/misses.h"
+#include "replication/read_counts.h"
+
+namespace leasehold::replication {
+
+using store::Object;
+
+// It is no pending operation, since the head may answer by sending its own value down the chain.
+void check(const Locked& at, Object value) {
+  report_if_spent(at, value);
+  HeadRequest& check =
+      at.partition.repair.checks.emplace_back(HeadRequest{{.kind = Kind::kCheck,
+                                                           .origin = Origin::kRestore,
+                                                           .key = std::string(value.key()),
+                                                           .version = value.version()}});
+  send(at, at.role().head, check.op, check.attempt);
+}
+
+void pump_checks(const Locked& at) {
+  const Role& role = at.role();
+  for (HeadRequest& check : at.partition.repair.checks) {
+    if (role.checks() && (check.attempt.id == 0 || check.attempt.link != role.head->link))
+      send(at, role.head, check.op, check.attempt);
+  }
+}
+
+// The value leaves a tombstone, for the sake of older copies.
+void on_check_reply(const Locked& at, uint32_t id, Status status, Version held) {
+  RepairJob& job = at.partition.repair;
+  const auto check = std::find_if(job.checks.begin(), job.checks.end(),
+                                  [&](const HeadRequest& each) { return each.attempt.id == id; });
+  if (check == job.checks.end()) return;
+  check->attempt = {};
+  if (!took_effect(status) && !refused(status)) return;
+  const Operation asked = std::move(check->op);
+  job.checks.erase(check);
+
+  const Key key(asked.key);
+  const Object entry = at.shard.find(key);
+  if (!at.shard.readable(entry) || entry.version() != asked.version || entry.version() == held)
+    return;
+  if (status == Status::kOk) {
+    LH_PROBE("chain.old_value_dropped");
+    at.shard.remove(key, entry.version(), 0);
+  } else {
+    job.check_again = true;
+    job.wait_for_room(at.shard.now());
+  }
+}
+
+void confirm(const Locked& at, const Key& key) {
+  const Role& role = at.role();
+  if (!role.is_head || !role.enough_copies || at.pending_for(key) != nullptr) return;
+  at.follow_up({.op = {.kind = Kind::kCheck,
+                       .origin = Origin::kRestore,
+                       .term = role.term,
+                       .key = std::string(key.text)},
+                .hash = key.hash});
+}
+
+// The head answers with its version of the key, or 0. An old copy with a newer one, which was never
+// acknowledged, has lost the value that was. So that is sent to it, as is a value that is in doubt.
+Verdict answer_check(const Locked& at, Pending& pending) {
+  Operation& op = pending.op;
+  const Object entry = at.find(pending.key());
+  if (!entry && at.role().incomplete()) return Status::kUnknown;
+  const bool held = at.shard.readable(entry);
+  const Version theirs = std::exchange(op.version, held ? entry.version() : 0);
+  if (!held && theirs == 0) return begin_miss(at, pending);
+  if (!held || (entry.version() >= theirs && !at.in_doubt(entry))) return Status::kOk;
+  LH_PROBE("chain.value_confirmed");
+  op.kind = Kind::kPut;
+  op.resent = true;
+  at.pin(pending, entry);
+  return std::nullopt;
+}
+
+}  // namespace leasehold::replication

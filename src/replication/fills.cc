@@ -1,0 +1,111 @@
+#include "replication/fills.h"
+
+#include "base/probe.h"
+#include "replication/marks.h"
+#include "replication/messages.h"
+#include "replication/read_counts.h"
+
+namespace leasehold::replication {
+namespace {
+
+using store::Object;
+
+// Repair never overrides what the chain has written since. In a merge, a value loses to its own
+// tombstone, on which a miss may rest.
+bool is_superseded(const Locked& at, const Operation& op, Object entry) {
+  const Role& role = at.role();
+  if (!entry || role.voids(entry.version())) return false;
+  if (op.origin == Origin::kFill) return entry.version() > op.version && !at.is_old(entry);
+  if (role.merging == 0) return true;
+  return op.kind == Kind::kRemove ? entry.version() > op.version : entry.version() >= op.version;
+}
+
+bool is_damaged(const Locked& at, Object value) {
+  Chunker chunker;
+  for (const Bytes part : bytes_of(at, value)) chunker.add(part);
+  return chunker.digest() != digest_of(value.checksums());
+}
+
+}  // namespace
+
+// Sends the key's present state, whatever that is by now.
+Verdict begin_fill(const Locked& at, Pending& pending) {
+  const Object entry = at.shard.find(pending.key());
+  if (!entry || at.role().voids(entry.version())) return Status::kOk;
+  Operation& op = pending.op;
+  op.version = entry.version();
+  if (!at.shard.readable(entry)) {
+    op.kind = Kind::kRemove;
+    return std::nullopt;
+  }
+  op.resent = entry.slot().unconfirmed != 0;
+  if (op.kind == Kind::kPut) {
+    at.pin(pending, entry);
+    op.size = entry.size();
+  } else {
+    pending.result = Status::kAbsent;  // So that the joiner's answer stands.
+    op.tally = tally_of(entry);
+  }
+  return std::nullopt;
+}
+
+void finish_fill(const Locked& at, Pending& pending, Status status) {
+  const Operation& op = pending.op;
+  RepairJob& job = at.partition.repair;
+  LH_CHECK(job.outstanding-- > 0);
+  if (pending.object) {
+    const bool damaged = status == Status::kInvalid && is_damaged(at, pending.object);
+    if (took_effect(status) && op.origin == Origin::kFill)
+      send_missed_reads(at, pending.object, op.tally);
+    at.shard.pin(pending.object, false);
+    if (damaged) {
+      at.shard.report_eviction(op.key, op.version);
+      at.shard.remove(pending.key(), op.version, 0);
+    }
+  }
+  if (op.term != at.role().term) return;
+  if (!took_effect(status)) {
+    job.keys.push_back(op.key);
+    if (!refused(status)) return;
+    LH_PROBE("repair.no_room");
+    job.wait_for_room(at.shard.now());
+  } else if (op.kind != Kind::kOffer) {
+    ++at.shard.counters()[store::kRepairObjects];
+    at.shard.counters()[store::kRepairBytes] += op.size;
+  } else if (status == Status::kAbsent) {
+    job.wanted.push_back(op.key);
+  }
+}
+
+// A joiner that holds the value already needs only the reads that it has missed.
+Status answer_offer(const Locked& at, const Operation& offer, const Key& key) {
+  const Object entry = at.shard.find(key);
+  if (!at.shard.readable(entry) || entry.version() != offer.version) return Status::kAbsent;
+  LH_PROBE("chain.old_value_kept");
+  if (!offer.resent) entry.slot().unconfirmed = 0;
+  if (entry.counted()) raise_tally(at, key, entry, offer.tally);
+  return Status::kOk;
+}
+
+Verdict screen_fill(const Locked& at, Pending& pending) {
+  Operation& op = pending.op;
+  if (pending.origin == Origin::kRestore && at.role().merging != 0) {
+    if (const Verdict verdict = apply_marks(at, op)) return verdict;
+  }
+  if (is_superseded(at, op, at.shard.find(pending.key()))) {
+    LH_PROBE("chain.repair_superseded");
+    return Status::kOk;
+  }
+  if (needs_no_tombstone(at, pending) && op.kind == Kind::kRemove) return Status::kOk;
+  pending.confirmed = !std::exchange(op.resent, true);
+  return std::nullopt;
+}
+
+bool needs_no_tombstone(const Locked& at, const Pending& pending) {
+  const Operation& op = pending.op;
+  const Role& role = at.role();
+  return pending.origin == Origin::kRestore && role.layers == 1 && role.merging == 0 &&
+         op.term == role.term && (op.kind == Kind::kRemove || is_evictable(op.retention));
+}
+
+}  // namespace leasehold::replication

@@ -1,0 +1,151 @@
+#include "replication/messages.h"
+
+namespace leasehold::replication {
+namespace {
+
+using store::Object;
+
+constexpr uint64_t kBulkSize = kMiB;
+
+Operation opened(Kind kind, const wire::Envelope& envelope) {
+  return {.kind = kind,
+          .origin = envelope.origin,
+          .term = envelope.term,
+          .key = std::string(envelope.key),
+          .version = envelope.version,
+          .link = envelope.link,
+          .resent = envelope.resent};
+}
+
+// An id names its partition, so that the reply finds its way back.
+uint32_t next_request_id(const Locked& at) {
+  constexpr uint32_t kAttempts = kFirstForeignId / kPartitions - 1;
+  at.partition.attempts = at.partition.attempts % kAttempts + 1;
+  return at.partition.attempts * kPartitions + at.id;
+}
+
+void describe_value(Operation& put, Object value, Time now) {
+  put.size = value.size();
+  put.retention = {.keep = value.has(store::kKeep)};
+  put.heat = value.slot().heat;
+  put.tally = tally_of(value);
+  if (!value.has(store::kHasTerms)) return;
+  const store::Terms terms = value.terms();
+  put.retention.reads = terms.reads;
+  if (terms.deadline != 0)
+    put.retention.ttl = std::max<Duration>(Time(int64_t{terms.deadline}) - now, 1ns);
+}
+
+}  // namespace
+
+Operation operation_of(const wire::Put& message) {
+  return {.term = message.term,
+          .id = message.id,
+          .floor = message.floor,
+          .first_floor = message.first_floor,
+          .key = std::string(message.key),
+          .size = message.size,
+          .retention = message.retention,
+          .if_absent = message.if_absent};
+}
+
+Operation operation_of(const wire::Remove& message) {
+  return {.kind = Kind::kRemove,
+          .term = message.term,
+          .id = message.id,
+          .floor = message.floor,
+          .first_floor = message.first_floor,
+          .key = std::string(message.key)};
+}
+
+Operation operation_of(const wire::CopyValue& message) {
+  Operation put = opened(Kind::kPut, message.envelope);
+  put.id = message.id;
+  put.sent_at = message.sent_at;
+  put.size = message.size;
+  put.retention = message.retention;
+  put.if_absent = message.if_absent;
+  put.exposed = message.exposed;
+  put.tally = message.tally;
+  put.heat = message.heat;
+  return put;
+}
+
+Operation operation_of(const wire::CopyRemove& message) {
+  Operation remove = opened(Kind::kRemove, message.envelope);
+  remove.id = message.id;
+  return remove;
+}
+
+Operation operation_of(const wire::RecordMiss& message) {
+  return opened(Kind::kRecordMiss, message.envelope);
+}
+
+Operation operation_of(const wire::OfferValue& message) {
+  Operation offer = opened(Kind::kOffer, message.envelope);
+  offer.tally = message.tally;
+  return offer;
+}
+
+Operation operation_of(const wire::CheckValue& message) {
+  return opened(Kind::kCheck, message.envelope);
+}
+
+void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, Attempt& attempt,
+          Object value, bool in_pieces) {
+  if (op.term != at.role().term) attempt.since = Time(0);
+  op.term = at.role().term;
+  attempt.id = 0;
+  if (peer->retired) return;
+  attempt.id = next_request_id(at);
+  attempt.link = op.link = peer->link;
+  attempt.of_pieces = in_pieces;
+  if (attempt.since == Time(0)) attempt.since = at.shard.now();
+
+  Links& links = at.context.links;
+  const auto frame = [&](const auto& message) { return frame_of(at.context, attempt.id, message); };
+  const wire::Envelope envelope{op.origin, op.term, op.link, op.key, op.version, op.resent};
+  switch (op.kind) {
+    case Kind::kRemove:
+      return links.send(peer, Traffic::kLive, frame(wire::CopyRemove{envelope, op.id}));
+    case Kind::kRecordMiss:
+      return links.send(peer, Traffic::kLive, frame(wire::RecordMiss{envelope}));
+    case Kind::kOffer:
+      return links.send(peer, Traffic::kLive, frame(wire::OfferValue{envelope, op.tally}));
+    case Kind::kCheck:
+      return links.send(peer, Traffic::kLive, frame(wire::CheckValue{envelope}));
+    case Kind::kPut:
+      break;
+  }
+  LH_CHECK(value);
+  describe_value(op, value, at.shard.now());
+  const wire::CopyValue copy{envelope,     op.id,      op.sent_at, op.size, op.retention,
+                             op.if_absent, op.exposed, op.tally,   op.heat};
+  const uint32_t digest = digest_of(value.checksums());
+  if (in_pieces) return links.send(peer, Traffic::kBulk, frame(wire::CopyPieces{copy, digest}));
+  const bool bulk = op.size >= kBulkSize || op.origin != Origin::kChain;
+  links.send(peer, bulk ? Traffic::kBulk : Traffic::kLive, frame(copy), bytes_of(at, value),
+             wire::encode(digest));
+}
+
+void send_piece(const Locked& at, const Operation& put, uint64_t offset,
+                std::span<const Bytes> bytes) {
+  wire::Piece piece{put.term, put.id, put.key, offset};
+  for (const Bytes part : bytes) piece.size += part.size();
+  at.context.links.send(at.role().next, Traffic::kBulk,
+                        frame_of(at.context, next_request_id(at), piece), bytes,
+                        wire::encode(uint32_t{0}));
+}
+
+absl::InlinedVector<Bytes, 4> bytes_of(const Locked& at, Object object) {
+  absl::InlinedVector<Bytes, 4> parts;
+  uint64_t left = object.size();
+  for (const store::PackedExtent& packed : object.extents()) {
+    const Extent extent = packed.unpack(at.shard.table().arena_offset());
+    const std::byte* start = at.replica.store().base() + extent.offset;
+    left -= parts.emplace_back(start, std::min(extent.length, left)).size();
+  }
+  return parts;
+}
+
+}  // namespace leasehold::replication

@@ -1,0 +1,45 @@
+// Turns operations into messages for other nodes, and back.
+#pragma once
+
+#include "replication/replica.h"
+
+namespace leasehold::replication {
+
+Operation operation_of(const wire::Put& message);
+Operation operation_of(const wire::Remove& message);
+Operation operation_of(const wire::CopyValue& message);
+Operation operation_of(const wire::CopyRemove& message);
+Operation operation_of(const wire::RecordMiss& message);
+Operation operation_of(const wire::OfferValue& message);
+Operation operation_of(const wire::CheckValue& message);
+
+// Sends `op` in the present term, as a new attempt. A put takes its terms and bytes from `value`.
+void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, Attempt& attempt,
+          store::Object value = {}, bool in_pieces = false);
+// Its reply matches no attempt. If it is lost or refused, the reply to the put says so.
+void send_piece(const Locked& at, const Operation& put, uint64_t offset,
+                std::span<const Bytes> bytes);
+
+// It lasts until the context's next.
+template <typename Message>
+std::string_view frame_of(Context& context, uint32_t id, const Message& message) {
+  context.frame.clear();
+  wire::append_request(context.frame, id, message);
+  return context.frame;
+}
+
+// For a message that has no reply.
+template <typename Message>
+void tell(const Locked& at, const std::shared_ptr<Peer>& peer, const Message& message,
+          Traffic traffic = Traffic::kHint) {
+  if (!peer->retired) at.context.links.send(peer, traffic, frame_of(at.context, 0, message));
+}
+
+absl::InlinedVector<Bytes, 4> bytes_of(const Locked& at, store::Object object);
+
+inline wire::Tally tally_of(store::Object object) {
+  if (!object.counted()) return {};
+  return {object.terms().granted, object.terms().verified};
+}
+
+}  // namespace leasehold::replication

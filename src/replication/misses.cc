@@ -1,0 +1,59 @@
+#include "replication/misses.h"
+
+#include "base/probe.h"
+#include "replication/checks.h"
+
+namespace leasehold::replication {
+
+using store::Object;
+
+bool may_miss(const Locked& at, const Key& key) {
+  const Role& role = at.role();
+  if (!role.records_misses) return true;
+  if (!role.enough_copies) return false;
+  if (!role.is_head) return true;
+  // The tombstone of a remove that is still on its way says nothing of the other copies.
+  if (const Pending* pending = at.pending_for(key); pending && pending->op.kind == Kind::kRemove)
+    return pending->miss_was_recorded && pending->began == role.term;
+  if (records_miss(at, at.shard.find(key))) return true;
+  confirm(at, key);
+  return false;
+}
+
+bool records_miss(const Locked& at, Object entry) {
+  return entry && entry.version() >= first_version(at.role().term) && entry.slot().unconfirmed == 0;
+}
+
+// Nothing is pending on the key, so a new version is above all its values and below all to come.
+Verdict begin_miss(const Locked& at, Pending& pending) {
+  if (!at.shard.find(pending.key()) && !at.replica.has_room_in(at, at.extras.misses))
+    return Status::kFull;
+  pending.op.kind = Kind::kRecordMiss;
+  pending.op.version = at.replica.next_version(at);
+  return std::nullopt;
+}
+
+// This runs on the way back, so a copy with no room can refuse, and holds up no write to the key.
+Status record_miss(const Locked& at, const Pending& pending) {
+  const Key key = pending.key();
+  if (!at.role().joining && at.shard.readable(at.find(key))) return Status::kOk;
+  const bool needs_slot = !at.shard.find(key);
+  if ((needs_slot && !at.replica.has_room_in(at, at.extras.misses)) ||
+      !at.shard.remove(key, pending.op.version, 0)) {
+    return Status::kFull;
+  }
+  if (const Object tombstone = at.shard.find(key)) {
+    LH_PROBE("chain.miss_recorded");
+    tombstone.slot().unconfirmed = 0;
+    if (needs_slot) ++at.extras.misses.used;
+  }
+  return Status::kOk;
+}
+
+void note_removed_everywhere(const Locked& at, const Pending& remove) {
+  if (!at.role().records_misses) return;
+  const Object entry = at.shard.find(remove.key());
+  if (entry && entry.version() == remove.op.version) entry.slot().unconfirmed = 0;
+}
+
+}  // namespace leasehold::replication

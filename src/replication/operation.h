@@ -1,0 +1,103 @@
+// An operation on one key, from its arrival at a node until the next node has answered it.
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "base/checksum.h"
+#include "replication/environment.h"
+#include "wire/peer_messages.h"
+
+namespace leasehold::replication {
+
+using wire::Origin;
+using wire::Status;
+
+// Each has a message of its own. One may turn into another on a node, as a put that finds no room
+// turns into a remove.
+enum class Kind : uint8_t { kPut, kRemove, kRecordMiss, kOffer, kCheck };
+
+// wire/messages.h and wire/peer_messages.h explain the fields.
+struct Operation {
+  Kind kind = Kind::kPut;
+  Origin origin = Origin::kClient;
+  Term term = 0;
+  uint64_t id = 0;
+  Version floor = 0;
+  Version first_floor = 0;
+  std::string key;
+  uint64_t size = 0;
+  Retention retention;
+  bool if_absent = false;
+  Version version = 0;
+  uint64_t link = 0;
+  uint64_t sent_at = 0;
+  bool resent = false;
+  bool exposed = false;
+  wire::Tally tally;
+  uint8_t heat = 0;
+};
+
+// An operation whose bytes, if it has any, have arrived.
+struct Upload {
+  Operation op;
+  uint64_t hash = 0;
+  Waiter waiter;
+  std::optional<store::Room> room;  // Empty for a put that found none.
+  Chunker chunker;
+  bool repair = false;     // This node's own request to send the key's present state on.
+  bool in_pieces = false;  // Its value was passed on as it arrived.
+
+  Key key() const { return {op.key, hash}; }
+};
+
+// A message that is sent again until it is answered.
+struct Attempt {
+  uint32_t id = 0;  // 0 while none is in flight.
+  uint64_t link = 0;
+  bool of_pieces = false;
+  Time since{0};  // When the peer last had nothing of this left to answer, or 0.
+};
+
+enum class Hold : uint8_t { kNothing, kStaged, kPinned };
+
+// An operation that is done here, and waits for the next node.
+struct Pending {
+  Operation op;  // As the next node gets it.
+  uint64_t hash = 0;
+  Waiter waiter;
+  Origin origin{};  // As it came here.
+  Term began = 0;   // On this node.
+  bool repair = false;
+  bool confirmed = false;  // Repair brought it, from a copy that knew it to be on enough nodes.
+  bool miss_was_recorded = false;  // For a remove: a miss would have lasted even before it.
+  Status result = Status::kOk;
+  store::Object object;
+  Hold hold = Hold::kNothing;
+  Attempt attempt;
+  uint8_t came_late = 0;  // How often the next node has refused it for the time that it took.
+  std::list<Upload> behind;
+
+  Key key() const { return {op.key, hash}; }
+  // Until it settles, this copy cannot tell which value readers of the last copy see.
+  bool blocks_reads() const {
+    return hold == Hold::kStaged || (op.kind == Kind::kRemove && !repair);
+  }
+};
+
+// Each step of an operation gives its final answer, or nothing if it goes on to the next node.
+using Verdict = std::optional<Status>;
+
+inline bool took_effect(Status status) {
+  return status == Status::kOk || status == Status::kAbsent || status == Status::kNoCopy;
+}
+
+inline bool refused(Status status) {
+  return status == Status::kFull || status == Status::kCopyFull || status == Status::kExists;
+}
+
+inline bool is_evictable(const Retention& retention) {
+  return !retention.keep && retention.reads == 0;
+}
+
+}  // namespace leasehold::replication

@@ -1,0 +1,163 @@
+#include "replication/read_counts.h"
+
+#include "base/probe.h"
+#include "replication/messages.h"
+
+namespace leasehold::replication {
+namespace {
+
+using store::Object;
+using wire::Tally;
+using What = wire::Notice::What;
+
+// A hot object is hinted again when it has been idle, and otherwise for one grant in so many.
+constexpr uint32_t kIdleQueueTime = store::queue_time(100ms);
+constexpr uint64_t kHintEvery = 64;
+
+bool is_spent(Object object) { return object.terms().granted >= int64_t{object.terms().reads}; }
+
+void hint_others(const Locked& at, Object object, Tally change, Traffic traffic) {
+  const Role& role = at.role();
+  wire::Hint hint{object.key(), object.version(), role.term, change, tally_of(object)};
+  for (size_t i = 0; i < role.others.size(); ++i) {
+    hint.capped = i >= role.filled_others;
+    tell(at, role.others[i], hint, traffic);
+  }
+}
+
+void notify_others(const Locked& at, What what, std::string_view key, Version version) {
+  for (const auto& peer : at.role().others)
+    tell(at, peer, wire::Notice{what, key, version, at.role().term});
+}
+
+// The last copy serves a value before the others have published it.
+Object version_of(const Locked& at, const Key& key, Version version) {
+  const Pending* pending = at.pending_for(key);
+  if (pending != nullptr && pending->hold == Hold::kStaged && pending->op.version == version)
+    return pending->object;
+  const Object entry = at.shard.find(key);
+  return at.shard.readable(entry) && entry.version() == version ? entry : Object{};
+}
+
+// One that is staged goes when it is published.
+void consume(const Locked& at, const Key& key, Object object) {
+  object.change_terms([](store::Terms& terms) { terms.verified = terms.reads; });
+  ++at.shard.counters()[store::kConsumed];
+  if (object.state() != store::State::kStaged) at.shard.remove(key, object.version(), 0);
+}
+
+// Says whether the object stays.
+bool add_reads(const Locked& at, const Key& key, Object object, uint32_t reads) {
+  if (uint64_t{object.terms().verified} + reads < object.terms().reads) {
+    object.change_terms([&](store::Terms& terms) { terms.verified += reads; });
+    return true;
+  }
+  notify_others(at, What::kGone, key.text, object.version());
+  consume(at, key, object);
+  return false;
+}
+
+void add(const Locked& at, const Key& key, Object object, Tally change) {
+  if (change.granted != 0) at.shard.note_remote_lease(object, change.granted);
+  if (change.verified > 0 && object.counted()) add_reads(at, key, object, change.verified);
+}
+
+// As much of `change` as takes `own` no higher than `total`.
+Tally capped(Tally change, Tally own, Tally total) {
+  const int64_t room = std::max<int64_t>(int64_t{total.granted} - own.granted, 0);
+  return {static_cast<int32_t>(std::min<int64_t>(change.granted, room)),
+          std::min(change.verified, total.verified - std::min(total.verified, own.verified))};
+}
+
+void answer_still_kept(const Locked& at, const Key& key, const wire::Notice& question) {
+  if (question.term != at.role().term || !at.is_settled(key)) return;
+  const Object entry = at.shard.find(key);
+  if (!at.shard.readable(entry)) {
+    notify_others(at, What::kGone, key.text, question.version);
+  } else if (entry.version() == question.version && store::is_queue(entry.place())) {
+    notify_others(at, What::kSpent, key.text, question.version);
+  }
+}
+
+}  // namespace
+
+bool worth_a_hint(const Locked& at, Object object, uint32_t grants) {
+  if (at.role().others.empty() || object.has(store::kMirror)) return false;
+  const bool queued = store::is_queue(object.place());
+  return object.counted() || object.slot().heat < store::kMaxHeat ||
+         (queued && store::queue_time(at.shard.now()) - object.slot().queued > kIdleQueueTime) ||
+         -at.shard.counters()[store::kGrants] % kHintEvery < grants;
+}
+
+// Without `reads`, a hint only orders eviction.
+void note_grant(const Locked& at, Object object) {
+  hint_others(at, object, {.granted = 1}, object.counted() ? Traffic::kHint : Traffic::kIdleHint);
+}
+
+// A read counts even if this node has left the partition since. The head then counts it, as a fill
+// from here could count it again.
+bool release_counted(Replica& replica, Context& context, store::Shard& shard, Object object,
+                     uint64_t sequence, bool verified) {
+  const std::string text(object.key());
+  const Version version = object.version();
+  const Tally before = tally_of(object);
+  const bool stays = shard.readable(object);
+  if (shard.release(object, sequence, verified) != lease::Released::kCounted) return false;
+  const bool last = !object.slot().lease.held(shard.now());
+  const Key key(text);
+  const Locked at = replica.lock(context, key);
+  const Role& role = at.role();
+  if (!verified) {
+    if (stays) hint_others(at, object, {.granted = -1}, Traffic::kHint);
+  } else if (stays && (!role.head || (role.in_chain && !role.joining))) {
+    if (add_reads(at, key, object, 1)) hint_others(at, object, {.verified = 1}, Traffic::kHint);
+  } else if (role.head) {
+    LH_PROBE("counts.read_sent_to_the_head");
+    tell(at, role.head,
+         wire::Hint{text, version, role.term, {.verified = 1}, {0, before.verified + 1}});
+  }
+  return last;
+}
+
+void take_hint(const Locked& at, const Key& key, const wire::Hint& hint) {
+  const Object object = version_of(at, key, hint.version);
+  if (!object) return;
+  const bool filled_since = hint.capped || at.role().joining || hint.term < at.role().since;
+  add(at, key, object,
+      filled_since && object.counted() ? capped(hint.change, tally_of(object), hint.total)
+                                       : hint.change);
+}
+
+void take_count_notice(const Locked& at, const Key& key, const wire::Notice& notice) {
+  if (notice.what == What::kStillKept) return answer_still_kept(at, key, notice);
+  const Object object = version_of(at, key, notice.version);
+  if (!object || !object.counted()) return;
+  if (notice.what == What::kGone) return consume(at, key, object);
+  if (is_spent(object)) return;
+  LH_PROBE("counts.lost_hint_made_up");
+  raise_tally(at, key, object, {.granted = static_cast<int32_t>(object.terms().reads)});
+  notify_others(at, What::kSpent, key.text, notice.version);
+}
+
+void ask_if_still_kept(const Locked& at, Object object) {
+  notify_others(at, What::kStillKept, object.key(), object.version());
+}
+
+void send_missed_reads(const Locked& at, Object filled, Tally sent) {
+  const Tally total = tally_of(filled);
+  if (total == sent || !at.role().next) return;
+  LH_PROBE("counts.read_during_a_fill");
+  tell(at, at.role().next,
+       wire::Hint{filled.key(), filled.version(), at.role().term, total, total, true});
+}
+
+void raise_tally(const Locked& at, const Key& key, Object object, Tally total) {
+  add(at, key, object, capped({INT32_MAX, UINT32_MAX}, tally_of(object), total));
+}
+
+void report_if_spent(const Locked& at, Object value) {
+  if (at.role().head && at.shard.readable(value) && value.counted() && is_spent(value))
+    tell(at, at.role().head, wire::Notice{What::kSpent, value.key(), value.version()});
+}
+
+}  // namespace leasehold::replication

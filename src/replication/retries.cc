@@ -1,0 +1,66 @@
+#include "replication/retries.h"
+
+#include "base/probe.h"
+#include "replication/checks.h"
+
+namespace leasehold::replication {
+namespace {
+
+using store::Object;
+
+// The chain may have changed since a write was done here, and none is acknowledged on too few
+// nodes. So the write, or what has replaced it, goes down the chain again.
+Verdict repeat(const Locked& at, Pending& pending) {
+  Operation& op = pending.op;
+  const Object held = at.shard.find(pending.key());
+  if (op.kind == Kind::kPut && at.shard.readable(held) && held.version() == op.version) {
+    op.if_absent = false;
+    at.pin(pending, held);
+    return std::nullopt;
+  }
+  if (!at.role().guarded) return Status::kOk;
+  const Object entry = at.find(pending.key());
+  if (!entry && at.role().incomplete()) return Status::kTooOld;
+  if (!at.shard.readable(entry)) return pass_on_absence(at, pending);
+  if (!at.in_doubt(entry)) return Status::kOk;
+  confirm(at, pending.key());
+  return Status::kBusy;
+}
+
+}  // namespace
+
+Verdict give_version(const Locked& at, Pending& pending) {
+  Operation& op = pending.op;
+  Replica& replica = at.replica;
+  op.resent = false;
+  // A floor from this node's future came from an earlier process, and would pass any fence.
+  if (op.floor < at.partition.fence || op.floor > replica.newest_version(at)) {
+    op.version = at.partition.fence;
+    return Status::kStale;
+  }
+  if (op.first_floor != 0) {
+    at.partition.fence = replica.next_version(at);
+    op.version = replica.logged(at, op.id);
+    if (op.version != 0) {
+      LH_PROBE("chain.retry_found_done");
+      op.resent = true;
+      return repeat(at, pending);
+    }
+    const bool blind = op.kind == Kind::kRemove && replica.logged(at, blind_id(op.id)) != 0;
+    if (blind || op.first_floor < at.state().horizon) {
+      LH_PROBE("chain.retry_too_old");
+      return Status::kTooOld;
+    }
+  }
+  op.version = replica.next_version(at);
+  return std::nullopt;
+}
+
+Verdict pass_on_absence(const Locked& at, Pending& pending) {
+  LH_PROBE("chain.absence_passed_on");
+  if (!at.shard.remove(pending.key(), pending.op.version, 0)) return Status::kBusy;
+  pending.op.kind = Kind::kRemove;
+  return std::nullopt;
+}
+
+}  // namespace leasehold::replication

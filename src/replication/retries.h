@@ -1,0 +1,22 @@
+// Makes a client's write take effect once, however often it is sent.
+//
+// Invariant: a retry raises the partition's fence, so that no attempt before it can land
+// afterwards. Then the log says whether one has landed already.
+#pragma once
+
+#include "replication/replica.h"
+
+namespace leasehold::replication {
+
+// Gives a client's write its version. If an earlier attempt has taken effect, that is its version,
+// and `pending.op.resent` is set.
+Verdict give_version(const Locked& at, Pending& pending);
+
+// For a write whose key has no value here any more. An old copy may have an earlier one.
+Verdict pass_on_absence(const Locked& at, Pending& pending);
+
+// A remove above a dormant layer takes effect, but cannot tell whether the key was there. It is
+// logged under this id.
+constexpr uint64_t blind_id(uint64_t id) { return id == 0 ? 0 : ~id; }
+
+}  // namespace leasehold::replication

@@ -1,0 +1,222 @@
+#include "replication/writes.h"
+
+#include "base/probe.h"
+#include "replication/checks.h"
+#include "replication/fills.h"
+#include "replication/marks.h"
+#include "replication/misses.h"
+#include "replication/read_counts.h"
+#include "replication/retries.h"
+
+namespace leasehold::replication {
+namespace {
+
+using store::Object;
+
+constexpr Duration kStarvedTime = 1s;
+
+store::Description describe(const Operation& put, const Chunker& chunker, Time now,
+                            const lease::Timing& timing) {
+  const Retention& retention = put.retention;
+  const bool has_terms = retention.reads > 0 || retention.ttl > 0s;
+  return {.key = put.key,
+          .version = put.version,
+          .flags = static_cast<uint8_t>((retention.keep ? store::kKeep : 0) |
+                                        (has_terms ? store::kHasTerms : 0)),
+          .heat = put.heat,
+          .terms = {.reads = retention.reads,
+                    .verified = put.tally.verified,
+                    .granted = put.tally.granted,
+                    .deadline = retention.ttl > 0s ? (now + retention.ttl).count() : 0,
+                    .hold_until = put.tally.granted > 0 ? (now + timing.span()).count() : 0},
+          .checksums = chunker.checksums()};
+}
+
+// What a copy knows of a put that is sent again, and that it does not hold.
+enum class Past : uint8_t {
+  kUnseen,  // No reader can have had it.
+  kLapsed,  // It was stored here, and has been evicted or consumed, or has expired.
+  kUnknown,
+};
+
+Past past_of(const Locked& at, const Operation& put, Object entry) {
+  const Role& role = at.role();
+  if (entry && !at.is_old(entry))
+    return entry.version() < put.version ? Past::kUnseen : Past::kLapsed;
+  if (role.joining && put.exposed) return Past::kUnknown;
+  // A value that cannot lapse would be here.
+  if (put.retention.keep && put.retention.ttl == 0s && put.retention.reads == 0)
+    return Past::kUnseen;
+  if (put.version <= at.state().last_version && at.replica.logged(at, put.id) == put.version)
+    return Past::kLapsed;
+  // A joiner has served no one, and giving up a value that must be kept needs better grounds.
+  if (role.joining && put.version < first_version(role.since) && !is_evictable(put.retention))
+    return Past::kUnseen;
+  return put.version <= at.state().horizon ? Past::kUnknown : Past::kUnseen;
+}
+
+// A refusal takes the put back, which is wrong if a reader may have seen it, and it holds up
+// repair. Instead, an evictable value counts as stored and evicted. Any other waits for room: a
+// joiner is sent it again before it is in sync, and an in-sync copy keeps the sender waiting.
+Verdict without_room(const Locked& at, Pending& pending) {
+  Operation& op = pending.op;
+  const bool repairs = op.resent && op.id == 0;
+  if (!is_evictable(op.retention) || !(op.exposed || repairs)) {
+    if (!op.exposed) return Status::kFull;
+    LH_PROBE("chain.copy_owed");
+    return at.role().joining ? Status::kNoCopy : Status::kBusy;
+  }
+  LH_PROBE("chain.no_room_for_copy");
+  at.shard.report_eviction(op.key, op.version);
+  if (needs_no_tombstone(at, pending)) return Status::kOk;
+  if (!at.shard.remove(pending.key(), op.version, op.id))
+    return op.exposed ? Status::kBusy : Status::kFull;
+  op.kind = Kind::kRemove;
+  pending.result = Status::kNoCopy;
+  return std::nullopt;
+}
+
+Verdict check_absence(const Locked& at, const Key& key) {
+  const Role& role = at.role();
+  const Object entry = at.find(key);
+  if (!entry && role.incomplete() && role.is_head) return Status::kUnknown;
+  if (!at.shard.readable(entry)) return std::nullopt;
+  if (!role.is_head || !at.in_doubt(entry)) return Status::kExists;
+  confirm(at, key);
+  return Status::kBusy;
+}
+
+Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
+  Operation& op = pending.op;
+  if (op.resent) {
+    const Object entry = at.shard.find(pending.key());
+    const bool present = at.shard.readable(entry);
+    if (present && entry.version() == op.version) {
+      LH_PROBE("chain.put_held_already");
+      at.pin(pending, entry);
+      return std::nullopt;
+    }
+    if (pending.origin == Origin::kChain) {
+      const Past past = past_of(at, op, entry);
+      if (past == Past::kLapsed) {
+        LH_PROBE("chain.put_came_and_went");
+        return at.role().guarded && !present ? pass_on_absence(at, pending) : Status::kOk;
+      }
+      op.exposed = past == Past::kUnknown;
+    }
+  }
+  if (op.if_absent && !at.role().joining) {
+    if (const Verdict verdict = check_absence(at, pending.key())) return verdict;
+  }
+  if (!upload.room) return without_room(at, pending);
+  const lease::Timing& timing = at.replica.store().options().timing;
+  pending.object = at.shard.stage(
+      pending.key(), describe(op, upload.chunker, at.shard.now(), timing), *upload.room, op.id);
+  if (!pending.object) {
+    at.extras.starved_until = at.shard.now() + kStarvedTime;
+    return without_room(at, pending);
+  }
+  pending.hold = Hold::kStaged;
+  return std::nullopt;
+}
+
+// Only a remove that found its key is logged under its id, since a retry that finds the id says so.
+// One that found nothing has done nothing, and may run again.
+Verdict apply_remove(const Locked& at, Pending& pending) {
+  Operation& op = pending.op;
+  const Object entry = at.find(pending.key());
+  const bool existed = at.shard.readable(entry) && !at.is_old(entry);
+  pending.result = existed ? Status::kOk : Status::kAbsent;
+  pending.miss_was_recorded = records_miss(at, entry);
+  if (pending.origin == Origin::kClient && !existed) {
+    const bool blind = !entry && at.role().incomplete();
+    op.id = blind ? blind_id(op.id) : 0;
+    if (blind) {
+      LH_PROBE("chain.blind_remove");
+      pending.result = Status::kTooOld;
+    }
+  }
+  if (!at.shard.remove(pending.key(), op.version, op.id)) {
+    at.extras.starved_until = at.shard.now() + kStarvedTime;
+    return Status::kBusy;
+  }
+  if (existed) ++at.shard.counters()[store::kRemoves];
+  return std::nullopt;
+}
+
+// Whether the write is now known to be on `copies` nodes, or to have been evicted from them.
+bool reached_all(const Locked& at, const Pending& pending, Status status) {
+  const bool stored =
+      status == Status::kNoCopy ? is_evictable(pending.op.retention) : took_effect(status);
+  return pending.confirmed || (stored && pending.origin != Origin::kFill && at.partition.ready &&
+                               at.role().in_chain && at.role().enough_copies);
+}
+
+void publish(const Locked& at, const Pending& pending) {
+  const Key key = pending.key();
+  ++at.shard.counters()[store::kPuts];
+  at.shard.counters()[store::kPutBytes] += pending.op.size;
+  // The last copy serves a value before the others have published it.
+  const bool consumed = has_had_its_reads(pending.object);
+  at.shard.publish(key, pending.object);
+  at.extras.watchers.wake(pending.hash);
+  if (consumed || at.role().voids(pending.op.version)) at.shard.remove(key, pending.op.version, 0);
+}
+
+Status answer_for_client(const Locked& at, const Pending& pending, Status status) {
+  const Role& role = at.role();
+  // If the head is still a member now, no other chain has taken over this partition.
+  if (took_effect(status) &&
+      (status == Status::kNoCopy || !role.is_head || !role.enough_copies || !at.fresh())) {
+    LH_PROBE("chain.write_unconfirmed");
+    return Status::kUnsure;
+  }
+  if (status == Status::kExists && !at.fresh()) return Status::kBusy;
+  // An attempt of an earlier term may be staged on an old copy, and take effect if that is merged.
+  const Version first = pending.op.first_floor;
+  if (refused(status) && role.guarded &&
+      (pending.began < role.term || (first != 0 && first < first_version(role.term)))) {
+    LH_PROBE("chain.refusal_in_doubt");
+    return status == Status::kExists ? Status::kTooOld : Status::kUnsure;
+  }
+  return status;
+}
+
+}  // namespace
+
+Verdict apply_write(const Locked& at, Upload& upload, Pending& pending) {
+  if (pending.origin == Origin::kClient) {
+    const Verdict verdict = give_version(at, pending);
+    if (verdict || pending.op.resent) return verdict;
+  } else if (pending.origin != Origin::kChain) {
+    if (const Verdict verdict = screen_fill(at, pending)) return verdict;
+  }
+  if (pending.op.kind == Kind::kPut) return apply_put(at, upload, pending);
+  return admit_mark(at, pending) ? apply_remove(at, pending) : Status::kFull;
+}
+
+Status finish_write(const Locked& at, Pending& pending, Status status) {
+  const Operation& op = pending.op;
+  if (pending.hold != Hold::kNothing && reached_all(at, pending, status))
+    pending.object.slot().unconfirmed = 0;
+  if (pending.hold == Hold::kPinned) {
+    at.shard.pin(pending.object, false);
+    // It is published here already, so it cannot be taken back.
+    if (refused(status)) status = Status::kNoCopy;
+  } else if (pending.hold == Hold::kStaged && refused(status)) {
+    LH_PROBE("chain.put_taken_back");
+    at.shard.abandon(pending.key(), pending.object, op.id);
+    if (needs_no_tombstone(at, pending)) {
+      at.shard.report_eviction(op.key, op.version);
+      status = Status::kOk;
+    }
+  } else if (pending.hold == Hold::kStaged) {
+    publish(at, pending);
+  } else if (op.kind == Kind::kRemove && pending.origin == Origin::kClient &&
+             reached_all(at, pending, status)) {
+    note_removed_everywhere(at, pending);
+  }
+  return pending.origin == Origin::kClient ? answer_for_client(at, pending, status) : status;
+}
+
+}  // namespace leasehold::replication

@@ -1,0 +1,123 @@
+// The messages that only nodes send, to each other. docs/protocol.md explains them.
+#pragma once
+
+#include "wire/messages.h"
+
+namespace leasehold::wire {
+
+// How often a `reads` object has been read, on all its copies together.
+struct Tally {
+  int32_t granted = 0;  // Leases, less those that were released without a whole read.
+  uint32_t verified = 0;
+  LH_FIELDS(m.granted, m.verified)
+
+  bool operator==(const Tally&) const = default;
+};
+
+// What every replicated operation begins with.
+struct Envelope {
+  Origin origin = Origin::kChain;
+  Term term = 0;
+  uint64_t link = 0;  // Rises whenever the sender gives up on what it has in flight.
+  std::string_view key;
+  Version version = 0;
+  bool resent = false;  // It may have been applied, and read, further down the chain.
+  LH_FIELDS(m.origin, m.term, m.link, m.key, m.version, m.resent)
+};
+
+// The frame is followed by `size` bytes and their 4-byte digest.
+struct CopyValue {
+  static constexpr Type kType = Type::kCopyValue;
+  Envelope envelope;
+  uint64_t id = 0;       // Of the client's write, or 0.
+  uint64_t sent_at = 0;  // In the receiver's ticks, so that a ttl gains no time on the way.
+  uint64_t size = 0;
+  Retention retention;
+  bool if_absent = false;
+  bool exposed = false;  // It may have been read on a copy that the receiver knows nothing of.
+  Tally tally;
+  uint8_t heat = 0;
+  LH_FIELDS(m.envelope, m.id, m.sent_at, m.size, m.retention.keep, m.retention.reads,
+            m.retention.ttl, m.if_absent, m.exposed, m.tally, m.heat)
+};
+
+// Part of a value that is still arriving at the sender, for the room that write `id` has reserved.
+// The frame is followed by `size` bytes and four zeros.
+struct Piece {
+  static constexpr Type kType = Type::kPiece;
+  Term term = 0;
+  uint64_t id = 0;
+  std::string_view key;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  LH_FIELDS(m.term, m.id, m.key, m.offset, m.size)
+};
+
+// Stores a value that has come in pieces. A node that lacks any of it answers kInvalid.
+struct CopyPieces {
+  static constexpr Type kType = Type::kCopyPieces;
+  CopyValue value;
+  uint32_t digest = 0;
+  LH_FIELDS(m.value, m.digest)
+};
+
+struct CopyRemove {
+  static constexpr Type kType = Type::kCopyRemove;
+  Envelope envelope;
+  uint64_t id = 0;
+  LH_FIELDS(m.envelope, m.id)
+};
+
+// The head has no value for the key, and the version is for its tombstones.
+struct RecordMiss {
+  static constexpr Type kType = Type::kRecordMiss;
+  Envelope envelope;
+  LH_FIELDS(m.envelope)
+};
+
+// To a joiner that has kept its old copy. It answers kAbsent if it needs the value.
+struct OfferValue {
+  static constexpr Type kType = Type::kOfferValue;
+  Envelope envelope;
+  Tally tally;
+  LH_FIELDS(m.envelope, m.tally)
+};
+
+// From an old copy that holds this version. The head answers with its own, or 0.
+struct CheckValue {
+  static constexpr Type kType = Type::kCheckValue;
+  Envelope envelope;
+  LH_FIELDS(m.envelope)
+};
+
+// Tells another copy of leases and reads. It has no reply, and is never sent twice.
+struct Hint {
+  static constexpr Type kType = Type::kHint;
+  std::string_view key;
+  Version version = 0;
+  Term term = 0;
+  Tally change;
+  Tally total;          // The sender's, with the change.
+  bool capped = false;  // A fill may have counted the change, so add no more than reaches `total`.
+  LH_FIELDS(m.key, m.version, m.term, m.change, m.total, m.capped)
+};
+
+// A fact or a question about one key. It has no reply, and may be late, lost or repeated.
+struct Notice {
+  static constexpr Type kType = Type::kNotice;
+  enum class What : uint8_t {
+    kStillKept,  // The sender still keeps this version for reads that are to come.
+    kSpent,      // All of its leases have been granted.
+    kGone,       // It has had its last read, or a copy has evicted it.
+    kWanted,     // To a layer's holder: a reader waits for this key.
+    kForget,     // To each holder of a layer in turn.
+    kForgotten,  // From the last of them to the chain.
+  };
+  What what{};
+  std::string_view key;
+  Version version = 0;
+  Term term = 0;
+  LH_FIELDS(m.what, m.key, m.version, m.term)
+};
+
+}  // namespace leasehold::wire

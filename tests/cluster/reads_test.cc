@@ -1,0 +1,148 @@
+// What a reader sees of its own reads and of others' writes, and what its leases leave behind.
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "cluster.h"
+#include "support/raw.h"
+
+namespace leasehold::support {
+namespace {
+
+class Reads : public ClusterTest {
+ protected:
+  bool whole() const {
+    const Raw raw(nodes_[0]->address(), wire::Role::kControl);
+    const auto stats = nlohmann::json::parse(raw.call(wire::StatsRequest{}).message());
+    return stats.at("cluster").at("copies_missing") == 0 &&
+           stats.at("cluster").at("partitions_repairing") == 0;
+  }
+
+  // Runs `step` on that many threads, each with a client of its own, until `meanwhile` returns.
+  void beside(size_t threads, const ClientOptions& options,
+              const std::function<void(const Client&, size_t thread, uint64_t turn)>& step,
+              const std::function<void()>& meanwhile) const {
+    std::vector<std::jthread> all;
+    for (size_t thread = 0; thread < threads; ++thread) {
+      all.emplace_back([&, thread](const std::stop_token& stop) {
+        const Client client = connect(options);
+        for (uint64_t turn = 0; !stop.stop_requested(); ++turn) step(client, thread, turn);
+      });
+    }
+    meanwhile();
+  }
+
+  // Node 0 is left as the only copy in sync of the key, whose partition takes minutes to repair.
+  std::string start_a_slow_repair() {
+    start(3, {"--repair-rate", "4KiB"});
+    std::string key = key_on({0, 1});
+    for (uint64_t i = 0, stored = 0; stored < 200; ++i) {
+      const std::string other = numbered("beside", i);
+      if (partition_of(hash_key(other)) != partition_of(hash_key(key))) continue;
+      put(other, "value", {{.keep = true}});
+      ++stored;
+    }
+    nodes_[1]->stop();
+    put(key, "value");
+    return key;
+  }
+
+  void expect_no_leak_through_restarts();
+};
+
+size_t hits_of_one_read(const Client& client, Keys keys, uint32_t way) {
+  size_t hits = 0;
+  if (way % 2 == 0) {
+    for (const auto& value : client.get_many(keys)) hits += must(value) ? 1 : 0;
+    return hits;
+  }
+  for (Maybe<Lease>& lease : client.lease_many(keys)) {
+    if (std::optional<Lease> held = must(std::move(lease))) {
+      must(held->read());
+      ++hits;
+    }
+  }
+  return hits;
+}
+
+TEST_F(Reads, AClientSeesTheEffectOfItsOwnReadsAtOnce) {
+  start(3, {"--memory", "32MiB"});
+  for (const Transport transport : {Transport::kShm, Transport::kTcp}) {
+    const Client client = connect({.transport = transport});
+    for (uint32_t round = 0; round < 360; ++round) {
+      const uint32_t reads = 1 + round % 3;
+      const std::string value = test_value(round, round % 5 == 0 ? 100 * kKiB : 100);
+      std::vector<std::string> names(round % 4 == 0 ? 16 : 1);
+      for (size_t i = 0; i < names.size(); ++i) {
+        names[i] = numbered("rollout", round * 16 + i);
+        must(client.put(names[i], as_bytes(value), {{.keep = round % 7 == 0, .reads = reads}}));
+      }
+      const std::vector<std::string_view> keys(names.begin(), names.end());
+      for (uint32_t read = 0; read < reads; ++read)
+        ASSERT_EQ(hits_of_one_read(client, keys, round / 4 + read), keys.size()) << round;
+      if (round / 8 % 2 == 0) {
+        for (const auto& found : client.contains_many(keys)) ASSERT_FALSE(must(found)) << round;
+      }
+      ASSERT_EQ(hits_of_one_read(client, keys, round / 16), 0) << round;
+    }
+  }
+  EXPECT_TRUE(eventually([&] { return total("objects") == 0; }));
+}
+
+TEST_F(Reads, AKeyThatIsOverwrittenWithoutPauseIsReadDuringItsRepair) {
+  const std::string key = start_a_slow_repair();
+  const auto overwrite = [&](const Client& writer, size_t /*thread*/, uint64_t turn) {
+    EXPECT_TRUE(writer.put(key, as_bytes(test_value(turn, 64 * kKiB))).ok());
+  };
+  beside(8, {}, overwrite, [&] {
+    ASSERT_TRUE(eventually([&] { return stat(0, "puts") > 1000; }));
+    for (int i = 0; i < 200; ++i) ASSERT_TRUE(get(key) && must(client_->contains(key)));
+  });
+  EXPECT_FALSE(whole());
+}
+
+TEST_F(Reads, AKeyThatIsPutAndRemovedWithoutPauseIsAnsweredDuringItsRepair) {
+  const std::string key = start_a_slow_repair();
+  for (const size_t putters : {0, 4}) {
+    const auto write = [&](const Client& writer, size_t thread, uint64_t /*turn*/) {
+      EXPECT_TRUE(thread < putters ? writer.put(key, as_bytes("value")).ok()
+                                   : writer.remove(key).ok());
+    };
+    beside(8, {}, write, [&] {
+      for (int i = 0; i < 200; ++i) ASSERT_EQ(error_text(client_->get(key)), "no error");
+    });
+  }
+  EXPECT_FALSE(whole());
+}
+
+void Reads::expect_no_leak_through_restarts() {
+  start(3, {"--memory", "64MiB", "--lease-ttl", "500ms", "--max-clock-skew", "200ms"});
+  const auto relay = [](const Client& client, size_t thread, uint64_t turn) {
+    const std::string key = numbered(numbered("rollout", thread) + "/", turn);
+    const uint32_t reads = 1 + turn % 2;
+    if (!client.put(key, as_bytes("value"), {{.reads = reads}}).ok())
+      return (void)client.remove(key);
+    for (uint32_t read = 0; read < reads; ++read) EXPECT_TRUE(client.get(key).ok());
+  };
+  beside(4, {.release = false}, relay, [&] {
+    for (const auto& node : nodes_) {
+      node->stop();
+      node->restart();
+      ASSERT_TRUE(eventually([&] { return whole(); }));
+    }
+  });
+  EXPECT_GT(total("objects"), 1000);
+  EXPECT_TRUE(eventually([&] { return total("kept_bytes") + total("leased_bytes") == 0; }))
+      << total("kept_bytes") << " bytes are kept";
+}
+
+TEST_F(Reads, LeasesThatAreNeverReleasedLeaveNothingKeptThroughRestarts) {
+  durable_ = true;
+  expect_no_leak_through_restarts();
+}
+
+TEST_F(Reads, LeasesThatAreNeverReleasedLeaveNothingKeptThroughRestartsWithoutSegments) {
+  expect_no_leak_through_restarts();
+}
+
+}  // namespace
+}  // namespace leasehold::support
