@@ -1,6 +1,9 @@
 // The figures of one work queue, on one node or on all.
 #pragma once
 
+#include <array>
+#include <utility>
+
 #include "leasehold/types.h"
 
 namespace leasehold {
@@ -21,12 +24,24 @@ struct QueueStats {
   uint64_t dropped = 0;  // For being below a taker's `min_step`.
   uint64_t expired = 0;  // Gone by their ttl, or by a remove.
 
+  // Every field but `oldest`, with its name.
+  static constexpr auto counts() {
+    using Count = std::pair<const char*, uint64_t QueueStats::*>;
+    return std::to_array<Count>({{"ready", &QueueStats::ready},
+                                 {"taken", &QueueStats::taken},
+                                 {"set_aside", &QueueStats::set_aside},
+                                 {"standbys", &QueueStats::standbys},
+                                 {"bytes", &QueueStats::bytes},
+                                 {"takers", &QueueStats::takers},
+                                 {"delivered", &QueueStats::delivered},
+                                 {"redelivered", &QueueStats::redelivered},
+                                 {"done", &QueueStats::done},
+                                 {"dropped", &QueueStats::dropped},
+                                 {"expired", &QueueStats::expired}});
+  }
+
   QueueStats& operator+=(const QueueStats& other) {
-    using Stats = QueueStats;
-    for (const auto field : {&Stats::ready, &Stats::taken, &Stats::set_aside, &Stats::standbys,
-                             &Stats::bytes, &Stats::takers, &Stats::delivered, &Stats::redelivered,
-                             &Stats::done, &Stats::dropped, &Stats::expired})
-      this->*field += other.*field;
+    for (const auto& count : counts()) this->*count.second += other.*count.second;
     if (other.oldest > oldest) oldest = other.oldest;
     return *this;
   }
