@@ -19,7 +19,8 @@ void RoomQueue::recount() {
   holding_ = reserved_.size();
 }
 
-std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id, uint64_t size) {
+std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id, uint64_t size,
+                                           const Retention& retention) {
   if (holding_ > 0) {
     const Lock lock(mutex_);
     std::optional<Landing> landing =
@@ -32,7 +33,7 @@ std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id,
   if (waiting_ > 0) {
     const Lock lock(mutex_);
     serve_locked(evictor);
-    if (!queue_.empty() && size > 0) return std::nullopt;
+    if (size > 0 && !may_pass(queue_.end(), size, obstacle_of(retention))) return std::nullopt;
   }
   return store_.reserve(size, evictor);
 }
@@ -47,12 +48,18 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
   const Lock lock(mutex_);
   if (holds_locked(request.id)) return waiter.reply(wire::Status::kOk);
   if (room) return grant(request.id, std::move(*room), waiter);
-  queue_.push_back({request.id, request.size, clock_.now() + request.wait, std::move(waiter)});
-  recount();
   serve_locked(evictor);
-  if (queue_.empty() || (request.wait > 0s && queue_.size() <= kMaxWaiting)) return;
-  queue_.back().waiter.reply(wire::Status::kFull, 0, why_full(store_, request.size));
-  queue_.pop_back();
+  const auto last = queue_.insert(queue_.end(), {request.id,
+                                                 request.size,
+                                                 clock_.now() + request.wait,
+                                                 std::move(waiter),
+                                                 {request.size, open_room(store_)}});
+  recount();
+  if (!try_to_serve(evictor, last)) {
+    if (request.wait > 0s && queue_.size() <= kMaxWaiting) return;
+    last->waiter.reply(wire::Status::kFull, 0, why_full(store_, request.size));
+  }
+  queue_.erase(last);
   recount();
 }
 
@@ -125,13 +132,41 @@ void RoomQueue::serve(store::Evictor& evictor) {
   serve_locked(evictor);
 }
 
+bool RoomQueue::may_pass(std::list<Request>::iterator end, uint64_t size, Obstacle becomes) {
+  const Time now = clock_.now();
+  auto earlier = queue_.begin();
+  for (size_t asked = 0; earlier != end && asked < kClaims; ++earlier, ++asked) {
+    if (!earlier->claim.allows(size, becomes, now)) return false;
+  }
+  return true;
+}
+
+// A reservation does not say how long its value will stay.
+bool RoomQueue::try_to_serve(store::Evictor& evictor, std::list<Request>::iterator request) {
+  if (!may_pass(request, request->size, Obstacle::kKeep)) return false;
+  std::optional<store::Room> room = store_.reserve(request->size, evictor);
+  if (room) grant(request->id, std::move(*room), request->waiter);
+  return room.has_value();
+}
+
 void RoomQueue::serve_locked(store::Evictor& evictor) {
-  for (; !queue_.empty(); queue_.pop_front()) {
-    const Request& first = queue_.front();
-    if (first.waiter.outlet->closed()) continue;
-    std::optional<store::Room> room = store_.reserve(first.size, evictor);
-    if (!room) break;
-    grant(first.id, std::move(*room), first.waiter);
+  if (queue_.empty()) return;
+  const Time now = clock_.now();
+  OpenRoom open = open_room(store_);
+  const size_t most = std::exchange(reach_, kClaims);
+  size_t passed = 0;
+  for (auto request = queue_.begin(); request != queue_.end() && passed < most;) {
+    if (request->waiter.outlet->closed()) {
+      request = queue_.erase(request);
+    } else if (request->size <= open.back() && try_to_serve(evictor, request)) {
+      request = queue_.erase(request);
+      open = open_room(store_);
+      for (auto earlier = queue_.begin(); earlier != request && passed <= kClaims; ++earlier)
+        earlier->claim.update(open, now);
+    } else {
+      request++->claim.update(open, now);
+      ++passed;
+    }
   }
   recount();
 }
@@ -150,6 +185,7 @@ void RoomQueue::expire() {
     LH_PROBE("room.reservation_reclaimed");
     return true;
   });
+  reach_ = SIZE_MAX;
   recount();
 }
 

@@ -1,14 +1,15 @@
-// Gives out room, first come first served. While anyone waits, a put without a reservation is
-// refused, so large puts do not starve. No shard may be locked by the caller.
+// Gives out room. Puts that wait are served in order, and any put may pass them if it leaves what
+// they have claimed. No shard may be locked by the caller.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
-#include <deque>
+#include <list>
 
 #include "base/checksum.h"
 #include "base/prefetch.h"
+#include "cluster/room_claim.h"
 #include "cluster/types.h"
 
 namespace leasehold::cluster {
@@ -29,7 +30,8 @@ class RoomQueue {
       : store_(store), clock_(clock), hold_(hold) {}
 
   // The room reserved for write `id`, or else new room.
-  std::optional<store::Room> take(store::Evictor& evictor, uint64_t id, uint64_t size);
+  std::optional<store::Room> take(store::Evictor& evictor, uint64_t id, uint64_t size,
+                                  const Retention& retention = {});
   void reserve(store::Evictor& evictor, const wire::Reserve& request, Waiter waiter);
   void cancel(uint64_t id);
   bool holds(uint64_t id);
@@ -44,16 +46,20 @@ class RoomQueue {
 
   // Call after anything that may have made room.
   void serve(store::Evictor& evictor);
-  // Drops what is overdue, or belongs to a closed connection.
+  // Drops what is overdue, or belongs to a closed connection. The next serve() looks down the
+  // whole queue.
   void expire();
   size_t waiting() const { return waiting_; }
 
  private:
+  static constexpr size_t kClaims = 64;  // Only so many at the front of the queue have a say.
+
   struct Request {
     uint64_t id;
     uint64_t size;
     Time deadline;
     Waiter waiter;
+    RoomClaim claim;
   };
   struct Reservation {
     std::optional<Landing> landing;  // Empty while it is lent.
@@ -66,6 +72,12 @@ class RoomQueue {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void grant(uint64_t id, store::Room room, const Waiter& waiter)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Whether the claims of those that wait before `end` leave room for a put.
+  bool may_pass(std::list<Request>::iterator end, uint64_t size, Obstacle becomes)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Serves it and says so, if it fits and may pass those before it.
+  bool try_to_serve(store::Evictor& evictor, std::list<Request>::iterator request)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void serve_locked(store::Evictor& evictor) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void recount() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -73,7 +85,8 @@ class RoomQueue {
   Mutex mutex_;
   ForwardTime clock_ ABSL_GUARDED_BY(mutex_);
   Duration hold_;
-  std::deque<Request> queue_ ABSL_GUARDED_BY(mutex_);
+  std::list<Request> queue_ ABSL_GUARDED_BY(mutex_);
+  size_t reach_ ABSL_GUARDED_BY(mutex_) = kClaims;  // How many the next serve() may pass over.
   absl::flat_hash_map<uint64_t, Reservation> reserved_ ABSL_GUARDED_BY(mutex_);
   // The two sizes, so that the usual case takes no lock.
   alignas(kCacheLine) std::atomic<size_t> waiting_{0};

@@ -22,7 +22,7 @@ class Rooms : public testing::Test {
 
   std::shared_ptr<Answer> reserve(uint64_t id, uint64_t size) {
     auto answer = std::make_shared<Answer>();
-    rooms_.reserve(evictor_, {id, size, 1s}, {answer});
+    rooms_.reserve(evictor_, {id, size, 1h}, {answer});
     return answer;
   }
 
@@ -43,21 +43,88 @@ TEST_F(Rooms, ARequestThatIsSentAgainTakesRoomOnce) {
   EXPECT_EQ(store_->usage().writing, 0U);
 }
 
-TEST_F(Rooms, NoPutPassesOneThatWaitsThoughRoomIsPlentiful) {
-  const store::TestLease held = store_.lease("0").value();
-  const auto first = reserve(1, kMemory);
-  const auto second = reserve(2, kSmall);
-  EXPECT_FALSE(rooms_.take(evictor_, 3, kSmall));
-  EXPECT_FALSE(first->status || second->status);
-  EXPECT_EQ(store_.count(store::kEvictions), 0U);
+class Waiters : public Rooms {
+ protected:
+  static constexpr uint64_t kAll = kMemory / kSmall;
 
-  store_.release(held);
-  rooms_.serve(evictor_);
-  EXPECT_EQ(first->status, wire::Status::kOk);
-  EXPECT_FALSE(second->status);
-  rooms_.cancel(1);
-  rooms_.serve(evictor_);
-  EXPECT_EQ(second->status, wire::Status::kOk);
+  void SetUp() override {}
+
+  bool put(const std::string& key, Retention retention = {}) {
+    clock_.advance(100us);
+    const bool admitted = rooms_.take(evictor_, 0, kSmall, retention).has_value();
+    const bool stored = admitted && store_.put_size(key, kSmall, retention);
+    rooms_.serve(evictor_);
+    return stored;
+  }
+
+  void fill(uint64_t count, Retention retention) {
+    for (uint64_t i = 0; i < count; ++i) ASSERT_TRUE(put(std::to_string(i), retention));
+  }
+
+  void remove(const std::string& key) {
+    store_.remove(key);
+    rooms_.serve(evictor_);
+  }
+};
+
+TEST_F(Waiters, OneThatNothingMakesRoomForHoldsUpNobody) {
+  fill(kAll * 8 / 10, {.reads = 1});
+  for (uint64_t i = 0; i < kAll / 2; ++i) store_.lease(std::to_string(i));
+  const auto hopeless = reserve(1, kMemory / 2);
+  for (uint64_t i = 0; i < 4 * kAll; ++i) ASSERT_TRUE(put("plain" + std::to_string(i)));
+  for (uint64_t i = 0; i < kAll / 10; ++i)
+    ASSERT_TRUE(put("kept" + std::to_string(i), {.keep = true}));
+  EXPECT_EQ(reserve(2, kLarge)->status, wire::Status::kOk);
+  EXPECT_FALSE(hopeless->status);
+}
+
+TEST_F(Waiters, OneThatKeptObjectsShutOutLeavesRolloutsAlone) {
+  fill(kAll * 8 / 10, {.keep = true});
+  reserve(1, kMemory / 2);
+  for (uint64_t i = 0; i < 4 * kAll; ++i) {
+    ASSERT_TRUE(put("rollout", {.reads = 1}));
+    remove("rollout");
+  }
+}
+
+TEST_F(Waiters, OneBehindAHopelessOneIsNotStarvedByASteadyFlow) {
+  constexpr uint64_t kBacklog = kAll * 8 / 10;
+  fill(kBacklog, {.reads = 1});
+  ASSERT_TRUE(put("kept", {.keep = true}));
+  const auto hopeless = reserve(1, kMemory);
+  const auto large = reserve(2, kMemory / 2);
+  for (uint64_t i = 0; i < kBacklog && !large->status; ++i) {
+    remove(std::to_string(i));
+    put(std::to_string(kBacklog + i), {.reads = 1});
+  }
+  EXPECT_EQ(large->status, wire::Status::kOk);
+  EXPECT_FALSE(hopeless->status);
+}
+
+TEST_F(Waiters, PutsThatWereHeldBackInVainGoOn) {
+  fill(kAll * 8 / 10, {.reads = 1});
+  reserve(1, kMemory / 2);
+  while (put("rollout", {.reads = 1})) {
+    remove("rollout");
+  }
+  clock_.advance(100ms);
+  EXPECT_TRUE(put("rollout", {.reads = 1}));
+}
+
+TEST_F(Waiters, WhatLeasesGiveBackIsKeptForOneThoughTheyEndFarApart) {
+  fill(kAll, {});
+  std::vector<store::TestLease> leases;
+  for (uint64_t i = 0; i < kAll; ++i) leases.push_back(store_.lease(std::to_string(i)).value());
+  const auto large = reserve(1, kLarge);
+  const auto small = reserve(2, kSmall);
+  for (uint64_t i = 0; i < kLarge / kSmall; ++i) {
+    EXPECT_FALSE(put("plain") || large->status || small->status);
+    clock_.advance(10s);
+    EXPECT_FALSE(put("plain"));
+    store_.release(leases[i]);
+    rooms_.serve(evictor_);
+  }
+  EXPECT_EQ(large->status, wire::Status::kOk);
 }
 
 TEST_F(Rooms, ALargePutIsNotStarvedBySmallOnesThatTakeWhatItEvicts) {

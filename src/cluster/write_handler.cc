@@ -56,12 +56,14 @@ void WriteHandler::on_operation(Context& context, uint32_t id, Operation op) {
   // A client that has reserved room here has done so on every copy.
   upload.in_pieces = upload.op.origin == Origin::kClient && upload.op.size > engine_.piece_size &&
                      engine_.rooms.holds(upload.op.id);
-  upload.room = engine_.rooms.take(context.evictor, upload.op.id, upload.op.size);
+  upload.room =
+      engine_.rooms.take(context.evictor, upload.op.id, upload.op.size, upload.op.retention);
 }
 
 void WriteHandler::submit(Context& context, Upload upload) {
   const Locked at = engine_.replica.lock(context, upload.key());
   replication::submit(at, std::move(upload));
+  engine_.leave(context);  // Or what it takes would hide what is freed next from puts that wait.
 }
 
 void WriteHandler::on(Context& context, uint32_t id, const wire::Write& message) {

@@ -98,6 +98,10 @@ void Shard::note_bytes(Object object, bool held) {
 void Shard::note_live(Object object, bool live) {
   counters_[kObjects] += live ? 1 : -1;
   if (object.has(kMirror)) counters_[kMirrorObjects] += live ? 1 : -1;
+  if (object.has(kKeep) && !object.counted()) {
+    const uint64_t bytes = footprint(object.size());
+    until_removed_.store(until_removed() + (live ? bytes : -bytes), std::memory_order_relaxed);
+  }
   if (object.has(kKeep) && !object.has(kMirror) && options_.on_kept)
     options_.on_kept(*this, object, live);
   if (deadline_of(object) == kNever) return;

@@ -56,6 +56,8 @@ class Shard {
   const Table& table() const { return table_; }
   Counters& counters() { return counters_; }
   Counters snapshot() const;
+  // See Usage. It needs no lock.
+  uint64_t until_removed() const { return until_removed_.load(std::memory_order_relaxed); }
 
   // These need no lock. Each reads only what those above it have fetched, so callers space them
   // out.
@@ -177,6 +179,7 @@ class Shard {
   ForwardTime clock_;
   Time now_{0};
   Counters counters_{};
+  std::atomic<uint64_t> until_removed_{0};
   lease::LeaseBook leases_;
   Places places_;
   absl::btree_set<std::pair<Time, uint32_t>> deadlines_;       // Of the live objects with a ttl.

@@ -117,6 +117,7 @@ Usage Store::usage() const {
               .unread = in(Place::kUnread),
               .leased = in(Place::kLeased),
               .kept = in(Place::kKept)};
+  for (const auto& shard : shards_) usage.until_removed += shard->until_removed();
   usage.writing =
       capacity() - std::min(capacity(), usage.free + usage.evictable + usage.leased + usage.kept);
   return usage;

@@ -18,6 +18,7 @@ struct Usage {
   uint64_t leased = 0;
   uint64_t kept = 0;
   uint64_t writing = 0;
+  uint64_t until_removed = 0;  // Live `keep` objects with no `reads`, leased or not.
 };
 
 // What one thread remembers between evictions, so that it need not survey every shard for each.

@@ -183,6 +183,7 @@ TEST_P(Waiting, SmallPutsDoNotStarveALargeOne) {
 TEST_P(Waiting, AWaiterThatGivesUpLetsTheNextOneThrough) {
   start();
   put("kept", test_value(1, kMost), {{.keep = true}});
+  put("freed", test_value(1, kMiB), {{.keep = true}});
   std::atomic<bool> stop{false};
   auto first = std::async([&] {
     return error_code(connect({.interrupted = [&] {
@@ -192,6 +193,8 @@ TEST_P(Waiting, AWaiterThatGivesUpLetsTheNextOneThrough) {
   EXPECT_TRUE(stat_becomes("room_waiters", 1));
   auto second = std::async([&] { return fits(kMiB, kPatience); });
   EXPECT_TRUE(stat_becomes("room_waiters", 2));
+  must(client_->remove("freed"));
+  EXPECT_EQ(stat("room_waiters"), 2U);
   stop = true;
   EXPECT_EQ(first.get(), Errc::kInterrupted);
   EXPECT_TRUE(second.get());

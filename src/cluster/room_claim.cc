@@ -1,0 +1,49 @@
+#include "cluster/room_claim.h"
+
+#include "base/probe.h"
+
+namespace leasehold::cluster {
+
+OpenRoom open_room(const store::Store& store) {
+  const store::Usage usage = store.usage();
+  const auto beside = [&](uint64_t held) {
+    return store.capacity() - std::min(store.capacity(), held);
+  };
+  return {beside(usage.until_removed), beside(std::max(usage.until_removed, usage.kept)),
+          beside(usage.kept + usage.leased), usage.free + usage.evictable};
+}
+
+size_t RoomClaim::obstacle() const {
+  size_t first = 0;
+  while (first + 1 < kObstacles && open_[first] >= size_) ++first;
+  return first;
+}
+
+void RoomClaim::update(const OpenRoom& open, Time now) {
+  const auto change = static_cast<int64_t>(open[obstacle()] - open_[obstacle()]);
+  open_ = open;
+  gain_ += change;
+  claimed_ = std::min(claimed_ + std::max<int64_t>(change, 0), size_);
+  if (gain_ > best_gain_) {
+    best_gain_ = gain_;
+    trial_ends_ = kNever;
+  } else if (now >= trial_ends_) {
+    LH_PROBE("room.claim_given_back");
+    claimed_ = std::min<uint64_t>(claimed_, best_gain_);
+    trial_ = std::min<Duration>(2 * trial_, 1h);
+    trial_ends_ = kNever;
+  }
+}
+
+bool RoomClaim::allows(uint64_t size, Obstacle becomes, Time now) {
+  if (claimed_ == 0 || static_cast<size_t>(becomes) > obstacle()) return true;
+  // What is being written may turn out to be in the way.
+  const uint64_t before_writes = open_[static_cast<size_t>(Obstacle::kLease)];
+  const uint64_t writing =
+      obstacle() + 1 == kObstacles ? 0 : before_writes - std::min(before_writes, open_.back());
+  if (store::footprint(size) + writing + claimed_ <= open_[obstacle()]) return true;
+  trial_ends_ = std::min(trial_ends_, now + trial_);
+  return false;
+}
+
+}  // namespace leasehold::cluster
