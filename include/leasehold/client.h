@@ -10,6 +10,7 @@
 
 #include "leasehold/lease.h"
 #include "leasehold/result.h"
+#include "leasehold/slices.h"
 #include "leasehold/types.h"
 
 namespace leasehold {
@@ -131,6 +132,11 @@ class Client {
   std::vector<Result<uint64_t>> read_many(std::span<const ReadItem> items) const;
   void release_many(std::span<Lease> leases) const;
   void release_many(std::span<Lease* const> leases) const;
+  // Verified reads of parts of leased objects. Little more than those bytes crosses the network.
+  Result<> read_slices(std::span<const SliceItem> items) const;
+  // Mirrors those parts in this host's node, each as soon as its key appears, so that a later
+  // read_slices() of the same runs finds them there. It may leave any of them out.
+  Result<> prefetch(std::span<const PrefetchItem> items, const PrefetchOptions& options) const;
   // Sends any token, from any client, any number of times. A damaged one releases nothing.
   void release(std::string_view token) const;
 
