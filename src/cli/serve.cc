@@ -39,6 +39,8 @@ node::NodeOptions with_secrets(const Settings& settings) {
 void serve(const Settings& settings) {
   spdlog::set_level(spdlog::level::from_str(settings.log_level));
   raise_file_limit();
+  // gRPC's own resolver knows only DNS and /etc/hosts. No other thread runs yet.
+  setenv("GRPC_DNS_RESOLVER", "native", 0);
   const node::NodeOptions options = with_secrets(settings);
 
   // Reserving a large segment takes minutes. Probes are answered meanwhile, and a signal ends the

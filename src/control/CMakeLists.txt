@@ -1,4 +1,6 @@
-leasehold_library(control USES leasehold_wire nlohmann_json::nlohmann_json PkgConfig::httplib
+add_subdirectory(rpc)
+leasehold_library(control USES leasehold_wire leasehold_etcd_rpc nlohmann_json::nlohmann_json
+                  OpenSSL::SSL PkgConfig::httplib
                   TEST_USES leasehold_control_fake)
 
 if(LEASEHOLD_TESTS)

@@ -2,6 +2,7 @@
 #include "control/agent.h"
 
 #include <absl/strings/ascii.h>
+#include <httplib.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -10,8 +11,9 @@
 
 #include "base/error.h"
 #include "base/host.h"
+#include "base/mutex.h"
 #include "control/controller.h"
-#include "control/gateway.h"
+#include "control/etcd_client.h"
 
 namespace leasehold::control {
 namespace {
@@ -39,8 +41,9 @@ class ThreadedAgent final : public Agent, private Peers {
   ThreadedAgent(const ClusterOptions& options, const Member& self, DataPlane& data,
                 PeerCall call_peer)
       : call_peer_(std::move(call_peer)),
-        gateway_(options, self.incarnation, [this](auto task) { post(std::move(task)); }),
-        controller_(options, self, boot_clock(), gateway_, *this, data),
+        etcd_(make_etcd_client(options, self.incarnation,
+                               [this](auto task) { post(std::move(task)); })),
+        controller_(options, self, boot_clock(), *etcd_, *this, data),
         status_(controller_.status()),
         ticker_([this, stop = stop_ticking_.get_future()] {
           do {
@@ -113,7 +116,7 @@ class ThreadedAgent final : public Agent, private Peers {
   std::atomic<bool> closing_ = false;
   httplib::ThreadPool loop_{1};
   httplib::ThreadPool callers_{kPeerThreads};
-  Gateway gateway_;
+  std::unique_ptr<Etcd> etcd_;
   Controller controller_;
   mutable Mutex mutex_;
   Status status_ ABSL_GUARDED_BY(mutex_);
@@ -128,7 +131,7 @@ Result<std::unique_ptr<Agent>> Agent::start(const ClusterOptions& options, Membe
   LH_TRY(check_options(options));
   if (self.host.empty()) self.host = options.host.empty() ? host_name() : options.host;
   spdlog::info("joining the cluster \"{}\" as node {}", options.name, id_text(self.id));
-  // cpp-httplib and OpenSSL write to sockets without MSG_NOSIGNAL.
+  // OpenSSL writes to sockets without MSG_NOSIGNAL.
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
   return std::unique_ptr<Agent>(
       std::make_unique<ThreadedAgent>(options, self, data, std::move(call_peer)));

@@ -97,8 +97,16 @@ class InstantDataPlane final : public DataPlane {
   }
   void serve_until(Time deadline) override { deadline_ = deadline; }
   Report report() override {
+    hung_.wait(true);
     const Lock lock(mutex_);
     return report_;
+  }
+
+  // Stops the agent's thread, as if the process had been paused.
+  void hang() { hung_ = true; }
+  void resume() {
+    hung_ = false;
+    hung_.notify_all();
   }
 
   Time deadline() const { return deadline_; }
@@ -110,6 +118,7 @@ class InstantDataPlane final : public DataPlane {
  private:
   NodeId id_;
   std::atomic<Time> deadline_{};
+  std::atomic<bool> hung_ = false;
   Mutex mutex_;
   Report report_;
   std::shared_ptr<const PartitionMap> map_ = std::make_shared<PartitionMap>();
@@ -208,6 +217,13 @@ class AgentTest : public testing::Test {
     return message;
   }
 
+  void make_certificate(const std::string& name, const char* usage) {
+    ASSERT_TRUE(run(fmt::format(
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes -subj /CN={0} "
+        "-addext subjectAltName=IP:127.0.0.1 -addext extendedKeyUsage={1} -keyout {0}.key -out "
+        "{0}.pem",
+        name, usage)));
+  }
   void start_secure_etcd();
 
   std::string directory_ = std::filesystem::temp_directory_path() / "leasehold-etcd-XXXXXX";
@@ -220,16 +236,14 @@ class AgentTest : public testing::Test {
 };
 
 void AgentTest::start_secure_etcd() {
-  for (const char* name : {"own", "other"}) {
-    ASSERT_TRUE(run(fmt::format(
-        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes -subj /O={0} "
-        "-addext subjectAltName=IP:127.0.0.1 -keyout {0}.key -out {0}.pem",
-        name)));
-  }
-  start_etcd(1, "https",
-             "--cert-file own.pem --key-file own.key --trusted-ca-file own.pem --client-cert-auth "
-             "--bcrypt-cost 4");
-  options_.etcd_ca_file = options_.etcd_cert_file = directory_ + "/own.pem";
+  make_certificate("server", "serverAuth");
+  for (const char* name : {"own", "other"}) make_certificate(name, "clientAuth");
+  start_etcd(
+      1, "https",
+      "--cert-file server.pem --key-file server.key --trusted-ca-file own.pem --client-cert-auth "
+      "--bcrypt-cost 4");
+  options_.etcd_ca_file = directory_ + "/server.pem";
+  options_.etcd_cert_file = directory_ + "/own.pem";
   options_.etcd_key_file = directory_ + "/own.key";
   options_.etcd_user = "cache";
   options_.etcd_password = "sesame";
@@ -290,7 +304,7 @@ TEST_F(AgentTest, AClusterCarriesOnWhileOneEtcdMemberIsSilent) {
 TEST_F(AgentTest, WorksWithCertificatesAndAPasswordAndRenewsItsToken) {
   start_secure_etcd();
   const std::string etcdctl = fmt::format(
-      "etcdctl --endpoints {} --cacert own.pem --cert own.pem --key own.key ", options_.etcd[0]);
+      "etcdctl --endpoints {} --cacert server.pem --cert own.pem --key own.key ", options_.etcd[0]);
   ASSERT_TRUE(eventually([&] { return run(etcdctl + "get ready"); }));
   for (const char* command :
        {"user add root:secret", "user grant-role root root", "user add cache:sesame",
@@ -312,6 +326,14 @@ TEST_F(AgentTest, WorksWithCertificatesAndAPasswordAndRenewsItsToken) {
   EXPECT_PRED2(mentions, refusal(&ClusterOptions::name, "another"), "permission denied");
   EXPECT_PRED2(mentions, refusal(&ClusterOptions::etcd_ca_file, directory_ + "/other.pem"),
                "cannot verify");
+  ClusterOptions stranger = options_;
+  stranger.etcd_cert_file = directory_ + "/other.pem";
+  stranger.etcd_key_file = directory_ + "/other.key";
+  EXPECT_PRED2(mentions, fatal_error_with(stranger), "rejects the certificate");
+  EXPECT_PRED2(mentions,
+               fatal_error_with({.etcd = options_.etcd, .etcd_ca_file = options_.etcd_ca_file}),
+               "asks for a client certificate");
+  EXPECT_PRED2(mentions, fatal_error_with({.etcd = {client_ports_[0].url()}}), "use https://");
 
   // Setting a password ends the user's tokens.
   std::ofstream(directory_ + "/passwd.sh")
@@ -319,6 +341,49 @@ TEST_F(AgentTest, WorksWithCertificatesAndAPasswordAndRenewsItsToken) {
   ASSERT_TRUE(run("sh passwd.sh"));
   start(4);
   EXPECT_TRUE(settles_on({1, 2, 3, 4}));
+}
+
+TEST_F(AgentTest, WorksWithAnEtcdThatWasStartedFromAFile) {
+  options_.etcd = {client_ports_[0].url()};
+  std::ofstream(directory_ + "/etcd.yml") << fmt::format(
+      "name: m\nlisten-client-urls: {0}\nadvertise-client-urls: {0}\nlisten-peer-urls: {1}\n"
+      "initial-advertise-peer-urls: {1}\ninitial-cluster: m={1}\n",
+      options_.etcd[0], peer_ports_[0].url());
+  etcd_.push_back(std::make_unique<Process>(directory_, "etcd --config-file etcd.yml"));
+  start_cluster();
+  EXPECT_NE(fatal_error_with({.etcd = {client_ports_[0].url("https")}}).find("use http://"),
+            std::string::npos);
+}
+
+// This etcd grants no lease under 12 s.
+TEST_F(AgentTest, ASilentNodeIsMarkedDownThoughEtcdGrantsLongLeases) {
+  start_etcd(1, "http", "--election-timeout 8000");
+  start_cluster();
+  for (const NodeId id : {1, 2, 3}) {
+    if (agent(id).status()["editor"] == false) continue;
+    nodes_[id]->data.hang();
+    std::vector<NodeId> others{1, 2, 3};
+    std::erase(others, id);
+    const Time lease_end = boot_time() + 11s;
+    EXPECT_TRUE(eventually([&] {
+      const auto map = nodes_[others[0]]->data.map();
+      return !map->members[map->find(id).value()].up;
+    }));
+    EXPECT_LT(boot_time(), lease_end);
+    return nodes_[id]->data.resume();
+  }
+  FAIL() << "no node edits the map";
+}
+
+TEST_F(AgentTest, NodesGoOnReadingAFullEtcd) {
+  start_etcd(1, "http", "--quota-backend-bytes 4000000");
+  start_cluster();
+  std::ofstream(directory_ + "/fill.sh") << "while yes | head -c 1000000 | etcdctl --endpoints "
+                                         << options_.etcd[0] << " put filler; do :; done";
+  ASSERT_TRUE(run("sh fill.sh"));
+  std::this_thread::sleep_for(1500ms);  // Longer than a read counts for.
+  for (const NodeId id : {1, 2, 3})
+    EXPECT_TRUE(eventually([&] { return agent(id).status()["etcd_reachable"] == true; }));
 }
 
 TEST_F(AgentTest, BadOptionsAreRefusedAtOnce) {

@@ -1,0 +1,63 @@
+// Blocking gRPC calls to an etcd cluster, from any thread. All go to one member until a call to it
+// fails, and then to the next. No call is repeated.
+#pragma once
+
+#include <grpcpp/grpcpp.h>
+
+#include <atomic>
+#include <functional>
+#include <set>
+
+#include "base/clock.h"
+#include "base/mutex.h"
+#include "control/options.h"
+#include "leasehold/result.h"
+
+namespace leasehold::control {
+
+class Endpoints {
+ public:
+  using Channel = std::shared_ptr<grpc::Channel>;
+  using Rpc = std::function<grpc::Status(const Channel&, grpc::ClientContext&)>;
+
+  Endpoints(ClusterOptions options, size_t first);
+
+  // kFull means that etcd has run out of space.
+  Result<> call(Duration timeout, const Rpc& rpc);
+  // A call with no end, but for end_stream() or a move to another member. One thread at a time.
+  // `rpc` should look at what it is for only once it runs, or it may miss an end_stream().
+  void stream(const Rpc& rpc);
+  void end_stream();
+  // Ends every call, and each later one.
+  void close();
+
+ private:
+  struct Member {
+    Channel channel;
+    Time heard_at{0};  // Or when the channel was made.
+  };
+  struct Attempt {
+    grpc::Status status;
+    size_t turn = 0;
+  };
+
+  const std::string& url_of(size_t turn) const { return options_.etcd[turn % members_.size()]; }
+  Attempt attempt(Duration timeout, const std::string& token, const Rpc& rpc);
+  void note(const Attempt& attempt);
+  Error explain(const Attempt& attempt, bool logged_in);
+  Result<std::string> token();
+  void forget_token(const std::string& rejected);
+
+  const ClusterOptions options_;
+  std::atomic<bool> answered_ = false;  // Ever.
+  Mutex mutex_;
+  std::vector<Member> members_;          // One for each URL. `mutex_` guards their contents.
+  size_t turn_ ABSL_GUARDED_BY(mutex_);  // Modulo their number, the member in use.
+  std::set<grpc::ClientContext*> calls_ ABSL_GUARDED_BY(mutex_);
+  grpc::ClientContext* stream_ ABSL_GUARDED_BY(mutex_) = nullptr;
+  bool closed_ ABSL_GUARDED_BY(mutex_) = false;
+  Mutex token_mutex_;
+  std::string token_ ABSL_GUARDED_BY(token_mutex_);
+};
+
+}  // namespace leasehold::control
