@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "client/core.h"
+#include "client/groups.h"
 #include "client/write.h"
 #include "wire/secret.h"
 #include "wire/socket.h"
@@ -31,7 +32,7 @@ Result<Client> Client::open(std::string_view addresses, ClientOptions options) {
 }
 
 std::vector<Maybe<Version>> Client::put_many(std::span<const PutItem> items) const {
-  return client::write_all(*cores_->core(), client::WriteKind::kPut, items);
+  return client::put_groups(*cores_->core(), items);
 }
 
 Maybe<Version> Client::put(std::string_view key, Bytes data, const PutOptions& options) const {
