@@ -99,7 +99,7 @@ bool Arena::take_whole(Region& region, uint64_t length, Extents& out) {
   const Lock lock(region.mutex);
   const std::optional<Extent> hole = region.space.best_fit(length);
   if (!hole) return false;
-  region.space.remove(out.emplace_back(part_of(*hole, length)));
+  region.space.remove(*hole, out.emplace_back(part_of(*hole, length)));
   note_largest(region);
   return true;
 }
@@ -112,12 +112,13 @@ uint64_t Arena::take_pieces(Region& region, uint64_t wanted, bool align, Extents
   for (int i = 0; i < 64 && taken < wanted && region.space.largest().length >= worthwhile; ++i) {
     const uint64_t missing = std::min(wanted - taken, kMaxExtent);
     const std::optional<Extent> fitting = region.space.best_fit(missing + (align ? kPageSize : 0));
-    Extent piece = fitting.value_or(region.space.largest());
+    const Extent hole = fitting.value_or(region.space.largest());
+    Extent piece = hole;
     if (align && (fitting || piece.length >= kAlignedPiece)) {
       piece = fitting ? Extent{round_up(piece.offset, kPageSize), missing} : whole_pages(piece);
     }
     piece.length = std::min(piece.length, missing);
-    region.space.remove(piece);
+    region.space.remove(hole, piece);
     out.push_back(piece);
     taken += piece.length;
   }

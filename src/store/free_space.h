@@ -1,10 +1,14 @@
-// A set of free byte ranges. No two of them touch: neighbours are merged as they are added.
+// A set of free byte ranges, in which every step takes constant time. As in TLSF, holes are kept in
+// bins by length, 32 to each power of two. A hash table of their edges finds a hole's neighbours.
+//
+// Invariant: no two holes touch, so an offset is the edge of at most one.
 #pragma once
 
-#include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <optional>
+#include <vector>
 
 #include "leasehold/types.h"
 
@@ -13,19 +17,38 @@ namespace leasehold::store {
 class FreeSpace {
  public:
   void add(Extent range);
-  // Removes `part`, which must lie within one hole.
-  void remove(Extent part);
+  // Removes `part` of a hole that one of the methods below has just given.
+  void remove(Extent hole, Extent part);
 
-  // The smallest hole of at least `length` bytes, and among equals the lowest.
+  // A hole of at least `length` bytes, and the smallest to within a bin. It always finds one if
+  // largest() is long enough.
   std::optional<Extent> best_fit(uint64_t length) const;
-  // The lowest free bytes of `range`. These two are empty if there are none.
-  Extent first_in(Extent range) const;
+  // To within a bin. Empty if there are none.
   Extent largest() const;
 
  private:
-  // Keyed by end, so that taking the front of a hole leaves it in place.
-  absl::btree_map<uint64_t, uint64_t> by_end_;                // end -> offset
-  absl::btree_set<std::pair<uint64_t, uint64_t>> by_length_;  // (length, offset)
+  static constexpr int kBinBits = 5;
+  static constexpr size_t kWords = 20;  // Enough for 2 TiB.
+
+  // Holes are named by their place in `holes_`, and 0 stands for none.
+  struct Hole {
+    Extent extent;
+    uint32_t previous = 0;
+    uint32_t next = 0;
+  };
+
+  static size_t bin_of(uint64_t length);
+  void insert(Extent extent);
+  void link(uint32_t hole);
+  void unlink(uint32_t hole);
+  void discard(uint32_t hole);
+
+  std::vector<Hole> holes_{1};
+  uint32_t spare_ = 0;  // The first of a list.
+  absl::flat_hash_map<uint64_t, uint32_t> by_edge_;
+  uint32_t used_words_ = 0;
+  std::array<uint64_t, kWords> used_bins_{};
+  std::array<uint32_t, kWords * 64> bins_{};  // The newest hole of each.
 };
 
 }  // namespace leasehold::store

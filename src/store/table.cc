@@ -100,9 +100,9 @@ std::optional<uint64_t> Table::allocate_record(uint64_t size) {
     state_.heap_used += more.length;
     heap_space_.add(more);
   }
-  const uint64_t offset = heap_space_.best_fit(size).value_or(Extent{}).offset;
-  heap_space_.remove({offset, size});
-  return offset;
+  const Extent hole = heap_space_.best_fit(size).value_or(Extent{});
+  heap_space_.remove(hole, {hole.offset, size});
+  return hole.offset;
 }
 
 void Table::note_likely(uint32_t size) {
