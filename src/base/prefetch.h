@@ -2,8 +2,6 @@
 // arrive, and this lets those waits overlap. The address need not be valid.
 #pragma once
 
-#include <absl/base/attributes.h>
-
 #include <cstddef>
 #include <cstdint>
 
@@ -29,23 +27,6 @@ inline void prefetch_to_write(const void* start, size_t size = 1) {
 #else
     __builtin_prefetch(offset_by(start, at), 1);
 #endif
-  }
-}
-
-// Reads, once, a value that another thread may be writing under a lock.
-template <typename T>
-ABSL_ATTRIBUTE_NO_SANITIZE_THREAD T racy(const T& value) {
-  return *static_cast<const volatile T*>(&value);
-}
-
-// Calls each stage for items 0 to `count - 1`, with every stage some items ahead of the next. So
-// what one stage prefetches has time to arrive.
-template <typename... Stages>
-void in_stages(size_t count, Stages... stages) {
-  constexpr size_t kLead = 8;
-  for (size_t step = 0; step < count + (sizeof...(stages) - 1) * kLead; ++step) {
-    size_t item = step + kLead;
-    (((item -= kLead) < count ? stages(item) : void()), ...);
   }
 }
 

@@ -10,7 +10,6 @@
 #include <utility>
 
 #include "base/clock.h"
-#include "base/prefetch.h"
 
 namespace leasehold::lease {
 
@@ -21,19 +20,13 @@ class SpentSet {
   explicit SpentSet(uint64_t limit) : max_blocks_(limit / kBlockTokens + 1) {}
 
   uint64_t last_issued() const { return last_; }
-  void prefetch() const { prefetch_to_write(&last_); }
-
-  // Needs no lock. The bit of a recent token is in the newest block.
-  void prefetch(uint64_t token) const {
-    prefetch_to_write(racy(newest_) + (token - 1) % kBlockTokens / 8);
-  }
 
   // Issues `count` tokens in a row, and gives the last.
   uint64_t issue(Time expiry, uint32_t count = 1) {
     newest_expiry_ = std::max(newest_expiry_, expiry);
     for (last_ += count; last_ >= first_ + blocks_.size() * kBlockTokens;) {
       if (!blocks_.empty()) blocks_.back().expiry = std::exchange(newest_expiry_, expiry);
-      newest_ = reinterpret_cast<const char*>(&blocks_.emplace_back().spent);
+      blocks_.emplace_back();
       if (blocks_.size() > max_blocks_) forget_oldest();
     }
     return last_;
@@ -72,8 +65,7 @@ class SpentSet {
   uint64_t max_blocks_;
   std::deque<Block> blocks_;
   uint64_t first_ = 1;
-  const char* newest_ = nullptr;
-  alignas(kCacheLine) uint64_t last_ = 0;  // These two change with every grant.
+  uint64_t last_ = 0;
   Time newest_expiry_{0};
 };
 

@@ -7,7 +7,7 @@
 
 namespace leasehold::store {
 
-// Those before kRemoves change most often, and are fetched with the lock.
+// Those before kRemoves change most often, and share their cache lines.
 enum Counter : uint8_t {
   kGrants,
   kReleases,

@@ -5,61 +5,8 @@
 
 #include "base/check.h"
 #include "base/key.h"
-#include "base/mutex.h"
 
 namespace leasehold::store {
-namespace {
-
-constexpr size_t kLongestGuess = 32;
-
-alignas(kCacheLine) std::atomic<uint32_t> guessers{0};
-
-}  // namespace
-
-// Tables that new guesses cannot reach.
-struct Index::Retired {
-  static Retired& all() {
-    static auto* retired = new Retired;  // A thread may still tick while the process exits.
-    return *retired;
-  }
-
-  void add(std::vector<Entry> table) {
-    const Lock lock(mutex);
-    tables.push_back(std::move(table));
-  }
-
-  Mutex mutex;
-  std::vector<std::vector<Entry>> tables ABSL_GUARDED_BY(mutex);
-};
-
-void Index::free_retired() {
-  Retired& retired = Retired::all();
-  const Lock lock(retired.mutex);
-  if (guessers == 0) retired.tables.clear();
-}
-
-size_t Index::retired_tables() {
-  Retired& retired = Retired::all();
-  const Lock lock(retired.mutex);
-  return retired.tables.size();
-}
-
-Index::Guessing::Guessing() { ++guessers; }
-Index::Guessing::~Guessing() { --guessers; }
-
-std::optional<uint32_t> Index::guess(uint32_t position, const Guessing& /*guessing*/) const {
-  const uint32_t resizes = resizes_;
-  const Entry* entries = hinted_entries_;
-  const size_t size = hinted_size_;
-  if (resizes % 2 != 0 || resizes != resizes_) return std::nullopt;
-  const size_t first = position * size >> 32;
-  for (size_t i = first; i < std::min(size, first + kLongestGuess); ++i) {
-    const Entry entry{racy(entries[i].position), racy(entries[i].id_plus_one)};
-    if (!entry.used()) break;
-    if (entry.position == position) return entry.id();
-  }
-  return std::nullopt;
-}
 
 void Index::insert(uint32_t position, uint32_t id) {
   if (++size_ * 100 > entries_.size() * 85) resize();
@@ -74,16 +21,10 @@ void Index::place(Entry entry) {
 
 void Index::resize() {
   const size_t capacity = size_ * 100 / 68 + 8;
-  std::vector<Entry> old = std::exchange(entries_, std::vector<Entry>(capacity));
+  const std::vector<Entry> old = std::exchange(entries_, std::vector<Entry>(capacity));
   for (const Entry& entry : old) {
     if (entry.used()) place(entry);
   }
-  ++resizes_;
-  hinted_entries_ = entries_.data();
-  hinted_size_ = capacity;
-  ++resizes_;
-  Retired::all().add(std::move(old));
-  free_retired();
 }
 
 void Index::erase(uint32_t position, uint32_t id) {

@@ -5,16 +5,13 @@
 // position. So a range of positions is one run of the table, and a cursor survives any resize.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <optional>
 #include <vector>
 
-#include "base/prefetch.h"
-
 namespace leasehold::store {
 
-class alignas(kCacheLine) Index {
+class Index {
  public:
   // Gives the first slot at `position` that `matches`.
   template <typename Matches>
@@ -31,32 +28,10 @@ class alignas(kCacheLine) Index {
   // Adds the slots of about `count` entries, from position `from`, and gives the next position.
   uint64_t scan(uint64_t from, size_t count, std::vector<uint32_t>& ids) const;
 
-  // While one of these lives, no table that guess() may be reading is freed.
-  class Guessing {
-   public:
-    Guessing();
-    Guessing(const Guessing&) = delete;
-    Guessing& operator=(const Guessing&) = delete;
-    ~Guessing();
-  };
-  // Frees the tables, of any index, that had to outlast a Guessing, unless one lives now.
-  static void free_retired();
-  static size_t retired_tables();
-
-  // These two need no lock. The guess is a slot that has been used, and probably that of
-  // `position`.
-  std::optional<uint32_t> guess(uint32_t position, const Guessing& guessing) const;
-  void prefetch(uint32_t position) const {
-    const uint64_t home = position * hinted_size_.load(std::memory_order_relaxed) >> 32;
-    // An insertion or an erasure goes on to the end of the run, which is often in the next line.
-    prefetch_to_read(hinted_entries_.load(std::memory_order_relaxed) + home, 2 * kCacheLine);
-  }
-
   size_t size() const { return size_; }
   size_t bytes() const { return entries_.size() * sizeof(Entry); }
 
  private:
-  struct Retired;
   struct Entry {
     uint32_t position = 0;
     uint32_t id_plus_one = 0;
@@ -71,9 +46,6 @@ class alignas(kCacheLine) Index {
 
   std::vector<Entry> entries_;
   size_t size_ = 0;
-  std::atomic<const Entry*> hinted_entries_{nullptr};
-  std::atomic<size_t> hinted_size_{0};
-  std::atomic<uint32_t> resizes_{0};  // Odd while those two may not match.
 };
 
 }  // namespace leasehold::store

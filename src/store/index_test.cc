@@ -5,11 +5,9 @@
 #include <algorithm>
 #include <map>
 #include <random>
-#include <thread>
 #include <utility>
 
 #include "base/key.h"
-#include "store/test_store.h"
 
 namespace leasehold::store {
 namespace {
@@ -56,38 +54,6 @@ TEST(Index, AScanSeesEachLastingEntryOnceThroughResizes) {
     for (uint32_t id = kLasting; id < wanted; ++id) index.insert(passing[id] = random(), id);
   }
   for (uint32_t id = 0; id < kLasting; ++id) EXPECT_EQ(std::count(seen.begin(), seen.end(), id), 1);
-}
-
-TEST(Index, AGuessWithoutTheLockNamesAUsedSlotWhileTheTableGrowsAndShrinks) {
-  constexpr uint32_t kMost = 50'000;
-  const auto position = [](uint32_t id) { return id * 0x9e3779b1; };
-  Index index;
-  index.insert(position(0), 0);
-  std::atomic<bool> done = false;
-  const std::jthread writer([&] {
-    for (int round = 0; round < 10; ++round) {
-      for (uint32_t id = 1; id < kMost; ++id) index.insert(position(id), id);
-      for (uint32_t id = 1; id < kMost; ++id) index.erase(position(id), id);
-    }
-    done = true;
-  });
-  for (uint32_t id = 0; !done; id = (id + 1) % kMost)
-    ASSERT_LT(index.guess(position(id), Index::Guessing()).value_or(0), kMost);
-  EXPECT_EQ(index.guess(position(0), Index::Guessing()), 0U);
-  EXPECT_EQ(index.guess(position(1), Index::Guessing()), std::nullopt);
-}
-
-TEST(Index, AnOldTableOutlastsAGuessAndGoesAtTheNextTick) {
-  TestStore store(kMiB);
-  Index::free_retired();  // Those of earlier tests.
-  {
-    const Index::Guessing guessing;
-    ASSERT_TRUE(store.put("key", "value"));
-    store.pass(1ms);
-    EXPECT_EQ(Index::retired_tables(), 1U);
-  }
-  store.pass(1ms);
-  EXPECT_EQ(Index::retired_tables(), 0U);
 }
 
 }  // namespace

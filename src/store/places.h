@@ -42,19 +42,12 @@ class Places {
   // Makes the object at the back of a queue older, though no older than the one before it.
   void backdate(Object object, uint32_t age);
 
-  void prefetch() const { prefetch_to_write(&occupancy_, sizeof occupancy_ + sizeof queues_); }
-  void prefetch_link(uint32_t link) const {
-    if (link - 1 < kHead - 1) prefetch_to_write(&table_.at(link - 1).slot());
-  }
+  // Starts fetching the slots that moving it will write.
   void prefetch_neighbours(Object object) const {
-    prefetch_link(object.slot().links.previous);
-    prefetch_link(object.slot().links.next);
+    for (const uint32_t link : {object.slot().links.previous, object.slot().links.next}) {
+      if (link - 1 < kHead - 1) prefetch_to_write(&table_.at(link - 1).slot());
+    }
   }
-  void prefetch_back(Place queue) const {
-    prefetch_link(racy(queues_[static_cast<size_t>(queue)].links.previous));
-  }
-
-  void prefetch_newest_timer() const { prefetch_link(racy(queues_[kQueues].links.previous)); }
 
   Object front(Place queue) const;
   Object due(Time now);  // An object whose timer has rung. The caller must move it.

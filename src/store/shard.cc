@@ -78,7 +78,6 @@ bool Shard::evict_for_slot() {
 }
 
 Object Shard::stage(const Key& key, const Description& description, Room& room, uint64_t id) {
-  log_.prefetch_horizon();
   const Object object = create(description, room.size(), room.extents());
   if (!object) return {};
   room.keep();
@@ -296,7 +295,6 @@ std::optional<Victim> Shard::evict(Place queue) {
   ++counters_[kEvictionCandidates];
   const Object front = places_.front(queue);
   if (!front) return std::nullopt;
-  table_.prefetch();
   places_.prefetch_neighbours(front);
   const Victim victim{start_of(front), front.size(), queue_time(now_)};
   evict(front);

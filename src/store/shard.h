@@ -59,46 +59,6 @@ class Shard {
   // See Usage. It needs no lock.
   uint64_t until_removed() const { return until_removed_.load(std::memory_order_relaxed); }
 
-  // These need no lock. Each reads only what those above it have fetched, so callers space them
-  // out.
-  void prefetch_index(uint64_t hash) const { prefetch_to_read(&indexes_[index_of(hash, false)]); }
-  void prefetch_key(uint64_t hash) const {
-    indexes_[index_of(hash, false)].prefetch(position_of(hash));
-  }
-  void prefetch_slot(uint32_t id) const { prefetch_to_write(&table_.at(id).slot()); }
-  // The record and the list neighbours of a slot that has been used.
-  void prefetch_around(uint32_t id) const;
-  // What freeing its bytes would write.
-  void prefetch_to_free(uint32_t id) const;
-  // The hash of its key, or nonsense if the slot is changing.
-  uint64_t guess_hash(uint32_t id) const;
-  // Whether it probably has `reads` or a ttl.
-  bool guess_has_terms(uint32_t id) const;
-
-  bool busy() const { return mutex_.seems_held(); }
-  // What every operation writes.
-  void prefetch() const {
-    prefetch_to_write(&mutex_, reinterpret_cast<const char*>(&counters_[kRemoves]) -
-                                   reinterpret_cast<const char*>(&mutex_));
-    leases_.prefetch();
-    places_.prefetch();
-  }
-  void prefetch_tables() const {
-    table_.prefetch();
-    log_.prefetch();
-  }
-  // The slot, log entry and queue that the next put will probably take.
-  void prefetch_for_put() const;
-  void prefetch_token(uint64_t sequence) const { leases_.prefetch(sequence); }
-  // The ends of the lists that an object will probably join.
-  void prefetch_for_grant() const { places_.prefetch_newest_timer(); }
-  void prefetch_for_release() const { places_.prefetch_back(queue_for(1)); }
-
-  // The slot that find() will probably give.
-  std::optional<uint32_t> guess_slot(uint64_t hash, const Index::Guessing& guessing) const {
-    return indexes_[index_of(hash, false)].guess(position_of(hash), guessing);
-  }
-
   // The key's entry, which may be a tombstone.
   Object find(const Key& key, bool mirror = false) const;
   bool readable(Object entry) const;

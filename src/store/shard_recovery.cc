@@ -49,7 +49,7 @@ void Shard::file_recovered() {
   std::stable_sort(ages.begin(), ages.end(),
                    [](const auto& a, const auto& b) { return a.first > b.first; });
   for (size_t i = 0; i < ages.size(); ++i) {
-    if (i + kAhead < ages.size()) prefetch_slot(ages[i + kAhead].second);
+    if (i + kAhead < ages.size()) prefetch_to_write(&table_.at(ages[i + kAhead].second).slot());
     const Object object = table_.at(ages[i].second);
     refile(object);
     if (is_queue(object.place())) places_.backdate(object, ages[i].first);

@@ -86,7 +86,6 @@ Result<> Store::recover(unsigned threads) {
 }
 
 void Store::expire() {
-  Index::free_retired();
   for (uint32_t number = 0; number < kShards; ++number) {
     while (Guard(*this).lock(number).expire()) {
     }

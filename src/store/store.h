@@ -45,9 +45,6 @@ class Store {
   // Handles the timers that are due. Call it every options().tick().
   void expire();
 
-  // Only for its methods that need no lock.
-  const Shard& unlocked(uint32_t shard) const { return *shards_[shard]; }
-
   PartitionId partition_of(uint64_t hash) const {
     return leasehold::partition_of(hash, state_.hashing);
   }
@@ -96,33 +93,17 @@ class Guard {
     if (wanted != held_) {
       unlock();
       wanted->mutex_.lock();
-      enter(wanted);
+      wanted->now_ = wanted->clock_.now();
+      held_ = wanted;
     }
     return *wanted;
   }
-
-  bool try_lock(uint32_t number) ABSL_NO_THREAD_SAFETY_ANALYSIS {
-    Shard* wanted = store_.shards_[number].get();
-    if (wanted == held_) return true;
-    unlock();
-    if (wanted->busy() || !wanted->mutex_.try_lock()) return false;
-    enter(wanted);
-    return true;
-  }
-
-  const Store& store() const { return store_; }
 
   void unlock() ABSL_NO_THREAD_SAFETY_ANALYSIS {
     if (held_ != nullptr) std::exchange(held_, nullptr)->mutex_.unlock();
   }
 
  private:
-  void enter(Shard* shard) {
-    shard->prefetch();  // Any sooner, it would take the lines from a thread that holds the lock.
-    shard->now_ = shard->clock_.now();
-    held_ = shard;
-  }
-
   Store& store_;
   Shard* held_ = nullptr;
 };

@@ -37,7 +37,6 @@ Object Table::create(const Description& description, uint64_t size,
   if (!record) return {};
 
   first_free_ = slot.links.next;
-  prefetch_next();
   record_bytes_ += record_size;
   slot.record = static_cast<uint32_t>(*record / 4);
   slot.links = {};
@@ -61,7 +60,6 @@ void Table::destroy(Object object) {
   record_bytes_ -= size;
   if (size / 4 < kCachedSizes && cached_records_[size / 4].size() < kCachedRecords) {
     cached_records_[size / 4].push_back(slot.record);
-    if (size / 4 == likely_size_) note_likely(size / 4);
   } else {
     heap_space_.add({uint64_t{slot.record} * 4, size});
   }
@@ -86,7 +84,6 @@ std::optional<uint64_t> Table::allocate_record(uint64_t size) {
   if (size / 4 < kCachedSizes && !cached_records_[size / 4].empty()) {
     const uint64_t record = cached_records_[size / 4].back();
     cached_records_[size / 4].pop_back();
-    note_likely(size / 4);
     return record * 4;
   }
   // The heap never shrinks, so it must not grow for the sake of sizes that are no longer used.
@@ -103,13 +100,6 @@ std::optional<uint64_t> Table::allocate_record(uint64_t size) {
   const Extent hole = heap_space_.best_fit(size).value_or(Extent{});
   heap_space_.remove(hole, {hole.offset, size});
   return hole.offset;
-}
-
-void Table::note_likely(uint32_t size) {
-  likely_size_ = size;
-  if (cached_records_[size].empty()) return;
-  likely_entry_ = &cached_records_[size].back();
-  likely_record_ = *likely_entry_;
 }
 
 // If more than `allowed` bytes are cached, frees the size that has the most, and gives true.

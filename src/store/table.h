@@ -4,7 +4,6 @@
 
 #include <vector>
 
-#include "base/prefetch.h"
 #include "leasehold/result.h"
 #include "segment/memory.h"
 #include "store/node_state.h"
@@ -27,13 +26,6 @@ class Table {
 
   uint64_t heap_used() const { return state_.heap_used; }
   uint64_t record_bytes() const { return record_bytes_; }  // Of those that are in use.
-  void prefetch() const { prefetch_to_write(&first_free_); }
-  void prefetch_next() const {
-    prefetch_to_write(slots_ + racy(first_free_) - 1);
-    prefetch_to_write(&cached_records_[racy(likely_size_)]);
-    prefetch_to_write(racy(likely_entry_));
-    prefetch_to_write(heap_ + uint64_t{racy(likely_record_)} * 4, kCacheLine + 1);
-  }
 
   // Fills in a slot and its record, and leaves its state kFree. Null if the table has no room.
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents);
@@ -47,7 +39,6 @@ class Table {
 
   bool grow_slots();
   std::optional<uint64_t> allocate_record(uint64_t size);
-  void note_likely(uint32_t size);
   bool uncache_records(uint64_t allowed);
   bool within_bounds(Object object) const;
   Result<> check_marks();
@@ -63,11 +54,7 @@ class Table {
   Slot* slots_;
   std::byte* heap_;
   // One more than its id. Free slots are chained through `links.next`.
-  alignas(kCacheLine) uint32_t first_free_ = 0;
-  // The cached record that the next object will probably take, to prefetch.
-  uint32_t likely_size_ = 0;
-  uint32_t likely_record_ = 0;
-  const uint32_t* likely_entry_ = nullptr;
+  uint32_t first_free_ = 0;
   uint64_t record_bytes_ = 0;
   FreeSpace heap_space_;
   std::array<std::vector<uint32_t>, kCachedSizes> cached_records_;

@@ -26,13 +26,6 @@ class WriteLog {
   // Forgets every write, and leaves the horizons to the caller.
   void clear();
 
-  void prefetch() const { prefetch_to_write(&state_); }
-  void prefetch_next() const { prefetch_to_write(&next()); }
-  // The horizon that the next write will raise.
-  void prefetch_horizon() const {
-    prefetch_to_write(&node_.partitions[next().tag.load(std::memory_order_relaxed) % kPartitions]);
-  }
-
   // The version of that write, or 0.
   Version find(PartitionId partition, uint64_t id) const;
 
@@ -46,9 +39,6 @@ class WriteLog {
 
   static uint64_t tag_of(PartitionId partition, uint64_t id) {
     return id * kPartitions + partition;
-  }
-  const Entry& next() const {
-    return entries_[state_.log_next.load(std::memory_order_relaxed) % entries_.size()];
   }
   Entry* search(uint64_t tag) const;
   void intend(const Entry& entry, Object object, State undone);
