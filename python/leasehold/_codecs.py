@@ -65,7 +65,9 @@ def _restore_objects(_: Any, items: list[Any], extra: Any) -> Any:
 
 def _reduce_jagged(tensor: Any) -> tuple[Any, Any]:
     parts = {"values": tensor.values(), "offsets": tensor.offsets(), "lengths": tensor.lengths()}
-    return parts, [tensor._ragged_idx, tensor._maybe_min_seqlen, tensor._maybe_max_seqlen]
+    # Padding depends on whether these are known. Each is held as the length of a tensor.
+    known = [tensor._min_seqlen_tensor, tensor._max_seqlen_tensor]
+    return parts, [tensor._ragged_idx, *[None if each is None else len(each) for each in known]]
 
 
 def _restore_jagged(_: Any, parts: dict[str, Any], extra: Any) -> Any:

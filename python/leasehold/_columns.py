@@ -7,17 +7,20 @@ all zero for any other value, which is then in TransferQueue's own encoding.
 import functools
 import itertools
 import math
+import pickle
 import struct
-from collections.abc import Sequence
+from collections.abc import Sequence, Sized
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
-from tensordict import NonTensorData, NonTensorStack
+from msgspec import msgpack
+from tensordict import NonTensorData, NonTensorStack, TensorDict, maybe_dense_stack
 from transfer_queue.storage.managers.simple_storage_manager import AsyncSimpleStorageManager
 from transfer_queue.utils import serial_utils
 
 from leasehold import _arrays
+from leasehold._errors import InvalidArgument
 from leasehold._leased import Leased
 
 _CHUNK = 64 << 10  # The bytes under one checksum. Only speed depends on it.
@@ -62,15 +65,30 @@ def _is_packed(column: torch.Tensor) -> bool:
     )
 
 
+def column_of(data: TensorDict, field: str) -> Any:
+    """What has one item for each sample, by the rules of the built-in backend."""
+    column, count = data.get(field), len(data)
+    if isinstance(column, NonTensorStack):
+        return column.tolist()
+    if not isinstance(column, NonTensorData):
+        return column
+    # An array of strings or objects is wrapped whole, and still stands for a row in each item.
+    value = column.data
+    if not isinstance(value, Sized) or isinstance(value, str | bytes | dict):
+        return [value] * count
+    if isinstance(value, list | TensorDict) or getattr(value, "ndim", 0) > 0:
+        whole: Any = value
+        return whole if len(whole) == count else whole[:count]
+    raise InvalidArgument(f"{field!r} holds a {type(value).__name__}, which has no rows")
+
+
 def split(column: Any) -> list[tuple[bytes, Any]]:
     """Each row as a (header, data) pair. A tensor's rows point into its memory."""
-    if isinstance(column, NonTensorStack | NonTensorData):
-        return [_encode(value) for value in column.tolist()]
-    if not isinstance(column, torch.Tensor) or column.dim() > _MAX_DIMENSIONS:
+    if not isinstance(column, torch.Tensor) or not (column.is_nested or _is_plain(column)):
         return [_encode(value) for value in column]
     if not column.is_nested:
         elements = column
-    elif _is_packed(column):
+    elif _is_packed(column) and column.dim() <= _MAX_DIMENSIONS:
         elements = column.values()[int(column.offsets()[0]) :]
     else:
         return [_encode(row) for row in column.unbind()]
@@ -83,10 +101,46 @@ def split(column: Any) -> list[tuple[bytes, Any]]:
 def _encode(value: Any) -> tuple[bytes, Any]:
     if isinstance(value, torch.Tensor) and _is_plain(value):
         return _pack(value.dtype, tuple(value.shape)), _arrays.to_raw(value)
-    frames = serial_utils.encode(value)
+    return _NOT_A_TENSOR, _serialize(value)
+
+
+class _Encoder(serial_utils.MsgpackEncoder):  # type: ignore[misc]
+    def _encode_tensor(self, tensor: torch.Tensor) -> Any:
+        # The base calls numpy(), which would leave the caller's storage unresizable.
+        form = torch.contiguous_format if _is_plain(tensor) else torch.preserve_format
+        return super()._encode_tensor(tensor.detach().clone(memory_format=form))
+
+    def _encode_tensordict(self, value: Any) -> Any:
+        # The base turns the entries that are not tensors into dicts of their internals.
+        return msgpack.Ext(serial_utils.CUSTOM_TYPE_PICKLE, pickle.dumps(value.clone().cpu()))
+
+    def _encode_numpy(self, array: Any) -> Any:
+        if array.dtype.names is not None:
+            raise TypeError("the decoder cannot parse this dtype")  # The base then pickles it.
+        return super()._encode_numpy(array)
+
+
+_ENCODER = _Encoder()
+
+
+def _serialize(value: Any) -> bytearray:
+    try:
+        frames = _ENCODER.encode(value)
+    except serial_utils._ENCODE_FALLBACK_ERRORS:
+        frames = [serial_utils._PICKLE_FALLBACK_SENTINEL, pickle.dumps(value)]
     data = bytearray(serial_utils.calc_packed_size(frames))
     serial_utils.pack_into(data, frames)
-    return _NOT_A_TENSOR, data
+    return data
+
+
+def _deserialize(data: Any) -> Any:
+    """Each array gets aligned memory of its own."""
+    return serial_utils.decode([bytearray(frame) for frame in serial_utils.unpack_from(data)])
+
+
+def copy(value: Any) -> Any:
+    """`value` as it would arrive at the built-in backend's storage."""
+    return _deserialize(_serialize(value))
 
 
 def _is_plain(tensor: torch.Tensor) -> bool:
@@ -100,15 +154,30 @@ def _cut(raw: _arrays.Raw, sizes: Sequence[int]) -> list[memoryview]:
     return [memory[start:end] for start, end in itertools.pairwise(bounds)]
 
 
-def read(leased: Leased, keys: Sequence[str]) -> Any:
-    """The rows under `keys`, in the container that TransferQueue's built-in backend would give."""
-    sizes = [leased.leases[key].size - _HEADER.size for key in keys]
-    raw = _arrays.allocate(sum(sizes))
-    places = _cut(raw, sizes)
-    rows = _read_rows(leased, keys, places)
+def read(leased: Leased, keys: dict[str, list[str]]) -> dict[str, Any]:
+    """Each field's rows, in the container that TransferQueue's built-in backend would give."""
+    raws, places = {}, {}
+    for field, column in keys.items():
+        sizes = [leased.leases[key].size - _HEADER.size for key in column]
+        raws[field] = _arrays.allocate(sum(sizes))
+        places[field] = _cut(raws[field], sizes)
+    flatten = itertools.chain.from_iterable
+    rows = iter(_read_rows(leased, [*flatten(keys.values())], [*flatten(places.values())]))
+    return {
+        field: _assemble(raws[field], [*itertools.islice(rows, len(column))], column)
+        for field, column in places.items()
+    }
+
+
+def _assemble(raw: _arrays.Raw, rows: list[_Row | None], places: list[memoryview]) -> Any:
     if shapes := _joinable_shapes(rows):
         return _join(raw, shapes)
     values = [_decode(row, place) for row, place in zip(rows, places, strict=True)]
+    # The built-in backend takes a column of TensorDicts, but cannot give it back.
+    if all(isinstance(value, TensorDict) for value in values):
+        return maybe_dense_stack(values)
+    if any(isinstance(value, TensorDict) for value in values):
+        return NonTensorStack(*map(NonTensorData, values))
     return AsyncSimpleStorageManager._pack_field_values(values)
 
 
@@ -149,10 +218,7 @@ def _join(raw: _arrays.Raw, rows: list[_Row]) -> torch.Tensor:
 
 
 def _decode(row: _Row | None, place: memoryview) -> Any:
-    aligned = np.array(place)
-    if row is None:
-        return serial_utils.decode(serial_utils.unpack_from(aligned.data))
-    return _tensor(row.dtype, row.shape, aligned)
+    return _deserialize(place) if row is None else _tensor(row.dtype, row.shape, np.array(place))
 
 
 def _tensor(dtype: str, shape: tuple[int, ...], raw: _arrays.Raw) -> torch.Tensor:

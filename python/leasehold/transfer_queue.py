@@ -1,29 +1,29 @@
 """A storage backend for TransferQueue. Importing this module registers it as "Leasehold".
 
-Each field of each sample is one kept object, under a prefix that names the job's controller, so
-jobs can share a cluster. Nothing is evicted: a sample stays until TransferQueue clears it.
-
-    PREFIX/JOB/INDEX/FIELD     one field of one sample
-    PREFIX/JOB/fields/N        the name of the job's N-th field
+Each field of each sample is one kept object, under a prefix that names the job, so jobs can share a
+cluster. Nothing is evicted: a sample stays until TransferQueue clears it.
 """
 
 import contextlib
+import functools
 import os
-import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import Any
 
 import torch
-from tensordict import NonTensorStack, TensorDict
+from tensordict import TensorDict
+from transfer_queue.client import AsyncTransferQueueClient
 from transfer_queue.metadata import BatchMeta, extract_field_schema
 from transfer_queue.storage.bootstrap import StorageBootstrapProvider
 from transfer_queue.storage.managers.base import StorageManager, StorageManagerFactory
 from transfer_queue.storage.simple_storage import StorageKeyNotFoundError
 
-from leasehold import _columns, aio
+from leasehold import _checkpoints, _columns, aio
 from leasehold._errors import InvalidArgument, LeaseInvalid, Unavailable
 from leasehold._leased import Leased
 from leasehold._native import Client
+from leasehold._samples import Job
 
 __all__ = ["LeaseholdStorageManager"]
 
@@ -31,6 +31,8 @@ _BACKEND = "Leasehold"
 _CLIENT_SETTINGS = ("addresses", "transport", "timeout", "secret_file")
 _SETTINGS = (*_CLIENT_SETTINGS, "prefix", "wait", "ttl")
 _READ_ATTEMPTS = 8
+_COPY_FILE = "leasehold_samples.zip"
+_VERSIONS_SUFFIX = ".leasehold.json"  # Beside the file of the controller's state.
 
 
 class _Importer:
@@ -58,50 +60,18 @@ def _start_job(conf: Any) -> _Importer:
     return importer
 
 
-class _Fields:
-    """The names of every field that any process of the job has written.
-
-    A clear names only the fields that its samples have in common, so the rest are found here.
-    """
-
-    def __init__(self, client: Client, prefix: str, options: dict[str, Any]) -> None:
-        self._client = client
-        self._prefix = f"{prefix}fields/"
-        self._options = options
-        self._names: list[str] = []
-        self._lock = threading.Lock()
-
-    def add(self, names: Iterable[str]) -> None:
-        with self._lock:
-            for name in names:
-                while name not in self._names:
-                    self._client.put(
-                        self._next_key(), name.encode(), if_absent=True, **self._options
-                    )
-                    self._catch_up()
-
-    def all(self) -> list[str]:
-        with self._lock:
-            self._catch_up()
-            return [*self._names]
-
-    def _catch_up(self) -> None:
-        while (name := self._client.get(self._next_key())) is not None:
-            self._names.append(name.decode())
-
-    def _next_key(self) -> str:
-        return f"{self._prefix}{len(self._names)}"
-
-
 class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
     """TransferQueue makes one of these in each process."""
 
     def __init__(self, controller_info: Any, config: Any, zmq_context: Any = None) -> None:
         _check(config)
-        self._prefix = f"{config.get('prefix', 'transfer-queue')}/{controller_info.id}/"
         self._client = Client(**{name: config[name] for name in _CLIENT_SETTINGS if name in config})
-        self._options = {"keep": True, "wait": config.get("wait", 60.0), "ttl": config.get("ttl")}
-        self._fields = _Fields(self._client, self._prefix, {**self._options, "ttl": None})
+        options = {"keep": True, "wait": config.get("wait", 60.0), "ttl": config.get("ttl")}
+        prefix = config.get("prefix", "transfer-queue")
+        self._job = Job(self._client, prefix, controller_info.id, options)
+        # A checkpoint is saved and loaded in two calls. These tell the second of the first.
+        self._newly_checkpointed = False
+        self._loaded_copy = False
         super().__init__(controller_info, config)
 
     async def put_data(
@@ -121,53 +91,90 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         return TensorDict(columns, batch_size=metadata.size)
 
     async def clear_data(self, metadata: BatchMeta) -> None:
-        await aio.call(self._clear, metadata.global_indexes)
+        await aio.call(lambda: self._job.namespace().clear(metadata.global_indexes))
+
+    async def save_checkpoint(self, checkpoint_dir: str) -> None:
+        await aio.call(self._save_copy, Path(checkpoint_dir, _COPY_FILE))
+
+    async def load_checkpoint(self, checkpoint_dir: str) -> None:
+        await aio.call(_checkpoints.load_copy, self._job, Path(checkpoint_dir, _COPY_FILE))
+        self._loaded_copy = True
 
     def close(self) -> None:
-        """In the process that started the job, this also removes all of its data."""
+        """In the process that started the job, this also removes the job's samples."""
         super().close()
         controller = getattr(self, "controller_info", None)  # Unset if __init__ raised.
         if controller and (started := (controller.id, os.getpid())) in _started:
             _started.remove(started)
-            self._client.remove_prefix(self._prefix)
-
-    def _keys(self, field: str, indexes: list[int]) -> list[str]:
-        return [f"{self._prefix}{index}/{field}" for index in indexes]
+            self._job.end()
 
     def _write(
         self, data: TensorDict, indexes: list[int], parser: Callable[[Any], Any] | None
     ) -> dict[str, Any]:
-        columns = dict(data.items())
-        self._fields.add(columns)
+        schema = _schema(data)
+        columns = {field: _columns.column_of(data, field) for field in schema}
         if parser is not None:
-            columns = parser({field: _as_parser_input(column) for field, column in columns.items()})
-            if set(columns) != set(data.keys()):
-                raise InvalidArgument("data_parser must not add or remove fields")
-        rows: list[tuple[str, Any]] = []
+            columns = _parse(parser, columns)
+        namespace = self._job.namespace()
+        cells: list[tuple[str, Any]] = []
         for field, column in columns.items():
-            rows += zip(self._keys(field, indexes), _columns.split(column), strict=True)
-        self._client.put_many(rows, **self._options)
-        return _schema(data)
+            if len(rows := _columns.split(column)) != len(indexes):
+                raise InvalidArgument(f"{field!r} has {len(rows)} rows for {len(indexes)} samples")
+            cells += zip(namespace.keys(field, indexes), rows, strict=True)
+        namespace.put(columns, cells)
+        return schema
 
     def _read(self, fields: list[str], indexes: list[int]) -> dict[str, Any]:
-        keys = {field: self._keys(field, indexes) for field in fields}
+        namespace = self._job.namespace()
+        keys = {field: namespace.keys(field, indexes) for field in fields}
         wanted = [key for column in keys.values() for key in column]
         for _ in range(_READ_ATTEMPTS):
             with Leased(self._client, wanted) as leased, contextlib.suppress(LeaseInvalid):
                 if leased.missing:
                     raise StorageKeyNotFoundError(f"{leased.missing[0]} is not stored")
-                return {field: _columns.read(leased, column) for field, column in keys.items()}
+                return _columns.read(leased, keys)
         raise Unavailable(f"the samples could not be read in {_READ_ATTEMPTS} attempts")
 
-    def _clear(self, indexes: list[int]) -> None:
-        keys = [key for field in self._fields.all() for key in self._keys(field, indexes)]
-        self._client.remove_many(keys)
+    def _save_copy(self, path: Path) -> None:
+        namespace = self._job.namespace()
+        if self._newly_checkpointed:  # This checkpoint does not need the samples to stay after all.
+            self._client.remove(namespace.checkpointed_key)
+            self._newly_checkpointed = False
+        _checkpoints.save_copy(namespace, path)
+
+    def _saved_controller(self, path: Path) -> None:
+        namespace = self._job.namespace()
+        _checkpoints.save_versions(namespace, path)
+        self._newly_checkpointed = namespace.note(namespace.checkpointed_key, "", if_absent=True)
+
+    def _loaded_controller(self, path: Path) -> None:
+        if not self._loaded_copy:
+            _checkpoints.load_versions(self._job, path)
+        self._loaded_copy = False
 
 
-def _as_parser_input(column: Any) -> Any:
-    if isinstance(column, NonTensorStack):
-        return column.tolist()
-    return [*column.unbind()] if _is_nested(column) else column
+def _follow(
+    method: Callable[..., Awaitable[None]], hook: Callable[[LeaseholdStorageManager, Path], None]
+) -> Callable[..., Awaitable[None]]:
+    """A checkpoint with `include_storage=False` calls no backend, so the client must be wrapped."""
+
+    @functools.wraps(method)
+    async def followed(self: Any, path: str, **options: Any) -> None:
+        await method(self, path, **options)
+        manager = getattr(self, "storage_manager", None)
+        if isinstance(manager, LeaseholdStorageManager):
+            await aio.call(hook, manager, Path(f"{path}{_VERSIONS_SUFFIX}"))
+
+    return followed
+
+
+def _parse(parser: Callable[[Any], Any], columns: dict[str, Any]) -> dict[str, Any]:
+    """A parser changes its input in place, so it gets a copy, as in the built-in backend."""
+    inputs = {field: [*c.unbind()] if _is_nested(c) else c for field, c in columns.items()}
+    parsed = parser(_columns.copy(inputs))
+    if not isinstance(parsed, dict) or set(parsed) != set(columns):
+        raise InvalidArgument("data_parser must return a dict with the fields that it was given")
+    return parsed
 
 
 def _is_nested(column: Any) -> bool:
@@ -192,3 +199,11 @@ def _schema(data: TensorDict) -> dict[str, Any]:
 
 StorageBootstrapProvider.register_provider(_BACKEND)(_start_job)
 StorageManagerFactory.register(_BACKEND)(LeaseholdStorageManager)
+AsyncTransferQueueClient.async_save_controller_checkpoint = _follow(
+    AsyncTransferQueueClient.async_save_controller_checkpoint,
+    LeaseholdStorageManager._saved_controller,
+)
+AsyncTransferQueueClient.async_load_controller_checkpoint = _follow(
+    AsyncTransferQueueClient.async_load_controller_checkpoint,
+    LeaseholdStorageManager._loaded_controller,
+)

@@ -1,37 +1,64 @@
 """Run by test_transfer_queue.py."""
 
+import itertools
+import types
+
 import numpy as np
 import pytest
 import ray
 import torch
 import transfer_queue as tq
+from hypothesis import assume, example, given
+from hypothesis import strategies as st
 from omegaconf import OmegaConf
-from tensordict import NonTensorStack, TensorDict
+from tensordict import NonTensorData, NonTensorStack, TensorDict
+from transfer_queue.client import TransferQueueClient
 from transfer_queue.metadata import extract_field_schema
-from transfer_queue.storage.managers.simple_storage_manager import AsyncSimpleStorageManager
+from transfer_queue.storage.bootstrap.simple_storage_bootstrap import initialize_simple_storage
 
 import leasehold
 import leasehold.transfer_queue
 import offline
+import values
 from leasehold import local
+from values import form_of
 
 KEYS = ["a", "b", "c"]
 
 
 @pytest.fixture(scope="module")
-def cache():
-    with local.node("64MiB") as node, offline.ray_instance():
-        backend = {"storage_backend": "Leasehold", "Leasehold": {"addresses": node.addresses}}
-        tq.init(OmegaConf.create({"backend": backend}))
-        client = leasehold.Client(node.addresses)
-        yield client
-        tq.kv_put("left over", "last", {"x": torch.ones(3)})
-        tq.close()
-        assert [*client.scan()] == []
+def node():
+    with local.node("64MiB") as running, offline.ray_instance():
+        yield running
+
+
+@pytest.fixture(scope="module")
+def cache(node):
+    backend = {"storage_backend": "Leasehold", "Leasehold": {"addresses": node.addresses}}
+    tq.init(OmegaConf.create({"backend": backend}))
+    client = leasehold.Client(node.addresses)
+    yield client
+    tq.kv_put("left over", "last", {"x": torch.ones(3)})
+    tq.close()
+    assert [*client.scan()] == []
+
+
+@pytest.fixture(scope="module")
+def built_in(cache):
+    """A client of the same controller, with the built-in backend."""
+    settings = {"storage_backend": "SimpleStorage", "SimpleStorage": {"num_data_storage_units": 2}}
+    conf = OmegaConf.create({"backend": settings}, flags={"allow_objects": True})
+    units = initialize_simple_storage(conf)
+    client = TransferQueueClient("built-in", tq.get_client().storage_manager.controller_info)
+    client.initialize_storage_manager("SimpleStorage", conf.backend.SimpleStorage)
+    yield client
+    client.close()
+    for unit in units.values():
+        ray.kill(unit)
 
 
 def samples_in(cache):
-    return [info.key for info in cache.scan() if "/fields/" not in info.key]
+    return [info.key for info in cache.scan() if "{" in info.key]
 
 
 def jagged(rows):
@@ -55,28 +82,139 @@ def batch():
     return TensorDict(columns, batch_size=3)
 
 
-def rows_of(column):
-    return column.tolist() if isinstance(column, NonTensorStack) else [*column.unbind()]
+def lists(items, count):
+    return st.lists(items, min_size=count, max_size=count)
 
 
-def form_of(column):
-    rows = [
-        (row.dtype, row.shape, row.tolist()) if isinstance(row, torch.Tensor) else repr(row)
-        for row in rows_of(column)
-    ]
-    return type(column), getattr(column, "layout", None), rows
+@st.composite
+def columns(draw, count):
+    """A column of any kind that the built-in backend takes."""
+    shapes = values.shapes.map(lambda shape: (count, *shape))
+    dense = values.tensors(values.COMMON_DTYPES, shapes.filter(all))
+    # A row of one element with a stride would stop a storage unit of the built-in backend.
+    tensor_rows = values.tensors(values.COMMON_DTYPES, values.shapes.filter(all)).filter(
+        lambda row: row.numel() > 1 or row.flatten().stride() == (1,)
+    )
+    dtypes = st.sampled_from(["f4", "i8", "?", "U3", "S2", "M8[s]"]).map(np.dtype)
+    plain = st.one_of(
+        st.none(),
+        st.booleans(),
+        st.integers(-(2**63), 2**63),
+        st.floats(),
+        st.text(max_size=3),
+        st.binary(max_size=3),
+        values.numpy_arrays(dtypes),
+        values.numpy_arrays(dtypes, st.just(())).map(lambda array: array[()]),
+        tensor_rows,
+    )
+    items = st.recursive(
+        plain,
+        lambda inner: st.one_of(
+            st.lists(inner, max_size=3),
+            st.tuples(inner, inner),
+            tensor_rows.map(lambda row: {"state": TensorDict({"x": row})}),
+            st.dictionaries(st.text(max_size=2), inner, max_size=2),
+            st.builds(types.SimpleNamespace, field=inner),
+        ),
+        max_leaves=3,
+    )
+    rows = lists(items, count) | lists(tensor_rows, count) | lists(st.text(max_size=3), count)
+    return draw(
+        st.one_of(
+            dense,
+            values.nested_tensors(st.just(count)),
+            values.numpy_arrays(dtypes, shapes.filter(all)),
+            rows,
+            rows.map(values.object_array),
+            lists(st.text(max_size=3), 2 * count).map(lambda x: np.array(x, object).reshape(-1, 2)),
+            rows.map(lambda rows: NonTensorStack(*map(NonTensorData, rows))),
+            rows.map(lambda rows: NonTensorData(rows, batch_size=[count])),
+            rows.map(lambda rows: NonTensorData([*rows, "spare"], batch_size=[count])),
+        )
+    )
 
 
-def test_columns_come_back_as_from_the_built_in_backend(cache):
-    data = batch()
-    tq.kv_batch_put(KEYS, "columns", data)
-    found = tq.kv_batch_get(KEYS[::-1], "columns")
-    assert set(found.keys()) == set(data.keys())
-    for field, column in data.items():
-        expected = AsyncSimpleStorageManager._pack_field_values(rows_of(column)[::-1])
-        assert form_of(found.get(field)) == form_of(expected), field
-    tq.kv_clear(KEYS, "columns")
+@st.composite
+def batches(draw):
+    """A batch, and the positions of some samples to read."""
+    count = draw(st.integers(1, 4))
+    fields = draw(st.dictionaries(st.sampled_from(["a", "b/{c}"]), columns(count), min_size=1))
+    positions = draw(st.lists(st.integers(0, count - 1), min_size=1, max_size=3))
+    return TensorDict(fields, [count]), positions
+
+
+def put_and_get(queue, data, positions, **options):
+    meta = queue.put(data, partition_id="columns", **options)
+    try:
+        found = queue.get_data(meta.select_samples(positions))
+        return {field: form_of(column) for field, column in found.items()}
+    finally:
+        queue.clear_samples(meta)
+
+
+@values.examples(200)
+@given(case=batches())
+@example(case=(batch(), [2, 1, 0]))
+@example(case=(TensorDict({"uid": np.array(["a", "b", "c"], dtype=object)}, [3]), [1]))
+@example(case=(TensorDict({"uid": np.array(["a", "b", "c"])}, [3]), [1]))
+def test_columns_come_back_as_from_the_built_in_backend(cache, built_in, case):
+    found = put_and_get(tq.get_client(), *case)
     assert samples_in(cache) == []
+    try:
+        expected = put_and_get(built_in, *case)
+    except RuntimeError as error:
+        assume("stride(-1) must be 1" not in str(error))  # It fails on one element with a stride.
+        raise
+    assert found == expected
+
+
+def test_columns_that_the_built_in_backend_cannot_give_back_come_back_right(cache):
+    records = np.array([(1, 1.5), (2, 2.5), (3, 3.5)], "i4,f8")
+    inner = TensorDict({"x": torch.arange(3), "text": NonTensorStack("a", "b", "c")}, [3])
+    rows = NonTensorStack(*map(NonTensorData, records[:, None]))
+    columns = {"inner": inner, "records": rows, "same": "for all"}
+    tq.kv_batch_put(KEYS, "more", TensorDict(columns, [3]))
+    found = tq.kv_batch_get(["c", "a"], "more")
+    assert (found["inner", "x"].tolist(), found["inner", "text"]) == ([2, 0], ["c", "a"])
+    assert [row.tolist() for row in found["records"]] == [[(3, 3.5)], [(1, 1.5)]]
+    assert found["same"] == ["for all"] * 2
+    tq.kv_clear(KEYS, "more")
+
+
+def test_a_parser_is_given_the_same_as_in_the_built_in_backend(cache, built_in):
+    def parse(columns):
+        columns["dense"] *= 2
+        columns["uid"] = [f"{type(columns['uid'])} {uid}" for uid in columns["uid"]]
+        columns["pairs"] = [repr(pair) for pair in columns["pairs"]]
+        return columns
+
+    uid, pairs = np.array(["a", "b", "c"], dtype=object), NonTensorStack((1, 2), (3,), ())
+    data = TensorDict({"dense": torch.ones(3), "uid": uid, "pairs": pairs}, [3])
+    found = put_and_get(tq.get_client(), data, [2, 0], data_parser=parse)
+    assert data["dense"].tolist() == [1, 1, 1]
+    assert found == put_and_get(built_in, data, [2, 0], data_parser=parse)
+
+
+def test_a_column_with_too_few_rows_or_none_is_refused(cache):
+    for value, cause in [(["a"], "1 rows for 3"), (("a", "b", "c"), "has no rows")]:
+        data = TensorDict({"x": NonTensorData(value, batch_size=[3])}, [3])
+        with pytest.raises(leasehold.InvalidArgument, match=cause):
+            tq.kv_batch_put(KEYS, "refused", data)
+    assert samples_in(cache) == []
+
+
+def test_a_put_leaves_every_tensor_resizable(cache):
+    dense, inside = torch.ones(3, 2), torch.ones(2)
+    data = TensorDict({"dense": dense, "inside": NonTensorStack(*[{"x": inside}] * 3)}, [3])
+    put_and_get(tq.get_client(), data, [0])
+    assert all(tensor.untyped_storage().resizable() for tensor in (dense, inside))
+
+
+def test_neighbouring_samples_share_a_group_whatever_the_prefix(node):
+    client = leasehold.Client(node.addresses)
+    job = leasehold._samples.Job(client, "team/{a}", "job", {})
+    keys = [*itertools.chain(*(job.namespace().keys(field, range(64)) for field in ["x", "{y}"]))]
+    assert len({key[key.index("{") : key.index("}")] for key in keys}) == 8
 
 
 def test_the_controller_is_told_the_usual_schema():
@@ -97,8 +235,9 @@ def test_a_worker_joins_with_a_plain_init_and_adds_a_field(cache):
     tokens = jagged([torch.tensor([1, 2, 3]), torch.tensor([10])])
     queue.put(TensorDict({"tokens": tokens}, batch_size=2), partition_id="train")
     ray.get(score.remote())
-    meta = queue.get_meta(["reward"], 2, "train", task_name="train")
-    assert queue.get_data(meta)["reward"].tolist() == [6, 10]
+    meta = queue.get_meta(["tokens", "reward"], 2, "train", task_name="train")
+    rewards = {len(row["tokens"]): row["reward"].item() for row in queue.get_data(meta).unbind(0)}
+    assert rewards == {3: 6, 1: 10}
     queue.clear_samples(meta)
     assert samples_in(cache) == []
 
