@@ -42,6 +42,10 @@ Field time(Duration& to) {
           [&to](const std::string& value) { to = must(parse_duration(value)); }};
 }
 
+Field time(std::optional<Duration>& to) {
+  return {"TIME", "", [&to](const std::string& value) { to = must(parse_duration(value)); }};
+}
+
 template <typename Number>
 Field count(Number& to) {
   return {"N", to == 0 ? "" : std::to_string(to), [&to](const std::string& value) {
@@ -195,6 +199,8 @@ std::vector<Setting> describe(Settings& settings) {
       {"name", kPerNode, text("NAME", cluster.name), "Keeps clusters that share an etcd apart"},
       {"host", kPerNode, text("NAME", cluster.host), "The failure domain. Default: the host name"},
       {"repair-rate", kShared, size(node.repair_rate), "Bytes a second that repair may send"},
+      {"rejoin-wait", kShared, time(cluster.rejoin_wait),
+       "How long repair waits for this node to return. Default: 75s, or 5s with no segment"},
       {"etcd-ca-file", kPerNode, text("PATH", cluster.etcd_ca_file), "Verifies etcd's certificate"},
       {"etcd-cert-file", kPerNode, text("PATH", cluster.etcd_cert_file), "A client certificate"},
       {"etcd-key-file", kPerNode, text("PATH", cluster.etcd_key_file), "That certificate's key"},

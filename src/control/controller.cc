@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kMaxPendingOrders = 64;
 constexpr Duration kWarningPeriod = 10s;
+constexpr Duration kEtcdSilence = 1s;  // After which it counts as out of reach.
 
 // The ranges of a poll.
 enum Read : uint8_t { kHead, kLog, kSeat, kSelf, kNodes, kOrders };
@@ -31,7 +32,8 @@ Controller::Controller(const ClusterOptions& options, const Member& self, const 
                Keys(options.name),
                etcd,
                peers,
-               ForwardTime(clock)},
+               ForwardTime(clock),
+               options.wall_clock},
       clock_(clock),
       data_(data),
       registration_(context_, [this](const Error& error) { note_failure(error); }),
@@ -40,17 +42,21 @@ Controller::Controller(const ClusterOptions& options, const Member& self, const 
                  [this](PartitionMap map) {
                    if (active()) adopt(std::move(map));
                  }),
-      presence_{.member = self, .copies = context_.copies} {}
+      presence_{.member = self,
+                .copies = context_.copies,
+                .rejoin_wait = options.rejoin_wait.value_or(0s)} {}
 
 void Controller::tick() {
   for (auto pending = orders_.begin(); pending != orders_.end(); ++pending) submit(pending);
   extend_service();
   if (!active()) return;
   const Time now = context_.now();
-  if (now - last_read_ > kFreshness) etcd_reachable_ = false;
+  if (now - last_read_ > kEtcdSilence) etcd_reachable_ = false;
   if (now >= editor_.wake_time() && etcd_reachable_) polling_.hurry();
   poll();
   freshness_.tick();
+  detector_.tick();
+  readiness_.update();
   resume_writes();
   if (now >= next_report_) {
     next_report_ = now + (repairing_ ? 0s : kRetryPeriod);
@@ -87,7 +93,8 @@ void Controller::poll() {
                              return polling_.finish(sent + kRetryPeriod);
                            }
                            if (active()) {
-                             health_ = digest(sent, *std::move(outcome));
+                             if (Result<> sound = digest(sent, *std::move(outcome)); !sound.ok())
+                               health_ = std::move(sound);
                              if (!health_.ok()) spdlog::critical("{}", health_.error().message);
                            }
                            // Changes that came meanwhile wait for the next tick, which bounds the
@@ -110,6 +117,7 @@ Result<> Controller::digest(Time sent, Outcome outcome) {
                 context_.keys.head());
   }
   LH_TRY(follow(head, outcome.reads[kLog]));
+  if (peers_ == PeerCheck::kDue) check_peers(head.format);
   if (head.epoch < context_.map->epoch) {
     put_map_back(reading.head);
     return {};
@@ -144,6 +152,18 @@ Result<> Controller::follow(const Head& head, const std::vector<Entry>& log) {
   }
   adopt(*std::move(map));
   return {};
+}
+
+// As the editor, this node would write records that stop every node of an earlier release.
+void Controller::check_peers(uint32_t record_format) {
+  peers_ = record_format == kRecordFormat ? PeerCheck::kPassed : PeerCheck::kUnderWay;
+  if (peers_ == PeerCheck::kPassed) return;
+  ping_all(context_, [this](const std::vector<Pong>& pongs) {
+    peers_ = PeerCheck::kPassed;
+    for (const Pong& pong : pongs) {
+      if (pong.error && pong.error->code == Errc::kInvalidArgument) health_ = *pong.error;
+    }
+  });
 }
 
 // Also works out what the editor is waiting to hear from this node.
@@ -216,10 +236,11 @@ void Controller::watch() {
 // A node registers only once it has seen that its options suit the cluster. Keep-alives get through
 // where reads are too slow to be of use, so one that cannot serve must stop them to be replaced.
 void Controller::publish() {
-  if (!contacted_ ||
+  if (peers_ != PeerCheck::kPassed ||
       context_.now() - std::max(last_read_, freshness_.serve_until()) > kLongestLapse)
     return;
   presence_.reconnected = freshness_.reconnected();
+  presence_.refusing = detector_.refusing();
   registration_.maintain(presence_);
   joined_ |= registration_.age().has_value();
 }
@@ -250,6 +271,7 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
   if (!active()) return done(fail(Errc::kUnavailable, "this node is stopping"));
   const nlohmann::json op = request.value("op", nlohmann::json());
   if (op == "vouch") return done(freshness_.answer(request));
+  if (op == "ping") return done(pong_text(context_.self, presence_.report.kept_bytes));
   if (op == "map") return done(freshness_.share_map());
   const Result<Order> order = parse_order(request, *context_.map);
   if (!order.ok()) return done(order.error());
@@ -261,30 +283,36 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
 
 void Controller::submit(std::list<PendingOrder>::iterator pending) {
   if (!pending->pacer.start(context_.now())) return;
-  record_order(context_, pending->order, [this, pending](const Result<>& recorded) {
-    if (!recorded.ok() && recorded.error().code == Errc::kUnavailable &&
-        context_.now() < pending->deadline) {
-      return pending->pacer.finish(context_.now() + kRetryPeriod);
-    }
-    const Callback<std::string> done = std::move(pending->done);
-    orders_.erase(pending);
-    done(recorded.ok() ? Result<std::string>("{}") : recorded.error());
-  });
+  record_order(context_, pending->order, presence_.report.kept_bytes,
+               [this, pending](const Result<>& recorded) {
+                 if (!recorded.ok() && recorded.error().code == Errc::kUnavailable &&
+                     context_.now() < pending->deadline) {
+                   return pending->pacer.finish(context_.now() + kRetryPeriod);
+                 }
+                 const Callback<std::string> done = std::move(pending->done);
+                 orders_.erase(pending);
+                 done(recorded.ok() ? Result<std::string>("{}") : recorded.error());
+               });
 }
 
 void Controller::stop(std::function<void()> done) {
   stopped_ = true;
   data_.serve_until(deadline_ = Time{0});
   if (registration_.lease() == 0) return done();
-  Transaction transaction{.writes = {registration_.farewell(presence_)}};
-  editor_.resign(transaction);
-  context_.etcd.transact(std::move(transaction),
-                         [done = std::move(done)](const Result<Outcome>&) { done(); });
+  const Transaction farewell{.writes = {registration_.farewell(presence_)}};
+  Transaction with_seat = farewell;
+  editor_.resign(with_seat);
+  context_.etcd.transact(
+      std::move(with_seat), [this, farewell, done](const Result<Outcome>& first) {
+        if (!first.ok() || first->applied) return done();
+        context_.etcd.transact(farewell, [done](const Result<Outcome>&) { done(); });
+      });
 }
 
 Status Controller::status() const {
   Status status{context_.map, context_.copies, editor_.seated() && etcd_reachable_, etcd_reachable_,
                 health_};
+  status.caught_up = readiness_.caught_up();
   for (const auto& [peer, time] : complained_at_) status.silent.insert(peer);
   return status;
 }

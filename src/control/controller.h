@@ -7,8 +7,10 @@
 #include <string_view>
 
 #include "control/editor.h"
+#include "control/failure_detector.h"
 #include "control/freshness.h"
 #include "control/options.h"
+#include "control/readiness.h"
 #include "control/registration.h"
 #include "control/status.h"
 
@@ -16,7 +18,7 @@ namespace leasehold::control {
 
 class Controller {
  public:
-  // Of `options`, only `name` and `copies` are used. `clock` is the data plane's.
+  // It does not use the options about reaching etcd. `clock` is the data plane's.
   Controller(const ClusterOptions& options, const Member& self, const Clock& clock, Etcd& etcd,
              Peers& peers, DataPlane& data);
   Controller(const Controller&) = delete;
@@ -32,6 +34,7 @@ class Controller {
   Status status() const;
 
  private:
+  enum class PeerCheck : uint8_t { kDue, kUnderWay, kPassed };
   struct PendingOrder {
     Order order;
     Time deadline;
@@ -44,6 +47,7 @@ class Controller {
   void poll_soon();
   Result<> digest(Time sent, Outcome outcome);
   Result<> follow(const Head& head, const std::vector<Entry>& log);
+  void check_peers(uint32_t record_format);
   void adopt(PartitionMap map);
   void resume_writes();
   void put_map_back(const Entry& head);
@@ -59,6 +63,8 @@ class Controller {
   Registration registration_;
   Editor editor_;
   Freshness freshness_;
+  FailureDetector detector_{context_};
+  Readiness readiness_{context_};
   Pacer polling_;
   Pacer reseeding_;
   Presence presence_;
@@ -71,6 +77,7 @@ class Controller {
   Time last_read_{0};
   uint32_t resumed_ = 0;    // The last epoch that was waived.
   bool repairing_ = false;  // Whether the map gives this node something to report on.
+  PeerCheck peers_ = PeerCheck::kDue;
   bool contacted_ = false;
   bool joined_ = false;
   bool etcd_reachable_ = false;

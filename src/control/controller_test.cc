@@ -49,16 +49,99 @@ TEST_F(ControllerTest, AnIdleClusterWritesNothingToEtcd) {
   EXPECT_EQ(sim.etcd().revision(), before);
 }
 
-TEST_F(ControllerTest, WritesResumeWithinFourSecondsOfAKillEvenOfTheEditor) {
+TEST_F(ControllerTest, WritesResumeWithinASecondOfAKillEvenOfTheEditor) {
   SimCluster& sim = form(4);
   for (size_t round = 0; round < 6; ++round) {
     const size_t victim = follower(round % 2);
     sim.run_for(1ms * sim.draw(1000));
     sim.kill(victim);
-    EXPECT_LT(time_to_writes(), 4s);
+    EXPECT_LT(time_to_writes(), 900ms);
     sim.start(victim);
     ASSERT_TRUE(heals());
     sim.run_for(3s);
+  }
+}
+
+TEST_F(ControllerTest, WritesResumeWithinTwoSecondsOfSilenceEvenOfTheEditor) {
+  SimCluster& sim = form(4);
+  for (size_t round = 0; round < 6; ++round) {
+    sim.run_for(1ms * sim.draw(1000));
+    sim.pause(follower(round % 2), 3s);
+    EXPECT_LT(time_to_writes(), 1900ms);
+    sim.run_for(3s);
+    ASSERT_TRUE(heals());
+    sim.run_for(1s);
+  }
+}
+
+TEST_F(ControllerTest, ANodeThatOnlyItsWatcherCannotReachIsChallengedAndStaysUp) {
+  SimCluster& sim = form(2);  // So that it is not shunned.
+  const uint64_t before = probe_counts()["control.challenged"];
+  sim.cut(0, 1);
+  sim.run_for(10s);
+  EXPECT_EQ(probe_counts()["control.challenged"], before + 2);
+  EXPECT_EQ(sim.stored_map().epoch, 1);
+}
+
+TEST_F(ControllerTest, NodesThatStallAgainAndAgainAreNotMarkedDown) {
+  SimCluster& sim = form(4);
+  for (int round = 0; round < 100; ++round) {
+    sim.pause(sim.draw(4), 1ms * sim.draw(600));
+    sim.run_for(700ms);
+  }
+  EXPECT_EQ(sim.stored_map().epoch, 1);
+}
+
+TEST_F(ControllerTest, ANodeOnANewSegmentHasCaughtUpOnlyOnceNoCopyIsMissing) {
+  SimCluster& sim = form(4);
+  for (size_t node = 0; node < 4; ++node) {
+    ASSERT_TRUE(sim.status(node).caught_up);
+    sim.wipe(node);
+    sim.start(node);
+    ASSERT_TRUE(sim.run_until([&] { return sim.status(node).caught_up; }));
+  }
+  EXPECT_TRUE(heals());
+  EXPECT_EQ(lost(), 0);
+}
+
+TEST_F(ControllerTest, ANewNodeHasNotCaughtUpWhileADeadMemberIsListedAsUp) {
+  SimCluster& sim = form(4);
+  const size_t spare = follower(1);
+  const size_t silent = follower(2);
+  sim.wipe(spare);
+  sim.run_for(2s);
+  sim.order(silent, "forget", spare);
+  ASSERT_TRUE(heals());
+  sim.pause(silent, 1h);
+  sim.start(spare);
+  ASSERT_TRUE(sim.run_until([&] { return sim.status(spare).caught_up; }));
+  EXPECT_FALSE(sim.listed_up(silent));
+  EXPECT_EQ(describe(sim.status(spare))["copies_missing"], 0);
+}
+
+TEST_F(ControllerTest, AClusterThatHasStoppedCanStartOneNodeAtATime) {
+  SimCluster& sim = form(4);
+  sim.set_rejoin_wait(1h);
+  for (int round = 0; round < 2; ++round) {
+    for (size_t node = 0; node < 4; ++node) sim.kill(node);
+    for (size_t node = 0; node < 4; ++node) {
+      sim.start(node);
+      ASSERT_TRUE(sim.run_until([&] { return sim.status(node).caught_up; }, 10s));
+    }
+    ASSERT_TRUE(heals());
+  }
+  EXPECT_EQ(lost(), 0);
+}
+
+TEST_F(ControllerTest, ADrainIsRefusedIfTheKeptObjectsWouldNotFit) {
+  SimCluster& sim = form(4);
+  for (const uint64_t percent : {70, 65}) {
+    sim.kept_bytes = SimCluster::kMemory * percent / 100;
+    sim.run_for(1s);
+    std::optional<bool> accepted;
+    sim.order(0, "drain", 1, [&](const auto& answer) { accepted = answer.ok(); });
+    sim.run_for(1s);
+    EXPECT_EQ(accepted, percent == 65);
   }
 }
 
@@ -382,6 +465,7 @@ TEST_F(ControllerTest, RandomFaultsGiveNoStaleReadAndTheClusterHeals) {
     const auto copies = static_cast<uint8_t>(std::array{2, 2, 3, 1}[seed % 4]);
     const bool may_lose_data = seed % 8 >= 4 || copies == 1;
     SimCluster& sim = form(copies + 1 + seed % 3, copies, seed);
+    sim.set_rejoin_wait(2s * (seed % 3));
     for (int turn = 0; turn < 30; ++turn) {
       inject_fault(may_lose_data);
       sim.run_for(1ms * sim.draw(sim.draw(2) == 0 ? 200 : 3000));

@@ -9,6 +9,9 @@
 
 namespace leasehold::control {
 
+// Repair does not take a node's kept bytes past this share of its memory, so that puts go on.
+inline constexpr double kRepairCeiling = 0.9;
+
 struct PartitionTerm {
   PartitionId partition = 0;
   Term term = 0;
@@ -26,6 +29,7 @@ struct Report {
   std::vector<PartitionTerm> checked;   // This node has checked its old copy against the head.
   std::vector<PartitionTerm> crowded;   // It has no room for the tombstones that old copies need.
   bool can_group = false;  // Since it started, it has held no key that hashing by group would move.
+  uint64_t kept_bytes = 0;  // That cannot be evicted. It is told to peers, and not to etcd.
 
   bool operator==(const Report&) const = default;
   LH_FIELDS(m.filled, m.restored, m.no_room, m.unreachable, m.quiet, m.checked, m.crowded,

@@ -67,7 +67,8 @@ void Editor::act(const Reading& reading, LeaseId lease, Duration registered_for)
   const PartitionMap& map = *context_.map;
   const bool wrote_it = map.author == context_.self.id && context_.listed() != nullptr;
   const Situation situation{decode_all<Presence>(reading.nodes), decode_all<Order>(reading.orders),
-                            registered_for, !wrote_it || context_.waived == map.epoch};
+                            registered_for, !wrote_it || context_.waived == map.epoch,
+                            first_term(context_.wall_clock())};
   if (may_edit(situation)) edit(reading, situation);
 }
 
@@ -91,7 +92,7 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
   next.author = context_.self.id;
   const bool urgent =
       next.epoch == 0 || is_handing_over(map) || is_failing_over(map) || is_failing_over(next);
-  if (urgent) wake_ = now + kTick;
+  if (urgent || timers_.is_running(Timers::Kind::kAbsence)) wake_ = now + kTick;
   if (next.epoch == 0) return;
 
   std::vector<Entry> finished;

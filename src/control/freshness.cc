@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/probe.h"
+#include "control/pings.h"
 
 namespace leasehold::control {
 namespace {
@@ -13,13 +14,6 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kReconnectPeriod = 500ms;
-
-// Null if the reply is an error or lacks the field.
-json field(const Result<std::string>& reply, const char* name) {
-  if (!reply.ok()) return nullptr;
-  json parsed = json::parse(*reply, nullptr, false);
-  return parsed.is_object() ? parsed[name] : json();
-}
 
 std::string view_text(const PartitionMap& map, const Member& member) {
   return fmt::format("{:x}/{}/{:x}", map.cluster, map.epoch, member.incarnation);
@@ -81,7 +75,7 @@ void Freshness::catch_up() {
   ahead_.reset();
   auto done = [this](const Result<std::string>& reply) {
     fetching_.finish(context_.now());
-    const json text = field(reply, "map");
+    const json text = reply_field(reply, "map");
     Entry entry;
     if (!text.is_string() || !absl::Base64Unescape(text.get<std::string>(), &entry.value)) return;
     Result<PartitionMap> map = replay({}, {entry});
@@ -126,10 +120,10 @@ void Freshness::ask_everyone(std::function<void(Tally)> done) {
     ++round->waiting;
     context_.peers.call(peer.address, request_for(peer),
                         [this, round, id = peer.id](const Result<std::string>& reply) {
-                          note_epoch(id, field(reply, "epoch"));
+                          note_epoch(id, reply_field(reply, "epoch"));
                           round->tally.all_answered &= reply.ok();
-                          round->tally.all_vouched &= field(reply, "vouched") == true;
-                          round->tally.none_edited &= field(reply, "edited") == false;
+                          round->tally.all_vouched &= reply_field(reply, "vouched") == true;
+                          round->tally.none_edited &= reply_field(reply, "edited") == false;
                           round->count_one();
                         });
   }
@@ -140,9 +134,9 @@ void Freshness::ask_spokesman(const Member& peer) {
   auto done = [this, sent = context_.now(), id = peer.id,
                epoch = context_.map->epoch](const Result<std::string>& reply) {
     asking_.finish(sent + kRetryPeriod);
-    note_epoch(id, field(reply, "epoch"));
-    if (field(reply, "waived") == true) context_.waived = std::max(context_.waived, epoch);
-    const json age = field(reply, "age_ns");
+    note_epoch(id, reply_field(reply, "epoch"));
+    if (reply_field(reply, "waived") == true) context_.waived = std::max(context_.waived, epoch);
+    const json age = reply_field(reply, "age_ns");
     if (!age.is_number_unsigned() || age > kFreshness.count()) return;
     LH_PROBE("control.vouched_by_spokesman");
     vouched_ = std::max(vouched_, std::optional(sent - Duration(age.get<int64_t>())));

@@ -72,10 +72,12 @@ std::optional<MemberIndex> Ledger::pick_old(PartitionId id, Fit fit,
                                             std::optional<MemberIndex> donor) const {
   const Partition& partition = draft_.map.partitions[id];
   if (!partition.dormant.empty() && draft_.is_up(partition.dormant[0][0])) return std::nullopt;
+  const OldCopy* oldest = nullptr;
   for (const OldCopy& old : partition.fallback.old_copies) {
-    if (suits(id, old.member, fit, donor)) return old.member;
+    if ((oldest == nullptr || old.since < oldest->since) && suits(id, old.member, fit, donor))
+      oldest = &old;
   }
-  return std::nullopt;
+  return oldest == nullptr ? std::nullopt : std::optional(oldest->member);
 }
 
 std::optional<MemberIndex> Ledger::pick(PartitionId id, Fit fit, std::optional<MemberIndex> donor) {

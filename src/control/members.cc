@@ -73,9 +73,18 @@ void shun_worst(Draft& draft) {
   count_failure(member.shuns);
 }
 
+bool is_refusing(const Draft& draft, const Member& member) {
+  return std::any_of(draft.newest.begin(), draft.newest.end(), [&](const auto& node) {
+    const std::vector<uint64_t>& refusing = node.second->refusing;
+    return std::count(refusing.begin(), refusing.end(), member.incarnation) > 0;
+  });
+}
+
 void update_notes(Draft& draft, Member& member) {
   obey(member, draft.situation.orders);
   if (draft.time_in_state(member) >= kShunMemory && member.up) member.shuns = 0;
+  if (member.awaited() && (member.draining || draft.time_in_state(member) >= member.rejoin_wait))
+    member.rejoin_wait = 0s;
   if (member.full && draft.timers.age(Timers::Kind::kFull, member.id, member.refusals) >=
                          back_off(kFirstFullWait, member.refusals)) {
     member.full = false;
@@ -151,6 +160,7 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
   } else if (in_chain) {
     LH_PROBE("control.returned_before_drop");
   }
+  member.rejoin_wait = node.rejoin_wait;
   set_up(draft, member, true);
   for (PartitionId id = 0; id < kPartitions; ++id) {
     if (holds(draft.map.partitions[id], index)) draft.new_term(id);
@@ -172,11 +182,10 @@ void mark_departures(Draft& draft) {
     const Presence* listed = draft.presence(member);
     const Presence* running = draft.running(member.id);
     if (!member.up || (running != nullptr && running == listed)) continue;
-    if (is_absent(member)) {
-      const Duration absence = draft.timers.age(Timers::Kind::kAbsence, member.id);
-      // One that has been spared once gets the whole wait, even if it is the last still missing.
-      if ((suspicious || absence > 0s) && absence < kReregisterTime) continue;
-    }
+    if (is_absent(member) && !is_refusing(draft, member) &&
+        draft.timers.age(Timers::Kind::kAbsence, member.id) <
+            (suspicious ? kReregisterTime : kAbsenceWait))
+      continue;
     set_up(draft, member, false);
   }
   shun_worst(draft);
@@ -211,7 +220,12 @@ void admit_members(Draft& draft) {
   }
   for (const auto& [id, node] : draft.newest) {
     if (ids.contains(id) || !addresses.insert(node->member.address).second) continue;
+    // It may have come in the place of one that is down, and has room for that one's copies.
+    for (Member& member : map.members) {
+      if (!member.up) member.rejoin_wait = 0s;
+    }
     set_up(draft, map.members.emplace_back(newcomer(node->member)), true);
+    map.members.back().rejoin_wait = node->rejoin_wait;
   }
 }
 

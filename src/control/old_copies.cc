@@ -104,7 +104,8 @@ void write_off(Draft& draft, MemberIndex member) {
   }
 }
 
-// With no margin left, old copies could not make up for a loss.
+// With no margin left, old copies could not make up for a loss. But one whose node is awaited, or
+// is just back, still saves a fill.
 void release_old_copies(Draft& draft) {
   for (Partition& partition : draft.map.partitions) {
     const std::vector<Copy>& chain = partition.chain;
@@ -113,8 +114,11 @@ void release_old_copies(Draft& draft) {
         std::count_if(chain.begin(), chain.end(), std::not_fn(is_joining)) >= draft.map.copies;
     if (whole) partition.fallback.margin = draft.map.copies - 1;
     if (!whole && partition.fallback.margin > 0) continue;
-    std::erase_if(partition.fallback.old_copies,
-                  [&](const OldCopy& old) { return !holds(chain, old.member); });
+    std::erase_if(partition.fallback.old_copies, [&](const OldCopy& old) {
+      const Member& member = draft.map.members[old.member];
+      const bool expected = member.awaited() || (member.up && member.changed == draft.map.epoch);
+      return !holds(chain, old.member) && (whole || !expected);
+    });
   }
 }
 

@@ -1,6 +1,8 @@
 // How a node joins a cluster.
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,11 +15,16 @@ struct ClusterOptions {
   std::string name = "default";   // Keeps clusters that share an etcd apart.
   int copies = 2;
   std::string host;  // The failure domain. The default is the machine's host name.
+  // How long the others wait for this node to come back before they make its copies anew.
+  std::optional<Duration> rejoin_wait;
   std::string etcd_ca_file;
   std::string etcd_cert_file;
   std::string etcd_key_file;
   std::string etcd_user;
   std::string etcd_password;
+  std::function<Duration()> wall_clock = [] {
+    return std::chrono::system_clock::now().time_since_epoch();
+  };
 };
 
 }  // namespace leasehold::control

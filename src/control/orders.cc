@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
+#include "control/pings.h"
 
 namespace leasehold::control {
 namespace {
@@ -19,28 +20,41 @@ void write_order(Context& context, Order order, Callback<> done, Transaction tra
   });
 }
 
-// How many members are up and would take copies once the orders are carried out.
-ptrdiff_t count_staying(PartitionMap map, const std::vector<Order>& orders) {
-  for (Member& member : map.members) obey(member, orders);
-  return std::count_if(map.members.begin(), map.members.end(),
-                       [](const Member& member) { return member.up && !member.draining; });
+// Whether the members that would take copies, once the orders are carried out, can hold them.
+Result<> check_room(PartitionMap map, const std::vector<Order>& orders, uint64_t kept_bytes) {
+  size_t staying = 0;
+  uint64_t memory = 0;
+  for (Member& member : map.members) {
+    obey(member, orders);
+    if (!member.up || member.draining) continue;
+    ++staying;
+    memory += member.memory;
+  }
+  if (staying < map.copies) {
+    return fail(Errc::kInvalidArgument,
+                "too few nodes would be left: {} for --copies {}; add one first", staying,
+                map.copies);
+  }
+  const auto room = static_cast<uint64_t>(static_cast<double>(memory) * kRepairCeiling);
+  if (kept_bytes <= room) return {};
+  return fail(Errc::kInvalidArgument,
+              "the nodes that would be left have room for {} of kept objects, and the cluster "
+              "holds {}; add a node or remove objects first",
+              format_size(room), format_size(kept_bytes));
 }
 
-void record_drain(Context& context, Order order, Callback<> done) {
+void record_drain(Context& context, Order order, uint64_t kept_bytes, Callback<> done) {
   enum Read : uint8_t { kLog, kOrders, kLastDrain };
   const Keys& keys = context.keys;
-  auto checked = [&context, order, held = context.map,
+  auto checked = [&context, order, kept_bytes, held = context.map,
                   done = std::move(done)](const Result<Outcome>& outcome) {
     if (!outcome.ok()) return done(outcome.error());
     Result<PartitionMap> map = replay(*held, outcome->reads[kLog]);
     if (!map.ok()) return done(map.error());
     std::vector<Order> orders = decode_all<Order>(outcome->reads[kOrders]);
     orders.push_back(order);
-    if (const ptrdiff_t staying = count_staying(*std::move(map), orders); staying < held->copies) {
-      return done(fail(Errc::kInvalidArgument,
-                       "too few nodes would be left: {} for --copies {}; add one first", staying,
-                       held->copies));
-    }
+    if (const Result<> room = check_room(*std::move(map), orders, kept_bytes); !room.ok())
+      return done(room);
     const std::vector<Entry>& last = outcome->reads[kLastDrain];
     const std::string key = context.keys.last_drain();
     write_order(context, order, done,
@@ -81,8 +95,14 @@ Result<Order> parse_order(const nlohmann::json& request, const PartitionMap& map
               printable(name));
 }
 
-void record_order(Context& context, Order order, Callback<> done) {
-  if (order.verb == Verb::kDrain) return record_drain(context, order, std::move(done));
+void record_order(Context& context, Order order, uint64_t kept_here, Callback<> done) {
+  if (order.verb == Verb::kDrain) {
+    return ping_all(context, [&context, order, kept_here, done](const std::vector<Pong>& pongs) {
+      uint64_t kept = kept_here;
+      for (const Pong& pong : pongs) kept += pong.kept_bytes;
+      record_drain(context, order, kept, done);
+    });
+  }
   if (order.verb == Verb::kUndrain) return write_order(context, order, std::move(done));
   auto checked = [&context, order, done = std::move(done)](const Result<Outcome>& outcome) {
     if (!outcome.ok()) return done(outcome.error());

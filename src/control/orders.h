@@ -11,7 +11,7 @@ namespace leasehold::control {
 Result<Order> parse_order(const nlohmann::json& request, const PartitionMap& map);
 
 // Makes one attempt. To forget a node that is running is kInvalidArgument, and so is a drain that
-// would leave fewer than `copies` nodes, with the orders that came before it.
-void record_order(Context& context, Order order, Callback<> done);
+// would leave fewer than `copies` nodes, or too little room, with the orders that came before it.
+void record_order(Context& context, Order order, uint64_t kept_here, Callback<> done);
 
 }  // namespace leasehold::control

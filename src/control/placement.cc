@@ -96,6 +96,40 @@ void recruit(Draft& draft, Ledger& ledger, PartitionId id) {
   }
 }
 
+void drop_joiner(Draft& draft, Ledger& ledger, PartitionId id, Copy joiner) {
+  set_aside(draft.map.partitions[id], joiner);
+  ledger.change(id, [&](auto& chain) { std::erase(chain, joiner); });
+  draft.new_term(id);
+}
+
+// Joiners that stood in for a member make way once it is back, since it lacks less than they do. If
+// it is waited for no longer, they make way for a member that is much emptier.
+void relieve_stand_ins(Draft& draft, Ledger& ledger, PartitionId id) {
+  const Partition& partition = draft.map.partitions[id];
+  const std::vector<Copy>& chain = partition.chain;
+  const auto in_sync = std::find_if(chain.begin(), chain.end(), is_joining) - chain.begin();
+  if (in_sync == std::ssize(chain) || in_sync >= draft.map.copies || !partition.dormant.empty())
+    return;
+  const auto oldest_data = [&](const Copy& copy) {
+    const OldCopy* old = partition.fallback.find(copy.member);
+    return old != nullptr ? old->since : copy.since;
+  };
+  const bool wait_is_over = fill_is_put_off(draft.old, draft.old.partitions[id]) &&
+                            !fill_is_put_off(draft.map, partition);
+  for (const Copy& joiner : std::vector(chain.begin() + in_sync, chain.end())) {
+    const auto back = ledger.pick_old(id, Fit::kGood, joiner.member);
+    if (back && partition.fallback.find(*back)->since < oldest_data(joiner)) {
+      LH_PROBE("control.stand_in_relieved");
+      drop_joiner(draft, ledger, id, joiner);
+    } else if (wait_is_over && !back && partition.fallback.find(joiner.member) == nullptr) {
+      const auto other = ledger.pick(id, Fit::kGood, joiner.member);
+      if (!other || ledger.excess(joiner.member) - ledger.excess(*other) < 2) continue;
+      drop_joiner(draft, ledger, id, joiner);
+      ledger.append(id, *other, CopyState::kJoining);
+    }
+  }
+}
+
 // A joiner with no room is dropped if its move was only for balance, or if another can stand in.
 void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
   Partition& partition = draft.map.partitions[id];
@@ -113,11 +147,7 @@ void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
   if (!optional && !other) other = ledger.pick(id, Fit::kGood, joiner);
   if (!optional && !other) return;
   LH_PROBE("control.full_joiner_dropped");
-  set_aside(partition, full);
-  ledger.change(id, [joiner](auto& each) {
-    std::erase_if(each, [joiner](const Copy& copy) { return copy.member == joiner; });
-  });
-  draft.new_term(id);
+  drop_joiner(draft, ledger, id, full);
   if (other) ledger.append(id, *other, CopyState::kJoining);
 }
 
@@ -130,8 +160,13 @@ void place_copies(Draft& draft) {
   for (PartitionId id = 0; id < kPartitions; ++id) {
     if (may_revive || !draft.map.partitions[id].chain.empty()) wake_layer(draft, ledger, id);
   }
-  for (PartitionId id = 0; id < kPartitions; ++id) recruit(draft, ledger, id);
-  if (draft.membership_has_settled()) start_moves(draft, ledger);
+  bool awaiting = false;
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    relieve_stand_ins(draft, ledger, id);
+    recruit(draft, ledger, id);
+    awaiting |= fill_is_put_off(draft.map, draft.map.partitions[id]);
+  }
+  if (draft.membership_has_settled() && !awaiting) start_moves(draft, ledger);
 }
 
 }  // namespace leasehold::control

@@ -73,7 +73,7 @@ bool Draft::membership_has_settled() const {
 PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& timers) {
   if (map.partitions.empty()) {
     PartitionMap blank = map;
-    blank.partitions.resize(kPartitions);
+    blank.partitions.resize(kPartitions, {.term = situation.first_term - 1});
     Draft draft(blank, situation, timers);
     if (!ready_for_first_map(draft)) return map;
     admit_members(draft);

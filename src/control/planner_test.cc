@@ -393,6 +393,56 @@ TEST(Planner, ARestartedNodeReturnsToTheChainsThatItHasDataFor) {
   }
 }
 
+IdealCluster patient_cluster(int nodes, uint8_t copies) {
+  IdealCluster cluster(copies);
+  cluster.rejoin_wait = 1min;
+  for (int i = 0; i < nodes; ++i) cluster.add();
+  cluster.settle();
+  return cluster;
+}
+
+TEST(Planner, NodesThatAreBackWithinTheirWaitTakeTheirCopiesBackAndNoOtherIsFilled) {
+  for (const uint8_t copies : {2, 3}) {
+    IdealCluster cluster = patient_cluster(6, copies);
+    const PartitionMap before = cluster.map();
+    for (NodeId id = 1; id < copies; ++id) cluster.kill(id);
+    cluster.settle();
+    cluster.step(50s);
+    EXPECT_EQ(count_partitions(cluster, [&](auto& each) { return each.chain.size() == copies; }),
+              kPartitions);
+    for (NodeId id = copies - 1; id > 0; --id) {
+      cluster.restart(id);
+      cluster.settle();
+    }
+    for (PartitionId id = 0; id < kPartitions; ++id) {
+      for (const Copy& copy : before.partitions[id].chain)
+        ASSERT_TRUE(holds(cluster.map().partitions[id].chain, copy.member));
+    }
+    EXPECT_TRUE(is_whole(cluster.map()));
+  }
+}
+
+TEST(Planner, ANodeThatOutstaysItsWaitIsReplaced) {
+  IdealCluster cluster = patient_cluster(4, 2);
+  cluster.kill(1);
+  cluster.settle();
+  EXPECT_FALSE(is_whole(cluster.map()));
+  cluster.step(1min);
+  EXPECT_EQ(cluster.settle().recruits, 0);
+  EXPECT_TRUE(is_whole(cluster.map()));
+}
+
+TEST(Planner, ANewNodeTakesTheCopiesOfOneThatIsAwaited) {
+  IdealCluster cluster = patient_cluster(4, 2);
+  cluster.kill(1);
+  cluster.settle();
+  const NodeId successor = cluster.add();
+  cluster.step();
+  EXPECT_NEAR(cluster.load(successor), 2048, 2);
+  EXPECT_LE(cluster.settle().recruits, 2);
+  EXPECT_TRUE(is_whole(cluster.map()));
+}
+
 TEST(Planner, AnOldSnapshotCountsAsEmpty) {
   IdealCluster cluster = after_double_failure();
   const size_t layers = dormant(cluster);
@@ -469,6 +519,7 @@ TEST(Planner, RandomHistoriesEndWholeAndEvenWithNothingLost) {
     std::mt19937_64 random(seed);
     const auto copies = static_cast<uint8_t>(2 + seed % 2);
     IdealCluster cluster(copies, seed);
+    cluster.rejoin_wait = 2s * (seed % 3);
     NodeId last = 0;
     while (last < copies + seed % 3) last = cluster.add();
     cluster.settle();

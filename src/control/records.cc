@@ -38,8 +38,12 @@ bool decode_edit(std::string_view entry, Edit& edit) {
   if (decoder.finished()) return true;
   std::vector<Fallback> fallbacks;
   decoder(fallbacks);
-  if (!decoder.finished()) decoder(edit.scalars.hashing);
-  if (!decoder.finished() || fallbacks.size() != edit.partitions.size()) return false;
+  std::vector<Duration> waits(edit.members.size());
+  if (!decoder.finished()) decoder(edit.scalars.hashing, waits);
+  if (!decoder.finished() || fallbacks.size() != edit.partitions.size() ||
+      waits.size() != edit.members.size())
+    return false;
+  for (size_t i = 0; i < waits.size(); ++i) edit.members[i].value.rejoin_wait = waits[i];
   for (size_t i = 0; i < fallbacks.size(); ++i)
     edit.partitions[i].value.fallback = std::move(fallbacks[i]);
   return true;
@@ -88,7 +92,11 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
   std::vector<Fallback> fallbacks;
   for (const Changed<Partition>& change : edit.partitions)
     fallbacks.push_back(change.value.fallback);
-  return wire::encode(edit) + wire::encode(fallbacks) + wire::encode(to.hashing);
+  std::vector<Duration> waits;
+  for (const Changed<Member>& change : edit.members) waits.push_back(change.value.rejoin_wait);
+  std::string entry;
+  wire::Encoder{entry}(edit, fallbacks, to.hashing, waits);
+  return entry;
 }
 
 Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_bytes,

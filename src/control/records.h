@@ -49,8 +49,11 @@ struct Presence {
   uint32_t reconnected = 0;  // It has reached every peer since it was shunned in this epoch.
   std::vector<PartitionTerm> leaving;  // It answers no more reads for these.
   Report report;
+  Duration rejoin_wait{0};
+  std::vector<uint64_t> refusing;  // Incarnations whose addresses have begun to refuse its pings.
 
-  LH_FIELDS(m.member, m.copies, m.cluster, m.stopped, m.adopted, m.reconnected, m.leaving, m.report)
+  LH_FIELDS(m.member, m.copies, m.cluster, m.stopped, m.adopted, m.reconnected, m.leaving, m.report,
+            m.rejoin_wait, m.refusing)
 };
 
 enum class Verb : uint8_t { kDrain, kUndrain, kForget };
@@ -79,7 +82,7 @@ std::vector<T> decode_all(const std::vector<Entry>& entries) {
 }
 
 // In format 2, each Edit is followed by a list with the Fallback of each of its partitions. In
-// format 3, the map's Hashing follows that.
+// format 3, the map's Hashing follows that, and then the `rejoin_wait` of each of its members.
 inline constexpr uint32_t kRecordFormat = 3;
 
 struct Head {

@@ -68,6 +68,7 @@ nlohmann::json describe(const Status& status) {
                        {"host", member.host},
                        {"up", member.up},
                        {"draining", member.draining},
+                       {"awaited", member.awaited()},
                        {"memory_bytes", member.memory},
                        {"partitions", totals.held[i]}});
   }
@@ -75,6 +76,7 @@ nlohmann::json describe(const Status& status) {
           {"copies", status.copies},
           {"groups", map.hashing == Hashing::kByGroup},
           {"editor", status.editor},
+          {"caught_up", status.caught_up},
           {"etcd_reachable", status.etcd_reachable},
           {"members", std::move(members)},
           {"copies_missing", totals.missing},

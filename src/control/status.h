@@ -18,6 +18,7 @@ struct Status {
   bool etcd_reachable = false;
   Result<> health;
   std::set<NodeId> silent;  // Peers that this node has complained of lately.
+  bool caught_up = false;   // See Readiness.
 };
 
 // The "cluster" object of a node's statistics.

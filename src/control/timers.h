@@ -5,8 +5,9 @@
 
 #include <map>
 #include <tuple>
+#include <utility>
 
-#include "base/clock.h"
+#include "control/timing.h"
 
 namespace leasehold::control {
 
@@ -24,9 +25,16 @@ class Timers {
   };
 
   void begin_round(Time now) {
-    now_ = now;
-    previous_ = std::move(current_);
-    current_.clear();
+    const Duration stall = std::max(now - std::exchange(now_, now) - kLongestRound, Duration{0});
+    previous_ = std::exchange(current_, {});
+    for (auto& [name, start] : previous_) {
+      if (std::get<Kind>(name) == Kind::kAbsence) start += stall;
+    }
+  }
+
+  bool is_running(Kind kind) const {
+    const auto first = current_.lower_bound({kind, 0, 0});
+    return first != current_.end() && std::get<Kind>(first->first) == kind;
   }
 
   Duration age(Kind kind, uint64_t subject, uint64_t detail = 0) {

@@ -7,20 +7,27 @@
 namespace leasehold::control {
 
 // A node serves for this long after an instant at which its map is known to have been the newest.
-inline constexpr Duration kFreshness = 1s;
+inline constexpr Duration kFreshness = 600ms;
 // A member that has not answered leaves its chains this long after the map marked it down.
-inline constexpr Duration kFenceWait = 1100ms;
+inline constexpr Duration kFenceWait = kFreshness + kFreshness / 10;
 // Without etcd, nodes serve on each other's word for this long.
 inline constexpr Duration kVouchGrace = 5min;
 // A node that the others would not ask for its word holds the editor's seat this long first.
 inline constexpr Duration kOutsiderWait = kVouchGrace + kVouchGrace / 10;
 
 inline constexpr Duration kTick = 25ms;
-inline constexpr Duration kPollPeriod = 250ms;
+inline constexpr Duration kPollPeriod = 175ms;
 inline constexpr Duration kRetryPeriod = 100ms;
-inline constexpr Duration kVouchAfter = 400ms;  // The age of a confirmation at which to ask peers.
+inline constexpr Duration kVouchAfter = 275ms;  // The age of a confirmation at which to ask peers.
 inline constexpr Duration kPeerTimeout = 500ms;
 inline constexpr Duration kOrderTimeout = 4s;
+
+inline constexpr Duration kPingPeriod = 100ms;
+inline constexpr Duration kPingTimeout = 200ms;  // The least silence that makes a member a suspect.
+// A member whose registration has gone has this long to write it again.
+inline constexpr Duration kAbsenceWait = 700ms;
+// A longer gap between two of the editor's readings may be etcd's, and counts for only this much.
+inline constexpr Duration kLongestRound = 100ms;
 
 inline constexpr Duration kLeaseTtl = 2s;  // The least that etcd grants by default.
 inline constexpr Duration kKeepAlivePeriod = 400ms;

@@ -41,7 +41,10 @@ Server::Server() : http_(std::make_unique<httplib::Server>()) {
   http_->Get("/readyz", [this](const httplib::Request&, httplib::Response& response) {
     const node::Node* node = node_;
     const bool ready = node != nullptr && node->ready();
-    answer(response, ready, ready ? "ready" : node != nullptr ? "not a member" : "starting");
+    answer(response, ready,
+           ready             ? "ready"
+           : node != nullptr ? "not a member, or catching up"
+                             : "starting");
   });
   http_->Get("/metrics", [this](const httplib::Request&, httplib::Response& response) {
     const node::Node* node = node_;

@@ -21,6 +21,11 @@
 namespace leasehold::node {
 namespace {
 
+// A minute, and time to recover a large segment.
+constexpr Duration kRejoinWait = 75s;
+// A node with no segment comes back empty, so waiting for it only saves moving its share twice.
+constexpr Duration kShortRejoinWait = 5s;
+
 unsigned core_count() {
   cpu_set_t allowed{};
   sched_getaffinity(0, sizeof allowed, &allowed);
@@ -62,7 +67,11 @@ class RunningNode final : public Node {
   }
 
   std::string address() const override { return engine_->replica.self().address; }
-  bool ready() const override { return engine_->replica.serving(); }
+  bool ready() const override {
+    if (!engine_->replica.serving()) return false;
+    if (!caught_up_) caught_up_ = alone() || agent_->status().at("caught_up");
+    return caught_up_;
+  }
 
   Result<> health() const override {
     if (engine_->replica.foreign()) return foreign_segment();
@@ -165,6 +174,8 @@ class RunningNode final : public Node {
     timers_.emplace(*engine_, worker);
     if (alone()) return {};
 
+    if (!options_.cluster.rejoin_wait)
+      options_.cluster.rejoin_wait = options_.segment.empty() ? kShortRejoinWait : kRejoinWait;
     auto agent =
         control::Agent::start(options_.cluster, engine.self, *engine_,
                               [caller = std::make_shared<PeerCaller>(worker.credentials)](
@@ -240,6 +251,7 @@ class RunningNode final : public Node {
 
   NodeOptions options_;
   Time started_ = boot_time();
+  mutable std::atomic<bool> caught_up_{false};
   Duration recovery_time_{};
   uint64_t recovered_objects_ = 0;
   Fd eviction_log_;

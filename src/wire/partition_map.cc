@@ -9,6 +9,17 @@ PartitionMap lone_map(Member self) {
   return map;
 }
 
+bool fill_is_put_off(const PartitionMap& map, const Partition& partition) {
+  const std::vector<OldCopy>& old = partition.fallback.old_copies;
+  const auto awaited = std::count_if(old.begin(), old.end(), [&](const OldCopy& copy) {
+    return map.members[copy.member].awaited();
+  });
+  const auto in_sync =
+      std::count_if(partition.chain.begin(), partition.chain.end(),
+                    [](const Copy& copy) { return copy.state != CopyState::kJoining; });
+  return partition.dormant.empty() && in_sync < map.copies && in_sync + awaited >= map.copies;
+}
+
 bool well_formed(const PartitionMap& map) {
   const auto known = [&](const std::vector<Copy>& copies) {
     return std::all_of(copies.begin(), copies.end(), [&](const Copy& copy) {

@@ -32,6 +32,15 @@ inline constexpr int kTermShift = 44;
 inline constexpr Term kMaxTerm = (1U << (64 - kTermShift)) - 1;
 constexpr Version first_version(Term term) { return Version{term} << kTermShift; }
 
+// A new cluster's first term counts these periods since 2026, and its sequence numbers start from
+// the time within one. So a cluster that is built anew starts above an earlier one's versions, if
+// that one had fewer new terms for a partition than it saw periods begin.
+inline constexpr Duration kTermPeriod = std::chrono::minutes(30);
+constexpr Term first_term(Duration unix_time) {
+  constexpr std::chrono::seconds k2026{1'767'225'600};
+  return std::clamp<int64_t>((unix_time - k2026) / kTermPeriod, 1, kMaxTerm - (kMaxTerm >> 3));
+}
+
 struct Member {
   NodeId id = 0;
   uint64_t incarnation = 0;  // Chosen at random by each process.
@@ -48,6 +57,11 @@ struct Member {
   uint8_t shuns = 0;     // How often that has happened lately.
   bool full = false;     // Had no room for a copy, and gets no more for a while.
   uint8_t refusals = 0;  // How often that has happened in a row.
+  // How long it may be down before its copies are made anew elsewhere. It is set to 0 when that
+  // time is over. Stored in etcd, and not sent to clients.
+  Duration rejoin_wait{0};
+
+  bool awaited() const { return !up && rejoin_wait > Duration{0}; }
 
   bool operator==(const Member&) const = default;
   LH_FIELDS(m.id, m.incarnation, m.boots, m.address, m.host, m.memory, m.up, m.draining, m.changed,
@@ -149,6 +163,10 @@ struct PartitionMap {
   LH_FIELDS(m.cluster, m.epoch, m.author, m.copies, m.lost_partitions, m.members, m.partitions,
             m.hashing)
 };
+
+// Whether a partition's joiners only stand in for members that are awaited. They then take new
+// writes, and are not filled with the old ones.
+bool fill_is_put_off(const PartitionMap& map, const Partition& partition);
 
 // The map of a node on its own: it heads every partition, in term 0.
 PartitionMap lone_map(Member self);

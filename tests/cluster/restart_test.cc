@@ -16,7 +16,7 @@ class Restart : public ClusterTest {
 
   void start_with_keys(size_t nodes, const std::string& repair_rate) {
     durable_ = true;
-    start(nodes, {"--repair-rate", repair_rate});
+    start(nodes, {"--rejoin-wait=0s", "--repair-rate", repair_rate});
     for (uint64_t i = 0; i < kKeys; ++i) store(i, i);
   }
 
@@ -48,7 +48,7 @@ class Restart : public ClusterTest {
   // A key on nodes 0 and 1, whose partition will take seconds to repair.
   std::string start_with_a_slow_partition() {
     durable_ = true;
-    start(3, {"--repair-rate", "16KiB"});
+    start(3, {"--rejoin-wait=0s", "--repair-rate", "16KiB"});
     std::string key = key_on({0, 1});
     for (const std::string& other : keys_beside(key, 16)) {
       put(other, "value", {{.keep = true}});
@@ -83,9 +83,22 @@ class Restart : public ClusterTest {
     expected_[evicted].reset();
   }
 
+  // It does not wait for the node to catch up.
+  void restart(size_t node) {
+    nodes_[node]->launch();
+    ASSERT_TRUE(eventually([&] {
+      try {
+        const Raw raw(nodes_[node]->address(), wire::Role::kControl);
+        return nlohmann::json::parse(raw.call(wire::StatsRequest{}).message()).at("ready") == true;
+      } catch (const std::runtime_error&) {
+        return false;  // It is not listening yet.
+      }
+    }));
+  }
+
   void restart_all() {
     for (const auto& node : nodes_) node->kill();
-    for (const auto& node : nodes_) node->restart();
+    for (size_t node = 0; node < nodes_.size(); ++node) restart(node);
   }
 
   // For a key on nodes 2 and 3. It is put again once its partition has fresh copies.
@@ -97,7 +110,7 @@ class Restart : public ClusterTest {
   void lose_machine(size_t node) {
     nodes_[node]->kill();
     std::filesystem::remove(segment_of(node));
-    nodes_[node]->restart();
+    restart(node);
   }
 
   void expect_every_key() const {
@@ -127,7 +140,7 @@ TEST_F(Restart, OfOneNodeAndThenTheLossOfAnotherBringsNothingOldBack) {
   start_with_keys(3, "128KiB");
   nodes_[0]->kill();
   change_keys();
-  nodes_[0]->restart();
+  restart(0);
   ASSERT_GT(cluster_stat("copies_missing"), 0);
   lose_machine(1);
   expect_every_key();
@@ -135,7 +148,7 @@ TEST_F(Restart, OfOneNodeAndThenTheLossOfAnotherBringsNothingOldBack) {
 
 TEST_F(Restart, OfAnOldCopyDoesNotUndoAMissOfAKeyThatOnlyTheLostMachineHadEvicted) {
   durable_ = true;
-  start(3, {"--repair-rate", "16KiB"});
+  start(3, {"--rejoin-wait=0s", "--repair-rate", "16KiB"});
   const std::string evicted = key_on({0, 1});
   put(evicted, "value");
   for (const std::string& key : keys_beside(evicted, 16)) {  // These draw the repair out.
@@ -149,14 +162,14 @@ TEST_F(Restart, OfAnOldCopyDoesNotUndoAMissOfAKeyThatOnlyTheLostMachineHadEvicte
   expect_every_key();
   ASSERT_GT(cluster_stat("copies_missing"), 0);
   lose_machine(0);
-  nodes_[1]->restart();
+  restart(1);
   expect_every_key();
 }
 
 TEST_F(Restart, OfAnOldCopyDoesNotUndoARemovePrefix) {
   ASSERT_NO_FATAL_FAILURE(remove_a_prefix_that_only_an_old_copy_has());
   lose_machine(0);
-  nodes_[1]->restart();
+  restart(1);
   expect_every_key();
 }
 
@@ -164,9 +177,9 @@ TEST_F(Restart, OfAnOldCopyBeforeTheCopyThatKnowsOfARemovePrefixDoesNotUndoIt) {
   ASSERT_NO_FATAL_FAILURE(remove_a_prefix_that_only_an_old_copy_has());
   nodes_[2]->kill();
   lose_machine(0);
-  nodes_[1]->restart();
+  restart(1);
   ASSERT_TRUE(eventually([&] { return client_->put("any", as_bytes("value")).ok(); }));
-  nodes_[2]->restart();
+  restart(2);
   expect_every_key();
 }
 
@@ -183,7 +196,8 @@ TEST_F(Restart, AKeyThatOnlyAJoinerHasIsListedAndRemovedByPrefix) {
 }
 
 TEST_F(Restart, WithNoRoomForMarksAPrefixIsStillFreedAndItsKeysMiss) {
-  start(3, {"--repair-rate", "1KiB", "--max-objects", "1"});  // A key takes 4 s.
+  start(3,
+        {"--rejoin-wait=0s", "--repair-rate", "1KiB", "--max-objects", "1"});  // A key takes 4 s.
   const std::string key = key_on({0, 1});
   for (const std::string& other : keys_beside(key, 64)) put(other, "value", {{.keep = true}});
   nodes_[1]->kill();
@@ -211,7 +225,7 @@ TEST_F(Restart, APrefixIsRemovedFromEveryPartitionThatAnswers) {
 
 TEST_F(Restart, SendsOnlyWhatTheNodeHasMissed) {
   start_with_keys(2, "512MiB");
-  nodes_[1]->restart();
+  restart(1);
   change_keys();
   ASSERT_TRUE(eventually([&] { return cluster_stat("copies_missing") == 0; }));
   EXPECT_EQ(total("repair_bytes"), 0);
@@ -220,11 +234,11 @@ TEST_F(Restart, SendsOnlyWhatTheNodeHasMissed) {
 
 TEST_F(Restart, OfTheOnlyHolderServesAKeyThatIsAskedForBeforeItsTurn) {
   durable_ = true;
-  start(4, {"--repair-rate", "1KiB"});  // A key takes 4 s.
+  start(4, {"--rejoin-wait=0s", "--repair-rate", "1KiB"});  // A key takes 4 s.
   std::vector<std::string> keys;
   for (int i = 0; i < 50; ++i) put(keys.emplace_back(key_on({2, 3})), "value");
   kill_holders_of(key_on({2, 3}));
-  nodes_[2]->restart();
+  restart(2);
   for (const std::string& key : keys) ASSERT_EQ(get(key), "value");
 }
 
@@ -240,7 +254,7 @@ TEST_F(Restart, OfBothHoldersRestoresAKeptValueIntoATableFullOfTombstones) {
     put(key, "value");
     must(client_->remove(key));
   }
-  for (const size_t node : {2, 3}) nodes_[node]->restart();
+  for (const size_t node : {2, 3}) restart(node);
   EXPECT_EQ(get(kept), "value");
   ASSERT_TRUE(eventually([&] { return cluster_stat("copies_missing") == 0; }));
   EXPECT_EQ(get(removed[0]), std::nullopt);

@@ -99,6 +99,7 @@ void Fleet::start(Machine& machine) {
 void Fleet::kill(Machine& machine) {
   world.trace("node {} is killed", machine.host);
   machine.process.reset();
+  machine.refuses = world.percent(60);
 }
 
 void Fleet::wipe(Machine& machine) {

@@ -32,6 +32,7 @@ struct Machine {
   std::shared_ptr<Segment> segment;
   std::shared_ptr<LeaseOracle> leases;
   std::unique_ptr<Process> process;
+  bool refuses = true;  // Connections, while it has no process. Otherwise it is switched off.
 
   bool awake() const { return process && process->life()->paused_until <= clock.world.now(); }
 };

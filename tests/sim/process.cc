@@ -192,8 +192,10 @@ Process::Process(Fleet& fleet, Machine& machine)
   while (workers_.size() < kWorkers) workers_.push_back(std::make_unique<Worker>(*this));
   if (!fleet.setting.lone) {
     controller_ = std::make_unique<control::Controller>(
-        control::ClusterOptions{.copies = fleet.setting.copies}, engine.self, machine.clock, etcd_,
-        *this, *engine_);
+        control::ClusterOptions{.copies = fleet.setting.copies,
+                                .rejoin_wait = fleet.setting.rejoin_wait,
+                                .wall_clock = [] { return Duration{0}; }},
+        engine.self, machine.clock, etcd_, *this, *engine_);
   }
   world.after(world.up_to(20ms), life_, [this] { tick(); });
 }
@@ -228,7 +230,13 @@ void Process::call(const std::string& address, std::string json,
   };
   reply(control::kPeerTimeout, fail(Errc::kUnavailable, "timed out"));
   Process* other = fleet_.process_at(address);
-  if (other == nullptr || !network.passes(life_->host, other->life_->host)) return;
+  const Machine& machine = fleet_.machines[std::stoul(address)];
+  if (!network.passes(life_->host, machine.host)) return;
+  if (other == nullptr) {
+    if (machine.refuses && network.passes(machine.host, life_->host))
+      reply(network.delay(), fail(Errc::kUnavailable, "refused"));
+    return;
+  }
   network.world.after(network.delay(), other->life_,
                       [&network, other, reply, from = life_->host, json = std::move(json)] {
                         other->controller_->handle(json, [&](const Result<std::string>& result) {

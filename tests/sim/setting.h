@@ -29,6 +29,7 @@ struct Setting {
         kept_percent(world.one_of({0, 30, 60, 100})),
         remove_percent(world.one_of({2, 10, 25})),
         prefix_percent(world.one_of({0, 0, 1, 8})),
+        rejoin_wait(world.one_of<Duration>({0s, 2s, 20s})),
         large_puts(large) {}
 
   std::string text() const {
@@ -56,6 +57,7 @@ struct Setting {
   size_t kept_percent;
   size_t remove_percent;
   size_t prefix_percent;  // Of all calls, those that remove a prefix.
+  Duration rejoin_wait;
   // Half of the puts are treated as large: they reserve room first, and travel in pieces.
   bool large_puts;
 };

@@ -61,7 +61,7 @@ NodeProcess::~NodeProcess() {
   EXPECT_EQ(exit_code_, 0) << log();
 }
 
-void NodeProcess::restart() {
+void NodeProcess::launch() {
   if (ready()) kill();
   Arguments command = wrapper_;
   command.insert(command.end(), {"setpriv", "--pdeathsig", "KILL", LEASEHOLD_COMMAND, "serve"});
@@ -77,7 +77,12 @@ void NodeProcess::restart() {
   std::array<int, 2> ends{};
   LH_CHECK(pipe2(ends.data(), O_CLOEXEC) == 0);
   pid_ = spawn(command, Fd(ends[1]), scratch_.path("log"));
-  const std::string line = first_line(Fd(ends[0]));
+  output_ = Fd(ends[0]);
+}
+
+void NodeProcess::restart() {
+  launch();
+  const std::string line = first_line(output_);
   if (line.starts_with("ready ")) {
     address_ = line.substr(6);
   } else {

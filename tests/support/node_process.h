@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/fd.h"
 #include "support/scratch.h"
 
 namespace leasehold::support {
@@ -33,6 +34,8 @@ class NodeProcess {
   void stop();  // Cleanly.
   // Starts again on the same address.
   void restart();
+  // The same, but it does not wait until the node is ready.
+  void launch();
 
  private:
   void end(int signal);
@@ -41,6 +44,7 @@ class NodeProcess {
   Arguments flags_;
   Arguments wrapper_;
   std::string address_ = own_host() + ":0";
+  Fd output_;
   pid_t pid_ = 0;
   int exit_code_ = 0;
 };

@@ -25,7 +25,7 @@ Report finished_work(const PartitionMap& map, NodeId id) {
       report.checked.push_back({p, partition.term});
     }
     if (joiner != chain.end() && std::prev(joiner)->member == self &&
-        !partition.fallback.unchecked(joiner->member)) {
+        !partition.fallback.unchecked(joiner->member) && !fill_is_put_off(map, partition)) {
       report.filled.push_back({p, partition.term});
     }
     if (partition.handover && chain[0].member == self) report.quiet.push_back({p, partition.term});
@@ -41,7 +41,8 @@ NodeId IdealCluster::add(uint64_t memory, std::string host) {
   if (host.empty()) host = fmt::format("cache-{:03}.example.internal", id);
   nodes_.push_back(
       {.member = {id, id << 32, 1, fmt::format("{}:{}", host, 7400 + id), host, memory},
-       .copies = map_.copies});
+       .copies = map_.copies,
+       .rejoin_wait = rejoin_wait});
   running_.insert(id);
   return id;
 }
@@ -56,6 +57,9 @@ Presence IdealCluster::obey(Presence node) const {
   const auto self = map_.find(node.member.id);
   if (deaf.contains(node.member.id)) return node;
   node.adopted = map_.epoch;
+  for (const Member& member : map_.members) {
+    if (member.up && !running_.contains(member.id)) node.refusing.push_back(member.incarnation);
+  }
   if (!self) return node;
   const Report work = finished_work(map_, node.member.id);
   node.report.restored = work.restored;

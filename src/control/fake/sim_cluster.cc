@@ -65,6 +65,7 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
   Report report() override {
     Report report;
     if (!serving()) return report;
+    report.kept_bytes = sim_.kept_bytes;
     report.quiet = work_.quiet;
     report.checked = work_.checked;
     for (const PartitionTerm& fill : work_.filled) {
@@ -139,7 +140,9 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
 };
 
 SimCluster::SimCluster(size_t nodes, uint8_t copies, uint64_t seed)
-    : random_(seed), options_{.copies = copies}, machines_(nodes) {
+    : random_(seed),
+      options_{.copies = copies, .wall_clock = [] { return Duration{0}; }},
+      machines_(nodes) {
   for (size_t node = 0; node < nodes; ++node) {
     wipe(node);
     start(node);
@@ -178,6 +181,8 @@ void SimCluster::call_peer(size_t from, size_t to, std::string json, Callback<st
   };
   reply(kPeerTimeout, fail(Errc::kUnavailable, "timed out"));
   if (cuts_.contains({from, to})) return;
+  if (!running(to) && !cuts_.contains({to, from}))
+    return reply(1us * draw(2000), fail(Errc::kUnavailable, "refused"));
   schedule_at_node(to, machines_[to].member.incarnation, 1us * draw(2000),
                    [this, from, to, reply, json = std::move(json)] {
                      machines_[to].process->controller().handle(json, [&](const auto& result) {
@@ -307,7 +312,8 @@ void SimCluster::stop_cleanly(size_t node) {
 void SimCluster::wipe(size_t node) {
   kill(node);
   const std::string address = std::to_string(node);
-  machines_[node].member = {.id = random_(), .address = address, .host = address, .memory = 1};
+  machines_[node].member = {
+      .id = random_(), .address = address, .host = address, .memory = kMemory};
   machines_[node].segment = {};
 }
 

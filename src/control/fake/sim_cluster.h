@@ -28,6 +28,7 @@ class SimCluster {
   void wipe(size_t node);  // Kills it and gives it a new segment.
   void pause(size_t node, Duration duration);
   void step_clock_back(size_t node, Duration step);
+  void set_rejoin_wait(Duration wait) { options_.rejoin_wait = wait; }  // For later starts.
   void cut_from_etcd(size_t node, bool cut);
   void delay_etcd(size_t node, Duration each_way) { machines_[node].etcd_delay = each_way; }
   void cut(size_t from, size_t to) { cuts_.emplace(from, to); }
@@ -58,6 +59,9 @@ class SimCluster {
   // Whether all running nodes serve, all others are down, and no repair is left.
   bool healthy() const;
   size_t draw(size_t bound) { return random_() % bound; }
+
+  static constexpr uint64_t kMemory = 1000;  // Of each node.
+  uint64_t kept_bytes = 0;                   // That each node reports.
 
  private:
   static constexpr PartitionId kSample = 24;

@@ -1,0 +1,46 @@
+#include "control/pings.h"
+
+#include <nlohmann/json.hpp>
+
+namespace leasehold::control {
+
+using nlohmann::json;
+
+std::string pong_text(const Member& self, uint64_t kept_bytes) {
+  return json{{"incarnation", self.incarnation}, {"kept_bytes", kept_bytes}}.dump();
+}
+
+void ping(Context& context, const Member& member, std::function<void(Pong)> done) {
+  auto answered = [&context, done = std::move(done), incarnation = member.incarnation,
+                   sent = context.now()](const Result<std::string>& reply) {
+    using enum Pong::Kind;
+    if (!reply.ok())
+      return done({context.now() - sent < kPeerTimeout / 2 ? kRefused : kSilent, 0, reply.error()});
+    const json answerer = reply_field(reply, "incarnation");
+    const json kept = reply_field(reply, "kept_bytes");
+    if (!kept.is_number_unsigned()) return done({kSilent});  // It is too busy, or is stopping.
+    done(answerer == incarnation ? Pong{kRunning, kept} : Pong{kRefused});
+  };
+  context.peers.call(member.address, R"({"op": "ping"})", std::move(answered));
+}
+
+void ping_all(Context& context, std::function<void(const std::vector<Pong>&)> done) {
+  std::vector<Member> others = context.map->members;
+  std::erase_if(others, [&](const Member& each) { return !each.up || each.id == context.self.id; });
+  if (others.empty()) return done({});
+  const auto pongs = std::make_shared<std::vector<Pong>>();
+  for (const Member& member : others) {
+    ping(context, member, [pongs, done, expected = others.size()](Pong pong) {
+      pongs->push_back(pong);
+      if (pongs->size() == expected) done(*pongs);
+    });
+  }
+}
+
+json reply_field(const Result<std::string>& reply, const char* name) {
+  if (!reply.ok()) return nullptr;
+  json parsed = json::parse(*reply, nullptr, false);
+  return parsed.is_object() ? parsed[name] : json();
+}
+
+}  // namespace leasehold::control

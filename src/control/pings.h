@@ -1,0 +1,30 @@
+// Asks members whether they are running, and how full they are.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "control/context.h"
+
+namespace leasehold::control {
+
+struct Pong {
+  enum class Kind : uint8_t {
+    kRunning,
+    kRefused,  // The call failed without waiting, or another process answered.
+    kSilent,
+  };
+  Kind kind = Kind::kSilent;
+  uint64_t kept_bytes = 0;
+  std::optional<Error> error;
+};
+
+std::string pong_text(const Member& self, uint64_t kept_bytes);
+
+void ping(Context& context, const Member& member, std::function<void(Pong)> done);
+// Pings each other member that is up. `done` may run before this returns.
+void ping_all(Context& context, std::function<void(const std::vector<Pong>&)> done);
+
+// A field of a peer's reply. Null if the reply is an error or lacks it.
+nlohmann::json reply_field(const Result<std::string>& reply, const char* name);
+
+}  // namespace leasehold::control

@@ -1,0 +1,34 @@
+// Says when a node that has started has caught up, so that the next one may be restarted.
+//
+// A node on a new segment may stand for one whose data is gone, and the next may lose its data too.
+// So it waits for every repair in the cluster. A node that has kept its segment waits only for its
+// own copies. Neither waits for a node that is down, so a cluster can start one node at a time.
+#pragma once
+
+#include "control/context.h"
+
+namespace leasehold::control {
+
+// How many partitions that member has to wait for.
+size_t partitions_to_wait_for(const PartitionMap& map, uint16_t member);
+
+class Readiness {
+ public:
+  explicit Readiness(Context& context) : context_(context) {}
+
+  // Call every kTick, and with each new map.
+  void update();
+  // Once true, it stays so.
+  bool caught_up() const { return caught_up_; }
+
+ private:
+  Context& context_;
+  Pacer pinging_;
+  uint32_t judged_ = 0;  // The epoch that `waiting_for_` is of.
+  size_t waiting_for_ = 0;
+  bool all_running_ = false;
+  bool caught_up_ = false;
+  Time next_note_{0};
+};
+
+}  // namespace leasehold::control
