@@ -36,6 +36,14 @@ TEST_F(Overload, ABusyCopyKeepsItsLinksAndItsPlace) {
   items.reserve(keys.size());
   for (std::string& key : keys)
     items.push_back({.key = key = key_on({0, 1}), .data = as_bytes(value)});
+  // Before any write, one peer is connected to it: for pings, which are dialled anew when late.
+  const auto from_peers = [&] {
+    std::set<std::string> ends = links_between(0, 1);
+    ends.merge(links_between(2, 1));
+    return ends;
+  };
+  ASSERT_TRUE(eventually([&] { return !from_peers().empty(); }));
+  const std::set<std::string> for_pings = from_peers();
   put(key_on({2, 1}), "value");
   put(keys[0], "value");
   client_ = connect();
@@ -45,9 +53,10 @@ TEST_F(Overload, ABusyCopyKeepsItsLinksAndItsPlace) {
   std::optional<Swamped> swamped(*nodes_[1]);
   auto large = std::async([&] { return client_->put_many(items); });
   auto lone = std::async([&] { put(small, "value"); });
-  std::this_thread::sleep_for(500ms);
-  for (const size_t head : {0, 2}) links.merge(links_between(head, 1));
-  std::this_thread::sleep_for(4500ms);
+  std::this_thread::sleep_for(250ms);
+  links.merge(from_peers());
+  for (const std::string& end : for_pings) links.erase(end);
+  std::this_thread::sleep_for(4750ms);
   swamped.reset();
   lone.get();
   for (const auto& result : large.get()) EXPECT_EQ(error_text(result), "no error");
