@@ -3,7 +3,7 @@
 set(src ${PROJECT_SOURCE_DIR}/src)
 file(GLOB logic CONFIGURE_DEPENDS ${src}/cluster/*.cc ${src}/replication/*.cc ${src}/control/*.cc ${src}/lease/*.cc
      ${src}/store/*.cc)
-list(FILTER logic EXCLUDE REGEX "(_test|/agent|/endpoints|/gateway[a-z_]*)\\.cc$")
+list(FILTER logic EXCLUDE REGEX "(_test|/agent|/etcd_[a-z]*)\\.cc$")
 add_library(simulated OBJECT ${logic} ${src}/control/fake/fake_etcd.cc
             ${src}/control/fake/map_rules.cc ${src}/fetch/transfer.cc ${src}/segment/reader.cc
             ${src}/wire/partition_map.cc)
