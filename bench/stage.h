@@ -38,17 +38,16 @@ class Stage {
   // For a peer, only the CPU time and resident memory of the setting `server_pids`.
   Stats stats() const;
   void crash_and_restart();
-  // Runs `leasehold ARGUMENTS` beside the clients until the stage ends, and counts what it uses.
-  // Returns the address in its line "ready ADDRESS".
-  std::string start_helper(const std::vector<std::string>& arguments);
 
  private:
   // What the servers and helpers on this machine have used so far, and the machine's counters.
   Stats costs() const;
+  // The names of enough agents for that many clients. They are started as needed.
+  std::vector<std::string> agents_for(size_t clients) const;
 
   Settings settings_;
   std::optional<LocalNodes> nodes_;
-  std::list<Service> helpers_;
+  mutable std::list<Service> agents_;
 };
 
 }  // namespace leasehold::bench

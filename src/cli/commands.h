@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/agent.h"
 #include "cli/settings.h"
 #include "leasehold/client.h"
 
@@ -17,6 +18,7 @@ struct Session {
 };
 
 void serve(const Settings& settings);
+void run_agent(agent::AgentOptions options, const std::string& secret_file);
 
 struct UpArgs {
   unsigned nodes = 3;

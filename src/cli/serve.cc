@@ -1,9 +1,9 @@
 // Runs one node until it is told to stop, or can no longer be trusted to serve.
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include "cli/commands.h"
 #include "cli/failure.h"
+#include "cli/file_limit.h"
 #include "cli/output.h"
 #include "cli/signals.h"
 #include "metrics/server.h"
@@ -14,15 +14,6 @@ namespace {
 
 constexpr Duration kReadyPoll = 2ms;
 constexpr Duration kHealthPoll = 200ms;
-
-// Each connection is a descriptor, and the usual soft limit is 1,024.
-void raise_file_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  if (setrlimit(RLIMIT_NOFILE, &limit) != 0) quit_with_errno("raise", "the file limit");
-  spdlog::debug("up to {} open files", limit.rlim_cur);
-}
 
 node::NodeOptions with_secrets(const Settings& settings) {
   node::NodeOptions options = settings.node;

@@ -1,1 +1,1 @@
-leasehold_library(client USES leasehold_fetch leasehold_wire)
+leasehold_library(client USES leasehold_fetch leasehold_rpc)

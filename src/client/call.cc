@@ -1,6 +1,7 @@
 #include "client/call.h"
 
 #include "base/error.h"
+#include "rpc/executor.h"
 
 namespace leasehold::client {
 namespace {
@@ -36,6 +37,13 @@ Call Call::briefly(Duration limit) {
   return call;
 }
 
+Call Call::helping(Core& core, const std::atomic<bool>& stop) {
+  Call call(core);
+  call.background_ = true;
+  call.stop_ = &stop;
+  return call;
+}
+
 Call Call::following_the_map(Core& core, Duration limit) {
   Call call = in_background(core, limit);
   call.brief_ = false;
@@ -67,7 +75,6 @@ void Call::progressed(Time now) {
 // A transfer that is still moving may run past the deadline. The longer it has taken, the longer
 // its node may need to pass it on.
 bool Call::out_of_time(Time now, Duration silence, Duration transfer) const {
-  if (give_way_ && give_way_(now)) return true;
   if (patience_) return now >= deadline_ && silence >= *patience_;
   const Duration timeout = core_->options.timeout;
   return now >= deadline_ && (brief_ || silence >= std::min(timeout, timeout / 16 + 2 * transfer));
@@ -75,6 +82,8 @@ bool Call::out_of_time(Time now, Duration silence, Duration transfer) const {
 
 bool Call::interrupted(Time now) {
   if (parent_ != nullptr) return parent_->interrupted(now);
+  if (stop_ != nullptr) return *stop_;
+  if (const rpc::Task* task = rpc::Task::current()) return task->interrupted();
   if (interrupted_ || background_ || !core_->options.interrupted) return interrupted_;
   if (std::chrono::abs(now - polled_at_) >= kPollEvery) {
     polled_at_ = now;
@@ -87,8 +96,8 @@ bool Call::interrupted(Time now) {
 // node that they wait for.
 Duration Call::nap(Time now, Time since, Duration patience) const {
   const Duration silence = std::max<Duration>(now - since, 0s);
-  return std::clamp<Duration>(std::min({silence, patience - silence, deadline_ - now}), kPollEvery,
-                              kLongestNap);
+  return std::min(std::clamp(std::min(silence, deadline_ - now), kPollEvery, kLongestNap),
+                  std::max<Duration>(patience - silence, 1ms));
 }
 
 Result<> Call::pause() {
@@ -105,7 +114,7 @@ Result<> Call::pause() {
   }
   const Duration longest = std::min(kFirstPause * (1 << std::min(pauses_, 16)), kLongestPause);
   if (pauses_++ > 0)
-    std::this_thread::sleep_for(
+    rpc::sleep(
         std::min<Duration>(longest / 2 + Duration(random()) % (longest / 2), left));
   if (boot_time() - started_ > kCheckMapAfter) core_->router.refresh(*this);
   return {};

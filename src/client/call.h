@@ -10,9 +10,9 @@ class Call {
   explicit Call(Core& core, Duration wait = {});
   // These never fetch the map, and end on time.
   static Call in_background(Core& core, Duration limit);
-  // Has a call in the background end before its limit, once `when` says so.
-  void give_way(std::function<bool(Time now)> when) { give_way_ = std::move(when); }
   Call briefly(Duration limit);
+  // For a thread that works for another's call. Only `stop` interrupts it.
+  static Call helping(Core& core, const std::atomic<bool>& stop);
   // One in the background that does fetch the map.
   static Call following_the_map(Core& core, Duration limit);
   // A part of this call that is never retried, for a caller that has somewhere else to go. After
@@ -31,7 +31,7 @@ class Call {
 
   // Something was finished, so the rest gets its time again.
   void progressed(Time now);
-  void bytes_moved(Time now) { moved_at_ = now; }
+  void bytes_moved(Time now) { moved_at_ = std::max(moved_at_, now); }
   void note(const Error& why) { why_ = why.message; }
 
   // Whether to stop waiting for a node that has been silent that long, after that long a transfer.
@@ -58,7 +58,7 @@ class Call {
   bool background_ = false;
   bool interrupted_ = false;
   Call* parent_ = nullptr;  // Of a brief call.
-  std::function<bool(Time)> give_way_;
+  const std::atomic<bool>* stop_ = nullptr;
   std::function<void()> when_held_up_;
   std::string why_;
 };

@@ -16,12 +16,17 @@ std::string name_of(const ClientOptions& options) {
   return fmt::format("{:.40}:{}@{}", program_invocation_short_name, getpid(), host_name());
 }
 
+std::string agent_of(const ClientOptions& options) {
+  const char* from_environment = getenv("LEASEHOLD_AGENT");  // NOLINT(concurrency-mt-unsafe)
+  return options.agent.value_or(from_environment != nullptr ? from_environment : "default");
+}
+
 }  // namespace
 
 Core::Core(const std::vector<std::string>& seeds, const ClientOptions& client_options)
     : options(client_options),
       salt(random_value<uint64_t>()),
-      router(seeds, {options.secret, name_of(options)}, options.transport),
+      router(seeds, {options.secret, name_of(options)}, options.transport, agent_of(options)),
       forks_(forks_so_far()),
       write_ids_(random_value<uint64_t>()) {}
 
@@ -34,7 +39,22 @@ uint64_t Core::next_write_id() {
 }
 
 void Core::release(Endpoint& endpoint, std::span<const wire::Release> releases) {
-  endpoint.release(releases) ? keeper.look_later() : keeper.wake();
+  endpoint.releases.add(releases, boot_time());
+  send_releases({{&endpoint}});
+}
+
+void Core::send_releases(std::span<Endpoint* const> endpoints) {
+  const Time now = boot_time();
+  {
+    const rpc::Reactor::Scope reactor;
+    for (Endpoint* endpoint : endpoints) {
+      if (Lane* lane = endpoint->open_lane(*reactor, now)) lane->add_releases(false);
+    }
+    reactor->flush(now);
+  }
+  const bool left = std::any_of(endpoints.begin(), endpoints.end(),
+                                [](const Endpoint* each) { return each->releases.has_unsent(); });
+  left ? keeper.wake() : keeper.look_later();
 }
 
 void Core::note_verified(Holding& holding, bool verified) {

@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "client/copy_choice.h"
 #include "client/keeper.h"
 #include "client/queue_claims.h"
 #include "client/queue_placement.h"
@@ -17,7 +18,9 @@ class Core {
 
   bool inherited() const;
   uint64_t next_write_id();
+  // These never wait. Those that are for one agent leave together.
   void release(Endpoint& endpoint, std::span<const wire::Release> releases);
+  void send_releases(std::span<Endpoint* const> endpoints);
 
   // Leases of `reads=` objects that have been read in full. Releasing one by its token is a read.
   void note_verified(Holding& holding, bool verified);
@@ -26,6 +29,7 @@ class Core {
   const ClientOptions options;
   const uint64_t salt;  // Spreads clients over the copies of a hot object.
   Router router;
+  CopyChoice copies;
   Placement placement{salt};
 
  private:

@@ -142,17 +142,26 @@ void Holding::abandon() {
 }
 
 void release_all(Core& core, std::span<Holding* const> holdings) {
-  absl::InlinedVector<std::pair<Endpoint*, absl::InlinedVector<wire::Release, 1>>, 1> by_node;
+  const Time now = boot_time();
+  absl::InlinedVector<Endpoint*, 8> nodes;
+  rpc::Releases::List run;  // For the last of those.
+  const auto end_run = [&] {
+    if (!run.empty()) nodes.back()->releases.add(std::exchange(run, {}), now);
+  };
   for (Holding* holding : holdings) {
     if (&holding->core != &core) holding->release();
     const std::optional<wire::Release> release = holding->end();
     if (!release) continue;
-    auto* node = std::find_if(by_node.begin(), by_node.end(),
-                              [&](const auto& each) { return each.first == &holding->endpoint; });
-    if (node == by_node.end()) (node = &by_node.emplace_back())->first = &holding->endpoint;
-    node->second.push_back(*release);
+    if (nodes.empty() || nodes.back() != &holding->endpoint) {
+      end_run();
+      nodes.push_back(&holding->endpoint);
+    }
+    run.push_back(*release);
   }
-  for (const auto& [endpoint, releases] : by_node) core.release(*endpoint, releases);
+  end_run();
+  std::sort(nodes.begin(), nodes.end());
+  nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
+  if (!nodes.empty()) core.send_releases(nodes);
 }
 
 }  // namespace leasehold::client

@@ -1,6 +1,5 @@
 #include "client/keeper.h"
 
-#include "base/threads.h"
 #include "client/holding.h"
 #include "client/round.h"
 
@@ -8,11 +7,12 @@ namespace leasehold::client {
 namespace {
 
 constexpr Duration kLookEvery = 100ms;
+constexpr Duration kSoonestLook = 1ms;
 constexpr Duration kIdleLookEvery = 2s;
-constexpr Duration kChoreTime = 500ms;
+constexpr Duration kShortestChore = 500ms;
+// Giving up on a node costs the connection, and a busy node can least afford to greet all its
+// clients again.
 constexpr Duration kLongestChore = 8s;
-constexpr int kFailuresWhileClosing = 3;
-constexpr int kLanesPerLook = 64;
 
 // Rounded down, so that many leases go in one batch.
 Time renewal_time(const Holding& holding) {
@@ -23,17 +23,16 @@ Duration retry_gap(const Holding& holding) {
   return std::clamp<Duration>(holding.grant.ttl / 32, 5ms, kLookEvery);
 }
 
-// Visits first the nodes that have gone longest without failing, until `failures` visits fail.
-template <typename Visit>
-void visit_soundest_first(const std::vector<Endpoint*>& endpoints, int failures, Visit visit) {
-  std::vector<std::pair<Time, Endpoint*>> order;
-  order.reserve(endpoints.size());
-  for (Endpoint* endpoint : endpoints) order.emplace_back(endpoint->failed_at(), endpoint);
-  std::sort(order.begin(), order.end());
-  for (const auto& [failed_at, endpoint] : order) {
-    if (!visit(*endpoint) && --failures == 0) return;
+// Any request takes a node's releases along, and its reply confirms them.
+struct Pings final : Conversation {
+  bool emit(size_t /*item*/, uint32_t id, Lane& lane) override {
+    wire::append_request(lane.out.text(), id, wire::Ping{});
+    return true;
   }
-}
+  void on_reply(size_t /*item*/, const Reply& /*reply*/) override {}
+  void on_failure(size_t /*item*/, const Error& /*error*/, bool /*sent*/) override {}
+  rpc::Effect effect() const override { return rpc::Effect::kNone; }
+};
 
 }  // namespace
 
@@ -47,17 +46,14 @@ class Keeper::Renewals final : public Conversation {
     ttl_ = holding.grant.ttl;
   }
 
-  bool run(Endpoint& endpoint) {
+  void run(Endpoint& endpoint) {
     Core& core = keeper_.core_;
-    // One that has just failed comes after the sound ones, so it can have longer.
-    const Duration limit = endpoint.suspect(boot_time()) ? ttl_ / 8 : 0s;
-    Call call = keeper_.chore(std::clamp(limit, kChoreTime, kLongestChore), true);
+    Call call = Call::in_background(core, std::clamp(ttl_ / 8, kShortestChore, kLongestChore));
     asked_at_ = call.started();
     Round round(call, *this);
     for (size_t i = 0; i < due_.size(); ++i) round.add(endpoint, i);
     round.run();
     if (core.options.release && !spare_.empty()) core.release(endpoint, spare_);
-    return answered_;
   }
 
  private:
@@ -84,34 +80,32 @@ class Keeper::Renewals final : public Conversation {
     if (granted) spare_.push_back({fresh});
   }
 
-  void on_failure(size_t /*item*/, const Error& /*error*/, bool /*sent*/) override {
-    answered_ = false;
-  }
+  void on_failure(size_t /*item*/, const Error& /*error*/, bool /*sent*/) override {}
+  rpc::Effect effect() const override { return rpc::Effect::kLease; }
 
   Keeper& keeper_;
   std::vector<Due> due_;
   std::vector<wire::Release> spare_;
   Duration ttl_{0};
   Time asked_at_{0};
-  bool answered_ = true;
 };
 
 Keeper::~Keeper() {
   {
     const Lock lock(mutex_);
     stopping_ = true;
-    changed_.notify_all();
   }
-  if (thread_.joinable()) thread_.join();
-  tidy(true);
+  executor_.stop();
+  std::vector<Endpoint*> nodes = core_.router.endpoints();
+  std::erase_if(nodes, [](Endpoint* node) { return node->releases.empty() || node->suspect(boot_time()); });
+  confirm(nodes, kShortestChore);
 }
 
 void Keeper::wake() {
   const Lock lock(mutex_);
-  if (stopping_) return;
-  watching_ = woken_ = true;
-  changed_.notify_all();
-  if (!thread_.joinable()) thread_ = start_without_signals([this] { run(); });
+  if (stopping_ || std::exchange(woken_, true)) return;
+  watching_ = true;
+  task_ ? task_->unpark() : void(task_ = executor_.start([this] { run(); }));
 }
 
 void Keeper::keep_renewed(Holding& holding) {
@@ -129,79 +123,81 @@ void Keeper::stop_renewing(Holding& holding) {
   renewed_.erase(&holding);
 }
 
-// Giving up on a node costs the connection, and a busy node can least afford to greet all its
-// clients again. So after kChoreTime a chore goes on, for as long as nothing better is waiting.
-Call Keeper::chore(Duration limit, bool urgent) {
-  Call call = Call::in_background(core_, limit);
-  call.give_way([this, urgent, began = call.started()](Time now) {
-    if (now - began < kChoreTime) return false;
-    const Lock lock(mutex_);
-    return stopping_ || (!urgent && (woken_ || now >= next_renewal_));
-  });
-  return call;
-}
-
 void Keeper::run() {
-  pthread_setname_np(pthread_self(), "leasehold");
   mutex_.lock();
   for (int quiet_looks = 0; !stopping_;) {
-    woken_ = false;
-    // Callers stop skipping their wake-ups one look before this thread stops looking.
+    if (std::exchange(woken_, false)) quiet_looks = 0;
+    // Callers stop skipping their wake-ups one look before this task stops looking.
     watching_ = quiet_looks == 0;
     mutex_.unlock();
     renew_due();
-    quiet_looks = tidy(false) ? 0 : std::min(quiet_looks + 1, 2);
+    const Duration later = tidy();
+    quiet_looks = later != kNever ? 0 : std::min(quiet_looks + 1, 2);
+    const Duration usual = quiet_looks < 2 ? kLookEvery : kIdleLookEvery;
     mutex_.lock();
-    const Duration wait = std::min<Duration>(next_renewal_ - boot_time(),
-                                             quiet_looks < 2 ? kLookEvery : kIdleLookEvery);
-    if (!woken_ && !stopping_) changed_.wait_for(mutex_, wait);
-    if (woken_) quiet_looks = 0;
+    const Time until = std::min(next_renewal_, boot_time() + std::clamp(later, kSoonestLook, usual));
+    mutex_.unlock();
+    rpc::Task::current()->park(until);
+    mutex_.lock();
   }
   mutex_.unlock();
 }
 
 void Keeper::renew_due() {
-  absl::flat_hash_map<Endpoint*, Renewals> by_node;
-  std::vector<Endpoint*> nodes;
-  {
-    const Lock lock(mutex_);
-    const Time now = boot_time();
-    if (now < next_renewal_) return;
-    for (auto& [holding, when] : renewed_) {
-      if (now < when) continue;
-      when = holding->check(now).ok() ? now + retry_gap(*holding) : kNever;
-      if (when == kNever) continue;
-      const auto [node, added] = by_node.try_emplace(&holding->endpoint, *this);
-      if (added) nodes.push_back(node->first);
-      node->second.add(*holding);
-    }
-  }
-  visit_soundest_first(nodes, 1, [&](Endpoint& node) { return by_node.at(&node).run(node); });
+  absl::flat_hash_map<Endpoint*, std::shared_ptr<Renewals>> by_node;
   const Lock lock(mutex_);
+  const Time now = boot_time();
+  if (now < next_renewal_) return;
   next_renewal_ = kNever;
-  for (const auto& [holding, when] : renewed_) next_renewal_ = std::min(next_renewal_, when);
+  for (auto& [holding, when] : renewed_) {
+    if (now >= when) {
+      when = holding->check(now).ok() ? now + retry_gap(*holding) : kNever;
+      if (when != kNever && !renewing_.contains(&holding->endpoint)) {
+        std::shared_ptr<Renewals>& renewals = by_node[&holding->endpoint];
+        if (!renewals) renewals = std::make_shared<Renewals>(*this);
+        renewals->add(*holding);
+      }
+    }
+    next_renewal_ = std::min(next_renewal_, when);
+  }
+  for (const auto& entry : by_node) {
+    renewing_.insert(entry.first);
+    executor_.start([this, entry] {
+      entry.second->run(*entry.first);
+      renewing_.erase(entry.first);
+    });
+  }
 }
 
-bool Keeper::tidy(bool closing) {
-  bool later = false;
-  std::vector<Endpoint*> wanting;
+Duration Keeper::tidy() {
+  const Time now = boot_time();
+  rpc::AgentLink* const agent = core_.router.agent();
+  Duration later = agent != nullptr ? agent->tidy(now) : kNever;
   const std::shared_ptr<const Routes> routes = core_.router.current();
   for (Endpoint* node : core_.router.endpoints()) {
-    const Endpoint::Chores chores = node->tidy(boot_time(), closing);
-    later |= chores.later;
+    later = std::min(later, node->tidy(now));
+    if (!node->releases.has_unsent()) continue;
+    later = std::min(later, kLookEvery);
     // Every client has releases for a node that has died, and would dial it at each look.
     const bool gone =
         routes && routes->map.cluster != 0 && !routes->lists(*node, node->incarnation());
-    if (chores.flush && !((closing || gone) && node->suspect(boot_time()))) wanting.push_back(node);
+    if ((gone && node->suspect(now)) || !releasing_.insert(node).second) continue;
+    executor_.start([this, node] {
+      confirm({{node}}, kLongestChore);
+      if (node->suspect(boot_time())) rpc::sleep(kLookEvery);
+      releasing_.erase(node);
+      if (node->releases.has_unsent()) wake();
+    });
   }
-  visit_soundest_first(wanting, closing ? kFailuresWhileClosing : 1, [&](Endpoint& node) {
-    for (int lanes = 0; lanes < kLanesPerLook && node.tidy(boot_time(), closing).flush; ++lanes) {
-      Call call = chore(kLongestChore, false);
-      if (!ask(call, node, wire::Ping{}).ok()) return false;
-    }
-    return true;
-  });
   return later;
+}
+
+void Keeper::confirm(std::span<Endpoint* const> nodes, Duration limit) {
+  Call call = Call::in_background(core_, limit);
+  Pings pings;
+  Round round(call, pings);
+  for (Endpoint* node : nodes) round.add(*node, 0);
+  round.run();
 }
 
 }  // namespace leasehold::client

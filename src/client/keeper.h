@@ -1,22 +1,20 @@
-// The client's one background thread. It renews the leases of open views and long reads, sends the
+// A client's work in the background. It renews the leases of open views and long reads, sends the
 // releases that could not leave at once, trims idle rings, and lets go of dead nodes' segments.
 //
-// Invariant: it touches a Holding only under its own mutex, and never waits while it holds that. So
-// no caller waits for it, and a silent node delays the others' chores by one attempt at most.
+// Invariant: it touches a Holding only under its own mutex, and never waits while it holds that.
+// Each node's chores are tasks of their own, so a silent node delays no other's.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <atomic>
-#include <condition_variable>
-#include <thread>
 
-#include "base/clock.h"
-#include "base/mutex.h"
+#include "rpc/endpoint.h"
+#include "rpc/executor.h"
 
 namespace leasehold::client {
 
-class Call;
 class Core;
 class Holding;
 
@@ -38,20 +36,24 @@ class Keeper {
  private:
   class Renewals;
 
-  Call chore(Duration limit, bool urgent);
   void run();
   void renew_due();
-  bool tidy(bool closing);
+  // Gives how long it may be until the next look.
+  Duration tidy();
+  void confirm(std::span<rpc::Endpoint* const> nodes, Duration limit);
 
   Core& core_;
   std::atomic<bool> watching_{false};
   Mutex mutex_;
-  std::condition_variable_any changed_;
   absl::flat_hash_map<Holding*, Time> renewed_ ABSL_GUARDED_BY(mutex_);  // With when to renew each.
   Time next_renewal_ ABSL_GUARDED_BY(mutex_) = kNever;
   bool woken_ ABSL_GUARDED_BY(mutex_) = false;
   bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
-  std::thread thread_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<rpc::Task> task_ ABSL_GUARDED_BY(mutex_);
+  // The nodes with such a chore under way. Only the tasks use these.
+  absl::flat_hash_set<rpc::Endpoint*> renewing_;
+  absl::flat_hash_set<rpc::Endpoint*> releasing_;
+  rpc::Executor executor_;
 };
 
 }  // namespace leasehold::client

@@ -25,6 +25,9 @@ uint32_t inline_limit(size_t items, size_t nodes) {
   return std::clamp<uint64_t>(kInlineForEachNode * nodes / items, kAlwaysInline, wire::kMaxInline);
 }
 
+// Of a copy, as the one to ask.
+enum Merit : uint8_t { kUnusable, kSuspect, kSlow, kSound, kNear, kCounting };
+
 class Lookups final : public Conversation {
  public:
   Lookups(Call& call, Keys keys, std::span<Found> items, Want want)
@@ -33,13 +36,14 @@ class Lookups final : public Conversation {
   // Gives whether any item is left, and sets `stuck` unless all of those have a new copy to ask.
   bool attempt(const Routes& routes, bool& stuck) {
     Round round(call_, *this);
-    asked_at_ = boot_time();
+    asked_at_ = answered_at_ = boot_time();
     stuck_ = false;
     inline_limit_ = inline_limit(items_.size(), routes.endpoints.size());
     for (size_t i = 0; i < items_.size(); ++i) {
       if (!items_[i].done) route(routes, i, round);
     }
     round.run();
+    if (answered_at_ > asked_at_) call_.core().copies.note_round(answered_at_ - asked_at_);
     stuck = stuck_;
     return std::any_of(items_.begin(), items_.end(), [](const Found& item) { return !item.done; });
   }
@@ -53,8 +57,9 @@ class Lookups final : public Conversation {
     const size_t copies = std::min<size_t>(partition.chain.size(), 32);
     const size_t first =
         (item.lacking != 0 ? 0 : (call_.core().salt ^ id * kGolden >> 32) % 720) + item.turn;
-    int best = 0;
+    Merit best = kUnusable;
     int candidates = 0;
+    int sound = 0;
     needed_.resize(items_.size());
     needed_[i] = static_cast<uint32_t>((uint64_t{1} << copies) - 1);
     item.conceding = item.lacking != 0;
@@ -65,9 +70,8 @@ class Lookups final : public Conversation {
       item.conceding = false;
       if (!routes.map.members[copy.member].up) continue;
       ++candidates;
-      const int merit = routes.endpoints[copy.member]->suspect(asked_at_)    ? 1
-                        : routes.on_this_host[copy.member] && item.turn == 0 ? 3
-                                                                             : 2;
+      const Merit merit = merit_of(routes, copy.member, item);
+      sound += merit >= kSound ? 1 : 0;
       if (merit > best) item.asked = place;
       best = std::max(best, merit);
     }
@@ -76,15 +80,29 @@ class Lookups final : public Conversation {
       candidates = routes.map.members[partition.chain[item.asked].member].up ? 1 : 0;
     }
     if (candidates == 0) {
-      stuck_ = true;
+      stuck_ = item.unanswered = true;
       item.lacking = 0;
       return call_.note({Errc::kUnavailable, "a copy that may hold the key is down"});
     }
     round.add(*routes.endpoints[partition.chain[item.asked].member], i,
               candidates == 1 ? kNever
-              : best > 1      ? kPatience
-                              : kLastPatience);
+              : best == kSuspect ? kLastPatience
+              : sound > 1 && best != kCounting ? std::min(kPatience, call_.core().copies.hedge_after())
+                              : kPatience);
   }
+
+  Merit merit_of(const Routes& routes, size_t member, const Found& item) const {
+    const Endpoint& node = *routes.endpoints[member];
+    if (node.suspect(asked_at_)) return kSuspect;
+    if (item.turn == 0 && call_.core().copies.counted_at(item.hash, node.id())) return kCounting;
+    if (node.slow(asked_at_)) return kSlow;
+    return routes.on_this_host[member] && item.turn == 0 ? kNear : kSound;
+  }
+
+  rpc::Effect effect() const override {
+    return want_ == Want::kPresence ? rpc::Effect::kNone : rpc::Effect::kLease;
+  }
+  bool suits_agent(size_t /*item*/) const override { return true; }
 
   bool emit(size_t i, uint32_t id, Lane& lane) override {
     const std::string_view key = keys_[items_[i].index];
@@ -106,6 +124,7 @@ class Lookups final : public Conversation {
 
   void on_reply(size_t i, const Reply& reply) override {
     Found& item = items_[i];
+    answered_at_ = reply.now;
     if (reply.status == Status::kAbsent) {
       on_absent(i, reply);
     } else if (reply.status == Status::kBusy && !item.conceding) {
@@ -119,7 +138,10 @@ class Lookups final : public Conversation {
     } else {
       item.done = item.present = true;
       if (item.holding && worth_mirroring(*item.holding)) item.holding->key = keys_[item.index];
+      if (item.holding && item.holding->grant.counted)
+        call_.core().copies.note_counted(item.hash, reply.endpoint.id());
     }
+    item.unanswered = false;
   }
 
   void on_busy(Found& item, const Reply& reply) {
@@ -149,7 +171,7 @@ class Lookups final : public Conversation {
     if (item.conceding) item.lacking = 0;
     item.turn = item.next_turn();
     if (error.code == Errc::kUnavailable) {
-      stuck_ = true;
+      stuck_ = item.unanswered = true;
     } else {
       item.done = true;
       item.error = error;
@@ -162,9 +184,21 @@ class Lookups final : public Conversation {
   Want want_;
   absl::InlinedVector<uint32_t, 4> needed_;  // For each item, a bit for each copy.
   Time asked_at_{0};
+  Time answered_at_{0};
   uint32_t inline_limit_ = 0;
   bool stuck_ = false;
 };
+
+// The others may have had no second attempt while these were waited for, and get a moment more.
+bool give_up_unanswered(std::span<Found> items, const Error& why) {
+  bool any = false;
+  for (Found& item : items) {
+    if (item.done || !item.unanswered || why.code != Errc::kUnavailable) continue;
+    item.error = why;
+    any = item.done = true;
+  }
+  return any;
+}
 
 }  // namespace
 
@@ -203,6 +237,10 @@ void look_up(Call& call, Keys keys, std::span<Found> items, Want want) {
     bool stuck = false;
     if (routes.ok() && !lookups.attempt(**routes, stuck)) return;
     going = !routes.ok() ? Result<>(routes.error()) : stuck ? call.pause() : Result<>();
+    if (!going.ok() && give_up_unanswered(items, going.error())) {
+      call.progressed(boot_time());
+      going = {};
+    }
   }
   for (Found& item : items) {
     if (!item.done) item.error = going.error();
@@ -221,6 +259,8 @@ Result<> watch(Call& call, Keys keys, std::span<const Found> items, Time until) 
     void on_failure(size_t /*index*/, const Error& /*error*/, bool /*sent*/) override {
       failed = true;
     }
+    rpc::Effect effect() const override { return rpc::Effect::kNone; }
+    bool parked() const override { return true; }
 
     Keys keys;
     Duration wait{};
@@ -233,7 +273,7 @@ Result<> watch(Call& call, Keys keys, std::span<const Found> items, Time until) 
   Round round(call, watches);
   for (const Found& item : items) {
     // The head is the last to publish, so once it has the key, every copy does.
-    const std::vector<Copy>& chain = (*routes)->map.partitions[partition_of(item.hash)].chain;
+    const std::vector<Copy>& chain = (*routes)->partition((*routes)->map.partition_of(item.hash)).chain;
     watches.failed |= chain.empty();
     if (!chain.empty())
       round.add(*(*routes)->endpoints[chain[0].member], item.index, watches.wait + kPatience);

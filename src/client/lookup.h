@@ -27,6 +27,7 @@ struct Found {
   bool conceding = false;
   uint8_t asked = 0;
   uint8_t turn = 0;  // Each one starts with another copy.
+  bool unanswered = false;  // In its last attempt.
   bool done = false;
 };
 using FoundList = absl::InlinedVector<Found, 1>;

@@ -22,7 +22,6 @@ void Questions::on_reply(size_t item, const Reply& reply) {
   if (reply.status != wire::Status::kOk) return on_failure(item, reply.error(), true);
   if (!wire::decode(reply.body, outcome))
     return on_failure(item, {Errc::kUnavailable, "the node sent a malformed reply"}, true);
-  reply.endpoint.note_ticks(outcome.ticks, reply.now);
   answers_[item] = std::move(outcome.message);
 }
 

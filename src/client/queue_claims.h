@@ -9,13 +9,13 @@
 
 #include "base/clock.h"
 #include "base/mutex.h"
+#include "client/router.h"
 #include "wire/queue_messages.h"
 
 namespace leasehold::client {
 
 class Call;
 class Core;
-class Endpoint;
 
 // Those of one batch.
 class Claims {

@@ -2,7 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
-#include "client/flow.h"
+#include "client/drive.h"
 #include "client/mirror.h"
 #include "fetch/transfer.h"
 
@@ -68,10 +68,11 @@ class Source final : public Flow {
     if (pins_.empty() && now >= renew_at_) {
       for (const Part& part : parts_) pins_.emplace_back(*part.read->holding);
     }
-    return transfer_.advance(lane->channel, lane->out);
+    if (!lane->connection.take_turn(*this)) return false;
+    return transfer_.advance(lane->connection.channel(), lane->out);
   }
   bool finished() const override { return transfer_.finished(); }
-  bool sending() const override { return transfer_.must_ask() || Flow::sending(); }
+  bool sending() const override { return transfer_.must_ask(); }
 
   // A part that fails makes its read fail. With `retry`, one that is unread goes in `again`
   // instead.

@@ -1,18 +1,12 @@
 #include "client/round.h"
 
 #include "base/error.h"
-#include "base/per_thread.h"
 
 namespace leasehold::client {
 namespace {
 
-// How much to queue before sending. Rings take less, so that the node starts sooner.
-constexpr uint64_t kSocketRefill = 512 * kKiB;
-constexpr uint64_t kRingRefill = 32 * kKiB;
-
-struct Scratch {
-  std::vector<std::byte> bytes = std::vector<std::byte>(256 * kKiB);
-};
+// With fewer nodes than this, the agent would add more wake-ups than it saves.
+const size_t kWorthTheAgent = atoi(getenv("LH_MIN") ?: "3");
 
 }  // namespace
 
@@ -24,9 +18,12 @@ Error Reply::error() const {
 }
 
 void Round::add(Endpoint& endpoint, size_t item, Duration patience) {
-  auto* exchange = std::find_if(exchanges_.begin(), exchanges_.end(),
-                                [&](const Exchange& each) { return each.endpoint == &endpoint; });
+  const bool by_agent = conversation_.suits_agent(item);
+  auto* exchange = std::find_if(exchanges_.begin(), exchanges_.end(), [&](const Exchange& each) {
+    return each.endpoint == &endpoint && each.by_agent == by_agent;
+  });
   if (exchange == exchanges_.end()) exchange = &exchanges_.emplace_back(*this, endpoint);
+  exchange->by_agent = by_agent;
   exchange->patience = exchange->items.empty() ? patience : std::min(exchange->patience, patience);
   exchange->items.push_back({item});
 }
@@ -34,7 +31,12 @@ void Round::add(Endpoint& endpoint, size_t item, Duration patience) {
 void Round::run() {
   if (exchanges_.empty()) return;
   absl::InlinedVector<Flow*, 8> flows;
-  for (Exchange& exchange : exchanges_) flows.push_back(&exchange);
+  for (Exchange& exchange : exchanges_) {
+ exchange.effect = conversation_.effect();
+ exchange.parked = conversation_.parked();
+ exchange.by_agent &= exchanges_.size() >= kWorthTheAgent;
+ flows.push_back(&exchange);
+}
   drive(call_, flows);
   for (Exchange& exchange : exchanges_) exchange.report_failure();
   exchanges_.clear();
@@ -45,50 +47,44 @@ void Round::Exchange::report_failure() {
   round_->call_.note(*failure);
   for (size_t i = 0; i < items.size(); ++i) {
     if (!items[i].answered)
-      round_->conversation_.on_failure(items[i].number, *failure, i < emitted_);
+      round_->conversation_.on_failure(items[i].number, *failure, i < emitted_ + (id_ != 0 ? 1 : 0));
   }
 }
 
 std::optional<bool> Round::Exchange::advance(Time now) {
-  const bool rings = lane->channel.rings() != nullptr;
-  const size_t before = emitted_;
-  while (emitted_ < items.size() && lane->out.size() < (rings ? kRingRefill : kSocketRefill)) {
-    if (!round_->conversation_.emit(items[emitted_].number, emitted_ + 1, *lane)) break;
+  rpc::Connection& connection = lane->connection;
+  if (!sending() || !connection.has_room() || !connection.take_turn(*this)) return false;
+  if (emitted_ == 0 && id_ == 0) releases = lane->add_releases(true);
+  while (sending() && !failure && (connection.has_room() || (id_ != 0 && connection.is_shared()))) {
+    if (id_ == 0) id_ = connection.begin_request(*this, emitted_);
+    if (!round_->conversation_.emit(items[emitted_].number, id_, *lane)) continue;
+    connection.end_frames();
+    id_ = 0;
     ++emitted_;
   }
-  const std::optional<size_t> sent = lane->out.flush(lane->channel);
-  if (sent > 0 && !rings) return true;
-  const std::optional<bool> received = receive(now);
-  if (!received || (!sent && !*received)) return std::nullopt;
-  return *received || sent > 0 || emitted_ > before;
+  queued_to = lane->out.sent() + lane->out.size();
+  if (id_ == 0) connection.end_turn();
+  // The agent's requests leave together, at the reactor's next turn.
+  if (!connection.is_shared()) connection.flush(now);
+  return true;
 }
 
-std::optional<bool> Round::Exchange::receive(Time now) {
-  std::array<std::byte, kKiB> spare;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  Scratch* const own = lane->segment ? nullptr : per_thread<Scratch>();
-  const std::optional<Bytes> bytes =
-      lane->channel.peek(own != nullptr ? MutableBytes(own->bytes) : spare);
-  if (!bytes) return std::nullopt;
-  for (Bytes rest = *bytes; !rest.empty();) {
-    const std::optional<wire::Frame> frame = lane->frames.next(rest);
-    if (lane->frames.oversized()) return std::nullopt;
-    if (!frame) break;
-    const size_t index = frame->header.id - 1;
-    if (index >= items.size() || std::exchange(items[index].answered, true)) return std::nullopt;
-    ++answered_;
-    lane->unconfirmed.clear();
-    round_->call_.core().router.note_epoch(*endpoint, frame->header.epoch);
-    round_->conversation_.on_reply(items[index].number,
-                                   {*endpoint, *lane, frame->header.status, frame->body, now});
-  }
-  lane->channel.consume(*bytes, bytes->size());
-  return !bytes->empty();
+void Round::Exchange::on_reply(uint32_t number, const wire::Frame& frame, Time now) {
+  items[number].answered = true;
+  ++answered_;
+  round_->call_.core().router.note_epoch(*endpoint, frame.header.epoch);
+  round_->conversation_.on_reply(items[number].number,
+                                 {*endpoint, *lane, frame.header.status, frame.body, now});
 }
 
 Result<std::string> ask_frame(Call& call, Endpoint& endpoint, std::string_view frame) {
   struct Question final : Conversation {
-    bool emit(size_t /*item*/, uint32_t /*id*/, Lane& lane) override {
-      lane.out.text().append(frame);
+    bool emit(size_t /*item*/, uint32_t id, Lane& lane) override {
+      wire::Header header;
+      wire::Decoder{frame}(header);
+      header.id = id;
+      wire::Encoder{lane.out.text()}(header);
+      lane.out.text().append(frame.substr(sizeof header));
       return true;
     }
     void on_reply(size_t /*item*/, const Reply& reply) override {

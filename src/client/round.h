@@ -2,7 +2,7 @@
 // exactly one reply or one failure.
 #pragma once
 
-#include "client/flow.h"
+#include "client/drive.h"
 
 namespace leasehold::client {
 
@@ -11,7 +11,7 @@ inline constexpr size_t kWindow = 1024;
 
 struct Reply {
   Endpoint& endpoint;
-  const Lane& lane;
+  Lane& lane;
   wire::Status status;
   std::string_view body;
   Time now;
@@ -24,9 +24,16 @@ class Conversation {
   virtual ~Conversation() = default;
   // Queues the item's request under `id`, or some of it. False means call again for the rest.
   virtual bool emit(size_t item, uint32_t id, Lane& lane) = 0;
+  // It must not wait.
   virtual void on_reply(size_t item, const Reply& reply) = 0;
   // `sent` is false only if the node cannot have seen the request.
   virtual void on_failure(size_t item, const Error& error, bool sent) = 0;
+
+  virtual rpc::Effect effect() const { return rpc::Effect::kLasting; }
+  // Whether the node waits for something before it answers.
+  virtual bool parked() const { return false; }
+  // Whether the item is small, and needs no connection of its own.
+  virtual bool suits_agent(size_t /*item*/) const { return false; }
 };
 
 class Round {
@@ -41,11 +48,12 @@ class Round {
    public:
     Exchange(Round& round, Endpoint& endpoint) : Flow(endpoint), round_(&round) {}
     std::optional<bool> advance(Time now) override;
+    void on_reply(uint32_t number, const wire::Frame& frame, Time now) override;
     // A put may be refused before all of its value has been sent.
     bool finished() const override {
-      return answered_ == items.size() && emitted_ == answered_ && lane->out.empty();
+      return answered_ == items.size() && emitted_ == answered_ && lane->out.sent() >= queued_to;
     }
-    bool sending() const override { return emitted_ < items.size() || Flow::sending(); }
+    bool sending() const override { return emitted_ < items.size(); }
     void report_failure();
 
     struct Item {
@@ -55,11 +63,10 @@ class Round {
     absl::InlinedVector<Item, 2> items;
 
    private:
-    std::optional<bool> receive(Time now);
-
     Round* round_;
     size_t emitted_ = 0;
     size_t answered_ = 0;
+    uint32_t id_ = 0;  // Of the request that is partly queued, if any.
   };
 
   Call& call_;
@@ -67,7 +74,7 @@ class Round {
   absl::InlinedVector<Exchange, 1> exchanges_;
 };
 
-// Sends one frame, whose id is 1, and gives the body of its kOk reply.
+// Sends one frame, whatever its id, and gives the body of its kOk reply.
 Result<std::string> ask_frame(Call& call, Endpoint& endpoint, std::string_view frame);
 
 template <typename Request>

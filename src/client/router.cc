@@ -34,8 +34,9 @@ bool Routes::lists(const Endpoint& endpoint, uint64_t incarnation) const {
 }
 
 Router::Router(const std::vector<std::string>& seeds, wire::Credentials credentials,
-               Transport transport)
-    : credentials_(std::move(credentials)), transport_(transport) {
+               Transport transport, const std::string& agent)
+    : credentials_(std::move(credentials)), transport_(transport),
+      agent_(agent.empty() || transport == Transport::kShm ? nullptr : std::make_unique<rpc::AgentLink>(agent, credentials_)) {
   const Lock lock(mutex_);
   for (const std::string& seed : seeds) seeds_.push_back(&endpoint(seed, 0));
 }
@@ -62,7 +63,11 @@ void Router::note_epoch(Endpoint& from, uint32_t epoch) {
 
 Result<std::shared_ptr<const Routes>> Router::routes(Call& call) {
   while (epoch_ == 0) {
+    // One of many calls that begin together fetches it for all.
+    const bool first = !fetching_.exchange(true);
+    if (!first && boot_time() - call.started() < kSeedTime && call.pause().ok()) continue;
     const Result<> fetched = fetch_first(call);
+    if (first) fetching_ = false;
     if (fetched.ok()) break;
     if (fetched.error().code != Errc::kUnavailable) return fetched.error();
     call.note(fetched.error());
@@ -129,8 +134,9 @@ void Router::install(PartitionMap map, Endpoint& from) {
     // A lone node may not know the address by which it is reached.
     routes->endpoints.push_back(routes->map.cluster == 0 ? &from
                                                          : &endpoint(member.address, member.id));
-    routes->endpoints.back()->adopt_lane(from);
+    routes->endpoints.back()->adopt_connection(from);
     routes->on_this_host.push_back(transport_ != Transport::kTcp && member.host == host);
+    routes->endpoints.back()->use_agent(routes->on_this_host.back() ? nullptr : agent_.get(), routes->endpoints.size() - 1);
   }
   for (auto& [name, endpoint] : endpoints_) {
     if (std::count(routes->endpoints.begin(), routes->endpoints.end(), &endpoint) == 0)

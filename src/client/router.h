@@ -5,9 +5,13 @@
 #include <map>
 #include <mutex>
 
-#include "client/endpoint.h"
+#include "rpc/agent_link.h"
+#include "rpc/endpoint.h"
 
 namespace leasehold::client {
+
+using rpc::Endpoint;
+using rpc::Lane;
 
 class Call;
 
@@ -27,7 +31,7 @@ struct Routes {
 
 class Router {
  public:
-  Router(const std::vector<std::string>& seeds, wire::Credentials credentials, Transport transport);
+  Router(const std::vector<std::string>& seeds, wire::Credentials credentials, Transport transport, const std::string& agent);
 
   // Null before the first map has been fetched.
   std::shared_ptr<const Routes> current() const;
@@ -39,6 +43,7 @@ class Router {
   void note_epoch(Endpoint& from, uint32_t epoch);
 
   std::vector<Endpoint*> endpoints() const;
+  rpc::AgentLink* agent() const { return agent_.get(); }  // Null if none is wanted.
 
  private:
   Result<> fetch_first(Call& call);
@@ -62,6 +67,7 @@ class Router {
   mutable Mutex mutex_;
   std::shared_ptr<const Routes> routes_ ABSL_GUARDED_BY(mutex_);
   std::map<std::pair<std::string, NodeId>, Endpoint> endpoints_ ABSL_GUARDED_BY(mutex_);
+  const std::unique_ptr<rpc::AgentLink> agent_;
 };
 
 }  // namespace leasehold::client

@@ -3,9 +3,9 @@
 #include "base/checksum.h"
 #include "base/error.h"
 
-#include "client/head_ticks.h"
 #include "client/lookup.h"
 #include "client/reservations.h"
+#include "wire/queue_messages.h"
 
 namespace leasehold::client {
 namespace {
@@ -16,6 +16,9 @@ using wire::Status;
 constexpr uint64_t kReserveFirst = 4 * kMiB;
 // A slice is checksummed and then sent, while it is still in the cache.
 constexpr uint64_t kSlice = 256 * kKiB;
+
+// A larger value is worth its own packets, and is spared the agent's copies.
+const uint64_t kLargestByAgent = atoi(getenv("LH_PUT") ?: "128") * kKiB;
 
 uint64_t size_of(const PutItem& item) { return item.header.size() + item.data.size(); }
 
@@ -30,20 +33,17 @@ Result<> check_item(const PutItem& item) {
   return {};
 }
 
-// Null if it is down.
-Endpoint* head_of(const Routes& routes, PartitionId partition) {
-  const std::vector<Copy>& chain = routes.partition(partition).chain;
-  const bool up = !chain.empty() && routes.map.members[chain[0].member].up;
-  return up ? routes.endpoints[chain[0].member] : nullptr;
-}
-
 struct State {
   uint64_t id = 0;
-  PartitionId partition = 0;
+  uint64_t hash = 0;
   Term term = 0;
   Version floor = 0;
   Version least_floor = 0;  // That a node has asked for, in this term.
   Version first_floor = 0;
+  // The floor of the last attempt that may still arrive, and the process that it was sent to.
+  Version doubtful_floor = 0;
+  uint64_t incarnation = 0;
+  bool unanswered = false;  // In its last attempt.
   bool needs_room = false;
   bool done = false;
 };
@@ -62,7 +62,7 @@ class Writes final : public Conversation {
   void run() {
     for (size_t i = 0; i < items_.size(); ++i) {
       states_[i] = {.id = call_.core().next_write_id(),
-                    .partition = partition_of(hash_key(items_[i].key)),
+                    .hash = hash_key(items_[i].key),
                     .needs_room = size_of(items_[i]) >= kReserveFirst};
       if (const Result<> valid = check_item(items_[i]); !valid.ok()) settle(i, valid.error());
     }
@@ -74,13 +74,26 @@ class Writes final : public Conversation {
       going = !routes.ok()          ? Result<>(routes.error())
               : stuck_ && left_ > 0 ? call_.pause()
                                     : Result<>();
+      if (!going.ok() && give_up_unanswered(going.error())) going = {};
     }
     for (size_t i = 0; i < items_.size() && left_ > 0; ++i) {
       if (!states_[i].done) settle(i, going.error());
     }
   }
 
+  bool in_doubt(size_t i) const { return !results_[i].ok() && states_[i].first_floor != 0; }
+
  private:
+  // The others may have had no second attempt while these were waited for, and get a moment more.
+  bool give_up_unanswered(const Error& why) {
+    const size_t before = left_;
+    for (size_t i = 0; i < items_.size() && why.code == Errc::kUnavailable; ++i) {
+      if (!states_[i].done && states_[i].unanswered) settle(i, why);
+    }
+    if (left_ < before) call_.progressed(boot_time());
+    return left_ < before;
+  }
+
   Time wait_ends(size_t i) const { return call_.started() + items_[i].options.wait; }
 
   void settle(size_t i, Maybe<Version> result) {
@@ -100,12 +113,7 @@ class Writes final : public Conversation {
   // Items ask for room in order. Large ones that have it are then sent side by side, so that some
   // are being copied between nodes while others are still arriving.
   void attempt(const Routes& routes) {
-    ticks_.forget();
-    const Time now = boot_time();
-    for (const State& state : states_) {
-      if (Endpoint* head = head_of(routes, state.partition); head != nullptr && !state.done)
-        ticks_.want(*head, now);
-    }
+    tick_ = Duration(1 << (routes.map.cluster == 0 ? wire::kLoneTickShift : wire::kClusterTickShift));
     Unsent unsent{routes, {call_, *this}, {call_, *this}, {call_, routes}};
     for (size_t i = 0; i < items_.size(); ++i) {
       if (states_[i].done) continue;
@@ -123,7 +131,7 @@ class Writes final : public Conversation {
       ahead_of_reserved(unsent, [&] { settle_if_present(i); });
       if (state.done) return;
     }
-    const Reservations::Put put{i, state.id, size_of(items_[i]), state.partition};
+    const Reservations::Put put{i, state.id, size_of(items_[i]), unsent.routes.map.partition_of(state.hash)};
     const bool in_cluster = unsent.routes.map.members.size() > 1;
     if (put.size >= kReserveFirst && in_cluster) return queue_beside_others(put, unsent);
     send_alone(put, unsent);
@@ -205,29 +213,45 @@ class Writes final : public Conversation {
 
   void route(const Routes& routes, size_t i, Round& round) {
     State& state = states_[i];
-    const leasehold::Partition& partition = routes.partition(state.partition);
-    Endpoint* head = head_of(routes, state.partition);
+    const PartitionId partition = routes.map.partition_of(state.hash);
+    Endpoint* head = routes.head_of(partition);
     if (head == nullptr) {
       return on_failure(i, {Errc::kUnavailable, "the node that heads the key's partition is down"},
                         false);
     }
-    if (std::exchange(state.term, partition.term) != partition.term) state.least_floor = 0;
-    const Result<uint64_t> ticks = ticks_.of(*head);
-    if (!ticks.ok()) return on_failure(i, ticks.error(), false);
-    state.floor = std::max(first_version(state.term) + *ticks, state.least_floor);
+    const Term term = routes.partition(partition).term;
+    if (std::exchange(state.term, term) != term) state.least_floor = state.doubtful_floor = 0;
     round.add(*head, i);
+  }
+
+  bool suits_agent(size_t i) const override {
+    return !states_[i].needs_room && size_of(items_[i]) <= kLargestByAgent;
+  }
+
+  // The ticks are an estimate, and may be ahead. A retry then waits for the node to reach the floor
+  // of the attempt before it, or its fence would not stop that one.
+  void choose_floor(State& state, const Lane& lane) const {
+    if (std::exchange(state.incarnation, lane.incarnation) != lane.incarnation)
+      state.doubtful_floor = 0;
+    state.floor = std::max({first_version(state.term) + lane.ticks(boot_time(), tick_),
+                            state.least_floor, state.doubtful_floor});
+  }
+
+  template <typename Request>
+  bool emit_removal(size_t i, uint32_t id, Lane& lane) const {
+    const State& state = states_[i];
+    wire::append_request(lane.out.text(), id,
+                         Request{state.term, state.id, state.floor, state.first_floor, items_[i].key});
+    return true;
   }
 
   bool emit(size_t i, uint32_t id, Lane& lane) override {
     const PutItem& item = items_[i];
     Lane::Sending& sending = lane.sending;
-    const State& state = states_[i];
-    if (kind_ == WriteKind::kRemove) {
-      wire::append_request(
-          lane.out.text(), id,
-          wire::Remove{state.term, state.id, state.floor, state.first_floor, item.key});
-      return true;
-    }
+    State& state = states_[i];
+    if (!sending.begun) choose_floor(state, lane);
+    if (kind_ == WriteKind::kRemove) return emit_removal<wire::Remove>(i, id, lane);
+    if (kind_ == WriteKind::kFinish) return emit_removal<wire::Finish>(i, id, lane);
     if (!std::exchange(sending.begun, true)) {
       wire::append_request(
           lane.out.text(), id,
@@ -249,7 +273,8 @@ class Writes final : public Conversation {
     State& state = states_[i];
     wire::Outcome outcome;
     if (!wire::decode(reply.body, outcome)) return on_failure(i, reply.error(), true);
-    reply.endpoint.note_ticks(outcome.ticks, reply.now);
+    reply.lane.note_ticks(outcome.ticks, reply.now);
+    state.unanswered = false;
     switch (reply.status) {
       case Status::kOk:
       case Status::kAbsent:
@@ -271,14 +296,17 @@ class Writes final : public Conversation {
         return settle(i, reply.error());
       default:
         on_failure(i, reply.error(), reply.status == Status::kUnsure);
+        state.unanswered = false;
     }
   }
 
   void on_failure(size_t i, const Error& error, bool sent) override {
+    State& state = states_[i];
+    if (sent && state.first_floor == 0) state.first_floor = state.floor;
+    if (sent) state.doubtful_floor = state.floor;
     if (error.code != Errc::kUnavailable) return settle(i, error);
     call_.note(error);
-    stuck_ = true;
-    if (sent && states_[i].first_floor == 0) states_[i].first_floor = states_[i].floor;
+    stuck_ = state.unanswered = true;
   }
 
   Call& call_;
@@ -286,7 +314,7 @@ class Writes final : public Conversation {
   std::span<const PutItem> items_;
   std::span<Maybe<Version>> results_;
   absl::InlinedVector<State, 1> states_;
-  HeadTicks ticks_{call_};
+  Duration tick_{1};
   size_t left_;
   bool stuck_ = false;
   std::vector<size_t>* crowded_out_ = nullptr;  // Set while puts go ahead of some that hold room.
@@ -315,6 +343,16 @@ std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<cons
     Writes(call, kind, items.subspan(first, count), std::span(results).subspan(first, count)).run();
   }
   return results;
+}
+
+std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items) {
+  std::vector<Maybe<Version>> results(items.size());
+  Writes writes(call, WriteKind::kPut, items, results);
+  writes.run();
+  std::vector<Attempted> attempts;
+  attempts.reserve(items.size());
+  for (size_t i = 0; i < items.size(); ++i) attempts.push_back({results[i], writes.in_doubt(i)});
+  return attempts;
 }
 
 }  // namespace leasehold::client

@@ -7,9 +7,16 @@
 
 namespace leasehold::client {
 
-enum class WriteKind : uint8_t { kPut, kRemove };
+enum class WriteKind : uint8_t { kPut, kRemove, kFinish };
 
 // A put gives nothing if `if_absent` found the key, and a remove if it did not.
 std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<const PutItem> items);
+
+struct Attempted {
+  Maybe<Version> result;
+  bool in_doubt = false;  // It failed, and may have happened.
+};
+// Puts at most kWindow distinct keys, within the caller's call.
+std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items);
 
 }  // namespace leasehold::client

@@ -2,14 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/hearing.h"
+#include "wire/hearing.h"
 #include "wire/frame_reader.h"
 
 namespace leasehold::node {
 namespace {
 
-constexpr Duration kConnectTime = 1s;  // TCP repeats a lost first packet then, and later rarely.
-constexpr Duration kDialTime = 3s;
+using wire::Hearing;
+
 constexpr Duration kRedialPause = 100ms;
 constexpr Duration kUnheardLink = 900ms;
 constexpr Duration kUnheardBulk = 2s;  // There is more to send again.
@@ -27,23 +27,15 @@ class Links::Link final : public wire::Connection {
   Link(Links& owner, std::shared_ptr<cluster::Peer> peer, bool bulk)
       : Connection(wire::Channel(Fd())), owner_(owner), peer_(std::move(peer)), bulk_(bulk) {}
 
-  // It blocks, so it runs on a thread of its own.
-  void dial() {
-    const Time deadline = boot_time() + kDialTime;
-    auto dialed = std::make_shared<Result<wire::Dialed>>(wire::greet(
-        wire::connect_tcp(peer_->member.address, boot_time() + kConnectTime), wire::Role::kPeer,
-        owner_.credentials_, deadline, {peer_->member.id, peer_->member.incarnation}));
-    if (!dialed->ok()) {
+  void on_dialed(Result<wire::Dialed> dialed) {
+    if (!dialed.ok()) {
       spdlog::log(
-          dialed->error().code == Errc::kUnavailable ? spdlog::level::debug : spdlog::level::err,
-          "cannot reach the peer {}: {}", peer_->member.address, dialed->error().message);
-      std::this_thread::sleep_for(kRedialPause);
+          dialed.error().code == Errc::kUnavailable ? spdlog::level::debug : spdlog::level::err,
+          "cannot reach the peer {}: {}", peer_->member.address, dialed.error().message);
+      return on_closed();
     }
-    owner_.loop_.post([self = std::static_pointer_cast<Link>(shared_from_this()), dialed] {
-      if (!dialed->ok()) return self->on_closed();
-      self->channel_ = wire::Channel(std::move((*dialed)->socket));
-      self->owner_.loop_.add(self);
-    });
+    channel_ = wire::Channel(std::move(dialed->socket));
+    owner_.loop_.add(shared_from_this());
   }
 
   void expect_reply() {
@@ -142,7 +134,7 @@ void Links::watch() {
 }
 
 void Links::clear() {
-  dialers_.clear();
+  dialer_.join();
   links_.clear();
 }
 
@@ -152,10 +144,9 @@ void Links::send(const std::shared_ptr<cluster::Peer>& peer, cluster::Traffic tr
   std::shared_ptr<Link>& link = links_[{peer.get(), bulk}];
   if (!link) {
     link = std::make_shared<Link>(*this, peer, bulk);
-    std::erase_if(dialers_, [](const auto& dialer) {
-      return dialer.wait_for(0s) == std::future_status::ready;
-    });
-    dialers_.push_back(std::async(std::launch::async, [raw = link.get()] { raw->dial(); }));
+    dialer_.dial(
+        peer->member.address, wire::Role::kPeer, {peer->member.id, peer->member.incarnation},
+        [link](Result<wire::Dialed> dialed) { link->on_dialed(std::move(dialed)); }, kRedialPause);
   }
   wire::OutQueue& out = link->out();
   if (is_answered(traffic)) {

@@ -5,11 +5,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <future>
-
 #include "cluster/engine.h"
-#include "wire/dial.h"
-#include "wire/loop.h"
+#include "wire/dialer.h"
 
 namespace leasehold::node {
 
@@ -19,7 +16,7 @@ class Links final : public cluster::Links {
 
   Links(cluster::Engine& engine, store::Evictor& evictor, wire::Loop& loop,
         wire::Credentials credentials)
-      : engine_(engine), evictor_(evictor), loop_(loop), credentials_(std::move(credentials)) {}
+      : engine_(engine), evictor_(evictor), loop_(loop), dialer_(loop, std::move(credentials)) {}
 
   void send(const std::shared_ptr<cluster::Peer>& peer, cluster::Traffic traffic,
             std::string_view frame, std::span<const Bytes> value,
@@ -34,12 +31,11 @@ class Links final : public cluster::Links {
   cluster::Engine& engine_;
   store::Evictor& evictor_;
   wire::Loop& loop_;
-  wire::Credentials credentials_;
   ForwardTime clock_{boot_clock()};
   Time next_watch_{0};
   // By peer, and whether the link is for bulk traffic.
   absl::flat_hash_map<std::pair<cluster::Peer*, bool>, std::shared_ptr<Link>> links_;
-  std::vector<std::future<void>> dialers_;
+  wire::Dialer dialer_;
 };
 
 }  // namespace leasehold::node

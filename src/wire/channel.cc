@@ -80,7 +80,10 @@ void OutQueue::borrow(Bytes bytes, bool lasting) {
 }
 
 std::optional<size_t> OutQueue::flush(Channel& channel) {
-  if (empty()) return 0;
+  if (empty()) {
+    channel.ring_doorbell();
+    return 0;
+  }
   std::array<iovec, kMaxParts> parts;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   size_t count = 0;
   size_t total = 0;
@@ -110,6 +113,7 @@ std::optional<size_t> OutQueue::flush(Channel& channel) {
 }
 
 void OutQueue::advance(size_t size) {
+  sent_ += size;
   for (; borrowed_sent_ < borrowed_.size(); ++borrowed_sent_) {
     Borrowed& next = borrowed_[borrowed_sent_];
     const size_t owned = std::min(size, next.after - owned_sent_);

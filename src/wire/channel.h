@@ -36,10 +36,10 @@ class Channel {
 
   // Call when the socket of a channel with rings is readable. False if the other side is gone.
   bool answer_doorbell();
+  // Wakes the other side if it asked for that. Only a direct write to the rings needs it.
+  void ring_doorbell();
 
  private:
-  void ring_doorbell();  // Wakes the other side if it asked for that.
-
   Fd socket_;
   std::optional<Rings> rings_;
   Splicer splicer_;
@@ -57,6 +57,7 @@ class OutQueue {
   uint64_t held() const {
     return owned_.size() - owned_sent_ + (borrowed_.size() - borrowed_sent_) * sizeof(Borrowed);
   }
+  uint64_t sent() const { return sent_; }  // Since it was made.
   bool empty() const { return size() == 0; }
   // Sends what the channel takes now, up to a bound.
   std::optional<size_t> flush(Channel& channel);
@@ -76,6 +77,7 @@ class OutQueue {
   std::vector<Borrowed> borrowed_;
   size_t borrowed_sent_ = 0;
   uint64_t borrowed_bytes_ = 0;
+  uint64_t sent_ = 0;
 };
 
 }  // namespace leasehold::wire

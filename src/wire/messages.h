@@ -22,6 +22,9 @@ inline constexpr uint32_t kMaxInline = 64 * kKiB;
 inline constexpr uint32_t kMaxFetchExtents = 4096;
 inline constexpr uint32_t kMaxReads = 1U << 30;
 inline constexpr Duration kMaxDuration = std::chrono::hours(24 * 365 * 50);
+// A node's sequence numbers follow time, in ticks of this many bits of nanoseconds.
+inline constexpr int kClusterTickShift = 14;
+inline constexpr int kLoneTickShift = 6;
 
 enum class Type : uint8_t {
   kReply = 0,
@@ -56,6 +59,11 @@ enum class Type : uint8_t {
   kCheckValue = 30,
   kHint = 31,
   kNotice = 32,
+  // Only between a client and its host's agent. See agent_messages.h.
+  kOpenStream = 96,
+  kStreamOpened = 97,
+  kStreamClosed = 98,
+  kForward = 99,
 };
 
 constexpr bool is_for_peers(Type type) { return type >= Type::kCopyValue && type <= Type::kNotice; }

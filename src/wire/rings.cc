@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 
 #include "base/error.h"
@@ -13,8 +14,7 @@ namespace leasehold::wire {
 namespace {
 
 constexpr uint64_t kRequestBytes = kMiB;
-constexpr uint64_t kReplyBytes = 64 * kKiB;
-constexpr uint64_t kFileSize = kPageSize + kRequestBytes + kReplyBytes;
+constexpr uint64_t kRepliesAt = kPageSize + kRequestBytes;
 constexpr uint64_t kMaxPeek = 256 * kKiB;  // So that room comes back while the writer carries on.
 
 constexpr uint32_t kForInput = 1;
@@ -31,9 +31,9 @@ struct Rings::Shared {
   std::array<OneSide, 2> sides;
 };
 
-Result<Fd> Rings::create() {
+Result<Fd> Rings::create(uint64_t reply_bytes) {
   Fd file(memfd_create("leasehold-rings", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  if (!file || ftruncate(file.get(), kFileSize) != 0 ||
+  if (!file || ftruncate(file.get(), kRepliesAt + reply_bytes) != 0 ||
       fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
     return fail(Errc::kUnavailable, "cannot make request rings: {}", errno_text());
   }
@@ -41,15 +41,18 @@ Result<Fd> Rings::create() {
 }
 
 Result<Rings> Rings::map(const Fd& file, Side side) {
+  const uint64_t reply_bytes = lseek(file.get(), 0, SEEK_END) - kRepliesAt;
+  if (!std::has_single_bit(reply_bytes))
+    return Error{Errc::kUnavailable, "the request rings are malformed"};
   Rings rings;
   rings.side_ = side;
-  rings.mapping_ = map_memory(kFileSize, PROT_READ | PROT_WRITE, MAP_SHARED, file.get());
+  rings.mapping_ = map_memory(kRepliesAt + reply_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get());
   if (!rings.mapping_)
     return fail(Errc::kUnavailable, "cannot map request rings: {}", errno_text());
   std::byte* base = rings.mapping_.get();
   auto& [client, node] = reinterpret_cast<Shared*>(base)->sides;
   rings.out_ = {base + kPageSize, kRequestBytes, &client.written, &node.consumed};
-  rings.in_ = {base + kPageSize + kRequestBytes, kReplyBytes, &node.written, &client.consumed};
+  rings.in_ = {base + kRepliesAt, reply_bytes, &node.written, &client.consumed};
   rings.own_sleep_ = &client.sleep;
   rings.other_sleep_ = &node.sleep;
   if (side == Side::kNode) {
@@ -128,7 +131,7 @@ void Rings::cancel_sleep() { own_sleep_->store(0, std::memory_order_relaxed); }
 
 void Rings::trim() {
   if (written_ - trimmed_at_ < kPageSize || *out_.consumed != written_) return;
-  madvise(out_.data, side_ == Side::kClient ? kRequestBytes : kReplyBytes, MADV_REMOVE);
+  madvise(out_.data, out_.capacity, MADV_REMOVE);
   trimmed_at_ = written_;
 }
 

@@ -20,8 +20,11 @@ enum class Side : uint8_t { kClient, kNode };
 
 class Rings {
  public:
-  // The file is sealed, so that neither side can shrink it under the other.
-  static Result<Fd> create();
+  static constexpr uint64_t kUsualReplyBytes = 64 * 1024;
+
+  // The file is sealed, so that neither side can shrink it under the other. The reply ring's size is
+  // a power of two.
+  static Result<Fd> create(uint64_t reply_bytes = kUsualReplyBytes);
   static Result<Rings> map(const Fd& file, Side side);
 
   // These give nothing if the other side has broken the rules.

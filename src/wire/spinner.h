@@ -55,7 +55,8 @@ class Spinner {
 
   // Call when there was nothing to do. False means sleep.
   bool spin(Time now, Duration budget = kBudget) {
-    if (!begin(now)) return false;
+    static const bool never = getenv("LH_NOSPIN") != nullptr;
+    if (never || !begin(now)) return false;
     const bool courteous = courtesy_.in_force(now);
     if (now < since_ || now - since_ >= (courteous ? budget : kBriefBudget)) {
       back_off();

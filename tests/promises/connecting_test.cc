@@ -7,7 +7,7 @@
 #include <deque>
 #include <future>
 
-#include "client/flow.h"
+#include "client/drive.h"
 #include "support/fixture.h"
 #include "support/proxy.h"
 
@@ -31,6 +31,7 @@ struct IdleFlow final : client::Flow {
   using Flow::Flow;
   std::optional<bool> advance(Time /*now*/) override { return false; }
   bool finished() const override { return true; }
+  bool sending() const override { return false; }
 };
 
 TEST_P(Connecting, ABatchDialsAllOfItsNodesBeforeItGivesUpOnAny) {

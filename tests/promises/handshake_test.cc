@@ -5,7 +5,7 @@
 #include <future>
 
 #include "base/random.h"
-#include "node/gate.h"
+#include "wire/gate.h"
 #include "support/fixture.h"
 #include "support/raw.h"
 #include "wire/secret.h"
@@ -192,7 +192,7 @@ TEST_F(Limits, AShortSecretIsRefusedAtStart) {
 TEST(Gate, GivesPeersTheirAllowanceAndNoMore) {
   wire::Listener listener = must(wire::bind_tcp(own_host() + ":0"));
   std::vector<wire::Channel> admitted;
-  const auto gate = must(node::Gate::open(
+  const auto gate = must(wire::Gate::open(
       std::move(listener.socket),
       {.incarnation = random_value<uint64_t>(),
        .max_connections = 1,
@@ -209,7 +209,7 @@ TEST(Gate, GivesPeersTheirAllowanceAndNoMore) {
 
 TEST(Gate, NeedsNeitherTcpNorASegment) {
   const std::string name = numbered("gate", random_value<uint64_t>());
-  const auto gate = must(node::Gate::open(Fd(), {.local_name = name,
+  const auto gate = must(wire::Gate::open(Fd(), {.local_name = name,
                                                  .max_connections = 1,
                                                  .connections = [] { return 0; },
                                                  .ticks = [] { return 7; },

@@ -1,10 +1,10 @@
-#include "client/dial.h"
+#include "rpc/dial.h"
 
 #include <poll.h>
 
 #include "base/error.h"
 
-namespace leasehold::client {
+namespace leasehold::rpc {
 namespace {
 
 // TCP asks again after a second, and then ever more rarely.
@@ -71,4 +71,4 @@ bool Dial::hopeless(Time now) const {
   return now - moved_at_ > (state.revents == POLLOUT ? kGreetingTime : kConnectTime);
 }
 
-}  // namespace leasehold::client
+}  // namespace leasehold::rpc

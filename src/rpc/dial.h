@@ -8,7 +8,7 @@
 #include "leasehold/client.h"
 #include "wire/dial.h"
 
-namespace leasehold::client {
+namespace leasehold::rpc {
 
 class Dial {
  public:
@@ -47,4 +47,4 @@ class Dial {
   Time moved_at_{0};
 };
 
-}  // namespace leasehold::client
+}  // namespace leasehold::rpc

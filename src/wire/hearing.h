@@ -7,7 +7,7 @@
 #include "base/clock.h"
 #include "base/fd.h"
 
-namespace leasehold::node {
+namespace leasehold::wire {
 
 class Hearing {
  public:
@@ -35,4 +35,4 @@ class Hearing {
   bool probing_ = false;
 };
 
-}  // namespace leasehold::node
+}  // namespace leasehold::wire

@@ -1,4 +1,4 @@
-#include "node/hearing.h"
+#include "wire/hearing.h"
 
 #include <linux/sockios.h>
 #include <netinet/in.h>
@@ -9,7 +9,7 @@
 
 #include "wire/socket.h"
 
-namespace leasehold::node {
+namespace leasehold::wire {
 namespace {
 
 constexpr Duration kDoubtAfter = 250ms;
@@ -26,7 +26,7 @@ Hearing::State Hearing::look(const Fd& socket, bool awaited, Time now) {
   tcp_info info{};
   socklen_t length = sizeof info;
   getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
-  if (std::exchange(probing_, awaited) != awaited) wire::probe_when_idle(socket, awaited);
+  if (std::exchange(probing_, awaited) != awaited) probe_when_idle(socket, awaited);
 
   if (info.tcpi_unacked == 0 && info.tcpi_probes == 0) {
     reset();
@@ -46,4 +46,4 @@ Hearing::State Hearing::look(const Fd& socket, bool awaited, Time now) {
                                   : State::kWaiting;
 }
 
-}  // namespace leasehold::node
+}  // namespace leasehold::wire

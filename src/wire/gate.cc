@@ -1,4 +1,4 @@
-#include "node/gate.h"
+#include "wire/gate.h"
 
 #include <poll.h>
 #include <spdlog/spdlog.h>
@@ -11,10 +11,9 @@
 #include "wire/frame_reader.h"
 #include "wire/secret.h"
 
-namespace leasehold::node {
+namespace leasehold::wire {
 namespace {
 
-using wire::Status;
 
 constexpr uint32_t kMaxHello = 1024;
 constexpr size_t kMaxName = 128;
@@ -24,40 +23,40 @@ constexpr size_t kGreeters = 4;
 
 }  // namespace
 
-class Gate::Greeting final : public wire::Connection {
+class Gate::Greeting final : public Connection {
  public:
   Greeting(Gate& gate, Fd socket, bool local)
-      : Connection(wire::Channel(std::move(socket))), gate_(gate), local_(local) {
-    wire::append_request(out_.text(), 0, challenge_);
+      : Connection(Channel(std::move(socket))), gate_(gate), local_(local) {
+    append_request(out_.text(), 0, challenge_);
   }
 
  private:
   size_t on_bytes(Bytes bytes) override {
     Bytes rest = bytes;
-    const std::optional<wire::Frame> frame = frames_.next(rest);
-    wire::Hello hello;
+    const std::optional<Frame> frame = frames_.next(rest);
+    Hello hello;
     if (!frame && !frames_.oversized()) return bytes.size();
     const bool decoded =
-        frame && frame->header.type == wire::Type::kHello && wire::decode(frame->body, hello);
+        frame && frame->header.type == Type::kHello && decode(frame->body, hello);
     const Options& options = gate_.options_;
-    if (hello.protocol != wire::kProtocol) {
-      refuse(Status::kInvalid, wire::other_protocol(wire::kProtocol, hello.protocol));
-    } else if (!decoded || !rest.empty() || hello.role > wire::Role::kPeer ||
-               (local_ && hello.role != wire::Role::kControl)) {
+    if (hello.protocol != kProtocol) {
+      refuse(Status::kInvalid, other_protocol(kProtocol, hello.protocol));
+    } else if (!decoded || !rest.empty() || hello.role > Role::kPeer ||
+               (local_ && hello.role != Role::kControl)) {
       refuse(Status::kInvalid,
              "malformed frame: expected a hello, and nothing more until the reply");
-    } else if (!wire::same_proof(hello.proof,
-                                 wire::prove(options.secret, medium_, challenge_, hello))) {
+    } else if (!same_proof(hello.proof,
+                                 prove(options.secret, medium_, challenge_, hello))) {
       refuse(Status::kUnauthorized, options.secret.empty()
                                         ? "the client has a secret, and the node has none"
                                         : "the client does not hold the node's secret");
-    } else if (local_ && options.secret.empty() && !wire::is_own_user(channel_.socket())) {
+    } else if (local_ && options.secret.empty() && !is_own_user(channel_.socket())) {
       refuse(Status::kUnauthorized,
              "without a secret, only the node's own user may map its segment");
     } else if (!gate_.begin_welcome(hello.role)) {
       refuse(Status::kBusy, "the node has as many connections as --max-connections allows");
     } else {
-      Result<wire::Channel> channel = welcome(hello);
+      Result<Channel> channel = welcome(hello);
       hello.name.resize(std::min(hello.name.size(), kMaxName));
       if (!channel.ok()) refuse(Status::kBusy, channel.error().message);
       gate_.end_welcome(std::move(channel), hello);
@@ -65,35 +64,35 @@ class Gate::Greeting final : public wire::Connection {
     return bytes.size();
   }
 
-  Result<wire::Channel> welcome(const wire::Hello& hello) {
+  Result<Channel> welcome(const Hello& hello) {
     const Options& options = gate_.options_;
     Fd rings_file;
-    std::optional<wire::Rings> rings;
+    std::optional<Rings> rings;
     std::vector<int> files;
     if (local_) {
-      Result<Fd> created = wire::Rings::create();
+      Result<Fd> created = Rings::create(options.reply_ring);
       LH_TRY(created);
       rings_file = std::move(*created);
-      Result<wire::Rings> mapped = wire::Rings::map(rings_file, wire::Side::kNode);
+      Result<Rings> mapped = Rings::map(rings_file, Side::kNode);
       LH_TRY(mapped);
       rings = std::move(*mapped);
       files = {rings_file.get()};
       if (options.segment_file >= 0) files.push_back(options.segment_file);
     }
-    wire::Welcome welcome{
+    Welcome welcome{
         {}, options.node, options.incarnation, options.ticks(), gate_.local_socket_};
-    welcome.proof = wire::prove(options.secret, medium_, challenge_, hello, welcome);
+    welcome.proof = prove(options.secret, medium_, challenge_, hello, welcome);
     std::string frame;
-    wire::append_frame(frame, {}, welcome);
+    append_frame(frame, {}, welcome);
     Fd socket = detach();
-    LH_TRY(wire::send_all(socket, frame, Time(0), files));
-    return wire::Channel(std::move(socket), std::move(rings));
+    LH_TRY(send_all(socket, frame, Time(0), files));
+    return Channel(std::move(socket), std::move(rings));
   }
 
   void refuse(Status status, std::string message) {
     spdlog::debug("refused a connection: {}", message);
-    wire::append_frame(out_.text(), {.status = status},
-                       wire::Outcome{.message = std::move(message)});
+    append_frame(out_.text(), {.status = status},
+                       Outcome{.message = std::move(message)});
     close_after_flush();
   }
 
@@ -103,23 +102,23 @@ class Gate::Greeting final : public wire::Connection {
 
   Gate& gate_;
   bool local_;
-  wire::Medium medium_ = wire::medium_of(channel_.socket());
-  wire::Challenge challenge_{.nonce = random_value<wire::Nonce>(),
+  Medium medium_ = medium_of(channel_.socket());
+  Challenge challenge_{.nonce = random_value<Nonce>(),
                              .node = gate_.options_.node,
                              .incarnation = gate_.options_.incarnation};
-  wire::FrameReader frames_{kMaxHello};
+  FrameReader frames_{kMaxHello};
 };
 
 Gate::Gate(Options options)
     : options_(std::move(options)),
-      local_socket_(wire::LocalSocket::here(
+      local_socket_(LocalSocket::here(
           options_.local_name.empty() ? fmt::format("leasehold-{:016x}", options_.incarnation)
                                       : options_.local_name)),
       stop_(eventfd(0, EFD_CLOEXEC)) {}
 
 Result<std::unique_ptr<Gate>> Gate::open(Fd tcp, Options options) {
   auto gate = std::make_unique<Gate>(std::move(options));
-  Result<Fd> local = wire::bind_local(gate->local_socket_.name);
+  Result<Fd> local = bind_local(gate->local_socket_.name);
   LH_TRY(local);
   gate->tcp_ = std::move(tcp);
   gate->local_ = std::move(*local);
@@ -128,7 +127,7 @@ Result<std::unique_ptr<Gate>> Gate::open(Fd tcp, Options options) {
     return fail(Errc::kInvalidArgument, "cannot listen: {}", errno_text());
   }
   while (gate->greeters_.size() < kGreeters)
-    gate->greeters_.emplace_back("gate", wire::Loop::Hooks{}).start();
+    gate->greeters_.emplace_back("gate", Loop::Hooks{}).start();
   gate->acceptor_ = std::thread(&Gate::accept_all, gate.get());
   return gate;
 }
@@ -155,24 +154,24 @@ void Gate::accept_one(const Fd& listener, bool local) {
     std::this_thread::sleep_for(250ms);
   }
   if (!socket) return;
-  wire::Loop& greeter = greeters_[accepted_++ % kGreeters];
+  Loop& greeter = greeters_[accepted_++ % kGreeters];
   if (greeter.connections() >= options_.max_connections / kGreeters + 1024) return;
-  if (!local) wire::tune_tcp(socket);
+  if (!local) tune_tcp(socket);
   greeter.add(std::make_shared<Greeting>(*this, std::move(socket), local));
 }
 
-bool Gate::begin_welcome(wire::Role role) {
+bool Gate::begin_welcome(Role role) {
   const Lock lock(mutex_);
-  const size_t extra = role == wire::Role::kPeer ? options_.peer_allowance() : 0;
+  const size_t extra = role == Role::kPeer ? options_.peer_allowance() : 0;
   if (options_.connections() + welcoming_ >= options_.max_connections + extra) return false;
   ++welcoming_;
   return true;
 }
 
-void Gate::end_welcome(Result<wire::Channel> channel, const wire::Hello& hello) {
+void Gate::end_welcome(Result<Channel> channel, const Hello& hello) {
   const Lock lock(mutex_);
   --welcoming_;
   if (channel.ok()) options_.admit(*std::move(channel), hello);
 }
 
-}  // namespace leasehold::node
+}  // namespace leasehold::wire

@@ -1,0 +1,1 @@
+leasehold_library(agent USES leasehold_wire)

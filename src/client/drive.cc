@@ -1,0 +1,120 @@
+#include "client/drive.h"
+
+#include "base/error.h"
+#include "rpc/executor.h"
+
+namespace leasehold::client {
+namespace {
+
+// A fetch that has been silent this long gets its turns all the same, since it may have to renew.
+constexpr Duration kAdvanceAfter = 10ms;
+// How long a node may take over each step of a handshake before the call looks at the map.
+constexpr Duration kDialPatience = 500ms;
+constexpr Duration kLeastDialPatience = 50ms;
+constexpr Duration kAskOthersAfter = 200ms;
+constexpr Duration kAskOthersEvery = 160ms;  // On average.
+constexpr Duration kAskOthersWhileParked = 2s;
+
+bool is_open(const Flow& flow) { return flow.lane->state == Lane::State::kOpen; }
+
+bool is_over(const Flow& flow) {
+  return flow.failure || (flow.lane->state != Lane::State::kOpening && flow.finished());
+}
+
+Duration patience_of(const Flow& flow) {
+  return is_open(flow) ? flow.patience
+                       : std::clamp(flow.patience, kLeastDialPatience, kDialPatience);
+}
+
+void give_up(Flow& flow, Errc code, std::string_view why) {
+  flow.failure = fail(code, "{}{}: {}", is_open(flow) ? "" : "cannot connect to ",
+                      flow.endpoint->address(), why);
+}
+
+void note_failure(Flow& flow, std::string_view why, Time now) {
+  give_up(flow, Errc::kUnavailable, why);
+  flow.patience < kDialPatience ? flow.endpoint->note_slow(now) : flow.endpoint->note_failure(now);
+}
+
+void advance(Flow& flow, Time now) {
+  flow.ready = false;
+  if (flow.incarnation != 0 && flow.incarnation != flow.lane->incarnation) {
+    flow.failure = fail(Errc::kLeaseInvalid, "{} has restarted", flow.endpoint->address());
+    return;
+  }
+  const std::optional<bool> moved = flow.advance(now);
+  if (!moved) return note_failure(flow, "the connection was closed", now);
+  if (*moved) flow.moved_at = now;
+}
+
+// The map may know why.
+void ask_others(Call& call, Flow& flow, Time now) {
+  call.held_up();
+  Router& router = call.core().router;
+  const Duration every = flow.parked ? kAskOthersWhileParked : kAskOthersEvery;
+  if (Duration(call.random()) % every < call.nap(now, flow.moved_at, kNever))
+    router.refresh(call, flow.endpoint);
+  const std::shared_ptr<const Routes> routes = router.current();
+  if (routes && routes->map.cluster != 0 && flow.role == wire::Role::kControl && !is_over(flow) && !routes->lists(*flow.endpoint, flow.lane->incarnation)) {
+    note_failure(flow, "it has left the cluster", now);
+  }
+}
+
+// `now` is a time since which its connection has been read.
+void check_silence(Call& call, Flow& flow, Time now) {
+  rpc::Connection& connection = flow.lane->connection;
+  flow.moved_at = connection.moved_at(flow);
+  const Duration silence = now - flow.moved_at;
+  if (silence < 1ms) return;
+  connection.on_silence(flow.moved_at, now);
+  if (flow.failure) return;
+  const bool late = is_open(flow) ? call.out_of_time(now, silence, flow.moved_at - flow.began_at)
+                                  : now >= std::max(call.deadline(), flow.began_at + 20ms);
+  if (late || silence >= patience_of(flow)) return note_failure(flow, "no answer", now);
+  if (is_open(flow) && silence >= kAskOthersAfter && !call.brief()) ask_others(call, flow, now);
+}
+
+}  // namespace
+
+void drive(Call& call, std::span<Flow* const> flows) {
+  const rpc::Reactor::Scope reactor;
+  rpc::Signal signal{rpc::Task::current()};
+  Time now = boot_time();
+  for (Flow* flow : flows) {
+    flow->signal = &signal;
+    flow->endpoint->attach(*reactor, *flow, now);
+  }
+  bool abandoned = false;
+  for (Time looked_at = now;;) {
+    now = boot_time();
+    const bool interrupted = call.interrupted(now);
+    Time until = kNever;
+    for (Flow* flow : flows) {
+      if (flow->lane == nullptr) continue;
+      const bool fetching = flow->role == wire::Role::kFetch;
+      if (is_open(*flow) && !is_over(*flow) &&
+          (flow->ready || (fetching && now - flow->moved_at >= kAdvanceAfter))) {
+        advance(*flow, now);
+      }
+      if (!is_over(*flow)) {
+        interrupted ? give_up(*flow, Errc::kInterrupted, "interrupted")
+                    : check_silence(call, *flow, looked_at);
+      }
+      if (flow->moved_at - flow->began_at > kAdvanceAfter) call.bytes_moved(flow->moved_at);
+      if (is_over(*flow)) {
+        abandoned |= flow->failure.has_value();
+        flow->lane->connection.detach(*flow, now);
+      } else {
+        until = std::min(until, now + call.nap(now, flow->moved_at, patience_of(*flow)));
+      }
+    }
+    if (until == kNever) break;
+    looked_at = reactor->wait(signal, until);
+  }
+  reactor->flush(now);
+  reactor->sweep();
+  if (abandoned && !call.brief()) call.core().keeper.wake();
+  if (!call.brief()) call.core().keeper.look_later();
+}
+
+}  // namespace leasehold::client

@@ -1,0 +1,1 @@
+leasehold_library(rpc USES leasehold_segment leasehold_wire)

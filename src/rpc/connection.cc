@@ -1,0 +1,266 @@
+#include "rpc/connection.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/error.h"
+#include "base/per_thread.h"
+#include "rpc/endpoint.h"
+#include "wire/socket.h"
+
+namespace leasehold::rpc {
+namespace {
+
+// How much to queue before sending. A node's ring takes less, so that the node starts sooner.
+constexpr uint64_t kWindow = 512 * kKiB;
+constexpr uint64_t kRingWindow = 32 * kKiB;
+// With a batch on top, this is within what a node lets one connection have waiting.
+constexpr size_t kMostRequests = 2048;
+// TCP tries ever more rarely after a cut, so a new connection is through sooner.
+constexpr Duration kResetAfter = 1s;
+constexpr Duration kSurelyOpenFor = 10ms;
+constexpr Duration kTrimAfter = 1s;
+
+struct Scratch {
+  std::vector<std::byte> bytes = std::vector<std::byte>(256 * kKiB);
+};
+
+}  // namespace
+
+void Connection::attach(Flow& flow, Time now) {
+  flow.lane = lane_to(*flow.endpoint, false);
+  flow.began_at = flow.moved_at = now;
+  flows_.push_back(&flow);
+  if (role_ == wire::Role::kFetch) take_turn(flow);
+}
+
+void Connection::detach(Flow& flow, Time now) {
+  Lane& lane = *std::exchange(flow.lane, nullptr);
+  std::erase(flows_, &flow);
+  const bool begun = turn_ == &flow && lane.state == Lane::State::kOpen && !flow.finished();
+  if (turn_ == &flow) end_turn();
+  if (flow.unanswered > 0) {
+    for (auto& [id, request] : requests_) {
+      if (request.flow == &flow) request.flow = nullptr;
+    }
+  }
+  // Only a request with a lasting effect has bytes that are not the connection's own.
+  const bool lasting = flow.effect == Effect::kLasting;
+  if (begun || (lasting && flow.queued_to > out_.sent())) {
+    close({Errc::kUnavailable, "another call gave up on the connection"}, false);
+  } else if (flow.unanswered > 0 && lane.state == Lane::State::kOpen &&
+             (lasting || (!flow.parked && now - lane.silent_since >= kResetAfter))) {
+    reset(lane);
+  }
+}
+
+Time Connection::moved_at(const Flow& flow) const {
+  const bool queued =
+      dialling() || (turn_ != nullptr && turn_ != &flow) || flow.queued_to > out_.sent();
+  const bool receiving = flows_.size() == 1 && frames_.within_frame();
+  return queued || receiving || (flow.sending() && flow.lane->state == Lane::State::kOpen)
+             ? std::max({flow.moved_at, moved_at_, turn_ != nullptr ? turn_->moved_at : Time(0)})
+             : flow.moved_at;
+}
+
+bool Connection::has_turn_free() const {
+  return turn_ == nullptr && requests_.size() < kMostRequests;
+}
+
+bool Connection::turn_is_of(const Task* task) const {
+  return turn_ != nullptr && turn_->signal->task == task;
+}
+
+bool Connection::take_turn(Flow& flow) {
+  if (turn_ == nullptr) turn_ = &flow;
+  return turn_ == &flow;
+}
+
+void Connection::end_turn() {
+  const Flow* const last = std::exchange(turn_, nullptr);
+  if (role_ == wire::Role::kControl && is_shared()) return;  // No flow waits for the turn there.
+  for (Flow* flow : flows_) {
+    if (flow == last || flow->ready || !flow->sending()) continue;
+    flow->moved_at = std::max(flow->moved_at, last->moved_at);
+    flow->wake();
+  }
+}
+
+bool Connection::has_room() {
+  return out_.size() < (has_rings() && !is_shared() ? kRingWindow : kWindow);
+}
+
+uint32_t Connection::begin_request(Flow& flow, uint32_t number) {
+  Lane& lane = *flow.lane;
+  do {
+    ++last_id_;
+  } while (last_id_ == 0 ||
+           !requests_.try_emplace(last_id_, Request{&flow, &lane, number, flow.effect}).second);
+  ++flow.unanswered;
+  if (lane.unanswered++ == 0) lane.silent_since = flow.moved_at;
+  begin_frames(lane, last_id_, flow.signal);
+  return last_id_;
+}
+
+bool Connection::flush(Time now) {
+  if (!has_output() || full_ || role_ == wire::Role::kFetch) return false;
+  const uint64_t before = out_.sent();
+  const std::optional<size_t> sent = out_.flush(channel_);
+  // A refusal may have come before the connection was closed.
+  if (!sent && !receive(now)) lose();
+  full_ = sent == 0 && !has_rings();
+  if (sent.value_or(0) == 0) return false;
+  moved_at_ = now;
+  for (Flow* flow : flows_) {
+    if (flow->queued_to > before) flow->moved_at = now;
+    if (!flow->ready && (flow->sending() ? has_room() : flow->finished())) flow->wake();
+  }
+  return true;
+}
+
+bool Connection::receive(Time now) {
+  if (closed_ || std::exchange(receiving_, true)) return false;
+  const absl::Cleanup done = [this] { receiving_ = false; };
+  std::array<std::byte, kKiB> spare;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  Scratch* const own = has_rings() ? nullptr : per_thread<Scratch>();
+  // A handler may release a lease, and so have this thread look at another connection.
+  std::vector<std::byte> scratch = own != nullptr ? std::move(own->bytes) : std::vector<std::byte>();
+  const std::optional<Bytes> bytes = channel_.peek(scratch.empty() ? spare : MutableBytes(scratch));
+  looked_at_ = now;
+  bool sound = bytes.has_value();
+  for (Bytes rest = bytes.value_or(Bytes()); sound && !rest.empty() && !closed_;) {
+    const std::optional<wire::Frame> frame = frames_.next(rest);
+    sound = frame ? dispatch(*frame, now) : !frames_.oversized();
+  }
+  if (!scratch.empty()) own->bytes = std::move(scratch);
+  if (!sound) lose();
+  if (!bytes || bytes->empty()) return false;
+  channel_.consume(*bytes, bytes->size());
+  moved_at_ = heard_at_ = now;
+  return true;
+}
+
+bool Connection::dispatch(const wire::Frame& frame, Time now) {
+  const auto found = requests_.find(frame.header.id);
+  if (frame.header.type != wire::Type::kReply || found == requests_.end())
+    return on_notice(frame, now);
+  const Request request = found->second;
+  requests_.erase(found);
+  Lane& lane = *request.lane;
+  --lane.unanswered;
+  lane.silent_since = now;
+  if (Flow* const flow = request.flow) {
+    --flow->unanswered;
+    flow->moved_at = now;
+    if (flow->releases != 0) lane.endpoint->releases.confirm(lane.id, std::exchange(flow->releases, 0));
+    flow->on_reply(request.number, frame, now);
+    if (flow->finished()) flow->wake();
+  } else if (request.effect == Effect::kLease && frame.header.status == wire::Status::kOk) {
+    wire::Release release;
+    wire::Decoder{frame.body}(release.token);
+    lane.endpoint->releases.add({&release, 1}, now);
+    if (turn_ == nullptr) lane.add_releases(false);
+  }
+  return true;
+}
+
+pollfd Connection::interest() {
+  if (closed_) return {.fd = -1};
+  const bool sending = !has_rings() && (!out_.empty() || (role_ == wire::Role::kFetch &&
+                                                          turn_ != nullptr && turn_->sending()));
+  return {channel_.fd(), static_cast<int16_t>(sending ? POLLIN | POLLOUT : POLLIN)};
+}
+
+bool Connection::prepare_to_sleep() {
+  return closed_ || !has_rings() || channel_.rings()->prepare_to_sleep(true, !out_.empty());
+}
+
+bool Connection::on_polled(int16_t events, Time now) {
+  if (has_rings()) {
+    channel_.rings()->cancel_sleep();
+    const bool there = events == 0 || channel_.answer_doorbell();
+    const bool moved = receive(now);
+    if (!there && !moved) lose();
+    return moved;
+  }
+  if (events == 0) return false;
+  if (role_ == wire::Role::kFetch && turn_ != nullptr) {
+    turn_->wake();
+    return true;
+  }
+  if ((events & POLLOUT) != 0) full_ = false;
+  return (events & ~POLLOUT) != 0 ? receive(now) : flush(now);
+}
+
+void Connection::rest() {
+  trimmed_ = full_ = false;
+  // The node may yet read the end of a put that it has refused, but ignores it.
+  if (requests_.empty()) channel_.note_all_received();
+  if (out_.empty()) return;
+  // The next call to take it will send them, and this has the keeper make one.
+  for_each_lane([](Lane& lane) { lane.endpoint->releases.send_again(lane.id); });
+}
+
+// A write into a connection that has died cannot be told from one that the node applied.
+bool Connection::still_usable(Time now) {
+  if (std::chrono::abs(now - std::max(moved_at_, looked_at_)) >= kSurelyOpenFor) on_polled(POLLIN, now);
+  return !closed_;
+}
+
+Duration Connection::tidy(Time now) {
+  const Duration idle = now - moved_at_;
+  bool releasing = false;
+  for_each_lane([&](Lane& lane) { releasing |= !lane.endpoint->releases.empty(); });
+  if (!requests_.empty() || (releasing && now - std::max(moved_at_, looked_at_) > kTrimAfter))
+    on_polled(POLLIN, now);
+  flush(now);
+  if (idle > kTrimAfter && !std::exchange(trimmed_, true)) channel_.trim();
+  // A late grant holds memory until it has been read.
+  const bool granting = std::any_of(requests_.begin(), requests_.end(), [](const auto& entry) {
+    return entry.second.effect == Effect::kLease;
+  });
+  return granting ? idle / 4 : idle <= 2 * kTrimAfter ? kTrimAfter / 2 : kNever;
+}
+
+void Connection::begin_opening(Lane& lane) {
+  static std::atomic<uint64_t> lanes{0};
+  lane.id = ++lanes;
+  lane.state = Lane::State::kOpening;
+}
+
+void Connection::opened(Lane& lane, uint64_t incarnation, uint64_t ticks, Time now) {
+  lane.state = Lane::State::kOpen;
+  lane.incarnation = incarnation;
+  lane.note_ticks(ticks, now);
+  lane.endpoint->note_incarnation(incarnation);
+  for (Flow* flow : flows_) {
+    if (flow->lane != &lane) continue;
+    flow->began_at = flow->moved_at = now;
+    flow->wake();
+  }
+}
+
+void Connection::close_lane(Lane& lane, const Error& why, bool nodes_fault) {
+  const Lane::State was = std::exchange(lane.state, Lane::State::kClosed);
+  if (was == Lane::State::kClosed) return;
+  lane.endpoint->releases.send_again(lane.id);
+  lane.unanswered = 0;
+  absl::erase_if(requests_, [&](const auto& entry) { return entry.second.lane == &lane; });
+  for (Flow* flow : flows_) {
+    if (flow->lane != &lane || flow->failure || (was == Lane::State::kOpen && flow->finished())) continue;
+    flow->failure = fail(why.code, "{}{}: {}", was == Lane::State::kOpen ? "" : "cannot connect to ",
+                         lane.endpoint->address(), why.message);
+    flow->unanswered = 0;
+    flow->wake();
+    if (nodes_fault) lane.endpoint->note_failure(boot_time());
+  }
+}
+
+void Connection::close(const Error& why, bool nodes_fault) {
+  if (std::exchange(closed_, true)) return;
+  wire::hang_up(channel_.fd());
+  for_each_lane([&](Lane& lane) { close_lane(lane, why, nodes_fault); });
+}
+
+void Connection::lose() { close({Errc::kUnavailable, "the connection was closed"}, !is_shared()); }
+
+}  // namespace leasehold::rpc

@@ -1,0 +1,86 @@
+#include "rpc/endpoint.h"
+
+#include "base/error.h"
+#include "rpc/agent_link.h"
+#include "rpc/node_connection.h"
+
+namespace leasehold::rpc {
+namespace {
+
+constexpr Duration kGiveUpReleases = 60s;  // Expiry has taken over by then, or will.
+
+}  // namespace
+
+void Endpoint::use_agent(AgentLink* agent, size_t place) {
+  place_ = place;
+  agent_ = agent;
+}
+
+Connection* Endpoint::agent_connection(Reactor& reactor, bool may_dial, Time now) {
+  AgentLink* const agent = agent_.load(std::memory_order_relaxed);
+  return agent != nullptr ? agent->connection(reactor, place_, may_dial, now) : nullptr;
+}
+
+void Endpoint::attach(Reactor& reactor, Flow& flow, Time now) {
+  Connection* connection = flow.by_agent ? agent_connection(reactor, true, now) : nullptr;
+  flow.by_agent = connection != nullptr;
+  if (flow.effect == Effect::kLease && last_by_agent_.load(std::memory_order_relaxed) != flow.by_agent)
+    last_by_agent_ = flow.by_agent;
+  if (connection == nullptr) connection = reactor.find(pool(flow.role), true, now);
+  if (connection == nullptr) {
+    auto dial = std::make_unique<Dial>(flow.role, transport_, credentials_);
+    if (const Result<> begun = dial->begin(address_, id_, now); !begun.ok()) {
+      flow.failure = fail(begun.error().code, "cannot connect to {}: {}", address_, begun.error().message);
+      return note_failure(now);
+    }
+    connection = &reactor.adopt(std::make_unique<NodeConnection>(*this, std::move(dial), now));
+  }
+  connection->attach(flow, now);
+}
+
+Lane* Endpoint::open_lane(Reactor& reactor, Time now) {
+  Connection* connection = last_by_agent_ ? agent_connection(reactor, false, now) : nullptr;
+  if (Lane* lane = connection != nullptr ? connection->lane_to(*this, true) : nullptr) return lane;
+  connection = reactor.find(control_, false, now);
+  return connection != nullptr ? connection->lane_to(*this, true) : nullptr;
+}
+
+Duration Endpoint::tidy(Time now) {
+  releases.forget(now - kGiveUpReleases);
+  return std::min(control_.tidy(now), fetch_.tidy(now));
+}
+
+void Endpoint::retire() {
+  control_.clear();
+  fetch_.clear();
+  releases.forget(kNever);
+}
+
+void Endpoint::adopt_connection(Endpoint& seed) {
+  if (id_ == 0 || seed.id_ != 0 || seed.address_ != address_ || seed.answering_node_ != id_) return;
+  std::unique_ptr<Connection> connection = seed.control_.take(false, boot_time());
+  const Lane* const lane = connection ? connection->lane_to(seed, true) : nullptr;
+  // Of several, an older one may be to a node that was there before.
+  if (lane == nullptr || lane->incarnation != seed.incarnation_) return;
+  answering_node_ = id_;
+  incarnation_ = lane->incarnation;
+  {
+    const Lock lock(mutex_);
+    segment_ = lane->segment;
+  }
+  static_cast<NodeConnection&>(*connection).move_to(*this);
+  Pool::give_back(std::move(connection));
+}
+
+Result<std::shared_ptr<const segment::Reader>> Endpoint::map_segment(Fd file,
+                                                                     uint64_t incarnation) {
+  const Lock lock(mutex_);
+  std::shared_ptr<const segment::Reader> segment = segment_.lock();
+  if (segment && segment->alive(incarnation)) return segment;
+  auto opened = segment::Reader::open(std::move(file));
+  LH_TRY(opened);
+  segment_ = segment = *opened;
+  return segment;
+}
+
+}  // namespace leasehold::rpc

@@ -1,0 +1,89 @@
+// One node as a client knows it: its address, the ways to it, and how it has answered of late. Any
+// thread may use it.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "leasehold/client.h"
+#include "rpc/reactor.h"
+#include "rpc/releases.h"
+#include "wire/dial.h"
+
+namespace leasehold::rpc {
+
+class AgentLink;
+
+class Endpoint {
+ public:
+  // `id` is the node that must answer at that address, or 0 for any.
+  Endpoint(std::string address, NodeId id, const wire::Credentials& credentials,
+           Transport transport)
+      : address_(std::move(address)), id_(id), credentials_(credentials), transport_(transport) {}
+
+  const std::string& address() const { return address_; }
+  NodeId id() const { return id_; }
+  Transport transport() const { return transport_; }
+
+  // Gives the flow a lane, which may still have to open, or else a failure.
+  void attach(Reactor& reactor, Flow& flow, Time now);
+  // One that can take frames now, by the way that the last request went. It may be null.
+  Lane* open_lane(Reactor& reactor, Time now);
+  // Requests that allow it go through the agent from now on. Null ends that.
+  void use_agent(AgentLink* agent, size_t place);
+
+  // For the keeper. Gives how long until there may be more to do.
+  Duration tidy(Time now);
+  void retire();
+  // Takes over the connection that fetched the map from `seed`, if that is this node by the same
+  // address.
+  void adopt_connection(Endpoint& seed);
+
+  // Reads prefer another copy for a while after a failure.
+  void note_failure(Time now) { failed_at_ = now.count(); }
+  Time failed_at() const { return Time(failed_at_.load(std::memory_order_relaxed)); }
+  bool suspect(Time now) const { return std::chrono::abs(now - failed_at()) < 3s; }
+  // And for a shorter while after a reply that was much later than others.
+  void note_slow(Time now) { slow_at_ = now.count(); }
+  bool slow(Time now) const {
+    return std::chrono::abs(now - Time(slow_at_.load(std::memory_order_relaxed))) < 1s;
+  }
+
+  uint64_t incarnation() const { return incarnation_; }
+  NodeId answering_node() const { return answering_node_; }
+  bool replaced() const { return id_ != 0 && answering_node_ != 0 && answering_node_ != id_; }
+
+  // For its connections.
+  Pool& pool(wire::Role role) { return role == wire::Role::kFetch ? fetch_ : control_; }
+  void note_incarnation(uint64_t incarnation) { incarnation_ = incarnation; }
+  void note_answering_node(NodeId node) {
+    if (node != 0) answering_node_ = node;
+  }
+  // All of them share one mapping.
+  Result<std::shared_ptr<const segment::Reader>> map_segment(Fd file, uint64_t incarnation);
+
+  Releases releases;
+
+ private:
+  Connection* agent_connection(Reactor& reactor, bool may_dial, Time now);
+
+  const std::string address_;
+  const NodeId id_;
+  const wire::Credentials& credentials_;
+  const Transport transport_;
+
+  std::atomic<int64_t> failed_at_{INT64_MIN / 2};
+  std::atomic<int64_t> slow_at_{INT64_MIN / 2};
+  std::atomic<uint64_t> incarnation_{0};
+  std::atomic<NodeId> answering_node_{0};
+  std::atomic<AgentLink*> agent_{nullptr};
+  std::atomic<size_t> place_{0};
+  std::atomic<bool> last_by_agent_{false};
+
+  Mutex mutex_;
+  std::weak_ptr<const segment::Reader> segment_ ABSL_GUARDED_BY(mutex_);
+  Pool control_;
+  Pool fetch_;
+};
+
+}  // namespace leasehold::rpc

@@ -1,0 +1,71 @@
+// One call's business with one node. A connection carries many at once.
+#pragma once
+
+#include <optional>
+
+#include "base/clock.h"
+#include "leasehold/result.h"
+#include "wire/frame_reader.h"
+
+namespace leasehold::rpc {
+
+class Endpoint;
+class Task;
+struct Lane;
+
+// Wakes a call that waits for its flows.
+struct Signal {
+  Task* task = nullptr;  // Null for a plain thread.
+  bool raised = false;
+
+  void raise();
+};
+
+// What giving a request up takes.
+enum class Effect : uint8_t {
+  kLasting,  // It must not arrive late, or the node holds something for it: the lane is reset.
+  kLease,    // The reply begins with a token, which is released.
+  kNone,
+};
+
+class Flow {
+ public:
+  explicit Flow(Endpoint& endpoint) : endpoint(&endpoint) {}
+  Flow(Flow&&) = default;
+  Flow& operator=(Flow&&) = default;
+  virtual ~Flow() = default;
+
+  // Does what it can without waiting. Gives whether anything moved, or nothing if the lane failed.
+  virtual std::optional<bool> advance(Time now) = 0;
+  // It must not wait. `number` is what was given to Connection::begin_request().
+  virtual void on_reply(uint32_t /*number*/, const wire::Frame& /*frame*/, Time /*now*/) {}
+  virtual bool finished() const = 0;
+  // Whether it has more to queue.
+  virtual bool sending() const = 0;
+
+  void wake() {
+    ready = true;
+    signal->raise();
+  }
+
+  Endpoint* endpoint;
+  // A fetch has its connection to itself, and reads it.
+  wire::Role role = wire::Role::kControl;
+  Effect effect = Effect::kLasting;
+  bool by_agent = false;       // It may go through the host's agent.
+  bool parked = false;         // The node may well be silent, since it waits for something.
+  uint64_t incarnation = 0;    // If set, only that process will do.
+  Duration patience = kNever;  // How much silence to bear, where there is another copy to ask.
+
+  Lane* lane = nullptr;  // While it is attached to a connection.
+  Signal* signal = nullptr;
+  std::optional<Error> failure;
+  bool ready = true;        // advance() may have something to do.
+  uint64_t queued_to = 0;   // The place of its last byte in the connection's output.
+  uint64_t releases = 0;    // A reply confirms them up to this mark. See Releases.
+  uint32_t unanswered = 0;
+  Time began_at{0};
+  Time moved_at{0};
+};
+
+}  // namespace leasehold::rpc

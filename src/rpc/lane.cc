@@ -1,0 +1,61 @@
+#include "rpc/lane.h"
+
+#include "rpc/connection.h"
+#include "rpc/endpoint.h"
+
+namespace leasehold::rpc {
+namespace {
+
+constexpr size_t kDirectBytes = 4 * kKiB;
+constexpr size_t kReleasesInARun = 1024;
+// A node's ticks lag its clock, and its clock may be slower than this one.
+constexpr Duration kTicksLag = 1s;
+constexpr int kRateTolerance = 500;
+
+}  // namespace
+
+Lane::Lane(Connection& connection, Endpoint& endpoint)
+    : connection(connection), endpoint(&endpoint), out(connection.out()) {}
+
+// Into a node's ring, the value goes in one pass with its checksum. It goes past this core's cache,
+// which the node would otherwise have to fetch it from. A last byte is always queued, so that the
+// flush which follows publishes the rest, or waits for room.
+void Lane::add_value(Bytes bytes) {
+  if (segment && bytes.size() >= kDirectBytes) {
+    wire::Rings& rings = *connection.channel().rings();
+    out.flush(connection.channel());
+    const MutableBytes room = out.empty() ? rings.room(bytes.size() - 1) : MutableBytes();
+    sending.chunker.add(bytes.first(room.size()), room.data());
+    rings.add(room.size());
+    sending.bytes += room.size();
+    bytes = bytes.subspan(room.size(), out.empty() ? 1 : 0);
+  }
+  sending.chunker.add(bytes);
+  out.borrow(bytes, true);
+  sending.bytes += bytes.size();
+}
+
+uint64_t Lane::add_releases(bool before_request) {
+  Releases::List due;
+  const uint64_t mark = endpoint->releases.send_on(id, before_request, due);
+  for (size_t first = 0; first < due.size(); first += kReleasesInARun) {
+    connection.begin_frames(*this);
+    for (size_t i = first; i < std::min(due.size(), first + kReleasesInARun); ++i)
+      wire::append_request(out.text(), 0, due[i]);
+    connection.end_frames();
+  }
+  return mark;
+}
+
+void Lane::note_ticks(uint64_t heard, Time now) {
+  if (heard == 0) return;  // The agent has answered in the node's stead.
+  ticks_ = heard;
+  ticks_at_ = now;
+}
+
+uint64_t Lane::ticks(Time now, Duration tick) const {
+  const Duration since = std::max<Duration>(now - ticks_at_ - kTicksLag, 0s);
+  return ticks_ + (since - since / kRateTolerance) / tick;
+}
+
+}  // namespace leasehold::rpc

@@ -1,0 +1,52 @@
+// An ordered stream of requests to one process of one node. A connection to a node has one, and a
+// connection to the host's agent has one for each node.
+#pragma once
+
+#include <memory>
+
+#include "base/checksum.h"
+#include "base/clock.h"
+#include "segment/reader.h"
+#include "wire/channel.h"
+
+namespace leasehold::rpc {
+
+class Connection;
+class Endpoint;
+
+struct Lane {
+  enum class State : uint8_t { kClosed, kOpening, kOpen };
+
+  Lane(Connection& connection, Endpoint& endpoint);
+
+  // Queues or sends the front of the value that is being sent, and checksums it.
+  void add_value(Bytes bytes);
+  // Queues the endpoint's releases that are due. See Releases::send_on().
+  uint64_t add_releases(bool before_request);
+
+  void note_ticks(uint64_t heard, Time now);
+  // The node's sequence clock as of a moment ago, judged from when it was last heard.
+  uint64_t ticks(Time now, Duration tick) const;
+
+  Connection& connection;
+  Endpoint* endpoint;
+  wire::OutQueue& out;
+  State state = State::kClosed;
+  uint64_t id = 0;  // New at each opening, and unique in the process.
+  uint64_t incarnation = 0;
+  std::shared_ptr<const segment::Reader> segment;  // Null over TCP.
+  uint32_t unanswered = 0;
+  Time silent_since{0};  // If anything is unanswered.
+  // How much of the value that is being sent has been queued.
+  struct Sending {
+    bool begun = false;
+    uint64_t bytes = 0;
+    Chunker chunker;
+  } sending;
+
+ private:
+  uint64_t ticks_ = 0;
+  Time ticks_at_{0};
+};
+
+}  // namespace leasehold::rpc

@@ -1,0 +1,94 @@
+#include "rpc/node_connection.h"
+
+#include "base/error.h"
+#include "rpc/endpoint.h"
+#include "wire/socket.h"
+
+namespace leasehold::rpc {
+
+NodeConnection::NodeConnection(Endpoint& endpoint, std::unique_ptr<Dial> dial, Time now)
+    : Connection(endpoint.pool(dial->role()), dial->role(), now),
+      dial_(std::move(dial)),
+      lane_(*this, endpoint) {
+  begin_opening(lane_);
+}
+
+NodeConnection::~NodeConnection() { lane_.endpoint->releases.send_again(lane_.id); }
+
+void NodeConnection::move_to(Endpoint& endpoint) {
+  pool_ = &endpoint.pool(role_);
+  lane_.endpoint = &endpoint;
+}
+
+Lane* NodeConnection::lane_to(Endpoint& /*endpoint*/, bool only_open) {
+  return only_open && dialling() ? nullptr : &lane_;
+}
+
+pollfd NodeConnection::interest() {
+  return dialling() ? pollfd{dial_->fd(), POLLIN} : Connection::interest();
+}
+
+bool NodeConnection::on_polled(int16_t events, Time now) {
+  if (!dialling()) return Connection::on_polled(events, now);
+  if (events == 0) return false;
+  moved_at_ = now;
+  if (const Result<> advanced = advance_dial(now); !advanced.ok()) {
+    dial_.reset();
+    close(advanced.error(), true);
+  }
+  return true;
+}
+
+Result<> NodeConnection::advance_dial(Time now) {
+  Endpoint& endpoint = *lane_.endpoint;
+  const Result<bool> finished = dial_->advance(now);
+  endpoint.note_answering_node(dial_->answering_node());
+  LH_TRY(finished);
+  if (!*finished) return {};
+  const std::unique_ptr<Dial> dial = std::move(dial_);
+  if (dial->local) {
+    // A node elsewhere, or one whose memory this process may not or cannot map, is reached by TCP.
+    Result<> mapped = map_rings(*std::move(dial->local));
+    if (!mapped.ok() &&
+        (endpoint.transport() == Transport::kShm || mapped.error().code == Errc::kUnavailable))
+      return mapped;
+  }
+  if (role_ == wire::Role::kFetch) wire::outlast_cuts(dial->tcp.socket);
+  if (!lane_.segment) channel_ = wire::Channel(std::move(dial->tcp.socket));
+  opened(lane_, dial->tcp.welcome.incarnation, dial->tcp.welcome.ticks, now);
+  return {};
+}
+
+Result<> NodeConnection::map_rings(Result<wire::Dialed> dialed) {
+  LH_TRY(dialed);
+  if (dialed->files.size() != 2)
+    return Error{Errc::kUnavailable, "no shared memory came; is this process out of files?"};
+  Result<wire::Rings> rings = wire::Rings::map(dialed->files[0], wire::Side::kClient);
+  LH_TRY(rings);
+  auto segment = lane_.endpoint->map_segment(std::move(dialed->files[1]), dialed->welcome.incarnation);
+  LH_TRY(segment);
+  lane_.segment = *std::move(segment);
+  channel_ = wire::Channel(std::move(dialed->socket), std::move(*rings));
+  return {};
+}
+
+// A connection to a dead node would keep its segment in memory.
+bool NodeConnection::hopeless(Time now) const {
+  return dialling() ? dial_->hopeless(now)
+                    : lane_.segment && !lane_.segment->alive(lane_.incarnation);
+}
+
+bool NodeConnection::still_usable(Time now) {
+  return !hopeless(now) && (dialling() || Connection::still_usable(now));
+}
+
+Duration NodeConnection::tidy(Time now) {
+  if (hopeless(now)) reset(lane_);
+  return closed() || dialling() ? kNever : Connection::tidy(now);
+}
+
+void NodeConnection::reset(Lane& /*lane*/) {
+  close({Errc::kUnavailable, "another call gave up on the connection"}, false);
+}
+
+}  // namespace leasehold::rpc

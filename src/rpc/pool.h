@@ -1,0 +1,33 @@
+// Connections to one place that no thread is using. Any thread may use it.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/mutex.h"
+
+namespace leasehold::rpc {
+
+class Connection;
+
+class Pool {
+ public:
+  Pool();
+  ~Pool();
+
+  // The one that was used last, or null. With `may_wait`, it may be one that is being dialled. That
+  // keeps its place in the queue of a node that is slow to greet: starting again would add to the
+  // node's work, and a crowd of clients that did so would keep each other out.
+  std::unique_ptr<Connection> take(bool may_wait, Time now);
+  static void give_back(std::unique_ptr<Connection> connection);
+  // Drops the dead, and has the rest do their chores. Gives how long until there may be more.
+  Duration tidy(Time now);
+  void clear();
+
+ private:
+  Mutex mutex_;
+  std::vector<std::unique_ptr<Connection>> idle_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace leasehold::rpc

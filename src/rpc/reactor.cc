@@ -1,0 +1,121 @@
+#include "rpc/reactor.h"
+
+#include "rpc/executor.h"
+#include "wire/spinner.h"
+
+namespace leasehold::rpc {
+namespace {
+
+// Of one pool. Past this, a call waits for its turn on one of them.
+constexpr size_t kMostConnections = 8;
+// Polling rings takes no system calls, so it can last as long as a whole batch does.
+constexpr Duration kRingBudget = 1ms;
+// The clock may be stepped meanwhile, and the kernel's timers do not count a suspend.
+constexpr Duration kLongestSleep = 2s;
+
+thread_local Reactor* current_reactor = nullptr;
+
+using Sockets = absl::InlinedVector<pollfd, 16>;
+
+void poll_for(Sockets& sockets, Duration wait) {
+  const timespec limit{wait / 1s, (wait % 1s).count()};
+  ppoll(sockets.data(), sockets.size(), &limit, nullptr);
+}
+
+}  // namespace
+
+void Signal::raise() {
+  if (!std::exchange(raised, true) && task != nullptr) task->unpark();
+}
+
+Reactor::Scope::Scope() : reactor_(current_reactor) {
+  if (reactor_ == nullptr) reactor_ = current_reactor = &own_.emplace();
+}
+
+Reactor::Scope::~Scope() {
+  if (own_) current_reactor = nullptr;
+}
+
+Reactor::~Reactor() {
+  for (std::unique_ptr<Connection>& connection : connections_) Pool::give_back(std::move(connection));
+}
+
+Connection* Reactor::find(Pool& pool, bool may_wait, Time now) {
+  Connection* least_used = nullptr;
+  size_t taken = 0;
+  for (const std::unique_ptr<Connection>& each : connections_) {
+    if (&each->pool() != &pool || each->closed() || (each->dialling() && !may_wait)) continue;
+    if (each->has_turn_free()) return each.get();
+    // A call that is made in the middle of another cannot wait for that one.
+    if (each->turn_is_of(Task::current())) continue;
+    ++taken;
+    if (least_used == nullptr || each->flows() < least_used->flows()) least_used = each.get();
+  }
+  if (may_wait && taken >= kMostConnections) return least_used;
+  std::unique_ptr<Connection> idle = pool.take(may_wait, now);
+  return idle ? &adopt(std::move(idle)) : nullptr;
+}
+
+Connection& Reactor::adopt(std::unique_ptr<Connection> connection) {
+  return *connections_.emplace_back(std::move(connection));
+}
+
+void Reactor::flush(Time now) {
+  for (const std::unique_ptr<Connection>& connection : connections_) connection->flush(now);
+}
+
+// A handler may release a lease, and so add a connection.
+void Reactor::turn(Time until, const bool& awake, const Fd& bell) {
+  thread_local wire::Spinner spinner;
+  const Time now = looked_at_ = boot_time();
+  bool moved = false;
+  bool only_rings = true;
+  // NOLINTNEXTLINE(modernize-loop-convert)
+  for (size_t i = 0; i < connections_.size(); ++i) {
+    Connection& connection = *connections_[i];
+    connection.flush(now);
+    if (connection.has_rings()) moved |= connection.receive(now);
+    only_rings &= connection.has_rings();
+  }
+  bool sleep = !moved && !awake && until > now &&
+               (connections_.empty() ||
+                !spinner.spin(now, only_rings ? kRingBudget : wire::Spinner::kBudget));
+  if (sleep || !only_rings) {
+    Sockets sockets;
+    const bool may_sleep = sleep;
+    for (const std::unique_ptr<Connection>& connection : connections_) {
+      sockets.push_back(connection->interest());
+      if (may_sleep) sleep &= connection->prepare_to_sleep();
+    }
+    sockets.push_back({bell.get(), POLLIN});
+    const Duration wait = sleep ? std::min(until - now, kLongestSleep) : 0s;
+    poll_for(sockets, wait);
+    const Time woken = sleep ? boot_time() : now;
+    looked_at_ = std::min(woken, now + wait);
+    for (size_t i = 0; i + 1 < sockets.size(); ++i)
+      moved |= connections_[i]->on_polled(sockets[i].revents, woken);
+  }
+  if (moved || awake) spinner.worked();
+}
+
+Time Reactor::wait(Signal& signal, Time until) {
+  if (signal.task != nullptr) {
+    signal.task->park(signal.raised ? Time(0) : until);
+  } else {
+    do {
+      turn(until, signal.raised);
+    } while (!signal.raised && looked_at_ < until && until - looked_at_ < kLongestSleep);
+  }
+  signal.raised = false;
+  return looked_at_;
+}
+
+void Reactor::sweep() {
+  for (std::unique_ptr<Connection>& connection : connections_) {
+    if (connection->flows() == 0 && !connection->has_output()) Pool::give_back(std::move(connection));
+  }
+  connections_.erase(std::remove(connections_.begin(), connections_.end(), nullptr),
+                     connections_.end());
+}
+
+}  // namespace leasehold::rpc

@@ -1,0 +1,60 @@
+// The connections that one thread is using, and the one place where it waits for them.
+//
+// Invariant: a connection is either in its pool or in one reactor, so using it takes no lock and no
+// reply passes between threads. All the calls of that thread share it.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+
+#include "rpc/connection.h"
+
+namespace leasehold::rpc {
+
+class Reactor {
+ public:
+  class Scope;
+
+  Reactor() = default;
+  Reactor(const Reactor&) = delete;
+  Reactor& operator=(const Reactor&) = delete;
+  ~Reactor();
+
+  // An open connection of that pool which can take a request now, or one that is being dialled if
+  // `may_wait`. Null if a new one should be made.
+  Connection* find(Pool& pool, bool may_wait, Time now);
+  Connection& adopt(std::unique_ptr<Connection> connection);
+
+  void flush(Time now);
+  // Sends and receives what it can. It first sleeps, unless something has set `awake`, until there
+  // is something to do, `bell` is readable, or `until`.
+  void turn(Time until, const bool& awake, const Fd& bell = {});
+  // Returns once `signal` is raised, or at `until`. It may return early. It gives a time after
+  // which every connection was looked at.
+  Time wait(Signal& signal, Time until);
+  // Gives back the connections that no call is using. A handler of a reply must not call it.
+  void sweep();
+
+ private:
+  absl::InlinedVector<std::unique_ptr<Connection>, 8> connections_;
+  Time looked_at_{0};
+};
+
+// The thread's reactor, which lasts as long as its outermost scope.
+class Reactor::Scope {
+ public:
+  Scope();
+  Scope(const Scope&) = delete;
+  Scope& operator=(const Scope&) = delete;
+  ~Scope();
+
+  Reactor* operator->() const { return reactor_; }
+  Reactor& operator*() const { return *reactor_; }
+
+ private:
+  std::optional<Reactor> own_;
+  Reactor* reactor_;
+};
+
+}  // namespace leasehold::rpc

@@ -1,0 +1,68 @@
+#include "rpc/releases.h"
+
+namespace leasehold::rpc {
+namespace {
+
+constexpr size_t kMostRemembered = 1 << 20;  // Of each kind. Expiry ends the leases of the rest.
+
+}  // namespace
+
+void Releases::recount() {
+  size_.store(unsent_.size() + sent_.size(), std::memory_order_relaxed);
+}
+
+void Releases::add(std::span<const wire::Release> releases, Time now) {
+  const Lock lock(mutex_);
+  if (unsent_.size() >= kMostRemembered) return;
+  for (const wire::Release& release : releases) unsent_.push_back({release, now});
+  recount();
+}
+
+uint64_t Releases::send_on(uint64_t lane, bool before_request, List& due) {
+  if (empty()) return 0;
+  const Lock lock(mutex_);
+  const uint64_t mark = ++marks_;
+  for (size_t i = 0; before_request && i < sent_.size(); ++i) {
+    if (!sent_[i].release.verified || sent_[i].lane == lane) continue;
+    due.push_back(sent_[i].release);
+    sent_[i].lane = lane;
+    sent_[i].mark = mark;
+  }
+  for (const Entry& entry : unsent_) {
+    due.push_back(entry.release);
+    if (sent_.size() < kMostRemembered) sent_.push_back({entry.release, entry.added_at, lane, mark});
+  }
+  unsent_.clear();
+  recount();
+  return mark;
+}
+
+void Releases::confirm(uint64_t lane, uint64_t mark) {
+  const Lock lock(mutex_);
+  std::erase_if(sent_, [&](const Entry& each) { return each.lane == lane && each.mark <= mark; });
+  recount();
+}
+
+void Releases::send_again(uint64_t lane) {
+  const Lock lock(mutex_);
+  const auto lost = [&](const Entry& each) { return each.lane == lane; };
+  std::copy_if(sent_.begin(), sent_.end(), std::back_inserter(unsent_), lost);
+  std::erase_if(sent_, lost);
+}
+
+void Releases::forget(Time cutoff) {
+  if (empty()) return;
+  const Lock lock(mutex_);
+  const auto old = [&](const Entry& each) { return each.added_at < cutoff; };
+  std::erase_if(unsent_, old);
+  std::erase_if(sent_, old);
+  recount();
+}
+
+bool Releases::has_unsent() const {
+  if (empty()) return false;
+  const Lock lock(mutex_);
+  return !unsent_.empty();
+}
+
+}  // namespace leasehold::rpc

@@ -1,0 +1,50 @@
+// The releases that one node is not yet known to have. Any thread may use it.
+//
+// Invariant: a release is remembered until a later reply on its lane shows that the node has read
+// it, and is sent again if that lane is lost. A repeat is harmless.
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/mutex.h"
+#include "wire/messages.h"
+
+namespace leasehold::rpc {
+
+class Releases {
+ public:
+  using List = absl::InlinedVector<wire::Release, 8>;
+
+  void add(std::span<const wire::Release> releases, Time now);
+  // Adds to `due` those that are unsent, and gives the mark that a later reply on `lane` confirms.
+  // Before a request, it also adds the verified ones that went by other lanes, so that the request
+  // cannot overtake a read that has been counted.
+  uint64_t send_on(uint64_t lane, bool before_request, List& due);
+  void confirm(uint64_t lane, uint64_t mark);
+  void send_again(uint64_t lane);
+  // Forgets those from before `cutoff`.
+  void forget(Time cutoff);
+
+  bool empty() const { return size_.load(std::memory_order_relaxed) == 0; }
+  bool has_unsent() const;
+
+ private:
+  struct Entry {
+    wire::Release release;
+    Time added_at;
+    uint64_t lane = 0;
+    uint64_t mark = 0;
+  };
+
+  void recount() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  mutable Mutex mutex_;
+  std::vector<Entry> unsent_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Entry> sent_ ABSL_GUARDED_BY(mutex_);
+  uint64_t marks_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::atomic<size_t> size_{0};
+};
+
+}  // namespace leasehold::rpc

@@ -1,0 +1,57 @@
+// Accepts connections and runs the handshake, on threads of its own, so that fetch connections can
+// open while the control threads are busy. Nothing passes it without proving the secret.
+#pragma once
+
+#include <deque>
+
+#include "base/mutex.h"
+#include "wire/loop.h"
+#include "wire/messages.h"
+#include "wire/socket.h"
+
+namespace leasehold::wire {
+
+class Gate {
+ public:
+  struct Options {
+    std::string secret;
+    NodeId node = 0;
+    uint64_t incarnation = 0;
+    std::string local_name;  // Of the abstract socket. The default is made from the incarnation.
+    int segment_file = -1;   // Read-only. Local clients get a copy after their rings, if it is set.
+    uint64_t reply_ring = Rings::kUsualReplyBytes;
+    size_t max_connections = 0;
+    std::function<size_t()> connections;
+    // How many more the peers may have, so that clients cannot keep them out.
+    std::function<size_t()> peer_allowance = [] { return 0; };
+    std::function<uint64_t()> ticks = [] { return 0; };
+    std::function<void(Channel, const Hello&)> admit;  // One call at a time.
+  };
+
+  // `tcp` is a bound socket, or empty for a gate that is only local.
+  static Result<std::unique_ptr<Gate>> open(Fd tcp, Options options);
+  explicit Gate(Options options);
+  ~Gate();
+
+ private:
+  class Greeting;
+
+  void accept_all();
+  void accept_one(const Fd& listener, bool local);
+  // Holds one of the `max_connections` while a welcome is sent. Each true needs one end_welcome().
+  bool begin_welcome(Role role);
+  void end_welcome(Result<Channel> channel, const Hello& hello);
+
+  Options options_;
+  LocalSocket local_socket_;
+  Fd tcp_;
+  Fd local_;
+  Fd stop_;
+  Mutex mutex_;
+  size_t welcoming_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::deque<Loop> greeters_;
+  size_t accepted_ = 0;
+  std::thread acceptor_;
+};
+
+}  // namespace leasehold::wire
