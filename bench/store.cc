@@ -8,7 +8,7 @@ namespace leasehold::bench {
 std::unique_ptr<Store> open_store(const Settings& settings) {
   const std::string& name = settings.text("store");
   if (name == "leasehold") return open_leasehold(settings);
-  if (name == "memcached") return open_memcached(settings);
+  if (name == "memcached" || name == "twemproxy") return open_memcached(settings);
   if (name == "valkey") return open_valkey(settings);
   if (name == "python") return open_python(settings);
   give_up("store must be leasehold, memcached, valkey or python, not '{}'", printable(name));
