@@ -30,6 +30,8 @@ class Link {
   explicit Link(const std::string& address);
   explicit Link(Fd socket);
 
+  const Fd& socket() const { return socket_; }
+
   // Queues text, which is copied, or bytes, which must stay in place until flush().
   void add_text(std::string_view text);
   void add_bytes(Bytes bytes);

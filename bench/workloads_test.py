@@ -123,9 +123,10 @@ class Workloads(unittest.TestCase):
 
     def test_plain_sockets_carry_calls_larger_than_their_buffers(self):
         options = "--nodes 4 --shards 2 --clients 3 --memory 1MiB --sizes 256KiB --group 64"
-        (row,) = self.bench("sockets", options)
-        self.assertGreater(row["puts"], 0)
-        self.assertEqual(row["put_bytes"], row["puts"] << 18)
+        for refer_from in ("0B", "4KiB"):
+            (row,) = self.bench("sockets", f"{options} --refer-from {refer_from}")
+            self.assertGreater(row["puts"], 0)
+            self.assertEqual(row["put_bytes"], row["puts"] << 18)
 
     def merged(self, reports):
         with tempfile.TemporaryDirectory() as folder:
