@@ -1,0 +1,84 @@
+#!/bin/bash
+# One machine's part in a benchmark on many. Run the same command on each, after bench/bundle.sh.
+#
+#   bench/machine.sh start STORE                    the server, and on the first host etcd
+#   bench/machine.sh relay STORE START [OPTION...]  prints a report, for `leasehold bench merge`
+#   bench/machine.sh stop
+#
+# STORE is memcached, leasehold or another build in the bundle. START is in seconds since 1970, and
+# must leave time to fill the store, unless the options have --fill none. The environment gives:
+#
+#   HOSTS   the cluster's machines, separated by spaces; an even number, for memcached's pairs
+#   INDEX   this machine's place among them, from 0
+#   MIB     each server's memory (512)
+#   STATE   a folder for logs and process ids (/tmp/leasehold-machine)
+#   ETCD    the URL of an etcd that runs already, if the first host is not to have one
+#   EXTRA   more options for the server
+set -euo pipefail
+
+[[ $# -ge 1 ]] || { sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 2; }
+action=$1 store=${2:-}
+bundle=$(cd "$(dirname "$0")/../build/bundle" && pwd)
+export LD_LIBRARY_PATH=$bundle/lib
+state=${STATE:-/tmp/leasehold-machine} mib=${MIB:-512}
+read -ra hosts <<<"${HOSTS:-}"
+read -ra extra <<<"${EXTRA:-}"
+mkdir -p "$state"
+ulimit -n "$(ulimit -Hn)"
+
+address_of() { getent ahostsv4 "${hosts[$1]}" | awk 'NR == 1 { print $1 }'; }
+
+launch() {
+  "$bundle/bin/$2" "${@:3}" >"$state/$1.log" 2>&1 </dev/null &
+  echo $! >"$state/$1.pid"
+}
+
+running() { [[ -f $state/$1.pid ]] && grep -qsa "$bundle/bin/" "/proc/$(<"$state/$1.pid")/cmdline"; }
+
+start() {
+  local own etcd
+  own=$(address_of "$INDEX") etcd=${ETCD:-http://$(address_of 0):2379}
+  if [[ $store == memcached ]]; then # As in peers/cluster.py.
+    launch server memcached --user="$(id -un)" --listen="$own:7411" --memory-limit="$mib" --threads=1 \
+      --max-item-size=16m --max-reqs-per-event=1000 --conn-limit=4000 --enable-largepages --disable-cas \
+      --extended=hashpower=17,hash_algorithm=xxh3,no_lru_maintainer,no_lru_crawler,slab_automove=0 \
+      "${extra[@]}"
+    return
+  fi
+  if [[ $INDEX == 0 && -z ${ETCD:-} ]] && ! running etcd; then
+    launch etcd etcd --data-dir "$state/etcd" --listen-client-urls "$etcd" --advertise-client-urls "$etcd"
+  fi
+  install --mode 600 "$bundle/secret" "$state/secret"
+  launch server "$store" serve --memory "${mib}MiB" --listen "$own:7400" --host "${hosts[INDEX]}" \
+    --secret-file "$state/secret" --etcd "$etcd" "${extra[@]}"
+}
+
+relay() {
+  local program=$store address="" options=(--secret-file "$state/secret" --transport tcp)
+  if [[ $store == memcached ]]; then
+    for ((n = 0; n < ${#hosts[@]}; n += 2)); do
+      address+=",$(address_of $n):7411+$(address_of $((n + 1))):7411"
+    done
+    program=leasehold options=(--store memcached --memory "$((mib * ${#hosts[@]} / 2))MiB")
+  else
+    address=",$(address_of "$INDEX"):7400,$(address_of 0):7400"
+  fi
+  if running server; then options+=(--server-pids "$(<"$state/server.pid")"); fi
+  "$bundle/bin/$program" bench relay --json --address "${address:1}" "${options[@]}" \
+    --machines "${#hosts[@]}" --start-at "$1" --loaders 2 --writers 4 --readers 6 \
+    --warmup 2s --duration 12s "${@:2}"
+}
+
+stop() {
+  for name in server etcd; do
+    if running $name; then kill -KILL "$(<"$state/$name.pid")"; fi
+    while running $name; do sleep 0.1; done
+  done
+  rm -rf "$state/etcd"
+}
+
+case $action in
+  start | stop) "$action" ;;
+  relay) relay "${@:3}" ;;
+  *) echo "$0: the action is start, relay or stop, not '$action'" >&2 && exit 2 ;;
+esac
