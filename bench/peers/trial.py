@@ -24,7 +24,8 @@ function mcp_config_pools()
     for port = 7000 + copy, 7000 + SERVERS - 1, 2 do
       table.insert(backends, mcp.backend("b" .. port, "127.0.0.1", port))
     end
-    pools["copy" .. copy + 1] = mcp.pool(backends, {dist = mcp.dist_jump_hash, filter = "tags", filter_conf = "{}"})
+    local by_tag = {dist = mcp.dist_jump_hash, filter = "tags", filter_conf = "{}"}
+    pools["copy" .. copy + 1] = mcp.pool(backends, by_tag)
   end
   return pools
 end
@@ -51,7 +52,7 @@ end
 def show(label: str, f: Figures) -> None:
     names = ["messages_per_object", "switches_per_object", "cpu_us_per_object"]
     names += ["client_cpu_us_per_object", "machine_busy_share", "machine_stolen_share"]
-    rate = f.get("relayed_per_second", f.get("puts_per_second", 0))
+    rate = f.get("relayed_per_second") or f.get("puts_per_second", 0)
     costs = " ".join(f"{f.get(name, 0):.3g}" for name in names)
     wait = f.get("put_wait_p99_us", 0) / 1000
     print(f"{label}: {rate / 1000:.0f}k {costs} p{wait:.1f} L{f.get('faults')}", flush=True)
@@ -88,6 +89,8 @@ def proxy(servers: Servers, kind: str, index: int, threads: int, count: int) -> 
             "root",
             "-t",
             threads,
+            "-c",
+            16384,
             "-R",
             1000,
             "-I",
