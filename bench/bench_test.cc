@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "bench/alarm.h"
 #include "bench/crew.h"
 #include "bench/objects.h"
 #include "bench/settings.h"
@@ -106,6 +107,22 @@ TEST(Crew, OneFailureEndsThoseWaitingForIt) {
   crew.add(3, [](Worker& worker) { worker.start(); });
   crew.add(1, [](Worker&) { throw std::runtime_error("no store"); });
   EXPECT_THROW(crew.run(), std::runtime_error);
+}
+
+TEST(Alarm, EndsASleepAtItsTimeOrWhenAnotherProcessRings) {
+  const Shared<Alarm> alarm;
+  const Time soon = boot_time() + 5ms;
+  alarm->set(soon);
+  alarm->sleep();
+  EXPECT_GE(boot_time(), soon);
+
+  const Time late = boot_time() + 1min;
+  alarm->set(late);
+  Crew crew;
+  crew.add(1, [&](Worker&) { alarm->sleep(); });
+  crew.add(1, [&](Worker&) { alarm->ring(); });
+  crew.run();
+  EXPECT_LT(boot_time(), late);
 }
 
 TEST(Usage, CountsDescendants) {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <deque>
 
+#include "bench/alarm.h"
 #include "bench/failure.h"
 
 namespace leasehold::bench {
@@ -15,8 +16,9 @@ enum : uint8_t { kReads = 1, kSingle, kGap, kDelay, kLeak = kDelay + 2 };
 constexpr Duration kPause = 1ms;      // Between a writer's looks at readers that are behind.
 constexpr Duration kOverrun = 500ms;  // How long after the window late puts may still be made.
 constexpr Duration kThrottleLag =
-    50ms;                           // Without a rate, writers pass over readers this far behind.
-constexpr Duration kBlockLag = 2s;  // A reader this far behind takes no more work.
+    50ms;  // Without a rate, writers pass over readers this far behind.
+constexpr Duration kLongestSleep = 50ms;  // After it, a reader looks whether the run has ended.
+constexpr Duration kBlockLag = 2s;        // A reader this far behind takes no more work.
 
 uint32_t reads_of(const Objects& objects, ObjectId id) {
   return 1 + objects.draw(objects.group_of(id), kReads) % 2;
@@ -108,17 +110,18 @@ struct RelayLoad::Inbox {
   alignas(64) std::atomic<uint64_t> pushed;
   alignas(64) std::atomic<uint64_t> taken;
   std::atomic<Duration> lag;
+  alignas(64) Alarm alarm;
   std::array<Slot, kSlots> slots;
 };
 
 class RelayLoad::Reader {
  public:
   Reader(const RelayLoad& load, Tally& tally)
-      : objects_(load.objects_),
+      : load_(load),
+        objects_(load.objects_),
         session_(load.settings_, objects_, tally),
         batch_(load.settings_.positive("batch")),
-        max_delay_(load.settings_.time("read_delay")),
-        tick_(std::max<Duration>(load.settings_.time("tick"), 1us)),
+        tick_(load.tick_),
         leak_share_(load.settings_.number("leak_share")),
         deletes_(load.settings_.flag("delete")),
         reads_(tally.counts["reads"]),
@@ -127,19 +130,19 @@ class RelayLoad::Reader {
         lost_(tally.counts["lost"]),
         waits_(load.settings_, "read_wait", tally) {}
 
-  Time next_tick(Time after) const { return (after / tick_ + 1) * tick_; }
   bool idle() const { return ticks_.empty(); }
+  Time first_due() const { return idle() ? kNever : first_due_; }
   Duration lag(Time now) const { return idle() ? Duration{} : now - first_due_; }
 
   void schedule(const Stored& stored) {
     const ObjectId last = stored.first + stored.count;
     for (ObjectId id = stored.first, end = 0; id < last; id = end) {
       end = std::min(objects_.group_from(id + 1), last);
-      const Time first = due(id, 0, stored.time);
+      const Time first = load_.due(id, 0, stored.time);
       if (reads_of(objects_, id) == 1) {
         push({first, id, end - id, kNever});
       } else {
-        const Time second = due(id, 1, stored.time);
+        const Time second = load_.due(id, 1, stored.time);
         push({std::min(first, second), id, end - id, std::max(first, second)});
       }
     }
@@ -200,15 +203,10 @@ class RelayLoad::Reader {
     return read;
   }
 
-  Time due(ObjectId id, uint64_t pass, Time stored) const {
-    const double share = fraction(objects_.draw(objects_.group_of(id), kDelay + pass));
-    return next_tick(stored + from_seconds(share * seconds(max_delay_)));
-  }
-
+  const RelayLoad& load_;
   const Objects& objects_;
   Session session_;
   uint64_t batch_;
-  Duration max_delay_;
   Duration tick_;
   double leak_share_;
   bool deletes_;
@@ -229,6 +227,8 @@ RelayLoad::RelayLoad(Settings settings, const Objects& objects)
       readers_(settings_.positive("readers")),
       warmup_(settings_.time("warmup")),
       duration_(settings_.time("duration")),
+      max_delay_(settings_.time("read_delay")),
+      tick_(std::max<Duration>(settings_.time("tick"), 1us)),
       first_(Stage::take_lanes(writers_)),
       inboxes_(readers_) {}
 
@@ -241,18 +241,37 @@ Window RelayLoad::window(Time start) const {
   return {start + warmup_, std::min(start + warmup_ + duration_, control_->stop.load())};
 }
 
+Time RelayLoad::due(ObjectId id, uint64_t pass, Time stored) const {
+  const double share = fraction(objects_.draw(objects_.group_of(id), kDelay + pass));
+  return next_tick(stored + from_seconds(share * seconds(max_delay_)));
+}
+
+// The reader is woken only if it would otherwise sleep through one of these reads.
+void RelayLoad::hand_over(const Stored& stored, Inbox& inbox) const {
+  inbox.push(stored);
+  const Time wakes = inbox.alarm.time();
+  if (wakes <= next_tick(stored.time)) return;
+  for (ObjectId id = stored.first; id < stored.first + stored.count;
+       id = objects_.group_from(id + 1)) {
+    for (uint64_t pass = 0; pass < reads_of(objects_, id); ++pass) {
+      if (due(id, pass, stored.time) < wakes) return inbox.alarm.ring();
+    }
+  }
+}
+
 void RelayLoad::write(Worker& worker) const {
   PacedWriter writer(settings_, objects_, first_ + worker.index * Stage::kLane, worker.tally);
   const bool closed_loop = settings_.count("rate") == 0;
   const Time start = worker.start();
   writer.begin_at(start);
-  for (size_t call = worker.index;; ++call) {
+  for (size_t call = worker.index, passed_over = 0;; ++call) {
     Inbox& inbox = inboxes_[call % readers_];
     if (closed_loop && inbox.lag.load() > kThrottleLag) {
-      wait_until(boot_time() + kPause / readers_);
+      if (++passed_over % readers_ == 0) wait_until(boot_time() + kPause);
       continue;
     }
-    if (!writer.put_next(window(start), [&](const Stored& run) { inbox.push(run); })) break;
+    passed_over = 0;
+    if (!writer.put_next(window(start), [&](const Stored& run) { hand_over(run, inbox); })) break;
   }
   worker.tally.values["seconds"] = seconds(window(start).end - window(start).begin);
   ++control_->writers_done;
@@ -268,7 +287,9 @@ void RelayLoad::read(Worker& worker) const {
     for (Stored stored; reader.lag(now) < kBlockLag && inbox.pop(stored);) reader.schedule(stored);
     finished = writers_done && reader.idle();
     inbox.lag = reader.lag(now);
-    if (!reader.read_due(now, window(start))) wait_until(reader.next_tick(now));
+    if (reader.read_due(now, window(start)) || finished) continue;
+    inbox.alarm.set(std::min(reader.first_due(), now + kLongestSleep));
+    if (inbox.taken == inbox.pushed) inbox.alarm.sleep();
   }
 }
 

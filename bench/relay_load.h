@@ -62,6 +62,10 @@ class RelayLoad {
   class Reader;
 
   Window window(Time start) const;
+  Time next_tick(Time after) const { return (after / tick_ + 1) * tick_; }
+  // When the object's first or second read is due. They come in either order.
+  Time due(ObjectId id, uint64_t pass, Time stored) const;
+  void hand_over(const Stored& stored, Inbox& inbox) const;
   void write(Worker& worker) const;
   void read(Worker& worker) const;
 
@@ -71,6 +75,8 @@ class RelayLoad {
   size_t readers_;
   Duration warmup_;
   Duration duration_;
+  Duration max_delay_;
+  Duration tick_;
   ObjectId first_;
   Shared<Control> control_;
   Shared<Inbox> inboxes_;
