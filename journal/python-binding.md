@@ -71,6 +71,63 @@ of a batch. They now use a bare `Py_buffer` (`14a23ff`). The gain was not measur
   The traceback also keeps the frame of `asyncio.wait`, which holds that future. A test caught it,
   and results now travel outside the futures.
 
+## When a read counts
+
+An object put with `reads=1` is freed by the release that follows a whole read, and a get released
+inside the C++ client. So anything that came between that and the caller lost the object: a cancelled
+asyncio wait lost 15 of 20 rollouts. A test for each way failed in 21 of 26 cases. Gets now keep
+their leases (`get_leased`), and one owner, `HeldReads`, gives them back unless it is told that the
+values arrived. An exception therefore needs no code of its own (`2c1c336`).
+
+**Ctrl-C.** The interpreter looks for signals as each call returns, and drops the result if a handler
+raises. A timer raised `KeyboardInterrupt` at a random moment in a loop of gets, 1,000 times. Values
+lost, on a busy machine:
+
+| | Shared memory | TCP |
+|---|--:|--:|
+| Release inside the client | 950 | 992 |
+| Look for signals, then release | 112 | 236 |
+| Look for signals, and release in a pending call | 44 | 14 |
+
+I had expected the second row to be near zero, but the release is a large part of a small get. A
+pending call (`Py_AddPendingCall`) runs just after the interpreter's own look, and the next look comes
+after the result has been stored. What remains is the return through nanobind. Closing that too
+would mean guessing, from frames or reference counts, whether the interpreter kept the result. A wrong
+guess would leave a delivered object kept for ever, so it was not built.
+
+**A batch that raises.** Its values are on `error.results`. Counting them loses data for a caller who
+retries the batch, and not counting them leaks kept objects for one who uses `results`. So using
+`results` is what counts them. My first version kept the leases in the exception. An exception that
+leaves an asyncio task is in a cycle, so a test saw those leases held until the garbage collector
+ran. They are now given back at once, and `results` reads the same versions again to count them.
+
+**`aio.call`.** It runs any function, and cannot know what that did with a value. Holding every read to
+the end would let a long function's leases expire. Only the reads of its latest call are held, since
+making another call shows that the earlier values arrived.
+
+## Values come back in their own types
+
+`tensors.put` took any subclass for its base, and trusted that every dtype survives as bytes. An empty
+`np.str_` was accepted and could not be read. Types are now matched exactly, and each one that is not
+plain has a codec that reduces it to plain ones (`299da9c`). The stored format only gained kinds.
+
+| For a user's named tuples, dataclasses and enums | Trouble |
+|---|---|
+| Give back a tuple or an int, as before | `step.reward` fails in another process, long after the put |
+| Refuse them | `Transition` is the first class in most RL code |
+| Pickle | Any writer could run code in every reader |
+| **Store the name, and look among loaded modules** | The reader must have imported the module. If not, the get fails and the read does not count |
+
+Traps that the tests now cover: `np.longlong` equals `np.int64` but is another type; NumPy drops the
+trailing NULs of a string scalar that passes through an array; JSON joins two lone surrogates, and
+refuses an int of over 4,300 digits; jagged tensors can be multiplied only if they share one offsets
+tensor, so that sharing is kept. A run on PyTorch 2.5.1 with NumPy 1.26 found one attribute that was
+too new.
+
+`Tensor.numpy()` marks a storage unresizable for good, which broke FSDP2's `reshard()`. DLPack avoids
+that, but older NumPy gives a read-only array from it. `__array_interface__` over `data_ptr()` works in
+every version. It trusts the pointer, so freed storage, meta tensors and wrappers are refused first.
+
 ## Publishing weights
 
 A set is many objects, and the store has `if_absent` but no compare-and-swap. Shards go under a

@@ -38,6 +38,48 @@ rows (`get_many`, then one copy of each; a scratch script, not committed) is bes
 five times worse for large ones. The third way is never best and never far off, so it stays.
 Putting both ranges of every column in one call gained nothing.
 
+## What a row is
+
+`TensorDict` wraps an array of strings or objects whole, as one value that stands for every sample.
+The backend took that literally, and stored the whole column for each sample. The built-in backend
+unwraps it and indexes it. My test had compared with the built-in backend's last step only, on
+columns that I had thought of. It now puts generated columns through both backends and compares types
+and bits. It also showed that the built-in backend cannot give back a column of TensorDicts, and fails
+on a strided tensor of one element. Those come back right here.
+
+## Groups
+
+Milliseconds to put, read and clear a batch on 12 nodes by TCP, without Ray (medians of 21, taking
+turns, at a load average near 23). Python's work on each cell is most of the time.
+
+| Batch | No groups | 1 sample | **8 samples** | 64 samples |
+|---|--:|--:|--:|--:|
+| 32 rollouts | 7.0 | 6.2 | 5.8 | 7.0 |
+| 256 rollouts | 30.7 | 28.7 | 26.1 | 25.4 |
+| 16 samples of 4 MiB | 55.7 | 57.3 | 49.5 | 62.1 |
+
+Larger groups send a small batch to one node. A reader knows only a sample's index, so the size
+cannot follow that of the samples. All fields are now read in two calls, not two for each field.
+
+## Checkpoints
+
+Keys include the controller's random id, so a restarted job looked in the wrong place. With
+`include_storage=False`, TransferQueue does not call the backend at all.
+
+| Option | Trouble |
+|---|---|
+| A fixed prefix | Jobs on one cluster overwrite each other |
+| The job's id in each cell's `custom_backend_meta` | An entry for each cell in every message of the controller, and `tq.close()` still removes what the checkpoint needs |
+| Ask the controller, which restores its old id | A round trip in each call, and the same trouble with `tq.close()` |
+| **Wrap the client's two calls for the controller's checkpoint** | It patches TransferQueue, whose version is pinned to 0.1 |
+
+Only the last was built. It also sees the save, so it records each cell's version. Without that, an
+index that was cleared and reused after the checkpoint would give another sample's data. Workers learn
+of a load from one small get in each call.
+
+Of TransferQueue's end-to-end tests of checkpoints, keys and life cycles, 75 pass. Three fail because
+they look for SimpleStorage's own files, or expect its override of `include_storage=False`.
+
 ## What is left
 
 - For 32 rollouts, a profile gave the backend about 9 ms of a 49 ms step (busy machine). The rest
