@@ -122,10 +122,19 @@ bool release_counted(Replica& replica, Context& context, store::Shard& shard, Ob
 void take_hint(const Locked& at, const Key& key, const wire::Hint& hint) {
   const Object object = version_of(at, key, hint.version);
   if (!object) return;
-  const bool filled_since = hint.capped || at.role().joining || hint.term < at.role().since;
-  add(at, key, object,
-      filled_since && object.counted() ? capped(hint.change, tally_of(object), hint.total)
-                                       : hint.change);
+  if (!object.counted()) return add(at, key, object, hint.change);
+  const Role& role = at.role();
+  const bool filled_since = hint.capped || role.joining || hint.term < role.since;
+  Tally change = filled_since ? capped(hint.change, tally_of(object), hint.total) : hint.change;
+  // That all have been granted is final, whichever hints were missed before.
+  const auto reads = static_cast<int32_t>(object.terms().reads);
+  if (hint.change.granted > 0 && hint.total.granted >= reads)
+    change.granted = std::max(change.granted, reads - std::min(object.terms().granted, reads));
+  // The sender may not know of the joiner yet, or its hint may get there before the fill.
+  if (role.repairs == Origin::kFill && change.granted > 0 &&
+      int64_t{object.terms().granted} + change.granted >= reads)
+    tell(at, role.next, wire::Notice{What::kSpent, key.text, hint.version});
+  add(at, key, object, change);
 }
 
 void take_count_notice(const Locked& at, const Key& key, const wire::Notice& notice) {

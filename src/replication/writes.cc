@@ -94,6 +94,9 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
     if (present && entry.version() == op.version) {
       LH_PROBE("chain.put_held_already");
       at.pin(pending, entry);
+      // An earlier fill may have landed, though its sender gave up on it, and missed some reads.
+      if (pending.origin == Origin::kFill && entry.counted())
+        raise_tally(at, pending.key(), entry, op.tally);
       return std::nullopt;
     }
     if (pending.origin == Origin::kChain) {

@@ -115,22 +115,50 @@ TEST_F(Reads, AKeyThatIsPutAndRemovedWithoutPauseIsAnsweredDuringItsRepair) {
 }
 
 void Reads::expect_no_leak_through_restarts() {
-  start(3, {"--memory", "64MiB", "--lease-ttl", "500ms", "--max-clock-skew", "200ms"});
-  const auto relay = [](const Client& client, size_t thread, uint64_t turn) {
-    const std::string key = numbered(numbered("rollout", thread) + "/", turn);
-    const uint32_t reads = 1 + turn % 2;
-    if (!client.put(key, as_bytes("value"), {{.reads = reads}}).ok())
-      return (void)client.remove(key);
-    for (uint32_t read = 0; read < reads; ++read) EXPECT_TRUE(client.get(key).ok());
+  start(3, {"--memory", "64MiB", "--lease-ttl", "1s", "--max-clock-skew", "200ms", "--max-objects",
+            "2000000"});
+  constexpr uint64_t kBatch = 256;
+  constexpr uint64_t kBatches = 160;
+  const auto keys_of = [](uint64_t batch) {
+    std::vector<std::string> names(kBatch);
+    for (uint64_t i = 0; i < kBatch; ++i) names[i] = numbered(numbered("rollout", batch) + "/", i);
+    return names;
   };
-  beside(4, {.release = false}, relay, [&] {
+  const auto reads_of = [](uint64_t batch) { return static_cast<uint32_t>(1 + batch % 2); };
+  // The readers keep well behind, so that they meet values which repair is copying.
+  std::atomic<uint64_t> written = 0;
+  const auto write = [&](const Client& client) {
+    const uint64_t batch = written++;
+    const std::vector<std::string> names = keys_of(batch);
+    std::vector<PutItem> items;
+    for (const std::string& name : names)
+      items.push_back({name, as_bytes("value"), {{.reads = reads_of(batch)}}});
+    for (const auto& result : client.put_many(items)) EXPECT_EQ(error_text(result), "no error");
+  };
+  std::atomic<uint64_t> read = 0;
+  const auto read_one = [&](const Client& client) {
+    const uint64_t batch = read++;
+    const std::vector<std::string> names = keys_of(batch);
+    const std::vector<std::string_view> keys(names.begin(), names.end());
+    for (uint32_t i = 0; i < reads_of(batch); ++i) {
+      for (const auto& value : client.get_many(keys)) EXPECT_TRUE(value.ok() && *value);
+    }
+  };
+  while (written < kBatches) write(*client_);
+  const auto relay = [&](const Client& client, size_t /*thread*/, uint64_t /*turn*/) {
+    read_one(client);
+    write(client);
+  };
+  const ClientOptions never_releasing{.release = false};
+  beside(2, never_releasing, relay, [&] {
     for (const auto& node : nodes_) {
       node->stop();
       node->restart();
       ASSERT_TRUE(eventually([&] { return whole(); }));
     }
   });
-  EXPECT_GT(total("objects"), 1000);
+  for (const Client last = connect(never_releasing); read < written;) read_one(last);
+
   EXPECT_TRUE(eventually([&] { return total("kept_bytes") + total("leased_bytes") == 0; }))
       << total("kept_bytes") << " bytes are kept";
 }
