@@ -1,7 +1,7 @@
 """Holds many objects in place while they are read in several steps."""
 
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 from leasehold._errors import LeaseInvalid, Unavailable
@@ -20,12 +20,20 @@ class Leased:
 
     def read(self, keys: Iterable[str], buffers: Sequence[Any], offset: int = 0) -> None:
         """Fills each buffer from `offset` in its object, or raises `LeaseInvalid`."""
-        if time.monotonic() > self._renew_at:
-            self._renew()
+        self._renew_if_due()
         leases = [self.leases[key] for key in keys]
         self._client.read_many(leases, buffers, [offset] * len(leases))
 
-    def _renew(self) -> None:
+    def read_slices(self, slices: Mapping[str, Any]) -> None:
+        """Likewise for runs of bytes. The other leases go along, to be renewed meanwhile."""
+        self._renew_if_due()
+        self._client._read_slices(
+            [(each, slices.get(key, [])) for key, each in self.leases.items()]
+        )
+
+    def _renew_if_due(self) -> None:
+        if time.monotonic() <= self._renew_at:
+            return
         try:
             for lease in self.leases.values():
                 lease.renew()

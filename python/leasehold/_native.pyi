@@ -1,5 +1,5 @@
 import builtins
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from os import PathLike
 from typing import Any, Literal, Protocol, TypeAlias, TypeVar, overload
 
@@ -21,10 +21,13 @@ _Target: TypeAlias = _Buffer | _Tensor
 _Key: TypeAlias = str | bytes
 _Value: TypeAlias = _Buffer | tuple[_Buffer, _Buffer]
 _Items: TypeAlias = Mapping[str, _Value] | Mapping[bytes, _Value] | Iterable[tuple[_Key, _Value]]
+_Runs: TypeAlias = tuple[int, int, int, int]  # Offset, length, stride and count.
 _B = TypeVar("_B", bound=_Target)
 _T = TypeVar("_T")
 
 __version__: str
+
+def _raise_if_interrupted() -> None: ...
 
 class _CallScope:
     def run(self, function: Callable[[], _T], /) -> _T: ...
@@ -154,6 +157,16 @@ class Client:
         *,
         return_exceptions: bool = False,
     ) -> builtins.list[int | Any]: ...
+    def _read_slices(
+        self, wanted: Sequence[tuple[Lease, Sequence[tuple[_Runs, _Buffer]]]]
+    ) -> None: ...
+    def _prefetch(
+        self,
+        wanted: Sequence[tuple[str, Sequence[_Runs]]],
+        limit: float,
+        while_key: str,
+        busy_hosts: Sequence[str],
+    ) -> None: ...
     def release_many(self, leases: Iterable[Lease | Error | None]) -> None: ...
     def release(self, token: _Buffer) -> None: ...
     def contains(self, key: _Key) -> bool: ...

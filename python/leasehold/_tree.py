@@ -9,13 +9,14 @@ scalar, or one of these:
     {CODEC: [CONTENT, EXTRA]}         see `_codecs`; the content has the same path as the value
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from leasehold import _arrays, _codecs
 from leasehold._arrays import Spec
+from leasehold._errors import InvalidArgument
 
 Path = tuple[Any, ...]
 
@@ -38,13 +39,18 @@ class Layout(NamedTuple):
         return _build(self.outline, arrays)
 
 
-def split(value: Any, *, exact: bool = True) -> tuple[Layout, dict[Path, Any]]:
+Special = Callable[[Any], Spec | None]
+
+
+def split(
+    value: Any, *, exact: bool = True, special: Special | None = None
+) -> tuple[Layout, dict[Path, Any]]:
     """The layout of `value`, and its arrays in order, by the keys that lead to each.
 
     With `exact=False`, for a value that is only to be filled, an unknown subclass of a container or
-    an array is taken for its base.
+    an array is taken for its base. Whatever `special` describes is an array too.
     """
-    splitter = _Splitter(exact)
+    splitter = _Splitter(exact, special)
     return Layout(splitter.outline(value, ()), splitter.specs), splitter.arrays
 
 
@@ -53,8 +59,9 @@ class _Refused(TypeError):
 
 
 class _Splitter:
-    def __init__(self, exact: bool) -> None:
+    def __init__(self, exact: bool, special: Special | None) -> None:
         self.exact = exact
+        self.special = special
         self.specs: list[Spec] = []
         self.arrays: dict[Path, Any] = {}
         self._offsets: dict[int, Any] = {}
@@ -73,6 +80,8 @@ class _Splitter:
             raise _Refused(f"the {type(value).__name__}{place} cannot be stored: {error}") from None
 
     def _composite(self, value: Any, path: Path, depth: int, inline: bool) -> Any:
+        if self.special and not inline and (spec := self.special(value)):
+            return self._array(value, path, spec)
         if _codecs.is_plain_array(value):
             return _inline(value) if inline else self._array(value, path)
         if type(value) not in (dict, list, tuple):
@@ -91,14 +100,14 @@ class _Splitter:
         items = [self.outline(item, (*path, i), depth, inline) for i, item in enumerate(value)]
         return {"list" if isinstance(value, list) else "tuple": items}
 
-    def _array(self, array: Any, path: Path) -> Any:
+    def _array(self, array: Any, path: Path, spec: Spec | None = None) -> Any:
         outline = {"array": len(self.specs)}
         # Jagged tensors can be added or multiplied only if they have the very same offsets.
         if path and path[-1] in ("offsets", "lengths") and _arrays.is_tensor(array):
             first = self._offsets.setdefault(id(array), outline)
             if first is not outline:
                 return first
-        self.specs.append(_arrays.describe(array))
+        self.specs.append(spec or _arrays.describe(array))
         self.arrays[path] = array
         return outline
 
@@ -149,7 +158,7 @@ def paths(layout: Layout) -> list[Path]:
     first: dict[int, Path] = {}
     for number, path in _walk(layout.outline, ()):
         first.setdefault(number, path)
-    return [*first.values()]
+    return [first[number] for number in range(len(first))]
 
 
 def _walk(outline: Any, path: Path) -> Iterator[tuple[int, Path]]:
@@ -166,3 +175,47 @@ def _walk(outline: Any, path: Path) -> Iterator[tuple[int, Path]]:
             yield from _walk(item, (*path, index))
     elif kind != "inline":
         yield from _walk(content[0], path)
+
+
+def merge(layouts: Sequence[Layout]) -> Layout:
+    """A layout with the dict keys of all. Where several have a place, it is as in the first."""
+    outline, specs = layouts[0].outline, [*layouts[0].specs]
+    for other in layouts[1:]:
+        if other.outline != layouts[0].outline:
+            outline = _merged(outline, other.outline, other.specs, specs)
+    merged = Layout(outline, specs)
+    if lost := {path for each in layouts for path in paths(each)}.difference(paths(merged)):
+        raise InvalidArgument(f"{[*lost.pop()]} is an array in one state, and not in another")
+    return merged
+
+
+def _merged(own: Any, other: Any, others: list[Spec], specs: list[Spec]) -> Any:
+    if not (isinstance(own, dict) and isinstance(other, dict) and own.keys() == other.keys()):
+        return own
+    ((kind, content),) = own.items()
+    if kind == "dict":
+        items = {repr(key): [key, item] for key, item in content}
+        for key, item in other[kind]:
+            if (known := items.get(repr(key))) is None:
+                items[repr(key)] = [key, _renumbered(item, others, specs)]
+            else:
+                known[1] = _merged(known[1], item, others, specs)
+        return {kind: [*items.values()]}
+    if kind in ("array", "inline") or len(content) != len(other[kind]):
+        return own
+    return {
+        kind: [_merged(*pair, others, specs) for pair in zip(content, other[kind], strict=True)]
+    }
+
+
+def _renumbered(outline: Any, others: list[Spec], specs: list[Spec]) -> Any:
+    """The outline, once its arrays have been moved from `others` to the end of `specs`."""
+    if isinstance(outline, list):
+        return [_renumbered(item, others, specs) for item in outline]
+    if not isinstance(outline, dict):
+        return outline
+    ((kind, content),) = outline.items()
+    if kind != "array":
+        return {kind: _renumbered(content, others, specs)}
+    specs.append(others[content])
+    return {kind: len(specs) - 1}

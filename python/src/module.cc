@@ -17,5 +17,6 @@ NB_MODULE(_native, module) {
   ClientClass client = bind_client(module);
   bind_gets(client);
   bind_reads(client);
+  bind_slices(client);
   bind_writes(client);
 }

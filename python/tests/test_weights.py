@@ -10,7 +10,7 @@ import pytest
 import torch
 
 import leasehold
-from leasehold import _weight_sets, local, weights
+from leasehold import _weight_draft, _weight_reader, _weight_sets, local, weights
 from waiting import total, until, until_total
 
 
@@ -43,8 +43,8 @@ def once_before(client, call, action):
 
 
 def test_a_model_is_filled_in_place_whatever_the_shard_size(any_client, monkeypatch):
-    monkeypatch.setattr(_weight_sets, "SHARD_BYTES", 100)
-    monkeypatch.setattr(weights, "_BATCH_BYTES", 300)
+    monkeypatch.setattr(_weight_draft, "MOST_SHARD_BYTES", 100)
+    monkeypatch.setattr(_weight_reader, "BATCH_BYTES", 300)
 
     def make():
         model = torch.nn.Sequential(torch.nn.Conv2d(3, 8, 3), torch.nn.BatchNorm2d(8)).bfloat16()
@@ -64,7 +64,11 @@ def test_into_may_be_a_part_and_must_match(client):
     state = weights.fetch(client, "policy", into=part).state
     assert (state["step"], state["layer0"], steps_in(part)) == (5, None, {5})
     assert state["layer1"] is part["layer1"]
-    for wrong in [{"layer1": np.zeros(999, int)}, {"layer1": np.zeros(1000)}, {"x": np.zeros(1)}]:
+    for wrong in [
+        {"layer1": np.zeros(999, int)},
+        {"layer1": np.zeros(1000, bool)},
+        {"x": np.zeros(1)},
+    ]:
         with pytest.raises(leasehold.InvalidArgument):
             weights.fetch(client, "policy", into=wrong)
 
@@ -108,7 +112,7 @@ def test_readers_never_mix_versions_under_two_publishers(client):
     until_total(client, "objects", 0)
 
 
-@pytest.mark.parametrize(("overtaken_before", "step"), [("lease_many", 2), ("read_many", 1)])
+@pytest.mark.parametrize(("overtaken_before", "step"), [("lease_many", 2), ("_read_slices", 1)])
 def test_an_overtaken_reader_gets_one_whole_set(client, overtaken_before, step):
     weights.publish(client, "policy", state_of(1))
     slow = once_before(
@@ -125,36 +129,56 @@ def test_a_set_that_does_not_fit_leaves_the_old_one_and_nothing_else(client):
     assert steps_in(weights.fetch(client, "policy").state) == {1}
 
 
-def test_a_dead_publishers_shards_stay_unseen_and_make_way(client, monkeypatch):
-    monkeypatch.setattr(_weight_sets, "SILENCE_SECONDS", 2.0)
+def test_a_dead_publishers_replacement_needs_room_for_only_two_sets(client):
+    size = 440_000  # The node has room for 2.4 sets.
+    weights.publish(client, "policy", state_of(1, size=size))
 
-    def die_once_shards_are_stored(_):
-        if sets_in(client):
+    def die_once_most_shards_are_stored(_):
+        if total(client, "payload_bytes") > 1.8 * 64 * size:
             os._exit(0)
 
     if (pid := os.fork()) == 0:
         try:
-            dying = Meddling(client, die_once_shards_are_stored)
-            weights.publish(dying, "policy", state_of(1, size=600_000))
+            dying = Meddling(client, die_once_most_shards_are_stored)
+            weights.publish(dying, "policy", state_of(2, size=size))
         finally:
             os._exit(1)
     assert os.waitpid(pid, 0)[1] == 0
-    assert weights.fetch(client, "policy") is None
-    monkeypatch.undo()
-    until(lambda: not [*client.scan("policy/.writing/")])
-    weights.publish(client, "policy", state_of(2, size=600_000))
-    assert steps_in(weights.fetch(client, "policy").state) == {2}
+    assert len(sets_in(client)) == 2
+    assert steps_in(weights.fetch(client, "policy").state) == {1}
+    weights.publish(client, "policy", state_of(3, size=size))
+    assert steps_in(weights.fetch(client, "policy").state) == {3}
 
 
-def test_a_publisher_that_outstays_its_claim_publishes_nothing(client, monkeypatch):
+def test_a_publisher_that_outstays_its_claim_publishes_nothing(client):
+    def put(key, data, **options):
+        if key == "policy":
+            client.remove_prefix("policy/.writing/")
+            _weight_sets.collect(client, "policy")
+        return client.put(key, data, **options)
+
     weights.publish(client, "policy", state_of(1))
-    monkeypatch.setattr(_weight_sets, "SILENCE_SECONDS", 0.2)
-    stalled = once_before(
-        client, "put_many", lambda: until(lambda: not [*client.scan("policy/.writing/")])
-    )
+    stalled = Meddling(client, lambda _: None)
+    stalled.put = put
     with pytest.raises(leasehold.Unavailable, match="stalled"):
         weights.publish(stalled, "policy", state_of(2))
     assert steps_in(weights.fetch(client, "policy").state) == {1}
+
+
+def test_a_slow_publisher_keeps_its_claim_while_another_overtakes_it(client, monkeypatch):
+    monkeypatch.setattr(_weight_draft, "SILENCE_SECONDS", 1.0)
+
+    def put(key, data, **options):
+        if key == "policy":
+            clock = client.lease(next(client.scan("policy/.sets/")).key)
+            until(lambda: clock.remaining < 28.5)
+            weights.publish(client, "policy", state_of(1))
+        return client.put(key, data, **options)
+
+    slow = Meddling(client, lambda _: None)
+    slow.put = put
+    weights.publish(slow, "policy", state_of(2))
+    assert steps_in(weights.fetch(client, "policy").state) == {2}
 
 
 def test_a_slow_collector_spares_the_next_set_in_the_same_slot(client):
@@ -168,7 +192,8 @@ def test_a_slow_collector_spares_the_next_set_in_the_same_slot(client):
     assert len(sets_in(client)) == 1
 
 
-def test_a_manifest_put_that_lands_late_finds_its_shards(client):
+@pytest.mark.parametrize("replaced", [False, True])
+def test_a_manifest_put_that_lands_late_finds_its_shards_or_the_next_sets(client, replaced):
     late = []
 
     def put(key, data, **options):
@@ -181,9 +206,10 @@ def test_a_manifest_put_that_lands_late_finds_its_shards(client):
     unanswered.put = put
     with pytest.raises(leasehold.Unavailable):
         weights.publish(unanswered, "policy", state_of(1))
-    weights.publish(client, "policy", state_of(2))
+    if replaced:
+        weights.publish(client, "policy", state_of(2))
     client.put("policy", late[0], keep=True)
-    assert steps_in(weights.fetch(client, "policy").state) == {1}
+    assert steps_in(weights.fetch(client, "policy").state) == {2 if replaced else 1}
 
 
 def test_publishing_lists_no_keys(client):
@@ -205,20 +231,36 @@ def test_a_lost_shard_or_a_foreign_key_is_an_error(client):
     assert client.get("other") == b"something else"
 
 
-def test_a_read_longer_than_the_ttl_renews_its_leases(monkeypatch):
-    monkeypatch.setattr(weights, "_BATCH_BYTES", 1)
+def test_a_fetch_whose_leases_run_out_starts_again():
     with local.node("16MiB", lease_ttl="1s") as node:
         client = leasehold.Client(node.addresses)
         weights.publish(client, "policy", state_of(1))
+
+        def dawdle():
+            clock = client.lease("policy")
+            until(lambda: clock.remaining == 0)
+
+        slow = once_before(client, "_read_slices", dawdle)
+        assert steps_in(weights.fetch(slow, "policy").state) == {1}
+
+
+def test_a_read_longer_than_the_ttl_renews_its_leases(monkeypatch):
+    monkeypatch.setattr(_weight_draft, "MOST_SHARD_BYTES", 16000)
+    monkeypatch.setattr(_weight_reader, "BATCH_BYTES", 1)
+    with local.node("16MiB", lease_ttl="1s") as node:
+        client = leasehold.Client(node.addresses)
+        weights.publish(client, "policy", state_of(1, arrays=16))
         calls = []
 
         def dawdle(name):
             calls.append(name)
-            if name == "read_many":
+            if name == "_read_slices":
                 clock = client.lease("policy")
                 until(lambda: clock.remaining < 0.85)
 
-        assert steps_in(weights.fetch(Meddling(client, dawdle), "policy").state) == {1}
+        into = {name: np.zeros(1000) for name in state_of(1, arrays=16) if name != "step"}
+        weights.fetch(Meddling(client, dawdle), "policy", into=into)
+        assert steps_in(into) == {1}
         assert calls.count("lease_many") == 1
         assert total(client, "renewals") > 0
 
@@ -235,11 +277,14 @@ def test_a_failed_renewal_makes_a_fetch_start_again(client, monkeypatch):
     assert leasehold.Lease.renew is not unreachable
 
 
-def test_a_fetch_survives_the_death_of_a_node_that_it_leased_from():
+def test_a_fetch_survives_the_death_of_a_node_that_it_leased_from(monkeypatch):
+    monkeypatch.setattr(_weight_draft, "MOST_SHARD_BYTES", 8000)
     with local.cluster(3, "32MiB") as cluster:
         client = leasehold.Client(cluster.addresses)
         weights.publish(client, "policy", state_of(1, arrays=64))
-        unlucky = once_before(client, "read_many", lambda: os.kill(cluster.pids[0], signal.SIGKILL))
+        unlucky = once_before(
+            client, "_read_slices", lambda: os.kill(cluster.pids[0], signal.SIGKILL)
+        )
         assert steps_in(weights.fetch(unlucky, "policy").state) == {1}
         weights.publish(client, "policy", state_of(2, arrays=64))
         assert steps_in(weights.fetch(client, "policy").state) == {2}

@@ -42,6 +42,7 @@ class Core {
   // Last, so that they stop first.
   Keeper keeper{*this};
   Renewer renewer{*this};
+  rpc::Executor helpers;
 };
 
 class PerProcess {

@@ -2,215 +2,118 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
-#include "client/lookup.h"
+#include "client/helpers.h"
+#include "client/swarm.h"
 
 namespace leasehold::client {
 namespace {
 
 using wire::Status;
 
-constexpr uint64_t kSmallest = 4 * kMiB;
-// Too small for a read to look for a mirror, and large enough for it to use two streams.
-constexpr uint64_t kFillSlice = 2 * kMiB;
-constexpr uint64_t kLeastShare = 8;  // A read of under an eighth is not worth fetching the rest.
-constexpr Duration kOwnNodePatience = 5s;
-constexpr Duration kWatch = 250ms;
-constexpr Duration kLongestWait = 5min;   // For readers that are fetching, however slowly.
-constexpr Duration kFeederPatience = 1s;  // For each answer or slice. Well within a claim's time.
-constexpr uint64_t kSlowestFeedPerMs = 32 * kKiB;
+constexpr uint64_t kSmallestRead = 4 * kMiB;  // For a reader that has not asked for slices.
+constexpr size_t kPiecesAtOnce = 64;          // Of those that are on this host already.
 
-// This host's node.
-struct Home {
-  Endpoint& node;
-  NodeId id;
-  const Routes& routes;
+std::optional<Home> home_for(Call& call, const Holding& origin) {
+  if (&origin.core != &call.core()) return std::nullopt;
+  const std::shared_ptr<const Routes> routes = call.core().router.current();
+  return routes ? Home::of(*routes, origin) : std::nullopt;
+}
+
+// Has `read` fill memory of the piece's size, and delivers that.
+template <typename Read>
+Result<> read_through(const Piece& piece, Read read) {
+  if (const std::optional<MutableBytes> buffer = piece.in_place()) return read(*buffer);
+  const auto memory = std::make_unique_for_overwrite<std::byte[]>(piece.size());
+  const MutableBytes bytes(memory.get(), piece.size());
+  LH_TRY(read(bytes));
+  piece.deliver(bytes);
+  return {};
+}
+
+struct LocalRead {
+  Piece* piece;
+  Holding* source;
+  uint64_t offset;
 };
 
-std::optional<Home> home_for(const Routes& routes, const Holding& origin) {
-  for (size_t i = 0; i < routes.endpoints.size(); ++i) {
-    Endpoint* endpoint = routes.endpoints[i];
-    if (routes.on_this_host[i] && routes.map.members[i].up && endpoint != &origin.endpoint &&
-        !endpoint->suspect(boot_time()) && origin.grant.size <= routes.map.members[i].memory / 4) {
-      return Home{*endpoint, routes.map.members[i].id, routes};
+// One long read is faster than many short ones, since it goes round the cache.
+void copy_locally(Call& call, std::span<const LocalRead> locals) {
+  std::vector<RangeRead> reads;
+  std::vector<Piece*> pieces;
+  for (const LocalRead& local : locals) {
+    if (const std::optional<MutableBytes> buffer = local.piece->in_place()) {
+      reads.push_back({local.source, *buffer, local.offset});
+      pieces.push_back(local.piece);
+    } else {
+      local.piece->result = read_through(*local.piece, [&](MutableBytes bytes) {
+        return read_range(call, *local.source, bytes, local.offset);
+      });
     }
   }
-  return std::nullopt;
+  read_all(call, reads);
+  for (size_t i = 0; i < reads.size(); ++i) pieces[i]->result = std::move(reads[i].result);
 }
 
-bool same_bytes(const wire::Grant& one, const wire::Grant& other) {
-  return one.size == other.size && one.checksums == other.checksums;
+// Reads those whose objects or mirrors are on this host, and adds the others to `absent`.
+void read_present(Call& call, std::span<Piece> pieces, std::vector<Piece*>& absent) {
+  std::vector<LocalRead> locals;
+  std::vector<Piece*> remote;
+  std::optional<Home> home;
+  for (Piece& piece : pieces) {
+    if (piece.origin().segment) {
+      locals.push_back({&piece, &piece.origin(), piece.id().from});
+    } else {
+      remote.push_back(&piece);
+      if (!home) home = home_for(call, piece.origin());
+    }
+  }
+  const std::vector<Mirror> mirrors =
+      home ? home->find(call, remote) : std::vector<Mirror>(remote.size());
+  for (size_t i = 0; i < remote.size(); ++i) {
+    if (mirrors[i].holding) locals.push_back({remote[i], mirrors[i].holding.get(), 0});
+  }
+  copy_locally(call, locals);
+  for (size_t i = 0; i < remote.size(); ++i) {
+    if (!mirrors[i].holding || !remote[i]->result.ok()) absent.push_back(remote[i]);
+  }
 }
 
-struct Probe final : Conversation {
-  enum class Reach : uint8_t { kSharedMemory, kAny };
+Result<> read_absent(Call& call, Swarm& swarm, Piece& piece, MutableBytes bytes) {
+  for (std::optional<Home> home; (home = home_for(call, piece.origin()));) {
+    const Mirror mirror = home->find_or_claim(call, piece);
+    if (mirror.holding && read_range(call, *mirror.holding, bytes).ok()) return {};
+    if (mirror.status == Status::kAbsent) {
+      LH_TRY(swarm.fetch(call, *home, piece, bytes));
+      return {};
+    }
+    // Readers would otherwise take turns at waiting for a node that has gone.
+    if (mirror.status != Status::kBusy || call.remaining() <= 0s) break;
+    home->await(call, piece);
+  }
+  return piece.read_origin(call, bytes);
+}
 
-  Probe(Call& call, const Holding& origin, Reach reach)
-      : call(call), origin(origin), reach(reach) {}
-
-  // By TCP, this host's mirror is no nearer than the object.
-  bool usable(const Lane& lane) const { return lane.segment || reach == Reach::kAny; }
-
-  bool emit(size_t /*item*/, uint32_t id, Lane& lane) override {
-    const wire::Lookup lookup{.key = origin.key, .mirror = origin.grant.version};
-    usable(lane) ? wire::append_request(lane.out.text(), id, lookup)
-                 : wire::append_request(lane.out.text(), id, wire::Ping{});
+// Once a piece has failed, the others that would come from the same node fail with it.
+void fetch_absent(Call& call, std::span<Piece* const> pieces) {
+  Swarm swarm;
+  size_t next = 0;
+  absl::flat_hash_map<const Endpoint*, Error> failed;
+  const Result<> ran = run_helpers(call, std::min(pieces.size(), kHelpers), [&](Call& own) {
+    if (next == pieces.size()) return false;
+    Piece& piece = *pieces[next++];
+    const Endpoint* node = &piece.origin().endpoint;
+    if (const auto failure = failed.find(node); failure != failed.end()) {
+      piece.result = failure->second;
+      return true;
+    }
+    piece.result = read_through(
+        piece, [&](MutableBytes bytes) { return read_absent(own, swarm, piece, bytes); });
+    if (!piece.result.ok() && node->suspect(boot_time()))
+      failed.emplace(node, piece.result.error());
     return true;
-  }
-  void on_reply(size_t /*item*/, const Reply& reply) override {
-    if (!usable(reply.lane)) return;
-    status = reply.status;
-    if (status == Status::kOk) mirror = hold(call, reply, asked_at);
-  }
-  void on_failure(size_t /*item*/, const Error& /*error*/, bool /*sent*/) override {}
-
-  Call& call;
-  const Holding& origin;
-  Reach reach;
-  Time asked_at = boot_time();
-  Status status = Status::kInvalid;
-  std::shared_ptr<Holding> mirror;
-};
-
-// Streams the object from its feeder, or else its node, into the mirror, a verified slice at a
-// time. After a failed slice it sends a wrong digest, which makes the node drop the value.
-struct Fill final : Conversation {
-  Fill(Call& call, Holding& origin, uint64_t write_id)
-      : call(call), origin(origin), write_id(write_id) {}
-
-  bool emit(size_t /*item*/, uint32_t id, Lane& lane) override {
-    if (offset == 0) {
-      buffer.resize(2 * kFillSlice);
-      wire::append_request(lane.out.text(), id,
-                           wire::Write{.origin = wire::Origin::kMirror,
-                                       .id = write_id,
-                                       .key = origin.key,
-                                       .size = origin.grant.size,
-                                       .target = origin.grant.version});
-    }
-    // The queue may still hold the end of the last slice.
-    const MutableBytes half = MutableBytes(buffer).subspan(
-        offset / kFillSlice % 2 * kFillSlice, std::min(kFillSlice, origin.grant.size - offset));
-    if (feeder) {
-      Call brief = call.briefly(kFeederPatience);
-      if (!read_slice(brief, *feeder, half).ok()) feeder.reset();
-    }
-    if (!feeder && fetched.ok()) fetched = read_slice(call, origin, half);
-    lane.out.borrow(half);
-    offset += half.size();
-    if (offset < origin.grant.size) return false;
-    wire::Encoder{lane.out.text()}(digest_of(origin.grant.checksums) + (fetched.ok() ? 0 : 1));
-    return true;
-  }
-  void on_reply(size_t /*item*/, const Reply& reply) override {
-    stored = reply.status == Status::kOk;
-  }
-  void on_failure(size_t /*item*/, const Error& /*error*/, bool /*sent*/) override {}
-
-  Result<> read_slice(Call& within, Holding& source, MutableBytes into) const {
-    RangeRead slice{&source, into, offset};
-    read_all(within, {&slice, 1});
-    return slice.result;
-  }
-
-  Call& call;
-  Holding& origin;
-  std::shared_ptr<Holding> feeder;
-  uint64_t write_id;
-  std::vector<std::byte> buffer;
-  uint64_t offset = 0;
-  Result<> fetched;
-  bool stored = false;
-};
-
-void converse(Call& call, Endpoint& node, Conversation& conversation) {
-  Round round(call, conversation);
-  round.add(node, 0, kOwnNodePatience);
-  round.run();
-}
-
-void give_up_claim(Call& call, Endpoint& node, const Holding& origin) {
-  Call brief = call.briefly(kWatch);
-  (void)ask(brief, node,
-            wire::Write{.kind = wire::WriteKind::kRemove,
-                        .origin = wire::Origin::kMirror,
-                        .key = origin.key,
-                        .target = origin.grant.version});
-}
-
-// Whose mirror the object's node has chosen to feed this host's.
-wire::Feeder enlist(Call& call, const Home& home, const Holding& origin) {
-  Call brief = call.briefly(kFeederPatience);
-  const Result<std::string> body =
-      ask(brief, origin.endpoint, wire::Enlist{origin.key, origin.grant.version, home.id});
-  wire::Feeder feeder;
-  return body.ok() && wire::decode(*body, feeder) ? feeder : wire::Feeder{};
-}
-
-Endpoint* sound_node(const Routes& routes, NodeId id) {
-  for (size_t i = 0; i < routes.endpoints.size(); ++i) {
-    const Member& member = routes.map.members[i];
-    if (member.id == id && member.up && !routes.endpoints[i]->suspect(boot_time()))
-      return routes.endpoints[i];
-  }
-  return nullptr;
-}
-
-// Another host's mirror to copy, or null. One that is still arriving is waited for, and for longer
-// the deeper it lies, so that only the hosts just below a slow one turn to the object's node.
-std::shared_ptr<Holding> find_feeder(Call& call, const Home& home, const Holding& origin) {
-  const wire::Feeder feeder = enlist(call, home, origin);
-  Endpoint* node = sound_node(home.routes, feeder.node);
-  const Version version = origin.grant.version;
-  const Duration one_level = kFeederPatience + origin.grant.size / kSlowestFeedPerMs * 1ms;
-  const Time until = boot_time() + feeder.depth * one_level;
-  while (node != nullptr && boot_time() < until) {
-    Call brief = call.briefly(kFeederPatience);
-    if (!ask(brief, home.node, wire::Enlist{origin.key, version, home.id}).ok()) break;
-    Probe probe(brief, origin, Probe::Reach::kAny);
-    converse(brief, *node, probe);
-    if (probe.mirror && same_bytes(probe.mirror->grant, origin.grant)) return probe.mirror;
-    if (probe.status == Status::kAbsent) give_up_claim(call, *node, origin);
-    if (probe.status != Status::kBusy) break;
-    (void)ask(brief, *node, wire::Watch{origin.key, kWatch, version});
-  }
-  return nullptr;
-}
-
-enum class Step : uint8_t {
-  kSettled,  // The read has its result.
-  kDirect,   // It must go to the lease's own node.
-  kWaiting,  // Another reader is fetching the mirror.
-};
-
-Step read_mirror(Call& call, Holding& mirror, RangeRead& read) {
-  if (!same_bytes(mirror.grant, read.holding->grant)) return Step::kDirect;
-  RangeRead local{&mirror, read.buffer, read.offset};
-  read_all(call, {&local, 1});
-  if (!local.result.ok()) return Step::kDirect;
-  read.result = read.holding->check(boot_time());
-  return Step::kSettled;
-}
-
-// It fills a mirror once at most, since a node that is short of room may evict it at once.
-Step try_mirror(Call& call, const Home& home, RangeRead& read) {
-  Endpoint& node = home.node;
-  Holding& origin = *read.holding;
-  for (bool may_fill = read.buffer.size() >= origin.grant.size / kLeastShare;; may_fill = false) {
-    Probe probe(call, origin, Probe::Reach::kSharedMemory);
-    converse(call, node, probe);
-    if (probe.mirror) return read_mirror(call, *probe.mirror, read);
-    if (probe.status == Status::kBusy && may_fill) return Step::kWaiting;
-    if (probe.status != Status::kAbsent) return Step::kDirect;
-
-    Fill fill(call, origin, call.core().next_write_id());
-    if (may_fill && ask(call, node, wire::Reserve{fill.write_id, origin.grant.size}).ok()) {
-      fill.feeder = find_feeder(call, home, origin);
-      converse(call, node, fill);
-    }
-    if (fill.stored) continue;
-    give_up_claim(call, node, origin);
-    read.result = fill.fetched;
-    return fill.fetched.ok() ? Step::kDirect : Step::kSettled;
+  });
+  for (Piece* piece : pieces) {
+    if (!ran.ok()) piece->result = ran;
   }
 }
 
@@ -218,35 +121,36 @@ Step try_mirror(Call& call, const Home& home, RangeRead& read) {
 
 // An object with `reads` is for a known few, and a mirror would outlive it.
 bool worth_mirroring(const Holding& holding) {
-  return !holding.segment && holding.grant.size >= kSmallest && !holding.grant.counted;
+  return !holding.segment && holding.grant.size > kChunkSize && !holding.grant.counted;
 }
 
-// A reader passes over what others are fetching, so that a host's readers share out a batch.
+void read_pieces(Call& call, std::span<Piece> pieces) {
+  std::vector<Piece*> absent;
+  for (size_t first = 0; first < pieces.size(); first += kPiecesAtOnce)
+    read_present(call, pieces.subspan(first, std::min(kPiecesAtOnce, pieces.size() - first)),
+                 absent);
+  if (!absent.empty()) fetch_absent(call, absent);
+  const Time now = boot_time();
+  for (Piece& piece : pieces) {
+    if (piece.result.ok()) piece.result = piece.origin().check(now);
+  }
+}
+
 void read_from_mirrors(Call& call, ReadList& reads) {
   const auto mirrored = std::stable_partition(reads.begin(), reads.end(), [&](RangeRead* read) {
-    return read->holding->key.empty() || read->buffer.size() < kSmallest ||
-           &read->holding->core != &call.core();
+    return read->buffer.size() < kSmallestRead || !home_for(call, *read->holding);
   });
-  ReadList waiting(mirrored, reads.end());
+  std::vector<Piece> pieces;
+  std::vector<RangeRead*> owners;
+  for (RangeRead* read : std::span(mirrored, reads.end())) {
+    const Slice slice{{static_cast<int64_t>(read->offset), read->buffer.size()}, read->buffer};
+    Piece::cut(*read->holding, {&slice, 1}, pieces);
+    owners.resize(pieces.size(), read);
+  }
   reads.erase(mirrored, reads.end());
-  for (const Time until = boot_time() + kLongestWait; !waiting.empty();) {
-    const Result<std::shared_ptr<const Routes>> routes = call.core().router.routes(call);
-    Endpoint* node = nullptr;
-    for (RangeRead* read : std::exchange(waiting, {})) {
-      const Holding& origin = *read->holding;
-      // Readers would otherwise take turns at waiting for a node that has left.
-      const bool hopeful = routes.ok() && boot_time() < until &&
-                           (*routes)->lists(origin.endpoint, origin.incarnation);
-      const std::optional<Home> home = hopeful ? home_for(**routes, origin) : std::nullopt;
-      const Step step = home ? try_mirror(call, *home, *read) : Step::kDirect;
-      if (step == Step::kDirect) reads.push_back(read);
-      if (step != Step::kWaiting) continue;
-      waiting.push_back(read);
-      node = &home->node;
-    }
-    if (node == nullptr) break;
-    const Holding& last = *waiting.back()->holding;
-    (void)ask(call, *node, wire::Watch{last.key, kWatch, last.grant.version});
+  read_pieces(call, pieces);
+  for (size_t i = 0; i < pieces.size(); ++i) {
+    if (!pieces[i].result.ok()) owners[i]->result = std::move(pieces[i].result);
   }
 }
 

@@ -1,16 +1,18 @@
-// Lets the readers on one host share one fetch of a large object. The first copies it into the
-// host's own node, and the rest read it there by shared memory. Hosts that do so at about the
-// same time form a tree, in which the later ones copy the mirrors of the earlier.
+// Lets the readers on one host share one fetch of a large object. The first to want a piece of it
+// copies that into the host's own node, and the rest read it there by shared memory.
 //
-// A mirror is found by key and version only, and must have the checksums that the reader's own
-// lease has. That lease still comes from an in-sync copy, so a mirror cannot make a read stale.
+// A mirror is found by the key, version and checksums of the reader's own lease. That lease still
+// comes from an in-sync copy, and is checked after the copy, so a mirror cannot make a read stale.
 #pragma once
 
-#include "client/read.h"
+#include "client/piece.h"
 
 namespace leasehold::client {
 
 bool worth_mirroring(const Holding& holding);
+
+// Gives each piece its result, by way of this host's node where that is worth while.
+void read_pieces(Call& call, std::span<Piece> pieces);
 
 using ReadList = absl::InlinedVector<RangeRead*, 1>;
 

@@ -57,6 +57,7 @@ void Engine::tick(Context& context) {
   replica.advance_ticks();
   replica.store().expire();
   rooms.expire();
+  feeders.expire(replica.clock().now());
   leave(context);
 
   control::Report report;
@@ -73,6 +74,7 @@ void Engine::tick(Context& context) {
 void Engine::tend_shard(Context& context, uint32_t shard, size_t& sweep_budget,
                         control::Report& report) {
   const Locked first = replica.lock(context, shard);
+  mirrors.expire(first);
   first.extras.watchers.expire(first.shard.now());
   const auto wanted = std::exchange(first.extras.to_tend, {});
   if (wanted.none() || replica.alone()) return;

@@ -2,6 +2,8 @@
 // it, each with its own Context; only one calls tick().
 #pragma once
 
+#include "cluster/feeders.h"
+#include "cluster/mirrors.h"
 #include "cluster/queries.h"
 #include "cluster/queue_service.h"
 #include "cluster/reads.h"
@@ -56,11 +58,14 @@ class Engine final : public control::DataPlane {
 
   Reads reads;
   RoomQueue rooms;
+  Mirrors mirrors{replica, rooms};
+  Feeders feeders;
   QueueService* queues = nullptr;  // Set before any thread uses the engine.
   const uint64_t piece_size;
   alignas(64) ReleaseTimes release_times;
   std::atomic<uint64_t> puts_refused{0};
   std::atomic<uint64_t> protocol_errors{0};
+  std::atomic<uint64_t> gathered_bytes{0};
 
  private:
   void tend_shard(Context& context, uint32_t shard, size_t& sweep_budget, control::Report& report);

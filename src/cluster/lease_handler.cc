@@ -48,8 +48,7 @@ absl::InlinedVector<Twins, kLongestRun> twins_in(std::span<Asked> run) {
   absl::InlinedVector<Twins, kLongestRun> keys;
   for (Asked& asked : run) {
     const wire::Lookup* last = keys.empty() ? nullptr : &keys.back()[0].request;
-    if (last != nullptr && last->key == asked.request.key && last->search == asked.request.search &&
-        (last->mirror | asked.request.mirror) == 0) {
+    if (last != nullptr && last->key == asked.request.key && last->search == asked.request.search) {
       keys.back() = {keys.back().data(), keys.back().size() + 1};
     } else {
       keys.emplace_back(&asked, 1);
@@ -113,8 +112,7 @@ bool LeaseHandler::serve_lookups(Context& context, const wire::Frame& frame, Byt
 bool LeaseHandler::look_up(Context& context, uint32_t id, const wire::Lookup& request,
                            uint64_t hash, wire::Grant& grant) {
   if (!replies_.accept_key(id, request.key)) return false;
-  const Reads::Answer found =
-      engine_.reads.lookup(context, request, hash, replies_.outlet(), grant);
+  const Reads::Answer found = engine_.reads.lookup(context, request, hash, grant);
   if (found.status != Status::kOk) replies_.send_read(id, found);
   return found.status == Status::kOk;
 }

@@ -1,92 +1,97 @@
 #include "cluster/mirrors.h"
 
+#include "cluster/value_reader.h"
+
 namespace leasehold::cluster {
 namespace {
 
-using store::Object;
-
-constexpr size_t kMaxClaims = 256;   // For each shard.
-constexpr Duration kClaimTime = 3s;  // Without any bytes arriving.
-constexpr size_t kMaxRosters = 64;   // For each shard.
-constexpr size_t kLongestRoster = 1024;
-constexpr Duration kRosterTime = 10s;  // From the last node to enlist.
-constexpr size_t kFanOut = 2;          // How many mirrors a copy, or a mirror, feeds.
+constexpr size_t kMaxClaims = 256;    // For each shard.
+constexpr size_t kMaxWaiters = 4096;  // Likewise.
+constexpr Duration kClaimTime = 6s;
+constexpr Duration kLongestAwait = 250ms;
 
 }  // namespace
 
-std::string mirror_key(std::string_view key, Version version) {
-  return wire::encode(version).append(key);
-}
-
-Status Mirrors::find(const Locked& at, const Key& key, const std::weak_ptr<Outlet>& asker,
-                     Object& object) {
+Status Mirrors::find(Context& context, const wire::FindMirror& request,
+                     const std::weak_ptr<Outlet>& asker, store::Object& object) {
+  const Key key = key_of(request.piece);
+  const Locked at = replica_.lock(context, key);
   object = at.shard.find(key, true);
   if (object) return Status::kOk;
   Claims& claims = claims_[at.shard.number()];
-  absl::erase_if(claims, [&](const auto& entry) {
-    const std::shared_ptr<Outlet> outlet = entry.second.outlet.lock();
-    return entry.second.until <= at.shard.now() || !outlet || outlet->closed();
-  });
+  if (claims.contains(key.hash)) return Status::kBusy;
+  if (!request.claim) return Status::kAbsent;
   if (claims.size() >= kMaxClaims) return Status::kFull;
-  return claims.try_emplace(key.hash, Claim{asker, at.shard.now() + kClaimTime}).second
-             ? Status::kAbsent
-             : Status::kBusy;
+  claims.emplace(key.hash, Claim{asker, at.shard.now() + kClaimTime});
+  return Status::kAbsent;
 }
 
-void Mirrors::extend_claim(Context& context, const Upload& upload) {
-  const uint64_t hash = hash_key(mirror_key(upload.op.key, upload.op.version));
-  const Locked at = replica_.lock(context, replica_.partition_of(hash));
-  Claims& claims = claims_[at.shard.number()];
-  if (const auto claim = claims.find(hash); claim != claims.end())
-    claim->second = {upload.waiter.outlet, at.shard.now() + kClaimTime};
+void Mirrors::await(Context& context, const wire::PieceId& piece, Waiter waiter) {
+  const Key key = key_of(piece);
+  const Locked at = replica_.lock(context, key);
+  if (!claims_[at.shard.number()].contains(key.hash)) return waiter.reply(Status::kOk);
+  if (at.extras.watchers.size() >= kMaxWaiters) return waiter.reply(Status::kBusy);
+  at.extras.watchers.add(key.hash, std::move(waiter), at.shard.now() + kLongestAwait);
+}
+
+// The first bytes renew a claim that has run out, and put an end to any other client's fill.
+Status Mirrors::fill(Context& context, const wire::FillMirror& request,
+                     const std::weak_ptr<Outlet>& filler) {
+  const bool sound = !request.bytes.empty() && request.size <= wire::kPieceWindow &&
+                     uint64_t{request.offset} + request.bytes.size() <= request.size;
   context.guard.unlock();
-}
-
-wire::Feeder Mirrors::enlist(Context& context, const wire::Enlist& request) {
-  const uint64_t hash = hash_key(mirror_key(request.key, request.version));
-  const Locked at = replica_.lock(context, replica_.partition_of(hash));
+  std::optional<store::Room> room;
+  if (sound && request.offset == 0) room = rooms_.take(context.evictor, 0, request.size);
+  const Key key = key_of(request.piece);
+  const Locked at = replica_.lock(context, key);
   Claims& claims = claims_[at.shard.number()];
-  if (request.node != replica_.self().id)
-    return place(rosters_[at.shard.number()], hash, request.node, at.shard.now());
-  if (const auto claim = claims.find(hash); claim != claims.end())
-    claim->second.until = at.shard.now() + kClaimTime;
-  return {};
+  if (!sound) return end_claim(at, key.hash, request.size == 0 ? Status::kOk : Status::kInvalid);
+  if (request.offset == 0) {
+    if (!room || claims.size() > kMaxClaims) return end_claim(at, key.hash, Status::kFull);
+    claims[key.hash] = {filler, at.shard.now() + kClaimTime, request.size,
+                        Landing(std::move(*room))};
+  }
+  const auto claim = claims.find(key.hash);
+  if (claim == claims.end() || claim->second.size != request.size ||
+      claim->second.landing->size != request.offset)
+    return Status::kInvalid;
+  return append(at, request, *claim->second.landing);
 }
 
-// Past a bound, a node fetches from the object itself.
-wire::Feeder Mirrors::place(Rosters& rosters, uint64_t hash, NodeId node, Time now) {
-  absl::erase_if(rosters, [&](const auto& entry) { return entry.second.until <= now; });
-  if (rosters.size() >= kMaxRosters && !rosters.contains(hash)) return {};
-  Roster& roster = rosters[hash];
-  const size_t rank =
-      std::find(roster.nodes.begin(), roster.nodes.end(), node) - roster.nodes.begin();
-  if (rank == kLongestRoster) return {};
-  if (rank == roster.nodes.size()) {
-    roster.nodes.push_back(node);
-    roster.until = now + kRosterTime;
+Status Mirrors::append(const Locked& at, const wire::FillMirror& request, Landing& landing) {
+  Bytes bytes = as_bytes(request.bytes);
+  const uint64_t from = std::exchange(landing.size, landing.size + bytes.size());
+  for (const Bytes part :
+       slice_of(landing.room.extents(), replica_.store().base(), from, landing.size)) {
+    landing.chunker.add(bytes.first(part.size()), const_cast<std::byte*>(part.data()));
+    bytes = bytes.subspan(part.size());
   }
-  wire::Feeder feeder{rank < kFanOut ? 0 : roster.nodes[rank / kFanOut - 1]};
-  for (size_t above = rank; above >= kFanOut; above = above / kFanOut - 1) ++feeder.depth;
-  return feeder;
-}
-
-void Mirrors::finish(Context& context, Upload upload) {
-  const std::string joined = mirror_key(upload.op.key, upload.op.version);
-  const Key key(joined);
-  const Locked at = replica_.lock(context, replica_.partition_of(key.hash));
-  Object object;
-  if (upload.room) {
-    const store::Description description{.key = joined,
-                                         .version = upload.op.version,
-                                         .flags = store::kMirror,
-                                         .heat = 1,
-                                         .checksums = upload.chunker.checksums()};
-    object = at.shard.stage(key, description, *upload.room, 0);
-  }
+  if (landing.size < request.size) return Status::kOk;
+  const Key key = key_of(request.piece);
+  if (landing.chunker.digest() != request.digest) return end_claim(at, key.hash, Status::kInvalid);
+  const store::Description description{.key = key.text,
+                                       .version = request.piece.version,
+                                       .flags = store::kMirror,
+                                       .heat = 1,
+                                       .checksums = landing.chunker.checksums()};
+  const store::Object object = at.shard.stage(key, description, landing.room, 0);
   if (object) at.shard.publish(key, object);
-  claims_[at.shard.number()].erase(key.hash);
-  at.extras.watchers.wake(key.hash);
-  upload.waiter.reply(object || upload.op.kind == Kind::kRemove ? Status::kOk : Status::kFull);
+  return end_claim(at, key.hash, object ? Status::kOk : Status::kFull);
+}
+
+Status Mirrors::end_claim(const Locked& at, uint64_t hash, Status status) {
+  claims_[at.shard.number()].erase(hash);
+  at.extras.watchers.wake(hash);
+  return status;
+}
+
+void Mirrors::expire(const Locked& at) {
+  absl::erase_if(claims_[at.shard.number()], [&](const auto& entry) {
+    const std::shared_ptr<Outlet> outlet = entry.second.outlet.lock();
+    const bool ended = entry.second.until <= at.shard.now() || !outlet || outlet->closed();
+    if (ended) at.extras.watchers.wake(entry.first);
+    return ended;
+  });
 }
 
 }  // namespace leasehold::cluster

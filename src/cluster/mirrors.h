@@ -1,54 +1,48 @@
-// Other nodes' objects, held for the readers on this host.
+// Pieces of other nodes' objects, held for the readers on this host.
 //
-// Invariant: at most one client at a time has the claim to fetch a given mirror, and a node
-// is only ever sent to the mirror of one that enlisted before it.
+// Invariant: at most one client at a time has the claim to fetch a given mirror, and a mirror is
+// found only once all of its bytes have matched their digest.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include "cluster/types.h"
+#include "cluster/room_queue.h"
+#include "wire/mirror_messages.h"
 
 namespace leasehold::cluster {
 
-// A mirror is stored under its key and version together, apart from the partitions.
-std::string mirror_key(std::string_view key, Version version);
-
 class Mirrors {
  public:
-  explicit Mirrors(Replica& replica) : replica_(replica) {}
+  Mirrors(Replica& replica, RoomQueue& rooms) : replica_(replica), rooms_(rooms) {}
 
-  // The first client to miss gets kAbsent, and with it the claim. The rest get kBusy.
-  wire::Status find(const Locked& at, const Key& key, const std::weak_ptr<Outlet>& asker,
-                    store::Object& object);
-  bool claimed(const Locked& at, const Key& key) const {
-    return claims_[at.shard.number()].contains(key.hash);
+  // With kOk, `object` is the mirror, and its shard is still locked.
+  Status find(Context& context, const wire::FindMirror& request, const std::weak_ptr<Outlet>& asker,
+              store::Object& object);
+  void await(Context& context, const wire::PieceId& piece, Waiter waiter);
+  Status fill(Context& context, const wire::FillMirror& request,
+              const std::weak_ptr<Outlet>& filler);
+  // Ends the claims of that shard whose clients have gone or stalled.
+  void expire(const Locked& at);
+
+  static Key key_of(const wire::PieceId& piece) {
+    return Key(as_text(std::as_bytes(std::span(&piece, 1))));
   }
-  // Call while a mirror's bytes arrive, so that no one else fetches it meanwhile.
-  void extend_claim(Context& context, const Upload& upload);
-  // Stores a mirror, or gives up the claim to fetch it.
-  void finish(Context& context, Upload upload);
-  // Places a node in the tree of those that fetch one version. For this node, it renews the claim.
-  wire::Feeder enlist(Context& context, const wire::Enlist& request);
 
  private:
-  // A client is fetching a mirror. That ends with its connection, or when its bytes stop coming.
   struct Claim {
     std::weak_ptr<Outlet> outlet;
     Time until;
+    uint64_t size = 0;               // Of the mirror, once its first bytes have come.
+    std::optional<Landing> landing;  // Likewise.
   };
   using Claims = absl::flat_hash_map<uint64_t, Claim>;
-  // The nodes that are fetching a version, in the order in which they said so.
-  struct Roster {
-    std::vector<NodeId> nodes;
-    Time until;
-  };
-  using Rosters = absl::flat_hash_map<uint64_t, Roster>;
 
-  static wire::Feeder place(Rosters& rosters, uint64_t hash, NodeId node, Time now);
+  Status append(const Locked& at, const wire::FillMirror& request, Landing& landing);
+  Status end_claim(const Locked& at, uint64_t hash, Status status);
 
   Replica& replica_;
-  std::array<Claims, store::kShards> claims_;    // Each under its shard's lock.
-  std::array<Rosters, store::kShards> rosters_;  // Likewise.
+  RoomQueue& rooms_;
+  std::array<Claims, store::kShards> claims_;  // Each under its shard's lock.
 };
 
 }  // namespace leasehold::cluster

@@ -18,7 +18,7 @@ class ReadCounts : public OneNode {
   lease::Token lease() {
     Context here = context();
     wire::Grant grant;
-    EXPECT_EQ(engine_.reads.lookup(here, {key_.text}, key_.hash, {}, grant).status, Status::kOk);
+    EXPECT_EQ(engine_.reads.lookup(here, {key_.text}, key_.hash, grant).status, Status::kOk);
     return std::bit_cast<lease::Token>(grant.token);
   }
 

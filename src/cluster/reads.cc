@@ -113,21 +113,20 @@ void describe_for_reader(const store::Shard& shard, Object object, wire::Grant& 
 }
 
 Answer Reads::lookup(Context& context, const wire::Lookup& request, uint64_t hash,
-                     const std::weak_ptr<Outlet>& asker, wire::Grant& grant) {
-  const bool mirror = request.mirror != 0;
-  const std::string joined = mirror ? mirror_key(request.key, request.mirror) : "";
-  const Key key = mirror ? Key(joined) : Key(request.key, hash);
+                     wire::Grant& grant) {
+  const Key key(request.key, hash);
   const Locked at = replica_.lock(context, key);
   Object object;
-  const Answer found =
-      mirror ? Answer{mirrors.find(at, key, asker, object)} : find(at, key, request.search, object);
-  if (found.status == Status::kAbsent && !mirror) ++at.shard.counters()[store::kMisses];
-  if (found.status != Status::kOk) return found;
+  const Answer found = find(at, key, request.search, object);
+  if (found.status == Status::kAbsent) ++at.shard.counters()[store::kMisses];
+  if (found.status == Status::kOk) grant_lease(at, object, grant);
+  return found;
+}
 
+void Reads::grant_lease(const Locked& at, Object object, wire::Grant& grant) const {
   grant.token = token_for(at.shard, object, grant_on(at, object, 1));
   grant.ttl = replica_.store().options().timing.ttl;
   describe_for_reader(at.shard, object, grant);
-  return found;
 }
 
 // A hint tells of one lease, so those that must all be told of are granted one by one.
@@ -229,15 +228,10 @@ Status Reads::concede(Context& context, const wire::Concede& request) {
 }
 
 void Reads::watch(Context& context, const wire::Watch& request, Waiter waiter) {
-  const bool mirror = request.mirror != 0;
-  const std::string joined = mirror ? mirror_key(request.key, request.mirror) : "";
-  const Key key(mirror ? joined : request.key);
+  const Key key(request.key);
   const Locked at = replica_.lock(context, key);
-  if (!mirror && !(at.partition.ready && at.role().in_chain))
-    return waiter.reply(Status::kWrongNode);
-  if (mirror ? !mirrors.claimed(at, key) : at.shard.readable(at.shard.find(key))) {
-    return waiter.reply(Status::kOk);
-  }
+  if (!(at.partition.ready && at.role().in_chain)) return waiter.reply(Status::kWrongNode);
+  if (at.shard.readable(at.shard.find(key))) return waiter.reply(Status::kOk);
   if (at.extras.watchers.size() >= kMaxWatchers) return waiter.reply(Status::kBusy);
   at.extras.watchers.add(key.hash, std::move(waiter),
                          at.shard.now() + std::clamp<Duration>(request.wait, 0s, kLongestWatch));

@@ -2,7 +2,7 @@
 // only as hints, so that they do not take a popular object for an unread one.
 #pragma once
 
-#include "cluster/mirrors.h"
+#include "cluster/types.h"
 #include "lease/token.h"
 
 namespace leasehold::cluster {
@@ -19,11 +19,11 @@ class Reads {
   };
 
   Reads(Replica& replica, const lease::TokenSigner::Secret& secret)
-      : mirrors(replica), replica_(replica), signer_(secret) {}
+      : replica_(replica), signer_(secret) {}
 
   // The grant's token is still to be signed.
-  Answer lookup(Context& context, const wire::Lookup& request, uint64_t hash,
-                const std::weak_ptr<Outlet>& asker, wire::Grant& grant);
+  Answer lookup(Context& context, const wire::Lookup& request, uint64_t hash, wire::Grant& grant);
+  void grant_lease(const Locked& at, store::Object object, wire::Grant& grant) const;
   // Grants `count` more leases like the one just `granted`, with the sequence numbers after its
   // own. The lock must have been held since.
   void grant_more(Context& context, const Key& key, const wire::TokenBytes& granted,
@@ -42,8 +42,6 @@ class Reads {
 
   uint64_t foreign_tokens() const { return foreign_tokens_; }
   uint64_t damaged_tokens() const { return damaged_tokens_; }
-
-  Mirrors mirrors;
 
  private:
   wire::TokenBytes token_for(const store::Shard& shard, store::Object object,

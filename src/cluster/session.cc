@@ -66,8 +66,6 @@ bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) 
       return handle_write<wire::Put>(context, frame);
     case Type::kRemove:
       return handle_write<wire::Remove>(context, frame);
-    case Type::kWrite:
-      return handle_write<wire::Write>(context, frame);
 
     case Type::kReserve:
       return handle_write<wire::Reserve>(context, frame);
@@ -102,8 +100,6 @@ bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) 
       return handle<wire::Contains>(context, frame);
     case Type::kConcede:
       return handle<wire::Concede>(context, frame);
-    case Type::kEnlist:
-      return handle<wire::Enlist>(context, frame);
     case Type::kWatch:
       return handle<wire::Watch>(context, frame);
     case Type::kList:
@@ -117,7 +113,8 @@ bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) 
     case Type::kHint:
       return handle<wire::Hint>(context, frame);
     default:
-      if (frame.header.type < QueueService::kFirstType || engine_.queues == nullptr) return false;
+      if (frame.header.type < QueueService::kFirstType) return mirrors_.serve(context, frame);
+      if (engine_.queues == nullptr) return false;
       std::optional<Waiter> waiter = replies_.defer(frame.header.id);
       return !waiter || engine_.queues->serve(context, frame, replies_.role(), std::move(*waiter));
   }
@@ -154,11 +151,6 @@ void Session::on(Context& context, uint32_t id, const wire::Concede& request) {
 void Session::on(Context& context, uint32_t id, const wire::Watch& request) {
   if (!replies_.accept_key(id, request.key)) return;
   if (auto waiter = replies_.defer(id)) engine_.reads.watch(context, request, std::move(*waiter));
-}
-
-void Session::on(Context& context, uint32_t id, const wire::Enlist& request) {
-  if (replies_.accept_key(id, request.key))
-    replies_.send_body(id, engine_.reads.mirrors.enlist(context, request));
 }
 
 void Session::on(Context& context, uint32_t id, const wire::List& request) {

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "cluster/lease_handler.h"
+#include "cluster/mirror_handler.h"
 #include "cluster/write_handler.h"
 
 namespace leasehold::cluster {
@@ -47,7 +48,6 @@ class Session {
   void on(Context& context, uint32_t id, const wire::Contains& request);
   void on(Context& context, uint32_t id, const wire::Concede& request);
   void on(Context& context, uint32_t id, const wire::Watch& request);
-  void on(Context& context, uint32_t id, const wire::Enlist& request);
   void on(Context& context, uint32_t id, const wire::List& request);
   void on(Context& context, uint32_t id, const wire::Notice& notice);
   void on(Context& context, uint32_t id, const wire::Hint& hint);
@@ -59,6 +59,7 @@ class Session {
   Replies replies_;
   LeaseHandler leases_;
   WriteHandler writes_;
+  MirrorHandler mirrors_{engine_, replies_};
   wire::FrameReader frames_{wire::kMaxRequest};
   bool broken_ = false;
 };

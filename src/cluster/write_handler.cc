@@ -66,24 +66,6 @@ void WriteHandler::submit(Context& context, Upload upload) {
   engine_.leave(context);  // Or what it takes would hide what is freed next from puts that wait.
 }
 
-void WriteHandler::on(Context& context, uint32_t id, const wire::Write& message) {
-  Operation op{.id = message.id,
-               .key = std::string(message.key),
-               .size = message.size,
-               .version = message.target};
-  if (message.kind != wire::WriteKind::kPut) {
-    op.kind = Kind::kRemove;
-    if (Upload upload; accept(id, std::move(op), upload))
-      engine_.reads.mirrors.finish(context, std::move(upload));
-    return;
-  }
-  Incoming& incoming = incoming_.emplace(Incoming{ValueReader(message.size)});
-  if (!accept(id, std::move(op), incoming.upload)) return;
-  incoming.use = Use::kMirror;
-  context.guard.unlock();
-  incoming.upload.room = engine_.rooms.take(context.evictor, message.id, message.size);
-}
-
 void WriteHandler::on(Context& context, uint32_t id, const wire::Piece& message) {
   Incoming& piece = incoming_.emplace(Incoming{ValueReader(message.size, message.offset)});
   if (!accept(id,
@@ -138,8 +120,9 @@ void WriteHandler::pass_on(Context& context, Incoming& incoming) {
       (!incoming.reader.has_all_bytes() && to - from < engine_.piece_size))
     return;
   Replica& replica = engine_.replica;
-  upload.in_pieces = pass_on_piece(replica.lock(context, upload.key()), upload, from,
-                                   slice_of(*upload.room, replica.store().base(), from, to));
+  upload.in_pieces =
+      pass_on_piece(replica.lock(context, upload.key()), upload, from,
+                    slice_of(upload.room->extents(), replica.store().base(), from, to));
   context.guard.unlock();
   incoming.passed_on = to;
 }
@@ -147,7 +130,6 @@ void WriteHandler::pass_on(Context& context, Incoming& incoming) {
 void WriteHandler::receive(Context& context, Bytes& bytes) {
   Incoming& incoming = *incoming_;
   Upload& upload = incoming.upload;
-  if (incoming.use == Use::kMirror) engine_.reads.mirrors.extend_claim(context, upload);
   const std::optional<uint32_t> digest =
       incoming.reader.read(bytes, upload, engine_.replica.store().base());
   if (upload.in_pieces) pass_on(context, incoming);
@@ -160,8 +142,6 @@ void WriteHandler::receive(Context& context, Bytes& bytes) {
     upload.waiter.reply(
         Status::kInvalid, 0,
         "the value does not match its checksum; did its buffer change during the put?");
-  } else if (incoming.use == Use::kMirror) {
-    engine_.reads.mirrors.finish(context, std::move(upload));
   } else if (incoming.use == Use::kPutOfHeldKey && !holds(context, upload.key())) {
     upload.waiter.reply(Status::kBusy, 0, "the key changed while the value arrived");
   } else if (incoming.use != Use::kNone) {

@@ -23,7 +23,6 @@ class WriteHandler {
   void on(Context& context, uint32_t id, const Message& message) {
     on_operation(context, id, replication::operation_of(message));
   }
-  void on(Context& context, uint32_t id, const wire::Write& message);
 
   void on(Context& context, uint32_t id, const wire::Piece& message);
   void on(Context& context, uint32_t id, const wire::CopyPieces& message);
@@ -40,7 +39,6 @@ class WriteHandler {
     kNone,  // Its request has been refused.
     kPut,
     kPutOfHeldKey,  // It is if-absent, and has taken no room.
-    kMirror,
     kPiece,
   };
   struct Incoming {

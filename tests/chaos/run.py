@@ -19,7 +19,6 @@ from pathlib import Path
 from .faults import FAULTS, SINGLE_NODE_FAULTS, inject
 from .record import Lines, Violation
 from .testbed import Stats, StuckError, Testbed, end_all, wait_until
-from .values import MAX_SIZE
 
 _SHORT = ("kill", "pause-editor", "cut-cluster", "wipe", "restart-all", "client-crash")
 _SHORT_SINGLE = ("bounce", "client-crash")
@@ -27,7 +26,7 @@ _SCRATCH = Path("/dev/shm")
 _FULL = 0.8
 _SLOWEST_FILL = 4 << 20  # Bytes a second.
 _FILLER_SIZE = 24 << 10
-_LEAST_MIRRORED = 4 << 20
+_LARGEST_MIRROR = 1 << 20
 
 
 def run_isolated(nodes: int, seed: int, records: Path) -> None:
@@ -104,9 +103,7 @@ def _audit_and_empty(bed: Testbed) -> Iterator[Violation]:
     def empty(stats: Stats) -> bool:
         """A mirror is a cache that nobody tells of a removal. It goes when it is evicted."""
         mirrors, size = stats.get("mirror_objects", 0), stats.get("mirror_bytes", 0)
-        if not mirrors * _LEAST_MIRRORED <= size <= mirrors * MAX_SIZE or (
-            mirrors and not bed.etcd
-        ):
+        if not mirrors <= size <= mirrors * _LARGEST_MIRROR or (mirrors and not bed.etcd):
             return False
         if stats.get("evictable_bytes", 0) < size:
             return False

@@ -1,8 +1,10 @@
 // Readers on the near host, whose own node is number 0, read objects that are on far nodes only.
 #include <future>
 
+#include "base/checksum.h"
 #include "cluster.h"
 #include "support/raw.h"
+#include "wire/mirror_messages.h"
 
 namespace leasehold::support {
 namespace {
@@ -33,6 +35,39 @@ class Mirror : public ClusterTest {
   }
 
   uint64_t fetches(size_t node = 1) const { return stat(node, "fetched_bytes") / value_.size(); }
+
+  wire::PieceId piece(uint64_t number = 0) const {
+    Chunker chunker;
+    chunker.add(as_bytes(value_));
+    return {hash_bytes(key_), must(client_->lease(key_))->version(), chunker.digest(),
+            number * kMiB, std::min<uint64_t>((number + 1) * kMiB, value_.size())};
+  }
+
+  // Sends the first `bytes` of a mirror.
+  static void fill(const Raw& node, const wire::PieceId& id, std::string_view value,
+                   uint64_t bytes = kMiB) {
+    Chunker chunker;
+    chunker.add(as_bytes(value));
+    for (uint32_t at = 0; at < std::min(bytes, value.size()); at += kChunkSize) {
+      const wire::FillMirror part{id, static_cast<uint32_t>(value.size()), chunker.digest(), at,
+                                  value.substr(at, kChunkSize)};
+      ASSERT_EQ(node.call(part).header.status, wire::Status::kOk);
+    }
+  }
+
+  // Every fourth run of 1 KiB.
+  Runs quarter(int64_t which) const { return {which * 1024, kKiB, 4 * kKiB, value_.size() / 4096}; }
+
+  bool reads_right(const Runs& runs) const {
+    std::string expected;
+    for (uint64_t i = 0; i < runs.count; ++i)
+      expected += value_.substr(runs.offset + i * runs.stride, runs.length);
+    std::string got(expected.size(), '\0');
+    const Client client = connect();
+    const Lease lease = must(client.lease(key_)).value();
+    const SliceItem item{&lease, {{runs, std::as_writable_bytes(std::span(got))}}};
+    return client.read_slices({&item, 1}).ok() && got == expected;
+  }
 
   std::string key_;
   std::string value_;
@@ -78,7 +113,7 @@ TEST_F(Mirror, ASmallPartOfALargeObjectIsFetchedAlone) {
 TEST_F(Mirror, ReadersGoRoundAFullNode) {
   start_with_shard();
   const std::string kept = key_on({0});
-  put(kept, test_value(2, 36 * kMiB), {{.keep = true}});
+  put(kept, test_value(2, 40 * kMiB), {{.keep = true}});
   read_by(4);
   EXPECT_EQ(fetches(), 4U);
   EXPECT_EQ(stat(0, "mirror_objects"), 0U);
@@ -86,19 +121,15 @@ TEST_F(Mirror, ReadersGoRoundAFullNode) {
   must(client_->remove(kept));
   read_by(4);
   EXPECT_EQ(fetches(), 5U);
-  put(kept, test_value(2, 36 * kMiB));
+  put(kept, test_value(2, 40 * kMiB));
   EXPECT_EQ(stat(0, "mirror_objects"), 0U);
 }
 
 TEST_F(Mirror, AnotherReaderTakesOverFromOneThatDies) {
   start_with_shard();
-  const Version version = must(client_->lease(key_))->version();
   std::optional<Raw> dying(std::in_place, nodes_[0]->address(), wire::Role::kControl);
-  ASSERT_EQ(dying->call(wire::Lookup{.key = key_, .mirror = version}).header.status,
-            wire::Status::kAbsent);
-  dying->send(Raw::frame(wire::Write{
-      .origin = wire::Origin::kMirror, .key = key_, .size = kShard, .target = version}));
-  dying->send(value_.substr(0, kMiB));
+  ASSERT_EQ(dying->call(wire::FindMirror{piece(), true}).header.status, wire::Status::kAbsent);
+  fill(*dying, piece(), value_.substr(0, kMiB), kMiB / 2);
 
   auto readers = start_readers(4);
   EXPECT_TRUE(eventually([&] { return stat(0, "key_waiters") > 0; }));
@@ -110,25 +141,22 @@ TEST_F(Mirror, AnotherReaderTakesOverFromOneThatDies) {
 
 TEST_F(Mirror, AMirrorWithOtherBytesIsNotRead) {
   start_with_shard();
-  const wire::Write wrong{.origin = wire::Origin::kMirror,
-                          .key = key_,
-                          .size = kShard,
-                          .target = must(client_->lease(key_))->version()};
-  const Raw local(nodes_[0]->address(), wire::Role::kControl);
-  ASSERT_EQ(local.call(wrong, Raw::payload(test_value(2, kShard))).header.status,
-            wire::Status::kOk);
+  fill(Raw(nodes_[0]->address(), wire::Role::kControl), piece(), test_value(2, kMiB));
   read_by(1);
 }
 
-TEST_F(Mirror, AFetchThatIsCutOffLeavesNoMirror) {
+TEST_F(Mirror, AFetchThatIsCutOffLeavesNoClaim) {
   start_with_shard();
   const Lease held = must(client_->lease(key_)).value();
+  const wire::PieceId last = piece(7);
   const SlowLink slow;
   auto reading = std::async([&] { return held.read(); });
-  EXPECT_TRUE(eventually([&] { return stat(0, "writing_bytes") > 0; }));
+  EXPECT_TRUE(eventually([&] { return stat(1, "fetched_bytes") > 0; }));
   nodes_[1]->kill();
   EXPECT_EQ(error_code(reading.get()), Errc::kLeaseInvalid);
-  EXPECT_EQ(stat(0, "mirror_objects") + stat(0, "writing_bytes"), 0U);
+  EXPECT_EQ(stat(0, "writing_bytes"), 0U);
+  const Raw local(nodes_[0]->address(), wire::Role::kControl);
+  EXPECT_NE(local.call(wire::FindMirror{last}).header.status, wire::Status::kBusy);
 }
 
 TEST_F(Mirror, ALeaseCanBeReadThroughAClientThatHasNoMapYet) {
@@ -140,60 +168,79 @@ TEST_F(Mirror, ALeaseCanBeReadThroughAClientThatHasNoMapYet) {
   EXPECT_TRUE(copy == value_);
 }
 
-// The object is on node 1. Node 2 and a stranger have enlisted, so node 2 is to feed the near host.
+TEST_F(Mirror, ReadersOfOneSliceShareAFetchOfItsBytesAlone) {
+  start_with_shard(8 * kMiB);
+  for (int reader = 0; reader < 3; ++reader) EXPECT_TRUE(reads_right(quarter(1)));
+  EXPECT_EQ(stat(0, "mirror_bytes"), 2 * kMiB);
+  EXPECT_TRUE(reads_right(quarter(2)));
+  EXPECT_TRUE(reads_right({777, 1000, 1001, 8000}));
+  EXPECT_TRUE(reads_right({kMiB - 1, 2}));
+}
+
+TEST_F(Mirror, BadSlicesAndGathersAreRefused) {
+  start_with_shard();
+  const Lease lease = must(client_->lease(key_)).value();
+  std::array<std::byte, 8> buffer{};
+  for (const Runs& runs : {Runs{0, 4, 2, 2}, Runs{0, 4}, Runs{0, 8, 8, (uint64_t{1} << 61) + 1}}) {
+    const SliceItem item{&lease, {{runs, buffer}}};
+    EXPECT_EQ(error_code(client_->read_slices({&item, 1})), Errc::kInvalidArgument);
+  }
+  wire::Gather gather{.to = kMiB, .runs = {{0, kMiB}}};
+  const Raw origin(nodes_[1]->address(), wire::Role::kControl);
+  EXPECT_EQ(origin.call(gather).header.status, wire::Status::kLeaseInvalid);
+  ASSERT_TRUE(wire::decode(lease.token(), gather.token));
+  EXPECT_EQ(origin.call(gather).header.status, wire::Status::kOk);
+  for (const wire::Gather& bad :
+       {wire::Gather{gather.token, 0, 2 * kMiB}, wire::Gather{gather.token, 1, kMiB},
+        wire::Gather{gather.token, 8 * kMiB, 9 * kMiB},
+        wire::Gather{gather.token, 0, kMiB, {{0, kMiB}, {0, 1}}}})
+    EXPECT_EQ(origin.call(bad).header.status, wire::Status::kInvalid);
+}
+
+TEST_F(Mirror, APrefetchFollowsAWriterAndSparesTheReadAnyFetch) {
+  start_with_shard(2 * kMiB);
+  const std::string never = key_on({1});
+  const std::string later = key_on({1});
+  put("writing", "");
+  const std::vector<PrefetchItem> items{
+      {never, {quarter(0)}}, {key_, {quarter(0)}}, {later, {quarter(0)}}};
+  auto prefetch = std::async([&] { return connect().prefetch(items, {60s, "writing"}).ok(); });
+  EXPECT_TRUE(eventually([&] { return stat(0, "mirror_bytes") == kMiB / 2; }));
+  put(later, value_);
+  EXPECT_TRUE(eventually([&] { return stat(0, "mirror_bytes") == kMiB; }));
+  must(client_->remove("writing"));
+  EXPECT_TRUE(prefetch.get());
+  EXPECT_TRUE(reads_right(quarter(0)));
+  EXPECT_EQ(stat(0, "mirror_bytes"), kMiB);
+}
+
+// The object is on node 1, which has been told that node 2 has all of it.
 class FedMirror : public Mirror {
  protected:
-  using Place = std::pair<NodeId, int>;  // A feeder, and the depth.
-  static constexpr Place kUnfed{0, 0};
-
   void start_with_feeder(uint64_t size = kShard, const std::string& memory = "40MiB") {
     start_with_shard(size, memory, {Host::kNear, Host::kFar, Host::kFar});
-    version_ = must(client_->lease(key_))->version();
     feeder_.emplace(nodes_[2]->address(), wire::Role::kControl);
-    ASSERT_EQ(enlist(feeder_->welcome().node), kUnfed);
-    ASSERT_EQ(enlist(77), kUnfed);
-  }
-
-  Place enlist(NodeId node) const {
-    const Raw origin(nodes_[1]->address(), wire::Role::kControl);
-    wire::Feeder feeder;
-    EXPECT_TRUE(wire::decode(origin.call(wire::Enlist{key_, version_, node}).body, feeder));
-    return {feeder.node, feeder.depth};
-  }
-
-  wire::Status probe_feeder() const {
-    return feeder_->call(wire::Lookup{.key = key_, .mirror = version_}).header.status;
   }
 
   void fill_feeder(std::string_view value) const {
-    const wire::Write write{
-        .origin = wire::Origin::kMirror, .key = key_, .size = value.size(), .target = version_};
-    ASSERT_EQ(feeder_->call(write, Raw::payload(value)).header.status, wire::Status::kOk);
+    const Raw origin(nodes_[1]->address(), wire::Role::kControl);
+    for (uint64_t i = 0; i * kMiB < value_.size(); ++i) {
+      const wire::PieceId id = piece(i);
+      ASSERT_EQ(origin.call(wire::AskFeeder{id, feeder_->welcome().node}).header.status,
+                wire::Status::kOk);
+      if (!value.empty()) fill(*feeder_, id, value.substr(i * kMiB, kMiB));
+      origin.call(wire::EndFeed{id, feeder_->welcome().node, true});
+    }
   }
 
-  Version version_ = 0;
   std::optional<Raw> feeder_;
 };
 
-TEST_F(FedMirror, EachNodeFeedsTwoThatEnlistLater) {
+TEST_F(FedMirror, AHostReadsAnothersMirrorsAndSparesTheObjectsNode) {
   start_with_feeder();
-  const NodeId first = feeder_->welcome().node;
-  const std::vector<Place> feeders{enlist(3), enlist(4), enlist(5),
-                                   enlist(6), enlist(7), enlist(3)};
-  EXPECT_EQ(feeders,
-            (std::vector<Place>{{first, 1}, {first, 1}, {77, 1}, {77, 1}, {3, 2}, {first, 1}}));
-  ++version_;
-  EXPECT_EQ(enlist(7), kUnfed);
-}
-
-TEST_F(FedMirror, AHostWaitsForItsFeederAndSparesTheObjectsNode) {
-  start_with_feeder();
-  ASSERT_EQ(probe_feeder(), wire::Status::kAbsent);
-  auto readers = start_readers(4);
-  EXPECT_TRUE(eventually([&] { return stat(2, "key_waiters") > 0; }));
   fill_feeder(value_);
-  for (auto& reader : readers) EXPECT_TRUE(reader.get());
-  EXPECT_EQ(fetches(), 0U);
+  read_by(4);
+  EXPECT_EQ(stat(1, "fetched_bytes"), 0U);
   EXPECT_EQ(fetches(2), 1U);
   EXPECT_TRUE(eventually([&] { return total("leased_bytes") == 0; }));
 
@@ -208,18 +255,20 @@ TEST_F(FedMirror, AFeederWithoutTheRightMirrorIsPassedOver) {
   fill_feeder(test_value(2, kShard));
   read_by(4);
   EXPECT_EQ(fetches(), 1U);
-  EXPECT_EQ(fetches(2), 0U);
+  EXPECT_EQ(stat(2, "fetched_bytes"), 0U);
 }
 
-TEST_F(FedMirror, AFeederThatHasNothingIsLeftWithNoClaim) {
+TEST_F(FedMirror, AFeederThatHasNothingIsPassedOverAndLeftWithNoClaim) {
   start_with_feeder();
+  fill_feeder("");
   EXPECT_TRUE(get(key_) == value_);
-  EXPECT_EQ(probe_feeder(), wire::Status::kAbsent);
+  EXPECT_EQ(feeder_->call(wire::FindMirror{piece()}).header.status, wire::Status::kAbsent);
 }
 
-TEST_F(FedMirror, AFeederThatNeverFinishesIsPassedOver) {
+TEST_F(FedMirror, AHostThatNeverFinishesHoldsNoOneUp) {
   start_with_feeder();
-  ASSERT_EQ(probe_feeder(), wire::Status::kAbsent);
+  const Raw origin(nodes_[1]->address(), wire::Role::kControl);
+  ASSERT_EQ(origin.call(wire::AskFeeder{piece(), 77}).header.status, wire::Status::kOk);
   read_by(4);
   EXPECT_EQ(fetches(), 1U);
 }
@@ -234,7 +283,7 @@ TEST_F(FedMirror, TheObjectsNodeTakesOverFromAFeederThatFallsSilent) {
   slow.reset();
   for (auto& reader : readers) EXPECT_TRUE(reader.get());
   EXPECT_GT(stat(1, "fetched_bytes"), 0U);
-  EXPECT_EQ(stat(0, "mirror_objects"), 1U);
+  EXPECT_EQ(stat(0, "mirror_bytes"), value_.size());
 }
 
 }  // namespace

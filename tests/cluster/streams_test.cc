@@ -76,11 +76,11 @@ TEST_F(Streams, EachHalfHasItsOwnStampAndNoChunkComesTwice) {
   }
 }
 
-TEST_F(Streams, AMirrorIsFilledByBoth) {
+TEST_F(Streams, AMirrorIsFilledPieceByPiece) {
   start_with_shard({Host::kNear, Host::kFar});
   EXPECT_TRUE(get(key_) == value_);
   EXPECT_EQ(stat(0, "mirror_bytes"), kShard);
-  EXPECT_EQ(fetched(), kShard + 7 * kStamp);  // Three whole slices, and the rest.
+  EXPECT_EQ(fetched(), kShard + divide_up(kShard, kMiB) * kStamp);
 }
 
 TEST_F(Streams, DamageInEitherHalfFailsTheRead) {

@@ -2,6 +2,7 @@
 // gives the same frames wherever it is cut.
 #include "base/check.h"
 #include "wire/frame_reader.h"
+#include "wire/mirror_messages.h"
 #include "wire/peer_messages.h"
 
 namespace leasehold::wire {
@@ -47,7 +48,8 @@ void fuzz(std::string_view input) {
   round_trip_one<Challenge, Hello, Welcome, Outcome, Admin, Lookup, Grant, Release, Renew, Contains,
                  Watch, List, Listing, Put, Remove, CopyValue, Piece, CopyPieces, CopyRemove,
                  RecordMiss, OfferValue, CheckValue, Notice, Reserve, Cancel, Fetch, Hint, Concede,
-                 PartitionMap, Enlist, Feeder>(choice, input);
+                 PartitionMap, FindMirror, AwaitMirror, FillMirror, AskFeeder, EndFeed, Gather,
+                 Gathered>(choice, input);
   LH_CHECK(frames_of(as_bytes(input), 1 + choice) == frames_of(as_bytes(input), input.size()));
 }
 

@@ -82,21 +82,19 @@ class Run {
       case 0:
         return input_.ConsumeRandomLengthString();
       case 1: {
-        const auto type = static_cast<wire::Type>(below(34));
+        const auto type = static_cast<wire::Type>(below(48));
         const std::string body = input_.ConsumeRandomLengthString();
         return wire::encode(wire::Header{static_cast<uint32_t>(body.size()), type}) + body;
       }
       case 2:
       case 3:
-        return frame(wire::Lookup{key(), static_cast<uint32_t>(size()), below(2) == 1, below(2)},
-                     kLookupId);
+        return frame(wire::Lookup{key(), static_cast<uint32_t>(size()), below(2) == 1}, kLookupId);
       case 4:
         return frame(wire::Release{token(), below(2) == 1});
       case 5:
         return frame(wire::Renew{token()});
       case 6:
-        return frame(wire::Watch{key(), time(), below(2)}) +
-               frame(wire::Enlist{key(), below(2), below(8)});
+        return below(2) == 0 ? frame(wire::Watch{key(), time()}) : mirror_request();
       case 7:
         return frame(wire::Reserve{below(4), size(), time()});
       case 8:
@@ -108,6 +106,20 @@ class Run {
       default:
         return kind == 13 ? write_of_a_peer() : write();
     }
+  }
+
+  std::string mirror_request() {
+    const wire::PieceId piece{below(3)};
+    const std::string bytes(size() % kChunkSize, 'm');
+    const auto length = static_cast<uint32_t>(bytes.size());
+    const auto parts = static_cast<uint32_t>(below(3));
+    const Runs runs{static_cast<int64_t>(size()) - 1000, size(), size(), size()};
+    return frame(wire::FindMirror{piece, below(2) == 1}) + frame(wire::AwaitMirror{piece}) +
+           frame(wire::FillMirror{piece, length * parts, digest_of_text(bytes),
+                                  length * static_cast<uint32_t>(below(2)), bytes}) +
+           frame(wire::AskFeeder{piece, below(8), below(8)}) +
+           frame(wire::EndFeed{piece, below(8), below(2) == 1}) +
+           frame(wire::Gather{token(), below(2) * kChunkSize, size(), {runs}});
   }
 
   std::string value(uint64_t size) {

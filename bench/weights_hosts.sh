@@ -1,0 +1,36 @@
+#!/bin/bash
+# For bench/hosts.sh: runs bench/python/weights_broadcast.py on every host.
+#
+#   OPTIONS='--tensors 2' bench/hosts.sh 16 512MiB 500mbit bench/weights_hosts.sh
+#
+# FAULT=kill or FAULT=slow strikes the last host, FAULT_AFTER seconds into the last of ROUNDS.
+# shellcheck disable=SC2154
+
+read -ra options <<<"${OPTIONS:-}"
+rounds=${ROUNDS:-3}
+mbit=$(numfmt --from=si --to-unit=1M "$(tr kmg KMG <<<"${link_rate%bit}")")
+[[ ${FAULT:-} ]] && options+=(--ignore-host $((HOSTS - 1)))
+pids=()
+for host in $(seq "$HOSTS"); do
+  GLOO_SOCKET_IFNAME=eth0 OMP_NUM_THREADS=1 nsenter --net="/run/net$host" --uts="/run/uts$host" \
+    setsid "$(dirname "$0")/../.venv/bin/python" "$(dirname "$0")/python/weights_broadcast.py" \
+    --addresses "198.18.0.$host:7400" --secret-file /run/secret --hosts "$HOSTS" \
+    --host $((host - 1)) --link-mbit "$mbit" --rounds "$rounds" "${options[@]}" \
+    2>"/run/weights$host.log" &
+  pids[host]=$!
+done
+
+if [[ ${FAULT:-} ]]; then
+  until grep -qs "begin $((rounds - 1))" /run/weights1.log; do sleep 0.02; done
+  sleep "${FAULT_AFTER:-2}"
+  if [[ $FAULT == kill ]]; then
+    ip link set "port$HOSTS" down
+    kill -KILL -- "${node_pids[HOSTS]}" "-${pids[HOSTS]}"
+  else
+    tenth=(root tbf rate "$((mbit * 100))kbit" burst 100kb latency 20ms)
+    tc qdisc change dev "port$HOSTS" "${tenth[@]}"
+    on "$HOSTS" tc qdisc change dev eth0 "${tenth[@]}"
+  fi
+fi
+wait "${pids[1]}" || true
+grep -hv '^begin' /run/weights*.log >&2 || true

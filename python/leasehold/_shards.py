@@ -1,0 +1,148 @@
+"""Arrays of which a process has only a part: DTensors, and shards that the caller describes."""
+
+import math
+import operator
+import sys
+from collections.abc import Hashable, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from leasehold import _arrays, _tree
+from leasehold._arrays import Spec
+from leasehold._errors import InvalidArgument
+
+
+class Shard:
+    """`data` is the part of an array of `global_shape` that begins at index `offset`."""
+
+    def __init__(self, data: Any, global_shape: Sequence[int], offset: Sequence[int]) -> None:
+        if not (_arrays.is_tensor(data) or isinstance(data, np.ndarray)):
+            raise TypeError(f"a shard holds a tensor or a NumPy array, not {type(data).__name__}")
+        self.data = data
+        self.global_shape = tuple(map(operator.index, global_shape))
+        self.offset = tuple(map(operator.index, offset))
+
+    def __repr__(self) -> str:
+        return f"Shard({[*self.data.shape]} at {[*self.offset]} of {[*self.global_shape]})"
+
+
+class Box(NamedTuple):
+    """A block of an array's elements."""
+
+    offset: tuple[int, ...]
+    shape: tuple[int, ...]
+
+    @classmethod
+    def whole(cls, shape: Sequence[int]) -> "Box":
+        return cls((0,) * len(shape), tuple(shape))
+
+    @property
+    def elements(self) -> int:
+        return math.prod(self.shape)
+
+    def overlap(self, other: "Box") -> "Box":
+        starts = [*map(max, self.offset, other.offset)]
+        ends = map(min, map(operator.add, *self), map(operator.add, *other))
+        sizes = (max(end - start, 0) for start, end in zip(starts, ends, strict=True))
+        return Box(tuple(starts), tuple(sizes))
+
+    def within(self, outer: "Box") -> "Box":
+        return Box(tuple(map(operator.sub, self.offset, outer.offset)), self.shape)
+
+    def of(self, array: Any) -> Any:
+        if self.shape == tuple(array.shape):
+            return array
+        return array[tuple(slice(at, at + size) for at, size in zip(*self, strict=True))]
+
+
+class Local(NamedTuple):
+    """What this process has of one array."""
+
+    given: Any
+    data: Any
+    spec: Spec  # Of the whole array.
+    box: Box
+
+    @property
+    def identity(self) -> Hashable:
+        """The same for tied arrays, which are one memory under several names."""
+        data = self.data
+        memory: Hashable
+        if _arrays.is_tensor(data):
+            memory = data.device, data.data_ptr(), data.stride(), data.is_conj(), data.is_neg()
+        elif isinstance(data, np.ndarray):
+            memory = data.__array_interface__["data"][0], data.strides
+        else:
+            memory = (id(data),)
+        return memory, self.spec.kind, self.spec.dtype, tuple(self.spec.shape), self.box
+
+
+def item_size(spec: Spec) -> int:
+    return spec.size // max(math.prod(spec.shape), 1)
+
+
+def is_dtensor(value: object) -> bool:
+    module = sys.modules.get("torch.distributed.tensor")
+    return module is not None and isinstance(value, module.DTensor)
+
+
+def split(value: Any, *, exact: bool = True) -> tuple[_tree.Layout, dict[_tree.Path, Local]]:
+    """As `_tree.split`, with the whole arrays in the layout."""
+    parts: dict[int, Local] = {}
+
+    def describe(leaf: Any) -> Spec | None:
+        if not (isinstance(leaf, Shard) or is_dtensor(leaf)):
+            return None
+        parts[id(leaf)] = _local(leaf, leaf if isinstance(leaf, Shard) else _shard_of(leaf))
+        return parts[id(leaf)].spec
+
+    layout, leaves = _tree.split(value, exact=exact, special=describe)
+    found = {}
+    for (path, leaf), spec in zip(leaves.items(), layout.specs, strict=True):
+        local = parts.get(id(leaf)) or Local(leaf, leaf, spec, Box.whole(spec.shape))
+        fits = len(local.box.offset) == len(local.box.shape) == len(spec.shape) and (
+            local.box.elements == 0 or local.box.overlap(Box.whole(spec.shape)) == local.box
+        )
+        if not fits:
+            raise InvalidArgument(f"{[*path]} is {leaf}, which lies outside its array")
+        found[path] = local
+    return layout, found
+
+
+def _local(given: Any, shard: Shard) -> Local:
+    data = shard.data
+    spec = _arrays.describe(data)
+    size = math.prod(shard.global_shape) * data.itemsize
+    whole = spec._replace(shape=[*shard.global_shape], size=size)
+    return Local(given, data, whole, Box(shard.offset, tuple(data.shape)))
+
+
+def _shard_of(tensor: Any) -> Shard:
+    from torch.distributed.tensor._utils import compute_local_shape_and_global_offset
+
+    mesh, placements = tensor.device_mesh, tensor.placements
+    data = tensor.detach().to_local()
+    if hasattr(data, "wait"):  # The result of a collective that may still be running.
+        data = data.wait()
+    for i, placement in enumerate(placements):
+        if placement.is_partial():
+            raise TypeError("each rank has a partial sum; redistribute it first")
+        # FSDP over tensor parallelism strides its shards by the ranks that split them again.
+        later = range(i + 1, len(placements))
+        if (factor := getattr(placement, "split_factor", 1)) > 1 and factor != math.prod(
+            mesh.size(j) for j in later if getattr(placements[j], "dim", None) == placement.dim
+        ):
+            raise TypeError(f"a rank's part of {placement} is not one block; redistribute it first")
+    if mesh.get_coordinate() is None:
+        return Shard(data.new_empty([0] * max(tensor.ndim, 1)), tensor.shape, [0] * tensor.ndim)
+    shape, offset = compute_local_shape_and_global_offset(tensor.shape, mesh, placements)
+    if math.prod(shape) > 0 and tuple(shape) != tuple(data.shape):
+        raise TypeError(f"its local shape is {[*data.shape]}, where {[*shape]} was expected")
+    return Shard(data, tensor.shape, offset if math.prod(shape) > 0 else [0] * tensor.ndim)
+
+
+def meshes(parts: dict[_tree.Path, Local]) -> list[Any]:
+    """Those of the DTensors, in an order that is the same on every rank."""
+    found = (part.given.device_mesh for part in parts.values() if is_dtensor(part.given))
+    return [*{id(mesh): mesh for mesh in found}.values()]

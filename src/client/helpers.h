@@ -1,0 +1,19 @@
+// Tasks that work for one call, so that its slow steps overlap. They share one thread of the
+// client, and its connections.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "client/call.h"
+
+namespace leasehold::client {
+
+// How many pieces one call keeps on their way: enough to fill a link while most wait their turn.
+inline constexpr size_t kHelpers = 16;
+
+// Runs `step` over and over on each of `count` tasks, until it gives false there. Steps give way to
+// each other only where they wait for a node, so they need no lock. Each has a Call of its own,
+// which is interrupted if `call` is.
+Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> step);
+
+}  // namespace leasehold::client

@@ -1,0 +1,183 @@
+// Mirrors objects on this host while they are still being put, so that a later read finds them
+// here. It is only ever a head start: whatever it misses, that read fetches.
+#include <map>
+
+#include "base/error.h"
+#include "base/host.h"
+#include "client/helpers.h"
+#include "client/lookup.h"
+#include "client/swarm.h"
+#include "wire/runs.h"
+
+namespace leasehold::client {
+namespace {
+
+constexpr Duration kWatch = 250ms;
+constexpr Duration kRetry = 200ms;
+constexpr size_t kOvertaken = 8;  // A key is late once the one this far after it has come.
+constexpr int kAttempts = 3;
+
+// Which item to try next: each in order, and again later if it was set aside.
+class Agenda {
+ public:
+  struct Task {
+    size_t item = 0;
+    uint8_t failures = 0;
+    bool late = false;
+  };
+
+  explicit Agenda(size_t items) : items_(items) {}
+
+  std::optional<Task> take() {
+    const bool fresh = next_ < items_;
+    if (!aside_.empty() && (!fresh || aside_.begin()->first <= boot_time())) {
+      Task task = aside_.extract(aside_.begin()).mapped();
+      task.late = fresh;
+      return task;
+    }
+    return fresh ? std::optional(Task{next_++}) : std::nullopt;
+  }
+  void set_aside(Task task) { aside_.emplace(boot_time() + kRetry, task); }
+  void note_present(size_t item) { furthest_ = std::max(furthest_, item); }
+  // Whether to wait for it would hold up others.
+  bool overtaken(size_t item) const { return next_ < items_ && furthest_ >= item + kOvertaken; }
+
+ private:
+  const size_t items_;
+  size_t next_ = 0;
+  size_t furthest_ = 0;
+  std::multimap<Time, Task> aside_;
+};
+
+class Prefetch {
+ public:
+  Prefetch(std::span<const PrefetchItem> items, const PrefetchOptions& options)
+      : items_(items),
+        options_(options),
+        until_(boot_time() + options.limit),
+        agenda_(items.size()),
+        swarm_(!busy(host_name())) {}
+
+  bool step(Call& call) {
+    std::optional<Agenda::Task> task = agenda_.take();
+    if (!task || no_room_ || boot_time() >= until_) return false;
+    const std::shared_ptr<Holding> holding = await(call, *task);
+    if (!holding) return true;
+    agenda_.note_present(task->item);
+    if (!mirror(call, *holding, items_[task->item]).ok() && ++task->failures < kAttempts)
+      agenda_.set_aside(*task);
+    return true;
+  }
+
+ private:
+  bool busy(const std::string& host) const {
+    return std::ranges::find(options_.busy_hosts, host) != options_.busy_hosts.end();
+  }
+
+  bool on_busy_host(const Holding& holding) const {
+    const std::shared_ptr<const Routes> routes = holding.core.router.current();
+    const size_t i =
+        std::ranges::find(routes->endpoints, &holding.endpoint) - routes->endpoints.begin();
+    return !holding.segment && i < routes->endpoints.size() && busy(routes->map.members[i].host);
+  }
+
+  Found find(Call& call, std::string_view key, Want want, uint8_t turn = 0) const {
+    Found found{.turn = turn};
+    Call brief = call.briefly(swarm_.patience());
+    look_up(brief, {&key, 1}, {&found, 1}, want);
+    return found;
+  }
+
+  // Null if the task has been set aside, or given up.
+  std::shared_ptr<Holding> await(Call& call, const Agenda::Task& task) {
+    const std::string_view key = items_[task.item].key;
+    for (bool watched = false; boot_time() < until_ && !call.interrupted(boot_time());
+         watched = true) {
+      const bool last_chance = finished_;
+      const Found found = find(call, key, Want::kLease, task.failures);
+      if (found.holding && on_busy_host(*found.holding)) {
+        const Found other = find(call, key, Want::kLease, found.next_turn());
+        if (other.holding) return other.holding;
+      }
+      if (found.holding || last_chance) return found.holding;
+      if (task.late || (watched && agenda_.overtaken(task.item))) {
+        agenda_.set_aside(task);
+        break;
+      }
+      if (watched && writer_finished(call)) continue;
+      Call brief = call.briefly(kWatch + swarm_.patience());
+      (void)watch(brief, {&key, 1}, {&found, 1}, std::min(until_, boot_time() + kWatch));
+    }
+    return nullptr;
+  }
+
+  bool writer_finished(Call& call) {
+    const Found found = find(call, options_.while_key, Want::kPresence);
+    if (!found.present && (!found.error || found.error->code != Errc::kUnavailable))
+      finished_ = true;
+    return finished_;
+  }
+
+  // Past three quarters of the node, later mirrors would only evict the earlier.
+  Result<> mirror(Call& call, Holding& origin, const PrefetchItem& item) {
+    const std::optional<Home> home = Home::of(*call.core().router.current(), origin);
+    if (!home) return {};
+    std::vector<Slice> slices;
+    for (const Runs& runs : item.runs) slices.push_back({runs});
+    std::vector<Piece> pieces;
+    Piece::cut(origin, slices, pieces);
+    const Pin pin(origin);
+    const auto memory = std::make_unique_for_overwrite<std::byte[]>(wire::kPieceWindow);
+    for (Piece& piece : pieces) {
+      if ((bytes_ += piece.size()) > home->memory() / 4 * 3) no_room_ = true;
+      if (no_room_ || boot_time() >= until_) break;
+      wire::Status status = home->find_or_claim(call, piece).status;
+      for (; status == wire::Status::kBusy; status = home->find_or_claim(call, piece).status)
+        home->await(call, piece);
+      if (status != wire::Status::kAbsent) continue;
+      const Result<bool> stored = swarm_.fetch(call, *home, piece, {memory.get(), piece.size()});
+      LH_TRY(stored);
+      if (!*stored) no_room_ = true;
+    }
+    return {};
+  }
+
+  std::span<const PrefetchItem> items_;
+  const PrefetchOptions& options_;
+  Time until_;
+  Agenda agenda_;
+  Swarm swarm_;
+  bool finished_ = false;
+  bool no_room_ = false;
+  uint64_t bytes_ = 0;
+};
+
+// Whether there is a node here to mirror in, and one elsewhere to mirror from.
+bool could_mirror(const Routes& routes, Transport transport) {
+  const size_t here = std::ranges::count(routes.on_this_host, true);
+  return transport == Transport::kAuto && here > 0 && here < routes.on_this_host.size();
+}
+
+}  // namespace
+}  // namespace leasehold::client
+
+namespace leasehold {
+
+Result<> Client::prefetch(std::span<const PrefetchItem> items,
+                          const PrefetchOptions& options) const {
+  LH_TRY(client::check_wait(options.limit));
+  for (const PrefetchItem& item : items) {
+    LH_TRY(check_key(item.key));
+    if (!std::ranges::all_of(item.runs, [](const Runs& runs) { return wire::well_formed(runs); }))
+      return Error{Errc::kInvalidArgument, "runs must not be empty or overlap"};
+  }
+  client::Call call(*cores_->core());
+  const Result<std::shared_ptr<const client::Routes>> routes = call.core().router.routes(call);
+  LH_TRY(routes);
+  if (!client::could_mirror(**routes, call.core().options.transport)) return {};
+  client::Prefetch prefetch(items, options);
+  return client::run_helpers(call, std::min(items.size(), client::kHelpers),
+                             [&](client::Call& own) { return prefetch.step(own); });
+}
+
+}  // namespace leasehold

@@ -1,0 +1,65 @@
+#include "client/swarm.h"
+
+#include "base/error.h"
+
+namespace leasehold::client {
+namespace {
+
+constexpr int kFeedersTried = 3;
+constexpr Duration kLeastPatience = 600ms;
+constexpr Duration kLongestQueue = 5s;
+constexpr int kPatienceFactor = 4;
+constexpr Duration kAnswerTime = 2s;  // The object's node answers within half of this.
+
+// Waits for a free feeder. 0 is the object itself, and empty means that its node did not say.
+std::optional<NodeId> ask_for_feeder(Call& call, Endpoint& node, const wire::AskFeeder& request) {
+  for (;;) {
+    const Advice advice = consult(call, node, request, kAnswerTime);
+    if (advice.status == wire::Status::kOk) return advice.outcome.version;
+    if (advice.status != wire::Status::kBusy || boot_time() > call.started() + kLongestQueue)
+      return std::nullopt;
+  }
+}
+
+Endpoint* sound_node(const Routes& routes, NodeId id) {
+  const std::optional<uint16_t> i = routes.map.find(id);
+  const bool sound = i && routes.map.members[*i].up && !routes.endpoints[*i]->suspect(boot_time());
+  return sound ? routes.endpoints[*i] : nullptr;
+}
+
+}  // namespace
+
+Duration Swarm::patience() const { return std::max(kLeastPatience, kPatienceFactor * usual_time_); }
+
+void Swarm::note_time(Duration taken) { usual_time_ = (7 * usual_time_ + taken) / 8; }
+
+bool Swarm::read_feeder(Call& call, NodeId feeder, Piece& piece, MutableBytes bytes) {
+  Endpoint* node = sound_node(*call.core().router.current(), feeder);
+  if (node == nullptr) return false;
+  Call brief = call.briefly(patience());
+  const std::shared_ptr<Holding> mirror = find_remote_mirror(brief, *node, piece);
+  const bool read = mirror && read_range(brief, *mirror, bytes).ok();
+  if (mirror) note_time(boot_time() - brief.started());
+  return read;
+}
+
+Result<bool> Swarm::fetch(Call& call, const Home& home, Piece& piece, MutableBytes bytes) {
+  Endpoint& tracker = piece.origin().endpoint;
+  std::optional<NodeId> feeder;
+  bool fed = false;
+  for (int tried = 0; tried < kFeedersTried && !fed; ++tried) {
+    feeder = ask_for_feeder(call, tracker, {piece.id(), home.id(), feeder.value_or(0)});
+    if (feeder.value_or(0) == 0) break;
+    fed = read_feeder(call, *feeder, piece, bytes);
+  }
+  const Result<> read = fed ? Result<>() : piece.read_origin(call, bytes);
+  call.progressed(boot_time());
+  const bool stored = read.ok() && home.fill(call, piece, bytes);
+  if (!stored) home.give_up(call, piece);
+  LH_TRY(read);
+  if (feeder)
+    consult(call, tracker, wire::EndFeed{piece.id(), home.id(), stored && offers_}, kAnswerTime);
+  return stored;
+}
+
+}  // namespace leasehold::client

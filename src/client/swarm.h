@@ -1,0 +1,29 @@
+// Brings pieces to this host's node. Hosts that want a piece at about the same time pass it on to
+// each other, as its object's node directs, so that no link carries much more than the others.
+#pragma once
+
+#include "client/home.h"
+
+namespace leasehold::client {
+
+// One is shared by the helpers of a call.
+class Swarm {
+ public:
+  // `offers` is whether this host may be asked to pass pieces on.
+  explicit Swarm(bool offers = true) : offers_(offers) {}
+
+  // Fetches a piece that the caller has claimed into `bytes`, and ends the claim. Gives whether the
+  // mirror was stored.
+  Result<bool> fetch(Call& call, const Home& home, Piece& piece, MutableBytes bytes);
+  // How long another node gets to deliver a piece, judging by how long they have taken.
+  Duration patience() const;
+
+ private:
+  bool read_feeder(Call& call, NodeId feeder, Piece& piece, MutableBytes bytes);
+  void note_time(Duration taken);
+
+  bool offers_;
+  Duration usual_time_{0s};
+};
+
+}  // namespace leasehold::client
