@@ -9,9 +9,6 @@
 
 namespace leasehold::control {
 
-// Repair does not take a node's kept bytes past this share of its memory, so that puts go on.
-inline constexpr double kRepairCeiling = 0.9;
-
 struct PartitionTerm {
   PartitionId partition = 0;
   Term term = 0;

@@ -68,7 +68,7 @@ void Editor::act(const Reading& reading, LeaseId lease, Duration registered_for)
   const bool wrote_it = map.author == context_.self.id && context_.listed() != nullptr;
   const Situation situation{decode_all<Presence>(reading.nodes), decode_all<Order>(reading.orders),
                             registered_for, !wrote_it || context_.waived == map.epoch,
-                            first_term(context_.wall_clock())};
+                            context_.wall_clock()};
   if (may_edit(situation)) edit(reading, situation);
 }
 

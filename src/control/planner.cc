@@ -73,7 +73,8 @@ bool Draft::membership_has_settled() const {
 PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& timers) {
   if (map.partitions.empty()) {
     PartitionMap blank = map;
-    blank.partitions.resize(kPartitions, {.term = situation.first_term - 1});
+    blank.partitions.resize(kPartitions, {.term = first_term(situation.unix_time) - 1});
+    blank.sequence_origin = situation.unix_time % kTermPeriod;
     Draft draft(blank, situation, timers);
     if (!ready_for_first_map(draft)) return map;
     admit_members(draft);

@@ -25,7 +25,7 @@ struct Situation {
   std::vector<Order> orders;
   Duration registered_for{0};     // How long the editor has held its present lease.
   bool handovers_waived = false;  // Their heads may have gone on writing since they were quiet.
-  Term first_term = 1;            // For a new cluster.
+  Duration unix_time{0};          // It only numbers the versions of a new cluster.
 };
 
 // The successor of `map`, which must have been read before the timers' round began. It may differ

@@ -39,7 +39,7 @@ bool decode_edit(std::string_view entry, Edit& edit) {
   std::vector<Fallback> fallbacks;
   decoder(fallbacks);
   std::vector<Duration> waits(edit.members.size());
-  if (!decoder.finished()) decoder(edit.scalars.hashing, waits);
+  if (!decoder.finished()) decoder(edit.scalars.hashing, edit.scalars.sequence_origin, waits);
   if (!decoder.finished() || fallbacks.size() != edit.partitions.size() ||
       waits.size() != edit.members.size())
     return false;
@@ -95,7 +95,7 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
   std::vector<Duration> waits;
   for (const Changed<Member>& change : edit.members) waits.push_back(change.value.rejoin_wait);
   std::string entry;
-  wire::Encoder{entry}(edit, fallbacks, to.hashing, waits);
+  wire::Encoder{entry}(edit, fallbacks, to.hashing, to.sequence_origin, waits);
   return entry;
 }
 

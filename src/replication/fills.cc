@@ -20,6 +20,11 @@ bool is_superseded(const Locked& at, const Operation& op, Object entry) {
   return op.kind == Kind::kRemove ? entry.version() > op.version : entry.version() >= op.version;
 }
 
+bool holds_already(const Locked& at, const Operation& op, const Key& key) {
+  const Object entry = at.shard.find(key);
+  return at.shard.readable(entry) && entry.version() == op.version;
+}
+
 bool is_damaged(const Locked& at, Object value) {
   Chunker chunker;
   for (const Bytes part : bytes_of(at, value)) chunker.add(part);
@@ -79,8 +84,8 @@ void finish_fill(const Locked& at, Pending& pending, Status status) {
 
 // A joiner that holds the value already needs only the reads that it has missed.
 Status answer_offer(const Locked& at, const Operation& offer, const Key& key) {
+  if (!holds_already(at, offer, key)) return Status::kAbsent;
   const Object entry = at.shard.find(key);
-  if (!at.shard.readable(entry) || entry.version() != offer.version) return Status::kAbsent;
   LH_PROBE("chain.old_value_kept");
   if (!offer.resent) entry.slot().unconfirmed = 0;
   if (entry.counted()) raise_tally(at, key, entry, offer.tally);
@@ -97,6 +102,11 @@ Verdict screen_fill(const Locked& at, Pending& pending) {
     return Status::kOk;
   }
   if (needs_no_tombstone(at, pending) && op.kind == Kind::kRemove) return Status::kOk;
+  if (op.origin == Origin::kFill && op.kind == Kind::kPut && !is_evictable(op.retention) &&
+      !at.replica.has_room_for_fill(op.size) && !holds_already(at, op, pending.key())) {
+    LH_PROBE("repair.headroom_kept");
+    return Status::kFull;
+  }
   pending.confirmed = !std::exchange(op.resent, true);
   return std::nullopt;
 }

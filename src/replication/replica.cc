@@ -15,6 +15,7 @@ constexpr size_t kSweepPage = 128;
 constexpr uint64_t kMemoryForATombstone = 1024;
 constexpr uint64_t kFewTombstones = 4096;  // In a shard.
 constexpr double kCrowdedHeap = 0.75;      // Above the heap_limit of each TombstoneShare.
+constexpr double kCatchUpCeiling = 0.98;
 constexpr Duration kLongestMembership = 5s;
 
 uint64_t tombstone_limit(const Locked& at) {
@@ -125,7 +126,7 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
     role.next_since = chain[i + 1].since;
     role.next_returned = fallback.find(chain[i + 1].member) != nullptr;
     if (up && !role.joining && chain[i + 1].state == CopyState::kJoining &&
-        !fallback.unchecked(chain[i + 1].member))
+        !fallback.unchecked(chain[i + 1].member) && !fill_is_put_off(map, map.partitions[id]))
       role.repairs = wire::Origin::kFill;
   }
   return role;
@@ -157,7 +158,7 @@ Replica::Replica(store::Store& store, const Clock& clock, Member self,
 
 void Replica::advance_ticks() {
   const Duration uptime = tick_clock_.now() - started_;
-  ticks_ = tick_origin_ + 1 + (uptime.count() >> (alone_ ? kLoneTickShift : kClusterTickShift));
+  ticks_ = 1 + (uptime.count() >> (alone_ ? kLoneTickShift : kClusterTickShift));
   ticked_at_ = clock_.now().count();
 }
 
@@ -220,9 +221,11 @@ void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
   }
   foreign_ = !store_.hash_by(map->hashing);
   if (foreign_) return;
+  if (!alone_) tick_origin_ = ticks_in(map->sequence_origin);
   const Peers peers = update_peers(*map);
   const std::optional<uint16_t> self = map->find(self_.id);
   const bool listed = self && map->members[*self].incarnation == self_.incarnation;
+  if (listed) note_catching_up(*map, *self);
   for (uint32_t number = 0; number < store::kShards; ++number) {
     store::Guard guard(store_);
     for (uint32_t id = number; id < kPartitions; id += store::kShards) {
@@ -235,6 +238,27 @@ void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
   const Lock lock(mutex_);
   published_map_.swap(published);
   epoch_ = map->epoch;
+}
+
+void Replica::note_catching_up(const PartitionMap& map, uint16_t self) {
+  const Member& member = map.members[self];
+  if (std::exchange(came_up_, member.changed) != member.changed) catching_up_ = true;
+  if (!catching_up_ || !member.up) return;
+  bool in_sync = false;
+  for (const leasehold::Partition& partition : map.partitions) {
+    for (const Copy& copy : partition.chain) {
+      if (copy.member == self && copy.state == CopyState::kJoining) return;
+      in_sync |= copy.member == self;
+    }
+  }
+  catching_up_ = !in_sync;
+}
+
+// A node that is taking its own share back needs as much room as the others have in use.
+bool Replica::has_room_for_fill(uint64_t size) const {
+  const double ceiling = catching_up_ ? kCatchUpCeiling : kRepairCeiling;
+  return static_cast<double>(store_.usage().kept + size) <=
+         ceiling * static_cast<double>(store_.capacity());
 }
 
 // What is in flight is not touched here. The chain's pump() sends it again or settles it.

@@ -108,6 +108,8 @@ class Replica {
   bool cramped(const Locked& at) const;
   // `share` is one of the shard's two.
   bool has_room_in(const Locked& at, const TombstoneShare& share) const;
+  // Whether a fill may bring a value that cannot be evicted, and still leave room for puts.
+  bool has_room_for_fill(uint64_t size) const;
   void advance_ticks();
 
   Version next_version(const Locked& at);
@@ -121,7 +123,9 @@ class Replica {
   const Clock& clock() const { return clock_; }
   const Member& self() const { return self_; }
   bool alone() const { return alone_; }
-  uint64_t ticks() const { return ticks_.load(std::memory_order_relaxed); }
+  uint64_t ticks() const {
+    return tick_origin_.load(std::memory_order_relaxed) + ticks_.load(std::memory_order_relaxed);
+  }
   // For a node in a cluster, how long ago it had those ticks.
   Duration time_since(uint64_t earlier_ticks) const;
   static uint64_t ticks_in(Duration time);
@@ -140,6 +144,7 @@ class Replica {
   using Peers = std::vector<std::shared_ptr<Peer>>;
 
   Peers update_peers(const PartitionMap& map);
+  void note_catching_up(const PartitionMap& map, uint16_t self);
   void assume(store::Shard& shard, PartitionId id, Role role, bool listed);
   void finish_erasing(PartitionId id);
   void begin_part(PartitionId id);
@@ -153,14 +158,16 @@ class Replica {
 
   ForwardTime tick_clock_;
   Time started_;
-  uint64_t tick_origin_ = 0;
-  alignas(64) std::atomic<uint64_t> ticks_{0};
+  alignas(64) std::atomic<uint64_t> tick_origin_{0};
+  std::atomic<uint64_t> ticks_{0};
   std::atomic<int64_t> ticked_at_{0};
   std::atomic<uint32_t> epoch_{0};
   std::atomic<uint64_t> links_{0};
   std::atomic<int64_t> deadline_{0};
   std::atomic<bool> listed_up_{false};
   std::atomic<bool> foreign_{false};
+  std::atomic<bool> catching_up_{true};  // It has not had all its copies since it came up.
+  uint32_t came_up_ = 0;                 // In that epoch. Only adopt() uses this.
 
   mutable Mutex mutex_;
   Peers peers_ ABSL_GUARDED_BY(mutex_);

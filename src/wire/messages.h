@@ -50,6 +50,7 @@ enum class Type : uint8_t {
   kEnlist = 20,
   kWrite = 21,
   // Only between nodes. See peer_messages.h.
+  kCompare = 23,
   kCopyValue = 24,
   kPiece = 25,
   kCopyPieces = 26,
@@ -66,7 +67,7 @@ enum class Type : uint8_t {
   kForward = 99,
 };
 
-constexpr bool is_for_peers(Type type) { return type >= Type::kCopyValue && type <= Type::kNotice; }
+constexpr bool is_for_peers(Type type) { return type >= Type::kCompare && type <= Type::kNotice; }
 
 enum class Status : uint8_t {
   kOk = 0,

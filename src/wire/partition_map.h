@@ -41,6 +41,9 @@ constexpr Term first_term(Duration unix_time) {
   return std::clamp<int64_t>((unix_time - k2026) / kTermPeriod, 1, kMaxTerm - (kMaxTerm >> 3));
 }
 
+// Repair does not take a node's kept bytes past this share of its memory, so that puts go on.
+inline constexpr double kRepairCeiling = 0.9;
+
 struct Member {
   NodeId id = 0;
   uint64_t incarnation = 0;  // Chosen at random by each process.
@@ -149,6 +152,8 @@ struct PartitionMap {
   std::vector<Partition> partitions;  // kPartitions of them.
   // It changes only from kWholeKey, and only while no node serves.
   Hashing hashing = Hashing::kByGroup;
+  // How far into its kTermPeriod the cluster was made. Stored in etcd, and not sent to clients.
+  Duration sequence_origin{0};
 
   PartitionId partition_of(uint64_t hash) const { return leasehold::partition_of(hash, hashing); }
 

@@ -90,6 +90,18 @@ struct CheckValue {
   LH_FIELDS(m.envelope)
 };
 
+// Between an old copy and its chain. In the reply's message, a '1' stands for each fingerprint that
+// the receiver has too, among its values from position `from` up to `to`.
+struct Compare {
+  static constexpr Type kType = Type::kCompare;
+  PartitionId partition = 0;
+  Term term = 0;
+  uint64_t from = 0;
+  uint64_t to = 0;
+  std::vector<uint64_t> fingerprints;
+  LH_FIELDS(m.partition, m.term, m.from, m.to, m.fingerprints)
+};
+
 // Tells another copy of leases and reads. It has no reply, and is never sent twice.
 struct Hint {
   static constexpr Type kType = Type::kHint;

@@ -1,11 +1,15 @@
 // Nodes are restarted as an orchestrator would: one at a time, moving on at each "ready".
+#include <nlohmann/json.hpp>
+
 #include "cluster.h"
+#include "support/raw.h"
 
 namespace leasehold::support {
 namespace {
 
 class RollingRestart : public ClusterTest {
  protected:
+  static constexpr uint64_t kMemory = 32 * kMiB;
   static constexpr uint64_t kKeys = 600;
   static constexpr uint64_t kSize = kKiB;
 
@@ -17,6 +21,24 @@ class RollingRestart : public ClusterTest {
     const Client client = connect();
     for (uint64_t i = 0; i < kKeys; ++i)
       ASSERT_TRUE(must(client.get(numbered("key", i))) == test_value(i, kSize)) << i;
+  }
+
+  uint64_t cluster_stat(const std::string& name) const {
+    const Raw raw(nodes_[0]->address(), wire::Role::kControl);
+    return nlohmann::json::parse(raw.call(wire::StatsRequest{}).message()).at("cluster").at(name);
+  }
+
+  // Puts values until the nodes hold that share of their memory.
+  void fill(uint64_t percent, const PutOptions& options) const {
+    const std::string value = test_value(0, kSize);
+    const uint64_t count = nodes_.size() * kMemory * percent / 100 / 2 / kSize;
+    for (uint64_t first = 0; first < count; first += 64) {
+      std::vector<std::string> keys(64);
+      std::vector<PutItem> items;
+      for (uint64_t i = 0; i < keys.size(); ++i)
+        items.push_back({keys[i] = numbered("filler", first + i), as_bytes(value), options});
+      for (const auto& result : client_->put_many(items)) must(result);
+    }
   }
 
   // The second is killed, and the others are stopped cleanly.
@@ -34,6 +56,66 @@ TEST_F(RollingRestart, WithNoSegmentsLosesNothing) {
   put_keys({{.keep = true}});
   restart_each();
   expect_keys();
+}
+
+TEST_F(RollingRestart, OnSegmentsCopiesAndEvictsNothingThoughTheNodesAreNearlyFull) {
+  durable_ = true;
+  start(4, {"--memory", "32MiB"});
+  put_keys({{.keep = true}});
+  fill(93, {});
+  for (const auto& node : nodes_) {
+    node->stop();
+    std::this_thread::sleep_for(500ms);
+    node->restart();
+    EXPECT_EQ(total("repair_bytes"), 0);
+    EXPECT_EQ(total("evictions"), 0);
+  }
+  expect_keys();
+}
+
+TEST_F(RollingRestart, ANodeThatWasKilledIsSentOnlyTheWritesThatItMissed) {
+  durable_ = true;
+  start(4, {"--memory", "32MiB"});
+  fill(92, {{.keep = true}});
+  nodes_[3]->kill();
+  put_keys({{.keep = true}});
+  EXPECT_GT(cluster_stat("copies_missing"), 0);
+  nodes_[3]->restart();
+  EXPECT_TRUE(eventually([&] { return cluster_stat("copies_missing") == 0; }));
+  EXPECT_LT(total("repair_bytes"), kKeys * kSize);
+  expect_keys();
+}
+
+TEST_F(RollingRestart, WithNoSegmentsRefillsNodesThatAreFullOfKeptObjects) {
+  start(3, {"--memory", "32MiB"});
+  put_keys({{.keep = true}});
+  fill(92, {{.keep = true}});
+  restart_each();
+  expect_keys();
+}
+
+TEST_F(RollingRestart, TheRepairOfANodeThatStaysAwayLeavesRoomForPuts) {
+  start(4, {"--memory", "32MiB", "--rejoin-wait=0s"});
+  fill(85, {{.keep = true}});
+  nodes_[3]->kill();
+  ASSERT_TRUE(eventually([&] { return cluster_stat("partitions_no_room") > 0; }));
+  for (size_t node = 0; node < 3; ++node)
+    ASSERT_TRUE(eventually([&] { return stat(node, "kept_bytes") > kMemory * 89 / 100; }));
+  put_keys({{.keep = true}});
+  expect_keys();
+  EXPECT_GT(cluster_stat("copies_missing"), 0);
+}
+
+TEST_F(RollingRestart, VersionsGoOnRisingWhenEtcdAndEveryNodeStartAnew) {
+  start(2);
+  std::this_thread::sleep_for(2s);
+  const Version before = put("key", "old");
+  for (const auto& node : nodes_) node->kill();
+  start_empty_etcd();
+  nodes_[0]->launch();
+  nodes_[1]->restart();
+  client_ = connect();
+  EXPECT_GT(put("key", "new"), before);
 }
 
 }  // namespace
