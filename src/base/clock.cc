@@ -1,6 +1,7 @@
 #include "base/clock.h"
 
 #include <ctime>
+#include <fstream>
 
 namespace leasehold {
 
@@ -13,6 +14,14 @@ Time boot_time() {
 const Clock& boot_clock() {
   struct BootClock final : Clock {
     Time now() const override { return boot_time(); }
+    Duration namespace_offset() const override {
+      std::ifstream offsets("/proc/self/timens_offsets");
+      std::string name;
+      for (int64_t seconds = 0, nanoseconds = 0; offsets >> name >> seconds >> nanoseconds;) {
+        if (name == "boottime") return std::chrono::seconds(seconds) + Duration(nanoseconds);
+      }
+      return 0s;
+    }
   };
   static const BootClock clock;
   return clock;

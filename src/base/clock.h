@@ -17,6 +17,8 @@ class Clock {
  public:
   virtual ~Clock() = default;
   virtual Time now() const = 0;
+  // How far the process's time namespace sets this clock ahead of the machine's.
+  virtual Duration namespace_offset() const { return 0s; }
 };
 
 // CLOCK_BOOTTIME, which keeps counting while the machine is suspended.

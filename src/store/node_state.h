@@ -37,6 +37,7 @@ struct NodeState {
   std::array<ShardState, kShards> shards;
   std::array<PartitionState, kPartitions> partitions;
   std::atomic<Hashing> hashing;  // By which its keys are in their partitions.
+  int64_t clock_offset;  // See SegmentClock. In nanoseconds and odd, or 0 until it is known.
 };
 static_assert(sizeof(NodeState) <= segment::kStateSize);
 

@@ -23,14 +23,14 @@ void for_each_shard(unsigned threads, const std::function<void(uint32_t)>& work)
 
 Store::Store(segment::Memory& memory, const Clock& clock, Options options)
     : base_(memory.base()),
-      clock_(clock),
       options_(std::move(options)),
       state_(*memory.at<NodeState>(segment::kStateOffset)),
+      clock_(clock, state_),
       bounds_{memory.geometry().arena_offset(), memory.geometry().memory},
       arena_(bounds_),
       turnover_(bounds_.length) {
   for (uint32_t number = 0; number < kShards; ++number) {
-    shards_[number] = std::make_unique<Shard>(memory, number, arena_, clock, options_);
+    shards_[number] = std::make_unique<Shard>(memory, number, arena_, clock_, options_);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "store/segment_clock.h"
 #include "store/shard.h"
 #include "store/turnover.h"
 
@@ -70,9 +71,9 @@ class Store {
   std::optional<uint64_t> evict_one(Evictor& evictor);
 
   std::byte* base_;
-  const Clock& clock_;
   Options options_;
   NodeState& state_;
+  SegmentClock clock_;
   Extent bounds_;
   Arena arena_;
   Turnover turnover_;

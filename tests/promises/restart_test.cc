@@ -69,6 +69,27 @@ TEST_P(Restart, P5_AGetCutOffAfterItsGrantRetriesByItself) {
   EXPECT_EQ(rounds, 2);
 }
 
+TEST_P(Restart, InAnotherTimeNamespaceKeepsEachTtlAndLease) {
+  if (std::system("unshare --map-root-user --time true") != 0) GTEST_SKIP() << "no time namespaces";
+  const Arguments flags{"--segment", scratch_.path("segment")};
+  const auto start_ahead_by = [&](const std::string& seconds) {
+    node_.reset();
+    node_.emplace(flags, Arguments{"unshare", "--map-root-user", "--time", "--boottime", seconds});
+    client_ = connect();
+  };
+  start_ahead_by("100000");
+  put("hour", "value", {.retention = {.ttl = 1h}});
+  put("leased", test_value(1, kMost));
+  const Lease held = lease("leased");
+  start_ahead_by("200000");
+  EXPECT_EQ(get("hour"), "value");
+  EXPECT_FALSE(fits(kMost));
+  put("second", "value", {.retention = {.ttl = 1s}});
+  start_ahead_by("0");
+  EXPECT_EQ(get("hour"), "value");
+  EXPECT_TRUE(eventually([&] { return !contains("second"); }));
+}
+
 TEST_P(Restart, ADeadNodeIsAnErrorAndNeverAMiss) {
   start({}, {.timeout = 300ms});
   node_->kill();
