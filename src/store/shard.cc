@@ -7,6 +7,7 @@ namespace {
 
 constexpr int kTimersPerTurn = 256;
 constexpr int kEvictionsForASlot = 64;
+constexpr size_t kMostSorted = 8192;
 
 Time deadline_of(Object object) {
   return object.has(kHasTerms) && object.terms().deadline != 0
@@ -47,6 +48,29 @@ uint64_t Shard::scan(PartitionId partition, uint64_t from, size_t count,
   std::vector<uint32_t> ids;
   const uint64_t next = indexes_[partition / kShards].scan(from, count, ids);
   for (const uint32_t id : ids) entries.push_back(table_.at(id));
+  return next;
+}
+
+uint64_t Shard::scan(PartitionId partition, std::string_view prefix, uint64_t from, size_t count,
+                     std::vector<Object>& entries) const {
+  // Each page puts all the matches in order, so where they are dense, a plain scan is quicker.
+  const size_t own = partition / kShards;
+  const auto ids = by_prefix_.find(prefix, own, std::min(indexes_[own].size() / 4, kMostSorted));
+  if (!ids) return scan(partition, from, count, entries);
+  std::vector<std::pair<uint32_t, uint32_t>> matches;  // (position, slot)
+  for (const uint32_t id : *ids) {
+    const uint32_t position = position_of(hash_bytes(table_.at(id).key()));
+    if (position >= from) matches.emplace_back(position, id);
+  }
+  uint64_t next = kEndPosition;
+  if (matches.size() > count) {
+    std::nth_element(matches.begin(), matches.begin() + static_cast<ptrdiff_t>(count),
+                     matches.end());
+    next = uint64_t{matches[count].first} + 1;
+  }
+  for (const auto& [position, id] : matches) {
+    if (position < next) entries.push_back(table_.at(id));
+  }
   return next;
 }
 
@@ -94,7 +118,9 @@ void Shard::note_bytes(Object object, bool held) {
   if (object.has(kMirror)) counters_[kMirrorBytes] += change;
 }
 
-void Shard::note_live(Object object, bool live) {
+void Shard::note_live(Object object, uint64_t hash, bool live) {
+  if (!object.has(kMirror))
+    live ? by_prefix_.insert(object, index_of(hash, false)) : by_prefix_.erase(object);
   counters_[kObjects] += live ? 1 : -1;
   if (object.has(kMirror)) counters_[kMirrorObjects] += live ? 1 : -1;
   if (object.has(kKeep) && !object.counted()) {
@@ -117,7 +143,7 @@ void Shard::publish(const Key& key, Object staged) {
   if (const Object old = find(key, staged.has(kMirror))) retire(old, key.hash, false);
   staged.set_state(State::kLive);
   add_to_index(key, staged);
-  note_live(staged, true);
+  note_live(staged, key.hash, true);
   refile(staged);
 }
 
@@ -152,7 +178,7 @@ bool Shard::remove(const Key& key, Version version, uint64_t id) {
 void Shard::erase(Object entry) { retire(entry, hash_key(entry.key()), false); }
 
 void Shard::retire(Object entry, uint64_t hash, bool leave_tombstone) {
-  if (entry.state() == State::kLive) note_live(entry, false);
+  if (entry.state() == State::kLive) note_live(entry, hash, false);
   if (!leave_tombstone)
     indexes_[index_of(hash, entry.has(kMirror))].erase(position_of(hash), entry.id());
   if (entry.holds_bytes()) {
@@ -334,7 +360,7 @@ Counters Shard::snapshot() const {
   counters[kSealedPoolOverflows] = leases_.pool_overflows();
   counters[kAwaitingExpiryBytes] =
       places_.leased_bytes_waking_before(now_ + options_.timing.span() - 1s);
-  counters[kMetadataBytes] = table_.bytes();
+  counters[kMetadataBytes] = table_.bytes() + by_prefix_.bytes();
   for (const Index& index : indexes_) counters[kMetadataBytes] += index.bytes();
   return counters;
 }

@@ -15,6 +15,7 @@
 #include "store/index.h"
 #include "store/places.h"
 #include "store/policy.h"
+#include "store/prefix_index.h"
 #include "store/write_log.h"
 
 namespace leasehold::store {
@@ -65,6 +66,14 @@ class Shard {
   // Adds about `count` entries from position `from`, and gives the next position.
   uint64_t scan(PartitionId partition, uint64_t from, size_t count,
                 std::vector<Object>& entries) const;
+  // The same, but it adds at least the live entries whose keys have that prefix, and perhaps no
+  // others. Unless the partition has many of them, it does not look at the others.
+  uint64_t scan(PartitionId partition, std::string_view prefix, uint64_t from, size_t count,
+                std::vector<Object>& entries) const;
+  // Bit i is for the shard's i-th partition, and says whether it has such an entry.
+  PrefixIndex::Partitions partitions_with(std::string_view prefix) const {
+    return by_prefix_.partitions_with(prefix);
+  }
   bool empty(PartitionId partition) const { return indexes_[partition / kShards].size() == 0; }
   uint64_t tombstones() const {
     uint64_t entries = 0;
@@ -116,7 +125,7 @@ class Shard {
   void recover_entry(Object object);
   void retire(Object entry, uint64_t hash, bool leave_tombstone);
   void note_bytes(Object object, bool held);
-  void note_live(Object object, bool live);
+  void note_live(Object object, uint64_t hash, bool live);
   void retire_value(Object entry);
   void refile(Object object);
   void file_live(Object object);
@@ -125,8 +134,6 @@ class Shard {
   uint64_t start_of(Object object) const;
   uint64_t add_holders(Object object, uint32_t count);
   lease::Released drop_holder(Object object, uint64_t sequence);
-
-  static constexpr size_t kOwnPartitions = kPartitions / kShards;
 
   uint32_t number_;
   Arena& arena_;
@@ -146,6 +153,7 @@ class Shard {
   std::vector<std::pair<uint32_t, uint32_t>> recovered_ages_;  // (age in its queue, slot)
   std::bitset<kOwnPartitions + 1> tombstones_;
   std::array<Index, kOwnPartitions + 1> indexes_;  // The last is for mirrors.
+  PrefixIndex by_prefix_{table_};
 };
 
 }  // namespace leasehold::store

@@ -70,7 +70,7 @@ void Shard::recover_entry(Object object) {
         (rival.version() == object.version() && rival.state() == State::kLive)) {
       return lose(object);
     }
-    if (rival.state() == State::kLive) note_live(rival, false);
+    if (rival.state() == State::kLive) note_live(rival, key.hash, false);
     index.erase(position_of(key.hash), rival.id());
     lose(rival);
   }
@@ -79,7 +79,7 @@ void Shard::recover_entry(Object object) {
     LH_PROBE("recovery.staged_write");
     object.set_state(State::kLive);
   }
-  if (object.state() == State::kLive) note_live(object, true);
+  if (object.state() == State::kLive) note_live(object, key.hash, true);
 }
 
 }  // namespace leasehold::store

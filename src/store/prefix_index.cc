@@ -1,0 +1,137 @@
+#include "store/prefix_index.h"
+
+#include <algorithm>
+
+namespace leasehold::store {
+namespace {
+
+// A bucket that has shrunk to so few joins a neighbour, if they are then not about to split again.
+constexpr int kFew = 16;
+constexpr int kMostMerged = 56;
+
+template <typename Visit>
+void for_each_bit(uint64_t bits, Visit visit) {
+  for (; bits != 0; bits &= bits - 1) visit(std::countr_zero(bits));
+}
+
+}  // namespace
+
+PrefixIndex::PrefixIndex(const Table& table) : table_(table), buckets_(1) {
+  ranges_.emplace(Bound(""), 0);
+}
+
+void PrefixIndex::insert(Object object, size_t partition) {
+  if (object.id() >= entry_of_.size()) entry_of_.resize(table_.slots_used());
+  const uint32_t bucket = range_of(object.key())->second;
+  add(bucket, object.id(), static_cast<uint8_t>(partition));
+  if (buckets_[bucket].size() == kEntries) split(bucket);
+}
+
+void PrefixIndex::add(uint32_t bucket, uint32_t id, uint8_t partition) {
+  Bucket& to = buckets_[bucket];
+  const int entry = std::countr_one(to.used);
+  to.used |= uint64_t{1} << entry;
+  to.ids[entry] = id;
+  to.partitions[entry] = partition;
+  entry_of_[id] = bucket * kEntries + entry;
+}
+
+void PrefixIndex::move(uint32_t from, int entry, uint32_t to) {
+  Bucket& bucket = buckets_[from];
+  bucket.used &= ~(uint64_t{1} << entry);
+  add(to, bucket.ids[entry], bucket.partitions[entry]);
+}
+
+void PrefixIndex::split(uint32_t bucket) {
+  std::array<std::pair<std::string_view, int>, kEntries> keys;
+  for (int entry = 0; entry < std::ssize(keys); ++entry) {
+    keys[entry] = {key_of(buckets_[bucket].ids[entry]), entry};
+    prefetch_to_read(keys[entry].first.data());
+  }
+  const auto by_key = [](const auto& a, const auto& b) { return a.first < b.first; };
+  auto* const middle = keys.begin() + kEntries / 2;
+  std::nth_element(keys.begin(), middle, keys.end(), by_key);
+  const std::string_view below = std::max_element(keys.begin(), middle, by_key)->first;
+  const std::string_view above = middle->first;
+  const size_t shared = std::ranges::mismatch(below, above).in2 - above.begin();
+
+  if (spare_buckets_.empty()) {
+    spare_buckets_.push_back(buckets_.size());
+    buckets_.emplace_back();
+  }
+  const uint32_t upper = spare_buckets_.back();
+  spare_buckets_.pop_back();
+  LH_CHECK(ranges_.emplace(Bound(above.substr(0, shared + 1)), upper).second);
+  bound_bytes_ += shared + 1;
+  std::for_each(middle, keys.end(), [&](const auto& key) { move(bucket, key.second, upper); });
+}
+
+void PrefixIndex::erase(Object object) {
+  const uint32_t entry = entry_of_[object.id()];
+  Bucket& bucket = buckets_[entry / kEntries];
+  bucket.used &= ~(uint64_t{1} << entry % kEntries);
+  if (bucket.size() != kFew && bucket.size() != 0) return;
+  const auto range = range_of(object.key());
+  if (!merge_with_previous(range)) merge_with_previous(std::next(range));
+}
+
+bool PrefixIndex::merge_with_previous(Ranges::const_iterator range) {
+  if (range == ranges_.begin() || range == ranges_.end()) return false;
+  const uint32_t from = range->second;
+  const uint32_t to = std::prev(range)->second;
+  const auto [fewer, more] = std::minmax({buckets_[from].size(), buckets_[to].size()});
+  if (fewer > 0 && fewer + more > kMostMerged) return false;
+  for_each_bit(buckets_[from].used, [&](int entry) { move(from, entry, to); });
+  spare_buckets_.push_back(from);
+  bound_bytes_ -= range->first.size();
+  ranges_.erase(range);
+  return true;
+}
+
+void PrefixIndex::walk(std::string_view prefix,
+                       absl::FunctionRef<bool(const Bucket&, bool)> visit) const {
+  const auto matches = [&](Ranges::const_iterator range) {
+    return range != ranges_.end() && std::string_view(range->first).starts_with(prefix);
+  };
+  auto range = range_of(prefix);
+  for (bool begins_within = matches(range);; begins_within = true) {
+    const Bucket& bucket = buckets_[range->second];
+    const bool ends_within = matches(++range);
+    if (!visit(bucket, begins_within && ends_within) || !ends_within) return;
+  }
+}
+
+PrefixIndex::Partitions PrefixIndex::partitions_with(std::string_view prefix) const {
+  Partitions found;
+  walk(prefix, [&](const Bucket& bucket, bool all_match) {
+    for_each_bit(bucket.used, [&](int entry) {
+      if (all_match || key_of(bucket.ids[entry]).starts_with(prefix))
+        found.set(bucket.partitions[entry]);
+    });
+    return !found.all();
+  });
+  return found;
+}
+
+std::optional<std::vector<uint32_t>> PrefixIndex::find(std::string_view prefix, size_t partition,
+                                                       size_t most) const {
+  std::vector<uint32_t> ids;
+  walk(prefix, [&](const Bucket& bucket, bool all_match) {
+    for_each_bit(bucket.used, [&](int entry) {
+      if (bucket.partitions[entry] == partition &&
+          (all_match || key_of(bucket.ids[entry]).starts_with(prefix)))
+        ids.push_back(bucket.ids[entry]);
+    });
+    return ids.size() <= most;
+  });
+  if (ids.size() > most) return std::nullopt;
+  return ids;
+}
+
+// A bound that fits in the tree's node is counted twice, which stands in for the nodes' slack.
+uint64_t PrefixIndex::bytes() const {
+  return buckets_.size() * sizeof(Bucket) + entry_of_.size() * sizeof(uint32_t) +
+         ranges_.size() * sizeof(Ranges::value_type) + bound_bytes_;
+}
+
+}  // namespace leasehold::store

@@ -1,0 +1,81 @@
+// Finds one shard's live objects by a prefix of their keys. The keys are cut into ranges, and each
+// range has a bucket of up to 64 slots in no order. So a put compares its key with a few bounds and
+// with no stored key, and a search reads stored keys only in the two buckets at its ends.
+//
+// Invariant: the ranges cover every key, and an object is in the bucket of its key's range.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <bit>
+#include <bitset>
+#include <deque>
+
+#include "store/table.h"
+
+namespace leasehold::store {
+
+inline constexpr size_t kOwnPartitions = kPartitions / kShards;  // Of one shard.
+
+// Partitions are numbered within the shard here.
+class PrefixIndex {
+ public:
+  using Partitions = std::bitset<kOwnPartitions>;
+
+  explicit PrefixIndex(const Table& table);
+
+  // No two objects may have the same key.
+  void insert(Object object, size_t partition);
+  void erase(Object object);
+
+  Partitions partitions_with(std::string_view prefix) const;
+  // The slots of a partition's matches, unless there are more than `most`.
+  std::optional<std::vector<uint32_t>> find(std::string_view prefix, size_t partition,
+                                            size_t most) const;
+  uint64_t bytes() const;
+
+ private:
+  static constexpr uint32_t kEntries = 64;
+
+  struct Bucket {
+    int size() const { return std::popcount(used); }
+
+    uint64_t used = 0;  // A bit for each entry.
+    std::array<uint8_t, kEntries> partitions;
+    std::array<uint32_t, kEntries> ids;
+  };
+  static_assert(kOwnPartitions <= UINT8_MAX + 1);
+
+  // The least key of a range. Most fit in the tree's own nodes.
+  struct Bound : absl::InlinedVector<char, 24> {
+    explicit Bound(std::string_view key) : InlinedVector(key.begin(), key.end()) {}
+    operator std::string_view() const { return {data(), size()}; }  // NOLINT(*-explicit-*)
+  };
+  struct InOrder {
+    using is_transparent = void;
+    bool operator()(std::string_view a, std::string_view b) const { return a < b; }
+  };
+  using Ranges = absl::btree_map<Bound, uint32_t, InOrder>;  // To the number of a bucket.
+
+  // Shows `visit` each bucket that may have matches until it gives false, and whether all match.
+  void walk(std::string_view prefix, absl::FunctionRef<bool(const Bucket&, bool)> visit) const;
+  Ranges::const_iterator range_of(std::string_view key) const {
+    return std::prev(ranges_.upper_bound(key));
+  }
+  std::string_view key_of(uint32_t id) const { return table_.at(id).key(); }
+  void add(uint32_t bucket, uint32_t id, uint8_t partition);
+  void move(uint32_t from, int entry, uint32_t to);
+  void split(uint32_t bucket);
+  bool merge_with_previous(Ranges::const_iterator range);
+
+  const Table& table_;
+  Ranges ranges_;
+  std::deque<Bucket> buckets_;
+  std::vector<uint32_t> spare_buckets_;
+  std::deque<uint32_t> entry_of_;  // For each slot: its bucket times kEntries, plus its entry.
+  uint64_t bound_bytes_ = 0;
+};
+
+}  // namespace leasehold::store
