@@ -13,11 +13,9 @@ constexpr uint64_t kFiller = 64 * kKiB;
 class AcrossNodes : public ClusterTest {
  protected:
   // Puts twice the cluster's memory in plain objects.
-  void flood(const std::function<void()>& meanwhile = [] {}) const {
-    for (uint64_t i = 0; i < nodes_.size() * kMemory / kFiller; ++i) {
+  void flood() const {
+    for (uint64_t i = 0; i < nodes_.size() * kMemory / kFiller; ++i)
       put(numbered("flood", i), test_value(i, kFiller));
-      meanwhile();
-    }
   }
 
   Raw raw(size_t node) const { return {nodes_[node]->address(), wire::Role::kControl}; }
@@ -31,13 +29,17 @@ class AcrossNodes : public ClusterTest {
 };
 
 TEST_F(AcrossNodes, EvictionSparesBothCopiesOfKeptAndHotObjects) {
-  start(2);
+  // A hint may wait for the node's next tick, so memory must take longer than that to turn over.
+  start(2, {"--memory", "64MiB"});
   const std::string value = test_value(1, kFiller);
   put("kept", value, {{.keep = true}});
   put("unread", value, {{.reads = 1}});
   put("plain", value);
   put("hot", value);
-  flood([&] { read_from(0, "hot"); });
+  for (uint64_t i = 0; i < 128 * kMiB / kFiller; ++i) {
+    put(numbered("flood", i), value);
+    read_from(0, "hot");
+  }
   for (const size_t node : {0, 1}) {
     for (const char* key : {"kept", "unread", "hot"}) EXPECT_TRUE(holds(node, key)) << key << node;
     EXPECT_FALSE(holds(node, "plain"));

@@ -17,7 +17,7 @@ ON_BOTH_TRANSPORTS(FieldFailure);
 TEST_P(FieldFailure, WaitingOutTheTtl) {
   start();
   for (uint64_t i = 0; i < 8; ++i) put(numbered("unread", i), test_value(i, 100'000));
-  for (uint64_t i = 0; i < 200; ++i) {
+  for (uint64_t i = 0; i < 100; ++i) {  // Any longer, and the unread would count as abandoned.
     put(numbered("consumed", i), test_value(i, 100'000));
     ASSERT_TRUE(get(numbered("consumed", i)));
   }
