@@ -58,6 +58,7 @@ class Store {
   Counters counters();
   std::byte* base() const { return base_; }
   uint64_t capacity() const { return arena_.capacity(); }
+  const Turnover& turnover() const { return turnover_; }
   NodeState& state() const { return state_; }
   const Options& options() const { return options_; }
 

@@ -24,6 +24,12 @@ class Turnover {
     return step < kSteps || is_before(ended_[step % kSteps], queued);
   }
 
+  // Whether a step has ended since.
+  bool has_stepped_since(uint32_t queued) const {
+    const uint64_t step = evicted_.load(std::memory_order_relaxed) / step_;
+    return step > 0 && !is_before(ended_[(step - 1) % kSteps], queued);
+  }
+
  private:
   static constexpr uint64_t kStepsPerMemory = 32;
   static constexpr uint64_t kSteps = kStepsPerMemory * kYoungTurnovers;
