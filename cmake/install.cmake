@@ -5,7 +5,8 @@ include(GNUInstallDirs)
 
 set(exports ${PROJECT_BINARY_DIR}/exports.map)
 file(CONFIGURE OUTPUT ${exports} CONTENT [[{
-  global: extern "C++" { leasehold::Client::*; leasehold::Lease::*; leasehold::View::*; };
+  global: extern "C++" { leasehold::Client::*; leasehold::Lease::*; leasehold::View::*;
+                         leasehold::Queue::*; leasehold::Batch::*; };
   local: *;
 };]])
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "leasehold/lease.h"
+#include "leasehold/queue.h"
 #include "leasehold/result.h"
 #include "leasehold/slices.h"
 #include "leasehold/types.h"
@@ -154,12 +155,16 @@ class Client {
   std::vector<Result<bool>> remove_many(Keys keys) const;
   Result<uint64_t> remove_prefix(std::string_view prefix) const;
 
+  // A handle to the work queue of that name. It sends nothing.
+  Result<Queue> queue(std::string_view name, const QueueOptions& options = {}) const;
+
   // One entry for each member. That of a node which is down has "up": false.
   Result<std::vector<NodeStats>> stats() const;
   // Sends an operator's JSON request, such as drain or forget, to one node that is up.
   Result<std::string> admin(std::string_view request) const;
 
  private:
+  friend class Queue;
   explicit Client(std::shared_ptr<client::PerProcess> cores) : cores_(std::move(cores)) {}
   std::shared_ptr<client::PerProcess> cores_;
 };

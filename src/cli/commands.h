@@ -28,10 +28,18 @@ struct UpArgs {
 };
 void up(UpArgs args);
 
-struct PutArgs {
-  std::string key;
+// What is to be stored: a file, standard input, or else `value`.
+struct Source {
   std::string file = "-";
   std::optional<std::string> value;
+};
+// Reads it, and shows progress while `store` runs.
+void store_value(const Session& session, const Source& source, Duration wait,
+                 const std::function<void(Bytes)>& store);
+
+struct PutArgs {
+  std::string key;
+  Source source;
   PutOptions options;
 };
 void put(const Session& session, const PutArgs& args);
@@ -51,6 +59,21 @@ void remove_prefix(const Session& session, const std::string& prefix);
 
 enum class ListFormat : uint8_t { kKeys, kLong, kJson };
 void list(const Session& session, const std::string& prefix, ListFormat format);
+
+struct QueueArgs {
+  std::string name;
+  QueueOptions options;
+  Source source;
+  std::optional<uint64_t> step;
+  QueuePutOptions put;
+  TakeOptions take;
+  std::string output = "-";
+  bool peek = false;
+};
+void queue_put(const Session& session, const QueueArgs& args);
+void queue_take(const Session& session, const QueueArgs& args);
+void queue_stat(const Session& session, const QueueArgs& args);
+void queue_clear(const Session& session, const QueueArgs& args);
 
 void show_stats(const Session& session, bool json);
 // `frames` is 0 for no end.

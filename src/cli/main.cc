@@ -182,16 +182,20 @@ void add_up(CLI::App& app) {
   command.callback([&] { up(args); });
 }
 
+void add_source(CLI::App& command, Source& source) {
+  CLI::Option* file = command.add_option("file", source.file, "Default: standard input");
+  command
+      .add_option_function<std::string>(
+          "--value", [&](const std::string& text) { source.value = text; }, "Store this text")
+      ->excludes(file);
+}
+
 void add_put(CLI::App& app) {
   auto& args = lasting<PutArgs>();
   auto& client = lasting<ClientCommand>(app, "put", "Store a file or standard input under a key");
   CLI::App& command = client.command;
   command.add_option("key", args.key)->required();
-  CLI::Option* file = command.add_option("file", args.file, "Default: standard input");
-  command
-      .add_option_function<std::string>(
-          "--value", [&](const std::string& text) { args.value = text; }, "Store this text")
-      ->excludes(file);
+  add_source(command, args.source);
   Retention& retention = args.options.retention;
   command.add_flag("--keep", retention.keep, "Never evict it");
   add_count(command, "--reads", retention.reads, 1, UINT32_MAX,
@@ -272,6 +276,32 @@ void add_ls(CLI::App& app) {
   });
 }
 
+void add_queue(CLI::App& app) {
+  auto& args = lasting<QueueArgs>();
+  CLI::App& queue = *app.add_subcommand("queue", "Put to, take from or look at a work queue");
+  queue.require_subcommand(1);
+  const auto add = [&](const char* name, const char* help, auto run) -> CLI::App& {
+    auto& client = lasting<ClientCommand>(queue, name, help);
+    client.command.add_option("name", args.name, "The queue's")->required();
+    client.on_run([&args, run](const Session& session) { run(session, args); });
+    return client.command;
+  };
+  CLI::App& put = add("put", "Add a file or standard input as one item", queue_put);
+  add_source(put, args.source);
+  add_count(put, "--step", args.step, 0, UINT32_MAX, "The step that made it");
+  add_time(put, "--wait", args.put.wait, "Queue this long for room");
+  add_time(put, "--ttl", args.put.ttl, "Remove it after this long");
+  add_size(put, "--limit", args.options.limit, "There is no room while the queue holds this much");
+  CLI::App& take = add("take", "Write one item out, and free it. Exits with 1 if none", queue_take);
+  take.add_option("file,-o,--output", args.output, "Default: standard output");
+  add_time(take, "--wait", args.take.wait, "Wait this long for an item");
+  add_count(take, "--min-step", args.take.min_step, 0, UINT32_MAX, "Drop items of earlier steps");
+  take.add_flag("--set-aside", args.take.set_aside, "Take an item that has been set aside");
+  take.add_flag("--peek", args.peek, "Hand the item back");
+  add("stat", "Show its figures, as JSON", queue_stat);
+  add("clear", "Remove every item", queue_clear);
+}
+
 void add_stat(CLI::App& app) {
   auto& client = lasting<ClientCommand>(app, "stat", "Show nodes, their memory, and repair");
   CLI::Option* json =
@@ -325,7 +355,7 @@ int run(int argc, char** argv) {
   app.require_subcommand(0, 1);
   app.get_formatter()->column_width(34);
   for (const auto add : {add_serve, add_agent, add_up, add_put, add_get, add_exists, add_rm, add_ls,
-                         add_stat, add_top, add_drain, add_forget, add_wipe}) {
+                         add_queue, add_stat, add_top, add_drain, add_forget, add_wipe}) {
     add(app);
   }
   // Declaring the workloads means parsing their files, which takes longer than a whole small get.

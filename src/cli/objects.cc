@@ -44,12 +44,13 @@ std::string retention_of(const ObjectInfo& object) {
 
 }  // namespace
 
-void put(const Session& session, const PutArgs& args) {
+void store_value(const Session& session, const Source& source, Duration wait,
+                 const std::function<void(Bytes)>& store) {
   Progress progress(session.quiet, "");
   std::optional<uint64_t> limit;
   std::optional<Input> input;
-  if (!args.value) {
-    input.emplace(args.file, [&](uint64_t size) {
+  if (!source.value) {
+    input.emplace(source.file, [&](uint64_t size) {
       if (size < kMiB) return;
       progress.set("read " + format_size(size));
       if (size >= kAskForLimitFrom && !limit) limit = largest_node(session.client);
@@ -59,12 +60,17 @@ void put(const Session& session, const PutArgs& args) {
       }
     });
   }
-  const Bytes value = input ? input->bytes() : as_bytes(*args.value);
-  progress.set(fmt::format("{}storing {}", args.options.wait > 0s ? "waiting for room, or " : "",
+  const Bytes value = input ? input->bytes() : as_bytes(*source.value);
+  progress.set(fmt::format("{}storing {}", wait > 0s ? "waiting for room, or " : "",
                            format_size(value.size())));
-  if (!must(session.client.put(args.key, value, args.options))) {
-    quit(Exit::kExists, "'{}' exists already, and is unchanged", printable(args.key));
-  }
+  store(value);
+}
+
+void put(const Session& session, const PutArgs& args) {
+  store_value(session, args.source, args.options.wait, [&](Bytes value) {
+    if (!must(session.client.put(args.key, value, args.options)))
+      quit(Exit::kExists, "'{}' exists already, and is unchanged", printable(args.key));
+  });
 }
 
 void exists(const Session& session, const std::string& key) {

@@ -13,6 +13,7 @@ using nlohmann::json;
 using Row = std::vector<std::string>;
 
 constexpr size_t kClientsShown = 5;
+constexpr size_t kQueuesShown = 8;
 
 // The first column is aligned left, and the others right.
 std::string table(const std::vector<Row>& rows) {
@@ -206,6 +207,35 @@ std::string holders_table(const json& nodes) {
   return rows.size() > 1 ? table(rows) : "";
 }
 
+// The deepest queues. Each node has a part of each.
+std::string queues_table(const json& nodes) {
+  static constexpr Column kColumns[] = {{"READY", "ready"},         {"TAKEN", "taken"},
+                                        {"SET ASIDE", "set_aside"}, {"TAKERS", "takers"},
+                                        {"DONE", "done"},           {"REDELIVERED", "redelivered"},
+                                        {"DROPPED", "dropped"},     {"EXPIRED", "expired"}};
+  std::map<std::string, json> parts;
+  for (const json& node : nodes) {
+    for (const json& queue : node.value("queues", json::array()))
+      parts[queue.at("name").get<std::string>()].push_back(queue);
+  }
+  std::multimap<uint64_t, Row, std::greater<>> by_size;
+  for (const auto& [name, queue] : parts) {
+    uint64_t bytes = 0;
+    double oldest = 0;
+    for (const json& part : queue) {
+      bytes += number(part, "bytes");
+      oldest = std::max(oldest, part.value("oldest_seconds", 0.0));
+    }
+    const Row start{name, format_size(bytes), fmt::format("{:.1f}s", oldest)};
+    by_size.emplace(bytes, sums(start, kColumns, queue, number));
+  }
+  std::vector<Row> rows{titles({"QUEUE", "BYTES", "OLDEST"}, kColumns)};
+  for (const auto& [bytes, row] : by_size) {
+    if (rows.size() <= kQueuesShown) rows.push_back(row);
+  }
+  return rows.size() > 1 ? table(rows) : "";
+}
+
 std::string cluster_summary(const json& shown, const json& cluster, const json& before) {
   if (cluster.is_null()) return "";
   std::vector<Row> rows{{"MEMBER", "ID", "HOST", "STATE", "PARTITIONS",
@@ -257,7 +287,8 @@ std::string describe_stats(const json& nodes, const json& before, size_t max_nod
   std::string text;
   for (const std::string& part :
        {memory_table(shown, nodes, cluster), activity_table(shown, nodes, before),
-        refusals(shown, before), holders_table(nodes), cluster_summary(shown, cluster, before)}) {
+        refusals(shown, before), holders_table(nodes), queues_table(nodes),
+        cluster_summary(shown, cluster, before)}) {
     if (!part.empty()) text += (text.empty() ? "" : "\n") + part;
   }
   return text;

@@ -43,6 +43,7 @@ constexpr Figure kGauges[] = {
     {"sealed_windows", "Lease windows that take no more grants and still have holders."},
     {"room_waiters", "Puts queued for room."},
     {"key_waiters", "Gets waiting for a key."},
+    {"queue_items", "Items of work queues in the partitions that this node heads."},
     {"connections", "Open connections."},
     {"lease_ttl_seconds", "How long an unreleased lease lasts."},
     {"max_clock_skew_seconds", "The configured bound on clock skew."},
@@ -97,6 +98,24 @@ constexpr Figure kClientCounters[] = {
     {"releases", "Leases released by each of those clients."},
 };
 
+constexpr Figure kQueueGauges[] = {
+    {"ready", "Items that wait for a taker."},
+    {"taken", "Items under a lease."},
+    {"set_aside", "Items that were delivered too often without being done."},
+    {"standbys", "Items put during a fault, and still on their way to their partition."},
+    {"bytes", "Sizes of the queue's items."},
+    {"takers", "Takers that wait on this node."},
+    {"oldest_seconds", "The age of the oldest ready item."},
+};
+
+constexpr Figure kQueueCounters[] = {
+    {"delivered", "Items given to takers."},
+    {"redelivered", "The part of those that had been delivered before, or may have been."},
+    {"done", "Items freed by their takers."},
+    {"dropped", "Items dropped for being below a taker's min_step."},
+    {"expired", "Items gone by their ttl or by a remove."},
+};
+
 ClientMetric sample(const json& value, std::vector<ClientMetric::Label> labels = {}) {
   ClientMetric metric;
   metric.label = std::move(labels);
@@ -117,6 +136,16 @@ class Families {
     for (const Figure& figure : figures) {
       if (!source.contains(figure.field)) continue;
       add(prefix + figure.field, figure.help, type).metric = {sample(source[figure.field])};
+    }
+  }
+
+  // A series for each of `sources`, whose name is the value of `label`.
+  void add_each(const std::string& label, std::span<const Figure> figures, MetricType type,
+                const json& sources) {
+    for (const Figure& figure : figures) {
+      MetricFamily& family = add(label + "_" + figure.field, figure.help, type);
+      for (const json& source : sources)
+        family.metric.push_back(sample(source.at(figure.field), {{label, source.at("name")}}));
     }
   }
 
@@ -167,13 +196,10 @@ std::string exposition(const json& stats) {
       .add("release_to_free_seconds", "From a release's arrival until its memory can be reused.",
            MetricType::Histogram)
       .metric = {histogram(stats.at("release_to_free"))};
-  for (const Figure& figure : kClientCounters) {
-    MetricFamily& family =
-        families.add(std::string("client_") + figure.field, figure.help, MetricType::Counter);
-    for (const json& client : stats.at("clients")) {
-      family.metric.push_back(sample(client.at(figure.field), {{"client", client.at("name")}}));
-    }
-  }
+  families.add_each("client", kClientCounters, MetricType::Counter, stats.at("clients"));
+  const json queues = stats.value("queues", json::array());
+  families.add_each("queue", kQueueGauges, MetricType::Gauge, queues);
+  families.add_each("queue", kQueueCounters, MetricType::Counter, queues);
   if (stats.contains("cluster")) {
     const json& cluster = stats["cluster"];
     families.add_all("cluster_", kClusterGauges, MetricType::Gauge, cluster);

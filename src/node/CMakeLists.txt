@@ -1,2 +1,2 @@
-leasehold_library(node USES leasehold_cluster leasehold_fetch leasehold_control nlohmann_json::nlohmann_json)
+leasehold_library(node USES leasehold_queue leasehold_fetch leasehold_control nlohmann_json::nlohmann_json)
 target_compile_definitions(leasehold_node PRIVATE LEASEHOLD_VERSION="${PROJECT_VERSION}")

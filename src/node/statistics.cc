@@ -9,6 +9,7 @@ namespace leasehold::node {
 namespace {
 
 constexpr size_t kListedClients = 32;
+constexpr size_t kListedQueues = 64;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -73,6 +74,26 @@ nlohmann::json engine_statistics(cluster::Engine& engine, int segment_file) {
   for (size_t i = 0; i < counters.size(); ++i)
     result[std::string(store::kCounterNames[i])] = counters[i];
   return result;
+}
+
+nlohmann::json queue_statistics(queue::Service& service) {
+  const auto by_name = service.stats();
+  std::vector<std::pair<std::string, QueueStats>> queues(by_name.begin(), by_name.end());
+  const auto items = [](const auto& queue) {
+    const QueueStats& stats = queue.second;
+    return stats.ready + stats.taken + stats.set_aside + stats.standbys;
+  };
+  std::ranges::stable_sort(queues, std::greater(), items);
+  uint64_t total = 0;
+  nlohmann::json listed = nlohmann::json::array();
+  for (const auto& queue : queues) {
+    total += items(queue);
+    if (listed.size() == kListedQueues) continue;
+    const auto& [name, stats] = queue;
+    listed.push_back({{"name", printable(name)}, {"oldest_seconds", seconds(stats.oldest)}});
+    for (const auto& [field, count] : QueueStats::counts()) listed.back()[field] = stats.*count;
+  }
+  return {{"queue_items", total}, {"queues", std::move(listed)}};
 }
 
 nlohmann::json client_statistics(const std::map<std::string, ClientCounts>& by_name) {

@@ -1,0 +1,120 @@
+// A work queue: writers put items, and takers get them without knowing their keys. Each item is
+// leased to one taker at a time, and stays until one of them says that it is done.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "leasehold/queue_stats.h"
+#include "leasehold/result.h"
+
+namespace leasehold {
+
+namespace client {
+class PerProcess;
+class Core;
+class Claims;
+class Taking;
+}  // namespace client
+
+// These are the handle's, and are stored nowhere. Give all of a queue's users the same.
+struct QueueOptions {
+  uint64_t limit = 0;  // Writers wait while the queue holds this many bytes. Zero means no limit.
+  uint32_t max_deliveries = 10;  // An item is set aside after this many with no done().
+};
+
+struct QueueItem {
+  Bytes data;
+  std::optional<uint64_t> step;  // An item without one is never below a `min_step`.
+  Bytes header;                  // Stored in front of `data`.
+  uint8_t format = 0;            // For the taker. The Python package uses 0 for plain bytes, and 1.
+};
+
+struct QueuePutOptions {
+  Duration wait{0};  // For room, on a node and within the limit.
+  Duration ttl{0};   // The item is removed after this long. Zero means no limit.
+};
+
+struct TakenItem {
+  std::string key;
+  std::byte* data = nullptr;
+  uint64_t size = 0;
+  std::optional<uint64_t> step;
+  uint8_t format = 0;
+  // It has been delivered before, or may have been by a node that has since failed.
+  bool redelivered = false;
+  size_t number = 0;  // How many items the take had found before it. Some of those may be left out.
+
+  Bytes value() const { return {data, size}; }
+};
+
+struct TakeOptions {
+  Duration wait{0};        // For `at_least` items. The batch then has however many have come.
+  size_t at_least = 1;     // At most the count that is asked for.
+  uint64_t min_step = 0;   // Items below it that the take meets are dropped.
+  bool set_aside = false;  // Takes only the items that have been set aside.
+  // Sets each item's `data` to `size` bytes of the caller's. Without it, the batch owns the bytes.
+  std::function<void(std::span<TakenItem>)> buffers;
+};
+
+// Items, verified, under leases that renew themselves. It hands back what is not done when it
+// leaves scope. It may be used from any thread, and may outlive its Queue. In a forked child it
+// holds nothing.
+class Batch {
+ public:
+  Batch(Batch&&) noexcept = default;
+  Batch& operator=(Batch&& other) noexcept;
+  ~Batch();
+
+  std::span<const TakenItem> items() const { return items_; }
+  bool holds_any() const;  // Whether any is neither done nor handed back.
+
+  // Frees items. For each item, at most one call by any taker gives true. False means that it was
+  // done already, or has been dropped or has expired. After an error, it may be done or not.
+  std::vector<Result<bool>> done();
+  std::vector<Result<bool>> done(std::span<const size_t> indices);
+  // Lets other takers have at once what is not done. Repeating it is harmless.
+  void hand_back();
+  void hand_back_unread();  // The same, but it does not count as a delivery.
+  void abandon();           // Forgets the leases, as a crashed taker would.
+
+ private:
+  friend class client::Taking;
+  Batch() = default;
+
+  std::shared_ptr<client::Core> core_;
+  std::shared_ptr<client::Claims> claims_;  // In the order of the items.
+  std::vector<TakenItem> items_;
+  std::vector<std::unique_ptr<std::byte[]>> memory_;  // NOLINT(modernize-avoid-c-arrays)
+};
+
+// It is safe across threads and fork(). A queue needs no creating: it is the items with its name.
+class Queue {
+ public:
+  const std::string& name() const { return name_; }
+
+  // Once this succeeds, the item is on every copy. After kUnavailable, it is there once or never.
+  Result<> put(const QueueItem& item, const QueuePutOptions& options = {}) const;
+  std::vector<Result<>> put_many(std::span<const QueueItem> items,
+                                 const QueuePutOptions& options = {}) const;
+  // Up to `count` items, roughly the oldest. It is empty if no node that is up had one ready.
+  Result<Batch> take(size_t count, const TakeOptions& options = {}) const;
+
+  Result<QueueStats> stats() const;
+  // Removes every item, taken or not.
+  Result<> clear() const;
+
+ private:
+  friend class Client;
+  Queue(std::shared_ptr<client::PerProcess> cores, std::string_view name, QueueOptions options)
+      : cores_(std::move(cores)), name_(name), options_(options) {}
+
+  std::shared_ptr<client::PerProcess> cores_;
+  std::string name_;
+  QueueOptions options_;
+};
+
+}  // namespace leasehold

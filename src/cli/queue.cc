@@ -1,0 +1,49 @@
+// The commands on a work queue.
+#include <nlohmann/json.hpp>
+
+#include "base/units.h"
+#include "cli/commands.h"
+#include "cli/failure.h"
+#include "cli/output.h"
+
+namespace leasehold::cli {
+namespace {
+
+Queue open(const Session& session, const QueueArgs& args) {
+  return must(session.client.queue(args.name, args.options));
+}
+
+}  // namespace
+
+void queue_put(const Session& session, const QueueArgs& args) {
+  const Queue queue = open(session, args);
+  store_value(session, args.source, args.put.wait, [&](Bytes value) {
+    must(queue.put({value, args.step}, args.put));
+  });
+}
+
+// The item is done only once it has been written, so a failure to write hands it back.
+void queue_take(const Session& session, const QueueArgs& args) {
+  Batch batch = must(open(session, args).take(1, args.take));
+  if (batch.items().empty()) quit(Exit::kMiss, "'{}' has no item ready", printable(args.name));
+  Output output(args.output);
+  output.write(batch.items()[0].value());
+  output.commit();
+  if (args.peek) return batch.hand_back_unread();
+  if (!must(batch.done()[0]))
+    quit(Exit::kChanged, "the item was written, but another taker had finished it, or it had gone");
+}
+
+void queue_stat(const Session& session, const QueueArgs& args) {
+  const QueueStats stats = must(open(session, args).stats());
+  nlohmann::ordered_json figures;
+  for (const auto& [name, field] : QueueStats::counts()) figures[name] = stats.*field;
+  figures["oldest_seconds"] = std::chrono::duration<double>(stats.oldest).count();
+  print(figures.dump(2) + "\n");
+}
+
+void queue_clear(const Session& session, const QueueArgs& args) {
+  must(open(session, args).clear());
+}
+
+}  // namespace leasehold::cli

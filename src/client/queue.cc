@@ -1,0 +1,122 @@
+// The calls of Queue and Batch.
+#include <numeric>
+
+#include "base/error.h"
+#include "client/lookup.h"
+#include "client/queue_put.h"
+#include "client/queue_take.h"
+#include "client/write.h"
+
+namespace leasehold {
+
+using client::Claims;
+
+Result<Queue> Client::queue(std::string_view name, const QueueOptions& options) const {
+  LH_TRY(wire::check_queue_name(name));
+  if (options.max_deliveries == 0 || options.max_deliveries >= UINT16_MAX)
+    return fail(Errc::kInvalidArgument, "max_deliveries is from 1 to {}", UINT16_MAX - 1);
+  return Queue(cores_, name, options);
+}
+
+std::vector<Result<>> Queue::put_many(std::span<const QueueItem> items,
+                                      const QueuePutOptions& options) const {
+  return client::put_items(*cores_->core(), name_, options_.limit, items, options);
+}
+
+Result<> Queue::put(const QueueItem& item, const QueuePutOptions& options) const {
+  return std::move(put_many({&item, 1}, options)[0]);
+}
+
+Result<Batch> Queue::take(size_t count, const TakeOptions& options) const {
+  LH_TRY(client::check_wait(options.wait));
+  if (count == 0) return Error{Errc::kInvalidArgument, "the count must be at least 1"};
+  if (options.at_least == 0 || options.at_least > count)
+    return fail(Errc::kInvalidArgument, "at_least must be from 1 to the count, which is {}", count);
+  if (options.set_aside && options.wait > 0s)
+    return Error{Errc::kInvalidArgument, "items that are set aside cannot be waited for"};
+  return client::Taking(cores_->core(), name_, options_.max_deliveries, count, options).run();
+}
+
+Result<QueueStats> Queue::stats() const {
+  for (client::Call call(*cores_->core());;) {
+    const auto routes = call.core().router.routes(call);
+    LH_TRY(routes);
+    Result<QueueStats> total;
+    for (const client::Inspected& node : client::inspect(call, **routes, name_, kNever)) {
+      if (!node.stats.ok()) total = node.stats;
+      if (total.ok()) *total += *node.stats;
+    }
+    if (total.ok() || total.error().code != Errc::kUnavailable) return total;
+    call.note(total.error());
+    LH_TRY(call.pause());
+  }
+}
+
+Result<> Queue::clear() const {
+  LH_TRY(Client(cores_).remove_prefix(wire::queue_prefix(name_)));
+  return {};
+}
+
+Batch& Batch::operator=(Batch&& other) noexcept {
+  const Batch old(std::move(*this));
+  core_ = std::move(other.core_);
+  claims_ = std::move(other.claims_);
+  items_ = std::move(other.items_);
+  memory_ = std::move(other.memory_);
+  return *this;
+}
+
+Batch::~Batch() { hand_back(); }
+
+bool Batch::holds_any() const { return claims_ && !core_->inherited() && claims_->holds_any(); }
+
+void Batch::hand_back() {
+  if (claims_ && !core_->inherited()) client::hand_back(*core_, claims_, false);
+}
+
+void Batch::hand_back_unread() {
+  if (claims_ && !core_->inherited()) client::hand_back(*core_, claims_, true);
+}
+
+void Batch::abandon() {
+  if (!claims_ || core_->inherited()) return;
+  claims_->forget(Claims::State::kHeld);
+  if (!claims_->holds_any()) core_->renewer.drop(claims_);
+}
+
+std::vector<Result<bool>> Batch::done() {
+  std::vector<size_t> all(items_.size());
+  std::iota(all.begin(), all.end(), 0);
+  return done(all);
+}
+
+std::vector<Result<bool>> Batch::done(std::span<const size_t> indices) {
+  std::vector<Result<bool>> results(indices.size());
+  std::vector<PutItem> keys;
+  std::vector<size_t> asked;
+  for (size_t i = 0; i < indices.size(); ++i) {
+    if (indices[i] >= items_.size()) {
+      results[i] =
+          fail(Errc::kInvalidArgument, "a batch of {} has no item {}", items_.size(), indices[i]);
+    } else if (core_->inherited()) {
+      results[i] = Error{Errc::kLeaseInvalid, "the batch belongs to the parent process"};
+    } else if (const Claims::State state = claims_->state(indices[i]);
+               state == Claims::State::kHeld) {
+      keys.push_back({items_[indices[i]].key});
+      asked.push_back(i);
+    } else if (state != Claims::State::kDone) {
+      results[i] = Error{Errc::kLeaseInvalid, "the item has been handed back"};
+    }
+  }
+  if (keys.empty()) return results;
+  const std::vector<Maybe<Version>> finished =
+      client::write_all(*core_, client::WriteKind::kFinish, keys);
+  for (size_t i = 0; i < asked.size(); ++i) {
+    if (finished[i].ok()) claims_->mark_done(indices[asked[i]]);
+    results[asked[i]] =
+        finished[i].ok() ? Result(finished[i]->has_value()) : Result<bool>(finished[i].error());
+  }
+  return results;
+}
+
+}  // namespace leasehold

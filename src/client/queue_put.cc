@@ -1,0 +1,268 @@
+#include "client/queue_put.h"
+
+#include "base/error.h"
+#include "client/lookup.h"
+#include "client/questions.h"
+#include "client/write.h"
+
+namespace leasehold::client {
+namespace {
+
+// A limit is split evenly over as many nodes as can each have this much.
+constexpr uint64_t kLeastShare = 16 * kMiB;
+constexpr uint64_t kRunsInAShare = 8;
+constexpr uint64_t kLongestRun = 16 * kMiB;
+constexpr size_t kFullChains = 6;  // That are tried before the cluster counts as full.
+constexpr Duration kWaitInOnePlace = 500ms;
+constexpr Duration kPingTime = 50ms;
+constexpr Duration kAvoidSilent = 4s;
+constexpr Duration kAvoidFull = 200ms;
+
+uint64_t size_of(const QueueItem& item) { return item.header.size() + item.data.size(); }
+
+struct Limit {
+  Limit(uint64_t limit, const PartitionMap& map)
+      : holders(std::clamp<uint64_t>(
+            limit / kLeastShare, 1,
+            std::max<size_t>(std::ranges::count(map.members, true, &Member::up), 1))),
+        share(limit / holders) {}
+
+  size_t holders;
+  uint64_t share;  // 0 if there is no limit.
+};
+
+// Some items, from the first attempt until each has its result.
+class Run {
+ public:
+  struct Task {
+    Call& call;
+    std::string_view queue;
+    uint64_t limit;
+    const QueuePutOptions& options;
+  };
+
+  explicit Run(const Task& task)
+      : task_(task), call_(task.call), placement_(call_.core().placement) {}
+
+  void add(const QueueItem& item, Result<>& result) { left_.push_back({&item, &result}); }
+
+  // An error is that of the items that were left.
+  Result<> run() {
+    Result<> going;
+    while (!left_.empty() && going.ok()) {
+      const Result<std::shared_ptr<const Routes>> routes = call_.core().router.routes(call_);
+      going = routes.ok() ? step(**routes) : routes.error();
+    }
+    for (const Entry& entry : left_) {
+      const bool unsure = entry.in_doubt && going.error().code == Errc::kFull;
+      *entry.result = unsure ? Error{Errc::kUnavailable, going.error().message} : going.error();
+    }
+    return going;
+  }
+
+ private:
+  struct Entry {
+    const QueueItem* item;
+    Result<>* result;
+    std::string key;
+    bool in_doubt = false;
+  };
+  struct Target {
+    uint16_t head;
+    PartitionId partition;
+    bool sound;  // None of its chain is being avoided.
+  };
+
+  Duration wait_left() const { return call_.started() + task_.options.wait - boot_time(); }
+  bool in_doubt() const { return std::ranges::any_of(left_, &Entry::in_doubt); }
+  uint64_t bytes() const {
+    uint64_t total = 0;
+    for (const Entry& entry : left_) total += size_of(*entry.item);
+    return total;
+  }
+
+  // Each refusal moves it on to the next node. Only a fault takes it past the holders of a limit.
+  std::optional<Target> choose(const Routes& routes, const Limit& limit) {
+    Placement::Members homes =
+        limit.share == 0
+            ? placement_.homes(routes, placement_.turn())
+            : placement_.homes_within_limit(routes, task_.queue, limit.holders, placement_.turn());
+    if (homes.empty()) return std::nullopt;
+    const size_t among = limit.share == 0 ? homes.size() : limit.holders;
+    std::rotate(homes.begin(), homes.begin() + refusals_ % among, homes.begin() + among);
+    for (const bool wary : {true, false}) {
+      for (const uint16_t head : homes) {
+        if (const auto partition = placement_.partition_on(routes, head, call_.random(), wary))
+          return Target{head, *partition, wary};
+      }
+    }
+    return std::nullopt;
+  }
+
+  Result<> step(const Routes& routes) {
+    const Limit limit(task_.limit, routes.map);
+    const std::optional<Target> target = choose(routes, limit);
+    if (!target) {
+      call_.note({Errc::kUnavailable, "no partition has all of its copies up"});
+      return call_.pause();
+    }
+    const size_t members = routes.map.members.size();
+    const size_t places = std::max(std::min(members * (members - 1) / 2, kFullChains),
+                                   limit.holders * (limit.share != 0));
+    const bool last_place = refusals_ + 1 >= places;
+    const Duration wait = last_place ? std::clamp<Duration>(wait_left(), 0s, kWaitInOnePlace) : 0s;
+
+    wire::Confirm confirm{task_.queue};
+    Result<> stored;
+    if (limit.share != 0 && !in_doubt()) stored = admit(routes, *target, limit, wait, confirm);
+    const bool admitted = stored.ok();
+    if (admitted) stored = store(routes, *target, wait, confirm);
+    if (!confirm.items.empty() || (admitted && confirm.admission != 0))
+      send(*routes.endpoints[target->head], confirm);
+    if (stored.ok()) return {};
+
+    if (stored.error().code == Errc::kFull) {
+      ++refusals_;
+      // The holders of a limit are not avoided for being full, since the next would not be one.
+      if (limit.share == 0) avoid_chain(routes, target->partition, kAvoidFull);
+      return last_place && wait_left() <= 0s ? stored : Result<>();
+    }
+    if (stored.error().code != Errc::kUnavailable) return stored;
+    call_.note(stored.error());
+    if (target->sound) avoid_the_silent(routes, target->partition);
+    return call_.pause();
+  }
+
+  Result<> admit(const Routes& routes, const Target& target, const Limit& limit, Duration wait,
+                 wire::Confirm& confirm) {
+    confirm.admission = call_.core().next_write_id();
+    Call attempt = call_.one_attempt(wait, placement_.patience(0));
+    LH_TRY(ask(attempt, *routes.endpoints[target.head],
+               wire::Admit{task_.queue, confirm.admission, bytes(), limit.share, wait}));
+    return {};
+  }
+
+  // With no sound chain to take a standby, an item that is in doubt goes to its own key again.
+  std::string key_for(Entry& entry, const Routes& routes, const Target& target) {
+    const Hashing hashing = routes.map.hashing;
+    if (entry.in_doubt) {
+      const bool stands_by = target.sound && routes.map.cluster != 0 &&
+                             target.partition != routes.map.partition_of(hash_key(entry.key));
+      return stands_by ? wire::standby_key(entry.key, target.partition, hashing) : entry.key;
+    }
+    const wire::ItemKey key{task_.queue, entry.item->step.value_or(wire::kNoStep),
+                            call_.core().next_write_id(), entry.item->format};
+    return key.in(target.partition, hashing);
+  }
+
+  // Settles the items that it can, and gives the error of one that it could not.
+  Result<> store(const Routes& routes, const Target& target, Duration wait,
+                 wire::Confirm& confirm) {
+    const PutOptions options{{.keep = true, .ttl = task_.options.ttl}, true, wait};
+    std::vector<std::string> keys;
+    std::vector<PutItem> puts;
+    keys.reserve(left_.size());
+    puts.reserve(left_.size());
+    for (Entry& entry : left_) {
+      puts.push_back({keys.emplace_back(key_for(entry, routes, target)), entry.item->data, options,
+                      entry.item->header});
+    }
+    const uint64_t size = bytes();
+    Call attempt = call_.one_attempt(wait, placement_.patience(size));
+    std::vector<Attempted> attempts = put_once(attempt, puts);
+
+    Result<> trouble;
+    std::vector<Entry> left;
+    for (size_t i = 0; i < left_.size(); ++i) {
+      Entry& entry = left_[i];
+      const Maybe<Version>& result = attempts[i].result;
+      if (result.ok() && *result && !entry.in_doubt)
+        confirm.items.push_back({target.partition, **result});
+      if (result.ok() && (*result || entry.in_doubt)) continue;
+      if (!result.ok() && result.error().code == Errc::kInvalidArgument && !entry.in_doubt) {
+        *entry.result = result.error();
+        continue;
+      }
+      if (!result.ok() && (trouble.ok() || trouble.error().code == Errc::kFull))
+        trouble = result.error();
+      if (attempts[i].in_doubt && !std::exchange(entry.in_doubt, true))
+        entry.key = std::move(keys[i]);
+      left.push_back(std::move(entry));
+    }
+    const Time now = boot_time();
+    if (left.size() < left_.size()) call_.progressed(now);
+    if (left.empty() && wait == 0s) placement_.note_put(size, now - attempt.started());
+    left_ = std::move(left);
+    return trouble;
+  }
+
+  // If it is lost, the items only leave receipts.
+  void send(Endpoint& head, const wire::Confirm& confirm) {
+    Call attempt = call_.one_attempt(0s, placement_.patience(0));
+    (void)ask(attempt, head, confirm);
+  }
+
+  void avoid_chain(const Routes& routes, PartitionId partition, Duration time) {
+    const std::vector<Copy>& chain = routes.partition(partition).chain;
+    placement_.avoid(routes.map.members[chain.front().member].id,
+                     routes.map.members[chain.back().member].id, time);
+  }
+
+  // A head is silent too while it waits for a later copy. If all answer, the fault is between them.
+  void avoid_the_silent(const Routes& routes, PartitionId partition) {
+    const std::vector<Copy>& chain = routes.partition(partition).chain;
+    Call brief = call_.briefly(kPingTime);
+    Questions pings(brief);
+    for (const Copy& copy : chain) pings.add(*routes.endpoints[copy.member], wire::Ping{}, kNever);
+    const std::vector<Result<std::string>> answers = pings.ask();
+    for (size_t i = 0; i < chain.size(); ++i) {
+      const NodeId node = routes.map.members[chain[i].member].id;
+      if (!answers[i].ok()) placement_.avoid(node, node, kAvoidSilent);
+    }
+    if (std::ranges::all_of(answers, &Result<std::string>::ok))
+      avoid_chain(routes, partition, in_doubt() ? kAvoidSilent : kAvoidFull);
+  }
+
+  const Task& task_;
+  Call& call_;
+  Placement& placement_;
+  std::vector<Entry> left_;
+  size_t refusals_ = 0;
+};
+
+Result<> check_item(const QueueItem& item, uint64_t limit) {
+  if (item.step == wire::kNoStep)
+    return fail(Errc::kInvalidArgument, "a step is below {}", wire::kNoStep);
+  if (limit == 0 || size_of(item) <= limit) return {};
+  return fail(Errc::kInvalidArgument, "an item of {} is larger than the queue's limit of {}",
+              format_size(size_of(item)), format_size(limit));
+}
+
+}  // namespace
+
+// Once a run has failed, the rest would only wait as long again, and fail too.
+std::vector<Result<>> put_items(Core& core, std::string_view queue, uint64_t limit,
+                                std::span<const QueueItem> items, const QueuePutOptions& options) {
+  Result<> going = check_wait(options.wait);
+  Call call(core, going.ok() ? options.wait : 0s);
+  const Run::Task task{call, queue, limit, options};
+  const uint64_t longest = limit == 0 ? kLongestRun : std::min(limit, kLeastShare) / kRunsInAShare;
+  std::vector<Result<>> results(items.size());
+  size_t next = 0;
+  while (next < items.size() && going.ok()) {
+    Run run(task);
+    uint64_t bytes = 0;
+    for (size_t count = 0; next < items.size() && count < wire::kMaxTake; ++next) {
+      results[next] = check_item(items[next], limit);
+      if (!results[next].ok()) continue;
+      bytes += size_of(items[next]);
+      if (count++ > 0 && bytes > longest) break;
+      run.add(items[next], results[next]);
+    }
+    going = run.run();
+  }
+  std::fill(results.begin() + static_cast<ptrdiff_t>(next), results.end(), going);
+  return results;
+}
+
+}  // namespace leasehold::client

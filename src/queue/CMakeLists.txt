@@ -1,0 +1,1 @@
+leasehold_library(queue USES leasehold_cluster)

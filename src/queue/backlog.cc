@@ -1,0 +1,172 @@
+#include "queue/backlog.h"
+
+#include "base/check.h"
+#include "base/probe.h"
+
+namespace leasehold::queue {
+namespace {
+
+using State = Item::State;
+
+constexpr Duration kTimeToDrop = 200ms;
+// A reply lists a checksum for each 64 KiB, so this bounds it.
+constexpr uint64_t kMostBytesInATake = 16 * kGiB;
+
+}  // namespace
+
+Backlog::Places* Backlog::set_of(const Item& item) {
+  switch (item.state) {
+    case State::kReady:
+      return &ready_;
+    case State::kHeld:
+      return &held_;
+    case State::kAside:
+      return &aside_;
+    case State::kCopy:
+      break;
+  }
+  return nullptr;
+}
+
+Backlog::Place Backlog::place_of(ItemId id, const Item& item) {
+  return {item.state == State::kHeld ? item.held_until : item.arrived, id.version, id.partition};
+}
+
+void Backlog::move(ItemId id, Item& item, State state, Time held_until) {
+  if (Places* from = set_of(item)) LH_CHECK(from->erase(place_of(id, item)) == 1);
+  item.state = state;
+  item.held_until = held_until;
+  if (Places* to = set_of(item)) to->insert(to->end(), place_of(id, item));
+}
+
+void Backlog::put_on_hold(ItemId id, Item& item, uint64_t claim, Time until) {
+  item.claim = claim;
+  move(id, item, State::kHeld, until);
+}
+
+void Backlog::release(ItemId id, Item& item) {
+  item.claim = 0;
+  item.fate = Item::Fate::kExpired;
+  const bool worn_out = item.deliveries >= item.max_deliveries;
+  move(id, item, !item.led ? State::kCopy : worn_out ? State::kAside : State::kReady);
+}
+
+void Backlog::add(ItemId id, const Item& item) {
+  const auto [entry, added] = items_.try_emplace(id, item);
+  if (!added) return;
+  counts_.bytes += item.led ? item.size : 0;
+  release(id, entry->second);
+}
+
+void Backlog::remove(ItemId id) {
+  const auto entry = items_.find(id);
+  if (entry == items_.end()) return;
+  Item& item = entry->second;
+  move(id, item, State::kCopy);
+  if (item.led) {
+    counts_.bytes -= item.size;
+    ++(item.fate == Item::Fate::kDone      ? counts_.done
+       : item.fate == Item::Fate::kDropped ? counts_.dropped
+                                           : counts_.expired);
+  }
+  items_.erase(entry);
+}
+
+Item* Backlog::find(ItemId id) {
+  const auto entry = items_.find(id);
+  return entry == items_.end() ? nullptr : &entry->second;
+}
+
+Backlog::Picks Backlog::pick(const wire::Take& request, uint32_t count, Time now, Duration lease) {
+  Picks picks;
+  const Places& from = request.set_aside ? aside_ : ready_;
+  picks.taken.reserve(std::min<size_t>(count, from.size()));
+  for (uint64_t bytes = 0; !from.empty() && picks.taken.size() < count &&
+                           picks.stale.size() < wire::kMaxTake && bytes < kMostBytesInATake;) {
+    const ItemId id = from.begin()->id();
+    Item& item = items_.at(id);
+    if (item.step < request.min_step) {
+      put_on_hold(id, item, 0, now + kTimeToDrop);
+      picks.stale.push_back({id, item});
+      continue;
+    }
+    if (!request.set_aside) item.max_deliveries = request.max_deliveries;
+    if (item.deliveries < UINT16_MAX) ++item.deliveries;
+    put_on_hold(id, item, request.claim, now + lease);
+    picks.taken.push_back({id, item});
+    bytes += item.size;
+  }
+  return picks;
+}
+
+void Backlog::withhold(ItemId id, Time until) {
+  Item* item = find(id);
+  if (item == nullptr || item->claim == 0) return;
+  --item->deliveries;
+  put_on_hold(id, *item, 0, until);
+}
+
+void Backlog::hold(const wire::Held& held, Time now) {
+  Item* item = find(held.item);
+  if (item == nullptr || held.claim == 0) return;
+  const bool own = item->claim == held.claim;
+  if (!own && (item->claim != 0 || held.time <= 0s)) return;
+  item->deliveries = own ? held.deliveries : std::max(item->deliveries, held.deliveries);
+  if (held.time <= 0s) return release(held.item, *item);
+  put_on_hold(held.item, *item, held.claim, now + held.time);
+}
+
+void Backlog::abandon(uint64_t claim) {
+  std::vector<ItemId> ids;
+  for (const Place& place : held_) {
+    if (items_.at(place.id()).claim == claim) ids.push_back(place.id());
+  }
+  for (const ItemId id : ids) {
+    Item& item = items_.at(id);
+    item.deliveries -= item.deliveries > 0 ? 1 : 0;
+    release(id, item);
+  }
+}
+
+void Backlog::expire(Time now) {
+  while (!held_.empty() && held_.begin()->time <= now) {
+    const ItemId id = held_.begin()->id();
+    Item& item = items_.at(id);
+    if (item.claim != 0) LH_PROBE("queue.lease_expired");
+    release(id, item);
+  }
+}
+
+void Backlog::lead(PartitionId partition, std::optional<Time> from) {
+  for (auto entry = items_.lower_bound({partition, 0});
+       entry != items_.end() && entry->first.partition == partition; ++entry) {
+    auto& [id, item] = *entry;
+    item.inherited = true;
+    if (!std::exchange(item.led, true)) counts_.bytes += item.size;
+    if (item.state != State::kHeld) from ? put_on_hold(id, item, 0, *from) : release(id, item);
+  }
+}
+
+std::vector<wire::Held> Backlog::resign(PartitionId partition, Time now) {
+  std::vector<wire::Held> leases;
+  for (auto entry = items_.lower_bound({partition, 0});
+       entry != items_.end() && entry->first.partition == partition; ++entry) {
+    auto& [id, item] = *entry;
+    if (item.claim != 0 && item.held_until > now)
+      leases.push_back({id, item.claim, item.held_until - now, item.deliveries});
+    if (std::exchange(item.led, false)) counts_.bytes -= item.size;
+    release(id, item);
+  }
+  return leases;
+}
+
+QueueStats Backlog::stats(Time now) const {
+  QueueStats stats = counts_;
+  stats.ready = ready_.size();
+  stats.taken = held_.size();
+  stats.set_aside = aside_.size();
+  stats.oldest = oldest(now);
+  return stats;
+}
+
+}  // namespace leasehold::queue

@@ -1,0 +1,101 @@
+// One queue's items on one node, and who holds each. It is an index of the store, in memory only.
+//
+// Invariant: an item is in exactly one of the sets `ready_`, `held_` and `aside_`, or in none if
+// it is not held and another node heads its partition. A held item is given to no one else.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "base/clock.h"
+#include "leasehold/queue_stats.h"
+#include "wire/queue_messages.h"
+
+namespace leasehold::queue {
+
+using wire::ItemId;
+
+struct Item {
+  enum class State : uint8_t { kCopy, kReady, kHeld, kAside };
+  enum class Fate : uint8_t { kExpired, kDone, kDropped };  // What its removal would count as.
+
+  uint32_t slot = 0;  // With the stamp, this finds its object.
+  uint32_t stamp = 0;
+  uint64_t size = 0;
+  uint64_t step = wire::kNoStep;
+  Time arrived{0};
+  bool led = false;        // This node heads its partition.
+  bool inherited = false;  // Another process has headed it, and may have delivered it.
+  bool confirmed = false;  // See wire::Confirm.
+  State state = State::kCopy;
+  Fate fate = Fate::kExpired;
+  uint16_t deliveries = 0;
+  uint16_t max_deliveries = UINT16_MAX;
+  uint64_t claim = 0;  // 0 while it is only withheld, and any claim may have it.
+  Time held_until{0};
+};
+
+class Backlog {
+ public:
+  struct Picked {
+    ItemId id;
+    Item item;
+  };
+  struct Picks {
+    std::vector<Picked> taken;
+    std::vector<Picked> stale;  // They are withheld while the caller removes them.
+  };
+
+  void add(ItemId id, const Item& item);
+  void remove(ItemId id);
+  Item* find(ItemId id);
+
+  // Leases up to `count` of the oldest items to the request's claim.
+  Picks pick(const wire::Take& request, uint32_t count, Time now, Duration lease);
+  // Takes back a delivery that could not be made, and keeps the item out of reach until then.
+  void withhold(ItemId id, Time until);
+  void hold(const wire::Held& held, Time now);
+  // Hands back all that is under the claim, as if it had not been delivered.
+  void abandon(uint64_t claim);
+  void expire(Time now);
+
+  // This node now heads the partition. Its items are withheld until `from`.
+  void lead(PartitionId partition, std::optional<Time> from);
+  // It no longer does. Gives the leases that the next head must honour.
+  std::vector<wire::Held> resign(PartitionId partition, Time now);
+
+  bool empty() const { return items_.empty(); }
+  size_t ready() const { return ready_.size(); }
+  uint64_t bytes() const { return counts_.bytes; }
+  Duration oldest(Time now) const { return ready_.empty() ? 0s : now - ready_.begin()->time; }
+  QueueStats stats(Time now) const;
+  void count_delivery(bool again) {
+    ++counts_.delivered;
+    counts_.redelivered += again ? 1 : 0;
+  }
+
+ private:
+  // Items that a restart finds all have one time, and versions then give their order.
+  struct Place {
+    Time time;
+    Version version;
+    PartitionId partition;
+    auto operator<=>(const Place&) const = default;
+    ItemId id() const { return {partition, version}; }
+  };
+  using Places = absl::btree_set<Place>;
+
+  Places* set_of(const Item& item);
+  static Place place_of(ItemId id, const Item& item);
+  void move(ItemId id, Item& item, Item::State state, Time held_until = {});
+  void put_on_hold(ItemId id, Item& item, uint64_t claim, Time until);
+  void release(ItemId id, Item& item);
+
+  absl::btree_map<ItemId, Item> items_;
+  Places ready_;  // By arrival.
+  Places held_;   // By the end of the lease.
+  Places aside_;
+  QueueStats counts_;
+};
+
+}  // namespace leasehold::queue

@@ -1,0 +1,38 @@
+#include "queue/heads.h"
+
+namespace leasehold::queue {
+namespace {
+
+Heads::Head head_in(const PartitionMap& map, const Partition& partition, const Member& self) {
+  Heads::Head head{.term = partition.term, .since = partition.term};
+  if (partition.chain.empty()) return head;
+  const Member& member = map.members[partition.chain[0].member];
+  head.node = member.id;
+  head.incarnation = member.incarnation;
+  head.up = member.up && partition.chain[0].state != CopyState::kJoining;
+  head.self = head.up && member.id == self.id && member.incarnation == self.incarnation;
+  return head;
+}
+
+bool still_up(const PartitionMap& map, const Heads::Head& head) {
+  const std::optional<uint16_t> member = map.find(head.node);
+  return head.up && member && map.members[*member].up &&
+         map.members[*member].incarnation == head.incarnation;
+}
+
+}  // namespace
+
+std::vector<Heads::Change> Heads::adopt(const PartitionMap& map, const Member& self) {
+  std::vector<Change> changes;
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    Head& now = heads_[id];
+    const Head was = std::exchange(now, head_in(map, map.partitions[id], self));
+    // A term that this node has not seen may have had another head.
+    if (was.self && now.self && now.term <= was.term + 1) now.since = was.since;
+    if (was.self != now.self)
+      changes.push_back({id, now.self, now.self ? still_up(map, was) : now.up});
+  }
+  return changes;
+}
+
+}  // namespace leasehold::queue

@@ -1,0 +1,255 @@
+#include "queue/matcher.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/probe.h"
+
+namespace leasehold::queue {
+namespace {
+
+using Kind = wire::QueueNotice::Kind;
+using Via = wire::Take::Via;
+
+constexpr Duration kPromiseTime = 10ms;
+constexpr Duration kRefreshEvery = 1s;
+// A trainer may come for a batch only once in a long step, and should then know where to go.
+constexpr Duration kTakersRemembered = 120s;
+constexpr Duration kWarmUp = 100ms;
+// Items and takers on one node come first, unless another's have waited this much longer.
+constexpr Duration kHomeAdvantage = 100ms;
+constexpr Duration kAdvertiseAfter = 50ms;
+constexpr Duration kAdvertiseEvery = 100ms;  // To any one peer.
+constexpr Duration kLongestLead = 2s;
+constexpr size_t kAbandonedClaims = 256;
+
+uint32_t capped(uint64_t count) { return std::min<uint64_t>(count, UINT32_MAX); }
+
+}  // namespace
+
+void Matcher::set_peers(std::span<const Member> members) {
+  std::vector<Peer> peers;
+  for (const Member& member : members) {
+    const Peer* known = peer(member.id);
+    const bool same = known != nullptr && known->incarnation == member.incarnation;
+    peers.push_back(same ? *known : Peer{member.id, member.incarnation});
+  }
+  std::sort(peers.begin(), peers.end(), [](const Peer& a, const Peer& b) { return a.id < b.id; });
+  peers_ = std::move(peers);
+}
+
+Matcher::Peer* Matcher::peer(NodeId id) {
+  const auto found = std::partition_point(peers_.begin(), peers_.end(),
+                                          [&](const Peer& each) { return each.id < id; });
+  return found != peers_.end() && found->id == id ? &*found : nullptr;
+}
+
+size_t Matcher::unpromised(Supply supply) const {
+  size_t left = supply.ready;
+  for (const Promise& promise : promises_) left -= std::min<size_t>(left, promise.count);
+  return left;
+}
+
+void Matcher::settle(uint64_t to, uint32_t count) {
+  std::erase_if(promises_, [&](Promise& promise) {
+    const uint32_t part = promise.to == to ? std::min(count, promise.count) : 0;
+    count -= part;
+    return (promise.count -= part) == 0;
+  });
+}
+
+// Nodes are drawn on in order of their oldest item. Young items elsewhere are left to the takers
+// there, unless this node has none.
+Matcher::Plan Matcher::plan(const wire::Take& request, Supply supply, Time now) {
+  settle(request.via == Via::kLead ? request.home : request.taker, request.count);
+  const uint32_t here = capped(request.via == Via::kSweep ? supply.ready : unpromised(supply));
+  if (here > 0) misses_ = 0;
+  if (request.via != Via::kHome) return {.here = std::min(here, request.count)};
+
+  if (now >= has_takers_until_) cold_until_ = now + kWarmUp;
+  has_takers_until_ = now + kTakersRemembered;
+  Plan plan{.cold = now < cold_until_ && !peers_.empty()};
+  absl::InlinedVector<std::pair<Duration, Peer*>, 8> sources;
+  if (here > 0) sources.emplace_back(supply.oldest * 5 / 4 + kHomeAdvantage, nullptr);
+  for (Peer& each : peers_) {
+    if (each.supply.ready > 0 && now < each.supply_until &&
+        (here == 0 || each.supply.oldest >= kAdvertiseAfter))
+      sources.emplace_back(each.supply.oldest, &each);
+  }
+  std::sort(sources.begin(), sources.end(), std::greater());
+  uint32_t left = request.count;
+  for (const auto& [age, source] : sources) {
+    if (left == 0) break;
+    const uint32_t count = std::min(left, source == nullptr ? here : capped(source->supply.ready));
+    left -= count;
+    if (source == nullptr) {
+      plan.here = count;
+    } else {
+      source->supply.ready -= count;
+      plan.leads.push_back({source->id, count});
+    }
+  }
+  return plan;
+}
+
+void Matcher::park(const wire::Take& request, cluster::Waiter waiter, Time now) {
+  const Time deadline = now + std::min(request.wait, wire::kLongestPark);
+  parked_.emplace(now - std::clamp<Duration>(request.waited, 0s, wire::kMaxDuration),
+                  Parked{request.taker, request.claim, request.count, deadline, std::move(waiter)});
+  wanted_ += request.count;
+  next_deadline_ = std::min(next_deadline_, deadline);
+  tell_wants(now);
+}
+
+Matcher::Line::iterator Matcher::answer(Line::iterator taker, const wire::Delivery& delivery) {
+  taker->second.waiter.reply(wire::Status::kOk, 0, wire::encode(delivery));
+  wanted_ -= taker->second.count;
+  return parked_.erase(taker);
+}
+
+bool Matcher::anyone_waits() {
+  while (!parked_.empty() && parked_.begin()->second.waiter.outlet->closed())
+    answer(parked_.begin(), {});
+  return !parked_.empty();
+}
+
+void Matcher::abandon(uint64_t claim) {
+  if (abandoned_.size() == kAbandonedClaims) abandoned_.pop_front();
+  abandoned_.push_back(claim);
+  const auto taker = std::find_if(parked_.begin(), parked_.end(),
+                                  [&](const auto& each) { return each.second.claim == claim; });
+  if (taker != parked_.end()) answer(taker, {});
+}
+
+bool Matcher::abandoned(uint64_t claim) const {
+  return std::find(abandoned_.begin(), abandoned_.end(), claim) != abandoned_.end();
+}
+
+void Matcher::tell_want(Peer& to, Time now) {
+  to.told = !parked_.empty();
+  notices_.push_back({to.id,
+                      {.kind = Kind::kWant,
+                       .count = capped(wanted_),
+                       .time = to.told ? now - parked_.begin()->first : 0s}});
+}
+
+void Matcher::tell_wants(Time now) {
+  if (parked_.empty()) return;
+  for (Peer& each : peers_) {
+    if (!each.told) tell_want(each, now);
+  }
+}
+
+void Matcher::tell_supply(Peer& to, Kind kind, uint32_t count, Supply supply, Time now) {
+  to.advertised_at = now;
+  notices_.push_back(
+      {to.id,
+       {.kind = kind, .count = count, .ready = capped(unpromised(supply)), .time = supply.oldest}});
+}
+
+// Its home has taken the count off what it knew, so a node that has run out need not say so.
+void Matcher::advertise_to(NodeId home, Supply supply, Time now) {
+  Peer* to = peer(home);
+  if (to != nullptr && (supply.ready > 0 || now - to->advertised_at > kAdvertiseAfter))
+    tell_supply(*to, Kind::kAdvert, 0, supply, now);
+}
+
+void Matcher::hear(const wire::QueueNotice& notice, Time now) {
+  Peer* from = peer(notice.node);
+  if (from == nullptr) return;
+  const Duration time = std::clamp<Duration>(notice.time, 0s, wire::kMaxDuration);
+  if (notice.kind == Kind::kWant) {
+    from->has_takers_until = now + 3 * kRefreshEvery;
+    from->wants = notice.count;
+    from->waiting_since = now - time;
+    from->starving = time > kHomeAdvantage;
+  } else if (notice.kind == Kind::kPass) {
+    settle(from->id, notice.count);
+    ++misses_;
+  } else {
+    from->supply = {notice.ready, time};
+    from->supply_until = now + std::clamp(2 * time, kAdvertiseAfter, kLongestLead);
+    if (notice.kind != Kind::kOffer) return;
+    on_offer(*from, notice.count);
+    tell_wants(now);
+  }
+}
+
+void Matcher::on_offer(Peer& from, uint32_t count) {
+  from.told = false;
+  while (count > 0 && anyone_waits()) {
+    const uint32_t wanted = parked_.begin()->second.count;
+    count -= std::min(count, wanted);
+    answer(parked_.begin(), {.leads = {{from.id, wanted}}});
+  }
+  if (count == 0) return;
+  LH_PROBE("queue.offer_passed");
+  from.supply.ready += count;
+  notices_.push_back({from.id, {.kind = Kind::kPass, .count = count}});
+}
+
+Matcher::Peer* Matcher::longest_waiting_peer() {
+  Peer* longest = nullptr;
+  for (Peer& each : peers_) {
+    if (each.wants > 0 &&
+        (longest == nullptr || std::pair(!each.starving, each.waiting_since) <
+                                   std::pair(!longest->starving, longest->waiting_since)))
+      longest = &each;
+  }
+  return longest;
+}
+
+// Wants go stale, and takers die. After each promise that comes to nothing, but the first, one more
+// is made than there are items for. So a line of n that are gone is passed in log n rounds.
+void Matcher::dispatch(Supply supply, Time now) {
+  if (supply.ready == 0) misses_ = 0;
+  while (unpromised(supply) > 0 || promises_.size() < misses_) {
+    const uint32_t available = std::max(capped(unpromised(supply)), 1U);
+    Peer* away = longest_waiting_peer();
+    const bool at_home =
+        anyone_waits() && (away == nullptr || !away->starving ||
+                           parked_.begin()->first <= away->waiting_since + kHomeAdvantage);
+    if (at_home) {
+      const Parked& first = parked_.begin()->second;
+      promises_.push_back({first.taker, std::min(first.count, available), now + kPromiseTime});
+      answer(parked_.begin(), {.again = true});
+    } else if (away != nullptr) {
+      const uint32_t count = std::min(std::exchange(away->wants, 0), available);
+      promises_.push_back({away->id, count, now + kPromiseTime});
+      tell_supply(*away, Kind::kOffer, count, supply, now);
+    } else {
+      return;
+    }
+  }
+}
+
+// One peer at each tick, so that a backlog on every node does not cost the square of their number.
+void Matcher::advertise(Supply supply, Time now) {
+  if (supply.oldest < kAdvertiseAfter || unpromised(supply) == 0) return;
+  for (size_t tried = 0; tried < peers_.size(); ++tried) {
+    Peer& to = peers_[next_advert_++ % peers_.size()];
+    if (now < to.has_takers_until && now - to.advertised_at >= kAdvertiseEvery)
+      return tell_supply(to, Kind::kAdvert, 0, supply, now);
+  }
+}
+
+void Matcher::tick(Supply supply, Time now) {
+  if (now >= next_deadline_) {
+    next_deadline_ = kNever;
+    for (auto taker = parked_.begin(); taker != parked_.end();) {
+      const Time deadline = taker->second.deadline;
+      if (now < deadline) next_deadline_ = std::min(next_deadline_, deadline);
+      taker = now < deadline ? std::next(taker) : answer(taker, {});
+    }
+  }
+  misses_ += std::erase_if(promises_, [&](const Promise& each) { return now >= each.until; });
+  dispatch(supply, now);
+  advertise(supply, now);
+  if (now < has_takers_until_ && now >= next_refresh_) {
+    next_refresh_ = now + kRefreshEvery;
+    anyone_waits();
+    for (Peer& each : peers_) tell_want(each, now);
+  }
+  tell_wants(now);
+}
+
+}  // namespace leasehold::queue

@@ -1,0 +1,113 @@
+// Brings one queue's takers and items together, across nodes, with no node in the middle.
+//
+// A taker waits on one node only, its home. That tells each other node once that it wants items,
+// and tells it again only after that node has made an offer. So idle takers cost nothing each, and
+// an item costs a few messages, however many nodes and takers there are. A taker is woken, and then
+// asks for the items itself, so one that has died holds them up only until its promise lapses.
+//
+// Any notice may be lost. Wants are repeated every second, and nothing here affects who holds what.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "cluster/queue_service.h"
+#include "wire/queue_messages.h"
+
+namespace leasehold::queue {
+
+// What this node has for takers.
+struct Supply {
+  size_t ready = 0;
+  Duration oldest{0};
+};
+
+class Matcher {
+ public:
+  struct Addressed {
+    NodeId to;
+    wire::QueueNotice notice;  // Without its queue and its sender.
+  };
+  // Where a taker is to get its items.
+  struct Plan {
+    uint32_t here = 0;
+    std::vector<wire::Lead> leads;
+    bool cold = false;
+  };
+
+  // The other nodes that are up.
+  void set_peers(std::span<const Member> members);
+
+  Plan plan(const wire::Take& request, Supply supply, Time now);
+  void park(const wire::Take& request, cluster::Waiter waiter, Time now);
+  // A taker from another home has been here, so what its home knows is out of date.
+  void advertise_to(NodeId home, Supply supply, Time now);
+  // Ends the wait of the request with that claim, even if it has yet to come.
+  void abandon(uint64_t claim);
+  bool abandoned(uint64_t claim) const;
+
+  void hear(const wire::QueueNotice& notice, Time now);
+  // Call when there may be items that no one has been promised.
+  void dispatch(Supply supply, Time now);
+  void tick(Supply supply, Time now);
+
+  std::vector<Addressed> take_notices() { return std::exchange(notices_, {}); }
+  size_t takers() const { return parked_.size(); }
+
+ private:
+  struct Parked {
+    uint64_t taker;
+    uint64_t claim;
+    uint32_t count;
+    Time deadline;
+    cluster::Waiter waiter;
+  };
+  struct Peer {
+    NodeId id = 0;
+    uint64_t incarnation = 0;
+    bool told = false;  // It knows that takers wait here.
+    // Its takers.
+    Time has_takers_until{0};
+    uint32_t wants = 0;
+    Time waiting_since{0};
+    bool starving = false;
+    Time advertised_at{0};
+    // Its items, as it last said.
+    Supply supply;
+    Time supply_until{0};
+  };
+  // Items that are kept for a taker that has been woken, or for those of a peer.
+  struct Promise {
+    uint64_t to;
+    uint32_t count;
+    Time until;
+  };
+  using Line = std::multimap<Time, Parked>;  // By when each began to wait.
+
+  Peer* peer(NodeId id);
+  Peer* longest_waiting_peer();
+  size_t unpromised(Supply supply) const;
+  void settle(uint64_t to, uint32_t count);
+  Line::iterator answer(Line::iterator taker, const wire::Delivery& delivery);
+  bool anyone_waits();
+  void on_offer(Peer& from, uint32_t count);
+  void tell_want(Peer& to, Time now);
+  void tell_wants(Time now);
+  void tell_supply(Peer& to, wire::QueueNotice::Kind kind, uint32_t count, Supply supply, Time now);
+  void advertise(Supply supply, Time now);
+
+  Line parked_;
+  uint64_t wanted_ = 0;  // By all of them.
+  Time next_deadline_ = kNever;
+  std::deque<uint64_t> abandoned_;
+  std::vector<Peer> peers_;  // In order of id.
+  size_t next_advert_ = 0;
+  std::vector<Promise> promises_;
+  uint32_t misses_ = 0;  // Promises that came to nothing, since one last did not.
+  Time has_takers_until_{0};
+  Time next_refresh_{0};
+  Time cold_until_{0};
+  std::vector<Addressed> notices_;
+};
+
+}  // namespace leasehold::queue

@@ -1,0 +1,66 @@
+#include "queue/quota.h"
+
+#include <fmt/core.h>
+
+namespace leasehold::queue {
+namespace {
+
+constexpr size_t kMostRequests = 65536;
+constexpr Duration kAdmissionLasts = 10s;  // For a writer that dies, or is cut off.
+
+}  // namespace
+
+void Quota::refuse(const Request& request, uint64_t stored) {
+  request.waiter.reply(
+      wire::Status::kFull, 0,
+      fmt::format("the queue is at its limit: this node holds {} of its share of {}, and {} more "
+                  "does not fit",
+                  format_size(stored), format_size(request.share), format_size(request.bytes)));
+}
+
+void Quota::ask(const wire::Admit& request, cluster::Waiter waiter, uint64_t stored, Time now) {
+  const Duration wait = std::clamp<Duration>(request.wait, 0s, wire::kLongestPark);
+  waiting_.push_back({request.id, std::min(request.bytes, store::kMaxValue), request.share,
+                      now + wait, std::move(waiter)});
+  serve(stored, now);
+  if (waiting_.empty() || (wait > 0s && waiting_.size() <= kMostRequests)) return;
+  refuse(waiting_.back(), stored);
+  waiting_.pop_back();
+}
+
+void Quota::end(uint64_t id) {
+  const auto named = [&](const Request& each) { return each.id == id; };
+  std::erase_if(admitted_, named);
+  for (Request& each : waiting_) {
+    if (named(each)) each.deadline = Time(0);
+  }
+}
+
+// A node that has nothing admits anything, or an item larger than the share could never be put.
+void Quota::serve(uint64_t stored, Time now) {
+  if (waiting_.empty()) return;
+  for (const Request& each : admitted_) stored += each.bytes;
+  for (; !waiting_.empty() && admitted_.size() < kMostRequests; waiting_.pop_front()) {
+    Request& first = waiting_.front();
+    if (first.deadline == Time(0) || first.waiter.outlet->closed()) {
+      refuse(first, stored);
+      continue;
+    }
+    if (stored > 0 && stored + first.bytes > first.share) return;
+    stored += first.bytes;
+    std::exchange(first.waiter, {}).reply(wire::Status::kOk);
+    first.deadline = now + kAdmissionLasts;
+    admitted_.push_back(std::move(first));
+  }
+}
+
+void Quota::expire(uint64_t stored, Time now) {
+  std::erase_if(admitted_, [&](const Request& each) { return now >= each.deadline; });
+  std::erase_if(waiting_, [&](const Request& each) {
+    if (now >= each.deadline) refuse(each, stored);
+    return now >= each.deadline;
+  });
+  serve(stored, now);
+}
+
+}  // namespace leasehold::queue

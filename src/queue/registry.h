@@ -1,0 +1,70 @@
+// Every queue's state on this node, under one lock, which is taken after a shard's. It follows the
+// store and the map, and sends nothing itself.
+#pragma once
+
+#include "queue/backlog.h"
+#include "queue/heads.h"
+#include "queue/matcher.h"
+#include "queue/quota.h"
+
+namespace leasehold::queue {
+
+class Registry {
+ public:
+  struct Queue {
+    Backlog backlog;
+    Matcher matcher;
+    Quota quota;
+    Time used_at{0};
+
+    Supply supply(Time now) const { return {backlog.ready(), backlog.oldest(now)}; }
+    QueueStats stats(Time now) const;
+  };
+  struct Message {
+    NodeId to;
+    std::string frame;
+  };
+
+  explicit Registry(const Clock& clock) : clock_(clock), started_(clock.now()) {}
+
+  // An item has come into the store, or is leaving it.
+  void observe(const wire::ItemKey& key, ItemId id, store::Object object, bool live);
+  // Gives the heads by that map.
+  Heads adopt(const PartitionMap& map, const Member& self);
+  void tick();
+
+  // Calls `work` with the queue and the time. False if the queue is new and there are too many.
+  template <typename Work>
+  bool with(std::string_view name, Work work) {
+    const Lock lock(mutex_);
+    Queue* queue = open(name, false);
+    if (queue == nullptr) return false;
+    work(*queue, queue->used_at = clock_.now());
+    collect_notices(name, *queue);
+    return true;
+  }
+  bool heads_all(std::span<const wire::Held> leases);
+  // What is to be sent to other nodes.
+  std::vector<Message> take_messages();
+  std::map<std::string, QueueStats, std::less<>> stats();
+  QueueStats stats(std::string_view name);
+
+ private:
+  Queue* open(std::string_view name, bool always) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void collect_notices(std::string_view name, Queue& queue) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void pass_on(std::string_view name, std::span<const wire::Held> leases, NodeId to)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  Mutex mutex_;
+  ForwardTime clock_ ABSL_GUARDED_BY(mutex_);
+  const Time started_;
+  bool has_map_ ABSL_GUARDED_BY(mutex_) = false;  // Until then, items come from the segment.
+  std::map<std::string, Queue, std::less<>> queues_ ABSL_GUARDED_BY(mutex_);
+  Heads heads_ ABSL_GUARDED_BY(mutex_);
+  NodeId self_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::vector<Member> peers_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Message> messages_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<bool> has_messages_{false};
+};
+
+}  // namespace leasehold::queue

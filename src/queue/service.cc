@@ -1,0 +1,262 @@
+#include "queue/service.h"
+
+#include "base/probe.h"
+
+namespace leasehold::queue {
+namespace {
+
+using cluster::Locked;
+using wire::Status;
+using Queue = Registry::Queue;
+
+constexpr Duration kWithheldFor = 50ms;
+// A writer's confirmation is usually on its way, and waiting for it is cheaper than a receipt.
+constexpr Duration kConfirmTime = 500ms;
+
+}  // namespace
+
+void Service::observe(store::Options& options) {
+  options.on_kept = [this](const store::Shard& shard, store::Object object, bool live) {
+    const std::optional<wire::ItemKey> key = wire::ItemKey::parse(object.key());
+    if (!key) return;
+    const ItemId id{shard.partition_of(hash_key(object.key())), object.version()};
+    key->standby ? standbys_.observe(id, object, live) : registry_.observe(*key, id, object, live);
+  };
+}
+
+void Service::attach(cluster::Engine& engine) {
+  engine_ = &engine;
+  engine.queues = this;
+  if (engine.replica.alone()) adopt(lone_map(engine.replica.self()));
+}
+
+void Service::adopt(const PartitionMap& map) {
+  standbys_.adopt(registry_.adopt(map, engine_->replica.self()));
+}
+
+void Service::tick(Context& context) {
+  context.guard.unlock();
+  registry_.tick();
+  send_messages(context);
+  standbys_.tick(*engine_, context, clock_.now());
+}
+
+void Service::send_messages(Context& context) {
+  for (const Registry::Message& message : registry_.take_messages()) {
+    if (const auto peer = engine_->replica.peer(message.to))
+      context.links.send(peer, cluster::Traffic::kHint, message.frame);
+  }
+}
+
+void Service::on_peer_reply(Context& /*context*/, const wire::Header& header,
+                            const wire::Outcome& outcome) {
+  standbys_.on_reply(header, outcome);
+}
+
+Duration Service::lease_time() const {
+  const lease::Timing& timing = engine_->replica.store().options().timing;
+  return timing.ttl + timing.skew / 2;
+}
+
+std::map<std::string, QueueStats, std::less<>> Service::stats() {
+  auto by_name = registry_.stats();
+  for (const auto& [name, stats] : standbys_.stats()) by_name[name] += stats;
+  return by_name;
+}
+
+bool Service::serve(Context& context, const wire::Frame& frame, wire::Role role, Waiter waiter) {
+  const wire::Type type = frame.header.type;
+  if (role == wire::Role::kPeer) {
+    Waiter none;
+    return (type == wire::QueueNotice::kType && handle<wire::QueueNotice>(context, frame, none)) ||
+           (type == wire::Hold::kType && handle<wire::Hold>(context, frame, none));
+  }
+  return (type == wire::Finish::kType && handle<wire::Finish>(context, frame, waiter)) ||
+         (type == wire::Take::kType && handle<wire::Take>(context, frame, waiter)) ||
+         (type == wire::Confirm::kType && handle<wire::Confirm>(context, frame, waiter)) ||
+         (type == wire::Hold::kType && handle<wire::Hold>(context, frame, waiter)) ||
+         (type == wire::Admit::kType && handle<wire::Admit>(context, frame, waiter)) ||
+         (type == wire::Inspect::kType && handle<wire::Inspect>(context, frame, waiter));
+}
+
+template <typename Request>
+bool Service::handle(Context& context, const wire::Frame& frame, Waiter& waiter) {
+  Request request;
+  if (!wire::decode(frame.body, request)) return false;
+  on(context, request, waiter);
+  send_messages(context);
+  return true;
+}
+
+// If it is false, the request has been answered.
+template <typename Work>
+bool Service::with_queue(std::string_view name, const Waiter& waiter, Work work) {
+  if (name.empty() || name.size() > wire::kMaxQueueName) {
+    waiter.reply(Status::kInvalid, 0, wire::check_queue_name(name).error().message);
+    return false;
+  }
+  if (registry_.with(name, work)) return true;
+  waiter.reply(Status::kBusy, 0, "the node has too many queues in use");
+  return false;
+}
+
+void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
+  if (request.count == 0 || request.count > wire::kMaxTake || request.claim == 0 ||
+      request.max_deliveries == 0 || request.via > wire::Take::Via::kSweep)
+    return waiter.reply(Status::kInvalid, 0, "a field of the take is out of range");
+  if (!engine_->replica.serving())
+    return waiter.reply(Status::kBusy, 0, "the node's membership has lapsed");
+  context.guard.unlock();
+  wire::Delivery delivery{.ttl = engine_->replica.store().options().timing.ttl};
+  Backlog::Picks picks;
+  bool parked = false;
+  const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
+    if (queue.matcher.abandoned(request.claim)) return;
+    Matcher::Plan plan = request.set_aside ? Matcher::Plan{.here = request.count}
+                                           : queue.matcher.plan(request, queue.supply(now), now);
+    picks = queue.backlog.pick(request, plan.here, now, lease_time());
+    delivery.leads = std::move(plan.leads);
+    delivery.cold = plan.cold;
+    // A new taker that wants many does better to ask all the nodes than to wait for the first.
+    const bool sweeps = plan.cold && request.waited == 0s && request.count > 1;
+    parked = request.wait > 0s && plan.here == 0 && delivery.leads.empty() && !sweeps;
+    if (parked) queue.matcher.park(request, waiter, now);
+    if (request.via == wire::Take::Via::kLead)
+      queue.matcher.advertise_to(request.home, queue.supply(now), now);
+    queue.matcher.dispatch(queue.supply(now), now);
+  });
+  if (!known || parked) return;
+  deliver(context, request, picks, delivery);
+  waiter.reply(Status::kOk, 0, wire::encode(delivery));
+}
+
+// The item's object, if a lookup of its key would be given it now.
+store::Object Service::servable(const Locked& at, const Backlog::Picked& picked) {
+  const store::Object object = at.shard.holder_of(picked.item.slot, picked.item.stamp);
+  const bool served = at.role().is_head && !at.role().handing_over && at.shard.readable(object) &&
+                      engine_->reads.contains(at.context, {object.key()}).status == Status::kOk;
+  return served ? object : store::Object{};
+}
+
+void Service::deliver(Context& context, const wire::Take& request, const Backlog::Picks& picks,
+                      wire::Delivery& delivery) {
+  std::vector<ItemId> withheld;
+  delivery.items.reserve(picks.taken.size());
+  for (const Backlog::Picked& picked : picks.taken) {
+    const Locked at = engine_->replica.lock(context, picked.id.partition);
+    const store::Object object = servable(at, picked);
+    if (!object) {
+      LH_PROBE("queue.item_withheld");
+      withheld.push_back(picked.id);
+      continue;
+    }
+    wire::Delivered& item = delivery.items.emplace_back(
+        wire::Delivered{std::string(object.key()), at.id, picked.item.deliveries,
+                        picked.item.deliveries > 1 || picked.item.inherited});
+    cluster::describe_for_reader(at.shard, object, item.grant);
+  }
+  for (const Backlog::Picked& stale : picks.stale) {
+    const Locked at = engine_->replica.lock(context, stale.id.partition);
+    const store::Object object = servable(at, stale);
+    if (!object) continue;
+    const std::string key(object.key());
+    remove(context, own_removal(at, key), Item::Fate::kDropped, {});
+  }
+  context.guard.unlock();
+  delivery.again = !withheld.empty() || !picks.stale.empty();
+  if (picks.taken.empty()) return;
+  registry_.with(request.queue, [&](Queue& queue, Time now) {
+    for (const ItemId id : withheld) queue.backlog.withhold(id, now + kWithheldFor);
+    for (const wire::Delivered& item : delivery.items)
+      queue.backlog.count_delivery(item.redelivered);
+  });
+}
+
+void Service::on(Context& /*context*/, const wire::Hold& request, Waiter& waiter) {
+  const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
+    for (wire::Held held : request.items) {
+      held.time = std::min(held.time, lease_time());
+      queue.backlog.hold(held, now);
+    }
+    if (request.abandoned != 0) {
+      queue.matcher.abandon(request.abandoned);
+      queue.backlog.abandon(request.abandoned);
+    }
+    queue.matcher.dispatch(queue.supply(now), now);
+  });
+  if (known) waiter.reply(registry_.heads_all(request.items) ? Status::kOk : Status::kWrongNode);
+}
+
+void Service::on(Context& context, const wire::Finish& request, Waiter& waiter) {
+  const std::optional<wire::ItemKey> key = wire::ItemKey::parse(request.key);
+  if (!key || key->standby || !check_key(request.key).ok())
+    return waiter.reply(Status::kInvalid, 0, "that is not the key of an item");
+  remove(context, request, Item::Fate::kDone, std::move(waiter));
+}
+
+// Nothing means not yet.
+std::optional<Leave> Service::what_to_leave(const Locked& at, const Key& key, Item::Fate fate) {
+  if (at.pending_for(key) != nullptr) return std::nullopt;
+  const store::Object entry = at.find(key);
+  if (!entry && at.role().incomplete()) return std::nullopt;
+  if (!at.shard.readable(entry)) return Leave::kNothing;
+  if (!is_item(entry)) return Leave::kAsItIs;
+  std::optional<Leave> leave;
+  registry_.with(wire::ItemKey::parse(key.text)->queue, [&](Queue& queue, Time now) {
+    Item* item = queue.backlog.find({at.id, entry.version()});
+    if (item == nullptr ||
+        (!item->confirmed && !item->inherited && now - item->arrived < kConfirmTime))
+      return;
+    item->fate = fate;
+    leave = item->confirmed ? Leave::kNothing : Leave::kReceipt;
+  });
+  return leave;
+}
+
+void Service::remove(Context& context, const wire::Finish& request, Item::Fate fate,
+                     Waiter waiter) {
+  const Key key(request.key);
+  for (std::optional<store::Room> room;;) {
+    const Locked at = engine_->replica.lock(context, key);
+    const std::optional<Leave> leave = what_to_leave(at, key, fate);
+    if (!leave) return waiter.reply(Status::kBusy, 0, "a write of the item is not settled yet");
+    if (leave == Leave::kNothing || room)
+      return remove_item(at, request, *leave, std::move(room), std::move(waiter));
+    context.guard.unlock();
+    room = engine_->replica.store().reserve(0, context.evictor);
+    LH_CHECK(room.has_value());
+  }
+}
+
+void Service::on(Context& /*context*/, const wire::Confirm& request, Waiter& waiter) {
+  const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
+    for (const ItemId id : request.items) {
+      if (Item* item = queue.backlog.find(id)) item->confirmed = true;
+    }
+    queue.quota.end(request.admission);
+    queue.quota.serve(queue.backlog.bytes(), now);
+    queue.matcher.dispatch(queue.supply(now), now);
+  });
+  if (known) waiter.reply(Status::kOk);
+}
+
+void Service::on(Context& /*context*/, const wire::Admit& request, Waiter& waiter) {
+  with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
+    queue.quota.ask(request, waiter, queue.backlog.bytes(), now);
+  });
+}
+
+void Service::on(Context& /*context*/, const wire::Inspect& request, Waiter& waiter) {
+  QueueStats stats = registry_.stats(request.queue);
+  stats += standbys_.stats()[std::string(request.queue)];
+  waiter.reply(Status::kOk, 0, wire::encode(stats));
+}
+
+void Service::on(Context& /*context*/, const wire::QueueNotice& notice, Waiter& waiter) {
+  with_queue(notice.queue, waiter, [&](Queue& queue, Time now) {
+    queue.matcher.hear(notice, now);
+    queue.matcher.dispatch(queue.supply(now), now);
+  });
+}
+
+}  // namespace leasehold::queue

@@ -1,0 +1,61 @@
+// A node's side of the work queues. Like the engine under it, it has no I/O, thread or clock.
+//
+// Items are kept objects, so the engine stores, copies and repairs them, and of two removals only
+// one finds an item. All that is added here is in memory, and is rebuilt from the store: which
+// items are ready, who holds the others, and who waits.
+#pragma once
+
+#include "queue/registry.h"
+#include "queue/standbys.h"
+
+namespace leasehold::queue {
+
+class Service final : public cluster::QueueService {
+ public:
+  explicit Service(const Clock& clock) : registry_(clock), clock_(clock) {}
+
+  // Call these two in this order, on either side of opening the store.
+  void observe(store::Options& options);
+  void attach(cluster::Engine& engine);
+
+  void adopt(const PartitionMap& map) override;
+  void tick(cluster::Context& context) override;
+  bool serve(cluster::Context& context, const wire::Frame& frame, wire::Role role,
+             cluster::Waiter waiter) override;
+  void on_peer_reply(cluster::Context& context, const wire::Header& header,
+                     const wire::Outcome& outcome) override;
+
+  std::map<std::string, QueueStats, std::less<>> stats();
+
+ private:
+  using Context = cluster::Context;
+  using Waiter = cluster::Waiter;
+
+  template <typename Request>
+  bool handle(Context& context, const wire::Frame& frame, Waiter& waiter);
+  template <typename Work>
+  bool with_queue(std::string_view name, const Waiter& waiter, Work work);
+  void on(Context& context, const wire::Take& request, Waiter& waiter);
+  void on(Context& context, const wire::Hold& request, Waiter& waiter);
+  void on(Context& context, const wire::Finish& request, Waiter& waiter);
+  void on(Context& context, const wire::Confirm& request, Waiter& waiter);
+  void on(Context& context, const wire::Admit& request, Waiter& waiter);
+  void on(Context& context, const wire::Inspect& request, Waiter& waiter);
+  void on(Context& context, const wire::QueueNotice& notice, Waiter& waiter);
+
+  void deliver(Context& context, const wire::Take& request, const Backlog::Picks& picks,
+               wire::Delivery& delivery);
+  store::Object servable(const cluster::Locked& at, const Backlog::Picked& picked);
+  void remove(Context& context, const wire::Finish& request, Item::Fate fate, Waiter waiter);
+  std::optional<Leave> what_to_leave(const cluster::Locked& at, const Key& key, Item::Fate fate);
+  void send_messages(Context& context);
+  // Half of the skew bound covers the clocks, and the rest is left for noticing.
+  Duration lease_time() const;
+
+  Registry registry_;
+  Standbys standbys_;
+  ForwardTime clock_;  // Only tick() reads it.
+  cluster::Engine* engine_ = nullptr;
+};
+
+}  // namespace leasehold::queue
