@@ -25,6 +25,7 @@ struct Workload {
 constexpr std::array kWorkloads = std::to_array<Workload>({
     {"demo", run_demo},
     {"relay", run_relay},
+    {"queue", run_relay},
     {"sweep", run_sweep},
     {"squeeze", run_squeeze},
     {"hot", run_hot},

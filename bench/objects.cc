@@ -61,6 +61,13 @@ void add_part(const std::string& part, size_t total, std::vector<uint64_t>& size
   }
 }
 
+// The inverse of mix().
+uint64_t unmix(uint64_t x) {
+  x = (x ^ (x >> 31) ^ (x >> 62)) * 0x319642b2d24d8ec3;
+  x = (x ^ (x >> 27) ^ (x >> 54)) * 0x96de1b173f119089;
+  return x ^ (x >> 30) ^ (x >> 60);
+}
+
 }  // namespace
 
 Objects::Objects(uint64_t seed, std::string prefix, const std::string& sizes, uint64_t max_size,
@@ -107,6 +114,12 @@ double Objects::mean_size() const {
 Bytes Objects::body(ObjectId id, uint64_t edition) const {
   const uint64_t start = draw(id, ~edition) % kWindowStarts;
   return std::as_bytes(std::span(pool_)).subspan(start, size(id) - kTagSize);
+}
+
+ObjectId Objects::id_of(Bytes value) const {
+  uint64_t drawn = 0;
+  std::memcpy(&drawn, value.data(), std::min(sizeof drawn, value.size()));
+  return unmix(unmix(drawn)) ^ seed_;
 }
 
 bool Objects::matches(ObjectId id, Bytes value) const {

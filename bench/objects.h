@@ -49,6 +49,8 @@ class Objects {
   Tag tag(ObjectId id, uint64_t edition) const { return {draw(id, 0), edition}; }
   Bytes body(ObjectId id, uint64_t edition) const;
 
+  // The object whose tag `value` begins with. Any other value gives one that it does not match.
+  ObjectId id_of(Bytes value) const;
   // Whether `value` is the whole of some edition of the object.
   bool matches(ObjectId id, Bytes value) const;
   // Whether `part` is what the edition holds at `offset`.

@@ -3,6 +3,7 @@
 #include <cstdio>
 
 #include "bench/failure.h"
+#include "bench/queue_load.h"
 #include "bench/relay_load.h"
 #include "bench/workload.h"
 
@@ -14,11 +15,16 @@ constexpr double kStepDown = 0.93;
 constexpr double kLowestShare = 0.02;  // Of the closed loop's rate. A search gives up below it.
 constexpr uint64_t kFewestPuts = 100;  // With fewer, a p99 means nothing.
 
-Tally trial(Stage& stage, const Settings& settings, const Objects& objects) {
+Tally measure(const Stage& stage, const Settings& settings, const Objects& objects) {
+  if (settings.entries().contains("queue")) return QueueLoad(settings, objects).measure(stage);
   const RelayLoad load(settings, objects);
   Crew crew;
   load.join(crew);
-  Tally tally = stage.measure(crew);
+  return stage.measure(crew);
+}
+
+Tally trial(Stage& stage, const Settings& settings, const Objects& objects) {
+  Tally tally = measure(stage, settings, objects);
   if (settings.count("rate") == 0) {
     // Writers can outrun readers for a moment, so count only what both have done.
     tally.counts["relayed"] = std::min(tally.count("puts"), tally.count("objects_finished"));

@@ -20,8 +20,8 @@ constexpr Duration kThrottleLag =
 constexpr Duration kLongestSleep = 50ms;  // After it, a reader looks whether the run has ended.
 constexpr Duration kBlockLag = 2s;        // A reader this far behind takes no more work.
 
-uint32_t reads_of(const Objects& objects, ObjectId id) {
-  return 1 + objects.draw(objects.group_of(id), kReads) % 2;
+uint32_t reads_of(const Objects& objects, ObjectId id, uint64_t most) {
+  return 1 + objects.draw(objects.group_of(id), kReads) % std::min<uint64_t>(most, 2);
 }
 
 }  // namespace
@@ -47,6 +47,7 @@ PacedWriter::PacedWriter(const Settings& settings, const Objects& objects, Objec
       single_share_(std::min(settings.number("single_share"), 1.0)),
       calls_per_second_(settings.number("rate") / settings.number("writers") /
                         std::lerp(static_cast<double>(batch_), 1, single_share_)),
+      most_reads_(settings.positive("most_reads")),
       counted_reads_(settings.flag("reads")),
       room_wait_(settings.time("room_wait")),
       puts_(tally.counts["puts"]),
@@ -66,7 +67,7 @@ bool PacedWriter::put_next(Window window, OnStored stored) {
   uint64_t refused = count;
   if (boot_time() < window.end + kOverrun) {
     for (ObjectId id = first; id < first + count; ++id) {
-      const Retention retention{.reads = counted_reads_ ? reads_of(objects_, id) : 0};
+      const Retention retention{.reads = counted_reads_ ? reads_of(objects_, id, most_reads_) : 0};
       session_.add_put(id, {.retention = retention, .wait = room_wait_});
     }
     wait_until(due_);
@@ -139,7 +140,7 @@ class RelayLoad::Reader {
     for (ObjectId id = stored.first, end = 0; id < last; id = end) {
       end = std::min(objects_.group_from(id + 1), last);
       const Time first = load_.due(id, 0, stored.time);
-      if (reads_of(objects_, id) == 1) {
+      if (reads_of(objects_, id, load_.most_reads_) == 1) {
         push({first, id, end - id, kNever});
       } else {
         const Time second = load_.due(id, 1, stored.time);
@@ -227,6 +228,7 @@ RelayLoad::RelayLoad(Settings settings, const Objects& objects)
       readers_(settings_.positive("readers")),
       warmup_(settings_.time("warmup")),
       duration_(settings_.time("duration")),
+      most_reads_(settings_.positive("most_reads")),
       max_delay_(settings_.time("read_delay")),
       tick_(std::max<Duration>(settings_.time("tick"), 1us)),
       first_(Stage::take_lanes(writers_)),
@@ -253,7 +255,7 @@ void RelayLoad::hand_over(const Stored& stored, Inbox& inbox) const {
   if (wakes <= next_tick(stored.time)) return;
   for (ObjectId id = stored.first; id < stored.first + stored.count;
        id = objects_.group_from(id + 1)) {
-    for (uint64_t pass = 0; pass < reads_of(objects_, id); ++pass) {
+    for (uint64_t pass = 0; pass < reads_of(objects_, id, most_reads_); ++pass) {
       if (due(id, pass, stored.time) < wakes) return inbox.alarm.ring();
     }
   }

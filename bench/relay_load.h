@@ -34,6 +34,7 @@ class PacedWriter {
   uint64_t batch_;
   double single_share_;
   double calls_per_second_;
+  uint64_t most_reads_;
   bool counted_reads_;
   Duration room_wait_;
   Time due_{};
@@ -75,6 +76,7 @@ class RelayLoad {
   size_t readers_;
   Duration warmup_;
   Duration duration_;
+  uint64_t most_reads_;
   Duration max_delay_;
   Duration tick_;
   ObjectId first_;

@@ -2,10 +2,13 @@
 
 #include "base/units.h"
 #include "bench/failure.h"
+#include "bench/queue_stores.h"
 
 namespace leasehold::bench {
 
 std::unique_ptr<Store> open_store(const Settings& settings) {
+  if (settings.entries().contains("queue") && !settings.text("queue").empty())
+    return open_queue(settings);
   const std::string& name = settings.text("store");
   if (name == "leasehold") return open_leasehold(settings);
   if (name == "memcached" || name == "twemproxy") return open_memcached(settings);
