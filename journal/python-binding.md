@@ -63,13 +63,30 @@ of a batch. They now use a bare `Py_buffer` (`14a23ff`). The gain was not measur
   and reports "interrupted", and it is raised when the call has returned.
 - Before 3.14, Python ends a daemon thread with `pthread_exit` when it asks for the GIL during
   shutdown, and unwinding through a C++ destructor aborts. The binding parks such a thread.
-- asyncio runs the blocking client in threads, and cancels through the hook that Ctrl-C uses. A
-  native event-loop client would have been a second read path. The cost was about 140 µs a call on
-  the busy machine. Calls with a `wait` get their own pool, or enough waiting gets would take every
-  thread from the puts that they wait for.
+- `aio.call` runs a function in a thread, and cancels through the hook that Ctrl-C uses. Calls with a
+  `wait` get their own pool, or enough waiting gets would take every thread from the puts that they
+  wait for. The threads are daemons: `ThreadPoolExecutor` made the interpreter wait for them at exit.
 - Wrong guess: deleting the future in a `finally` would free a lease granted to a cancelled call.
   The traceback also keeps the frame of `asyncio.wait`, which holds that future. A test caught it,
   and results now travel outside the futures.
+
+## asyncio without a thread for each call
+
+A thread and a connection for each call meant that 1,024 waits used up a limit of 1,024 descriptors.
+A client written for the event loop would have been a second read path. Instead each call is three
+steps (pin the arguments, run, make the result), and the middle one runs as a fiber on one thread of
+the client's. That thread never takes the GIL, or a busy loop would stall every call. It wakes the
+loop through an eventfd, and a get of over 8 KiB sleeps until the loop has allocated its `bytes`.
+
+Thousands of gets a second by TCP from one loop, on one node (one run each, on a busy machine):
+
+| | 4 KiB, 1 task | 4 KiB, 256 tasks | 32 KiB, 1 task | 32 KiB, 256 tasks | Cancelling a wait |
+|---|--:|--:|--:|--:|--:|
+| A thread for each call (`2c1c336`) | 4.5 | 7.0 | 5.4 | 5.6 | 83 ms |
+| Fibers | 7.6 | 42.6 | 4.6 | 26.0 | 0.6 ms |
+
+A lone large get gains nothing, as it crosses between the threads four times. Reading it aside and
+copying on the loop would save two, but stall the loop for as long as the value is large. Not built.
 
 ## When a read counts
 
@@ -88,6 +105,8 @@ lost, on a busy machine:
 | Release inside the client | 950 | 992 |
 | Look for signals, then release | 112 | 236 |
 | Look for signals, and release in a pending call | 44 | 14 |
+| The same, with the look moved after the call's clean-up | 36 | 17 |
+| The same, and after the pending call is queued | 14 | 4 |
 
 I had expected the second row to be near zero, but the release is a large part of a small get. A
 pending call (`Py_AddPendingCall`) runs just after the interpreter's own look, and the next look comes
@@ -175,7 +194,7 @@ of the machine alone. Idle, the peers wait about 100 µs a call for sleeping vir
 their calls take 20 µs, while Leasehold's polling stops paying and about 70% of its gets sleep
 (counted as voluntary context switches). At a load near 30, gets of 64 B and 4 KiB were 5x to 8x,
 puts 2.5x, and 32 KiB gets 1.1x. So the docs give both ends. The binding is not the cause: an empty
-batch call takes 0.4 µs.
+batch call takes 0.2 µs, beside 2.7 µs for a small get by shared memory, so there is little to trim.
 
 On the busy machine, batch shares of C++ ranged from 46% to 413%, and the same cell moved from 285%
 to 46% between runs. Those runs say nothing, and only the idle one is published.

@@ -11,7 +11,7 @@ import functools
 from collections.abc import Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
-from leasehold import _workers
+from leasehold import _pending, _workers
 from leasehold._native import Client, _CallScope
 
 __all__ = ["AsyncClient", "call"]
@@ -60,8 +60,14 @@ async def call(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwarg
 def _awaitable(
     method: Callable[Concatenate[Client, _P], _T],
 ) -> Callable[Concatenate["AsyncClient", _P], Coroutine[Any, Any, _T]]:
+    # The calls on keys run without a thread each. The rest are rare, or do not wait for a node.
+    prepare = getattr(Client, f"_prepare_{method.__name__}", None)
+
     async def awaited(self: "AsyncClient", /, *args: _P.args, **kwargs: _P.kwargs) -> _T:
-        return await call(method, self.client, *args, **kwargs)
+        if prepare is None:
+            return await call(method, self.client, *args, **kwargs)
+        result: _T = await _pending.result_of(prepare(self.client, *args, **kwargs))
+        return result
 
     return functools.update_wrapper(awaited, method, updated=())
 

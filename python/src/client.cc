@@ -8,6 +8,7 @@
 #include "arguments.h"
 #include "base/error.h"
 #include "errors.h"
+#include "pending_call.h"
 
 namespace leasehold::python {
 namespace {
@@ -32,17 +33,19 @@ std::string to_secret(nb::handle secret) {
 void construct(PyClient* self, const std::string& addresses, const std::string& transport,
                double timeout, nb::handle secret,
                const std::optional<std::filesystem::path>& secret_file,
-               const std::optional<std::string>& name, bool release) {
+               const std::optional<std::string>& name, bool release,
+               const std::optional<std::string>& agent) {
   const ClientOptions options{.transport = to_transport(transport),
                               .timeout = to_positive_duration(timeout, "timeout"),
                               .secret = to_secret(secret),
                               .secret_file = secret_file.value_or("").string(),
                               .name = name.value_or(""),
+                              .agent = agent,
                               .release = release,
                               .interrupted = interrupted};
   Client client = unwrap(Unlocked::run([&] { return Client::open(addresses, options); }));
   new (self) PyClient(std::move(client), nb::make_tuple(addresses, transport, timeout, secret,
-                                                        secret_file, name, release));
+                                                        secret_file, name, release, agent));
 }
 
 nb::object json_function(const char* name) { return nb::module_::import_("json").attr(name); }
@@ -86,10 +89,20 @@ const Client& PyClient::open() const {
   return *client_;
 }
 
+std::shared_ptr<Engine> PyClient::engine() {
+  const Client& client = open();
+  if (!engine_ || engine_->inherited()) engine_ = Engine::make(client);
+  return engine_;
+}
+
 // The last copy of a client sends its releases before it goes, which can block.
 void PyClient::close() {
   std::optional<Client> client = std::exchange(client_, std::nullopt);
-  Unlocked::run([&] { return std::exchange(client, std::nullopt).has_value(); });
+  std::shared_ptr<Engine> engine = std::move(engine_);
+  Unlocked::run([&] {
+    engine.reset();
+    return std::exchange(client, std::nullopt).has_value();
+  });
 }
 
 ClientClass bind_client(nb::module_& module) {
@@ -97,7 +110,7 @@ ClientClass bind_client(nb::module_& module) {
                      "A client of a node or a cluster. It is safe across threads and fork.")
       .def("__init__", construct, "addresses"_a, "transport"_a = "auto", "timeout"_a = 10.0,
            "secret"_a = nb::none(), "secret_file"_a = nb::none(), "name"_a = nb::none(),
-           "release"_a = true)
+           "release"_a = true, "agent"_a = nb::none())
       .def("stats", stats, "One dict for each node.")
       .def("admin", admin, "request"_a, "Sends an operator's request, such as drain or forget.")
       .def("list", list, "prefix"_a = "", "cursor"_a = 0, "limit"_a = 1000,

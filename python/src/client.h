@@ -4,6 +4,7 @@
 
 #include <nanobind/nanobind.h>
 
+#include <memory>
 #include <optional>
 
 #include "gil.h"
@@ -11,6 +12,8 @@
 #include "leasehold/client.h"
 
 namespace leasehold::python {
+
+struct Engine;
 
 class PyClient {
  public:
@@ -25,13 +28,15 @@ class PyClient {
     return Unlocked::run([&] { return call(client); });
   }
 
-  const Client& open() const;  // Raises InvalidArgument once closed.
+  const Client& open() const;        // Raises InvalidArgument once closed.
+  std::shared_ptr<Engine> engine();  // For awaited calls.
   void close();
   // The constructor's arguments, from which another process makes a client of its own.
   const nanobind::tuple& arguments() const { return arguments_; }
 
  private:
   std::optional<Client> client_;
+  std::shared_ptr<Engine> engine_;
   nanobind::tuple arguments_;
 };
 

@@ -22,7 +22,7 @@ class Outcomes {
   Outcomes() = default;
   Outcomes(const Outcomes&) = delete;
   Outcomes& operator=(const Outcomes&) = delete;
-  ~Outcomes() { hold_counted(); }
+  ~Outcomes() { held_reads(); }
 
   template <typename Place>
   void get(const Client& client, Keys keys, Place place, Duration wait) {
@@ -36,9 +36,7 @@ class Outcomes {
   nb::object take_one(Convert convert) {
     if (!leases_[0].ok()) raise(leases_[0].error());
     const std::optional<Lease>& lease = *leases_[0];
-    nb::object value = lease ? convert(lease->size()) : nb::none();
-    hand_over(hold_counted());
-    return value;
+    return lease ? convert(lease->size()) : nb::none();
   }
 
   // The value of each key is convert(its index, the object's size), which may give an error.
@@ -58,8 +56,17 @@ class Outcomes {
       }
     }
     if (results.failed() && !return_exceptions) results.raise(nb::cast(returned_reads()));
-    hand_over(hold_counted());
     return results.list();
+  }
+
+  HeldReads held_reads() {
+    HeldReads held;
+    if (const std::optional<Client> client = std::exchange(client_, std::nullopt)) {
+      for (Maybe<Lease>& lease : leases_) {
+        if (is_counted(lease)) held.add(*client, **std::move(lease));
+      }
+    }
+    return held;
   }
 
  private:
@@ -73,16 +80,6 @@ class Outcomes {
       if (is_counted(leases_[i])) reads.add(*client_, keys_[i], (*leases_[i])->version());
     }
     return reads;
-  }
-
-  HeldReads hold_counted() {
-    HeldReads held;
-    if (const std::optional<Client> client = std::exchange(client_, std::nullopt)) {
-      for (Maybe<Lease>& lease : leases_) {
-        if (is_counted(lease)) held.add(*client, **std::move(lease));
-      }
-    }
-    return held;
   }
 
   std::optional<Client> client_;  // Set while there are reads that would count.
@@ -114,6 +111,8 @@ class Get {
       return size <= small_.size() ? nb::bytes(small_.data(), size) : std::move(large_);
     });
   }
+
+  HeldReads held_reads() { return outcomes_.held_reads(); }
 
  private:
   Key key_;
@@ -168,6 +167,8 @@ class GetMany {
     });
   }
 
+  HeldReads held_reads() { return outcomes_.held_reads(); }
+
  private:
   // A leasehold.Error fails one item. Any other exception ends the call.
   nb::object decoded(nb::object value) const {
@@ -209,6 +210,8 @@ class GetInto {
     });
   }
 
+  HeldReads held_reads() { return outcomes_.held_reads(); }
+
  private:
   Key key_;
   Buffer target_;
@@ -240,6 +243,8 @@ class GetManyInto {
       return nb::cast(std::min<uint64_t>(targets_[i].bytes().size(), size));
     });
   }
+
+  HeldReads held_reads() { return outcomes_.held_reads(); }
 
  private:
   KeyList keys_;

@@ -21,11 +21,14 @@ struct CallScope {
 
 thread_local CallScope* worker_scope = nullptr;
 unsigned long main_thread = 0;
+bool count_is_pending = false;
 
 CallScope& main_scope() {
   static auto* const scope = new CallScope;  // It must not be destroyed after the interpreter.
   return *scope;
 }
+
+CallScope& this_scope() { return worker_scope != nullptr ? *worker_scope : main_scope(); }
 
 void raise_if_interrupted() {
   if (PyErr_CheckSignals() != 0) throw nb::python_error();
@@ -40,10 +43,13 @@ void raise_if_interrupted() {
 // that check, and the next check comes when the result has been stored.
 bool count_after_return() {
   const auto count = [](void* /*unused*/) {
+    count_is_pending = false;
     main_scope().count();
     return 0;
   };
-  return PyThread_get_thread_ident() == main_thread && Py_AddPendingCall(count, nullptr) == 0;
+  if (PyThread_get_thread_ident() != main_thread) return false;
+  count_is_pending = count_is_pending || Py_AddPendingCall(count, nullptr) == 0;
+  return count_is_pending;
 }
 
 nb::object run_in(CallScope& scope, const nb::callable& function) {
@@ -106,18 +112,16 @@ void ReturnedReads::count() {
 
 void hand_over(HeldReads reads) {
   if (reads.empty()) return;
-  raise_if_interrupted();
-  count_earlier_reads();
-  if (worker_scope != nullptr) {
-    worker_scope->handed.emplace(std::move(reads));
-  } else if (count_after_return()) {
-    main_scope().handed.emplace(std::move(reads));
-  } else {
-    reads.count();
-  }
+  bool later = false;
+  do {  // A signal handler that is written in Python runs the pending call too soon.
+    later = worker_scope != nullptr || count_after_return();
+    raise_if_interrupted();
+  } while (later && worker_scope == nullptr && !count_is_pending);
+  count_earlier_reads();  // A callback or a signal handler may have made calls.
+  later ? void(this_scope().handed.emplace(std::move(reads))) : reads.count();
 }
 
-void count_earlier_reads() { (worker_scope != nullptr ? *worker_scope : main_scope()).count(); }
+void count_earlier_reads() { this_scope().count(); }
 
 bool interrupted() { return Unlocked::inside() && !Unlocked::call_python(raise_if_interrupted); }
 

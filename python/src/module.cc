@@ -4,6 +4,7 @@
 #include "client.h"
 #include "held_reads.h"
 #include "lease.h"
+#include "pending_call.h"
 #include "view.h"
 
 NB_MODULE(_native, module) {
@@ -12,6 +13,7 @@ NB_MODULE(_native, module) {
   nanobind::set_leak_warnings(false);
   module.attr("__version__") = LEASEHOLD_PYTHON_VERSION;
   bind_held_reads(module);
+  bind_pending_call(module);
   bind_view(module);
   bind_lease(module);
   ClientClass client = bind_client(module);

@@ -3,18 +3,21 @@
 //   Op(arguments...)       pins the arguments, with the GIL
 //   op.run(client, gil)    calls the C++ client, without the GIL
 //   op.finish()            makes the result or raises, with the GIL
+//
+// One that reads values also has held_reads(), which gives those of its result.
 #pragma once
 
-#include <absl/functional/function_ref.h>
+#include <nanobind/stl/unique_ptr.h>
+
+#include <string>
 
 #include "arguments.h"
 #include "client.h"
 #include "errors.h"
+#include "held_reads.h"
+#include "pending_call.h"
 
 namespace leasehold::python {
-
-// Has a callback run with the GIL. False if it raised, or was not run, which ends the call.
-using WithGil = absl::FunctionRef<bool(absl::FunctionRef<void()>)>;
 
 // A method of Client that takes a key or a prefix and nothing else.
 template <auto kMethod>
@@ -46,20 +49,45 @@ class OnKeys {
   std::invoke_result_t<decltype(kMethod), Client, Keys> results_;
 };
 
-template <typename Op, typename... Args>
-nb::object call(const PyClient& self, Args... arguments) {
-  Op op(arguments...);
-  self.run([&](const Client& client) {
-    op.run(client, Unlocked::call_python);
-    return true;
-  });
-  return op.finish();
+// Handing over comes last, even after the operation's end, so that little can come between it and
+// the caller.
+template <typename Op>
+nb::object finish(std::optional<Op>& op) {
+  nb::object result = op->finish();
+  if constexpr (requires { op->held_reads(); }) {
+    HeldReads reads = op->held_reads();
+    op.reset();
+    hand_over(std::move(reads));
+  }
+  return result;
 }
 
-// Defines the method `name`, whose arguments are those of Op's constructor.
+template <typename Op, typename... Args>
+nb::object call(const PyClient& self, Args... arguments) {
+  std::optional<Op> op(std::in_place, arguments...);
+  self.run([&](const Client& client) {
+    op->run(client, Unlocked::call_python);
+    return true;
+  });
+  return finish(op);
+}
+
+template <typename Op, typename... Args>
+std::unique_ptr<PendingCall> prepare(PyClient& self, Args... arguments) {
+  struct Steps final : PendingCall::Steps {
+    explicit Steps(Args... arguments) : op(std::in_place, arguments...) {}
+    void run(const Client& client, WithGil with_gil) override { op->run(client, with_gil); }
+    nb::object finish() override { return python::finish(op); }
+    std::optional<Op> op;
+  };
+  return std::make_unique<PendingCall>(self.engine(), std::make_unique<Steps>(arguments...));
+}
+
+// Defines the method `name`, whose arguments are those of Op's constructor, and its twin for aio.
 template <typename Op, typename... Args, typename... Extra>
 void define(ClientClass& client, const char* name, const Extra&... extra) {
   client.def(name, call<Op, Args...>, extra...);
+  client.def((std::string("_prepare_") + name).c_str(), prepare<Op, Args...>, extra...);
 }
 
 }  // namespace leasehold::python

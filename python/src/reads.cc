@@ -67,11 +67,8 @@ class ReadMany {
 
   void run(const Client& client, WithGil /*with_gil*/) { sizes_ = client.read_many(items_); }
 
-  nb::object finish() {
-    nb::object sizes = unwrap_batch(std::move(sizes_), return_exceptions_, kCast);
-    hand_over(std::move(reads_));
-    return sizes;
-  }
+  nb::object finish() { return unwrap_batch(std::move(sizes_), return_exceptions_, kCast); }
+  HeldReads held_reads() { return std::move(reads_); }
 
  private:
   void set_offsets(const nb::tuple& starts) {

@@ -1,4 +1,7 @@
 import asyncio
+import gc
+import multiprocessing
+import os
 import subprocess
 import sys
 import threading
@@ -7,7 +10,7 @@ import numpy as np
 import pytest
 
 import leasehold
-from leasehold import aio, weights
+from leasehold import aio, local, weights
 from waiting import until_total
 
 
@@ -131,3 +134,101 @@ threading.Thread(target=late).start()
 """
     subprocess.run([sys.executable, "-c", script], check=True)
     assert client.get("key") == b"late"
+
+
+@pytest.mark.parametrize("transport", ["shm", "tcp"])
+def test_1024_waits_need_few_threads_and_fit_1024_descriptors(transport):
+    script = """
+import asyncio, os, resource, sys
+from leasehold import aio
+resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
+c = aio.AsyncClient(sys.argv[1], transport=sys.argv[2])
+keys = [str(i) for i in range(1024)]
+async def main():
+    threads = len(os.listdir("/proc/self/task"))
+    gets = asyncio.gather(*[c.get(key, wait=200) for key in keys])
+    while sum(node["key_waiters"] for node in await c.stats()) < len(keys):
+        assert not gets.done(), gets
+    assert len(os.listdir("/proc/self/task")) < threads + 8
+    assert len(os.listdir("/proc/self/fd")) < 100
+    await asyncio.gather(*[c.put(key, key.encode() * 4000, reads=1) for key in keys])
+    assert await gets == [key.encode() * 4000 for key in keys]
+asyncio.run(main())
+"""
+    with local.cluster(nodes=3, memory="64MiB", threads=1) as cluster:
+        subprocess.run([sys.executable, "-c", script, cluster.addresses, transport], check=True)
+
+
+def test_an_allocator_runs_on_the_loop_and_its_error_ends_the_call(awaited):
+    def allocate(size):
+        assert asyncio.get_running_loop()
+        if size > 1:
+            raise MemoryError(size)
+        return bytearray(size)
+
+    async def main():
+        await awaited.put_many({"short": b"1", "long": b"22"}, reads=1)
+        with pytest.raises(MemoryError):
+            await awaited.get_many(["short", "long", "none"], allocate=allocate, wait=200)
+        return await awaited.get_many(["short"], allocate=allocate)
+
+    assert asyncio.run(main()) == [bytearray(b"1")]
+
+
+def test_a_cancelled_put_leaves_the_queue_for_room(awaited, client):
+    client.put("filler", bytes(48 << 20), keep=True)
+
+    async def main():
+        put = asyncio.create_task(awaited.put("key", bytes(32 << 20), wait=200))
+        await asyncio.to_thread(until_total, client, "room_waiters", 1)
+        other = asyncio.create_task(awaited.get("other", wait=200))
+        await asyncio.to_thread(until_total, client, "key_waiters", 1)
+        put.cancel()
+        await asyncio.to_thread(until_total, client, "room_waiters", 0)
+        await awaited.put("other", b"x")
+        return await other
+
+    assert asyncio.run(main()) == b"x"
+
+
+def test_a_loop_that_is_closed_under_a_call_gives_its_read_back(awaited, client):
+    loop = asyncio.new_event_loop()
+    loop.set_exception_handler(lambda *_: None)
+    loop.create_task(awaited.get("key", wait=200))  # noqa: RUF006
+    loop.run_until_complete(asyncio.to_thread(until_total, client, "key_waiters", 1))
+    client.put("key", b"x", reads=1)
+    until_total(client, "grants", 1)
+    loop.close()
+    gc.collect()
+    until_total(client, "leased_bytes", 0)
+    assert client.get("key") == b"x"
+
+
+def test_closing_lets_running_calls_finish(awaited, client):
+    async def main():
+        get = asyncio.create_task(awaited.get("key", wait=200))
+        await asyncio.to_thread(until_total, client, "key_waiters", 1)
+        await awaited.close()
+        with pytest.raises(leasehold.InvalidArgument, match="closed"):
+            await awaited.get("key")
+        client.put("key", b"x")
+        return await get
+
+    assert asyncio.run(main()) == b"x"
+
+
+def test_one_client_serves_many_loops_and_a_forked_child(awaited):
+    async def relay(key):
+        await awaited.put(key, key.encode(), reads=1)
+        assert await awaited.get(key) == key.encode()
+        assert await awaited.get(key) is None
+
+    asyncio.run(relay("first"))
+    descriptors = len(os.listdir("/proc/self/fd"))
+    for i in range(50):
+        asyncio.run(relay(str(i)))
+    assert len(os.listdir("/proc/self/fd")) < descriptors + 10
+    child = multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(relay("child")))
+    child.start()
+    child.join()
+    assert child.exitcode == 0

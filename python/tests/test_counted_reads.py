@@ -5,6 +5,8 @@ import contextlib
 import pickle
 import random
 import signal
+import subprocess
+import sys
 import time
 
 import numpy as np
@@ -17,6 +19,12 @@ from waiting import until_total
 VALUE = np.arange(4)
 STORED = b"".join(map(bytes, tensors.encode(VALUE)))
 TOO_LONG = "k" * 1025
+UNTIL_GONE = """
+import leasehold, sys
+client = leasehold.Client(sys.argv[1])
+while client.contains("key"):
+    pass
+"""
 
 
 def reads_left(client):
@@ -148,6 +156,17 @@ def test_ctrl_c_during_a_copy_does_not_count_the_read(client):
     with client.lease("key") as lease, ctrl_c_after(0.001):
         lease.read()
     assert reads_left(client) == {"key": 1}
+
+
+@pytest.mark.timeout(60, method="thread")
+def test_a_signal_that_raises_nothing_leaves_the_read_counted(node, client):
+    client.put("key", bytes(48 << 20), reads=1)
+    previous = signal.signal(signal.SIGALRM, lambda *_: [str(i) for i in range(9)])
+    signal.setitimer(signal.ITIMER_REAL, 0.001)
+    assert client.get("key")
+    signal.signal(signal.SIGALRM, previous)
+    command = [sys.executable, "-c", UNTIL_GONE, node.addresses]
+    subprocess.run(command, check=True, timeout=20)  # A call from this process would count it.
 
 
 def test_a_decode_that_fails_does_not_count(any_client):

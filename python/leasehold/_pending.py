@@ -1,0 +1,54 @@
+"""Awaits the calls that run on a client's own thread, any number at a time."""
+
+import asyncio
+import contextlib
+import weakref
+from typing import Any
+
+from leasehold._native import _Mailbox, _PendingCall
+
+
+class _Waker:
+    """Wakes the coroutines of one loop when their calls want them. The loop keeps it alive."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.mailbox = _Mailbox()
+        self._loop = loop
+        self._waiting: dict[int, asyncio.Future[None]] = {}
+        loop.add_reader(self.mailbox.fileno(), self._wake)
+
+    async def until_ended(self, call: _PendingCall) -> None:
+        while not call.poll():
+            woken = self._waiting[id(call)] = self._loop.create_future()
+            try:
+                await woken
+            finally:
+                del self._waiting[id(call)]
+
+    def _wake(self) -> None:
+        for number in self.mailbox.take():
+            if (woken := self._waiting.get(number)) and not woken.done():
+                woken.set_result(None)
+
+
+_wakers: weakref.WeakValueDictionary[int, _Waker] = weakref.WeakValueDictionary()  # By loop.
+
+
+async def result_of(call: _PendingCall) -> Any:
+    loop = asyncio.get_running_loop()
+    if (waker := _wakers.get(id(loop))) is None:
+        waker = _wakers[id(loop)] = _Waker(loop)
+    call.start(waker.mailbox, id(call))
+    try:
+        await waker.until_ended(call)
+    except asyncio.CancelledError:
+        call.cancel()
+        while not call.poll():
+            with contextlib.suppress(asyncio.CancelledError):
+                await waker.until_ended(call)
+        call.discard()
+        raise
+    except BaseException:  # The coroutine cannot wait any more.
+        call.cancel()
+        raise
+    return call.finish()

@@ -1,0 +1,137 @@
+#include "pending_call.h"
+
+#include <nanobind/stl/vector.h>
+#include <sys/eventfd.h>
+
+#include "base/fd.h"
+#include "errors.h"
+
+namespace leasehold::python {
+
+// The numbers of the calls that want their event loop, and a descriptor for that to watch.
+class Mailbox {
+ public:
+  Mailbox() : bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+    if (bell_.get() < 0) own(PyErr_SetFromErrno(PyExc_OSError));
+  }
+
+  int fileno() const { return bell_.get(); }
+
+  void post(uint64_t number) {
+    const Lock lock(mutex_);
+    if (numbers_.empty()) eventfd_write(bell_.get(), 1);
+    numbers_.push_back(number);
+  }
+
+  std::vector<uint64_t> take() {
+    const Lock lock(mutex_);
+    eventfd_t ignored = 0;
+    eventfd_read(bell_.get(), &ignored);
+    return std::exchange(numbers_, {});
+  }
+
+ private:
+  Fd bell_;
+  Mutex mutex_;
+  std::vector<uint64_t> numbers_ ABSL_GUARDED_BY(mutex_);
+};
+
+namespace {
+
+// Python's share of a mailbox. A task may drop its own share without the GIL.
+struct PyMailbox {
+  std::shared_ptr<Mailbox> mailbox = std::make_shared<Mailbox>();
+};
+
+}  // namespace
+
+// An inherited engine is leaked. Its thread does not exist here, and its locks may be held.
+std::shared_ptr<Engine> Engine::make(const Client& client) {
+  return {new Engine{client}, [](const Engine* engine) {
+            if (!engine->inherited()) delete engine;
+          }};
+}
+
+// The task is still running only if its coroutine was dropped, as when a loop is closed under it.
+PendingCall::~PendingCall() {
+  if (engine_->inherited()) {
+    std::ignore = steps_.release();  // The task may have been changing it at the fork.
+  } else if (task_ && steps_) {
+    cancel();
+    std::unique_lock lock(mutex_);
+    has_ended_.wait(lock, [&] { return ended_; });
+  }
+}
+
+void PendingCall::start(std::shared_ptr<Mailbox> mailbox, uint64_t number) {
+  task_ = engine_->executor.start([this, mailbox = std::move(mailbox), number] {
+    const auto wake_loop = [&] { mailbox->post(number); };
+    steps_->run(engine_->client, [&](auto callback) { return ask_loop(callback, wake_loop); });
+    {
+      const std::lock_guard lock(mutex_);
+      ended_ = true;
+      has_ended_.notify_all();
+    }
+    wake_loop();
+  });
+}
+
+bool PendingCall::ask_loop(absl::FunctionRef<void()> callback,
+                           absl::FunctionRef<void()> wake_loop) {
+  std::unique_lock lock(mutex_);
+  if (cancelled_) return false;
+  callback_ = &callback;
+  wake_loop();
+  while (callback_ != nullptr) {
+    lock.unlock();
+    rpc::Task::current()->park();
+    lock.lock();
+  }
+  return !cancelled_;
+}
+
+bool PendingCall::poll() {
+  std::unique_lock lock(mutex_);
+  const absl::FunctionRef<void()>* const callback = callback_;
+  if (callback == nullptr) return ended_;
+  lock.unlock();
+  try {
+    (*callback)();
+  } catch (const std::exception&) {
+    raised_ = std::current_exception();
+    cancel();
+  }
+  lock.lock();
+  callback_ = nullptr;
+  task_->unpark();
+  return false;
+}
+
+void PendingCall::cancel() {
+  const std::lock_guard lock(mutex_);
+  cancelled_ = true;
+  callback_ = nullptr;
+  task_->interrupt();
+}
+
+nb::object PendingCall::finish() {
+  const std::unique_ptr<Steps> steps = std::move(steps_);
+  if (raised_) std::rethrow_exception(std::exchange(raised_, nullptr));
+  return steps->finish();
+}
+
+void bind_pending_call(nb::module_& module) {
+  nb::class_<PyMailbox>(module, "_Mailbox")
+      .def(nb::init<>())
+      .def("fileno", [](const PyMailbox& self) { return self.mailbox->fileno(); })
+      .def("take", [](const PyMailbox& self) { return self.mailbox->take(); });
+  nb::class_<PendingCall>(module, "_PendingCall")
+      .def("start", [](PendingCall& self, const PyMailbox& box,
+                       uint64_t number) { self.start(box.mailbox, number); })
+      .def("poll", &PendingCall::poll)
+      .def("cancel", &PendingCall::cancel)
+      .def("finish", &PendingCall::finish)
+      .def("discard", &PendingCall::discard);
+}
+
+}  // namespace leasehold::python
