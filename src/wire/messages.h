@@ -49,6 +49,7 @@ enum class Type : uint8_t {
   kLateFetch = 19,
   kEnlist = 20,
   kWrite = 21,
+  kFindVacant = 22,  // See vacancy.h.
   // Only between nodes. See peer_messages.h.
   kCompare = 23,
   kCopyValue = 24,
