@@ -14,6 +14,7 @@
 #include <set>
 
 #include "base/key.h"
+#include "base/limits.h"
 #include "cli/child.h"
 #include "cli/commands.h"
 #include "cli/failure.h"
@@ -190,7 +191,7 @@ void up(UpArgs args) {
     quit(Exit::kInvalid, "{} copies need at least as many nodes", settings.node.cluster.copies);
   }
   // The nodes share this machine's cores.
-  const unsigned share = std::clamp(std::thread::hardware_concurrency() / args.nodes / 2, 1U, 8U);
+  const unsigned share = std::clamp(Limits().cores() / args.nodes / 2, 1U, 8U);
   if (settings.node.threads == 0) args.flags["threads"] = std::to_string(share);
   if (settings.node.fetch_threads == 0) args.flags["fetch-threads"] = std::to_string(share);
 

@@ -1,10 +1,36 @@
 #include "node/checks.h"
 
+#include <sys/resource.h>
+
 #include "base/error.h"
 #include "store/policy.h"
 #include "wire/secret.h"
 
 namespace leasehold::node {
+namespace {
+
+// Only what is certainly wrong: an address elsewhere may be a proxy's, or be forwarded here.
+Result<> check_advertised(const std::string& address, const wire::Listener& listener) {
+  const auto refusal = [&](const std::string& cause) {
+    return fail(Errc::kInvalidArgument, "others cannot connect to --advertise {}: {}",
+                printable(address), cause);
+  };
+  const Result<std::vector<wire::Place>> places = wire::places_of(address);
+  if (!places.ok()) return refusal(places.error().message);
+  const uint16_t port = wire::HostPort::parse(address)->port;
+  if (port == 0) return refusal("it needs the port, not 0");
+  for (const wire::Place& place : *places) {
+    if (place.wildcard) return refusal("it needs this machine's name or address, not a wildcard");
+    const bool leads_here =
+        port == listener.address.port && (listener.place.wildcard || place.ip == listener.place.ip);
+    const bool local_trial = place.loopback && listener.place.loopback;  // A proxy may come later.
+    if (leads_here || local_trial || !place.own) return {};
+  }
+  if (wire::connect_tcp(address, boot_time() + 1s).ok()) return {};
+  return refusal(fmt::format("nothing listens there, and --listen is {}", listener.address.text()));
+}
+
+}  // namespace
 
 Result<> check(const NodeOptions& options) {
   constexpr Errc kInvalid = Errc::kInvalidArgument;
@@ -38,18 +64,30 @@ Result<> check(const NodeOptions& options) {
   return {};
 }
 
+// Each thread has two descriptors, and the rest are for the segment, etcd and a few connections.
+Result<> check_open_files(unsigned threads) {
+  const uint64_t needed = 2 * threads + 64;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  if (limit.rlim_cur >= needed) return {};
+  return fail(Errc::kInvalidArgument,
+              "the limit on open files (ulimit -n) is {}; a node with {} threads needs {}, and one "
+              "more for each connection",
+              limit.rlim_cur, threads, needed);
+}
+
 Result<std::string> advertised(const NodeOptions& options, const wire::Listener& listener) {
-  if (!listener.loopback && options.secret.empty() && !options.allow_unauthenticated) {
+  if (!listener.place.loopback && options.secret.empty() && !options.allow_unauthenticated) {
     return fail(Errc::kInvalidArgument,
                 "{} is beyond loopback, so it needs --secret-file, or --allow-unauthenticated to "
                 "let anyone read and write",
                 options.listen);
   }
   if (!options.advertise.empty()) {
-    LH_TRY(wire::HostPort::parse(options.advertise));
+    LH_TRY(check_advertised(options.advertise, listener));
     return options.advertise;
   }
-  if (listener.wildcard && !options.cluster.etcd.empty()) {
+  if (listener.place.wildcard && !options.cluster.etcd.empty()) {
     return fail(Errc::kInvalidArgument, "others cannot connect to {}; give --advertise HOST:PORT",
                 options.listen);
   }

@@ -11,6 +11,7 @@ namespace leasehold::node {
 inline constexpr unsigned kMaxThreads = 256;
 
 Result<> check(const NodeOptions& options);
+Result<> check_open_files(unsigned threads);
 
 // The address to give to others, if `listener` is one that the node may serve on.
 Result<std::string> advertised(const NodeOptions& options, const wire::Listener& listener);

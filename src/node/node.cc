@@ -8,29 +8,28 @@
 #include <latch>
 
 #include "base/error.h"
+#include "base/limits.h"
 #include "base/random.h"
 #include "control/agent.h"
 #include "fetch/server.h"
 #include "node/checks.h"
 #include "node/errands.h"
-#include "node/gate.h"
 #include "node/peer_caller.h"
 #include "node/statistics.h"
 #include "segment/segment.h"
+#include "wire/gate.h"
 
 namespace leasehold::node {
 namespace {
+
+using wire::Gate;
 
 // A minute, and time to recover a large segment.
 constexpr Duration kRejoinWait = 75s;
 // A node with no segment comes back empty, so waiting for it only saves moving its share twice.
 constexpr Duration kShortRejoinWait = 5s;
 
-unsigned core_count() {
-  cpu_set_t allowed{};
-  sched_getaffinity(0, sizeof allowed, &allowed);
-  return CPU_COUNT(&allowed);
-}
+unsigned core_count() { return Limits().cores(); }
 
 // A connection stays with one thread, so busy clients that share one wait for each other.
 unsigned control_threads(const NodeOptions& options) {
@@ -57,6 +56,7 @@ class RunningNode final : public Node {
 
   Result<> start() {
     LH_TRY(check(options_));
+    LH_TRY(check_open_files(control_threads(options_) + fetch_threads(options_)));
     Result<wire::Listener> listener = wire::bind_tcp(options_.listen);
     LH_TRY(listener);
     const Result<std::string> address = advertised(options_, *listener);
@@ -84,7 +84,7 @@ class RunningNode final : public Node {
     for (Worker& worker : workers_) worker.add_counts(clients);
     result["clients"] = client_statistics(clients);
     result["connections"] = connections();
-    result["fetched_bytes"] = fetch_->fetched_bytes();
+    result["fetched_bytes"] = fetch_->fetched_bytes() + engine_->gathered_bytes;
     result["uptime_seconds"] = std::chrono::duration<double>(boot_time() - started_).count();
     result["recovered_objects"] = recovered_objects_;
     result["recovery_seconds"] = std::chrono::duration<double>(recovery_time_).count();
@@ -271,10 +271,15 @@ class RunningNode final : public Node {
 
 }  // namespace
 
-Result<std::unique_ptr<Node>> Node::start(const NodeOptions& options) {
+Result<std::unique_ptr<Node>> Node::start(const NodeOptions& options) try {
   auto node = std::make_unique<RunningNode>(options);
   LH_TRY(node->start());
   return std::unique_ptr<Node>(std::move(node));
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::resource_unavailable_try_again) throw;
+  return Error{Errc::kInvalidArgument,
+               "cannot start a thread; raise the limit on processes (ulimit -u, or a container's "
+               "pids.max) or on address space, or lower --threads and --fetch-threads"};
 }
 
 Result<> wipe(const std::string& segment) { return segment::Segment::wipe(segment); }

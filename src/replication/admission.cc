@@ -74,12 +74,14 @@ void answer(const Locked& at, const Waiter& waiter, const Operation& op, Status 
 
 std::string why_full(const store::Store& store, uint64_t size) {
   const store::Usage usage = store.usage();
+  const char* rest = store.out_of_space()
+                         ? "; the table of objects cannot grow, since the file system of the "
+                           "node's segment (usually /dev/shm) is full"
+                         : "; the rest is wanted by puts that wait, or --max-objects is reached";
   return fmt::format("no room for {}: of {}, {} is leased, {} is kept and {} is being written{}",
                      format_size(size), format_size(store.capacity()), format_size(usage.leased),
                      format_size(usage.kept), format_size(usage.writing),
-                     usage.free + usage.evictable >= size
-                         ? "; the rest is wanted by puts that wait, or --max-objects is reached"
-                         : "");
+                     usage.free + usage.evictable >= size ? rest : "");
 }
 
 }  // namespace leasehold::replication

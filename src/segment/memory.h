@@ -14,6 +14,8 @@ class Memory {
   virtual const Geometry& geometry() const = 0;
   // Backs a range of a sparse part with pages, so that touching it cannot raise SIGBUS.
   virtual bool reserve(uint64_t offset, uint64_t length) = 0;
+  // Whether the last reserve() found the file system full.
+  virtual bool out_of_space() const { return false; }
 
   template <typename T>
   T* at(uint64_t offset) const {

@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sched.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/statvfs.h>
@@ -14,6 +17,7 @@
 
 #include "base/clock.h"
 #include "base/error.h"
+#include "base/limits.h"
 #include "base/random.h"
 #include "segment/reader.h"
 
@@ -22,6 +26,7 @@ namespace {
 
 constexpr const char* kDefaultFolder = "/dev/shm";
 constexpr uint64_t kTypicalObject = 32 * kKiB;
+constexpr uint64_t kTableStep = 16 * kKiB;
 constexpr uint32_t kWiped = UINT32_MAX;  // In Header::formatted, for whoever has the file open.
 constexpr int kMadviseCollapse = 25;     // MADV_COLLAPSE, which older C libraries do not name.
 
@@ -101,9 +106,45 @@ void free_pages(const Fd& file, uint64_t offset, uint64_t length) {
             static_cast<off_t>(length));
 }
 
+// Reserving more memory than there is would end with the kernel killing this process, or another.
+Result<> check_room(const Fd& file, uint64_t size) {
+  struct stat status {};
+  struct statfs system {};
+  fstat(file.get(), &status);
+  fstatfs(file.get(), &system);
+  const uint64_t held = status.st_blocks * 512;
+  if (const uint64_t available = system.f_bavail * system.f_bsize + held;
+      system.f_blocks > 0 && available < size) {
+    return fail(Errc::kFull,
+                "it needs {}, and its file system has {} free; lower --memory, "
+                "enlarge {}, or put --segment elsewhere",
+                format_size(size), format_size(available), kDefaultFolder);
+  }
+  const MemoryRoom room = Limits().memory();
+  if (system.f_type != TMPFS_MAGIC || size - std::min(size, held) <= room.bytes) return {};
+  return fail(Errc::kFull, "it needs {}, and {} leaves {}; lower --memory", format_size(size),
+              room.limit, format_size(room.bytes));
+}
+
+// A page lands on the socket of the thread that reserves it. Any thread serves any object, so pages
+// should be spread as the allowed cores are, and not as the scheduler happens to place a few
+// threads.
+void keep_to_share_of_cores(size_t share, size_t shares) {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  const size_t count = CPU_COUNT(&cores);
+  for (size_t core = 0, rank = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores) && rank++ * shares / count != share) CPU_CLR(core, &cores);
+  }
+  sched_setaffinity(0, sizeof cores, &cores);
+}
+
+std::string name_of(const std::string& path) {
+  return path.empty() ? fmt::format("in {}", kDefaultFolder) : path;
+}
+
 Error refusal(const std::string& path, const Error& cause) {
-  return fail(cause.code, "cannot use the segment {}: {}",
-              path.empty() ? fmt::format("in {}", kDefaultFolder) : path, cause.message);
+  return fail(cause.code, "cannot use the segment {}: {}", name_of(path), cause.message);
 }
 
 }  // namespace
@@ -144,6 +185,10 @@ Result<> Segment::attach() {
 }
 
 Result<> Segment::format() {
+  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < geometry_.total()) {
+    return fail(Errc::kFull, "it is a file of {}, and the limit on a file's size (ulimit -f) is {}",
+                format_size(geometry_.total()), format_size(limit.rlim_cur));
+  }
   Header header{.magic = kMagic,
                 .format = kFormat,
                 .geometry = geometry_,
@@ -162,51 +207,55 @@ Result<> Segment::format() {
 
 Result<> Segment::reserve_fixed_parts() {
   const uint64_t size = geometry_.arena_end();
-  struct stat status {};
-  struct statvfs space {};
-  fstat(file_.get(), &status);
-  fstatvfs(file_.get(), &space);
-  const uint64_t available = space.f_bavail * space.f_frsize + status.st_blocks * 512;
-  const Error too_small = fail(Errc::kFull,
-                               "it needs {}, and its file system has {} free; lower --memory, "
-                               "enlarge {}, or put --segment elsewhere",
-                               format_size(size), format_size(available), kDefaultFolder);
-  if (space.f_blocks > 0 && available < size) return too_small;
-
+  LH_TRY(check_room(file_, size));
   mapping_ = map_segment(file_.get(), geometry_.total(), PROT_READ | PROT_WRITE);
-  if (!mapping_) return fail(Errc::kFull, "cannot map it: {}", errno_text());
+  if (!mapping_) {
+    return fail(Errc::kFull, "cannot map its {}: {}; is address space limited (ulimit -v)?",
+                format_size(geometry_.total()), errno_text());
+  }
 
   std::atomic<uint64_t> next{0};
   std::atomic<bool> failed{false};
-  const auto work = [&] {
+  std::vector<std::jthread> threads(
+      std::min<uint64_t>(Limits().cores(), divide_up(size, 256 * kMiB)));
+  const auto work = [&](size_t thread) {
+    if (threads.size() > 1) keep_to_share_of_cores(thread, threads.size());
     for (uint64_t offset = 0; !failed && (offset = next.fetch_add(kHugePage)) < size;) {
       if (!reserve_huge(offset, std::min(kHugePage, size - offset))) failed = true;
     }
   };
-  std::vector<std::jthread> threads(
-      std::min<uint64_t>(std::thread::hardware_concurrency(), divide_up(size, 256 * kMiB)));
-  for (std::jthread& thread : threads) thread = std::jthread(work);
-  threads.clear();
-  if (failed) return too_small;
+  for (size_t i = 0; i < threads.size(); ++i) threads[i] = std::jthread(work, i);
+  for (std::jthread& thread : threads) thread.join();
+  if (failed)
+    return fail(Errc::kFull, "its file system filled up while {} was being reserved",
+                format_size(size));
+  reserve_typical_tables();
+  return {};
+}
 
-  // As much of the tables as objects of a typical size will use. They can do without.
-  const uint64_t typical = std::min(geometry_.memory / kTypicalObject / kShards, geometry_.slots);
-  for (uint64_t at = 0;
-       at + kHugePage / 4 <= typical * kSlotSize && at + kHugePage <= geometry_.slots * kSlotSize;
-       at += kHugePage) {
-    for (uint32_t shard = 0; shard < kShards; ++shard) {
+// As much of the tables as objects of a typical size will use, so that those fit even if something
+// else fills the file system. They can do without.
+void Segment::reserve_typical_tables() {
+  const uint64_t slot_bytes = geometry_.slots * kSlotSize;
+  const uint64_t typical =
+      std::min(geometry_.memory / kTypicalObject / kShards * kSlotSize, slot_bytes);
+  for (uint32_t shard = 0; shard < kShards; ++shard) {
+    for (uint64_t at = 0; at + kHugePage / 4 <= typical && at + kHugePage <= slot_bytes;
+         at += kHugePage) {
       reserve_huge(geometry_.slots_offset(shard) + at, kHugePage);
       reserve_huge(geometry_.heap_offset(shard) + at, kHugePage);
     }
+    const uint64_t length = round_up(typical + 1, kTableStep);
+    allocate(geometry_.slots_offset(shard), std::min(length, slot_bytes));
+    allocate(geometry_.heap_offset(shard), std::min(length, geometry_.heap_bytes));
   }
-  return {};
 }
 
 // Huge pages make the first write six times faster, and spare every reader its page faults and most
 // of its page tables. Where the kernel has none to give, the small pages are reserved all the same.
 bool Segment::reserve_huge(uint64_t offset, uint64_t length) {
-  if (reserve(offset, kPageSize)) madvise(base() + offset, length, kMadviseCollapse);
-  if (!reserve(offset, length)) return false;
+  if (allocate(offset, kPageSize)) madvise(base() + offset, length, kMadviseCollapse);
+  if (!allocate(offset, length)) return false;
   madvise(base() + offset, length, MADV_POPULATE_WRITE);
   return true;
 }
@@ -243,6 +292,20 @@ Segment::~Segment() {
 }
 
 bool Segment::reserve(uint64_t offset, uint64_t length) {
+  const bool allocated = allocate(offset, length);
+  out_of_space_ = !allocated;
+  if (allocated) return true;
+  if (const Time now = boot_time(); now >= next_complaint_.load()) {
+    next_complaint_ = now + 10s;
+    spdlog::error(
+        "the file system of the segment {} is full, so the table of objects cannot grow; free "
+        "space there, or enlarge it",
+        name_of(path_));
+  }
+  return false;
+}
+
+bool Segment::allocate(uint64_t offset, uint64_t length) {
   int result = 0;
   do {
     result = posix_fallocate(file_.get(), static_cast<off_t>(offset), static_cast<off_t>(length));

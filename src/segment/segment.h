@@ -7,6 +7,7 @@
 #include <string>
 #include <thread>
 
+#include "base/clock.h"
 #include "leasehold/result.h"
 #include "segment/memory.h"
 #include "segment/read_only.h"
@@ -25,6 +26,7 @@ class Segment final : public Memory {
   std::byte* base() const override { return mapping_.get(); }
   const Geometry& geometry() const override { return geometry_; }
   bool reserve(uint64_t offset, uint64_t length) override;
+  bool out_of_space() const override { return out_of_space_; }
 
   const Header& header() const { return *at<Header>(0); }
   // Unless sealed(), the node's own user and root can reopen this for writing.
@@ -35,6 +37,8 @@ class Segment final : public Memory {
   Result<> attach();
   Result<> format();
   Result<> reserve_fixed_parts();
+  void reserve_typical_tables();
+  bool allocate(uint64_t offset, uint64_t length);
   bool reserve_huge(uint64_t offset, uint64_t length);
   void come_alive();
 
@@ -43,6 +47,8 @@ class Segment final : public Memory {
   std::optional<ReadOnlyFile> sealed_;
   Geometry geometry_;
   Mapping mapping_;
+  std::atomic<bool> out_of_space_ = false;
+  std::atomic<Time> next_complaint_{};
   std::promise<void> stopping_;
   std::thread liveness_holder_;
 };

@@ -22,7 +22,8 @@ void for_each_shard(unsigned threads, const std::function<void(uint32_t)>& work)
 }  // namespace
 
 Store::Store(segment::Memory& memory, const Clock& clock, Options options)
-    : base_(memory.base()),
+    : memory_(memory),
+      base_(memory.base()),
       options_(std::move(options)),
       state_(*memory.at<NodeState>(segment::kStateOffset)),
       clock_(clock, state_),

@@ -57,6 +57,7 @@ class Store {
   Usage usage() const;
   Counters counters();
   std::byte* base() const { return base_; }
+  bool out_of_space() const { return memory_.out_of_space(); }
   uint64_t capacity() const { return arena_.capacity(); }
   const Turnover& turnover() const { return turnover_; }
   NodeState& state() const { return state_; }
@@ -71,6 +72,7 @@ class Store {
   bool survey(Evictor& evictor) const;
   std::optional<uint64_t> evict_one(Evictor& evictor);
 
+  const segment::Memory& memory_;
   std::byte* base_;
   Options options_;
   NodeState& state_;

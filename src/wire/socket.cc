@@ -61,6 +61,12 @@ bool is_loopback(std::string_view numeric) {
   return numeric.starts_with("127.") || numeric == "::1";
 }
 
+Place place_in(const sockaddr& address, socklen_t length) {
+  std::string ip = numeric_host(address, length);
+  if (ip.starts_with("::ffff:") && ip.find('.') != std::string::npos) ip.erase(0, 7);
+  return {.ip = ip, .loopback = is_loopback(ip), .wildcard = ip == "0.0.0.0" || ip == "::"};
+}
+
 // Loopback has no queue to congest, yet BBR would set a timer for every segment. Reno is the one
 // other choice that every kernel has. Call it before the socket connects.
 void stop_pacing(const Fd& socket) {
@@ -71,7 +77,8 @@ void stop_pacing(const Fd& socket) {
 template <typename Call>
 Result<Fd> local_socket(std::string_view name, Call call) {
   sockaddr_un address{.sun_family = AF_UNIX};
-  const size_t length = name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
+  const size_t length =
+      name.copy(address.sun_path + (name.starts_with('/') ? 0 : 1), sizeof address.sun_path - 1);
   Fd socket(::socket(AF_UNIX, kStream, 0));
   if (!socket || call(socket.get(), reinterpret_cast<sockaddr*>(&address),
                       offsetof(sockaddr_un, sun_path) + 1 + length) != 0) {
@@ -100,6 +107,19 @@ std::string HostPort::text() const {
                                              : fmt::format("[{}]:{}", host, port);
 }
 
+Result<std::vector<Place>> places_of(std::string_view address) {
+  const Result<Resolved> resolved = resolve(address);
+  LH_TRY(resolved);
+  std::vector<Place> places;
+  for (const addrinfo* each = resolved->get(); each != nullptr; each = each->ai_next) {
+    reinterpret_cast<sockaddr_in*>(each->ai_addr)->sin_port = 0;  // As for IPv6.
+    const Fd trial(socket(each->ai_family, kStream, 0));
+    places.push_back(place_in(*each->ai_addr, each->ai_addrlen));
+    places.back().own = bind(trial.get(), each->ai_addr, each->ai_addrlen) == 0;
+  }
+  return places;
+}
+
 Result<Listener> bind_tcp(std::string_view address) {
   const Result<Resolved> resolved = resolve(address);
   LH_TRY(resolved);
@@ -115,10 +135,8 @@ Result<Listener> bind_tcp(std::string_view address) {
     return fail(Errc::kInvalidArgument, "cannot listen on {}: {}", address, errno_text());
   }
   listener.address.port = ntohs(bound.sin6_port);
-  const std::string numeric = numeric_host(*generic, length);
-  listener.loopback = is_loopback(numeric);
-  if (listener.loopback) stop_pacing(listener.socket);
-  listener.wildcard = numeric == "0.0.0.0" || numeric == "::";
+  listener.place = place_in(*generic, length);
+  if (listener.place.loopback) stop_pacing(listener.socket);
   return listener;
 }
 

@@ -22,11 +22,19 @@ struct HostPort {
   std::string text() const;
 };
 
+struct Place {
+  std::string ip;
+  bool loopback = false;
+  bool wildcard = false;
+  bool own = true;  // It is one of this machine's.
+};
+
+Result<std::vector<Place>> places_of(std::string_view address);
+
 struct Listener {
   Fd socket;
   HostPort address;  // With the port that was chosen.
-  bool loopback = false;
-  bool wildcard = false;
+  Place place;
 };
 
 // The addresses that a name stands for, to be tried in turn.
@@ -42,7 +50,8 @@ class Connector {
   std::shared_ptr<const addrinfo> next_;
 };
 
-// Every socket is non-blocking, and is closed on exec.
+// Every socket is non-blocking, and is closed on exec. A local name is abstract unless it begins
+// with a slash.
 Result<Listener> bind_tcp(std::string_view address);
 Result<Fd> bind_local(std::string_view name);
 Result<Fd> connect_tcp(std::string_view address, Time deadline);

@@ -110,6 +110,11 @@ def test_a_mistake_in_the_file_is_named(tmp_path, text, expected):
         ("--metrics=9090", "metrics: '9090'"),
         ("--secret-file=/nonexistent", "/nonexistent"),
         ("--secret-file=/dev/null", "/dev/null"),
+        ("--advertise=0.0.0.0:7400", "wildcard"),
+        ("--advertise=[::]:7400", "wildcard"),
+        ("--advertise=0:7400", "wildcard"),
+        ("--advertise=localhost:0", "the port, not 0"),
+        ("--advertise=not..a..name:7400", "cannot resolve"),
         ("--config=/dev/zero", "too large"),
     ],
 )

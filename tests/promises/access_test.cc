@@ -1,4 +1,6 @@
 // The shared secret, and what a node refuses to start with.
+#include <fstream>
+
 #include "support/fixture.h"
 #include "support/raw.h"
 
@@ -67,6 +69,11 @@ class Isolated : public testing::Test {
   }
 };
 
+Arguments after(const std::string& script) {
+  return {"unshare", "--map-root-user",          "--mount", "--net", "sh",
+          "-c",      script + " && exec \"$@\"", "sh"};
+}
+
 TEST_F(Isolated, ANodeListensBeyondLoopbackOnlyWithASecretOrWhenToldTo) {
   const Arguments no_network{"unshare", "--map-root-user", "--net"};
   const NodeProcess bare({"--listen", "0.0.0.0:0"}, no_network);
@@ -77,6 +84,32 @@ TEST_F(Isolated, ANodeListensBeyondLoopbackOnlyWithASecretOrWhenToldTo) {
        {"--secret-file=" + scratch.write("secret", kSecret), {"--allow-unauthenticated"}}) {
     const NodeProcess node({"--listen", "0.0.0.0:0", flag}, no_network);
     EXPECT_TRUE(node.ready()) << node.log();
+  }
+}
+
+TEST_F(Isolated, ANodeRefusesToAdvertiseAnAddressOfItsOwnThatItDoesNotListenOn) {
+  const Arguments host = after("ip link set lo up && ip address add 198.18.0.1/24 dev lo");
+  for (const auto& [listen, works] :
+       {std::pair{"127.0.0.1:7400", false}, {"0.0.0.0:7401", false}, {"0.0.0.0:7400", true}}) {
+    const NodeProcess node(
+        {"--listen", listen, "--advertise", "198.18.0.1:7400", "--allow-unauthenticated"}, host);
+    EXPECT_EQ(node.ready(), works) << listen;
+    EXPECT_EQ(node.log().find("nothing listens there") == std::string::npos, works) << node.log();
+  }
+}
+
+TEST_F(Isolated, ANodeNamesTheLimitThatStopsIt) {
+  // These cgroup files are fakes, which only this node sees.
+  const std::string cgroup =
+      "mount -t tmpfs tmpfs /sys/fs/cgroup && cd /sys/fs/cgroup && mkdir memory && "
+      "echo 8000000 | tee memory.max > memory/memory.limit_in_bytes";
+  for (const auto& [limit, cause] : {std::pair{cgroup, "memory limit of"},
+                                     {"ulimit -f 1000", "ulimit -f"},
+                                     {"ulimit -n 32", "ulimit -n"}}) {
+    const NodeProcess node({"--memory", "64MiB"}, after(limit));
+    EXPECT_FALSE(node.ready());
+    EXPECT_LT(node.exit_code(), 128);
+    EXPECT_CONTAINS(node.log(), cause);
   }
 }
 
@@ -106,6 +139,21 @@ TEST_F(FieldFailureInIsolation, UnreservedPages) {
   EXPECT_EQ(error_code(result), Errc::kFull) << error_text(result);
   ASSERT_GT(stored, 0U);
   for (uint64_t i = 0; i < stored; ++i) ASSERT_EQ(must(client.get(key(i))), "value");
+}
+
+TEST_F(FieldFailureInIsolation, SharedMemoryThatSomethingElseHasFilled) {
+  const NodeProcess node({}, with_shared_memory("24m"));
+  ASSERT_TRUE(node.ready()) << node.log();
+  std::ofstream(numbered("/proc/", node.pid()) + "/root/dev/shm/filler")
+      << std::string(24 * kMiB, 'x');
+  const Client client = must(Client::open(node.address()));
+  for (uint64_t i = 0; i < kMemory / (32 * kKiB); ++i)
+    must(client.put(numbered("typical", i), as_bytes(test_value(i, 32 * kKiB))));
+  Maybe<Version> result;
+  for (uint64_t i = 0; result.ok(); ++i)
+    result = client.put(numbered("tiny", i), {}, {{.keep = true}});
+  EXPECT_CONTAINS(error_text(result), "/dev/shm) is full");
+  EXPECT_CONTAINS(node.log(), "the segment in /dev/shm is full");
 }
 
 }  // namespace
