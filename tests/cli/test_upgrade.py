@@ -1,0 +1,106 @@
+"""The segments and etcd records of each earlier release open whole."""
+
+import json
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from .conftest import MISS, ROOT, wait_for
+from .releases import (
+    NODES,
+    PLAIN,
+    TAGGED,
+    call_etcd,
+    etcd,
+    listing,
+    nodes_on,
+    wait_until_whole,
+)
+
+GROUP = [f"new/{{tag}}/{number}" for number in range(24)]
+
+
+@pytest.fixture(params=["9552bd5", "dfb6289"])
+def folder(request):
+    archive = ROOT / "tests" / "fixtures" / f"release-{request.param}.tar.gz"
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as name:
+        subprocess.run(["tar", "--no-same-owner", "-xzf", archive, "-C", name], check=True)
+        yield Path(name)
+
+
+@pytest.fixture
+def facts(folder):
+    return json.loads((folder / "facts.json").read_text())
+
+
+@pytest.fixture
+def cluster(folder, facts):
+    """Call it to start the old cluster's nodes."""
+    with etcd() as url:
+        for record in facts["records"]:
+            assert call_etcd(url, "put", record)
+        yield lambda names=NODES: nodes_on(folder, names, f"--etcd={url}")
+
+
+def assert_holds(node, entries):
+    assert listing(node) == entries
+    for entry in entries:
+        if entry["reads_left"] == 0:
+            assert node("get", entry["key"]).decode() == entry["key"]
+
+
+def use_old_keys(node, entries):
+    for _ in range(2):
+        assert node("get", "counted") == b"counted"
+    wait_for(lambda: not node("ls", "counted"))
+    node("put", TAGGED[0], "--value=newer")
+    assert node("get", TAGGED[0]) == b"newer"
+    (old,) = (entry for entry in entries if entry["key"] == TAGGED[0])
+    (new,) = json.loads(node("ls", "--json", TAGGED[0]))
+    assert new["version"] > old["version"]
+    node("rm", *TAGGED)
+    node("get", TAGGED[0], code=MISS)
+    assert not node("ls", "old/")
+
+
+def is_grouping(node):
+    return node.figure("cluster")["groups"]
+
+
+def test_a_lone_node_keeps_every_object(folder, facts):
+    for _ in range(2):
+        with nodes_on(folder, ("lone",)) as (node,):
+            assert_holds(node, facts["lone"])
+    with nodes_on(folder, ("lone",)) as (node,):
+        use_old_keys(node, facts["lone"])
+
+
+def test_a_cluster_keeps_every_object_and_groups_keys_once_none_would_move(cluster, facts):
+    with cluster() as nodes:
+        wait_until_whole(nodes[0], len(NODES))
+        assert not is_grouping(nodes[0])
+        assert_holds(nodes[0], facts["cluster"])
+        use_old_keys(nodes[0], facts["cluster"])
+        left = listing(nodes[0])
+    with cluster() as nodes:
+        wait_until_whole(nodes[0], len(NODES))
+        assert is_grouping(nodes[0])
+        assert_holds(nodes[0], left)
+        before = [each["objects"] for each in nodes[0].stats()]
+        for key in GROUP:
+            nodes[0]("put", key, "--value", key)
+        after = [each["objects"] for each in nodes[0].stats()]
+        assert sorted(b - a for a, b in zip(before, after, strict=True)) == [0, *[len(GROUP)] * 2]
+        left = listing(nodes[0])
+    with cluster() as nodes:
+        wait_until_whole(nodes[0], len(NODES))
+        assert_holds(nodes[0], left)
+
+
+def test_a_cluster_keeps_tagged_keys_when_a_node_is_missing_at_the_upgrade(cluster):
+    with cluster(NODES[:2]) as nodes:
+        for key in PLAIN + TAGGED:
+            assert nodes[0]("get", key).decode() == key
+        assert not is_grouping(nodes[0])
