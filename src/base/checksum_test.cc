@@ -66,7 +66,7 @@ TEST(Checksum, EveryWayOfCopyingThatThisProcessorHasIsExact) {
 }
 
 TEST(Checksum, CopyingReadsNothingPastItsSourceNorAtTheAddressThatComesNext) {
-  constexpr size_t kReadable = 4 * kPageSize;
+  const size_t kReadable = 4 * kPageSize;
   const Mapping pages =
       map_memory(2 * kReadable, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
   std::byte* end = pages.get() + kReadable;

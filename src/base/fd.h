@@ -10,7 +10,8 @@
 
 namespace leasehold {
 
-inline constexpr size_t kPageSize = 4096;
+// 16 or 64 KiB on some ARM and POWER kernels. No stored format depends on it.
+inline const size_t kPageSize = getpagesize();
 
 class Fd {
  public:

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/fd.h"
 #include "base/probe.h"
 
 namespace leasehold::store {
@@ -20,11 +19,6 @@ constexpr uint64_t kGoodPiece = 128 * kKiB;
 // Searches in a row that may find nothing, as when another thread takes the hole first.
 constexpr int kMostMisses = 100'000;
 
-Extent whole_pages(Extent hole) {
-  const uint64_t start = round_up(hole.offset, kPageSize);
-  return {start, (hole.offset + hole.length) / kPageSize * kPageSize - start};
-}
-
 uint64_t shortest_piece(uint64_t length, Fit fit) {
   if (fit == Fit::kPieces) return 0;
   return length < kAlignedObject ? length : std::max(length / kViewPieces, kGoodPiece);
@@ -32,8 +26,9 @@ uint64_t shortest_piece(uint64_t length, Fit fit) {
 
 }  // namespace
 
-Arena::Arena(Extent bounds)
+Arena::Arena(Extent bounds, uint64_t page_size)
     : bounds_(bounds),
+      page_size_(page_size),
       region_size_(
           round_up(divide_up(bounds.length,
                              std::clamp<uint64_t>(bounds.length / kMinRegion, 1, kMaxRegions)),
@@ -85,7 +80,7 @@ bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out) {
 bool Arena::gather(uint64_t length, uint64_t least, Extents& out) {
   uint64_t missing = length;
   for (int misses = 0; missing > 0 && out.size() < max_extents(length);) {
-    if (largest_hole() < std::min(least, missing + kPageSize)) break;
+    if (largest_hole() < std::min(least, missing + page_size_)) break;
     const uint64_t taken = take_pieces(roomiest(), missing, length >= kAlignedObject, out);
     missing -= taken;
     misses = taken > 0 ? 0 : misses + 1;
@@ -104,18 +99,23 @@ bool Arena::take_whole(Region& region, uint64_t length, Extents& out) {
   return true;
 }
 
+Extent Arena::whole_pages(Extent hole) const {
+  const uint64_t start = round_up(hole.offset, page_size_);
+  return {start, (hole.offset + hole.length) / page_size_ * page_size_ - start};
+}
+
 // Takes the region's larger holes, a bounded number at a time, and gives their total.
-uint64_t Arena::take_pieces(Region& region, uint64_t wanted, bool align, Extents& out) {
+uint64_t Arena::take_pieces(Region& region, uint64_t wanted, bool align, Extents& out) const {
   const Lock lock(region.mutex);
   const uint64_t worthwhile = std::max(region.space.largest().length / 2, kGranule);
   uint64_t taken = 0;
   for (int i = 0; i < 64 && taken < wanted && region.space.largest().length >= worthwhile; ++i) {
     const uint64_t missing = std::min(wanted - taken, kMaxExtent);
-    const std::optional<Extent> fitting = region.space.best_fit(missing + (align ? kPageSize : 0));
+    const std::optional<Extent> fitting = region.space.best_fit(missing + (align ? page_size_ : 0));
     const Extent hole = fitting.value_or(region.space.largest());
     Extent piece = hole;
-    if (align && (fitting || piece.length >= kAlignedPiece)) {
-      piece = fitting ? Extent{round_up(piece.offset, kPageSize), missing} : whole_pages(piece);
+    if (align && (fitting || piece.length >= std::max(kAlignedPiece, 2 * page_size_))) {
+      piece = fitting ? Extent{round_up(piece.offset, page_size_), missing} : whole_pages(piece);
     }
     piece.length = std::min(piece.length, missing);
     region.space.remove(hole, piece);

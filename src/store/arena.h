@@ -13,6 +13,7 @@
 #include <deque>
 #include <span>
 
+#include "base/fd.h"
 #include "base/mutex.h"
 #include "base/prefetch.h"
 #include "base/units.h"
@@ -45,7 +46,7 @@ enum class Fit : uint8_t { kWhole, kPieces };
 class Arena {
  public:
   // Starts with nothing free: free() what is not in use.
-  explicit Arena(Extent bounds);
+  explicit Arena(Extent bounds, uint64_t page_size = kPageSize);
 
   // `length` is a multiple of kGranule. What is free around offset `near` is tried first.
   bool allocate(uint64_t length, Fit fit, uint64_t near, Extents& out);
@@ -68,9 +69,11 @@ class Arena {
   bool gather(uint64_t length, uint64_t least, Extents& out);
   static void note_largest(Region& region) ABSL_EXCLUSIVE_LOCKS_REQUIRED(region.mutex);
   static bool take_whole(Region& region, uint64_t length, Extents& out);
-  static uint64_t take_pieces(Region& region, uint64_t wanted, bool align, Extents& out);
+  uint64_t take_pieces(Region& region, uint64_t wanted, bool align, Extents& out) const;
+  Extent whole_pages(Extent hole) const;
 
   Extent bounds_;
+  uint64_t page_size_;
   uint64_t region_size_;
   std::deque<Region> regions_;
   alignas(kCacheLine) std::atomic<uint64_t> free_{0};

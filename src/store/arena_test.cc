@@ -89,17 +89,30 @@ INSTANTIATE_TEST_SUITE_P(Simulated, ArenaOfSize,
                          testing::Values(kMiB + 16, 600 * kMiB, 400'000'000'000,
                                          segment::kMaxMemory));
 
-TEST(Arena, ALargeValueIsWholeOnlyIfItsLastPieceCanBeginAtAPageToo) {
-  Arena arena({0, 64 * kMiB});
+class PagesOfSize : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(PagesOfSize, ALargeValueIsWholeOnlyIfItsLastPieceCanBeginAtAPageToo) {
+  const uint64_t page = GetParam();
+  Arena arena({0, 64 * kMiB}, page);
   arena.free({0, kMiB});
-  arena.free({2 * kMiB + kGranule, 8 * kKiB});
+  arena.free({2 * kMiB + kGranule, 2 * page});
   Extents pieces;
-  EXPECT_FALSE(arena.allocate(kMiB + 8 * kKiB, Fit::kWhole, 0, pieces));
-  EXPECT_EQ(arena.free_bytes(), kMiB + 8 * kKiB);
-  arena.free({2 * kMiB + kGranule + 8 * kKiB, kPageSize});
-  ASSERT_TRUE(arena.allocate(kMiB + 8 * kKiB, Fit::kWhole, 0, pieces));
-  EXPECT_EQ(pieces, (Extents{{0, kMiB}, {2 * kMiB + kPageSize, 8 * kKiB}}));
+  EXPECT_FALSE(arena.allocate(kMiB + 2 * page, Fit::kWhole, 0, pieces));
+  EXPECT_EQ(arena.free_bytes(), kMiB + 2 * page);
+  arena.free({2 * kMiB + kGranule + 2 * page, page});
+  ASSERT_TRUE(arena.allocate(kMiB + 2 * page, Fit::kWhole, 0, pieces));
+  EXPECT_EQ(pieces, (Extents{{0, kMiB}, {2 * kMiB + page, 2 * page}}));
 }
+
+TEST_P(PagesOfSize, ALargeValueCanBeMadeOfHolesThatSpanNoWholePage) {
+  Arena arena({0, 64 * kMiB}, GetParam());
+  for (uint64_t i = 0; i < 16; ++i) arena.free({i * kMiB + kGranule, 64 * kKiB});
+  Extents pieces;
+  ASSERT_TRUE(arena.allocate(kMiB, Fit::kPieces, 0, pieces));
+  for (const Extent& piece : pieces) EXPECT_GT(piece.length, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Arena, PagesOfSize, testing::Values(4 * kKiB, 16 * kKiB, 64 * kKiB));
 
 // No value can use a hole of half a granule.
 TEST(Arena, StopsTheNodeIfItCannotFindBytesThatItCountedAsFree) {

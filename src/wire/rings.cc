@@ -14,7 +14,7 @@ namespace leasehold::wire {
 namespace {
 
 constexpr uint64_t kRequestBytes = kMiB;
-constexpr uint64_t kRepliesAt = kPageSize + kRequestBytes;
+const uint64_t kRepliesAt = kPageSize + kRequestBytes;
 constexpr uint64_t kMaxPeek = 256 * kKiB;  // So that room comes back while the writer carries on.
 
 constexpr uint32_t kForInput = 1;
@@ -46,7 +46,8 @@ Result<Rings> Rings::map(const Fd& file, Side side) {
     return Error{Errc::kUnavailable, "the request rings are malformed"};
   Rings rings;
   rings.side_ = side;
-  rings.mapping_ = map_memory(kRepliesAt + reply_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get());
+  rings.mapping_ =
+      map_memory(kRepliesAt + reply_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get());
   if (!rings.mapping_)
     return fail(Errc::kUnavailable, "cannot map request rings: {}", errno_text());
   std::byte* base = rings.mapping_.get();
