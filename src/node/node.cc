@@ -16,6 +16,7 @@
 #include "node/errands.h"
 #include "node/peer_caller.h"
 #include "node/statistics.h"
+#include "queue/service.h"
 #include "segment/segment.h"
 #include "wire/gate.h"
 
@@ -83,6 +84,7 @@ class RunningNode final : public Node {
     std::map<std::string, ClientCounts> clients;
     for (Worker& worker : workers_) worker.add_counts(clients);
     result["clients"] = client_statistics(clients);
+    result.update(queue_statistics(queues_));
     result["connections"] = connections();
     result["fetched_bytes"] = fetch_->fetched_bytes() + engine_->gathered_bytes;
     result["uptime_seconds"] = std::chrono::duration<double>(boot_time() - started_).count();
@@ -130,6 +132,7 @@ class RunningNode final : public Node {
           spdlog::error("cannot log an eviction: {}", errno_text());
       };
     }
+    queues_.observe(store_options);
     auto segment = segment::Segment::open(
         options_.segment, segment::Geometry::for_memory(options_.memory, options_.max_objects));
     LH_TRY(segment);
@@ -162,6 +165,7 @@ class RunningNode final : public Node {
                                   .repair_rate = options_.repair_rate};
     if (alone()) engine.lone_origin = std::chrono::system_clock::now().time_since_epoch();
     engine_ = std::make_unique<cluster::Engine>(*store_, boot_clock(), engine);
+    queues_.attach(*engine_);
 
     Worker::Options worker{
         {options_.secret, "node " + address},
@@ -257,6 +261,7 @@ class RunningNode final : public Node {
   Fd eviction_log_;
   Fd read_only_;
   std::unique_ptr<segment::Segment> segment_;
+  mutable queue::Service queues_{boot_clock()};
   std::unique_ptr<store::Store> store_;
   unsigned threads_ = control_threads(options_);
   mutable std::deque<Worker> workers_;

@@ -22,7 +22,7 @@ Backlog::Places* Backlog::set_of(const Item& item) {
       return &held_;
     case State::kAside:
       return &aside_;
-    case State::kCopy:
+    case State::kIdle:
       break;
   }
   return nullptr;
@@ -48,13 +48,29 @@ void Backlog::release(ItemId id, Item& item) {
   item.claim = 0;
   item.fate = Item::Fate::kExpired;
   const bool worn_out = item.deliveries >= item.max_deliveries;
-  move(id, item, !item.led ? State::kCopy : worn_out ? State::kAside : State::kReady);
+  move(id, item,
+       !item.led || item.standby ? State::kIdle
+       : worn_out                ? State::kAside
+                                 : State::kReady);
+}
+
+void Backlog::set_led(Item& item, bool led) {
+  if (std::exchange(item.led, led) == led) return;
+  counts_.bytes += led ? item.size : -item.size;
+  if (item.standby) counts_.standbys += led ? 1 : -1;
+}
+
+void Backlog::promote(ItemId standby) {
+  Item* item = find(standby);
+  if (item == nullptr || !std::exchange(item->standby, false)) return;
+  counts_.standbys -= item->led ? 1 : 0;
+  if (item->state != State::kHeld) release(standby, *item);
 }
 
 void Backlog::add(ItemId id, const Item& item) {
   const auto [entry, added] = items_.try_emplace(id, item);
   if (!added) return;
-  counts_.bytes += item.led ? item.size : 0;
+  set_led(entry->second, std::exchange(entry->second.led, false));
   release(id, entry->second);
 }
 
@@ -62,13 +78,13 @@ void Backlog::remove(ItemId id) {
   const auto entry = items_.find(id);
   if (entry == items_.end()) return;
   Item& item = entry->second;
-  move(id, item, State::kCopy);
-  if (item.led) {
-    counts_.bytes -= item.size;
+  move(id, item, State::kIdle);
+  if (item.led && !item.standby) {
     ++(item.fate == Item::Fate::kDone      ? counts_.done
        : item.fate == Item::Fate::kDropped ? counts_.dropped
                                            : counts_.expired);
   }
+  set_led(item, false);
   items_.erase(entry);
 }
 
@@ -142,7 +158,7 @@ void Backlog::lead(PartitionId partition, std::optional<Time> from) {
        entry != items_.end() && entry->first.partition == partition; ++entry) {
     auto& [id, item] = *entry;
     item.inherited = true;
-    if (!std::exchange(item.led, true)) counts_.bytes += item.size;
+    set_led(item, true);
     if (item.state != State::kHeld) from ? put_on_hold(id, item, 0, *from) : release(id, item);
   }
 }
@@ -154,7 +170,7 @@ std::vector<wire::Held> Backlog::resign(PartitionId partition, Time now) {
     auto& [id, item] = *entry;
     if (item.claim != 0 && item.held_until > now)
       leases.push_back({id, item.claim, item.held_until - now, item.deliveries});
-    if (std::exchange(item.led, false)) counts_.bytes -= item.size;
+    set_led(item, false);
     release(id, item);
   }
   return leases;

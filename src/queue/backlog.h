@@ -1,7 +1,7 @@
 // One queue's items on one node, and who holds each. It is an index of the store, in memory only.
 //
-// Invariant: an item is in exactly one of the sets `ready_`, `held_` and `aside_`, or in none if
-// it is not held and another node heads its partition. A held item is given to no one else.
+// Invariant: an item is in at most one of the sets `ready_`, `held_` and `aside_`, and is ready
+// only if this node heads its partition. A held item is given to no one else.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -16,7 +16,7 @@ namespace leasehold::queue {
 using wire::ItemId;
 
 struct Item {
-  enum class State : uint8_t { kCopy, kReady, kHeld, kAside };
+  enum class State : uint8_t { kIdle, kReady, kHeld, kAside };
   enum class Fate : uint8_t { kExpired, kDone, kDropped };  // What its removal would count as.
 
   uint32_t slot = 0;  // With the stamp, this finds its object.
@@ -26,8 +26,9 @@ struct Item {
   Time arrived{0};
   bool led = false;        // This node heads its partition.
   bool inherited = false;  // Another process has headed it, and may have delivered it.
+  bool standby = false;    // And undecided. See Standbys.
   bool confirmed = false;  // See wire::Confirm.
-  State state = State::kCopy;
+  State state = State::kIdle;
   Fate fate = Fate::kExpired;
   uint16_t deliveries = 0;
   uint16_t max_deliveries = UINT16_MAX;
@@ -49,6 +50,7 @@ class Backlog {
   void add(ItemId id, const Item& item);
   void remove(ItemId id);
   Item* find(ItemId id);
+  void promote(ItemId standby);
 
   // Leases up to `count` of the oldest items to the request's claim.
   Picks pick(const wire::Take& request, uint32_t count, Time now, Duration lease);
@@ -90,6 +92,7 @@ class Backlog {
   void move(ItemId id, Item& item, Item::State state, Time held_until = {});
   void put_on_hold(ItemId id, Item& item, uint64_t claim, Time until);
   void release(ItemId id, Item& item);
+  void set_led(Item& item, bool led);
 
   absl::btree_map<ItemId, Item> items_;
   Places ready_;  // By arrival.

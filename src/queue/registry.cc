@@ -42,7 +42,8 @@ void Registry::observe(const wire::ItemKey& key, ItemId id, store::Object object
                          .step = key.step,
                          .arrived = has_map_ ? now : started_,
                          .led = head.self,
-                         .inherited = id.version < first_version(head.since)});
+                         .inherited = id.version < first_version(head.since),
+                         .standby = key.standby});
 }
 
 Heads Registry::adopt(const PartitionMap& map, const Member& self) {

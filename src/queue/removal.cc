@@ -4,29 +4,44 @@
 #include "replication/chain.h"
 
 namespace leasehold::queue {
+namespace {
 
-void remove_item(const cluster::Locked& at, const wire::Finish& request, Leave leave,
-                 std::optional<store::Room> room, cluster::Waiter waiter) {
-  cluster::Upload upload{.op = {.kind = cluster::Kind::kRemove,
+constexpr Duration kReceiptTime = std::chrono::hours(1);
+
+// It is never evicted, since it never has that many reads. Their number says what it is for.
+Retention retention_of(const Receipt& receipt) {
+  return {
+      .reads = wire::kMaxReads -
+               (receipt.standby ? 1 + position_of(*receipt.standby) % (wire::kMaxReads / 2) : 0),
+      .ttl = kReceiptTime};
+}
+
+}  // namespace
+
+bool Receipt::is(store::Object entry) const {
+  return !is_item(entry) && entry.counted() && entry.terms().reads == retention_of(*this).reads;
+}
+
+void submit(const cluster::Locked& at, const wire::Finish& request, std::optional<Receipt> receipt,
+            cluster::Waiter waiter) {
+  cluster::Upload upload{.op = {.kind = receipt ? cluster::Kind::kPut : cluster::Kind::kRemove,
                                 .term = request.term,
                                 .id = request.id,
                                 .floor = request.floor,
                                 .first_floor = request.first_floor,
                                 .key = std::string(request.key)},
                          .hash = hash_key(request.key),
-                         .waiter = std::move(waiter),
-                         .room = std::move(room)};
-  if (leave != Leave::kNothing) {
+                         .waiter = std::move(waiter)};
+  if (receipt) {
     LH_PROBE("queue.receipt");
-    upload.op.kind = cluster::Kind::kPut;
-    // It is never evicted, since it never has that many reads.
-    upload.op.retention = {.reads = wire::kMaxReads, .ttl = kReceiptTime};
-    upload.op.if_absent = leave == Leave::kAsItIs;
+    upload.op.retention = retention_of(*receipt);
+    upload.op.if_absent = receipt->if_absent;
+    upload.room = std::move(receipt->room);
   }
   replication::submit(at, std::move(upload));
 }
 
-wire::Finish own_removal(const cluster::Locked& at, std::string_view key) {
+wire::Finish own_request(const cluster::Locked& at, std::string_view key) {
   return {.term = at.role().term,
           .id = (hash_key(key) ^ at.shard.now().count()) | 1,
           .floor = at.partition.fence,

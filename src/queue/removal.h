@@ -2,7 +2,7 @@
 //
 // Invariant: every attempt to put an item is conditional on its key being absent. Until the writer
 // has confirmed that no attempt is left, the key therefore stays: the item is replaced by an empty
-// receipt, which lasts for kReceiptTime.
+// receipt, which lasts for an hour.
 #pragma once
 
 #include "cluster/types.h"
@@ -10,23 +10,24 @@
 
 namespace leasehold::queue {
 
-inline constexpr Duration kReceiptTime = std::chrono::hours(1);
-
-// An object under an item's key is the item if it is kept, and otherwise its receipt.
+// An object under an item's key is the item if it is kept, and otherwise a receipt.
 inline bool is_item(store::Object object) { return object.has(store::kKeep); }
 
-enum class Leave : uint8_t {
-  kNothing,
-  kReceipt,
-  kAsItIs,  // There is a receipt. Only a retry of the write that left it is answered kOk.
+struct Receipt {
+  // The hash of the key of the standby that has taken the item's place, if one has.
+  std::optional<uint64_t> standby;
+  bool if_absent = false;
+  std::optional<store::Room> room;  // It is empty, but can be had only with no shard locked.
+
+  bool is(store::Object entry) const;
 };
 
-// Nothing may be pending on the key, so the write meets the entry that the caller has seen. `room`
-// is empty room, for a receipt.
-void remove_item(const cluster::Locked& at, const wire::Finish& request, Leave leave,
-                 std::optional<store::Room> room, cluster::Waiter waiter);
+// Removes the key, or puts the receipt there. Nothing may be pending on it, so that the write meets
+// the entry that the caller has seen.
+void submit(const cluster::Locked& at, const wire::Finish& request, std::optional<Receipt> receipt,
+            cluster::Waiter waiter);
 
-// The request for a removal that the head makes by itself.
-wire::Finish own_removal(const cluster::Locked& at, std::string_view key);
+// For a write that the head makes by itself.
+wire::Finish own_request(const cluster::Locked& at, std::string_view key);
 
 }  // namespace leasehold::queue

@@ -20,7 +20,8 @@ void Service::observe(store::Options& options) {
     const std::optional<wire::ItemKey> key = wire::ItemKey::parse(object.key());
     if (!key) return;
     const ItemId id{shard.partition_of(hash_key(object.key())), object.version()};
-    key->standby ? standbys_.observe(id, object, live) : registry_.observe(*key, id, object, live);
+    registry_.observe(*key, id, object, live);
+    if (key->standby) standbys_.observe(id, object, live);
   };
 }
 
@@ -49,8 +50,8 @@ void Service::send_messages(Context& context) {
 }
 
 void Service::on_peer_reply(Context& /*context*/, const wire::Header& header,
-                            const wire::Outcome& outcome) {
-  standbys_.on_reply(header, outcome);
+                            const wire::Outcome& /*outcome*/) {
+  standbys_.on_reply(header);
 }
 
 Duration Service::lease_time() const {
@@ -58,17 +59,12 @@ Duration Service::lease_time() const {
   return timing.ttl + timing.skew / 2;
 }
 
-std::map<std::string, QueueStats, std::less<>> Service::stats() {
-  auto by_name = registry_.stats();
-  for (const auto& [name, stats] : standbys_.stats()) by_name[name] += stats;
-  return by_name;
-}
-
 bool Service::serve(Context& context, const wire::Frame& frame, wire::Role role, Waiter waiter) {
   const wire::Type type = frame.header.type;
   if (role == wire::Role::kPeer) {
     Waiter none;
-    return (type == wire::QueueNotice::kType && handle<wire::QueueNotice>(context, frame, none)) ||
+    return (type == wire::Supersede::kType && handle<wire::Supersede>(context, frame, waiter)) ||
+           (type == wire::QueueNotice::kType && handle<wire::QueueNotice>(context, frame, none)) ||
            (type == wire::Hold::kType && handle<wire::Hold>(context, frame, none));
   }
   return (type == wire::Finish::kType && handle<wire::Finish>(context, frame, waiter)) ||
@@ -160,7 +156,7 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
     const store::Object object = servable(at, stale);
     if (!object) continue;
     const std::string key(object.key());
-    remove(context, own_removal(at, key), Item::Fate::kDropped, {});
+    remove(context, own_request(at, key), Item::Fate::kDropped, {});
   }
   context.guard.unlock();
   delivery.again = !withheld.empty() || !picks.stale.empty();
@@ -189,43 +185,65 @@ void Service::on(Context& /*context*/, const wire::Hold& request, Waiter& waiter
 
 void Service::on(Context& context, const wire::Finish& request, Waiter& waiter) {
   const std::optional<wire::ItemKey> key = wire::ItemKey::parse(request.key);
-  if (!key || key->standby || !check_key(request.key).ok())
+  if (!key || !check_key(request.key).ok())
     return waiter.reply(Status::kInvalid, 0, "that is not the key of an item");
   remove(context, request, Item::Fate::kDone, std::move(waiter));
 }
 
 // Nothing means not yet.
-std::optional<Leave> Service::what_to_leave(const Locked& at, const Key& key, Item::Fate fate) {
+std::optional<Service::Leave> Service::what_to_leave(const Locked& at, const Key& key,
+                                                     Item::Fate fate) {
   if (at.pending_for(key) != nullptr) return std::nullopt;
   const store::Object entry = at.find(key);
   if (!entry && at.role().incomplete()) return std::nullopt;
   if (!at.shard.readable(entry)) return Leave::kNothing;
-  if (!is_item(entry)) return Leave::kAsItIs;
+  if (!is_item(entry)) return Leave::kWhatIsThere;
   std::optional<Leave> leave;
-  registry_.with(wire::ItemKey::parse(key.text)->queue, [&](Queue& queue, Time now) {
+  const wire::ItemKey parsed = *wire::ItemKey::parse(key.text);
+  registry_.with(parsed.queue, [&](Queue& queue, Time now) {
     Item* item = queue.backlog.find({at.id, entry.version()});
-    if (item == nullptr ||
-        (!item->confirmed && !item->inherited && now - item->arrived < kConfirmTime))
-      return;
+    if (item == nullptr || item->standby) return;
+    const bool awaits_word = !parsed.standby && !item->confirmed && !item->inherited;
+    if (awaits_word && now - item->arrived < kConfirmTime) return;
     item->fate = fate;
     leave = item->confirmed ? Leave::kNothing : Leave::kReceipt;
   });
   return leave;
 }
 
+Receipt Service::new_receipt(Context& context) {
+  context.guard.unlock();
+  return {.room = engine_->replica.store().reserve(0, context.evictor)};
+}
+
+// Where a receipt is already, only a retry of the write that left it is answered kOk.
 void Service::remove(Context& context, const wire::Finish& request, Item::Fate fate,
                      Waiter waiter) {
   const Key key(request.key);
-  for (std::optional<store::Room> room;;) {
+  for (std::optional<Receipt> receipt;; receipt = new_receipt(context)) {
     const Locked at = engine_->replica.lock(context, key);
     const std::optional<Leave> leave = what_to_leave(at, key, fate);
     if (!leave) return waiter.reply(Status::kBusy, 0, "a write of the item is not settled yet");
-    if (leave == Leave::kNothing || room)
-      return remove_item(at, request, *leave, std::move(room), std::move(waiter));
-    context.guard.unlock();
-    room = engine_->replica.store().reserve(0, context.evictor);
-    LH_CHECK(room.has_value());
+    if (leave == Leave::kNothing) return submit(at, request, {}, std::move(waiter));
+    if (!receipt) continue;
+    receipt->if_absent = leave == Leave::kWhatIsThere;
+    return submit(at, request, std::move(receipt), std::move(waiter));
   }
+}
+
+// A receipt that names this standby already is written again, which shows that it is on every copy.
+void Service::on(Context& context, const wire::Supersede& request, Waiter& waiter) {
+  if (!check_key(request.key).ok()) return waiter.reply(Status::kInvalid);
+  const Key key(request.key);
+  Receipt receipt = new_receipt(context);
+  receipt.standby = request.standby;
+  const Locked at = engine_->replica.lock(context, key);
+  if (at.pending_for(key) != nullptr) return waiter.reply(Status::kBusy);
+  const store::Object entry = at.find(key);
+  receipt.if_absent = !(at.shard.readable(entry) && receipt.is(entry));
+  wire::Finish write = own_request(at, request.key);
+  write.term = request.term;
+  submit(at, write, std::move(receipt), std::move(waiter));
 }
 
 void Service::on(Context& /*context*/, const wire::Confirm& request, Waiter& waiter) {
@@ -247,9 +265,7 @@ void Service::on(Context& /*context*/, const wire::Admit& request, Waiter& waite
 }
 
 void Service::on(Context& /*context*/, const wire::Inspect& request, Waiter& waiter) {
-  QueueStats stats = registry_.stats(request.queue);
-  stats += standbys_.stats()[std::string(request.queue)];
-  waiter.reply(Status::kOk, 0, wire::encode(stats));
+  waiter.reply(Status::kOk, 0, wire::encode(registry_.stats(request.queue)));
 }
 
 void Service::on(Context& /*context*/, const wire::QueueNotice& notice, Waiter& waiter) {

@@ -5,7 +5,7 @@
 // items are ready, who holds the others, and who waits.
 #pragma once
 
-#include "queue/registry.h"
+#include "queue/removal.h"
 #include "queue/standbys.h"
 
 namespace leasehold::queue {
@@ -25,7 +25,7 @@ class Service final : public cluster::QueueService {
   void on_peer_reply(cluster::Context& context, const wire::Header& header,
                      const wire::Outcome& outcome) override;
 
-  std::map<std::string, QueueStats, std::less<>> stats();
+  std::map<std::string, QueueStats, std::less<>> stats() { return registry_.stats(); }
 
  private:
   using Context = cluster::Context;
@@ -41,19 +41,22 @@ class Service final : public cluster::QueueService {
   void on(Context& context, const wire::Confirm& request, Waiter& waiter);
   void on(Context& context, const wire::Admit& request, Waiter& waiter);
   void on(Context& context, const wire::Inspect& request, Waiter& waiter);
+  void on(Context& context, const wire::Supersede& request, Waiter& waiter);
   void on(Context& context, const wire::QueueNotice& notice, Waiter& waiter);
 
   void deliver(Context& context, const wire::Take& request, const Backlog::Picks& picks,
                wire::Delivery& delivery);
   store::Object servable(const cluster::Locked& at, const Backlog::Picked& picked);
   void remove(Context& context, const wire::Finish& request, Item::Fate fate, Waiter waiter);
+  enum class Leave : uint8_t { kNothing, kReceipt, kWhatIsThere };
   std::optional<Leave> what_to_leave(const cluster::Locked& at, const Key& key, Item::Fate fate);
+  Receipt new_receipt(Context& context);
   void send_messages(Context& context);
   // Half of the skew bound covers the clocks, and the rest is left for noticing.
   Duration lease_time() const;
 
   Registry registry_;
-  Standbys standbys_;
+  Standbys standbys_{registry_};
   ForwardTime clock_;  // Only tick() reads it.
   cluster::Engine* engine_ = nullptr;
 };

@@ -1,24 +1,23 @@
 #include "queue/standbys.h"
 
 #include "base/probe.h"
+#include "queue/removal.h"
 
 namespace leasehold::queue {
 namespace {
 
 using wire::Status;
 
-constexpr Duration kAnswerTime = 2s;
-constexpr Duration kRetryAfter = 100ms;
-constexpr uint64_t kSlowestBytesPerMs = 10'000;
-constexpr uint64_t kBytesInATick = 16 * kMiB;
-constexpr size_t kAttemptsInATick = 1024;
+constexpr Duration kAnswerTime = 1s;
+constexpr Duration kRetryAfter = 50ms;
+constexpr size_t kStepsInATick = 1024;
 
 }  // namespace
 
-void Standbys::observe(wire::ItemId id, store::Object object, bool live) {
+void Standbys::observe(ItemId id, store::Object object, bool live) {
   const Lock lock(mutex_);
   if (live) {
-    standbys_[id] = {std::string(object.key()), object.size()};
+    standbys_[id] = {std::string(object.key())};
   } else if (const auto gone = standbys_.extract(id)) {
     requests_.erase(gone.mapped().request);
   }
@@ -29,97 +28,66 @@ void Standbys::adopt(const Heads& heads) {
   heads_ = heads;
 }
 
-std::vector<Standbys::Attempt> Standbys::due_attempts(const cluster::Replica& replica, Time now) {
+std::vector<Standbys::Step> Standbys::due_steps(const cluster::Replica& replica, Time now) {
   const Lock lock(mutex_);
   now_ = now;
-  std::vector<Attempt> attempts;
-  uint64_t bytes = 0;
+  std::vector<Step> steps;
   for (auto& [id, standby] : standbys_) {
-    if (bytes >= kBytesInATick || attempts.size() == kAttemptsInATick) break;
+    if (steps.size() == kStepsInATick) break;
     if (!heads_.of(id.partition).self) continue;
-    const Heads::Head& head =
+    const Heads::Head& decider =
         heads_.of(replica.partition_of(hash_key(wire::item_key_of(standby.key))));
-    if (standby.copied ? now < standby.due
-                       : !head.up || (now < standby.due && head.term == standby.term))
-      continue;
+    const bool due = now >= standby.due || decider.term != standby.term;
+    if (!due || !(decider.up || standby.needless)) continue;
     requests_.erase(std::exchange(standby.request, 0));
-    standby.due = now + kRetryAfter;
-    if (!standby.copied) {
+    standby.term = decider.term;
+    standby.due = now + (standby.needless ? kRetryAfter : kAnswerTime);
+    if (!standby.needless) {
       standby.request = cluster::QueueService::kFirstId | sent_++;
       requests_[standby.request] = id;
-      standby.term = head.term;
-      standby.due = now + kAnswerTime + standby.size / kSlowestBytesPerMs * 1ms;
-      bytes += standby.size;
     }
-    attempts.push_back({id, standby, head});
-    standby.floor = 0;
+    steps.push_back({id, standby, decider.node});
   }
-  return attempts;
+  return steps;
 }
 
+// Only a standby that is sure to last may be named, since the others are then removed.
 void Standbys::tick(cluster::Engine& engine, cluster::Context& context, Time now) {
-  for (const Attempt& attempt : due_attempts(engine.replica, now)) {
-    const Key key(attempt.standby.key);
-    const cluster::Locked at = engine.replica.lock(context, attempt.id.partition);
-    const store::Object value = at.shard.find(key);
-    if (!at.shard.readable(value) || at.pending_for(key) != nullptr) continue;
-    if (attempt.standby.copied) {
-      remove_item(at, own_removal(at, key.text), Leave::kNothing, {}, {});
-    } else if (engine.reads.contains(context, {key.text}).status == Status::kOk) {
-      send(engine, at, value, attempt);
+  for (const Step& step : due_steps(engine.replica, now)) {
+    const Key key(step.standby.key);
+    const cluster::Locked at = engine.replica.lock(context, step.id.partition);
+    if (!at.shard.readable(at.shard.find(key)) || at.pending_for(key) != nullptr) continue;
+    if (step.standby.needless) {
+      submit(at, own_request(at, key.text), {}, {});
+      continue;
     }
+    const std::shared_ptr<cluster::Peer> peer = engine.replica.peer(step.decider);
+    if (!peer || engine.reads.contains(context, {key.text}).status != Status::kOk) continue;
+    const std::string item = wire::item_key_of(key.text);
+    std::string frame;
+    wire::append_request(frame, step.standby.request,
+                         wire::Supersede{step.standby.term, item, key.hash});
+    context.links.send(peer, cluster::Traffic::kLive, frame);
   }
 }
 
-// The bytes are not pinned. Should they be freed on the way, they fail their digest.
-void Standbys::send(cluster::Engine& engine, const cluster::Locked& at, store::Object value,
-                    const Attempt& attempt) {
-  const std::shared_ptr<cluster::Peer> peer = engine.replica.peer(attempt.head.node);
-  if (!peer) return;
-  const Version floor = attempt.standby.floor;
-  const std::string key = wire::item_key_of(value.key());
-  wire::Put write{.term = attempt.head.term,
-                  .id = own_removal(at, value.key()).id,
-                  .floor = floor != 0 ? floor : first_version(attempt.head.term) + peer->ticks,
-                  .key = key,
-                  .size = value.size(),
-                  .retention = {.keep = true},
-                  .if_absent = true};
-  if (value.has(store::kHasTerms) && value.terms().deadline != 0)
-    write.retention.ttl = Time(int64_t{value.terms().deadline}) - at.shard.now();
-  wire::Grant place;
-  cluster::describe_for_reader(at.shard, value, place);
-  std::vector<Bytes> parts;
-  for (const Extent& extent : place.extents)
-    parts.emplace_back(engine.replica.store().base() + extent.offset, extent.length);
-  std::string frame;
-  wire::append_request(frame, attempt.standby.request, write);
-  at.context.links.send(peer, cluster::Traffic::kBulk, frame, parts,
-                        wire::encode(digest_of(value.checksums())));
-}
-
-void Standbys::on_reply(const wire::Header& header, const wire::Outcome& outcome) {
+void Standbys::on_reply(const wire::Header& header) {
   const Lock lock(mutex_);
   const auto request = requests_.extract(header.id);
   if (!request) return;
-  Standby& standby = standbys_.at(request.mapped());
+  const auto entry = standbys_.find(request.mapped());
+  auto& [id, standby] = *entry;
   standby.request = 0;
-  if (header.status == Status::kOk) LH_PROBE("queue.standby_became_the_item");
-  if (header.status == Status::kExists) LH_PROBE("queue.standby_not_needed");
-  standby.copied = header.status == Status::kOk || header.status == Status::kExists;
-  if (header.status == Status::kStale) standby.floor = outcome.version;
-  standby.due = now_ + (standby.copied || header.status == Status::kStale ? 0s : kRetryAfter);
-}
-
-std::map<std::string, QueueStats, std::less<>> Standbys::stats() const {
-  const Lock lock(mutex_);
-  std::map<std::string, QueueStats, std::less<>> by_queue;
-  for (const auto& [id, standby] : standbys_) {
-    if (!heads_.of(id.partition).self) continue;
-    by_queue[std::string(wire::ItemKey::parse(standby.key)->queue)] +=
-        {.standbys = 1, .bytes = standby.size};
+  if (header.status == Status::kOk) {
+    LH_PROBE("queue.standby_became_the_item");
+    registry_.with(wire::ItemKey::parse(standby.key)->queue,
+                   [&, id = id](Registry::Queue& queue, Time) { queue.backlog.promote(id); });
+    standbys_.erase(entry);
+    return;
   }
-  return by_queue;
+  standby.needless = header.status == Status::kExists;
+  if (standby.needless) LH_PROBE("queue.standby_not_needed");
+  standby.due = now_ + (standby.needless ? 0s : kRetryAfter);
 }
 
 }  // namespace leasehold::queue

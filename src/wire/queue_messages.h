@@ -122,6 +122,16 @@ struct Inspect {
   LH_FIELDS(m.queue)
 };
 
+// Between nodes, to the head of an item's key: whether that standby counts as the item. kOk says
+// that it does, now and whenever it is asked again, and kExists that it never will.
+struct Supersede {
+  static constexpr Type kType{71};
+  Term term = 0;
+  std::string_view key;
+  uint64_t standby = 0;  // The hash of its key.
+  LH_FIELDS(m.term, m.key, m.standby)
+};
+
 // Between nodes, with no reply.
 struct QueueNotice {
   static constexpr Type kType{70};

@@ -1,0 +1,235 @@
+// The promises of a work queue, on one node.
+#include <future>
+#include <thread>
+
+#include "support/queues.h"
+
+namespace leasehold::support {
+namespace {
+
+class WorkQueue : public NodeTest {
+ protected:
+  Queue queue(const QueueOptions& options = {}) const {
+    return must(client_->queue("job/rollouts", options));
+  }
+  Texts peek(const TakeOptions& options = {}) const {
+    return values_of(must(queue().take(5000, options)));
+  }
+  QueueStats stats() const { return must(queue().stats()); }
+};
+ON_BOTH_TRANSPORTS(WorkQueue);
+
+TEST_P(WorkQueue, GivesItemsInOrderUntilTheyAreDone) {
+  start();
+  Texts values = numbered_texts("item", 2500);
+  values[1] = "";
+  values[2] = std::string(300'000, 'x');
+  for (size_t i = 0; i < 10; ++i) must(queue().put({as_bytes(values[i])}));
+  put_all(queue(), {values.begin() + 10, values.end()});
+
+  Batch first = must(queue().take(3));
+  Batch rest = must(queue().take(5000));
+  EXPECT_EQ(values_of(first), Texts(values.begin(), values.begin() + 3));
+  EXPECT_EQ(values_of(rest), Texts(values.begin() + 3, values.end()));
+  EXPECT_FALSE(first.items()[0].redelivered);
+  EXPECT_EQ(peek(), Texts());
+  EXPECT_EQ(finish(first).size() + finish(rest).size(), values.size());
+  EXPECT_EQ(finish(first), Texts());
+  EXPECT_EQ(stat("objects"), 0);
+  EXPECT_EQ(stats().done, values.size());
+}
+
+TEST_P(WorkQueue, HandsBackWhatIsNotDoneAndSaysSo) {
+  start();
+  put_all(queue(), {"a", "b", "c"});
+  must(queue().take(3)).hand_back_unread();
+  {
+    Batch batch = must(queue().take(3));
+    EXPECT_FALSE(batch.items()[0].redelivered);
+    EXPECT_TRUE(must(batch.done(std::vector<size_t>{1})[0]));
+  }
+  Batch again = must(queue().take(3));
+  EXPECT_EQ(values_of(again), (Texts{"a", "c"}));
+  EXPECT_TRUE(again.items()[0].redelivered);
+  again.hand_back();
+  EXPECT_EQ(error_code(again.done()[0]), Errc::kLeaseInvalid);
+}
+
+TEST_P(WorkQueue, TakersAtOnceShareTheItems) {
+  start();
+  const Texts values = numbered_texts("item", 2000);
+  put_all(queue(), values);
+  const auto drain = [&] {
+    Texts got;
+    const Queue own = must(connect().queue("job/rollouts"));
+    for (Batch batch = must(own.take(7)); !batch.items().empty(); batch = must(own.take(7))) {
+      EXPECT_EQ(finish(batch), values_of(batch));
+      for (std::string& value : values_of(batch)) got.push_back(std::move(value));
+    }
+    return got;
+  };
+  auto other = std::async(std::launch::async, drain);
+  Texts got = drain();
+  for (std::string& value : other.get()) got.push_back(std::move(value));
+  EXPECT_EQ(sorted(got), sorted(values));
+}
+
+TEST_P(WorkQueue, ALiveTakerKeepsItsItemsAndACrashedOneDoesNot) {
+  start({"--lease-ttl", "1s"});
+  put_all(queue(), {"kept", "lost"});
+  Batch live = must(queue().take(1));
+  must(queue().take(1)).abandon();
+  Batch returned = take_exactly(queue(), 1);
+  EXPECT_EQ(values_of(returned), Texts{"lost"});
+  EXPECT_TRUE(returned.items()[0].redelivered);
+  EXPECT_EQ(peek({.wait = 2s}), Texts());
+  EXPECT_EQ(finish(live), Texts{"kept"});
+}
+
+TEST_P(WorkQueue, IsNeverEvictedAndMakesWritersWaitForDone) {
+  start();
+  const std::string large(kMost, 'x');
+  put_all(queue(), {"small"});
+  flood();
+  must(queue().put({as_bytes(large)}));
+  EXPECT_EQ(error_code(queue().put({as_bytes(large)})), Errc::kFull);
+  auto writer = std::async(std::launch::async,
+                           [&] { return queue().put({as_bytes(large)}, {.wait = kPatience}); });
+  ASSERT_TRUE(stat_becomes("room_waiters", 1));
+  Batch batch = must(queue().take(5));
+  EXPECT_EQ(finish(batch), (Texts{"small", large}));
+  EXPECT_EQ(error_text(writer.get()), "no error");
+}
+
+TEST_P(WorkQueue, StaysWithinItsLimitAndLeavesRoomForOthers) {
+  start();
+  const Queue limited = queue({.limit = 10 * kKiB});
+  const std::string value(kKiB, 'x');
+  put_all(limited, Texts(10, value));
+  EXPECT_CONTAINS(error_text(limited.put({as_bytes(value)})), "at its limit");
+  EXPECT_EQ(error_code(limited.put({as_bytes(std::string(kMiB, 'x'))})), Errc::kInvalidArgument);
+  auto writer = std::async(std::launch::async,
+                           [&] { return limited.put({as_bytes(value)}, {.wait = kPatience}); });
+  EXPECT_EQ(writer.wait_for(100ms), std::future_status::timeout);
+  EXPECT_TRUE(fits(kMost));
+  Batch batch = must(limited.take(1));
+  finish(batch);
+  EXPECT_EQ(error_text(writer.get()), "no error");
+  EXPECT_EQ(stats().bytes, 10 * kKiB);
+}
+
+TEST_P(WorkQueue, DropsWhatIsStaleOrExpiredAndCountsIt) {
+  start();
+  must(queue().put({as_bytes("brief")}, {.ttl = 1ms}));
+  put_all(queue(), numbered_texts("old", 1500), 39);
+  put_all(queue(), {"fresh"}, 40);
+  put_all(queue(), {"no step"});
+  ASSERT_TRUE(eventually([&] { return stats().expired == 1; }));
+  Batch batch = must(queue().take(5, {.min_step = 40}));
+  EXPECT_EQ(values_of(batch), (Texts{"fresh", "no step"}));
+  EXPECT_EQ(batch.items()[0].step, 40);
+  EXPECT_EQ(stats().dropped, 1500);
+  EXPECT_EQ(stat("objects"), 2);
+}
+
+TEST_P(WorkQueue, SetsAsideAnItemThatKeepsFailingButNotItsNeighbours) {
+  start();
+  const Queue strict = queue({.max_deliveries = 4});
+  put_all(strict, {"a", "poison", "b"});
+  Texts finished;
+  int failures = 0;
+  for (;;) {
+    Batch batch = must(strict.take(10));
+    if (batch.items().empty()) break;
+    if (std::ranges::count(values_of(batch), "poison") > 0) {
+      ++failures;
+    } else {
+      finished.push_back(finish(batch).at(0));
+    }
+  }
+  EXPECT_EQ(failures, 4);
+  EXPECT_EQ(finished, (Texts{"a", "b"}));
+  EXPECT_EQ(peek({.set_aside = true}), Texts{"poison"});
+  EXPECT_EQ(stats().set_aside, 1);
+}
+
+TEST_P(WorkQueue, WaitingTakersAreServedInTurn) {
+  start();
+  std::vector<std::future<Texts>> takers;
+  for (uint64_t waiting = 1; waiting <= 3; ++waiting) {
+    takers.push_back(std::async(std::launch::async, [&] {
+      Batch batch = take_exactly(queue(), 1);
+      return finish(batch);
+    }));
+    ASSERT_TRUE(eventually([&] { return stats().takers == waiting; }));
+  }
+  for (size_t i = 0; i < takers.size(); ++i) {
+    put_all(queue(), {numbered("item", i)});
+    EXPECT_EQ(takers[i].get(), Texts{numbered("item", i)});
+  }
+}
+
+TEST_P(WorkQueue, AnInterruptedTakeHandsBackWhatItHad) {
+  start();
+  put_all(queue(), {"a"});
+  const Client client = connect({.interrupted = [&] { return stats().takers == 1; }});
+  const Queue own = must(client.queue("job/rollouts"));
+  EXPECT_EQ(error_code(own.take(2, {.wait = kPatience, .at_least = 2})), Errc::kInterrupted);
+  EXPECT_FALSE(take_exactly(queue(), 1).items()[0].redelivered);
+  EXPECT_TRUE(eventually([&] { return stats().takers == 0; }));
+}
+
+TEST_P(WorkQueue, OutlivesItsNodeAndOnlyOneDoneSucceeds) {
+  start_durable();
+  const Texts values = numbered_texts("item", 20);
+  put_all(queue(), {values.begin(), values.begin() + 10});
+  std::this_thread::sleep_for(100ms);  // A restart keeps the order only to a tick of the node's.
+  put_all(queue(), {values.begin() + 10, values.end()});
+  Batch before = must(queue().take(10));
+  node_->kill();
+  node_->restart();
+  Batch after = take_exactly(queue(), 20);
+  EXPECT_EQ(values_of(after), values);
+  EXPECT_TRUE(after.items()[0].redelivered);
+  EXPECT_EQ(finish(before), Texts(values.begin(), values.begin() + 10));
+  EXPECT_EQ(finish(after), Texts(values.begin() + 10, values.end()));
+  EXPECT_EQ(stat("payload_bytes"), 0);
+}
+
+TEST_P(WorkQueue, GoesWithItsPrefixAndNoOtherQueueDoes) {
+  start();
+  const Queue nested = must(client_->queue("job/rollouts/hard"));
+  put_all(queue(), {"a"});
+  put_all(nested, {"b"});
+  must(queue().clear());
+  EXPECT_EQ(peek(), Texts());
+  EXPECT_EQ(values_of(must(nested.take(1))), Texts{"b"});
+  EXPECT_EQ(must(client_->remove_prefix("job/")), 1);
+  EXPECT_EQ(must(nested.stats()).ready, 0);
+}
+
+TEST_P(WorkQueue, AForkedChildHoldsNothingOfItsParents) {
+  start();
+  put_all(queue(), {"parent's", "child's"});
+  std::optional<Batch> batch = must(queue().take(1));
+  EXPECT_TRUE(in_child_process([&] {
+    const bool refused = error_code(batch->done()[0]) == Errc::kLeaseInvalid;
+    batch.reset();
+    return refused && peek() == Texts{"child's"};
+  }));
+  EXPECT_EQ(finish(*batch), Texts{"parent's"});
+}
+
+TEST_P(WorkQueue, RefusesBadArguments) {
+  start();
+  EXPECT_EQ(error_code(client_->queue("")), Errc::kInvalidArgument);
+  EXPECT_EQ(error_code(client_->queue("q", {.max_deliveries = 0})), Errc::kInvalidArgument);
+  EXPECT_EQ(error_code(queue().take(0)), Errc::kInvalidArgument);
+  EXPECT_EQ(error_code(queue().take(1, {.at_least = 2})), Errc::kInvalidArgument);
+  EXPECT_EQ(error_code(queue().take(1, {.wait = -1s})), Errc::kInvalidArgument);
+  EXPECT_EQ(error_code(queue().put({}, {.ttl = -1s})), Errc::kInvalidArgument);
+  EXPECT_CONTAINS(error_text(queue().put({as_bytes(std::string(2 * kMemory, 'x'))})), "larger");
+}
+
+}  // namespace
+}  // namespace leasehold::support
