@@ -21,8 +21,9 @@ constexpr uint64_t kInlineForEachNode = 256 * kKiB;
 
 // A value inside the grant costs copies. It saves a fetch and a release, whose packets are shared
 // by all that one node has of the batch. So the thinner a batch is spread, the more goes inline.
-uint32_t inline_limit(size_t items, size_t nodes) {
-  return std::clamp<uint64_t>(kInlineForEachNode * nodes / items, kAlwaysInline, wire::kMaxInline);
+uint32_t inline_limit(size_t items) {
+  static const uint64_t each = atoi(getenv("LH_INLINE") ?: "256") * kKiB;
+  return std::clamp<uint64_t>(each / items, kAlwaysInline, wire::kMaxInline);
 }
 
 // Of a copy, as the one to ask.
@@ -35,21 +36,19 @@ class Lookups final : public Conversation {
 
   // Gives whether any item is left, and sets `stuck` unless all of those have a new copy to ask.
   bool attempt(const Routes& routes, bool& stuck) {
-    Round round(call_, *this);
     asked_at_ = answered_at_ = boot_time();
     stuck_ = false;
-    inline_limit_ = inline_limit(items_.size(), routes.endpoints.size());
     for (size_t i = 0; i < items_.size(); ++i) {
-      if (!items_[i].done) route(routes, i, round);
+      if (!items_[i].done) route(routes, i);
     }
-    round.run();
+    round_.run();
     if (answered_at_ > asked_at_) call_.core().copies.note_round(answered_at_ - asked_at_);
     stuck = stuck_;
     return std::any_of(items_.begin(), items_.end(), [](const Found& item) { return !item.done; });
   }
 
  private:
-  void route(const Routes& routes, size_t i, Round& round) {
+  void route(const Routes& routes, size_t i) {
     Found& item = items_[i];
     const PartitionId id = routes.map.partition_of(item.hash);
     const leasehold::Partition& partition = routes.partition(id);
@@ -84,11 +83,12 @@ class Lookups final : public Conversation {
       item.lacking = 0;
       return call_.note({Errc::kUnavailable, "a copy that may hold the key is down"});
     }
-    round.add(*routes.endpoints[partition.chain[item.asked].member], i,
-              candidates == 1 ? kNever
-              : best == kSuspect ? kLastPatience
-              : sound > 1 && best != kCounting ? std::min(kPatience, call_.core().copies.hedge_after())
-                              : kPatience);
+    round_.add(*routes.endpoints[partition.chain[item.asked].member], i,
+               candidates == 1    ? kNever
+               : best == kSuspect ? kLastPatience
+               : sound > 1 && best != kCounting
+                   ? std::min(kPatience, call_.core().copies.hedge_after())
+                   : kPatience);
   }
 
   Merit merit_of(const Routes& routes, size_t member, const Found& item) const {
@@ -113,7 +113,8 @@ class Lookups final : public Conversation {
     } else if (want_ == Want::kPresence) {
       wire::append_request(lane.out.text(), id, wire::Contains{key, search});
     } else {
-      const uint32_t limit = want_ == Want::kLease || lane.segment ? 0 : inline_limit_;
+      const uint32_t limit =
+          want_ == Want::kLease || lane.segment ? 0 : inline_limit(round_.company());
       wire::append_request(
           lane.out.text(), id,
           wire::Lookup{key, limit, want_ == Want::kValue && call_.core().options.release, 0,
@@ -183,9 +184,9 @@ class Lookups final : public Conversation {
   std::span<Found> items_;
   Want want_;
   absl::InlinedVector<uint32_t, 4> needed_;  // For each item, a bit for each copy.
+  Round round_{call_, *this};
   Time asked_at_{0};
   Time answered_at_{0};
-  uint32_t inline_limit_ = 0;
   bool stuck_ = false;
 };
 
@@ -273,7 +274,8 @@ Result<> watch(Call& call, Keys keys, std::span<const Found> items, Time until) 
   Round round(call, watches);
   for (const Found& item : items) {
     // The head is the last to publish, so once it has the key, every copy does.
-    const std::vector<Copy>& chain = (*routes)->partition((*routes)->map.partition_of(item.hash)).chain;
+    const std::vector<Copy>& chain =
+        (*routes)->partition((*routes)->map.partition_of(item.hash)).chain;
     watches.failed |= chain.empty();
     if (!chain.empty())
       round.add(*(*routes)->endpoints[chain[0].member], item.index, watches.wait + kPatience);

@@ -5,8 +5,10 @@
 namespace leasehold::client {
 namespace {
 
-// With fewer nodes than this, the agent would add more wake-ups than it saves.
-const size_t kWorthTheAgent = atoi(getenv("LH_MIN") ?: "3");
+// The agent pays where a batch is spread thinly. For one node it would only add two hops, and this
+// many items share their packets already.
+const size_t kTooManyForAgent = atoi(getenv("LH_MAX") ?: "8");
+const size_t kWorthTheAgent = atoi(getenv("LH_MIN") ?: "2");
 
 }  // namespace
 
@@ -32,11 +34,12 @@ void Round::run() {
   if (exchanges_.empty()) return;
   absl::InlinedVector<Flow*, 8> flows;
   for (Exchange& exchange : exchanges_) {
- exchange.effect = conversation_.effect();
- exchange.parked = conversation_.parked();
- exchange.by_agent &= exchanges_.size() >= kWorthTheAgent;
- flows.push_back(&exchange);
-}
+    exchange.effect = conversation_.effect();
+    exchange.parked = conversation_.parked();
+    exchange.by_agent &=
+        exchanges_.size() >= kWorthTheAgent && exchange.items.size() < kTooManyForAgent;
+    flows.push_back(&exchange);
+  }
   drive(call_, flows);
   for (Exchange& exchange : exchanges_) exchange.report_failure();
   exchanges_.clear();
@@ -47,7 +50,8 @@ void Round::Exchange::report_failure() {
   round_->call_.note(*failure);
   for (size_t i = 0; i < items.size(); ++i) {
     if (!items[i].answered)
-      round_->conversation_.on_failure(items[i].number, *failure, i < emitted_ + (id_ != 0 ? 1 : 0));
+      round_->conversation_.on_failure(items[i].number, *failure,
+                                       i < emitted_ + (id_ != 0 ? 1 : 0));
   }
 }
 
@@ -56,6 +60,7 @@ std::optional<bool> Round::Exchange::advance(Time now) {
   if (!sending() || !connection.has_room() || !connection.take_turn(*this)) return false;
   if (emitted_ == 0 && id_ == 0) releases = lane->add_releases(true);
   while (sending() && !failure && (connection.has_room() || (id_ != 0 && connection.is_shared()))) {
+    round_->company_ = items.size();
     if (id_ == 0) id_ = connection.begin_request(*this, emitted_);
     if (!round_->conversation_.emit(items[emitted_].number, id_, *lane)) continue;
     connection.end_frames();

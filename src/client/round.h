@@ -42,6 +42,8 @@ class Round {
 
   void add(Endpoint& endpoint, size_t item, Duration patience = kNever);
   void run();
+  // How many items travel with the one that is being emitted.
+  size_t company() const { return company_; }
 
  private:
   class Exchange final : public Flow {
@@ -72,6 +74,7 @@ class Round {
   Call& call_;
   Conversation& conversation_;
   absl::InlinedVector<Exchange, 1> exchanges_;
+  size_t company_ = 0;
 };
 
 // Sends one frame, whatever its id, and gives the body of its kOk reply.

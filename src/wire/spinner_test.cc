@@ -32,30 +32,18 @@ TEST(Spinner, StopsPollingWhenTheClockGoesBack) {
   EXPECT_FALSE(spinner.spin(1h - 1s));
 }
 
-TEST(Courtesy, OutlastsOneLongAbsence) {
-  Courtesy courtesy;
-  for (int i = 0; i < 100; ++i) courtesy.note(1h, i == 50 ? Duration(1s) : 20us);
-  EXPECT_TRUE(courtesy.in_force(1h));
-}
-
-TEST(Courtesy, PausesWhenRareLongAbsencesTakeMostOfTheTime) {
-  Courtesy courtesy;
-  for (int i = 0; i < 300; ++i) courtesy.note(1h, i % 30 == 0 ? 10ms : 10us);
-  EXPECT_FALSE(courtesy.in_force(1h));
-}
-
-TEST(Courtesy, PausesBesideProgramsThatComputeForLongerEachTimeButNotForEver) {
-  Courtesy courtesy;
+TEST(Spinner, StopsPollingForLongerEachTimeThatAnotherThreadTakesTheCore) {
+  Spinner spinner;
   Time now = 1h;
-  std::vector<Duration> pauses;
-  while (pauses.size() < 7) {
-    for (int i = 0; i < 100 && courtesy.in_force(now); ++i) courtesy.note(now, 10ms);
-    const Time began = now;
-    EXPECT_TRUE(courtesy.in_force(now - 1min));
-    while (!courtesy.in_force(now) && now < began + 1min) now += 1ms;
-    pauses.push_back(now - began);
+  spinner.note_offer(now, 2us);
+  EXPECT_TRUE(spinner.spin(now));
+  for (const Duration pause : {1600us, 3200us, 6400us}) {
+    spinner.note_offer(now, 100us);
+    EXPECT_FALSE(spinner.spin(now + pause - 1us));
+    EXPECT_TRUE(spinner.spin(now += pause));
   }
-  EXPECT_EQ(pauses, (std::vector<Duration>{20ms, 80ms, 320ms, 1280ms, 5s, 5s, 5s}));
+  spinner.note_offer(now += 1s, 100us);
+  EXPECT_TRUE(spinner.spin(now + 1600us));
 }
 
 }  // namespace

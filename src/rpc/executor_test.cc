@@ -1,0 +1,81 @@
+#include "rpc/executor.h"
+
+#include <gtest/gtest.h>
+
+#include <latch>
+#include <set>
+
+namespace leasehold::rpc {
+namespace {
+
+TEST(Executor, RunsThousandsOfWaitingTasksOnOneThread) {
+  constexpr int kTasks = 2000;
+  std::set<std::thread::id> threads;
+  std::atomic<bool> go{false};
+  std::latch waiting(kTasks);
+  std::latch done(kTasks);
+  Executor executor;
+  std::vector<std::shared_ptr<Task>> tasks(kTasks);
+  for (std::shared_ptr<Task>& task : tasks) {
+    task = executor.start([&] {
+      threads.insert(std::this_thread::get_id());
+      waiting.count_down();
+      while (!go) Task::current()->park();
+      done.count_down();
+    });
+  }
+  waiting.wait();
+  EXPECT_FALSE(done.try_wait());
+  go = true;
+  for (const std::shared_ptr<Task>& task : tasks) task->unpark();
+  done.wait();
+  EXPECT_EQ(threads.size(), 1U);
+  EXPECT_EQ(Task::current(), nullptr);
+}
+
+TEST(Executor, WakesSleepersInTheOrderOfTheirTimes) {
+  std::vector<int> order;
+  std::latch done(3);
+  Executor executor;
+  const Time start = boot_time();
+  executor.start([&] {
+    for (const int ms : {30, 10, 20}) {
+      executor.start([&, ms] {
+        Task::current()->park(start + ms * 1ms);
+        EXPECT_GE(boot_time() - start, ms * 1ms);
+        order.push_back(ms);
+        done.count_down();
+      });
+    }
+  });
+  done.wait();
+  EXPECT_EQ(order, (std::vector{10, 20, 30}));
+}
+
+TEST(Executor, AnUnparkThatComesFirstIsNotLost) {
+  std::latch done(1);
+  Executor executor;
+  executor.start([&] {
+    Task::current()->unpark();
+    Task::current()->park();
+    done.count_down();
+  });
+  done.wait();
+  EXPECT_TRUE(done.try_wait());
+}
+
+TEST(Executor, InterruptsItsTasksWhenItStops) {
+  int ended = 0;
+  Executor executor;
+  for (int i = 0; i < 3; ++i) {
+    executor.start([&] {
+      while (!Task::current()->interrupted()) sleep(1h);
+      ++ended;
+    });
+  }
+  executor.stop();
+  EXPECT_EQ(ended, 3);
+}
+
+}  // namespace
+}  // namespace leasehold::rpc

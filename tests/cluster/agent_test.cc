@@ -1,0 +1,177 @@
+// Clients that share their host's agent, and what they do when it or a node fails.
+#include <fmt/core.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <future>
+
+#include "cluster.h"
+
+namespace leasehold::support {
+namespace {
+
+class HostAgent : public ClusterTest {
+ protected:
+  void start_agent(Arguments flags = {}) {
+    flags.insert(flags.begin(), {"leasehold", "agent", "--threads", "2"});
+    agent_.emplace(LEASEHOLD_COMMAND, flags);
+    ASSERT_TRUE(eventually([&] { return agent_->first_line() == "ready default"; }));
+  }
+  Client remote(Duration timeout = 10s) const {
+    return connect({.transport = Transport::kTcp, .timeout = timeout});
+  }
+
+  // So few for each node that they go by the agent.
+  struct Batch {
+    Batch(const std::string& name, size_t largest) {
+      for (size_t i = 0; i < 12; ++i) {
+        names.push_back(numbered(name, i));
+        values.push_back(test_value(std::hash<std::string>()(names[i]), i * i * largest / 121));
+      }
+      keys.assign(names.begin(), names.end());
+    }
+    void put(const Client& client, const PutOptions& options = {}) const {
+      std::vector<PutItem> items;
+      for (size_t i = 0; i < keys.size(); ++i)
+        items.push_back({keys[i], as_bytes(values[i]), options});
+      for (Maybe<Version>& stored : client.put_many(items)) must(std::move(stored));
+    }
+    size_t hits(const Client& client) const {
+      std::vector<Maybe<std::string>> read = client.get_many(keys);
+      size_t hits = 0;
+      for (size_t i = 0; i < keys.size(); ++i) {
+        const std::optional<std::string> value = must(std::move(read[i]));
+        EXPECT_TRUE(!value || value == values[i]) << keys[i];
+        hits += value ? 1 : 0;
+      }
+      return hits;
+    }
+
+    std::vector<std::string> names;
+    std::vector<std::string_view> keys;
+    std::vector<std::string> values;
+  };
+
+  static void relay(const Client& client, const std::string& name, size_t largest = 20'000) {
+    const Batch batch(name, largest);
+    batch.put(client, {{.reads = 1}});
+    EXPECT_EQ(batch.hits(client), batch.keys.size());
+  }
+
+  size_t agents_files() const {
+    return std::ranges::distance(
+        std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", agent_->pid())));
+  }
+  size_t connections(size_t node) const { return connections_to(nodes_[node]->address()).size(); }
+
+  std::optional<cli::Child> agent_;
+};
+
+TEST_F(HostAgent, CarriesManyClientsOnOneConnectionToEachNode) {
+  start(6, {"--memory", "64MiB", "--copies", "1"});
+  start_agent();
+  const size_t before = connections(1);
+  std::vector<std::future<Client>> clients(12);
+  for (size_t i = 0; i < clients.size(); ++i) {
+    clients[i] = std::async([&, i] {
+      Client client = must(Client::open(nodes_[0]->address(), {.transport = Transport::kTcp}));
+      for (int round = 0; round < 2; ++round) relay(client, fmt::format("{}/{}/", i, round), 4000);
+      return client;
+    });
+  }
+  for (const auto& client : clients) client.wait();
+  // A client on a busy machine may have found the agent slow to greet.
+  EXPECT_LT(connections(1), before + clients.size() / 2);
+  EXPECT_TRUE(eventually([&] { return total("payload_bytes") == 0; }));
+}
+
+TEST_F(HostAgent, RelaysValuesOfAnySizeAndAClientSeesItsOwnReads) {
+  start(4, {"--memory", "256MiB"});
+  start_agent();
+  const Client client = remote();
+  for (const size_t largest : {10, 70'000, 3'000'000}) {
+    const Batch batch("rollout", largest);
+    batch.put(client, {{.reads = 1}});
+    EXPECT_EQ(batch.hits(client), batch.keys.size());
+    EXPECT_EQ(must(client.get(batch.keys[7])), std::nullopt);
+    EXPECT_EQ(batch.hits(client), 0U);
+  }
+}
+
+TEST_F(HostAgent, IsNotMissedWhenItDiesStallsOrComesBack) {
+  start(4, {"--memory", "64MiB"});
+  std::atomic<int> rounds{0};
+  std::jthread load([&](const std::stop_token& stop) {
+    const Client client = remote();
+    while (!stop.stop_requested()) EXPECT_NO_THROW(relay(client, numbered("r", ++rounds) + "/"));
+  });
+  const auto more_rounds = [&] {
+    return eventually([&, until = rounds + 10] { return rounds >= until; });
+  };
+  for (const int signal : {SIGKILL, SIGSTOP}) {
+    start_agent();
+    const size_t idle = agents_files();
+    ASSERT_TRUE(eventually([&] { return agents_files() >= idle + 4; }));
+    ASSERT_TRUE(more_rounds());
+    kill(agent_->pid(), signal);
+    ASSERT_TRUE(more_rounds());
+    kill(agent_->pid(), SIGCONT);  // It now passes on puts that have been retried and consumed.
+    ASSERT_TRUE(more_rounds());
+    agent_.reset();
+  }
+  load = {};
+  EXPECT_TRUE(eventually([&] { return must(client_->list("r")).objects.empty(); }));
+}
+
+TEST_F(HostAgent, PassesOnTheLossAndReturnOfANode) {
+  durable_ = true;
+  start(4, {"--memory", "64MiB"});
+  start_agent();
+  const Client client = remote();
+  const Batch kept("kept", 5000);
+  kept.put(client, {{.keep = true}});
+  nodes_[2]->kill();
+  EXPECT_EQ(kept.hits(client), kept.keys.size());
+  relay(client, "without");
+  nodes_[2]->restart();
+  relay(client, "with");
+  const Frozen frozen(*nodes_[1]);
+  EXPECT_EQ(kept.hits(client), kept.keys.size());
+  relay(client, "frozen");
+}
+
+TEST_F(HostAgent, AStalledClientHoldsUpNoOther) {
+  start(4, {"--memory", "64MiB"});
+  start_agent();
+  const Batch large("large", 60'000);
+  large.put(remote());
+  const pid_t child = fork();
+  if (child == 0) {
+    for (const Client client = remote();;) large.hits(client);
+  }
+  for (int round = 0; round < 10; ++round) {
+    std::this_thread::sleep_for(5ms);
+    kill(child, SIGSTOP);
+    relay(remote(), numbered("round", round));
+    kill(child, SIGCONT);
+  }
+  kill(child, SIGKILL);
+  waitpid(child, nullptr, 0);
+  relay(remote(), "after");
+}
+
+TEST_F(HostAgent, OneWithAnotherSecretIsPassedOver) {
+  start(4, {"--memory", "64MiB"});
+  start_agent({"--secret-file", scratch_.write("secret", "not the secret of this cluster")});
+  relay(remote(), "direct");
+}
+
+TEST_F(HostAgent, ASecondOfTheSameNameIsRefused) {
+  start_agent();
+  cli::Child second(LEASEHOLD_COMMAND, {"leasehold", "agent"}, scratch_.path("log"));
+  ASSERT_TRUE(eventually([&] { return second.status().has_value(); }));
+  EXPECT_CONTAINS(scratch_.read("log"), "is it running already?");
+}
+
+}  // namespace
+}  // namespace leasehold::support

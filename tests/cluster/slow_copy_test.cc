@@ -1,0 +1,57 @@
+// Reads and batches while one node is slow or silent.
+#include "cluster.h"
+
+namespace leasehold::support {
+namespace {
+
+using SlowCopy = ClusterTest;
+
+// The node keeps its membership, so only the client's own choice of copy can spare it the wait.
+TEST_F(SlowCopy, IsPassedOverAndItsLateGrantsAreReleased) {
+  start(2, {"--lease-ttl", "1h"});
+  const Client client = connect({.transport = Transport::kTcp, .timeout = 900ms});
+  std::vector<std::string> names;
+  for (int i = 0; i < 64; ++i) put(names.emplace_back(numbered("key", i)), "value");
+  const std::vector<std::string_view> keys(names.begin(), names.end());
+  const auto lease_all = [&] {
+    for (Maybe<Lease>& lease : client.lease_many(keys)) EXPECT_TRUE(must(std::move(lease)));
+  };
+  for (int i = 0; i < 200; ++i) lease_all();
+  const uint64_t granted = stat(1, "grants");
+  const auto connections = connections_to(nodes_[1]->address());
+  {
+    const Swamped swamped(*nodes_[1]);
+    lease_all();
+  }
+  EXPECT_TRUE(eventually([&] { return stat(1, "grants") > granted; }));
+  EXPECT_TRUE(eventually([&] { return total("leased_bytes") == 0; }));
+  for (const std::string& each : connections)
+    EXPECT_TRUE(connections_to(nodes_[1]->address()).contains(each));
+}
+
+// A miss takes a second round, and a put on a new connection may too.
+TEST_F(SlowCopy, FailsOnlyItsOwnKeysOfABatch) {
+  start(3);
+  std::vector<std::string> names{key_on({0, 1}), key_on({0, 1}), key_on({2, 0}), key_on({1, 0})};
+  const std::vector<std::string_view> keys(names.begin(), names.end());
+  const std::string large = test_value(1, 200'000);
+  put(keys[0], large);
+  const Client client = connect({.transport = Transport::kTcp, .timeout = 1500ms});
+  must(client.contains(keys[0]));
+
+  const Swamped swamped(*nodes_[2]);
+  const auto read = client.get_many(keys);
+  EXPECT_TRUE(must(read[0]) == large);
+  EXPECT_EQ(must(read[1]), std::nullopt);
+  EXPECT_EQ(error_code(read[2]), Errc::kUnavailable);
+  EXPECT_EQ(must(read[3]), std::nullopt);
+
+  std::vector<PutItem> items;
+  for (const std::string_view key : keys) items.push_back({key, as_bytes("new")});
+  const auto stored = connect({.transport = Transport::kTcp, .timeout = 1500ms}).put_many(items);
+  for (size_t i = 0; i < items.size(); ++i)
+    EXPECT_EQ(error_code(stored[i]), i == 2 ? std::optional(Errc::kUnavailable) : std::nullopt);
+}
+
+}  // namespace
+}  // namespace leasehold::support
