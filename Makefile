@@ -77,6 +77,8 @@ asan tsan: test-packages ## Run the C++ tests under the sanitizers
 chaos: all ## Check the promises on a cluster under faults, for about ten minutes
 	@scripts/install-packages tests/chaos/packages.txt
 	.venv/bin/python -m tests.chaos run --leasehold build/leasehold
+	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short --nodes 4 --rounds 3 \
+	  --roles relay,counters --faults kill --repair-rate 512KiB --records build/chaos/counters
 
 chaos-short: test-setup
 	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short

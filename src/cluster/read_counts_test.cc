@@ -93,6 +93,17 @@ TEST_F(ReadCounts, ALeaseThatIsGrantedDuringAFillIsToldAgainAfterIt) {
   EXPECT_EQ(hinted_, (wire::Tally{1, 0}));
 }
 
+TEST_F(ReadCounts, AFillThatIsSentAgainBringsTheLeasesThatTheFirstMissed) {
+  adopt({2, {in_sync(1), joining(0, 2)}});
+  for (const int32_t leases : {0, 2}) {
+    write({.origin = Origin::kFill,
+           .retention = {.reads = 3},
+           .version = kVersion,
+           .tally = {leases}});
+    EXPECT_EQ(terms().granted, leases);
+  }
+}
+
 TEST_F(ReadCounts, ACopyThatLeavesSaysWhatIsSpent) {
   store_as_last_copy({.reads = 1});
   lease();

@@ -86,6 +86,17 @@ nlohmann::json describe(const Status& status) {
           {"lost_partitions", map.lost_partitions}};
 }
 
+nlohmann::json describe_placement(const PartitionMap& map) {
+  std::vector<std::string> members;
+  for (const Member& member : map.members) members.push_back(member.address);
+  std::vector<std::vector<uint16_t>> chains;
+  for (const Partition& partition : map.partitions) {
+    std::vector<uint16_t>& chain = chains.emplace_back();
+    for (const Copy& copy : partition.chain) chain.push_back(copy.member);
+  }
+  return {{"members", members}, {"chains", chains}};
+}
+
 bool is_failing_over(const PartitionMap& map) {
   return std::any_of(map.partitions.begin(), map.partitions.end(), [&](const Partition& partition) {
     return std::any_of(partition.chain.begin(), partition.chain.end(),

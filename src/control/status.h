@@ -24,6 +24,9 @@ struct Status {
 // The "cluster" object of a node's statistics.
 nlohmann::json describe(const Status& status);
 
+// The members' addresses, and for each partition the indexes of those in its chain.
+nlohmann::json describe_placement(const PartitionMap& map);
+
 // Whether writes are waiting for a member to be dropped.
 bool is_failing_over(const PartitionMap& map);
 bool is_handing_over(const PartitionMap& map);

@@ -65,7 +65,9 @@ def _add_run_options(add: argparse.ArgumentParser) -> None:
     option("--mib", type=int, help="each node's memory")
     option("--repair-rate", help="the nodes' option; a low one makes faults overlap repairs")
     option("--clients", type=int, help="client processes")
-    option("--roles", default="relay,shared", help="also batches, buffers, churn and streams")
+    option(
+        "--roles", default="relay,shared", help="also batches, buffers, churn, counters and streams"
+    )
     option("--link-mbit", type=int, help="what a host can receive; large values then take a while")
     option("--rate", type=float, help="rollouts a second, over all clients")
     option("--gap", type=float, help="calm seconds between faults")

@@ -9,10 +9,12 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import nullcontext
 from dataclasses import asdict
 from functools import partial
 
 from .network import Host
+from .outages import Outages
 from .record import Fault, Lines
 from .testbed import Node, Program, StuckError, Testbed, end_all, wait_until
 
@@ -27,6 +29,7 @@ class Injector:
     def __init__(self, bed: Testbed, rng: random.Random, fault: Fault) -> None:
         self.bed, self.rng, self.fault = bed, rng, fault
         self.order = rng.sample(bed.nodes, len(bed.nodes))
+        self.outages = Outages(bed, fault)
 
     def _name(self, programs: Sequence[Program], note: str = "") -> None:
         self.fault.detail += " ".join([*(program.name for program in programs), note])
@@ -34,10 +37,11 @@ class Injector:
     def _down(self, nodes: Sequence[Node], number: int = signal.SIGKILL) -> Injection:
         self._name(nodes)
         self.fault.killed += _ips(nodes)
-        end_all(nodes, number)
-        yield
-        for node in nodes:
-            node.start()
+        with self.outages.of_nodes(nodes) if number == signal.SIGKILL else nullcontext():
+            end_all(nodes, number)
+            yield
+            for node in nodes:
+                node.start()
 
     def kill(self, count: int | None = 1) -> Injection:
         return self._down(self.order[:count])
@@ -53,7 +57,7 @@ class Injector:
         return self._down([self._editor()])
 
     def pause_editor(self) -> Injection:
-        return self._pause([self._editor()])
+        return self._pause_nodes([self._editor()])
 
     def wipe(self, count: int = 1) -> Injection:
         nodes = self.order[:count]
@@ -69,9 +73,10 @@ class Injector:
         node = self.order[0]
         old = node.segment.with_suffix(".old")
         self.fault.erased.append(node.host.ip)
-        end_all([node])
-        subprocess.run(["cp", "--preserve=mode", node.segment, old], check=True)
-        node.start()
+        with self.outages.of_nodes([node]):
+            end_all([node])
+            subprocess.run(["cp", "--preserve=mode", node.segment, old], check=True)
+            node.start()
         self.bed.wait_until_whole()
         time.sleep(1)
         for _ in self._down([node]):
@@ -153,8 +158,12 @@ class Injector:
         for program in programs:
             program.signal(signal.SIGCONT)
 
+    def _pause_nodes(self, nodes: Sequence[Node]) -> Injection:
+        with self.outages.of_nodes(nodes):
+            yield from self._pause(nodes)
+
     def pause(self) -> Injection:
-        return self._pause(self.order[:1])
+        return self._pause_nodes(self.order[:1])
 
     def cut(self, away: str, directions: str = "both", count: int = 1) -> Injection:
         """Cuts nodes off from `away`: some of peers, peer, etcd and clients."""
@@ -170,21 +179,23 @@ class Injector:
         self._name(nodes, f"from {away}")
         if away != "etcd":
             self.fault.silenced += _ips(nodes)
-        for host in near if directions != "out" else ():
-            host.ignore(far)
-        for host in far if directions != "in" else ():
-            host.ignore(near)
-        yield
-        for host in near + far:
-            host.heal()
+        with self.outages.of_nodes(nodes), self.outages.of_clients(nodes if "peer" in away else ()):
+            for host in near if directions != "out" else ():
+                host.ignore(far)
+            for host in far if directions != "in" else ():
+                host.ignore(near)
+            yield
+            for host in near + far:
+                host.heal()
 
     def slow_link(self) -> Injection:
         node, mbit, loss = self.order[0], self.rng.choice((5, 50)), self.rng.choice((1, 10))
         self._name([node], f"{mbit} Mbit/s, {loss}% loss")
         self.fault.silenced.append(node.host.ip)
-        node.host.slow(mbit, loss)
-        yield
-        node.host.unslow()
+        with self.outages.of_nodes([node]), self.outages.of_clients([node]):
+            node.host.slow(mbit, loss)
+            yield
+            node.host.unslow()
 
     def clock_step(self) -> Injection:
         """Steps one node's lease clock within the skew bound, and another's wall clock by a day."""
@@ -207,13 +218,14 @@ class Injector:
         members = self.rng.sample(self.bed.etcd, count)
         self._name(members)
         self.fault.harmless = count == 1
-        end_all(members)
-        yield
-        for member in members:
-            member.start()
-        for member in members:
-            url = f"http://{member.host.ip}:2379"
-            wait_until(member.name, partial(_etcd_is_healthy, url))
+        with self.outages.of_etcd():
+            end_all(members)
+            yield
+            for member in members:
+                member.start()
+            for member in members:
+                url = f"http://{member.host.ip}:2379"
+                wait_until(member.name, partial(_etcd_is_healthy, url))
 
     def etcd_pause(self) -> Injection:
         self.fault.harmless = True
@@ -228,7 +240,9 @@ class Injector:
             client.start()
 
     def client_stall(self) -> Injection:
-        return self._pause([self.rng.choice(self.bed.clients)])
+        clients = [self.rng.choice(self.bed.clients)]
+        with self.outages.of_clients(clients):
+            yield from self._pause(clients)
 
     def pair(self) -> Injection:
         """Two faults that lose no memory, on different nodes, the second during the failover."""

@@ -72,7 +72,7 @@ class KeyCheck:
         elif op.status == "error" or (op.status == "full" and op.kind != "put"):
             self._fail("errors", f"an error that the call may not give: {op.error}", op)
         elif op.status in ("unavailable", "invalid") and op.kind not in _UNDER_LEASE:
-            if op.status == "invalid" or self.setting.calm(op.start, op.end):
+            if op.status == "invalid" or not self.setting.excuses_failure(op):
                 self._fail("service", f"a call failed with no fault to blame: {op.error}", op)
         elif op.status in ("miss", "full") and op.end - op.start < 0.9 * op.wait:
             if self.setting.calm(op.start, op.end):

@@ -57,6 +57,7 @@ class Op:
     granted: float = 0
     first_granted: float = 0  # The end of the call that granted it, whatever renewed it since.
     released: bool = False
+    listed: bool = False  # A listing gave the answer, and that asks every partition.
     error: str = ""
 
     @property
@@ -74,6 +75,16 @@ class Op:
 
 
 @dataclass
+class Outage:
+    """A time in which calls on some partitions, and calls from some hosts, may fail."""
+
+    start: float
+    end: float = math.inf  # Or the healing of its fault, if that is sooner.
+    partitions: list[int] | None = None  # None is all of them.
+    client_hosts: list[str] = field(default_factory=list)
+
+
+@dataclass
 class Fault:
     """One fault. It began between `start` and `landed`, and all was well again by `healed`."""
 
@@ -88,6 +99,11 @@ class Fault:
     erased: list[str] = field(default_factory=list)  # Hosts whose segment was wiped or replaced.
     loss: bool = False  # It went beyond what P7 covers, and the loss was counted.
     harmless: bool = False  # It may fail no request.
+    outages: list[Outage] | None = None  # None is one of everything, from `start` to `end`.
+
+    def __post_init__(self) -> None:
+        if self.outages is not None:
+            self.outages = [Outage(**o) if isinstance(o, dict) else o for o in self.outages]
 
 
 @dataclass(frozen=True)

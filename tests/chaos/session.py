@@ -150,7 +150,7 @@ class Session:
         def describe(times: int) -> Fields:
             return _existed(times == 1) if times < 2 else _failure(ValueError("listed twice"))
 
-        self._batch("contains", [(key, {}) for key in keys], call, describe)
+        self._batch("contains", [(key, {"listed": True}) for key in keys], call, describe)
 
     def get_range(self, key: str, offset: int, length: int) -> None:
         buffer = bytearray(length)

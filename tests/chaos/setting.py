@@ -3,7 +3,8 @@
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
-from .record import Fault
+from .partitions import partition_of
+from .record import Fault, Op, Outage
 
 
 @dataclass(frozen=True)
@@ -21,3 +22,20 @@ class Setting:
 
     def calm(self, start: float, end: float) -> bool:
         return all(fault.harmless for fault in self.during(start, end))
+
+    def excuses_failure(self, op: Op) -> bool:
+        for fault in self.during(op.start, op.end):
+            whole = [] if fault.harmless else [Outage(fault.start, fault.end)]
+            for outage in whole if fault.outages is None else fault.outages:
+                if self._meets(op, outage):
+                    return True
+        return False
+
+    def _meets(self, op: Op, outage: Outage) -> bool:
+        if op.end < outage.start - self.uncertainty or op.start > outage.end + self.uncertainty:
+            return False
+        if outage.partitions is None or op.host in outage.client_hosts:
+            return True
+        if op.kind == "sweep" or op.listed:
+            return bool(outage.partitions)
+        return partition_of(op.key) in outage.partitions

@@ -11,7 +11,8 @@ from . import values
 from .check import check
 from .key_rules import KeyCheck
 from .linearize import ABSENT, ANY, PRESENT, Excuse, History, Step, linearize
-from .record import Fault, Lines, Op, Recorder
+from .partitions import partition_of
+from .record import Fault, Lines, Op, Outage, Recorder
 from .report import Tally
 from .setting import Setting
 
@@ -128,6 +129,13 @@ TWINS = [
      [leased("read", 9, asked=8.2, granted=8.5, first_granted=8.5)]),
     ("failure in calm", "service", [op("get", 5, "unavailable")],
      [fault(4, harmless=True)], [fault(4)]),
+    ("failure during a repair", "service", [op("get", 6.5, "unavailable")],
+     [fault(4, outages=[Outage(4, 6)])], [fault(4, outages=[Outage(4, 7)])]),
+    ("failure on another partition", "service", [op("get", 5, "unavailable")],
+     [fault(4, outages=[Outage(4, 6, [partition_of("k") ^ 1])])],
+     [fault(4, outages=[Outage(4, 6, [partition_of("k")])])]),
+    ("failure of another client", "service", [op("get", 5, "unavailable", host="a")],
+     [fault(4, outages=[Outage(4, 6, [], ["b"])])], [fault(4, outages=[Outage(4, 6, [], ["a"])])]),
 ]  # fmt: skip
 
 

@@ -1,6 +1,7 @@
 """The processes of a run on one machine: etcd, nodes and clients, each on a host of the network."""
 
 import argparse
+import contextlib
 import itertools
 import json
 import secrets
@@ -198,6 +199,15 @@ class Testbed:
         except leasehold.Unavailable:
             return []
         return self.last_stats
+
+    def placement(self, through: Sequence[Node]) -> list[set[str]]:
+        """The hosts in each partition's chain, or nothing if none of those nodes says."""
+        for node in through if self.etcd else ():
+            with contextlib.suppress(leasehold.Error):
+                found = node.client(timeout=0.5).admin({"op": "placement"})
+                hosts = [address.split(":")[0] for address in found["members"]]
+                return [{hosts[member] for member in chain} for chain in found["chains"]]
+        return []
 
     def wait_until_whole(self) -> None:
         """Waits until every node serves, and every partition has all its copies in place."""

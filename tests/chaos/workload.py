@@ -1,6 +1,7 @@
 """The load: each role is one thread of a client process, and runs until told to stop.
 
 GROUP/hot/ERA/N      a few keys that every client of the group fights over
+GROUP/counter/N      keys that are overwritten without pause, and read meanwhile
 GROUP/cold/N         many keys that change rarely, so that they live through several faults
 GROUP/shard/N        large values that every client reads and overwrites
 GROUP/weights        a large value that every client reads at the same instant
@@ -31,6 +32,8 @@ from .session import Held, Session
 
 _HOT_KEYS = 12
 _COLD_KEYS = 1500
+_COUNTERS = 2
+_COUNTER_WRITERS = 4  # For each key, in each client.
 # A write in doubt can excuse one later answer. Fresh hot keys keep such excuses from piling up.
 _ERA_SECONDS = 15
 _PROBES = 12
@@ -113,6 +116,16 @@ def hot(load: Load, rng: random.Random) -> None:
         _shared_call(load.session(rng), rng, load.hot_keys(), 200_000)
         if rng.random() < 0.002:
             load.writer.sweep(load.hot_prefix(rng.choice((0, 1, 2, 2))))
+
+
+def count(number: int, load: Load, rng: random.Random) -> None:
+    while not load.stop.is_set():
+        load.reader.put({f"{load.group}/counter/{number}": rng.randint(64 << 10, 256 << 10)})
+
+
+def watch_counter(number: int, load: Load, rng: random.Random) -> None:
+    for _ in load.paced(20):
+        load.session(rng).get([f"{load.group}/counter/{number}"])
 
 
 def cold(load: Load, rng: random.Random) -> None:
@@ -453,6 +466,11 @@ ROLES: dict[str, list[Role]] = {
     "batches": [large_batches, wide_batches],
     "buffers": [buffers],
     "churn": [churn],
+    "counters": [
+        partial(role, number)
+        for role in [count] * _COUNTER_WRITERS + [watch_counter]
+        for number in range(_COUNTERS)
+    ],
     "streams": [stream_puts, stream_reads],
     "probe": [partial(_probe, True), partial(_probe, False)] * _PROBES,
     "audit": [audit],
