@@ -198,3 +198,7 @@ batch call takes 0.2 µs, beside 2.7 µs for a small get by shared memory, so th
 
 On the busy machine, batch shares of C++ ranged from 46% to 413%, and the same cell moved from 285%
 to 46% between runs. Those runs say nothing, and only the idle one is published.
+
+Two later runs by TCP, at load averages of 26 and 80, gave Python 81% or more of C++ in every cell but
+one. That was `get_many` of 32 KiB, at 362% and then 38%. Its rate is near 105 thousand a second or near
+35 in either language, probably by whether glibc returns a freed batch to the kernel.

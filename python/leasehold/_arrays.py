@@ -75,6 +75,8 @@ def _check_tensor(tensor: Any) -> None:
 
 def _reach(tensor: Any) -> int:
     """How many bytes of storage a tensor with elements needs."""
+    if tensor.is_contiguous():
+        return int(tensor.storage_offset() * tensor.element_size() + tensor.nbytes)
     steps = zip(tensor.shape, tensor.stride(), strict=True)
     last = tensor.storage_offset() + sum((size - 1) * stride for size, stride in steps)
     return int((last + 1) * tensor.element_size())
@@ -112,7 +114,7 @@ class _TensorMemory:
     """
 
     def __init__(self, tensor: Any) -> None:
-        self.tensor = tensor
+        self.storage = tensor.untyped_storage()  # The tensor may be given another.
         self.__array_interface__ = {
             "version": 3,
             "typestr": "|u1",
@@ -135,10 +137,9 @@ def to_raw(array: Any) -> Raw:
 
 
 def _dense(tensor: Any) -> Any:
-    tensor = tensor.detach()
     if is_raw_shared(tensor):
         return tensor
-    tensor = tensor.resolve_conj().resolve_neg()
+    tensor = tensor.detach().resolve_conj().resolve_neg()
     if tensor.element_size() == 1:  # The dtypes of under a byte cannot be copied as themselves.
         tensor = tensor.view(sys.modules["torch"].uint8)
     return tensor.cpu().contiguous() if tensor.data_ptr() else tensor.clone().cpu().contiguous()
