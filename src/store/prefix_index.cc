@@ -21,6 +21,7 @@ PrefixIndex::PrefixIndex(const Table& table) : table_(table), buckets_(1) {
 }
 
 void PrefixIndex::insert(Object object, size_t partition) {
+  if (object.id() < skipped_) return;
   if (object.id() >= entry_of_.size()) entry_of_.resize(table_.slots_used());
   const uint32_t bucket = range_of(object.key())->second;
   add(bucket, object.id(), static_cast<uint8_t>(partition));
@@ -67,6 +68,7 @@ void PrefixIndex::split(uint32_t bucket) {
 }
 
 void PrefixIndex::erase(Object object) {
+  if (object.id() < skipped_) return;
   const uint32_t entry = entry_of_[object.id()];
   Bucket& bucket = buckets_[entry / kEntries];
   bucket.used &= ~(uint64_t{1} << entry % kEntries);
@@ -103,6 +105,7 @@ void PrefixIndex::walk(std::string_view prefix,
 
 PrefixIndex::Partitions PrefixIndex::partitions_with(std::string_view prefix) const {
   Partitions found;
+  if (skipped_ > 0) return ~found;
   walk(prefix, [&](const Bucket& bucket, bool all_match) {
     for_each_bit(bucket.used, [&](int entry) {
       if (all_match || key_of(bucket.ids[entry]).starts_with(prefix))
@@ -115,6 +118,7 @@ PrefixIndex::Partitions PrefixIndex::partitions_with(std::string_view prefix) co
 
 std::optional<std::vector<uint32_t>> PrefixIndex::find(std::string_view prefix, size_t partition,
                                                        size_t most) const {
+  if (skipped_ > 0) return std::nullopt;
   std::vector<uint32_t> ids;
   walk(prefix, [&](const Bucket& bucket, bool all_match) {
     for_each_bit(bucket.used, [&](int entry) {

@@ -2,6 +2,9 @@
 // range has a bucket of up to 64 slots in no order. So a put compares its key with a few bounds and
 // with no stored key, and a search reads stored keys only in the two buckets at its ends.
 //
+// So that a restart need not wait for it, it takes in the recovered slots a few at a time. Until it
+// has them all, it rules nothing out.
+//
 // Invariant: the ranges cover every key, and an object is in the bucket of its key's range.
 #pragma once
 
@@ -30,8 +33,15 @@ class PrefixIndex {
   void insert(Object object, size_t partition);
   void erase(Object object);
 
+  // Leaves out every slot that has been used, until next_skipped() has given it.
+  void skip_all() { skipped_ = table_.slots_used(); }
+  // The caller must insert that slot's object, if it has one that belongs here.
+  std::optional<uint32_t> next_skipped() {
+    return skipped_ > 0 ? std::optional(--skipped_) : std::nullopt;
+  }
+
   Partitions partitions_with(std::string_view prefix) const;
-  // The slots of a partition's matches, unless there are more than `most`.
+  // The slots of a partition's matches, unless there may be more than `most`.
   std::optional<std::vector<uint32_t>> find(std::string_view prefix, size_t partition,
                                             size_t most) const;
   uint64_t bytes() const;
@@ -71,6 +81,7 @@ class PrefixIndex {
   bool merge_with_previous(Ranges::const_iterator range);
 
   const Table& table_;
+  uint32_t skipped_ = 0;  // Slots below this are left out.
   Ranges ranges_;
   std::deque<Bucket> buckets_;
   std::vector<uint32_t> spare_buckets_;

@@ -49,15 +49,17 @@ TEST(PrefixIndex, AgreesWithASetAsItGrowsAndShrinksAndRestarts) {
     return key;
   };
   std::set<std::string> model;
-  for (const size_t wanted : {12'000, 300, 6'000, 0, 100}) {
+  for (const size_t wanted : {12'000, 300, 6'000, 9'000, 5'000, 0, 100}) {
     while (model.size() < wanted) ASSERT_TRUE(store.put(*model.insert(some_key(12)).first, ""));
     while (model.size() > wanted) {
       const auto gone = model.lower_bound(some_key(12));
       ASSERT_TRUE(store.remove(model.extract(gone == model.end() ? model.begin() : gone).value()));
     }
+    // The next keys come and go while the index has only some of the recovered slots.
     if (wanted == 6'000) {
       ASSERT_TRUE(store.restart().ok());
     }
+    for (int tick = 0; tick < 8; ++tick) store.pass(20ms);
     for (int query = 0; query < 40; ++query) {
       const std::string prefix = query == 0 ? "" : some_key(6);
       std::multiset<std::string> expected;
@@ -72,10 +74,14 @@ TEST(PrefixIndex, AScanLooksOnlyAtMatchesAmongManyOthers) {
   TestStore store(64 * kMiB);
   for (int i = 0; i < 100'000; ++i)
     ASSERT_TRUE(store.put(fmt::format("step/{}/{}", i / 100, i), ""));
-  const Listing listing = list(*store, "step/41/", 256);
-  EXPECT_EQ(listing.keys.size(), 100U);
-  EXPECT_LE(listing.partitions, 100U);
-  EXPECT_EQ(listing.looked_at, 100U);
+  for (int start = 0; start < 2; ++start) {
+    const Listing listing = list(*store, "step/41/", 256);
+    EXPECT_EQ(listing.keys.size(), 100U);
+    EXPECT_LE(listing.partitions, 100U);
+    EXPECT_EQ(listing.looked_at, 100U);
+    ASSERT_TRUE(store.restart().ok());
+    for (int tick = 0; tick < 20; ++tick) store.pass(20ms);
+  }
 }
 
 // Survivors of earlier keys must not each hold on to a bucket.
@@ -110,10 +116,11 @@ TEST(PrefixIndex, DISABLED_FillAndRestart) {
     for (uint64_t i = 0; i < kCount; ++i)
       store.put_size(fmt::format("rollout/{:016x}", in_order ? i : random()), 64);
     const Time filled = boot_time();
+    const uint64_t metadata = store.count(kMetadataBytes);
     ASSERT_TRUE(store.restart().ok());
     fmt::print("keys {}: {} ns a put, {} ns of one thread to recover, {} B of metadata\n",
                in_order ? "in order" : "at random", (filled - began).count() / kCount,
-               (boot_time() - filled).count() / kCount, store.count(kMetadataBytes) / kCount);
+               (boot_time() - filled).count() / kCount, metadata / kCount);
   }
 }
 

@@ -347,7 +347,10 @@ bool Shard::expire() {
     if (!object && !deadlines_.empty() && deadlines_.begin()->first <= now_) {
       object = table_.at(deadlines_.extract(deadlines_.begin()).value().second);
     }
-    if (!object) return false;
+    if (!object) {
+      index_recovered();
+      return false;
+    }
     refile(object);
   }
   return true;

@@ -70,7 +70,7 @@ class Shard {
   // others. Unless the partition has many of them, it does not look at the others.
   uint64_t scan(PartitionId partition, std::string_view prefix, uint64_t from, size_t count,
                 std::vector<Object>& entries) const;
-  // Bit i is for the shard's i-th partition, and says whether it has such an entry.
+  // Bit i is for the shard's i-th partition, and is clear only if it has no such entry.
   PrefixIndex::Partitions partitions_with(std::string_view prefix) const {
     return by_prefix_.partitions_with(prefix);
   }
@@ -122,6 +122,7 @@ class Shard {
   void add_to_index(const Key& key, Object entry);
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents);
   bool evict_for_slot();
+  void index_recovered();
   void recover_entry(Object object);
   void retire(Object entry, uint64_t hash, bool leave_tombstone);
   void note_bytes(Object object, bool held);

@@ -11,6 +11,7 @@ namespace leasehold::store {
 Result<> Shard::recover(Duration longest_span, std::vector<Extent>& used) {
   LH_TRY(table_.recover());
   log_.recover(table_);
+  by_prefix_.skip_all();
   for (uint32_t id = 0; id < table_.slots_used(); ++id) {
     const Object object = table_.at(id);
     if (object.state() == State::kFree) continue;
@@ -53,6 +54,17 @@ void Shard::file_recovered() {
     const Object object = table_.at(ages[i].second);
     refile(object);
     if (is_queue(object.place())) places_.backdate(object, ages[i].first);
+  }
+}
+
+void Shard::index_recovered() {
+  constexpr int kSlotsPerTick = 256;  // All 32 shards then take in 400,000 a second.
+  for (int i = 0; i < kSlotsPerTick; ++i) {
+    const std::optional<uint32_t> id = by_prefix_.next_skipped();
+    if (!id) return;
+    const Object object = table_.at(*id);
+    if (object.state() == State::kLive && !object.has(kMirror))
+      by_prefix_.insert(object, index_of(hash_key(object.key()), false));
   }
 }
 
