@@ -1,11 +1,14 @@
-// What a client has learnt that bears on which copy to ask, and for how long. Any thread may use it.
+// What a client has learnt that bears on which copy to ask, and for how long. Any thread may use
+// it.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
-#include <array>
 #include <atomic>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "wire/partition_map.h"
 
 namespace leasehold::client {
@@ -24,25 +27,26 @@ class CopyChoice {
   }
 
   // The copy that has counted a client's read hears of it first, so the key's next read goes there.
-  void note_counted(uint64_t hash, NodeId node) {
-    counted_[place(hash)].store(hash ^ node, std::memory_order_relaxed);
-  }
-  bool counted_at(uint64_t hash, NodeId node) const {
-    return counted_[place(hash)].load(std::memory_order_relaxed) == (hash ^ node);
-  }
+  // That is remembered for a few seconds, by when the other copies have heard or the map has
+  // changed.
+  void note_counted(uint64_t hash, NodeId node, Time now);
+  std::optional<NodeId> counted_at(uint64_t hash, Time now);
 
  private:
   static constexpr Duration kLeastHedge = 10ms;
   static constexpr int kMargin = 4;
   static constexpr int kRise = 2;
   static constexpr int kDecay = 64;
-  static constexpr size_t kRemembered = 4096;
 
-  static size_t place(uint64_t hash) { return position_of(hash) % kRemembered; }
+  void age(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   // A new client has yet to connect.
   std::atomic<Duration> slowest_{25ms};
-  std::array<std::atomic<uint64_t>, kRemembered> counted_{};
+  std::atomic<bool> has_counted_{false};
+  Mutex mutex_;
+  absl::flat_hash_map<uint64_t, NodeId> newer_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<uint64_t, NodeId> older_ ABSL_GUARDED_BY(mutex_);
+  Time aged_at_ ABSL_GUARDED_BY(mutex_){0};
 };
 
 }  // namespace leasehold::client

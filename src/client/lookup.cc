@@ -14,7 +14,7 @@ using wire::Status;
 constexpr Duration kPatience = 1s;
 constexpr Duration kLastPatience = 4s;  // Every copy has failed of late, so all may just be busy.
 constexpr Duration kWatchSlice = 1s;
-constexpr uint8_t kBusyTries = 4;  // At one copy, before the next is asked.
+constexpr uint8_t kBusyTries = 4;  // At a copy that has counted a read, before the next is asked.
 constexpr uint64_t kGolden = 0x9e3779b97f4a7c15;
 constexpr uint64_t kAlwaysInline = 4 * kKiB;
 constexpr uint64_t kInlineForEachNode = 256 * kKiB;
@@ -94,7 +94,7 @@ class Lookups final : public Conversation {
   Merit merit_of(const Routes& routes, size_t member, const Found& item) const {
     const Endpoint& node = *routes.endpoints[member];
     if (node.suspect(asked_at_)) return kSuspect;
-    if (item.turn == 0 && call_.core().copies.counted_at(item.hash, node.id())) return kCounting;
+    if (item.turn == 0 && item.counted_at == node.id()) return kCounting;
     if (node.slow(asked_at_)) return kSlow;
     return routes.on_this_host[member] && item.turn == 0 ? kNear : kSound;
   }
@@ -139,8 +139,8 @@ class Lookups final : public Conversation {
     } else {
       item.done = item.present = true;
       if (item.holding && worth_mirroring(*item.holding)) item.holding->key = keys_[item.index];
-      if (item.holding && item.holding->grant.counted)
-        call_.core().copies.note_counted(item.hash, reply.endpoint.id());
+      if (item.holding && item.holding->grant.counted && reply.endpoint.id() != 0)
+        call_.core().copies.note_counted(item.hash, reply.endpoint.id(), reply.now);
     }
     item.unanswered = false;
   }
@@ -151,7 +151,7 @@ class Lookups final : public Conversation {
     wire::Outcome outcome;
     if (item.waited_for < first_version(item.term) && wire::decode(reply.body, outcome))
       item.waited_for = outcome.version;
-    if (std::exchange(item.lacking, 0) == 0 && ++item.busy % kBusyTries == 0)
+    if (std::exchange(item.lacking, 0) == 0 && (!item.counted_at || ++item.busy % kBusyTries == 0))
       item.turn = item.next_turn();
   }
 
@@ -227,6 +227,7 @@ void look_up(Call& call, Keys keys, std::span<Found> items, Want want) {
   bool any = false;
   for (Found& item : items) {
     item = {.index = item.index, .hash = hash_key(keys[item.index]), .turn = item.turn};
+    item.counted_at = call.core().copies.counted_at(item.hash, call.started());
     if (const Result<> valid = check_key(keys[item.index]); !valid.ok()) item.error = valid.error();
     item.done = item.error.has_value();
     any |= !item.done;

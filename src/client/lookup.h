@@ -20,13 +20,14 @@ struct Found {
 
   uint64_t hash = 0;
   Term term = 0;
-  uint32_t lacking = 0;    // A bit for each copy that has said so, in that term.
-  Version up_to = 0;       // See wire::Concede.
-  Version waited_for = 0;  // See wire::Search.
-  uint8_t busy = 0;        // How often a copy has said so.
+  uint32_t lacking = 0;              // A bit for each copy that has said so, in that term.
+  Version up_to = 0;                 // See wire::Concede.
+  Version waited_for = 0;            // See wire::Search.
+  uint8_t busy = 0;                  // How often a copy has said so.
+  std::optional<NodeId> counted_at;  // See CopyChoice.
   bool conceding = false;
   uint8_t asked = 0;
-  uint8_t turn = 0;  // Each one starts with another copy.
+  uint8_t turn = 0;         // Each one starts with another copy.
   bool unanswered = false;  // In its last attempt.
   bool done = false;
 };

@@ -32,11 +32,13 @@ class Spinner {
     return spinning_;
   }
 
-  // The core was away that long after an offer. If another thread took it, cores are short, and
-  // polling stops for long enough that finding this out again costs little.
+  // The core was away that long after an offer. If other threads keep taking it, cores are short,
+  // and polling stops for long enough that finding this out again costs little.
   void note_offer(Time now, Duration away) {
     if (away < kTaken) return;
     spinning_ = false;
+    crowding_ = std::min(crowding_ + kWeightOfTaken, 2 * kCrowded);
+    if (crowding_ < kCrowded) return;
     const bool soon_again = now - resumes_at_ < 4 * pause_;
     pause_ = std::min(std::max(soon_again ? 2 * pause_ : 0s, kPauseFactor * away), kLongestPause);
     resumes_at_ = now + pause_;
@@ -45,12 +47,15 @@ class Spinner {
   // Call when there was something to do.
   void worked() {
     if (spinning_) penalty_ -= (penalty_ + 7) / 8;
+    if (spinning_ && crowding_ > 0) --crowding_;
     spinning_ = false;
   }
 
  private:
   static constexpr Duration kOfferEvery = 5us;
   static constexpr Duration kTaken = 15us;  // Another poller hands the core back sooner.
+  static constexpr int kWeightOfTaken = 4;  // Against a wait that polling has ended.
+  static constexpr int kCrowded = 32;
   static constexpr int kPauseFactor = 16;
   static constexpr Duration kLongestPause = 250ms;
   static constexpr int kMaxSkips = 63;
@@ -76,6 +81,7 @@ class Spinner {
   Time offered_at_{0};
   Time resumes_at_{0};
   Duration pause_{0};
+  int crowding_ = 0;
   int skips_ = 0;
   int penalty_ = 0;
   bool spinning_ = false;

@@ -32,10 +32,10 @@ TEST(Spinner, StopsPollingWhenTheClockGoesBack) {
   EXPECT_FALSE(spinner.spin(1h - 1s));
 }
 
-TEST(Spinner, StopsPollingForLongerEachTimeThatAnotherThreadTakesTheCore) {
+TEST(Spinner, StopsPollingForLongerEachTimeWhileOtherThreadsKeepTakingTheCore) {
   Spinner spinner;
   Time now = 1h;
-  spinner.note_offer(now, 2us);
+  for (int offer = 0; offer < 100; ++offer) spinner.note_offer(now, offer < 7 ? 1ms : 2us);
   EXPECT_TRUE(spinner.spin(now));
   for (const Duration pause : {1600us, 3200us, 6400us}) {
     spinner.note_offer(now, 100us);
