@@ -24,6 +24,7 @@ struct PrefixWalk {
       *this = {partition};
       return;
     }
+    if (!survey.holders_outside) mark_term = 0;  // The cluster has stopped keeping such records.
     if (step == Step::kConfirm) {
       step = Step::kDone;
     } else if (survey.listing.next < kEndPosition) {

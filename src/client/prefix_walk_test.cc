@@ -39,6 +39,14 @@ TEST(PrefixWalk, EndsOnlyIfTheTermHasOutlastedItsMark) {
   EXPECT_EQ(walk.step, Step::kDone);
 }
 
+TEST(PrefixWalk, DropsARefusedMarkThatIsNoLongerWanted) {
+  PrefixWalk walk;
+  walk.advance(page(2, true));
+  walk.tried_mark(false);
+  walk.advance(page(2, false));
+  EXPECT_EQ(walk.step, Step::kDone);
+}
+
 TEST(PrefixWalk, TriesARefusedMarkAgainUntilThePartitionIsWhole) {
   PrefixWalk walk;
   for (int tries = 0; tries < 2; ++tries) {

@@ -75,6 +75,7 @@ void Surveyor::on_reply(size_t i, const Reply& reply) {
     return on_failure(i, {Errc::kUnavailable, "the partition of some keys has changed"}, true);
   ++answered_[i];
   all.holders_outside |= one.holders_outside;
+  all.partial |= one.partial;
   all.listing.next = std::min(all.listing.next, one.listing.next);
   std::move(one.listing.objects.begin(), one.listing.objects.end(),
             std::back_inserter(all.listing.objects));

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "replication/chain.h"
+#include "replication/comparisons.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -25,7 +26,8 @@ bool silent(const Peer& peer, const Pending& pending, Time now, Time raw_now) {
 bool is_idle(const Partition& partition) {
   const Role& role = partition.role;
   return partition.pending.empty() && !role.repairs && !role.handing_over && !role.unchecked &&
-         !role.missed_writes && !role.sheds && partition.sweep_cursor == kEndPosition;
+         !role.missed_writes && !role.records_misses && !role.sheds &&
+         partition.sweep_cursor == kEndPosition;
 }
 
 }  // namespace
@@ -47,6 +49,7 @@ void Engine::adopt(std::shared_ptr<const PartitionMap> map) {
 
 control::Report Engine::report() {
   const Lock lock(mutex_);
+  report_.kept_bytes = replica.kept_bytes();
   report_.can_group = !replica.store().had_grouped_keys();
   return report_;
 }
@@ -118,6 +121,8 @@ void Engine::add_to(control::Report& report, const Locked& at) {
   }
   if (role.missed_writes && role.in_chain && replica.crowded(at))
     report.crowded.push_back({id, role.term});
+  if (role.records_misses && role.in_chain && at.shard.now() < at.extras.refusing_records_until)
+    report.unrecorded.push_back({id, role.term});
   if (role.handing_over && at.partition.pending.empty()) {
     LH_PROBE("chain.quiet_for_handover");
     report.quiet.push_back({id, role.term});
@@ -149,8 +154,9 @@ bool Engine::on_peer_reply(Context& context, Peer& peer, const wire::Header& hea
   if (header.id >= QueueService::kFirstId && queues != nullptr) {
     queues->on_peer_reply(context, header, outcome);
   } else {
-    on_reply(replica.lock(context, header.id % kPartitions), header.id, header.status,
-             outcome.version);
+    const Locked at = replica.lock(context, header.id % kPartitions);
+    if (!on_comparison_reply(at, header.id, header.status, outcome.message))
+      on_reply(at, header.id, header.status, outcome.version);
   }
   return true;
 }

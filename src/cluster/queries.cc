@@ -85,7 +85,8 @@ size_t shed_tombstones(const Locked& at) {
   partition.shed_cursor =
       at.shard.scan(at.id, partition.shed_cursor, kShedPage, entries) % kEndPosition;
   for (const Object entry : entries) {
-    if (entry.state() != store::State::kLive && at.pending_for(Key(entry.key())) == nullptr)
+    if (entry.state() != store::State::kLive && !wire::PrefixMark::in(entry.key()) &&
+        at.pending_for(Key(entry.key())) == nullptr)
       tell(at, at.role().restorer, Notice{What::kForget, entry.key(), 0, at.role().term});
   }
   return entries.size();

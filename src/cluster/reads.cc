@@ -22,7 +22,11 @@ constexpr Duration kLongestWatch = 10s;
 
 // Whether the write began here after the read first found the key busy. What this copy has
 // published was then the last copy's value at some time during the read.
+// A remove shows here at once, though, and a joiner would have to evict the value that it is after.
 bool came_later(const Locked& at, const Pending& write, Version waited_for) {
+  if (write.op.kind == Kind::kRemove && write.result == Status::kOk &&
+      at.role().filled_others < at.role().others.size())
+    return false;
   return waited_for >= first_version(at.role().term) && write.op.version > waited_for &&
          !write.op.resent && write.blocks_reads();
 }
@@ -77,8 +81,7 @@ void add_page(const Locked& at, const wire::List& request, wire::Survey& survey)
   std::vector<Object> entries;
   survey.listing.next = at.shard.scan(at.id, request.from, kListPage, entries);
   for (const Object entry : entries) {
-    if (!at.shard.readable(entry) || !entry.key().starts_with(request.prefix) ||
-        role.voids(entry.version()))
+    if (!at.shard.readable(entry) || !entry.key().starts_with(request.prefix) || at.is_void(entry))
       continue;
     if (role.unchecked && entry.version() < first_version(role.since)) {
       survey.unsettled.emplace_back(entry.key());
@@ -243,9 +246,11 @@ Status Reads::list(Context& context, const wire::List& request, wire::Survey& su
   const Locked at = replica_.lock(context, request.partition);
   const Role& role = at.role();
   if (!role.in_chain || !at.fresh()) return Status::kWrongNode;
-  if (role.incomplete()) return Status::kUnknown;
-  survey = {
-      .listing = {.next = kEndPosition}, .term = role.term, .holders_outside = role.records_misses};
+  if (role.incomplete() && (!role.stranded() || role.merging != 0)) return Status::kUnknown;
+  survey = {.listing = {.next = kEndPosition},
+            .term = role.term,
+            .holders_outside = role.records_misses || role.incomplete(),
+            .partial = role.incomplete()};
   // What a new joiner is still erasing will never be served.
   if (!at.partition.ready) return role.returned() ? Status::kBusy : Status::kOk;
   add_page(at, request, survey);

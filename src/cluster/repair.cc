@@ -2,6 +2,7 @@
 
 #include "replication/chain.h"
 #include "replication/checks.h"
+#include "replication/comparisons.h"
 #include "replication/fills.h"
 
 namespace leasehold::cluster {
@@ -13,12 +14,16 @@ constexpr size_t kPage = 32;
 constexpr double kBurstSeconds = 0.04;
 constexpr size_t kMaxChecks = 256;  // In flight for one partition.
 constexpr double kCheckCost = 512;
+constexpr double kComparisonCost = 32;  // For each value.
 
-// The joiner has had it by the chain. There is one in each partition for each remove_prefix, so
-// sending them again would draw a repair out.
-bool is_new_mark(const Role& role, store::Object entry) {
-  return entry.version() >= first_version(role.term) && entry.state() != store::State::kLive &&
-         wire::PrefixMark::in(entry.key());
+// A joiner needs tombstones only above a layer, where no entry does not mean no value.
+void scan_page(const Locked& at) {
+  RepairJob& job = at.partition.repair;
+  std::vector<store::Object> entries;
+  job.cursor = at.shard.scan(at.id, job.cursor, kPage, entries);
+  for (const store::Object entry : entries) {
+    if (at.shard.readable(entry) || at.role().incomplete()) job.keys.emplace_back(entry.key());
+  }
 }
 
 }  // namespace
@@ -34,12 +39,9 @@ bool Repair::step(const Locked& at) {
   if (!at.partition.ready || at.shard.now() < job.paused_until) return false;
   if (role.checks()) return check(at);
   if (!role.repairs) return false;
-  if (job.keys.empty() && job.wanted.empty() && job.cursor < kEndPosition) {
-    std::vector<store::Object> entries;
-    job.cursor = at.shard.scan(at.id, job.cursor, kPage, entries);
-    for (const store::Object entry : entries) {
-      if (!is_new_mark(role, entry)) job.keys.emplace_back(entry.key());
-    }
+  if (job.keys.empty() && job.wanted.empty()) {
+    if (role.next_returned) return compare(at, role.next);
+    if (job.cursor < kEndPosition) scan_page(at);
   }
   for (size_t sent = 0; sent < kPage && !(job.keys.empty() && job.wanted.empty()); ++sent) {
     const uint64_t before = at.replica.repair_bytes_in_flight;
@@ -66,17 +68,22 @@ bool Repair::step(const Locked& at) {
 // some.
 bool Repair::check(const Locked& at) {
   RepairJob& job = at.partition.repair;
-  if (job.cursor == kEndPosition && job.checks.empty() && std::exchange(job.check_again, false))
-    job.cursor = 0;
-  if (job.cursor == kEndPosition || job.checks.size() >= kMaxChecks || allowance_ <= 0)
-    return false;
-  std::vector<store::Object> entries;
-  job.cursor = at.shard.scan(at.id, job.cursor, kPage, entries);
-  for (const store::Object entry : entries) {
+  if (job.is_done() && std::exchange(job.check_again, false)) job.cursor = 0;
+  if (job.keys.empty()) return compare(at, at.role().head);
+  for (size_t sent = 0; sent < kPage && !job.keys.empty(); ++sent, job.keys.pop_back()) {
+    if (job.checks.size() >= kMaxChecks || allowance_ <= 0) return false;
     allowance_ -= kCheckCost;
-    if (at.shard.readable(entry) && entry.version() < first_version(at.role().since))
-      replication::check(at, entry);
+    const store::Object entry = at.shard.find(Key(job.keys.back()));
+    if (at.shard.readable(entry) && at.is_old(entry)) replication::check(at, entry);
   }
+  return true;
+}
+
+bool Repair::compare(const Locked& at, const std::shared_ptr<Peer>& peer) {
+  const RepairJob& job = at.partition.repair;
+  replication::pump_comparison(at, peer);
+  if (job.comparison || job.cursor == kEndPosition || allowance_ <= 0) return false;
+  allowance_ -= kComparisonCost * static_cast<double>(replication::compare_page(at, peer));
   return true;
 }
 
@@ -84,9 +91,9 @@ bool Repair::check(const Locked& at) {
 // receiver is still joining, since an in-sync copy would be allowed to refuse it.
 bool Repair::finished(const Partition& partition) {
   const RepairJob& job = partition.repair;
-  if (!partition.ready || job.cursor != kEndPosition) return false;
-  if (partition.role.checks()) return job.checks.empty() && !job.check_again;
-  return partition.role.repairs && job.wanted.empty() && job.keys.empty() && job.outstanding == 0 &&
+  if (!partition.ready || !job.is_done()) return false;
+  if (partition.role.checks()) return !job.check_again;
+  return partition.role.repairs && job.outstanding == 0 &&
          std::none_of(partition.pending.begin(), partition.pending.end(), [&](const Pending& each) {
            return each.op.resent || each.op.term != partition.role.term;
          });

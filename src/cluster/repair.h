@@ -1,8 +1,8 @@
 // Walks the partitions that this node must send to another, at a bounded rate. Each key travels as
 // an operation of the chain, so it is ordered with the writes to that key.
 //
-// A joiner that has its old copy first checks each value with the head, and drops those that are
-// out of date. It is then offered each key's version, and is sent only the values that it lacks.
+// A joiner that has its old copy first compares its values with the head's, and drops those that
+// are out of date. The copy before it then compares the other way, and sends what the joiner lacks.
 #pragma once
 
 #include "cluster/types.h"
@@ -21,6 +21,7 @@ class Repair {
 
  private:
   bool check(const Locked& at);
+  bool compare(const Locked& at, const std::shared_ptr<Peer>& peer);
 
   double rate_;
   double allowance_ = 0;

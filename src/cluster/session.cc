@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "replication/comparisons.h"
 #include "replication/read_counts.h"
 
 namespace leasehold::cluster {
@@ -108,6 +109,8 @@ bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) 
       return handle<wire::StatsRequest>(context, frame);
     case Type::kAdmin:
       return handle<wire::Admin>(context, frame);
+    case Type::kCompare:
+      return handle<wire::Compare>(context, frame);
     case Type::kNotice:
       return handle<wire::Notice>(context, frame);
     case Type::kHint:
@@ -158,6 +161,12 @@ void Session::on(Context& context, uint32_t id, const wire::List& request) {
   const Status status = engine_.reads.list(context, request, survey);
   if (status != Status::kOk) return replies_.send_read(id, {status});
   replies_.send_body(id, survey);
+}
+
+void Session::on(Context& context, uint32_t id, const wire::Compare& request) {
+  if (request.partition >= kPartitions) return reply(id, Status::kInvalid);
+  auto matches = answer_comparison(engine_.replica.lock(context, request.partition), request);
+  reply(id, matches ? Status::kOk : Status::kWrongNode, 0, std::move(matches).value_or(""));
 }
 
 void Session::on(Context& context, uint32_t /*id*/, const wire::Hint& hint) {

@@ -49,6 +49,7 @@ class Session {
   void on(Context& context, uint32_t id, const wire::Concede& request);
   void on(Context& context, uint32_t id, const wire::Watch& request);
   void on(Context& context, uint32_t id, const wire::List& request);
+  void on(Context& context, uint32_t id, const wire::Compare& request);
   void on(Context& context, uint32_t id, const wire::Notice& notice);
   void on(Context& context, uint32_t id, const wire::Hint& hint);
   void on(Context& context, uint32_t id, const wire::StatsRequest& request);

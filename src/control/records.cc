@@ -30,22 +30,43 @@ bool patch(std::vector<T>& list, size_t size, std::vector<Changed<T>>& changed) 
   return true;
 }
 
+// What format 3 adds after the fallbacks.
+struct Additions {
+  struct OfPartition {
+    bool unrecorded = false;
+    Term only_kept_before = 0;
+    LH_FIELDS(m.unrecorded, m.only_kept_before)
+  };
+
+  Hashing hashing = Hashing::kWholeKey;
+  Duration sequence_origin{0};
+  std::vector<Duration> rejoin_waits;
+  std::vector<OfPartition> partitions;
+  LH_FIELDS(m.hashing, m.sequence_origin, m.rejoin_waits, m.partitions)
+};
+
 // An entry of format 1 leaves no margin, which is right: a copy that left its chain was erased.
 bool decode_edit(std::string_view entry, Edit& edit) {
   wire::Decoder decoder(entry);
   decoder(edit);
-  edit.scalars.hashing = Hashing::kWholeKey;
-  if (decoder.finished()) return true;
-  std::vector<Fallback> fallbacks;
-  decoder(fallbacks);
-  std::vector<Duration> waits(edit.members.size());
-  if (!decoder.finished()) decoder(edit.scalars.hashing, edit.scalars.sequence_origin, waits);
-  if (!decoder.finished() || fallbacks.size() != edit.partitions.size() ||
-      waits.size() != edit.members.size())
+  const size_t members = edit.members.size();
+  const size_t partitions = edit.partitions.size();
+  std::vector<Fallback> fallbacks(partitions);
+  Additions more{.rejoin_waits = std::vector<Duration>(members),
+                 .partitions = std::vector<Additions::OfPartition>(partitions)};
+  if (!decoder.finished()) decoder(fallbacks);
+  if (!decoder.finished()) decoder(more);
+  if (!decoder.finished() || fallbacks.size() != partitions ||
+      more.partitions.size() != partitions || more.rejoin_waits.size() != members)
     return false;
-  for (size_t i = 0; i < waits.size(); ++i) edit.members[i].value.rejoin_wait = waits[i];
-  for (size_t i = 0; i < fallbacks.size(); ++i)
-    edit.partitions[i].value.fallback = std::move(fallbacks[i]);
+  edit.scalars.hashing = more.hashing;
+  edit.scalars.sequence_origin = more.sequence_origin;
+  for (size_t i = 0; i < members; ++i) edit.members[i].value.rejoin_wait = more.rejoin_waits[i];
+  for (size_t i = 0; i < partitions; ++i) {
+    Fallback& fallback = edit.partitions[i].value.fallback = std::move(fallbacks[i]);
+    fallback.unrecorded = more.partitions[i].unrecorded;
+    fallback.only_kept_before = more.partitions[i].only_kept_before;
+  }
   return true;
 }
 
@@ -90,12 +111,15 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
                   .members = changes(from.members, to.members),
                   .partitions = changes(from.partitions, to.partitions)};
   std::vector<Fallback> fallbacks;
-  for (const Changed<Partition>& change : edit.partitions)
-    fallbacks.push_back(change.value.fallback);
-  std::vector<Duration> waits;
-  for (const Changed<Member>& change : edit.members) waits.push_back(change.value.rejoin_wait);
+  Additions more{to.hashing, to.sequence_origin};
+  for (const Changed<Member>& change : edit.members)
+    more.rejoin_waits.push_back(change.value.rejoin_wait);
+  for (const Changed<Partition>& change : edit.partitions) {
+    const Fallback& fallback = fallbacks.emplace_back(change.value.fallback);
+    more.partitions.push_back({fallback.unrecorded, fallback.only_kept_before});
+  }
   std::string entry;
-  wire::Encoder{entry}(edit, fallbacks, to.hashing, to.sequence_origin, waits);
+  wire::Encoder{entry}(edit, fallbacks, more);
   return entry;
 }
 

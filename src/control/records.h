@@ -82,8 +82,7 @@ std::vector<T> decode_all(const std::vector<Entry>& entries) {
 }
 
 // In format 2, each Edit is followed by a list with the Fallback of each of its partitions. In
-// format 3, the map's Hashing follows that, then its `sequence_origin`, and the `rejoin_wait` of
-// each of its members.
+// format 3, the fields that have been added since then follow that.
 inline constexpr uint32_t kRecordFormat = 3;
 
 struct Head {

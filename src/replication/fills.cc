@@ -39,7 +39,7 @@ Verdict begin_fill(const Locked& at, Pending& pending) {
   if (!entry || at.role().voids(entry.version())) return Status::kOk;
   Operation& op = pending.op;
   op.version = entry.version();
-  if (!at.shard.readable(entry)) {
+  if (!at.shard.readable(entry) || at.is_void(entry)) {
     op.kind = Kind::kRemove;
     return std::nullopt;
   }
@@ -94,7 +94,9 @@ Status answer_offer(const Locked& at, const Operation& offer, const Key& key) {
 
 Verdict screen_fill(const Locked& at, Pending& pending) {
   Operation& op = pending.op;
-  if (pending.origin == Origin::kRestore && at.role().merging != 0) {
+  if (pending.origin == Origin::kRestore) {
+    // A late frame must bring nothing that a listing has since done without.
+    if (at.role().stranded()) return Status::kBusy;
     if (const Verdict verdict = apply_marks(at, op)) return verdict;
   }
   if (is_superseded(at, op, at.shard.find(pending.key()))) {

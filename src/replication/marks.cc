@@ -86,7 +86,7 @@ Verdict apply_marks(const Locked& at, Operation& op) {
       auto known = std::find_if(marks.begin(), marks.end(),
                                 [&](const KnownMark& each) { return each.mark == *mark; });
       if (known == marks.end()) known = marks.insert(known, {*mark});
-      return clear_page(at, *known) ? Verdict() : Status::kBusy;
+      return at.role().merging == 0 || clear_page(at, *known) ? Verdict() : Status::kBusy;
     }
   }
   for (const KnownMark& known : marks) {

@@ -17,13 +17,6 @@ Operation opened(Kind kind, const wire::Envelope& envelope) {
           .resent = envelope.resent};
 }
 
-// An id names its partition, so that the reply finds its way back.
-uint32_t next_request_id(const Locked& at) {
-  constexpr uint32_t kAttempts = kFirstForeignId / kPartitions - 1;
-  at.partition.attempts = at.partition.attempts % kAttempts + 1;
-  return at.partition.attempts * kPartitions + at.id;
-}
-
 void describe_value(Operation& put, Object value, Time now) {
   put.size = value.size();
   put.retention = {.keep = value.has(store::kKeep)};
@@ -37,6 +30,12 @@ void describe_value(Operation& put, Object value, Time now) {
 }
 
 }  // namespace
+
+uint32_t next_request_id(const Locked& at) {
+  constexpr uint32_t kAttempts = kFirstForeignId / kPartitions - 1;
+  at.partition.attempts = at.partition.attempts % kAttempts + 1;
+  return at.partition.attempts * kPartitions + at.id;
+}
 
 Operation operation_of(const wire::Put& message) {
   return {.term = message.term,

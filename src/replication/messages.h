@@ -13,6 +13,8 @@ Operation operation_of(const wire::RecordMiss& message);
 Operation operation_of(const wire::OfferValue& message);
 Operation operation_of(const wire::CheckValue& message);
 
+// An id names its partition, so that the reply finds its way back.
+uint32_t next_request_id(const Locked& at);
 // Sends `op` in the present term, as a new attempt. A put takes its terms and bytes from `value`.
 void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, Attempt& attempt,
           store::Object value = {}, bool in_pieces = false);

@@ -38,6 +38,7 @@ struct Role {
   uint32_t layers = 0;  // That are dormant. Above any, no entry does not mean no value.
   Term merging = 0;     // See Fallback.
   Term void_before = 0;
+  Term only_kept_before = 0;
   std::optional<wire::Origin> repairs;  // kFill or kRestore, if it must send all it has to `next`.
   std::shared_ptr<Peer> head;
   std::shared_ptr<Peer> next;
@@ -55,6 +56,8 @@ struct Role {
   bool returned() const { return base < since; }  // It is a joiner that keeps its old copy.
   bool voids(Version version) const { return version < first_version(void_before); }
   bool incomplete() const { return layers > 0; }
+  // Whether its oldest keys are on nodes that are down, so that no restore can run.
+  bool stranded() const { return restorer && restorer->retired; }
   bool checks() const { return unchecked && in_chain && !incomplete(); }
 };
 
@@ -63,18 +66,30 @@ struct KnownMark {
   uint64_t cleared = 0;  // Below this position, the head has no entry that the mark covers.
 };
 
+// A page of values that another copy has been asked about.
+struct Comparison {
+  wire::Compare request;
+  std::vector<std::pair<store::Object, Version>> values;  // Their slots may since have been reused.
+  Attempt attempt;
+};
+
 // It lasts for one term.
 struct RepairJob {
   uint64_t cursor = 0;
   std::vector<std::string> keys;    // Found by the cursor, or to be sent again.
   std::vector<std::string> wanted;  // The receiver has said that it lacks these.
+  std::optional<Comparison> comparison;
   std::vector<HeadRequest> checks;
   bool check_again = false;
   size_t outstanding = 0;
   Time paused_until{0};
   bool no_room = false;
-  std::optional<std::vector<KnownMark>> marks;  // On the head of a merge, once it has looked.
+  std::optional<std::vector<KnownMark>> marks;  // On the head of a restore, once it has looked.
 
+  bool is_done() const {
+    return cursor == kEndPosition && !comparison && keys.empty() && wanted.empty() &&
+           checks.empty();
+  }
   void wait_for_room(Time now) {
     no_room = true;
     paused_until = now + 1s;

@@ -16,6 +16,7 @@ constexpr uint64_t kMemoryForATombstone = 1024;
 constexpr uint64_t kFewTombstones = 4096;  // In a shard.
 constexpr double kCrowdedHeap = 0.75;      // Above the heap_limit of each TombstoneShare.
 constexpr double kCatchUpCeiling = 0.98;
+constexpr Duration kRefusalMemory = 1s;
 constexpr Duration kLongestMembership = 5s;
 
 uint64_t tombstone_limit(const Locked& at) {
@@ -94,11 +95,12 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
             .guarded = fallback.margin > 0 && !fallback.old_copies.empty(),
             .layers = static_cast<uint32_t>(dormant.size()),
             .merging = fallback.merging,
-            .void_before = fallback.void_before};
+            .void_before = fallback.void_before,
+            .only_kept_before = fallback.only_kept_before};
   role.missed_writes = role.guarded && has_had_extra_holders(map, map.partitions[id]);
   // A copy that is down may have left already, in a map that a client has and this node has not.
-  role.records_misses =
-      fallback.margin > 0 && (!all_up || has_holders_outside_chain(map.partitions[id]));
+  role.records_misses = fallback.margin > 0 && !fallback.unrecorded &&
+                        (!all_up || has_holders_outside_chain(map.partitions[id]));
   if (!chain.empty() && chain[0].member != self) role.head = peers[chain[0].member];
   add_layers(role, map, id, self, peers);
   if (role.since != 0) return role;
@@ -254,10 +256,16 @@ void Replica::note_catching_up(const PartitionMap& map, uint16_t self) {
   catching_up_ = !in_sync;
 }
 
+// The store does not file an object as kept while it is leased, or is being sent.
+uint64_t Replica::kept_bytes() const {
+  const store::Usage usage = store_.usage();
+  return std::max(usage.kept, usage.until_removed);
+}
+
 // A node that is taking its own share back needs as much room as the others have in use.
 bool Replica::has_room_for_fill(uint64_t size) const {
   const double ceiling = catching_up_ ? kCatchUpCeiling : kRepairCeiling;
-  return static_cast<double>(store_.usage().kept + size) <=
+  return static_cast<double>(kept_bytes() + size) <=
          ceiling * static_cast<double>(store_.capacity());
 }
 
@@ -288,7 +296,8 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   // every write that the joiner has.
   const bool tombstones = !listed || !now.in_chain || now.incomplete() || now.missed_writes;
   const bool tidies = (shard.keeps_tombstones(id) && !tombstones) ||
-                      (was.guarded && !now.guarded) || was.void_before != now.void_before;
+                      (was.guarded && !now.guarded) || was.void_before != now.void_before ||
+                      was.only_kept_before != now.only_kept_before;
   if (tidies && !partition.erasing) partition.sweep_cursor = 0;
   shard.keep_tombstones(id, tombstones);
 }
@@ -322,8 +331,7 @@ size_t Replica::sweep(const Locked& at) {
   std::vector<store::Object> entries;
   partition.sweep_cursor = at.shard.scan(at.id, partition.sweep_cursor, kSweepPage, entries);
   for (const store::Object entry : entries) {
-    if (partition.erasing || entry.state() != store::State::kLive ||
-        partition.role.voids(entry.version())) {
+    if (partition.erasing || entry.state() != store::State::kLive || at.is_void(entry)) {
       report_if_spent(at, entry);
       at.shard.erase(entry);
     } else if (!partition.role.guarded && partition.role.enough_copies) {
@@ -354,8 +362,10 @@ bool Replica::cramped(const Locked& at) const {
 
 bool Replica::has_room_in(const Locked& at, const TombstoneShare& share) const {
   recount_shares(at);
-  return share.used < tombstone_limit(at) / 2 &&
-         heap_share(at, at.shard.table().record_bytes()) < share.heap_limit;
+  const bool room = share.used < tombstone_limit(at) / 2 &&
+                    heap_share(at, at.shard.table().record_bytes()) < share.heap_limit;
+  if (!room) at.extras.refusing_records_until = at.shard.now() + kRefusalMemory;
+  return room;
 }
 
 void Replica::serve_until(Time deadline) {

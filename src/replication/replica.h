@@ -26,7 +26,8 @@ struct ShardExtras {
   // The partitions that the timer must visit. It clears the bit of one that it finds idle.
   std::bitset<kPartitions / store::kShards> to_tend;
   Watchers watchers;
-  Time starved_until{0};  // A write has lately found no slot.
+  Time starved_until{0};           // A write has lately found no slot.
+  Time refusing_records_until{0};  // One of these has lately been full.
   TombstoneShare misses{.heap_limit = 0.7};
   TombstoneShare marks{.heap_limit = 0.65};
 };
@@ -68,11 +69,21 @@ struct Locked {
   bool is_old(store::Object entry) const {
     return role().returned() && entry.version() < first_version(role().since);
   }
+  // Whether a loss has left no telling if the entry's key has changed since.
+  bool is_void(store::Object entry) const {
+    if (entry.version() >= first_version(role().only_kept_before))
+      return role().voids(entry.version());
+    const bool is_value =
+        entry.state() == store::State::kLive || entry.state() == store::State::kStaged;
+    return role().voids(entry.version()) ||
+           (is_value && (!entry.has(store::kKeep) || entry.counted()));
+  }
   // The key's entry, unless a layer that is still to be merged, or was lost, may have a newer one.
   store::Object find(const Key& key) const {
     const store::Object entry = shard.find(key);
-    const Term trusted = std::max(partition.role.merging, partition.role.void_before);
-    return entry && entry.version() < first_version(trusted) ? store::Object{} : entry;
+    const bool hidden =
+        entry && (entry.version() < first_version(role().merging) || is_void(entry));
+    return hidden ? store::Object{} : entry;
   }
   // Whether a value must reach the whole chain before it is served. Were this node lost, the old
   // copies would otherwise take the key back in time.
@@ -106,8 +117,10 @@ class Replica {
   bool crowded(const Locked& at) const;
   // The same, but free records count as used, since they may be too scattered to use.
   bool cramped(const Locked& at) const;
-  // `share` is one of the shard's two.
+  // `share` is one of the shard's two. If it is full, the editor is asked to do without the
+  // records.
   bool has_room_in(const Locked& at, const TombstoneShare& share) const;
+  uint64_t kept_bytes() const;
   // Whether a fill may bring a value that cannot be evicted, and still leave room for puts.
   bool has_room_for_fill(uint64_t size) const;
   void advance_ticks();

@@ -132,7 +132,7 @@ Verdict apply_remove(const Locked& at, Pending& pending) {
   pending.result = existed ? Status::kOk : Status::kAbsent;
   pending.miss_was_recorded = records_miss(at, entry);
   if (pending.origin == Origin::kClient && !existed) {
-    const bool blind = !entry && at.role().incomplete();
+    const bool blind = !entry && at.role().incomplete() && !wire::PrefixMark::in(op.key);
     op.id = blind ? blind_id(op.id) : 0;
     if (blind) {
       LH_PROBE("chain.blind_remove");
@@ -161,9 +161,10 @@ void publish(const Locked& at, const Pending& pending) {
   at.shard.counters()[store::kPutBytes] += pending.op.size;
   // The last copy serves a value before the others have published it.
   const bool consumed = has_had_its_reads(pending.object);
+  const bool is_void = at.is_void(pending.object);
   at.shard.publish(key, pending.object);
   at.extras.watchers.wake(pending.hash);
-  if (consumed || at.role().voids(pending.op.version)) at.shard.remove(key, pending.op.version, 0);
+  if (consumed || is_void) at.shard.remove(key, pending.op.version, 0);
 }
 
 Status answer_for_client(const Locked& at, const Pending& pending, Status status) {

@@ -285,7 +285,8 @@ struct Survey {
   std::vector<std::string> unsettled;
   Term term = 0;
   bool holders_outside = false;  // No survey reaches them. See PrefixMark.
-  LH_FIELDS(m.listing, m.unsettled, m.term, m.holders_outside)
+  bool partial = false;          // Every copy of the partition's older keys is down.
+  LH_FIELDS(m.listing, m.unsettled, m.term, m.holders_outside, m.partial)
 };
 
 // To the head. The frame is followed by `size` bytes and their 4-byte digest.

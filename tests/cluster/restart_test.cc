@@ -195,30 +195,60 @@ TEST_F(Restart, AKeyThatOnlyAJoinerHasIsListedAndRemovedByPrefix) {
   EXPECT_EQ(get(evicted), std::nullopt);
 }
 
-TEST_F(Restart, WithNoRoomForMarksAPrefixIsStillFreedAndItsKeysMiss) {
-  start(3,
-        {"--rejoin-wait=0s", "--repair-rate", "1KiB", "--max-objects", "1"});  // A key takes 4 s.
-  const std::string key = key_on({0, 1});
-  for (const std::string& other : keys_beside(key, 64)) put(other, "value", {{.keep = true}});
+TEST_F(Restart, OfAnOldCopyAfterMoreMissesThanCanBeRecordedBringsBackOnlyKeptValues) {
+  durable_ = true;
+  start(3, {"--max-objects", "1"});  // A shard has room to record 128.
+  const std::string evicted = key_on({0, 1});
+  const std::vector<std::string> beside = keys_beside(evicted, 400);
+  put(evicted, "value");
+  put(beside[0], "value", {{.keep = true}});
+  expected_ = {{evicted, std::nullopt}, {beside[0], "value"}};
+  evict_from(0, evicted);
   nodes_[1]->kill();
-  ASSERT_TRUE(eventually([&] { return cluster_stat("copies_missing") == 1; }));
-  const PartitionId id = Key(key).partition();
-  Result<bool> marked = false;
-  for (uint64_t i = 0; marked.ok() && i < 1024; ++i)
-    marked = client_->remove(wire::PrefixMark::of(numbered("step", i), 1).keys_in({id})[id]);
-  ASSERT_EQ(error_code(marked), Errc::kFull);
-  put(key, std::string(kMiB, 'x'), {{.keep = true}});
-  EXPECT_EQ(error_code(connect({.timeout = 2s}).remove_prefix("key")), Errc::kUnavailable);
-  for (const size_t node : {0, 2}) EXPECT_LT(stat(node, "kept_bytes"), kMiB);
-  EXPECT_EQ(get(key), std::nullopt);
-  EXPECT_EQ(get(keys_beside(key, 65).back()), std::nullopt);
+  for (size_t i = 1; i < beside.size(); ++i) ASSERT_EQ(get(beside[i]), std::nullopt);
+  ASSERT_EQ(get(evicted), std::nullopt);
+  lose_machine(0);
+  restart(1);
+  for (const auto& [key, value] : expected_) EXPECT_EQ(get(key), value) << key;
+  EXPECT_GT(cluster_stat("lost_partitions"), 0);
+}
+
+TEST_F(Restart, PrefixesAreRemovedForAsLongAsANodeIsAway) {
+  durable_ = true;
+  start(3, {"--max-objects", "1"});  // There is room for the marks of one call.
+  nodes_[1]->kill();
+  for (uint64_t step = 0; step < 5; ++step) {
+    const std::string prefix = numbered("step", step) + "/";
+    put(prefix + "key", std::string(kMiB, 'x'), {{.keep = true}});
+    EXPECT_EQ(must(client_->remove_prefix(prefix)), 1);
+    EXPECT_EQ(get(prefix + "key"), std::nullopt);
+  }
+  EXPECT_GT(cluster_stat("copies_missing"), 0);
+}
+
+TEST_F(Restart, OfBothHoldersBringsNothingBackOfAPrefixThatWasRemovedWithoutThem) {
+  durable_ = true;
+  start(4);
+  std::vector<std::string> keys{key_on({2, 3})};
+  for (int i = 0; i < 20; ++i) keys.push_back(key_on({0, 1}));
+  for (const std::string& key : keys) put(key, "value");
+  const std::string other = keys_beside(keys[0], 1)[0];
+  put(other, "value");
+  kill_holders_of(key_on({2, 3}));
+  EXPECT_EQ(must(client_->remove_prefix("key")), 21);  // One was put as the holders were killed.
+  for (const size_t node : {2, 3}) restart(node);
+  for (const std::string& key : keys) EXPECT_EQ(get(key), std::nullopt);
+  EXPECT_EQ(get(other), "value");
 }
 
 TEST_F(Restart, APrefixIsRemovedFromEveryPartitionThatAnswers) {
-  start(4);
+  durable_ = true;
+  start(4, {"--repair-rate", "1KiB"});  // A key takes 4 s.
   std::vector<std::string> keys;
   for (int i = 0; i < 20; ++i) put(keys.emplace_back(key_on({0, 1})), "value");
+  for (const std::string& key : keys_beside(key_on({2, 3}), 16)) put(key, "value");
   kill_holders_of(key_on({2, 3}));
+  restart(2);  // A partition does not answer while it is being restored.
   EXPECT_EQ(error_code(connect({.timeout = 1s}).remove_prefix("key")), Errc::kUnavailable);
   for (const std::string& key : keys) EXPECT_EQ(get(key), std::nullopt);
 }

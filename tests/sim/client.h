@@ -52,7 +52,8 @@ class Client {
   Task<Reply> attempt(wire::Put& write, Version& least_floor, const std::string& value);
   Task<> reserve(const wire::Put& write, Time until);
 
-  Task<bool> clear(PartitionId id, const std::string& prefix, Time until);
+  Task<bool> clear(PartitionId id, const std::string& prefix, Time began);
+  void remove_unseen(PartitionId id, const std::string& prefix, Time began);
   Task<std::optional<wire::Survey>> ask_chain(wire::List request);
   Task<bool> write_mark(const std::string& key);
 

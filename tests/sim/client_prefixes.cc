@@ -20,7 +20,7 @@ Task<> Client::remove_prefix(std::string prefix) {
   const size_t first = world_.below(kPartitions);
   for (size_t i = 0; i < kPartitions; ++i) {
     const auto id = static_cast<PartitionId>((first + i) % kPartitions);
-    const bool cleared = co_await clear(id, prefix, began + timeout_);
+    const bool cleared = co_await clear(id, prefix, began);
     if (!cleared) break;
     for (const auto& [key, miss] : misses) {
       if (Key(key).partition() == id) end(key, *miss, Answer::kNo);
@@ -29,12 +29,14 @@ Task<> Client::remove_prefix(std::string prefix) {
   co_return {};
 }
 
-Task<bool> Client::clear(PartitionId id, const std::string& prefix, Time until) {
+Task<bool> Client::clear(PartitionId id, const std::string& prefix, Time began) {
   PrefixWalk walk{id};
+  bool partial = false;
   for (int pauses = 0; walk.step != PrefixWalk::Step::kDone;) {
-    if (world_.now() >= until) co_return false;
+    if (world_.now() >= began + timeout_) co_return false;
     if (walk.step == PrefixWalk::Step::kMark) {
       const std::string key = wire::PrefixMark::of(prefix, walk.mark_term).keys_in({id})[id];
+      if (partial) remove_unseen(id, prefix, began);
       const bool marked = co_await write_mark(key);
       walk.tried_mark(marked);
       if (!marked) co_await pause(pauses);
@@ -50,9 +52,19 @@ Task<bool> Client::clear(PartitionId id, const std::string& prefix, Time until) 
       const Call call = co_await remove(key);
       if (call.answer != Answer::kYes && call.answer != Answer::kNo) co_return false;
     }
+    partial = page->partial;
     walk.advance(*page);
   }
   co_return true;
+}
+
+// A mark above a layer removes keys that no listing could show, and gets no answer for them.
+void Client::remove_unseen(PartitionId id, const std::string& prefix, Time began) {
+  LH_PROBE("sim.prefix_marked_above_a_layer");
+  for (auto& [key, history] : fleet_.history.keys) {
+    if (key.starts_with(prefix) && Key(key).partition() == id)
+      begin(key, Call::Kind::kRemove).began = began;
+  }
 }
 
 // All the keys that it finds are in `unsettled`.
@@ -69,6 +81,7 @@ Task<std::optional<wire::Survey>> Client::ask_chain(wire::List request) {
     if (!reply.ok() || !wire::decode(reply.body, one) || one.term != all.term)
       co_return std::nullopt;
     all.holders_outside |= one.holders_outside;
+    all.partial |= one.partial;
     all.listing.next = std::min(all.listing.next, one.listing.next);
     all.unsettled.insert(all.unsettled.end(), one.unsettled.begin(), one.unsettled.end());
     for (const wire::Listed& object : one.listing.objects) all.unsettled.push_back(object.key);

@@ -83,6 +83,7 @@ class Fleet {
   void count_losses();
   void follow_map();
   void note_old_copies_given_up(const PartitionMap& next);
+  uint64_t note_partial_losses(const PartitionMap& next);
   void note_loss(const std::function<bool(PartitionId)>& lost);
   void expire_leases();
 

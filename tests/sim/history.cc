@@ -130,6 +130,8 @@ class KeyCheck {
   KeyCheck(const std::string& name, const KeyHistory& key, const History& history, World& world)
       : name_(name), key_(key), history_(history), world_(world) {
     for (const Call& call : key.calls) steps_.push_back({call});
+    std::stable_sort(steps_.begin(), steps_.end(),
+                     [](const Step& a, const Step& b) { return a.began < b.began; });
   }
 
   void run() {
@@ -211,8 +213,12 @@ class KeyCheck {
     if (retention.reads > 0)
       put.gone_from =
           std::min(put.gone_from, nth(key_.verified_reads, put.version, retention.reads));
-    const auto loss = std::lower_bound(key_.losses.begin(), key_.losses.end(), put.began);
-    if (loss != key_.losses.end()) put.gone_from = std::min(put.gone_from, *loss);
+    const auto excuse = [&](const std::vector<Time>& losses) {
+      const auto loss = std::lower_bound(losses.begin(), losses.end(), put.began);
+      if (loss != losses.end()) put.gone_from = std::min(put.gone_from, *loss);
+    };
+    excuse(key_.losses);
+    if (!retention.keep || retention.reads > 0) excuse(key_.partial_losses);
   }
 
   const std::string& name_;

@@ -42,7 +42,8 @@ struct KeyHistory {
   std::multimap<Version, Time> evictions;       // On any copy.
   std::multimap<Version, Time> grants;          // Renewals too.
   std::multimap<Version, Time> verified_reads;  // When each lease's release first left.
-  std::vector<Time> losses;                     // Counted ones, of the key's partition.
+  std::vector<Time> partial_losses;  // Counted ones that spare values with `keep` and no `reads`.
+  std::vector<Time> losses;          // Counted ones, of the key's partition.
 };
 
 struct History {

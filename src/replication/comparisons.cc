@@ -1,0 +1,92 @@
+#include "replication/comparisons.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/probe.h"
+#include "replication/messages.h"
+#include "replication/read_counts.h"
+
+namespace leasehold::replication {
+namespace {
+
+using store::Object;
+
+constexpr size_t kPage = 1024;
+// Where the receiver has far more than the sender, it leaves the rest to be asked key by key.
+constexpr size_t kMaxScanned = 4 * kPage;
+
+// A value that is not known to be on enough nodes has to be settled by its key.
+bool is_comparable(const Locked& at, Object entry) {
+  return at.shard.readable(entry) && entry.slot().unconfirmed == 0 && !at.is_void(entry);
+}
+
+// Copies that have counted different reads of a value must tell each other, so they do not match.
+uint64_t fingerprint(Object value) {
+  if (!value.counted()) return value.version();
+  return hash_bytes(wire::encode(value.version()) + wire::encode(tally_of(value)));
+}
+
+}  // namespace
+
+size_t compare_page(const Locked& at, const std::shared_ptr<Peer>& peer) {
+  RepairJob& job = at.partition.repair;
+  Comparison page{.request = {.partition = at.id, .term = at.role().term, .from = job.cursor}};
+  std::vector<Object> entries;
+  page.request.to = job.cursor = at.shard.scan(at.id, job.cursor, kPage, entries);
+  for (const Object entry : entries) {
+    if (is_comparable(at, entry)) {
+      if (at.role().checks()) report_if_spent(at, entry);
+      page.request.fingerprints.push_back(fingerprint(entry));
+      page.values.emplace_back(entry, entry.version());
+    } else if (at.shard.readable(entry) || at.role().incomplete()) {
+      job.keys.emplace_back(entry.key());
+    }
+  }
+  if (!page.values.empty()) job.comparison = std::move(page);
+  pump_comparison(at, peer);
+  return entries.size();
+}
+
+void pump_comparison(const Locked& at, const std::shared_ptr<Peer>& peer) {
+  std::optional<Comparison>& page = at.partition.repair.comparison;
+  if (!page || peer->retired || (page->attempt.id != 0 && page->attempt.link == peer->link)) return;
+  page->attempt = {.id = next_request_id(at), .link = peer->link};
+  at.context.links.send(peer, Traffic::kBulk,
+                        frame_of(at.context, page->attempt.id, page->request));
+}
+
+// A value that has gone from its slot since was evicted, or was replaced by way of the chain.
+bool on_comparison_reply(const Locked& at, uint32_t id, Status status, std::string_view matches) {
+  RepairJob& job = at.partition.repair;
+  if (!job.comparison || job.comparison->attempt.id != id) return false;
+  job.comparison->attempt = {};
+  if (status != Status::kOk || matches.size() != job.comparison->values.size()) return true;
+  for (size_t i = 0; i < matches.size(); ++i) {
+    const auto [value, version] = job.comparison->values[i];
+    if (matches[i] == '1') {
+      LH_PROBE("repair.value_matched");
+    } else if (value.state() == store::State::kLive && value.version() == version) {
+      job.keys.emplace_back(value.key());
+    }
+  }
+  job.comparison.reset();
+  return true;
+}
+
+std::optional<std::string> answer_comparison(const Locked& at, const wire::Compare& request) {
+  if (!at.partition.ready || !at.role().in_chain || request.term != at.role().term)
+    return std::nullopt;
+  std::vector<Object> entries;
+  for (uint64_t from = request.from;
+       from < std::min(request.to, kEndPosition) && entries.size() < kMaxScanned;)
+    from = at.shard.scan(at.id, from, kPage / 8, entries);
+  absl::flat_hash_set<uint64_t> held(entries.size());
+  for (const Object entry : entries) {
+    if (is_comparable(at, entry)) held.insert(fingerprint(entry));
+  }
+  std::string matches;
+  for (const uint64_t each : request.fingerprints) matches += held.contains(each) ? '1' : '0';
+  return matches;
+}
+
+}  // namespace leasehold::replication
