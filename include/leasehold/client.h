@@ -100,6 +100,13 @@ struct NodeStats {
   std::string json;  // One JSON object. docs/operations.md lists its fields.
 };
 
+struct NodeTransport {
+  std::string address;
+  std::optional<Transport> transport;  // kShm or kTcp. Empty if the node was not reached.
+  bool agent = false;                  // Small requests go through the host's agent.
+  std::string reason;                  // Why it is not kShm.
+};
+
 template <typename T>
 using Maybe = Result<std::optional<T>>;  // Empty on a miss.
 
@@ -160,6 +167,8 @@ class Client {
 
   // One entry for each member. That of a node which is down has "up": false.
   Result<std::vector<NodeStats>> stats() const;
+  // Connects to every node, and says how this client reaches each.
+  Result<std::vector<NodeTransport>> transports() const;
   // Sends an operator's JSON request, such as drain or forget, to one node that is up.
   Result<std::string> admin(std::string_view request) const;
 

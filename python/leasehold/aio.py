@@ -96,6 +96,7 @@ class AsyncClient:
     remove_many = _awaitable(Client.remove_many)
     remove_prefix = _awaitable(Client.remove_prefix)
     stats = _awaitable(Client.stats)
+    transports = _awaitable(Client.transports)
     admin = _awaitable(Client.admin)
     close = _awaitable(Client.close)
 

@@ -58,6 +58,22 @@ nb::list stats(const PyClient& self) {
   return nodes;
 }
 
+nb::list transports(const PyClient& self) {
+  nb::list nodes;
+  for (const NodeTransport& node :
+       unwrap(self.run([](const Client& c) { return c.transports(); }))) {
+    nb::dict entry;
+    entry["address"] = node.address;
+    entry["transport"] = nb::none();
+    if (node.transport) entry["transport"] = node.transport == Transport::kShm ? "shm" : "tcp";
+    entry["agent"] = node.agent;
+    entry["reason"] =
+        nb::bytes(node.reason.data(), node.reason.size()).attr("decode")("utf-8", "replace");
+    nodes.append(entry);
+  }
+  return nodes;
+}
+
 nb::object admin(const PyClient& self, const nb::dict& request) {
   const auto text = nb::cast<std::string>(json_function("dumps")(request));
   return json_function("loads")(unwrap(self.run([&](const Client& c) { return c.admin(text); })));
@@ -112,6 +128,7 @@ ClientClass bind_client(nb::module_& module) {
            "secret"_a = nb::none(), "secret_file"_a = nb::none(), "name"_a = nb::none(),
            "release"_a = true, "agent"_a = nb::none())
       .def("stats", stats, "One dict for each node.")
+      .def("transports", transports, "How this client reaches each node, and why not by shm.")
       .def("admin", admin, "request"_a, "Sends an operator's request, such as drain or forget.")
       .def("list", list, "prefix"_a = "", "cursor"_a = 0, "limit"_a = 1000,
            "One Page of the objects whose keys start with `prefix`, in no particular order.")

@@ -250,3 +250,11 @@ assert leasehold.weights.fetch(client, "policy").state["w"].sum() == 3
 assert "torch" not in sys.modules
 """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_a_client_says_which_transport_it_has_and_why():
+    with local.node("16MiB") as node:
+        (near,) = leasehold.Client(node.addresses, agent="").transports()
+        (far,) = leasehold.Client(node.addresses, transport="tcp").transports()
+    assert near == {"address": node.addresses, "transport": "shm", "agent": False, "reason": ""}
+    assert (far["transport"], far["reason"]) == ("tcp", "the client's transport is set to tcp")

@@ -3,6 +3,7 @@
 #include "agent/local_client.h"
 #include "base/error.h"
 #include "base/host.h"
+#include "base/limits.h"
 #include "wire/gate.h"
 
 namespace leasehold::agent {
@@ -34,8 +35,8 @@ Result<std::unique_ptr<Agent>> Agent::start(const AgentOptions& options) {
   if (options.name.empty() || options.name.size() > kMaxName)
     return fail(Errc::kInvalidArgument, "an agent's name has 1 to {} bytes", kMaxName);
   const size_t threads = std::clamp<size_t>(
-      options.threads != 0 ? options.threads : std::thread::hardware_concurrency() / kCoresForAThread,
-      1, wire::kMaxAgentThreads);
+      options.threads != 0 ? options.threads : Limits().cores() / kCoresForAThread, 1,
+      wire::kMaxAgentThreads);
   auto agent = std::make_unique<Agent>();
   // Clients count the sockets from the first, so that one is bound last.
   for (size_t number = threads; number-- > 0;) {
@@ -43,16 +44,16 @@ Result<std::unique_ptr<Agent>> Agent::start(const AgentOptions& options) {
         std::make_unique<Thread>(wire::Credentials{options.secret, "agent@" + host_name()}));
     thread.loop.start();
     auto gate = wire::Gate::open(
-        Fd(), {.secret = options.secret,
-               .local_name = wire::agent_socket(options.name, geteuid(), number),
-               .reply_ring = kReplyRing,
-               .max_connections = kMaxClients,
-               .connections = [&thread] { return thread.loop.connections(); },
-               .admit =
-                   [&thread](wire::Channel channel, const wire::Hello& /*hello*/) {
-                     thread.loop.add(
-                         std::make_shared<LocalClient>(std::move(channel), thread.uplinks));
-                   }});
+        Fd(),
+        {.secret = options.secret,
+         .local_name = wire::agent_socket(options.name, geteuid(), number),
+         .reply_ring = kReplyRing,
+         .max_connections = kMaxClients,
+         .connections = [&thread] { return thread.loop.connections(); },
+         .admit =
+             [&thread](wire::Channel channel, const wire::Hello& /*hello*/) {
+               thread.loop.add(std::make_shared<LocalClient>(std::move(channel), thread.uplinks));
+             }});
     if (!gate.ok()) {
       return fail(Errc::kInvalidArgument, "cannot start the agent '{}': {}; is it running already?",
                   printable(options.name), gate.error().message);

@@ -76,6 +76,7 @@ void queue_stat(const Session& session, const QueueArgs& args);
 void queue_clear(const Session& session, const QueueArgs& args);
 
 void show_stats(const Session& session, bool json);
+void show_transports(const Session& session);
 // `frames` is 0 for no end.
 void top(const Session& session, Duration interval, unsigned frames);
 

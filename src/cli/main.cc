@@ -309,6 +309,11 @@ void add_stat(CLI::App& app) {
   client.on_run([json](const Session& session) { show_stats(session, json->count() > 0); });
 }
 
+void add_transports(CLI::App& app) {
+  lasting<ClientCommand>(app, "transports", "Show how a client here reaches each node, and why")
+      .on_run(show_transports);
+}
+
 void add_top(CLI::App& app) {
   auto& interval = lasting<Duration>(1s);
   auto& frames = lasting<unsigned>(0);
@@ -354,8 +359,9 @@ int run(int argc, char** argv) {
   app.set_version_flag("--version", "leasehold " LEASEHOLD_VERSION);
   app.require_subcommand(0, 1);
   app.get_formatter()->column_width(34);
-  for (const auto add : {add_serve, add_agent, add_up, add_put, add_get, add_exists, add_rm, add_ls,
-                         add_queue, add_stat, add_top, add_drain, add_forget, add_wipe}) {
+  for (const auto add :
+       {add_serve, add_agent, add_up, add_put, add_get, add_exists, add_rm, add_ls, add_queue,
+        add_stat, add_transports, add_top, add_drain, add_forget, add_wipe}) {
     add(app);
   }
   // Declaring the workloads means parsing their files, which takes longer than a whole small get.

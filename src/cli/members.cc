@@ -49,6 +49,16 @@ void show_stats(const Session& session, bool as_json) {
   print(as_json ? nodes.dump(2, ' ', /*ensure_ascii=*/true) + "\n" : describe_stats(nodes, {}));
 }
 
+void show_transports(const Session& session) {
+  for (const NodeTransport& node : must(session.client.transports())) {
+    const char* transport = !node.transport                     ? "none"
+                            : node.transport == Transport::kShm ? "shm"
+                                                                : "tcp";
+    print(fmt::format("{} {}{}{}\n", printable(node.address), transport, node.agent ? "+agent" : "",
+                      node.reason.empty() ? "" : " (" + node.reason + ")"));
+  }
+}
+
 void top(const Session& session, Duration interval, unsigned frames) {
   const char* separator = isatty(STDOUT_FILENO) != 0 ? kClearScreen : "\n";
   json before = fetch_stats(session.client);

@@ -174,6 +174,8 @@ std::vector<Setting> describe(Settings& settings) {
        "Where others reach this node, if not at --listen"},
       {"segment", kPerNode, text("PATH", node.segment),
        "A file in /dev/shm that keeps the objects through restarts"},
+      {"socket-dir", kPerNode, text("PATH", node.socket_dir),
+       "A folder through which other containers reach shared memory, or none"},
       {"lease-ttl", kShared, time(node.lease_ttl), "How long an unreleased lease lasts"},
       {"max-clock-skew", kShared, time(node.max_clock_skew),
        "How far two clocks may drift apart within one lease"},

@@ -104,7 +104,7 @@ class LocalCluster {
         return fmt::format("127.0.0.1:{}", first == 0 ? 0 : first + i);
       };
       std::vector<std::string> arguments{program, "serve", "--etcd=" + clients_.url(),
-                                         "--listen=" + local(args.port)};
+                                         "--listen=" + local(args.port), "--socket-dir=none"};
       if (args.metrics_port) arguments.push_back("--metrics=" + local(*args.metrics_port));
       for (const auto& [name, value] : args.flags) {
         arguments.push_back(fmt::format("--{}={}", name, value));

@@ -13,7 +13,7 @@ namespace {
 
 std::string name_of(const ClientOptions& options) {
   if (!options.name.empty()) return options.name.substr(0, 128);
-  return fmt::format("{:.40}:{}@{}", program_invocation_short_name, getpid(), host_name());
+  return fmt::format("{:.40}:{}@{}", program_invocation_short_name, getpid(), own_host_name());
 }
 
 std::string agent_of(const ClientOptions& options) {

@@ -44,6 +44,9 @@ Result<> check(const NodeOptions& options) {
                 "-hex 32`",
                 wire::kMinSecret);
   }
+  if (const std::string& folder = options.socket_dir;
+      folder != NodeOptions().socket_dir && folder != "none" && access(folder.c_str(), W_OK) != 0)
+    return fail(kInvalid, "cannot make a socket in {}: {}", printable(folder), errno_text());
   if (options.lease_ttl < 1ms || options.lease_ttl > 24h)
     return fail(kInvalid, "--lease-ttl must be from 1ms to 24h");
   if (options.max_clock_skew < lease::kMinSkew || options.max_clock_skew > 1h) {
@@ -62,6 +65,13 @@ Result<> check(const NodeOptions& options) {
                 "--stall-timeout, --repair-rate and --max-connections must be above zero");
   }
   return {};
+}
+
+// With its segment elsewhere, a node does not need /dev/shm.
+std::string socket_dir(const NodeOptions& options) {
+  return options.socket_dir != "none" && access(options.socket_dir.c_str(), W_OK) == 0
+             ? options.socket_dir
+             : "";
 }
 
 // Each thread has two descriptors, and the rest are for the segment, etcd and a few connections.

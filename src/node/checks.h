@@ -11,6 +11,8 @@ namespace leasehold::node {
 inline constexpr unsigned kMaxThreads = 256;
 
 Result<> check(const NodeOptions& options);
+// The folder for the node's socket, or nothing.
+std::string socket_dir(const NodeOptions& options);
 Result<> check_open_files(unsigned threads);
 
 // The address to give to others, if `listener` is one that the node may serve on.

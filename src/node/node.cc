@@ -205,6 +205,7 @@ class RunningNode final : public Node {
         Gate::open(std::move(socket), {.secret = options_.secret,
                                        .node = self.id,
                                        .incarnation = self.incarnation,
+                                       .socket_dir = socket_dir(options_),
                                        .segment_file = read_only_.get(),
                                        .max_connections = options_.max_connections,
                                        .connections = [this] { return connections(); },

@@ -20,6 +20,7 @@ struct NodeOptions {
   Duration lease_ttl = 30s;
   Duration max_clock_skew = 1s;
   std::string segment;  // The default is an unnamed file in /dev/shm, which ends with the node.
+  std::string socket_dir = "/dev/shm";  // For clients in other network namespaces, or "none".
   std::string secret;
   bool allow_unauthenticated = false;  // Permits listening beyond loopback without a secret.
   std::string eviction = "keep-unread";

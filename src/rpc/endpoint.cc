@@ -24,13 +24,15 @@ Connection* Endpoint::agent_connection(Reactor& reactor, bool may_dial, Time now
 void Endpoint::attach(Reactor& reactor, Flow& flow, Time now) {
   Connection* connection = flow.by_agent ? agent_connection(reactor, true, now) : nullptr;
   flow.by_agent = connection != nullptr;
-  if (flow.effect == Effect::kLease && last_by_agent_.load(std::memory_order_relaxed) != flow.by_agent)
+  if (flow.effect == Effect::kLease &&
+      last_by_agent_.load(std::memory_order_relaxed) != flow.by_agent)
     last_by_agent_ = flow.by_agent;
   if (connection == nullptr) connection = reactor.find(pool(flow.role), true, now);
   if (connection == nullptr) {
     auto dial = std::make_unique<Dial>(flow.role, transport_, credentials_);
     if (const Result<> begun = dial->begin(address_, id_, now); !begun.ok()) {
-      flow.failure = fail(begun.error().code, "cannot connect to {}: {}", address_, begun.error().message);
+      flow.failure =
+          fail(begun.error().code, "cannot connect to {}: {}", address_, begun.error().message);
       return note_failure(now);
     }
     connection = &reactor.adopt(std::make_unique<NodeConnection>(*this, std::move(dial), now));
@@ -43,6 +45,21 @@ Lane* Endpoint::open_lane(Reactor& reactor, Time now) {
   if (Lane* lane = connection != nullptr ? connection->lane_to(*this, true) : nullptr) return lane;
   connection = reactor.find(control_, false, now);
   return connection != nullptr ? connection->lane_to(*this, true) : nullptr;
+}
+
+bool Endpoint::has_agent() const {
+  const AgentLink* const agent = agent_;
+  return agent != nullptr && agent->connected();
+}
+
+std::string Endpoint::why_tcp() const {
+  const Lock lock(mutex_);
+  return why_tcp_;
+}
+
+void Endpoint::note_why_tcp(std::string why) {
+  const Lock lock(mutex_);
+  why_tcp_ = std::move(why);
 }
 
 Duration Endpoint::tidy(Time now) {
@@ -64,6 +81,7 @@ void Endpoint::adopt_connection(Endpoint& seed) {
   if (lane == nullptr || lane->incarnation != seed.incarnation_) return;
   answering_node_ = id_;
   incarnation_ = lane->incarnation;
+  note_why_tcp(seed.why_tcp());
   {
     const Lock lock(mutex_);
     segment_ = lane->segment;

@@ -53,7 +53,12 @@ class Endpoint {
   NodeId answering_node() const { return answering_node_; }
   bool replaced() const { return id_ != 0 && answering_node_ != 0 && answering_node_ != id_; }
 
+  // Why its last control connection is not by shared memory. Empty if it is.
+  std::string why_tcp() const;
+  bool has_agent() const;
+
   // For its connections.
+  void note_why_tcp(std::string why);
   Pool& pool(wire::Role role) { return role == wire::Role::kFetch ? fetch_ : control_; }
   void note_incarnation(uint64_t incarnation) { incarnation_ = incarnation; }
   void note_answering_node(NodeId node) {
@@ -80,7 +85,8 @@ class Endpoint {
   std::atomic<size_t> place_{0};
   std::atomic<bool> last_by_agent_{false};
 
-  Mutex mutex_;
+  mutable Mutex mutex_;
+  std::string why_tcp_ ABSL_GUARDED_BY(mutex_);
   std::weak_ptr<const segment::Reader> segment_ ABSL_GUARDED_BY(mutex_);
   Pool control_;
   Pool fetch_;

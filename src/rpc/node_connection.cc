@@ -52,6 +52,9 @@ Result<> NodeConnection::advance_dial(Time now) {
     if (!mapped.ok() &&
         (endpoint.transport() == Transport::kShm || mapped.error().code == Errc::kUnavailable))
       return mapped;
+    endpoint.note_why_tcp(mapped.ok() ? "" : mapped.error().message);
+  } else if (role_ == wire::Role::kControl) {
+    endpoint.note_why_tcp("the client's transport is set to tcp");
   }
   if (role_ == wire::Role::kFetch) wire::outlast_cuts(dial->tcp.socket);
   if (!lane_.segment) channel_ = wire::Channel(std::move(dial->tcp.socket));
@@ -65,7 +68,8 @@ Result<> NodeConnection::map_rings(Result<wire::Dialed> dialed) {
     return Error{Errc::kUnavailable, "no shared memory came; is this process out of files?"};
   Result<wire::Rings> rings = wire::Rings::map(dialed->files[0], wire::Side::kClient);
   LH_TRY(rings);
-  auto segment = lane_.endpoint->map_segment(std::move(dialed->files[1]), dialed->welcome.incarnation);
+  auto segment =
+      lane_.endpoint->map_segment(std::move(dialed->files[1]), dialed->welcome.incarnation);
   LH_TRY(segment);
   lane_.segment = *std::move(segment);
   channel_ = wire::Channel(std::move(dialed->socket), std::move(*rings));

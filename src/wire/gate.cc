@@ -14,7 +14,6 @@
 namespace leasehold::wire {
 namespace {
 
-
 constexpr uint32_t kMaxHello = 1024;
 constexpr size_t kMaxName = 128;
 constexpr Duration kGreetingTime = 10s;
@@ -36,8 +35,7 @@ class Gate::Greeting final : public Connection {
     const std::optional<Frame> frame = frames_.next(rest);
     Hello hello;
     if (!frame && !frames_.oversized()) return bytes.size();
-    const bool decoded =
-        frame && frame->header.type == Type::kHello && decode(frame->body, hello);
+    const bool decoded = frame && frame->header.type == Type::kHello && decode(frame->body, hello);
     const Options& options = gate_.options_;
     if (hello.protocol != kProtocol) {
       refuse(Status::kInvalid, other_protocol(kProtocol, hello.protocol));
@@ -45,8 +43,7 @@ class Gate::Greeting final : public Connection {
                (local_ && hello.role != Role::kControl)) {
       refuse(Status::kInvalid,
              "malformed frame: expected a hello, and nothing more until the reply");
-    } else if (!same_proof(hello.proof,
-                                 prove(options.secret, medium_, challenge_, hello))) {
+    } else if (!same_proof(hello.proof, prove(options.secret, medium_, challenge_, hello))) {
       refuse(Status::kUnauthorized, options.secret.empty()
                                         ? "the client has a secret, and the node has none"
                                         : "the client does not hold the node's secret");
@@ -79,8 +76,7 @@ class Gate::Greeting final : public Connection {
       files = {rings_file.get()};
       if (options.segment_file >= 0) files.push_back(options.segment_file);
     }
-    Welcome welcome{
-        {}, options.node, options.incarnation, options.ticks(), gate_.local_socket_};
+    Welcome welcome{{}, options.node, options.incarnation, options.ticks(), gate_.local_socket_};
     welcome.proof = prove(options.secret, medium_, challenge_, hello, welcome);
     std::string frame;
     append_frame(frame, {}, welcome);
@@ -91,8 +87,7 @@ class Gate::Greeting final : public Connection {
 
   void refuse(Status status, std::string message) {
     spdlog::debug("refused a connection: {}", message);
-    append_frame(out_.text(), {.status = status},
-                       Outcome{.message = std::move(message)});
+    append_frame(out_.text(), {.status = status}, Outcome{.message = std::move(message)});
     close_after_flush();
   }
 
@@ -104,16 +99,16 @@ class Gate::Greeting final : public Connection {
   bool local_;
   Medium medium_ = medium_of(channel_.socket());
   Challenge challenge_{.nonce = random_value<Nonce>(),
-                             .node = gate_.options_.node,
-                             .incarnation = gate_.options_.incarnation};
+                       .node = gate_.options_.node,
+                       .incarnation = gate_.options_.incarnation};
   FrameReader frames_{kMaxHello};
 };
 
 Gate::Gate(Options options)
     : options_(std::move(options)),
-      local_socket_(LocalSocket::here(
-          options_.local_name.empty() ? fmt::format("leasehold-{:016x}", options_.incarnation)
-                                      : options_.local_name)),
+      local_socket_(LocalSocket::here(options_.local_name.empty()
+                                          ? fmt::format("leasehold-{:016x}", options_.incarnation)
+                                          : options_.local_name)),
       stop_(eventfd(0, EFD_CLOEXEC)) {}
 
 Result<std::unique_ptr<Gate>> Gate::open(Fd tcp, Options options) {
@@ -125,6 +120,12 @@ Result<std::unique_ptr<Gate>> Gate::open(Fd tcp, Options options) {
   if ((gate->tcp_ && listen(gate->tcp_.get(), SOMAXCONN) != 0) ||
       listen(gate->local_.get(), SOMAXCONN) != 0) {
     return fail(Errc::kInvalidArgument, "cannot listen: {}", errno_text());
+  }
+  if (!gate->options_.socket_dir.empty()) {
+    auto file = SocketFile::listen(gate->options_.socket_dir, gate->local_socket_.name);
+    LH_TRY(file);
+    gate->file_ = *std::move(file);
+    gate->local_socket_.add(*gate->file_);
   }
   while (gate->greeters_.size() < kGreeters)
     gate->greeters_.emplace_back("gate", Loop::Hooks{}).start();
@@ -138,12 +139,15 @@ Gate::~Gate() {
 }
 
 void Gate::accept_all() {
-  std::array<pollfd, 3> watched{
-      {{tcp_.get(), POLLIN}, {local_.get(), POLLIN}, {stop_.get(), POLLIN}}};
+  std::array<pollfd, 4> watched{{{tcp_.get(), POLLIN},
+                                 {local_.get(), POLLIN},
+                                 {stop_.get(), POLLIN},
+                                 {file_ ? file_->socket().get() : -1, POLLIN}}};
   while (watched[2].revents == 0) {
     if (poll(watched.data(), watched.size(), -1) <= 0) continue;
     if (watched[0].revents != 0) accept_one(tcp_, false);
     if (watched[1].revents != 0) accept_one(local_, true);
+    if (watched[3].revents != 0) accept_one(file_->socket(), true);
   }
 }
 

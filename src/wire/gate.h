@@ -18,6 +18,7 @@ class Gate {
     NodeId node = 0;
     uint64_t incarnation = 0;
     std::string local_name;  // Of the abstract socket. The default is made from the incarnation.
+    std::string socket_dir;  // If it is set, the gate has a SocketFile there too.
     int segment_file = -1;   // Read-only. Local clients get a copy after their rings, if it is set.
     uint64_t reply_ring = Rings::kUsualReplyBytes;
     size_t max_connections = 0;
@@ -46,6 +47,7 @@ class Gate {
   LocalSocket local_socket_;
   Fd tcp_;
   Fd local_;
+  std::unique_ptr<SocketFile> file_;
   Fd stop_;
   Mutex mutex_;
   size_t welcoming_ ABSL_GUARDED_BY(mutex_) = 0;

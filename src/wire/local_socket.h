@@ -9,6 +9,7 @@
 #include "base/fd.h"
 #include "leasehold/result.h"
 #include "wire/codec.h"
+#include "wire/socket_file.h"
 
 namespace leasehold::wire {
 
@@ -18,10 +19,14 @@ struct LocalSocket {
   uint64_t network = 0;  // The inodes of its owner's network and user namespaces.
   uint64_t users = 0;
   uint32_t user = 0;
-  LH_FIELDS(m.name, m.machine, m.network, m.users, m.user)
+  std::string folder;   // Where it also has a SocketFile, if it has.
+  uint64_t device = 0;  // These two identify that file, whatever its path is for the client.
+  uint64_t inode = 0;
+  LH_FIELDS(m.name, m.machine, m.network, m.users, m.user, m.folder, m.device, m.inode)
 
   // Describes a socket that this process binds.
   static LocalSocket here(std::string name);
+  void add(const SocketFile& file);
   // kInvalidArgument says why it is out of reach, and kUnauthorized that it is an impostor's.
   Result<Fd> connect() const;
 };

@@ -115,6 +115,7 @@ def test_a_mistake_in_the_file_is_named(tmp_path, text, expected):
         ("--advertise=0:7400", "wildcard"),
         ("--advertise=localhost:0", "the port, not 0"),
         ("--advertise=not..a..name:7400", "cannot resolve"),
+        ("--socket-dir=/nonexistent", "socket in /nonexistent"),
         ("--config=/dev/zero", "too large"),
     ],
 )

@@ -5,9 +5,9 @@
 #include <future>
 
 #include "base/random.h"
-#include "wire/gate.h"
 #include "support/fixture.h"
 #include "support/raw.h"
+#include "wire/gate.h"
 #include "wire/secret.h"
 
 namespace leasehold::support {
@@ -132,6 +132,17 @@ TEST_F(MockNode, InAnotherNetworkNamespaceIsNotDialledByItsAbstractName) {
   ++welcome_.local_socket.network;
   EXPECT_CONTAINS(why_no_shared_memory(), "another network namespace");
   EXPECT_FALSE(dialled_locally());
+}
+
+TEST_F(MockNode, WhoseSocketFileHasBeenReplacedIsNotDialledThere) {
+  const Scratch folder;
+  const auto file = must(wire::SocketFile::listen(folder.path("."), welcome_.local_socket.name));
+  welcome_.local_socket.add(*file);
+  ++welcome_.local_socket.network;
+  ++welcome_.local_socket.inode;
+  EXPECT_CONTAINS(why_no_shared_memory(), "is not its own");
+  pollfd waiting{file->socket().get(), POLLIN};
+  EXPECT_EQ(poll(&waiting, 1, 0), 0);
 }
 
 TEST_F(MockNode, WhoseSocketAnotherUserHasBoundIsSentNothingThere) {

@@ -1,0 +1,129 @@
+"""The recipes in deploy/, run in namespaces that stand in for machines and containers."""
+
+import os
+import re
+import shlex
+import subprocess
+from pathlib import Path
+
+import pytest
+import yaml
+
+from .conftest import PATIENCE, PROGRAM, ROOT, environment
+
+# Machines m1 to m3 share a bridge with m9, where the script runs. Nothing else is in reach.
+NETWORK = """
+mount -t tmpfs tmpfs /run && mount -t tmpfs tmpfs /dev/shm && ip link set lo up
+ip link add lan type bridge && ip address add 198.18.0.9/24 dev lan && ip link set lan up
+for n in 1 2 3 9; do echo 198.18.0.$n m$n; done > hosts && mount --bind hosts /etc/hosts
+for n in 1 2 3; do
+  ip netns add m$n && ip link add v$n type veth peer name eth0 netns m$n
+  ip link set v$n master lan up
+  nsenter --net=/run/netns/m$n sh -c \
+    "ip link set lo up && ip address add 198.18.0.$n/24 dev eth0 && ip link set eth0 up"
+done
+ready() { until grep -qs ^ready "$1"; do sleep 0.05; done; }
+"""
+
+
+@pytest.fixture
+def isolated(tmp_path):
+    unshare = ["unshare", "--map-root-user", "--net", "--mount-proc", "--pid", "--kill-child"]
+    if subprocess.run([*unshare, "true"], check=False).returncode != 0:
+        pytest.skip("this user cannot make namespaces")
+
+    def run(script):
+        done = subprocess.run(
+            [*unshare, "bash", "-ec", NETWORK + script],
+            cwd=tmp_path,
+            env=environment({"PATH": f"{tmp_path}:{Path(PROGRAM).parent}:{os.environ['PATH']}"}),
+            capture_output=True,
+            text=True,
+            timeout=PATIENCE,
+            check=False,
+        )
+        assert done.returncode == 0, done.stdout + done.stderr
+        return done.stdout
+
+    return run
+
+
+def manifest(name):
+    spec = yaml.safe_load((ROOT / "deploy/kubernetes" / name).read_text())["spec"]
+    return spec.get("template", {"spec": spec})["spec"]
+
+
+def container(spec, machine, network, args=None, mounts=True, **overrides):
+    """The command line of a container, as the kubelet of that machine would run it."""
+    fields = {"spec.nodeName": f"m{machine}", "status.hostIP": f"198.18.0.{machine}"}
+    env = {}
+    for each in spec["env"]:
+        value = each.get("value") or fields[each["valueFrom"]["fieldRef"]["fieldPath"]]
+        env[each["name"]] = re.sub(r"\$\((\w+)\)", lambda match: env[match[1]], value)
+    env |= {"LEASEHOLD_SECRET_FILE": "secret", **overrides}
+    script = "hostname pod && mount -t tmpfs tmpfs /dev/shm"
+    for mount in spec["volumeMounts"]:
+        if mounts and mount["name"] == "shared":
+            path, mode = mount["mountPath"], "ro" if mount.get("readOnly") else "rw"
+            script += f" && mkdir -p {path} /run/m{machine}"
+            script += f" && mount --bind -o {mode} /run/m{machine} {path}"
+    return shlex.join(
+        ["nsenter", f"--net=/run/netns/m{network}", "unshare", "--mount", "--uts", "env"]
+        + [f"{name}={value}" for name, value in env.items()]
+        + ["sh", "-c", script + ' && exec leasehold "$@"', "sh", *(args or spec["args"])]
+    )
+
+
+def test_a_pod_reaches_the_daemonsets_node_on_its_machine_by_shared_memory(isolated):
+    (node,), pod = manifest("daemonset.yaml")["containers"], manifest("client.yaml")
+    (job,), (agent,) = pod["containers"], pod["initContainers"]
+    small = {"LEASEHOLD_MEMORY": "16MiB", "LEASEHOLD_ETCD": "http://m9:2379"}
+    first, second = (container(node, n, n, **small) for n in (1, 2))
+    output = isolated(f"""
+        openssl rand -hex 32 > secret
+        etcd --data-dir /run/etcd --listen-client-urls http://198.18.0.9:2379 \
+          --listen-peer-urls http://127.0.0.1:2380 --advertise-client-urls http://m9:2379 2> etcd &
+        {first} > first & first=$!
+        {second} > second &
+        {container(agent, 1, 3)} > agent &
+        ready first; ready second; ready agent
+        {container(job, 1, 3)}
+        {container(job, 1, 3, mounts=False)}
+        {container(job, 1, 3, ["put", "key", "--value", "survived"])}
+        kill -KILL $first
+        {first} > again & ready again
+        {container(job, 1, 3, ["get", "key"])}
+        echo " beside $(ls /run/m1 | grep -c leasehold) socket"
+        {container(job, 1, 3, ["stat"])}
+    """)
+    assert "198.18.0.1:7400 shm\n" in output
+    assert "198.18.0.2:7400 tcp+agent (" in output
+    assert re.search(r"0\.1:7400 tcp \(.*another network namespace.*mount its /dev/shm/", output)
+    assert "survived beside 1 socket\n" in output
+    assert sorted(re.findall(r":7400 +[0-9a-f]{16} +(\w+)", output)) == ["m1", "m2"]
+
+
+SRUN = """#!/bin/bash
+while [[ $1 == -* ]]; do shift; done
+trap 'kill $(jobs -p); wait' TERM
+for name in m1 m2; do
+  SLURMD_NODENAME=$name nsenter --net=/run/netns/$name \
+    unshare --uts sh -c 'hostname $SLURMD_NODENAME && exec "$@"' sh "$@" &
+done
+wait
+"""
+
+
+def test_a_slurm_job_gets_a_cluster_and_leaves_nothing_behind(isolated, tmp_path):
+    for name, text in {"srun": SRUN, "scontrol": "#!/bin/sh\necho m1; echo m2"}.items():
+        (tmp_path / name).write_text(text)
+        (tmp_path / name).chmod(0o755)
+    job = f"nsenter --net=/run/netns/m1 {ROOT}/deploy/slurm.sh"
+    output = isolated(f"""
+        export SLURM_JOB_ID=1 SLURM_JOB_NODELIST='m[1-2]' SLURMD_NODENAME=m1 SLURM_CPUS_ON_NODE=2
+        {job} 16MiB sh -c 'leasehold put key --value x && leasehold stat && exit 7' || echo code $?
+        {job} lots true 2>&1 || echo code $?
+        echo left: $(ls /dev/shm) $(cat /proc/*/comm | grep -E 'leasehold|etcd') $(ls */secret)
+    """)
+    assert re.search(r"all 2 +2 up +2 ", output)
+    assert re.search(r"code 7\n.*'lots'.*did not start.*code 1\nleft:\n", output, re.S)
