@@ -51,11 +51,15 @@ end
 
 def show(label: str, f: Figures) -> None:
     names = ["messages_per_object", "switches_per_object", "cpu_us_per_object"]
-    names += ["client_cpu_us_per_object", "machine_busy_share", "machine_stolen_share"]
+    names += ["client_cpu_us_per_object", "machine_stolen_share"]
     rate = f.get("relayed_per_second") or f.get("puts_per_second", 0)
     costs = " ".join(f"{f.get(name, 0):.3g}" for name in names)
     wait = f.get("put_wait_p99_us", 0) / 1000
-    print(f"{label}: {rate / 1000:.0f}k {costs} p{wait:.1f} L{f.get('faults')}", flush=True)
+    wait_r = f.get("read_wait_p99_us", 0) / 1000
+    print(
+        f"{label}: {rate / 1000:.0f}k {costs} p{wait:.1f} r{wait_r:.0f} L{f.get('faults')}",
+        flush=True,
+    )
 
 
 def closed(writers: int, readers: int, group: int = 1, delete: bool = False) -> dict[str, Options]:
@@ -212,6 +216,58 @@ def leasehold() -> None:
     sweep("newer", MEMCACHED, closed(16, 32), closed(16, 32, 64))
 
 
+def by_reference() -> None:
+    shapes: list[Options] = [{}, {"shards": 60}, {"batch": 1024}, {"group": 16}, {"group": 64}]
+    ways: list[Options] = [{}, {"refer_from": "4KiB"}, {"refer_from": "32KiB"}]
+    ways += [{"refer_from": "32KiB", "huge_pages": False}]
+    for run in [
+        *(a | b for a in shapes for b in ways),
+        ways[2] | {"batch": 256},
+        ways[2] | {"group": 64, "clients": 24},
+    ]:
+        label = " ".join(f"{k[:5]}={v}" for k, v in run.items())
+        show(label, CONTEXT.bench("sockets", run | {"duration": "2s"})[0][1])
+
+
+def few_readers() -> None:
+    runs = [
+        closed(16, 32),
+        closed(24, 16),
+        closed(32, 16),
+        closed(32, 24),
+        closed(32, 32, 64),
+        closed(24, 16, 64),
+    ]
+    runs += [
+        fixed(rate, w, r) for rate in (85, 100) for w, r in [(64, 6), (64, 8), (128, 8), (64, 12)]
+    ]
+    runs += [fixed(135, w, r, g) for g in (16, 64) for w, r in [(64, 8), (64, 16), (128, 16)]]
+    sweep("t1", MEMCACHED, *runs)
+
+
+def valkey_waits() -> None:
+    for name, extra in [
+        ("plain", ""),
+        ("small pages", "--disable-thp yes"),
+        (
+            "eager",
+            "--lazyfree-lazy-eviction no --lazyfree-lazy-server-del no --lazyfree-lazy-user-del no --maxmemory-samples 5",
+        ),
+    ]:
+        runs = [fixed(5, 64, 8), fixed(30, 64, 8), fixed(30, 64, 8, 64), closed(32, 24)]
+        sweep(name, replace(VALKEY, extra=extra), *runs)
+
+
+def leasehold_waits() -> None:
+    setup = shape("leasehold", 2, {}, "--fetch-threads 1")
+    runs = [closed(16, 32), closed(24, 16), closed(16, 32, 64), closed(24, 16, 64)]
+    runs += [fixed(50, 32, 24), fixed(50, 64, 8), fixed(135, 64, 16, 64)]
+    sweep("lh2", setup, *runs)
+    sweep("lh1", replace(setup, threads=1), *runs)
+
+
+ROUNDS = [threads_and_clients, layouts, waits, roofline, valkey, leasehold]
+ROUNDS += [by_reference, few_readers, valkey_waits, leasehold_waits]
 began = time.monotonic()
-[threads_and_clients, layouts, waits, roofline, valkey, leasehold][int(sys.argv[1])]()
+ROUNDS[int(sys.argv[1])]()
 print(f"{time.monotonic() - began:.0f} s")
