@@ -9,7 +9,7 @@ from setups import clients, scaled
 
 SERVERS = 60
 OPERATIONS_PER_OBJECT = 2.5  # One put, and one read or two.
-SMALL_SLABS = "--extended=hashpower=17,no_lru_maintainer,no_lru_crawler,slab_automove=0"
+FLAT_LRU = "--extended=hashpower=17,no_lru_maintainer,no_lru_crawler,slab_automove=0"
 
 
 def shape(store: str, threads: int, relay: Options, extra: str = "") -> Setup:
@@ -18,11 +18,10 @@ def shape(store: str, threads: int, relay: Options, extra: str = "") -> Setup:
 
 
 def best() -> list[Setup]:
-    search = {"search_writers": scaled(32), "search_readers": scaled(24)}
     return [
-        shape("leasehold", 2, clients(16, 32) | search, "--fetch-threads 1"),
-        shape("memcached", 1, clients(16, 32) | search, SMALL_SLABS),
-        shape("valkey", 1, clients(16, 32) | search),
+        shape("leasehold", 1, clients(16, 32), "--fetch-threads 1"),
+        shape("memcached", 1, clients(16, 32), FLAT_LRU),
+        shape("valkey", 1, clients(16, 32)),
     ]
 
 
@@ -33,10 +32,9 @@ def relay(
     program = setup.program or context.program
     with running(replace(setup, program=program), context.memory) as reach:
         options = setup.relay | reach
-        if setup.store == "leasehold" and not setup.program:
-            options |= context.options
+        chosen = context.options if setup.store == "leasehold" and not setup.program else {}
         for label, run in runs.items():
-            rows = replace(context, program=program).bench("relay", options | run)
+            rows = replace(context, program=program).bench("relay", options | run | chosen)
             options["fill"] = "none"
             outcome, figures = rows[-1]
             if "client_cpu_us_per_object" not in figures and figures:  # From an older program.
@@ -45,7 +43,7 @@ def relay(
             yield label, {} if outcome == "none sustained" else figures
 
 
-def in_turn(context: Context, run: Options) -> Lines:
+def in_turn(context: Context, run: Options, grouped: Options) -> Lines:
     """Every store with every size of group, as many times over as there are turns."""
     stores = [setup for setup in best() if context.wants(setup)]
     stores += [
@@ -56,15 +54,19 @@ def in_turn(context: Context, run: Options) -> Lines:
         for setup in stores:
             runs = {"independent keys": run} if 1 in context.groups else {}
             if not setup.program:
-                runs |= {f"groups of {n}": run | {"group": n} for n in context.groups if n > 1}
+                runs |= {f"groups of {n}": grouped | {"group": n} for n in context.groups if n > 1}
             for label, figures in relay(context, setup, runs):
                 again = f", turn {turn + 1}" if context.turns > 1 else ""
                 yield f"{setup.name or setup.store}, {label}{again}", figures
 
 
 def closed_loop(context: Context) -> Lines:
-    return in_turn(context, {"duration": "5s"})
+    return in_turn(context, {"duration": "5s"}, {"duration": "5s"})
 
 
 def sustained(context: Context) -> Lines:
-    return in_turn(context, {"search": True, "duration": context.duration})
+    """Few readers make larger calls. Groups are large already, and go faster than 8 can read."""
+    run: Options = {"search": True, "duration": context.duration, "search_writers": scaled(64)}
+    return in_turn(
+        context, run | {"search_readers": scaled(8)}, run | {"search_readers": scaled(16)}
+    )

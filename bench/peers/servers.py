@@ -135,6 +135,10 @@ def valkey(servers: Servers, setup: Setup, memory: int) -> str:
     }
     if behind := len(servers.pids) % setup.copies:
         settings["replicaof"] = f"127.0.0.1 {int(address.rpartition(':')[2]) - behind}"
+        # A replica leaves Nagle's algorithm on, so WAIT would sit out its primary's delayed ACK.
+        settings["bind-source-addr"] = "127.0.0.2"
+        route = "ip route replace local 127.0.0.2 dev lo table local quickack 1"
+        subprocess.run(route.split(), check=True)
     words = [word for name, value in settings.items() for word in (f"--{name}", value)]
     return servers.start(
         address, ROOT / "build/peers/valkey/bin/valkey-server", *words, *setup.extra.split()
