@@ -1,19 +1,30 @@
 // Listing. A cursor is a partition and a position in it.
 #include "base/error.h"
 #include "client/survey.h"
+#include "client/vacancy.h"
 
 namespace leasehold {
 namespace {
 
 constexpr uint64_t kEndCursor = uint64_t{kPartitions} << 32;
 
-// Some partitions in a row, the first from a position and the rest from their start.
-std::vector<client::Page> pages_from(uint64_t cursor, size_t partitions) {
+// The next few partitions that are not vacant, each from its start or from the cursor.
+std::vector<client::Page> pages_from(uint64_t cursor, size_t count,
+                                     const client::Partitions& vacant) {
   std::vector<client::Page> pages;
-  for (uint64_t id = cursor >> 32; id < kPartitions && pages.size() < partitions; ++id)
-    pages.push_back({static_cast<PartitionId>(id)});
-  pages[0].from = static_cast<uint32_t>(cursor);
+  for (uint64_t id = cursor >> 32; id < kPartitions && pages.size() < count; ++id) {
+    const uint32_t from = id == cursor >> 32 ? static_cast<uint32_t>(cursor) : 0;
+    if (!vacant[id]) pages.push_back({static_cast<PartitionId>(id), from});
+  }
   return pages;
+}
+
+// Where most partitions have matches, looking for the vacant ones would only cost time.
+bool are_mostly_empty(std::span<const client::Page> pages) {
+  return 2 * std::ranges::count_if(
+                 pages,
+                 [](const client::Page& page) { return page.survey.listing.objects.empty(); }) >
+         std::ssize(pages);
 }
 
 // Lengthens the pages side by side, until each ends with its partition, they have `wanted` objects
@@ -34,7 +45,8 @@ Result<> lengthen(client::Call& call, client::Surveyor& surveyor, std::span<clie
     LH_TRY(surveyor.fetch(more));
     for (client::Page& next : more) {
       if (next.error) return {};
-      wire::Listing& listing = pages[next.partition - pages[0].partition].survey.listing;
+      wire::Listing& listing =
+          std::ranges::find(pages, next.partition, &client::Page::partition)->survey.listing;
       std::vector<wire::Listed>& objects = next.survey.listing.objects;
       std::move(objects.begin(), objects.end(), std::back_inserter(listing.objects));
       listing.next = next.survey.listing.next;
@@ -70,8 +82,11 @@ Result<ListPage> Client::list(std::string_view prefix, uint64_t cursor, size_t l
   client::Call call(*cores_->core());
   client::Surveyor surveyor(call, prefix);
   ListPage listed;
-  for (size_t partitions = 4; cursor < kEndCursor;) {
-    std::vector<client::Page> pages = pages_from(cursor, partitions);
+  std::optional<client::Partitions> vacant;
+  for (size_t partitions = 4;;) {
+    std::vector<client::Page> pages =
+        pages_from(cursor, partitions, vacant.value_or(client::Partitions()));
+    if (pages.empty()) return listed;
     LH_TRY(surveyor.fetch(pages));
     LH_TRY(lengthen(call, surveyor, pages, limit - std::min(limit, listed.objects.size())));
     partitions = std::min(2 * partitions, client::kMaxPagesAtOnce);
@@ -89,8 +104,12 @@ Result<ListPage> Client::list(std::string_view prefix, uint64_t cursor, size_t l
       partitions = 1;
       break;
     }
+    if (vacant || !are_mostly_empty(pages)) continue;
+    const Result<client::Partitions> found = client::vacant_partitions(call, prefix);
+    LH_TRY(found);
+    vacant = *found;
+    partitions = std::min(limit, client::kMaxPagesAtOnce);
   }
-  return listed;
 }
 
 }  // namespace leasehold

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "client/prefix_walk.h"
 #include "client/survey.h"
+#include "client/vacancy.h"
 #include "wire/prefix_mark.h"
 
 namespace leasehold {
@@ -17,11 +18,14 @@ using Step = PrefixWalk::Step;
 class Removal {
  public:
   Removal(const Client& client, client::Core& core, std::string_view prefix)
-      : client_(client), prefix_(prefix), call_(core), surveyor_(call_, prefix) {
-    for (uint32_t id = 0; id < kPartitions; ++id) due_.push_back({static_cast<PartitionId>(id)});
-  }
+      : client_(client), prefix_(prefix), call_(core), surveyor_(call_, prefix) {}
 
   Result<uint64_t> run() {
+    const Result<client::Partitions> vacant = client::vacant_partitions(call_, prefix_);
+    LH_TRY(vacant);
+    for (PartitionId id = 0; id < kPartitions; ++id) {
+      if (!(*vacant)[id]) due_.push_back({id});
+    }
     while (!due_.empty()) {
       while (!due_.empty()) LH_TRY(take_pages());
       if (!to_mark_.empty()) LH_TRY(write_marks());

@@ -16,7 +16,6 @@ using store::kShards;
 using store::Object;
 using Answer = Reads::Answer;
 
-constexpr size_t kListPage = 256;
 constexpr size_t kMaxWatchers = 32768;  // For each shard.
 constexpr Duration kLongestWatch = 10s;
 
@@ -74,29 +73,6 @@ uint64_t grant_on(const Locked& at, Object object, uint32_t count) {
   const uint64_t sequence = at.shard.grant(object, count);
   if (hinted) note_grant(at, object);
   return sequence;
-}
-
-void add_page(const Locked& at, const wire::List& request, wire::Survey& survey) {
-  const Role& role = at.role();
-  std::vector<Object> entries;
-  survey.listing.next = at.shard.scan(at.id, request.from, kListPage, entries);
-  for (const Object entry : entries) {
-    if (!at.shard.readable(entry) || !entry.key().starts_with(request.prefix) || at.is_void(entry))
-      continue;
-    if (role.unchecked && entry.version() < first_version(role.since)) {
-      survey.unsettled.emplace_back(entry.key());
-      continue;
-    }
-    survey.listing.objects.push_back(
-        {std::string(entry.key()), entry.size(), entry.version(), entry.has(store::kKeep),
-         entry.counted() ? entry.terms().reads - entry.terms().verified : 0});
-  }
-  for (const Pending& pending : at.partition.pending) {
-    const uint32_t position = position_of(pending.hash);
-    if (pending.hold != Hold::kNothing && position >= request.from &&
-        position < survey.listing.next && pending.op.key.starts_with(request.prefix))
-      survey.unsettled.push_back(pending.op.key);
-  }
 }
 
 }  // namespace
@@ -238,24 +214,6 @@ void Reads::watch(Context& context, const wire::Watch& request, Waiter waiter) {
   if (at.extras.watchers.size() >= kMaxWatchers) return waiter.reply(Status::kBusy);
   at.extras.watchers.add(key.hash, std::move(waiter),
                          at.shard.now() + std::clamp<Duration>(request.wait, 0s, kLongestWatch));
-}
-
-// A key with a write in flight is listed as this copy last published it.
-Status Reads::list(Context& context, const wire::List& request, wire::Survey& survey) {
-  if (request.partition >= kPartitions) return Status::kInvalid;
-  const Locked at = replica_.lock(context, request.partition);
-  const Role& role = at.role();
-  if (!role.in_chain || !at.fresh()) return Status::kWrongNode;
-  if (role.incomplete() && (!role.stranded() || role.merging != 0)) return Status::kUnknown;
-  survey = {.listing = {.next = kEndPosition},
-            .term = role.term,
-            .holders_outside = role.records_misses || role.incomplete(),
-            .partial = role.incomplete()};
-  // What a new joiner is still erasing will never be served.
-  if (!at.partition.ready) return role.returned() ? Status::kBusy : Status::kOk;
-  add_page(at, request, survey);
-  context.guard.unlock();
-  return Status::kOk;
 }
 
 }  // namespace leasehold::cluster

@@ -38,8 +38,6 @@ class Reads {
   Status concede(Context& context, const wire::Concede& request);
   void watch(Context& context, const wire::Watch& request, Waiter waiter);
 
-  Status list(Context& context, const wire::List& request, wire::Survey& survey);
-
   uint64_t foreign_tokens() const { return foreign_tokens_; }
   uint64_t damaged_tokens() const { return damaged_tokens_; }
 

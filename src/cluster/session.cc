@@ -105,6 +105,8 @@ bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) 
       return handle<wire::Watch>(context, frame);
     case Type::kList:
       return handle<wire::List>(context, frame);
+    case Type::kFindVacant:
+      return handle<wire::FindVacant>(context, frame);
     case Type::kStats:
       return handle<wire::StatsRequest>(context, frame);
     case Type::kAdmin:
@@ -158,7 +160,7 @@ void Session::on(Context& context, uint32_t id, const wire::Watch& request) {
 
 void Session::on(Context& context, uint32_t id, const wire::List& request) {
   wire::Survey survey;
-  const Status status = engine_.reads.list(context, request, survey);
+  const Status status = list(engine_.replica, context, request, survey);
   if (status != Status::kOk) return replies_.send_read(id, {status});
   replies_.send_body(id, survey);
 }
@@ -167,6 +169,10 @@ void Session::on(Context& context, uint32_t id, const wire::Compare& request) {
   if (request.partition >= kPartitions) return reply(id, Status::kInvalid);
   auto matches = answer_comparison(engine_.replica.lock(context, request.partition), request);
   reply(id, matches ? Status::kOk : Status::kWrongNode, 0, std::move(matches).value_or(""));
+}
+
+void Session::on(Context& context, uint32_t id, const wire::FindVacant& request) {
+  replies_.send_body(id, find_vacant(engine_.replica, context, request));
 }
 
 void Session::on(Context& context, uint32_t /*id*/, const wire::Hint& hint) {

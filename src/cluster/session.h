@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "cluster/lease_handler.h"
+#include "cluster/listing.h"
 #include "cluster/mirror_handler.h"
 #include "cluster/write_handler.h"
 
@@ -49,6 +50,7 @@ class Session {
   void on(Context& context, uint32_t id, const wire::Concede& request);
   void on(Context& context, uint32_t id, const wire::Watch& request);
   void on(Context& context, uint32_t id, const wire::List& request);
+  void on(Context& context, uint32_t id, const wire::FindVacant& request);
   void on(Context& context, uint32_t id, const wire::Compare& request);
   void on(Context& context, uint32_t id, const wire::Notice& notice);
   void on(Context& context, uint32_t id, const wire::Hint& hint);

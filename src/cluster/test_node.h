@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/engine.h"
+#include "cluster/listing.h"
 #include "cluster/test_outlet.h"
 #include "replication/chain.h"
 #include "replication/messages.h"
@@ -108,7 +109,7 @@ class OneNode : public testing::Test, public Links {
   wire::Survey survey() {
     Context here = context();
     wire::Survey found;
-    EXPECT_EQ(engine_.reads.list(here, {key_.partition()}, found), Status::kOk);
+    EXPECT_EQ(cluster::list(engine_.replica, here, {key_.partition()}, found), Status::kOk);
     return found;
   }
 

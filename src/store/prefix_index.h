@@ -14,7 +14,7 @@
 
 #include <bit>
 #include <bitset>
-#include <deque>
+#include <vector>
 
 #include "store/table.h"
 
@@ -83,9 +83,9 @@ class PrefixIndex {
   const Table& table_;
   uint32_t skipped_ = 0;  // Slots below this are left out.
   Ranges ranges_;
-  std::deque<Bucket> buckets_;
+  std::vector<Bucket> buckets_;
   std::vector<uint32_t> spare_buckets_;
-  std::deque<uint32_t> entry_of_;  // For each slot: its bucket times kEntries, plus its entry.
+  std::vector<uint32_t> entry_of_;  // For each slot: its bucket times kEntries, plus its entry.
   uint64_t bound_bytes_ = 0;
 };
 
