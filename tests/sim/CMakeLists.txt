@@ -2,7 +2,7 @@
 # few partitions and shards. Sanitizer builds make it only when asked for by name.
 set(src ${PROJECT_SOURCE_DIR}/src)
 file(GLOB logic CONFIGURE_DEPENDS ${src}/cluster/*.cc ${src}/replication/*.cc ${src}/control/*.cc ${src}/lease/*.cc
-     ${src}/store/*.cc)
+     ${src}/store/*.cc ${src}/queue/*.cc)
 list(FILTER logic EXCLUDE REGEX "(_test|/agent|/etcd_[a-z]*)\\.cc$")
 add_library(simulated OBJECT ${logic} ${src}/control/fake/fake_etcd.cc
             ${src}/control/fake/map_rules.cc ${src}/fetch/transfer.cc ${src}/segment/reader.cc
@@ -19,6 +19,7 @@ target_link_libraries(simulate simulated)
 if(NOT LEASEHOLD_SANITIZE)
   add_test(NAME simulation COMMAND simulate --seeds 1500 --require-probes)
   add_test(NAME simulation_of_large_puts COMMAND simulate --seeds 1500 --large-puts --require-probes)
+  add_test(NAME simulation_of_queues COMMAND simulate --seeds 500 --queues --require-probes)
   add_test(NAME a_seed_replays COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_replay.sh
                                        $<TARGET_FILE:simulate>)
 endif()

@@ -31,6 +31,7 @@ void Caller::on_replies(Lane& lane, std::string_view bytes) {
     Awaited& awaited = *lane.awaited.extract(frame->header.id).mapped();
     newest_epoch_ = std::max(newest_epoch_, frame->header.epoch);
     awaited.reply.status = frame->header.status;
+    awaited.reply.epoch = frame->header.epoch;
     awaited.reply.body = frame->body;
     world_.after(0s, awaited.asker);
   }

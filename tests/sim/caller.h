@@ -18,6 +18,7 @@ struct Reply {
   bool sent = false;                   // Whether the request may have arrived.
   std::optional<wire::Status> status;  // Empty if no reply came.
   std::string body;
+  uint32_t epoch = 0;
   Server server;
 
   bool ok() const { return status == wire::Status::kOk; }

@@ -76,6 +76,10 @@ constexpr std::array kRequiredProbes{"chain.absence_passed_on",
                                      "sim.unanswered_put_was_read",
                                      "store.table_full"};
 constexpr std::array kLargePutProbes{"session.pieces_missing", "session.put_of_pieces"};
+constexpr std::array kQueueProbes{
+    "queue.item_withheld",      "queue.lease_expired",    "queue.leases_passed_on",
+    "queue.offer_passed",       "queue.receipt",          "queue.standby_became_the_item",
+    "queue.standby_not_needed", "sim.done_lost_the_race", "sim.lead_followed"};
 
 thread_local uint64_t running_seed = 0;
 
@@ -93,6 +97,7 @@ struct Options {
   unsigned jobs = std::min(std::thread::hardware_concurrency(), 8U);
   uint64_t max_failures = 10;
   bool large_puts = false;
+  bool queues = false;
   bool trace = false;
   bool require_probes = false;
 };
@@ -106,7 +111,9 @@ int simulate(const Options& options) {
   const auto work = [&] {
     while (failures < options.max_failures &&
            (running_seed = next++) < options.first + options.seeds) {
-      const Verdict verdict = run_seed(running_seed, options.large_puts, options.trace);
+      const Verdict verdict = options.queues
+                                  ? run_queue_seed(running_seed, options.trace)
+                                  : run_seed(running_seed, options.large_puts, options.trace);
       const Lock lock(mutex);
       total.fingerprint ^= verdict.fingerprint;
       total.calls += verdict.calls;
@@ -128,7 +135,9 @@ int simulate(const Options& options) {
   fmt::print("fingerprint {:016x}\n{} seeds, {} calls, {} answered, {} seeds failed\n",
              total.fingerprint, finished, total.calls, total.answered, failures.load());
   using Names = std::span<const char* const>;
-  for (const char* name : options.large_puts ? Names(kLargePutProbes) : Names(kRequiredProbes)) {
+  for (const char* name : options.queues       ? Names(kQueueProbes)
+                          : options.large_puts ? Names(kLargePutProbes)
+                                               : Names(kRequiredProbes)) {
     if (!options.require_probes || probes.contains(name)) continue;
     fmt::print("never reached: {}\n", name);
     ++failures;
@@ -149,6 +158,7 @@ int main(int argc, char** argv) {
   app.add_option("--max-failures", options.max_failures, "Stop after this many");
   app.add_flag("--large-puts", options.large_puts,
                "Have half of the puts reserve room, and travel in pieces");
+  app.add_flag("--queues", options.queues, "Run a work queue, in place of calls on keys");
   app.add_flag("--trace", options.trace, "Print every fault, map, message between nodes and call");
   app.add_flag("--require-probes", options.require_probes,
                "Fail unless the rare branches were reached");

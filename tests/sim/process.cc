@@ -16,7 +16,8 @@ std::string describe(std::string_view frame) {
   wire::Header header;
   wire::Envelope sent;
   wire::Decoder{frame}(header, sent);
-  if (header.id == 0 || header.type == wire::Type::kPiece)
+  if (header.id == 0 || header.type == wire::Type::kPiece ||
+      header.type >= queue::Service::kFirstType)
     return fmt::format("type {}", static_cast<int>(header.type));
   return fmt::format("request {}: {} type {} origin {} term {} version {:x} link {}", header.id,
                      sent.key, static_cast<int>(header.type), static_cast<int>(sent.origin),
@@ -166,6 +167,7 @@ Process::Process(Fleet& fleet, Machine& machine)
     : fleet_(fleet),
       machine_(machine),
       life_(std::make_shared<Life>(Life{machine.host})),
+      queues_(machine.clock),
       etcd_(fleet.etcd, wiring()) {
   World& world = fleet.world;
   const segment::Header& header = machine.segment->header();
@@ -175,6 +177,7 @@ Process::Process(Fleet& fleet, Machine& machine)
     fleet.world.trace("node {} evicts {} version {:x}", host, key, version);
     fleet.history.keys[std::string(key)].evictions.emplace(version, fleet.world.now());
   };
+  queues_.observe(options);
   auto store = store::Store::open(*machine.segment, machine.clock, options);
   LH_CHECK(store.ok());
   store_ = std::move(*store);
@@ -189,6 +192,7 @@ Process::Process(Fleet& fleet, Machine& machine)
   if (fleet.setting.lone)
     engine.lone_origin = 1h + world.now() + fleet.history.clock_jumps + world.now() / 10;
   engine_ = std::make_unique<cluster::Engine>(*store_, machine.clock, engine);
+  queues_.attach(*engine_);
   while (workers_.size() < kWorkers) workers_.push_back(std::make_unique<Worker>(*this));
   if (!fleet.setting.lone) {
     controller_ = std::make_unique<control::Controller>(

@@ -8,6 +8,7 @@
 #include "control/controller.h"
 #include "control/fake/fake_etcd.h"
 #include "network.h"
+#include "queue/service.h"
 
 namespace leasehold::sim {
 
@@ -41,6 +42,7 @@ class Process final : public control::Peers {
   Fleet& fleet_;
   Machine& machine_;
   std::shared_ptr<Life> life_;
+  queue::Service queues_;
   std::unique_ptr<store::Store> store_;
   std::unique_ptr<cluster::Engine> engine_;
   std::vector<std::unique_ptr<Worker>> workers_;  // The last runs the timers.

@@ -14,5 +14,7 @@ struct Verdict {
 };
 
 Verdict run_seed(uint64_t seed, bool large_puts, bool tracing);
+// The same cluster and faults, under a work queue.
+Verdict run_queue_seed(uint64_t seed, bool tracing);
 
 }  // namespace leasehold::sim

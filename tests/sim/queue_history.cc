@@ -1,0 +1,48 @@
+#include "queue_history.h"
+
+namespace leasehold::sim {
+namespace {
+
+// A loss of its own key's partition may take a receipt with it, as well as the item.
+bool met_a_loss(const ItemHistory& item, const History& keys) {
+  return std::any_of(item.keys.begin(), item.keys.end(),
+                     [&](const std::string& key) { return !keys.keys.at(key).losses.empty(); });
+}
+
+const char* broken_by(const Handout& earlier, const Handout& later, const History& keys) {
+  if (earlier.key != later.key) return "was delivered under two keys";
+  if (earlier.got > later.asked) return nullptr;
+  if (!later.redelivered) return "was delivered again, and did not say so";
+  // A forward step of a node's clock ends its leases early.
+  if (earlier.head == later.head && later.got + keys.clock_jumps < earlier.held_until)
+    return "had two takers at once";
+  return nullptr;
+}
+
+const char* broken_by(const ItemHistory& item, const History& keys) {
+  if (item.put == Call::Answer::kRefused && !item.handouts.empty())
+    return "was refused, and yet delivered";
+  if (met_a_loss(item, keys)) return nullptr;
+  if (item.dones.size() > 1) return "was done twice";
+  if (item.put == Call::Answer::kYes && item.dones.empty() && !item.done_in_doubt && !item.stale &&
+      !item.still_stored)
+    return "was acknowledged, and lost";
+  for (size_t i = 0; i < item.handouts.size(); ++i) {
+    if (!item.dones.empty() && item.handouts[i].asked > item.dones[0])
+      return "was delivered after it was done";
+    for (size_t earlier = 0; earlier < i; ++earlier) {
+      if (const char* what = broken_by(item.handouts[earlier], item.handouts[i], keys)) return what;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+void check(const QueueHistory& items, const History& keys, World& world) {
+  for (const auto& [value, item] : items) {
+    if (const char* what = broken_by(item, keys)) world.violate("queue: item {} {}", value, what);
+  }
+}
+
+}  // namespace leasehold::sim

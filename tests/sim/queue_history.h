@@ -1,0 +1,36 @@
+// What a queue's writers and takers were told, and the check that it keeps the queue's promises. It
+// knows nothing of the system.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "history.h"
+
+namespace leasehold::sim {
+
+struct Handout {
+  std::string key;
+  Time asked{0};
+  Time got{0};
+  Time held_until{0};  // By its taker's reckoning: to the end of its lease, or its handing back.
+  std::pair<uint64_t, uint32_t> head;  // The process that gave it, and its map's epoch.
+  bool redelivered = false;
+};
+
+struct ItemHistory {
+  Call::Answer put = Call::Answer::kNone;
+  bool stale = false;            // Some takers drop it.
+  std::set<std::string> keys;    // That it may be stored under, its standbys' too.
+  std::deque<Handout> handouts;  // In the order in which they came.
+  std::vector<Time> dones;       // When each that succeeded was answered.
+  bool done_in_doubt = false;
+  bool still_stored = false;  // At the end, behind a repair that has no room.
+};
+
+using QueueHistory = std::map<uint64_t, ItemHistory>;
+
+// Call once the queue has been drained. `keys` has the counted losses.
+void check(const QueueHistory& items, const History& keys, World& world);
+
+}  // namespace leasehold::sim
