@@ -56,7 +56,7 @@ void QueueLoad::write(Worker& worker) const {
 
 void QueueLoad::take(Worker& worker) const {
   const std::unique_ptr<QueueStore> store = open_queue(settings_, worker.index);
-  const size_t count = settings_.positive("batch");
+  const size_t count = settings_.positive("take");
   const Duration wait = settings_.time("take_wait");
   const double leak_share = settings_.number("leak_share");
   Waits waits(settings_, "read_wait", worker.tally);

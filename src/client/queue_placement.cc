@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kLeastPatience = 200ms;
 constexpr uint64_t kSlowestBytesPerMs = 20'000;
+constexpr Duration kPlaceKept = 100ms;
 constexpr uint64_t kBytesInATurn = 64 * kMiB;
 
 uint64_t mix(uint64_t one, uint64_t other) {
@@ -125,6 +126,21 @@ void Placement::note_put(uint64_t bytes, Duration took) {
 
 uint64_t Placement::turn() const {
   return bytes_put_.load(std::memory_order_relaxed) / kBytesInATurn;
+}
+
+Time Placement::waiting_since(std::string_view queue, Time now) const {
+  const uint64_t name = hash_bytes(queue);
+  const Lock lock(mutex_);
+  const EmptyTake& last = empty_takes_[name % empty_takes_.size()];
+  return last.queue == name && now - last.ended < kPlaceKept ? last.since : now;
+}
+
+void Placement::note_take(std::string_view queue, std::optional<Time> still_waiting_since,
+                          Time now) {
+  const uint64_t name = hash_bytes(queue);
+  const Lock lock(mutex_);
+  empty_takes_[name % empty_takes_.size()] =
+      still_waiting_since ? EmptyTake{name, *still_waiting_since, now} : EmptyTake{};
 }
 
 }  // namespace leasehold::client

@@ -34,11 +34,21 @@ class Placement {
   // It rises with the bytes put, so that a writer with no node of its own fills none.
   uint64_t turn() const;
 
+  // A take that follows an empty one keeps its place in line, or short waits would never win.
+  Time waiting_since(std::string_view queue, Time now) const;
+  void note_take(std::string_view queue, std::optional<Time> still_waiting_since, Time now);
+
  private:
   struct Avoided {
     NodeId one;
     NodeId other;
     Time until;
+  };
+
+  struct EmptyTake {
+    uint64_t queue = 0;  // The hash of its name.
+    Time since{0};
+    Time ended{0};
   };
 
   std::vector<Avoided> avoided() const;
@@ -51,6 +61,7 @@ class Placement {
   std::atomic<Time> avoids_until_{0s};
   mutable Mutex mutex_;
   std::vector<Avoided> avoided_ ABSL_GUARDED_BY(mutex_);
+  std::array<EmptyTake, 16> empty_takes_ ABSL_GUARDED_BY(mutex_);  // By the hash.
 };
 
 }  // namespace leasehold::client

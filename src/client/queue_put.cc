@@ -20,6 +20,19 @@ constexpr Duration kAvoidFull = 200ms;
 
 uint64_t size_of(const QueueItem& item) { return item.header.size() + item.data.size(); }
 
+// Sends it for no reply. False if no connection can take it now.
+bool post(Endpoint& head, const wire::Confirm& confirm) {
+  const Time now = boot_time();
+  const rpc::Reactor::Scope reactor;
+  Lane* lane = head.open_lane(*reactor, now);
+  if (lane == nullptr) return false;
+  lane->connection.begin_frames(*lane);
+  wire::append_request(lane->out.text(), 0, confirm);
+  lane->connection.end_frames();
+  reactor->flush(now);
+  return true;
+}
+
 struct Limit {
   Limit(uint64_t limit, const PartitionMap& map)
       : holders(std::clamp<uint64_t>(
@@ -196,8 +209,10 @@ class Run {
     return trouble;
   }
 
-  // If it is lost, the items only leave receipts.
+  // If it is lost, the items only leave receipts. An admission must end before the next is asked
+  // for.
   void send(Endpoint& head, const wire::Confirm& confirm) {
+    if (confirm.admission == 0 && post(head, confirm)) return;
     Call attempt = call_.one_attempt(0s, placement_.patience(0));
     (void)ask(attempt, head, confirm);
   }

@@ -52,6 +52,7 @@ Taking::Taking(std::shared_ptr<Core> core, std::string_view queue, uint16_t max_
       count_(count),
       options_(options),
       call_(core_, options.wait),
+      waiting_since_(core_.placement.waiting_since(queue, call_.started())),
       take_{.queue = queue,
             .taker = core_.next_write_id(),
             .min_step = options.min_step,
@@ -67,6 +68,9 @@ Result<Batch> Taking::run() {
     const Result<std::shared_ptr<const Routes>> routes = core_.router.routes(call_);
     going = routes.ok() ? step(**routes) : routes.error();
   }
+  core_.placement.note_take(take_.queue,
+                            batch_.items_.empty() ? std::optional(waiting_since_) : std::nullopt,
+                            boot_time());
   if (going.ok() || (going.error().code == Errc::kUnavailable && !batch_.items_.empty()))
     return std::move(batch_);
   batch_.hand_back_unread();
@@ -138,9 +142,10 @@ void Taking::ask_home(const Routes& routes) {
               Via::kHome, missing());
   take_.home = requests_[0].id;
   wire::Take& take = requests_[0].take;
-  take.waited = asked_ ? boot_time() - call_.started() : 0s;
+  const Time now = asked_ ? boot_time() : call_.started();
+  take.waited = now - waiting_since_;
   if (batch_.items_.size() < options_.at_least)
-    take.wait = std::clamp<Duration>(options_.wait - take.waited, 0s, wire::kLongestPark);
+    take.wait = std::clamp<Duration>(call_.started() + options_.wait - now, 0s, wire::kLongestPark);
 }
 
 // Asks every node what it has, and then those with the oldest items for them.

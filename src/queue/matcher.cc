@@ -15,8 +15,10 @@ constexpr Duration kRefreshEvery = 1s;
 // A trainer may come for a batch only once in a long step, and should then know where to go.
 constexpr Duration kTakersRemembered = 120s;
 constexpr Duration kWarmUp = 100ms;
-// Items and takers on one node come first, unless another's have waited this much longer.
+// A taker gets the items of its own node first, unless another's are this much older.
 constexpr Duration kHomeAdvantage = 100ms;
+// An item goes to a taker on its own node, unless another's has waited this much longer.
+constexpr Duration kStarving = 1s;
 constexpr Duration kAdvertiseAfter = 50ms;
 constexpr Duration kAdvertiseEvery = 100ms;  // To any one peer.
 constexpr Duration kLongestLead = 2s;
@@ -161,7 +163,7 @@ void Matcher::hear(const wire::QueueNotice& notice, Time now) {
     from->has_takers_until = now + 3 * kRefreshEvery;
     from->wants = notice.count;
     from->waiting_since = now - time;
-    from->starving = time > kHomeAdvantage;
+    from->starving = time > kStarving;
   } else if (notice.kind == Kind::kPass) {
     settle(from->id, notice.count);
     ++misses_;
@@ -207,7 +209,7 @@ void Matcher::dispatch(Supply supply, Time now) {
     Peer* away = longest_waiting_peer();
     const bool at_home =
         anyone_waits() && (away == nullptr || !away->starving ||
-                           parked_.begin()->first <= away->waiting_since + kHomeAdvantage);
+                           parked_.begin()->first <= away->waiting_since + kStarving);
     if (at_home) {
       const Parked& first = parked_.begin()->second;
       promises_.push_back({first.taker, std::min(first.count, available), now + kPromiseTime});

@@ -67,6 +67,7 @@ bool Service::serve(Context& context, const wire::Frame& frame, wire::Role role,
            (type == wire::QueueNotice::kType && handle<wire::QueueNotice>(context, frame, none)) ||
            (type == wire::Hold::kType && handle<wire::Hold>(context, frame, none));
   }
+  if (type == wire::Confirm::kType && frame.header.id == 0) waiter = {};
   return (type == wire::Finish::kType && handle<wire::Finish>(context, frame, waiter)) ||
          (type == wire::Take::kType && handle<wire::Take>(context, frame, waiter)) ||
          (type == wire::Confirm::kType && handle<wire::Confirm>(context, frame, waiter)) ||
