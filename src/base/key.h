@@ -54,6 +54,7 @@ inline constexpr uint64_t kEndPosition = uint64_t{1} << 32;
 struct Key {
   explicit Key(std::string_view name) : text(name), hash(hash_key(name)) {}
   Key(std::string_view name, uint64_t known_hash) : text(name), hash(known_hash) {}
+  // By group. For a key that may have a tag, ask the store or the map, which know their Hashing.
   PartitionId partition() const { return partition_of(hash); }
 
   std::string_view text;
