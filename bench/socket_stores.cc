@@ -60,26 +60,6 @@ struct Memcached {
   }
 };
 
-// The classic text protocol, which is all that twemproxy speaks.
-struct Classic : Memcached {
-  static void begin_put(Link& link, const std::string& key, size_t size) {
-    add_line(link, FMT_COMPILE("set {} 0 0 {}\r\n"), key, size);
-  }
-  static Outcome put_outcome(std::string_view reply) {
-    return reply == "STORED" ? Outcome::kDone : Memcached::put_outcome(reply);
-  }
-  static void ask(Link& link, const ReadOp& op) {
-    add_line(link, FMT_COMPILE("get {}\r\n"), op.key);
-  }
-  static Outcome take(Link& link, Bytes& value) {
-    const std::string_view reply = link.take_line();
-    if (reply == "END") return Outcome::kMiss;
-    take_value(link, reply.substr(reply.rfind(' ') + 1), value);
-    link.take_line();
-    return Outcome::kDone;
-  }
-};
-
 // RESP2. A shard's first server is the primary, and the others are its replicas.
 struct Valkey {
   static constexpr bool kReplicates = true;
@@ -115,8 +95,7 @@ class SocketStore final : public Store {
  public:
   explicit SocketStore(const Settings& settings) {
     std::map<std::string, size_t> known;
-    const std::vector<std::string> proxies = absl::StrSplit(settings.text("address"), '|');
-    for (const auto shard : absl::StrSplit(proxies[getpid() % proxies.size()], ',')) {
+    for (const auto shard : absl::StrSplit(settings.text("address"), ',')) {
       shards_.emplace_back();
       for (const auto address : absl::StrSplit(shard, '+')) {
         const auto [server, is_new] = known.try_emplace(std::string(address), links_.size());
@@ -229,8 +208,6 @@ class SocketStore final : public Store {
 }  // namespace
 
 std::unique_ptr<Store> open_memcached(const Settings& settings) {
-  if (settings.text("store") == "twemproxy")
-    return std::make_unique<SocketStore<Classic>>(settings);
   return std::make_unique<SocketStore<Memcached>>(settings);
 }
 

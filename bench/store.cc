@@ -11,7 +11,7 @@ std::unique_ptr<Store> open_store(const Settings& settings) {
     return open_queue(settings);
   const std::string& name = settings.text("store");
   if (name == "leasehold") return open_leasehold(settings);
-  if (name == "memcached" || name == "twemproxy") return open_memcached(settings);
+  if (name == "memcached") return open_memcached(settings);
   if (name == "valkey") return open_valkey(settings);
   if (name == "python") return open_python(settings);
   give_up("store must be leasehold, memcached, valkey or python, not '{}'", printable(name));
