@@ -47,8 +47,8 @@ def in_turn(context: Context, run: Options, grouped: Options) -> Lines:
     """Every store with every size of group, as many times over as there are turns."""
     stores = [setup for setup in best() if context.wants(setup)]
     stores += [
-        replace(best()[0], name=program.name, program=program, extra=extra)
-        for program, extra in context.older
+        replace(best()[0], name=f"older build {n}", program=program, extra=extra)
+        for n, (program, extra) in enumerate(context.older, 1)
     ]
     for turn in range(context.turns):
         for setup in stores:
