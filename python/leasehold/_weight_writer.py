@@ -13,7 +13,7 @@ from leasehold._native import Client, _CallScope, _raise_if_interrupted
 from leasehold._weight_sets import WeightSet
 
 # Enough to keep the link full while each put passes between its copies.
-WINDOW = 8
+WINDOW = 12
 # A put that takes this many times the usual is held up by its node, and makes way for the next.
 _LATE = 3
 _MOST_AT_ONCE = 64
