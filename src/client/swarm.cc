@@ -36,10 +36,6 @@ void Swarm::note_time(Duration taken) { usual_time_ = (7 * usual_time_ + taken) 
 bool Swarm::read_feeder(Call& call, NodeId feeder, Piece& piece, MutableBytes bytes) {
   Endpoint* node = sound_node(*call.core().router.current(), feeder);
   if (node == nullptr) return false;
-  for (int i = 0; i < 20 && std::getenv("LH_FAN_OUT") != nullptr; ++i) {
-    if (consult(call, *node, wire::AwaitMirror{piece.id()}, kAnswerTime).status == wire::Status::kOk)
-      break;
-  }
   Call brief = call.briefly(patience());
   const std::shared_ptr<Holding> mirror = find_remote_mirror(brief, *node, piece);
   const bool read = mirror && read_range(brief, *mirror, bytes).ok();

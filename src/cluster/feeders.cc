@@ -21,13 +21,6 @@ void Feeders::ask(const wire::AskFeeder& request, Waiter waiter, Time now) {
   Swarm& swarm = swarms_[hash];
   if (swarm.askers.size() >= kMaxNodes) return waiter.reply(Status::kOk);
   swarm.used_at = now;
-  // A trial: hosts form a fixed tree for each piece, in order of arrival. A fan-out of 1 is a chain.
-  static const char* const fan_out = std::getenv("LH_FAN_OUT");
-  if (fan_out != nullptr) {
-    if (request.failed != 0) return waiter.reply(Status::kOk);
-    swarm.holders.push_back({request.node});
-    return waiter.reply(Status::kOk, swarm.holders[(swarm.holders.size() - 2) / std::atoi(fan_out)].node);
-  }
   swarm.free_feeder_of(request.node);
   std::erase_if(swarm.holders, [&](const Holder& holder) {
     return holder.node != 0 && (holder.node == request.node || holder.node == request.failed);
