@@ -25,6 +25,7 @@ if [[ ${FAULT:-} ]]; then
   sleep "${FAULT_AFTER:-2}"
   if [[ $FAULT == kill ]]; then
     ip link set "port$HOSTS" down
+    disown "${node_pids[HOSTS]}" "${pids[HOSTS]}"
     kill -KILL -- "${node_pids[HOSTS]}" "-${pids[HOSTS]}"
   else
     tenth=(root tbf rate "$((mbit * 100))kbit" burst 100kb latency 20ms)

@@ -103,10 +103,8 @@ bool Home::fill(Call& call, const Piece& piece, Bytes bytes) const {
   return fills.ok;
 }
 
-// Even an interrupted call does this, or the other readers would wait for the claim to run out.
 void Home::give_up(Call& call, const Piece& piece) const {
-  Call brief = Call::in_background(call.core(), 250ms);
-  consult(brief, *node_, wire::FillMirror{.piece = piece.id()}, kPatience);
+  consult(call, *node_, wire::FillMirror{.piece = piece.id()}, kPatience);
 }
 
 std::shared_ptr<Holding> find_remote_mirror(Call& call, Endpoint& node, Piece& piece) {

@@ -16,6 +16,25 @@ constexpr Duration kWatch = 250ms;
 constexpr Duration kRetry = 200ms;
 constexpr size_t kOvertaken = 8;  // A key is late once the one this far after it has come.
 constexpr int kAttempts = 3;
+constexpr int kOwnFault = 8;  // So many failures in a row mean that this host's link is slow.
+
+// How long a piece may take, judging by the writer's pace and by how long earlier ones took.
+class Timing {
+ public:
+  void note_present(uint64_t pieces_so_far) {
+    if (pieces_so_far >= kHelpers / 4)
+      pace_ = std::min(pace_, (boot_time() - started_) / static_cast<int64_t>(pieces_so_far));
+  }
+  void note_fetched(Duration taken) { usual_ += (taken - usual_) / 16; }
+  Duration limit() const {
+    return std::max<Duration>({1s, 2 * static_cast<int>(kHelpers) * pace_, 3 * usual_});
+  }
+
+ private:
+  Time started_ = boot_time();
+  Duration pace_ = 150ms;
+  Duration usual_{0};
+};
 
 // Which item to try next: each in order, and again later if it was set aside.
 class Agenda {
@@ -60,10 +79,12 @@ class Prefetch {
 
   bool step(Call& call) {
     std::optional<Agenda::Task> task = agenda_.take();
-    if (!task || no_room_ || boot_time() >= until_) return false;
+    if (!task || given_up_ || boot_time() >= until_) return false;
     const std::shared_ptr<Holding> holding = await(call, *task);
     if (!holding) return true;
+    call.progressed(boot_time());
     agenda_.note_present(task->item);
+    timing_.note_present(task->item * divide_up(holding->grant.size, wire::kPieceWindow));
     if (!mirror(call, *holding, items_[task->item]).ok() && ++task->failures < kAttempts)
       agenda_.set_aside(*task);
     return true;
@@ -74,7 +95,8 @@ class Prefetch {
     return std::ranges::find(options_.busy_hosts, host) != options_.busy_hosts.end();
   }
 
-  bool on_busy_host(const Holding& holding) const {
+  bool best_avoided(const Holding& holding) const {
+    if (slow_nodes_.contains(&holding.endpoint)) return true;
     const std::shared_ptr<const Routes> routes = holding.core.router.current();
     const size_t i =
         std::ranges::find(routes->endpoints, &holding.endpoint) - routes->endpoints.begin();
@@ -94,10 +116,10 @@ class Prefetch {
     for (bool watched = false; boot_time() < until_ && !call.interrupted(boot_time());
          watched = true) {
       const bool last_chance = finished_;
-      const Found found = find(call, key, Want::kLease, task.failures);
-      if (found.holding && on_busy_host(*found.holding)) {
-        const Found other = find(call, key, Want::kLease, found.next_turn());
-        if (other.holding) return other.holding;
+      Found found = find(call, key, Want::kLease, task.failures);
+      for (int i = 0; i < kAttempts && found.holding && best_avoided(*found.holding); ++i) {
+        Found other = find(call, key, Want::kLease, found.next_turn());
+        if (other.holding) found = std::move(other);
       }
       if (found.holding || last_chance) return found.holding;
       if (task.late || (watched && agenda_.overtaken(task.item))) {
@@ -129,16 +151,31 @@ class Prefetch {
     const Pin pin(origin);
     const auto memory = std::make_unique_for_overwrite<std::byte[]>(wire::kPieceWindow);
     for (Piece& piece : pieces) {
-      if ((bytes_ += piece.size()) > home->memory() / 4 * 3) no_room_ = true;
-      if (no_room_ || boot_time() >= until_) break;
-      wire::Status status = home->find_or_claim(call, piece).status;
-      for (; status == wire::Status::kBusy; status = home->find_or_claim(call, piece).status)
-        home->await(call, piece);
-      if (status != wire::Status::kAbsent) continue;
-      const Result<bool> stored = swarm_.fetch(call, *home, piece, {memory.get(), piece.size()});
-      LH_TRY(stored);
-      if (!*stored) no_room_ = true;
+      if ((bytes_ += piece.size()) > home->memory() / 4 * 3) given_up_ = true;
+      if (given_up_ || boot_time() >= until_) break;
+      Call brief = call.briefly(timing_.limit());
+      const Result<> mirrored = mirror(brief, *home, piece, {memory.get(), piece.size()});
+      failures_ = mirrored.ok() ? 0 : failures_ + 1;
+      // A slow link is better left to the writer, whose puts every other host is waiting for.
+      if (failures_ >= kOwnFault) given_up_ = true;
+      LH_TRY(mirrored);
+      call.progressed(boot_time());
+      timing_.note_fetched(boot_time() - brief.started());
     }
+    return {};
+  }
+
+  Result<> mirror(Call& call, const Home& home, Piece& piece, MutableBytes memory) {
+    wire::Status status = home.find_or_claim(call, piece).status;
+    for (; status == wire::Status::kBusy; status = home.find_or_claim(call, piece).status) {
+      home.await(call, piece);
+      if (call.remaining() <= 0s) return Error{Errc::kUnavailable, "its fetch is slow"};
+    }
+    if (status != wire::Status::kAbsent) return {};
+    const Result<bool> stored = swarm_.fetch(call, home, piece, memory);
+    if (!stored.ok()) slow_nodes_.insert(&piece.origin().endpoint);
+    LH_TRY(stored);
+    if (!*stored) given_up_ = true;
     return {};
   }
 
@@ -148,7 +185,10 @@ class Prefetch {
   Agenda agenda_;
   Swarm swarm_;
   bool finished_ = false;
-  bool no_room_ = false;
+  bool given_up_ = false;
+  int failures_ = 0;  // In a row.
+  absl::flat_hash_set<const Endpoint*> slow_nodes_;
+  Timing timing_;
   uint64_t bytes_ = 0;
 };
 

@@ -16,7 +16,8 @@ std::optional<NodeId> ask_for_feeder(Call& call, Endpoint& node, const wire::Ask
   for (;;) {
     const Advice advice = consult(call, node, request, kAnswerTime);
     if (advice.status == wire::Status::kOk) return advice.outcome.version;
-    if (advice.status != wire::Status::kBusy || boot_time() > call.started() + kLongestQueue)
+    if (advice.status != wire::Status::kBusy || call.remaining() <= 0s ||
+ boot_time() > call.started() + kLongestQueue)
       return std::nullopt;
   }
 }
@@ -47,18 +48,24 @@ Result<bool> Swarm::fetch(Call& call, const Home& home, Piece& piece, MutableByt
   Endpoint& tracker = piece.origin().endpoint;
   std::optional<NodeId> feeder;
   bool fed = false;
-  for (int tried = 0; tried < kFeedersTried && !fed; ++tried) {
+  for (int tried = 0; tried < kFeedersTried && !fed && call.remaining() > 0s; ++tried) {
     feeder = ask_for_feeder(call, tracker, {piece.id(), home.id(), feeder.value_or(0)});
     if (feeder.value_or(0) == 0) break;
     fed = read_feeder(call, *feeder, piece, bytes);
   }
-  const Result<> read = fed ? Result<>() : piece.read_origin(call, bytes);
-  call.progressed(boot_time());
-  const bool stored = read.ok() && home.fill(call, piece, bytes);
-  if (!stored) home.give_up(call, piece);
+  Result<> read;
+  if (!fed && call.brief() && call.remaining() <= 0s) {
+    read = Error{Errc::kUnavailable, "no feeder was free in time"};
+  } else if (!fed) {
+    read = piece.read_origin(call, bytes);
+  }
+  // Even a call that is out of time or interrupted ends its claim, since others wait for that.
+  Call last = Call::in_background(call.core(), kAnswerTime);
+  const bool stored = read.ok() && home.fill(last, piece, bytes);
+  if (!stored) home.give_up(last, piece);
   LH_TRY(read);
   if (feeder)
-    consult(call, tracker, wire::EndFeed{piece.id(), home.id(), stored && offers_}, kAnswerTime);
+    consult(last, tracker, wire::EndFeed{piece.id(), home.id(), stored && offers_}, kAnswerTime);
   return stored;
 }
 

@@ -23,7 +23,7 @@ class Swarm {
   void note_time(Duration taken);
 
   bool offers_;
-  Duration usual_time_{0s};
+  Duration usual_time_ = 500ms;
 };
 
 }  // namespace leasehold::client
