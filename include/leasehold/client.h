@@ -122,6 +122,8 @@ class Client {
   // Gives the new version, or nothing if `if_absent` was set and the key exists.
   Maybe<Version> put(std::string_view key, Bytes data, const PutOptions& options = {}) const;
   std::vector<Maybe<Version>> put_many(std::span<const PutItem> items) const;
+  // Puts distinct keys a few at a time, so that a prefetch() can follow. It stops at an error.
+  Result<> put_in_order(std::span<const PutItem> items) const;
 
   // Each get leases, copies, checks and releases, and retries a read that fails its check.
   Maybe<std::string> get(std::string_view key, Duration wait = {}) const;

@@ -128,7 +128,6 @@ bool interrupted() { return Unlocked::inside() && !Unlocked::call_python(raise_i
 void bind_held_reads(nb::module_& module) {
   main_thread = nb::cast<unsigned long>(
       nb::module_::import_("threading").attr("main_thread")().attr("ident"));
-  module.def("_raise_if_interrupted", raise_if_interrupted);
   nb::class_<ReturnedReads>(module, "_ReturnedReads").def("count", &ReturnedReads::count);
   nb::class_<CallScope>(module, "_CallScope")
       .def(nb::init<>())

@@ -1,4 +1,5 @@
-// The calls for the parts of objects that `leasehold.weights` reads.
+// The calls by which `leasehold.weights` moves its shards.
+#include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/tuple.h>
 #include <nanobind/stl/vector.h>
@@ -51,10 +52,28 @@ void prefetch(const PyClient& self,
   if (!result.ok()) raise(result.error());
 }
 
+void put_in_order(const PyClient& self,
+                  const std::vector<std::tuple<nb::object, nb::object>>& shards, double wait,
+                  std::optional<double> ttl) {
+  const PutOptions options = to_put_options(wait, true, std::nullopt, ttl, false);
+  std::deque<Key> keys;
+  std::deque<Value> values;
+  std::vector<PutItem> items;
+  for (const auto& [key, shard] : shards) {
+    const Value& value = values.emplace_back(shard);
+    items.push_back(
+        {keys.emplace_back(key).text(), value.data.bytes(), options, value.header.bytes()});
+  }
+  const Result<> result = self.run([&](const Client& c) { return c.put_in_order(items); });
+  if (!result.ok()) raise(result.error());
+}
+
 }  // namespace
 
 void bind_slices(ClientClass& client) {
-  client.def("_read_slices", read_slices).def("_prefetch", prefetch);
+  client.def("_read_slices", read_slices)
+      .def("_prefetch", prefetch)
+      .def("_put_in_order", put_in_order, nb::arg(), nb::arg(), nb::arg().none());
 }
 
 }  // namespace leasehold::python

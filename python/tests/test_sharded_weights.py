@@ -90,6 +90,7 @@ def test_a_sampler_moves_little_more_than_it_keeps(node, client, parts, axis):
     remote = leasehold.Client(node.addresses, transport="tcp")
     weights.fetch(remote, "policy", into=into)
     torch.testing.assert_close({i: each.data for i, each in into.items()}, kept, rtol=0, atol=0)
+    assert 1 <= total(client, "fetched_bytes") / sum(w.nbytes for w in kept.values()) <= 1.1
 
 
 def test_stages_with_different_tensors_make_one_set(client):

@@ -10,7 +10,7 @@ import pytest
 import torch
 
 import leasehold
-from leasehold import _weight_draft, _weight_reader, _weight_sets, local, weights
+from leasehold import _weight_draft, _weight_reader, _weight_sets, _weight_writer, local, weights
 from waiting import total, until, until_total
 
 
@@ -45,6 +45,7 @@ def once_before(client, call, action):
 def test_a_model_is_filled_in_place_whatever_the_shard_size(any_client, monkeypatch):
     monkeypatch.setattr(_weight_draft, "MOST_SHARD_BYTES", 100)
     monkeypatch.setattr(_weight_reader, "BATCH_BYTES", 300)
+    monkeypatch.setattr(_weight_writer, "BATCH_BYTES", 300)
 
     def make():
         model = torch.nn.Sequential(torch.nn.Conv2d(3, 8, 3), torch.nn.BatchNorm2d(8)).bfloat16()
@@ -129,8 +130,9 @@ def test_a_set_that_does_not_fit_leaves_the_old_one_and_nothing_else(client):
     assert steps_in(weights.fetch(client, "policy").state) == {1}
 
 
-def test_a_dead_publishers_replacement_needs_room_for_only_two_sets(client):
+def test_a_dead_publishers_replacement_needs_room_for_only_two_sets(client, monkeypatch):
     size = 440_000  # The node has room for 2.4 sets.
+    monkeypatch.setattr(_weight_writer, "BATCH_BYTES", 0)
     weights.publish(client, "policy", state_of(1, size=size))
 
     def die_once_most_shards_are_stored(_):
@@ -456,3 +458,26 @@ def test_a_target_that_cannot_hold_the_weights_is_refused_before_any_is_written(
     with pytest.raises((leasehold.InvalidArgument, TypeError), match="bad"):
         weights.fetch(client, "policy", into=into)
     assert not into["good"].any()
+
+
+def test_a_confirmed_set_of_the_first_format_is_read_in_slices_and_freed(client):
+    record = b'["policy", "d41ac029854f0e08", 4, [6, 0]]'
+    layout = (
+        b'[{"dict": [["w", {"array": 0}], ["none", {"array": 1}]]}, '
+        b'[["numpy", "\'|u1\'", [2, 3], 6], ["torch", "float32", [0], 0]]]'
+    )
+    manifest = b'["leasehold.weights/1", %s, %s]' % (record, layout)
+    version = client.put("policy", manifest, keep=True)
+    stored = {
+        "policy/.sets/d41ac029854f0e08/0.0": b"\x01\x02\x03\x04",
+        "policy/.sets/d41ac029854f0e08/0.1": b"\x05\x06",
+        "policy/.slots/0": record,
+        "policy/.exists/d41ac029854f0e08": b"",
+        "policy/.verdict/d41ac029854f0e08": b"[%d, %s]" % (version, layout),
+    }
+    client.put_many(stored, keep=True)
+    columns = weights.Shard(np.zeros((2, 2), int), (2, 3), (0, 1))
+    found = weights.fetch(client, "policy", into={"w": columns})
+    assert (found.version, found.step, columns.data.tolist()) == (version, None, [[2, 3], [5, 6]])
+    weights.publish(client, "policy", state_of(2))
+    assert not [info for info in client.scan("policy") if "d41ac029854f0e08" in info.key]

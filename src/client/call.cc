@@ -37,13 +37,6 @@ Call Call::briefly(Duration limit) {
   return call;
 }
 
-Call Call::helping(Core& core, const std::atomic<bool>& stop) {
-  Call call(core);
-  call.background_ = true;
-  call.stop_ = &stop;
-  return call;
-}
-
 Call Call::following_the_map(Core& core, Duration limit) {
   Call call = in_background(core, limit);
   call.brief_ = false;
@@ -82,7 +75,6 @@ bool Call::out_of_time(Time now, Duration silence, Duration transfer) const {
 
 bool Call::interrupted(Time now) {
   if (parent_ != nullptr) return parent_->interrupted(now);
-  if (stop_ != nullptr) return *stop_;
   if (const rpc::Task* task = rpc::Task::current()) return task->interrupted();
   if (interrupted_ || background_ || !core_->options.interrupted) return interrupted_;
   if (std::chrono::abs(now - polled_at_) >= kPollEvery) {
@@ -114,8 +106,7 @@ Result<> Call::pause() {
   }
   const Duration longest = std::min(kFirstPause * (1 << std::min(pauses_, 16)), kLongestPause);
   if (pauses_++ > 0)
-    rpc::sleep(
-        std::min<Duration>(longest / 2 + Duration(random()) % (longest / 2), left));
+    rpc::sleep(std::min<Duration>(longest / 2 + Duration(random()) % (longest / 2), left));
   if (boot_time() - started_ > kCheckMapAfter) core_->router.refresh(*this);
   return {};
 }

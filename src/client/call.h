@@ -11,8 +11,6 @@ class Call {
   // These never fetch the map, and end on time.
   static Call in_background(Core& core, Duration limit);
   Call briefly(Duration limit);
-  // For a thread that works for another's call. Only `stop` interrupts it.
-  static Call helping(Core& core, const std::atomic<bool>& stop);
   // One in the background that does fetch the map.
   static Call following_the_map(Core& core, Duration limit);
   // A part of this call that is never retried, for a caller that has somewhere else to go. After
@@ -58,7 +56,6 @@ class Call {
   bool background_ = false;
   bool interrupted_ = false;
   Call* parent_ = nullptr;  // Of a brief call.
-  const std::atomic<bool>* stop_ = nullptr;
   std::function<void()> when_held_up_;
   std::string why_;
 };

@@ -6,25 +6,30 @@ namespace leasehold::client {
 
 Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> step) {
   rpc::Task* const caller = rpc::Task::current();
-  std::atomic<bool> interrupted{false};
   std::mutex mutex;
   std::condition_variable ended;
   size_t running = count;
   const auto help = [&] {
-    for (bool more = true; more && !interrupted;) {
-      Call own = Call::helping(call.core(), interrupted);
+    for (bool more = true; more && !rpc::Task::current()->interrupted();) {
+      Call own(call.core());
       more = step(own);
     }
     const std::lock_guard lock(mutex);
     if (--running == 0) caller != nullptr ? caller->unpark() : ended.notify_one();
   };
-  for (size_t i = 0; i < count; ++i) call.core().helpers.start(help);
+  std::vector<std::shared_ptr<rpc::Task>> helpers(count);
+  for (auto& helper : helpers) helper = call.core().helpers.start(help);
   const auto await_end = [&] {
     if (caller != nullptr) rpc::sleep(20ms);
     std::unique_lock lock(mutex);
     return ended.wait_for(lock, caller != nullptr ? 0ms : 20ms, [&] { return running == 0; });
   };
-  while (!await_end()) interrupted = call.interrupted(boot_time());
+  bool interrupted = false;
+  while (!await_end()) {
+    if (interrupted || !call.interrupted(boot_time())) continue;
+    interrupted = true;
+    for (const auto& helper : helpers) helper->interrupt();
+  }
   if (interrupted) return Error{Errc::kInterrupted, "interrupted"};
   call.progressed(boot_time());
   return {};

@@ -171,7 +171,7 @@ TEST_F(Mirror, ALeaseCanBeReadThroughAClientThatHasNoMapYet) {
 TEST_F(Mirror, ReadersOfOneSliceShareAFetchOfItsBytesAlone) {
   start_with_shard(8 * kMiB);
   for (int reader = 0; reader < 3; ++reader) EXPECT_TRUE(reads_right(quarter(1)));
-  EXPECT_EQ(stat(0, "mirror_bytes"), 2 * kMiB);
+  EXPECT_EQ(stat(1, "fetched_bytes"), 2 * kMiB);
   EXPECT_TRUE(reads_right(quarter(2)));
   EXPECT_TRUE(reads_right({777, 1000, 1001, 8000}));
   EXPECT_TRUE(reads_right({kMiB - 1, 2}));
@@ -211,7 +211,7 @@ TEST_F(Mirror, APrefetchFollowsAWriterAndSparesTheReadAnyFetch) {
   must(client_->remove("writing"));
   EXPECT_TRUE(prefetch.get());
   EXPECT_TRUE(reads_right(quarter(0)));
-  EXPECT_EQ(stat(0, "mirror_bytes"), kMiB);
+  EXPECT_EQ(stat(1, "fetched_bytes"), kMiB);
 }
 
 // The object is on node 1, which has been told that node 2 has all of it.

@@ -1,0 +1,80 @@
+import itertools
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch.distributed.tensor import DTensor, Partial, Replicate, Shard, distribute_tensor
+from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
+
+import leasehold
+from leasehold import weights
+
+# With 4 ranks, some of these are cut unevenly, and leave ranks with nothing.
+SHAPES = [(8, 12), (5, 7), (1, 3), (6, 2, 3)]
+PLACEMENTS = [
+    [Shard(0), Shard(0)],
+    [Shard(0), Shard(1)],
+    [Replicate(), Shard(1)],
+    [Replicate(), Replicate()],
+]
+
+
+def every_placement_to_every_other(client, mesh, steps):
+    for source, target in itertools.product(PLACEMENTS, repeat=2):
+        whole = [torch.randn(shape) for shape in SHAPES]
+        state = [distribute_tensor(each, mesh, source) for each in whole]
+        into = [distribute_tensor(torch.zeros_like(w).bfloat16(), mesh, target) for w in whole]
+        version = weights.publish(client, "policy", state, step=next(steps))
+        assert weights.fetch(client, "policy", into=into).version == version
+        for got, expected in zip(into, whole, strict=True):
+            assert torch.equal(got.full_tensor(), expected.bfloat16())
+
+
+def fsdp_over_tensor_parallelism(client, mesh, steps):
+    def make():
+        return torch.nn.Sequential(torch.nn.Linear(8, 12), torch.nn.Linear(12, 8))
+
+    model = make()
+    expected = {name: each.clone() for name, each in model.state_dict().items()}
+    parallelize_module(model, mesh["tp"], {"0": ColwiseParallel(), "1": RowwiseParallel()})
+    fully_shard(model, mesh=mesh["dp"])
+    weights.publish(client, "policy", model.state_dict(), step=next(steps))
+    torch.testing.assert_close(dict(weights.fetch(client, "policy").state), expected)
+
+    sampler = fully_shard(make(), mesh=mesh["dp"])
+    weights.fetch(client, "policy", into=sampler.state_dict())
+    for name, each in sampler.state_dict().items():
+        assert torch.equal(each.full_tensor(), expected[name])
+    sampler(torch.ones(1, 8)).sum().backward()
+    sampler.reshard()
+
+
+def a_fetch_spoils_a_backward(client, mesh, steps):
+    weight = distribute_tensor(torch.ones(4, 4), mesh, PLACEMENTS[1]).requires_grad_()
+    loss = (weight * weight).sum()
+    weights.publish(client, "policy", [weight], step=next(steps))
+    weights.fetch(client, "policy", into=[weight.detach()])
+    with pytest.raises(RuntimeError, match="modified by an inplace operation"):
+        loss.backward()
+
+
+def run(rank, addresses, rendezvous):
+    torch.set_num_threads(1)
+    torch.manual_seed(0)
+    dist.init_process_group("gloo", rendezvous, rank=rank, world_size=4)
+    mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("dp", "tp"))
+    client, steps = leasehold.Client(addresses), itertools.count()
+    every_placement_to_every_other(client, mesh, steps)
+    fsdp_over_tensor_parallelism(client, mesh, steps)
+    a_fetch_spoils_a_backward(client, mesh, steps)
+    partial = DTensor.from_local(torch.ones(2), mesh, [Partial(), Replicate()])
+    with pytest.raises(TypeError, match=r"\['sum'\].*partial sum"):
+        weights.publish(client, "policy", {"sum": partial}, step=next(steps))
+    dist.barrier()
+    dist.destroy_process_group()
+
+
+def test_dtensors_are_published_and_fetched_as_they_are(node, tmp_path):
+    torch.multiprocessing.spawn(run, (node.addresses, f"file://{tmp_path}/rendezvous"), 4)
