@@ -62,7 +62,9 @@ class Server:
 
 
 class Cluster:
-    def __init__(self, program: str, nodes: int, folder: Path, logs: Path) -> None:
+    def __init__(
+        self, program: str, nodes: int, folder: Path, logs: Path, flags: str = "--memory 64MiB"
+    ) -> None:
         ports = [f"127.0.0.1:{port}" for port in free_ports(6 + nodes)]
         self.urls = [f"http://{port}" for port in ports[:3]]
         self.addresses = ports[6:]
@@ -79,7 +81,7 @@ class Cluster:
         ]
         self.nodes = [
             Server(
-                f"{program} serve --listen {address} --memory 64MiB --threads 2 --fetch-threads 1 "
+                f"{program} serve --listen {address} {flags} --threads 2 --fetch-threads 1 "
                 f"--segment {folder}/segment{i} --etcd {','.join(self.urls)}".split(),
                 logs / f"node{i}.log",
             )
