@@ -32,6 +32,11 @@ struct Context {
     return attempt && attempt->epoch == map->epoch ? &*attempt : nullptr;
   }
 
+  // Whether a handover has outlasted the editor's own limit, as it does when etcd takes no writes.
+  bool handover_is_stuck() {
+    return waived != map->epoch && now() - handover_began >= 2 * kHandoverTimeout;
+  }
+
   const Member self;
   const uint8_t copies;
   const Keys keys;
@@ -44,6 +49,7 @@ struct Context {
   std::optional<Attempt> attempt;
   // The epoch whose author has promised to call its handovers off, so that writes may go on.
   uint32_t waived = 0;
+  Time handover_began = kNever;  // When the map was adopted, if it has one.
 };
 
 // Paces a request that is made again and again, one at a time.

@@ -170,6 +170,7 @@ void Controller::check_peers(uint32_t record_format) {
 void Controller::adopt(PartitionMap map) {
   log_changes(*context_.map, map);
   context_.map = std::make_shared<const PartitionMap>(std::move(map));
+  context_.handover_began = is_handing_over(*context_.map) ? context_.now() : kNever;
   data_.adopt(context_.map);
 
   const PartitionMap& adopted = *context_.map;

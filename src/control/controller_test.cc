@@ -284,6 +284,26 @@ TEST_F(ControllerTest, AHandoverEndsWhenEtcdIsLostAndIsNotCompletedLater) {
     ASSERT_EQ(sim.stored_map().partitions[id].chain, before.partitions[id].chain);
 }
 
+// It fills up before the heads have reported, or just before the edit that would end the handover.
+TEST_F(ControllerTest, AHandoverEndsWhenEtcdIsFull) {
+  for (const Duration delay : {0ms, 25ms, 50ms}) {
+    SimCluster& sim = form(3);
+    const size_t restarted = follower();
+    sim.stop_cleanly(restarted);
+    sim.start(restarted);
+    ASSERT_TRUE(sim.run_until([&] { return sim.holding_writes(); }));
+    sim.run_for(delay);
+    sim.etcd().set_full(true);
+    sim.run_for(2s);
+    EXPECT_FALSE(sim.holding_writes());
+    EXPECT_TRUE(writes_go_on_for(5s));
+    sim.etcd().set_full(false);
+    sim.kill(restarted);
+    EXPECT_TRUE(heals());
+    ASSERT_EQ(sim.violation(), "");
+  }
+}
+
 TEST_F(ControllerTest, EtcdEndingEveryLeaseEarlyChangesNothing) {
   SimCluster& sim = form(4);
   sim.etcd().revoke_leases();

@@ -63,6 +63,13 @@ void Editor::act(const Reading& reading, LeaseId lease, Duration registered_for)
     return send({.guards = {{.key = context_.keys.seat(), .revision = reading.seat.revision}},
                  .writes = {{context_.keys.seat(), wire::encode(context_.self), lease}}});
   }
+  // No edit in doubt can land once the seat has gone, and a full etcd still erases.
+  if (context_.doubt() != nullptr && context_.handover_is_stuck()) {
+    Transaction transaction;
+    resign(transaction);
+    if (sending_.start(context_.now())) send(std::move(transaction));
+    return;
+  }
   if (!reading.complete) return look_again_();
   const PartitionMap& map = *context_.map;
   const bool wrote_it = map.author == context_.self.id && context_.listed() != nullptr;

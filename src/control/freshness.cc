@@ -43,7 +43,7 @@ void Freshness::tick() {
       if (tally.all_answered) reconnected_ = epoch;
     });
   }
-  if (!late || !self->up) return;
+  if (!(late || context_.handover_is_stuck()) || !self->up) return;
   const Member* speaker = spokesman(*context_.map);
   if (speaker == nullptr || !asking_.start(now)) return;
   if (speaker != self) return ask_spokesman(*speaker);

@@ -34,6 +34,8 @@ std::vector<Entry> FakeEtcd::read(const KeyRange& range) const {
 }
 
 Result<Outcome> FakeEtcd::transact(const Transaction& transaction) {
+  if (full_ && !transaction.writes.empty())
+    return fail(Errc::kUnavailable, "database space exceeded");
   for (const Entry& guard : transaction.guards) {
     const auto found = entries_.find(guard.key);
     if (guard.revision != (found == entries_.end() ? 0 : found->second.revision)) {

@@ -36,6 +36,9 @@ class FakeEtcd {
   // Loses everything, as if it came back on an empty disk.
   void wipe();
 
+  // It then refuses every write, but still reads and erases.
+  void set_full(bool full) { full_ = full; }
+
   Revision revision() const { return revision_; }
 
  private:
@@ -53,6 +56,7 @@ class FakeEtcd {
   std::vector<std::weak_ptr<Watch>> watches_;
   Revision revision_ = 1;
   LeaseId last_lease_ = 0;
+  bool full_ = false;
 };
 
 class FakeLink final : public Etcd {
