@@ -6,8 +6,10 @@ See also `leasehold.tensors`, `leasehold.weights`, `leasehold.aio` and `leasehol
 from leasehold._errors import Error, Full, InvalidArgument, LeaseInvalid, Unauthorized, Unavailable
 from leasehold._listing import ObjectInfo, Page
 from leasehold._native import Client, Lease, View, __version__
+from leasehold._queue import Batch, Queue
 
 __all__ = [
+    "Batch",
     "Client",
     "Error",
     "Full",
@@ -16,6 +18,7 @@ __all__ = [
     "LeaseInvalid",
     "ObjectInfo",
     "Page",
+    "Queue",
     "Unauthorized",
     "Unavailable",
     "View",
@@ -23,5 +26,5 @@ __all__ = [
 ]
 
 # Tracebacks and pickles then use the public names.
-for _class in (Client, Lease, View, ObjectInfo, Page, Error, *Error.__subclasses__()):
+for _class in (Client, Lease, View, ObjectInfo, Page, Queue, Batch, Error, *Error.__subclasses__()):
     _class.__module__ = __name__

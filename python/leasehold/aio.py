@@ -12,9 +12,10 @@ from collections.abc import Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from leasehold import _pending, _workers
+from leasehold._aio_queue import AsyncBatch, AsyncQueue
 from leasehold._native import Client, _CallScope
 
-__all__ = ["AsyncClient", "call"]
+__all__ = ["AsyncBatch", "AsyncClient", "AsyncQueue", "call"]
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
@@ -99,6 +100,17 @@ class AsyncClient:
     transports = _awaitable(Client.transports)
     admin = _awaitable(Client.admin)
     close = _awaitable(Client.close)
+
+    _queue_put = _awaitable(Client._queue_put)
+    _queue_take = _awaitable(Client._queue_take)
+    _queue_done = _awaitable(Client._queue_done)
+    _queue_hand_back = _awaitable(Client._queue_hand_back)
+    _queue_stats = _awaitable(Client._queue_stats)
+    _queue_clear = _awaitable(Client._queue_clear)
+
+    def queue(self, name: str | bytes, **options: Any) -> AsyncQueue:
+        """`Client.queue`, with its options."""
+        return AsyncQueue(self, self.client.queue(name, **options))
 
     async def __aenter__(self) -> "AsyncClient":
         return self

@@ -168,4 +168,14 @@ MutableBytes contents(nb::handle bytes) {
       std::span(PyBytes_AS_STRING(bytes.ptr()), PyBytes_GET_SIZE(bytes.ptr())));
 }
 
+std::byte* Destination::allocate(uint64_t size, nb::handle allocator) {
+  if (allocator.is_none()) return contents(object = new_bytes(size)).data();
+  object = allocator(size);
+  memory = Buffer::to_write(object);
+  if (memory.bytes().size() != size) {
+    raise({Errc::kInvalidArgument, "allocate(size) must give a buffer of exactly `size` bytes"});
+  }
+  return memory.bytes().data();
+}
+
 }  // namespace leasehold::python

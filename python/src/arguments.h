@@ -91,4 +91,13 @@ PutOptions to_put_options(double wait, bool keep, std::optional<int64_t> reads,
 nb::object new_bytes(uint64_t size);
 MutableBytes contents(nb::handle bytes);
 
+// The object that a call returns for one value, made once the value's size is known.
+struct Destination {
+  // It is bytes, or else what allocator(size) gives.
+  std::byte* allocate(uint64_t size, nb::handle allocator);
+
+  nb::object object;
+  Buffer memory;
+};
+
 }  // namespace leasehold::python

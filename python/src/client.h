@@ -44,6 +44,7 @@ using ClientClass = nanobind::class_<PyClient>;
 
 ClientClass bind_client(nanobind::module_& module);
 void bind_gets(ClientClass& client);
+void bind_queue(nanobind::module_& module, ClientClass& client);
 void bind_reads(ClientClass& client);
 void bind_slices(ClientClass& client);
 void bind_writes(ClientClass& client);

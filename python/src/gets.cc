@@ -122,22 +122,6 @@ class Get {
   std::array<std::byte, kSmallValue> small_;
 };
 
-// The object that a get returns for one key, made once the value's size is known.
-struct Destination {
-  std::byte* allocate(uint64_t size, nb::handle allocator) {
-    if (allocator.is_none()) return contents(object = new_bytes(size)).data();
-    object = allocator(size);
-    memory = Buffer::to_write(object);
-    if (memory.bytes().size() != size) {
-      raise({Errc::kInvalidArgument, "allocate(size) must give a buffer of exactly `size` bytes"});
-    }
-    return memory.bytes().data();
-  }
-
-  nb::object object;
-  Buffer memory;
-};
-
 class GetMany {
  public:
   GetMany(nb::handle keys, double wait, nb::handle allocate, nb::handle decode,

@@ -1,0 +1,87 @@
+"""Work queues for asyncio. A take that is cancelled hands back whatever it had been given."""
+
+from collections.abc import Iterable
+from typing import TYPE_CHECKING, Any
+
+from leasehold import _queue
+
+if TYPE_CHECKING:
+    from leasehold.aio import AsyncClient
+
+
+class AsyncBatch(_queue.BatchItems):
+    """`Batch`, with coroutines, for `async with`."""
+
+    def __init__(self, client: "AsyncClient", taken: _queue.Taken) -> None:
+        super().__init__(taken)
+        self._client = client
+
+    async def done(
+        self, indices: Iterable[int] | None = None, *, return_exceptions: bool = False
+    ) -> list[Any]:
+        chosen = self._chosen(indices)
+        return await self._client._queue_done(self._leases, chosen, return_exceptions)
+
+    async def hand_back(self) -> None:
+        if self._leases.holds_any():
+            await self._client._queue_hand_back(self._leases)
+
+    async def __aenter__(self) -> "AsyncBatch":
+        return self
+
+    async def __aexit__(self, *raised: object) -> None:
+        await self.hand_back()
+
+
+class AsyncQueue:
+    """`Queue`'s calls as coroutines, from `AsyncClient.queue`."""
+
+    def __init__(self, client: "AsyncClient", queue: _queue.Queue) -> None:
+        self.client = client
+        self.name = queue.name
+        self._described = queue._described
+
+    async def put(
+        self, value: Any, *, step: int | None = None, wait: float = 0.0, ttl: float | None = None
+    ) -> None:
+        await self.put_many([value], step=step, wait=wait, ttl=ttl)
+
+    async def put_many(
+        self,
+        values: Iterable[Any],
+        *,
+        step: int | None = None,
+        wait: float = 0.0,
+        ttl: float | None = None,
+        return_exceptions: bool = False,
+    ) -> list[Any]:
+        items = _queue.encode_all(values)
+        return await self.client._queue_put(
+            self._described, items, step, wait=wait, ttl=ttl, return_exceptions=return_exceptions
+        )
+
+    async def take(
+        self,
+        count: int = 1,
+        *,
+        wait: float = 0.0,
+        at_least: int = 1,
+        min_step: int = 0,
+        set_aside: bool = False,
+    ) -> AsyncBatch:
+        taken = await self.client._queue_take(
+            self._described,
+            count,
+            wait=wait,
+            at_least=at_least,
+            min_step=min_step,
+            set_aside=set_aside,
+            allocate=_queue.allocate,
+        )
+        return AsyncBatch(self.client, taken)
+
+    async def stats(self) -> dict[str, Any]:
+        return await self.client._queue_stats(self._described)
+
+    async def clear(self) -> None:
+        await self.client._queue_clear(self._described)

@@ -1,0 +1,159 @@
+"""Work queues: writers put items, and takers get them without knowing their keys."""
+
+import functools
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from leasehold._native import Client, _Batch
+
+# An item's format. The tensors module needs NumPy, so it is imported only for an item of its own.
+_BYTES, _TENSORS = range(2)
+
+Described = tuple[str | bytes, int, int]  # The name, the limit and max_deliveries.
+Taken = tuple[_Batch, list[tuple[Any, int, int | None, bool]]]
+
+
+def encode(value: Any) -> tuple[Any, int]:
+    if type(value) in (bytes, bytearray, memoryview):
+        return value, _BYTES
+    from leasehold import tensors
+
+    return tensors.encode(value), _TENSORS
+
+
+def encode_all(values: Iterable[Any]) -> list[tuple[Any, int]]:
+    if isinstance(values, str | bytes | bytearray | memoryview | dict):
+        raise TypeError(f"put_many takes a list of items, not one {type(values).__name__}")
+    return [encode(value) for value in values]
+
+
+def allocate(size: int) -> Any:
+    from leasehold import _arrays
+
+    return _arrays.allocate(size)
+
+
+def _decode(buffer: Any, item_format: int) -> Any:
+    if item_format != _TENSORS:
+        return buffer if item_format == _BYTES else bytes(buffer)
+    from leasehold import tensors
+
+    return tensors.decode(buffer)
+
+
+class BatchItems:
+    """The items of a batch, each leased to its taker alone. It is false if there are none."""
+
+    def __init__(self, taken: Taken) -> None:
+        self._leases, self._items = taken
+        self._leases.mark_seen()
+
+    @functools.cached_property
+    def values(self) -> list[Any]:
+        """What was put. Arrays are in writable memory on the CPU, and outlive the batch."""
+        return [_decode(buffer, item_format) for buffer, item_format, _, _ in self._items]
+
+    @property
+    def steps(self) -> list[int | None]:
+        return [step for _, _, step, _ in self._items]
+
+    @property
+    def redelivered(self) -> list[bool]:
+        """Whether each was delivered before, or may have been by a node that has since failed."""
+        return [again for _, _, _, again in self._items]
+
+    @property
+    def keys(self) -> list[str]:
+        """Each item's key, which is the same at every delivery."""
+        return [self._leases.key(i) for i in range(len(self))]
+
+    def __len__(self) -> int:
+        return len(self._items)
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self.values)
+
+    def __repr__(self) -> str:
+        return f"<leasehold.{type(self).__name__} of {len(self)}>"
+
+    def _chosen(self, indices: Iterable[int] | None) -> list[int]:
+        every = range(len(self))
+        return [*every] if indices is None else [every[i] for i in indices]
+
+
+class Batch(BatchItems):
+    """What a take gives. Leaving `with`, or dropping it, hands back the items that are not done."""
+
+    def __init__(self, client: Client, taken: Taken) -> None:
+        super().__init__(taken)
+        self._client = client
+
+    def done(
+        self, indices: Iterable[int] | None = None, *, return_exceptions: bool = False
+    ) -> list[Any]:
+        """Frees the items, or those at `indices`. For each item, only one call ever gives True."""
+        return self._client._queue_done(self._leases, self._chosen(indices), return_exceptions)
+
+    def hand_back(self) -> None:
+        """Lets other takers have the items that are not done."""
+        self._leases.hand_back()
+
+    def __enter__(self) -> "Batch":
+        return self
+
+    def __exit__(self, *raised: object) -> None:
+        self.hand_back()
+
+
+class Queue:
+    """A work queue, from `Client.queue`. It can be pickled, as its client can."""
+
+    def __init__(self, client: Client, described: Described) -> None:
+        self.client = client
+        self.name = described[0]
+        self._described = described
+
+    def put(
+        self, value: Any, *, step: int | None = None, wait: float = 0.0, ttl: float | None = None
+    ) -> None:
+        """Stores one item, whole or not at all: bytes, or whatever `leasehold.tensors` stores."""
+        self.client._queue_put(self._described, [encode(value)], step, wait, ttl, False)
+
+    def put_many(
+        self,
+        values: Iterable[Any],
+        *,
+        step: int | None = None,
+        wait: float = 0.0,
+        ttl: float | None = None,
+        return_exceptions: bool = False,
+    ) -> list[Any]:
+        """`put` for each value, in one message. Each result is None, or that item's error."""
+        items = encode_all(values)
+        return self.client._queue_put(self._described, items, step, wait, ttl, return_exceptions)
+
+    def take(
+        self,
+        count: int = 1,
+        *,
+        wait: float = 0.0,
+        at_least: int = 1,
+        min_step: int = 0,
+        set_aside: bool = False,
+    ) -> Batch:
+        """Up to `count` items, roughly the oldest, waiting up to `wait` for `at_least` of them."""
+        taken = self.client._queue_take(
+            self._described, count, wait, at_least, min_step, set_aside, allocate
+        )
+        return Batch(self.client, taken)
+
+    def stats(self) -> dict[str, Any]:
+        """The queue's figures, over all nodes."""
+        return self.client._queue_stats(self._described)
+
+    def clear(self) -> None:
+        """Removes every item, taken or not."""
+        self.client._queue_clear(self._described)
+
+    def __repr__(self) -> str:
+        return f"<leasehold.Queue {self.name!r}>"

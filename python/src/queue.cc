@@ -1,0 +1,228 @@
+// The calls under leasehold.Queue and leasehold.Batch, which are in leasehold/_queue.py.
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/vector.h>
+
+#include "arguments.h"
+#include "errors.h"
+#include "operation.h"
+
+namespace leasehold::python {
+namespace {
+
+using namespace nb::literals;
+
+// A (name, limit, max_deliveries) tuple.
+class QueueName {
+ public:
+  explicit QueueName(nb::handle queue)
+      : name_(queue[0]),
+        options_{
+            to_unsigned(nb::cast<int64_t>(queue[1]), "limit"),
+            static_cast<uint32_t>(std::clamp<int64_t>(nb::cast<int64_t>(queue[2]), 0, INT32_MAX))} {
+  }
+
+  Result<Queue> open(const Client& client) const { return client.queue(name_.text(), options_); }
+
+ private:
+  Key name_;
+  QueueOptions options_;
+};
+
+// A take that is cancelled or interrupted drops this before its caller has seen it.
+struct PyBatch {
+  explicit PyBatch(Batch taken) : batch(std::move(taken)) {}
+  PyBatch(PyBatch&&) = default;
+  PyBatch& operator=(PyBatch&&) = delete;
+  ~PyBatch() {
+    if (!seen) batch.hand_back_unread();
+  }
+
+  Batch batch;
+  bool seen = false;
+};
+
+class QueuePut {
+ public:
+  // `items` are (value, format) pairs.
+  QueuePut(nb::handle queue, nb::handle items, std::optional<int64_t> step, double wait,
+           std::optional<double> ttl, bool return_exceptions)
+      : queue_(queue),
+        options_{to_duration(wait, "wait"), ttl ? to_positive_duration(*ttl, "ttl") : Duration(0)},
+        return_exceptions_(return_exceptions) {
+    const nb::tuple pairs = to_tuple(items);
+    values_.reserve(pairs.size());
+    for (const nb::handle pair : pairs) {
+      const Value& value = values_.emplace_back(pair[0]);
+      items_.push_back({.data = value.data.bytes(),
+                        .step = step ? std::optional(to_unsigned(*step, "step")) : std::nullopt,
+                        .header = value.header.bytes(),
+                        .format = nb::cast<uint8_t>(pair[1])});
+    }
+  }
+
+  void run(const Client& client, WithGil /*with_gil*/) {
+    const Result<Queue> queue = queue_.open(client);
+    results_ = queue.ok() ? queue->put_many(items_, options_)
+                          : std::vector<Result<>>(items_.size(), queue.error());
+  }
+
+  nb::object finish() {
+    return unwrap_batch(std::move(results_), return_exceptions_,
+                        [](std::monostate /*stored*/) { return nb::none(); });
+  }
+
+ private:
+  QueueName queue_;
+  QueuePutOptions options_;
+  bool return_exceptions_;
+  std::vector<Value> values_;
+  std::vector<QueueItem> items_;
+  std::vector<Result<>> results_;
+};
+
+class QueueTake {
+ public:
+  // An item of any format but 0 is read into what allocate(size) gives.
+  QueueTake(nb::handle queue, int64_t count, double wait, int64_t at_least, int64_t min_step,
+            bool set_aside, nb::handle allocate)
+      : queue_(queue),
+        count_(to_unsigned(count, "count")),
+        options_{to_duration(wait, "wait"), to_unsigned(at_least, "at_least"),
+                 to_unsigned(min_step, "min_step"), set_aside},
+        allocate_(nb::borrow(allocate)) {}
+
+  void run(const Client& client, WithGil with_gil) {
+    TakeOptions options = options_;
+    options.buffers = [&](std::span<TakenItem> items) {
+      with_gil([&] {
+        for (TakenItem& item : items) {
+          values_.resize(std::max(values_.size(), item.number + 1));
+          item.data =
+              values_[item.number].allocate(item.size, item.format == 0 ? nb::none() : allocate_);
+        }
+      });
+    };
+    const Result<Queue> queue = queue_.open(client);
+    Result<Batch> batch = queue.ok() ? queue->take(count_, options) : queue.error();
+    batch.ok() ? void(batch_.emplace(*std::move(batch))) : void(failure_ = batch.error());
+  }
+
+  // The batch, and a (value, format, step, redelivered) for each item.
+  nb::object finish() {
+    if (!batch_) raise(failure_);
+    nb::list items;
+    for (const TakenItem& item : batch_->batch.items())
+      items.append(
+          nb::make_tuple(values_[item.number].object, item.format, item.step, item.redelivered));
+    return nb::make_tuple(nb::cast(*std::move(batch_)), items);
+  }
+
+ private:
+  QueueName queue_;
+  size_t count_;
+  TakeOptions options_;
+  nb::object allocate_;
+  std::vector<Destination> values_;
+  std::optional<PyBatch> batch_;
+  Error failure_{};
+};
+
+class QueueDone {
+ public:
+  QueueDone(nb::handle batch, std::vector<size_t> indices, bool return_exceptions)
+      : owner_(nb::borrow(batch)),
+        batch_(nb::cast<PyBatch&>(batch).batch),
+        indices_(std::move(indices)),
+        return_exceptions_(return_exceptions) {}
+  void run(const Client& /*client*/, WithGil /*with_gil*/) { results_ = batch_.done(indices_); }
+  nb::object finish() { return unwrap_batch(std::move(results_), return_exceptions_, kCast); }
+
+ private:
+  nb::object owner_;
+  Batch& batch_;
+  std::vector<size_t> indices_;
+  bool return_exceptions_;
+  std::vector<Result<bool>> results_;
+};
+
+class QueueHandBack {
+ public:
+  explicit QueueHandBack(nb::handle batch)
+      : owner_(nb::borrow(batch)), batch_(nb::cast<PyBatch&>(batch).batch) {}
+  void run(const Client& /*client*/, WithGil /*with_gil*/) { batch_.hand_back(); }
+  static nb::object finish() { return nb::none(); }
+
+ private:
+  nb::object owner_;
+  Batch& batch_;
+};
+
+nb::object to_python(std::monostate /*cleared*/) { return nb::none(); }
+
+nb::object to_python(const QueueStats& stats) {
+  nb::dict figures;
+  for (const auto& [name, field] : QueueStats::counts()) figures[name] = stats.*field;
+  figures["oldest_seconds"] = std::chrono::duration<double>(stats.oldest).count();
+  return figures;
+}
+
+// A method of Queue that takes nothing.
+template <auto kMethod>
+class OnQueue {
+ public:
+  explicit OnQueue(nb::handle queue) : queue_(queue) {}
+  void run(const Client& client, WithGil /*with_gil*/) {
+    const Result<Queue> queue = queue_.open(client);
+    result_ = queue.ok() ? ((*queue).*kMethod)() : queue.error();
+  }
+  nb::object finish() { return to_python(unwrap(std::move(result_))); }
+
+ private:
+  QueueName queue_;
+  std::invoke_result_t<decltype(kMethod), Queue> result_;
+};
+
+nb::object queue(nb::handle self, nb::handle name, std::optional<int64_t> limit,
+                 int64_t max_deliveries) {
+  if (limit == 0) raise({Errc::kInvalidArgument, "limit must be above 0, or None"});
+  const nb::tuple described = nb::make_tuple(name, limit.value_or(0), max_deliveries);
+  unwrap(QueueName(described).open(nb::cast<const PyClient&>(self).open()));
+  return nb::module_::import_("leasehold._queue").attr("Queue")(self, described);
+}
+
+}  // namespace
+
+void bind_queue(nb::module_& module, ClientClass& client) {
+  using nb::handle;
+  using std::optional;
+  nb::class_<PyBatch>(module, "_Batch")
+      .def("mark_seen", [](PyBatch& self) { self.seen = true; })
+      .def("holds_any", [](PyBatch& self) { return self.batch.holds_any(); })
+      .def("key",
+           [](PyBatch& self, size_t i) {
+             return i < self.batch.items().size() ? key_text(self.batch.items()[i].key)
+                                                  : nb::none();
+           })
+      .def("hand_back", [](PyBatch& self) {
+        Unlocked::run([&] {
+          self.batch.hand_back();
+          return true;
+        });
+      });
+  client.def("queue", queue, "name"_a.none(), nb::kw_only(), "limit"_a = nb::none(),
+             "max_deliveries"_a = QueueOptions().max_deliveries,
+             "A handle to the work queue of that name. It sends nothing.");
+  define<QueuePut, handle, handle, optional<int64_t>, double, optional<double>, bool>(
+      client, "_queue_put", "queue"_a, "items"_a, "step"_a.none(), "wait"_a, "ttl"_a.none(),
+      "return_exceptions"_a);
+  define<QueueTake, handle, int64_t, double, int64_t, int64_t, bool, handle>(
+      client, "_queue_take", "queue"_a, "count"_a, "wait"_a, "at_least"_a, "min_step"_a,
+      "set_aside"_a, "allocate"_a);
+  define<QueueDone, handle, std::vector<size_t>, bool>(client, "_queue_done", "batch"_a,
+                                                       "indices"_a, "return_exceptions"_a);
+  define<QueueHandBack, handle>(client, "_queue_hand_back", "batch"_a);
+  define<OnQueue<&Queue::stats>, handle>(client, "_queue_stats", "queue"_a);
+  define<OnQueue<&Queue::clear>, handle>(client, "_queue_clear", "queue"_a);
+}
+
+}  // namespace leasehold::python

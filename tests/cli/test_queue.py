@@ -1,0 +1,33 @@
+"""The commands on a work queue, and its figures in stat and in the metrics."""
+
+import json
+
+from .conftest import FULL, LOCAL, MISS, run
+
+
+def queue(node, command, *args, **kwargs):
+    return run("queue", command, "--address", node.address, "job/q", *args, **kwargs).stdout
+
+
+def test_items_go_in_and_come_out_once(node, tmp_path):
+    queue(node, "put", "--value", "stale", "--step", "1")
+    queue(node, "put", "--step", "2", input=b"first")
+    queue(node, "put", "--value", "second")
+    queue(node, "put", "--value", "more", "--limit", "16B", code=FULL)
+    assert queue(node, "take", "--min-step", "2", "--peek") == b"first"
+    queue(node, "take", tmp_path / "no" / "folder", code=LOCAL)
+    assert queue(node, "take") == b"first"
+    figures = json.loads(queue(node, "stat"))
+    assert [figures[name] for name in ("ready", "done", "dropped")] == [1, 1, 1]
+    queue(node, "clear")
+    queue(node, "take", "--wait", "50ms", code=MISS)
+
+
+def test_stat_and_the_metrics_show_each_queue(serve):
+    node = serve("--metrics", "127.0.0.1:0")
+    queue(node, "put", "--value", "item")
+    lines = node("stat").decode().splitlines()
+    titles = next(n for n, line in enumerate(lines) if line.startswith("QUEUE"))
+    assert lines[titles + 1].split()[0] == "job/q"
+    assert node.figure("queues")[0]["oldest_seconds"] > 0
+    assert 'leasehold_queue_ready{queue="job/q"} 1' in node.http("/metrics")[1]
