@@ -79,11 +79,13 @@ chaos: all ## Check the promises on a cluster under faults, for about ten minute
 	.venv/bin/python -m tests.chaos run --leasehold build/leasehold
 	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short --nodes 4 --rounds 3 \
 	  --roles relay,counters --faults kill --repair-rate 512KiB --records build/chaos/counters
+	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --nodes 4 --roles relay,queue \
+	  --gap 1 --records build/chaos/queue
 
 chaos-short: test-setup
 	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short
 	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short --nodes 4 --mib 96 \
-	  --roles relay,batches,buffers --faults kill,bounce,pause --records build/chaos/batches
+	  --roles relay,batches,buffers,queue --faults kill,bounce,pause --records build/chaos/batches
 
 sim: test-packages cli ## Run SEEDS seeded simulations, about 50 core-minutes by default
 	cmake --build build --target simulate

@@ -66,7 +66,9 @@ def _add_run_options(add: argparse.ArgumentParser) -> None:
     option("--repair-rate", help="the nodes' option; a low one makes faults overlap repairs")
     option("--clients", type=int, help="client processes")
     option(
-        "--roles", default="relay,shared", help="also batches, buffers, churn, counters and streams"
+        "--roles",
+        default="relay,shared",
+        help="also batches, buffers, churn, counters, queue, streams",
     )
     option("--link-mbit", type=int, help="what a host can receive; large values then take a while")
     option("--rate", type=float, help="rollouts a second, over all clients")

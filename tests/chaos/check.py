@@ -15,6 +15,7 @@ from pathlib import Path
 
 from .evictions import read_evictions
 from .key_rules import KeyCheck
+from .queue_rules import ITEM_PREFIX, check_item
 from .record import Fault, Fields, Op, Violation, read_calls, read_lines
 from .report import Tally
 from .setting import Setting
@@ -65,7 +66,10 @@ def _check_bucket(sweeps: dict[str, list[Op]], setting: Setting, bucket: Path) -
         chunk.unlink()
     tally = Tally()
     for key, ops in keys.items():
-        if any(op.kind != "evict" for op in ops):
+        if key.startswith(ITEM_PREFIX):
+            tally.add_violations(check_item(ops, setting))
+            tally.add_key(ops, setting)
+        elif any(op.kind != "evict" for op in ops):
             swept = [op for prefix in _prefixes(key) for op in sweeps.get(prefix, ())]
             checked = KeyCheck(ops + swept, setting).run()
             tally.add_violations(checked.violations)

@@ -28,7 +28,8 @@ class Op:
     """What one call did to one key.
 
     Kinds: put, remove, sweep (remove_prefix, whose key is the prefix), get, range, contains and
-    lease; and under a lease read, view, renew and release.
+    lease; and under a lease read, view, renew and release. Of an item in a queue: enqueue, take,
+    done and hand_back.
     Statuses: ok, miss, exists (if_absent found the key), full, invalid, unavailable, pending (the
     client died), corrupt (bytes of no single put), torn (the same, but the view's check said so)
     and error (anything else).
@@ -58,6 +59,9 @@ class Op:
     first_granted: float = 0  # The end of the call that granted it, whatever renewed it since.
     released: bool = False
     listed: bool = False  # A listing gave the answer, and that asks every partition.
+    step: int = 0  # These three are of an item in a queue.
+    stored_as: str = ""
+    redelivered: bool = False
     error: str = ""
 
     @property

@@ -72,7 +72,10 @@ class Session:
         self._recorder = recorder
         self._numbers = numbers
 
-    def _batch(
+    def next_number(self) -> int:
+        return next(self._numbers)
+
+    def record(
         self,
         kind: str,
         arguments: Sequence[tuple[str, Fields]],
@@ -98,7 +101,7 @@ class Session:
         call: Callable[[], Any],
         describe: Callable[[Any], Fields],
     ) -> Any:
-        return self._batch(kind, [(key, arguments)], lambda: [call()], describe)[0]
+        return self.record(kind, [(key, arguments)], lambda: [call()], describe)[0]
 
     def put(self, sizes: dict[str, int], **options: Any) -> list[str]:
         """Puts a new value at each key, and gives the keys that were acknowledged."""
@@ -110,7 +113,7 @@ class Session:
                 return self.client.put_many(data, return_exceptions=True, **options)
             return [self.client.put(*next(iter(data.items())), **options)]
 
-        answers = self._batch(
+        answers = self.record(
             "put", [(k, a | options) for k, a in arguments.items()], call, _stored
         )
         return [key for key, answer in zip(sizes, answers, strict=True) if isinstance(answer, int)]
@@ -125,7 +128,7 @@ class Session:
                 return getattr(self.client, f"{kind}_many")(keys, return_exceptions=True, **options)
             return [getattr(self.client, kind)(key, **options) for key in keys]
 
-        return self._batch(kind, [(key, options) for key in keys], call, describe)
+        return self.record(kind, [(key, options) for key in keys], call, describe)
 
     def get(self, keys: Sequence[str], **options: Any) -> Sequence[Any]:
         return self._keyed("get", keys, _fetched, **options)
@@ -150,7 +153,7 @@ class Session:
         def describe(times: int) -> Fields:
             return _existed(times == 1) if times < 2 else _failure(ValueError("listed twice"))
 
-        self._batch("contains", [(key, {"listed": True}) for key in keys], call, describe)
+        self.record("contains", [(key, {"listed": True}) for key in keys], call, describe)
 
     def get_range(self, key: str, offset: int, length: int) -> None:
         buffer = bytearray(length)
@@ -177,7 +180,7 @@ class Session:
                 for (_, given), buffer, size in zip(ranges, buffers, call(buffers), strict=True)
             ]
 
-        return self._batch(kind, ranges, fill, lambda answer: _filled(*answer))
+        return self.record(kind, ranges, fill, lambda answer: _filled(*answer))
 
     def get_many_into(self, lengths: dict[str, int]) -> None:
         self._batch_into(
@@ -258,6 +261,6 @@ class Session:
             self.client.release_many([held.lease for held in many])
             return [None] * len(distinct)
 
-        self._batch("release", [(h.key, h.at_release()) for h in distinct], call, _done)
+        self.record("release", [(h.key, h.at_release()) for h in distinct], call, _done)
         for held in distinct:
             held.facts["released"] = True

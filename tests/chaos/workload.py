@@ -12,6 +12,7 @@ GROUP/stream/...     large values that are always on their way, so that faults l
 GROUP/churn/SLOT/... small values, so many that a large node frees and evicts them in bulk
 GROUP/fading/...     plain values that one client watches until they are evicted
 GROUP/relay/SLOT/... rollouts that one client writes once, reads, audits and sweeps
+GROUP/open, limited  two work queues; see queue_load.py
 GROUP/probe/...      see report.py
 """
 
@@ -26,7 +27,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
-from . import values
+from . import queue_load, values
 from .report import PROBE_MARK
 from .session import Held, Session
 
@@ -473,5 +474,6 @@ ROLES: dict[str, list[Role]] = {
     ],
     "streams": [stream_puts, stream_reads],
     "probe": [partial(_probe, True), partial(_probe, False)] * _PROBES,
-    "audit": [audit],
+    "queue": [queue_load.write, *(partial(queue_load.take, name) for name in ("open", "limited"))],
+    "audit": [audit, queue_load.drain],
 }
