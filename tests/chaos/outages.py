@@ -9,6 +9,7 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
+from .partitions import PARTITIONS
 from .record import Fault, Outage
 from .testbed import Program, Testbed
 
@@ -26,7 +27,9 @@ _FAILS_OVER = (
 class Outages:
     def __init__(self, bed: Testbed, fault: Fault) -> None:
         self._bed, self._fault = bed, fault
-        self._placement = bed.placement(bed.nodes)
+        # If no node says, every partition counts as on all of them.
+        anywhere = [{node.host.ip for node in bed.nodes}] * PARTITIONS
+        self._placement = bed.placement(bed.nodes) or anywhere
         self._struck: set[str] = set()  # So far in this fault. They may not have caught up since.
         fault.outages = []
 
@@ -59,7 +62,7 @@ class Outages:
         now, hosts = time.time(), {node.host.ip for node in nodes}
         self._struck |= hosts
         rest = [node for node in self._bed.nodes if node.host.ip not in self._struck]
-        if not self._placement or len(rest) < self._bed.args.copies:
+        if len(rest) < self._bed.args.copies:
             self._add(Outage(now))
             yield
             return
