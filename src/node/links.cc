@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "wire/hearing.h"
 #include "wire/frame_reader.h"
+#include "wire/hearing.h"
 
 namespace leasehold::node {
 namespace {
@@ -15,9 +15,17 @@ constexpr Duration kUnheardLink = 900ms;
 constexpr Duration kUnheardBulk = 2s;  // There is more to send again.
 constexpr Duration kStuckLink = 10s;   // For one that the peer's kernel still hears.
 constexpr uint64_t kMaxHintBacklog = 4 * kMiB;
-// An idle hint leaves with the next frame, at the next tick, or once it has this much company.
-constexpr uint64_t kIdleHintBytes = 4 * kKiB;
-constexpr Duration kBusyAfterWrite = 500ms;
+constexpr uint64_t kFullPacket = 16 * kKiB;  // Hints wait for no more company than this.
+const Duration kReleaseWait = atoi(getenv("LH_REL") ?: "0") * 1ms;
+const int kGrantMode = atoi(getenv("LH_GRANT") ?: "0");
+constexpr Duration kLongestIdleWait = 100ms;
+constexpr uint64_t kIdleBytesPerMs = 16 * kMiB;
+
+// An object must not be evicted as unread meanwhile, so the wait is a small part of the least time
+// in which the memory can turn over.
+Duration idle_wait(uint64_t memory) {
+  return std::min<Duration>(std::chrono::milliseconds(memory / kIdleBytesPerMs), kLongestIdleWait);
+}
 
 }  // namespace
 
@@ -38,21 +46,15 @@ class Links::Link final : public wire::Connection {
     owner_.loop_.add(shared_from_this());
   }
 
-  void expect_reply() {
-    ++unanswered_;
-    busy_for_ = kBusyAfterWrite;
-  }
+  void expect_reply() { ++unanswered_; }
 
-  // A hint waits only on a link that has carried a write of late, and so is likely to again.
   void flush_for(cluster::Traffic traffic) {
+    using enum cluster::Traffic;
     in_use_ = true;
-    if (traffic != cluster::Traffic::kIdleHint || busy_for_ <= 0s || out_.size() >= kIdleHintBytes)
-      flush_soon();
-  }
-
-  void end_hint_wait() {
-    busy_for_ = std::max<Duration>(busy_for_ - kTick, 0s);
-    if (!out_.empty()) flush_soon();
+    if (traffic < kReleaseHint || out_.size() >= kFullPacket) return flush_soon();
+    if (traffic == kGrantHint && kGrantMode < 2)
+      return kGrantMode == 0 ? flush_soon() : cork_soon();
+    flush_within(traffic == kReleaseHint ? kReleaseWait : idle_wait(peer_->member.memory));
   }
 
   // True if the link is cut. TCP backs off for ever longer then, so a new one will be through
@@ -108,7 +110,7 @@ class Links::Link final : public wire::Connection {
   Links& owner_;
   std::shared_ptr<cluster::Peer> peer_;
   bool bulk_;
-  Duration busy_for_{0};
+
   int64_t unanswered_ = 0;
   bool in_use_ = false;   // Something may be unsent, unheard or unanswered.
   bool replied_ = false;  // Since the last watch().
@@ -117,10 +119,7 @@ class Links::Link final : public wire::Connection {
   wire::FrameReader frames_{wire::kMaxRequest};
 };
 
-void Links::tick() {
-  for (const auto& [name, link] : links_) link->end_hint_wait();
-  watch();
-}
+void Links::tick() { watch(); }
 
 void Links::watch() {
   const Time now = clock_.now();

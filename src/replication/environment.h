@@ -28,9 +28,12 @@ struct Peer {
 
 enum class Traffic : uint8_t {
   kLive,
-  kBulk,      // Must not hold up live traffic.
-  kHint,      // May be dropped.
-  kIdleHint,  // May also wait a while, to share a packet with other frames.
+  kBulk,  // Must not hold up live traffic.
+  // The rest have no reply, and may be dropped.
+  kHint,         // A reader may be waiting for it.
+  kReleaseHint,  // It frees memory, so it may wait only briefly to share a packet.
+  kGrantHint,    // It may wait, but must outlive this process: the lease may never be released.
+  kIdleHint,     // It only orders eviction, and may wait a while.
 };
 
 constexpr bool is_answered(Traffic traffic) { return traffic < Traffic::kHint; }

@@ -25,9 +25,10 @@ void hint_others(const Locked& at, Object object, Tally change, Traffic traffic)
   }
 }
 
-void notify_others(const Locked& at, What what, std::string_view key, Version version) {
+void notify_others(const Locked& at, What what, std::string_view key, Version version,
+                   Traffic traffic = Traffic::kHint) {
   for (const auto& peer : at.role().others)
-    tell(at, peer, wire::Notice{what, key, version, at.role().term});
+    tell(at, peer, wire::Notice{what, key, version, at.role().term}, traffic);
 }
 
 // The last copy serves a value before the others have published it.
@@ -52,7 +53,7 @@ bool add_reads(const Locked& at, const Key& key, Object object, uint32_t reads) 
     object.change_terms([&](store::Terms& terms) { terms.verified += reads; });
     return true;
   }
-  notify_others(at, What::kGone, key.text, object.version());
+  notify_others(at, What::kGone, key.text, object.version(), Traffic::kReleaseHint);
   consume(at, key, object);
   return false;
 }
@@ -91,7 +92,8 @@ bool worth_a_hint(const Locked& at, Object object, uint32_t grants) {
 
 // Without `reads`, a hint only orders eviction.
 void note_grant(const Locked& at, Object object) {
-  hint_others(at, object, {.granted = 1}, object.counted() ? Traffic::kHint : Traffic::kIdleHint);
+  hint_others(at, object, {.granted = 1},
+              object.counted() ? Traffic::kGrantHint : Traffic::kIdleHint);
 }
 
 // A read counts even if this node has left the partition since. The head then counts it, as a fill
@@ -108,9 +110,10 @@ bool release_counted(Replica& replica, Context& context, store::Shard& shard, Ob
   const Locked at = replica.lock(context, key);
   const Role& role = at.role();
   if (!verified) {
-    if (stays) hint_others(at, object, {.granted = -1}, Traffic::kHint);
+    if (stays) hint_others(at, object, {.granted = -1}, Traffic::kReleaseHint);
   } else if (stays && (!role.head || (role.in_chain && !role.joining))) {
-    if (add_reads(at, key, object, 1)) hint_others(at, object, {.verified = 1}, Traffic::kHint);
+    if (add_reads(at, key, object, 1))
+      hint_others(at, object, {.verified = 1}, Traffic::kReleaseHint);
   } else if (role.head) {
     LH_PROBE("counts.read_sent_to_the_head");
     tell(at, role.head,

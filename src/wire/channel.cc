@@ -1,5 +1,7 @@
 #include "wire/channel.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -26,18 +28,27 @@ msghdr message_of(std::span<const iovec> parts) {
 
 }  // namespace
 
-std::optional<size_t> Channel::send(std::span<const iovec> parts, std::span<const bool> lasting) {
+std::optional<size_t> Channel::send(std::span<const iovec> parts, std::span<const bool> lasting,
+                                    bool corked) {
   if (!rings_) {
+    corked_ = corked;
     // Where the kernel will not take references, or the socket has failed, a plain send tells
     // which.
     const ssize_t sent = lasting.empty() ? -1 : splicer_.send(fd(), parts, lasting);
     if (sent > 0 || (!lasting.empty() && errno == EAGAIN)) return transferred(sent);
     const msghdr message = message_of(parts);
-    return transferred(sendmsg(fd(), &message, MSG_DONTWAIT | MSG_NOSIGNAL));
+    return transferred(
+        sendmsg(fd(), &message, MSG_DONTWAIT | MSG_NOSIGNAL | (corked ? MSG_MORE : 0)));
   }
   const std::optional<size_t> written = rings_->write(parts);
   ring_doorbell();
   return written;
+}
+
+// Setting the option again sends what is held.
+void Channel::uncork() {
+  const int on = 1;
+  if (std::exchange(corked_, false)) setsockopt(fd(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
 }
 
 std::optional<Bytes> Channel::peek(MutableBytes scratch) {
@@ -79,8 +90,9 @@ void OutQueue::borrow(Bytes bytes, bool lasting) {
   borrowed_bytes_ += bytes.size();
 }
 
-std::optional<size_t> OutQueue::flush(Channel& channel) {
+std::optional<size_t> OutQueue::flush(Channel& channel, bool corked) {
   if (empty()) {
+    if (!corked) channel.uncork();
     channel.ring_doorbell();
     return 0;
   }
@@ -107,7 +119,7 @@ std::optional<size_t> OutQueue::flush(Channel& channel) {
   add(owned_.data() + owned_at, owned_.size() - owned_at);
   const std::optional<size_t> sent =
       channel.send(std::span(parts).first(count),
-                   std::span(lasting).first(lasting_bytes >= kWorthReferring ? count : 0));
+                   std::span(lasting).first(lasting_bytes >= kWorthReferring ? count : 0), corked);
   if (sent) advance(*sent);
   return sent;
 }

@@ -27,9 +27,23 @@ thread_local const Loop* current_loop = nullptr;
 
 void Connection::flush_soon() {
   if (loop_ == nullptr) return;
+  corked_ = false;
   if (!std::exchange(dirty_, true)) loop_->dirty_.push_back(shared_from_this());
   const bool may_wait = loop_->reading_ == this && !congested();
   loop_->flush_at_ = std::min(loop_->flush_at_, may_wait ? loop_->now_ + kHoldFor : Time(0));
+}
+
+void Connection::flush_within(Duration wait) {
+  if (loop_ == nullptr || wait <= 0s) return flush_soon();
+  if (due_ == kNever) loop_->lingering_.push_back(shared_from_this());
+  due_ = std::min(due_, loop_->now_ + wait);
+  loop_->next_due_ = std::min(loop_->next_due_, due_);
+}
+
+void Connection::cork_soon() {
+  const bool corked = corked_ || !dirty_;
+  flush_soon();
+  corked_ = corked;
 }
 
 void Connection::close() {
@@ -129,6 +143,8 @@ void Loop::run() {
     stopped_ = true;
   }
   run_posted();
+  flush_due();
+  flush_dirty();
   while (!connections_.empty()) connections_.begin()->first->close();
   hot_.clear();
   dirty_.clear();
@@ -138,8 +154,8 @@ void Loop::run() {
 bool Loop::must_flush() const { return !dirty_.empty() && now_ >= flush_at_; }
 
 bool Loop::sleep() {
-  const Duration wait = std::clamp(std::min(next_tick_, next_sweep_) - now_, Duration(0),
-                                   dirty_.empty() ? kNever : kNapWhileHolding);
+  const Duration wait = std::clamp(std::min({next_tick_, next_sweep_, next_due_}) - now_,
+                                   Duration(0), dirty_.empty() ? kNever : kNapWhileHolding);
   return dispatch_events(
       static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(wait).count()));
 }
@@ -189,7 +205,8 @@ bool Loop::read(Connection& connection) {
   connection.active_at_ = now_;
   reading_ = &connection;
   connection.channel_.consume(*bytes, connection.on_bytes(*bytes));
-  if (!connection.out_.empty() || connection.closing_) connection.flush_soon();
+  if (connection.closing_ || (!connection.out_.empty() && connection.due_ == kNever))
+    connection.flush_soon();
   reading_ = nullptr;
   if (!dirty_.empty() && (connection.closing_ || !connection.within_batch())) flush_at_ = Time(0);
   if (connection.channel_.has_leftover()) heat(connection);
@@ -245,7 +262,13 @@ bool Loop::flush_dirty() {
 
 bool Loop::flush(Connection& connection) {
   if (connection.loop_ == nullptr) return false;
-  const std::optional<size_t> sent = connection.out_.flush(connection.channel_);
+  const bool corked = std::exchange(connection.corked_, false);
+  const std::optional<size_t> sent = connection.out_.flush(connection.channel_, corked);
+  if (!corked && connection.due_ != kNever) {
+    connection.due_ = kNever;
+    std::erase(lingering_, connection.shared_from_this());
+    if (lingering_.empty()) next_due_ = kNever;
+  }
   if (!sent || (connection.closing_ && connection.out_.empty())) {
     connection.close();
     return false;
@@ -270,7 +293,21 @@ void Loop::watch(Connection& connection, uint32_t events) {
   epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, connection.channel_.fd(), &event);
 }
 
+void Loop::flush_due() {
+  next_due_ = kNever;
+  std::erase_if(lingering_, [&](const std::shared_ptr<Connection>& connection) {
+    if (connection->due_ > now_ && running_) {
+      next_due_ = std::min(next_due_, connection->due_);
+      return false;
+    }
+    connection->due_ = kNever;
+    connection->flush_soon();
+    return true;
+  });
+}
+
 void Loop::run_timers() {
+  if (now_ >= next_due_) flush_due();
   if (now_ >= next_tick_) {
     next_tick_ = now_ + hooks_.tick;
     if (hooks_.on_tick) hooks_.on_tick();

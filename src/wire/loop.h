@@ -30,6 +30,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   OutQueue& out() { return out_; }
   void flush_soon();
+  // Lets the output wait that long for more.
+  void flush_within(Duration wait);
+  // Hands it to the kernel in this turn, which holds it until the next flush or for 200 ms. That
+  // wakes nobody, and yet it is sent even if this process dies.
+  void cork_soon();
   void close();
   void close_after_flush() { closing_ = true; }
   // Leaves the loop with the socket still open.
@@ -60,8 +65,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Loop* owner_ = nullptr;
   Time active_at_{0};
   uint32_t events_ = 0;
-  bool hot_ = false;  // Polled on every turn, without waiting for its socket.
+  bool hot_ = false;   // Polled on every turn, without waiting for its socket.
+  Time due_ = kNever;  // It is in the loop's lingering_ unless this is kNever.
   bool dirty_ = false;
+  bool corked_ = false;  // Only cork_soon() has made it dirty.
   bool closing_ = false;
   bool answered_ = false;
   bool trimmed_ = false;
@@ -100,6 +107,7 @@ class Loop {
   void heat(Connection& connection);
   void watch(Connection& connection, uint32_t events);
   void remove(Connection& connection);
+  void flush_due();
   void run_timers();
 
   const char* name_;
@@ -110,6 +118,7 @@ class Loop {
   bool running_ = true;
   const Connection* reading_ = nullptr;
   Time flush_at_ = kNever;  // For dirty_.
+  Time next_due_ = kNever;  // For lingering_.
   ForwardTime clock_{boot_clock()};
   Time now_{0};
   Time checked_at_{0};  // The sockets.
@@ -120,6 +129,7 @@ class Loop {
   absl::flat_hash_map<Connection*, std::shared_ptr<Connection>> connections_;
   std::vector<std::shared_ptr<Connection>> hot_;
   std::vector<std::shared_ptr<Connection>> dirty_;
+  std::vector<std::shared_ptr<Connection>> lingering_;
   std::vector<std::shared_ptr<Connection>> removed_;  // Kept until the turn's events are done.
   std::atomic<size_t> count_{0};
   Mutex mutex_;
