@@ -16,8 +16,7 @@ constexpr Duration kUnheardBulk = 2s;  // There is more to send again.
 constexpr Duration kStuckLink = 10s;   // For one that the peer's kernel still hears.
 constexpr uint64_t kMaxHintBacklog = 4 * kMiB;
 constexpr uint64_t kFullPacket = 16 * kKiB;  // Hints wait for no more company than this.
-const Duration kReleaseWait = atoi(getenv("LH_REL") ?: "0") * 1ms;
-const int kGrantMode = atoi(getenv("LH_GRANT") ?: "0");
+constexpr Duration kReleaseWait = 2ms;  // Of the 5 ms in which the peer's memory must be reusable.
 constexpr Duration kLongestIdleWait = 100ms;
 constexpr uint64_t kIdleBytesPerMs = 16 * kMiB;
 
@@ -52,8 +51,7 @@ class Links::Link final : public wire::Connection {
     using enum cluster::Traffic;
     in_use_ = true;
     if (traffic < kReleaseHint || out_.size() >= kFullPacket) return flush_soon();
-    if (traffic == kGrantHint && kGrantMode < 2)
-      return kGrantMode == 0 ? flush_soon() : cork_soon();
+    if (traffic == kGrantHint) return cork_soon();
     flush_within(traffic == kReleaseHint ? kReleaseWait : idle_wait(peer_->member.memory));
   }
 
