@@ -30,7 +30,9 @@ void for_each_present(Call& call, Keys keys, Want want, Duration wait,
       present.reserve(todo.size());
       FoundList missing;
       const bool waiting = wait > 0s && boot_time() < until;
+      bool any_failed = false;
       for (Found& item : todo) {
+        any_failed |= item.error.has_value();
         if (item.error) results[item.index] = std::move(*item.error);
         if (item.present) {
           present.push_back(std::move(item));
@@ -40,7 +42,8 @@ void for_each_present(Call& call, Keys keys, Want want, Duration wait,
       }
       const size_t found = present.size();
       if (found > 0) use(present);
-      if (present.size() < found && keys.size() > 1) call.progressed(boot_time());
+      // Leases may have expired while another key took all the time.
+      if ((present.size() < found || any_failed) && keys.size() > 1) call.progressed(boot_time());
       if (!present.empty()) {
         going = call.pause();
       } else if (!missing.empty()) {

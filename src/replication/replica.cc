@@ -237,9 +237,22 @@ void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
   }
   listed_up_ = listed && map->members[*self].up;
   auto published = std::make_shared<const wire::PublishedMap>(*map, published_map().get());
-  const Lock lock(mutex_);
-  published_map_.swap(published);
-  epoch_ = map->epoch;
+  {
+    const Lock lock(mutex_);
+    published_map_.swap(published);
+    epoch_ = map->epoch;
+  }
+  wake_watchers_of_lost_partitions();
+}
+
+// No put will come here, and the reply's epoch sends the client to the new head.
+void Replica::wake_watchers_of_lost_partitions() {
+  for (uint32_t number = 0; number < store::kShards; ++number) {
+    store::Guard guard(store_);
+    guard.lock(number);
+    extras_[number].watchers.wake_if(
+        [&](uint64_t hash) { return !partitions_[partition_of(hash)].role.in_chain; });
+  }
 }
 
 void Replica::note_catching_up(const PartitionMap& map, uint16_t self) {

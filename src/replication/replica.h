@@ -159,6 +159,7 @@ class Replica {
   Peers update_peers(const PartitionMap& map);
   void note_catching_up(const PartitionMap& map, uint16_t self);
   void assume(store::Shard& shard, PartitionId id, Role role, bool listed);
+  void wake_watchers_of_lost_partitions();
   void finish_erasing(PartitionId id);
   void begin_part(PartitionId id);
 

@@ -23,6 +23,16 @@ class Watchers {
     size_ -= woken.mapped().size();
   }
 
+  template <typename Chosen>
+  void wake_if(Chosen chosen) {
+    std::vector<uint64_t> hashes;
+    for (const auto& [hash, watchers] : by_hash_) {
+      if (chosen(hash)) hashes.push_back(hash);
+    }
+    std::sort(hashes.begin(), hashes.end());  // So that a simulation replays.
+    for (const uint64_t hash : hashes) wake(hash);
+  }
+
   // Answers those whose time is up.
   void expire(Time now) {
     if (now < soonest_) return;

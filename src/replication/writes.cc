@@ -167,6 +167,15 @@ void publish(const Locked& at, const Pending& pending) {
   if (consumed || is_void) at.shard.remove(key, pending.op.version, 0);
 }
 
+// Whether the key's value shuts out any earlier attempt at an if-absent put. No head has staged one
+// beside a value that it could not have evicted, and a merge prefers a value of this term.
+bool shuts_out_earlier_attempts(const Locked& at, const Key& key) {
+  const Object entry = at.find(key);
+  if (!at.shard.readable(entry) || at.in_doubt(entry)) return false;
+  return (entry.has(store::kKeep) && !entry.has(store::kHasTerms)) ||
+         entry.version() >= first_version(at.role().term);
+}
+
 Status answer_for_client(const Locked& at, const Pending& pending, Status status) {
   const Role& role = at.role();
   // If the head is still a member now, no other chain has taken over this partition.
@@ -180,8 +189,9 @@ Status answer_for_client(const Locked& at, const Pending& pending, Status status
   const Version first = pending.op.first_floor;
   if (refused(status) && role.guarded &&
       (pending.began < role.term || (first != 0 && first < first_version(role.term)))) {
+    if (status == Status::kExists && shuts_out_earlier_attempts(at, pending.key())) return status;
     LH_PROBE("chain.refusal_in_doubt");
-    return status == Status::kExists ? Status::kTooOld : Status::kUnsure;
+    return Status::kUnsure;
   }
   return status;
 }
