@@ -80,7 +80,11 @@ groups:
           summary: "Some keys are only on nodes that are down."
           description: "Bring those nodes back, or run `leasehold forget` to give the keys up."
       - alert: LeaseholdDataLost
-        expr: delta(max by (job) (leasehold_cluster_lost_partitions_total)[15m:1m]) > 0
+        # Against the last count from over 15 minutes ago, however long every node has been down.
+        expr: >
+          max by (job) (leasehold_cluster_lost_partitions_total) > (
+            last_over_time(max by (job) (leasehold_cluster_lost_partitions_total)[7d:5m] offset 15m)
+            or min_over_time(max by (job) (leasehold_cluster_lost_partitions_total)[15m:1m]))
         labels: {severity: critical}
         annotations:
           summary: "Acknowledged objects were lost."

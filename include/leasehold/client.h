@@ -88,6 +88,7 @@ struct ObjectInfo {
   Version version = 0;
   bool keep = false;
   uint32_t reads_left = 0;
+  bool leased = false;  // On any copy.
 };
 
 struct ListPage {
@@ -103,7 +104,7 @@ struct NodeStats {
 struct NodeTransport {
   std::string address;
   std::optional<Transport> transport;  // kShm or kTcp. Empty if the node was not reached.
-  bool agent = false;                  // Small requests go through the host's agent.
+  bool agent = false;                  // Wide batches go through the host's agent.
   std::string reason;                  // Why it is not kShm.
 };
 

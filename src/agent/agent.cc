@@ -43,17 +43,17 @@ Result<std::unique_ptr<Agent>> Agent::start(const AgentOptions& options) {
     Thread& thread = *agent->threads_.emplace_back(
         std::make_unique<Thread>(wire::Credentials{options.secret, "agent@" + host_name()}));
     thread.loop.start();
-    auto gate = wire::Gate::open(
-        Fd(),
-        {.secret = options.secret,
-         .local_name = wire::agent_socket(options.name, geteuid(), number),
-         .reply_ring = kReplyRing,
-         .max_connections = kMaxClients,
-         .connections = [&thread] { return thread.loop.connections(); },
-         .admit =
-             [&thread](wire::Channel channel, const wire::Hello& /*hello*/) {
-               thread.loop.add(std::make_shared<LocalClient>(std::move(channel), thread.uplinks));
-             }});
+    auto gate =
+        wire::Gate::open(Fd(), {.secret = options.secret,
+                                .local_name = wire::agent_socket(options.name, geteuid(), number),
+                                .reply_ring = kReplyRing,
+                                .max_connections = kMaxClients,
+                                .connections = [&thread] { return thread.loop.connections(); },
+                                .admit =
+                                    [&thread](wire::Channel channel, const wire::Hello& hello) {
+                                      thread.loop.add(std::make_shared<LocalClient>(
+                                          std::move(channel), hello.name, thread.uplinks));
+                                    }});
     if (!gate.ok()) {
       return fail(Errc::kInvalidArgument, "cannot start the agent '{}': {}; is it running already?",
                   printable(options.name), gate.error().message);

@@ -10,8 +10,10 @@ namespace leasehold::agent {
 
 class LocalClient final : public wire::Connection {
  public:
-  LocalClient(wire::Channel channel, Uplinks& uplinks)
-      : Connection(std::move(channel)), uplinks_(uplinks) {}
+  LocalClient(wire::Channel channel, std::string name, Uplinks& uplinks)
+      : Connection(std::move(channel)), name_(std::move(name)), uplinks_(uplinks) {}
+
+  const std::string& name() const { return name_; }
 
   // Passes on the reply to a request, or its lack of one.
   void answer(const Asker& asker, wire::Header header, std::string_view body);
@@ -25,6 +27,7 @@ class LocalClient final : public wire::Connection {
   bool dispatch(const wire::Frame& frame);
   bool forward(const wire::Frame& frame);
 
+  const std::string name_;
   Uplinks& uplinks_;
   wire::FrameReader frames_{wire::kMaxForward};
   absl::flat_hash_map<uint32_t, std::shared_ptr<Stream>> streams_;

@@ -39,9 +39,19 @@ void Uplink::on_dialed(Result<wire::Dialed> dialed) {
 // The client needs the node's ticks, and to know that it answers.
 void Uplink::open(const std::shared_ptr<Stream>& stream) {
   streams_.insert(stream);
+  name(*stream);
   std::string ping;
   wire::append_request(ping, 0, wire::Ping{});
   ask({stream}, ping);
+}
+
+void Uplink::name(Stream& stream) {
+  const size_t free = std::find(named_.begin(), named_.end(), false) - named_.begin();
+  if (free > UINT16_MAX) return;
+  named_.resize(std::max(named_.size(), free + 1));
+  named_[free] = true;
+  stream.named_as = free;
+  wire::append_request(out_.text(), 0, wire::NameClient{stream.named_as, stream.client->name()});
 }
 
 void Uplink::ask(Asker asker, std::string_view request) {
@@ -53,10 +63,12 @@ void Uplink::ask(Asker asker, std::string_view request) {
   do {
     ++last_id_;
   } while (last_id_ == 0 || askers_.contains(last_id_));
+  const uint16_t client = asker.stream->named_as;
   askers_.emplace(last_id_, std::move(asker));
   const size_t start = out_.text().size();
   out_.text().append(request);
   std::memcpy(out_.text().data() + start + offsetof(wire::Header, id), &last_id_, sizeof last_id_);
+  std::memcpy(out_.text().data() + start + offsetof(wire::Header, client), &client, sizeof client);
   in_use_ = true;
   flush_soon();
 }
@@ -73,6 +85,12 @@ void Uplink::give_up(Stream& stream) {
     if (asker.stream.get() != &stream || asker.id == 0) continue;
     stream.client->forget(asker);
     given_up_ = true;
+  }
+  if (stream.named_as != 0) {
+    named_[stream.named_as] = false;
+    std::string farewell;
+    wire::append_request(farewell, 0, wire::NameClient{stream.named_as});
+    send(farewell);
   }
   stream.client = nullptr;
   stream.uplink = nullptr;

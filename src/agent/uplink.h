@@ -24,6 +24,7 @@ struct Stream {
   LocalClient* client = nullptr;
   Uplink* uplink = nullptr;
   uint32_t number = 0;
+  uint16_t named_as = 0;  // To the node.
 };
 
 // Who awaits a reply. An id of 0 awaits the stream's opening.
@@ -56,6 +57,7 @@ class Uplink final : public wire::Connection {
   bool congested() const override { return false; }
   bool urgent() const override { return true; }
   bool dispatch(const wire::Frame& frame);
+  void name(Stream& stream);
   void drop(std::string why);
 
   Uplinks& owner_;
@@ -64,6 +66,7 @@ class Uplink final : public wire::Connection {
   absl::flat_hash_set<std::shared_ptr<Stream>> streams_;
   absl::flat_hash_map<uint32_t, Asker> askers_;
   uint32_t last_id_ = 0;
+  std::vector<bool> named_{true};  // Which Header::client numbers are taken.
   std::string why_closed_ = "the connection was closed";
   bool in_use_ = false;   // Something may be unsent, unheard or unanswered.
   bool replied_ = false;  // Since the last watch().

@@ -32,14 +32,15 @@ std::string json_of(const ObjectInfo& object) {
                                {"size", object.size},
                                {"version", object.version},
                                {"keep", object.keep},
-                               {"reads_left", object.reads_left}};
+                               {"reads_left", object.reads_left},
+                               {"leased", object.leased}};
   if (printable(object.key) != object.key) entry["key_hex"] = absl::BytesToHexString(object.key);
   return entry.dump(-1, ' ', /*ensure_ascii=*/true, nlohmann::json::error_handler_t::replace);
 }
 
 std::string retention_of(const ObjectInfo& object) {
   if (object.reads_left > 0) return fmt::format("reads={}", object.reads_left);
-  return object.keep ? "keep" : "evictable";
+  return object.keep ? "keep" : object.leased ? "leased" : "evictable";
 }
 
 }  // namespace

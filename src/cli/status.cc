@@ -188,21 +188,28 @@ std::string refusals(const json& nodes, const json& before) {
 }
 
 std::string holders_table(const json& nodes) {
-  std::map<std::string, std::pair<int64_t, int64_t>> clients;  // Unreleased, and all grants.
+  struct Holder {
+    uint64_t leased = 0;
+    uint64_t grants = 0;
+    bool connected = false;
+  };
+  std::map<std::string, Holder> clients;
   for (const json& node : nodes) {
     for (const json& client : node.value("clients", json::array())) {
-      auto& [unreleased, grants] = clients[client.at("name").get<std::string>()];
-      unreleased += client.at("grants").get<int64_t>() - client.at("releases").get<int64_t>();
-      grants += client.at("grants").get<int64_t>();
+      Holder& holder = clients[client.at("name").get<std::string>()];
+      holder.leased += number(client, "leased_bytes");
+      holder.grants += number(client, "grants");
+      holder.connected |= client.value("connected", false);
     }
   }
-  std::vector<std::pair<std::string, std::pair<int64_t, int64_t>>> worst(clients.begin(),
-                                                                         clients.end());
-  std::sort(worst.begin(), worst.end(), [](auto& a, auto& b) { return a.second > b.second; });
-  std::vector<Row> rows{{"CLIENT", "UNRELEASED", "GRANTS"}};
-  for (const auto& [name, counts] : worst) {
-    if (counts.first <= 0 || rows.size() > kClientsShown) break;
-    rows.push_back({name, std::to_string(counts.first), std::to_string(counts.second)});
+  std::vector<std::pair<std::string, Holder>> worst(clients.begin(), clients.end());
+  std::stable_sort(worst.begin(), worst.end(),
+                   [](auto& a, auto& b) { return a.second.leased > b.second.leased; });
+  std::vector<Row> rows{{"CLIENT", "STATE", "LEASED", "GRANTS"}};
+  for (const auto& [name, holder] : worst) {
+    if (holder.leased == 0 || rows.size() > kClientsShown) break;
+    rows.push_back({name, holder.connected ? "connected" : "gone", format_size(holder.leased),
+                    std::to_string(holder.grants)});
   }
   return rows.size() > 1 ? table(rows) : "";
 }

@@ -69,28 +69,21 @@ class StatsRound final : public client::Conversation {
   Error failure_{Errc::kUnavailable, "no member is up"};
 };
 
-// Pings each node twice: as a small request would go, and then on a connection of the client's own.
 class TransportRound final : public client::Conversation {
  public:
   Result<std::vector<NodeTransport>> run(Call& call, const client::Routes& routes) {
-    for (const client::Endpoint* endpoint : routes.endpoints)
-      nodes_.push_back({endpoint->address()});
-    for (const bool small : {true, false}) {
-      small_ = small;
-      client::Round round(call, *this);
-      for (size_t i = 0; i < nodes_.size(); ++i) {
-        nodes_[i] = {.address = nodes_[i].address, .reason = "the node is down"};
-        if (routes.map.members[i].up) round.add(*routes.endpoints[i], i, kStatsPatience);
-      }
-      round.run();
+    client::Round round(call, *this);
+    for (client::Endpoint* endpoint : routes.endpoints) {
+      if (routes.map.members[nodes_.size()].up) round.add(*endpoint, nodes_.size(), kStatsPatience);
+      nodes_.push_back({.address = endpoint->address(), .agent = endpoint->reaches_agent(), .reason = "the node is down"});
     }
+    round.run();
     if (call.interrupted(boot_time())) return Error{Errc::kInterrupted, "interrupted"};
     return std::move(nodes_);
   }
 
  private:
   rpc::Effect effect() const override { return rpc::Effect::kNone; }
-  bool suits_agent(size_t /*member*/) const override { return small_; }
   bool emit(size_t /*member*/, uint32_t id, client::Lane& lane) override {
     wire::append_request(lane.out.text(), id, wire::Ping{});
     return true;
@@ -99,14 +92,12 @@ class TransportRound final : public client::Conversation {
     NodeTransport& node = nodes_[member];
     node.reason = reply.endpoint.why_tcp();
     node.transport = node.reason.empty() ? Transport::kShm : Transport::kTcp;
-    node.agent = reply.endpoint.has_agent();
   }
   void on_failure(size_t member, const Error& error, bool /*sent*/) override {
     nodes_[member].reason = error.message;
   }
 
   std::vector<NodeTransport> nodes_;
-  bool small_ = false;
 };
 
 }  // namespace

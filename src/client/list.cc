@@ -65,8 +65,8 @@ void take(client::Page& page, size_t limit, uint64_t& cursor, ListPage& listed) 
       return;
     }
     cursor = place;
-    listed.objects.push_back(
-        {std::move(object.key), object.size, object.version, object.keep, object.reads_left});
+    listed.objects.push_back({std::move(object.key), object.size, object.version, object.keep,
+                              object.reads_left, object.leased});
   }
   cursor = start + page.survey.listing.next;
 }

@@ -21,7 +21,8 @@ void merge(wire::Listing& listing) {
   listing.objects.clear();
   for (auto& [position, object] : placed) {
     if (listing.objects.empty() || listing.objects.back().key != object.key)
-      listing.objects.push_back(std::move(object));
+      listing.objects.push_back(object);
+    listing.objects.back().leased |= object.leased;
   }
 }
 

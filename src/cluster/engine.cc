@@ -60,6 +60,7 @@ void Engine::tick(Context& context) {
   replica.advance_ticks();
   replica.store().expire();
   rooms.expire();
+  reads.holders.tick(now);
   feeders.expire(replica.clock().now());
   leave(context);
 

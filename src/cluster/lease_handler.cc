@@ -9,27 +9,22 @@ constexpr size_t kLongestRun = 64;
 constexpr uint64_t kRunInlineBytes = 256 * kKiB;
 constexpr uint64_t kRunReplyBytes = 2 * kMiB;  // Past this, the rest of a run must ask again.
 
-void bump(std::atomic<uint64_t>& counter) {
-  counter.store(counter.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
-}
-
 // Decodes the frame at the front of `rest`, and steps past it, if it is a whole, sound Request.
 template <typename Request>
-bool take_another(Bytes& rest, uint32_t& id, Request& request) {
-  wire::Header header;
+bool take_another(Bytes& rest, wire::Header& header, Request& request) {
+  header = {};
   wire::Decoder{as_text(rest)}(header);
   if (header.type != Request::kType ||
       header.size > std::min<size_t>(rest.size() - sizeof header, wire::kMaxRequest) ||
       !wire::decode(as_text(rest.subspan(sizeof header, header.size)), request)) {
     return false;
   }
-  id = header.id;
   rest = rest.subspan(sizeof header + header.size);
   return true;
 }
 
 struct Asked {
-  uint32_t id = 0;
+  wire::Header header;
   wire::Lookup request;
   wire::Grant* grant = nullptr;  // Twins share one, and take its token and those after it.
 
@@ -61,12 +56,12 @@ absl::InlinedVector<Twins, kLongestRun> twins_in(std::span<Asked> run) {
 
 bool LeaseHandler::serve_lookups(Context& context, const wire::Frame& frame, Bytes& rest) {
   absl::InlinedVector<Asked, kLongestRun> run(1);
-  run[0].id = frame.header.id;
+  run[0].header = frame.header;
   if (!wire::decode(frame.body, run[0].request)) return false;
   for (uint64_t inline_bytes = 0;
        run.size() < kLongestRun && (inline_bytes += run.back().inline_limit()) < kRunInlineBytes;) {
     Asked next;
-    if (!take_another(rest, next.id, next.request)) break;
+    if (!take_another(rest, next.header, next.request)) break;
     run.push_back(next);
   }
 
@@ -78,12 +73,14 @@ bool LeaseHandler::serve_lookups(Context& context, const wire::Frame& frame, Byt
     wire::Grant* grant = nullptr;
     for (Asked& asked : twins) {
       if (reply_bytes >= kRunReplyBytes) {
-        replies_.send(asked.id, wire::Status::kBusy, 0, "the replies to this batch are too large");
+        replies_.send(asked.header.id, wire::Status::kBusy, 0,
+                      "the replies to this batch are too large");
         continue;
       }
       if (grant != nullptr) {
         ++more;
-      } else if (look_up(context, asked.id, asked.request, key.hash, grants.emplace_back())) {
+      } else if (look_up(context, asked.header.id, asked.request, key.hash,
+                         grants.emplace_back())) {
         grant = &grants.back();
       }
       asked.grant = grant;
@@ -96,11 +93,10 @@ bool LeaseHandler::serve_lookups(Context& context, const wire::Frame& frame, Byt
   for (Asked& asked : run) {
     if (asked.grant == nullptr) continue;
     wire::Grant& grant = *asked.grant;
-    bump(counts_.grants);
-    engine_.reads.sign(grant.token);
+    engine_.reads.sign(grant.token, accounts_.of(asked.header.client), grant.size);
     grant.released = asked.goes_inline() && asked.request.release_inline && !grant.counted;
-    asked.goes_inline() ? answer_inline(context, asked.id, grant)
-                        : replies_.send_body(asked.id, grant);
+    asked.goes_inline() ? answer_inline(context, asked.header.id, grant)
+                        : replies_.send_body(asked.header.id, grant);
     auto next = std::bit_cast<lease::Token>(grant.token);
     ++next.sequence;
     grant.token = std::bit_cast<wire::TokenBytes>(next);
@@ -135,20 +131,23 @@ void LeaseHandler::answer_inline(Context& context, uint32_t id, const wire::Gran
     return replies_.send_read(id, {Status::kBusy});
   }
   if (!grant.released) return;
-  bump(counts_.releases);
   const auto token = std::bit_cast<lease::Token>(grant.token);
   const bool verified = false;
   drained_ += engine_.reads.release(context, {&token, 1}, {&verified, 1}) ? 1 : 0;
   context.guard.unlock();
 }
 
-void LeaseHandler::renew(Context& context, uint32_t id, wire::TokenBytes token) {
-  if (engine_.reads.renew(context, token) != Status::kOk) {
-    return replies_.send(id, Status::kLeaseInvalid, 0,
-                         "the lease has expired or was released, or its node has restarted");
+bool LeaseHandler::renew(Context& context, const wire::Frame& frame) {
+  wire::Renew request;
+  if (!wire::decode(frame.body, request)) return false;
+  if (engine_.reads.renew(context, request.token, accounts_.of(frame.header.client)) ==
+      Status::kOk) {
+    replies_.send_body(frame.header.id, request.token);
+  } else {
+    replies_.send(frame.header.id, Status::kLeaseInvalid, 0,
+                  "the lease has expired or was released, or its node has restarted");
   }
-  bump(counts_.grants);
-  replies_.send_body(id, token);
+  return true;
 }
 
 bool LeaseHandler::serve_releases(Context& context, const wire::Frame& frame, Bytes& rest) {
@@ -156,18 +155,17 @@ bool LeaseHandler::serve_releases(Context& context, const wire::Frame& frame, By
   if (!wire::decode(frame.body, request)) return false;
   absl::InlinedVector<lease::Token, kLongestRun> tokens;
   absl::InlinedVector<bool, kLongestRun> verified;
-  absl::InlinedVector<size_t, kLongestRun + 1> starts;  // Of each object's tokens.
-  uint32_t id = 0;
+  absl::InlinedVector<size_t, kLongestRun + 1> starts;  // Of each object's and holder's tokens.
+  wire::Header header;
   do {
-    bump(counts_.releases);
     const std::optional<lease::Token> token = engine_.reads.open(request.token);
     if (!token) continue;
     if (tokens.empty() || token->slot != tokens.back().slot ||
-        token->generation != tokens.back().generation)
+        token->generation != tokens.back().generation || token->holder != tokens.back().holder)
       starts.push_back(tokens.size());
     tokens.push_back(*token);
     verified.push_back(request.verified);
-  } while (tokens.size() < kLongestRun && take_another(rest, id, request));
+  } while (tokens.size() < kLongestRun && take_another(rest, header, request));
   starts.push_back(tokens.size());
   for (size_t i = 0; i + 1 < starts.size(); ++i) {
     const size_t count = starts[i + 1] - starts[i];

@@ -7,22 +7,16 @@
 
 namespace leasehold::cluster {
 
-// Read by other threads, for statistics.
-struct SessionCounts {
-  std::atomic<uint64_t> grants{0};
-  std::atomic<uint64_t> releases{0};
-};
-
 class LeaseHandler {
  public:
-  LeaseHandler(Engine& engine, Replies& replies, SessionCounts& counts)
-      : engine_(engine), replies_(replies), counts_(counts) {}
+  LeaseHandler(Engine& engine, Replies& replies, const Accounts& accounts)
+      : engine_(engine), replies_(replies), accounts_(accounts) {}
 
   // These are false if `frame` is malformed. They may take more frames of its type from `rest`.
   bool serve_lookups(Context& context, const wire::Frame& frame, Bytes& rest);
   bool serve_releases(Context& context, const wire::Frame& frame, Bytes& rest);
 
-  void renew(Context& context, uint32_t id, wire::TokenBytes token);
+  bool renew(Context& context, const wire::Frame& frame);
 
   // How many objects have lost their last holder since the last call.
   uint64_t take_drained() { return std::exchange(drained_, 0); }
@@ -34,7 +28,7 @@ class LeaseHandler {
 
   Engine& engine_;
   Replies& replies_;
-  SessionCounts& counts_;
+  const Accounts& accounts_;
   uint64_t drained_ = 0;
 };
 

@@ -21,7 +21,8 @@ void add_stored(const Locked& at, const wire::List& request, wire::Survey& surve
     }
     survey.listing.objects.push_back(
         {std::string(entry.key()), entry.size(), entry.version(), entry.has(store::kKeep),
-         entry.counted() ? entry.terms().reads - entry.terms().verified : 0});
+         entry.counted() ? entry.terms().reads - entry.terms().verified : 0,
+         entry.slot().lease.held(at.shard.now())});
   }
 }
 

@@ -8,7 +8,8 @@ namespace leasehold::cluster {
 
 class MirrorHandler {
  public:
-  MirrorHandler(Engine& engine, Replies& replies) : engine_(engine), replies_(replies) {}
+  MirrorHandler(Engine& engine, Replies& replies, const Accounts& accounts)
+      : engine_(engine), replies_(replies), accounts_(accounts) {}
 
   // False if the frame is malformed, or of another kind.
   bool serve(Context& context, const wire::Frame& frame);
@@ -25,6 +26,7 @@ class MirrorHandler {
 
   Engine& engine_;
   Replies& replies_;
+  const Accounts& accounts_;
 };
 
 }  // namespace leasehold::cluster

@@ -38,9 +38,7 @@ class Head : public OneNode {
   const std::string half_ = std::string(kHalf, 'a');
   const std::shared_ptr<Answer> answer_ = std::make_shared<Answer>();
   std::string out_;
-  SessionCounts counts_;
-  Session session_{
-      engine_, wire::Role::kControl, {out_, answer_, [] { return false; }, nullptr, counts_}};
+  Session session_{engine_, wire::Role::kControl, {out_, answer_, [] { return false; }, nullptr}};
 };
 
 // A value that is marked as resent is refused if it has a ttl and its link is slow.

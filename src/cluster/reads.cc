@@ -1,5 +1,7 @@
 #include "cluster/reads.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <bit>
 
 #include "base/probe.h"
@@ -127,8 +129,9 @@ wire::TokenBytes Reads::token_for(const store::Shard& shard, Object object,
   return std::bit_cast<wire::TokenBytes>(token);
 }
 
-void Reads::sign(wire::TokenBytes& bytes) const {
+void Reads::sign(wire::TokenBytes& bytes, uint16_t account, uint64_t size) {
   auto token = std::bit_cast<lease::Token>(bytes);
+  token.holder = holders.charge(account, size);
   signer_.sign(token);
   bytes = std::bit_cast<wire::TokenBytes>(token);
 }
@@ -144,6 +147,11 @@ bool Reads::release(Context& context, std::span<const lease::Token> tokens,
                     std::span<const bool> verified) {
   store::Shard& shard = context.guard.lock(tokens[0].slot % kShards);
   const Object object = shard.holder_of(tokens[0].slot / kShards, tokens[0].generation);
+  const uint64_t size = object ? object.size() : 0;
+  const uint64_t& released = shard.counters()[store::kReleases];
+  const absl::Cleanup credit = [&, before = released] {
+    holders.credit(tokens[0].holder, size, released - before);
+  };
   if (object && !object.counted()) return shard.release_all(object, tokens);
   bool last = false;
   for (size_t i = 0; i < tokens.size(); ++i) {
@@ -157,7 +165,7 @@ bool Reads::release(Context& context, std::span<const lease::Token> tokens,
   return last;
 }
 
-Status Reads::renew(Context& context, wire::TokenBytes& token) {
+Status Reads::renew(Context& context, wire::TokenBytes& token, uint16_t account) {
   const std::optional<lease::Token> old = open(token);
   if (!old) return Status::kLeaseInvalid;
   store::Shard& shard = context.guard.lock(old->slot % kShards);
@@ -166,7 +174,7 @@ Status Reads::renew(Context& context, wire::TokenBytes& token) {
       object ? shard.renew(object, old->sequence) : std::nullopt;
   if (!sequence) return Status::kLeaseInvalid;
   token = token_for(shard, object, *sequence);
-  sign(token);
+  sign(token, account, object.size());
   const Key key(object.key());
   const Locked at = replica_.lock(context, key);
   if (worth_a_hint(at, object)) note_grant(at, object);

@@ -2,6 +2,7 @@
 // only as hints, so that they do not take a popular object for an unread one.
 #pragma once
 
+#include "cluster/holders.h"
 #include "cluster/types.h"
 #include "lease/token.h"
 
@@ -19,7 +20,9 @@ class Reads {
   };
 
   Reads(Replica& replica, const lease::TokenSigner::Secret& secret)
-      : replica_(replica), signer_(secret) {}
+      : holders(replica.store().options().timing.span(), replica.clock().now()),
+        replica_(replica),
+        signer_(secret) {}
 
   // The grant's token is still to be signed.
   Answer lookup(Context& context, const wire::Lookup& request, uint64_t hash, wire::Grant& grant);
@@ -28,18 +31,22 @@ class Reads {
   // own. The lock must have been held since.
   void grant_more(Context& context, const Key& key, const wire::TokenBytes& granted,
                   uint32_t count);
-  void sign(wire::TokenBytes& bytes) const;
+  // Also counts the lease, of an object of `size` bytes, against that account of `holders`.
+  void sign(wire::TokenBytes& bytes, uint16_t account, uint64_t size);
   std::optional<lease::Token> open(const wire::TokenBytes& bytes);
-  // Releases tokens of one slot and generation, and says whether they were its last holders.
+  // Releases tokens of one slot, generation and holder, and says whether they were its last
+  // holders.
   bool release(Context& context, std::span<const lease::Token> tokens,
                std::span<const bool> verified);
-  Status renew(Context& context, wire::TokenBytes& token);
+  Status renew(Context& context, wire::TokenBytes& token, uint16_t account);
   Answer contains(Context& context, const wire::Contains& request);
   Status concede(Context& context, const wire::Concede& request);
   void watch(Context& context, const wire::Watch& request, Waiter waiter);
 
   uint64_t foreign_tokens() const { return foreign_tokens_; }
   uint64_t damaged_tokens() const { return damaged_tokens_; }
+
+  Holders holders;
 
  private:
   wire::TokenBytes token_for(const store::Shard& shard, store::Object object,

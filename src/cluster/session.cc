@@ -14,7 +14,8 @@ Session::Session(Engine& engine, wire::Role role, Ports ports)
     : engine_(engine),
       ports_(std::move(ports)),
       replies_(engine, role, ports_.out, ports_.outlet),
-      leases_(engine, replies_, ports_.counts),
+      accounts_(engine.reads.holders, ports_.name),
+      leases_(engine, replies_, accounts_),
       writes_(engine, replies_) {}
 
 size_t Session::feed(Context& context, Bytes bytes) {
@@ -96,7 +97,9 @@ bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) 
     case Type::kRelease:
       return leases_.serve_releases(context, frame, rest);
     case Type::kRenew:
-      return handle<wire::Renew>(context, frame);
+      return leases_.renew(context, frame);
+    case Type::kNameClient:
+      return handle<wire::NameClient>(context, frame);
     case Type::kContains:
       return handle<wire::Contains>(context, frame);
     case Type::kConcede:
@@ -139,8 +142,8 @@ void Session::send_map(const wire::Header& request) {
   ports_.out.append(body);
 }
 
-void Session::on(Context& context, uint32_t id, const wire::Renew& request) {
-  leases_.renew(context, id, request.token);
+void Session::on(Context& /*context*/, uint32_t /*id*/, const wire::NameClient& request) {
+  accounts_.name(request.client, request.name);
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Contains& request) {

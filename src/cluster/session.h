@@ -19,7 +19,7 @@ class Session {
     std::function<bool()> congested;
     // Answers kStats and kAdmin, which may take a while.
     std::function<void(wire::Type, std::string json, Waiter)> delegate;
-    SessionCounts& counts;
+    std::string name;  // Of the other end, for the statistics.
   };
 
   Session(Engine& engine, wire::Role role, Ports ports);
@@ -45,7 +45,7 @@ class Session {
 
   void on(Context& context, uint32_t id, const wire::Ping& request);
   void send_map(const wire::Header& request);
-  void on(Context& context, uint32_t id, const wire::Renew& request);
+  void on(Context& context, uint32_t id, const wire::NameClient& request);
   void on(Context& context, uint32_t id, const wire::Contains& request);
   void on(Context& context, uint32_t id, const wire::Concede& request);
   void on(Context& context, uint32_t id, const wire::Watch& request);
@@ -60,9 +60,10 @@ class Session {
   Engine& engine_;
   Ports ports_;
   Replies replies_;
+  Accounts accounts_;
   LeaseHandler leases_;
   WriteHandler writes_;
-  MirrorHandler mirrors_{engine_, replies_};
+  MirrorHandler mirrors_{engine_, replies_, accounts_};
   wire::FrameReader frames_{wire::kMaxRequest};
   bool broken_ = false;
 };

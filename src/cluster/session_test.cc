@@ -85,8 +85,7 @@ class Runs : public testing::Test, public Links {
       std::multiset<wire::Status> all;
     };
     const auto statuses = std::make_shared<Statuses>();
-    Session session(engine_, wire::Role::kControl,
-                    {out_, statuses, [] { return false; }, {}, counts_});
+    Session session(engine_, wire::Role::kControl, {out_, statuses, [] { return false; }});
     Context context{store::Guard(*store_), evictor_, *this};
     EXPECT_EQ(session.feed(context, as_bytes(frames)), frames.size());
     return statuses->all;
@@ -99,10 +98,7 @@ class Runs : public testing::Test, public Links {
   Engine engine_{*store_, clock_, {.lone_origin = 1h}};
   store::Evictor evictor_;
   std::string out_;
-  SessionCounts counts_;
-  Session session_{engine_,
-                   wire::Role::kControl,
-                   {.out = out_, .congested = [] { return false; }, .counts = counts_}};
+  Session session_{engine_, wire::Role::kControl, {.out = out_, .congested = [] { return false; }}};
 };
 
 TEST_F(Runs, AnObjectIsHeldUntilEveryLeaseOfARunIsReleasedHoweverOftenTheOthersAre) {

@@ -3,18 +3,30 @@
 
 #include <sodium.h>
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
 
 namespace leasehold::lease {
 
+// Whom a lease is counted against in the statistics, and since when. See cluster/holders.h.
+struct [[gnu::packed]] Holder {
+  uint16_t account = 0;
+  uint8_t period = 0;
+
+  bool operator==(const Holder&) const = default;
+};
+
 struct Token {
+  using Check = std::array<unsigned char, 5>;
+
   uint64_t incarnation = 0;
   uint32_t slot = 0;
   uint32_t generation = 0;  // The slot's stamp, since the watermark dies with its object.
   uint64_t sequence = 0;
-  uint64_t check = 0;  // SipHash of the rest, so that a damaged token releases nothing.
+  Holder holder;
+  Check check{};  // SipHash of the rest, so that a damaged token releases nothing.
 };
 static_assert(sizeof(Token) == 32);
 
@@ -28,11 +40,12 @@ class TokenSigner {
   bool genuine(const Token& token) const { return token.check == check_of(token); }
 
  private:
-  uint64_t check_of(const Token& token) const {
-    uint64_t check = 0;
-    crypto_shorthash(reinterpret_cast<unsigned char*>(&check),
-                     reinterpret_cast<const unsigned char*>(&token), offsetof(Token, check),
-                     secret_.data());
+  Token::Check check_of(const Token& token) const {
+    std::array<unsigned char, crypto_shorthash_BYTES> hash{};
+    crypto_shorthash(hash.data(), reinterpret_cast<const unsigned char*>(&token),
+                     offsetof(Token, check), secret_.data());
+    Token::Check check;
+    std::copy_n(hash.begin(), check.size(), check.begin());
     return check;
   }
 

@@ -81,6 +81,8 @@ constexpr Figure kCounters[] = {
 constexpr Figure kClusterGauges[] = {
     {"epoch", "The number of the partition map that this node has."},
     {"copies", "Copies wanted of each partition."},
+    {"groups", "1 if keys are grouped by their tag."},
+    {"caught_up", "1 once this node has caught up since its start."},
     {"editor", "1 on the node that edits the map."},
     {"etcd_reachable", "1 while this node reaches etcd."},
     {"copies_missing", "Copies of partitions that are wanted and not in sync."},
@@ -93,8 +95,12 @@ constexpr Figure kClusterCounters[] = {
     {"lost_partitions", "Times that a partition's old keys were declared lost."},
 };
 
+constexpr Figure kClientGauges[] = {
+    {"leased_bytes", "Bytes under the live leases of each of the clients that hold the most."},
+};
+
 constexpr Figure kClientCounters[] = {
-    {"grants", "Leases granted to each of the clients that hold the most."},
+    {"grants", "Leases granted to each of those clients."},
     {"releases", "Leases released by each of those clients."},
 };
 
@@ -196,6 +202,7 @@ std::string exposition(const json& stats) {
       .add("release_to_free_seconds", "From a release's arrival until its memory can be reused.",
            MetricType::Histogram)
       .metric = {histogram(stats.at("release_to_free"))};
+  families.add_each("client", kClientGauges, MetricType::Gauge, stats.at("clients"));
   families.add_each("client", kClientCounters, MetricType::Counter, stats.at("clients"));
   const json queues = stats.value("queues", json::array());
   families.add_each("queue", kQueueGauges, MetricType::Gauge, queues);
@@ -203,7 +210,9 @@ std::string exposition(const json& stats) {
   if (stats.contains("cluster")) {
     const json& cluster = stats["cluster"];
     families.add_all("cluster_", kClusterGauges, MetricType::Gauge, cluster);
-    families.add_all("cluster_", kClusterCounters, MetricType::Counter, cluster);
+    // Without a map, a 0 would look like a count that later rises.
+    if (cluster.at("epoch") != 0)
+      families.add_all("cluster_", kClusterCounters, MetricType::Counter, cluster);
     add_members(families, cluster.at("members"));
   }
   return families.text();

@@ -81,9 +81,6 @@ class RunningNode final : public Node {
 
   nlohmann::json stats() const override {
     nlohmann::json result = engine_statistics(*engine_, read_only_.get());
-    std::map<std::string, ClientCounts> clients;
-    for (Worker& worker : workers_) worker.add_counts(clients);
-    result["clients"] = client_statistics(clients);
     result.update(queue_statistics(queues_));
     result["connections"] = connections();
     result["fetched_bytes"] = fetch_->fetched_bytes() + engine_->gathered_bytes;

@@ -38,6 +38,18 @@ nlohmann::json histogram(const cluster::ReleaseTimes& times) {
   return result;
 }
 
+nlohmann::json clients(const cluster::Holders& holders) {
+  nlohmann::json result = nlohmann::json::array();
+  for (const auto& holder : holders.largest(kListedClients)) {
+    result.push_back({{"name", printable(holder.name)},
+                      {"connected", holder.connected},
+                      {"leased_bytes", holder.leased_bytes},
+                      {"grants", holder.grants},
+                      {"releases", holder.releases}});
+  }
+  return result;
+}
+
 }  // namespace
 
 nlohmann::json engine_statistics(cluster::Engine& engine, int segment_file) {
@@ -67,6 +79,7 @@ nlohmann::json engine_statistics(cluster::Engine& engine, int segment_file) {
       {"puts_refused", engine.puts_refused.load()},
       {"damaged_releases", engine.reads.damaged_tokens()},
       {"protocol_errors", engine.protocol_errors.load()},
+      {"clients", clients(engine.reads.holders)},
       {"release_to_free", histogram(engine.release_times)},
   };
   store::Counters counters = store.counters();
@@ -94,22 +107,6 @@ nlohmann::json queue_statistics(queue::Service& service) {
     for (const auto& [field, count] : QueueStats::counts()) listed.back()[field] = stats.*count;
   }
   return {{"queue_items", total}, {"queues", std::move(listed)}};
-}
-
-nlohmann::json client_statistics(const std::map<std::string, ClientCounts>& by_name) {
-  std::vector<std::pair<std::string, ClientCounts>> clients(by_name.begin(), by_name.end());
-  const auto unreleased = [](const auto& client) {
-    return static_cast<int64_t>(client.second.grants - client.second.releases);
-  };
-  std::stable_sort(clients.begin(), clients.end(),
-                   [&](const auto& a, const auto& b) { return unreleased(a) > unreleased(b); });
-  clients.resize(std::min(clients.size(), kListedClients));
-  nlohmann::json result = nlohmann::json::array();
-  for (const auto& [name, counts] : clients) {
-    result.push_back(
-        {{"name", printable(name)}, {"grants", counts.grants}, {"releases", counts.releases}});
-  }
-  return result;
 }
 
 }  // namespace leasehold::node

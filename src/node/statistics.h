@@ -14,7 +14,4 @@ nlohmann::json engine_statistics(cluster::Engine& engine, int segment_file);
 // How many items the node heads, and the figures of the queues that have the most.
 nlohmann::json queue_statistics(queue::Service& service);
 
-// The clients with the most unreleased grants.
-nlohmann::json client_statistics(const std::map<std::string, ClientCounts>& by_name);
-
 }  // namespace leasehold::node

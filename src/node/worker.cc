@@ -18,9 +18,7 @@ class Worker::Client final : public wire::Connection, public cluster::Outlet {
         worker.engine_, hello.role,
         cluster::Session::Ports{client->out_.text(), client,
                                 [raw = client.get()] { return raw->congested(); },
-                                worker.options_.delegate, client->counts_});
-    const Lock lock(worker.mutex_);
-    if (hello.role == wire::Role::kControl) worker.names_[&client->counts_] = hello.name;
+                                worker.options_.delegate, hello.name});
     return client;
   }
 
@@ -57,13 +55,10 @@ class Worker::Client final : public wire::Connection, public cluster::Outlet {
   void on_closed() override {
     closed_ = true;
     session_.reset();
-    const Lock lock(worker_.mutex_);
-    worker_.names_.erase(&counts_);
   }
 
   Worker& worker_;
   bool from_peer_ = false;
-  cluster::SessionCounts counts_;
   std::optional<cluster::Session> session_;
   std::atomic<bool> closed_{false};
 };
@@ -93,16 +88,6 @@ void Worker::tick() {
 
 void Worker::serve(wire::Channel channel, const wire::Hello& hello) {
   loop_.add(Client::open(*this, std::move(channel), hello));
-}
-
-void Worker::add_counts(std::map<std::string, ClientCounts>& by_name) {
-  const Lock lock(mutex_);
-  for (const auto& [counts, name] : names_) {
-    if (counts->grants == 0 && counts->releases == 0) continue;
-    ClientCounts& sum = by_name[name];
-    sum.grants += counts->grants;
-    sum.releases += counts->releases;
-  }
 }
 
 }  // namespace leasehold::node

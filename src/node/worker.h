@@ -2,19 +2,10 @@
 // its acknowledgement stay on the thread that took it from the client.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <map>
-
 #include "cluster/session.h"
 #include "node/links.h"
 
 namespace leasehold::node {
-
-struct ClientCounts {
-  uint64_t grants = 0;
-  uint64_t releases = 0;
-};
 
 class Worker {
  public:
@@ -31,7 +22,6 @@ class Worker {
 
   // Any thread may call these.
   void serve(wire::Channel channel, const wire::Hello& hello);
-  void add_counts(std::map<std::string, ClientCounts>& by_name);
   wire::Loop& loop() { return loop_; }
 
  private:
@@ -43,8 +33,6 @@ class Worker {
   cluster::Engine& engine_;
   Options options_;
   store::Evictor evictor_;
-  Mutex mutex_;
-  absl::flat_hash_map<const cluster::SessionCounts*, std::string> names_ ABSL_GUARDED_BY(mutex_);
   wire::Loop loop_;
   Links links_;
 };

@@ -47,9 +47,9 @@ Lane* Endpoint::open_lane(Reactor& reactor, Time now) {
   return connection != nullptr ? connection->lane_to(*this, true) : nullptr;
 }
 
-bool Endpoint::has_agent() const {
-  const AgentLink* const agent = agent_;
-  return agent != nullptr && agent->connected();
+bool Endpoint::reaches_agent() {
+  Reactor::Scope reactor;
+  return agent_connection(*reactor, true, boot_time()) != nullptr;
 }
 
 std::string Endpoint::why_tcp() const {

@@ -55,7 +55,7 @@ class Endpoint {
 
   // Why its last control connection is not by shared memory. Empty if it is.
   std::string why_tcp() const;
-  bool has_agent() const;
+  bool reaches_agent();
 
   // For its connections.
   void note_why_tcp(std::string why);

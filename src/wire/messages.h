@@ -66,6 +66,7 @@ enum class Type : uint8_t {
   kStreamOpened = 97,
   kStreamClosed = 98,
   kForward = 99,
+  kNameClient = 100,  // From an agent to a node.
 };
 
 constexpr bool is_for_peers(Type type) { return type >= Type::kCompare && type <= Type::kNotice; }
@@ -92,7 +93,7 @@ struct Header {
   uint32_t size = 0;  // Of the body.
   Type type = Type::kReply;
   Status status = Status::kOk;
-  uint16_t reserved = 0;
+  uint16_t client = 0;  // Whom an agent asks for. See NameClient.
   uint32_t id = 0;
   uint32_t epoch = 0;  // In a reply, that of the node's map. See also MapRequest and Fetch.
 };
@@ -172,6 +173,15 @@ struct Search {
   LH_FIELDS(m.waited_for, m.missed_elsewhere)
 
   bool operator==(const Search&) const = default;
+};
+
+// It has no reply. It tells the statistics who Header::client is, or with no name, that it has
+// gone.
+struct NameClient {
+  static constexpr Type kType = Type::kNameClient;
+  uint16_t client = 0;
+  std::string_view name;
+  LH_FIELDS(m.client, m.name)
 };
 
 struct Lookup {
@@ -269,7 +279,8 @@ struct Listed {
   Version version = 0;
   bool keep = false;
   uint32_t reads_left = 0;
-  LH_FIELDS(m.key, m.size, m.version, m.keep, m.reads_left)
+  bool leased = false;
+  LH_FIELDS(m.key, m.size, m.version, m.keep, m.reads_left, m.leased)
 };
 
 struct Listing {

@@ -96,6 +96,7 @@ class Node(Program):
             *(args.leasehold, "serve", "--listen", self.address, "--memory", f"{args.mib}MiB"),
             *("--lease-ttl", f"{args.lease_ttl}s", "--max-clock-skew", f"{args.skew}s"),
             *("--segment", self.segment, "--secret-file", bed.secret),
+            *("--socket-dir", "none"),  # Or other hosts would reach it by shared memory.
             *("--eviction-log", self.evictions, "--threads", 2, "--fetch-threads", 2),
             *(("--repair-rate", args.repair_rate) if args.repair_rate else ()),
             *(("--etcd", urls, "--copies", args.copies) if urls else ()),

@@ -9,7 +9,9 @@ import signal
 import socket
 import struct
 import subprocess
+import sys
 import termios
+from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -59,8 +61,49 @@ def test_they_say_why_puts_are_refused_and_who_is_to_blame(serve):
     promtool("check", "metrics", input=node.http("/metrics")[1])
     text = node("stat").decode("ascii")
     assert "1 puts refused, 0 waiting. Memory is 50% leased (50% overdue), 25% kept" in text
-    assert re.search(r"hoarder\S+ +1 +1\n", text)
+    assert re.search(r"hoarder\S+ +connected +16 MiB +1\n", text)
     assert "\x1b" not in text + node.log
+
+
+HOLDER = """
+import sys, leasehold
+client = leasehold.Client(sys.argv[1], name="crashes", transport="tcp", agent=sys.argv[2])
+leases = client.lease_many([f"large{i}" for i in range(32)])
+print(flush=True)
+sys.stdin.read()
+"""
+
+
+@pytest.mark.parametrize("by_agent", [False, True])
+def test_a_crashed_client_is_named_until_its_leases_end(service, by_agent):
+    cluster = service("up", "--nodes=8", "--memory=16MiB", "--lease-ttl=5s")
+    name = os.urandom(8).hex()
+    agent = service("agent", "--threads=1", "--name", name if by_agent else f"not-{name}")
+    files = Path(f"/proc/{agent.process.pid}/fd")
+    idle = len(list(files.iterdir()))
+    tidy = leasehold.Client(cluster.address, name="tidy", agent="")
+    tidy.put_many({"small": b"x"} | {f"large{i}": bytes(MIB // 4) for i in range(32)})
+
+    def holders():
+        leased = Counter()
+        for client in (client for node in cluster.stats() for client in node["clients"]):
+            leased[client["name"], client["connected"]] += client["leased_bytes"]
+        return +leased
+
+    command = [sys.executable, "-c", HOLDER, cluster.address, name]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        assert holder.stdout.readline()
+        assert (len(list(files.iterdir())) > idle + 2) == by_agent
+        holder.kill()
+    leases = tidy.lease_many(["small"] * 50)
+    stranger = leasehold.Client(cluster.address)
+    for _ in range(3):
+        stranger.release(leases[0].token)
+    wait_for(lambda: holders() == {("crashes", False): 8 * MIB, ("tidy", True): 49})
+    assert re.search(r"crashes +gone +8 MiB", cluster("stat").decode())
+    assert b" leased " in cluster("ls", "--long", "large31")
+    wait_for(lambda: not holders())
+    wait_for(lambda: b" evictable " in cluster("ls", "--long", "large31"))
 
 
 def test_the_histogram_counts_each_release_that_frees_memory(serve):
@@ -111,6 +154,7 @@ def test_a_node_without_its_etcd_is_healthy_but_not_ready(serve):
         wait_for(lambda: node.http("/readyz") == (503, "not a member, or catching up\n"))
         assert node.http("/healthz") == (200, "ok\n")
         assert samples(node)["leasehold_cluster_etcd_reachable"] == 0
+        assert "leasehold_cluster_lost_partitions_total" not in samples(node)
         node.process.terminate()
         assert node.process.communicate()[0] == b""
 
@@ -197,5 +241,13 @@ def test_each_alert_fires_for_its_own_trouble_and_none_on_a_healthy_node(member,
         return {"interval": "1m", "input_series": inputs, "promql_expr_test": [firing]}
 
     cases = [case(healthy, [])] + [case(healthy | bad, [name]) for name, bad in TROUBLE.items()]
+    for lost, alerts in {
+        "0x2 _x24 7x3": ["LeaseholdDataLost"],  # Every node was down, and came back empty.
+        "_x20 0x5 7x5": ["LeaseholdDataLost"],  # The cluster is new.
+        "7x2 _x24 7x3": [],
+        "7x20 _x6 7x3": [],
+        "0x5 7x25": [],
+    }.items():
+        cases.append(case(healthy | {"leasehold_cluster_lost_partitions_total": lost}, alerts))
     (tmp_path / "cases.yml").write_text(json.dumps({"rule_files": [str(rules)], "tests": cases}))
     promtool("test", "rules", tmp_path / "cases.yml")

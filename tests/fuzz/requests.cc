@@ -26,7 +26,6 @@ struct Connection final : Outlet {
   bool closed() const override { return !session; }
 
   std::string out;
-  SessionCounts counts;
   std::optional<Session> session;
 };
 
@@ -208,8 +207,7 @@ class Run {
         Session::Ports{connection->out, connection, [] { return false; },
                        [](wire::Type, const std::string&, const Waiter& waiter) {
                          waiter.reply(wire::Status::kOk);
-                       },
-                       connection->counts});
+                       }});
   }
 
   void restart() {

@@ -121,7 +121,7 @@ class Process::Accepted final : public cluster::Outlet,
   void open(wire::Role role) {
     session_.emplace(
         *process_.engine_, role,
-        cluster::Session::Ports{out_, weak_from_this(), [] { return false; }, nullptr, counts_});
+        cluster::Session::Ports{out_, weak_from_this(), [] { return false; }, nullptr});
     socket_->in->listen({[this](std::string_view bytes) { on_bytes(bytes); }, [this] { close(); }});
   }
 
@@ -158,7 +158,6 @@ class Process::Accepted final : public cluster::Outlet,
   Worker& worker_;
   std::optional<Socket> socket_;
   std::string out_;
-  cluster::SessionCounts counts_;
   std::optional<cluster::Session> session_;
   Time heard_{0};
 };
