@@ -172,25 +172,37 @@ class Weights {
     }
   }
 
-  void read_parts(const Fetcher& own, std::span<const Part> wanted,
-                  std::span<const PrefetchItem> items) const {
+  // Each may be under its own key or a spare one, and may be yet to come.
+  static std::vector<Maybe<Lease>> lease_parts(const Fetcher& own, std::span<const Part> wanted) {
     std::vector<std::string_view> keys;
     for (const Part& part : wanted) keys.push_back(part.key);
+    std::vector<Maybe<Lease>> leases = own.client.lease_many(keys);
+    for (size_t i = 0; i < leases.size(); ++i) {
+      for (int turn = 1; leases[i].ok() && !*leases[i] && own.left() > 0s; ++turn) {
+        const auto spare = static_cast<uint8_t>(turn % (kSpareKeys + 1));
+        leases[i] = own.client.lease(spare_key(keys[i], spare), spare == 0 ? 100ms : 0ms);
+      }
+    }
+    return leases;
+  }
+
+  void read_parts(const Fetcher& own, std::span<const Part> wanted,
+                  std::span<const PrefetchItem> items) const {
     const auto bytes_of = [&](size_t i) {
       return own.buffer.subspan(i * part_, items[i].runs[0].length);
     };
     std::vector<Maybe<Lease>> leases;
     Result<> read;
     do {
-      leases = own.client.lease_many(keys, own.left());
+      leases = lease_parts(own, wanted);
       std::vector<SliceItem> slices;
-      for (size_t i = 0; i < keys.size(); ++i) {
+      for (size_t i = 0; i < wanted.size(); ++i) {
         if (leases[i].ok() && *leases[i])
           slices.push_back({&**leases[i], {{items[i].runs[0], bytes_of(i)}}});
       }
       read = own.client.read_slices(slices);
     } while (!read.ok() && read.error().code == Errc::kLeaseInvalid && own.left() > 0s);
-    for (size_t i = 0; i < keys.size(); ++i) {
+    for (size_t i = 0; i < wanted.size(); ++i) {
       Maybe<uint64_t> got;
       if (!read.ok() || !leases[i].ok()) {
         got = read.ok() ? leases[i].error() : read.error();

@@ -21,7 +21,6 @@ from leasehold._weight_sets import (
     read_manifest,
     slots,
 )
-from leasehold._weight_writer import write_stream
 
 # A publisher that is silent for this long is taken for dead by the next.
 SILENCE_SECONDS = 2.5
@@ -76,7 +75,10 @@ class Draft:
         options = {"if_absent": True, "wait": self._wait, **own.retention}
         if all(client.put(slot, own.record, **options) is None for slot in slots(own.name)):
             raise Unavailable(f"too many publishers of {own.name!r} are at work, or lately died")
-        write_stream(client, own, len(own.sizes) - 1, [self._index], self._wait)
+        starts = range(0, len(self._index), own.shard_bytes)
+        parts = (self._index[at : at + own.shard_bytes] for at in starts)
+        index = zip(own.keys(len(own.sizes) - 1), parts, strict=True)
+        client.put_many(index, wait=self._wait, **own.retention)
         announcement = next_set_key(own.name, self._previous.version if self._previous else 0)
         self._heartbeat.add(announcement, own.record, self._wait)
 

@@ -14,7 +14,15 @@ from leasehold._shards import Local
 from leasehold._tree import Layout, Path
 from leasehold._weight_index import Index
 from leasehold._weight_reader import Reading
-from leasehold._weight_sets import ATTEMPTS, Manifest, WeightSet, current, next_set_key, read_index
+from leasehold._weight_sets import (
+    ATTEMPTS,
+    Manifest,
+    WeightSet,
+    current,
+    next_set_key,
+    read_index,
+    spare_keys,
+)
 
 AllGather = Callable[[Any], list[Any]]
 
@@ -85,6 +93,8 @@ class Fetch:
                 )
             if (reading := self._plan(manifest.set, manifest.layout)) is not None:
                 leased = Leased(self._client, reading.keys)
+                if leased.missing:
+                    leased.look_elsewhere(spare_keys)
                 if not leased.missing:
                     return manifest.version, reading, leased
                 self._client.release_many(leased.leases.values())

@@ -205,7 +205,7 @@ class Follower(_Rank):
             self._put_error([self._key(self._id, "written")], error)
         with contextlib.suppress(Unavailable):
             if not (self._reported and self._client.contains(weight_set.mark)):
-                self._client.remove_many(weight_set.keys(self._seat.rank))
+                self._client.remove_many(weight_set.keys_and_spares(self._seat.rank))
 
     def join(self, offer: Offer) -> tuple[WeightSet, list[int]]:
         """Answers each call that appears, since the first may be a dead leader's."""

@@ -8,6 +8,7 @@ never freed while NAME exists. A verdict holds only while the set exists, and go
 
     NAME                          the manifest that was put last
     NAME/.sets/ID/STREAM.PART     a shard of one rank's stream, or of the index, which is the last
+    NAME/.sets/ID/STREAM.PART~N   the same, instead or as well, if a node was slow to take it
     NAME/.slots/N                 lists a set's shards, from before they are put until they are gone
     NAME/.exists/ID               put once, before the slot; a set exists while it has either
     NAME/.verdict/ID              empty if it condemns; else the set's version
@@ -29,6 +30,7 @@ from leasehold._tree import Layout
 from leasehold._weight_index import Index
 
 ATTEMPTS = 100
+_SPARE_KEYS = 2  # As in leasehold/slices.h.
 FORMAT = "leasehold.weights/2"
 _FORMATS = tuple(f'["{each}"'.encode() for each in ("leasehold.weights/1", FORMAT))
 _SLOTS = 64
@@ -36,6 +38,10 @@ _CONDEMNED = b""
 _LOCK_SECONDS = 120.0
 # With a ttl, all else outlasts the manifest by this much, which is more than clocks may differ.
 _TTL_MARGIN = 2.0
+
+
+def spare_keys(key: str) -> list[str]:
+    return [f"{key}~{number + 1}" for number in range(_SPARE_KEYS)]
 
 
 class WeightSet(NamedTuple):
@@ -53,13 +59,16 @@ class WeightSet(NamedTuple):
             self.key(stream, part) for part in range(-(-self.sizes[stream] // self.shard_bytes))
         ]
 
+    def keys_and_spares(self, stream: int) -> list[str]:
+        return [each for key in self.keys(stream) for each in (key, *spare_keys(key))]
+
     @property
     def retention(self) -> dict[str, Any]:
         """The options of a put that must last as long as the set."""
         return {"keep": True, "ttl": self.ttl and self.ttl + _TTL_MARGIN}
 
     def all_keys(self) -> list[str]:
-        shards = [key for stream in range(len(self.sizes)) for key in self.keys(stream)]
+        shards = [key for stream in range(len(self.sizes)) for key in self.keys_and_spares(stream)]
         return [*shards, self.mark]
 
     @property

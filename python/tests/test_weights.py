@@ -293,6 +293,26 @@ def test_a_fetch_survives_the_death_of_a_node_that_it_leased_from(monkeypatch):
         assert len(sets_in(client)) == 1
 
 
+def test_a_publisher_goes_round_a_node_that_hangs(monkeypatch):
+    def put_in_order(*arguments):
+        os.kill(cluster.pids[0], signal.SIGSTOP)
+        resume = threading.Timer(1.2, os.kill, (cluster.pids[0], signal.SIGCONT))
+        resume.start()
+        client._put_in_order(*arguments)
+        resume.join()
+
+    monkeypatch.setattr(_weight_draft, "MOST_SHARD_BYTES", 4000)
+    with local.cluster(6, "16MiB") as cluster:
+        client = leasehold.Client(cluster.addresses)
+        unlucky = Meddling(client, lambda _: None)
+        unlucky._put_in_order = put_in_order
+        weights.publish(unlucky, "policy", state_of(1, arrays=64))
+        assert [info for info in client.scan("policy/.sets/") if "~" in info.key]
+        assert steps_in(weights.fetch(client, "policy").state) == {1}
+        weights.remove(client, "policy")
+        assert not sets_in(client)
+
+
 class Frozen:
     """A publisher of step 9 whose claim runs out, and `meanwhile` runs, before one of its calls."""
 

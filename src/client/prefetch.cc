@@ -58,6 +58,8 @@ class Agenda {
   }
   void set_aside(Task task) { aside_.emplace(boot_time() + kRetry, task); }
   void note_present(size_t item) { furthest_ = std::max(furthest_, item); }
+  // Whether a later key has come, or there are few to come.
+  bool passed(size_t item) const { return furthest_ > item || item + kOvertaken > items_; }
   // Whether to wait for it would hold up others.
   bool overtaken(size_t item) const { return next_ < items_ && furthest_ >= item + kOvertaken; }
 
@@ -110,17 +112,33 @@ class Prefetch {
     return found;
   }
 
+  // `spares` is how many of the key's spares to look under too.
+  Found lease(Call& call, const Agenda::Task& task, int spares) const {
+    std::vector<std::string> names;
+    for (int i = 0; i <= spares; ++i) names.push_back(spare_key(items_[task.item].key, i));
+    const std::vector<std::string_view> keys(names.begin(), names.end());
+    FoundList all(keys.size());
+    for (size_t i = 0; i < all.size(); ++i) all[i] = {.index = i, .turn = task.failures};
+    Call brief = call.briefly(swarm_.patience());
+    look_up(brief, keys, all, Want::kLease);
+    const Found* first = std::ranges::find_if(all, [](const Found& each) { return each.present; });
+    if (first == all.end()) return all[0];
+    Found found = *first;
+    for (int i = 0; i < kAttempts && best_avoided(*found.holding); ++i) {
+      Found other = find(call, keys[first->index], Want::kLease, found.next_turn());
+      if (other.holding) found = std::move(other);
+    }
+    return found;
+  }
+
   // Null if the task has been set aside, or given up.
   std::shared_ptr<Holding> await(Call& call, const Agenda::Task& task) {
     const std::string_view key = items_[task.item].key;
     for (bool watched = false; boot_time() < until_ && !call.interrupted(boot_time());
          watched = true) {
       const bool last_chance = finished_;
-      Found found = find(call, key, Want::kLease, task.failures);
-      for (int i = 0; i < kAttempts && found.holding && best_avoided(*found.holding); ++i) {
-        Found other = find(call, key, Want::kLease, found.next_turn());
-        if (other.holding) found = std::move(other);
-      }
+      const bool overdue = task.late || last_chance || agenda_.passed(task.item);
+      const Found found = lease(call, task, overdue ? kSpareKeys : 0);
       if (found.holding || last_chance) return found.holding;
       if (task.late || (watched && agenda_.overtaken(task.item))) {
         agenda_.set_aside(task);
