@@ -29,13 +29,6 @@ class LeaseholdStore final : public Store {
   void put(std::span<PutOp> ops) override {
     puts_.clear();
     for (const PutOp& op : ops) puts_.push_back({op.key, op.body, op.options, op.header});
-    // A trial, for --copies 1: the most that sending both copies from the client could gain.
-    std::vector<std::string> twins;
-    if (getenv("LH_TWICE") != nullptr) {
-      twins.reserve(ops.size());
-      for (const PutOp& op : ops)
-        puts_.push_back({twins.emplace_back(op.key + "'"), op.body, op.options, op.header});
-    }
     const auto results = client_.put_many(puts_);
     for (size_t i = 0; i < ops.size(); ++i) {
       ops[i].outcome = results[i].ok() ? Outcome::kDone : outcome_of(results[i].error());

@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kMaxName = 64;
 constexpr size_t kMaxClients = 65536;
 constexpr uint64_t kReplyRing = 512 * kKiB;  // Replies carry values.
-constexpr unsigned kCoresForAThread = 8;
+constexpr unsigned kCoresForAThread = 4;
 
 }  // namespace
 

@@ -69,7 +69,10 @@ class Source final : public Flow {
       for (const Part& part : parts_) pins_.emplace_back(*part.read->holding);
     }
     if (!lane->connection.take_turn(*this)) return false;
-    return transfer_.advance(lane->connection.channel(), lane->out);
+    wire::Channel& channel = lane->connection.channel();
+    const std::optional<bool> moved = transfer_.advance(channel, lane->out);
+    const bool asks_again = moved.value_or(false) && transfer_.must_ask() && !finished();
+    return asks_again && !transfer_.advance(channel, lane->out) ? std::nullopt : moved;
   }
   bool finished() const override { return transfer_.finished(); }
   bool sending() const override { return transfer_.must_ask(); }

@@ -5,10 +5,10 @@
 namespace leasehold::client {
 namespace {
 
-// The agent pays where a batch is spread thinly. For one node it would only add two hops, and this
-// many items share their packets already.
-const size_t kTooManyForAgent = atoi(getenv("LH_MAX") ?: "8");
-const size_t kWorthTheAgent = atoi(getenv("LH_MIN") ?: "2");
+// The agent pays where a batch is spread thinly over many nodes. Otherwise its items share their
+// packets already, and the agent would only add two hops and two copies.
+constexpr size_t kFewestNodesForAgent = 4;
+constexpr size_t kMostItemsEachForAgent = 4;  // On average.
 
 }  // namespace
 
@@ -32,12 +32,18 @@ void Round::add(Endpoint& endpoint, size_t item, Duration patience) {
 
 void Round::run() {
   if (exchanges_.empty()) return;
+  size_t nodes = 0;
+  size_t items = 0;
+  for (const Exchange& exchange : exchanges_) {
+    nodes += exchange.by_agent ? 1 : 0;
+    items += exchange.by_agent ? exchange.items.size() : 0;
+  }
+  const bool thin = nodes >= kFewestNodesForAgent && items <= kMostItemsEachForAgent * nodes;
   absl::InlinedVector<Flow*, 8> flows;
   for (Exchange& exchange : exchanges_) {
     exchange.effect = conversation_.effect();
     exchange.parked = conversation_.parked();
-    exchange.by_agent &=
-        exchanges_.size() >= kWorthTheAgent && exchange.items.size() < kTooManyForAgent;
+    exchange.by_agent &= thin;
     flows.push_back(&exchange);
   }
   drive(call_, flows);

@@ -122,8 +122,6 @@ void Loop::run() {
   current_loop = this;
   pthread_setname_np(pthread_self(), name_);
   now_ = clock_.now();
-  const Duration pace = atoi(getenv((std::string("LH_PACE_") + name_).c_str()) ?: "0") * 1us;
-  Time worked_at{0};
   while (running_) {
     bool worked = poll_hot(false);
     if (hot_.empty() || now_ - checked_at_ >= kCheckSocketsEvery) worked |= dispatch_events(0);
@@ -131,10 +129,6 @@ void Loop::run() {
       worked = poll_hot(true) || !hot_.empty() || sleep();
     if ((must_flush() && flush_dirty()) || worked) spinner_.worked();
     now_ = clock_.now();
-    if (pace > 0s && worked && now_ - std::exchange(worked_at, now_) < 2 * pace) {
-      std::this_thread::sleep_for(pace);
-      now_ = clock_.now();
-    }
     run_timers();
     removed_.clear();
   }

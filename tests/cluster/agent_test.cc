@@ -24,9 +24,9 @@ class HostAgent : public ClusterTest {
   // So few for each node that they go by the agent.
   struct Batch {
     Batch(const std::string& name, size_t largest) {
-      for (size_t i = 0; i < 12; ++i) {
+      for (size_t i = 0; i < 16; ++i) {
         names.push_back(numbered(name, i));
-        values.push_back(test_value(std::hash<std::string>()(names[i]), i * i * largest / 121));
+        values.push_back(test_value(std::hash<std::string>()(names[i]), i * i * largest / 225));
       }
       keys.assign(names.begin(), names.end());
     }
@@ -86,7 +86,7 @@ TEST_F(HostAgent, CarriesManyClientsOnOneConnectionToEachNode) {
 }
 
 TEST_F(HostAgent, RelaysValuesOfAnySizeAndAClientSeesItsOwnReads) {
-  start(4, {"--memory", "256MiB"});
+  start(6, {"--memory", "256MiB"});
   start_agent();
   const Client client = remote();
   for (const size_t largest : {10, 70'000, 3'000'000}) {
@@ -99,7 +99,7 @@ TEST_F(HostAgent, RelaysValuesOfAnySizeAndAClientSeesItsOwnReads) {
 }
 
 TEST_F(HostAgent, IsNotMissedWhenItDiesStallsOrComesBack) {
-  start(4, {"--memory", "64MiB"});
+  start(6, {"--memory", "64MiB"});
   std::atomic<int> rounds{0};
   std::jthread load([&](const std::stop_token& stop) {
     const Client client = remote();
@@ -125,7 +125,7 @@ TEST_F(HostAgent, IsNotMissedWhenItDiesStallsOrComesBack) {
 
 TEST_F(HostAgent, PassesOnTheLossAndReturnOfANode) {
   durable_ = true;
-  start(4, {"--memory", "64MiB"});
+  start(6, {"--memory", "64MiB"});
   start_agent();
   const Client client = remote();
   const Batch kept("kept", 5000);
@@ -141,7 +141,7 @@ TEST_F(HostAgent, PassesOnTheLossAndReturnOfANode) {
 }
 
 TEST_F(HostAgent, AStalledClientHoldsUpNoOther) {
-  start(4, {"--memory", "64MiB"});
+  start(6, {"--memory", "64MiB"});
   start_agent();
   const Batch large("large", 60'000);
   large.put(remote());
@@ -161,7 +161,7 @@ TEST_F(HostAgent, AStalledClientHoldsUpNoOther) {
 }
 
 TEST_F(HostAgent, OneWithAnotherSecretIsPassedOver) {
-  start(4, {"--memory", "64MiB"});
+  start(6, {"--memory", "64MiB"});
   start_agent({"--secret-file", scratch_.write("secret", "not the secret of this cluster")});
   relay(remote(), "direct");
 }
