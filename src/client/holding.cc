@@ -159,7 +159,7 @@ void release_all(Core& core, std::span<Holding* const> holdings) {
     run.push_back(*release);
   }
   end_run();
-  std::sort(nodes.begin(), nodes.end());
+  std::ranges::sort(nodes, {}, &Endpoint::id);
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
   if (!nodes.empty()) core.send_releases(nodes);
 }

@@ -42,7 +42,7 @@ class Keeper::Renewals final : public Conversation {
   explicit Renewals(Keeper& keeper) : keeper_(keeper) {}
 
   void add(Holding& holding) {
-    due_.push_back({&holding, holding.token()});
+    due_.push_back({&holding, holding.grant.token, holding.token()});
     ttl_ = holding.grant.ttl;
   }
 
@@ -59,6 +59,7 @@ class Keeper::Renewals final : public Conversation {
  private:
   struct Due {
     Holding* holding;
+    wire::TokenBytes first_token;  // Another holding may have its address by now.
     wire::TokenBytes token;
   };
 
@@ -72,7 +73,7 @@ class Keeper::Renewals final : public Conversation {
     const bool granted = reply.status == wire::Status::kOk && wire::decode(reply.body, fresh);
     const Lock lock(keeper_.mutex_);
     if (const auto entry = keeper_.renewed_.find(due_[i].holding);
-        entry != keeper_.renewed_.end()) {
+        entry != keeper_.renewed_.end() && entry->first->grant.token == due_[i].first_token) {
       Holding& holding = *entry->first;
       if (granted) fresh = holding.replace(due_[i].token, fresh, asked_at_);
       entry->second = holding.token() == due_[i].token ? kNever : renewal_time(holding);
@@ -144,27 +145,30 @@ void Keeper::run() {
 }
 
 void Keeper::renew_due() {
-  absl::flat_hash_map<Endpoint*, std::shared_ptr<Renewals>> by_node;
   const Lock lock(mutex_);
   const Time now = boot_time();
   if (now < next_renewal_) return;
   next_renewal_ = kNever;
+  std::vector<Holding*> due;
   for (auto& [holding, when] : renewed_) {
     if (now >= when) {
       when = holding->check(now).ok() ? now + retry_gap(*holding) : kNever;
-      if (when != kNever && !renewing_.contains(&holding->endpoint)) {
-        std::shared_ptr<Renewals>& renewals = by_node[&holding->endpoint];
-        if (!renewals) renewals = std::make_shared<Renewals>(*this);
-        renewals->add(*holding);
-      }
+      if (when != kNever && !renewing_.contains(&holding->endpoint)) due.push_back(holding);
     }
     next_renewal_ = std::min(next_renewal_, when);
   }
-  for (const auto& entry : by_node) {
-    renewing_.insert(entry.first);
-    executor_.start([this, entry] {
-      entry.second->run(*entry.first);
-      renewing_.erase(entry.first);
+  // By node, and in an order that owes nothing to addresses, so that a simulation replays.
+  std::ranges::sort(due, {}, [](const Holding* each) {
+    return std::pair(std::string_view(each->endpoint.address()), each->grant.token);
+  });
+  for (auto each = due.begin(); each != due.end();) {
+    Endpoint* const node = &(*each)->endpoint;
+    const auto renewals = std::make_shared<Renewals>(*this);
+    for (; each != due.end() && &(*each)->endpoint == node; ++each) renewals->add(**each);
+    renewing_.insert(node);
+    executor_.start([this, node, renewals] {
+      renewals->run(*node);
+      renewing_.erase(node);
     });
   }
 }

@@ -1,6 +1,5 @@
 #include "client/queue_claims.h"
 
-#include "base/threads.h"
 #include "client/questions.h"
 
 namespace leasehold::client {
@@ -97,10 +96,9 @@ Renewer::~Renewer() {
   {
     const Lock lock(mutex_);
     stopping_ = true;
-    changed_.notify_all();
+    if (!task_) return;
   }
-  if (!thread_.joinable()) return;
-  thread_.join();
+  executor_.stop();
   send_abandoned();
   renew_due(kNever);
 }
@@ -108,13 +106,12 @@ Renewer::~Renewer() {
 void Renewer::wake_by(Time when) {
   if (when >= next_ || stopping_) return;
   next_ = when;
-  changed_.notify_all();
-  if (!thread_.joinable()) thread_ = start_without_signals([this] { run(); });
+  task_ ? task_->unpark() : void(task_ = executor_.start([this] { run(); }));
 }
 
 void Renewer::keep(const std::shared_ptr<Claims>& claims, Time due) {
   const Lock lock(mutex_);
-  kept_[claims].due = due;
+  kept_.try_emplace(claims, Kept{++batches_}).first->second.due = due;
   wake_by(due);
 }
 
@@ -130,11 +127,12 @@ void Renewer::abandon(Endpoint& node, std::string_view queue, uint64_t claim) {
 }
 
 void Renewer::run() {
-  pthread_setname_np(pthread_self(), "leasehold-queue");
   mutex_.lock();
   while (!stopping_) {
-    if (const Time now = boot_time(); now < next_) {
-      changed_.wait_for(mutex_, std::min<Duration>(next_ - now, 1h));
+    if (const Time until = next_; boot_time() < until) {
+      mutex_.unlock();
+      rpc::Task::current()->park(until);
+      mutex_.lock();
       continue;
     }
     next_ = kNever;
@@ -149,16 +147,16 @@ void Renewer::run() {
 }
 
 void Renewer::renew_due(Time by) {
-  std::vector<std::shared_ptr<Claims>> due;
+  std::map<uint64_t, std::shared_ptr<Claims>> due;
   {
     const Lock lock(mutex_);
     for (auto& [claims, kept] : kept_) {
       if (kept.due > by) continue;
       kept.due = kNever;
-      due.push_back(claims);
+      due[kept.number] = claims;
     }
   }
-  for (const std::shared_ptr<Claims>& claims : due) {
+  for (const auto& [number, claims] : due) {
     Call call = Call::following_the_map(core_, claims->ttl());
     const bool sent = claims->send(call, true);
     if (!sent && by != kNever) core_.router.refresh(call);

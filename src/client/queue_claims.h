@@ -3,13 +3,12 @@
 // Invariant: the last word that this process sends of an item that it hands back is that it does.
 #pragma once
 
-#include <condition_variable>
 #include <map>
-#include <thread>
 
 #include "base/clock.h"
 #include "base/mutex.h"
 #include "client/router.h"
+#include "rpc/executor.h"
 #include "wire/queue_messages.h"
 
 namespace leasehold::client {
@@ -48,7 +47,7 @@ class Claims {
   bool renewing_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
-// A background thread, started by the first take that gets anything.
+// A background task, started by the first take that gets anything.
 class Renewer {
  public:
   explicit Renewer(Core& core) : core_(core) {}
@@ -63,6 +62,7 @@ class Renewer {
 
  private:
   struct Kept {
+    uint64_t number;  // They are renewed in this order.
     Time due;
     Time failing_since = kNever;
   };
@@ -80,12 +80,14 @@ class Renewer {
 
   Core& core_;
   Mutex mutex_;
-  std::condition_variable_any changed_;
+
   std::map<std::shared_ptr<Claims>, Kept> kept_ ABSL_GUARDED_BY(mutex_);
   std::vector<Abandoned> abandoned_ ABSL_GUARDED_BY(mutex_);
   Time next_ ABSL_GUARDED_BY(mutex_) = kNever;
   bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
-  std::thread thread_;
+  uint64_t batches_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::shared_ptr<rpc::Task> task_ ABSL_GUARDED_BY(mutex_);
+  rpc::Executor executor_;
 };
 
 }  // namespace leasehold::client

@@ -13,7 +13,10 @@ namespace {
 using wire::Status;
 
 // From this size on, room is reserved first, so that a refusal comes before the bytes are sent.
-constexpr uint64_t kReserveFirst = 4 * kMiB;
+#ifndef LEASEHOLD_RESERVE_FIRST  // Only the simulator sets it.
+#define LEASEHOLD_RESERVE_FIRST (4 * kMiB)
+#endif
+constexpr uint64_t kReserveFirst = LEASEHOLD_RESERVE_FIRST;
 // A slice is checksummed and then sent, while it is still in the cache.
 constexpr uint64_t kSlice = 256 * kKiB;
 

@@ -2,7 +2,8 @@
 
 #include <sys/eventfd.h>
 
-#include "base/threads.h"
+#include <thread>
+
 #include "rpc/reactor.h"
 
 namespace leasehold::rpc {
@@ -10,12 +11,9 @@ namespace {
 
 constexpr size_t kSpareFibers = 64;
 
-thread_local Task* running_task = nullptr;
-thread_local const Executor* running_executor = nullptr;
-
 }  // namespace
 
-Task* Task::current() { return running_task; }
+Task* Task::current() { return this_thread.task; }
 
 void Task::interrupt() {
   interrupted_ = true;
@@ -31,27 +29,27 @@ void Task::park(Time until) {
 }
 
 void Executor::stop() {
-  if (!thread_.joinable()) return;
+  if (!thread_) return;
   {
     const Lock lock(mutex_);
     stopping_ = true;
     eventfd_write(bell_.get(), 1);
   }
-  thread_.join();
+  thread_.reset();
 }
 
 std::shared_ptr<Task> Executor::start(std::function<void()> body) {
   auto task = std::make_shared<Task>(*this, std::move(body));
-  if (const Lock lock(mutex_); running_executor != this && !thread_.joinable()) {
+  if (const Lock lock(mutex_); this_thread.executor != this && !thread_) {
     bell_ = Fd(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-    thread_ = start_without_signals([this] { run(); });
+    thread_.emplace([this] { run(); });
   }
   wake(task);
   return task;
 }
 
 void Executor::wake(std::shared_ptr<Task> task) {
-  if (running_executor == this) return enqueue(std::move(task));
+  if (this_thread.executor == this) return enqueue(std::move(task));
   const Lock lock(mutex_);
   if (woken_.empty()) eventfd_write(bell_.get(), 1);
   woken_.push_back(std::move(task));
@@ -78,8 +76,7 @@ bool Executor::take_woken() {
 }
 
 void Executor::run() {
-  pthread_setname_np(pthread_self(), "leasehold");
-  running_executor = this;
+  this_thread.executor = this;
   const Reactor::Scope reactor;
   while (take_woken()) {
     for (size_t left = runnable_.size(); left > 0; --left) {
@@ -99,16 +96,16 @@ void Executor::resume(Task& task) {
   if (!task.body_) return;
   if (!task.fiber_ && spare_fibers_.empty()) {
     task.fiber_ = std::make_unique<Fiber>([] {
-      running_task->body_();
-      running_task->body_ = nullptr;
+      this_thread.task->body_();
+      this_thread.task->body_ = nullptr;
     });
   } else if (!task.fiber_) {
     task.fiber_ = std::move(spare_fibers_.back());
     spare_fibers_.pop_back();
   }
-  running_task = &task;
+  this_thread.task = &task;
   const bool finished = task.fiber_->resume();
-  running_task = nullptr;
+  this_thread.task = nullptr;
   if (!finished) return;
   if (spare_fibers_.size() < kSpareFibers) spare_fibers_.push_back(std::move(task.fiber_));
   task.fiber_.reset();

@@ -4,19 +4,19 @@
 // A task must hold no lock while it waits, and must block in no other way.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
 #include <memory>
-#include <thread>
+#include <optional>
 #include <vector>
 
 #include "base/clock.h"
 #include "base/mutex.h"
 #include "rpc/fiber.h"
+#include "rpc/thread.h"
 
 namespace leasehold::rpc {
-
-class Executor;
 
 // Any thread may call its methods, for as long as its executor exists.
 class Task : public std::enable_shared_from_this<Task> {
@@ -70,7 +70,7 @@ class Executor {
   std::vector<std::shared_ptr<Task>> woken_ ABSL_GUARDED_BY(mutex_);
   bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
   Fd bell_;
-  std::thread thread_;
+  std::optional<Thread> thread_;
   // The rest is for the thread.
   std::deque<std::shared_ptr<Task>> runnable_;
   std::multimap<Time, std::shared_ptr<Task>> parked_;

@@ -4,6 +4,7 @@
 
 #include <latch>
 #include <set>
+#include <thread>
 
 namespace leasehold::rpc {
 namespace {

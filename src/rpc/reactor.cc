@@ -1,7 +1,7 @@
 #include "rpc/reactor.h"
 
 #include "rpc/executor.h"
-#include "wire/spinner.h"
+#include "rpc/thread.h"
 
 namespace leasehold::rpc {
 namespace {
@@ -12,8 +12,6 @@ constexpr size_t kMostConnections = 8;
 constexpr Duration kRingBudget = 1ms;
 // The clock may be stepped meanwhile, and the kernel's timers do not count a suspend.
 constexpr Duration kLongestSleep = 2s;
-
-thread_local Reactor* current_reactor = nullptr;
 
 using Sockets = absl::InlinedVector<pollfd, 16>;
 
@@ -28,16 +26,17 @@ void Signal::raise() {
   if (!std::exchange(raised, true) && task != nullptr) task->unpark();
 }
 
-Reactor::Scope::Scope() : reactor_(current_reactor) {
-  if (reactor_ == nullptr) reactor_ = current_reactor = &own_.emplace();
+Reactor::Scope::Scope() : reactor_(this_thread.reactor) {
+  if (reactor_ == nullptr) reactor_ = this_thread.reactor = &own_.emplace();
 }
 
 Reactor::Scope::~Scope() {
-  if (own_) current_reactor = nullptr;
+  if (own_) this_thread.reactor = nullptr;
 }
 
 Reactor::~Reactor() {
-  for (std::unique_ptr<Connection>& connection : connections_) Pool::give_back(std::move(connection));
+  for (std::unique_ptr<Connection>& connection : connections_)
+    Pool::give_back(std::move(connection));
 }
 
 Connection* Reactor::find(Pool& pool, bool may_wait, Time now) {
@@ -66,7 +65,7 @@ void Reactor::flush(Time now) {
 
 // A handler may release a lease, and so add a connection.
 void Reactor::turn(Time until, const bool& awake, const Fd& bell) {
-  thread_local wire::Spinner spinner;
+  wire::Spinner& spinner = this_thread.spinner;
   const Time now = looked_at_ = boot_time();
   bool moved = false;
   bool only_rings = true;
@@ -112,7 +111,8 @@ Time Reactor::wait(Signal& signal, Time until) {
 
 void Reactor::sweep() {
   for (std::unique_ptr<Connection>& connection : connections_) {
-    if (connection->flows() == 0 && !connection->has_output()) Pool::give_back(std::move(connection));
+    if (connection->flows() == 0 && !connection->has_output())
+      Pool::give_back(std::move(connection));
   }
   connections_.erase(std::remove(connections_.begin(), connections_.end(), nullptr),
                      connections_.end());

@@ -6,6 +6,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <climits>
 
 #include "base/clock.h"
 #include "base/mutex.h"
@@ -15,6 +16,12 @@ namespace leasehold::wire {
 class Spinner {
  public:
   static constexpr Duration kBudget = 300us;
+
+  static Spinner never() {
+    Spinner spinner;
+    spinner.skips_ = INT_MAX;
+    return spinner;
+  }
 
   // Call when there was nothing to do. False means sleep.
   bool spin(Time now, Duration budget = kBudget) {
