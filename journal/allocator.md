@@ -28,7 +28,7 @@ Every option is the store at commit 5cc6990, with best fit, and differs only in 
 
 ## Results
 
-These came before [sweeps](sweeps.md), which raised use to 99.8% with 1.08 extents.
+[Sweeps](sweeps.md) later raised use to 99.8% with 1.08 extents, and were then removed.
 
 Use is payload over memory. Metadata is slots, records and index at their high-water mark, over the
 objects at the end, less the key.
@@ -65,6 +65,20 @@ takes the scraps of the last, and pieces get ever smaller. Every extent costs 8 
 in each grant, and a tree operation to take and to free. Leaving a little free lets holes merge: 1.5%
 of memory buys a fall from 10.5 extents to 1.29. The slack is not lost, since a put that cannot evict
 takes it, as the column for the first refusal shows.
+
+## Bins in place of trees
+
+Holes were in two B-trees, by end and by length, so a put and its eviction made about ten searches through cold memory. `fcd5a41` keeps them in
+bins by length, as TLSF does, with a hash table of their edges in place of boundary tags, since a simulated arena has no bytes. One run each, on a busy machine:
+
+| | Trees | Bins |
+|---|--:|--:|
+| Simulated rollouts: time a put; extents; use | 4.1 µs; 1.42; 98.5% | 3.6 µs; 1.36; 98.5% |
+| Simulated drift: the same | 9.0 µs; 4.8; 98.3% | 6.9 µs; 4.9; 98.3% |
+| `relay` by TCP on six nodes of 640 MiB: the store's share of their CPU | 15.1% | 11.9% |
+
+We expected a fit that is only within 3% of the best to split more values, and it split no more. The largest part of the store's time is now the
+cache misses of finding a key.
 
 ## Wrong guesses, and what is left
 

@@ -1,5 +1,7 @@
 # Freeing objects one at a time
 
+These lists [were removed](sweeps.md#removed), with the sweeps that they served.
+
 ## The problem
 
 An object with `reads` is freed at its last release, alone and in a shuffled order. That free walked both of the arena's trees

@@ -1,5 +1,7 @@
 # Evicting neighbours together
 
+Sweeps and pockets are no longer in the tree. [The last section](#removed) says why.
+
 ## The problem
 
 In `relay` on 24 cores, the node spent 12.5 µs of CPU on each object apart from copying it, and 5.5 µs of
@@ -177,3 +179,32 @@ A sixth alone costs nothing anywhere, but leaves the youngest victims no older, 
 Seven eighths makes them about 12% older at every rate. Its price is more values in pieces on a small node: 3.5% against 2.2% with
 plain puts on 4 GiB and a TTL of 12 s, and 17% against 13% when half have `reads`. On 8 and 16 GiB, plain puts did not change.
 `hot`'s hit ratio was 0.855 with a quarter and with a sixth, and was not measured with seven eighths.
+
+## Removed
+
+Every trial above read an object once or twice, soon after its put. So none could show what the rule of a sixth does: an object that is read
+again late in its life is swept soon after that read. On 4 GiB, [half of such rereads missed](eviction.md#the-first-policies-and-their-faults).
+
+We then asked what each mechanism gains on a cluster, with a bar of 10%. These are medians of three runs of `relay`, in turn, on a busy shared machine.
+The cluster is three nodes of 2 GiB, with two copies and clients by TCP. Its figure is the CPU for each object, of nodes and clients, in µs. The lone node has
+8 GiB, and two writers by shared memory. Each variant is `a2e35ea` with a few lines changed.
+
+| Variant | Groups of 64 | The same, with `reads=` | Independent keys | Lone node: its CPU, µs; thousand objects/s |
+|---|--:|--:|--:|---|
+| As it was, which is wrong | 87 | 99 | 124 | 7.5; 371 |
+| A neighbour must have waited 15/16 as long | 91 | | | 10.7; 176 |
+| No sweeps, but pockets and [lists](frees.md) | 99 | | | 13.2; 156 |
+| None of the three | 98 | 106 | 150 | 11.2; 189 |
+| As it was, with no [guessing or prefetching](turns.md) | 92 | | | 11.5; 259 |
+| None of the three, and no guessing or prefetching | 96 | 105 | 149 | 12.8; 178 |
+
+A second round with independent keys, four runs each, gave 117 as it was, 129 with the rule of 15/16, and 123 for `cfbc99a`, which has none of the three and takes several victims from one shard.
+Its rounds differ by about as much as its variants do.
+
+The gain was real on a lone node, but it came from the fault. A sweep that keeps the order finds few neighbours old enough, unless an object lives far longer than the time over which it is read.
+Pockets and lists gain nothing without sweeps, and prefetching gains little anywhere in a cluster. All of them went, in `cfbc99a` and `ea18fab`:
+about 1,300 lines fewer, apart from tests. A node under 1 GiB never used the first three.
+
+The price is half of a lone node's rate, and that a large value put among small ones is in more pieces, so that a view of it is more often a copy.
+On a node of 400 GB an object lives for many minutes, so correct sweeps might work well there. We could not measure that.
+[Bins for holes](allocator.md#bins-in-place-of-trees) won back some of the cost, at every node size.

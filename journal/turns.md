@@ -1,5 +1,7 @@
 # Serving a batch shard by shard
 
+This, and the guessing and prefetching below, [were removed](sweeps.md#removed): a cluster gains too little from them.
+
 ## The problem
 
 On one core, the node spent 3.5 µs on each object of `relay`, apart from copying it. On 32 it spent 12.5. A profile by
