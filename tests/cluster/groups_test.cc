@@ -20,6 +20,7 @@ class Groups : public ClusterTest {
   std::vector<Maybe<Version>> put_all(const std::vector<std::string>& keys, std::string_view value,
                                       const PutOptions& options = {}) const {
     std::vector<PutItem> items;
+    items.reserve(keys.size());
     for (const std::string& key : keys) items.push_back({key, as_bytes(value), options});
     return client_->put_many(items);
   }
