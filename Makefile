@@ -112,7 +112,7 @@ lint-python: test-setup
 	.venv/bin/mypy
 
 lint-shell: test-packages
-	shellcheck .ci/run scripts/build-sanitized scripts/install-packages \
+	shellcheck .ci/run scripts/build-sanitized scripts/install-packages deploy/slurm.sh \
 	  $(shell find $(folders) -name '*.sh')
 
 lint-cpp: test-setup

@@ -4,10 +4,10 @@ SHELL ["/bin/bash", "-o", "pipefail", "-c"]
 WORKDIR /source
 COPY packages.txt .
 COPY scripts/install-packages scripts/
-RUN scripts/install-packages packages.txt
+RUN echo make > /tmp/more.txt && scripts/install-packages packages.txt /tmp/more.txt
 COPY . .
 ARG JOBS=8
-RUN scripts/install-packages <(echo make) && make cli JOBS="$JOBS" && strip build/leasehold
+RUN make cli JOBS="$JOBS" && strip build/leasehold
 # The packages that own the libraries which it links.
 RUN ldd build/leasehold | awk '/=>/ {n = split($3, part, "/"); print "*/" part[n]}' | \
     xargs dpkg --search | cut -d: -f1 | sort -u > /packages.txt

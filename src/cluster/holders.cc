@@ -35,7 +35,8 @@ Holders::Account Holders::open(const std::string& name) {
 
 lease::Holder Holders::charge(uint16_t account, uint64_t size) {
   const uint8_t period = period_.load(kRelaxed);
-  sums(account).grants.fetch_add(1, kRelaxed);
+  std::atomic<uint64_t>& grants = sums(account).grants;
+  grants.store(grants.load(kRelaxed) + 1, kRelaxed);  // Only the shared account has two writers.
   sums(account).bytes[period % kPeriods].fetch_add(static_cast<int64_t>(size), kRelaxed);
   return {account, period};
 }

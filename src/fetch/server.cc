@@ -7,6 +7,13 @@
 
 namespace leasehold::fetch {
 
+// The kernel copies the parts of one call in order, but only some CPUs then read them so.
+#ifdef __x86_64__
+constexpr bool kReadsStayInOrder = true;
+#else
+constexpr bool kReadsStayInOrder = false;
+#endif
+
 class Server::Connection final : public wire::Connection {
  public:
   Connection(Server& server, Fd socket)
@@ -33,8 +40,7 @@ class Server::Connection final : public wire::Connection {
     return bytes.size() - rest.size();
   }
 
-  // The kernel copies the ranges in order when they are sent, so a stamp that is listed after an
-  // object's bytes is read after them. A late fetch gives that up.
+  // A stamp that is listed after an object's bytes is read after them. A late fetch gives that up.
   void answer(uint32_t id, const wire::Fetch& fetch, bool late) {
     const segment::Geometry& geometry = server_.segment_->geometry();
     uint64_t total = 0;
@@ -47,8 +53,12 @@ class Server::Connection final : public wire::Connection {
       total += range.length;
     }
     wire::append_frame(out_.text(), {.id = id}, wire::Empty{});
-    for (const Extent& range : fetch.extents)
-      out_.borrow({server_.segment_->base() + range.offset, range.length}, late);
+    for (const Extent& range : fetch.extents) {
+      const Bytes bytes{server_.segment_->base() + range.offset, range.length};
+      const bool fenced =
+          !kReadsStayInOrder && !late && range.length > 0 && geometry.is_stamp(range.offset);
+      fenced ? out_.borrow_fenced(bytes) : out_.borrow(bytes, late);
+    }
     server_.fetched_bytes_.fetch_add(total, std::memory_order_relaxed);
   }
 

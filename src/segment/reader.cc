@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
+#include "base/fence.h"
 
 namespace leasehold::segment {
 namespace {
@@ -76,10 +77,7 @@ bool Reader::alive(uint64_t incarnation) const {
 }
 
 uint32_t Reader::stamp(uint64_t offset) const {
-  // ThreadSanitizer rejects fences, and cannot see this mapping's writer.
-#ifndef __SANITIZE_THREAD__
-  std::atomic_thread_fence(std::memory_order_acquire);
-#endif
+  read_fence();
   return reinterpret_cast<const std::atomic<uint32_t>*>(base() + offset)
       ->load(std::memory_order_acquire);
 }

@@ -7,6 +7,7 @@
 #include <array>
 #include <cerrno>
 
+#include "base/fence.h"
 #include "base/units.h"
 
 namespace leasehold::wire {
@@ -90,12 +91,28 @@ void OutQueue::borrow(Bytes bytes, bool lasting) {
   borrowed_bytes_ += bytes.size();
 }
 
+void OutQueue::borrow_fenced(Bytes bytes) {
+  borrowed_.push_back({.after = owned_.size(), .bytes = bytes, .fenced = true});
+  borrowed_bytes_ += bytes.size();
+}
+
 std::optional<size_t> OutQueue::flush(Channel& channel, bool corked) {
   if (empty()) {
     if (!corked) channel.uncork();
     channel.ring_doorbell();
     return 0;
   }
+  size_t total = 0;
+  for (bool at_fence = true; at_fence && total < kMaxFlush;) {
+    const std::optional<size_t> sent = send_to_fence(channel, corked, at_fence);
+    if (!sent) return sent;
+    total += *sent;
+  }
+  return total;
+}
+
+std::optional<size_t> OutQueue::send_to_fence(Channel& channel, bool corked, bool& at_fence) {
+  at_fence = false;
   std::array<iovec, kMaxParts> parts;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   size_t count = 0;
   size_t total = 0;
@@ -112,15 +129,21 @@ std::optional<size_t> OutQueue::flush(Channel& channel, bool corked) {
   size_t owned_at = owned_sent_;
   for (size_t i = borrowed_sent_; i < borrowed_.size() && count < parts.size() && total < kMaxFlush;
        ++i) {
+    if (borrowed_[i].fenced) {
+      at_fence = i > borrowed_sent_;
+      if (at_fence) break;
+      read_fence();
+    }
     add(owned_.data() + owned_at, borrowed_[i].after - owned_at);
     add(borrowed_[i].bytes.data(), borrowed_[i].bytes.size(), borrowed_[i].lasting);
     owned_at = borrowed_[i].after;
   }
-  add(owned_.data() + owned_at, owned_.size() - owned_at);
+  if (!at_fence) add(owned_.data() + owned_at, owned_.size() - owned_at);
   const std::optional<size_t> sent =
       channel.send(std::span(parts).first(count),
                    std::span(lasting).first(lasting_bytes >= kWorthReferring ? count : 0), corked);
   if (sent) advance(*sent);
+  at_fence &= sent == total;
   return sent;
 }
 

@@ -56,6 +56,8 @@ class OutQueue {
   std::string& text() { return owned_; }  // Append to this.
   // `lasting` bytes stay as they are until the other end has answered, so they need not be copied.
   void borrow(Bytes bytes, bool lasting = false);
+  // These are read only after all that is before them, on any CPU. It costs a system call.
+  void borrow_fenced(Bytes bytes);
 
   uint64_t size() const { return owned_.size() - owned_sent_ + borrowed_bytes_; }
   uint64_t held() const {
@@ -72,8 +74,10 @@ class OutQueue {
     size_t after = 0;  // How much of owned_ goes before it.
     Bytes bytes;
     bool lasting = false;
+    bool fenced = false;
   };
 
+  std::optional<size_t> send_to_fence(Channel& channel, bool corked, bool& at_fence);
   void advance(size_t size);
 
   std::string owned_;

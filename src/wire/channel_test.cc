@@ -69,6 +69,26 @@ class TcpChannel : public testing::Test {
 
 // The receiver lags, so the socket takes part of a send, and holds references for a long time while
 // the queue reuses its own memory.
+// This kind of socket keeps the bounds of each call.
+TEST(OutQueue, SendsAFencedPartInALaterCallThanAllBeforeIt) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK, 0, ends.data()), 0);
+  Channel sender{Fd(ends[0])};
+  const Fd receiver(ends[1]);
+  OutQueue out;
+  for (int fetch = 0; fetch < 2; ++fetch) {
+    out.text() += "header ";
+    out.borrow(as_bytes("value "));
+    out.borrow_fenced(as_bytes("stamp "));
+  }
+  out.flush(sender);
+  for (const std::string_view call : {"header value ", "stamp header value ", "stamp "}) {
+    std::string bytes(100, '\0');
+    bytes.resize(std::max<ssize_t>(read(receiver.get(), bytes.data(), bytes.size()), 0));
+    EXPECT_EQ(bytes, call);
+  }
+}
+
 TEST_F(TcpChannel, CopiedAndReferencedPartsArriveWholeAndInOrder) {
   std::mt19937_64 random(1);
   const auto noise = [&](size_t most) {
@@ -82,7 +102,8 @@ TEST_F(TcpChannel, CopiedAndReferencedPartsArriveWholeAndInOrder) {
     const std::string text = noise(4 * kKiB);
     const std::string& value = values.emplace_back(noise(i % 3 == 0 ? 300 * kKiB : 4 * kKiB));
     out_.text().append(text);
-    out_.borrow(as_bytes(value), i % 7 != 0);
+    i % 5 == 0 && !value.empty() ? out_.borrow_fenced(as_bytes(value))
+                                 : out_.borrow(as_bytes(value), i % 7 != 0);
     expected += text + value;
     ASSERT_TRUE(i % 4 != 0 || out_.flush(sender_));
     if (i % 16 == 0) receive_some();

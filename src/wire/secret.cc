@@ -1,9 +1,10 @@
 #include "wire/secret.h"
 
 #include <absl/strings/ascii.h>
-#include <fcntl.h>
 #include <sodium.h>
 #include <sys/socket.h>
+
+#include <fstream>
 
 #include "base/error.h"
 #include "base/random.h"
@@ -31,9 +32,9 @@ Proof hmac(std::string_view secret, const Fields&... fields) {
 
 Result<std::string> read_secret_file(const std::string& path) {
   std::string secret(4 * kKiB + 1, '\0');
-  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  const ssize_t size = file ? read(file.get(), secret.data(), secret.size()) : -1;
-  if (size < 0)
+  std::ifstream file(path);
+  const std::streamsize size = file.read(secret.data(), std::ssize(secret)).gcount();
+  if (!file.is_open() || file.bad())
     return fail(Errc::kInvalidArgument, "cannot read the secret file {}: {}", path, errno_text());
   if (size == std::ssize(secret))
     return fail(Errc::kInvalidArgument, "the secret file {} is over 4 KiB", path);

@@ -3,6 +3,7 @@
 import re
 import resource
 import signal
+import subprocess
 
 import pytest
 
@@ -121,6 +122,14 @@ def test_a_mistake_in_the_file_is_named(tmp_path, text, expected):
 )
 def test_a_bad_flag_is_named(flag, expected):
     assert expected in complaint("serve", LISTEN, "--memory=16MiB", flag).lower()
+
+
+def test_a_secret_that_comes_through_a_pipe_in_parts_is_read_whole(serve, tmp_path):
+    (tmp_path / "whole").write_text("a" * 16 + "b" * 16)
+    node = serve("--secret-file", tmp_path / "whole")
+    writer = ["sh", "-c", f"printf {'a' * 16}; sleep 0.3; printf {'b' * 16}"]
+    with subprocess.Popen(writer, stdout=subprocess.PIPE) as pipe:
+        node("put", "key", "--value", "x", "--secret-file=/dev/stdin", stdin=pipe.stdout)
 
 
 def test_memory_and_a_named_file_are_required():
