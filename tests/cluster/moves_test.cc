@@ -10,8 +10,15 @@ namespace {
 using Moves = ClusterTest;
 
 TEST_F(Moves, APutIfAbsentThatASilentHeadMayHaveSeenStillFindsItsKey) {
-  start(3);
+  start(3, {"--repair-rate", "4KiB"});
   const std::vector<std::string> keys{key_on({0, 1}), key_on({0, 1})};
+  // The first key's partition will take a minute to be whole again.
+  for (uint64_t i = 0, stored = 0; stored < 60; ++i) {
+    const std::string other = numbered("beside", i);
+    if (partition_of(hash_key(other)) != partition_of(hash_key(keys[0]))) continue;
+    put(other, "value", {{.keep = true}});
+    ++stored;
+  }
   put(keys[0], "first", {{.keep = true}});
   put(keys[1], "first");
   const Client client = connect({.timeout = kPatience});

@@ -46,7 +46,7 @@ class Reads : public ClusterTest {
     return key;
   }
 
-  void expect_no_leak_through_restarts();
+  void expect_no_leak_through_restarts(void (NodeProcess::*end)());
 };
 
 size_t hits_of_one_read(const Client& client, Keys keys, uint32_t way) {
@@ -114,7 +114,7 @@ TEST_F(Reads, AKeyThatIsPutAndRemovedWithoutPauseIsAnsweredDuringItsRepair) {
   EXPECT_FALSE(whole());
 }
 
-void Reads::expect_no_leak_through_restarts() {
+void Reads::expect_no_leak_through_restarts(void (NodeProcess::*end)()) {
   start(3, {"--memory", "64MiB", "--lease-ttl", "1s", "--max-clock-skew", "200ms", "--max-objects",
             "2000000"});
   constexpr uint64_t kBatch = 256;
@@ -152,7 +152,7 @@ void Reads::expect_no_leak_through_restarts() {
   const ClientOptions never_releasing{.release = false};
   beside(2, never_releasing, relay, [&] {
     for (const auto& node : nodes_) {
-      node->stop();
+      (*node.*end)();
       node->restart();
       ASSERT_TRUE(eventually([&] { return whole(); }));
     }
@@ -165,11 +165,16 @@ void Reads::expect_no_leak_through_restarts() {
 
 TEST_F(Reads, LeasesThatAreNeverReleasedLeaveNothingKeptThroughRestarts) {
   durable_ = true;
-  expect_no_leak_through_restarts();
+  expect_no_leak_through_restarts(&NodeProcess::stop);
 }
 
 TEST_F(Reads, LeasesThatAreNeverReleasedLeaveNothingKeptThroughRestartsWithoutSegments) {
-  expect_no_leak_through_restarts();
+  expect_no_leak_through_restarts(&NodeProcess::stop);
+}
+
+TEST_F(Reads, LeasesThatAreNeverReleasedLeaveNothingKeptThroughCrashes) {
+  durable_ = true;
+  expect_no_leak_through_restarts(&NodeProcess::kill);
 }
 
 }  // namespace
