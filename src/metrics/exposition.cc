@@ -73,7 +73,8 @@ constexpr Figure kCounters[] = {
     {"consumed", "Objects freed by the last of their reads."},
     {"ttl_expired", "Objects removed by their ttl."},
     {"fetched_bytes", "Bytes read over TCP."},
-    {"protocol_errors", "Connections closed for a malformed message."},
+    {"requests_shed", "Requests that were not served, since they could not meet their deadline."},
+{"protocol_errors", "Connections closed for a malformed message."},
     {"repair_objects", "Objects copied by repair."},
     {"repair_bytes", "Bytes copied by repair."},
 };

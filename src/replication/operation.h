@@ -29,7 +29,8 @@ struct Operation {
   uint64_t size = 0;
   Retention retention;
   bool if_absent = false;
-  Version version = 0;
+  uint64_t deadline = 0;
+ Version version = 0;
   uint64_t link = 0;
   uint64_t sent_at = 0;
   bool resent = false;

@@ -53,6 +53,11 @@ void Lane::note_ticks(uint64_t heard, Time now) {
   ticks_at_ = now;
 }
 
+uint64_t Lane::deadline_in_ticks(Time deadline, Duration tick) const {
+  const Duration span = std::max(deadline, boot_time()) - ticks_at_;
+  return ticks_ + (span + span / kRateTolerance + kTicksLag) / tick;
+}
+
 uint64_t Lane::ticks(Time now, Duration tick) const {
   const Duration since = std::max<Duration>(now - ticks_at_ - kTicksLag, 0s);
   return ticks_ + (since - since / kRateTolerance) / tick;

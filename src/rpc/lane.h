@@ -27,6 +27,8 @@ struct Lane {
   void note_ticks(uint64_t heard, Time now);
   // The node's sequence clock as of a moment ago, judged from when it was last heard.
   uint64_t ticks(Time now, Duration tick) const;
+  // What that clock will have passed once a caller with that deadline has surely given up.
+  uint64_t deadline_in_ticks(Time deadline, Duration tick) const;
 
   Connection& connection;
   Endpoint* endpoint;

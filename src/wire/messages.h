@@ -26,6 +26,8 @@ inline constexpr Duration kMaxDuration = std::chrono::hours(24 * 365 * 50);
 inline constexpr int kClusterTickShift = 14;
 inline constexpr int kLoneTickShift = 6;
 
+inline Duration tick_of(const PartitionMap& map) { return Duration(1 << (map.cluster == 0 ? kLoneTickShift : kClusterTickShift)); }
+
 enum class Type : uint8_t {
   kReply = 0,
   kChallenge = 1,
@@ -47,8 +49,7 @@ enum class Type : uint8_t {
   kRemove = 17,
   kConcede = 18,
   kLateFetch = 19,
-  kEnlist = 20,
-  kWrite = 21,
+  
   kFindVacant = 22,  // See vacancy.h.
   // Only between nodes. See peer_messages.h.
   kCompare = 23,
@@ -189,9 +190,9 @@ struct Lookup {
   std::string_view key;
   uint32_t inline_limit = 0;    // A value up to this size may come inside the grant.
   bool release_inline = false;  // If it does, the node may release the lease itself.
-  Version mirror = 0;           // If set, asks for this host's mirror of that version.
+  uint64_t deadline = 0;  // In the node's ticks, or 0. After it, the node says kBusy at once.
   Search search;
-  LH_FIELDS(m.key, m.inline_limit, m.release_inline, m.mirror, m.search)
+  LH_FIELDS(m.key, m.inline_limit, m.release_inline, m.deadline, m.search)
 };
 
 struct Grant {
@@ -246,23 +247,7 @@ struct Watch {
   static constexpr Type kType = Type::kWatch;
   std::string_view key;
   Duration wait{0};
-  Version mirror = 0;
-  LH_FIELDS(m.key, m.wait, m.mirror)
-};
-
-// Says that `node` is about to get a mirror of that version.
-struct Enlist {
-  static constexpr Type kType = Type::kEnlist;
-  std::string_view key;
-  Version version = 0;
-  NodeId node = 0;
-  LH_FIELDS(m.key, m.version, m.node)
-};
-
-struct Feeder {
-  NodeId node = 0;    // Whose mirror to copy, or 0 for the object itself.
-  uint8_t depth = 0;  // How many mirrors lie between the object and the node that asked.
-  LH_FIELDS(m.node, m.depth)
+  LH_FIELDS(m.key, m.wait)
 };
 
 struct List {  // The reply is a Survey.
@@ -311,8 +296,9 @@ struct Put {
   uint64_t size = 0;
   Retention retention;
   bool if_absent = false;
-  LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.size, m.retention.keep,
-            m.retention.reads, m.retention.ttl, m.if_absent)
+ uint64_t deadline = 0;  // As in a Lookup.
+ LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.size, m.retention.keep,
+            m.retention.reads, m.retention.ttl, m.if_absent, m.deadline)
 };
 
 struct Remove {  // Its fields are a Put's.
@@ -322,30 +308,8 @@ struct Remove {  // Its fields are a Put's.
   Version floor = 0;
   Version first_floor = 0;
   std::string_view key;
-  LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key)
-};
-
-// Who sends an operation, and so what its receiver does with it.
-enum class Origin : uint8_t {
-  kClient,   // To the head, which gives it a version. No message names this one.
-  kChain,    // From the copy before, to be passed on.
-  kFill,     // From the copy before, to a joining copy, which does not pass it on.
-  kRestore,  // From a dormant layer's holder or an old copy, to the head.
-  kMirror,
-};
-
-enum class WriteKind : uint8_t { kPut, kRemove };
-
-// Stores this host's mirror of version `target`, or gives up the claim to fetch it.
-struct Write {
-  static constexpr Type kType = Type::kWrite;
-  WriteKind kind = WriteKind::kPut;
-  Origin origin = Origin::kMirror;
-  uint64_t id = 0;
-  std::string_view key;
-  uint64_t size = 0;
-  Version target = 0;
-  LH_FIELDS(m.kind, m.origin, m.id, m.key, m.size, m.target)
+  uint64_t deadline = 0;
+ LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.deadline)
 };
 
 struct Reserve {

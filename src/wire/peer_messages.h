@@ -5,6 +5,14 @@
 
 namespace leasehold::wire {
 
+// Who sends an operation, and so what its receiver does with it.
+enum class Origin : uint8_t {
+  kClient,   // To the head, which gives it a version. No message names this one.
+  kChain,    // From the copy before, to be passed on.
+  kFill,     // From the copy before, to a joining copy, which does not pass it on.
+  kRestore,  // From a dormant layer's holder or an old copy, to the head.
+};
+
 // How often a `reads` object has been read, on all its copies together.
 struct Tally {
   int32_t granted = 0;  // Leases, less those that were released without a whole read.
