@@ -117,6 +117,7 @@ Result<> Controller::digest(Time sent, Outcome outcome) {
                 context_.keys.head());
   }
   LH_TRY(follow(head, outcome.reads[kLog]));
+  if (head.epoch > context_.map->epoch) return {};  // The map is being held back.
   if (peers_ == PeerCheck::kDue) check_peers(head.format);
   if (head.epoch < context_.map->epoch) {
     put_map_back(reading.head);
@@ -150,7 +151,7 @@ Result<> Controller::follow(const Head& head, const std::vector<Entry>& log) {
     return fail(Errc::kInvalidArgument, "this node has --copies {}, but its cluster has {}",
                 context_.copies, map->copies);
   }
-  adopt(*std::move(map));
+  freshness_.offer(*std::move(map));
   return {};
 }
 
@@ -185,6 +186,9 @@ void Controller::adopt(PartitionMap map) {
         presence_.adopted = std::max(presence_.adopted, member.changed);
     }
     return;
+  }
+  for (const Member& member : adopted.members) {
+    if (is_candidate(member)) presence_.adopted = std::max(presence_.adopted, member.changed);
   }
   const auto index = static_cast<MemberIndex>(self - adopted.members.data());
   for (PartitionId id = 0; id < kPartitions; ++id) {

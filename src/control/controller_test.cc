@@ -3,6 +3,7 @@
 
 #include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/probe.h"
 #include "control/fake/sim_cluster.h"
@@ -226,6 +227,63 @@ TEST_F(ControllerTest, VouchingStopsWhenOneMemberIsSilent) {
   sim.run_for(kFenceWait);
   for (size_t node = 0; node < 3; ++node) EXPECT_FALSE(sim.serving(node));
   EXPECT_TRUE(heals());
+}
+
+TEST_F(ControllerTest, WithoutEtcdTheRestGoOnWhenOneOfSixDiesOrFallsSilent) {
+  for (const size_t nth : {0, 1}) {
+    for (const bool dies : {false, true}) {
+      SimCluster& sim = form(6);
+      const size_t victim = follower(nth);
+      const auto rest_serve = [&] {
+        return std::ranges::all_of(std::views::iota(size_t{0}, nodes_), [&](size_t node) {
+          return node == victim || sim.serving(node);
+        });
+      };
+      sim.set_etcd_down(true);
+      sim.run_for(2s);
+      dies ? sim.kill(victim) : sim.pause(victim, 1min);
+      sim.run_for(dies ? 0s : 1200ms);
+      EXPECT_FALSE(sim.run_until(std::not_fn(rest_serve), 10s)) << nth << dies;
+      sim.heal();
+      EXPECT_LT(time_to_writes(), 4s);
+      ASSERT_EQ(sim.violation(), "");
+    }
+  }
+}
+
+// It has etcd to itself, and marks all the others down. Then a node joins it: one of them that has
+// restarted or has reached etcd again, or a new one.
+TEST_F(ControllerTest, AMemberThatIsLeftOutTakesNoWritesWhileTheRestServe) {
+  for (int helper = 0; helper < 3; ++helper) {
+    SimCluster& sim = form(6);
+    const size_t loner = follower(0);
+    const size_t spare = follower(1);
+    const size_t other = follower(2);
+    sim.wipe(spare);
+    sim.run_for(2s);
+    sim.order(loner, "forget", spare);
+    sim.run_for(20s);
+    for (size_t node = 0; node < nodes_; ++node) {
+      if (node == loner || node == spare) continue;
+      sim.cut_from_etcd(node, true);
+      for (const size_t apart : {loner, spare}) {
+        sim.cut(node, apart);
+        sim.cut(apart, node);
+      }
+    }
+    sim.run_for(8s);
+    ASSERT_TRUE(sim.serving(other));
+    ASSERT_FALSE(sim.listed_up(other));
+    if (helper == 1) sim.kill(other);
+    if (helper < 2) {
+      sim.uncut(other, loner);
+      sim.cut_from_etcd(other, false);
+    }
+    sim.start(helper < 2 ? other : spare);
+    sim.run_for(8s);
+    EXPECT_EQ(sim.writable(), helper < 2);
+    ASSERT_EQ(sim.violation(), "") << helper;
+  }
 }
 
 TEST_F(ControllerTest, AnEditorThatMissedTheOutcomeOfItsEditDoesNotVouch) {

@@ -73,8 +73,11 @@ void Editor::act(const Reading& reading, LeaseId lease, Duration registered_for)
   if (!reading.complete) return look_again_();
   const PartitionMap& map = *context_.map;
   const bool wrote_it = map.author == context_.self.id && context_.listed() != nullptr;
-  const Situation situation{decode_all<Presence>(reading.nodes), decode_all<Order>(reading.orders),
-                            registered_for, !wrote_it || context_.waived == map.epoch,
+  const Situation situation{decode_all<Presence>(reading.nodes),
+                            decode_all<Order>(reading.orders),
+                            registered_for,
+                            !wrote_it || context_.waived == map.epoch,
+                            standing_of(context_.self) == Standing::kOutsider,
                             context_.wall_clock()};
   if (may_edit(situation)) edit(reading, situation);
 }

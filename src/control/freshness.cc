@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/probe.h"
 #include "control/pings.h"
+#include "control/planner.h"
 
 namespace leasehold::control {
 namespace {
@@ -19,10 +20,36 @@ std::string view_text(const PartitionMap& map, const Member& member) {
   return fmt::format("{:x}/{}/{:x}", map.cluster, map.epoch, member.incarnation);
 }
 
+bool may_leave_one_out(const PartitionMap& map) {
+  return is_large_enough_to_leave_one_out(map) &&
+         std::all_of(map.members.begin(), map.members.end(), std::mem_fn(&Member::up));
+}
+
 }  // namespace
+
+// An earlier process here may have made a promise just before this one started.
+void Freshness::offer(PartitionMap map) {
+  const Member& self = context_.self;
+  const auto is_predecessor = [&](const Member& member) {
+    return (member.id == self.id || member.address == self.address) &&
+           member.incarnation != self.incarnation;
+  };
+  if (is_large_enough_to_leave_one_out(map) &&
+      std::any_of(map.members.begin(), map.members.end(), is_predecessor))
+    promised_until_ = std::max(promised_until_, started_ + kFenceWait);
+  if (held_back_ && held_back_->epoch > map.epoch) map = *std::move(held_back_);
+  held_back_.reset();
+  if (context_.now() < promised_until_) {
+    held_back_ = std::move(map);
+    return;
+  }
+  left_out_.reset();
+  adopt_(std::move(map));
+}
 
 void Freshness::read_from_etcd(Time sent, bool outsider_seated) {
   read_ = sent;
+  left_out_.reset();
   if (!outsider_seated) grace_end_ = sent + kVouchGrace;
 }
 
@@ -33,27 +60,48 @@ Time Freshness::serve_until() const {
 
 void Freshness::tick() {
   const Time now = context_.now();
+  if (held_back_ && now >= promised_until_) offer(*std::exchange(held_back_, std::nullopt));
+  if (held_back_) return;
   const bool late = read_ && now - *confirmed() >= kVouchAfter;
   if (late) catch_up();
   const Member* self = context_.listed();
   if (self == nullptr) return;
   if (self->shunned && reconnected_ != self->changed && asking_.start(now)) {
-    return ask_everyone([this, epoch = self->changed](Tally tally) {
+    return ask_everyone([this, epoch = self->changed](const Tally& tally) {
       asking_.finish(context_.now() + kReconnectPeriod);
-      if (tally.all_answered) reconnected_ = epoch;
+      if (tally.silent.empty()) reconnected_ = epoch;
     });
   }
   if (!(late || context_.handover_is_stuck()) || !self->up) return;
-  const Member* speaker = spokesman(*context_.map);
+  const Member* speaker = gatherer();
   if (speaker == nullptr || !asking_.start(now)) return;
-  if (speaker != self) return ask_spokesman(*speaker);
+  speaker == self ? gather_word() : ask_gatherer(*speaker);
+}
+
+// If the spokesman is the one left out, the first of the others stands in for it.
+const Member* Freshness::gatherer() const {
+  const Member* speaker = spokesman(*context_.map);
+  if (speaker == nullptr || speaker->id != left_out_) return speaker;
+  const std::vector<Member>& members = context_.map->members;
+  return &members[speaker == members.data() ? 1 : 0];
+}
+
+void Freshness::gather_word() {
+  const Time sent = context_.now();
   waive_handovers();
-  ask_everyone([this, now](Tally tally) {
-    asking_.finish(now + kRetryPeriod);
-    if (!tally.all_vouched) return;
+  if (left_out_) promised_until_ = sent + kFenceWait;
+  ask_everyone([this, sent, all = !left_out_, map = context_.map](const Tally& tally) {
+    asking_.finish(tally.all_vouched ? sent + kRetryPeriod : sent + kTick);
+    if (!tally.all_vouched) {
+      const bool one_is_silent = all && tally.silent.size() == 1 && map == context_.map;
+      left_out_ =
+          one_is_silent && may_leave_one_out(*map) ? std::optional(tally.silent[0]) : std::nullopt;
+      return;
+    }
     LH_PROBE("control.vouched_by_all");
-    vouched_ = std::max(vouched_, std::optional(now));
-    if (tally.none_edited) unedited_ = now;
+    if (!all) LH_PROBE("control.vouched_by_all_but_one");
+    vouched_ = std::max(vouched_, std::optional(sent));
+    if (all && tally.none_edited) unedited_ = sent;
   });
 }
 
@@ -82,7 +130,7 @@ void Freshness::catch_up() {
     if (!map.ok() || map->cluster != context_.map->cluster || map->epoch <= context_.map->epoch)
       return;
     LH_PROBE("control.map_from_a_peer");
-    adopt_(*std::move(map));
+    offer(*std::move(map));
   };
   context_.peers.call(context_.map->members[*peer].address, R"({"op": "map"})", std::move(done));
 }
@@ -95,7 +143,8 @@ std::string Freshness::request_for(const Member& peer) const {
   return json{{"op", "vouch"},
               {"view", view_text(*context_.map, peer)},
               {"from", context_.self.id},
-              {"epoch", context_.map->epoch}}
+              {"epoch", context_.map->epoch},
+              {"promise", left_out_ && gatherer() == context_.listed()}}
       .dump();
 }
 
@@ -116,12 +165,12 @@ void Freshness::ask_everyone(std::function<void(Tally)> done) {
     round->tally = {.all_vouched = !doubt->opens_the_seat, .none_edited = false};
   }
   for (const Member& peer : peers) {
-    if (!peer.up || peer.id == context_.self.id) continue;
+    if (!peer.up || peer.id == context_.self.id || peer.id == left_out_) continue;
     ++round->waiting;
     context_.peers.call(peer.address, request_for(peer),
                         [this, round, id = peer.id](const Result<std::string>& reply) {
                           note_epoch(id, reply_field(reply, "epoch"));
-                          round->tally.all_answered &= reply.ok();
+                          if (!reply.ok()) round->tally.silent.push_back(id);
                           round->tally.all_vouched &= reply_field(reply, "vouched") == true;
                           round->tally.none_edited &= reply_field(reply, "edited") == false;
                           round->count_one();
@@ -130,11 +179,16 @@ void Freshness::ask_everyone(std::function<void(Tally)> done) {
   round->count_one();
 }
 
-void Freshness::ask_spokesman(const Member& peer) {
+void Freshness::ask_gatherer(const Member& peer) {
   auto done = [this, sent = context_.now(), id = peer.id,
                epoch = context_.map->epoch](const Result<std::string>& reply) {
     asking_.finish(sent + kRetryPeriod);
     note_epoch(id, reply_field(reply, "epoch"));
+    const PartitionMap& map = *context_.map;
+    if (!reply.ok()) {
+      const bool turns_to_stand_in = id == map.author && may_leave_one_out(map);
+      left_out_ = turns_to_stand_in ? std::optional(id) : std::nullopt;
+    }
     if (reply_field(reply, "waived") == true) context_.waived = std::max(context_.waived, epoch);
     const json age = reply_field(reply, "age_ns");
     if (!age.is_number_unsigned() || age > kFreshness.count()) return;
@@ -153,7 +207,10 @@ Result<std::string> Freshness::answer(const json& request) {
   // The spokesman would not know to ask those whom this node's edit admits.
   const Attempt* doubt = context_.doubt();
   const bool harmless = doubt == nullptr || (doubt->admitted.empty() && !doubt->opens_the_seat);
-  json reply{{"vouched", same_view && harmless},
+  const bool vouched = same_view && harmless && !held_back_;
+  if (vouched && request.value("promise", json()) == true)
+    promised_until_ = context_.now() + kFenceWait;
+  json reply{{"vouched", vouched},
              {"edited", doubt != nullptr},
              {"waived", same_view && waive_handovers()},
              {"epoch", context_.map->epoch}};

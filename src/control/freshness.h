@@ -7,6 +7,11 @@
 // map's spokesman gathers that word and the others ask the spokesman, so a round costs two calls a
 // node. Whoever finds a peer with a newer map takes it, so that they come to vouch for the same
 // one.
+//
+// One member may be left out if no other is down, and all the rest promise to adopt no newer map
+// for a while. That member may have edited the map. But it is then the only node to have adopted
+// the edit, and no write is acknowledged by one node. The planner sees to it that it admits no new
+// node to help it.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
@@ -18,10 +23,11 @@ namespace leasehold::control {
 
 class Freshness {
  public:
-  // `adopt` is given a newer map that a peer had.
   Freshness(Context& context, std::function<void(PartitionMap)> adopt)
-      : context_(context), adopt_(std::move(adopt)) {}
+      : context_(context), adopt_(std::move(adopt)), started_(context.now()) {}
 
+  // Passes a newer map to `adopt`, at once or when this node's promises have run out.
+  void offer(PartitionMap map);
   // A read sent at `sent` showed the adopted map, and perhaps an outsider in the editor's seat.
   void read_from_etcd(Time sent, bool outsider_seated);
   // Asks peers if etcd is late. A shunned node asks them too, to see whether it can reach them.
@@ -38,15 +44,17 @@ class Freshness {
 
  private:
   struct Tally {
-    bool all_answered = true;
     bool all_vouched = true;
     bool none_edited = true;
+    std::vector<NodeId> silent;
   };
 
   std::optional<Time> confirmed() const { return std::max(read_, vouched_); }
   std::string request_for(const Member& peer) const;
   void ask_everyone(std::function<void(Tally)> done);
-  void ask_spokesman(const Member& peer);
+  void gather_word();
+  const Member* gatherer() const;
+  void ask_gatherer(const Member& peer);
   void note_epoch(NodeId peer, const nlohmann::json& epoch);
   void catch_up();
   bool waive_handovers();
@@ -55,6 +63,10 @@ class Freshness {
   std::function<void(PartitionMap)> adopt_;
   Pacer asking_;
   Pacer fetching_;
+  std::optional<NodeId> left_out_;  // Of the next round, since it did not answer.
+  Time started_;
+  Time promised_until_{0};
+  std::optional<PartitionMap> held_back_;
   std::optional<NodeId> ahead_;  // A peer that has a newer map.
   std::optional<Time> read_;
   std::optional<Time> vouched_;

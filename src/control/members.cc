@@ -138,10 +138,38 @@ Member newcomer(const Member& self) {
   return {self.id, self.incarnation, self.boots, self.address, self.host, self.memory};
 }
 
+// It may have come in the place of one that is down, and has room for that one's copies.
+void stop_awaiting(PartitionMap& map) {
+  for (Member& member : map.members) {
+    if (!member.up) member.rejoin_wait = 0s;
+  }
+}
+
+// All the members but one may be serving by an older map, on each other's word. Two that have seen
+// the candidate listed rule that out.
+bool may_admit_candidate(const Draft& draft, const Member& candidate) {
+  const std::vector<Member>& members = draft.map.members;
+  const auto witnesses = std::count_if(members.begin(), members.end(), [&](const Member& member) {
+    return member.up && draft.has_adopted(member, candidate.changed);
+  });
+  return witnesses >= 2 || !is_large_enough_to_leave_one_out(draft.map) ||
+         draft.time_in_state(candidate) >= kOutsiderWait;
+}
+
+bool has_predecessor(const Draft& draft, const Member& node) {
+  return std::any_of(draft.old.members.begin(), draft.old.members.end(), [&](const Member& member) {
+    return member.address == node.address && !is_candidate(member);
+  });
+}
+
 void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chain) {
   Member& member = draft.map.members[index];
   if (node.member.incarnation != member.incarnation) {
     if (in_chain) return;
+    if (is_candidate(member)) {
+      if (!may_admit_candidate(draft, member)) return;
+      stop_awaiting(draft.map);
+    }
     if (node.member.boots <= member.boots) {
       if (!outlived(node, member)) return;
       LH_PROBE("control.old_snapshot_returned");
@@ -197,7 +225,8 @@ void remove_members(Draft& draft) {
     const Member& member = draft.map.members[index];
     if (member.up || holdings[index].in_chain || draft.running(member.id) != nullptr) continue;
     const Duration away = draft.time_in_state(member);
-    if (is_written_off(draft, member) || (!holdings[index].at_rest && away >= kMemberRetention)) {
+    if (is_written_off(draft, member) || is_candidate(member) ||
+        (!holdings[index].at_rest && away >= kMemberRetention)) {
       write_off(draft, index);
       erase_member(draft, index);
     } else if (draft.map.copies == 1 && holdings[index].at_rest && away >= kLoneCopyGrace) {
@@ -218,14 +247,19 @@ void admit_members(Draft& draft) {
     ids.insert(map.members[i].id);
     addresses.insert(map.members[i].address);
   }
+  const bool witnessed =
+      is_large_enough_to_leave_one_out(map) && !draft.situation.vouching_has_ended;
   for (const auto& [id, node] : draft.newest) {
     if (ids.contains(id) || !addresses.insert(node->member.address).second) continue;
-    // It may have come in the place of one that is down, and has room for that one's copies.
-    for (Member& member : map.members) {
-      if (!member.up) member.rejoin_wait = 0s;
+    Member member = newcomer(node->member);
+    const bool at_once = !witnessed || has_predecessor(draft, member);
+    if (at_once) {
+      stop_awaiting(map);
+      member.rejoin_wait = node->rejoin_wait;
+    } else {
+      member.incarnation = member.boots = 0;
     }
-    set_up(draft, map.members.emplace_back(newcomer(node->member)), true);
-    map.members.back().rejoin_wait = node->rejoin_wait;
+    set_up(draft, map.members.emplace_back(std::move(member)), at_once);
   }
 }
 

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <vector>
 
 #include "control/records.h"
@@ -23,10 +24,21 @@ struct Situation {
 
   std::vector<Presence> nodes;
   std::vector<Order> orders;
-  Duration registered_for{0};     // How long the editor has held its present lease.
-  bool handovers_waived = false;  // Their heads may have gone on writing since they were quiet.
-  Duration unix_time{0};          // It only numbers the versions of a new cluster.
+  Duration registered_for{0};       // How long the editor has held its present lease.
+  bool handovers_waived = false;    // Their heads may have gone on writing since they were quiet.
+  bool vouching_has_ended = false;  // The editor is an outsider, and has waited for that.
+  Duration unix_time{0};            // It only numbers the versions of a new cluster.
 };
+
+// A new node is first listed as down, with no incarnation, until the members have heard of it.
+inline bool is_candidate(const Member& member) { return member.incarnation == 0; }
+
+// Whether all but one of its members might vouch for a map. See freshness.h.
+inline bool is_large_enough_to_leave_one_out(const PartitionMap& map) {
+  const auto admitted =
+      std::count_if(map.members.begin(), map.members.end(), std::not_fn(is_candidate));
+  return map.copies > 1 && static_cast<size_t>(admitted) >= kFewestToLeaveOneOut;
+}
 
 // The successor of `map`, which must have been read before the timers' round began. It may differ
 // in its epoch alone. To start a cluster, pass a map with only `cluster` and `copies` set.

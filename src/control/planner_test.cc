@@ -438,9 +438,21 @@ TEST(Planner, ANewNodeTakesTheCopiesOfOneThatIsAwaited) {
   cluster.settle();
   const NodeId successor = cluster.add();
   cluster.step();
+  cluster.step();
   EXPECT_NEAR(cluster.load(successor), 2048, 2);
   EXPECT_LE(cluster.settle().recruits, 2);
   EXPECT_TRUE(is_whole(cluster.map()));
+}
+
+TEST(Planner, ANewNodeIsAdmittedOnlyOnceTwoMembersHaveHeardOfIt) {
+  IdealCluster cluster = cluster_of(4);
+  cluster.deaf = {2, 3, 4};
+  const NodeId candidate = cluster.add();
+  cluster.settle();
+  EXPECT_FALSE(cluster.member(candidate).up);
+  cluster.deaf = {3, 4};
+  cluster.step();
+  EXPECT_TRUE(cluster.member(candidate).up);
 }
 
 TEST(Planner, AnOldSnapshotCountsAsEmpty) {

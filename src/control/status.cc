@@ -47,6 +47,7 @@ void add(const Status& status, const Partition& partition, Totals& totals) {
 
 const char* state_of(const Member& member) {
   if (member.up) return member.draining ? "draining" : "up";
+  if (is_candidate(member)) return "about to join";
   return member.shunned ? "down: it and its peers cannot reach each other" : "down";
 }
 

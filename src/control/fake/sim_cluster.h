@@ -32,6 +32,10 @@ class SimCluster {
   void cut_from_etcd(size_t node, bool cut);
   void delay_etcd(size_t node, Duration each_way) { machines_[node].etcd_delay = each_way; }
   void cut(size_t from, size_t to) { cuts_.emplace(from, to); }
+  void uncut(size_t a, size_t b) {
+    std::erase_if(cuts_,
+                  [&](auto cut) { return cut == std::pair(a, b) || cut == std::pair(b, a); });
+  }
   void set_etcd_down(bool down);
   // Each message to or from etcd is lost, or held for seconds, with about this probability.
   void set_flakiness(double probability) { flakiness_ = probability; }
