@@ -94,6 +94,7 @@ struct ObjectInfo {
 struct ListPage {
   std::vector<ObjectInfo> objects;
   std::optional<uint64_t> next;  // The cursor of the next page, if there is one.
+  bool partial = false;  // It may lack older keys, whose every copy is down.
 };
 
 struct NodeStats {

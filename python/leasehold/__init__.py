@@ -4,7 +4,7 @@ See also `leasehold.tensors`, `leasehold.weights`, `leasehold.aio` and `leasehol
 """
 
 from leasehold._errors import Error, Full, InvalidArgument, LeaseInvalid, Unauthorized, Unavailable
-from leasehold._listing import ObjectInfo, Page
+from leasehold._listing import ObjectInfo, Page, PartialListing
 from leasehold._native import Client, Lease, View, __version__
 from leasehold._queue import Batch, Queue
 
@@ -18,6 +18,7 @@ __all__ = [
     "LeaseInvalid",
     "ObjectInfo",
     "Page",
+    "PartialListing",
     "Queue",
     "Unauthorized",
     "Unavailable",
@@ -26,5 +27,6 @@ __all__ = [
 ]
 
 # Tracebacks and pickles then use the public names.
-for _class in (Client, Lease, View, ObjectInfo, Page, Queue, Batch, Error, *Error.__subclasses__()):
+_CLASSES = (Client, Lease, View, ObjectInfo, Page, PartialListing, Queue, Batch, Error)
+for _class in (*_CLASSES, *Error.__subclasses__()):
     _class.__module__ = __name__

@@ -1,10 +1,15 @@
 """The results of `Client.list` and `Client.scan`."""
 
+import warnings
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, NamedTuple
 
+from leasehold._errors import Unavailable
+
 if TYPE_CHECKING:
     from leasehold._native import Client
+
+_PARTIAL = "the listing is partial: every copy of some older keys is down"
 
 
 class ObjectInfo(NamedTuple):
@@ -23,9 +28,37 @@ class Page(NamedTuple):
     objects: list[ObjectInfo]
     next: int | None
 
+    @property
+    def partial(self) -> bool:
+        """Whether it may lack older keys, because every copy of their partitions is down."""
+        return False
 
-def scan(client: "Client", prefix: str | bytes) -> Iterator[ObjectInfo]:
+
+class PartialListing(UserWarning):
+    """A listing may lack older keys, because every copy of their partitions is down."""
+
+
+class _PartialPage(Page):
+    __slots__ = ()
+
+    @property
+    def partial(self) -> bool:
+        return True
+
+
+def make_page(objects: list[ObjectInfo], cursor: int | None, partial: bool) -> Page:
+    if not partial:
+        return Page(objects, cursor)
+    warnings.warn(PartialListing(_PARTIAL), stacklevel=2)
+    return _PartialPage(objects, cursor)
+
+
+def scan(client: "Client", prefix: str | bytes, *, whole: bool = False) -> Iterator[ObjectInfo]:
+    """With `whole`, a page that is partial raises `Unavailable`."""
     cursor: int | None = 0
     while cursor is not None:
-        objects, cursor = client.list(prefix, cursor)
+        page = client.list(prefix, cursor)
+        if whole and page.partial:
+            raise Unavailable(_PARTIAL)
+        objects, cursor = page
         yield from objects

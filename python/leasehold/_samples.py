@@ -16,7 +16,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 from leasehold._errors import InvalidArgument
-from leasehold._listing import ObjectInfo
+from leasehold._listing import ObjectInfo, scan
 from leasehold._native import Client
 
 # Neighbouring samples are mostly put and read together. Larger groups would save more messages,
@@ -49,7 +49,7 @@ class Namespace:
         return field, int(index)
 
     def scan(self) -> Iterator[ObjectInfo]:
-        return self.client.scan(self._cells)
+        return scan(self.client, self._cells, whole=True)
 
     def put(self, fields: Iterable[str], cells: Iterable[tuple[str, Any]]) -> None:
         with self._lock:

@@ -91,7 +91,7 @@ nb::object list(const PyClient& self, nb::handle prefix, uint64_t cursor, int64_
     objects.append(
         info(key_text(object.key), object.size, object.version, object.keep, object.reads_left));
   }
-  return listing.attr("Page")(objects, page.next);
+  return listing.attr("make_page")(objects, page.next, page.partial);
 }
 
 nb::object scan(nb::handle self, nb::handle prefix) {

@@ -100,8 +100,10 @@ void remove_prefix(const Session& session, const std::string& prefix) {
 void list(const Session& session, const std::string& prefix, ListFormat format) {
   Progress progress(session.quiet || isatty(STDOUT_FILENO) != 0, "listing");
   uint64_t listed = 0;
+  bool partial = false;
   for (std::optional<uint64_t> cursor = 0; cursor;) {
     const ListPage page = must(session.client.list(prefix, *cursor));
+    partial |= page.partial;
     std::string text;
     for (const ObjectInfo& object : page.objects) {
       if (format == ListFormat::kJson) {
@@ -120,6 +122,7 @@ void list(const Session& session, const std::string& prefix, ListFormat format) 
     cursor = page.next;
   }
   if (format == ListFormat::kJson) print(listed == 0 ? "[]\n" : "\n]\n");
+  if (partial) quit(Exit::kUnavailable, "the listing is partial: every copy of some keys is down");
 }
 
 }  // namespace leasehold::cli

@@ -45,6 +45,7 @@ Result<> lengthen(client::Call& call, client::Surveyor& surveyor, std::span<clie
     LH_TRY(surveyor.fetch(more));
     for (client::Page& next : more) {
       if (next.error) return {};
+      if (next.survey.partial) return {};  // It is listed from where its page ends, and says so.
       wire::Listing& listing =
           std::ranges::find(pages, next.partition, &client::Page::partition)->survey.listing;
       std::vector<wire::Listed>& objects = next.survey.listing.objects;
@@ -57,6 +58,7 @@ Result<> lengthen(client::Call& call, client::Surveyor& surveyor, std::span<clie
 // Takes the page's objects and moves `cursor` past it, or else sets `listed.next`.
 void take(client::Page& page, size_t limit, uint64_t& cursor, ListPage& listed) {
   const uint64_t start = uint64_t{page.partition} << 32;
+  listed.partial |= page.survey.partial;
   for (wire::Listed& object : page.survey.listing.objects) {
     const uint64_t place = start + position_of(hash_key(object.key));
     // Keys at one position stay on one page, since no cursor lies between them.

@@ -203,7 +203,7 @@ Status Reads::concede(Context& context, const wire::Concede& request) {
     start_follow_ups(at);
     return lasts ? Status::kAbsent : Status::kBusy;
   }
-  if (role.unchecked && entry.version() < first_version(role.since))
+  if (at.is_void(entry) || (role.unchecked && entry.version() < first_version(role.since)))
     return at.shard.remove(key, entry.version(), 0) ? Status::kAbsent : Status::kBusy;
   // A copy that is leaving will soon be gone or in sync, so the client can wait for that.
   if (!role.joining || entry.version() > request.up_to) return Status::kBusy;
