@@ -1,5 +1,7 @@
 #include "client/queue_put.h"
 
+#include <set>
+
 #include "base/error.h"
 #include "client/lookup.h"
 #include "client/questions.h"
@@ -16,6 +18,7 @@ constexpr size_t kFullChains = 6;  // That are tried before the cluster counts a
 constexpr Duration kWaitInOnePlace = 500ms;
 constexpr Duration kPingTime = 50ms;
 constexpr Duration kAvoidSilent = 4s;
+constexpr Duration kAvoidBusy = 1s;
 constexpr Duration kAvoidFull = 200ms;
 
 uint64_t size_of(const QueueItem& item) { return item.header.size() + item.data.size(); }
@@ -223,19 +226,22 @@ class Run {
                      routes.map.members[chain.back().member].id, time);
   }
 
-  // A head is silent too while it waits for a later copy. If all answer, the fault is between them.
+  // A head is silent too while it waits for a later copy. If all answer, the fault is between them,
+  // and a node that is in a second such chain is the likely cause.
   void avoid_the_silent(const Routes& routes, PartitionId partition) {
     const std::vector<Copy>& chain = routes.partition(partition).chain;
     Call brief = call_.briefly(kPingTime);
     Questions pings(brief);
     for (const Copy& copy : chain) pings.add(*routes.endpoints[copy.member], wire::Ping{}, kNever);
     const std::vector<Result<std::string>> answers = pings.ask();
+    const bool all_answer = std::ranges::all_of(answers, &Result<std::string>::ok);
+    const Duration time = in_doubt() || !all_answer ? kAvoidSilent : kAvoidBusy;
+    if (all_answer) avoid_chain(routes, partition, time);
     for (size_t i = 0; i < chain.size(); ++i) {
       const NodeId node = routes.map.members[chain[i].member].id;
-      if (!answers[i].ok()) placement_.avoid(node, node, kAvoidSilent);
+      if (all_answer ? !suspects_.insert(node).second : !answers[i].ok())
+        placement_.avoid(node, node, time);
     }
-    if (std::ranges::all_of(answers, &Result<std::string>::ok))
-      avoid_chain(routes, partition, in_doubt() ? kAvoidSilent : kAvoidFull);
   }
 
   const Task& task_;
@@ -243,6 +249,7 @@ class Run {
   Placement& placement_;
   std::vector<Entry> left_;
   size_t refusals_ = 0;
+  std::set<NodeId> suspects_;
 };
 
 Result<> check_item(const QueueItem& item, uint64_t limit) {

@@ -16,6 +16,8 @@ constexpr uint64_t kMostBytesInATake = 16 * kGiB;
 
 Backlog::Places* Backlog::set_of(const Item& item) {
   switch (item.state) {
+    case State::kArriving:
+      return &arriving_;
     case State::kReady:
       return &ready_;
     case State::kHeld:
@@ -71,7 +73,22 @@ void Backlog::add(ItemId id, const Item& item) {
   const auto [entry, added] = items_.try_emplace(id, item);
   if (!added) return;
   set_led(entry->second, std::exchange(entry->second.led, false));
-  release(id, entry->second);
+  const bool arriving = item.led && !item.standby && item.awaits_confirmation(item.arrived);
+  arriving ? move(id, entry->second, State::kArriving) : release(id, entry->second);
+}
+
+void Backlog::confirm(ItemId id) {
+  Item* item = find(id);
+  if (item == nullptr) return;
+  item->confirmed = true;
+  if (item->state == State::kArriving) release(id, *item);
+}
+
+void Backlog::admit_arrivals(Time by) {
+  while (!arriving_.empty() && arriving_.begin()->time <= by) {
+    const ItemId id = arriving_.begin()->id();
+    release(id, items_.at(id));
+  }
 }
 
 void Backlog::remove(ItemId id) {
@@ -145,6 +162,7 @@ void Backlog::abandon(uint64_t claim) {
 }
 
 void Backlog::expire(Time now) {
+  admit_arrivals(now - kConfirmTime);
   while (!held_.empty() && held_.begin()->time <= now) {
     const ItemId id = held_.begin()->id();
     Item& item = items_.at(id);
@@ -178,7 +196,7 @@ std::vector<wire::Held> Backlog::resign(PartitionId partition, Time now) {
 
 QueueStats Backlog::stats(Time now) const {
   QueueStats stats = counts_;
-  stats.ready = ready_.size();
+  stats.ready = ready_.size() + arriving_.size();
   stats.taken = held_.size();
   stats.set_aside = aside_.size();
   stats.oldest = oldest(now);

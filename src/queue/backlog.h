@@ -1,7 +1,7 @@
 // One queue's items on one node, and who holds each. It is an index of the store, in memory only.
 //
-// Invariant: an item is in at most one of the sets `ready_`, `held_` and `aside_`, and is ready
-// only if this node heads its partition. A held item is given to no one else.
+// Invariant: an item is in the one set that its state names, and is ready only if this node heads
+// its partition. A held item is given to no one else.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -15,8 +15,12 @@ namespace leasehold::queue {
 
 using wire::ItemId;
 
+// A writer's confirmation is usually on its way. Waiting for it spares a receipt, and lets a batch
+// that is slow to arrive go to one taker, not an item or two to each.
+inline constexpr Duration kConfirmTime = 500ms;
+
 struct Item {
-  enum class State : uint8_t { kIdle, kReady, kHeld, kAside };
+  enum class State : uint8_t { kIdle, kArriving, kReady, kHeld, kAside };
   enum class Fate : uint8_t { kExpired, kDone, kDropped };  // What its removal would count as.
 
   uint32_t slot = 0;  // With the stamp, this finds its object.
@@ -34,6 +38,10 @@ struct Item {
   uint16_t max_deliveries = UINT16_MAX;
   uint64_t claim = 0;  // 0 while it is only withheld, and any claim may have it.
   Time held_until{0};
+
+  bool awaits_confirmation(Time now) const {
+    return !confirmed && !inherited && now - arrived < kConfirmTime;
+  }
 };
 
 class Backlog {
@@ -50,6 +58,9 @@ class Backlog {
   void add(ItemId id, const Item& item);
   void remove(ItemId id);
   Item* find(ItemId id);
+  void confirm(ItemId id);
+  // Makes ready the items that came by then, and are still to be confirmed.
+  void admit_arrivals(Time by);
   void promote(ItemId standby);
 
   // Leases up to `count` of the oldest items to the request's claim.
@@ -95,6 +106,7 @@ class Backlog {
   void set_led(Item& item, bool led);
 
   absl::btree_map<ItemId, Item> items_;
+  Places arriving_;
   Places ready_;  // By arrival.
   Places held_;   // By the end of the lease.
   Places aside_;

@@ -21,6 +21,8 @@ constexpr Duration kHomeAdvantage = 100ms;
 constexpr Duration kStarving = 1s;
 constexpr Duration kAdvertiseAfter = 50ms;
 constexpr Duration kAdvertiseEvery = 100ms;  // To any one peer.
+// While a node has takers of its own, only takers that wait are sent to it for items this young.
+constexpr Duration kLeftToHome = 1s;
 constexpr Duration kLongestLead = 2s;
 constexpr size_t kAbandonedClaims = 256;
 
@@ -68,6 +70,7 @@ Matcher::Plan Matcher::plan(const wire::Take& request, Supply supply, Time now) 
   if (request.via != Via::kHome) return {.here = std::min(here, request.count)};
 
   if (now >= has_takers_until_) cold_until_ = now + kWarmUp;
+  attended_until_ = now + kLeftToHome;
   has_takers_until_ = now + kTakersRemembered;
   Plan plan{.cold = now < cold_until_ && !peers_.empty()};
   absl::InlinedVector<std::pair<Duration, Peer*>, 8> sources;
@@ -141,17 +144,20 @@ void Matcher::tell_wants(Time now) {
   }
 }
 
+uint32_t Matcher::spare(Supply supply, Time now) const {
+  return now < attended_until_ && supply.oldest < kLeftToHome ? 0 : capped(unpromised(supply));
+}
+
 void Matcher::tell_supply(Peer& to, Kind kind, uint32_t count, Supply supply, Time now) {
   to.advertised_at = now;
   notices_.push_back(
-      {to.id,
-       {.kind = kind, .count = count, .ready = capped(unpromised(supply)), .time = supply.oldest}});
+      {to.id, {.kind = kind, .count = count, .ready = spare(supply, now), .time = supply.oldest}});
 }
 
 // Its home has taken the count off what it knew, so a node that has run out need not say so.
 void Matcher::advertise_to(NodeId home, Supply supply, Time now) {
   Peer* to = peer(home);
-  if (to != nullptr && (supply.ready > 0 || now - to->advertised_at > kAdvertiseAfter))
+  if (to != nullptr && (spare(supply, now) > 0 || now - to->advertised_at > kAdvertiseAfter))
     tell_supply(*to, Kind::kAdvert, 0, supply, now);
 }
 
@@ -226,7 +232,7 @@ void Matcher::dispatch(Supply supply, Time now) {
 
 // One peer at each tick, so that a backlog on every node does not cost the square of their number.
 void Matcher::advertise(Supply supply, Time now) {
-  if (supply.oldest < kAdvertiseAfter || unpromised(supply) == 0) return;
+  if (supply.oldest < kAdvertiseAfter || spare(supply, now) == 0) return;
   for (size_t tried = 0; tried < peers_.size(); ++tried) {
     Peer& to = peers_[next_advert_++ % peers_.size()];
     if (now < to.has_takers_until && now - to.advertised_at >= kAdvertiseEvery)

@@ -87,6 +87,7 @@ class Matcher {
   Peer* peer(NodeId id);
   Peer* longest_waiting_peer();
   size_t unpromised(Supply supply) const;
+  uint32_t spare(Supply supply, Time now) const;
   void settle(uint64_t to, uint32_t count);
   Line::iterator answer(Line::iterator taker, const wire::Delivery& delivery);
   bool anyone_waits();
@@ -105,6 +106,7 @@ class Matcher {
   std::vector<Promise> promises_;
   uint32_t misses_ = 0;  // Promises that came to nothing, since one last did not.
   Time has_takers_until_{0};
+  Time attended_until_{0};
   Time next_refresh_{0};
   Time cold_until_{0};
   std::vector<Addressed> notices_;

@@ -10,8 +10,6 @@ using wire::Status;
 using Queue = Registry::Queue;
 
 constexpr Duration kWithheldFor = 50ms;
-// A writer's confirmation is usually on its way, and waiting for it is cheaper than a receipt.
-constexpr Duration kConfirmTime = 500ms;
 
 }  // namespace
 
@@ -109,6 +107,10 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
   bool parked = false;
   const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
     if (queue.matcher.abandoned(request.claim)) return;
+    // A take that does not wait must find a put that has returned, and may overtake its
+    // confirmation.
+    if (request.wait <= 0s && request.via != wire::Take::Via::kLead)
+      queue.backlog.admit_arrivals(now);
     Matcher::Plan plan = request.set_aside ? Matcher::Plan{.here = request.count}
                                            : queue.matcher.plan(request, queue.supply(now), now);
     picks = queue.backlog.pick(request, plan.here, now, lease_time());
@@ -204,8 +206,7 @@ std::optional<Service::Leave> Service::what_to_leave(const Locked& at, const Key
   registry_.with(parsed.queue, [&](Queue& queue, Time now) {
     Item* item = queue.backlog.find({at.id, entry.version()});
     if (item == nullptr || item->standby) return;
-    const bool awaits_word = !parsed.standby && !item->confirmed && !item->inherited;
-    if (awaits_word && now - item->arrived < kConfirmTime) return;
+    if (!parsed.standby && item->awaits_confirmation(now)) return;
     item->fate = fate;
     leave = item->confirmed ? Leave::kNothing : Leave::kReceipt;
   });
@@ -225,10 +226,14 @@ void Service::remove(Context& context, const wire::Finish& request, Item::Fate f
     const Locked at = engine_->replica.lock(context, key);
     const std::optional<Leave> leave = what_to_leave(at, key, fate);
     if (!leave) return waiter.reply(Status::kBusy, 0, "a write of the item is not settled yet");
-    if (leave == Leave::kNothing) return submit(at, request, {}, std::move(waiter));
+    // While the item is there, no earlier attempt has taken effect, whatever the log remembers.
+    wire::Finish write = request;
+    if (const store::Object entry = at.find(key); at.shard.readable(entry) && is_item(entry))
+      write.first_floor = 0;
+    if (leave == Leave::kNothing) return submit(at, write, {}, std::move(waiter));
     if (!receipt) continue;
     receipt->if_absent = leave == Leave::kWhatIsThere;
-    return submit(at, request, std::move(receipt), std::move(waiter));
+    return submit(at, write, std::move(receipt), std::move(waiter));
   }
 }
 
@@ -249,9 +254,7 @@ void Service::on(Context& context, const wire::Supersede& request, Waiter& waite
 
 void Service::on(Context& /*context*/, const wire::Confirm& request, Waiter& waiter) {
   const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
-    for (const ItemId id : request.items) {
-      if (Item* item = queue.backlog.find(id)) item->confirmed = true;
-    }
+    for (const ItemId id : request.items) queue.backlog.confirm(id);
     queue.quota.end(request.admission);
     queue.quota.serve(queue.backlog.bytes(), now);
     queue.matcher.dispatch(queue.supply(now), now);
