@@ -3,6 +3,7 @@
 #
 #   bench/machine.sh start STORE                    the server, and on the first host etcd
 #   bench/machine.sh relay STORE START [OPTION...]  prints a report, for `leasehold bench merge`
+#   bench/machine.sh queue STORE START [OPTION...]  the same; give every machine one --seed
 #   bench/machine.sh stop
 #
 # STORE is memcached, leasehold or another build in the bundle. START is in seconds since 1970, and
@@ -64,7 +65,7 @@ relay() {
     address=",$(address_of "$INDEX"):7400,$(address_of 0):7400"
   fi
   if running server; then options+=(--server-pids "$(<"$state/server.pid")"); fi
-  "$bundle/bin/$program" bench relay --json --address "${address:1}" "${options[@]}" \
+  "$bundle/bin/$program" bench "$action" --json --address "${address:1}" "${options[@]}" \
     --machines "${#hosts[@]}" --start-at "$1" --loaders 2 --writers 4 --readers 6 \
     --warmup 2s --duration 12s "${@:2}"
 }
@@ -79,6 +80,6 @@ stop() {
 
 case $action in
   start | stop) "$action" ;;
-  relay) relay "${@:3}" ;;
-  *) echo "$0: the action is start, relay or stop, not '$action'" >&2 && exit 2 ;;
+  relay | queue) relay "${@:3}" ;;
+  *) echo "$0: the action is start, relay, queue or stop, not '$action'" >&2 && exit 2 ;;
 esac

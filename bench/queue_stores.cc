@@ -17,9 +17,7 @@ namespace {
 class LeaseholdQueue final : public QueueStore {
  public:
   explicit LeaseholdQueue(const Settings& settings)
-      : queue_(must(open_client(settings).queue(settings.text("queue")))) {
-    must(queue_.stats());
-  }
+      : queue_(must(open_client(settings).queue(settings.text("queue")))) {}
 
   void put(std::span<PutOp> ops) override {
     const uint64_t now = wall_microseconds();

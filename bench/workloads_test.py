@@ -44,6 +44,11 @@ class Workloads(unittest.TestCase):
             self.assertGreater(row["full_before"], 0.9)
             self.assertGreater(row["operations"], 2 * row["puts"])
 
+    def test_queue_has_every_item_done_but_those_that_leak(self):
+        (row,) = self.bench("queue", f"{ROLLOUTS} --leak-share 0.2 --take-wait 20ms")
+        self.assertGreater(row["objects_done"], 0.6 * row["objects_put"])
+        self.assertLess(row["objects_done"], row["objects_put"])
+
     def test_relay_in_groups_reads_each_group_whole(self):
         (row,) = self.bench("relay", f"{ROLLOUTS} --batch 6 --group 3 --single-share 0")
         self.assertGreater(row["reads"], 0)

@@ -51,7 +51,7 @@ def conditions(part: str, args: argparse.Namespace) -> str:
     text = (
         f"{len(os.sched_getaffinity(0))} cores, load average {os.getloadavg()[0]:.0f} beforehand."
     )
-    if part in ("cluster", "sustained", "relay", "loaded", "copies"):
+    if part in ("cluster", "sustained", "queue", "relay", "loaded", "copies"):
         text += f" {args.gib} GiB in all."
     searched = part in ("sustained", "relay") and args.duration != "0"
     return text + (f" Each rate was held for {args.duration}." if searched else "")

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 import cluster
+import queues
 import setups
 from context import Context, Lines
 from servers import Options, running
@@ -116,6 +117,7 @@ COSTS = {
 PARTS = {
     "cluster": Part(cluster.closed_loop, {"relayed_per_second": "Relayed/s"} | COSTS),
     "sustained": Part(cluster.sustained, PUTS | COSTS),
+    "queue": Part(queues.closed_loop, {"relayed_per_second": "Relayed/s"} | COSTS),
     "tune": Part(
         tune,
         {

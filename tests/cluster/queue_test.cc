@@ -15,7 +15,7 @@ class QueueAcrossNodes : public ClusterTest {
                                             {.transport = Transport::kTcp}));
     return must(client.queue("rollouts", options));
   }
-  QueueStats stats() const { return must(must(client_->queue("rollouts")).stats()); }
+  QueueStats stats() const { return must(new_client().stats()); }
 
   // The nodes that have the only item, its head first.
   std::vector<size_t> holders() {
