@@ -155,3 +155,30 @@ the kernel remembers when the container gains cores, and may cross to another so
 - "`getrusage` gives a thread's CPU time." It moves at the kernel's tick, so over 32 short calls it was either
   nothing or 4 ms. The thread's CPU clock is exact.
 - "If `relay` gains, so does the rest." See above.
+
+## Removed
+
+Stations left the tree at `b822b2e`. They were switched off by design for a thread that also called other hosts, so they never
+served the shape that matters: 60 nodes, and clients that call all of them. They cost 526 lines in 22 files, and two threads for each
+core. To see whether they gained on any cluster line, `dfb6289` was run with and without them, in turn, on 8-core EPYC VMs. Figures are
+thousands of objects relayed a second in the closed loop, three runs each.
+
+| Shape | With stations | Without |
+|---|---|---|
+| 60 nodes on one machine, two copies, TCP | 11.3, 11.1, 13.1 | 16.5, 18.2, 23.0 |
+| 6 nodes, TCP | 41.8, 40.2, 45.5 | 43.3, 45.1, 40.9 |
+| 6 nodes, all on the clients' host, shared memory | 84, 95, 99 | 70, 76, 73 |
+| One node, shared memory | 304, 299, 280 | 450, 411, 432 |
+| One node, TCP | 151, 159, 161 | 149, 160, 155 |
+
+The third row is their one gain in `relay`, and it is a cluster that fits on one host. I had expected one node by shared memory to
+be their best case. With so few cores it was not, though their read p99 was 3 ms there, against 9 to 41 ms.
+
+What their removal costs is single calls from more clients than cores. For 4 KiB gets on one node, in thousands a second:
+
+| Clients on 8 cores | `dfb6289` | `bc834b1` |
+|---|---|---|
+| 2, shared memory | 422, 417, 380 | 386, 415, 359 |
+| 16, shared memory | 526, 493, 571 | 306, 255, 292 |
+| 2, TCP | 110, 114, 112 | 107, 139, 111 |
+| 16, TCP | 283, 228, 232 | 203, 185, 218 |

@@ -15,7 +15,7 @@ namespace {
 
 constexpr size_t kMaxParts = 512;
 constexpr size_t kMaxFlush = 4 * kMiB;
-const size_t kWorthReferring = atoi(getenv("LH_REFER") ?: "128") * kKiB;
+constexpr size_t kWorthReferring = 128 * kKiB;
 
 std::optional<size_t> transferred(ssize_t result) {
   if (result > 0) return result;

@@ -25,8 +25,7 @@ class Spinner {
 
   // Call when there was nothing to do. False means sleep.
   bool spin(Time now, Duration budget = kBudget) {
-    static const bool never = getenv("LH_NOSPIN") != nullptr;
-    if (never || !begin(now)) return false;
+    if (!begin(now)) return false;
     if (now < since_ || now - since_ >= budget) {
       back_off();
     } else if (now - offered_at_ >= kOfferEvery) {

@@ -13,12 +13,11 @@
 namespace leasehold::wire {
 namespace {
 
-constexpr int kUsualPipe = 64 * kKiB;
-constexpr int kWidePipe = kMiB;
+constexpr int kPipeBytes = kMiB;
 constexpr size_t kCopiesBytes = 128 * kKiB;
 
-// Each thread has one, which is empty and of the usual size between sends. Wide pipes count against
-// a small allowance for each user, and once that is spent, all the user's new pipes are tiny.
+// Each thread has one, which is empty and narrow between sends. Wide pipes count against a small
+// allowance for each user, and once that is spent, all the user's new pipes are tiny.
 class Pipe {
  public:
   ~Pipe() { close(); }
@@ -26,12 +25,13 @@ class Pipe {
   int from() const { return ends_[0]; }
   int to() const { return ends_[1]; }
 
-  // These are false if the kernel refuses.
-  bool open() {
+  // False if the kernel refuses.
+  bool widen() {
     if (inherited()) close();
-    return to() >= 0 || pipe2(ends_.data(), O_NONBLOCK | O_CLOEXEC) == 0;
+    if (to() < 0 && pipe2(ends_.data(), O_NONBLOCK | O_CLOEXEC) != 0) return false;
+    return fcntl(to(), F_SETPIPE_SZ, kPipeBytes) >= 0;
   }
-  bool resize(int bytes) const { return fcntl(to(), F_SETPIPE_SZ, bytes) >= 0; }
+  bool narrow() const { return fcntl(to(), F_SETPIPE_SZ, kPageSize) >= 0; }
 
   // A forked child only forgets its parent's pipe, since the numbers may be other files by now.
   void close() {
@@ -104,11 +104,7 @@ ssize_t Splicer::send(int socket, std::span<const iovec> parts, std::span<const 
   Pipe* const pipe = per_thread<Pipe>();
   Pages pages = lasting_pages(parts, lasting);
   errno = ENOBUFS;
-  size_t bytes = 0;
-  for (const iovec& each : pages) bytes += each.iov_len;
-  const bool wide = bytes > 3 * kUsualPipe / 4;
-  if (pages.empty() || pipe == nullptr || !pipe->open() || (wide && !pipe->resize(kWidePipe)))
-    return -1;
+  if (pages.empty() || pipe == nullptr || !pipe->widen()) return -1;
   ssize_t total = 0;
   bool drained = true;
   for (std::span<iovec> rest(pages); !rest.empty() && drained;) {
@@ -121,7 +117,7 @@ ssize_t Splicer::send(int socket, std::span<const iovec> parts, std::span<const 
   }
   const int cause = errno;
   // Closing it drops what the socket refused.
-  if (!drained || (wide && !pipe->resize(kUsualPipe))) pipe->close();
+  if (!drained || !pipe->narrow()) pipe->close();
   errno = cause;
   return total > 0 ? total : -1;
 }

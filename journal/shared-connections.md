@@ -1,0 +1,71 @@
+# Many calls on a connection
+
+## The problem
+
+At `dfb6289` a call took a connection to each of its nodes and had it to itself. Four things followed.
+
+- 1,024 asyncio waits needed 1,024 threads and as many descriptors.
+- The only way to stop waiting for a reply was to close the connection. So a read could not turn to another copy quickly: it waited
+  1 s, and a node that ran a tenth of the time cut batch reads to 9% of their rate.
+- Nothing could be shared between a host's clients, since a reply was matched to its request by position.
+- The background thread did one node's chores at a time, and had rules for which node to try first and when to give way.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Rewrite get, put, listing and mirrors as state machines with no I/O | Dropped on paper. It is 4,400 lines of straight-line code whose corner cases took several rounds of fault tests to find |
+| One I/O thread for each client, to which callers hand their requests | Dropped on paper. A get by shared memory takes 4 µs, and two hand-overs take ten times that |
+| One connection for each node, shared by all threads, with the waiters taking turns to read it | Dropped on paper. Threads would copy values under one lock, and wake each other for replies |
+| **A thread borrows connections, and all the calls on that thread share them. A call that waits on an executor gives way on its own stack** | Built, at `b3b6f0f` |
+
+The last keeps the blocking style, and the hot path has no new lock. All waiting goes through `Reactor::wait`, which polls on a plain
+thread and switches stacks on a task. The same table of requests lets one connection carry many calls to one node, or one call to many
+nodes through the [agent](agent.md). What it does not give is sharing between threads: 100 threads that each block in a call still have 100 connections.
+
+Fibers are glibc's `makecontext`, not Boost.Context. Its switch makes a system call for the signal mask, which is small beside a TCP
+round trip, and it needs no library in the wheel.
+
+## What it changed
+
+| | Before | After |
+|---|---|---|
+| Descriptors for 1,024 asyncio waits | Over 1,024 | Under 100 |
+| asyncio gets by TCP from 256 tasks, on a busy machine | 7,000/s | 43,000/s |
+| A cancelled wait ends after | 83 ms | 0.6 ms |
+| A 4 KiB get by shared memory, p50 of three runs | 4.0, 3.9, 4.6 µs | 4.5, 4.2, 4.7 µs |
+| A lookup leaves a slow copy after | 1 s | 10 ms |
+
+## Giving a request up
+
+A flow says what its requests do. One with a lasting effect still resets the connection, because a put that ended in `Unavailable` must not be sent
+on by the kernel, and a reservation is tied to its connection. The other calls on it then retry. A lookup is only forgotten, and its grant is released when it comes.
+
+**Hedging.** The first request is abandoned rather than raced, which needs no second state for a key. The danger is a cluster that is slow all over, where
+every request would be sent twice. So the wait is four times a moving peak of the client's own rounds, a key moves only once, and the last sound copy is given 1 s.
+
+**A wrong guess.** A client sees its own counted reads because it asks the copy that counted them. I first remembered that in a table of 4,096
+slots. A batch of 1,024 keys overwrites an eighth of its own entries there, and each of those could be read twice if its node stalled for 10 ms. It is now an exact map of the last few seconds.
+
+That copy used to get four tries for every key that it said was busy. For a hot key that is overwritten, the head is often busy and the tail never is, so
+only keys in that map now stay.
+
+## The pings
+
+| Ping | What it was for | Now |
+|---|---|---|
+| Before a put, after 2 s without one | The node's ticks, for the write's floor | The handshake gives them, and the client adds the time since, less 1 s and 0.2% |
+| 1.5 s after a release | To learn that it had arrived | It is remembered until any later reply, and sent again if the connection is found closed |
+
+An estimated floor can be too high, if the client's clock jumps. The node refuses it, which is harmless, unless that attempt is delayed and its retry has a
+lower floor: the retry's fence would then not stop it. So a retry never uses a lower floor on the same process.
+
+## Polling
+
+Polling with `sched_yield` cost more than it saved on a full machine. On 60 nodes and 32 cores, switching it off took direct clients from 84,000 to 99,000 objects a
+second, and clients of the agent from 84,000 to 94,000, with 2.6 switches for each object in place of 5.6 (one run each). The old rule stopped
+yielding only beside programs that kept a whole time slice.
+
+My first rule stopped polling whenever one offer was taken for 15 µs. On an idle machine that raised a TCP get's p99 from 60 µs to 100 and 270, since an interrupt
+looks the same. It now takes eight such offers that successful polls have not made up for. On 15 nodes and 8 cores that is within 6% of never polling
+(31.6, 34.2 and 39.6 thousand, against 33.3, 36.3 and 41.9), and an idle get's p99 is as it was.
