@@ -10,7 +10,8 @@ using store::Object;
 using wire::Tally;
 using What = wire::Notice::What;
 
-// A hot object is hinted again when it has been idle, and otherwise for one grant in so many.
+// A hot object is hinted again when it has been idle, by the clock or by what has been evicted
+// since, and otherwise for one grant in so many.
 constexpr uint32_t kIdleQueueTime = store::queue_time(100ms);
 constexpr uint64_t kHintEvery = 64;
 
@@ -84,9 +85,11 @@ void answer_still_kept(const Locked& at, const Key& key, const wire::Notice& que
 
 bool worth_a_hint(const Locked& at, Object object, uint32_t grants) {
   if (at.role().others.empty() || object.has(store::kMirror)) return false;
-  const bool queued = store::is_queue(object.place());
-  return object.counted() || object.slot().heat < store::kMaxHeat ||
-         (queued && store::queue_time(at.shard.now()) - object.slot().queued > kIdleQueueTime) ||
+  const uint32_t last_used = object.slot().queued;
+  const bool idle = store::is_queue(object.place()) &&
+                    (store::queue_time(at.shard.now()) - last_used > kIdleQueueTime ||
+                     at.replica.store().turnover().has_stepped_since(last_used));
+  return object.counted() || object.slot().heat < store::kMaxHeat || idle ||
          -at.shard.counters()[store::kGrants] % kHintEvery < grants;
 }
 

@@ -38,7 +38,7 @@ TEST_F(AcrossNodes, EvictionSparesBothCopiesOfKeptAndHotObjects) {
   put("hot", value);
   for (uint64_t i = 0; i < 128 * kMiB / kFiller; ++i) {
     put(numbered("flood", i), value);
-    read_from(0, "hot");
+    if (i % 32 == 0) read_from(0, "hot");
   }
   for (const size_t node : {0, 1}) {
     for (const char* key : {"kept", "unread", "hot"}) EXPECT_TRUE(holds(node, key)) << key << node;
