@@ -64,7 +64,7 @@ void Uplink::ask(Asker asker, std::string_view request) {
     ++last_id_;
   } while (last_id_ == 0 || askers_.contains(last_id_));
   const uint16_t client = asker.stream->named_as;
-  askers_.emplace(last_id_, std::move(asker));
+  askers_[last_id_] = std::move(asker);
   const size_t start = out_.text().size();
   out_.text().append(request);
   std::memcpy(out_.text().data() + start + offsetof(wire::Header, id), &last_id_, sizeof last_id_);

@@ -60,7 +60,7 @@ void Holders::tick(Time now) {
 void Holders::begin_period() {
   const Lock lock(mutex_);
   const auto next = static_cast<uint8_t>(period_ + 1);
-  std::vector<uint16_t>& unused = unused_;
+  std::vector<uint16_t> freed;
   std::erase_if(accounts_, [&](const auto& entry) {
     const uint16_t number = *entry.second;
     Sums& account = sums(number);
@@ -68,9 +68,10 @@ void Holders::begin_period() {
     if (number == 0 || entry.second.use_count() > 1 || account.leased_bytes() > 0) return false;
     account.grants = account.releases = 0;
     for (auto& sum : account.bytes) sum = 0;
-    unused.push_back(number);
+    freed.push_back(number);
     return true;
   });
+  unused_.insert(unused_.end(), freed.begin(), freed.end());
   period_ = next;
 }
 
