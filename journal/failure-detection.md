@@ -29,6 +29,35 @@ first design's editor, with a node whose 1 s is shorter than that design's 2 s, 
 The price is 1.1 s on every unclean failover, out of a budget of 4 s: up to 2 s of lease, 0.5 s for
 etcd's expiry scan, and the wait. A shorter freshness would leave less room to ride out a slow read.
 
+## Failing over in a second
+
+Puts took 3.0 to 3.7 s to resume: 2 s of lease, up to 0.5 s for etcd's scan, and the fence. The aim became 1 s after a
+kill and 2 s after silence, with no healthy node marked down under overload. Only the last row was built.
+
+| Design | Why not |
+|---|---|
+| Take a refused connection as proof of death, and skip the fence | A firewall or proxy refuses too, and the node would go on serving old values |
+| A second process that says farewell for a killed one | It dies with its container, so it would help little but tests |
+| Mark a node down when a peer's pings fail | A busy node, or one bad link, would be taken out |
+| Put the suspicion in the map, and start the fence with it | Keeps the 1 s freshness, but an overloaded cluster would edit its map all the time |
+| **A peer whose pings fail erases the node's registration, and the node has 0.7 s to write it again** | Chosen. The pings are only a hint, and the answer does not pass through the control threads |
+
+If the pings were answered and are now refused, the 0.7 s is skipped. The fence is still waited for, so the freshness
+had to fall from 1 s to 0.6 s, and nodes read etcd 5.7 times a second instead of 4. That is the price: a node whose round
+trips to both etcd and the map's author take over 0.3 s now lapses, where the limit was 0.5 s.
+
+Two things keep it quiet under load. A member is given four times its slowest recent answer, so a cluster that has slowed
+is left to its leases. And a gap between the editor's readings counts for 0.1 s at most, since it may be etcd's own stall.
+
+| Slowest put, 4 nodes, on a machine at a load of 100 | Before | After |
+|---|--:|--:|
+| Kill | 3.0–3.5 s | 0.78–0.85 s |
+| Kill of the editor | 2.9–3.6 s | 0.78–0.87 s |
+| SIGSTOP | 2.9–3.4 s | 1.68–1.75 s |
+
+Six nodes, etcd and 144 closed-loop clients were then held to four cores for 20 s, with a read p99 of 1 s. No node was
+marked down, nor in five closed-loop runs of 60 nodes. It has not been tried across machines whose links are saturated.
+
 ## Serving without etcd
 
 The first design had each node collect a promise from every other not to edit for 1 s. That is
@@ -50,6 +79,27 @@ It needs the next edit to come from a member that would be asked. The cases that
 
 The same proof shows that the map is the newest there has been, so it is also safe to write it back into
 an etcd that has lost its disk.
+
+### With one member silent
+
+One death during an outage of etcd used to stop every node, since the silent member might have etcd to itself, and be
+editing. A majority's word would not do: the editor would then need a majority too, and could not recover from the loss of
+half the machines. Leases between a chain's copies would not either, since an editor may replace a whole chain.
+
+But one node alone can get no write acknowledged. So the rest may serve as long as no second node adopts its edits:
+
+- Each of them promises to adopt no newer map for 0.66 s. A process that takes over an id or address waits as long.
+- No member may be down, since it could return on the other side.
+- A new node is listed first, and admitted once two members have adopted that listing.
+
+The data plane did not change. The last rule has a price: if one member of four or more is left, nodes at new addresses
+wait 5.5 minutes, or until the dead are forgotten. With three members that would be two losses, so there it is not used.
+
+### When etcd is full
+
+A head stops writing for a handover, and the edit that ends it could not be stored. An error does not say whether an edit
+took effect, and etcd can apply one and then report that it is full. But every edit is guarded by the editor's seat, and a
+full etcd still erases. So the editor gives up its seat, which settles the doubt, and the heads go on.
 
 ## Nodes that cannot reach each other
 

@@ -173,12 +173,33 @@ Times are for 10,000 keys, by TCP, on three nodes that shared eight busy cores. 
 Asking copies in turn doubles the round trips, which at first made the larger listing 65% slower. Both calls now walk up
 to 256 partitions side by side, where they used to take any partition of over a page alone.
 
-**The share can still run out**, in a repair that lasts for many steps of a job. Keys are then removed and freed, but the
-call is `Unavailable`. Two marks cannot be merged as they stand, since each has only a hash. They could be widened, which
+The share can run out, in a repair that lasts for many steps of a job: see [When the records run out](#when-the-records-run-out). Two marks cannot be merged as they stand, since each has only a hash. They could be widened, which
 is not built: each copy would say how many bytes of the prefix it shares with any other key from before the term, and the
 client would mark just one byte more. Later steps would mostly name the same mark, and take no room. It needs one more
 field in `Survey`. But a mistake would then drop keys that nobody removed, and the committed simulator seldom reaches a
 merge that needs a mark.
+
+## When the records run out
+
+A repair that could not finish made misses `Unavailable` after 280,000 of them on nodes of 256 MiB, and `remove_prefix`
+after 75 calls. Both kinds of record exist for one reason: the chain may have evicted a value that an old copy still has.
+No exact record of that is both small and simple. Only the last row was built.
+
+| Design | Why not |
+|---|---|
+| An old copy that has missed writes never gives a merge its evictable values | Deletes recorded misses and marks, about 400 lines. But every crash and then loss would drop rollouts that no node evicted |
+| Give up the old copies, as when other tombstones overflow | Simplest. Enough misses would then put kept objects at risk |
+| The head writes down the versions that it still has, once in each term | Exact, at 8 bytes for each object. But it needs room when there is none, and recorded misses would stay beside it |
+| Send a joiner every key before any value | Exact, and would replace all of this. It needs a new kind of entry in the segment |
+| **Stop recording, and note in the map that the old copies now vouch only for values with `keep` and no `reads`** | Chosen. Nothing else can go missing without a tombstone |
+
+This gives something up. If the records have run out, and the last complete copy is then lost before the repair ends,
+older values of the other kinds go with it, and the loss is counted. Before, they survived and the job stopped. Nothing
+comes back, and kept values stay. The simulator reached that merge once in 12,000 seeds, so a test on real nodes guards it.
+
+**Above a dormant layer** a mark now works too, so `remove_prefix` goes on while both copies are down. Every restore
+applies marks, not only a merge. The head refuses restored values while the restorer is down, or a late frame could land
+between the listing and the mark.
 
 ## A listing is not a miss
 

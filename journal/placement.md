@@ -22,11 +22,8 @@ be stored anyway, for terms and in-sync sets, so choosing its contents freely co
 
 - **Shares** are split by host and then by node, each with a cap: a node cannot hold more than one copy
   of everything, nor a host more than it must. With one host there is no constraint at all.
-- **New copies are drawn by lot**, weighted by how far each node is below its share. Always taking the
-  emptiest node balances as well, but it walks the nodes in order and so pairs them off, which would
-  leave one peer to do all of a repair. With lots, a node at 60 has over 45 partners (a test holds it).
-  The price is that any two machines lost together very likely share a partition or two, where fixed
-  pairs would rarely lose anything but would then lose 3% of all keys.
+- **A new copy goes to the emptiest node**, with ties drawn by lot. It used to be drawn by lot among all that were
+  short, to give each node many partners. See [Few partners](#few-partners) for why that was given up.
 - **A move** goes from the fullest node to the emptiest, only if they differ by more than one copy. Each
   lowers the sum of squared excesses, so there is no oscillation.
 - **The copy that will leave is marked in the map** when the move starts. A new editor can then count
@@ -34,6 +31,50 @@ be stored anyway, for terms and in-sync sets, so choosing its contents freely co
 - **A restarted node is readmitted in the edit that drops it**, before recruiting. It is then the only
   node below its share, and gets its own partitions back: 138 copies move, not twice that.
 - **Repair has no limit in flight**, because a short chain takes no writes. Moves for balance have one.
+
+## Few partners
+
+At 60 nodes each head forwarded writes to about 40 others, so second copies almost never shared a packet. The first
+map now deals the partitions out in runs that have one chain. A head has `kNextCopies` runs, and is last in as many.
+
+Each row is one run of `relay` by TCP on 60 nodes, through a host agent. The machine was shared and overloaded, so
+only the counts can be compared. The last three columns are worked out for nodes of 400 GB that send 512 MiB/s.
+
+| Next copies | Messages for each object | Node CPU for each operation | Pairs of nodes that share a partition | Lost with such a pair | Repair of one node |
+|---|--:|--:|--:|--:|--:|
+| Any, as before | 6.17 | 79 µs | About 90% | 2.6 partitions | About 40 s |
+| 8 | 5.83 | 69 µs | 27% | 9 | 47 s |
+| 4 | 5.43 | 77 µs | 14% | 17 | 93 s |
+| **2** | 4.72 | 62 µs | 6.8% | 34 | 186 s |
+| 1 | 4.36 | 61 µs | 3.4% | 68 | 373 s |
+
+Two has four fifths of the gain of one, at half its repair time. The risk hardly depends on the choice. Two machines
+that are lost together lose as many partitions on average, more rarely and more at once. For a second loss during a
+repair, fewer partners are at risk for longer: 745 node-seconds in every row.
+
+Repair and moves do not keep to the runs, since that would move several times the least possible. A lost node's
+copies go to everyone. A move prefers one that ends a stray pair or joins an existing one, so a replacement takes the
+strays back. And the widest gap in heads is closed first, so a restarted node heads the runs that it did before.
+From `placement_figures`, the mean number of next copies:
+
+| `kNextCopies` | First map | Restart | Loss | Replacement | Then a join | Grown from 2 nodes at once | One by one |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 1.0 | 1.0 | 2.8 | 1.4 | 2.1 | 15.1 | 4.7 |
+| 2 | 2.0 | 2.0 | 4.0 | 2.5 | 2.9 | 9.4 | 6.2 |
+| 4 | 4.0 | 4.1 | 6.1 | 4.7 | 4.8 | 9.5 | 9.1 |
+| 8 | 7.9 | 8.0 | 9.7 | 9.1 | 8.9 | 14.6 | 15.4 |
+
+So nodes should be in the first map if they can. Nothing regroups a cluster that has grown, or one from an earlier
+release: that would copy data for no other reason. A ring with each node's successors as its partners was ruled out on
+paper, since a join would shift copies all round it.
+
+Two things went wrong. With a run's partitions numbered in a row, a drain of one node in four moved 12% too much: it
+reached one run last, and that run's survivor could take none of it. Dealing them out with a stride left 2%, and taking
+the emptiest node left none. And with five nodes or fewer, runs only made the pairs uneven, so they are not used.
+
+**A slow start** came from the limit on moves. If two nodes made the first map, each could give away only an eighth of a
+mean share at a time, which for 58 latecomers is 240 rounds. A node may now shed at once all that it holds over two
+shares, and the same start takes 67 edits.
 
 ## The map in etcd
 
