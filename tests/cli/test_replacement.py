@@ -1,0 +1,35 @@
+"""Two machines are lost together, and others take their places at new addresses."""
+
+import re
+
+import pytest
+
+import leasehold
+
+from .conftest import UNAVAILABLE, wait_for
+from .test_cluster import kill_node
+
+
+def test_new_work_goes_on_and_only_the_old_keys_of_the_lost_partitions_wait(
+    service, serve, tmp_path
+):
+    cluster = service("up", "--nodes=5", "--memory=16MiB", env={"TMPDIR": str(tmp_path)})
+    client = leasehold.Client(cluster.address, timeout=3)
+    client.put_many({f"old/{number}": b"old" for number in range(200)}, keep=True)
+    for address in cluster.address.split(",")[-2:]:
+        kill_node(cluster, address)
+    (etcd,) = re.findall(r"address (http\S+)", cluster.log)
+    for _ in range(2):
+        serve(f"--etcd={etcd}", memory="16MiB")
+    wait_for(lambda: sum(node["up"] for node in client.stats()) == 5)
+
+    new = {f"new/{number}": b"new" for number in range(200)}
+    client.put_many(new)
+    with pytest.warns(leasehold.PartialListing):
+        assert {info.key for info in client.scan("new/")} == set(new)
+        page = client.list("old/")
+    assert page.partial
+    assert 100 < len(page.objects) < 200
+    assert "partial" in cluster.complaint("ls", "nothing/", code=UNAVAILABLE)
+    assert client.remove_prefix("new/") == len(new)
+    assert client.get_many(new) == [None] * len(new)
