@@ -164,7 +164,9 @@ bool Connection::dispatch(const wire::Frame& frame, Time now) {
 }
 
 pollfd Connection::interest() {
-  if (closed_) return {.fd = -1};
+  // A fetch that has been woken may be a while in coming, if its call is asking for the map.
+  if (closed_ || (role_ == wire::Role::kFetch && turn_ != nullptr && turn_->ready))
+    return {.fd = -1};
   const bool sending = !has_rings() && (!out_.empty() || (role_ == wire::Role::kFetch &&
                                                           turn_ != nullptr && turn_->sending()));
   return {channel_.fd(), static_cast<int16_t>(sending ? POLLIN | POLLOUT : POLLIN)};
@@ -213,6 +215,7 @@ Duration Connection::tidy(Time now) {
   if (!requests_.empty() || (releasing && now - std::max(moved_at_, looked_at_) > kTrimAfter))
     on_polled(POLLIN, now);
   flush(now);
+  if (has_output()) rest();  // No one polls it for room.
   if (idle > kTrimAfter && !std::exchange(trimmed_, true)) channel_.trim();
   // A late grant holds memory until it has been read.
   const bool granting = std::any_of(requests_.begin(), requests_.end(), [](const auto& entry) {

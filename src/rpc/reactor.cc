@@ -59,11 +59,12 @@ Connection& Reactor::adopt(std::unique_ptr<Connection> connection) {
   return *connections_.emplace_back(std::move(connection));
 }
 
+// Here and in turn(), a handler may release a lease, and so add a connection.
 void Reactor::flush(Time now) {
-  for (const std::unique_ptr<Connection>& connection : connections_) connection->flush(now);
+  // NOLINTNEXTLINE(modernize-loop-convert)
+  for (size_t i = 0; i < connections_.size(); ++i) connections_[i]->flush(now);
 }
 
-// A handler may release a lease, and so add a connection.
 void Reactor::turn(Time until, const bool& awake, const Fd& bell) {
   wire::Spinner& spinner = this_thread.spinner;
   const Time now = looked_at_ = boot_time();
