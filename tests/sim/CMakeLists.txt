@@ -1,13 +1,16 @@
 # The simulator has one thread for each seed, and compiles the production logic a second time, with
 # few partitions and shards. Sanitizer builds make it only when asked for by name.
 set(src ${PROJECT_SOURCE_DIR}/src)
-file(GLOB logic CONFIGURE_DEPENDS ${src}/cluster/*.cc ${src}/replication/*.cc ${src}/control/*.cc ${src}/lease/*.cc
-     ${src}/store/*.cc ${src}/queue/*.cc)
-list(FILTER logic EXCLUDE REGEX "(_test|/agent|/etcd_[a-z]*)\\.cc$")
+set(patterns client cluster control lease queue replication rpc store)
+list(TRANSFORM patterns REPLACE ".+" "${src}/\\0/*.cc")
+file(GLOB logic CONFIGURE_DEPENDS ${patterns})
+list(FILTER logic EXCLUDE REGEX "(_test|control/agent|/etcd_[a-z]*|rpc/thread)\\.cc$")
 add_library(simulated OBJECT ${logic} ${src}/control/fake/fake_etcd.cc
             ${src}/control/fake/map_rules.cc ${src}/fetch/transfer.cc ${src}/segment/reader.cc
+            ${src}/base/key.cc ${src}/wire/item_key.cc ${src}/wire/map_changes.cc
             ${src}/wire/partition_map.cc)
-target_compile_definitions(simulated PUBLIC LEASEHOLD_PARTITIONS=8 LEASEHOLD_SHARDS=2)
+target_compile_definitions(simulated PUBLIC LEASEHOLD_PARTITIONS=8 LEASEHOLD_SHARDS=2
+                           LEASEHOLD_RESERVE_FIRST=1000)
 target_compile_options(simulated PUBLIC -O1)
 target_link_libraries(simulated PUBLIC leasehold_wire absl::btree nlohmann_json::nlohmann_json)
 set_target_properties(simulated PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
@@ -15,6 +18,11 @@ set_target_properties(simulated PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(simulate ${sources})
 target_link_libraries(simulate simulated)
+
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS system_calls.cc)
+file(STRINGS system_calls.cc wrappers REGEX "^[a-z_]+ __wrap_")
+list(TRANSFORM wrappers REPLACE ".* __wrap_([a-z_]+).*" "LINKER:--wrap=\\1")
+target_link_options(simulate PRIVATE ${wrappers})
 
 if(NOT LEASEHOLD_SANITIZE)
   add_test(NAME simulation COMMAND simulate --seeds 1500 --require-probes)

@@ -1,5 +1,7 @@
 #include "faults.h"
 
+#include "program.h"
+
 namespace leasehold::sim {
 namespace {
 
@@ -23,12 +25,16 @@ Faults::Faults(Fleet& fleet) : fleet_(fleet), world_(fleet.world), menu_{&Faults
   }
 }
 
-Task<> Faults::run(Duration duration) {
+void Faults::run(Duration duration) {
+  running_.spawn(strike(duration));
+  while (!running_.finished()) sleep(100ms);
+}
+
+Task<> Faults::strike(Duration duration) {
   for (const Time end = world_.now() + duration; world_.now() < end;) {
     running_.spawn((this->*menu_[world_.below(menu_.size())])());
     co_await Sleep(world_, world_.up_to(world_.percent(20) ? 50ms : 2 * fleet_.setting.fault_gap));
   }
-  while (!running_.finished()) co_await Sleep(world_, 100ms);
   co_return {};
 }
 

@@ -11,9 +11,12 @@ class Faults {
   explicit Faults(Fleet& fleet);
 
   // Ends once the last fault has been undone.
-  Task<> run(Duration duration);
+  // Call on a strand. It returns once the last fault is over.
+  void run(Duration duration);
 
  private:
+  Task<> strike(Duration duration);
+
   using Fault = Task<> (Faults::*)();
   using Cuts = std::vector<std::pair<int, int>>;
 

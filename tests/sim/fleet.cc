@@ -55,14 +55,6 @@ std::ptrdiff_t members_gone(const PartitionMap& from, const PartitionMap& to) {
 
 }  // namespace
 
-std::string bytes_of(uint64_t value, size_t size) {
-  std::string bytes = wire::encode(value);
-  for (uint64_t word = value; bytes.size() < size;)
-    wire::Encoder{bytes}(word = word * 6364136223846793005 + size);
-  bytes.resize(size);
-  return bytes;
-}
-
 Fleet::Fleet(World& world, const Setting& setting)
     : world(world),
       setting(setting),
@@ -155,8 +147,15 @@ void Fleet::order(std::string_view op, const Machine& about) {
   world.trace("{} node {}", op, about.host);
   // Once its new segment has been used, the address names a member that was not wiped.
   if (op == "forget" && about.segment->header().boots > 0) write_off(about);
-  via.process->controller()->handle(fmt::format(R"({{"op": "{}", "node": "{}"}})", op, about.host),
-                                    [](const Result<std::string>&) {});
+  via.process->controller()->handle(
+      fmt::format(R"({{"op": "{}", "node": "{}"}})", op, about.address()),
+      [](const Result<std::string>&) {});
+}
+
+void Fleet::undrain_all() {
+  for (const Member& member : map_.members) {
+    if (member.draining) order("undrain", machines[std::stoul(member.address)]);
+  }
 }
 
 bool Fleet::whole() const {
@@ -239,37 +238,15 @@ void Fleet::note_loss(const std::function<bool(PartitionId)>& lost) {
   }
 }
 
-// A client's requests about leases arrive one at a time, and are answered at once.
-void Fleet::overhear(Machine& machine, std::string_view request, std::string_view reply) {
-  wire::Header asked;
-  wire::Header answered;
-  wire::decode(request.substr(0, sizeof asked), asked);
-  const bool ok = wire::decode(reply.substr(0, sizeof answered), answered) &&
-                  answered.status == wire::Status::kOk;
-  const auto read = [](std::string_view frame, auto message) {
-    LH_CHECK(wire::decode(frame.substr(sizeof(wire::Header)), message));
-    return message;
-  };
-  wire::TokenBytes token;
-  if (asked.type == wire::Type::kRelease) {
-    machine.leases->released(read(request, wire::Release()).token);
-    return machine.leases->check(false);
-  }
-  if (asked.type == wire::Type::kLookup && ok) {
-    const wire::Grant grant = read(reply, wire::Grant());
-    machine.leases->granted(grant);
-    token = grant.token;
-    granted_[token] = {&history.keys.find(read(request, wire::Lookup()).key)->second, grant.version,
-                       *machine.segment->at<uint64_t>(grant.extents[0].offset)};
-  } else if (asked.type == wire::Type::kRenew && ok) {
-    const wire::TokenBytes old = read(request, wire::Renew()).token;
-    token = read(reply, token);
-    machine.leases->renewed(old, token);
-    granted_[token] = granted_[old];
-  } else {
-    return;
-  }
-  granted_[token].key->grants.emplace(granted_[token].version, world.now());
+void Fleet::overhear(const Machine& machine, std::string_view requests, std::string_view replies) {
+  const Process& process = *machine.process;
+  grants.overhear({process.life(), machine.segment, machine.leases, process.self().incarnation},
+                  requests, replies);
+}
+
+Call& Fleet::begin_call(std::string_view key, Call::Kind kind) {
+  return history.keys[std::string(key)].calls.emplace_back(
+      Call{.kind = kind, .began = world.now()});
 }
 
 }  // namespace leasehold::sim

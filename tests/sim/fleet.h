@@ -2,8 +2,7 @@
 // each edit to the map's rules and to the fault budget.
 #pragma once
 
-#include "history.h"
-#include "lease_oracle.h"
+#include "grants.h"
 #include "process.h"
 #include "setting.h"
 
@@ -34,6 +33,7 @@ struct Machine {
   std::unique_ptr<Process> process;
   bool refuses = true;  // Connections, while it has no process. Otherwise it is switched off.
 
+  std::string address() const { return fmt::format("{}:1", host); }
   bool awake() const { return process && process->life()->paused_until <= clock.world.now(); }
 };
 
@@ -53,31 +53,27 @@ class Fleet {
   }
   const PartitionMap& map() const { return map_; }
   bool whole() const;
+  // An order to end a drain may have been lost.
+  void undrain_all();
 
   // For Process.
   void at_etcd(Duration delay, Action task);
   std::optional<Duration> travel_to_etcd(int host);
-  void overhear(Machine& machine, std::string_view request, std::string_view reply);
+  void overhear(const Machine& machine, std::string_view requests, std::string_view replies);
 
-  // Which bytes a token was granted on, as they lay in the segment at that instant.
-  uint64_t value_under(const wire::TokenBytes& token) const { return granted_.at(token).value; }
+  Call& begin_call(std::string_view key, Call::Kind kind);
 
   World& world;
   const Setting& setting;
   Network network;
   History history;
+  Grants grants{world, history};
   control::FakeEtcd etcd{world};
   int etcd_outages = 0;
   std::vector<Action> at_next_edit;  // They run before any node hears of it.
   std::deque<Machine> machines;
 
  private:
-  struct Granted {
-    KeyHistory* key;
-    Version version;
-    uint64_t value;
-  };
-
   void new_segment(Machine& machine);
   void write_off(const Machine& machine);
   void count_losses();
@@ -95,10 +91,6 @@ class Fleet {
   bool lost_during_repair_ = false;
   bool within_budget_;  // No partition may be counted lost.
   bool keys_are_safe_;  // No key may be lost.
-  std::map<wire::TokenBytes, Granted> granted_;
 };
-
-// The bytes that `value` names. They begin with it.
-std::string bytes_of(uint64_t value, size_t size);
 
 }  // namespace leasehold::sim

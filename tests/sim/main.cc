@@ -67,6 +67,7 @@ constexpr std::array kRequiredProbes{"chain.absence_passed_on",
                                      "replica.erased_old_data",
                                      "room.reservation_reclaimed",
                                      "session.wrong_digest",
+                                     "sim.call_interrupted",
                                      "sim.lease_never_released",
                                      "sim.machine_lost_during_repair",
                                      "sim.machine_lost_within_budget",
@@ -157,7 +158,7 @@ int main(int argc, char** argv) {
   app.add_option("--jobs", options.jobs, "How many at a time")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", options.max_failures, "Stop after this many");
   app.add_flag("--large-puts", options.large_puts,
-               "Have half of the puts reserve room, and travel in pieces");
+               "Have many puts reserve room, and travel in pieces");
   app.add_flag("--queues", options.queues, "Run a work queue, in place of calls on keys");
   app.add_flag("--trace", options.trace, "Print every fault, map, message between nodes and call");
   app.add_flag("--require-probes", options.require_probes,

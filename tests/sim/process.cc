@@ -181,7 +181,7 @@ Process::Process(Fleet& fleet, Machine& machine)
   LH_CHECK(store.ok());
   store_ = std::move(*store);
 
-  const std::string address = std::to_string(machine.host);
+  const std::string address = machine.address();
   cluster::EngineOptions engine{.self = {header.node_id, header.incarnation, header.boots, address,
                                          address, header.geometry.memory},
                                 .stall_timeout = kStallTimeout,

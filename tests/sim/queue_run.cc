@@ -1,6 +1,6 @@
 // One seed of a work queue: writers and takers under faults, and then a taker that drains it.
 #include "faults.h"
-#include "queue_client.h"
+#include "queue_user.h"
 #include "run.h"
 
 namespace leasehold::sim {
@@ -17,16 +17,18 @@ class QueueRun {
       : world_(world),
         setting_(without_long_keys(world)),
         fleet_(world, setting_),
-        faults_(fleet_) {
+        faults_(fleet_),
+        auditor_(fleet_, history_, kFirstClientHost - 1, true) {
     world.trace("{}", setting_.text());
-    for (int i = 0; clients_.size() < setting_.clients; ++i)
-      clients_.emplace_back(fleet_, history_, kFirstClientHost + i);
+    for (int i = 0; users_.size() < setting_.clients; ++i)
+      programs_.push_back(
+          &users_.emplace_back(fleet_, history_, kFirstClientHost + i, false).program());
   }
 
   Verdict judge() {
-    Tasks plot;
-    plot.spawn(unfold());
+    auditor_.program().start_plot([this] { unfold(); });
     world_.run(done_);
+    for (auto& [value, item] : history_) std::ranges::stable_sort(item.handouts, {}, &Handout::got);
     check(history_, fleet_.history, world_);
     Verdict verdict{world_.violation(), world_.fingerprint(), history_.size()};
     for (const auto& [value, item] : history_)
@@ -41,48 +43,33 @@ class QueueRun {
     return setting;
   }
 
-  Task<> unfold() {
-    for (QueueClient& client : clients_) {
-      workers_.spawn(write(client));
-      workers_.spawn(take(client));
+  void unfold() {
+    for (QueueUser& user : users_) {
+      user.program().repeat(working_, 4 * setting_.think_time, [this, &user] {
+        if (history_.size() < kMostItems) user.put(world_.percent(10) ? 3 : 1);
+      });
+      user.program().repeat(working_, setting_.think_time, [this, &user] {
+        user.take(world_.one_of<Duration>({0s, 300ms, 1s}), false);
+      });
     }
-    co_await Sleep(world_, 1s + world_.up_to(2s));
-    co_await faults_.run(kFaultyTime);
+    sleep(1s + world_.up_to(2s));
+    faults_.run(kFaultyTime);
     working_ = false;
-    while (!workers_.finished()) co_await Sleep(world_, 100ms);
+    await_idle(world_, programs_);
     world_.trace("the faults and the load have stopped");
-    co_await drain();
+    drain();
+    programs_.push_back(&auditor_.program());
+    close_all(world_, programs_);
     done_ = true;
-    co_return {};
-  }
-
-  Task<> write(QueueClient& client) {
-    while (working_ && history_.size() < kMostItems) {
-      co_await Sleep(world_, world_.up_to(4 * setting_.think_time));
-      co_await client.put(8 + world_.below(setting_.largest_value), world_.percent(10));
-    }
-    co_return {};
-  }
-
-  Task<> take(QueueClient& client) {
-    while (working_) {
-      co_await Sleep(world_, world_.up_to(setting_.think_time));
-      const Duration wait = world_.one_of<Duration>({0s, 300ms, 1s});
-      co_await client.take(world_.below(fleet_.machines.size()), wait, false);
-    }
-    co_return {};
   }
 
   // The taker stays on one node, so every other must bring its items to it.
-  Task<> drain() {
+  void drain() {
     const Time began = world_.now();
-    const size_t home = world_.below(fleet_.machines.size());
     for (Time busy_at = began; world_.now() < busy_at + kQuietTime;) {
-      for (const Member& member : fleet_.map().members) {
-        if (member.draining) fleet_.order("undrain", fleet_.machines[std::stoul(member.address)]);
-      }
-      co_await clients_[0].take(home, 300ms, true);
-      co_await Sleep(world_, 1ms + (world_.now() - began) / 500);
+      fleet_.undrain_all();
+      auditor_.take(300ms, true);
+      sleep(1ms + (world_.now() - began) / 500);
       if (!fleet_.whole() || holds_bytes()) busy_at = world_.now();
       if (world_.now() - began < kDrainLimit) continue;
       // Full nodes may need things removed before they can take their copies, as they do of keys.
@@ -91,7 +78,6 @@ class QueueRun {
       note_what_is_stored();
       break;
     }
-    co_return {};
   }
 
   void note_what_is_stored() {
@@ -119,8 +105,9 @@ class QueueRun {
   Fleet fleet_;
   Faults faults_;
   QueueHistory history_;
-  std::deque<QueueClient> clients_;
-  Tasks workers_;
+  QueueUser auditor_;
+  std::deque<QueueUser> users_;
+  std::vector<Program*> programs_;
   bool working_ = true;
   bool done_ = false;
 };

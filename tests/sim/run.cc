@@ -1,7 +1,7 @@
 #include "run.h"
 
-#include "client.h"
 #include "faults.h"
+#include "user.h"
 
 namespace leasehold::sim {
 namespace {
@@ -30,17 +30,16 @@ class Run {
       world.trace("{} is in partition {}", key, partition_of(hash_key(key)));
       fleet_.history.keys[key];
     }
-    for (int i = 0; clients_.size() < setting_.clients; ++i) {
+    for (int i = 0; users_.size() < setting_.clients; ++i) {
       const auto share = [&] { return world.one_of<size_t>({0, 0, 10, 60}); };
-      clients_.emplace_back(fleet_, kFirstClientHost + i,
-                            Temper{share(), share(), share(), share()},
-                            world.one_of<Duration>({1s, 5s, 10s}));
+      users_.emplace_back(fleet_, kFirstClientHost + i, Temper{share(), share(), share(), share()},
+                          world.one_of<Duration>({setting_.latency * 4, 1s, 5s, 10s}));
+      programs_.push_back(&users_.back().program());
     }
   }
 
   Verdict judge() {
-    Tasks plot;
-    plot.spawn(unfold());
+    auditor_.program().start_plot([this] { unfold(); });
     world_.run(done_);
     check(fleet_.history, world_);
     Verdict verdict{world_.violation(), world_.fingerprint()};
@@ -52,165 +51,176 @@ class Run {
   }
 
  private:
-  Task<> unfold() {
-    for (Client& client : clients_) {
+  void unfold() {
+    for (User& user : users_) {
       // Nothing makes a client that only reads give up an old map, while its nodes answer.
-      const size_t gets_percent = &client != &clients_[0] && world_.percent(30) ? 100 : 50;
-      workers_.spawn(work(client, gets_percent));
-      workers_.spawn(work(client, gets_percent));
+      const size_t gets_percent = &user != &users_[0] && world_.percent(30) ? 100 : 50;
+      for (int worker = 0; worker < 2; ++worker) {
+        user.program().repeat(working_, 2 * setting_.think_time,
+                              [this, &user, gets_percent] { work(user, gets_percent); });
+      }
     }
-    co_await Sleep(world_, 1s + world_.up_to(2s));
-    co_await faults_.run(kFaultyTime);
-    co_await Sleep(world_, world_.up_to(3s));
+    sleep(1s + world_.up_to(2s));
+    faults_.run(kFaultyTime);
+    sleep(world_.up_to(3s));
     working_ = false;
-    while (!workers_.finished()) co_await Sleep(world_, 100ms);
+    await_idle(world_, programs_);
     world_.trace("the faults and the load have stopped");
 
     // Full nodes may need keys removed before they can take their copies.
-    if (setting_.roomy) co_await become_whole();
-    co_await read_all();
-    if (setting_.roomy) co_await compare_copies();
-    if (setting_.roomy && !setting_.lone) co_await compare_leases();
-    co_await remove_all();
-    co_await become_whole();
-    co_await consume_one();
-    co_await become_empty();
+    if (setting_.roomy) become_whole();
+    read_all();
+    if (setting_.roomy && !setting_.lone) compare_copies();
+    if (setting_.roomy && !setting_.lone) compare_leases();
+    remove_all();
+    become_whole();
+    consume_one();
+    become_empty();
+    await_releases();
+    programs_.push_back(&auditor_.program());
+    close_all(world_, programs_);
     done_ = true;
-    co_return {};
   }
 
-  Task<> work(Client& client, size_t gets_percent) {
-    while (working_) {
-      co_await Sleep(world_, world_.up_to(2 * setting_.think_time));
-      const std::string& key = keys_[world_.below(world_.below(keys_.size()) + 1)];
-      if (setting_.prefix_percent > 0 && world_.percent(setting_.prefix_percent)) {
-        const std::string prefix = key.substr(0, world_.below(4));
-        co_await client.remove_prefix(prefix);
-      } else if (world_.percent(gets_percent)) {
-        co_await client.get(key);
-      } else if (world_.percent(setting_.remove_percent)) {
-        co_await client.remove(key);
-      } else {
-        const Put put = draw_put();
-        co_await client.put(key, put);
-      }
+  void work(User& user, size_t gets_percent) {
+    std::vector<std::string> keys(world_.percent(10) ? 2 + world_.below(3) : 1);
+    for (std::string& key : keys) key = keys_[world_.below(world_.below(keys_.size()) + 1)];
+    if (setting_.prefix_percent > 0 && world_.percent(setting_.prefix_percent)) {
+      user.remove_prefix(keys[0].substr(0, world_.below(4)));
+    } else if (world_.percent(gets_percent)) {
+      world_.percent(30) ? user.get(keys) : user.lease(keys);
+    } else if (world_.percent(setting_.remove_percent)) {
+      user.remove(keys[0]);
+    } else {
+      std::vector<Put> puts;
+      for (const std::string& key : keys) puts.push_back(draw_put(key));
+      user.put(puts);
     }
-    co_return {};
   }
 
-  Put draw_put() {
-    Put put{.size = 8 + world_.below(setting_.largest_value), .if_absent = world_.percent(12)};
+  Put draw_put(const std::string& key) {
+    PutOptions put{.if_absent = world_.percent(12)};
     if (world_.percent(setting_.kept_percent)) {
       put.retention.keep = world_.percent(55);
       if (!put.retention.keep || world_.percent(10)) put.retention.reads = 1 + world_.below(3);
     }
     if (world_.percent(10)) put.retention.ttl = 1ms + world_.up_to(3s);
     if (world_.percent(10)) put.wait = world_.up_to(1s);
-    return put;
+    return {key, 8 + world_.below(setting_.largest_value), put};
   }
 
-  // Polls up to a limit, ever more slowly. An order to end a drain may have been lost.
-  Task<> patience(Time began, const char* goal) {
-    for (const Member& member : fleet_.map().members) {
-      if (member.draining) fleet_.order("undrain", fleet_.machines[std::stoul(member.address)]);
-    }
+  // Polls up to a limit, ever more slowly.
+  void patience(Time began, const char* goal) {
+    fleet_.undrain_all();
     if (world_.now() - began > (setting_.roomy ? kRoomySettleLimit : kSettleLimit))
       world_.violate("service: {} once the faults had stopped", goal);
-    co_await Sleep(world_, 100ms + (world_.now() - began) / 20);
-    co_return {};
+    sleep(100ms + (world_.now() - began) / 20);
   }
 
-  Task<> become_whole() {
+  void become_whole() {
     for (const Time began = world_.now(); !fleet_.whole();) {
-      co_await patience(began, "the cluster did not become whole");
+      patience(began, "the cluster did not become whole");
     }
-    co_return {};
   }
 
-  Task<> read_all() {
+  void read_all() {
     for (const std::string& key : keys_) {
       for (const Time began = world_.now();;) {
-        const Call call = co_await auditor_.get(key);
-        if (call.answer != Answer::kNone || !setting_.roomy) break;
-        co_await patience(began, "a key could not be read");
+        if (auditor_.lease({&key, 1}) != Answer::kNone || !setting_.roomy) break;
+        patience(began, "a key could not be read");
       }
     }
-    co_return {};
   }
 
   // Nothing is evicted here, so only a ttl or a late frame parts the copies, and not for long.
-  Task<> compare_copies() {
+  void compare_copies() {
     for (const std::string& key : keys_) {
-      for (const Time began = world_.now();;) {
-        const std::vector<Version> held = co_await auditor_.survey(key);
-        if (!held.empty() && std::equal(held.begin() + 1, held.end(), held.begin())) break;
-        co_await patience(began, "the copies of a key did not agree");
+      for (const Time began = world_.now(); versions_of(Key(key)).size() != 1;) {
+        patience(began, "the copies of a key did not agree");
       }
     }
-    co_return {};
   }
 
-  // Once one copy knows that a `reads` object has had all its leases, none may keep it for ever.
-  Task<> compare_leases() {
-    for (const std::string& key : keys_) {
-      for (const Time began = world_.now(); verdicts_on(Key(key)).size() > 1;) {
-        co_await patience(began, "a copy kept an object that had had all its leases");
-      }
-    }
-    co_return {};
+  // On the copies that are in sync. It is 0 on one that has none.
+  std::set<Version> versions_of(const Key& key) {
+    std::set<Version> versions;
+    for_each_copy(key, [&](const Copy& copy, const store::Shard& shard, store::Object entry) {
+      if (copy.state == CopyState::kInSync)
+        versions.insert(shard.readable(entry) ? entry.version() : 0);
+    });
+    return versions;
   }
 
-  std::set<bool> verdicts_on(const Key& key) {
-    std::set<bool> spent;
+  template <typename Visit>
+  void for_each_copy(const Key& key, Visit visit) {
     for (const Copy& copy : fleet_.map().partitions[key.partition()].chain) {
       Process& process = *fleet_.process_at(fleet_.map().members[copy.member].address);
       store::Guard guard(process.engine().replica.store());
       const store::Shard& shard = guard.lock(store::shard_of(key.partition()));
-      const store::Object entry = shard.find(key);
+      visit(copy, shard, shard.find(key));
+    }
+  }
+
+  // Once one copy knows that a `reads` object has had all its leases, none may keep it for ever.
+  void compare_leases() {
+    for (const std::string& key : keys_) {
+      for (const Time began = world_.now(); verdicts_on(Key(key)).size() > 1;) {
+        patience(began, "a copy kept an object that had had all its leases");
+      }
+    }
+  }
+
+  std::set<bool> verdicts_on(const Key& key) {
+    std::set<bool> spent;
+    for_each_copy(key, [&](const Copy& /*copy*/, const store::Shard& shard, store::Object entry) {
       if (shard.readable(entry) && entry.counted() && !entry.has(store::kKeep))
         spent.insert(entry.terms().granted >= int64_t{entry.terms().reads});
-    }
+    });
     return spent;
   }
 
-  Task<> remove_all() {
+  void remove_all() {
     std::vector<std::string> left = keys_;
     for (const Time began = world_.now(); !left.empty();) {
       const std::vector<std::string> round = std::exchange(left, {});
       for (const std::string& key : round) {
-        const Call call = co_await auditor_.remove(key);
-        if (call.answer != Answer::kYes && call.answer != Answer::kNo) left.push_back(key);
+        const Answer answer = auditor_.remove(key);
+        if (answer != Answer::kYes && answer != Answer::kNo) left.push_back(key);
       }
-      if (!left.empty()) co_await patience(began, "a key could not be removed");
+      if (!left.empty()) patience(began, "a key could not be removed");
     }
-    co_return {};
   }
 
   // Without faults, the k-th verified read frees the object. A change of the map may lose a count.
-  Task<> consume_one() {
+  void consume_one() {
     const std::string key = "consumed";
     const uint32_t epoch = fleet_.map().epoch;
-    Put put;
-    put.retention.reads = 1 + world_.below(3);
-    co_await auditor_.put(key, put);
-    for (uint32_t i = 0; i < put.retention.reads; ++i) co_await auditor_.get(key);
-    co_await Sleep(world_, 500ms);
-    const Call last = co_await auditor_.get(key);
-    if (last.answer == Answer::kYes && fleet_.map().epoch == epoch)
+    Put put{key};
+    put.options.retention.reads = 1 + world_.below(3);
+    auditor_.put({&put, 1});
+    for (uint32_t i = 0; i < put.options.retention.reads; ++i) auditor_.get({&key, 1});
+    sleep(500ms);
+    if (auditor_.get({&key, 1}) == Answer::kYes && fleet_.map().epoch == epoch)
       world_.violate("reads: an object outlived its last read");
-    co_return {};
   }
 
   // A write that was given up may still land, so this removes again until nothing is left.
-  Task<> become_empty() {
+  void become_empty() {
     keys_.emplace_back("consumed");
     for (const Time began = world_.now();;) {
       for (const Time end = world_.now() + kLeasesEnd; world_.now() < end;) {
-        if (std::all_of(fleet_.machines.begin(), fleet_.machines.end(), is_empty)) co_return {};
-        co_await Sleep(world_, 200ms);
+        if (std::all_of(fleet_.machines.begin(), fleet_.machines.end(), is_empty)) return;
+        sleep(200ms);
       }
-      co_await remove_all();
-      co_await patience(began, "memory did not come back");
+      remove_all();
+      patience(began, "memory did not come back");
+    }
+  }
+
+  // Expiry would hide a release that a client has dropped.
+  void await_releases() {
+    for (const Time began = world_.now(); std::ranges::any_of(users_, &User::has_leaked);) {
+      patience(began, "a client did not release a lease");
     }
   }
 
@@ -237,10 +247,10 @@ class Run {
   Setting setting_;
   Fleet fleet_;
   Faults faults_;
-  Client auditor_;
-  std::deque<Client> clients_;
+  User auditor_;
+  std::deque<User> users_;
+  std::vector<Program*> programs_;
   std::vector<std::string> keys_;
-  Tasks workers_;
   bool working_ = true;
   bool done_ = false;
 };

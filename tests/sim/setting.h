@@ -18,7 +18,7 @@ struct Setting {
         nodes(lone ? 1 : copies + world.below(3)),
         keys(world.one_of({3, 8, 16, 40})),
         clients(2 + world.below(4)),
-        largest_value(world.one_of({40, 600, 1500, 3000})),
+        largest_value(large ? world.one_of({1500, 3000}) : world.one_of({40, 600, 1500, 3000})),
         roomy(world.percent(35)),
         long_keys(!roomy && world.percent(15)),
         log_entries(world.one_of({4, 32, 1024, 1024})),
@@ -58,7 +58,7 @@ struct Setting {
   size_t remove_percent;
   size_t prefix_percent;  // Of all calls, those that remove a prefix.
   Duration rejoin_wait;
-  // Half of the puts are treated as large: they reserve room first, and travel in pieces.
+  // Many values are large enough for a client to reserve room first, and they travel in pieces.
   bool large_puts;
 };
 

@@ -1,0 +1,87 @@
+#include "grants.h"
+
+#include "wire/frame_reader.h"
+
+namespace leasehold::sim {
+namespace {
+
+using wire::Type;
+
+template <typename Message>
+Message read(std::string_view body) {
+  Message message;
+  LH_CHECK(wire::decode(body, message));
+  return message;
+}
+
+}  // namespace
+
+std::string bytes_of(uint64_t value, size_t size) {
+  std::string bytes = wire::encode(value);
+  for (uint64_t word = value; bytes.size() < size;)
+    wire::Encoder{bytes}(word = word * 6364136223846793005 + size);
+  bytes.resize(size);
+  return bytes;
+}
+
+uint64_t value_of(std::string_view bytes) {
+  uint64_t value = 0;
+  wire::Decoder{bytes}(value);
+  return value;
+}
+
+void Grants::overhear(const Server& server, std::string_view requests, std::string_view replies) {
+  wire::Header first;
+  wire::Decoder{requests}(first);
+  if (first.type != Type::kLookup && first.type != Type::kRenew && first.type != Type::kRelease)
+    return;
+  wire::FrameReader frames(wire::kMaxReply);
+  std::map<uint32_t, std::string_view> granted;
+  for (Bytes rest = as_bytes(replies); const auto reply = frames.next(rest);) {
+    if (reply->header.status == wire::Status::kOk) granted[reply->header.id] = reply->body;
+  }
+  for (Bytes rest = as_bytes(requests); const auto request = frames.next(rest);) {
+    if (first.type == Type::kRelease) on_release(server, read<wire::Release>(request->body));
+    const auto reply = granted.find(request->header.id);
+    if (reply == granted.end()) continue;
+    if (first.type == Type::kLookup) {
+      on_grant(server, read<wire::Lookup>(request->body).key, read<wire::Grant>(reply->second));
+      continue;
+    }
+    const wire::TokenBytes old = read<wire::Renew>(request->body).token;
+    const auto fresh = read<wire::TokenBytes>(reply->second);
+    server.leases->renewed(old, fresh);
+    if (const auto was = entries_.find(old); was != entries_.end())
+      add(fresh, {server, was->second.grant, was->second.key, was->second.value});
+  }
+  if (first.type == Type::kRelease) server.leases->check(false);
+}
+
+void Grants::on_grant(const Server& server, std::string_view key, wire::Grant grant) {
+  server.leases->granted(grant);
+  const uint64_t value = *server.segment->at<uint64_t>(grant.extents[0].offset);
+  if (!grant.value.empty() && std::exchange(grant.value, {}) != bytes_of(value, grant.size))
+    world_.violate("P1: a grant carried the wrong bytes");
+  if (versions_.try_emplace(value, grant.version).first->second != grant.version)
+    world_.violate("once: a put of {} took effect twice: value {}", key, value);
+  add(grant.token, {server, grant, &history_.keys.find(key)->second, value});
+}
+
+void Grants::add(const wire::TokenBytes& token, Entry entry) {
+  entry.at = world_.now();
+  entry.key->grants.emplace(entry.grant.version, entry.at);
+  entries_[token] = std::move(entry);
+}
+
+void Grants::on_release(const Server& server, const wire::Release& release) {
+  server.leases->released(release.token);
+  const auto found = entries_.find(release.token);
+  if (found == entries_.end()) return;
+  Entry& entry = found->second;
+  entry.released = true;
+  if (!release.verified || std::exchange(entry.counted, true)) return;
+  if (!entry.may_count) world_.violate("reads: a client counted a read that it had not made");
+  entry.key->verified_reads.emplace(entry.grant.version, world_.now());
+}
+
+}  // namespace leasehold::sim

@@ -1,0 +1,22 @@
+// A client's process, as its kernel knows it.
+#pragma once
+
+#include "fleet.h"
+#include "wiretap.h"
+
+namespace leasehold::sim {
+
+class Descriptor;
+
+struct Host {
+  static constexpr int kFirstDescriptor = 1 << 24;  // Above any real one.
+
+  Fleet& fleet;
+  std::shared_ptr<Life> life;
+  Wiretap& wiretap;
+  size_t short_percent = 0;  // Of sends and receives, those that take only a part.
+  std::map<int, std::shared_ptr<Descriptor>> descriptors;
+  int next_descriptor = kFirstDescriptor;
+};
+
+}  // namespace leasehold::sim

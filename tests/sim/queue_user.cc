@@ -1,0 +1,143 @@
+#include "queue_user.h"
+
+#include "base/probe.h"
+#include "wire/queue_messages.h"
+
+namespace leasehold::sim {
+namespace {
+
+using Answer = Call::Answer;
+using wire::Type;
+
+constexpr uint64_t kFreshStep = 1;
+
+Queue queue_of(const Program& program) {
+  return *program.client().queue("q", {.max_deliveries = 1000});
+}
+
+}  // namespace
+
+QueueUser::QueueUser(Fleet& fleet, QueueHistory& history, int host, bool calm)
+    : fleet_(fleet),
+      world_(fleet.world),
+      history_(history),
+      program_(fleet, host, *this, calm ? 2s : world_.one_of<Duration>({300ms, 1s, 5s}), calm) {}
+
+template <typename Write>
+Doubt& QueueUser::doubt_of(Writes& writes, const Request& request) {
+  const auto write = request.as<Write>();
+  return writes[std::string(write.key)][write.id];
+}
+
+bool QueueUser::in_doubt(Writes& writes, const std::string& key) {
+  return std::ranges::any_of(writes[key], [](const auto& each) { return each.second.remains(); });
+}
+
+void QueueUser::sent(const Request& request) {
+  if (request.header.type == Type::kPut) {
+    const std::string key(request.as<wire::Put>().key);
+    keys_tried_[value_of(request.value)].insert(key);
+    fleet_.history.keys[key];
+    doubt_of<wire::Put>(puts_, request).sent();
+  } else if (request.header.type == wire::Finish::kType) {
+    doubt_of<wire::Finish>(finishes_, request).sent();
+  } else if (request.header.type == wire::Take::kType) {
+    if (request.as<wire::Take>().via == wire::Take::Via::kLead) LH_PROBE("sim.lead_followed");
+  }
+}
+
+void QueueUser::heard(const Request& request, const wire::Frame& reply) {
+  const Type type = request.header.type;
+  const wire::Status status = reply.header.status;
+  if (type == Type::kPut) doubt_of<wire::Put>(puts_, request).heard(status);
+  if (type == wire::Finish::kType) doubt_of<wire::Finish>(finishes_, request).heard(status);
+  if (type != wire::Take::kType || status != wire::Status::kOk) return;
+  wire::Outcome outcome;
+  wire::Delivery delivery;
+  LH_CHECK(wire::decode(reply.body, outcome) && wire::decode(outcome.message, delivery));
+  for (const wire::Delivered& each : delivery.items) {
+    delivered_.push_back({each.key,
+                          request.sent,
+                          world_.now(),
+                          request.sent + delivery.ttl,
+                          {request.incarnation, reply.header.epoch}});
+  }
+}
+
+void QueueUser::put(size_t count) {
+  const uint64_t first = uint64_t{1'000'000} * program_.host() + values_ + 1;
+  values_ += count;
+  std::deque<std::string> values;
+  std::vector<QueueItem> items;
+  for (uint64_t value = first; value < first + count; ++value) {
+    const bool stale = history_[value].stale = world_.percent(10);
+    values.push_back(bytes_of(value, 8 + world_.below(fleet_.setting.largest_value)));
+    items.push_back({as_bytes(values.back()), stale ? 0 : kFreshStep});
+  }
+  const Duration wait = world_.percent(20) ? world_.up_to(2s) : 0s;
+  const std::vector<Result<>> results = queue_of(program_).put_many(items, {.wait = wait});
+  for (size_t i = 0; i < count; ++i) {
+    ItemHistory& item = history_[first + i];
+    for (const std::string& key : keys_tried_[first + i]) {
+      if (in_doubt(puts_, key)) item.keys.insert(key);
+      world_.trace("client {}: item {} is {}", program_.host(), first + i, key);
+    }
+    item.put = results[i].ok() ? Answer::kYes : program_.answer_for(results[i].error());
+    if (item.put == Answer::kNone && item.keys.empty()) item.put = Answer::kRefused;
+  }
+}
+
+ItemHistory& QueueUser::check_item(const TakenItem& taken, uint64_t min_step) {
+  const std::string_view bytes = as_text(taken.value());
+  const uint64_t value = value_of(bytes);
+  world_.trace("client {}: takes item {} as {}", program_.host(), value, taken.key);
+  if (!history_.contains(value) || bytes != bytes_of(value, bytes.size()))
+    world_.violate("queue: an item passed its check with the wrong bytes");
+  if (history_[value].stale && min_step > 0)
+    world_.violate("queue: item {} was delivered below min_step", value);
+  return history_[value];
+}
+
+void QueueUser::take(Duration wait, bool reliable) {
+  const size_t count = 1 + world_.below(4);
+  const TakeOptions options{.wait = wait,
+                            .at_least = world_.percent(20) ? count : 1,
+                            .min_step = world_.percent(30) ? kFreshStep : 0};
+  delivered_.clear();
+  Result<Batch> batch = queue_of(program_).take(count, options);
+  if (!batch.ok()) return void(program_.answer_for(batch.error()));
+  std::vector<ItemHistory*> items;
+  std::vector<Handout*> handouts;
+  std::vector<size_t> wanted;
+  for (const TakenItem& taken : batch->items()) {
+    if (reliable || !world_.percent(20)) wanted.push_back(items.size());
+    items.push_back(&check_item(taken, options.min_step));
+    // It is the latest delivery of that key that no later item of the batch accounts for.
+    auto later =
+        std::ranges::count(batch->items().subspan(items.size()), taken.key, &TakenItem::key);
+    const auto delivery =
+        std::find_if(delivered_.rbegin(), delivered_.rend(),
+                     [&](const Handout& each) { return each.key == taken.key && later-- == 0; });
+    LH_CHECK(delivery != delivered_.rend());
+    handouts.push_back(&items.back()->handouts.emplace_back(*delivery));
+    handouts.back()->redelivered = taken.redelivered;
+  }
+  if (!reliable && world_.percent(10)) sleep(world_.up_to(2 * kTiming.ttl));
+  const std::vector<Result<bool>> done = batch->done(wanted);
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    ItemHistory& item = *items[wanted[i]];
+    if (!done[i].ok()) {
+      program_.answer_for(done[i].error());
+      item.done_in_doubt |= in_doubt(finishes_, handouts[wanted[i]]->key);
+    } else if (*done[i]) {
+      item.dones.push_back(world_.now());
+    } else {
+      LH_PROBE("sim.done_lost_the_race");
+    }
+  }
+  finishes_.clear();
+  if (!reliable && world_.percent(50)) return batch->abandon();
+  for (Handout* each : handouts) each->held_until = std::min(each->held_until, world_.now());
+}
+
+}  // namespace leasehold::sim

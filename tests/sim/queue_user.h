@@ -1,0 +1,42 @@
+// A program that writes and takes through the real queue, and records what it is told. Call its
+// methods on its threads or tasks, and make one take at a time.
+#pragma once
+
+#include "program.h"
+#include "queue_history.h"
+
+namespace leasehold::sim {
+
+class QueueUser final : private Wiretap {
+ public:
+  QueueUser(Fleet& fleet, QueueHistory& history, int host, bool calm);
+
+  void put(size_t count);
+  // One that is not `reliable` also stalls, hands items back and forgets them.
+  void take(Duration wait, bool reliable);
+
+  Program& program() { return program_; }
+
+ private:
+  using Writes = std::map<std::string, std::map<uint64_t, Doubt>>;  // By key and id.
+
+  template <typename Write>
+  static Doubt& doubt_of(Writes& writes, const Request& request);
+  static bool in_doubt(Writes& writes, const std::string& key);
+
+  void sent(const Request& request) override;
+  void heard(const Request& request, const wire::Frame& reply) override;
+  ItemHistory& check_item(const TakenItem& taken, uint64_t min_step);
+
+  Fleet& fleet_;
+  World& world_;
+  QueueHistory& history_;
+  Program program_;
+  uint64_t values_ = 0;
+  std::map<uint64_t, std::set<std::string>> keys_tried_;  // For each value that is being put.
+  Writes puts_;
+  Writes finishes_;
+  std::vector<Handout> delivered_;  // To the present take.
+};
+
+}  // namespace leasehold::sim

@@ -1,0 +1,85 @@
+#include "witness.h"
+
+#include "base/probe.h"
+#include "wire/prefix_mark.h"
+
+namespace leasehold::sim {
+
+using wire::Status;
+using wire::Type;
+
+void Witness::begin(const std::string& key, Call& call) {
+  (call.kind == Call::Kind::kPut ? putting_[call.value] : removing_[key]) = {&call};
+}
+
+bool Witness::end(const std::string& key, const Call& call) {
+  const Write write = call.kind == Call::Kind::kPut ? putting_.extract(call.value).mapped()
+                                                    : removing_.extract(key).mapped();
+  return write.doubt.remains();
+}
+
+// Null for what is no write, or is a mark. Each remove of a prefix's removal is a call of its own.
+Witness::Write* Witness::write_of(const Request& request) {
+  const auto find = [](auto& writes, const auto& name) {
+    const auto found = writes.find(name);
+    return found != writes.end() ? &found->second : nullptr;
+  };
+  if (request.header.type == Type::kPut) return find(putting_, value_of(request.value));
+  if (request.header.type != Type::kRemove) return nullptr;
+  const auto remove = request.as<wire::Remove>();
+  if (wire::PrefixMark::in(remove.key)) return nullptr;
+  if (!removal_) return find(removing_, remove.key);
+  if (!remove.key.starts_with(removal_->prefix))
+    fleet_.world.violate("remove_prefix: {} does not have the prefix", remove.key);
+  Write& write = removal_->removes[remove.id];
+  if (write.call == nullptr) write.call = &fleet_.begin_call(remove.key, Call::Kind::kRemove);
+  return &write;
+}
+
+void Witness::sent(const Request& request) {
+  const Type type = request.header.type;
+  if (Write* write = write_of(request)) {
+    write->doubt.sent();
+  } else if (type == Type::kRemove && removal_) {
+    remove_unseen(Key(request.as<wire::Remove>().key).partition());
+  } else if (type == Type::kRemove || type == Type::kPut) {
+    fleet_.world.violate("a client sent a write after its call had ended");
+  }
+}
+
+// A mark above a layer removes keys that no listing could show, and gets no answer for them.
+void Witness::remove_unseen(PartitionId partition) {
+  if (removal_->partial.erase(partition) == 0) return;
+  LH_PROBE("sim.prefix_marked_above_a_layer");
+  for (auto& [key, history] : fleet_.history.keys) {
+    if (key.starts_with(removal_->prefix) && Key(key).partition() == partition)
+      fleet_.begin_call(key, Call::Kind::kRemove).began = removal_->began;
+  }
+}
+
+void Witness::heard(const Request& request, const wire::Frame& reply) {
+  const Type type = request.header.type;
+  const Status status = reply.header.status;
+  if (status == Status::kInvalid) fleet_.world.violate("a sound request was called invalid");
+  if (Write* write = write_of(request)) {
+    Call& call = *write->call;
+    call.found_full |= status == Status::kFull || status == Status::kCopyFull;
+    write->doubt.heard(status);
+    if (removal_ && type == Type::kRemove && (status == Status::kOk || status == Status::kAbsent)) {
+      call.answer = status == Status::kOk ? Call::Answer::kYes : Call::Answer::kNo;
+      call.ended = fleet_.world.now();
+    }
+  } else if (type == Type::kRemove && status == Status::kAbsent) {
+    LH_PROBE("sim.prefix_marked");
+  }
+  if (status != Status::kOk) return;
+  if (wire::Survey survey; type == Type::kList && removal_ && wire::decode(reply.body, survey)) {
+    if (survey.partial) removal_->partial.insert(request.as<wire::List>().partition);
+  } else if (wire::Grant grant; type == Type::kLookup && wire::decode(reply.body, grant)) {
+    if (!grant.released) leases.insert(grant.token);
+  } else if (type == Type::kRenew && wire::decode(reply.body, grant.token)) {
+    leases.insert(grant.token);
+  }
+}
+
+}  // namespace leasehold::sim

@@ -1,0 +1,49 @@
+// What a client's wire shows of its writes and leases, and its results do not: whether a write that
+// failed can have happened, which removes a prefix's removal made, and which leases it was given.
+#pragma once
+
+#include "host.h"
+
+namespace leasehold::sim {
+
+class Witness final : public Wiretap {
+ public:
+  explicit Witness(Fleet& fleet) : fleet_(fleet) {}
+
+  // Requests name no call, so a client removes a key or a prefix only while that is unambiguous.
+  bool may_remove(const std::string& key) const { return !removal_ && !removing_.contains(key); }
+  bool may_remove_prefix() const { return !removal_ && removing_.empty(); }
+
+  void begin(const std::string& key, Call& call);
+  // Gives whether any of its attempts may have taken effect.
+  bool end(const std::string& key, const Call& call);
+  void begin_prefix(std::string prefix) { removal_ = {std::move(prefix), fleet_.world.now()}; }
+  void end_prefix() { removal_.reset(); }
+
+  void sent(const Request& request) override;
+  void heard(const Request& request, const wire::Frame& reply) override;
+
+  std::set<wire::TokenBytes> leases;  // That are the client's to release.
+
+ private:
+  struct Write {
+    Call* call = nullptr;
+    Doubt doubt;
+  };
+  struct PrefixRemoval {
+    std::string prefix;
+    Time began;
+    std::set<PartitionId> partial;      // Of which a survey has said so since their last mark.
+    std::map<uint64_t, Write> removes;  // By their ids.
+  };
+
+  Write* write_of(const Request& request);
+  void remove_unseen(PartitionId partition);
+
+  Fleet& fleet_;
+  std::map<uint64_t, Write> putting_;  // By value.
+  std::map<std::string, Write, std::less<>> removing_;
+  std::optional<PrefixRemoval> removal_;
+};
+
+}  // namespace leasehold::sim
