@@ -77,6 +77,16 @@ its put waits were shorter in three pairs of three.
 Nothing was wrong or lost. The 21 were reads under leases already held, probably from the killed node.
 Over peak, `relay`'s read wait p99 was longer, 3.4 s against 2.6 s, with a fifth more puts done.
 
+## Deadlines
+
+A node that had fallen behind still served every request in its sockets, though their callers had timed out and sent them again. Lookups and
+writes now carry a deadline, and a late one is answered `Busy`. A head also refuses a small write at once if its next copy has just taken longer
+over one than this write has left.
+
+The deadline is in the node's own ticks, which clients already estimate for their floors. A timeout that counted from the node's reading of
+the request was the simpler choice, but the queue is in the socket's buffer, before that. A wrong estimate costs one retry, since the refusal
+carries the ticks. The tests show that such work is dropped. What that does for a saturated cluster was not measured.
+
 ## Open
 
 - **Calls can still time out when one machine is saturated.** Of 14 runs of `d51e3f7` and `d6d693b` at peak,
@@ -93,6 +103,7 @@ Over peak, `relay`'s read wait p99 was longer, 3.4 s against 2.6 s, with a fifth
   Nothing sheds load, or moves it off a slow machine.
 - **Reads of one key can time out on "a write to the key is in flight".** That was the error of all 18
   failures above, from one node, and `7395163` gives it too. Sixty clients write one key at once in this
-  load, so a queue of writes behind a slow copy is the likely cause. It was not traced.
+  load, so a queue of writes behind a slow copy is the likely cause. It was not traced then;
+  [busy-keys.md](busy-keys.md) has a cause that fits.
 - Links to live nodes were given up as unheard now and then, and made anew. None led to a shunning. Six
   within 1.5 s were all to or from one machine, which suggests that it had stalled.

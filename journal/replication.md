@@ -40,7 +40,7 @@ What the per-key rule costs: overwrites of one key run at one for each round tri
 - **`reads=k`** is counted at the head by an ordinary chain operation. Grants reach the other copies
   as hints, sent before the grant's own reply, so that a lease voided by a crash still counts toward
   making the object evictable. Counting by hints alone was simpler, but a hint that crosses a repair
-  copy counts twice, and frees an object early.
+  copy counts twice, and frees an object early. [read-counts.md](read-counts.md) has what replaced this.
 
 A returning node erases what it had and is filled again. Comparing versions would save the transfer,
 but it needs the planner to hand the same partitions back, and the stale data would hold memory

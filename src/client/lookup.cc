@@ -38,8 +38,8 @@ class Lookups final : public Conversation {
   bool attempt(const Routes& routes, bool& stuck) {
     asked_at_ = answered_at_ = boot_time();
     stuck_ = false;
- tick_ = wire::tick_of(routes.map);
- for (size_t i = 0; i < items_.size(); ++i) {
+    tick_ = wire::tick_of(routes.map);
+    for (size_t i = 0; i < items_.size(); ++i) {
       if (!items_[i].done) route(routes, i);
     }
     round_.run();
@@ -118,7 +118,8 @@ class Lookups final : public Conversation {
           want_ == Want::kLease || lane.segment ? 0 : inline_limit(round_.company());
       wire::append_request(
           lane.out.text(), id,
-          wire::Lookup{key, limit, want_ == Want::kValue && call_.core().options.release, lane.deadline_in_ticks(call_.deadline(), tick_), search});
+          wire::Lookup{key, limit, want_ == Want::kValue && call_.core().options.release,
+                       lane.deadline_in_ticks(call_.deadline(), tick_), search});
     }
     return true;
   }
@@ -150,7 +151,7 @@ class Lookups final : public Conversation {
     stuck_ = true;
     wire::Outcome outcome;
     if (wire::decode(reply.body, outcome)) reply.lane.note_ticks(outcome.ticks, reply.now);
- if (item.waited_for < first_version(item.term)) item.waited_for = outcome.version;
+    if (item.waited_for < first_version(item.term)) item.waited_for = outcome.version;
     if (std::exchange(item.lacking, 0) == 0 && (!item.counted_at || ++item.busy % kBusyTries == 0))
       item.turn = item.next_turn();
   }
@@ -186,7 +187,7 @@ class Lookups final : public Conversation {
   absl::InlinedVector<uint32_t, 4> needed_;  // For each item, a bit for each copy.
   Round round_{call_, *this};
   Duration tick_{1};
- Time asked_at_{0};
+  Time asked_at_{0};
   Time answered_at_{0};
   bool stuck_ = false;
 };

@@ -116,7 +116,7 @@ class Writes final : public Conversation {
   // Items ask for room in order. Large ones that have it are then sent side by side, so that some
   // are being copied between nodes while others are still arriving.
   void attempt(const Routes& routes) {
-    tick_ = Duration(1 << (routes.map.cluster == 0 ? wire::kLoneTickShift : wire::kClusterTickShift));
+    tick_ = wire::tick_of(routes.map);
     Unsent unsent{routes, {call_, *this}, {call_, *this}, {call_, routes}};
     for (size_t i = 0; i < items_.size(); ++i) {
       if (states_[i].done) continue;
@@ -134,7 +134,8 @@ class Writes final : public Conversation {
       ahead_of_reserved(unsent, [&] { settle_if_present(i); });
       if (state.done) return;
     }
-    const Reservations::Put put{i, state.id, size_of(items_[i]), unsent.routes.map.partition_of(state.hash)};
+    const Reservations::Put put{i, state.id, size_of(items_[i]),
+                                unsent.routes.map.partition_of(state.hash)};
     const bool in_cluster = unsent.routes.map.members.size() > 1;
     if (put.size >= kReserveFirst && in_cluster) return queue_beside_others(put, unsent);
     send_alone(put, unsent);
@@ -240,26 +241,27 @@ class Writes final : public Conversation {
                             state.least_floor, state.doubtful_floor});
   }
 
-  template <typename Request>
-  bool emit_removal(size_t i, uint32_t id, Lane& lane) const {
-    const State& state = states_[i];
-    wire::append_request(lane.out.text(), id,
-                         Request{state.term, state.id, state.floor, state.first_floor, items_[i].key});
-    return true;
-  }
-
   bool emit(size_t i, uint32_t id, Lane& lane) override {
     const PutItem& item = items_[i];
     Lane::Sending& sending = lane.sending;
     State& state = states_[i];
     if (!sending.begun) choose_floor(state, lane);
-    if (kind_ == WriteKind::kRemove) return emit_removal<wire::Remove>(i, id, lane);
-    if (kind_ == WriteKind::kFinish) return emit_removal<wire::Finish>(i, id, lane);
+    const uint64_t deadline = lane.deadline_in_ticks(call_.deadline(), tick_);
+    if (kind_ == WriteKind::kRemove) {
+      wire::append_request(
+          lane.out.text(), id,
+          wire::Remove{state.term, state.id, state.floor, state.first_floor, item.key, deadline});
+    } else if (kind_ == WriteKind::kFinish) {
+      wire::append_request(
+          lane.out.text(), id,
+          wire::Finish{state.term, state.id, state.floor, state.first_floor, item.key});
+    }
+    if (kind_ != WriteKind::kPut) return true;
     if (!std::exchange(sending.begun, true)) {
       wire::append_request(
           lane.out.text(), id,
           wire::Put{state.term, state.id, state.floor, state.first_floor, item.key, size_of(item),
-                    item.options.retention, item.options.if_absent});
+                    item.options.retention, item.options.if_absent, deadline});
     }
     if (sending.bytes == 0 && item.header.size() < kKiB) lane.add_value(item.header);
     const Bytes rest = sending.bytes < item.header.size()

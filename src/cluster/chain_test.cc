@@ -61,6 +61,31 @@ TEST_F(OneNode, AKeyThatIsRemovedWithoutPauseMissesOnceOneRemoveHasReachedEveryC
   EXPECT_EQ(look_for(search).status, Status::kAbsent);
 }
 
+TEST_F(OneNode, AWriteThatOutlastsItsDeadlineBehindAnotherIsDropped) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  write({});
+  const auto answer = write({.id = 2, .deadline = engine_.replica.ticks() + Replica::ticks_in(1s)});
+  pass(2s);
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(answer->status, Status::kBusy);
+  EXPECT_EQ(sent_.id, 1);
+}
+
+TEST_F(OneNode, AWriteThatASlowCopyWouldAnswerTooLateIsRefusedAtOnce) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  const auto write_within = [&](uint64_t id, Duration time) {
+    return write({.id = id, .deadline = engine_.replica.ticks() + Replica::ticks_in(time)});
+  };
+  write({});
+  pass(3s);
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(write_within(2, 2s)->status, Status::kBusy);
+  EXPECT_EQ(write_within(3, 4s)->status, std::nullopt);
+  next_copy_answers(Status::kOk);
+  pass(100ms);
+  EXPECT_EQ(write_within(4, 2s)->status, std::nullopt);
+}
+
 TEST_F(OneNode, AFloorFromAnEarlierProcessIsStale) {
   adopt({1, {in_sync(0), in_sync(1)}});
   EXPECT_EQ(write({.floor = first_version(1) + 1'000'000})->status, Status::kStale);

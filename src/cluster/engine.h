@@ -64,7 +64,7 @@ class Engine final : public control::DataPlane {
   const uint64_t piece_size;
   alignas(64) ReleaseTimes release_times;
   std::atomic<uint64_t> puts_refused{0};
- std::atomic<uint64_t> requests_shed{0};
+
   std::atomic<uint64_t> protocol_errors{0};
   std::atomic<uint64_t> gathered_bytes{0};
 

@@ -110,12 +110,11 @@ bool LeaseHandler::serve_lookups(Context& context, const wire::Frame& frame, Byt
 bool LeaseHandler::look_up(Context& context, uint32_t id, const wire::Lookup& request,
                            uint64_t hash, wire::Grant& grant) {
   if (!replies_.accept_key(id, request.key)) return false;
-  if (is_overdue(engine_.replica, request.deadline)) {
- ++engine_.requests_shed;
- replies_.send(id, Status::kBusy, 0, replication::kOverdue);
- return false;
-}
- const Reads::Answer found = engine_.reads.lookup(context, request, hash, grant);
+  if (sheds(engine_.replica, request.deadline)) {
+    replies_.send(id, Status::kBusy, 0, replication::kOverdue);
+    return false;
+  }
+  const Reads::Answer found = engine_.reads.lookup(context, request, hash, grant);
   if (found.status != Status::kOk) replies_.send_read(id, found);
   return found.status == Status::kOk;
 }

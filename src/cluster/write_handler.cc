@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "replication/chain.h"
+#include "replication/deadlines.h"
 
 namespace leasehold::cluster {
 
@@ -22,6 +23,10 @@ std::string WriteHandler::objection_to(const Operation& op) const {
 bool WriteHandler::accept(uint32_t id, Operation op, Upload& upload) {
   if (std::string objection = objection_to(op); !objection.empty()) {
     replies_.send(id, Status::kInvalid, 0, std::move(objection));
+    return false;
+  }
+  if (sheds(engine_.replica, op.deadline)) {
+    replies_.send(id, Status::kBusy, 0, replication::kOverdue);
     return false;
   }
   std::optional<Waiter> waiter =

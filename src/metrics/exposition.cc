@@ -74,7 +74,7 @@ constexpr Figure kCounters[] = {
     {"ttl_expired", "Objects removed by their ttl."},
     {"fetched_bytes", "Bytes read over TCP."},
     {"requests_shed", "Requests that were not served, since they could not meet their deadline."},
-{"protocol_errors", "Connections closed for a malformed message."},
+    {"protocol_errors", "Connections closed for a malformed message."},
     {"repair_objects", "Objects copied by repair."},
     {"repair_bytes", "Bytes copied by repair."},
 };

@@ -77,7 +77,7 @@ nlohmann::json engine_statistics(cluster::Engine& engine, int segment_file) {
       {"lease_ttl_seconds", seconds(store.options().timing.ttl)},
       {"max_clock_skew_seconds", seconds(store.options().timing.skew)},
       {"puts_refused", engine.puts_refused.load()},
-{"requests_shed", engine.requests_shed.load()},
+      {"requests_shed", engine.replica.requests_shed.load()},
       {"damaged_releases", engine.reads.damaged_tokens()},
       {"protocol_errors", engine.protocol_errors.load()},
       {"clients", clients(engine.reads.holders)},

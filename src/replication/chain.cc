@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "replication/admission.h"
 #include "replication/checks.h"
+#include "replication/deadlines.h"
 #include "replication/fills.h"
 #include "replication/messages.h"
 #include "replication/misses.h"
@@ -75,6 +76,8 @@ void start(const Locked& at, Upload upload) {
 }
 
 void start_or_queue(const Locked& at, Upload upload) {
+  if (const char* reason = reason_to_shed(at, upload.op))
+    return upload.waiter.reply(Status::kBusy, 0, reason);
   Pending* earlier = at.pending_for(upload.key());
   Verdict refusal = admit(at, upload);
   const size_t queued = earlier != nullptr ? earlier->behind.size() : at.partition.pending.size();
@@ -165,6 +168,7 @@ void on_reply(const Locked& at, uint32_t id, Status status, Version version) {
   if (!found) return on_check_reply(at, id, status, version);
   const auto pending = *found;
   if (pending->op.term != at.role().term) return;
+  note_lag(at, *pending);
   const bool damaged = status == Status::kInvalid && pending->repair;
   if (took_effect(status) || refused(status) || damaged)
     return settle(at, pending, status == Status::kFull ? Status::kCopyFull : status);

@@ -24,6 +24,8 @@ struct Peer {
   // clear this by what they know of the network.
   std::atomic<bool> out_of_reach{false};
   std::atomic<uint64_t> ticks{0};  // Its own, in a recent reply.
+  std::atomic<int64_t> lag{0};     // How long it took over a recent write, if that was long.
+  std::atomic<int64_t> lag_holds_until{0};
 };
 
 enum class Traffic : uint8_t {

@@ -45,7 +45,8 @@ Operation operation_of(const wire::Put& message) {
           .key = std::string(message.key),
           .size = message.size,
           .retention = message.retention,
-          .if_absent = message.if_absent, .deadline = message.deadline};
+          .if_absent = message.if_absent,
+          .deadline = message.deadline};
 }
 
 Operation operation_of(const wire::Remove& message) {
@@ -54,7 +55,8 @@ Operation operation_of(const wire::Remove& message) {
           .id = message.id,
           .floor = message.floor,
           .first_floor = message.first_floor,
-          .key = std::string(message.key), .deadline = message.deadline};
+          .key = std::string(message.key),
+          .deadline = message.deadline};
 }
 
 Operation operation_of(const wire::CopyValue& message) {

@@ -30,7 +30,7 @@ struct Operation {
   Retention retention;
   bool if_absent = false;
   uint64_t deadline = 0;
- Version version = 0;
+  Version version = 0;
   uint64_t link = 0;
   uint64_t sent_at = 0;
   bool resent = false;

@@ -152,6 +152,7 @@ class Replica {
   std::shared_ptr<Peer> peer(NodeId id) const;
 
   std::atomic<uint64_t> repair_bytes_in_flight{0};
+  std::atomic<uint64_t> requests_shed{0};
 
  private:
   using Peers = std::vector<std::shared_ptr<Peer>>;

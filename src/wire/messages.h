@@ -26,7 +26,9 @@ inline constexpr Duration kMaxDuration = std::chrono::hours(24 * 365 * 50);
 inline constexpr int kClusterTickShift = 14;
 inline constexpr int kLoneTickShift = 6;
 
-inline Duration tick_of(const PartitionMap& map) { return Duration(1 << (map.cluster == 0 ? kLoneTickShift : kClusterTickShift)); }
+inline Duration tick_of(const PartitionMap& map) {
+  return Duration(1 << (map.cluster == 0 ? kLoneTickShift : kClusterTickShift));
+}
 
 enum class Type : uint8_t {
   kReply = 0,
@@ -49,7 +51,7 @@ enum class Type : uint8_t {
   kRemove = 17,
   kConcede = 18,
   kLateFetch = 19,
-  
+
   kFindVacant = 22,  // See vacancy.h.
   // Only between nodes. See peer_messages.h.
   kCompare = 23,
@@ -190,7 +192,7 @@ struct Lookup {
   std::string_view key;
   uint32_t inline_limit = 0;    // A value up to this size may come inside the grant.
   bool release_inline = false;  // If it does, the node may release the lease itself.
-  uint64_t deadline = 0;  // In the node's ticks, or 0. After it, the node says kBusy at once.
+  uint64_t deadline = 0;        // In the node's ticks, or 0. After it, the node says kBusy at once.
   Search search;
   LH_FIELDS(m.key, m.inline_limit, m.release_inline, m.deadline, m.search)
 };
@@ -296,8 +298,8 @@ struct Put {
   uint64_t size = 0;
   Retention retention;
   bool if_absent = false;
- uint64_t deadline = 0;  // As in a Lookup.
- LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.size, m.retention.keep,
+  uint64_t deadline = 0;  // As in a Lookup.
+  LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.size, m.retention.keep,
             m.retention.reads, m.retention.ttl, m.if_absent, m.deadline)
 };
 
@@ -309,7 +311,7 @@ struct Remove {  // Its fields are a Put's.
   Version first_floor = 0;
   std::string_view key;
   uint64_t deadline = 0;
- LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.deadline)
+  LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.deadline)
 };
 
 struct Reserve {

@@ -27,6 +27,28 @@ class Overload : public ClusterTest {
   }
 };
 
+TEST_F(Overload, ANodeThatHasFallenBehindDropsWhatItsClientsHaveGivenUpOn) {
+  start(2);
+  const std::string key = key_on({0, 1});
+  put(key, "old");
+  std::vector<Client> clients;
+  while (clients.size() < 3) {
+    clients.push_back(connect({.timeout = 300ms}));
+    EXPECT_FALSE(must(clients.back().contains("absent")));  // It has now met both nodes.
+  }
+  {
+    const Swamped head(*nodes_[0]);
+    const Swamped other(*nodes_[1]);
+    EXPECT_EQ(error_code(clients[0].put(key, as_bytes("new"))), Errc::kUnavailable);
+    EXPECT_EQ(error_code(clients[1].remove(key)), Errc::kUnavailable);
+    EXPECT_EQ(error_code(clients[2].get(key)), Errc::kUnavailable);
+    std::this_thread::sleep_for(1500ms);  // A deadline allows a second more.
+  }
+  EXPECT_TRUE(eventually([&] { return total("requests_shed") >= 3; })) << total("requests_shed");
+  EXPECT_EQ(total("grants"), 0U);
+  EXPECT_EQ(get(key), "old");
+}
+
 // The large batch is more than the sockets hold, so the copy's window closes.
 TEST_F(Overload, ABusyCopyKeepsItsLinksAndItsPlace) {
   start(3, {"--memory", "64MiB", "--threads", "1"});

@@ -1,0 +1,97 @@
+# Counting the reads of a `reads=k` object
+
+All figures here are from a shared 32-core machine that other builds and tests kept 40% to 100% busy.
+Counts of messages are steady there. CPU times are not: the same run varies by a third.
+
+## The problem
+
+The head counted every read, as an operation of the chain. A read at the second copy cost a hint, a request to
+the head, a remove down the chain and two answers. That had three faults.
+
+| Fault | How we knew, at `dfb6289` |
+|---|---|
+| A client got a value again after its own last read, since the count was still on its way | `AClientSeesTheEffectOfItsOwnReadsAtOnce` fails in its first round |
+| Objects whose readers never release stayed for ever after clean restarts | 9 to 26 KB stayed in four runs of `LeasesThatAreNeverReleased…`, of 5-byte values |
+| It cost 23% more than a plain put | An earlier measurement of `relay` with `reads` |
+
+## Where a read is counted
+
+Only the last of these was built.
+
+| Design | Why not |
+|---|---|
+| Wait for the head to count the read | A round trip in every get |
+| Only the head leases such objects | A client cannot know before it asks, so it must ask the head for everything or be redirected. It loses its local copy and the spreading of hot keys, and a dead head needs a second path anyway |
+| The client remembers what it has consumed | It cannot know that its read was the last, if others read too |
+| **Each copy counts what it serves, and tells the others** (`080796b`) | Chosen |
+
+The insight was that freeing need not be a write. A copy drops a consumed value exactly as it evicts one, and the
+rules for a miss already make an eviction last. So the count operation went, with its log entries, fence, retries and
+queue. Counts add up in any order, and are sent at most once.
+
+A client keeps to one copy of a key, and its release precedes its next lookup there. That copy then says `Absent`, and the
+miss goes on to the other copy, which may not have heard yet. It cannot tell "consumed there" from "put since".
+So it says `Busy` and asks the first copy, with the audit's question. A copy in sync has had every value that another has
+published, so if it lacks a `reads` object, that object is finished. The read then starts again, and misses or hits.
+
+[replication.md](replication.md) had rejected counting by hints, because one that crosses a fill counts twice and frees an
+object early. A hint to a joiner is now capped at its sender's total, as hints of leases already were.
+
+## The leak
+
+Our first test did not fail on the old code. It read each object just after its put, and the leak needs a read
+*during the object's fill*: the hint passes the fill and finds no object, and the copy that knew then restarts. With readers
+40,000 objects behind, every run failed. It took four changes, and the test found the last two.
+
+| Change | Runs that still needed the audit, or leaked |
+|---|---|
+| A fill that is acknowledged sends the reads since it left. An old copy says what is spent before it is checked or erased | 4 of 6, one of them for good |
+| A hint that says "all k granted" is believed outright, and the filler passes it on to its joiner | 4 of 16, all without segments |
+| A fill that is sent again raises the counts of a value that is held already (`2d7b1f0`) | None of 20 took over 10 s |
+
+We guessed that the rest were hints dropped as a process stopped. A trace showed otherwise: a fill landed, its term ended
+before the answer, and the second fill found the value there and changed nothing.
+
+What remains is the case of [late-and-lost.md](late-and-lost.md#why-a-grant-still-does-not-wait): a machine grants a lease, is
+lost for good before any other hears, and takes the release with it.
+
+## When hints leave
+
+`b3e1874` has every variant behind a switch, and `f0b996f` keeps one. These are TCP messages for each object of `relay` on 8
+nodes, at 6,000 puts a second, in a network namespace of its own. Half of the objects are read twice. Each range is of two or three runs.
+
+| Objects | Word of a lease | Word of a read | Messages |
+|---|---|---|--:|
+| Plain | Waits only on a link that has lately carried a write (before) | | 6.3–6.7 |
+| Plain | **Waits on any link** | | 6.2–6.4 |
+| `reads` | At once | At once | 9.2–9.3 |
+| `reads` | Corked | At once | 7.9 |
+| `reads` | Corked | Within 1 ms | 7.7 |
+| `reads` | **Corked** | **Within 2 ms** | 7.2–7.5 |
+| `reads` | Waits in the process | Within 2 ms | 6.9–7.6 |
+
+- **Corking** writes the hint with `MSG_MORE` before the grant leaves. That is a system call, but no packet and no wake-up, and the
+  kernel sends it even if the process is killed. Waiting in the process was no better by this count, and a crash would
+  leak every object that was leased in its last 100 ms.
+- **2 ms** is what P2's 5 ms leaves, with timers that count in milliseconds. At this low rate a link is mostly idle that
+  long, so most reads still cost one message, and `reads` costs about 17% more than a plain put.
+- **Waiting 50 ms** brought `reads` down to a plain put's count in one run. It could keep P2 by waiting only while the peer has
+  room to spare. But another client would then get a consumed value for 50 ms, so it was not built.
+
+CLOSEDLOOP
+
+## Acknowledgements
+
+We expected to need one acknowledgement for a run of writes. Those of one turn already share a packet, and in a profile of
+six loaded nodes making and taking them all was under 1% of the nodes' CPU. So each write still has its own.
+
+## Finding a pending write, and the idle tick
+
+Lookups, puts and acknowledgements scanned their partition's pending writes. Each shard now indexes them by key and by request.
+Its gain was not measured: the lists are short unless a copy is slow, which is when the scan hurt.
+
+The timer locked and looked at all 4,096 partitions every 20 ms. It now visits those that have work. On an idle node of
+four, its thread went from 9.1 to 3.5 ms of CPU a second. Most of the rest is waking up.
+
+Splitting `Chain` and `Session` did not shorten them. With the new claims on room, the two folders went from 3,988 lines to about 4,700,
+mostly in headers and in a message for each operation.

@@ -1,0 +1,30 @@
+# Who may pass a put that waits for room
+
+## The problem
+
+Room went strictly first come, first served, so that a large put was not starved. A put that kept objects left no room for then shut
+its node for all of its wait. Beside four of them, 1,500 of 1,500 small puts were refused at `dfb6289`.
+
+## Options
+
+A node cannot know whether a waiter will ever fit: objects may be removed or read, and leases may be renewed for ever.
+The first four were ruled out by working through these cases, which became the `Waiters` tests.
+
+| Rule | The case that breaks it |
+|---|---|
+| Skip a waiter that does not fit beside the kept objects | A steady flow of `reads` objects keeps it from ever fitting, though holding them back would serve it |
+| Always leave small puts a slice of the memory | Puts that saturate the slice take back every byte that is freed |
+| Hold puts back only while room grows | Leases that end in bursts are given away between the bursts |
+| Claim everything that is freed | Rollouts that come and go beside 80% of kept objects soon hand all their room to a hopeless waiter |
+| **Claim what is freed of the kind that is in the way** (`7964e67`) | Chosen. None of the 1,500 is refused, and a large put is served through a flow that takes whatever it can |
+
+## What is left
+
+A standing backlog of unread `reads` objects with a flow beside it looks, in bytes, just like a long queue that is moving. Only holding
+the flow back tells them apart. So there a hopeless waiter still gets `reads` puts refused, for 100 ms once they have turned over all the
+free room, and for twice as long each later time. Knowing the age of each freed object would settle it, but the store does not report that.
+
+## A wrong guess
+
+Claims come from sampling the store's totals. We sampled once after each batch of requests, so a put and a release in one batch cancelled
+out, and a steady flow showed nothing freed. Each write now takes a sample, while anyone waits.
