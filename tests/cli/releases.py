@@ -120,7 +120,10 @@ def fill(node: Service) -> list[dict]:
 
 
 def listing(node: Service) -> list[dict]:
-    return sorted(json.loads(node("ls", "--json")), key=lambda entry: entry["key"])
+    """With the fields that every release lists."""
+    fields = ("key", "size", "version", "keep", "reads_left")
+    entries = sorted(json.loads(node("ls", "--json")), key=lambda entry: entry["key"])
+    return [{field: entry[field] for field in fields} for entry in entries]
 
 
 def make(archive: str) -> None:
