@@ -121,9 +121,9 @@ def fill(node: Service) -> list[dict]:
 
 def listing(node: Service) -> list[dict]:
     """With the fields that every release lists."""
-    fields = ("key", "size", "version", "keep", "reads_left")
+    fields = ("key", "key_hex", "size", "version", "keep", "reads_left")
     entries = sorted(json.loads(node("ls", "--json")), key=lambda entry: entry["key"])
-    return [{field: entry[field] for field in fields} for entry in entries]
+    return [{field: entry[field] for field in fields if field in entry} for entry in entries]
 
 
 def make(archive: str) -> None:
