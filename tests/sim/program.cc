@@ -25,7 +25,8 @@ Program::Program(Fleet& fleet, int host, Wiretap& wiretap, Duration timeout, boo
       host_{fleet, std::make_shared<Life>(Life{host}), wiretap, world_.one_of<size_t>({0, 5, 40})},
       uses_tasks_(world_.percent(50)),
       pause_permille_(calm ? 0 : world_.one_of({0, 0, 10})),
-      interrupt_permille_(calm ? 0 : world_.one_of({0, 10, 100})) {
+      interrupt_permille_(calm ? 0 : world_.one_of({0, 10, 100})),
+      clock_steps_left_(calm ? 0 : world_.one_of({0, 8})) {
   ClientOptions options{.transport = Transport::kTcp,
                         .timeout = timeout,
                         .secret = std::string(kSecret),
@@ -45,6 +46,12 @@ void Program::spawn(Action work) {
       world_.trace("client {} pauses until {:.6f}", host(),
                    World::seconds(host_.life->paused_until));
     });
+  }
+  // This puts its estimates of the nodes' ticks ahead of them.
+  if (clock_steps_left_ > 0 && world_.percent(5)) {
+    --clock_steps_left_;
+    host_.clock_origin += world_.up_to(3s);
+    world_.trace("client {} has its clock stepped", host());
   }
   uses_tasks_ ? start_task(std::move(work)) : start_thread(std::move(work));
 }

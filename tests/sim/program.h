@@ -11,7 +11,7 @@ using rpc::sleep;
 
 class Program {
  public:
-  // A calm one is never paused or interrupted.
+  // A calm one is never paused or interrupted, and its clock never jumps.
   Program(Fleet& fleet, int host, Wiretap& wiretap, Duration timeout, bool calm);
   ~Program();
 
@@ -46,6 +46,7 @@ class Program {
   bool uses_tasks_;
   size_t pause_permille_;
   size_t interrupt_permille_;
+  int clock_steps_left_;
   std::unique_ptr<Inside> inside_;
   size_t running_ = 0;
 };

@@ -13,6 +13,8 @@ constexpr Duration kFaultyTime = 15s;
 constexpr Duration kSettleLimit = 10min;
 constexpr Duration kRoomySettleLimit = 1min;
 constexpr Duration kLeasesEnd = 8s;
+constexpr Duration kAuditorsTimeout = 2s;
+constexpr int kRushedCalls = 40;  // More than a client has connections.
 
 class Run {
  public:
@@ -21,7 +23,7 @@ class Run {
         setting_(world, large_puts),
         fleet_(world, setting_),
         faults_(fleet_),
-        auditor_(fleet_, kFirstClientHost - 1, {}, 2s) {
+        auditor_(fleet_, kFirstClientHost - 1, {}, kAuditorsTimeout) {
     world.trace("{}", setting_.text());
     fleet_.history.never_full = setting_.roomy;
     while (keys_.size() < setting_.keys) {
@@ -72,6 +74,7 @@ class Run {
     read_all();
     if (setting_.roomy && !setting_.lone) compare_copies();
     if (setting_.roomy && !setting_.lone) compare_leases();
+    if (setting_.roomy) rush();
     remove_all();
     become_whole();
     consume_one();
@@ -177,6 +180,22 @@ class Run {
         spent.insert(entry.terms().granted >= int64_t{entry.terms().reads});
     });
     return spent;
+  }
+
+  // A wake-up that is lost shows only as a call that waits out its timeout.
+  void rush() {
+    const uint32_t epoch = fleet_.map().epoch;
+    for (int i = 0; i < kRushedCalls; ++i) {
+      auditor_.program().spawn([this, epoch, began = world_.now()] {
+        const Put put{keys_[world_.below(keys_.size())], 8 + world_.below(setting_.largest_value)};
+        const Answer answer =
+            world_.percent(50) ? auditor_.put({&put, 1}) : auditor_.lease({&put.key, 1});
+        if ((answer == Answer::kNone || world_.now() - began >= kAuditorsTimeout) &&
+            fleet_.map().epoch == epoch)
+          world_.violate("service: a call was held up, with no fault");
+      });
+    }
+    await_idle(world_, {{&auditor_.program()}});
   }
 
   void remove_all() {

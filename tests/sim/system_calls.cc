@@ -8,8 +8,6 @@
 namespace leasehold::sim {
 namespace {
 
-constexpr Time kBoot = 1h;
-
 Host& host() { return Strand::running()->host; }
 
 int open(std::shared_ptr<Descriptor> descriptor) {
@@ -57,7 +55,7 @@ int __real_close(int fd);
 
 int __wrap_clock_gettime(clockid_t clock, timespec* reading) {
   if (Strand::running() == nullptr) return __real_clock_gettime(clock, reading);
-  const Time now = kBoot + Strand::running()->read_clock();
+  const Time now = host().clock_origin + Strand::running()->read_clock();
   *reading = {now / 1s, (now % 1s).count()};
   return 0;
 }
