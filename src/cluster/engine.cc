@@ -25,8 +25,8 @@ bool silent(const Peer& peer, const Pending& pending, Time now, Time raw_now) {
 
 bool is_idle(const Partition& partition) {
   const Role& role = partition.role;
-  return partition.pending.empty() && !role.repairs && !role.handing_over && !role.unchecked &&
-         !role.missed_writes && !role.records_misses && !role.sheds &&
+  return partition.pending.empty() && !role.repairs && !role.handing_over() && !role.unchecked() &&
+         !role.missed_writes() && !role.records_misses && !role.layers.sheds &&
          partition.sweep_cursor == kEndPosition;
 }
 
@@ -104,7 +104,8 @@ void Engine::tend(Context& context, PartitionId id, size_t& sweep_budget, contro
 
   const Locked at = replica.lock(context, id);
   const Role& role = at.role();
-  if (role.sheds && role.in_chain && at.partition.ready && sweep_budget > 0 && replica.cramped(at))
+  if (role.layers.sheds && role.in_chain() && at.partition.ready && sweep_budget > 0 &&
+      replica.cramped(at))
     sweep_budget -= std::min(sweep_budget, shed_tombstones(at));
   add_to(report, at);
 }
@@ -120,11 +121,11 @@ void Engine::add_to(control::Report& report, const Locked& at) {
   } else if ((role.repairs || role.checks()) && at.partition.repair.no_room) {
     report.no_room.push_back({id, role.term});
   }
-  if (role.missed_writes && role.in_chain && replica.crowded(at))
+  if (role.missed_writes() && role.in_chain() && replica.crowded(at))
     report.crowded.push_back({id, role.term});
-  if (role.records_misses && role.in_chain && at.shard.now() < at.extras.refusing_records_until)
+  if (role.records_misses && role.in_chain() && at.shard.now() < at.extras.refusing_records_until)
     report.unrecorded.push_back({id, role.term});
-  if (role.handing_over && at.partition.pending.empty()) {
+  if (role.handing_over() && at.partition.pending.empty()) {
     LH_PROBE("chain.quiet_for_handover");
     report.quiet.push_back({id, role.term});
   }

@@ -15,7 +15,7 @@ void add_stored(const Locked& at, const wire::List& request, wire::Survey& surve
   for (const Object entry : entries) {
     if (!at.shard.readable(entry) || !entry.key().starts_with(request.prefix) || at.is_void(entry))
       continue;
-    if (role.unchecked && entry.version() < first_version(role.since)) {
+    if (role.unchecked() && entry.version() < first_version(role.since)) {
       survey.unsettled.emplace_back(entry.key());
       continue;
     }
@@ -38,7 +38,7 @@ void add_pending(const Locked& at, const wire::List& request, wire::Survey& surv
 Status take_survey(const Locked& at, const wire::List& request, bool has_matches,
                    wire::Survey& survey) {
   const Role& role = at.role();
-  if (!role.in_chain || !at.fresh()) return Status::kWrongNode;
+  if (!role.in_chain() || !at.fresh()) return Status::kWrongNode;
   if (role.incomplete() && (!role.stranded() || role.merging != 0)) return Status::kUnknown;
   survey = {.listing = {.next = kEndPosition},
             .term = role.term,

@@ -20,16 +20,16 @@ constexpr size_t kShedPage = 128;
 void forget(const Locked& at, const Key& key, const Notice& notice) {
   const Role& role = at.role();
   const bool holder = notice.what == What::kForget;
-  if (notice.term != role.term || !role.sheds || !at.partition.ready ||
-      holder == role.onward.empty() || at.pending_for(key) != nullptr)
+  if (notice.term != role.term || !role.layers.sheds || !at.partition.ready ||
+      holder == role.layers.onward.empty() || at.pending_for(key) != nullptr)
     return;
   if (const Object entry = at.shard.find(key);
       entry && (holder || entry.state() != store::State::kLive)) {
     if (!holder) LH_PROBE("queries.tombstone_shed");
     at.shard.erase(entry);
   }
-  const What next = role.last_holder ? What::kForgotten : What::kForget;
-  for (const auto& peer : role.onward) tell(at, peer, Notice{next, key.text, 0, role.term});
+  const What next = role.layers.last_holder ? What::kForgotten : What::kForget;
+  for (const auto& peer : role.layers.onward) tell(at, peer, Notice{next, key.text, 0, role.term});
 }
 
 void restore_now(const Locked& at, const Key& key) {
@@ -76,7 +76,8 @@ size_t Audit::audit_page(const Locked& at) {
 
 void ask_for_restore(const Locked& at, const Key& key) {
   const Role& role = at.role();
-  if (role.restorer && role.merging == 0) tell(at, role.restorer, Notice{What::kWanted, key.text});
+  if (role.layers.restorer && role.merging == 0)
+    tell(at, role.layers.restorer, Notice{What::kWanted, key.text});
 }
 
 size_t shed_tombstones(const Locked& at) {
@@ -87,7 +88,7 @@ size_t shed_tombstones(const Locked& at) {
   for (const Object entry : entries) {
     if (entry.state() != store::State::kLive && !wire::PrefixMark::in(entry.key()) &&
         at.pending_for(Key(entry.key())) == nullptr)
-      tell(at, at.role().restorer, Notice{What::kForget, entry.key(), 0, at.role().term});
+      tell(at, at.role().layers.restorer, Notice{What::kForget, entry.key(), 0, at.role().term});
   }
   return entries.size();
 }

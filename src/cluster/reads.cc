@@ -191,7 +191,7 @@ Status Reads::concede(Context& context, const wire::Concede& request) {
   const Key key(request.key);
   const Locked at = replica_.lock(context, key);
   const Role& role = at.role();
-  if (!role.in_chain || role.term != request.term) return Status::kWrongNode;
+  if (!role.in_chain() || role.term != request.term) return Status::kWrongNode;
   // In an earlier term, the head may have seen no need to record the miss.
   if (role.records_misses && request.up_to < first_version(role.term)) return Status::kBusy;
   if (!at.partition.ready)
@@ -203,10 +203,10 @@ Status Reads::concede(Context& context, const wire::Concede& request) {
     start_follow_ups(at);
     return lasts ? Status::kAbsent : Status::kBusy;
   }
-  if (at.is_void(entry) || (role.unchecked && entry.version() < first_version(role.since)))
+  if (at.is_void(entry) || (role.unchecked() && entry.version() < first_version(role.since)))
     return at.shard.remove(key, entry.version(), 0) ? Status::kAbsent : Status::kBusy;
   // A copy that is leaving will soon be gone or in sync, so the client can wait for that.
-  if (!role.joining || entry.version() > request.up_to) return Status::kBusy;
+  if (!role.joining() || entry.version() > request.up_to) return Status::kBusy;
   // The copies in sync lack a `reads` object only once it has had its reads, or one was evicted.
   if (entry.has(store::kKeep) && !entry.counted()) return Status::kBusy;
   LH_PROBE("reads.conceded");
@@ -217,7 +217,7 @@ Status Reads::concede(Context& context, const wire::Concede& request) {
 void Reads::watch(Context& context, const wire::Watch& request, Waiter waiter) {
   const Key key(request.key);
   const Locked at = replica_.lock(context, key);
-  if (!(at.partition.ready && at.role().in_chain)) return waiter.reply(Status::kWrongNode);
+  if (!(at.partition.ready && at.role().in_chain())) return waiter.reply(Status::kWrongNode);
   if (at.shard.readable(at.shard.find(key))) return waiter.reply(Status::kOk);
   if (at.extras.watchers.size() >= kMaxWatchers) return waiter.reply(Status::kBusy);
   at.extras.watchers.add(key.hash, std::move(waiter),

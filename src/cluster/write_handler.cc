@@ -41,7 +41,7 @@ bool WriteHandler::accept(uint32_t id, Operation op, Upload& upload) {
 // Whether an if-absent put would stop here. It must then take no room, which might evict that key.
 bool WriteHandler::holds(Context& context, const Key& key) {
   const Locked at = engine_.replica.lock(context, key);
-  return !at.role().joining && at.pending_for(key) == nullptr && at.shard.readable(at.find(key));
+  return !at.role().joining() && at.pending_for(key) == nullptr && at.shard.readable(at.find(key));
 }
 
 void WriteHandler::on_operation(Context& context, uint32_t id, Operation op) {

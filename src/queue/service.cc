@@ -132,7 +132,8 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
 // The item's object, if a lookup of its key would be given it now.
 store::Object Service::servable(const Locked& at, const Backlog::Picked& picked) {
   const store::Object object = at.shard.holder_of(picked.item.slot, picked.item.stamp);
-  const bool served = at.role().is_head && !at.role().handing_over && at.shard.readable(object) &&
+  const bool served = at.role().is_head() && !at.role().handing_over() &&
+                      at.shard.readable(object) &&
                       engine_->reads.contains(at.context, {object.key()}).status == Status::kOk;
   return served ? object : store::Object{};
 }

@@ -48,7 +48,7 @@ Verdict admit(const Locked& at, const Upload& upload) {
     return Status::kStale;
   }
   const bool for_head = op.origin != Origin::kChain && op.origin != Origin::kFill;
-  if (!role.in_chain || role.is_head != for_head) return Status::kWrongNode;
+  if (!role.in_chain() || role.is_head() != for_head) return Status::kWrongNode;
   // These come from one node in each term: the copy before, or the restorer.
   if (!for_head || (op.origin == Origin::kRestore && op.kind != Kind::kCheck)) {
     if (op.link < at.partition.newest_link) {
@@ -58,7 +58,7 @@ Verdict admit(const Locked& at, const Upload& upload) {
     at.partition.newest_link = op.link;
     return std::nullopt;
   }
-  if (role.handing_over) return Status::kBusy;
+  if (role.handing_over()) return Status::kBusy;
   // A short chain may be waiting for a layer's holders, and they for room that only a remove can
   // make. So that goes ahead, though it is not acknowledged.
   const bool makes_room = op.kind == Kind::kRemove && role.incomplete();

@@ -120,11 +120,12 @@ void pump_one(const Locked& at, Entry pending) {
   const Role& role = at.role();
   Operation& op = pending->op;
   const bool new_term = op.term != role.term;
-  if (!pending->repair && role.suspended && at.partition.ready) {
+  if (!pending->repair && role.duty == Duty::kSuspended && at.partition.ready) {
     // The chain may resume as it is, and then the next copy still needs this.
     if (pending->waiter.outlet) LH_PROBE("chain.suspended_with_a_write");
     answer(at, std::exchange(pending->waiter, {}), {}, Status::kUnsure);
-  } else if (pending->repair ? new_term || !role.repairs : !role.in_chain || !at.partition.ready) {
+  } else if (pending->repair ? new_term || !role.repairs
+                             : !role.in_chain() || !at.partition.ready) {
     // A write stays, since a later copy may have served it. Its sender finds out by retrying.
     settle(at, pending, Status::kUnsure);
   } else if (!role.next) {
@@ -135,7 +136,7 @@ void pump_one(const Locked& at, Entry pending) {
     op.resent = true;
     op.exposed |= role.next_since > pending->began;
     // It may have left no tombstone, and a copy that has gone since may have missed it.
-    if (op.kind == Kind::kRemove && !pending->repair && role.missed_writes)
+    if (op.kind == Kind::kRemove && !pending->repair && role.missed_writes())
       at.shard.remove(pending->key(), op.version, 0);
     send_on(at, pending);
   }

@@ -74,7 +74,7 @@ bool on_comparison_reply(const Locked& at, uint32_t id, Status status, std::stri
 }
 
 std::optional<std::string> answer_comparison(const Locked& at, const wire::Compare& request) {
-  if (!at.partition.ready || !at.role().in_chain || request.term != at.role().term)
+  if (!at.partition.ready || !at.role().in_chain() || request.term != at.role().term)
     return std::nullopt;
   std::vector<Object> entries;
   for (uint64_t from = request.from;

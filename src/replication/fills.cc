@@ -116,7 +116,7 @@ Verdict screen_fill(const Locked& at, Pending& pending) {
 bool needs_no_tombstone(const Locked& at, const Pending& pending) {
   const Operation& op = pending.op;
   const Role& role = at.role();
-  return pending.origin == Origin::kRestore && role.layers == 1 && role.merging == 0 &&
+  return pending.origin == Origin::kRestore && role.layers.count == 1 && role.merging == 0 &&
          op.term == role.term && (op.kind == Kind::kRemove || is_evictable(op.retention));
 }
 

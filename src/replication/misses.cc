@@ -11,7 +11,7 @@ bool may_miss(const Locked& at, const Key& key) {
   const Role& role = at.role();
   if (!role.records_misses) return true;
   if (!role.enough_copies) return false;
-  if (!role.is_head) return true;
+  if (!role.is_head()) return true;
   // The tombstone of a remove that is still on its way says nothing of the other copies.
   if (const Pending* pending = at.pending_for(key); pending && pending->op.kind == Kind::kRemove)
     return pending->miss_was_recorded && pending->began == role.term;
@@ -36,7 +36,7 @@ Verdict begin_miss(const Locked& at, Pending& pending) {
 // This runs on the way back, so a copy with no room can refuse, and holds up no write to the key.
 Status record_miss(const Locked& at, const Pending& pending) {
   const Key key = pending.key();
-  if (!at.role().joining && at.shard.readable(at.find(key))) return Status::kOk;
+  if (!at.role().joining() && at.shard.readable(at.find(key))) return Status::kOk;
   const bool needs_slot = !at.shard.find(key);
   if ((needs_slot && !at.replica.has_room_in(at, at.extras.misses)) ||
       !at.shard.remove(key, pending.op.version, 0)) {

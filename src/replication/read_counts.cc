@@ -114,7 +114,7 @@ bool release_counted(Replica& replica, Context& context, store::Shard& shard, Ob
   const Role& role = at.role();
   if (!verified) {
     if (stays) hint_others(at, object, {.granted = -1}, Traffic::kReleaseHint);
-  } else if (stays && (!role.head || (role.in_chain && !role.joining))) {
+  } else if (stays && (!role.head || (role.in_chain() && !role.joining()))) {
     if (add_reads(at, key, object, 1))
       hint_others(at, object, {.verified = 1}, Traffic::kReleaseHint);
   } else if (role.head) {
@@ -130,7 +130,7 @@ void take_hint(const Locked& at, const Key& key, const wire::Hint& hint) {
   if (!object) return;
   if (!object.counted()) return add(at, key, object, hint.change);
   const Role& role = at.role();
-  const bool filled_since = hint.capped || role.joining || hint.term < role.since;
+  const bool filled_since = hint.capped || role.joining() || hint.term < role.since;
   Tally change = filled_since ? capped(hint.change, tally_of(object), hint.total) : hint.change;
   // That all have been granted is final, whichever hints were missed before.
   const auto reads = static_cast<int32_t>(object.terms().reads);

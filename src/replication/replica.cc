@@ -33,107 +33,6 @@ void recount_shares(const Locked& at) {
   extras.misses.used = std::min(extras.misses.used, at.shard.tombstones() - extras.marks.used);
 }
 
-bool holds(const std::vector<Copy>& chain, uint16_t member, Role& role) {
-  for (const Copy& copy : chain) {
-    if (copy.member == member) role.base = role.since = copy.since;
-  }
-  return role.since != 0;
-}
-
-// No write is acknowledged on fewer than `copies` nodes, so if no more have held the partition
-// since it was whole, each of them has every write.
-bool has_had_extra_holders(const PartitionMap& map, const leasehold::Partition& partition) {
-  size_t holders = partition.fallback.old_copies.size();
-  for (const Copy& copy : partition.chain)
-    holders += partition.fallback.find(copy.member) == nullptr ? 1 : 0;
-  return holders > map.copies || partition.fallback.margin + 1 < map.copies;
-}
-
-bool has_holders_outside_chain(const leasehold::Partition& partition) {
-  const std::vector<OldCopy>& old = partition.fallback.old_copies;
-  const auto returned = std::count_if(
-      partition.chain.begin(), partition.chain.end(),
-      [&](const Copy& copy) { return partition.fallback.find(copy.member) != nullptr; });
-  return !partition.dormant.empty() || returned < std::ssize(old);
-}
-
-void add_layers(Role& role, const PartitionMap& map, PartitionId id, uint16_t self,
-                std::span<const std::shared_ptr<Peer>> peers) {
-  const leasehold::Partition& partition = map.partitions[id];
-  if (partition.dormant.empty()) return;
-  const uint16_t restorer = partition.dormant[0][0].member;
-  role.restorer = peers[restorer];
-  role.sheds = !role.guarded && role.merging == 0;
-  for (const Layer& layer : partition.dormant) {
-    for (const Copy& copy : layer) {
-      role.sheds &= map.members[copy.member].up;
-      if (role.since != 0 && role.onward.empty()) role.onward = {peers[copy.member]};
-      if (copy.member == self) role.base = role.since = copy.since;
-    }
-  }
-  role.last_holder = role.since != 0 && role.onward.empty();
-  for (const Copy& copy : partition.chain) {
-    if (role.last_holder) role.onward.push_back(peers[copy.member]);
-  }
-  if (restorer == self && map.members[self].up && role.head) {
-    role.repairs = wire::Origin::kRestore;
-    role.next = role.head;
-  }
-}
-
-Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
-             std::span<const std::shared_ptr<Peer>> peers) {
-  const Term term = map.partitions[id].term;
-  const std::vector<Copy>& chain = map.partitions[id].chain;
-  const std::vector<Layer>& dormant = map.partitions[id].dormant;
-  const Fallback& fallback = map.partitions[id].fallback;
-  const bool up = map.members[self].up;
-  const bool all_up = std::all_of(chain.begin(), chain.end(),
-                                  [&](const Copy& copy) { return map.members[copy.member].up; });
-  Role role{.term = term,
-            .enough_copies = all_up && chain.size() >= map.copies,
-            .guarded = fallback.margin > 0 && !fallback.old_copies.empty(),
-            .layers = static_cast<uint32_t>(dormant.size()),
-            .merging = fallback.merging,
-            .void_before = fallback.void_before,
-            .only_kept_before = fallback.only_kept_before};
-  role.missed_writes = role.guarded && has_had_extra_holders(map, map.partitions[id]);
-  // A copy that is down may have left already, in a map that a client has and this node has not.
-  role.records_misses = fallback.margin > 0 && !fallback.unrecorded &&
-                        (!all_up || has_holders_outside_chain(map.partitions[id]));
-  if (!chain.empty() && chain[0].member != self) role.head = peers[chain[0].member];
-  add_layers(role, map, id, self, peers);
-  if (role.since != 0) return role;
-  const bool in_chain = holds(chain, self, role);
-  if (const OldCopy* old = fallback.find(self)) {
-    role.base = old->since;
-    role.since = std::max(role.since, role.base);
-    role.unchecked = !old->checked;
-  }
-  if (!in_chain) return role;
-  for (size_t i = 0; i < chain.size(); ++i) {
-    if (chain[i].member != self) {
-      role.others.push_back(peers[chain[i].member]);
-      if (chain[i].state != CopyState::kJoining) ++role.filled_others;
-      continue;
-    }
-    role.in_chain = up;
-    role.suspended = !up;
-    role.joining = chain[i].state == CopyState::kJoining;
-    role.is_head = up && i == 0 && !role.joining;
-    role.handing_over = role.is_head && map.partitions[id].handover;
-    role.reads = up && chain[i].state == CopyState::kInSync;
-    if (i + 1 == chain.size()) continue;
-    role.next = peers[chain[i + 1].member];
-    role.next_since = chain[i + 1].since;
-    role.next_returned = fallback.find(chain[i + 1].member) != nullptr;
-    if (up && !role.joining && chain[i + 1].state == CopyState::kJoining &&
-        !fallback.unchecked(chain[i + 1].member) && !fill_is_put_off(map, map.partitions[id]))
-      role.repairs = wire::Origin::kFill;
-  }
-  return role;
-}
-
 double heap_share(const Locked& at, uint64_t bytes) {
   return static_cast<double>(bytes) / static_cast<double>(at.shard.table().geometry().heap_bytes);
 }
@@ -251,7 +150,7 @@ void Replica::wake_watchers_of_lost_partitions() {
     store::Guard guard(store_);
     guard.lock(number);
     extras_[number].watchers.wake_if(
-        [&](uint64_t hash) { return !partitions_[partition_of(hash)].role.in_chain; });
+        [&](uint64_t hash) { return !partitions_[partition_of(hash)].role.in_chain(); });
   }
 }
 
@@ -307,9 +206,9 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
 
   // A joiner needs none for the copies before it. Should they become a layer, that has
   // every write that the joiner has.
-  const bool tombstones = !listed || !now.in_chain || now.incomplete() || now.missed_writes;
+  const bool tombstones = !listed || !now.in_chain() || now.incomplete() || now.missed_writes();
   const bool tidies = (shard.keeps_tombstones(id) && !tombstones) ||
-                      (was.guarded && !now.guarded) || was.void_before != now.void_before ||
+                      (was.guarded() && !now.guarded()) || was.void_before != now.void_before ||
                       was.only_kept_before != now.only_kept_before;
   if (tidies && !partition.erasing) partition.sweep_cursor = 0;
   shard.keep_tombstones(id, tombstones);
@@ -347,7 +246,7 @@ size_t Replica::sweep(const Locked& at) {
     if (partition.erasing || entry.state() != store::State::kLive || at.is_void(entry)) {
       report_if_spent(at, entry);
       at.shard.erase(entry);
-    } else if (!partition.role.guarded && partition.role.enough_copies) {
+    } else if (!partition.role.guarded() && partition.role.enough_copies) {
       entry.slot().unconfirmed = 0;
     }
   }

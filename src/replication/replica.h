@@ -60,7 +60,7 @@ struct Locked {
   }
 
   bool fresh() const { return shard.now() < extras.serve_until; }
-  bool answers_reads() const { return partition.ready && partition.role.reads && fresh(); }
+  bool answers_reads() const { return partition.ready && partition.role.reads() && fresh(); }
   // Whether this copy has the last word on the key, but for what it has evicted.
   bool is_settled(const Key& key) const {
     return answers_reads() && !role().incomplete() && pending_for(key) == nullptr;
@@ -88,7 +88,7 @@ struct Locked {
   // Whether a value must reach the whole chain before it is served. Were this node lost, the old
   // copies would otherwise take the key back in time.
   bool in_doubt(store::Object value) const {
-    return partition.role.guarded && value.slot().unconfirmed != 0;
+    return partition.role.guarded() && value.slot().unconfirmed != 0;
   }
 };
 

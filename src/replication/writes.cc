@@ -43,14 +43,14 @@ Past past_of(const Locked& at, const Operation& put, Object entry) {
   const Role& role = at.role();
   if (entry && !at.is_old(entry))
     return entry.version() < put.version ? Past::kUnseen : Past::kLapsed;
-  if (role.joining && put.exposed) return Past::kUnknown;
+  if (role.joining() && put.exposed) return Past::kUnknown;
   // A value that cannot lapse would be here.
   if (put.retention.keep && put.retention.ttl == 0s && put.retention.reads == 0)
     return Past::kUnseen;
   if (put.version <= at.state().last_version && at.replica.logged(at, put.id) == put.version)
     return Past::kLapsed;
   // A joiner has served no one, and giving up a value that must be kept needs better grounds.
-  if (role.joining && put.version < first_version(role.since) && !is_evictable(put.retention))
+  if (role.joining() && put.version < first_version(role.since) && !is_evictable(put.retention))
     return Past::kUnseen;
   return put.version <= at.state().horizon ? Past::kUnknown : Past::kUnseen;
 }
@@ -64,7 +64,7 @@ Verdict without_room(const Locked& at, Pending& pending) {
   if (!is_evictable(op.retention) || !(op.exposed || repairs)) {
     if (!op.exposed) return Status::kFull;
     LH_PROBE("chain.copy_owed");
-    return at.role().joining ? Status::kNoCopy : Status::kBusy;
+    return at.role().joining() ? Status::kNoCopy : Status::kBusy;
   }
   LH_PROBE("chain.no_room_for_copy");
   at.shard.report_eviction(op.key, op.version);
@@ -79,11 +79,17 @@ Verdict without_room(const Locked& at, Pending& pending) {
 Verdict check_absence(const Locked& at, const Key& key) {
   const Role& role = at.role();
   const Object entry = at.find(key);
-  if (!entry && role.incomplete() && role.is_head) return Status::kUnknown;
+  if (!entry && role.incomplete() && role.is_head()) return Status::kUnknown;
   if (!at.shard.readable(entry)) return std::nullopt;
-  if (!role.is_head || !at.in_doubt(entry)) return Status::kExists;
+  if (!role.is_head() || !at.in_doubt(entry)) return Status::kExists;
   confirm(at, key);
   return Status::kBusy;
+}
+
+// Above a layer whose holders stay down, every key that is ever put keeps a slot of the shard.
+bool would_crowd_out_others(const Locked& at, const Key& key) {
+  return at.role().stranded() && !at.shard.find(key) &&
+         at.shard.tombstones() >= at.shard.table().geometry().slots / 4 * 3;
 }
 
 Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
@@ -103,14 +109,16 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
       const Past past = past_of(at, op, entry);
       if (past == Past::kLapsed) {
         LH_PROBE("chain.put_came_and_went");
-        return at.role().guarded && !present ? pass_on_absence(at, pending) : Status::kOk;
+        return at.role().guarded() && !present ? pass_on_absence(at, pending) : Status::kOk;
       }
       op.exposed = past == Past::kUnknown;
     }
   }
-  if (op.if_absent && !at.role().joining) {
+  if (op.if_absent && !at.role().joining()) {
     if (const Verdict verdict = check_absence(at, pending.key())) return verdict;
   }
+  if (pending.origin == Origin::kClient && would_crowd_out_others(at, pending.key()))
+    return Status::kFull;
   if (!upload.room) return without_room(at, pending);
   const lease::Timing& timing = at.replica.store().options().timing;
   pending.object = at.shard.stage(
@@ -152,7 +160,7 @@ bool reached_all(const Locked& at, const Pending& pending, Status status) {
   const bool stored =
       status == Status::kNoCopy ? is_evictable(pending.op.retention) : took_effect(status);
   return pending.confirmed || (stored && pending.origin != Origin::kFill && at.partition.ready &&
-                               at.role().in_chain && at.role().enough_copies);
+                               at.role().in_chain() && at.role().enough_copies);
 }
 
 void publish(const Locked& at, const Pending& pending) {
@@ -180,14 +188,14 @@ Status answer_for_client(const Locked& at, const Pending& pending, Status status
   const Role& role = at.role();
   // If the head is still a member now, no other chain has taken over this partition.
   if (took_effect(status) &&
-      (status == Status::kNoCopy || !role.is_head || !role.enough_copies || !at.fresh())) {
+      (status == Status::kNoCopy || !role.is_head() || !role.enough_copies || !at.fresh())) {
     LH_PROBE("chain.write_unconfirmed");
     return Status::kUnsure;
   }
   if (status == Status::kExists && !at.fresh()) return Status::kBusy;
   // An attempt of an earlier term may be staged on an old copy, and take effect if that is merged.
   const Version first = pending.op.first_floor;
-  if (refused(status) && role.guarded &&
+  if (refused(status) && role.guarded() &&
       (pending.began < role.term || (first != 0 && first < first_version(role.term)))) {
     if (status == Status::kExists && shuts_out_earlier_attempts(at, pending.key())) return status;
     LH_PROBE("chain.refusal_in_doubt");

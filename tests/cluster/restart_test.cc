@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster.h"
+#include "store/node_state.h"
 #include "support/raw.h"
 #include "wire/prefix_mark.h"
 
@@ -279,11 +280,19 @@ TEST_F(Restart, OfBothHoldersRestoresAKeptValueIntoATableFullOfTombstones) {
   const std::string kept = key_on({2, 3});
   const std::vector<std::string> removed = keys_beside(kept, kSlots);
   for (const std::string& key : {kept, removed[0]}) put(key, "value", {{.keep = true}});
+  std::string elsewhere = key_on({0, 1});
+  while (store::shard_of(Key(elsewhere).partition()) != store::shard_of(Key(kept).partition()))
+    elsewhere = key_on({0, 1});
   kill_holders_of(removed[1]);
+  size_t refused = 0;
   for (const std::string& key : removed) {
-    put(key, "value");
-    must(client_->remove(key));
+    const bool stored = client_->put(key, as_bytes("value")).ok();
+    refused += stored ? 0 : 1;
+    if (refused == 1) put(elsewhere, "value", {{.keep = true}});
+    if (refused == 1) must(client_->remove(elsewhere));
+    EXPECT_EQ(client_->remove(key).ok(), stored);  // It leaves a tombstone either way.
   }
+  EXPECT_EQ(refused, kSlots / 4);
   for (const size_t node : {2, 3}) restart(node);
   EXPECT_EQ(get(kept), "value");
   ASSERT_TRUE(eventually([&] { return cluster_stat("copies_missing") == 0; }));

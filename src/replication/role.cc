@@ -1,0 +1,116 @@
+#include "replication/role.h"
+
+#include "base/check.h"
+
+namespace leasehold::replication {
+namespace {
+
+using Peers = std::span<const std::shared_ptr<Peer>>;
+
+size_t count_returned(const Partition& partition) {
+  return std::count_if(partition.chain.begin(), partition.chain.end(), [&](const Copy& copy) {
+    return partition.fallback.find(copy.member) != nullptr;
+  });
+}
+
+// No write is acknowledged on fewer than `copies` nodes, so if no more have held the partition
+// since it was whole, each of them has every write.
+OldCopies old_copies_of(const PartitionMap& map, const Partition& partition) {
+  const Fallback& fallback = partition.fallback;
+  if (fallback.margin == 0 || fallback.old_copies.empty()) return OldCopies::kNone;
+  const size_t holders =
+      fallback.old_copies.size() + partition.chain.size() - count_returned(partition);
+  return holders > map.copies || fallback.margin + 1 < map.copies ? OldCopies::kBehind
+                                                                  : OldCopies::kCurrent;
+}
+
+void add_layers(Role& role, const PartitionMap& map, const Partition& partition, uint16_t self,
+                Peers peers) {
+  const uint16_t restorer = partition.dormant[0][0].member;
+  Layers& layers = role.layers = {.count = static_cast<uint32_t>(partition.dormant.size()),
+                                  .restorer = peers[restorer],
+                                  .sheds = !role.guarded() && role.merging == 0};
+  for (const Layer& layer : partition.dormant) {
+    for (const Copy& copy : layer) {
+      layers.sheds &= map.members[copy.member].up;
+      if (role.holding == Holding::kLayer && layers.onward.empty())
+        layers.onward = {peers[copy.member]};
+      if (copy.member != self) continue;
+      role.holding = Holding::kLayer;
+      role.base = role.since = copy.since;
+    }
+  }
+  layers.last_holder = role.holding == Holding::kLayer && layers.onward.empty();
+  for (const Copy& copy : partition.chain) {
+    if (layers.last_holder) layers.onward.push_back(peers[copy.member]);
+  }
+  if (restorer == self && map.members[self].up && role.head) {
+    role.repairs = wire::Origin::kRestore;
+    role.next = role.head;
+  }
+}
+
+Holding holding_of(const Copy& copy) {
+  if (copy.state == CopyState::kJoining) return Holding::kPartialCopy;
+  return copy.state == CopyState::kLeaving ? Holding::kLeavingCopy : Holding::kWholeCopy;
+}
+
+void add_chain(Role& role, const PartitionMap& map, const Partition& partition, size_t place,
+               Peers peers) {
+  const std::vector<Copy>& chain = partition.chain;
+  role.base = role.since = chain[place].since;
+  role.holding = holding_of(chain[place]);
+  role.duty = map.members[chain[place].member].up ? Duty::kFollower : Duty::kSuspended;
+  if (role.in_chain() && place == 0 && !role.joining())
+    role.duty = partition.handover ? Duty::kHandingOver : Duty::kHead;
+  for (const Copy& other : chain) {
+    if (&other == &chain[place]) continue;
+    role.others.push_back(peers[other.member]);
+    if (other.state != CopyState::kJoining) ++role.filled_others;
+  }
+  if (place + 1 == chain.size()) return;
+  const Copy& next = chain[place + 1];
+  role.next = peers[next.member];
+  role.next_since = next.since;
+  role.next_returned = partition.fallback.find(next.member) != nullptr;
+  if (role.in_chain() && !role.joining() && next.state == CopyState::kJoining &&
+      !partition.fallback.unchecked(next.member) && !fill_is_put_off(map, partition))
+    role.repairs = wire::Origin::kFill;
+}
+
+}  // namespace
+
+Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers) {
+  const Partition& partition = map.partitions[id];
+  const std::vector<Copy>& chain = partition.chain;
+  const Fallback& fallback = partition.fallback;
+  const bool all_up = std::all_of(chain.begin(), chain.end(),
+                                  [&](const Copy& copy) { return map.members[copy.member].up; });
+  const bool holders_outside =
+      !partition.dormant.empty() || count_returned(partition) < fallback.old_copies.size();
+  // A copy that is down may have left already, in a map that a client has and this node has not.
+  Role role{
+      .term = partition.term,
+      .old_copies = old_copies_of(map, partition),
+      .enough_copies = all_up && chain.size() >= map.copies,
+      .records_misses = fallback.margin > 0 && !fallback.unrecorded && (!all_up || holders_outside),
+      .merging = fallback.merging,
+      .void_before = fallback.void_before,
+      .only_kept_before = fallback.only_kept_before};
+  if (!chain.empty() && chain[0].member != self) role.head = peers[chain[0].member];
+  if (!partition.dormant.empty()) add_layers(role, map, partition, self, peers);
+  for (size_t place = 0; place < chain.size(); ++place) {
+    if (chain[place].member != self) continue;
+    LH_CHECK(role.holding == Holding::kNothing);
+    add_chain(role, map, partition, place, peers);
+  }
+  if (const OldCopy* old = fallback.find(self)) {
+    LH_CHECK(role.holding == Holding::kNothing || role.joining());
+    role.base = old->since;
+    role.since = std::max(role.since, role.base);
+    role.holding = old->checked ? Holding::kPartialCopy : Holding::kUncheckedCopy;
+  }
+  return role;
+}
+
+}  // namespace leasehold::replication

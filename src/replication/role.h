@@ -1,0 +1,92 @@
+// A node's part in one partition, as the map has it.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "replication/environment.h"
+#include "wire/peer_messages.h"
+
+namespace leasehold::replication {
+
+// What the node holds.
+enum class Holding : uint8_t {
+  kNothing,
+  kLayer,          // A dormant layer.
+  kUncheckedCopy,  // An old copy, with values that the head may not have. It may be joining.
+  kPartialCopy,    // It is joining, and has nothing that is out of date.
+  kWholeCopy,
+  kLeavingCopy,  // It is whole, and answers no reads, so that it can be taken out.
+};
+
+// What it does with the chain's writes.
+enum class Duty : uint8_t {
+  kNone,
+  kSuspended,  // The chain lists it, but as down. It may be marked up again as it is.
+  kFollower,
+  kHead,
+  kHandingOver,  // It is the head, and starts nothing, so the copies come to be alike.
+};
+
+// What would stand in for the chain, were that lost.
+enum class OldCopies : uint8_t {
+  kNone,
+  kCurrent,  // Every holder has every acknowledged write.
+  kBehind,
+};
+
+// Above dormant layers, no entry does not mean no value.
+struct Layers {
+  uint32_t count = 0;
+  std::shared_ptr<Peer> restorer;  // Of the newest.
+  bool sheds = false;  // Every holder is up, and nothing else needs the chain's tombstones.
+  // For a holder: the next of any layer or, for the last, the whole chain.
+  std::vector<std::shared_ptr<Peer>> onward;
+  bool last_holder = false;
+};
+
+struct Role {
+  Term term = 0;
+  Term since = 0;  // 0 if it holds nothing.
+  Term base = 0;   // It keeps data from this term on. Below `since` only if it has `returned`.
+  Holding holding = Holding::kNothing;
+  Duty duty = Duty::kNone;
+  OldCopies old_copies = OldCopies::kNone;
+  bool enough_copies = false;  // The chain is long enough, and all of it is up.
+  // A holder that no miss can ask may have to stand in for this chain. See misses.h.
+  bool records_misses = false;
+  Layers layers;
+  Term merging = 0;  // For these three, see Fallback.
+  Term void_before = 0;
+  Term only_kept_before = 0;
+
+  std::shared_ptr<Peer> head;
+  std::shared_ptr<Peer> next;
+  Term next_since = 0;
+  bool next_returned = false;
+  std::optional<wire::Origin> repairs;  // kFill or kRestore, if it must send all it has to `next`.
+  std::vector<std::shared_ptr<Peer>> others;  // The rest of the chain.
+  size_t filled_others = 0;                   // How many of those come before the joiners.
+
+  bool in_chain() const { return duty >= Duty::kFollower; }
+  bool is_head() const { return duty >= Duty::kHead; }
+  bool handing_over() const { return duty == Duty::kHandingOver; }
+  bool reads() const { return in_chain() && holding == Holding::kWholeCopy; }
+  bool joining() const { return duty != Duty::kNone && holding < Holding::kWholeCopy; }
+  bool returned() const { return base < since; }  // It is a joiner that keeps its old copy.
+  bool unchecked() const { return holding == Holding::kUncheckedCopy; }
+  bool checks() const { return unchecked() && in_chain() && !incomplete(); }
+  bool guarded() const { return old_copies != OldCopies::kNone; }
+  bool missed_writes() const { return old_copies == OldCopies::kBehind; }
+  bool incomplete() const { return layers.count > 0; }
+  // Whether its oldest keys are on nodes that are down, so that no restore can run.
+  bool stranded() const { return incomplete() && layers.restorer->retired; }
+  bool voids(Version version) const { return version < first_version(void_before); }
+};
+
+// `peers` has an entry for each of the map's members.
+Role role_in(const PartitionMap& map, PartitionId id, uint16_t self,
+             std::span<const std::shared_ptr<Peer>> peers);
+
+}  // namespace leasehold::replication
