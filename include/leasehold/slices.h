@@ -34,7 +34,8 @@ inline constexpr uint8_t kSpareKeys = 2;
 // To go round a slow node, Client::put_in_order() may store a value under one of these, instead of
 // its key or as well. They are numbered from 1 to kSpareKeys, and 0 is the key itself.
 inline std::string spare_key(std::string_view key, uint8_t number) {
-  return std::string(key) + (number == 0 ? "" : "~" + std::to_string(number));
+  std::string spare(key);
+  return number == 0 ? spare : spare.append("~").append(std::to_string(number));
 }
 
 struct PrefetchItem {

@@ -25,13 +25,13 @@ from leasehold._weight_sets import (
 # A publisher that is silent for this long is taken for dead by the next.
 SILENCE_SECONDS = 2.5
 # Readers pass shards on while later ones are put, so a set is cut into many, within these sizes.
-LEAST_SHARD_BYTES = 1 << 20
+LEAST_SHARD_BYTES = 256 << 10
 MOST_SHARD_BYTES = 32 << 20
 
 
 def _shard_bytes(sizes: list[int]) -> int:
-    wanted = max(max(sizes) // 256, sum(sizes) // 1024, LEAST_SHARD_BYTES)
-    return min(wanted // LEAST_SHARD_BYTES * LEAST_SHARD_BYTES, MOST_SHARD_BYTES)
+    wanted = max(max(sizes) // 1024, sum(sizes) // 2048, LEAST_SHARD_BYTES)
+    return min(1 << wanted.bit_length() - 1, MOST_SHARD_BYTES)
 
 
 def _make_way(client: Client, name: str) -> None:

@@ -70,12 +70,12 @@ struct Fills final : Conversation {
 
 }  // namespace
 
-std::optional<Home> Home::of(const Routes& routes, const Holding& origin) {
+std::optional<Home> Home::of(const Routes& routes, const Holding& origin, Time since) {
   for (size_t i = 0; i < routes.endpoints.size() && !origin.key.empty(); ++i) {
     Endpoint& node = *routes.endpoints[i];
     const Member& member = routes.map.members[i];
     if (routes.on_this_host[i] && member.up && &node != &origin.endpoint &&
-        !node.suspect(boot_time()) && origin.grant.size <= member.memory / 4) {
+        node.failed_at() < since && origin.grant.size <= member.memory / 4) {
       return Home(node, member);
     }
   }

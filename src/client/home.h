@@ -14,8 +14,9 @@ struct Mirror {
 
 class Home {
  public:
-  // Empty if the object is not worth mirroring here, or the host has no node.
-  static std::optional<Home> of(const Routes& routes, const Holding& origin);
+  // Empty if the object is not worth mirroring here, or the host has no node that has been sound
+  // `since` then.
+  static std::optional<Home> of(const Routes& routes, const Holding& origin, Time since);
 
   NodeId id() const { return id_; }
   uint64_t memory() const { return memory_; }

@@ -13,10 +13,10 @@ using wire::Status;
 constexpr uint64_t kSmallestRead = 4 * kMiB;  // For a reader that has not asked for slices.
 constexpr size_t kPiecesAtOnce = 64;          // Of those that are on this host already.
 
-std::optional<Home> home_for(Call& call, const Holding& origin) {
+std::optional<Home> home_for(const Call& call, const Holding& origin) {
   if (&origin.core != &call.core()) return std::nullopt;
   const std::shared_ptr<const Routes> routes = call.core().router.current();
-  return routes ? Home::of(*routes, origin) : std::nullopt;
+  return routes ? Home::of(*routes, origin, call.started()) : std::nullopt;
 }
 
 // Has `read` fill memory of the piece's size, and delivers that.
@@ -78,8 +78,9 @@ void read_present(Call& call, std::span<Piece> pieces, std::vector<Piece*>& abse
   }
 }
 
-Result<> read_absent(Call& call, Swarm& swarm, Piece& piece, MutableBytes bytes) {
-  for (std::optional<Home> home; (home = home_for(call, piece.origin()));) {
+Result<> read_absent(const Call& whole, Call& call, Swarm& swarm, Piece& piece,
+                     MutableBytes bytes) {
+  for (std::optional<Home> home; (home = home_for(whole, piece.origin()));) {
     const Mirror mirror = home->find_or_claim(call, piece);
     if (mirror.holding && read_range(call, *mirror.holding, bytes).ok()) return {};
     if (mirror.status == Status::kAbsent) {
@@ -107,7 +108,7 @@ void fetch_absent(Call& call, std::span<Piece* const> pieces) {
       return true;
     }
     piece.result = read_through(
-        piece, [&](MutableBytes bytes) { return read_absent(own, swarm, piece, bytes); });
+        piece, [&](MutableBytes bytes) { return read_absent(call, own, swarm, piece, bytes); });
     if (!piece.result.ok() && node->suspect(boot_time()))
       failed.emplace(node, piece.result.error());
     return true;

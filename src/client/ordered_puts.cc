@@ -11,8 +11,8 @@
 namespace leasehold::client {
 namespace {
 
-constexpr size_t kOnTheirWay = 12;  // Enough to fill a link while each passes between its copies.
-constexpr size_t kMostAtOnce = 64;
+constexpr size_t kOnTheirWay = 24;  // Enough to fill a link while each passes between its copies.
+constexpr size_t kMostAtOnce = 96;
 // A put that takes twice the usual makes way for the next. At twice that, it is made elsewhere too.
 constexpr Duration kLeastLate = 250ms;
 constexpr int kStrikes = 2;  // A node in so many such puts in a row is avoided.

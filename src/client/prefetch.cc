@@ -14,18 +14,24 @@ namespace {
 
 constexpr Duration kWatch = 250ms;
 constexpr Duration kRetry = 200ms;
-constexpr size_t kOvertaken = 8;  // A key is late once the one this far after it has come.
+constexpr size_t kOvertaken = 32;  // A key is late once the one this far after it has come.
 constexpr int kAttempts = 3;
-constexpr int kOwnFault = 8;  // So many failures in a row mean that this host's link is slow.
 
-// How long a piece may take, judging by the writer's pace and by how long earlier ones took.
+// How long a piece may take, judging by the writer's pace and by how long earlier ones took, and
+// how many may be on their way.
 class Timing {
  public:
   void note_present(uint64_t pieces_so_far) {
-    if (pieces_so_far >= kHelpers / 4)
+    if (pieces_so_far >= kHelpers / 2)
       pace_ = std::min(pace_, (boot_time() - started_) / static_cast<int64_t>(pieces_so_far));
   }
-  void note_fetched(Duration taken) { usual_ += (taken - usual_) / 16; }
+  void note_fetched(Duration taken) {
+    if (taken < limit() / 2) window_ = std::min<double>(window_ + 1, kHelpers);
+    usual_ += (taken - usual_) / 16;
+  }
+  // A host whose link is slow must not swamp it, since the writer's puts may need it too.
+  void note_failure() { window_ = std::max(window_ * 0.9, 1.0); }
+  bool allows(size_t fetching) const { return static_cast<double>(fetching) < window_; }
   Duration limit() const {
     return std::max<Duration>({1s, 2 * static_cast<int>(kHelpers) * pace_, 3 * usual_});
   }
@@ -34,6 +40,7 @@ class Timing {
   Time started_ = boot_time();
   Duration pace_ = 150ms;
   Duration usual_{0};
+  double window_ = kHelpers;
 };
 
 // Which item to try next: each in order, and again later if it was set aside.
@@ -160,37 +167,39 @@ class Prefetch {
 
   // Past three quarters of the node, later mirrors would only evict the earlier.
   Result<> mirror(Call& call, Holding& origin, const PrefetchItem& item) {
-    const std::optional<Home> home = Home::of(*call.core().router.current(), origin);
+    const std::optional<Home> home = Home::of(*call.core().router.current(), origin, kNever);
     if (!home) return {};
     std::vector<Slice> slices;
     for (const Runs& runs : item.runs) slices.push_back({runs});
     std::vector<Piece> pieces;
     Piece::cut(origin, slices, pieces);
     const Pin pin(origin);
-    const auto memory = std::make_unique_for_overwrite<std::byte[]>(wire::kPieceWindow);
     for (Piece& piece : pieces) {
       if ((bytes_ += piece.size()) > home->memory() / 4 * 3) given_up_ = true;
       if (given_up_ || boot_time() >= until_) break;
-      Call brief = call.briefly(timing_.limit());
-      const Result<> mirrored = mirror(brief, *home, piece, {memory.get(), piece.size()});
-      failures_ = mirrored.ok() ? 0 : failures_ + 1;
-      // A slow link is better left to the writer, whose puts every other host is waiting for.
-      if (failures_ >= kOwnFault) given_up_ = true;
-      LH_TRY(mirrored);
+      while (!timing_.allows(fetching_) && !call.interrupted(boot_time())) rpc::sleep(10ms);
       call.progressed(boot_time());
-      timing_.note_fetched(boot_time() - brief.started());
+      const Time begun = boot_time();
+      ++fetching_;
+      const Result<> mirrored = mirror(call, *home, piece);
+      --fetching_;
+      mirrored.ok() ? timing_.note_fetched(boot_time() - begun) : timing_.note_failure();
+      LH_TRY(mirrored);
     }
     return {};
   }
 
-  Result<> mirror(Call& call, const Home& home, Piece& piece, MutableBytes memory) {
+  Result<> mirror(Call& call, const Home& home, Piece& piece) {
+    Call brief = call.briefly(timing_.limit());
     wire::Status status = home.find_or_claim(call, piece).status;
     for (; status == wire::Status::kBusy; status = home.find_or_claim(call, piece).status) {
       home.await(call, piece);
-      if (call.remaining() <= 0s) return Error{Errc::kUnavailable, "its fetch is slow"};
+      if (brief.remaining() <= 0s) return Error{Errc::kUnavailable, "its fetch is slow"};
     }
+    if (status == wire::Status::kInvalid) given_up_ = true;
     if (status != wire::Status::kAbsent) return {};
-    const Result<bool> stored = swarm_.fetch(call, home, piece, memory);
+    const auto memory = std::make_unique_for_overwrite<std::byte[]>(piece.size());
+    const Result<bool> stored = swarm_.fetch(brief, home, piece, {memory.get(), piece.size()});
     if (!stored.ok()) slow_nodes_.insert(&piece.origin().endpoint);
     LH_TRY(stored);
     if (!*stored) given_up_ = true;
@@ -204,7 +213,7 @@ class Prefetch {
   Swarm swarm_;
   bool finished_ = false;
   bool given_up_ = false;
-  int failures_ = 0;  // In a row.
+  size_t fetching_ = 0;
   absl::flat_hash_set<const Endpoint*> slow_nodes_;
   Timing timing_;
   uint64_t bytes_ = 0;

@@ -17,7 +17,7 @@ std::optional<NodeId> ask_for_feeder(Call& call, Endpoint& node, const wire::Ask
     const Advice advice = consult(call, node, request, kAnswerTime);
     if (advice.status == wire::Status::kOk) return advice.outcome.version;
     if (advice.status != wire::Status::kBusy || call.remaining() <= 0s ||
- boot_time() > call.started() + kLongestQueue)
+        boot_time() > call.started() + kLongestQueue)
       return std::nullopt;
   }
 }
@@ -60,7 +60,7 @@ Result<bool> Swarm::fetch(Call& call, const Home& home, Piece& piece, MutableByt
     read = piece.read_origin(call, bytes);
   }
   // Even a call that is out of time or interrupted ends its claim, since others wait for that.
-  Call last = Call::in_background(call.core(), kAnswerTime);
+  Call last = Call::in_background(call.core(), kLongestQueue);
   const bool stored = read.ok() && home.fill(last, piece, bytes);
   if (!stored) home.give_up(last, piece);
   LH_TRY(read);
