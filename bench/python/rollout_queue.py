@@ -39,14 +39,15 @@ def through_transfer_queue(groups: Groups) -> float:
 
 def through_leasehold(queue: leasehold.Queue, groups: Groups) -> float:
     start = time.perf_counter()
-    for group in groups:
-        queue.put(group)
+    for step, group in enumerate(groups):
+        queue.put(group, step=step)
     with queue.take(len(groups), at_least=len(groups), wait=10) as batch:
         found = batch.values
         assert all(batch.done())
     took = time.perf_counter() - start
-    for each, group in zip(found, groups, strict=True):
-        check(each, group)
+    for each, step in zip(found, batch.steps, strict=True):
+        assert step is not None
+        check(each, groups[step])
     return took
 
 

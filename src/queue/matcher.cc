@@ -14,7 +14,6 @@ constexpr Duration kPromiseTime = 10ms;
 constexpr Duration kRefreshEvery = 1s;
 // A trainer may come for a batch only once in a long step, and should then know where to go.
 constexpr Duration kTakersRemembered = 120s;
-constexpr Duration kWarmUp = 100ms;
 // A taker gets the items of its own node first, unless another's are this much older.
 constexpr Duration kHomeAdvantage = 100ms;
 // An item goes to a taker on its own node, unless another's has waited this much longer.
@@ -69,10 +68,10 @@ Matcher::Plan Matcher::plan(const wire::Take& request, Supply supply, Time now) 
   if (here > 0) misses_ = 0;
   if (request.via != Via::kHome) return {.here = std::min(here, request.count)};
 
-  if (now >= has_takers_until_) cold_until_ = now + kWarmUp;
+  // Only the first is told, or a crowd that starts together would each ask every node.
+  Plan plan{.cold = now >= has_takers_until_ && !peers_.empty()};
   attended_until_ = now + kLeftToHome;
   has_takers_until_ = now + kTakersRemembered;
-  Plan plan{.cold = now < cold_until_ && !peers_.empty()};
   absl::InlinedVector<std::pair<Duration, Peer*>, 8> sources;
   if (here > 0) sources.emplace_back(supply.oldest * 5 / 4 + kHomeAdvantage, nullptr);
   for (Peer& each : peers_) {

@@ -108,7 +108,6 @@ class Matcher {
   Time has_takers_until_{0};
   Time attended_until_{0};
   Time next_refresh_{0};
-  Time cold_until_{0};
   std::vector<Addressed> notices_;
 };
 
