@@ -22,8 +22,7 @@ constexpr uint64_t kInlineForEachNode = 256 * kKiB;
 // A value inside the grant costs copies. It saves a fetch and a release, whose packets are shared
 // by all that one node has of the batch. So the thinner a batch is spread, the more goes inline.
 uint32_t inline_limit(size_t items) {
-  static const uint64_t each = atoi(getenv("LH_INLINE") ?: "256") * kKiB;
-  return std::clamp<uint64_t>(each / items, kAlwaysInline, wire::kMaxInline);
+  return std::clamp<uint64_t>(kInlineForEachNode / items, kAlwaysInline, wire::kMaxInline);
 }
 
 // Of a copy, as the one to ask.

@@ -21,7 +21,7 @@ constexpr uint64_t kReserveFirst = LEASEHOLD_RESERVE_FIRST;
 constexpr uint64_t kSlice = 256 * kKiB;
 
 // A larger value is worth its own packets, and is spared the agent's copies.
-const uint64_t kLargestByAgent = atoi(getenv("LH_PUT") ?: "128") * kKiB;
+constexpr uint64_t kLargestByAgent = 128 * kKiB;
 
 uint64_t size_of(const PutItem& item) { return item.header.size() + item.data.size(); }
 
