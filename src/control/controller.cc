@@ -301,7 +301,7 @@ void Controller::submit(std::list<PendingOrder>::iterator pending) {
                });
 }
 
-void Controller::stop(std::function<void()> done) {
+void Controller::stop(const std::function<void()>& done) {
   stopped_ = true;
   data_.serve_until(deadline_ = Time{0});
   if (registration_.lease() == 0) return done();

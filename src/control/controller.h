@@ -30,7 +30,7 @@ class Controller {
   // See Agent::handle. A peer's request is answered before this returns.
   void handle(std::string_view json, Callback<std::string> done);
   // Stops serving for good, and tells the editor. `done` follows even if that fails.
-  void stop(std::function<void()> done);
+  void stop(const std::function<void()>& done);
   Status status() const;
 
  private:

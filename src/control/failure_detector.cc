@@ -34,7 +34,7 @@ void FailureDetector::tend(const std::shared_ptr<Watch>& watch) {
   const Time now = context_.now();
   if (watch->pinging.start(now)) {
     if (!watch->asked_at) watch->asked_at = now;
-    ping(context_, watch->member, [this, watch](Pong pong) { take(watch, pong); });
+    ping(context_, watch->member, [this, watch](const Pong& pong) { take(watch, pong); });
   }
   const Duration limit = std::max(kPingTimeout, kSlowAnswers * watch->slowest);
   const bool overdue = watch->asked_at && now - *watch->asked_at >= limit;
@@ -44,7 +44,7 @@ void FailureDetector::tend(const std::shared_ptr<Watch>& watch) {
 }
 
 // One refusal may only be a connection that broke, so it is tried again at once.
-void FailureDetector::take(const std::shared_ptr<Watch>& watch, Pong pong) {
+void FailureDetector::take(const std::shared_ptr<Watch>& watch, const Pong& pong) {
   const Time now = context_.now();
   watch->refusals = pong.kind == Pong::Kind::kRefused ? std::min(watch->refusals + 1, 3) : 0;
   watch->pinging.finish(watch->refusals == 1 ? now : now + kPingPeriod - kTick);

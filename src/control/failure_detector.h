@@ -37,7 +37,7 @@ class FailureDetector {
   };
 
   void tend(const std::shared_ptr<Watch>& watch);
-  void take(const std::shared_ptr<Watch>& watch, Pong pong);
+  void take(const std::shared_ptr<Watch>& watch, const Pong& pong);
   void challenge(const std::shared_ptr<Watch>& watch);
 
   Context& context_;

@@ -10,7 +10,7 @@ std::string pong_text(const Member& self, uint64_t kept_bytes) {
   return json{{"incarnation", self.incarnation}, {"kept_bytes", kept_bytes}}.dump();
 }
 
-void ping(Context& context, const Member& member, std::function<void(Pong)> done) {
+void ping(Context& context, const Member& member, std::function<void(const Pong&)> done) {
   auto answered = [&context, done = std::move(done), incarnation = member.incarnation,
                    sent = context.now()](const Result<std::string>& reply) {
     using enum Pong::Kind;
@@ -24,13 +24,13 @@ void ping(Context& context, const Member& member, std::function<void(Pong)> done
   context.peers.call(member.address, R"({"op": "ping"})", std::move(answered));
 }
 
-void ping_all(Context& context, std::function<void(const std::vector<Pong>&)> done) {
+void ping_all(Context& context, const std::function<void(const std::vector<Pong>&)>& done) {
   std::vector<Member> others = context.map->members;
   std::erase_if(others, [&](const Member& each) { return !each.up || each.id == context.self.id; });
   if (others.empty()) return done({});
   const auto pongs = std::make_shared<std::vector<Pong>>();
   for (const Member& member : others) {
-    ping(context, member, [pongs, done, expected = others.size()](Pong pong) {
+    ping(context, member, [pongs, done, expected = others.size()](const Pong& pong) {
       pongs->push_back(pong);
       if (pongs->size() == expected) done(*pongs);
     });

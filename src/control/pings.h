@@ -20,9 +20,9 @@ struct Pong {
 
 std::string pong_text(const Member& self, uint64_t kept_bytes);
 
-void ping(Context& context, const Member& member, std::function<void(Pong)> done);
+void ping(Context& context, const Member& member, std::function<void(const Pong&)> done);
 // Pings each other member that is up. `done` may run before this returns.
-void ping_all(Context& context, std::function<void(const std::vector<Pong>&)> done);
+void ping_all(Context& context, const std::function<void(const std::vector<Pong>&)>& done);
 
 // A field of a peer's reply. Null if the reply is an error or lacks it.
 nlohmann::json reply_field(const Result<std::string>& reply, const char* name);

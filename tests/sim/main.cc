@@ -53,6 +53,7 @@ constexpr std::array kRequiredProbes{"chain.absence_passed_on",
                                      "control.shunned",
                                      "control.stand_in_relieved",
                                      "control.vouched_by_all",
+                                     "control.vouched_by_all_but_one",
                                      "counts.read_sent_to_the_head",
                                      "queries.restored_on_demand",
                                      "queries.tombstone_shed",
@@ -99,9 +100,16 @@ struct Options {
   uint64_t max_failures = 10;
   bool large_puts = false;
   bool queues = false;
+  bool time_limits = false;
   bool trace = false;
   bool require_probes = false;
 };
+
+Verdict run(const Options& options, uint64_t seed) {
+  if (options.queues) return run_queue_seed(seed, options.trace);
+  if (options.time_limits) return run_timed_seed(seed, options.trace);
+  return run_seed(seed, options.large_puts, options.trace);
+}
 
 int simulate(const Options& options) {
   Mutex mutex;
@@ -112,9 +120,7 @@ int simulate(const Options& options) {
   const auto work = [&] {
     while (failures < options.max_failures &&
            (running_seed = next++) < options.first + options.seeds) {
-      const Verdict verdict = options.queues
-                                  ? run_queue_seed(running_seed, options.trace)
-                                  : run_seed(running_seed, options.large_puts, options.trace);
+      const Verdict verdict = run(options, running_seed);
       const Lock lock(mutex);
       total.fingerprint ^= verdict.fingerprint;
       total.calls += verdict.calls;
@@ -160,6 +166,7 @@ int main(int argc, char** argv) {
   app.add_flag("--large-puts", options.large_puts,
                "Have many puts reserve room, and travel in pieces");
   app.add_flag("--queues", options.queues, "Run a work queue, in place of calls on keys");
+  app.add_flag("--time-limits", options.time_limits, "Time the calls through one fault");
   app.add_flag("--trace", options.trace, "Print every fault, map, message between nodes and call");
   app.add_flag("--require-probes", options.require_probes,
                "Fail unless the rare branches were reached");

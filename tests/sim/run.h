@@ -16,5 +16,7 @@ struct Verdict {
 Verdict run_seed(uint64_t seed, bool large_puts, bool tracing);
 // The same cluster and faults, under a work queue.
 Verdict run_queue_seed(uint64_t seed, bool tracing);
+// One node of a calm cluster fails and returns, and calls must keep to their time limits.
+Verdict run_timed_seed(uint64_t seed, bool tracing);
 
 }  // namespace leasehold::sim

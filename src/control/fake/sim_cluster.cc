@@ -220,6 +220,9 @@ void SimCluster::follow_stored_map() {
     Writes remaining;
     for (const Copy& copy : all_copies(next.partitions[id])) {
       const Held& held = machines_[place_of(next.members[copy.member])].segment[id];
+      // With no margin, an old copy only saves a fill. It keeps nothing that the head lacks.
+      const Fallback& fallback = next.partitions[id].fallback;
+      if (fallback.margin == 0 && fallback.find(copy.member) != nullptr) continue;
       if (held.since >= copy.since) remaining |= held.writes;
     }
     acknowledged_[id] &= remaining;

@@ -1,0 +1,120 @@
+// One fault at a time on a quick network, with the time limits that docs/guarantees.md gives.
+#include "run.h"
+#include "user.h"
+
+namespace leasehold::sim {
+namespace {
+
+using Answer = Call::Answer;
+
+constexpr size_t kStillKeys = 64;  // They are put once, and then only read.
+constexpr size_t kBusyKeys = 16;
+constexpr Duration kPutsAfterAKill = 1s;
+constexpr Duration kPutsAfterSilence = 2s;
+constexpr Duration kReadsAfterAKill = 100ms;
+constexpr Duration kCatchUp = 10s;
+
+Setting calm_setting(World& world) {
+  Setting setting(world, false);
+  setting.lone = setting.long_keys = false;
+  setting.roomy = true;
+  setting.copies = 2;
+  setting.nodes = 4 + world.below(3);
+  setting.log_entries = 1024;
+  setting.repair_rate = 512 * kMiB;
+  setting.latency = world.one_of<Duration>({100us, 1ms});
+  setting.rejoin_wait = 75s;
+  return setting;
+}
+
+class TimedRun {
+ public:
+  explicit TimedRun(World& world)
+      : world_(world),
+        setting_(calm_setting(world)),
+        fleet_(world, setting_),
+        user_(fleet_, kFirstClientHost, std::nullopt, 10s) {
+    for (size_t i = 0; i < kStillKeys + kBusyKeys; ++i)
+      fleet_.history.keys[keys_.emplace_back(fmt::format("k{}.{}", i, world.below(1000)))];
+  }
+
+  Verdict judge() {
+    user_.program().start_plot([this] { unfold(); });
+    world_.run(done_);
+    check(fleet_.history, world_);
+    return {world_.violation(), world_.fingerprint(), calls_, calls_};
+  }
+
+ private:
+  void unfold() {
+    while (!fleet_.whole()) sleep(100ms);
+    for (const std::string& key : keys_) put(key);
+    sleep(2s + world_.up_to(1s));
+    Machine& victim = fleet_.machines[world_.below(fleet_.machines.size())];
+    fleet_.kill(victim);
+    work_for(3s, victim.refuses ? kPutsAfterAKill : kPutsAfterSilence,
+             victim.refuses ? kReadsAfterAKill : kPutsAfterSilence);
+    sleep(world_.up_to(55s));
+    fleet_.start(victim);
+    for (const Time back = world_.now(); !fleet_.whole(); sleep(100ms)) {
+      if (world_.now() - back > kCatchUp) world_.violate("time: a node did not catch up");
+    }
+    if (const uint64_t sent = repaired(); sent > kBusyKeys)
+      world_.violate("time: {} values were copied for {} keys that changed", sent, kBusyKeys);
+    close_all(world_, {{&user_.program()}});
+    done_ = true;
+  }
+
+  void work_for(Duration time, Duration put_limit, Duration read_limit) {
+    bool working = true;
+    for (int worker = 0; worker < 4; ++worker) {
+      user_.program().repeat(working, 40ms, [this, put_limit] {
+        timed("put", put_limit, [&] { return put(keys_[kStillKeys + world_.below(kBusyKeys)]); });
+      });
+      user_.program().repeat(working, 40ms, [this, read_limit] {
+        timed("get", read_limit, [&] { return user_.get({&keys_[world_.below(kStillKeys)], 1}); });
+      });
+    }
+    sleep(time);
+    working = false;
+    await_idle(world_, {{&user_.program()}});
+  }
+
+  Answer put(const std::string& key) {
+    const Put put{key, 100, {{.keep = true}}};
+    return user_.put({&put, 1});
+  }
+
+  void timed(const char* name, Duration limit, const std::function<Answer()>& call) {
+    const Time began = world_.now();
+    const Answer answer = call();
+    ++calls_;
+    if (answer != Answer::kYes) world_.violate("time: a {} failed", name);
+    if (world_.now() - began > limit)
+      world_.violate("time: a {} took {:.3f} s", name, World::seconds(world_.now() - began));
+  }
+
+  uint64_t repaired() {
+    uint64_t objects = 0;
+    for (const Machine& machine : fleet_.machines)
+      objects += machine.process->engine().replica.store().counters()[store::kRepairObjects];
+    return objects;
+  }
+
+  World& world_;
+  Setting setting_;
+  Fleet fleet_;
+  User user_;
+  std::vector<std::string> keys_;
+  uint64_t calls_ = 0;
+  bool done_ = false;
+};
+
+}  // namespace
+
+Verdict run_timed_seed(uint64_t seed, bool tracing) {
+  World world(seed, tracing);
+  return TimedRun(world).judge();
+}
+
+}  // namespace leasehold::sim
