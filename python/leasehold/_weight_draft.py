@@ -19,7 +19,6 @@ from leasehold._weight_sets import (
     listed,
     next_set_key,
     read_manifest,
-    slots,
 )
 
 # A publisher that is silent for this long is taken for dead by the next.
@@ -60,8 +59,10 @@ class Draft:
         self.set = WeightSet(name, secrets.token_hex(8), _shard_bytes(sizes), sizes, ttl)
         self._client = client
         self._wait = wait
-        self._previous = read_manifest(client, name)
-        _make_way(client, name)
+        self._previous = None
+        with contextlib.suppress(Unavailable):  # Older sets may be out of reach, or lost.
+            self._previous = read_manifest(client, name)
+            _make_way(client, name)
         self._heartbeat = Heartbeat(client, SILENCE_SECONDS)
         self._began = time.monotonic()
         self._in_doubt = False
@@ -72,9 +73,9 @@ class Draft:
         client, own = self._client, self.set
         self._heartbeat.add(own.claim, b"", self._wait)
         client.put(own.mark, b"", wait=self._wait, **own.retention)
-        options = {"if_absent": True, "wait": self._wait, **own.retention}
-        if all(client.put(slot, own.record, **options) is None for slot in slots(own.name)):
-            raise Unavailable(f"too many publishers of {own.name!r} are at work, or lately died")
+        # Where every copy is down, this is what lets a key that is new be known to be missing.
+        client.remove_many([own.verdict], return_exceptions=True)
+        client.put(own.slot, own.record, wait=self._wait, **own.retention)
         starts = range(0, len(self._index), own.shard_bytes)
         parts = (self._index[at : at + own.shard_bytes] for at in starts)
         index = zip(own.keys(len(own.sizes) - 1), parts, strict=True)

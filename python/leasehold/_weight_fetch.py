@@ -121,7 +121,9 @@ class Fetch:
                 return manifest
             if (left := deadline - time.monotonic()) <= 0:
                 return None
-            record = client.get(next_set_key(name, last), wait=min(left, _POLL_SECONDS))
+            record = None
+            with contextlib.suppress(Unavailable):  # It is only a hint.
+                record = client.get(next_set_key(name, last), wait=min(left, _POLL_SECONDS))
             if not record:
                 continue
             coming = WeightSet(*json.loads(record))

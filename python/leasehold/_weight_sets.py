@@ -1,4 +1,4 @@
-"""Where sets of weights are stored, and when one may be freed. Nothing here lists keys.
+"""Where sets of weights are stored, and when one may be freed.
 
 A set's shards are kept under keys that no other set uses, and are never rewritten. A put of the
 manifest gives the set its version. That put can land at any time, even after the set was freed, so
@@ -9,15 +9,14 @@ never freed while NAME exists. A verdict holds only while the set exists, and go
     NAME                          the manifest that was put last
     NAME/.sets/ID/STREAM.PART     a shard of one rank's stream, or of the index, which is the last
     NAME/.sets/ID/STREAM.PART~N   the same, instead or as well, if a node was slow to take it
-    NAME/.slots/N                 lists a set's shards, from before they are put until they are gone
+    NAME/.slots/ID                lists a set's shards, from before they are put until they are gone
     NAME/.exists/ID               put once, before the slot; a set exists while it has either
     NAME/.verdict/ID              empty if it condemns; else the set's version
     NAME/.writing/ID              the publisher's claim, which runs out if it dies
-    NAME/.freeing/ID              held by the one process that may empty the set's slot
     NAME/.after/VERSION           the set that is being written to follow that version
 
 Sets of the first format have a stream for each array and no index. Their layout is in the manifest
-and the verdict.
+and the verdict, and their slots are numbered.
 """
 
 import contextlib
@@ -33,9 +32,7 @@ ATTEMPTS = 100
 _SPARE_KEYS = 2  # As in leasehold/slices.h.
 FORMAT = "leasehold.weights/2"
 _FORMATS = tuple(f'["{each}"'.encode() for each in ("leasehold.weights/1", FORMAT))
-_SLOTS = 64
 _CONDEMNED = b""
-_LOCK_SECONDS = 120.0
 # With a ttl, all else outlasts the manifest by this much, which is more than clocks may differ.
 _TTL_MARGIN = 2.0
 
@@ -74,6 +71,10 @@ class WeightSet(NamedTuple):
     @property
     def mark(self) -> str:
         return f"{self.name}/.exists/{self.id}"
+
+    @property
+    def slot(self) -> str:
+        return f"{self.name}/.slots/{self.id}"
 
     @property
     def record(self) -> bytes:
@@ -160,7 +161,7 @@ def confirm(client: Client, manifest: Manifest, wait: float = 0.0) -> bool:
 
 
 def _exists(client: Client, weight_set: WeightSet) -> bool:
-    """Sets of release 0.1.0 have no mark, and a stalled collector can empty the wrong slot."""
+    """Sets of release 0.1.0 have no mark."""
     name = weight_set.name
     return client.contains(weight_set.mark) or weight_set in listed(client, name).values()
 
@@ -177,7 +178,8 @@ class _Entry(NamedTuple):
 
 
 def listed(client: Client, name: str) -> dict[str, WeightSet]:
-    records = zip(slots(name), client.get_many(slots(name)), strict=True)
+    slots = sorted(info.key for info in client.scan(f"{name}/.slots/"))
+    records = zip(slots, client.get_many(slots), strict=True)
     return {slot: WeightSet(*json.loads(record)) for slot, record in records if record}
 
 
@@ -217,17 +219,12 @@ def collect(client: Client, name: str) -> None:
 
 
 def _free(client: Client, slot: str, weight_set: WeightSet) -> None:
-    client.remove_many(weight_set.all_keys())
-    # Two collectors must not both empty the slot: the second could hit its next record.
-    lock = f"{weight_set.name}/.freeing/{weight_set.id}"
-    if client.put(lock, b"", keep=True, ttl=_LOCK_SECONDS, if_absent=True) is not None:
-        if client.get(slot) == weight_set.record:
-            client.remove(slot)
-        client.remove_many([weight_set.verdict, lock])
-
-
-def slots(name: str) -> list[str]:
-    return [f"{name}/.slots/{number}" for number in range(_SLOTS)]
+    try:
+        client.remove_many(weight_set.all_keys())
+    except Unavailable:  # Where every copy is down, the first remove of an unused key is in doubt.
+        client.remove_many(weight_set.all_keys())
+    client.remove(slot)
+    client.remove(weight_set.verdict)
 
 
 def next_set_key(name: str, version: int) -> str:

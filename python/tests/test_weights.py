@@ -214,11 +214,14 @@ def test_a_manifest_put_that_lands_late_finds_its_shards_or_the_next_sets(client
     assert steps_in(weights.fetch(client, "policy").state) == {2 if replaced else 1}
 
 
-def test_publishing_lists_no_keys(client):
-    calls = set()
+def test_publishing_lists_only_its_own_slots(client):
+    prefixes = set()
+    watched = Meddling(client, lambda _: None)
+    watched.scan = lambda prefix: prefixes.add(prefix) or client.scan(prefix)
+    watched.list = watched.remove_prefix = None
     for step in range(3):
-        weights.publish(Meddling(client, calls.add), "policy", state_of(step))
-    assert not calls & {"list", "scan", "remove_prefix"}
+        weights.publish(watched, "policy", state_of(step))
+    assert prefixes == {"policy/.slots/"}
     assert len(sets_in(client)) == 1
 
 
@@ -371,9 +374,8 @@ def test_a_publisher_frozen_at_any_step_leaves_the_weights_readable(client, call
     assert step > 10
 
 
-def test_a_collector_that_outstays_its_lock_does_not_hide_the_next_set(client):
+def test_a_collector_that_stalls_does_not_hide_the_next_set(client):
     def overtake():
-        client.remove_prefix("policy/.freeing/")
         weights.publish(client, "policy", state_of(2))
 
     weights.publish(client, "policy", state_of(1))
