@@ -41,16 +41,21 @@ object early. A hint to a joiner is now capped at its sender's total, as hints o
 
 Our first test did not fail on the old code. It read each object just after its put, and the leak needs a read
 *during the object's fill*: the hint passes the fill and finds no object, and the copy that knew then restarts. With readers
-40,000 objects behind, every run failed. It took four changes, and the test found the last two.
+40,000 objects behind, every run failed. 
 
 | Change | Runs that still needed the audit, or leaked |
 |---|---|
 | A fill that is acknowledged sends the reads since it left. An old copy says what is spent before it is checked or erased | 4 of 6, one of them for good |
-| A hint that says "all k granted" is believed outright, and the filler passes it on to its joiner | 4 of 16, all without segments |
+| A hint that says "all k granted" is believed outright, and the filler passes it on to its joiner. Since removed: see below | 4 of 16, all without segments |
 | A fill that is sent again raises the counts of a value that is held already (`2d7b1f0`) | None of 20 took over 10 s |
 
 We guessed that the rest were hints dropped as a process stopped. A trace showed otherwise: a fill landed, its term ended
 before the answer, and the second fill found the value there and changed nothing.
+
+The second change was worse than useless. We had called "all k granted" final, but a lease that is released unread comes off the count, and its
+two hints can pass each other on different links. About 1% of such objects became evictable with a read left, with no fault at all. A test of
+cancelled gets under eviction found it. The simulator did not, since it checks only that k leases were granted before an eviction. Hints
+between copies in sync are now plain sums again, which no order can upset. A copy that has moved away now tells the chain of such a release too.
 
 What remains is the case of [late-and-lost.md](late-and-lost.md#why-a-grant-still-does-not-wait): a machine grants a lease, is
 lost for good before any other hears, and takes the release with it.
@@ -78,7 +83,15 @@ nodes, at 6,000 puts a second, in a network namespace of its own. Half of the ob
 - **Waiting 50 ms** brought `reads` down to a plain put's count in one run. It could keep P2 by waiting only while the peer has
   room to spare. But another client would then get a consumed value for 50 ms, so it was not built.
 
-CLOSEDLOOP
+On 60 nodes in closed loop, with the chosen rules, three alternating pairs gave:
+
+| | Messages | Nodes' CPU, µs | All CPU, µs |
+|---|--:|--:|--:|
+| Plain | 5.8, 5.4, 5.2 | 183, 232, 179 | 268, 337, 274 |
+| `reads` | 5.7, 5.9, 5.6 | 222, 279, 223 | 318, 388, 321 |
+
+So `reads` is within 10% in messages, but still costs 15% to 19% more CPU. **The aim of 10% was missed.** On 12 nodes it made 5.0 sends for
+each object against 2.6, since a corked hint is still a system call. Leaving those in the process would save about 1.4 of them, at the price of the leak above.
 
 ## Acknowledgements
 

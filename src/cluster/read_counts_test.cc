@@ -45,6 +45,14 @@ TEST_F(ReadCounts, ReadsHereAndElsewhereAddUpAndTheLastTakesEffectAtOnce) {
   EXPECT_EQ(noticed_, What::kGone);
 }
 
+TEST_F(ReadCounts, ALeaseThatIsGivenBackDoesNotCountThoughItsHintsPassEachOther) {
+  store_as_last_copy({.reads = 1});
+  hear({key_.text, kVersion, term_, {.granted = -1}, {.granted = 0}});
+  hear({key_.text, kVersion, term_, {.granted = 1}, {.granted = 1}});
+  pass(1min);
+  EXPECT_EQ(entry().place(), store::Place::kKept);
+}
+
 TEST_F(ReadCounts, ACopyDoesNotServeWhatAnotherMayHaveConsumed) {
   store_as_last_copy({.reads = 1});
   EXPECT_EQ(look_for({.missed_elsewhere = true}).status, Status::kBusy);
@@ -107,6 +115,7 @@ TEST_F(ReadCounts, AFillThatIsSentAgainBringsTheLeasesThatTheFirstMissed) {
 TEST_F(ReadCounts, ACopyThatLeavesSaysWhatIsSpent) {
   store_as_last_copy({.reads = 1});
   lease();
+  pass(1s);
   adopt({2, {in_sync(1), in_sync(2)}});
   EXPECT_FALSE(entry());
   EXPECT_EQ(noticed_, What::kSpent);

@@ -69,6 +69,11 @@ void finish_fill(const Locked& at, Pending& pending, Status status) {
     }
   }
   if (op.term != at.role().term) return;
+  if (op.kind == Kind::kOffer && status == Status::kOk) {
+    const Object offered = at.shard.find(pending.key());
+    if (at.shard.readable(offered) && offered.version() == op.version)
+      send_missed_reads(at, offered, op.tally);
+  }
   if (!took_effect(status)) {
     job.keys.push_back(op.key);
     if (!refused(status)) return;

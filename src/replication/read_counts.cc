@@ -13,6 +13,7 @@ using What = wire::Notice::What;
 // A hot object is hinted again when it has been idle, by the clock or by what has been evicted
 // since, and otherwise for one grant in so many.
 constexpr uint32_t kIdleQueueTime = store::queue_time(100ms);
+constexpr Duration kHintTime = 500ms;  // In which a hint arrives, unless there is a fault.
 constexpr uint64_t kHintEvery = 64;
 
 bool is_spent(Object object) { return object.terms().granted >= int64_t{object.terms().reads}; }
@@ -48,7 +49,7 @@ void consume(const Locked& at, const Key& key, Object object) {
   if (object.state() != store::State::kStaged) at.shard.remove(key, object.version(), 0);
 }
 
-// Says whether the object stays.
+// These two say whether the object stays.
 bool add_reads(const Locked& at, const Key& key, Object object, uint32_t reads) {
   if (uint64_t{object.terms().verified} + reads < object.terms().reads) {
     object.change_terms([&](store::Terms& terms) { terms.verified += reads; });
@@ -59,9 +60,9 @@ bool add_reads(const Locked& at, const Key& key, Object object, uint32_t reads) 
   return false;
 }
 
-void add(const Locked& at, const Key& key, Object object, Tally change) {
+bool add(const Locked& at, const Key& key, Object object, Tally change) {
   if (change.granted != 0) at.shard.note_remote_lease(object, change.granted);
-  if (change.verified > 0 && object.counted()) add_reads(at, key, object, change.verified);
+  return change.verified == 0 || add_reads(at, key, object, change.verified);
 }
 
 // As much of `change` as takes `own` no higher than `total`.
@@ -112,15 +113,14 @@ bool release_counted(Replica& replica, Context& context, store::Shard& shard, Ob
   const Key key(text);
   const Locked at = replica.lock(context, key);
   const Role& role = at.role();
-  if (!verified) {
-    if (stays) hint_others(at, object, {.granted = -1}, Traffic::kReleaseHint);
-  } else if (stays && (!role.head || (role.in_chain() && !role.joining()))) {
-    if (add_reads(at, key, object, 1))
-      hint_others(at, object, {.verified = 1}, Traffic::kReleaseHint);
+  const Tally change = verified ? Tally{.verified = 1} : Tally{.granted = -1};
+  if (stays && (!role.head || (role.in_chain() && !role.joining()))) {
+    if (!verified || add_reads(at, key, object, 1))
+      hint_others(at, object, change, Traffic::kReleaseHint);
   } else if (role.head) {
     LH_PROBE("counts.read_sent_to_the_head");
     tell(at, role.head,
-         wire::Hint{text, version, role.term, {.verified = 1}, {0, before.verified + 1}});
+         wire::Hint{text, version, role.term, change, {0, before.verified + 1}, false, true});
   }
   return last;
 }
@@ -128,19 +128,13 @@ bool release_counted(Replica& replica, Context& context, store::Shard& shard, Ob
 void take_hint(const Locked& at, const Key& key, const wire::Hint& hint) {
   const Object object = version_of(at, key, hint.version);
   if (!object) return;
-  if (!object.counted()) return add(at, key, object, hint.change);
+  if (!object.counted()) return at.shard.note_remote_lease(object, 1);
   const Role& role = at.role();
   const bool filled_since = hint.capped || role.joining() || hint.term < role.since;
-  Tally change = filled_since ? capped(hint.change, tally_of(object), hint.total) : hint.change;
-  // That all have been granted is final, whichever hints were missed before.
-  const auto reads = static_cast<int32_t>(object.terms().reads);
-  if (hint.change.granted > 0 && hint.total.granted >= reads)
-    change.granted = std::max(change.granted, reads - std::min(object.terms().granted, reads));
-  // The sender may not know of the joiner yet, or its hint may get there before the fill.
-  if (role.repairs == Origin::kFill && change.granted > 0 &&
-      int64_t{object.terms().granted} + change.granted >= reads)
-    tell(at, role.next, wire::Notice{What::kSpent, key.text, hint.version});
-  add(at, key, object, change);
+  const Tally change =
+      filled_since ? capped(hint.change, tally_of(object), hint.total) : hint.change;
+  if (add(at, key, object, change) && hint.pass_on)
+    hint_others(at, object, change, Traffic::kReleaseHint);
 }
 
 void take_count_notice(const Locked& at, const Key& key, const wire::Notice& notice) {
@@ -162,16 +156,24 @@ void send_missed_reads(const Locked& at, Object filled, Tally sent) {
   const Tally total = tally_of(filled);
   if (total == sent || !at.role().next) return;
   LH_PROBE("counts.read_during_a_fill");
+  const Tally change{total.granted - sent.granted, total.verified - sent.verified};
   tell(at, at.role().next,
-       wire::Hint{filled.key(), filled.version(), at.role().term, total, total, true});
+       wire::Hint{filled.key(), filled.version(), at.role().term, change, total, true});
 }
 
 void raise_tally(const Locked& at, const Key& key, Object object, Tally total) {
   add(at, key, object, capped({INT32_MAX, UINT32_MAX}, tally_of(object), total));
 }
 
+// A lease may yet be given back, and this must not pass the hint of either. So it leaves alone what
+// another copy has leased of late, or this process has only just.
 void report_if_spent(const Locked& at, Object value) {
-  if (at.role().head && at.shard.readable(value) && value.counted() && is_spent(value))
+  if (!at.role().head || !at.shard.readable(value) || !value.counted() || !is_spent(value)) return;
+  const Time now = at.shard.now();
+  const Time granted_at = value.slot().lease.expiry() - at.replica.store().options().timing.span();
+  const bool just_leased = at.shard.counters()[store::kGrants] > 0 &&
+                           value.slot().lease.held(now) && now - granted_at < kHintTime;
+  if (!just_leased && now >= Time(int64_t{value.terms().hold_until}))
     tell(at, at.role().head, wire::Notice{What::kSpent, value.key(), value.version()});
 }
 

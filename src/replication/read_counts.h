@@ -7,6 +7,9 @@
 // final: each copy in sync has had any value that one of them has published, and gives up a `reads`
 // object only once all its leases have ended.
 //
+// A lease that is released unread is taken off the count, and hints pass each other. So a total
+// that has reached `reads` is not final while any lease may be live.
+//
 // Freeing is local, as eviction is, so the rules for a miss make it last.
 #pragma once
 

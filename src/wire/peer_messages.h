@@ -117,9 +117,10 @@ struct Hint {
   Version version = 0;
   Term term = 0;
   Tally change;
-  Tally total;          // The sender's, with the change.
-  bool capped = false;  // A fill may have counted the change, so add no more than reaches `total`.
-  LH_FIELDS(m.key, m.version, m.term, m.change, m.total, m.capped)
+  Tally total;           // The sender's, with the change.
+  bool capped = false;   // A fill may have counted the change, so add no more than reaches `total`.
+  bool pass_on = false;  // From a copy that has left the chain, to the head.
+  LH_FIELDS(m.key, m.version, m.term, m.change, m.total, m.capped, m.pass_on)
 };
 
 // A fact or a question about one key. It has no reply, and may be late, lost or repeated.

@@ -88,6 +88,46 @@ TEST_F(Reads, AClientSeesTheEffectOfItsOwnReadsAtOnce) {
   EXPECT_TRUE(eventually([&] { return total("objects") == 0; }));
 }
 
+// Each lease and its release come by another connection, and so are told of by another link.
+TEST_F(Reads, ALeaseThatIsReleasedUnreadLeavesItsObjectKeptOnEveryCopy) {
+  constexpr uint64_t kObjects = 600;
+  constexpr uint64_t kSize = 4 * kKiB;
+  start(2, {"--memory", "32MiB", "--threads", "4", "--lease-ttl", "500ms", "--max-clock-skew",
+            "200ms"});
+  const std::array clients{connect(), connect(), connect()};
+  for (uint64_t i = 0; i < kObjects; ++i) {
+    const std::string key = numbered("rollout", i);
+    const auto reads = static_cast<uint32_t>(1 + i % 3);
+    put(key, test_value(i, kSize), {{.reads = reads}});
+    std::vector<Lease> leases;
+    for (uint32_t read = 0; read < reads; ++read) leases.push_back(*must(clients[read].lease(key)));
+    clients[i / 3 % 3].release(leases.back().token());
+    leases.pop_back();
+    for (const Lease& lease : leases) must(lease.read());
+  }
+  std::this_thread::sleep_for(1s);  // Until then, any lease that was heard of keeps its object.
+  EXPECT_EQ(total("kept_bytes"), 2 * kObjects * kSize);
+}
+
+TEST_F(Reads, ALeaseThatIsReleasedUnreadAfterItsCopyHasMovedLeavesItsObjectKept) {
+  constexpr uint64_t kObjects = 64;
+  constexpr uint64_t kSize = 4 * kKiB;
+  start(3, {"--lease-ttl", "4s"});
+  std::vector<Lease> leases;
+  std::vector<View> renewed;
+  for (uint64_t i = 0; i < kObjects; ++i) {
+    put(numbered("rollout", i), test_value(i, kSize), {{.reads = 1}});
+    renewed.push_back(
+        must(leases.emplace_back(*must(client_->lease(numbered("rollout", i)))).view()));
+  }
+  must(client_->admin(R"({"op": "drain", "node": ")" + nodes_[0]->address() + R"("})"));
+  ASSERT_TRUE(eventually([&] { return stat(0, "objects") == 0; }));
+  renewed.clear();
+  for (Lease& lease : leases) lease.release_unread();
+  std::this_thread::sleep_for(5s);
+  EXPECT_EQ(total("kept_bytes"), 2 * kObjects * kSize);
+}
+
 TEST_F(Reads, AKeyThatIsOverwrittenWithoutPauseIsReadDuringItsRepair) {
   const std::string key = start_a_slow_repair();
   const auto overwrite = [&](const Client& writer, size_t /*thread*/, uint64_t turn) {
@@ -131,6 +171,7 @@ void Reads::expect_no_leak_through_restarts(void (NodeProcess::*end)()) {
     const uint64_t batch = written++;
     const std::vector<std::string> names = keys_of(batch);
     std::vector<PutItem> items;
+    items.reserve(names.size());
     for (const std::string& name : names)
       items.push_back({name, as_bytes("value"), {{.reads = reads_of(batch)}}});
     for (const auto& result : client.put_many(items)) EXPECT_EQ(error_text(result), "no error");
