@@ -97,6 +97,7 @@ class Weights {
     const Time start = begin(worker);
     must(client.put(writing_key(), as_bytes(host_name()), put_options()));
     must(client.put_in_order(items));
+    must(client.put(writing_key() + "/done", {}, put_options()));
     return start;
   }
 
@@ -164,6 +165,7 @@ class Weights {
     const std::string writing = writing_key();
     if (const std::optional<std::string> host = must(own.client.get(writing, own.left())))
       must(own.client.prefetch(items, {own.left(), writing, {*host}}));
+    must(own.client.get(writing + "/done", own.left()));
     const size_t at_once = own.buffer.size() / part_;
     for (size_t first = 0; first < items.size(); first += at_once) {
       const size_t count = std::min(at_once, items.size() - first);

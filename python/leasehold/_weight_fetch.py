@@ -28,7 +28,7 @@ AllGather = Callable[[Any], list[Any]]
 
 # Concurrent publishers can skip a wake-up, so a waiting reader also looks this often.
 _POLL_SECONDS = 1.0
-_VERDICT_POLL_SECONDS = 0.1
+_VERDICT_POLL_SECONDS = 0.25
 
 
 class Fetch:

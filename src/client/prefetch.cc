@@ -219,10 +219,19 @@ class Prefetch {
   uint64_t bytes_ = 0;
 };
 
-// Whether there is a node here to mirror in, and one elsewhere to mirror from.
-bool could_mirror(const Routes& routes, Transport transport) {
-  const size_t here = std::ranges::count(routes.on_this_host, true);
-  return transport == Transport::kAuto && here > 0 && here < routes.on_this_host.size();
+// This host's node, if there is also one elsewhere to mirror from.
+Endpoint* home_node(const Routes& routes) {
+  const auto here = std::ranges::find(routes.on_this_host, true);
+  if (here == routes.on_this_host.end() || std::ranges::count(routes.on_this_host, false) == 0)
+    return nullptr;
+  return routes.endpoints[here - routes.on_this_host.begin()];
+}
+
+// Stands for the whole list, so that a claim on it elects one of the readers that want it.
+wire::PieceId id_of(std::span<const PrefetchItem> items) {
+  std::string all;
+  for (const PrefetchItem& item : items) wire::Encoder{all}(item.key, item.runs);
+  return {.runs_hash = hash_bytes(all)};
 }
 
 }  // namespace
@@ -241,10 +250,16 @@ Result<> Client::prefetch(std::span<const PrefetchItem> items,
   client::Call call(*cores_->core());
   const Result<std::shared_ptr<const client::Routes>> routes = call.core().router.routes(call);
   LH_TRY(routes);
-  if (!client::could_mirror(**routes, call.core().options.transport)) return {};
+  client::Endpoint* home = client::home_node(**routes);
+  if (home == nullptr || call.core().options.transport != Transport::kAuto) return {};
+  const wire::PieceId id = client::id_of(items);
+  if (consult(call, *home, wire::FindMirror{id, true}, 1s).status != wire::Status::kAbsent)
+    return {};
   client::Prefetch prefetch(items, options);
-  return client::run_helpers(call, std::min(items.size(), client::kHelpers),
-                             [&](client::Call& own) { return prefetch.step(own); });
+  LH_TRY(client::run_helpers(call, std::min(items.size(), client::kHelpers),
+                             [&](client::Call& own) { return prefetch.step(own); }));
+  consult(call, *home, wire::FillMirror{.piece = id}, 1s);
+  return {};
 }
 
 }  // namespace leasehold
