@@ -91,6 +91,7 @@ sim: test-packages cli ## Run SEEDS seeded simulations, about 50 core-minutes by
 	cmake --build build --target simulate
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes --large-puts
+	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes --queues
 
 mutants: test-packages ## Plant bugs one at a time, and see that a test catches each
 	python3 tests/mutants/run.py --jobs $(JOBS)

@@ -20,7 +20,7 @@ from pathlib import Path
 import tomllib
 
 ROOT = Path(__file__).resolve().parents[2]
-UNITS = ("cluster", "lease", "replication", "segment", "store")
+UNITS = ("cluster", "lease", "replication", "rpc", "segment", "store")
 # What each suite builds, and which of ctest's tests it runs. The simulator is run directly.
 SUITES = {
     "simulator": (["simulate"], ""),

@@ -96,6 +96,7 @@ class Run {
       user.remove(keys[0]);
     } else {
       std::vector<Put> puts;
+      puts.reserve(keys.size());
       for (const std::string& key : keys) puts.push_back(draw_put(key));
       user.put(puts);
     }

@@ -1,0 +1,89 @@
+#include "rpc/connection.h"
+
+#include <gtest/gtest.h>
+#include <sys/socket.h>
+
+#include "rpc/endpoint.h"
+
+namespace leasehold::rpc {
+namespace {
+
+constexpr Time kNow = 1h;
+
+// One that is open, over a pair of sockets whose other end the test holds.
+class Paired final : public Connection {
+ public:
+  Paired(Endpoint& endpoint, wire::Role role)
+      : Connection(endpoint.pool(role), role, kNow), lane_(*this, endpoint) {
+    std::array<int, 2> ends{};
+    EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
+    channel_ = wire::Channel(Fd(ends[0]));
+    node = Fd(ends[1]);
+    begin_opening(lane_);
+    opened(lane_, 1, 1, kNow);
+  }
+
+  Lane* lane_to(Endpoint& /*endpoint*/, bool /*only_open*/) override { return &lane_; }
+  void hear(std::string_view bytes) const {
+    EXPECT_EQ(send(node.get(), bytes.data(), bytes.size(), 0), std::ssize(bytes));
+  }
+
+  Fd node;
+
+ private:
+  void reset(Lane& /*lane*/) override { ADD_FAILURE(); }
+  void for_each_lane(absl::FunctionRef<void(Lane&)> visit) override { visit(lane_); }
+
+  Lane lane_;
+};
+
+struct Waiting final : Flow {
+  Waiting(Endpoint& endpoint, Signal& its) : Flow(endpoint) { signal = &its; }
+  std::optional<bool> advance(Time /*now*/) override { return false; }
+  bool finished() const override { return false; }
+  bool sending() const override { return false; }
+};
+
+class Connections : public testing::Test {
+ protected:
+  wire::Credentials credentials_;
+  Endpoint endpoint_{"node:1", 1, credentials_, Transport::kTcp};
+  Signal signal_;
+  Waiting flow_{endpoint_, signal_};
+};
+
+TEST_F(Connections, AFetchIsNotPolledAgainUntilItsCallHasLooked) {
+  Paired connection(endpoint_, wire::Role::kFetch);
+  const auto readable = [&] {
+    pollfd entry = connection.interest();
+    return poll(&entry, 1, 0) == 1;
+  };
+  connection.attach(flow_, kNow);
+  flow_.ready = false;
+  connection.hear("bytes");
+  ASSERT_TRUE(readable());
+  connection.on_polled(POLLIN, kNow);
+  EXPECT_TRUE(signal_.raised);
+  EXPECT_FALSE(readable());
+  flow_.ready = false;
+  EXPECT_TRUE(readable());
+}
+
+TEST_F(Connections, ALateGrantsReleaseDoesNotStayBehindAFullSocket) {
+  Paired connection(endpoint_, wire::Role::kControl);
+  flow_.effect = Effect::kLease;
+  connection.attach(flow_, kNow);
+  const uint32_t id = connection.begin_request(flow_, 0);
+  connection.detach(flow_, kNow);
+  connection.rest();
+  while (send(connection.channel().fd(), "x", 1, MSG_DONTWAIT) == 1) {
+  }
+  std::string grant;
+  wire::append_frame(grant, {.id = id}, wire::Grant{});
+  connection.hear(grant);
+  connection.tidy(kNow);
+  EXPECT_TRUE(endpoint_.releases.has_unsent());
+}
+
+}  // namespace
+}  // namespace leasehold::rpc
