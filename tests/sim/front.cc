@@ -40,6 +40,12 @@ void Front::welcome(const wire::Hello& hello) {
   });
 }
 
+void Front::say_busy(uint32_t id) {
+  std::string frame;
+  wire::append_frame(frame, {.status = wire::Status::kBusy, .id = id}, wire::Outcome{});
+  at_node([frame](Pipe& replies) { replies.send(frame); });
+}
+
 // The extents are read in order, each at an instant of its own.
 void Front::fetch(const wire::Fetch& fetch) {
   at_node([segment = segment_, fetch](Pipe& replies) {

@@ -15,6 +15,7 @@ class Front {
 
   void welcome(const wire::Hello& hello);
   void fetch(const wire::Fetch& fetch);
+  void say_busy(uint32_t id);
   uint64_t incarnation() const { return challenge_.incarnation; }
 
  private:

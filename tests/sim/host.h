@@ -15,6 +15,7 @@ struct Host {
   std::shared_ptr<Life> life;
   Wiretap& wiretap;
   size_t short_percent = 0;  // Of sends and receives, those that take only a part.
+  size_t stale_percent = 0;  // Of its requests for a newer map, those that are refused.
   Time clock_origin = 1h;
   std::map<int, std::shared_ptr<Descriptor>> descriptors;
   int next_descriptor = kFirstDescriptor;

@@ -27,6 +27,7 @@ Program::Program(Fleet& fleet, int host, Wiretap& wiretap, Duration timeout, boo
       pause_permille_(calm ? 0 : world_.one_of({0, 0, 10})),
       interrupt_permille_(calm ? 0 : world_.one_of({0, 10, 100})),
       clock_steps_left_(calm ? 0 : world_.one_of({0, 8})) {
+  if (!calm) host_.stale_percent = world_.one_of({0, 0, 90, 99});
   ClientOptions options{.transport = Transport::kTcp,
                         .timeout = timeout,
                         .secret = std::string(kSecret),

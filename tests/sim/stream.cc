@@ -106,6 +106,9 @@ void Stream::pass_on() {
       front_->welcome(request_.as<wire::Hello>());
     } else if (role_ == wire::Role::kFetch) {
       front_->fetch(request_.as<wire::Fetch>());
+    } else if (header.type == Type::kMap && header.epoch != 0 &&
+               world_.percent(host_.stale_percent)) {
+      front_->say_busy(header.id);
     } else {
       run.append(frame);
       if (header.type == Type::kPut) value_left_ = request_.as<wire::Put>().size + sizeof(uint32_t);
