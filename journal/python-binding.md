@@ -1,7 +1,7 @@
 # The Python binding
 
 Python is how RL jobs will use Leasehold, so the binding had to add little time and no new way to
-lose data. Current figures are in `docs/python.md`. "Idle" below is a 32-core VM running nothing
+lose data. The figures are [at the end](#speed). "Idle" below is a 32-core VM running nothing
 else; "busy" is the same kind with a load average of 40 to 110.
 
 ## Failures in a batch
@@ -202,3 +202,53 @@ to 46% between runs. Those runs say nothing, and only the idle one is published.
 Two later runs by TCP, at load averages of 26 and 80, gave Python 81% or more of C++ in every cell but
 one. That was `get_many` of 32 KiB, at 362% and then 38%. Its rate is near 105 thousand a second or near
 35 in either language, probably by whether glibc returns a freed batch to the kernel.
+
+## Speed
+
+These runs predate the removal of stations, which halved the rate of many clients' single small gets on a crowded host.
+They were measured on 32-core AMD EPYC VMs with Python 3.11, one node on the same host, and checksums on. Rivals
+take turns, and each figure is a median.
+
+### Single calls
+
+`python bench/python/single_calls.py --seconds 0.2`: one process with one call in flight, in
+thousands of calls a second, over five runs. The peers are memcached 1.6.18 (pylibmc, text and
+binary, and pymemcache) and Valkey 9.1 (valkey-py with its C parser), on Unix sockets.
+
+| Call | Shared memory | TCP | Best peer | Ratio |
+|---|---|---|---|---|
+| get 64 B | 314 | 58 | 12.0 | 26x |
+| get 4 KiB | 291 | 42 | 10.2 | 29x |
+| get 32 KiB | 226 | 41 | 9.4 | 24x |
+| get 1 MiB | 17.2 | 4.1 | 2.0 | 8.6x |
+| put 64 B | 368 | 66 | 11.7 | 32x |
+| put 4 KiB | 213 | 45 | 9.8 | 22x |
+| put 32 KiB | 125 | 34 | 8.5 | 15x |
+| put 1 MiB | 7.7 | 2.4 | 2.0 | 3.8x |
+
+This table is at `502ad0a`. Small calls gain from polling, which needs a free core. Beside 80 busy loops, at `591502c`, gets
+and puts of 4 and 32 KiB ran at 14 to 50 thousand a second by shared memory. That was **0.5x** to 3.0x the best peer, with a
+median of 1.0x over three runs of 0.5 s. The idle machine flatters Leasehold, since waking an idle virtual core
+makes each of the peers' calls take about 100 µs.
+
+With `--processes 8 --threads 8 --runs 3`, at `104c8d7`, shared memory gives 1,552 and 655 thousand gets a
+second at 4 and 32 KiB, and 817 and 386 thousand puts: 5.8x to 16x the best peer.
+
+### Batches beside C++
+
+`python bench/python/batches.py build/python/native_batches --seconds 0.2 --runs 3`, after building the
+target `native_batches` with `-DLEASEHOLD_PYTHON=ON`. Thousands of objects a second from Python, in
+batches of 64, and the share of the C++ client's rate, at `f62cd13`.
+
+| Call | 64 B | 4 KiB | 32 KiB | 1 MiB |
+|---|---|---|---|---|
+| `put_many`, shared memory | 790 (83%) | 681 (100%) | 246 (97%) | 9.9 (101%) |
+| `get_many`, shared memory | 1,167 (106%) | 953 (113%) | 357 (117%) | 1.3 (110%) |
+| `get_many_into`, shared memory | 940 (98%) | 962 (99%) | 361 (94%) | 15.3 (89%) |
+| `put_many`, TCP | 609 (86%) | 244 (105%) | 100 (110%) | 3.8 (114%) |
+| `get_many`, TCP | 714 (86%) | 326 (102%) | 106 (102%) | 1.2 (105%) |
+| `get_many_into`, TCP | 728 (89%) | 306 (105%) | 112 (103%) | 3.9 (92%) |
+
+Shares above 100% are no gain of Python's: runs vary by 30% or so, and `get_many` depends on
+whether the allocator returns memory to the kernel between batches. For large values,
+`get_many_into` with reused buffers avoids that cost.

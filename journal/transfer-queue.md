@@ -1,8 +1,8 @@
 # A backend for TransferQueue
 
 TransferQueue keeps a table of samples by fields. Its controller tracks which cells are ready, and a
-backend stores them. The aim was twice the speed of the built-in SimpleStorage. Current figures are
-in `docs/python.md`: the aim is met by shared memory for three of four batch shapes, and over TCP
+backend stores them. The aim was twice the speed of the built-in SimpleStorage. The figures are
+[at the end](#speed): the aim is met by shared memory for three of four batch shapes, and over TCP
 for one.
 
 ## Which base class
@@ -102,3 +102,18 @@ they look for SimpleStorage's own files, or expect its override of `include_stor
   queries cloud metadata addresses. `bench/python/offline.py` keeps it from starting, and runs Ray in
   a network namespace with only loopback. Ray also writes a token to the home folder unless
   `RAY_AUTH_MODE=disabled` is set before it is imported.
+
+## Speed
+
+`python bench/python/queue_backends.py`: milliseconds to put, find, get and clear one batch through
+TransferQueue's own client and controller, over 15 steps, at `104c8d7` on 16 cores. The built-in backend has its default two
+storage units.
+
+| Batch | Built-in | Leasehold, shared memory | Leasehold, TCP |
+|---|---|---|---|
+| 32 rollouts of up to 2,048 tokens | 49 | 35 (1.4x) | 36 (1.4x) |
+| 1,024 rollouts of up to 8,192 tokens | 699 | 266 (2.6x) | 325 (2.2x) |
+| 1,024 samples, 4 dense fields of 4 KiB | 217 | 101 (2.1x) | 145 (1.5x) |
+| 128 samples, 4 dense fields of 1 MiB | 792 | 242 (3.3x) | 475 (1.7x) |
+
+The gain on dense 4 KiB fields is all in the get: the put takes 42 ms against the built-in 32.
