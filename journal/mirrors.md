@@ -1,5 +1,8 @@
 # Mirrors: one fetch for each host
 
+These are the first designs, which mirrored whole objects. [broadcast.md](broadcast.md) has the one that
+replaced them.
+
 ## The problem
 
 When a model is published, every reader wants the same shards at the same moment, and each shard has
