@@ -111,3 +111,24 @@ At 600 nodes the mean is under seven heads, so 31.6% is two too many.
   take two moves to gain one copy in 4,096, so the test allows it.
 - The rule checker first held that a restarted node never stays in a chain. One edit can make a dormant
   layer and revive it, which looks the same, and is what a node sees anyway when it skips an epoch.
+
+## The planner, event by event
+
+These figures are from **simulation**: `build/src/control/placement_figures` runs the real planner, with
+two copies, against equal nodes that finish each step at once. Each event follows the one above it,
+and members that are down still count.
+
+| Members | Event | Fullest over mean | Most heads over mean | Next copies: mean, most | Copies moved | Least possible | Edits |
+|---|---|---|---|---|---|---|---|
+| 60 | first map | 0.3% | 1.1% | 2.0, 2 | 0 | 0.0 | 1 |
+| 60 | restart | 0.3% | 5.5% | 2.0, 3 | 137 | 137.0 | 8 |
+| 60 | loss | 0.1% | 16.7% | 3.9, 32 | 137 | 137.0 | 7 |
+| 61 | replacement | 0.3% | 5.5% | 2.6, 7 | 136 | 136.5 | 16 |
+| 62 | join | 0.5% | 2.8% | 2.9, 22 | 134 | 134.3 | 17 |
+| 62 | drain | 0.3% | 15.7% | 4.8, 31 | 135 | 135.0 | 28 |
+| 600 | first map | 2.5% | 2.5% | 2.0, 2 | 0 | 0.0 | 1 |
+| 600 | loss | 2.4% | 31.6% | 2.0, 5 | 13 | 13.0 | 5 |
+| 60 | grown from 2, one by one | 0.3% | 11.3% | 6.0, 17 | 136 | 136.5 | 16 |
+
+The map that clients fetch is 126 KiB at 60 nodes and 183 KiB at 600. A planning step at 600 nodes takes
+about 10 ms, and the first map 60 ms.
