@@ -87,7 +87,7 @@ chaos-short: test-setup
 	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short --nodes 4 --mib 96 \
 	  --roles relay,batches,buffers,queue --faults kill,bounce,pause --records build/chaos/batches
 
-sim: test-packages cli ## Run SEEDS seeded simulations, about 50 core-minutes by default
+sim: test-packages cli ## Run SEEDS seeded simulations, about 5 core-hours by default
 	cmake --build build --target simulate
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes --large-puts

@@ -307,7 +307,9 @@ class Writes final : public Conversation {
 
   void on_failure(size_t i, const Error& error, bool sent) override {
     State& state = states_[i];
-    if (sent && state.first_floor == 0) state.first_floor = state.floor;
+    // An estimate for an earlier process may have been above this floor.
+    if (sent && (state.first_floor == 0 || state.floor < state.first_floor))
+      state.first_floor = state.floor;
     if (sent) state.doubtful_floor = state.floor;
     if (error.code != Errc::kUnavailable) return settle(i, error);
     call_.note(error);

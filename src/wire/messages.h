@@ -293,7 +293,7 @@ struct Put {
   Term term = 0;
   uint64_t id = 0;          // The same in each attempt. 0 for a write that is never retried.
   Version floor = 0;        // first_version(term), plus the latest ticks heard from this node.
-  Version first_floor = 0;  // The floor of the first attempt that may have happened, or 0.
+  Version first_floor = 0;  // The lowest floor of an attempt that may have happened, or 0.
   std::string_view key;
   uint64_t size = 0;
   Retention retention;

@@ -6,6 +6,7 @@ namespace {
 using wire::Type;
 
 constexpr Duration kConnectAgain = 1s;
+constexpr size_t kNameOfValue = 8;  // It travels with its put, for the wiretap.
 
 ssize_t failure(int code) {
   errno = code;
@@ -90,7 +91,8 @@ void Stream::pass_on() {
       continue;
     }
     if (!wire::decode(rest.substr(0, sizeof header), header) ||
-        rest.size() < sizeof header + header.size) {
+        rest.size() <
+            sizeof header + header.size + (header.type == Type::kPut ? kNameOfValue : 0)) {
       break;
     }
     const std::string_view frame = rest.substr(0, sizeof header + header.size);
@@ -101,6 +103,7 @@ void Stream::pass_on() {
     }
     request_ = {
         header, std::string(frame.substr(sizeof header)), {}, front_->incarnation(), world_.now()};
+    noted_ = false;
     if (header.type == Type::kHello) {
       role_ = request_.as<wire::Hello>().role;
       front_->welcome(request_.as<wire::Hello>());
@@ -120,8 +123,9 @@ void Stream::pass_on() {
 }
 
 void Stream::note_sent() {
+  if (std::exchange(noted_, true)) return;
   host_.wiretap.sent(request_);
-  if (request_.header.id != 0) unanswered_[request_.header.id] = std::move(request_);
+  if (request_.header.id != 0) unanswered_[request_.header.id] = request_;
 }
 
 ssize_t Stream::receive(std::span<const iovec> parts) {
@@ -137,8 +141,9 @@ ssize_t Stream::receive(std::span<const iovec> parts) {
 
 void Stream::note_heard(std::string_view bytes) {
   for (Bytes rest = as_bytes(bytes); const auto reply = replies_.next(rest);) {
+    if (value_left_ > 0 && reply->header.id == request_.header.id) note_sent();  // Refused early.
     const auto asked = unanswered_.extract(reply->header.id);
-    if (asked.empty()) continue;  // The welcome, or a refusal in the middle of a put.
+    if (asked.empty()) continue;  // The front has answered.
     world_.trace("client {} hears from {}: type {} of {:.6f} has status {}", host_.life->host,
                  machine_->host, static_cast<int>(asked.mapped().header.type),
                  World::seconds(asked.mapped().sent), static_cast<int>(reply->header.status));

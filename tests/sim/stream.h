@@ -41,6 +41,7 @@ class Stream final : public Descriptor, public std::enable_shared_from_this<Stre
   std::string unread_;
   Request request_;  // The last, whose value may be on its way.
   uint64_t value_left_ = 0;
+  bool noted_ = false;
   std::map<uint32_t, Request> unanswered_;
   wire::FrameReader replies_{wire::kMaxReply};
 };

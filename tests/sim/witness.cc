@@ -40,11 +40,30 @@ void Witness::sent(const Request& request) {
   const Type type = request.header.type;
   if (Write* write = write_of(request)) {
     write->doubt.sent();
+    check_floors(*write, request);
   } else if (type == Type::kRemove && removal_) {
     remove_unseen(Key(request.as<wire::Remove>().key).partition());
   } else if (type == Type::kRemove || type == Type::kPut) {
     fleet_.world.violate("a client sent a write after its call had ended");
   }
+}
+
+// A node's fence and its log rest on these two rules. A breach takes several more faults to show
+// as a write that took effect twice.
+void Witness::check_floors(Write& write, const Request& request) {
+  const auto attempt_of = [&](const auto& sent) {
+    return Attempt{request.incarnation, sent.floor, sent.first_floor};
+  };
+  const Attempt attempt = request.header.type == Type::kPut
+                              ? attempt_of(request.as<wire::Put>())
+                              : attempt_of(request.as<wire::Remove>());
+  for (const Attempt& earlier : write.unanswered) {
+    if (attempt.incarnation == earlier.incarnation && attempt.floor < earlier.floor)
+      fleet_.world.violate("once: a retry's floor does not fence an earlier attempt");
+    if (attempt.first_floor == 0 || attempt.first_floor > earlier.floor)
+      fleet_.world.violate("once: a retry's first floor does not cover an earlier attempt");
+  }
+  write.unanswered.push_back(attempt);
 }
 
 // A mark above a layer removes keys that no listing could show, and gets no answer for them.
@@ -65,6 +84,8 @@ void Witness::heard(const Request& request, const wire::Frame& reply) {
     Call& call = *write->call;
     call.found_full |= status == Status::kFull || status == Status::kCopyFull;
     write->doubt.heard(status);
+    if (!write->doubt.remains()) write->unanswered.clear();
+    if (status != Status::kUnsure && !write->unanswered.empty()) write->unanswered.pop_back();
     if (removal_ && type == Type::kRemove && (status == Status::kOk || status == Status::kAbsent)) {
       call.answer = status == Status::kOk ? Call::Answer::kYes : Call::Answer::kNo;
       call.ended = fleet_.world.now();

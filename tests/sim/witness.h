@@ -26,9 +26,15 @@ class Witness final : public Wiretap {
   std::set<wire::TokenBytes> leases;  // That are the client's to release.
 
  private:
+  struct Attempt {
+    uint64_t incarnation = 0;
+    Version floor = 0;
+    Version first_floor = 0;
+  };
   struct Write {
     Call* call = nullptr;
     Doubt doubt;
+    std::vector<Attempt> unanswered;
   };
   struct PrefixRemoval {
     std::string prefix;
@@ -38,6 +44,7 @@ class Witness final : public Wiretap {
   };
 
   Write* write_of(const Request& request);
+  void check_floors(Write& write, const Request& request);
   void remove_unseen(PartitionId partition);
 
   Fleet& fleet_;
