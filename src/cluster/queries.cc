@@ -33,10 +33,11 @@ void forget(const Locked& at, const Key& key, const Notice& notice) {
 }
 
 void restore_now(const Locked& at, const Key& key) {
-  if (at.role().repairs != Origin::kRestore || !at.shard.find(key) ||
+  if (!at.partition.ready || at.role().repairs != Origin::kRestore || !at.shard.find(key) ||
       at.pending_for(key) != nullptr)
     return;
   LH_PROBE("queries.restored_on_demand");
+  std::erase(at.partition.repair.keys, key.text);  // Each try that is refused puts it back there.
   ++at.partition.repair.outstanding;
   submit(at,
          {.op = {.origin = Origin::kRestore, .term = at.role().term, .key = std::string(key.text)},

@@ -36,6 +36,17 @@ TEST_F(Shedding, TheRestorerForgetsAValueOnlyOnceItIsNoLongerSendingIt) {
   EXPECT_FALSE(entry());
 }
 
+TEST_F(Shedding, AKeyThatIsAskedForAgainAndAgainWhileThereIsNoRoomIsRestoredOnce) {
+  ASSERT_NO_FATAL_FAILURE(hold_a_value_in({in_sync(0), in_sync(1)}));
+  for (int asks = 0; asks < 3; ++asks) {
+    next_copy_answers(Status::kFull);
+    hear(What::kWanted, 0, term_);
+  }
+  next_copy_answers(Status::kOk);
+  pass(20ms);
+  EXPECT_EQ(engine_.report().restored.size(), 1);
+}
+
 TEST_F(Shedding, TheChainDropsOnlyATombstoneAndOnlyOnThisTermsWord) {
   adopt({2, {in_sync(1, 2), in_sync(0, 2)}, {{in_sync(2)}}});
   write({.origin = Origin::kChain, .version = first_version(2) + 1});
