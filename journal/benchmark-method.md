@@ -166,7 +166,7 @@ nodes, which gave two copies up to 8% more.
 | tcp, copies 1 | 431,400 | 11.47 | 11.82 | 0 |
 | tcp, copies 2 | 229,800 | 29.94 | 17.61 | 0 |
 
-`get`: Machine B, at `f62cd13`. Leasehold polls briefly; the peers sleep, and waking an idle virtual core is slow here. With no free core, [the lead can vanish](python.md#single-calls).
+`get`: Machine B, at `f62cd13`. Leasehold polls briefly; the peers sleep, and waking an idle virtual core is slow here. With no free core, [the lead can vanish](python-binding.md#single-calls).
 
 |  | p50 µs | p99 µs | Gets/s | Wrong, failed or lost |
 | --- | --: | --: | --: | --: |

@@ -140,7 +140,7 @@ in flight, so after a restart of every node each partition has one copy until it
 
 ## Real processes
 
-The figures are in `docs/cluster.md`. Four things came of taking them.
+The figures are in `docs/performance.md`. Four things came of taking them.
 
 - **etcd's early revocation is easy to provoke.** It came in the second run that paused etcd's leader
   under 60 nodes. I had guessed that it would end every lease, so that the editor could tell by its own.

@@ -43,7 +43,7 @@ None of these was built.
 
 | Design | What it costs |
 |---|---|
-| A counted grant waits until the other copies have heard of it | A trip between nodes in every read of a rollout. And those reads would stop for a failover as puts do: 3.0 to 3.5 s after a kill, where they now stop for 21 to 48 ms ([cluster.md](../docs/cluster.md#measured-failover)) |
+| A counted grant waits until the other copies have heard of it | A trip between nodes in every read of a rollout. And those reads would stop for a failover as puts do: 3.0 to 3.5 s after a kill, where they now stop for 21 to 48 ms ([cluster.md](../docs/performance.md#failover)) |
 | It waits, but only briefly | The same trip, and the wait is given up in just the faults that lose hints |
 | Evict, after some long time, what has lived through a fault | Evicts unread objects. A `ttl` does this for those who want it |
 | Acknowledge hints in the background, or keep a count for each copy | Covers copies that each missed a lease, but not a lost granter. Needs a record for each read, or a new segment format |
