@@ -112,6 +112,15 @@ TEST_F(ReadCounts, AFillThatIsSentAgainBringsTheLeasesThatTheFirstMissed) {
   }
 }
 
+TEST_F(ReadCounts, AHintFromBeforeAJoinerCameIsPassedOnToIt) {
+  store_as_last_copy({.reads = 1});
+  adopt({2, {in_sync(1), in_sync(0), joining(2, 2)}});
+  next_copy_answers(Status::kOk);
+  hear({key_.text, kVersion, 1, {.granted = 1}, {.granted = 1}});
+  EXPECT_EQ(hinted_, (wire::Tally{1, 0}));
+  EXPECT_EQ(sent_to_->member.id, 2);
+}
+
 TEST_F(ReadCounts, ACopyThatLeavesSaysWhatIsSpent) {
   store_as_last_copy({.reads = 1});
   lease();

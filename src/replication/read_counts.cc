@@ -18,13 +18,40 @@ constexpr uint64_t kHintEvery = 64;
 
 bool is_spent(Object object) { return object.terms().granted >= int64_t{object.terms().reads}; }
 
+wire::Hint hint_of(const Locked& at, Object object, Tally change) {
+  return {object.key(), object.version(), at.role().term, change, tally_of(object)};
+}
+
+// A joiner hears only from the copy that fills it, which alone knows what the fill has counted.
+void hint_joiner(const Locked& at, Object object, Tally change) {
+  wire::Hint hint = hint_of(at, object, change);
+  hint.capped = hint.for_next = true;
+  tell(at, at.role().next, hint, Traffic::kReleaseHint);
+}
+
 void hint_others(const Locked& at, Object object, Tally change, Traffic traffic) {
   const Role& role = at.role();
-  wire::Hint hint{object.key(), object.version(), role.term, change, tally_of(object)};
-  for (size_t i = 0; i < role.others.size(); ++i) {
-    hint.capped = i >= role.filled_others;
+  const bool has_joiner = role.filled_others < role.others.size();
+  const bool fills = has_joiner && role.next == role.others[role.filled_others];
+  wire::Hint hint = hint_of(at, object, change);
+  for (size_t i = 0; i < role.filled_others; ++i) {
+    hint.for_next = has_joiner && !fills && i + 1 == role.filled_others;
     tell(at, role.others[i], hint, traffic);
   }
+  if (fills) hint_joiner(at, object, change);
+}
+
+// A lease or a read counts even if this node has left the partition since. The head then counts it,
+// as a fill from here could count it again.
+bool counts_here(const Role& role, bool readable) {
+  return readable && (!role.head || (role.in_chain() && !role.joining()));
+}
+
+void hint_head(const Locked& at, wire::Hint hint) {
+  if (!at.role().head) return;
+  LH_PROBE("counts.read_sent_to_the_head");
+  hint.pass_on = true;
+  tell(at, at.role().head, hint, Traffic::kReleaseHint);
 }
 
 void notify_others(const Locked& at, What what, std::string_view key, Version version,
@@ -85,23 +112,28 @@ void answer_still_kept(const Locked& at, const Key& key, const wire::Notice& que
 }  // namespace
 
 bool worth_a_hint(const Locked& at, Object object, uint32_t grants) {
+  if (object.counted()) return at.role().head || !at.role().others.empty();
   if (at.role().others.empty() || object.has(store::kMirror)) return false;
   const uint32_t last_used = object.slot().queued;
   const bool idle = store::is_queue(object.place()) &&
                     (store::queue_time(at.shard.now()) - last_used > kIdleQueueTime ||
                      at.replica.store().turnover().has_stepped_since(last_used));
-  return object.counted() || object.slot().heat < store::kMaxHeat || idle ||
+  return object.slot().heat < store::kMaxHeat || idle ||
          -at.shard.counters()[store::kGrants] % kHintEvery < grants;
 }
 
-// Without `reads`, a hint only orders eviction.
 void note_grant(const Locked& at, Object object) {
-  hint_others(at, object, {.granted = 1},
-              object.counted() ? Traffic::kGrantHint : Traffic::kIdleHint);
+  const wire::Hint hint = hint_of(at, object, {.granted = 1});
+  if (!object.counted()) {
+    // It only orders eviction.
+    for (const auto& peer : at.role().others) tell(at, peer, hint, Traffic::kIdleHint);
+  } else if (counts_here(at.role(), at.shard.readable(object))) {
+    hint_others(at, object, hint.change, Traffic::kGrantHint);
+  } else {
+    hint_head(at, hint);
+  }
 }
 
-// A read counts even if this node has left the partition since. The head then counts it, as a fill
-// from here could count it again.
 bool release_counted(Replica& replica, Context& context, store::Shard& shard, Object object,
                      uint64_t sequence, bool verified) {
   const std::string text(object.key());
@@ -114,13 +146,10 @@ bool release_counted(Replica& replica, Context& context, store::Shard& shard, Ob
   const Locked at = replica.lock(context, key);
   const Role& role = at.role();
   const Tally change = verified ? Tally{.verified = 1} : Tally{.granted = -1};
-  if (stays && (!role.head || (role.in_chain() && !role.joining()))) {
-    if (!verified || add_reads(at, key, object, 1))
-      hint_others(at, object, change, Traffic::kReleaseHint);
-  } else if (role.head) {
-    LH_PROBE("counts.read_sent_to_the_head");
-    tell(at, role.head,
-         wire::Hint{text, version, role.term, change, {0, before.verified + 1}, false, true});
+  if (!counts_here(role, stays)) {
+    hint_head(at, {text, version, role.term, change, {0, before.verified + 1}});
+  } else if (!verified || add_reads(at, key, object, 1)) {
+    hint_others(at, object, change, Traffic::kReleaseHint);
   }
   return last;
 }
@@ -133,8 +162,9 @@ void take_hint(const Locked& at, const Key& key, const wire::Hint& hint) {
   const bool filled_since = hint.capped || role.joining() || hint.term < role.since;
   const Tally change =
       filled_since ? capped(hint.change, tally_of(object), hint.total) : hint.change;
-  if (add(at, key, object, change) && hint.pass_on)
-    hint_others(at, object, change, Traffic::kReleaseHint);
+  if (!add(at, key, object, change)) return;
+  if (hint.pass_on) return hint_others(at, object, change, Traffic::kReleaseHint);
+  if (role.next && (hint.for_next || hint.term < role.next_since)) hint_joiner(at, object, change);
 }
 
 void take_count_notice(const Locked& at, const Key& key, const wire::Notice& notice) {

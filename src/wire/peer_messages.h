@@ -120,7 +120,8 @@ struct Hint {
   Tally total;           // The sender's, with the change.
   bool capped = false;   // A fill may have counted the change, so add no more than reaches `total`.
   bool pass_on = false;  // From a copy that has left the chain, to the head.
-  LH_FIELDS(m.key, m.version, m.term, m.change, m.total, m.capped, m.pass_on)
+  bool for_next = false;  // The next copy is a joiner, and has not been told.
+  LH_FIELDS(m.key, m.version, m.term, m.change, m.total, m.capped, m.pass_on, m.for_next)
 };
 
 // A fact or a question about one key. It has no reply, and may be late, lost or repeated.
