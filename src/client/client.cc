@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "client/core.h"
 #include "client/groups.h"
+#include "client/own_reads.h"
 #include "client/write.h"
 #include "wire/secret.h"
 #include "wire/socket.h"
@@ -32,7 +33,12 @@ Result<Client> Client::open(std::string_view addresses, ClientOptions options) {
 }
 
 std::vector<Maybe<Version>> Client::put_many(std::span<const PutItem> items) const {
-  return client::put_groups(*cores_->core(), items);
+  std::vector<std::string_view> conditional;
+ for (const PutItem& item : items) {
+ if (item.options.if_absent) conditional.push_back(item.key);
+}
+ if (!conditional.empty()) client::settle_own_reads(*cores_->core(), conditional);
+ return client::put_groups(*cores_->core(), items);
 }
 
 Maybe<Version> Client::put(std::string_view key, Bytes data, const PutOptions& options) const {
@@ -41,8 +47,9 @@ Maybe<Version> Client::put(std::string_view key, Bytes data, const PutOptions& o
 }
 
 std::vector<Result<bool>> Client::remove_many(Keys keys) const {
-  std::vector<PutItem> items;
-  for (const std::string_view key : keys) items.push_back({key});
+  client::settle_own_reads(*cores_->core(), keys);
+ std::vector<PutItem> items;
+ for (const std::string_view key : keys) items.push_back({key});
   std::vector<Result<bool>> results;
   for (const Maybe<Version>& removed :
        client::write_all(*cores_->core(), client::WriteKind::kRemove, items)) {

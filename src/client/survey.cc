@@ -1,6 +1,7 @@
 #include "client/survey.h"
 
 #include "base/error.h"
+#include "client/own_reads.h"
 
 namespace leasehold::client {
 namespace {
@@ -22,7 +23,26 @@ void merge(wire::Listing& listing) {
   for (auto& [position, object] : placed) {
     if (listing.objects.empty() || listing.objects.back().key != object.key)
       listing.objects.push_back(object);
-    listing.objects.back().leased |= object.leased;
+    Listed& merged = listing.objects.back();
+    merged.leased |= object.leased;
+    if (merged.version == object.version) merged.reads_left = std::min(merged.reads_left, object.reads_left);
+  }
+}
+
+void drop_consumed(Core& core, std::span<Page> pages) {
+  std::vector<std::string_view> counted;
+  for (const Page& page : pages) {
+    for (const Listed& object : page.survey.listing.objects) {
+      if (object.reads_left > 0) counted.push_back(object.key);
+    }
+  }
+  const std::vector<bool> consumed = settle_own_reads(core, counted);
+  auto next = consumed.begin();
+  for (Page& page : pages) {
+    std::vector<Listed>& objects = page.survey.listing.objects;
+    for (Listed& object : std::exchange(objects, {})) {
+      if (object.reads_left == 0 || !*next++) objects.push_back(std::move(object));
+    }
   }
 }
 
@@ -50,7 +70,8 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
     round.run();
   }
   for (Page& page : pages) merge(page.survey.listing);
-  return {};
+ drop_consumed(call_.core(), pages);
+ return {};
 }
 
 bool Surveyor::ask(Round& round, size_t i) {

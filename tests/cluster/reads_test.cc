@@ -88,6 +88,21 @@ TEST_F(Reads, AClientSeesTheEffectOfItsOwnReadsAtOnce) {
   EXPECT_TRUE(eventually([&] { return total("objects") == 0; }));
 }
 
+TEST_F(Reads, WritesAndListingsSeeTheEffectOfTheClientsOwnReads) {
+  start(3);
+  const std::vector<std::function<bool(const std::string&)>> finds{
+      [&](const std::string& key) { return !must(client_->put(key, as_bytes("new"), {.if_absent = true})); },
+      [&](const std::string& key) { return must(client_->remove(key)); },
+      [&](const std::string& key) { return !must(client_->list(key)).objects.empty(); },
+      [&](const std::string& key) { return must(client_->remove_prefix(key)) > 0; }};
+  for (uint64_t round = 0; round < 200; ++round) {
+    const std::string key = numbered("{rollout", round) + "}/";
+    put(key, "value", {{.reads = 1}});
+    ASSERT_TRUE(get(key));
+    ASSERT_FALSE(finds[round % finds.size()](key)) << round;
+  }
+}
+
 // Each lease and its release come by another connection, and so are told of by another link.
 TEST_F(Reads, ALeaseThatIsReleasedUnreadLeavesItsObjectKeptOnEveryCopy) {
   constexpr uint64_t kObjects = 600;
