@@ -94,7 +94,7 @@ struct ObjectInfo {
 struct ListPage {
   std::vector<ObjectInfo> objects;
   std::optional<uint64_t> next;  // The cursor of the next page, if there is one.
-  bool partial = false;  // It may lack older keys, whose every copy is down.
+  bool partial = false;          // It may lack older keys, whose every copy is down.
 };
 
 struct NodeStats {
@@ -125,6 +125,7 @@ class Client {
   Maybe<Version> put(std::string_view key, Bytes data, const PutOptions& options = {}) const;
   std::vector<Maybe<Version>> put_many(std::span<const PutItem> items) const;
   // Puts distinct keys a few at a time, so that a prefetch() can follow. It stops at an error.
+  // A value whose nodes are slow, full or failing may go under a spare_key() instead, or as well.
   Result<> put_in_order(std::span<const PutItem> items) const;
 
   // Each get leases, copies, checks and releases, and retries a read that fails its check.

@@ -106,11 +106,13 @@ class OrderedPuts {
       usual_ += (boot_time() - attempt->begun - usual_) / 8;
       for (const NodeId node : nodes_of(attempt->key)) strikes_[node] = 0;
     }
+    const bool timed_out = boot_time() - attempt->begun >= core_.options.timeout;
     attempts_.erase(attempt);
     if (states_[item].stored) return;
-    // The nodes of another key may have room.
-    if (!put.ok() && put.error().code == Errc::kFull) {
-      if (has_untried_key(item) && items_[item].options.wait == 0s) return refused_.push_back(item);
+    // The nodes of another key may do better, and it does no harm if this put lands too.
+    if (!put.ok() && (put.error().code == Errc::kFull || put.error().code == Errc::kUnavailable)) {
+      const bool waited = put.error().code == Errc::kFull ? own.options.wait > 0s : timed_out;
+      if (has_untried_key(item) && !waited) return refused_.push_back(item);
       if (std::ranges::find(attempts_, item, &Attempt::item) != attempts_.end()) return;
     }
     if (put.ok()) {
