@@ -64,11 +64,12 @@ def _add_run_options(add: argparse.ArgumentParser) -> None:
     option("--rounds", type=int, default=1, help="how often to inject each kind")
     option("--mib", type=int, help="each node's memory")
     option("--repair-rate", help="the nodes' option; a low one makes faults overlap repairs")
+    option("--rejoin-wait", help="the nodes' option; a short one has absent nodes replaced")
     option("--clients", type=int, help="client processes")
     option(
         "--roles",
         default="relay,shared",
-        help="also batches, buffers, churn, counters, queue, streams",
+        help="also batches, buffers, churn, counters, policy, queue, streams",
     )
     option("--link-mbit", type=int, help="what a host can receive; large values then take a while")
     option("--rate", type=float, help="rollouts a second, over all clients")
@@ -89,6 +90,7 @@ def _add_client_options(add: argparse.ArgumentParser) -> None:
     option("--host", default="", help="this machine's name in the fault records")
     option("--roles", default="relay,shared", help="those of `run`, or probe or audit")
     option("--transport", default="auto")
+    option("--asyncio", action="store_true", help="await half of the calls, and cancel some")
     option("--timeout", type=float, default=6)
     option("--rate", type=float, default=400, help="rollouts a second")
     option("--keep-bytes", type=int, default=4 << 20, help="room for kept rollouts")

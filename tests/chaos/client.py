@@ -6,10 +6,12 @@ import signal
 import threading
 import time
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
-from typing import Literal
+from typing import Any
 
 import leasehold
+from leasehold import aio
 
+from .awaiting import AwaitingClient
 from .record import Recorder
 from .session import Session, value_numbers
 from .workload import ROLES, Load
@@ -22,19 +24,16 @@ def run_client(args: argparse.Namespace) -> int:
     recorder = Recorder(args.records / f"{name}.calls", name, args.host)
     numbers = value_numbers(args.number)
 
-    def connect(transport: Literal["auto", "shm", "tcp"]) -> Session:
-        client = leasehold.Client(
-            args.address,
-            transport=transport,
-            timeout=args.timeout,
-            secret_file=args.secret_file,
-            name=name,
-        )
-        return Session(client, recorder, numbers)
+    options = {"timeout": args.timeout, "secret_file": args.secret_file, "name": name}
+    first = leasehold.Client(args.address, transport=args.transport, **options)
+    second: Any = leasehold.Client(args.address, transport="tcp", **options)
+    if args.asyncio:
+        awaited = aio.AsyncClient(args.address, transport=args.transport, **options)
+        second = AwaitingClient(awaited, random.Random(f"{args.seed}/{name}"))
 
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
-    sessions = connect(args.transport), connect("tcp")
+    sessions = Session(first, recorder, numbers), Session(second, recorder, numbers)
     load = Load(*sessions, args.group, args.slot, args.rate, args.keep_bytes, args.lease_ttl, stop)
     roles = [role for name in args.roles.split(",") for role in ROLES[name]]
     with ThreadPoolExecutor(len(roles)) as pool:

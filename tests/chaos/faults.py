@@ -13,6 +13,8 @@ from contextlib import nullcontext
 from dataclasses import asdict
 from functools import partial
 
+import leasehold
+
 from .network import Host
 from .outages import Outages
 from .record import Fault, Lines
@@ -86,6 +88,14 @@ class Injector:
     def _admin(self, op: str, node: Node) -> None:
         self.order[1].client(timeout=10).admin({"op": op, "node": node.address})
 
+    def _drain(self, node: Node) -> bool:
+        """Small nodes refuse a drain while the others have no room for what is kept."""
+        try:
+            self._admin("drain", node)
+        except leasehold.InvalidArgument:
+            return False
+        return True
+
     def _wait_for_member(self, node: Node, what: str, condition: Callable[..., bool]) -> None:
         def reached() -> bool:
             views = [s["cluster"] for s in self.bed.stats(self.order[1]) if s["up"]]
@@ -98,7 +108,7 @@ class Injector:
         """A machine leaves for good, and an empty one joins."""
         node = self.order[0]
         if drains:
-            self._admin("drain", node)
+            wait_until(f"room to drain {node.name}", partial(self._drain, node))
             self._wait_for_member(node, "drained", lambda member: not member["partitions"])
         self.fault.erased.append(node.host.ip)
         for _ in self._down([node], signal.SIGTERM if drains else signal.SIGKILL):
@@ -148,6 +158,57 @@ class Injector:
             node.start()
             self.bed.wait_until_whole()
         yield
+
+    def roll_on_ready(self, segments: Sequence[bool]) -> Injection:
+        """Restarts the nodes in turn, once for each of `segments`, waiting only for `ready`."""
+        self.fault.killed += _ips(self.order)
+        self.fault.erased += [] if all(segments) else _ips(self.order)
+        for has_segment in segments:
+            for node in self.order:
+                end_all([node], signal.SIGTERM)
+                if node.has_segment and not has_segment:
+                    node.wipe()
+                node.has_segment = has_segment
+                node.start_until_ready()
+        yield
+
+    def lose_while_away(self) -> Injection:
+        """Machines are lost while a crashed node's repair is put off, or has only just begun."""
+        for _ in self.kill():
+            time.sleep(self.rng.uniform(0.5, 4))
+            lost = self.order[1 : self.bed.args.copies]
+            self.fault.detail += "then lost "
+            self.fault.erased += _ips(lost)
+            for _ in self._down(lost):
+                for node in lost:
+                    node.wipe()
+                yield
+
+    def _spare_the_nodes(self) -> None:
+        self.fault.harmless = self.fault.loses_messages = True
+
+    def agent_kill(self) -> Injection:
+        """The agents die several times, each time after clients have found them again."""
+        self._spare_the_nodes()
+        for _ in range(3):
+            end_all(self.bed.agents, self.rng.choice((signal.SIGKILL, signal.SIGTERM)))
+            time.sleep(self.rng.choice((0, 0.5)))
+            for agent in self.bed.agents:
+                agent.start_until_ready()
+            time.sleep(self.rng.uniform(2, 2.5))
+        yield
+
+    def agent_pause(self) -> Injection:
+        """What the agents hold reaches the nodes late, well after its clients have retried."""
+        self._spare_the_nodes()
+        return self._pause(self.bed.agents)
+
+    def agent_and_node(self) -> Injection:
+        """The same, with a change of term before it arrives."""
+        for _ in self._pause(self.bed.agents):
+            time.sleep(self.rng.uniform(0, 1))
+            yield from self.kill()
+            self.bed.wait_until_whole()
 
     def _pause(self, programs: Sequence[Program]) -> Injection:
         self._name(programs)
@@ -294,6 +355,12 @@ FAULTS: dict[str, Callable[[Injector], Injection]] = {
     "late-bounce": Injector.late_bounce,
     "restart-and-lose": partial(Injector.restart_and_lose, late=False),
     "return-and-lose": partial(Injector.restart_and_lose, late=True),
+    "lose-while-away": Injector.lose_while_away,
+    "roll-on-ready": partial(Injector.roll_on_ready, segments=[True]),
+    "roll-no-segment": partial(Injector.roll_on_ready, segments=[False, True]),
+    "agent-kill": Injector.agent_kill,
+    "agent-pause": Injector.agent_pause,
+    "agent-and-node": Injector.agent_and_node,
 }
 SINGLE_NODE_FAULTS = list(FAULTS)[: list(FAULTS).index("kill-two")]
 # These are undone at once. The others are held past the membership lease.
@@ -304,6 +371,9 @@ _BRIEF = (
     "client-crash",
     "drain-and-join",
     "late-bounce",
+    "roll-on-ready",
+    "roll-no-segment",
+    "agent-kill",
 )
 
 

@@ -15,6 +15,7 @@ from .record import Op, Violation
 from .setting import Setting
 
 _LOOKUPS = ("get", "range", "contains", "lease")
+_PRESENCE = (("contains", "ok"), ("remove", "ok"), ("put", "exists"))
 _UNDER_LEASE = ("read", "view", "renew")
 # How long a release may take to free a reads=k object, on a machine with too few cores.
 _CONSUME_SECONDS = 1.0
@@ -51,6 +52,8 @@ class KeyCheck:
         self._check_order(steps, self._excuses())
         for put, sightings in self.sightings.items():
             self._check_departure(put, sightings)
+            if put.reads:
+                self._check_own_reads(put, sightings)
         return self
 
     def _fail(self, promise: str, message: str, op: Op) -> None:
@@ -179,8 +182,9 @@ class KeyCheck:
             for op in self.kinds["get"] + self.kinds["range"] + self.kinds["lease"]
             if op.end + self.blur >= put.start
         ]
-        if all(self.setting.calm(op.start, op.end) for op in calls):
-            return sum(op.status != "miss" for op in calls) + len(self.kinds["renew"])
+        if all(self.setting.loses_nothing(op.start, op.end) for op in calls):
+            granted = sum(op.status not in ("miss", "cancelled") for op in calls)
+            return granted + len(self.kinds["renew"])
         return math.inf
 
     def _excuses_of(self, put: Op) -> Iterator[Excuse]:
@@ -204,7 +208,7 @@ class KeyCheck:
             if op.kind != "lease" and op.size == put.size:
                 yield op
         for op in self.kinds["get"]:
-            if op.in_doubt and op.end + self.blur >= put.start:
+            if op.status == "pending":  # A call that raised has used up no read.
                 yield op
         version = self.version_of.get(put)
         yield from (op for op in self.kinds["release"] if op.version == version and op.reads)
@@ -220,3 +224,16 @@ class KeyCheck:
             due = gets[put.reads - 1] + _CONSUME_SECONDS + self.blur
             if last.start > due and self.setting.calm(put.start, due):
                 self._fail("reads", "a value outlived its last read", last)
+
+    def _check_own_reads(self, put: Op, sightings: list[Op]) -> None:
+        """A client that has itself finished all of a value's reads must not find it again."""
+        finished: dict[tuple[str, int], list[float]] = defaultdict(list)
+        for op in self._whole_reads(put):
+            finished[op.client, op.session].append(op.end)
+        if len(self.puts) == 1:  # Then these can have found no other.
+            sightings = sightings + [op for op in self.ops if (op.kind, op.status) in _PRESENCE]
+        for op in sightings:
+            before = sum(end < op.start for end in finished[op.client, op.session])
+            if before >= put.reads and self.setting.loses_nothing(put.start, op.end):
+                self._fail("own-reads", f"a {op.kind} found what its client had consumed", op)
+                return

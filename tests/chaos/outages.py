@@ -14,7 +14,7 @@ from .record import Fault, Outage
 from .testbed import Program, Testbed
 
 # docs/guarantees.md: puts go on this long after one node is killed or goes silent.
-_FAILOVER_SECONDS = 5
+_FAILOVER_SECONDS = 2
 # For a process to start, or TCP to try again, once a fault is undone.
 _RECOVERY_SECONDS = 2
 _LOOK_EVERY = 0.25

@@ -31,8 +31,8 @@ class Op:
     lease; and under a lease read, view, renew and release. Of an item in a queue: enqueue, take,
     done and hand_back.
     Statuses: ok, miss, exists (if_absent found the key), full, invalid, unavailable, pending (the
-    client died), corrupt (bytes of no single put), torn (the same, but the view's check said so)
-    and error (anything else).
+    client died), cancelled, corrupt (bytes of no single put), torn (the same, but the view's check
+    said so) and error (anything else).
     """
 
     kind: str
@@ -43,6 +43,7 @@ class Op:
     client: str = ""
     host: str = ""
     clock: str = ""
+    session: int = 0  # Which of that process's clients made the call.
     value: int | None = None  # Names the one put whose bytes these are.
     size: int | None = None  # Bytes put, leased or read.
     version: int | None = None
@@ -58,7 +59,7 @@ class Op:
     granted: float = 0
     first_granted: float = 0  # The end of the call that granted it, whatever renewed it since.
     released: bool = False
-    listed: bool = False  # A listing gave the answer, and that asks every partition.
+    spread: bool = False  # The call may need any partition, as a listing or a set of weights does.
     step: int = 0  # These three are of an item in a queue.
     stored_as: str = ""
     redelivered: bool = False
@@ -66,7 +67,7 @@ class Op:
 
     @property
     def in_doubt(self) -> bool:
-        return self.status in ("unavailable", "pending")
+        return self.status in ("unavailable", "pending", "cancelled")
 
     def __str__(self) -> str:
         blank = asdict(Op("", "", 0))
@@ -103,6 +104,7 @@ class Fault:
     erased: list[str] = field(default_factory=list)  # Hosts whose segment was wiped or replaced.
     loss: bool = False  # It went beyond what P7 covers, and the loss was counted.
     harmless: bool = False  # It may fail no request.
+    loses_messages: bool = False  # Though harmless, it may lose a grant, or delay a release.
     outages: list[Outage] | None = None  # None is one of everything, from `start` to `end`.
 
     def __post_init__(self) -> None:

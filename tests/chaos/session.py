@@ -12,7 +12,14 @@ import leasehold
 from . import values
 from .record import Fields, Recorder
 
+
+class CancelledCallError(leasehold.Error):
+    """The caller cancelled the call, and got nothing from it."""
+
+
+_SESSION_NUMBERS = itertools.count(1)
 _STATUSES: dict[type, str] = {
+    CancelledCallError: "cancelled",
     leasehold.Full: "full",
     leasehold.LeaseInvalid: "invalid",
     leasehold.Unavailable: "unavailable",
@@ -71,6 +78,7 @@ class Session:
         self.client = client
         self._recorder = recorder
         self._numbers = numbers
+        self._own = {"session": next(_SESSION_NUMBERS)}
 
     def next_number(self) -> int:
         return next(self._numbers)
@@ -83,7 +91,8 @@ class Session:
         describe: Callable[[Any], Fields],
     ) -> Sequence[Any]:
         """Makes and records a call on the keys of `arguments`. Errors come back as values."""
-        number = self._recorder.begin(kind, [k for k, _ in arguments], [a for _, a in arguments])
+        keys, given = [k for k, _ in arguments], [a | self._own for _, a in arguments]
+        number = self._recorder.begin(kind, keys, given)
         try:
             answers = call()
         except leasehold.Error as error:
@@ -144,16 +153,21 @@ class Session:
         return not isinstance(answer, Exception)
 
     def scan(self, prefix: str, keys: Sequence[str]) -> None:
-        """Records a listing as a `contains` of each of `keys`."""
+        """Records a listing as a `contains` of each of `keys`. A partial one fails for the rest."""
 
-        def call() -> Sequence[int]:
-            listed = Counter(entry.key for entry in self.client.scan(prefix))
-            return [listed[key] for key in keys]
+        def call() -> Sequence[int | Exception]:
+            pages = [self.client.list(prefix)]
+            while pages[-1].next is not None:
+                pages.append(self.client.list(prefix, pages[-1].next))
+            listed = Counter(entry.key for page in pages for entry in page.objects)
+            partial = any(page.partial for page in pages)
+            absent = leasehold.Unavailable("the listing is partial") if partial else 0
+            return [listed[key] or absent for key in keys]
 
         def describe(times: int) -> Fields:
             return _existed(times == 1) if times < 2 else _failure(ValueError("listed twice"))
 
-        self.record("contains", [(key, {"listed": True}) for key in keys], call, describe)
+        self.record("contains", [(key, {"spread": True}) for key in keys], call, describe)
 
     def get_range(self, key: str, offset: int, length: int) -> None:
         buffer = bytearray(length)

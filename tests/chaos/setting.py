@@ -23,6 +23,9 @@ class Setting:
     def calm(self, start: float, end: float) -> bool:
         return all(fault.harmless for fault in self.during(start, end))
 
+    def loses_nothing(self, start: float, end: float) -> bool:
+        return all(f.harmless and not f.loses_messages for f in self.during(start, end))
+
     def excuses_failure(self, op: Op) -> bool:
         for fault in self.during(op.start, op.end):
             whole = [] if fault.harmless else [Outage(fault.start, fault.end)]
@@ -36,6 +39,6 @@ class Setting:
             return False
         if outage.partitions is None or op.host in outage.client_hosts:
             return True
-        if op.kind == "sweep" or op.listed:
+        if op.kind == "sweep" or op.spread:
             return bool(outage.partitions)
         return partition_of(op.key) in outage.partitions

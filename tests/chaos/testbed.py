@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import itertools
 import json
+import re
 import secrets
 import signal
 import subprocess
@@ -56,6 +57,23 @@ class Program:
                 command, stdout=log, stderr=log, start_new_session=True
             )
 
+    def start_until_ready(self) -> None:
+        """Starts it, and returns as soon as it prints that it is ready."""
+        printed = self.log.stat().st_size if self.log.exists() else 0
+
+        def ready() -> bool:
+            self.check()
+            lines = self.log.read_bytes()[printed:].splitlines()
+            return any(line.startswith(b"ready ") for line in lines)
+
+        self.start()
+        wait_until(f"{self.name} to be ready", ready)
+
+    @property
+    def pid(self) -> int:
+        assert self._process
+        return self._process.pid
+
     def signal(self, number: int) -> None:
         assert self._process
         self._process.send_signal(number)
@@ -87,6 +105,7 @@ class Node(Program):
         self.segment = bed.scratch / f"{name}.segment"
         self.evictions = bed.records / f"{name}.evictions"
         self.wrapper: list[str] = []
+        self.has_segment = True
 
     def _serve(self) -> list[object]:
         bed, args = self._bed, self._bed.args
@@ -95,10 +114,12 @@ class Node(Program):
             *self.wrapper,
             *(args.leasehold, "serve", "--listen", self.address, "--memory", f"{args.mib}MiB"),
             *("--lease-ttl", f"{args.lease_ttl}s", "--max-clock-skew", f"{args.skew}s"),
-            *("--segment", self.segment, "--secret-file", bed.secret),
+            *(("--segment", self.segment) if self.has_segment else ()),
+            *("--secret-file", bed.secret),
             *("--socket-dir", "none"),  # Or other hosts would reach it by shared memory.
             *("--eviction-log", self.evictions, "--threads", 2, "--fetch-threads", 2),
             *(("--repair-rate", args.repair_rate) if args.repair_rate else ()),
+            *(("--rejoin-wait", args.rejoin_wait) if args.rejoin_wait else ()),
             *(("--etcd", urls, "--copies", args.copies) if urls else ()),
         ]
 
@@ -140,7 +161,15 @@ class Testbed:
         # A client on a node's host reads that node by shared memory, and shares its partitions.
         hosts = itertools.cycle([self.outside, *(node.host for node in self.nodes)])
         self.clients = [
-            self.make_client(f"client{n}", next(hosts), args.roles) for n in range(args.clients)
+            self.make_client(f"client{n}", next(hosts), args.roles, awaits=n % 2 == 0)
+            for n in range(args.clients)
+        ]
+        # Clients on the other hosts go without.
+        with_agents = [self.outside, *(node.host for node in self.nodes[::2])] if self.etcd else []
+        agent = [args.leasehold, "agent", "--secret-file", self.secret, "--threads", 2]
+        self.agents = [
+            Program(f"agent{n}", host, self.records, lambda: agent)
+            for n, host in enumerate(with_agents)
         ]
         self.prober = self.make_client("probe", self.outside, "probe")
         self.last_stats: list[Stats] = []
@@ -162,7 +191,7 @@ class Testbed:
 
         return [member(name, host) for name, host in hosts.items()]
 
-    def make_client(self, slot: str, host: Host, roles: str) -> Program:
+    def make_client(self, slot: str, host: Host, roles: str, awaits: bool = False) -> Program:
         args = self.args
         room = (args.mib << 20) * args.nodes // min(args.copies, args.nodes)
         command = [
@@ -170,6 +199,7 @@ class Testbed:
             *("--address", ",".join(node.address for node in self.nodes), "--host", host.ip),
             *("--secret-file", self.secret, "--slot", slot, "--seed", args.seed),
             *("--transport", "tcp" if host is self.outside else "auto"),
+            *(["--asyncio"] if awaits else []),
             *("--rate", args.rate / args.clients, "--lease-ttl", args.lease_ttl),
             *("--keep-bytes", int(room * _KEPT_SHARE / args.clients), "--seconds", 24 * 3600),
         ]
@@ -182,14 +212,14 @@ class Testbed:
             node.evictions.touch()
             command = [sys.executable, "-m", str(__package__), "mark", str(node.evictions)]
             self._markers.append(subprocess.Popen(command))
-        for program in (*self.etcd, *self.nodes):
+        for program in (*self.etcd, *self.nodes, *self.agents):
             program.start()
         self.wait_until_whole()
         for program in (*self.clients, self.prober):
             program.start()
 
     def check_processes(self) -> None:
-        for program in (*self.etcd, *self.nodes, *self.clients, self.prober):
+        for program in (*self.etcd, *self.nodes, *self.agents, *self.clients, self.prober):
             program.check()
 
     def stats(self, through: Node | None = None) -> list[Stats]:
@@ -229,6 +259,13 @@ class Testbed:
         wait_until(
             "the cluster to be whole", lambda: sum(map(whole, self.stats())) == len(self.nodes)
         )
+
+    def bytes_through_agent(self) -> int:
+        """What the kernel says that the first agent has sent on the connections that it has now."""
+        command = [*self.outside.enter, "ss", "--tcp", "--info", "--processes", "--oneline"]
+        sockets = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+        sent = re.findall(rf"pid={self.agents[0].pid},.* bytes_acked:(\d+)", sockets)
+        return sum(map(int, sent))
 
     def lost_partitions(self) -> int:
         return int(max(s.get("cluster", {}).get("lost_partitions", 0) for s in self.last_stats))

@@ -1,6 +1,9 @@
 """The load: each role is one thread of a client process, and runs until told to stop.
 
 GROUP/hot/ERA/N      a few keys that every client of the group fights over
+GROUP/thin/ERA/N     the same, in batches so thinly spread that a host's agent carries them
+GROUP/own/SLOT/...   values that one client consumes, and at once asks for again
+GROUP/listed/...     kept values that one client changes and lists
 GROUP/counter/N      keys that are overwritten without pause, and read meanwhile
 GROUP/cold/N         many keys that change rarely, so that they live through several faults
 GROUP/shard/N        large values that every client reads and overwrites
@@ -13,6 +16,7 @@ GROUP/churn/SLOT/... small values, so many that a large node frees and evicts th
 GROUP/fading/...     plain values that one client watches until they are evicted
 GROUP/relay/SLOT/... rollouts that one client writes once, reads, audits and sweeps
 GROUP/open, limited  two work queues; see queue_load.py
+GROUP/policy         a set of weights; see weights_load.py
 GROUP/probe/...      see report.py
 """
 
@@ -27,11 +31,13 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
-from . import queue_load, values
+from . import queue_load, values, weights_load
 from .report import PROBE_MARK
 from .session import Held, Session
 
 _HOT_KEYS = 12
+_THIN_KEYS = 60
+_LISTED_KEYS = 40
 _COLD_KEYS = 1500
 _COUNTERS = 2
 _COUNTER_WRITERS = 4  # For each key, in each client.
@@ -75,7 +81,7 @@ class Load:
 
     def hot_keys(self) -> list[str]:
         prefix = self.hot_prefix()
-        return [f"{prefix}{n}" for n in range(_HOT_KEYS)]
+        return [f"{prefix}{n}" if n % 3 else f"{prefix}{{{prefix}}}{n}" for n in range(_HOT_KEYS)]
 
     def cold_keys(self) -> list[str]:
         return [f"{self.group}/cold/{n}" for n in range(_COLD_KEYS)]
@@ -95,8 +101,10 @@ def _retention(rng: random.Random, **weights: float) -> dict[str, Any]:
     return choices[_pick(rng, weights)]
 
 
-def _shared_call(session: Session, rng: random.Random, keys: list[str], largest: int) -> None:
-    some = rng.sample(keys, rng.choice((1, 1, 1, 4)))
+def _shared_call(
+    session: Session, rng: random.Random, keys: list[str], largest: int, count: int = 0
+) -> None:
+    some = rng.sample(keys, count or rng.choice((1, 1, 1, 4)))
     sizes = {key: _MIN_SHARED_SIZE + values.rollout_size(rng) % largest for key in some}
     retention = _retention(rng, plain=3, keep=6, ttl=0.5, reads=0.5)
     calls: dict[str, Callable[[], object]] = {
@@ -117,6 +125,63 @@ def hot(load: Load, rng: random.Random) -> None:
         _shared_call(load.session(rng), rng, load.hot_keys(), 200_000)
         if rng.random() < 0.002:
             load.writer.sweep(load.hot_prefix(rng.choice((0, 1, 2, 2))))
+
+
+def thin(load: Load, rng: random.Random) -> None:
+    def prefix(eras_ago: int) -> str:
+        return load.hot_prefix(eras_ago).replace("/hot/", "/thin/")
+
+    for _ in load.paced(load.rate / 4):
+        keys = [f"{prefix(0)}{n}" for n in range(_THIN_KEYS)]
+        _shared_call(load.session(rng), rng, keys, rng.choice((2000, 2000, 100_000)), 14)
+        if rng.random() < 0.01:
+            load.writer.sweep(prefix(1))
+
+
+def _consume(session: Session, rng: random.Random, sizes: dict[str, int]) -> None:
+    way = _pick(rng, {"get": 4, "singly": 1, "into": 1, "lease": 1})
+    if way == "get":
+        session.get(list(sizes))
+    elif way == "singly":
+        for key in sizes:
+            session.get([key])
+    elif way == "into":
+        session.get_many_into(sizes)
+    else:
+        for held in session.lease(list(sizes)):
+            session.read(held)
+            session.release(held)
+
+
+def own_reads(load: Load, rng: random.Random) -> None:
+    """Each value must last for exactly its reads, by any mix of calls, cancelled ones included."""
+    for _ in load.paced(load.rate / 20):
+        prefix = f"{load.group}/own/{load.slot}/{rng.getrandbits(48):x}-"
+        count, reads = rng.choice((1, 1, 12)), rng.randint(1, 3)
+        sizes = {f"{prefix}{n}": values.rollout_size(rng) for n in range(count)}
+        load.session(rng).put(sizes, wait=1, reads=reads, ttl=20)
+        session = load.session(rng)
+        for _ in range(reads):
+            _consume(session, rng, sizes)
+        then = _pick(rng, {"read": 5, "contains": 1, "add": 1, "remove": 1, "list": 0.3})
+        if then == "contains":
+            session.contains(list(sizes))
+        elif then == "add":
+            session.put(sizes, if_absent=True)
+        elif then == "remove":
+            session.remove(list(sizes))
+        elif then == "list":
+            session.scan(prefix, list(sizes))
+        _consume(session, rng, sizes)
+
+
+def lister(load: Load, rng: random.Random) -> None:
+    prefix = f"{load.group}/listed/{load.slot}/"
+    keys = [f"{prefix}{n}" for n in range(_LISTED_KEYS)]
+    for _ in load.paced(3):
+        load.writer.put(dict.fromkeys(rng.sample(keys, 3), 100), keep=True, wait=1)
+        load.writer.remove(rng.sample(keys, 1))
+        load.writer.scan(prefix, keys)
 
 
 def count(number: int, load: Load, rng: random.Random) -> None:
@@ -389,7 +454,8 @@ class _Relay:
     def write(self) -> int:
         rng, step = self.rng, self.steps[-1]
         count = rng.choice((1, 1, 1, 8, _BATCH))
-        sizes = {step.prefix + next(self.names): values.rollout_size(rng) for _ in range(count)}
+        prefix = step.prefix + (f"{{{next(self.names)}}}" if rng.random() < 0.3 else "")
+        sizes = {prefix + next(self.names): values.rollout_size(rng) for _ in range(count)}
         # Kept rollouts fill a step in a few seconds at any rate.
         keep = min(2, self.load.keep_bytes / self.load.rate / 50_000)
         options = _retention(rng, plain=6, keep=keep, ttl=keep / 2, reads=3)
@@ -463,7 +529,10 @@ def _probe(writes: bool, load: Load, rng: random.Random) -> None:
 Role = Callable[[Load, random.Random], None]
 ROLES: dict[str, list[Role]] = {
     "relay": [relay],
-    "shared": [hot, hot, cold, holder, viewer, shards, fading, weights, crowd],
+    "shared": [
+        *(hot, hot, cold, holder, viewer, shards, fading, weights, crowd),
+        *(thin, own_reads, lister),
+    ],
     "batches": [large_batches, wide_batches],
     "buffers": [buffers],
     "churn": [churn],
@@ -473,6 +542,7 @@ ROLES: dict[str, list[Role]] = {
         for number in range(_COUNTERS)
     ],
     "streams": [stream_puts, stream_reads],
+    "policy": [weights_load.publish_and_fetch],
     "probe": [partial(_probe, True), partial(_probe, False)] * _PROBES,
     "queue": [queue_load.write, *(partial(queue_load.take, name) for name in ("open", "limited"))],
     "audit": [audit, queue_load.drain],
