@@ -33,7 +33,7 @@ from typing import Any
 
 from . import queue_load, values, weights_load
 from .report import PROBE_MARK
-from .session import Held, Session
+from .session import CancelledCallError, Held, Session
 
 _HOT_KEYS = 12
 _THIN_KEYS = 60
@@ -484,7 +484,9 @@ class _Relay:
             if draw < 0.04:
                 session.get_range(key, rng.randint(1, size - 8), rng.randint(8, size))
             whole.append(key)
-        session.get(whole)
+        while whole:  # Or rollouts with `reads` would pile up.
+            answers = zip(whole, session.get(whole), strict=True)
+            whole = [key for key, answer in answers if isinstance(answer, CancelledCallError)]
 
     def retire(self, step: _Step) -> None:
         for at in range(0, len(step.audited), _BATCH):
