@@ -74,18 +74,20 @@ asan tsan: test-packages ## Run the C++ tests under the sanitizers
 	scripts/build-sanitized build/$@ $(sanitizers)
 	$(ctest) build/$@ --label-exclude '$(skipped)'
 
-chaos: all ## Check the promises on a cluster under faults, for about ten minutes
+chaos: all ## Check the promises on a cluster under faults, for about a quarter of an hour
 	@scripts/install-packages tests/chaos/packages.txt
 	.venv/bin/python -m tests.chaos run --leasehold build/leasehold
 	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short --nodes 4 --rounds 3 \
-	  --roles relay,counters --faults kill --repair-rate 512KiB --records build/chaos/counters
-	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --nodes 4 --roles relay,queue \
-	  --gap 1 --records build/chaos/queue
+	  --roles relay,counters --faults kill --repair-rate 512KiB --rejoin-wait 1s \
+	  --records build/chaos/counters
+	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --nodes 4 --roles relay,queue,policy \
+	  --gap 1 --rejoin-wait 1s --records build/chaos/queue
 
 chaos-short: test-setup
 	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short
 	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short --nodes 4 --mib 96 \
-	  --roles relay,batches,buffers,queue --faults kill,bounce,pause --records build/chaos/batches
+	  --roles relay,batches,buffers,queue,policy --faults kill,bounce,pause --rejoin-wait 1s \
+	  --records build/chaos/batches
 
 sim: test-packages cli ## Run SEEDS seeded simulations, about 5 core-hours by default
 	cmake --build build --target simulate

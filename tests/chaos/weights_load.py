@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from leasehold import weights
+from leasehold import Unavailable, weights
 
 from . import values
 from .record import Fields
@@ -40,7 +40,13 @@ def publish_and_fetch(load: "Load", rng: random.Random) -> None:
     name = f"{load.group}/policy"
 
     def fetch() -> Sequence[Any]:
-        return [weights.fetch(load.writer.client, name)]
+        """A set that has lost a shard is a miss, so it needs a counted loss, and must last."""
+        try:
+            return [weights.fetch(load.writer.client, name)]
+        except Unavailable as error:
+            if "lost a shard" not in str(error):
+                raise
+            return [None]
 
     for _ in load.paced(4):
         if rng.random() < 0.15:
