@@ -68,8 +68,20 @@ The last host's link is slowed 2 s into a round that otherwise takes 4.9 to 5.5 
 The stop was a mistake. On 60 hosts and a starved machine, sound hosts took themselves for slow, and the slowest took 1.9
 to 2.4 passes. Some also timed out on their own node, took it for failed, and received 1.55 models.
 
-A host that is killed, with its link cut, cost 0.8 s in the first version and 1.3 s in the last. A set's manifest and verdict
+A host that is killed, with its link cut, cost 0.8 s in the first version and 0.8 to 1.7 s in the last. A set's manifest and verdict
 have no spare keys. If the dead host has a copy of one of those, the commit waits for the failover.
+
+One run on 60 hosts failed outright: a node could not tell what a retried put had done. Such a put now goes under a spare
+key too, `8492c4b`.
+
+## What is not settled
+
+- `leasehold bench weights` on the same hosts (`bench/weights_native.sh`) took 5.7 to 11.9 s in nine runs. Its 60 readers
+  also compare every byte within the timed part. In the traced runs the links were idle for the last 0.5 to 2 s, and in
+  the slow ones never full, so the busy machine is the likely cause. That was not shown on an idle one.
+- With whole shards of 16 MiB and plain gets, it took 11.1 s in one run. Plain calls do not overlap a put and its readers.
+- A relay beside it was not measured in a way that counts. On one node at 10,000 puts a second, put p99 was 4.7 and 5.9 ms
+  with small parts, and 6.8 ms and 2.3 s with whole shards. On 16 hosts at 5 Gbit/s, where cores were the limit, it was 101 ms.
 
 ## A measurement that was void
 
