@@ -57,8 +57,15 @@ two hints can pass each other on different links. About 1% of such objects becam
 cancelled gets under eviction found it. The simulator did not, since it checks only that k leases were granted before an eviction. Hints
 between copies in sync are now plain sums again, which no order can upset. A copy that has moved away now tells the chain of such a release too.
 
+Taking it out uncovered a leak that it had hidden, in 2 of 13 runs with `reads=2`. The hint of the second lease passed the word that follows a fill,
+whose cap then dropped the first lease. A joiner now hears only from its filler, which holds back the leases granted during a value's fill and sends
+their sum afterwards, with no cap. In 27 runs without segments, none needed the audit.
+
 What remains is the case of [late-and-lost.md](late-and-lost.md#why-a-grant-still-does-not-wait): a machine grants a lease, is
 lost for good before any other hears, and takes the release with it.
+
+Conditional puts, removes and listings ask the head, which may be 2 ms behind the copy that served a read. So for a key that the client has lately
+read under `reads`, they first look it up, and the miss brings the other copies into line. Other keys pay nothing.
 
 ## When hints leave
 

@@ -34,11 +34,11 @@ Result<Client> Client::open(std::string_view addresses, ClientOptions options) {
 
 std::vector<Maybe<Version>> Client::put_many(std::span<const PutItem> items) const {
   std::vector<std::string_view> conditional;
- for (const PutItem& item : items) {
- if (item.options.if_absent) conditional.push_back(item.key);
-}
- if (!conditional.empty()) client::settle_own_reads(*cores_->core(), conditional);
- return client::put_groups(*cores_->core(), items);
+  for (const PutItem& item : items) {
+    if (item.options.if_absent) conditional.push_back(item.key);
+  }
+  if (!conditional.empty()) client::settle_own_reads(*cores_->core(), conditional);
+  return client::put_groups(*cores_->core(), items);
 }
 
 Maybe<Version> Client::put(std::string_view key, Bytes data, const PutOptions& options) const {
@@ -48,8 +48,8 @@ Maybe<Version> Client::put(std::string_view key, Bytes data, const PutOptions& o
 
 std::vector<Result<bool>> Client::remove_many(Keys keys) const {
   client::settle_own_reads(*cores_->core(), keys);
- std::vector<PutItem> items;
- for (const std::string_view key : keys) items.push_back({key});
+  std::vector<PutItem> items;
+  for (const std::string_view key : keys) items.push_back({key});
   std::vector<Result<bool>> results;
   for (const Maybe<Version>& removed :
        client::write_all(*cores_->core(), client::WriteKind::kRemove, items)) {

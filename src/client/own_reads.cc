@@ -14,7 +14,8 @@ std::vector<bool> settle_own_reads(Core& core, Keys keys) {
   if (read.empty()) return missing;
   Call call = Call::following_the_map(core, std::min<Duration>(core.options.timeout / 4, 1s));
   for (size_t first = 0; first < read.size(); first += kWindow)
-    look_up(call, keys, std::span(read).subspan(first, std::min(kWindow, read.size() - first)), Want::kPresence);
+    look_up(call, keys, std::span(read).subspan(first, std::min(kWindow, read.size() - first)),
+            Want::kPresence);
   for (const Found& item : read) missing[item.index] = !item.present && !item.error;
   return missing;
 }

@@ -25,7 +25,8 @@ void merge(wire::Listing& listing) {
       listing.objects.push_back(object);
     Listed& merged = listing.objects.back();
     merged.leased |= object.leased;
-    if (merged.version == object.version) merged.reads_left = std::min(merged.reads_left, object.reads_left);
+    if (merged.version == object.version)
+      merged.reads_left = std::min(merged.reads_left, object.reads_left);
   }
 }
 
@@ -70,8 +71,8 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
     round.run();
   }
   for (Page& page : pages) merge(page.survey.listing);
- drop_consumed(call_.core(), pages);
- return {};
+  drop_consumed(call_.core(), pages);
+  return {};
 }
 
 bool Surveyor::ask(Round& round, size_t i) {

@@ -59,7 +59,7 @@ TEST_F(OneNode, AKeyThatIsRemovedWithoutPauseMissesOnceOneRemoveHasReachedEveryC
   EXPECT_EQ(look_for({first_version(2)}).status, Status::kBusy);
   next_copy_answers(Status::kAbsent);
   EXPECT_EQ(look_for(search).status, Status::kAbsent);
- EXPECT_LT(look_for(search).version, sent_.version);  // The miss does not cover the later write.
+  EXPECT_LT(look_for(search).version, sent_.version);  // The miss does not cover the later write.
 }
 
 TEST_F(OneNode, AWriteThatOutlastsItsDeadlineBehindAnotherIsDropped) {

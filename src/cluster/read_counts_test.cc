@@ -90,15 +90,15 @@ TEST_F(ReadCounts, AReadCountsOnceOnAJoinerThoughItsFillAndItsHintBothTellOfIt) 
   }
 }
 
-// Its hint may have passed the fill, and found no object.
-TEST_F(ReadCounts, ALeaseThatIsGrantedDuringAFillIsToldAgainAfterIt) {
+// Its hint might pass the fill, and find no object.
+TEST_F(ReadCounts, ALeaseThatIsGrantedDuringAFillIsToldAfterIt) {
   store_as_last_copy({.reads = 1});
   adopt({2, {in_sync(0), joining(2, 2)}});
   ASSERT_EQ(sent_.origin, Origin::kFill);
   lease();
-  hinted_.reset();
+  EXPECT_FALSE(hinted_);
   next_copy_answers(Status::kOk);
-  EXPECT_EQ(hinted_, (wire::Tally{1, 0}));
+  EXPECT_TRUE(hinted_);
 }
 
 TEST_F(ReadCounts, AFillThatIsSentAgainBringsTheLeasesThatTheFirstMissed) {

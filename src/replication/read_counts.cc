@@ -24,6 +24,9 @@ wire::Hint hint_of(const Locked& at, Object object, Tally change) {
 
 // A joiner hears only from the copy that fills it, which alone knows what the fill has counted.
 void hint_joiner(const Locked& at, Object object, Tally change) {
+  // A lease that is granted during the value's own fill is told once that has landed.
+  const Pending* pending = at.pending_for(Key(object.key()));
+  if (change.granted > 0 && pending != nullptr && pending->repair) return;
   wire::Hint hint = hint_of(at, object, change);
   hint.capped = hint.for_next = true;
   tell(at, at.role().next, hint, Traffic::kReleaseHint);
@@ -187,8 +190,10 @@ void send_missed_reads(const Locked& at, Object filled, Tally sent) {
   if (total == sent || !at.role().next) return;
   LH_PROBE("counts.read_during_a_fill");
   const Tally change{total.granted - sent.granted, total.verified - sent.verified};
+  // No other hint tells of these leases, and a cap would drop them if a later one came first.
+  const Tally cap{INT32_MAX, total.verified};
   tell(at, at.role().next,
-       wire::Hint{filled.key(), filled.version(), at.role().term, change, total, true});
+       wire::Hint{filled.key(), filled.version(), at.role().term, change, cap, true});
 }
 
 void raise_tally(const Locked& at, const Key& key, Object object, Tally total) {

@@ -91,7 +91,9 @@ TEST_F(Reads, AClientSeesTheEffectOfItsOwnReadsAtOnce) {
 TEST_F(Reads, WritesAndListingsSeeTheEffectOfTheClientsOwnReads) {
   start(3);
   const std::vector<std::function<bool(const std::string&)>> finds{
-      [&](const std::string& key) { return !must(client_->put(key, as_bytes("new"), {.if_absent = true})); },
+      [&](const std::string& key) {
+        return !must(client_->put(key, as_bytes("new"), {.if_absent = true}));
+      },
       [&](const std::string& key) { return must(client_->remove(key)); },
       [&](const std::string& key) { return !must(client_->list(key)).objects.empty(); },
       [&](const std::string& key) { return must(client_->remove_prefix(key)) > 0; }};
