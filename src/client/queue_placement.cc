@@ -46,7 +46,7 @@ void Placement::prefer(const Routes& routes, std::span<uint16_t> members, uint64
   for (const std::span<uint16_t> part :
        {std::span(members.begin(), away), std::span(away, members.end())}) {
     if (!part.empty())
-      std::ranges::rotate(part, part.subspan((salt_ + turn) % part.size()).begin());
+      std::rotate(part.begin(), part.subspan((salt_ + turn) % part.size()).begin(), part.end());
   }
 }
 
