@@ -86,3 +86,13 @@ these were run by name: that mutant, those three, three new ones, and two whose 
 The five that name no test all passed the simulator's 1,500 seeds first.
 
 A full run at `3c7dd8a` caught all 65.
+
+## After the simulator gained the real client
+
+Every seed moved again, and eleven bugs were planted in the client. The simulator catches nine of them within 40 seeds.
+It found the other two itself, one only once in 1,500 seeds, so they name unit tests. There was no full run. Older ones
+that name a test were left out, and nine that the tables above give to other suites were not run against those again. The
+rest were run in parts, between 22dab4e and 8492c4b.
+
+`no-wait-for-the-fence` fell at seed 770 in one part and survived the simulator in the next; the planner's tests catch
+it. [simulator.md](simulator.md#wrong-guesses-1) tells of the two that needed clients with old maps.

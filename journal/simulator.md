@@ -2,8 +2,8 @@
 
 Replication was written in one go and had barely run. Real-process chaos makes a few dozen faults in ten
 minutes and cannot replay one. So `tests/sim` runs the same store, engine, sessions and controller on a
-fake clock, network and etcd. A seed is about 30 simulated seconds and 1,000 calls, and costs 20 to 45 ms
-of one core, depending on what else the machine is doing.
+fake clock, network and etcd. Since 22dab4e it runs [the real client](#the-real-client) too. A seed is
+about 30 simulated seconds and 1,500 calls, and costs about 80 ms of one core on a busy shared machine.
 
 ## Choices
 
@@ -114,8 +114,8 @@ The run at 251e187 reached 46 probes, the rarest 2,364 times, and the last reach
 
 - Each call into a node is one step. Races between threads are left to TSan and the spin model, and
   crashes within a call to the recovery tests.
-- Its clients are a model of `src/client`, apart from the reader's check. Batches, watches, mirrors,
-  values over one chunk and the fetch server are not run.
+- Its clients use TCP. Rings, the agent, mirrors, values over one chunk and the node's own gate and
+  fetch server are not run.
 - A clock never steps back while its node is paused. That would stop the clock, which the promises
   rule out. A segment is never replaced by an older copy, and etcd never loses data.
 - That k verified reads free an object is checked only once the faults have stopped. A count that is
@@ -134,3 +134,73 @@ Open: a hint is not sent again. If one is lost and that reader never releases, t
 keep a `reads` object until it is read or removed.
 
 [late-and-lost.md](late-and-lost.md) has what was later done about the hint, the ttl and the full table.
+
+## The real client
+
+Until 22dab4e the clients were a model, 583 lines for keys and more for queues. It kept the retry rules as
+their author remembered them, so it could find no fault in `src/client` or `src/rpc`, and each change to
+the protocol was made twice. Bug 8 had no seed for that reason.
+
+### Where to cut
+
+Only the last of these was built.
+
+- **Inject a clock, a network and a scheduler.** The client reads the clock several times a call, from
+  places that have no object to ask, so each would gain a pointer and a virtual call.
+- **Replace `Channel`, `Dial` and `Executor` at link time.** That costs the product nothing, but leaves
+  out the handshake, partial sends and the executor, where wake-ups are lost.
+- **Replace the system calls.** The linker's `--wrap` sends 17 functions to `tests/sim/system_calls.cc`.
+  The product's only seam is `rpc/thread.h`: a class that starts a thread, and one struct for all that a
+  thread keeps, which the simulator swaps as it switches fibers. The real executor runs on such a thread,
+  with its tasks as fibers within a fiber.
+
+Replay needed three orders taken off addresses: of renewals, of a batch's releases, and of a queue's
+claims. The queue's renewer had a thread and a condition variable, and is now a task.
+
+The simulator did not shrink: the kernel, the wiretap and the users are about 1,450 lines. None of them
+restates a rule of the client's, though. A seed's CPU time went from 35 to 80 ms, with a quarter more calls,
+on a busy shared machine. The profile is flat; switching fibers is the most, at about a tenth.
+
+### Keeping the checks as strict
+
+The client tells less than the model knew. `Unavailable` does not say whether any attempt can have taken
+effect, and `remove_prefix` does not say which removes it made. A wiretap on the client's sockets recovers
+both. One check is looser: a key must be missing at some instant of a whole `remove_prefix` that succeeds,
+where the model narrowed that to its partition's part. Counted reads now date from the release's arrival,
+which is stricter.
+
+New checks: every call ends; no thread spins; a closed client leaves no descriptor; a lease that a client
+has heard of is released, and is not counted unless it was read; no write is sent after its call has
+ended; a retry's floors cover its earlier attempts. New faults: short sends and receives, interrupts,
+timeouts of two round trips, and clients that pause or whose clocks jump.
+
+### What it found
+
+| What went wrong | Found by | Fix |
+|---|---|---|
+| A fetch's bytes came while its call was asking for the map. Its socket was polled without pause until the map came, for up to 2 s | 4 of the first 200 seeds | A fetch that has been woken is not polled (3e451b6) |
+| A late grant was read on an idle connection whose socket was full. Its release stayed there, and the lease ran to its TTL | 1 of the first 1,500 | The release is sent again (3e451b6) |
+| `Reactor::flush` kept an iterator while a handler could add a connection | Read; no seed, and no test | An index (3e451b6) |
+| A floor is estimated, and may be ahead. If the head restarted within its term, a later attempt could get a version below `first_floor`. Once that left the log, a third attempt would be applied again | Read; then the rule was checked on the wire, and 9 of 569 seeds broke it. No seed showed the second application | `first_floor` is the lowest floor in doubt (263ae47) |
+
+### Wrong guesses
+
+- The real client follows a new epoch at once. `a-miss-trusts-an-old-map` then survived 1,500 seeds, and
+  `no-fencing-by-membership` took 453. Half of the clients are now refused most maps, and they fall at
+  seeds 762 and 35.
+- A burst of calls with no fault was to show lost wake-ups as timeouts. The one that we planted, at the end
+  of a turn, survived: a flush wakes the same flows. We know of no planted bug that only the burst catches.
+- `Full` seemed to clear all doubt about a queue's key. It clears only that write's, and the queue makes a
+  new write for each attempt. That was the checker's fault.
+
+### A longer run
+
+At 8492c4b, 6,000 seeds from 10001 passed. Two others failed, both on the nodes' side:
+
+- `--large-puts --seed 20977`, of 1,500: a stale read. With three copies on three nodes, a put was in flight
+  to the tail when that died. It was never acknowledged, but was read on the short chain. Both of those
+  machines were then lost, and the tail's old copy served the value before it.
+- `--queues --seed 11669`, of 2,000: one node crashed and another was lost, and three partitions were
+  counted lost as they fell back on old copies.
+
+With AddressSanitizer and UBSan, 80 seeds of keys and 40 of queues passed.
