@@ -8,8 +8,6 @@ namespace {
 
 // Sequence numbers follow time, so that one number from a node bounds all its partitions. In a
 // cluster a tick is 16 microseconds, which fills a term's 44 bits after nine years of uptime.
-constexpr int kClusterTickShift = 14;
-constexpr int kLoneTickShift = 6;
 constexpr size_t kSweepPage = 128;
 // Their pages are never given back, so tombstones may take about a tenth of the node's memory.
 constexpr uint64_t kMemoryForATombstone = 1024;
@@ -48,7 +46,7 @@ Replica::Replica(store::Store& store, const Clock& clock, Member self,
       partitions_(kPartitions),
       tick_clock_(clock),
       started_(tick_clock_.now()),
-      tick_origin_(lone_origin.value_or(Duration(0)).count() >> kLoneTickShift) {
+      tick_origin_(lone_origin.value_or(Duration(0)).count() >> wire::kLoneTickShift) {
   advance_ticks();
   if (!alone_) return;
   auto map = std::make_shared<PartitionMap>(lone_map(self_));
@@ -59,7 +57,7 @@ Replica::Replica(store::Store& store, const Clock& clock, Member self,
 
 void Replica::advance_ticks() {
   const Duration uptime = tick_clock_.now() - started_;
-  ticks_ = 1 + (uptime.count() >> (alone_ ? kLoneTickShift : kClusterTickShift));
+  ticks_ = 1 + (uptime.count() >> (alone_ ? wire::kLoneTickShift : wire::kClusterTickShift));
   ticked_at_ = clock_.now().count();
 }
 
@@ -67,10 +65,10 @@ void Replica::advance_ticks() {
 Duration Replica::time_since(uint64_t earlier_ticks) const {
   const uint64_t now =
       ticks() + ticks_in(std::max(clock_.now() - Time(ticked_at_.load()), Duration(0)));
-  return Duration((now - std::min(now, earlier_ticks)) << kClusterTickShift);
+  return Duration((now - std::min(now, earlier_ticks)) << wire::kClusterTickShift);
 }
 
-uint64_t Replica::ticks_in(Duration time) { return time.count() >> kClusterTickShift; }
+uint64_t Replica::ticks_in(Duration time) { return time.count() >> wire::kClusterTickShift; }
 
 Version Replica::next_version(const Locked& at) {
   Version& last = store_.state().partitions[at.id].last_version;

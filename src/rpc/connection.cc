@@ -15,14 +15,21 @@ constexpr uint64_t kWindow = 512 * kKiB;
 constexpr uint64_t kRingWindow = 32 * kKiB;
 // With a batch on top, this is within what a node lets one connection have waiting.
 constexpr size_t kMostRequests = 2048;
-// TCP tries ever more rarely after a cut, so a new connection is through sooner.
-constexpr Duration kResetAfter = 1s;
+// TCP tries ever more rarely after a cut, so a new connection is through sooner. A node that is
+// only slow keeps its connection for longer, or its late grants could not be released.
+constexpr Duration kResetCutAfter = 1s;
+constexpr Duration kResetSlowAfter = 8s;
 constexpr Duration kSurelyOpenFor = 10ms;
 constexpr Duration kTrimAfter = 1s;
 
 struct Scratch {
   std::vector<std::byte> bytes = std::vector<std::byte>(256 * kKiB);
 };
+
+bool worth_resetting(wire::Channel& channel, Duration silence) {
+  return silence >= kResetSlowAfter || (silence >= kResetCutAfter && channel.rings() == nullptr &&
+                                        !wire::all_acknowledged(channel.fd()));
+}
 
 }  // namespace
 
@@ -48,7 +55,7 @@ void Connection::detach(Flow& flow, Time now) {
   if (begun || (lasting && flow.queued_to > out_.sent())) {
     close({Errc::kUnavailable, "another call gave up on the connection"}, false);
   } else if (flow.unanswered > 0 && lane.state == Lane::State::kOpen &&
-             (lasting || (!flow.parked && now - lane.silent_since >= kResetAfter))) {
+             (lasting || (!flow.parked && worth_resetting(channel_, now - lane.silent_since)))) {
     reset(lane);
   }
 }
@@ -123,7 +130,8 @@ bool Connection::receive(Time now) {
   std::array<std::byte, kKiB> spare;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   Scratch* const own = has_rings() ? nullptr : per_thread<Scratch>();
   // A handler may release a lease, and so have this thread look at another connection.
-  std::vector<std::byte> scratch = own != nullptr ? std::move(own->bytes) : std::vector<std::byte>();
+  std::vector<std::byte> scratch =
+      own != nullptr ? std::move(own->bytes) : std::vector<std::byte>();
   const std::optional<Bytes> bytes = channel_.peek(scratch.empty() ? spare : MutableBytes(scratch));
   looked_at_ = now;
   bool sound = bytes.has_value();
@@ -151,7 +159,8 @@ bool Connection::dispatch(const wire::Frame& frame, Time now) {
   if (Flow* const flow = request.flow) {
     --flow->unanswered;
     flow->moved_at = now;
-    if (flow->releases != 0) lane.endpoint->releases.confirm(lane.id, std::exchange(flow->releases, 0));
+    if (flow->releases != 0)
+      lane.endpoint->releases.confirm(lane.id, std::exchange(flow->releases, 0));
     flow->on_reply(request.number, frame, now);
     if (flow->finished()) flow->wake();
   } else if (request.effect == Effect::kLease && frame.header.status == wire::Status::kOk) {
@@ -167,8 +176,9 @@ pollfd Connection::interest() {
   // A fetch that has been woken may be a while in coming, if its call is asking for the map.
   if (closed_ || (role_ == wire::Role::kFetch && turn_ != nullptr && turn_->ready))
     return {.fd = -1};
-  const bool sending = !has_rings() && (!out_.empty() || (role_ == wire::Role::kFetch &&
-                                                          turn_ != nullptr && turn_->sending()));
+  const bool sending =
+      !has_rings() &&
+      (!out_.empty() || (role_ == wire::Role::kFetch && turn_ != nullptr && turn_->sending()));
   return {channel_.fd(), static_cast<int16_t>(sending ? POLLIN | POLLOUT : POLLIN)};
 }
 
@@ -204,7 +214,8 @@ void Connection::rest() {
 
 // A write into a connection that has died cannot be told from one that the node applied.
 bool Connection::still_usable(Time now) {
-  if (std::chrono::abs(now - std::max(moved_at_, looked_at_)) >= kSurelyOpenFor) on_polled(POLLIN, now);
+  if (std::chrono::abs(now - std::max(moved_at_, looked_at_)) >= kSurelyOpenFor)
+    on_polled(POLLIN, now);
   return !closed_;
 }
 
@@ -249,9 +260,11 @@ void Connection::close_lane(Lane& lane, const Error& why, bool nodes_fault) {
   lane.unanswered = 0;
   absl::erase_if(requests_, [&](const auto& entry) { return entry.second.lane == &lane; });
   for (Flow* flow : flows_) {
-    if (flow->lane != &lane || flow->failure || (was == Lane::State::kOpen && flow->finished())) continue;
-    flow->failure = fail(why.code, "{}{}: {}", was == Lane::State::kOpen ? "" : "cannot connect to ",
-                         lane.endpoint->address(), why.message);
+    if (flow->lane != &lane || flow->failure || (was == Lane::State::kOpen && flow->finished()))
+      continue;
+    flow->failure =
+        fail(why.code, "{}{}: {}", was == Lane::State::kOpen ? "" : "cannot connect to ",
+             lane.endpoint->address(), why.message);
     flow->unanswered = 0;
     flow->wake();
     if (nodes_fault) lane.endpoint->note_failure(boot_time());

@@ -1,9 +1,11 @@
 #include "wire/socket.h"
 
 #include <absl/strings/numbers.h>
+#include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -185,6 +187,11 @@ void hang_up(int socket) {
   shutdown(socket, SHUT_RDWR);
   const sockaddr nowhere{.sa_family = AF_UNSPEC};
   (void)connect(socket, &nowhere, sizeof nowhere);  // This resets a TCP connection.
+}
+
+bool all_acknowledged(int socket) {
+  int bytes = 0;
+  return ioctl(socket, SIOCOUTQ, &bytes) == 0 && bytes == 0;
 }
 
 void tune_tcp(const Fd& socket) {

@@ -67,6 +67,8 @@ void probe_when_idle(const Fd& socket, bool eagerly);
 
 // Ends the connection and drops what is unsent, even if a forked child has it too.
 void hang_up(int socket);
+// Whether the peer's kernel is known to have all that was sent.
+bool all_acknowledged(int socket);
 
 // Gives how many bytes had arrived, which may be 0. Descriptors travel only over Unix sockets.
 Result<size_t> receive_some(const Fd& socket, MutableBytes buffer, std::vector<Fd>& fds);

@@ -18,7 +18,10 @@ TEST_F(SlowCopy, IsPassedOverAndItsLateGrantsAreReleased) {
   };
   for (int i = 0; i < 200; ++i) lease_all();
   const uint64_t granted = stat(1, "grants");
-  const auto connections = connections_to(nodes_[1]->address());
+  auto connections = connections_to(nodes_[1]->address());
+  for (const std::string& peers : connections_to(nodes_[1]->address(), &*nodes_[0]))
+    connections.erase(peers);
+  ASSERT_FALSE(connections.empty());
   {
     const Swamped swamped(*nodes_[1]);
     lease_all();
