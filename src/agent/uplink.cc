@@ -8,9 +8,6 @@ namespace {
 // With this much unsent, requests are refused at once. Frames that have no reply may double it.
 constexpr uint64_t kWindow = 16 * kMiB;
 constexpr Duration kUnusedFor = 60s;
-// Trial: how long output waits for the reply to what went before, and a release for company.
-const Duration kHold = 1ms * atoi(getenv("LH_HOLD") ?: "0");
-const Duration kHoldRelease = 1ms * atoi(getenv("LH_HOLD_RELEASE") ?: "0");
 
 }  // namespace
 
@@ -66,7 +63,6 @@ void Uplink::ask(Asker asker, std::string_view request) {
   do {
     ++last_id_;
   } while (last_id_ == 0 || askers_.contains(last_id_));
-  unsent_ = out_.empty() ? 1 : unsent_ + 1;
   const uint16_t client = asker.stream->named_as;
   askers_[last_id_] = std::move(asker);
   const size_t start = out_.text().size();
@@ -74,17 +70,14 @@ void Uplink::ask(Asker asker, std::string_view request) {
   std::memcpy(out_.text().data() + start + offsetof(wire::Header, id), &last_id_, sizeof last_id_);
   std::memcpy(out_.text().data() + start + offsetof(wire::Header, client), &client, sizeof client);
   in_use_ = true;
-  flush_when_clear();
+  flush_soon();
 }
-
-void Uplink::flush_when_clear() { flush_within(askers_.size() > unsent_ ? kHold : 0s); }
 
 // If they are dropped, expiry takes over.
 void Uplink::send(std::string_view frames) {
-  if (out_.empty()) unsent_ = 0;
   if (out_.size() < 2 * kWindow) out_.text().append(frames);
   in_use_ = true;
-  kHoldRelease > 0s ? flush_within(kHoldRelease) : flush_when_clear();
+  flush_soon();
 }
 
 void Uplink::give_up(Stream& stream) {
@@ -114,7 +107,6 @@ size_t Uplink::on_bytes(Bytes bytes) {
     drop("the node sent a malformed reply");
     break;
   }
-  if (!out_.empty() && unsent_ > 0) flush_when_clear();
   return bytes.size();
 }
 

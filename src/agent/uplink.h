@@ -57,7 +57,6 @@ class Uplink final : public wire::Connection {
   bool congested() const override { return false; }
   bool urgent() const override { return true; }
   bool dispatch(const wire::Frame& frame);
-  void flush_when_clear();
   void name(Stream& stream);
   void drop(std::string why);
 
@@ -72,7 +71,6 @@ class Uplink final : public wire::Connection {
   bool in_use_ = false;   // Something may be unsent, unheard or unanswered.
   bool replied_ = false;  // Since the last watch().
   bool doubted_ = false;
-  size_t unsent_ = 0;  // Requests.
   bool given_up_ = false;  // By a client, since the last reply.
   wire::Hearing hearing_{2s};
   wire::FrameReader frames_{wire::kMaxReply};

@@ -3,19 +3,8 @@
 #include "client/lookup.h"
 #include "client/read.h"
 
-#include <future>
-
 namespace leasehold {
-
-// Trial: a fetch that starts on a task as soon as its grant arrives. For blocking callers only.
-struct client::EarlyRead {
-  RangeRead read;
-  std::promise<void> done;
-};
-
 namespace {
-
-const bool kEarlyFetch = getenv("LH_EARLY") != nullptr;
 
 using client::Call;
 using client::Found;
@@ -29,12 +18,11 @@ Duration bounded(Duration wait) { return std::clamp<Duration>(wait, 0s, wire::kM
 // list the ones to look up again. Missing keys are waited for, and errors go into `results`.
 template <typename T, typename Use>
 void for_each_present(Call& call, Keys keys, Want want, Duration wait,
-                      std::vector<Result<T>>& results, Use use,
-                      const std::function<void(Found&)>* on_grant = nullptr) {
+                      std::vector<Result<T>>& results, Use use) {
   const Time until = call.started() + bounded(wait);
   for (size_t first = 0; first < keys.size(); first += client::kWindow) {
     FoundList todo(std::min(client::kWindow, keys.size() - first));
-    for (size_t i = 0; i < todo.size(); ++i) todo[i] = {.index = first + i, .on_grant = on_grant};
+    for (size_t i = 0; i < todo.size(); ++i) todo[i].index = first + i;
     Result<> going = client::check_wait(wait);
     while (!todo.empty() && going.ok()) {
       client::look_up(call, keys, todo, want);
@@ -94,29 +82,11 @@ std::vector<Maybe<T>> get_all(client::Core& core, Keys keys, const BufferSource&
                               Take take) {
   std::vector<Maybe<T>> results(keys.size());
   Call call(core, bounded(wait));
-  const std::function<void(Found&)> fetch_early = [&](Found& item) {
-    if (!item.holding->inline_value.empty() || item.holding->segment) return;
-    item.early = std::make_shared<client::EarlyRead>();
-    place(buffers, {item}, {&item.early->read, 1});
-    core.helpers.start([&core, early = item.early] {
-      Call own(core);
-      client::read_all(own, {&early->read, 1});
-      early->done.set_value();
-    });
-  };
   for_each_present(call, keys, want, wait, results, [&](FoundList& present) {
     absl::InlinedVector<client::RangeRead, 1> reads(present.size());
     for (const Found& item : present) item.holding->owner = owner;
     place(buffers, present, reads);
-    for (size_t i = 0; i < reads.size(); ++i) {
-      if (present[i].early) reads[i].result = Error{Errc::kUnavailable, {}};
-    }
     client::read_all(call, reads);
-    for (size_t i = 0; i < reads.size(); ++i) {
-      if (!present[i].early) continue;
-      present[i].early->done.get_future().wait();
-      reads[i] = present[i].early->read;
-    }
     FoundList again;
     absl::InlinedVector<client::Holding*, 1> left;
     for (size_t i = 0; i < reads.size(); ++i) {
@@ -134,7 +104,7 @@ std::vector<Maybe<T>> get_all(client::Core& core, Keys keys, const BufferSource&
     }
     client::release_all(core, left);
     present = std::move(again);
-  }, kEarlyFetch && keys.size() > 1 ? &fetch_early : nullptr);
+  });
   return results;
 }
 

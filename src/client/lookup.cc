@@ -138,7 +138,6 @@ class Lookups final : public Conversation {
       on_failure(i, {Errc::kUnavailable, "the node sent a malformed grant"}, true);
     } else {
       item.done = item.present = true;
-      if (item.holding && item.on_grant != nullptr) (*item.on_grant)(item);
       if (item.holding && worth_mirroring(*item.holding)) item.holding->key = keys_[item.index];
       if (item.holding && item.holding->grant.counted && reply.endpoint.id() != 0)
         call_.core().copies.note_counted(item.hash, reply.endpoint.id(), reply.now);
@@ -228,8 +227,7 @@ std::shared_ptr<Holding> hold(Call& call, const Reply& reply, Time asked_at) {
 void look_up(Call& call, Keys keys, std::span<Found> items, Want want) {
   bool any = false;
   for (Found& item : items) {
-    item = {.index = item.index, .hash = hash_key(keys[item.index]), .turn = item.turn,
-            .on_grant = item.on_grant};
+    item = {.index = item.index, .hash = hash_key(keys[item.index]), .turn = item.turn};
     item.counted_at = call.core().copies.counted_at(item.hash, call.started());
     if (const Result<> valid = check_key(keys[item.index]); !valid.ok()) item.error = valid.error();
     item.done = item.error.has_value();

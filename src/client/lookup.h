@@ -30,8 +30,6 @@ struct Found {
   uint8_t turn = 0;         // Each one starts with another copy.
   bool unanswered = false;  // In its last attempt.
   bool done = false;
-  const std::function<void(Found&)>* on_grant = nullptr;  // Trial.
-  std::shared_ptr<struct EarlyRead> early;
 };
 using FoundList = absl::InlinedVector<Found, 1>;
 
