@@ -63,28 +63,21 @@ void Uplink::ask(Asker asker, std::string_view request) {
   do {
     ++last_id_;
   } while (last_id_ == 0 || askers_.contains(last_id_));
-  schedule_flush();
-  if (request[offsetof(wire::Header, type)] == static_cast<char>(wire::Type::kLookup))
-    asker.timed_from = leaves_at_;
   const uint16_t client = asker.stream->named_as;
   askers_[last_id_] = std::move(asker);
   const size_t start = out_.text().size();
   out_.text().append(request);
   std::memcpy(out_.text().data() + start + offsetof(wire::Header, id), &last_id_, sizeof last_id_);
   std::memcpy(out_.text().data() + start + offsetof(wire::Header, client), &client, sizeof client);
-}
-
-void Uplink::schedule_flush() {
-  const Time now = owner_.clock_.now();
-  if (leaves_at_ <= now) leaves_at_ = now + linger_.wait(now);
   in_use_ = true;
-  flush_within(leaves_at_ - now);
+  flush_soon();
 }
 
 // If they are dropped, expiry takes over.
 void Uplink::send(std::string_view frames) {
   if (out_.size() < 2 * kWindow) out_.text().append(frames);
-  schedule_flush();
+  in_use_ = true;
+  flush_soon();
 }
 
 void Uplink::give_up(Stream& stream) {
@@ -121,8 +114,6 @@ bool Uplink::dispatch(const wire::Frame& frame) {
   const auto entry = askers_.extract(frame.header.id);
   if (!entry) return false;
   const Asker& asker = entry.mapped();
-  if (const Time now = owner_.clock_.now(); now > asker.timed_from)
-    linger_.note_round_trip(now - asker.timed_from, now);
   LocalClient* const client = asker.stream->client;
   if (client == nullptr) return true;
   if (asker.id != 0) {

@@ -8,7 +8,6 @@
 
 #include <map>
 
-#include "agent/linger.h"
 #include "wire/agent_messages.h"
 #include "wire/dialer.h"
 #include "wire/frame_reader.h"
@@ -33,7 +32,6 @@ struct Asker {
   std::shared_ptr<Stream> stream;
   uint32_t id = 0;
   uint32_t batch = 0;
-  Time timed_from = kNever;
 };
 
 class Uplink final : public wire::Connection {
@@ -59,7 +57,6 @@ class Uplink final : public wire::Connection {
   bool congested() const override { return false; }
   bool urgent() const override { return true; }
   bool dispatch(const wire::Frame& frame);
-  void schedule_flush();
   void name(Stream& stream);
   void drop(std::string why);
 
@@ -75,8 +72,6 @@ class Uplink final : public wire::Connection {
   bool replied_ = false;  // Since the last watch().
   bool doubted_ = false;
   bool given_up_ = false;  // By a client, since the last reply.
-  Linger linger_;
-  Time leaves_at_{0};  // The output.
   wire::Hearing hearing_{2s};
   wire::FrameReader frames_{wire::kMaxReply};
 };
