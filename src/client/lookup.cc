@@ -93,8 +93,8 @@ class Lookups final : public Conversation {
 
   Merit merit_of(const Routes& routes, size_t member, const Found& item) const {
     const Endpoint& node = *routes.endpoints[member];
-    if (node.suspect(asked_at_)) return kSuspect;
     if (item.turn == 0 && item.counted_at == node.id()) return kCounting;
+    if (node.suspect(asked_at_)) return kSuspect;
     if (node.slow(asked_at_)) return kSlow;
     return routes.on_this_host[member] && item.turn == 0 ? kNear : kSound;
   }

@@ -103,6 +103,13 @@ Result<std::string> ask_frame(Call& call, Endpoint& endpoint, std::string_view f
                                                  : Result<std::string>(reply.error());
     }
     void on_failure(size_t /*item*/, const Error& error, bool /*sent*/) override { answer = error; }
+    // Giving up a mere question must not cost the connection, where grants may yet come.
+    rpc::Effect effect() const override {
+      using enum wire::Type;
+      const auto type = static_cast<wire::Type>(frame[offsetof(wire::Header, type)]);
+      return type == kMap || type == kPing || type == kStats ? rpc::Effect::kNone
+                                                             : rpc::Effect::kLasting;
+    }
 
     std::string_view frame;
     Result<std::string> answer;

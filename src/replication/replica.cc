@@ -6,8 +6,6 @@
 namespace leasehold::replication {
 namespace {
 
-// Sequence numbers follow time, so that one number from a node bounds all its partitions. In a
-// cluster a tick is 16 microseconds, which fills a term's 44 bits after nine years of uptime.
 constexpr size_t kSweepPage = 128;
 // Their pages are never given back, so tombstones may take about a tenth of the node's memory.
 constexpr uint64_t kMemoryForATombstone = 1024;

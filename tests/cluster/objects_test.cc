@@ -51,10 +51,10 @@ TEST_F(AcrossNodes, ASmallBatchComesWithItsGrantsAndALargeOneIsFetched) {
   const std::string value = test_value(1, 48 * kKiB);
   put("key", value);
   const Client remote = connect({.transport = Transport::kTcp});
-  for (const size_t count : {8, 64}) {
+  for (const size_t count : {4, 64}) {
     for (const auto& got : remote.get_many(std::vector<std::string_view>(count, "key")))
       EXPECT_TRUE(must(got) == value);
-    EXPECT_EQ(total("fetched_bytes") / value.size(), count == 8 ? 0 : count);
+    EXPECT_EQ(total("fetched_bytes") / value.size(), count == 4 ? 0 : count);
   }
 }
 
