@@ -28,7 +28,8 @@ bool LocalClient::dispatch(const wire::Frame& frame) {
         streams_.contains(open.stream))
       return false;
     auto& stream = streams_[open.stream];
-    stream = std::make_shared<Stream>(Stream{this, &uplinks_.to(open.address, open.node), open.stream});
+    stream =
+        std::make_shared<Stream>(Stream{this, &uplinks_.to(open.address, open.node), open.stream});
     stream->uplink->open(stream);
     return true;
   }
@@ -91,7 +92,10 @@ void LocalClient::on_lost(Stream& stream, std::string why) {
 }
 
 void LocalClient::on_closed() {
-  for (const auto& [number, stream] : std::exchange(streams_, {})) stream->uplink->give_up(*stream);
+  for (const auto& [number, stream] : std::exchange(streams_, {})) {
+    // Giving one up may drop its uplink, and so end another.
+    if (stream->uplink != nullptr) stream->uplink->give_up(*stream);
+  }
 }
 
 }  // namespace leasehold::agent

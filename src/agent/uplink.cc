@@ -64,6 +64,7 @@ void Uplink::ask(Asker asker, std::string_view request) {
     ++last_id_;
   } while (last_id_ == 0 || askers_.contains(last_id_));
   const uint16_t client = asker.stream->named_as;
+  asker.leasing = request[offsetof(wire::Header, type)] == static_cast<char>(wire::Type::kLookup);
   askers_[last_id_] = std::move(asker);
   const size_t start = out_.text().size();
   out_.text().append(request);
@@ -115,7 +116,10 @@ bool Uplink::dispatch(const wire::Frame& frame) {
   if (!entry) return false;
   const Asker& asker = entry.mapped();
   LocalClient* const client = asker.stream->client;
-  if (client == nullptr) return true;
+  if (client == nullptr) {
+    if (asker.leasing && frame.header.status == wire::Status::kOk) release(frame.body);
+    return true;
+  }
   if (asker.id != 0) {
     client->answer(asker, frame.header, frame.body);
     return true;
@@ -124,6 +128,14 @@ bool Uplink::dispatch(const wire::Frame& frame) {
   if (!wire::decode(frame.body, outcome)) return false;
   client->on_opened(*asker.stream, incarnation_, outcome.ticks);
   return true;
+}
+
+void Uplink::release(std::string_view grant) {
+  wire::Release unread;
+  wire::Decoder{grant}(unread.token);
+  std::string frame;
+  wire::append_request(frame, 0, unread);
+  send(frame);
 }
 
 // An uplink whose replies keep coming costs no system call.

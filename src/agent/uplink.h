@@ -32,6 +32,7 @@ struct Asker {
   std::shared_ptr<Stream> stream;
   uint32_t id = 0;
   uint32_t batch = 0;
+  bool leasing = false;  // The reply begins with a token.
 };
 
 class Uplink final : public wire::Connection {
@@ -57,6 +58,7 @@ class Uplink final : public wire::Connection {
   bool congested() const override { return false; }
   bool urgent() const override { return true; }
   bool dispatch(const wire::Frame& frame);
+  void release(std::string_view grant);  // That came after its client had gone.
   void name(Stream& stream);
   void drop(std::string why);
 

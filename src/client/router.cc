@@ -35,8 +35,11 @@ bool Routes::lists(const Endpoint& endpoint, uint64_t incarnation) const {
 
 Router::Router(const std::vector<std::string>& seeds, wire::Credentials credentials,
                Transport transport, const std::string& agent)
-    : credentials_(std::move(credentials)), transport_(transport),
-      agent_(agent.empty() || transport == Transport::kShm ? nullptr : std::make_unique<rpc::AgentLink>(agent, credentials_)) {
+    : credentials_(std::move(credentials)),
+      transport_(transport),
+      agent_(agent.empty() || transport == Transport::kShm
+                 ? nullptr
+                 : std::make_unique<rpc::AgentLink>(agent, credentials_)) {
   const Lock lock(mutex_);
   for (const std::string& seed : seeds) seeds_.push_back(&endpoint(seed, 0));
 }
@@ -103,10 +106,8 @@ Result<> Router::check_only_lone_node(Call& call, const Endpoint& found) {
 Result<> Router::fetch(Call& call, Endpoint& from, bool seed) {
   const std::shared_ptr<const Routes> old = current();
   const PartitionMap* held = old && !seed ? &old->map : nullptr;
-  std::string request;
-  wire::Encoder{request}(
-      wire::Header{.type = wire::Type::kMap, .id = 1, .epoch = held != nullptr ? held->epoch : 0});
-  const Result<std::string> body = ask_frame(call, from, request);
+  const Result<std::string> body =
+      ask(call, from, wire::MapRequest{held != nullptr ? held->epoch : 0});
   LH_TRY(body);
   const auto malformed = [&] {
     return fail(Errc::kUnavailable, "{} sent a malformed map", from.address());
@@ -136,7 +137,8 @@ void Router::install(PartitionMap map, Endpoint& from) {
                                                          : &endpoint(member.address, member.id));
     routes->endpoints.back()->adopt_connection(from);
     routes->on_this_host.push_back(transport_ != Transport::kTcp && member.host == host);
-    routes->endpoints.back()->use_agent(routes->on_this_host.back() ? nullptr : agent_.get(), routes->endpoints.size() - 1);
+    routes->endpoints.back()->use_agent(routes->on_this_host.back() ? nullptr : agent_.get(),
+                                        routes->endpoints.size() - 1);
   }
   for (auto& [name, endpoint] : endpoints_) {
     if (std::count(routes->endpoints.begin(), routes->endpoints.end(), &endpoint) == 0)

@@ -90,8 +90,7 @@ bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) 
     case Type::kPing:
       return handle<wire::Ping>(context, frame);
     case Type::kMap:
-      if (frame.body.empty()) send_map(frame.header);
-      return frame.body.empty();
+      return handle<wire::MapRequest>(context, frame);
     case Type::kLookup:
       return leases_.serve_lookups(context, frame, rest);
     case Type::kRelease:
@@ -132,13 +131,12 @@ void Session::on(Context& /*context*/, uint32_t id, const wire::Ping& /*request*
   reply(id, Status::kOk);
 }
 
-void Session::send_map(const wire::Header& request) {
+void Session::on(Context& /*context*/, uint32_t id, const wire::MapRequest& request) {
   const std::shared_ptr<const wire::PublishedMap> map = engine_.replica.published_map();
-  if (!map) return reply(request.id, Status::kBusy, 0, "the node has not joined its cluster yet");
-  const std::string body = map->since(request.epoch);
-  wire::Encoder{ports_.out}(wire::Header{.size = static_cast<uint32_t>(body.size()),
-                                         .id = request.id,
-                                         .epoch = engine_.replica.epoch()});
+  if (!map) return reply(id, Status::kBusy, 0, "the node has not joined its cluster yet");
+  const std::string body = map->since(request.since);
+  wire::Encoder{ports_.out}(wire::Header{
+      .size = static_cast<uint32_t>(body.size()), .id = id, .epoch = engine_.replica.epoch()});
   ports_.out.append(body);
 }
 

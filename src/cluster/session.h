@@ -44,7 +44,7 @@ class Session {
   bool handle_write(Context& context, const wire::Frame& frame);
 
   void on(Context& context, uint32_t id, const wire::Ping& request);
-  void send_map(const wire::Header& request);
+  void on(Context& context, uint32_t id, const wire::MapRequest& request);
   void on(Context& context, uint32_t id, const wire::NameClient& request);
   void on(Context& context, uint32_t id, const wire::Contains& request);
   void on(Context& context, uint32_t id, const wire::Concede& request);

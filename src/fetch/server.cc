@@ -34,7 +34,7 @@ class Server::Connection final : public wire::Connection {
         close_after_flush();
         return bytes.size();
       }
-      if (frame->header.epoch == wire::Fetch::kCaughtUp) channel_.note_all_received();
+      if (fetch.caught_up) channel_.note_all_received();
       answer(frame->header.id, fetch, late);
     }
     return bytes.size() - rest.size();

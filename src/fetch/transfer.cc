@@ -132,9 +132,8 @@ void Transfer::request_more(wire::OutQueue& out) {
         fetch.extents.push_back({piece.offset, piece.length});
       }
     }
-    wire::append_frame(out.text(),
-                       {.type = late ? wire::Type::kLateFetch : wire::Type::kFetch,
-                        .epoch = first == first_requested_ ? wire::Fetch::kCaughtUp : 0},
+    fetch.caught_up = first == first_requested_;
+    wire::append_frame(out.text(), {.type = late ? wire::Type::kLateFetch : wire::Type::kFetch},
                        fetch);
   }
 }

@@ -24,10 +24,13 @@ TEST(Transfer, SaysThatItHasCaughtUpOnlyInTheFirstOfItsRequests) {
 
   std::vector<std::byte> scratch(kPageSize);
   wire::FrameReader frames(wire::kMaxRequest);
-  std::vector<uint32_t> words;
-  for (Bytes rest = node.peek(scratch).value(); const auto frame = frames.next(rest);)
-    words.push_back(frame->header.epoch);
-  EXPECT_EQ(words, (std::vector<uint32_t>{wire::Fetch::kCaughtUp, 0}));
+  std::vector<bool> words;
+  for (Bytes rest = node.peek(scratch).value(); const auto frame = frames.next(rest);) {
+    wire::Fetch fetch;
+    ASSERT_TRUE(wire::decode(frame->body, fetch));
+    words.push_back(fetch.caught_up);
+  }
+  EXPECT_EQ(words, (std::vector<bool>{true, false}));
 }
 
 }  // namespace

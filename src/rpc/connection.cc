@@ -159,7 +159,8 @@ bool Connection::dispatch(const wire::Frame& frame, Time now) {
   if (Flow* const flow = request.flow) {
     --flow->unanswered;
     flow->moved_at = now;
-    if (flow->releases != 0)
+    // The agent may say Busy in the node's stead.
+    if (flow->releases != 0 && frame.header.status != wire::Status::kBusy)
       lane.endpoint->releases.confirm(lane.id, std::exchange(flow->releases, 0));
     flow->on_reply(request.number, frame, now);
     if (flow->finished()) flow->wake();

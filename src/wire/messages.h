@@ -98,7 +98,7 @@ struct Header {
   Status status = Status::kOk;
   uint16_t client = 0;  // Whom an agent asks for. See NameClient.
   uint32_t id = 0;
-  uint32_t epoch = 0;  // In a reply, that of the node's map. See also MapRequest and Fetch.
+  uint32_t epoch = 0;  // In a reply, that of the node's map.
 };
 static_assert(sizeof(Header) == 16);
 
@@ -156,8 +156,14 @@ struct Bare : Empty {
   static constexpr Type kType = type;
 };
 using Ping = Bare<Type::kPing>;
-using MapRequest = Bare<Type::kMap>;      // The reply is a MapReply.
 using StatsRequest = Bare<Type::kStats>;  // The reply's message is JSON.
+
+// The reply is a MapReply.
+struct MapRequest {
+  static constexpr Type kType = Type::kMap;
+  uint32_t since = 0;  // The epoch of the client's map, or 0.
+  LH_FIELDS(m.since)
+};
 
 struct Admin {
   static constexpr Type kType = Type::kAdmin;
@@ -333,9 +339,9 @@ struct Cancel {
 // fetched afterwards, once the bytes have arrived.
 struct Fetch {
   static constexpr Type kType = Type::kFetch;
-  static constexpr uint32_t kCaughtUp = 1;  // As the header's epoch: every earlier reply has come.
   std::vector<Extent> extents;
-  LH_FIELDS(m.extents)
+  bool caught_up = false;  // Every earlier reply has come in full.
+  LH_FIELDS(m.extents, m.caught_up)
 };
 
 template <typename Body>

@@ -123,6 +123,20 @@ TEST_F(HostAgent, IsNotMissedWhenItDiesStallsOrComesBack) {
   EXPECT_TRUE(eventually([&] { return must(client_->list("r")).objects.empty(); }));
 }
 
+TEST_F(HostAgent, ReleasesGrantsThatComeAfterTheirClientHasGone) {
+  start(6, {"--memory", "64MiB", "--lease-ttl", "1h"});
+  start_agent();
+  const Batch kept("kept", 5000);
+  std::optional<Client> client = remote();
+  kept.put(*client, {{.keep = true}});
+  {
+    const Swamped swamped(*nodes_[1]);
+    for (Maybe<Lease>& lease : client->lease_many(kept.keys)) EXPECT_TRUE(must(std::move(lease)));
+    client.reset();
+  }
+  EXPECT_TRUE(eventually([&] { return stat(1, "grants") > 0 && total("leased_bytes") == 0; }));
+}
+
 TEST_F(HostAgent, PassesOnTheLossAndReturnOfANode) {
   durable_ = true;
   start(6, {"--memory", "64MiB"});

@@ -109,7 +109,7 @@ void Stream::pass_on() {
       front_->welcome(request_.as<wire::Hello>());
     } else if (role_ == wire::Role::kFetch) {
       front_->fetch(request_.as<wire::Fetch>());
-    } else if (header.type == Type::kMap && header.epoch != 0 &&
+    } else if (header.type == Type::kMap && request_.as<wire::MapRequest>().since != 0 &&
                world_.percent(host_.stale_percent)) {
       front_->say_busy(header.id);
     } else {
