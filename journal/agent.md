@@ -61,4 +61,35 @@ and sends no commit.
 With the agent it is no faster. Without, it gains a quarter, but a real version needs a commit message to each copy before the copy may serve the value, which is the hop that the
 trial saved. It would also double what a writer's link carries. The chain stays.
 
-**Not built: fetching as each grant arrives.** Nine values in ten now come with their grants, so only the largest wait for the batch's slowest node.
+## On 60 machines
+
+These are VMs of 2 cores whose packets pass through a tunnel in user space. The tunnel takes about 70% of the CPU, for bytes and for packets, and their hosts are oversubscribed: the rate times
+the machine's CPU for an object stayed near 1.45 cores in every run. So CPU for each object is the figure to watch. Each machine had 4 writers and 6 readers, or twice that. Rates are for each node.
+
+| Trial, each alone | 10 clients | 20 clients | Machine CPU for an object, µs |
+|---|---|---|---|
+| The agent, as kept | 937, 930, 931 | 998, 931 | 1,490 to 1,610 |
+| No agent | 867 | | 1,630 |
+| No leases, so no releases | 997 | | 1,430 |
+| The agent naps 2 ms | 922 | | 1,560 |
+| Each fetch starts on a task as its grant arrives (`834d0de`) | 982 | | 1,480 |
+| The agent holds output up to 50 or 100 ms while a reply is due (`834d0de`) | 1,001 | 1,028 | 1,430 and 1,490 |
+| The same, and it always holds releases that long (`834d0de`) | 1,026 | 1,113 | 1,380 and 1,350 |
+| It waits as long as its packets queue, less 10 ms (`f5b4005`) | 974 | 1,047 | 1,490 and 1,460 |
+| memcached, written twice | 1,306, 1,297 | 1,556 | 1,000 and 880 |
+| Groups of 64 | 1,475 | 1,555 | 940 |
+| memcached, groups of 64 | 1,817 | 2,001 | 750 and 700 |
+
+The trials were run once each, and the kept design itself ranged over 7%. Early fetches gained no more than that: nine values in ten come with their grants, and the closed loop waits for its writers.
+Holding releases gained 10%, but it breaks P2 on an idle link. The version that keeps P2 gained 5%, and only where a put already took 190 ms. None stayed.
+
+**Where the rest goes.** One node's packets for each object, from a capture of 2 s:
+
+| | Leasehold | memcached | Leasehold, groups |
+|---|--:|--:|--:|
+| Packets with requests, replies or values | 6.2 | 4.2 | 2.9 |
+| Bare TCP acknowledgements | 2.7 | 2.4 | 1.2 |
+
+Releases start 0.8 packets for each object, and most draw an acknowledgement of their own, since they have no reply. A node sends to each other node only 40 times a second here, so there is little for an agent
+to merge without waiting 25 ms. I had expected 50 clients behind an agent to change that. They do not: the machine's rate is the same, and so is the rate to each node.
+Groups bound what any batching could give, at about 1,550. That ties with memcached on independent keys, so on these machines no agent can get ahead of it.

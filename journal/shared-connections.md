@@ -69,3 +69,11 @@ yielding only beside programs that kept a whole time slice.
 My first rule stopped polling whenever one offer was taken for 15 µs. On an idle machine that raised a TCP get's p99 from 60 µs to 100 and 270, since an interrupt
 looks the same. It now takes eight such offers that successful polls have not made up for. On 15 nodes and 8 cores that is within 6% of never polling
 (31.6, 34.2 and 39.6 thousand, against 33.3, 36.3 and 41.9), and an idle get's p99 is as it was.
+
+## Late grants
+
+A lookup that is given up may still be granted, and the grant can be released only if its connection is still there. Three things closed it too soon, and each left memory leased until the TTL:
+
+- A connection was reset after a second of silence, so that a cut would heal sooner. That now takes bytes which the node's kernel has not acknowledged, or 8 s.
+- Giving up a request for the map reset it, as if that were a write. This failed the test of slow copies in half of its runs. I blamed the machine's load at first, and was wrong.
+- The agent dropped grants for a client that had gone. It now releases them.
