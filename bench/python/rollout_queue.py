@@ -45,9 +45,9 @@ def through_leasehold(queue: leasehold.Queue, groups: Groups) -> float:
         found = batch.values
         assert all(batch.done())
     took = time.perf_counter() - start
-    for each, step in zip(found, batch.steps, strict=True):
-        assert step is not None
-        check(each, groups[step])
+    for each, number in zip(found, batch.steps, strict=True):
+        assert number is not None
+        check(each, groups[number])
     return took
 
 

@@ -75,7 +75,9 @@ class TransportRound final : public client::Conversation {
     client::Round round(call, *this);
     for (client::Endpoint* endpoint : routes.endpoints) {
       if (routes.map.members[nodes_.size()].up) round.add(*endpoint, nodes_.size(), kStatsPatience);
-      nodes_.push_back({.address = endpoint->address(), .agent = endpoint->reaches_agent(), .reason = "the node is down"});
+      nodes_.push_back({.address = endpoint->address(),
+                        .agent = endpoint->reaches_agent(),
+                        .reason = "the node is down"});
     }
     round.run();
     if (call.interrupted(boot_time())) return Error{Errc::kInterrupted, "interrupted"};

@@ -55,7 +55,8 @@ void ask_others(Call& call, Flow& flow, Time now) {
   if (Duration(call.random()) % every < call.nap(now, flow.moved_at, kNever))
     router.refresh(call, flow.endpoint);
   const std::shared_ptr<const Routes> routes = router.current();
-  if (routes && routes->map.cluster != 0 && flow.role == wire::Role::kControl && !is_over(flow) && !routes->lists(*flow.endpoint, flow.lane->incarnation)) {
+  if (routes && routes->map.cluster != 0 && flow.role == wire::Role::kControl && !is_over(flow) &&
+      !routes->lists(*flow.endpoint, flow.lane->incarnation)) {
     note_failure(flow, "it has left the cluster", now);
   }
 }

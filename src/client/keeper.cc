@@ -98,7 +98,8 @@ Keeper::~Keeper() {
   }
   executor_.stop();
   std::vector<Endpoint*> nodes = core_.router.endpoints();
-  std::erase_if(nodes, [](Endpoint* node) { return node->releases.empty() || node->suspect(boot_time()); });
+  std::erase_if(
+      nodes, [](Endpoint* node) { return node->releases.empty() || node->suspect(boot_time()); });
   confirm(nodes, kShortestChore);
 }
 
@@ -136,7 +137,8 @@ void Keeper::run() {
     quiet_looks = later != kNever ? 0 : std::min(quiet_looks + 1, 2);
     const Duration usual = quiet_looks < 2 ? kLookEvery : kIdleLookEvery;
     mutex_.lock();
-    const Time until = std::min(next_renewal_, boot_time() + std::clamp(later, kSoonestLook, usual));
+    const Time until =
+        std::min(next_renewal_, boot_time() + std::clamp(later, kSoonestLook, usual));
     mutex_.unlock();
     rpc::Task::current()->park(until);
     mutex_.lock();

@@ -31,7 +31,8 @@ struct Routes {
 
 class Router {
  public:
-  Router(const std::vector<std::string>& seeds, wire::Credentials credentials, Transport transport, const std::string& agent);
+  Router(const std::vector<std::string>& seeds, wire::Credentials credentials, Transport transport,
+         const std::string& agent);
 
   // Null before the first map has been fetched.
   std::shared_ptr<const Routes> current() const;

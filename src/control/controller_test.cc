@@ -235,9 +235,10 @@ TEST_F(ControllerTest, WithoutEtcdTheRestGoOnWhenOneOfSixDiesOrFallsSilent) {
       SimCluster& sim = form(6);
       const size_t victim = follower(nth);
       const auto rest_serve = [&] {
-        return std::ranges::all_of(std::views::iota(size_t{0}, nodes_), [&](size_t node) {
-          return node == victim || sim.serving(node);
-        });
+        for (size_t node = 0; node < nodes_; ++node) {
+          if (node != victim && !sim.serving(node)) return false;
+        }
+        return true;
       };
       sim.set_etcd_down(true);
       sim.run_for(2s);

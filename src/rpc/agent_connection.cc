@@ -66,7 +66,8 @@ void AgentConnection::reset(Lane& lane) {
 bool AgentConnection::on_notice(const wire::Frame& frame, Time now) {
   if (wire::StreamOpened notice; frame.header.type == wire::Type::kStreamOpened) {
     if (!wire::decode(frame.body, notice)) return false;
-    if (Lane* lane = lane_numbered(notice.stream)) opened(*lane, notice.incarnation, notice.ticks, now);
+    if (Lane* lane = lane_numbered(notice.stream))
+      opened(*lane, notice.incarnation, notice.ticks, now);
   }
   if (wire::StreamClosed notice; frame.header.type == wire::Type::kStreamClosed) {
     if (!wire::decode(frame.body, notice)) return false;

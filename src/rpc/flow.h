@@ -60,9 +60,9 @@ class Flow {
   Lane* lane = nullptr;  // While it is attached to a connection.
   Signal* signal = nullptr;
   std::optional<Error> failure;
-  bool ready = true;        // advance() may have something to do.
-  uint64_t queued_to = 0;   // The place of its last byte in the connection's output.
-  uint64_t releases = 0;    // A reply confirms them up to this mark. See Releases.
+  bool ready = true;       // advance() may have something to do.
+  uint64_t queued_to = 0;  // The place of its last byte in the connection's output.
+  uint64_t releases = 0;   // A reply confirms them up to this mark. See Releases.
   uint32_t unanswered = 0;
   Time began_at{0};
   Time moved_at{0};

@@ -19,8 +19,8 @@ Lane::Lane(Connection& connection, Endpoint& endpoint)
 
 // Into a node's ring, the value goes in one pass with its checksum. It goes past this core's cache,
 // which the node would otherwise have to fetch it from. A last byte is always queued, so that the
-// flush which follows publishes the rest, or waits for room. Once the ring is full, all of the bytes
-// are queued, so that the caller stops offering more.
+// flush which follows publishes the rest, or waits for room. Once the ring is full, all of the
+// bytes are queued, so that the caller stops offering more.
 void Lane::add_value(Bytes bytes) {
   if (segment && bytes.size() >= kDirectBytes) {
     wire::Rings& rings = *connection.channel().rings();

@@ -29,7 +29,8 @@ void Pool::give_back(std::unique_ptr<Connection> connection) {
 Duration Pool::tidy(Time now) {
   const Lock lock(mutex_);
   Duration later = kNever;
-  for (const std::unique_ptr<Connection>& connection : idle_) later = std::min(later, connection->tidy(now));
+  for (const std::unique_ptr<Connection>& connection : idle_)
+    later = std::min(later, connection->tidy(now));
   std::erase_if(idle_, [](const auto& connection) { return connection->closed(); });
   return later;
 }

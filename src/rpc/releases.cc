@@ -7,9 +7,7 @@ constexpr size_t kMostRemembered = 1 << 20;  // Of each kind. Expiry ends the le
 
 }  // namespace
 
-void Releases::recount() {
-  size_.store(unsent_.size() + sent_.size(), std::memory_order_relaxed);
-}
+void Releases::recount() { size_.store(unsent_.size() + sent_.size(), std::memory_order_relaxed); }
 
 void Releases::add(std::span<const wire::Release> releases, Time now) {
   const Lock lock(mutex_);
@@ -30,7 +28,8 @@ uint64_t Releases::send_on(uint64_t lane, bool before_request, List& due) {
   }
   for (const Entry& entry : unsent_) {
     due.push_back(entry.release);
-    if (sent_.size() < kMostRemembered) sent_.push_back({entry.release, entry.added_at, lane, mark});
+    if (sent_.size() < kMostRemembered)
+      sent_.push_back({entry.release, entry.added_at, lane, mark});
   }
   unsent_.clear();
   recount();

@@ -10,9 +10,8 @@ constexpr Duration kDialTime = 3s;
 
 void Dialer::dial(std::string address, Role role, Identity wanted,
                   std::function<void(Result<Dialed>)> done, Duration pause) {
-  std::erase_if(dials_, [](const auto& dial) {
-    return dial.wait_for(0s) == std::future_status::ready;
-  });
+  std::erase_if(dials_,
+                [](const auto& dial) { return dial.wait_for(0s) == std::future_status::ready; });
   dials_.push_back(std::async(std::launch::async, [=, this, address = std::move(address),
                                                    done = std::move(done)]() mutable {
     const Time began = boot_time();

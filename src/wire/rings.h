@@ -22,8 +22,8 @@ class Rings {
  public:
   static constexpr uint64_t kUsualReplyBytes = 64 * 1024;
 
-  // The file is sealed, so that neither side can shrink it under the other. The reply ring's size is
-  // a power of two.
+  // The file is sealed, so that neither side can shrink it under the other. The reply ring's size
+  // is a power of two.
   static Result<Fd> create(uint64_t reply_bytes = kUsualReplyBytes);
   static Result<Rings> map(const Fd& file, Side side);
 

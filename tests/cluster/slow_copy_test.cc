@@ -50,6 +50,7 @@ TEST_F(SlowCopy, FailsOnlyItsOwnKeysOfABatch) {
   EXPECT_EQ(must(read[3]), std::nullopt);
 
   std::vector<PutItem> items;
+  items.reserve(keys.size());
   for (const std::string_view key : keys) items.push_back({key, as_bytes("new")});
   const auto stored = connect({.transport = Transport::kTcp, .timeout = 1500ms}).put_many(items);
   for (size_t i = 0; i < items.size(); ++i)

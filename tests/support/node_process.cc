@@ -69,7 +69,8 @@ void NodeProcess::launch() {
   for (const Arguments& fallback : {Arguments{"--listen", address_},
                                     {"--memory", "4MiB"},
                                     {"--lease-ttl", "10m"},
-                                    {"--socket-dir", "none"}, {"--threads", "2"},
+                                    {"--socket-dir", "none"},
+                                    {"--threads", "2"},
                                     {"--fetch-threads", "2"}}) {
     if (std::count(flags_.begin(), flags_.end(), fallback[0]) > 0) continue;
     command.insert(command.end(), fallback.begin(), fallback.end());
