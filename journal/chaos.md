@@ -490,6 +490,89 @@ That is 4,271,667 operations and 61 faults. The run at a9fc99e remains a failure
 - **Not covered.** All that the last section leaves out; three copies; mixed builds, where an earlier editor would still wait up to
   128 s; and the cost of the shorter wait, since no fault here keeps a node failing writes while it reaches its peers.
 
+## Before 0.2.0
+
+A model that wrote none of the product compared the promises with the test, which had met none of this release's new parts.
+
+| Promise | Added | How we know that it is reached |
+|---|---|---|
+| The agent changes no answer, and its failure fails no call | Agents on half of the hosts, the role `thin`, and three faults | A run stops unless the kernel says that the agent has sent 100 KB. Calls took 0.8 to 1.1 s under `agent-pause` |
+| A cancelled or failed call uses up no read | Half of the clients await half of their calls, and cancel up to 15% of those reads. Only a client's death now excuses a read that nobody got | It found bug 9 |
+| A client sees its own reads | The rule `own-reads`, and a role that asks again at once | It found bugs 10 and 11 |
+| Groups | Tags on a third of the hot keys and of the rollouts | Bug 9 showed on tagged keys too |
+| A rolling restart that waits for `ready` loses nothing | `roll-on-ready`, `roll-no-segment` | Not shown: they were not run on a build with the fault |
+| Repair may be put off | `lose-while-away`, and `--rejoin-wait`. No fault lasts the default 75 s, so without it a killed node was never replaced | Partial listings and `Unavailable` reads appear while both copies are away |
+| Listings are exact under faults | The role `lister` | The same |
+| A set of weights appears whole | The role `policy`, which records a set as one key's value | After `wipe-two`, fetches said that a shard was lost |
+| Failover takes 2 s at most | A failover excuses calls that begin within 2 s, where it was 5 | |
+
+| | Bug | How it showed | Fix |
+|---|---|---|---|
+| 9 | A `reads=k` object whose last lease was cancelled or released unread became evictable on both copies, with no fault. A copy took "all k are granted" as final, and then added the hints that this one had passed. | Two keys in the first million operations. Reduced to `release_unread`: 117 of 9,600 lost. | b65a034; then 0 of 55,188 |
+| 10 | After its own last read, a client's `if_absent` put, `remove`, `remove_prefix` and `scan` still found the object. The put then stored nothing. | Half of 500 tries, and 492 for `scan`; never on one node. | d44d2c2; then 0 of 500 |
+| 11 | A client can get a `reads=1` object twice while its partition's copies move, with every node up. | Once, 0.7 s after a rolling restart. Twelve threads that do nothing else see it once or twice in each rebalancing, and never in handovers of heads. | Open at aea6a16. The guess is that the copy which counted the read is retired before the others hear of it |
+
+The machine was shared, with a load average of 16 to 150 on 32 cores. Most runs had the roles `relay,shared,queue`, and from seed 1509 `policy` too.
+Between them they injected all 39 kinds of fault. Each row is one run.
+
+| Commit | Seed, and shape | Operations | Faults | Violations |
+|---|---|---|---|---|
+| 3fadd22 | 1501: 5 nodes of 48 MiB | 1.1 million | 0 | 3: bug 9. 37: the test could not find its agent, and stopped |
+| 86eba38 | The same | 1.0 million | 7 | 14: partial listings. 2: a release that died with the agent |
+| 4954b87 | 1502: 5 of 40 | 1.8 million | 17 | 2: bug 9. 13: partial listings |
+| 203c704 | 1503: 5 of 40 | 1.5 million | 15 | 508: bug 10 |
+| 203c704 | 1504: 6 of 96, 3 copies, batches | 1.6 million | 11 | 553: bug 10. 1: bug 11 |
+| fea04af | 1505: 5 of 64, `relay,policy,streams` | 0.2 million | 10 | 0 |
+| e6cd483 | 1506: 4 of 32, `relay,counters`, slow repair | 0.4 million | 2 | 0 |
+| e6cd483 | 1507: 4 of 20 | Not counted | 8 | 65: bug 10. The driver stopped at a refused drain |
+| e6cd483 | 1508: 1 of 24 | 0.3 million | 9 | 0 |
+| 3425d98 | 1509: 4 of 28 | 0.7 million | 8 | 40: bug 10. 1: a drain had no room |
+| 3425d98 | 1510: 4 of 1,024, `churn` | 1.8 million | 6 | 159: bug 10 |
+| 2ef9455 | 1509: 4 of 56 | 1.1 million | 12 | 177: bug 10. 6: a shard lost in a counted loss |
+| d44d2c2 | 1509: 4 of 28, with the load mended | 1.0 million | 12 | 0 |
+| d44d2c2 | 1511 and 1512: CI's runs | 0.5 million | 12 | 0 |
+| 08cdb8e | 1513: 5 of 40 | 1.2 million | 16 | 0 |
+| 08cdb8e | 1514: 6 of 48, 3 copies | 1.5 million | 13 | 0 |
+| 24c991c | 1515: 5 of 40 | 1.7 million | 18 | 0 |
+| c67367f | 1516: 5 of 40 | 1.4 million | 18 | 0 |
+| c67367f | 1517: 6 of 48, 3 copies | 1.4 million | 15 | 0 |
+| aea6a16 | 1518: 5 of 40 | 1.0 million | 10 | 0 |
+
+**Four reports were the new test's own fault,** and it was changed for each.
+
+- A listing while every copy of a partition is down says that it is partial, and the role ignored that. A key that such a page leaves
+  out now counts as `Unavailable`, which needs its excuse. `scan` only warns of it.
+- A release was in the agent as it was killed, and its client read the value again. The promise allows a fault to lose a release, so
+  `own-reads` does not hold during the agent's faults.
+- The relay did not read again after a cancelled get. Unread rollouts then took 42 of the 45 MiB that the record shows as kept, and a drain had no room.
+  It now reads again, and the driver repeats a drain that is refused.
+- A set that has lost a shard was recorded as a failed call. It is now a miss, which needs a counted loss.
+
+**A wrong guess.** Bug 11 was first put down to a client that passed over the counting copy because it had failed of late. c67367f mends
+that, and the bug stayed. Printing the map's state beside each case showed the moves.
+
+**Times.** After a kill or a wipe of one node, the probes' puts waited 0.74 to 0.89 s and their reads under 41 ms. On nodes that were refusing puts, they waited
+up to 2.0 s. After a pause or an isolation, puts waited 1.6 to 1.9 s and reads up to 0.45 s; after a cut from peers alone, puts waited up to 4.3 s. Twice, on nearly full nodes,
+the cluster took 24 and 27 s to be whole. That fits the 30 s for which a node with no room is passed over, but was not traced.
+
+**As a user,** on real clusters, with inputs that the product's tests do not have:
+
+| Tried | Result |
+|---|---|
+| 18 kinds of TransferQueue column, beside the built-in backend | 15 the same. The built-in one raises on the other 3 |
+| 75 awkward values through `tensors`, `weights` and a queue | Equal, or refused at the put. An aligned structured dtype comes back equal, without its `align` flag |
+| Six ways to load between forward and backward; meta, freed and expanded targets; resizing afterwards | Each raises, or works, as it should |
+| A sampler across three rebuilt clusters | It got the new weights |
+| Rolls on `/readyz`: by SIGTERM and SIGKILL, 70% full, two nodes, and to new addresses | Nothing lost |
+| 321,850 objects read and never released, through nine restarts | All evictable 2.1 s later |
+| Four passes at 60% of memory apart, after abandoned objects, on 1,300 MiB and on a cluster | No miss, and none abandoned was left |
+| Six hopeless waiters beside small puts | 0 of 10,323 refused |
+| Cancelled gets and takes, Ctrl-C and `fork` through the agent, and keys of braces beside a dict | Nothing lost or wrong |
+| Another user on the agent's socket name; reopening a mapped segment to write | It was sent nothing; refused |
+| Short secrets | `serve` refuses them. `agent` did not, at aea6a16 |
+
+Not checked: P2's 5 ms, a queue's order and its 20 ms, weights from several ranks under faults, a relayed handshake, and more than 6 nodes.
+
 ## Decisions
 
 **Eviction lines need times.** On a full node nearly every plain object is in the eviction log in the
@@ -533,7 +616,7 @@ excuse one later miss. On a fixed key they would pile up and blunt the check.
 - One copy's eviction excuses a miss, though a healthy cluster should need both.
 - A counted loss excuses every older value, not only those of the lost partitions.
 - A `remove_prefix` excuses the later loss of a value whose put overlapped it.
-- Errors are excused from a fault's start until the cluster is whole, on every partition.
+- A listing or a set of weights may fail whenever any partition may.
 - Clock steps beyond the skew bound, and drift, are not injected.
 
 `GivenUpWrite` now runs both with and without the child, as that review asked.
