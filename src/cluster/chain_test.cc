@@ -6,6 +6,13 @@
 namespace leasehold::cluster {
 namespace {
 
+leasehold::Partition above_a_layer(Term term, std::vector<Copy> chain) {
+  return {.term = term,
+          .chain = std::move(chain),
+          .dormant = {{in_sync(2), in_sync(3)}},
+          .fallback = {.margin = 1}};
+}
+
 TEST_F(OneNode, AChainWithAMemberDownTakesNoWrite) {
   adopt({1, {in_sync(0), in_sync(1)}}, 1);
   EXPECT_EQ(write({})->status, Status::kBusy);
@@ -164,6 +171,67 @@ TEST_F(OneNode, AValueThatTheOldCopyMayLackIsServedOnlyOnceAnotherHasIt) {
   EXPECT_EQ(sent_.term, 3);
   next_copy_answers(Status::kOk);
   EXPECT_EQ(contains(), Status::kOk);
+}
+
+// The sender would take the answer to mean that the whole of the old chain has the write.
+TEST_F(OneNode, AWriteThatEndsOnAShorterChainIsNotConfirmedToACopyWithTheOldMap) {
+  Term term = 0;
+  for (const Kind kind : {Kind::kPut, Kind::kRemove, Kind::kRecordMiss}) {
+    adopt({++term, {in_sync(2), in_sync(0), in_sync(1)}});
+    const auto answer =
+        write({.kind = kind, .origin = Origin::kChain, .version = first_version(term) + 1});
+    adopt(with_old_copy(++term, {in_sync(2), in_sync(0)}));
+    EXPECT_EQ(answer->status, Status::kUnsure);
+  }
+}
+
+// The sender would take the put back, though the copy that has left may hold it.
+TEST_F(OneNode, ARefusalByANewCopyIsNotPassedToACopyWithTheOldMap) {
+  adopt({1, {in_sync(2), in_sync(0), in_sync(1)}});
+  const auto answer = write({.origin = Origin::kChain, .version = first_version(1) + 1});
+  adopt(with_old_copy(2, {in_sync(2), in_sync(0), joining(3, 2)}));
+  next_copy_answers(Status::kFull);
+  EXPECT_EQ(answer->status, Status::kUnsure);
+}
+
+TEST_F(OneNode, AWriteThatIsSentAgainInTheNewTermIsAnsweredInIt) {
+  adopt({1, {in_sync(2), in_sync(0), in_sync(1)}});
+  write({.origin = Origin::kChain, .version = first_version(1) + 1});
+  adopt(with_old_copy(2, {in_sync(2), in_sync(0), joining(3, 2)}));
+  const auto answer =
+      write({.origin = Origin::kChain, .version = first_version(1) + 1, .resent = true});
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(answer->status, Status::kOk);
+}
+
+TEST_F(OneNode, AValueThatTheLayerBelowLacksIsServedOnlyOnceAnotherHasIt) {
+  adopt(above_a_layer(2, {in_sync(0, 2), joining(1, 2)}));
+  const auto answer = write({.retention = {.keep = true}});
+  next_copy_answers(Status::kNoCopy);
+  EXPECT_EQ(answer->status, Status::kUnsure);
+  EXPECT_NE(contains(), Status::kOk);
+}
+
+TEST_F(OneNode, AShortChainServesOnlyThoseRestoredValuesThatEveryHolderHas) {
+  adopt(above_a_layer(2, {in_sync(0, 2)}));
+  write({.origin = Origin::kRestore, .version = first_version(1) + 1});
+  EXPECT_EQ(contains(), Status::kOk);
+  const std::string in_flight = next_key();
+  key_ = Key(in_flight);
+  write({.origin = Origin::kRestore, .version = first_version(1) + 2, .resent = true});
+  EXPECT_EQ(contains(), Status::kBusy);
+}
+
+TEST_F(OneNode, ARemoveThatWasDoneAloneAboveALayerGoesDownTheChainWhenItIsRetried) {
+  adopt(above_a_layer(2, {in_sync(0, 2)}));
+  write({.origin = Origin::kRestore, .version = first_version(1) + 1});
+  EXPECT_EQ(write({.kind = Kind::kRemove, .id = 2})->status, Status::kUnsure);
+  adopt(above_a_layer(3, {in_sync(0, 2), joining(1, 3)}));
+  next_copy_answers(Status::kOk);  // To the fill, which need not have come so soon.
+  const auto answer = write({.kind = Kind::kRemove, .id = 2, .first_floor = first_version(2)});
+  EXPECT_EQ(answer->status, std::nullopt);
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(answer->status, Status::kOk);
 }
 
 TEST_F(OneNode, ARemoveThatWasDoneAloneGoesDownTheChainWhenItIsRetried) {

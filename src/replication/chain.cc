@@ -37,7 +37,13 @@ void finish(const Locked& at, Pending& pending, Status status) {
   if (pending.repair) return finish_fill(at, pending, status);
   if (pending.op.kind == Kind::kRecordMiss && took_effect(status))
     status = record_miss(at, pending);
-  answer(at, pending.waiter, pending.op, finish_write(at, pending, status));
+  status = finish_write(at, pending, status);
+  // A node that is a map behind would take this for the word of its own chain, which may be longer.
+  if (pending.origin != Origin::kClient && pending.asked_in != at.role().term) {
+    LH_PROBE("chain.outlasted_its_term");
+    status = Status::kUnsure;
+  }
+  answer(at, pending.waiter, pending.op, status);
 }
 
 // A value that keeps coming late is allowed more time for its bytes, and in the end any time, so
@@ -57,6 +63,7 @@ void start(const Locked& at, Upload upload) {
   Pending pending{.op = std::move(upload.op),
                   .hash = upload.hash,
                   .waiter = std::move(upload.waiter),
+                  .asked_in = at.role().term,
                   .origin = origin,
                   .began = at.role().term,
                   .repair = upload.repair};
@@ -92,6 +99,7 @@ void start_or_queue(const Locked& at, Upload upload) {
       upload.op.version == earlier->op.version) {
     LH_PROBE("chain.resent_while_pending");
     earlier->waiter = std::move(upload.waiter);
+    earlier->asked_in = upload.op.term;
   } else {
     earlier->behind.push_back(std::move(upload));
   }

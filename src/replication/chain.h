@@ -4,7 +4,8 @@
 // Invariant: each copy has every write that a later copy has, at least staged. A copy answers no
 // read of a key that it has staged or removed but not yet had acknowledged, unless the read came
 // first. So whichever copies survive, the first has all that any reader has seen, and sending its
-// pending writes on in the new term settles them.
+// pending writes on in the new term settles them. An answer between nodes speaks only for the chain
+// of the term in which it was asked for.
 //
 // What an operation does on a node is in the files beside this one. They never call back into it,
 // and leave any operation that they need in Locked::follow_up().

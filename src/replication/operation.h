@@ -67,8 +67,9 @@ struct Pending {
   Operation op;  // As the next node gets it.
   uint64_t hash = 0;
   Waiter waiter;
-  Origin origin{};  // As it came here.
-  Term began = 0;   // On this node.
+  Term asked_in = 0;  // By the waiter.
+  Origin origin{};    // As it came here.
+  Term began = 0;     // On this node.
   bool repair = false;
   bool confirmed = false;  // Repair brought it, from a copy that knew it to be on enough nodes.
   bool miss_was_recorded = false;  // For a remove: a miss would have lasted even before it.

@@ -86,9 +86,9 @@ struct Locked {
     return hidden ? store::Object{} : entry;
   }
   // Whether a value must reach the whole chain before it is served. Were this node lost, the old
-  // copies would otherwise take the key back in time.
+  // copies or a layer would otherwise take the key back in time.
   bool in_doubt(store::Object value) const {
-    return partition.role.guarded() && value.slot().unconfirmed != 0;
+    return partition.role.may_fall_back && value.slot().unconfirmed != 0;
   }
 };
 

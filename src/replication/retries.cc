@@ -18,7 +18,7 @@ Verdict repeat(const Locked& at, Pending& pending) {
     at.pin(pending, held);
     return std::nullopt;
   }
-  if (!at.role().guarded()) return Status::kOk;
+  if (!at.role().may_fall_back) return Status::kOk;
   const Object entry = at.find(pending.key());
   if (!entry && at.role().incomplete()) return Status::kTooOld;
   if (!at.shard.readable(entry)) return pass_on_absence(at, pending);

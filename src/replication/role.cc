@@ -93,6 +93,8 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers
       .term = partition.term,
       .old_copies = old_copies_of(map, partition),
       .enough_copies = all_up && chain.size() >= map.copies,
+      .may_fall_back =
+          fallback.margin > 0 && !(fallback.old_copies.empty() && partition.dormant.empty()),
       .records_misses = fallback.margin > 0 && !fallback.unrecorded && (!all_up || holders_outside),
       .merging = fallback.merging,
       .void_before = fallback.void_before,

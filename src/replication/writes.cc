@@ -109,7 +109,7 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
       const Past past = past_of(at, op, entry);
       if (past == Past::kLapsed) {
         LH_PROBE("chain.put_came_and_went");
-        return at.role().guarded() && !present ? pass_on_absence(at, pending) : Status::kOk;
+        return at.role().may_fall_back && !present ? pass_on_absence(at, pending) : Status::kOk;
       }
       op.exposed = past == Past::kUnknown;
     }
