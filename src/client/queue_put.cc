@@ -185,7 +185,7 @@ class Run {
     }
     const uint64_t size = bytes();
     Call attempt = call_.one_attempt(wait, placement_.patience(size));
-    std::vector<Attempted> attempts = put_once(attempt, puts);
+    std::vector<Attempted> attempts = put_once(attempt, puts, !in_doubt());
 
     Result<> trouble;
     std::vector<Entry> left;

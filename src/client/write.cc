@@ -54,9 +54,10 @@ struct State {
 class Writes final : public Conversation {
  public:
   Writes(Call& call, WriteKind kind, std::span<const PutItem> items,
-         std::span<Maybe<Version>> results)
+         std::span<Maybe<Version>> results, bool keys_are_new = false)
       : call_(call),
         kind_(kind),
+        keys_are_new_(keys_are_new),
         items_(items),
         results_(results),
         states_(items.size()),
@@ -130,7 +131,7 @@ class Writes final : public Conversation {
     send_unreserved(unsent);
     const State& state = states_[i];
     if (state.first_floor != 0) return retry_without_room(i, unsent);
-    if (items_[i].options.if_absent) {
+    if (items_[i].options.if_absent && !keys_are_new_) {
       ahead_of_reserved(unsent, [&] { settle_if_present(i); });
       if (state.done) return;
     }
@@ -318,6 +319,7 @@ class Writes final : public Conversation {
 
   Call& call_;
   WriteKind kind_;
+  bool keys_are_new_;
   std::span<const PutItem> items_;
   std::span<Maybe<Version>> results_;
   absl::InlinedVector<State, 1> states_;
@@ -352,9 +354,9 @@ std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<cons
   return results;
 }
 
-std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items) {
+std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items, bool keys_are_new) {
   std::vector<Maybe<Version>> results(items.size());
-  Writes writes(call, WriteKind::kPut, items, results);
+  Writes writes(call, WriteKind::kPut, items, results, keys_are_new);
   writes.run();
   std::vector<Attempted> attempts;
   attempts.reserve(items.size());

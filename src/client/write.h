@@ -16,7 +16,8 @@ struct Attempted {
   Maybe<Version> result;
   bool in_doubt = false;  // It failed, and may have happened.
 };
-// Puts at most kWindow distinct keys, within the caller's call.
-std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items);
+// Puts at most kWindow distinct keys, within the caller's call. Keys that are new are not looked
+// for first, since during a repair each miss takes a tombstone on every copy.
+std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items, bool keys_are_new);
 
 }  // namespace leasehold::client

@@ -214,6 +214,24 @@ TEST_F(Restart, OfAnOldCopyAfterMoreMissesThanCanBeRecordedBringsBackOnlyKeptVal
   EXPECT_GT(cluster_stat("lost_partitions"), 0);
 }
 
+TEST_F(Restart, OfAnOldCopyLosesNothingHoweverManyItemsAQueueHasRefused) {
+  durable_ = true;
+  start(3, {"--max-objects", "1", "--memory", "6MiB"});  // A shard has room to record 128 misses.
+  const std::string filler = key_on({0, 2});
+  const std::string key = key_on({0, 1});
+  put(filler, std::string(3 * kMiB, 'x'), {{.keep = true}});
+  put(key, "value");
+  nodes_[1]->kill();
+  ASSERT_EQ(get(key_on({0, 1})), std::nullopt);  // It waits for the failover.
+  const Queue queue = must(client_->queue("rollouts"));
+  const std::string item(4 * kMiB, 'x');
+  for (int i = 0; i < 2000; ++i) ASSERT_EQ(error_code(queue.put({as_bytes(item)})), Errc::kFull);
+  lose_machine(0);
+  restart(1);
+  EXPECT_EQ(get(key), "value");
+  EXPECT_EQ(cluster_stat("lost_partitions"), 0);
+}
+
 TEST_F(Restart, PrefixesAreRemovedForAsLongAsANodeIsAway) {
   durable_ = true;
   start(3, {"--max-objects", "1"});  // There is room for the marks of one call.
