@@ -235,12 +235,16 @@ void Process::call(const std::string& address, std::string json,
   Process* other = fleet_.process_at(address);
   const Machine& machine = fleet_.machines[std::stoul(address)];
   if (!network.passes(life_->host, machine.host)) return;
-  if (other == nullptr) {
-    if (machine.refuses && network.passes(machine.host, life_->host))
+  const auto refuse = [&network, &machine, reply, from = life_->host] {
+    if (machine.refuses && network.passes(machine.host, from))
       reply(network.delay(), fail(Errc::kUnavailable, "refused"));
-    return;
-  }
-  network.world.after(network.delay(), other->life_,
+  };
+  if (other == nullptr) return refuse();
+  const Duration delay = network.delay();
+  network.world.after(delay, [refuse, life = other->life_] {
+    if (!life->alive) refuse();  // It died while the request was on its way.
+  });
+  network.world.after(delay, other->life_,
                       [&network, other, reply, from = life_->host, json = std::move(json)] {
                         other->controller_->handle(json, [&](const Result<std::string>& result) {
                           if (network.passes(other->life_->host, from))
