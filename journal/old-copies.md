@@ -201,6 +201,50 @@ comes back, and kept values stay. The simulator reached that merge once in 12,00
 applies marks, not only a merge. The head refuses restored values while the restorer is down, or a late frame could land
 between the listing and the mark.
 
+## A write that outlasts its term
+
+The simulator found a stale read, once in 7,500 seeds (`--large-puts --seed 20977` at 8492c4b). The chain was A, B, C, and
+C died with a put on its way there. B took the map without C, found itself the end, and answered A with `Ok`. A was 20 ms
+behind. Its map had no old copy, so nothing was in doubt, and it served the put. A and B were then lost, and C served the value before.
+
+So an answer had been earned on one chain and believed on another. Removes and recorded misses could go the same way. So could
+a refusal: a new joiner's `Full` had the old head take back a put that the departed copy might hold.
+
+| Design | Why not |
+|---|---|
+| Doubt an unconfirmed value whenever a member of the chain is down | Covers this seed. But a copy whose map shows nobody down would mark the value confirmed, and refusals are left out |
+| Put the term in each reply | The same effect as the last row, for a larger message |
+| **A copy says `Unsure` to a request from an earlier term** | Chosen, and the only one built. To the sender it is a lost reply, which it already handles |
+
+The sender asks again once it has the new map. Only a key with a write in flight across the change waits, and it was waiting already.
+
+Reading the code for the rest of the kind found a second gap, for which there is no seed. Doubt applied beside old copies, but not above
+a dormant layer, which stands in for a lost chain just as they do. Scripted tests showed three cases:
+
+- A kept put that the joiner had no room for was served by the head alone.
+- A chain of one served a restored put that only one of the layer's holders had.
+- A remove that a chain of one had done alone was acknowledged on its retry, without going to the new joiner.
+
+One flag, `may_fall_back`, now covers both. Values that every holder of the layer has are served as before.
+
+## Misses that nobody asked for
+
+`--queues` counted partitions as lost within the fault budget in 3 of 4,000 seeds, and at seed 604 of d44d2c2. The first guess was
+the planner. But each trace that we read had about 500 recorded misses in 2 s, from a load that reads no keys. The records had run out, and the
+planner had counted the loss [as it should](#when-the-records-run-out). The items are kept, so they survived. Other values would not have.
+
+A queue's put is `if_absent`. One that reserves room looked for its key first, lest the reservation evict it. During a repair that
+miss takes a tombstone on every copy, and a refused item gets a new key at each attempt. So a full cluster burnt its records at the rate of its refusals.
+
+| Design | Why not |
+|---|---|
+| Let the checker excuse it | The docs allow the loss, but no user had asked for those misses |
+| Do not look after a `Full`, since the head has just looked | Large items reserve before any `Full` |
+| **Do not look for a key that has just been made up** | Chosen. It also saves each such put a lookup on every copy. An item in doubt still looks |
+
+On three real nodes with small tables, 2,000 refused items and then a lost machine counted 1,366 partitions as lost, and now count none. That test
+went from 32 s to 4 s, on a busy machine.
+
 ## A listing is not a miss
 
 A listing may leave out a key that the whole chain has evicted, and a merge may bring that key back. This is still so.

@@ -195,12 +195,17 @@ timeouts of two round trips, and clients that pause or whose clocks jump.
 
 ### A longer run
 
-At 8492c4b, 6,000 seeds from 10001 passed. Two others failed, both on the nodes' side:
+At 8492c4b, 6,000 seeds from 10001 passed. Two others failed, and both faults are mended:
 
 - `--large-puts --seed 20977`, of 1,500: a stale read. With three copies on three nodes, a put was in flight
   to the tail when that died. It was never acknowledged, but was read on the short chain. Both of those
-  machines were then lost, and the tail's old copy served the value before it.
+  machines were then lost, and the tail's old copy served the value before it. See
+  [old-copies.md](old-copies.md#a-write-that-outlasts-its-term).
 - `--queues --seed 11669`, of 2,000: one node crashed and another was lost, and three partitions were
-  counted lost as they fell back on old copies.
+  counted lost as they fell back on old copies. See [old-copies.md](old-copies.md#misses-that-nobody-asked-for).
+
+Of 4,000 seeds of `--time-limits` from 200000 at c67367f, 4 had a put take up to 1.3 s after a kill. That was the
+simulator's fault. A ping that was on its way when its process died got no reset, as it would from a kernel, so the
+neighbour sat out its 0.5 s timeout. It is now refused.
 
 With AddressSanitizer and UBSan, 80 seeds of keys and 40 of queues passed.
