@@ -208,4 +208,9 @@ Of 4,000 seeds of `--time-limits` from 200000 at c67367f, 4 had a put take up to
 simulator's fault. A ping that was on its way when its process died got no reset, as it would from a kernel, so the
 neighbour sat out its 0.5 s timeout. It is now refused.
 
+Seed 202163 at c67367f was reported against P6, because the search gave up. The history was right: an interrupted remove
+had landed 2 s late. The key had eight removes with no answer, and the search probably spent them on mending poor orders of
+earlier calls. Treating those removes as alike did not help. Now a search that gives up is followed by passes that guess only
+where the last pass was stuck. They place calls by the same rules, so an order that they find is as good.
+
 With AddressSanitizer and UBSan, 80 seeds of keys and 40 of queues passed.

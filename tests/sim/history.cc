@@ -15,6 +15,8 @@ using Answer = Call::Answer;
 using Times = std::multimap<Version, Time>;
 
 constexpr size_t kMaxStates = 2'000'000;
+constexpr size_t kStatesInASparingPass = 50'000;
+constexpr size_t kGuessesBefore = 16;  // So many calls before one that a pass could not place.
 
 // When `version` had been noted `count` times.
 Time nth(const Times& times, Version version, size_t count) {
@@ -32,7 +34,12 @@ struct Step : Call {
 // its reads are placed, and a call with no answer is tried only when nothing else fits.
 class Search {
  public:
-  explicit Search(const std::vector<Step>& steps) : steps_(steps), done_(steps.size()) {
+  // It tries a call with no answer only while the first call left is one of `may_guess`.
+  Search(const std::vector<Step>& steps, std::vector<bool> may_guess, size_t max_states)
+      : steps_(steps),
+        may_guess_(std::move(may_guess)),
+        max_states_(max_states),
+        done_(steps.size()) {
     for (const Step& step : steps) {
       if (step.kind == Kind::kPut && step.version != 0) versions_.push_back(step.version);
       if (is_hit(step)) ++reads_[step.value];
@@ -41,8 +48,8 @@ class Search {
   }
 
   bool run() { return extend({}, 0, false); }
-  bool gave_up() const { return tried_.size() >= kMaxStates; }
-  const Step& furthest() const { return steps_[furthest_]; }
+  bool gave_up() const { return tried_.size() >= max_states_; }
+  size_t furthest() const { return furthest_; }
 
  private:
   struct Register {
@@ -100,7 +107,7 @@ class Search {
     for (size_t i = first; i < end; ++i) {
       if (needed(steps_[i]) && fits(i)) return true;
     }
-    for (size_t i = end; i-- > 0;) {
+    for (size_t i = may_guess_[first] ? end : 0; i-- > 0;) {
       if (!needed(steps_[i]) && fits(i)) return true;
     }
     return false;
@@ -117,6 +124,8 @@ class Search {
   }
 
   const std::vector<Step>& steps_;  // In the order in which they began.
+  std::vector<bool> may_guess_;
+  size_t max_states_;
   std::vector<Version> versions_;
   std::map<uint64_t, size_t> reads_;
   std::vector<bool> done_;
@@ -124,6 +133,18 @@ class Search {
   std::set<std::tuple<uint64_t, const Step*, bool>> tried_;
   size_t furthest_ = 0;
 };
+
+// A search may spend a call with no answer on mending a poor order, need it much later, and have
+// too far to go back. These passes guess only where the one before was stuck.
+bool has_an_order_with_few_guesses(const std::vector<Step>& steps) {
+  for (std::vector<bool> may_guess(steps.size());;) {
+    Search search(steps, may_guess, kStatesInASparingPass);
+    if (search.run()) return true;
+    const size_t stuck = search.furthest();
+    if (may_guess[stuck]) return false;
+    for (size_t i = stuck - std::min(stuck, kGuessesBefore); i <= stuck; ++i) may_guess[i] = true;
+  }
+}
 
 class KeyCheck {
  public:
@@ -149,10 +170,11 @@ class KeyCheck {
              (step.kind == Kind::kGet && step.answer == Answer::kNone);
     });
     if (!world_.violation().empty()) return;
-    Search search(steps_);
-    if (search.run()) return;
+    Search search(steps_, std::vector(steps_.size(), true), kMaxStates);
+    if (search.run() || (search.gave_up() && has_an_order_with_few_guesses(steps_))) return;
     world_.violate("P6: {} has no order of its calls{} that gets past: {}", name_,
-                   search.gave_up() ? ", among those tried," : "", search.furthest().text());
+                   search.gave_up() ? ", among those tried," : "",
+                   steps_[search.furthest()].text());
     for (const Step& step : steps_) world_.trace("  {}", step.text());
   }
 
