@@ -195,7 +195,8 @@ def test_a_named_client_that_never_releases_shows_in_the_statistics(node, client
     client.put("key", b"x")
     old = leasehold.Client(node.addresses, name="old-sampler", release=False)
     assert old.get("key") == b"x"
-    assert {"name": "old-sampler", "grants": 1, "releases": 0} in client.stats()[0]["clients"]
+    (row,) = [each for each in client.stats()[0]["clients"] if each["name"] == "old-sampler"]
+    assert (row["grants"], row["releases"], row["leased_bytes"]) == (1, 0, 1)
 
 
 def test_clients_and_errors_can_be_pickled(client):

@@ -24,4 +24,5 @@ def test_the_manuals_program_builds_and_runs(node, tmp_path):
     assert output(prefix / "bin/leasehold", "ls", "-a", node.address) == "rollout/1\n"
     library = next(prefix.rglob("libleasehold.so"))
     symbols = output("nm", "-DC", "--defined-only", "--format=just-symbols", library).splitlines()
-    assert {symbol.split("::")[1] for symbol in symbols} == {"Client", "Lease", "View"}
+    classes = {symbol.split("::")[1] for symbol in symbols}
+    assert classes == {"Batch", "Client", "Lease", "Queue", "View"}

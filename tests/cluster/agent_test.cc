@@ -62,7 +62,15 @@ class HostAgent : public ClusterTest {
     return std::ranges::distance(
         std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", agent_->pid())));
   }
-  size_t connections(size_t node) const { return connections_to(nodes_[node]->address()).size(); }
+  // Not counting those of other nodes, which come and go.
+  size_t connections(size_t node) const {
+    std::set<std::string> ends = connections_to(nodes_[node]->address());
+    for (const auto& peer : nodes_) {
+      for (const std::string& end : connections_to(nodes_[node]->address(), &*peer))
+        ends.erase(end);
+    }
+    return ends.size();
+  }
 
   std::optional<cli::Child> agent_;
 };
@@ -71,21 +79,17 @@ TEST_F(HostAgent, CarriesManyClientsOnOneConnectionToEachNode) {
   start(6, {"--memory", "64MiB", "--copies", "1"});
   start_agent();
   const size_t before = connections(1);
-  const auto added_by_new_clients = [&] {
-    std::vector<std::future<Client>> clients(12);
-    for (size_t i = 0; i < clients.size(); ++i) {
-      clients[i] = std::async([&, i] {
-        Client client = must(Client::open(nodes_[0]->address(), {.transport = Transport::kTcp}));
-        for (int round = 0; round < 2; ++round)
-          relay(client, fmt::format("{}/{}/", i, round), 4000);
-        return client;
-      });
-    }
-    for (const auto& client : clients) client.wait();
-    return static_cast<int>(connections(1) - before);
-  };
-  // On a busy machine some clients find the agent slow to greet, and go without it.
-  EXPECT_TRUE(eventually([&] { return added_by_new_clients() < 6; }));
+  std::vector<std::future<Client>> clients(12);
+  for (size_t i = 0; i < clients.size(); ++i) {
+    clients[i] = std::async([&, i] {
+      Client client = must(Client::open(nodes_[0]->address(), {.transport = Transport::kTcp}));
+      for (int round = 0; round < 2; ++round) relay(client, fmt::format("{}/{}/", i, round), 4000);
+      return client;
+    });
+  }
+  for (const auto& client : clients) client.wait();
+  // A client on a busy machine may have found the agent slow to greet.
+  EXPECT_LT(connections(1), before + clients.size() / 2);
   EXPECT_TRUE(eventually([&] { return total("payload_bytes") == 0; }));
 }
 
