@@ -44,7 +44,7 @@ struct TakenItem {
   uint64_t size = 0;
   std::optional<uint64_t> step;
   uint8_t format = 0;
-  // It has been delivered before, or may have been by a node that has since failed.
+  // It has been delivered before, or may have been by a node that has failed or is cut off.
   bool redelivered = false;
   size_t number = 0;  // How many items the take had found before it. Some of those may be left out.
 

@@ -40,7 +40,9 @@ class Engine final : public control::DataPlane {
 
   void adopt(std::shared_ptr<const PartitionMap> map) override;
   void serve_until(Time deadline) override { replica.serve_until(deadline); }
+  void set_contested(bool contested) override { contested_ = contested; }
   control::Report report() override;
+  bool contested() const { return contested_; }
 
   // Call every store::Options::tick().
   void tick(Context& context);
@@ -77,6 +79,7 @@ class Engine final : public control::DataPlane {
   Audit audit_;
   ForwardTime tick_clock_;
   Time last_tick_;
+  std::atomic<bool> contested_{false};
   Mutex mutex_;
   control::Report report_ ABSL_GUARDED_BY(mutex_);
 };

@@ -96,6 +96,7 @@ class InstantDataPlane final : public DataPlane {
     map_ = std::move(map);
   }
   void serve_until(Time deadline) override { deadline_ = deadline; }
+  void set_contested(bool /*contested*/) override {}
   Report report() override {
     hung_.wait(true);
     const Lock lock(mutex_);

@@ -40,6 +40,8 @@ class Freshness {
   bool never_edited() {
     return unedited_ && context_.now() < *unedited_ + kFreshness && context_.doubt() == nullptr;
   }
+  // Whether this node may be serving on the word of all members but one.
+  bool leaves_one_out() { return context_.now() < promised_until_; }
   uint32_t reconnected() const { return reconnected_; }
 
  private:

@@ -150,9 +150,9 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
       withheld.push_back(picked.id);
       continue;
     }
-    wire::Delivered& item = delivery.items.emplace_back(
-        wire::Delivered{std::string(object.key()), at.id, picked.item.deliveries,
-                        picked.item.deliveries > 1 || picked.item.inherited});
+    wire::Delivered& item = delivery.items.emplace_back(wire::Delivered{
+        std::string(object.key()), at.id, picked.item.deliveries,
+        picked.item.deliveries > 1 || picked.item.inherited || engine_->contested()});
     cluster::describe_for_reader(at.shard, object, item.grant);
   }
   for (const Backlog::Picked& stale : picks.stale) {

@@ -53,6 +53,7 @@ class SimCluster {
   const std::string& violation() const { return violation_; }
   bool running(size_t node) const;
   bool serving(size_t node) const;
+  bool contested(size_t node) const;  // Of one that is running.
   bool listed_up(size_t node) const;
   std::optional<size_t> editor() const;
   Status status(size_t node) const;  // Of one that is running.
