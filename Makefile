@@ -77,6 +77,8 @@ asan tsan: test-packages ## Run the C++ tests under the sanitizers
 chaos: all ## Check the promises on a cluster under faults, for about a quarter of an hour
 	@scripts/install-packages tests/chaos/packages.txt
 	.venv/bin/python -m tests.chaos run --leasehold build/leasehold
+	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short --nodes 4 \
+	  --rejoin-wait 0s --records build/chaos/replaced
 	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short --nodes 4 --rounds 3 \
 	  --roles relay,counters --faults kill --repair-rate 512KiB --rejoin-wait 1s \
 	  --records build/chaos/counters

@@ -165,9 +165,9 @@ on a busy shared machine. The profile is flat; switching fibers is the most, at 
 
 The client tells less than the model knew. `Unavailable` does not say whether any attempt can have taken
 effect, and `remove_prefix` does not say which removes it made. A wiretap on the client's sockets recovers
-both. One check is looser: a key must be missing at some instant of a whole `remove_prefix` that succeeds,
-where the model narrowed that to its partition's part. Counted reads now date from the release's arrival,
-which is stricter.
+both. It also shows when each item of a batch was answered, when a `remove_prefix` was done with each partition, and
+which items a `take` heard of and did not return. Those three were [looser at first](test-changes.md#since-dfb6289).
+Counted reads now date from the release's arrival, which is stricter.
 
 New checks: every call ends; no thread spins; a closed client leaves no descriptor; a lease that a client
 has heard of is released, and is not counted unless it was read; no write is sent after its call has

@@ -174,3 +174,59 @@ To measure it, each poll of the driver's wait was also judged by the map alone, 
 In the last row the old answer was false. The third row is the real loss: for that long, `service` and `waits` excuse calls, and
 the rules for leases and `reads` are looser. No call that began in any of the added time ended in `Unavailable`. The test also now
 trusts the nodes' complaints: one that stayed too long would excuse errors for up to the driver's 60 s, and show only in the report's `heal s`.
+
+## Since dfb6289
+
+These verdicts are model-labelled, by a model that wrote none of the changes. It read the authors' lists, the difference
+from the release in the C++ tests, the checkers and the Makefile, and the assertions that changed in the Python tests and in
+tests that are newer than the release. No change was found to hide a wrong answer. The tightenings are that model's own,
+and no other has checked them.
+
+### Weaker, and tightened
+
+| Change | What it let through | Now |
+|---|---|---|
+| Simulator: `remove_prefix` was judged as one call (22dab4e) | A key could go missing late, and a call that failed was not judged at all. | The wire shows when each partition was done. With a listing that hides one version in five, failed calls alone catch 3 of 19 seeds. Without this check, 150 seeds pass. |
+| Simulator: the items of a batch ended with the batch (22dab4e) | A stale answer could hide behind a slow neighbour. | A put or a get ends at the last reply that its client heard about its key. |
+| Simulator: a handout counted only if `take` returned it (22dab4e) | A second taker, or a delivery after `done`, that the client then dropped. | Every delivery that a client hears is judged. One that was never returned holds no lease against a later one. |
+| Simulator: a queue may stall on full nodes | Any cluster of small nodes that never became whole, for any reason. | Its items are then removed, and it must become whole and empty, as with keys. 3 of 4,000 seeds stall, and each recovers. |
+| Simulator: a merge after unrecorded misses may keep only `keep` values | It follows [the docs](../docs/cluster.md#old-copies), but needed no lost machine, and any change of the term counted. | It needs a lost machine, and a term that rises. |
+| `VastStore` went with the lists of holes | Its two rules outlive them: a put evicts only the object whose room it takes, and finds a removed object's room anywhere. | Both are back. |
+| A large value's pieces were tested only among free holes | Eviction for a large value among leased objects was untested. | The case is back, with its limits on eviction and alignment. See below for the count. |
+| `AFetchThatIsCutOffLeavesNoClaim` asked about the last piece | That piece may never have been claimed. | It asks about every piece. |
+| `ABusyCopyKeepsItsLinksAndItsPlace` leaves out the connection for pings | Nothing showed that any link was left to watch. | Both heads must have one. |
+| Chaos: `--rejoin-wait` outlasts every fault by default | The `shared` load no longer met a stand-in that is filled at once. | `make chaos` has a short run with no wait. It passed. |
+
+With these, 3,000 seeds of keys, 1,500 of large puts and 4,000 of queues passed.
+
+### Still weaker
+
+| Change | Why it stays |
+|---|---|
+| A value of 3 MiB among leased objects of 32 KiB had at most 4 pieces | It has 71, since a victim no longer takes its neighbours. They are aligned, and a view joins up to 1,024. So a value of over 32 MiB that evicts such objects may be viewed as a copy, as [the docs](../docs/python.md#leases-and-views) allow. |
+| Simulator: a `remove_prefix` whose term ends just as it is answered | That partition is judged over the whole call, and only if it succeeds. |
+| `CarriesManyClientsOnOneConnectionToEachNode` tries again with new clients | A client may go without an agent that is slow to greet. An agent that is never used still fails the test, and one that is often missed does not. |
+| Chaos: `--mix-with` and `--upgrade-from` are gone | The two protocols refuse each other. Both releases' stored data is still opened, but not after a stop under load. |
+
+### Upheld
+
+| Change | Verdict |
+|---|---|
+| Unread objects outlast 2.7 memories of puts, not 10; `WaitingOutTheTtl` puts half as many | [By design](../docs/architecture.md#memory). The limit is now checked from both sides. |
+| `EvictionSparesBothCopiesOfKeptAndHotObjects` has nodes of 64 MiB | By design: a hint may wait 100 ms. The hot key is read 32 times less often. |
+| A put may pass a waiter that nothing can make room for (two tests) | [By design](../docs/architecture.md#waiting-for-room). Starvation is still tested. |
+| Tests of sweeps, pockets, turns, guesses, stations, counts as writes, the tree of feeders and older nodes are gone | So is their code. `ReadCounts` and `FedMirror` cover what took its place. |
+| `Restart` waits for a node to serve, with `--rejoin-wait=0s` | As strict: it keeps the faults inside the repair. |
+| `remove_prefix` succeeds with no room for marks, or no holder up; a table of tombstones refuses a quarter of its puts | [By design](../docs/cluster.md#old-copies). The new tests require that nothing comes back. |
+| Simulator: a mark above a layer counts as an unanswered remove of each key | It does remove keys that it cannot list. Each must still be missing when the call succeeds. |
+| Simulator: the real client, its new faults, copies compared in their stores, and `--large-puts` | As strict or stricter. One required probe went with its code, and more came. Old seeds draw other schedules. |
+| Simulator: a killed process refuses connections, and resets a ping on its way | As a kernel does. Two kills in five stay silent. |
+| Simulator: a search that gives up tries again with fewer guesses | As strict. It still has to find a lawful order. |
+| The control simulation leaves out old copies with no margin | As strict. It applies only to a counted loss, and such copies used to be erased. |
+| Writes resume in 0.9 s and 1.9 s, not 4 s; a repair has few sources and many receivers | Stricter, and [by design](../docs/cluster.md#placement). |
+| Chaos: a failure needs an outage of its own partition or host; a failed `get` uses up no read | Stricter. |
+| Chaos: a mirror is at most 1 MiB, a refused drain is tried again, and a partial listing is a failed call | By design. |
+| `SlowCopy` leaves out a peer's connection; a small batch has 4 values | As strict. Some of the client's must remain. |
+| Weights: claims, late manifests, casts and listings | They follow the new design. A reader must still get one whole set. |
+| Handshake, protocol, bad input, fuzzing, tensors, TransferQueue and the dead node's segment | As strict or stricter. |
+| Mutants follow their lines | None is gone, and each matches once. They were not run. |

@@ -76,6 +76,18 @@ TEST_F(LargeStore, ALargeValueTakesAFewPiecesThatAViewCanJoinRatherThanEvict) {
   EXPECT_EQ(store_.count(kEvictions), 0U);
 }
 
+TEST_F(LargeStore, ALargeValueAmongLeasedObjectsTakesPiecesThatAViewCanJoinAndEvictsLittle) {
+  put(kFilling);
+  std::vector<TestLease> leases;
+  for (uint64_t i = kSome / 2; i < kFilling; i += kSome)
+    leases.push_back(store_.lease(name_of(i)).value());
+  ASSERT_TRUE(store_.put_with(evictor_, "large", 3 * kMiB));
+  const Extents pieces = store_.find("large").value().extents;
+  EXPECT_LE(pieces.size(), 3 * kMiB / kValue);  // At most one for each victim.
+  for (const Extent& piece : pieces) EXPECT_EQ((piece.offset | piece.length) % kPageSize, 0U);
+  EXPECT_LE(store_.count(kEvictedBytes), 4 * kMiB);
+}
+
 TEST_F(LargeStore, ValuesOfOneAwkwardSizeStayWhole) {
   constexpr uint64_t kSize = 100'000;
   uint64_t in_pieces = 0;
@@ -210,6 +222,39 @@ TEST_F(LargeStore, ASmallPutThatCannotFitEvictsNothing) {
   for (uint64_t i = 0; i + 1 < next_; ++i) ASSERT_TRUE(store_.lease(name_of(i)));
   EXPECT_FALSE(store_.put_with(evictor_, "too large", 2 * kValue));
   EXPECT_EQ(missing(next_ - 1, next_), 0U);
+}
+
+// A full store in which only a few small objects, far apart, are evictable.
+class VastStore : public testing::Test {
+ protected:
+  static constexpr uint64_t kObjects = 64;
+
+  void SetUp() override {
+    for (uint64_t i = 0; i < kObjects; ++i) {
+      store_.step_clock(1ms);
+      ASSERT_TRUE(store_.put_size(name_of(i), kSmall));
+      ASSERT_TRUE(store_.put_size("kept" + name_of(i), kGiB - kSmall, {.keep = true}));
+    }
+    ASSERT_EQ(store_->usage().free, 0U);
+    ASSERT_EQ(store_.count(kEvictions), 0U);
+  }
+
+  TestStore store_{kObjects * kGiB};
+};
+
+TEST_F(VastStore, APutEvictsOnlyTheObjectWhoseRoomItTakes) {
+  for (uint64_t i = 1; i <= 8; ++i) {
+    ASSERT_TRUE(store_.put_size("new" + name_of(i), kSmall, {.keep = true}));
+    ASSERT_EQ(store_.count(kEvictions), i);
+  }
+}
+
+TEST_F(VastStore, APutTakesTheRoomOfARemovedObjectWhereverItLies) {
+  for (uint64_t i = 0; i < kObjects; i += 9) {
+    store_.remove(name_of(i));
+    ASSERT_TRUE(store_.put_size(name_of(i), kSmall));
+    ASSERT_EQ(store_.count(kEvictions), 0U);
+  }
 }
 
 // The queues' times wrap within the second filling.

@@ -148,7 +148,8 @@ TEST_F(Mirror, AMirrorWithOtherBytesIsNotRead) {
 TEST_F(Mirror, AFetchThatIsCutOffLeavesNoClaim) {
   start_with_shard();
   const Lease held = must(client_->lease(key_)).value();
-  const wire::PieceId last = piece(7);
+  std::vector<wire::PieceId> pieces;
+  while (pieces.size() * kMiB < value_.size()) pieces.push_back(piece(pieces.size()));
   const SlowLink slow;
   auto reading = std::async([&] { return held.read(); });
   EXPECT_TRUE(eventually([&] { return stat(1, "fetched_bytes") > 0; }));
@@ -156,7 +157,8 @@ TEST_F(Mirror, AFetchThatIsCutOffLeavesNoClaim) {
   EXPECT_EQ(error_code(reading.get()), Errc::kLeaseInvalid);
   EXPECT_EQ(stat(0, "writing_bytes"), 0U);
   const Raw local(nodes_[0]->address(), wire::Role::kControl);
-  EXPECT_NE(local.call(wire::FindMirror{last}).header.status, wire::Status::kBusy);
+  for (const wire::PieceId& each : pieces)
+    EXPECT_NE(local.call(wire::FindMirror{each}).header.status, wire::Status::kBusy);
 }
 
 TEST_F(Mirror, ALeaseCanBeReadThroughAClientThatHasNoMapYet) {

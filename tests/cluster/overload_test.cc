@@ -78,6 +78,10 @@ TEST_F(Overload, ABusyCopyKeepsItsLinksAndItsPlace) {
   std::this_thread::sleep_for(250ms);
   links.merge(from_peers());
   for (const std::string& end : for_pings) links.erase(end);
+  for (const size_t head : {0, 2}) {
+    EXPECT_TRUE(std::ranges::any_of(links_between(head, 1),
+                                    [&](const std::string& end) { return links.contains(end); }));
+  }
   std::this_thread::sleep_for(4750ms);
   swamped.reset();
   lone.get();

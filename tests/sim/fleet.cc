@@ -220,10 +220,11 @@ void Fleet::note_old_copies_given_up(const PartitionMap& next) {
 uint64_t Fleet::note_partial_losses(const PartitionMap& next) {
   uint64_t count = 0;
   for (PartitionId id = 0; id < kPartitions && map_.epoch != 0 && setting.long_keys; ++id) {
-    if (next.partitions[id].fallback.only_kept_before ==
+    if (next.partitions[id].fallback.only_kept_before <=
         map_.partitions[id].fallback.only_kept_before)
       continue;
     LH_PROBE("sim.only_kept_values_merged");
+    if (lost_since_whole_.empty()) world.violate("P7: values were given up, with no machine lost");
     ++count;
     for (auto& [name, key] : history.keys) {
       if (next.partition_of(hash_key(name)) == id) key.partial_losses.push_back(world.now());

@@ -11,7 +11,7 @@ bool met_a_loss(const ItemHistory& item, const History& keys) {
 
 const char* broken_by(const Handout& earlier, const Handout& later, const History& keys) {
   if (earlier.key != later.key) return "was delivered under two keys";
-  if (earlier.got > later.asked) return nullptr;
+  if (earlier.unread || earlier.got > later.asked) return nullptr;
   if (!later.redelivered) return "was delivered again, and did not say so";
   // A forward step of a node's clock ends its leases early.
   if (earlier.head == later.head && later.got + keys.clock_jumps < earlier.held_until)

@@ -16,11 +16,13 @@ struct Handout {
   Time held_until{0};  // By its taker's reckoning: to the end of its lease, or its handing back.
   std::pair<uint64_t, uint32_t> head;  // The process that gave it, and its map's epoch.
   bool redelivered = false;
+  bool unread = false;  // The client heard of it, and its `take` did not return it.
 };
 
 struct ItemHistory {
   Call::Answer put = Call::Answer::kNone;
   bool stale = false;            // Some takers drop it.
+  std::set<std::string> tried;   // The keys that it was sent under.
   std::set<std::string> keys;    // That it may be stored under, its standbys' too.
   std::deque<Handout> handouts;  // In the order in which they came.
   std::vector<Time> dones;       // When each that succeeded was answered.

@@ -1,4 +1,5 @@
 // One seed of a work queue: writers and takers under faults, and then a taker that drains it.
+#include "base/probe.h"
 #include "faults.h"
 #include "queue_user.h"
 #include "run.h"
@@ -76,7 +77,20 @@ class QueueRun {
       if (setting_.roomy || fleet_.whole())
         world_.violate("service: the queue was not drained once the faults had stopped");
       note_what_is_stored();
-      break;
+      return make_room();
+    }
+  }
+
+  // If a lack of room was all that held the repair up, this ends it.
+  void make_room() {
+    LH_PROBE("sim.queue_stalled");
+    std::vector<std::string_view> keys;
+    for (const auto& [key, history] : fleet_.history.keys) keys.emplace_back(key);
+    for (const Time began = world_.now(); !fleet_.whole() || holds_bytes(); sleep(5s)) {
+      if (world_.now() - began > kDrainLimit)
+        return world_.violate("service: a stalled queue did not recover once it was emptied");
+      fleet_.undrain_all();
+      auditor_.program().client().remove_many(keys);
     }
   }
 

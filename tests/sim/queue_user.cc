@@ -36,7 +36,7 @@ bool QueueUser::in_doubt(Writes& writes, const std::string& key) {
 void QueueUser::sent(const Request& request) {
   if (request.header.type == Type::kPut) {
     const std::string key(request.as<wire::Put>().key);
-    keys_tried_[value_of(request.value)].insert(key);
+    history_[value_of(request.value)].tried.insert(key);
     fleet_.history.keys[key];
     doubt_of<wire::Put>(puts_, request).sent();
   } else if (request.header.type == wire::Finish::kType) {
@@ -56,12 +56,22 @@ void QueueUser::heard(const Request& request, const wire::Frame& reply) {
   wire::Delivery delivery;
   LH_CHECK(wire::decode(reply.body, outcome) && wire::decode(outcome.message, delivery));
   for (const wire::Delivered& each : delivery.items) {
-    delivered_.push_back({each.key,
-                          request.sent,
-                          world_.now(),
-                          request.sent + delivery.ttl,
-                          {request.incarnation, reply.header.epoch}});
+    const Handout handout{.key = each.key,
+                          .asked = request.sent,
+                          .got = world_.now(),
+                          .held_until = request.sent + delivery.ttl,
+                          .head = {request.incarnation, reply.header.epoch},
+                          .redelivered = each.redelivered,
+                          .unread = true};
+    delivered_.push_back(&item_under(each.key).handouts.emplace_back(handout));
   }
+}
+
+ItemHistory& QueueUser::item_under(const std::string& key) {
+  const auto found = std::ranges::find_if(
+      history_, [&](const auto& each) { return each.second.tried.contains(key); });
+  LH_CHECK(found != history_.end());
+  return found->second;
 }
 
 void QueueUser::put(size_t count) {
@@ -78,7 +88,7 @@ void QueueUser::put(size_t count) {
   const std::vector<Result<>> results = queue_of(program_).put_many(items, {.wait = wait});
   for (size_t i = 0; i < count; ++i) {
     ItemHistory& item = history_[first + i];
-    for (const std::string& key : keys_tried_[first + i]) {
+    for (const std::string& key : item.tried) {
       if (in_doubt(puts_, key)) item.keys.insert(key);
       world_.trace("client {}: item {} is {}", program_.host(), first + i, key);
     }
@@ -117,9 +127,12 @@ void QueueUser::take(Duration wait, bool reliable) {
         std::ranges::count(batch->items().subspan(items.size()), taken.key, &TakenItem::key);
     const auto delivery =
         std::find_if(delivered_.rbegin(), delivered_.rend(),
-                     [&](const Handout& each) { return each.key == taken.key && later-- == 0; });
+                     [&](const Handout* each) { return each->key == taken.key && later-- == 0; });
     LH_CHECK(delivery != delivered_.rend());
-    handouts.push_back(&items.back()->handouts.emplace_back(*delivery));
+    if (items.back() != &item_under(taken.key))
+      world_.violate("queue: {} had the bytes of another item", taken.key);
+    handouts.push_back(*delivery);
+    handouts.back()->unread = false;
     handouts.back()->redelivered = taken.redelivered;
   }
   if (!reliable && world_.percent(10)) sleep(world_.up_to(2 * kTiming.ttl));

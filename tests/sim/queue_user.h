@@ -26,6 +26,7 @@ class QueueUser final : private Wiretap {
 
   void sent(const Request& request) override;
   void heard(const Request& request, const wire::Frame& reply) override;
+  ItemHistory& item_under(const std::string& key);
   ItemHistory& check_item(const TakenItem& taken, uint64_t min_step);
 
   Fleet& fleet_;
@@ -33,10 +34,9 @@ class QueueUser final : private Wiretap {
   QueueHistory& history_;
   Program program_;
   uint64_t values_ = 0;
-  std::map<uint64_t, std::set<std::string>> keys_tried_;  // For each value that is being put.
   Writes puts_;
   Writes finishes_;
-  std::vector<Handout> delivered_;  // To the present take.
+  std::vector<Handout*> delivered_;  // To the present take.
 };
 
 }  // namespace leasehold::sim

@@ -22,9 +22,9 @@ Answer User::answer_of(const Maybe<T>& result) {
   return *result ? Answer::kYes : Answer::kNo;
 }
 
-Answer User::end(const std::string& key, Call& call, Answer answer) {
+Answer User::end(const std::string& key, Call& call, Answer answer, std::optional<Time> at) {
   call.answer = answer;
-  if (answer != Answer::kNone) call.ended = world_.now();
+  if (answer != Answer::kNone) call.ended = at.value_or(witness_.answered_at(key, call));
   if (world_.tracing()) world_.trace("client {}: {} {}", program_.host(), key, call.text());
   return answer;
 }
@@ -67,7 +67,8 @@ Answer User::remove(const std::string& key) {
   return end_write(key, call, *existed ? Answer::kYes : Answer::kNo);
 }
 
-// Its removes are calls of their own. What it adds is that each key was missing at some instant.
+// Its removes are calls of their own. What it adds is that each key was missing at some instant
+// before it was done with that partition.
 void User::remove_prefix(const std::string& prefix) {
   if (!witness_.may_remove_prefix()) return;
   std::vector<std::string> keys;
@@ -77,9 +78,13 @@ void User::remove_prefix(const std::string& prefix) {
   const std::vector<Call*> misses = begin_gets(keys);
   witness_.begin_prefix(prefix);
   const Result<uint64_t> removed = program_.client().remove_prefix(prefix);
-  witness_.end_prefix();
+  const Clearing clearing = witness_.end_prefix();
   if (!removed.ok()) program_.answer_for(removed.error());
-  for (size_t i = 0; i < keys.size() && removed.ok(); ++i) end(keys[i], *misses[i], Answer::kNo);
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const std::optional<Time> by = clearing.missing_by(keys[i]);
+    if (by && !removed.ok()) LH_PROBE("sim.prefix_cleared_in_part");
+    if (by || removed.ok()) end(keys[i], *misses[i], Answer::kNo, by.value_or(world_.now()));
+  }
 }
 
 std::vector<Call*> User::begin_gets(std::span<const std::string> keys) {

@@ -46,7 +46,8 @@ class User {
  private:
   template <typename T>
   Call::Answer answer_of(const Maybe<T>& result);
-  Call::Answer end(const std::string& key, Call& call, Call::Answer answer);
+  Call::Answer end(const std::string& key, Call& call, Call::Answer answer,
+                   std::optional<Time> at = {});
   Call::Answer end_write(const std::string& key, Call& call, Call::Answer answer);
   std::vector<Call*> begin_gets(std::span<const std::string> keys);
   void hold(Lease& lease);

@@ -8,6 +8,20 @@ namespace leasehold::sim {
 using wire::Status;
 using wire::Type;
 
+namespace {
+
+// Empty unless it can decide the answer to a put or a get.
+std::string key_of(const Request& request) {
+  const Type type = request.header.type;
+  if (type == Type::kPut) return std::string(request.as<wire::Put>().key);
+  if (type == Type::kLookup) return std::string(request.as<wire::Lookup>().key);
+  if (type == Type::kContains) return std::string(request.as<wire::Contains>().key);
+  if (type == Type::kConcede) return std::string(request.as<wire::Concede>().key);
+  return {};
+}
+
+}  // namespace
+
 void Witness::begin(const std::string& key, Call& call) {
   (call.kind == Call::Kind::kPut ? putting_[call.value] : removing_[key]) = {&call};
 }
@@ -16,6 +30,13 @@ bool Witness::end(const std::string& key, const Call& call) {
   const Write write = call.kind == Call::Kind::kPut ? putting_.extract(call.value).mapped()
                                                     : removing_.extract(key).mapped();
   return write.doubt.remains();
+}
+
+Time Witness::answered_at(const std::string& key, const Call& call) const {
+  const auto heard = last_heard_.find(key);
+  if (call.kind == Call::Kind::kRemove || heard == last_heard_.end() || heard->second < call.began)
+    return fleet_.world.now();
+  return heard->second;
 }
 
 // Null for what is no write, or is a mark. Each remove of a prefix's removal is a call of its own.
@@ -80,6 +101,8 @@ void Witness::heard(const Request& request, const wire::Frame& reply) {
   const Type type = request.header.type;
   const Status status = reply.header.status;
   if (status == Status::kInvalid) fleet_.world.violate("a sound request was called invalid");
+  last_heard_[key_of(request)] = fleet_.world.now();
+  if (removal_) removal_->clearing.heard(request, reply);
   if (Write* write = write_of(request)) {
     Call& call = *write->call;
     call.found_full |= status == Status::kFull || status == Status::kCopyFull;

@@ -2,6 +2,7 @@
 // failed can have happened, which removes a prefix's removal made, and which leases it was given.
 #pragma once
 
+#include "clearing.h"
 #include "host.h"
 
 namespace leasehold::sim {
@@ -17,8 +18,13 @@ class Witness final : public Wiretap {
   void begin(const std::string& key, Call& call);
   // Gives whether any of its attempts may have taken effect.
   bool end(const std::string& key, const Call& call);
-  void begin_prefix(std::string prefix) { removal_ = {std::move(prefix), fleet_.world.now()}; }
-  void end_prefix() { removal_.reset(); }
+  void begin_prefix(const std::string& prefix) {
+    removal_ = {prefix, fleet_.world.now(), {fleet_, prefix}};
+  }
+  Clearing end_prefix() { return std::exchange(removal_, std::nullopt)->clearing; }
+
+  // An answer rests on what had been heard of its key, however long the rest of its batch took.
+  Time answered_at(const std::string& key, const Call& call) const;
 
   void sent(const Request& request) override;
   void heard(const Request& request, const wire::Frame& reply) override;
@@ -39,6 +45,7 @@ class Witness final : public Wiretap {
   struct PrefixRemoval {
     std::string prefix;
     Time began;
+    Clearing clearing;
     std::set<PartitionId> partial;      // Of which a survey has said so since their last mark.
     std::map<uint64_t, Write> removes;  // By their ids.
   };
@@ -51,6 +58,7 @@ class Witness final : public Wiretap {
   std::map<uint64_t, Write> putting_;  // By value.
   std::map<std::string, Write, std::less<>> removing_;
   std::optional<PrefixRemoval> removal_;
+  std::map<std::string, Time> last_heard_;  // Of each key.
 };
 
 }  // namespace leasehold::sim

@@ -1,0 +1,78 @@
+#include "clearing.h"
+
+#include "wire/prefix_mark.h"
+
+namespace leasehold::sim {
+
+using Step = client::PrefixWalk::Step;
+
+void Clearing::heard(const Request& request, const wire::Frame& reply) {
+  if (request.sent < began_) return;
+  const wire::Type type = request.header.type;
+  if (type == wire::Type::kRemove && reply.header.status == wire::Status::kAbsent)
+    on_removed(request);
+  if (reply.header.status != wire::Status::kOk) return;
+  if (wire::Vacant vacant; type == wire::FindVacant::kType && wire::decode(reply.body, vacant))
+    on_vacant(request, vacant);
+  if (wire::Survey survey; type == wire::Type::kList && wire::decode(reply.body, survey))
+    on_survey(request, survey);
+}
+
+std::optional<Time> Clearing::missing_by(const std::string& key) const {
+  const auto cleared = cleared_.find(Key(key).partition());
+  if (cleared == cleared_.end() || listed_.contains(key)) return std::nullopt;
+  return cleared->second;
+}
+
+std::optional<Clearing::Place> Clearing::place_of(const Request& request, PartitionId id,
+                                                  Term term) const {
+  if (fleet_->setting.lone) return Place{};
+  const PartitionMap& map = fleet_->map();
+  const std::vector<Copy>& chain = map.partitions[id].chain;
+  for (size_t i = 0; i < chain.size() && map.partitions[id].term == term; ++i) {
+    if (map.members[chain[i].member].incarnation == request.incarnation)
+      return Place{i, chain.size() - i - 1};
+  }
+  return std::nullopt;
+}
+
+// A copy is asked only if those before it have said that they have nothing.
+void Clearing::on_vacant(const Request& request, const wire::Vacant& vacant) {
+  const auto asked = request.as<wire::FindVacant>();
+  for (const auto& [id, term] : asked.partitions) {
+    const std::optional<Place> place = place_of(request, id, term);
+    if (place && place->after == 0 && std::ranges::count(vacant.partitions, id) > 0)
+      cleared_.emplace(id, fleet_->world.now());
+  }
+}
+
+void Clearing::on_survey(const Request& request, const wire::Survey& survey) {
+  for (const wire::Listed& object : survey.listing.objects) listed_.insert(object.key);
+  listed_.insert(survey.unsettled.begin(), survey.unsettled.end());
+  const auto list = request.as<wire::List>();
+  const std::optional<Place> place = place_of(request, list.partition, survey.term);
+  auto& [walk, page, answered, answered_at] = progress_[list.partition];
+  if (!place || list.from != walk.from || walk.step == Step::kMark) return;
+  if (place->before == 0) {
+    page = survey;
+  } else if (place->before != answered || request.sent < answered_at || survey.term != page.term) {
+    return;
+  }
+  page.holders_outside |= survey.holders_outside;
+  page.listing.next = std::min(page.listing.next, survey.listing.next);
+  answered = place->after == 0 ? 0 : place->before + 1;
+  answered_at = fleet_->world.now();
+  if (place->after > 0 || walk.step == Step::kDone) return;
+  walk.advance(page);
+  if (walk.step == Step::kDone) cleared_.emplace(list.partition, answered_at);
+}
+
+void Clearing::on_removed(const Request& request) {
+  const Key key(request.as<wire::Remove>().key);
+  client::PrefixWalk& walk = progress_[key.partition()].walk;
+  if (walk.step == Step::kMark &&
+      wire::PrefixMark::in(key.text) == wire::PrefixMark::of(prefix_, walk.mark_term))
+    walk.tried_mark(true);
+}
+
+}  // namespace leasehold::sim
