@@ -32,6 +32,7 @@ struct Pings final : Conversation {
   void on_reply(size_t /*item*/, const Reply& /*reply*/) override {}
   void on_failure(size_t /*item*/, const Error& /*error*/, bool /*sent*/) override {}
   rpc::Effect effect() const override { return rpc::Effect::kNone; }
+  bool follows_leases() const override { return true; }
 };
 
 }  // namespace

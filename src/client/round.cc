@@ -43,7 +43,8 @@ void Round::run() {
   for (Exchange& exchange : exchanges_) {
     exchange.effect = conversation_.effect();
     exchange.parked = conversation_.parked();
-    exchange.by_agent &= thin;
+    exchange.by_agent = conversation_.follows_leases() ? exchange.endpoint->leases_by_agent()
+                                                       : exchange.by_agent && thin;
     flows.push_back(&exchange);
   }
   drive(call_, flows);

@@ -34,6 +34,8 @@ class Conversation {
   virtual bool parked() const { return false; }
   // Whether the item is small, and needs no connection of its own.
   virtual bool suits_agent(size_t /*item*/) const { return false; }
+  // Whether it goes the way that the node's last lease came, however few its items are.
+  virtual bool follows_leases() const { return false; }
 };
 
 class Round {

@@ -49,6 +49,7 @@ class Endpoint {
     return std::chrono::abs(now - Time(slow_at_.load(std::memory_order_relaxed))) < 1s;
   }
 
+  bool leases_by_agent() const { return last_by_agent_; }
   uint64_t incarnation() const { return incarnation_; }
   NodeId answering_node() const { return answering_node_; }
   bool replaced() const { return id_ != 0 && answering_node_ != 0 && answering_node_ != id_; }

@@ -23,10 +23,11 @@ class HostAgent : public ClusterTest {
 
   // So few for each node that they go by the agent.
   struct Batch {
-    Batch(const std::string& name, size_t largest) {
+    Batch(const std::string& name, size_t largest, size_t smallest = 0) {
       for (size_t i = 0; i < 16; ++i) {
         names.push_back(numbered(name, i));
-        values.push_back(test_value(std::hash<std::string>()(names[i]), i * i * largest / 225));
+        values.push_back(test_value(std::hash<std::string>()(names[i]),
+                                    std::max(smallest, i * i * largest / 225)));
       }
       keys.assign(names.begin(), names.end());
     }
@@ -53,7 +54,7 @@ class HostAgent : public ClusterTest {
   };
 
   static void relay(const Client& client, const std::string& name, size_t largest = 20'000) {
-    const Batch batch(name, largest);
+    const Batch batch(name, largest, 1);  // An empty value is checked by a fetch of its own.
     batch.put(client, {{.reads = 1}});
     EXPECT_EQ(batch.hits(client), batch.keys.size());
   }
