@@ -9,12 +9,12 @@
 namespace leasehold::support {
 namespace {
 
-constexpr uint64_t kShard = 8 * kMiB + 12345;
+constexpr uint64_t kMirrored = 8 * kMiB + 12345;
 constexpr uint64_t kStampsAndEdges = 256 * kKiB;
 
 class Mirror : public ClusterTest {
  protected:
-  void start_with_shard(uint64_t size = kShard, const std::string& memory = "40MiB",
+  void start_with_shard(uint64_t size = kMirrored, const std::string& memory = "40MiB",
                         const std::vector<Host>& hosts = {Host::kNear, Host::kFar}) {
     start(hosts, {"--copies", "1", "--memory", memory});
     key_ = key_on({1});
@@ -77,9 +77,9 @@ TEST_F(Mirror, ManyReadersShareOneFetchOfEachVersion) {
   start_with_shard();
   read_by(12);
   EXPECT_EQ(fetches(), 1U);
-  EXPECT_EQ(stat(0, "mirror_bytes"), kShard);
+  EXPECT_EQ(stat(0, "mirror_bytes"), kMirrored);
 
-  value_ = test_value(2, kShard);
+  value_ = test_value(2, kMirrored);
   put(key_, value_);
   read_by(12);
   EXPECT_EQ(fetches(), 2U);
@@ -87,7 +87,7 @@ TEST_F(Mirror, ManyReadersShareOneFetchOfEachVersion) {
   std::string range(5 * kMiB, '\0');
   must(client_->get_into(key_, std::as_writable_bytes(std::span(range)), 777));
   EXPECT_TRUE(range == value_.substr(777, range.size()));
-  EXPECT_LT(stat(1, "fetched_bytes"), 2 * kShard + kStampsAndEdges);
+  EXPECT_LT(stat(1, "fetched_bytes"), 2 * kMirrored + kStampsAndEdges);
 
   must(client_->remove(key_));
   EXPECT_EQ(get(key_), std::nullopt);
@@ -164,7 +164,7 @@ TEST_F(Mirror, AFetchThatIsCutOffLeavesNoClaim) {
 TEST_F(Mirror, ALeaseCanBeReadThroughAClientThatHasNoMapYet) {
   start_with_shard();
   const Lease held = must(client_->lease(key_)).value();
-  std::string copy(kShard, '\0');
+  std::string copy(kMirrored, '\0');
   const ReadItem item{&held, std::as_writable_bytes(std::span(copy))};
   must(connect().read_many({&item, 1})[0]);
   EXPECT_TRUE(copy == value_);
@@ -219,7 +219,7 @@ TEST_F(Mirror, APrefetchFollowsAWriterAndSparesTheReadAnyFetch) {
 // The object is on node 1, which has been told that node 2 has all of it.
 class FedMirror : public Mirror {
  protected:
-  void start_with_feeder(uint64_t size = kShard, const std::string& memory = "40MiB") {
+  void start_with_feeder(uint64_t size = kMirrored, const std::string& memory = "40MiB") {
     start_with_shard(size, memory, {Host::kNear, Host::kFar, Host::kFar});
     feeder_.emplace(nodes_[2]->address(), wire::Role::kControl);
   }
@@ -246,7 +246,7 @@ TEST_F(FedMirror, AHostReadsAnothersMirrorsAndSparesTheObjectsNode) {
   EXPECT_EQ(fetches(2), 1U);
   EXPECT_TRUE(eventually([&] { return total("leased_bytes") == 0; }));
 
-  value_ = test_value(2, kShard);
+  value_ = test_value(2, kMirrored);
   put(key_, value_);
   read_by(4);
   EXPECT_EQ(fetches(2), 1U);
@@ -254,7 +254,7 @@ TEST_F(FedMirror, AHostReadsAnothersMirrorsAndSparesTheObjectsNode) {
 
 TEST_F(FedMirror, AFeederWithoutTheRightMirrorIsPassedOver) {
   start_with_feeder();
-  fill_feeder(test_value(2, kShard));
+  fill_feeder(test_value(2, kMirrored));
   read_by(4);
   EXPECT_EQ(fetches(), 1U);
   EXPECT_EQ(stat(2, "fetched_bytes"), 0U);
