@@ -19,7 +19,7 @@ its leases when it resigns, and the new one holds inherited items for 1.25 s, wh
 
 That last is not so if one node has etcd to itself, and the rest [vouch for each other](failure-detection.md#with-one-member-silent).
 Neither side can then write a partition that they share, so keys are safe. But a take writes nothing, and both heads gave out one item.
-The old one called it a first delivery (seed 309111 at 0351b8c, once in over 9,000 seeds). Refusing takes would stop a queue whenever a node
+The old one called it a first delivery (seed 309111 at 0351b8c, and one more of 15,000). Refusing takes would stop a queue whenever a node
 dies during an outage of etcd. Instead a node that serves on the word of all but one says of every item that it may have been delivered.
 
 ## A put that does not wait, and takes effect once

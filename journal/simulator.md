@@ -214,3 +214,11 @@ earlier calls. Treating those removes as alike did not help. Now a search that g
 where the last pass was stuck. They place calls by the same rules, so an order that they find is as good.
 
 With AddressSanitizer and UBSan, 80 seeds of keys and 40 of queues passed.
+
+With those mended, these fresh seeds were run:
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 0351b8c | 15,000 each of keys, large puts and queues | 2 of queues: a [second delivery that did not say so](queue.md#items-are-ordinary-objects) |
+| d148ba4 | 6,000 of keys in a harsher setting, not committed: 2 to 4 copies, and lost survivors in most seeds | None |
+| 6359e42 | 6,000 each of keys, large puts and time limits, and 12,000 of queues | None |
