@@ -5,6 +5,7 @@
 #include "base/host.h"
 #include "base/limits.h"
 #include "wire/gate.h"
+#include "wire/secret.h"
 
 namespace leasehold::agent {
 namespace {
@@ -34,6 +35,7 @@ Agent::~Agent() = default;
 Result<std::unique_ptr<Agent>> Agent::start(const AgentOptions& options) {
   if (options.name.empty() || options.name.size() > kMaxName)
     return fail(Errc::kInvalidArgument, "an agent's name has 1 to {} bytes", kMaxName);
+  LH_TRY(wire::check_secret(options.secret));
   const size_t threads = std::clamp<size_t>(
       options.threads != 0 ? options.threads : Limits().cores() / kCoresForAThread, 1,
       wire::kMaxAgentThreads);

@@ -29,6 +29,7 @@ Result<Client> Client::open(std::string_view addresses, ClientOptions options) {
     LH_TRY(secret);
     options.secret = std::move(*secret);
   }
+  LH_TRY(wire::check_secret(options.secret));
   return Client(std::make_shared<client::PerProcess>(std::move(seeds), std::move(options)));
 }
 

@@ -38,12 +38,7 @@ Result<> check(const NodeOptions& options) {
     return fail(kInvalid, "--memory must be from {} to {}", format_size(segment::kMinMemory),
                 format_size(segment::kMaxMemory));
   }
-  if (!options.secret.empty() && options.secret.size() < wire::kMinSecret) {
-    return fail(kInvalid,
-                "the secret in --secret-file must be {} bytes or more; make one with `openssl rand "
-                "-hex 32`",
-                wire::kMinSecret);
-  }
+  LH_TRY(wire::check_secret(options.secret));
   if (const std::string& folder = options.socket_dir;
       folder != NodeOptions().socket_dir && folder != "none" && access(folder.c_str(), W_OK) != 0)
     return fail(kInvalid, "cannot make a socket in {}: {}", printable(folder), errno_text());

@@ -30,6 +30,13 @@ Proof hmac(std::string_view secret, const Fields&... fields) {
 
 }  // namespace
 
+Result<> check_secret(std::string_view secret) {
+  if (secret.empty() || secret.size() >= kMinSecret) return {};
+  return fail(Errc::kInvalidArgument,
+              "the secret must be {} bytes or more; make one with `openssl rand -hex 32`",
+              kMinSecret);
+}
+
 Result<std::string> read_secret_file(const std::string& path) {
   std::string secret(4 * kKiB + 1, '\0');
   std::ifstream file(path);

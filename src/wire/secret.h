@@ -11,6 +11,9 @@ namespace leasehold::wire {
 // Whoever sees one handshake can try secrets against it at leisure.
 inline constexpr size_t kMinSecret = 16;
 
+// Refuses one that is too short. The empty one passes.
+Result<> check_secret(std::string_view secret);
+
 // The file's text, without white space at either end. An empty file is an error.
 Result<std::string> read_secret_file(const std::string& path);
 

@@ -55,6 +55,15 @@ def test_only_holders_of_the_secret_get_in(serve, tmp_path):
     node("get", "key", code=UNAUTHORIZED)
 
 
+def test_every_command_refuses_a_short_secret(node, tmp_path):
+    (tmp_path / "short").write_text("s" * 15 + "\n")
+    flag = f"--secret-file={tmp_path / 'short'}"
+    said = complaint("serve", LISTEN, "--memory=16MiB", flag)
+    assert "the secret must be 16 bytes or more" in said
+    assert complaint("agent", f"--name=test-{node.process.pid}", flag) == said
+    assert node.complaint("get", "key", flag) == said
+
+
 def test_a_flag_overrides_a_variable_which_overrides_the_file(service, tmp_path):
     config = tmp_path / "node.toml"
     config.write_text('memory = "16MiB"\nlease-ttl = "11s"\nmax-clock-skew = "4s"')
