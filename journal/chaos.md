@@ -510,7 +510,7 @@ A model that wrote none of the product compared the promises with the test, whic
 |---|---|---|---|
 | 9 | A `reads=k` object whose last lease was cancelled or released unread became evictable on both copies, with no fault. A copy took "all k are granted" as final, and then added the hints that this one had passed. | Two keys in the first million operations. Reduced to `release_unread`: 117 of 9,600 lost. | b65a034; then 0 of 55,188 |
 | 10 | After its own last read, a client's `if_absent` put, `remove`, `remove_prefix` and `scan` still found the object. The put then stored nothing. | Half of 500 tries, and 492 for `scan`; never on one node. | d44d2c2; then 0 of 500 |
-| 11 | A client can get a `reads=1` object twice while its partition's copies move, with every node up. | Once, 0.7 s after a rolling restart. Twelve threads that do nothing else see it once or twice in each rebalancing, and never in handovers of heads. | Open at aea6a16. The guess is that the copy which counted the read is retired before the others hear of it |
+| 11 | A client can get a `reads=1` object twice while its partition's copies move, with every node up. | Once, 0.7 s after a rolling restart. Twelve threads that do nothing else see it once or twice in each rebalancing, and never in handovers of heads. | The client [tells any copy of its last read](read-counts.md#when-the-client-must-ask-another-copy). 52 cases in four rolling restarts, then 0 |
 
 The machine was shared, with a load average of 16 to 150 on 32 cores. Most runs had the roles `relay,shared,queue`, and from seed 1509 `policy` too.
 Between them they injected all 39 kinds of fault. Each row is one run.
@@ -548,8 +548,9 @@ Between them they injected all 39 kinds of fault. Each row is one run.
   It now reads again, and the driver repeats a drain that is refused.
 - A set that has lost a shard was recorded as a failed call. It is now a miss, which needs a counted loss.
 
-**A wrong guess.** Bug 11 was first put down to a client that passed over the counting copy because it had failed of late. c67367f mends
-that, and the bug stayed. Printing the map's state beside each case showed the moves.
+**Two wrong guesses.** Bug 11 was first put down to a client that passed over the counting copy because it had failed of late. c67367f mends
+that, and the bug stayed. Printing the map's state beside each case showed the moves. We then guessed that the counting copy had been retired.
+A trace of each lookup showed that it never had: the client turned to another copy after a change of term, or after four `Busy` answers.
 
 **Times.** After a kill or a wipe of one node, the probes' puts waited 0.74 to 0.89 s and their reads under 41 ms. On nodes that were refusing puts, they waited
 up to 2.0 s. After a pause or an isolation, puts waited 1.6 to 1.9 s and reads up to 0.45 s; after a cut from peers alone, puts waited up to 4.3 s. Twice, on nearly full nodes,

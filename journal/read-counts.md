@@ -67,6 +67,43 @@ lost for good before any other hears, and takes the release with it.
 Conditional puts, removes and listings ask the head, which may be 2 ms behind the copy that served a read. So for a key that the client has lately
 read under `reads`, they first look it up, and the miss brings the other copies into line. Other keys pay nothing.
 
+## When the client must ask another copy
+
+Keeping to one copy was not enough. The chaos test's rule `own-reads` caught a second hit on a `reads=1` key during a rebalancing.
+We guessed that the counting copy had left the chain. So we traced every lookup that hit twice, with 12 threads on 6 nodes and 3 copies,
+through four rolling restarts. In none of the 52 cases had it left. A retry had turned to another copy, inside the 2 ms that a hint waits:
+
+| The answer before the second hit | Cases | Why the client turned |
+|---|--:|---|
+| `Absent` | 33 | It came from a newer term than the client's map, which counts as a failure |
+| `Busy` | 10 | The counting copy said so four times, as when it holds a miss back during a repair |
+| `WrongNode` | 9 | A copy was stopping, or its map was not the client's |
+
+Only the last of these options was built.
+
+| Option | Why not |
+|---|---|
+| A leaving copy waits until its counts are acknowledged | It would have mended none of the 52 |
+| Keep to the counting copy through every retry | It must still be given up when it is leaving or silent, and then the release may never arrive |
+| The client skips the lookup of a key that it has consumed | The key may have been put again |
+| The client sends its count, and the copy raises its own to that | The hint comes later and adds the same read again, which frees the object early |
+| **The client names the version that has had its last read** | Chosen. That is a final fact, so it may arrive twice, by any way and in any order |
+
+The first table of this page says that a client cannot know that its read was the last. It can, if each grant says how many reads are left.
+The client keeps the lowest such number, and takes 1 off just before it sends a verified release. No grant can have counted that read yet, so the number
+is never too low. At 0 it puts the version in its lookups, and a copy that still has it frees it and tells the others. That costs 4 bytes in a grant and 8
+in a lookup, and no message. Writes and listings get it from the lookup that they already make, and the agent passes it on unread.
+
+The same run, with the same build and only that field switched on, had no second hit.
+`AClientSeesItsOwnLastReadThoughTheCopyThatServedItCannotBeAsked` freezes the counting copy before the release, and fails without it.
+
+The simulator then failed seed 74, where a release was lost with its node and the client's word freed the object. That is what the promise says,
+but the checker knew only of releases that a node had taken. It now takes the client's word too, and fails a run in which that word
+comes before the programs have finished k whole reads.
+
+One case is left. If another client reads the object after this one's last grant, neither knows that it had the last read. Each then
+relies on the copy that it read from, and any other copy hears a few milliseconds later.
+
 ## When hints leave
 
 `b3e1874` has every variant behind a switch, and `f0b996f` keeps one. These are TCP messages for each object of `relay` on 8

@@ -15,14 +15,29 @@ void CopyChoice::age(Time now) {
   has_counted_ = !older_.empty();
 }
 
-void CopyChoice::note_counted(uint64_t hash, NodeId node, Time now) {
-  const Lock lock(mutex_);
+Counted& CopyChoice::update(uint64_t hash, NodeId node, const wire::Grant& grant, Time now) {
   age(now);
-  newer_[hash] = node;
   has_counted_.store(true, std::memory_order_relaxed);
+  newer_.insert(older_.extract(hash));
+  Counted& known = newer_[hash];
+  if (known.version < grant.version) known = {node, grant.version, grant.reads_left};
+  if (known.version == grant.version)
+    known = {node, grant.version, std::min(known.reads_left, grant.reads_left)};
+  return known;
 }
 
-std::optional<NodeId> CopyChoice::counted_at(uint64_t hash, Time now) {
+void CopyChoice::note_granted(uint64_t hash, NodeId node, const wire::Grant& grant, Time now) {
+  const Lock lock(mutex_);
+  update(hash, node, grant, now);
+}
+
+void CopyChoice::note_read(uint64_t hash, NodeId node, const wire::Grant& grant, Time now) {
+  const Lock lock(mutex_);
+  Counted& known = update(hash, node, grant, now);
+  if (known.version == grant.version && known.reads_left > 0) --known.reads_left;
+}
+
+std::optional<Counted> CopyChoice::counted(uint64_t hash, Time now) {
   if (!has_counted_.load(std::memory_order_relaxed)) return std::nullopt;
   const Lock lock(mutex_);
   age(now);

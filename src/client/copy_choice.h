@@ -9,9 +9,19 @@
 
 #include "base/clock.h"
 #include "base/mutex.h"
+#include "wire/messages.h"
 #include "wire/partition_map.h"
 
 namespace leasehold::client {
+
+// The newest `reads` object that a client has leased under a key.
+struct Counted {
+  Version consumed() const { return reads_left == 0 ? version : 0; }
+
+  NodeId node = 0;
+  Version version = 0;
+  uint32_t reads_left = 0;  // At most.
+};
 
 class CopyChoice {
  public:
@@ -28,9 +38,11 @@ class CopyChoice {
 
   // The copy that has counted a client's read hears of it first, so the key's next read goes there.
   // That is remembered for a few seconds, by when the other copies have heard or the map has
-  // changed.
-  void note_counted(uint64_t hash, NodeId node, Time now);
-  std::optional<NodeId> counted_at(uint64_t hash, Time now);
+  // changed. That copy may be leaving or slow, though, so the client also counts down for itself.
+  void note_granted(uint64_t hash, NodeId node, const wire::Grant& grant, Time now);
+  // Call it before the release is sent. Then no grant has counted a read that is still to be noted.
+  void note_read(uint64_t hash, NodeId node, const wire::Grant& grant, Time now);
+  std::optional<Counted> counted(uint64_t hash, Time now);
 
  private:
   static constexpr Duration kLeastHedge = 10ms;
@@ -39,13 +51,15 @@ class CopyChoice {
   static constexpr int kDecay = 64;
 
   void age(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Counted& update(uint64_t hash, NodeId node, const wire::Grant& grant, Time now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   // A new client has yet to connect.
   std::atomic<Duration> slowest_{25ms};
   std::atomic<bool> has_counted_{false};
   Mutex mutex_;
-  absl::flat_hash_map<uint64_t, NodeId> newer_ ABSL_GUARDED_BY(mutex_);
-  absl::flat_hash_map<uint64_t, NodeId> older_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<uint64_t, Counted> newer_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<uint64_t, Counted> older_ ABSL_GUARDED_BY(mutex_);
   Time aged_at_ ABSL_GUARDED_BY(mutex_){0};
 };
 

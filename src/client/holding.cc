@@ -68,6 +68,12 @@ wire::TokenBytes Holding::replace(const wire::TokenBytes& old, const wire::Token
   return std::exchange(token_, fresh);
 }
 
+void Holding::count_under(uint64_t hash, Time now) {
+  const Lock lock(mutex_);
+  counted_under_ = hash;
+  core.copies.note_granted(hash, endpoint.id(), grant, now);
+}
+
 void Holding::note_read(uint64_t offset, uint64_t size) {
   if (!grant.counted) return;
   {
@@ -118,8 +124,12 @@ void Holding::unpin() {
 
 std::optional<wire::Release> Holding::take_release() {
   if (!ended_ || pins_ > 0 || std::exchange(gone_, true)) return std::nullopt;
-  deadline_ = 0;
+  const Time deadline(deadline_.exchange(0));
   if (grant.released || !core.options.release) return std::nullopt;
+  if (counted_under_ && whole_read_) {
+    if (const Time now = boot_time(); now < deadline)
+      core.copies.note_read(*counted_under_, endpoint.id(), grant, now);
+  }
   return wire::Release{token_, whole_read_};
 }
 

@@ -26,6 +26,8 @@ class Holding {
   wire::TokenBytes replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh,
                            Time asked_at);
 
+  // Lets the client's later lookups of this key know of the lease, and of its read.
+  void count_under(uint64_t hash, Time now);
   // Ranges that run on from the start to the end add up to one whole read.
   void note_read(uint64_t offset, uint64_t size);
   bool whole_read() const;
@@ -56,6 +58,7 @@ class Holding {
   wire::TokenBytes token_ ABSL_GUARDED_BY(mutex_);
   std::atomic<int64_t> deadline_;
   uint64_t verified_to_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::optional<uint64_t> counted_under_ ABSL_GUARDED_BY(mutex_);
   int pins_ ABSL_GUARDED_BY(mutex_) = 0;
   bool whole_read_ ABSL_GUARDED_BY(mutex_) = false;
   bool ended_ ABSL_GUARDED_BY(mutex_) = false;

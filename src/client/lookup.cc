@@ -93,7 +93,7 @@ class Lookups final : public Conversation {
 
   Merit merit_of(const Routes& routes, size_t member, const Found& item) const {
     const Endpoint& node = *routes.endpoints[member];
-    if (item.turn == 0 && item.counted_at == node.id()) return kCounting;
+    if (item.turn == 0 && item.counted && item.counted->node == node.id()) return kCounting;
     if (node.suspect(asked_at_)) return kSuspect;
     if (node.slow(asked_at_)) return kSlow;
     return routes.on_this_host[member] && item.turn == 0 ? kNear : kSound;
@@ -107,7 +107,8 @@ class Lookups final : public Conversation {
   bool emit(size_t i, uint32_t id, Lane& lane) override {
     const std::string_view key = keys_[items_[i].index];
     const Found& item = items_[i];
-    const wire::Search search{item.waited_for, item.lacking != 0};
+    const wire::Search search{item.waited_for, item.lacking != 0,
+                              item.counted ? item.counted->consumed() : 0};
     if (item.conceding) {
       wire::append_request(lane.out.text(), id, wire::Concede{key, item.term, item.up_to});
     } else if (want_ == Want::kPresence) {
@@ -140,7 +141,7 @@ class Lookups final : public Conversation {
       item.done = item.present = true;
       if (item.holding && worth_mirroring(*item.holding)) item.holding->key = keys_[item.index];
       if (item.holding && item.holding->grant.counted && reply.endpoint.id() != 0)
-        call_.core().copies.note_counted(item.hash, reply.endpoint.id(), reply.now);
+        item.holding->count_under(item.hash, reply.now);
     }
     item.unanswered = false;
   }
@@ -151,7 +152,7 @@ class Lookups final : public Conversation {
     wire::Outcome outcome;
     if (wire::decode(reply.body, outcome)) reply.lane.note_ticks(outcome.ticks, reply.now);
     if (item.waited_for < first_version(item.term)) item.waited_for = outcome.version;
-    if (std::exchange(item.lacking, 0) == 0 && (!item.counted_at || ++item.busy % kBusyTries == 0))
+    if (std::exchange(item.lacking, 0) == 0 && (!item.counted || ++item.busy % kBusyTries == 0))
       item.turn = item.next_turn();
   }
 
@@ -228,7 +229,7 @@ void look_up(Call& call, Keys keys, std::span<Found> items, Want want) {
   bool any = false;
   for (Found& item : items) {
     item = {.index = item.index, .hash = hash_key(keys[item.index]), .turn = item.turn};
-    item.counted_at = call.core().copies.counted_at(item.hash, call.started());
+    item.counted = call.core().copies.counted(item.hash, call.started());
     if (const Result<> valid = check_key(keys[item.index]); !valid.ok()) item.error = valid.error();
     item.done = item.error.has_value();
     any |= !item.done;

@@ -1,6 +1,6 @@
 // Finds keys. Any in-sync copy may answer, but each evicts on its own, so a key is a miss only when
-// every one of them lacks it. A client always begins with the same copy of a key, which counts its
-// reads, so it sees their effect at once.
+// every one of them lacks it. A client sees its own reads at once: it begins with the copy that has
+// counted them, and tells each copy that it asks if it has had the last.
 #pragma once
 
 #include "client/holding.h"
@@ -20,11 +20,11 @@ struct Found {
 
   uint64_t hash = 0;
   Term term = 0;
-  uint32_t lacking = 0;              // A bit for each copy that has said so, in that term.
-  Version up_to = 0;                 // See wire::Concede.
-  Version waited_for = 0;            // See wire::Search.
-  uint8_t busy = 0;                  // How often a copy has said so.
-  std::optional<NodeId> counted_at;  // See CopyChoice.
+  uint32_t lacking = 0;    // A bit for each copy that has said so, in that term.
+  Version up_to = 0;       // See wire::Concede.
+  Version waited_for = 0;  // See wire::Search.
+  uint8_t busy = 0;        // How often a copy has said so.
+  std::optional<Counted> counted;
   bool conceding = false;
   uint8_t asked = 0;
   uint8_t turn = 0;         // Each one starts with another copy.

@@ -63,6 +63,13 @@ TEST_F(ReadCounts, ACopyDoesNotServeWhatAnotherMayHaveConsumed) {
   EXPECT_EQ(look_for({.missed_elsewhere = true}).status, Status::kAbsent);
 }
 
+TEST_F(ReadCounts, AReaderThatHasHadTheLastReadFreesThatVersionAndNoOther) {
+  store_as_last_copy({.reads = 2});
+  EXPECT_EQ(look_for({.consumed = kVersion - 1}).status, Status::kOk);
+  EXPECT_EQ(look_for({.consumed = kVersion}).status, Status::kAbsent);
+  EXPECT_EQ(noticed_, What::kGone);
+}
+
 TEST_F(ReadCounts, AValueThatIsConsumedWhileStagedIsNeverServed) {
   adopt({1, {in_sync(0), in_sync(1)}});
   const auto answer = write({.retention = {.reads = 1}});

@@ -53,6 +53,7 @@ Status find_settled(const Locked& at, const Key& key, bool missed_elsewhere, Obj
 
 Answer find(const Locked& at, const Key& key, const wire::Search& search, Object& object) {
   if (!at.answers_reads()) return {Status::kWrongNode};
+  if (search.consumed != 0) take_last_read(at, key, search.consumed);
   object = at.find(key);
   Version up_to = at.state().last_version;
   if (const Pending* pending = at.pending_for(key)) {
@@ -85,6 +86,7 @@ void describe_for_reader(const store::Shard& shard, Object object, wire::Grant& 
   grant.stamp_offset = shard.table().stamp_offset(object.id());
   grant.stamp = object.slot().stamp.load(std::memory_order_relaxed);
   grant.counted = object.counted();
+  if (grant.counted) grant.reads_left = replication::reads_left(object);
   grant.checksums.assign(object.checksums().begin(), object.checksums().end());
   for (const store::PackedExtent& extent : object.extents()) {
     grant.extents.push_back(extent.unpack(shard.table().arena_offset()));

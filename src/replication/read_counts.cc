@@ -181,6 +181,13 @@ void take_count_notice(const Locked& at, const Key& key, const wire::Notice& not
   notify_others(at, What::kSpent, key.text, notice.version);
 }
 
+void take_last_read(const Locked& at, const Key& key, Version version) {
+  const Object object = version_of(at, key, version);
+  if (!object || !object.counted() || has_had_its_reads(object)) return;
+  LH_PROBE("counts.told_by_the_reader");
+  add_reads(at, key, object, reads_left(object));
+}
+
 void ask_if_still_kept(const Locked& at, Object object) {
   notify_others(at, What::kStillKept, object.key(), object.version());
 }

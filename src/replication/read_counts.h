@@ -1,6 +1,7 @@
 // Counts the leases and reads of an object over all its copies, and frees a `reads` object at its
-// last read. A copy counts what it serves itself, and tells the others with no reply. So a reader
-// that keeps to one copy sees its own reads at once, and no read waits for another node.
+// last read. A copy counts what it serves itself, and tells the others with no reply. So no read
+// waits for another node. A reader sees its own reads at once, since it keeps to one copy, and
+// tells any that it asks when it has had the last.
 //
 // Invariant: no copy counts a read twice. A hint is never sent again, and one that a fill may have
 // covered is capped. A copy that is behind catches up from the facts in wire::Notice, which are
@@ -27,6 +28,8 @@ bool release_counted(Replica& replica, Context& context, store::Shard& shard, st
 void take_hint(const Locked& at, const Key& key, const wire::Hint& hint);
 // For kStillKept, kSpent and kGone.
 void take_count_notice(const Locked& at, const Key& key, const wire::Notice& notice);
+// The reader's own word, which may come before that of the copy that it read from.
+void take_last_read(const Locked& at, const Key& key, Version version);
 // Asks whether the other copies still keep this `reads` object.
 void ask_if_still_kept(const Locked& at, store::Object object);
 
@@ -35,6 +38,10 @@ void send_missed_reads(const Locked& at, store::Object filled, wire::Tally sent)
 void raise_tally(const Locked& at, const Key& key, store::Object object, wire::Tally total);
 // For a value of an old copy, which may be the only one to know.
 void report_if_spent(const Locked& at, store::Object value);
+
+inline uint32_t reads_left(store::Object object) {
+  return object.terms().reads - std::min(object.terms().verified, object.terms().reads);
+}
 
 inline bool has_had_its_reads(store::Object object) {
   return object.counted() && object.terms().verified >= object.terms().reads;

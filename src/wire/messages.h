@@ -179,7 +179,9 @@ struct Search {
   // Another copy has said kAbsent. A `reads` object may have had its last read there, so this copy
   // says kBusy until it has found out. The read then starts again.
   bool missed_elsewhere = false;
-  LH_FIELDS(m.waited_for, m.missed_elsewhere)
+  // A version of the key whose last read this client has finished, or 0. The copy frees it first.
+  Version consumed = 0;
+  LH_FIELDS(m.waited_for, m.missed_elsewhere, m.consumed)
 
   bool operator==(const Search&) const = default;
 };
@@ -210,13 +212,14 @@ struct Grant {
   Duration ttl{0};
   uint64_t stamp_offset = 0;
   uint32_t stamp = 0;
-  bool counted = false;   // It was put with `reads`.
-  bool released = false;  // The node has released the lease already.
+  bool counted = false;     // It was put with `reads`.
+  bool released = false;    // The node has released the lease already.
+  uint32_t reads_left = 0;  // If `counted`: its `reads`, less those that this copy has heard of.
   absl::InlinedVector<Extent, 2> extents;
   absl::InlinedVector<uint32_t, 4> checksums;
   std::string_view value;  // Empty unless the value came inline.
   LH_FIELDS(m.token, m.version, m.size, m.ttl, m.stamp_offset, m.stamp, m.counted, m.released,
-            m.extents, m.checksums, m.value)
+            m.reads_left, m.extents, m.checksums, m.value)
 };
 
 struct Release {  // It has no reply.

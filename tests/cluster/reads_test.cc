@@ -88,6 +88,23 @@ TEST_F(Reads, AClientSeesTheEffectOfItsOwnReadsAtOnce) {
   EXPECT_TRUE(eventually([&] { return total("objects") == 0; }));
 }
 
+// A copy that leaves in a move is passed over in the same way, but only for a moment.
+TEST_F(Reads, AClientSeesItsOwnLastReadThoughTheCopyThatServedItCannotBeAsked) {
+  start(3);
+  const std::string key = key_on({0, 1});
+  put(key, "value", {{.reads = 3}});
+  ASSERT_TRUE(must(connect().get(key)));
+  std::this_thread::sleep_for(300ms);  // For every copy to hear of that read.
+  ASSERT_TRUE(get(key));
+  const uint64_t before = stat(0, "grants");
+  std::optional<Lease> last = must(client_->lease(key));
+  ASSERT_TRUE(last);
+  ASSERT_EQ(must(last->read()), "value");
+  const Frozen silent(*nodes_[stat(0, "grants") > before ? 0 : 1]);
+  last->release();
+  EXPECT_FALSE(get(key));
+}
+
 TEST_F(Reads, WritesAndListingsSeeTheEffectOfTheClientsOwnReads) {
   start(3);
   const std::vector<std::function<bool(const std::string&)>> finds{

@@ -61,19 +61,15 @@ class PageConnection {
     incarnation = welcome.bytes(8);
   }
 
-  void send(uint8_t type, const std::string& body, const std::string& trailer = "",
-            uint32_t epoch = 0) const {
+  void send(uint8_t type, const std::string& body, const std::string& trailer = "") const {
     const auto size = static_cast<uint32_t>(body.size());
-    socket_.send(pack(size, type, uint8_t{0}, uint16_t{0}, 7, epoch) + body + trailer);
+    socket_.send(pack(size, type, uint8_t{0}, uint16_t{0}, 7, 0) + body + trailer);
   }
   Fields call(uint8_t type, const std::string& body, const std::string& trailer = "") const {
     send(type, body, trailer);
     return receive(0);
   }
-  Fields map_since(uint32_t epoch) const {
-    send(4, "", "", epoch);
-    return receive(0);
-  }
+  Fields map_since(uint32_t epoch) const { return call(4, pack(epoch)); }
   std::string bytes(size_t size) const { return socket_.receive(size).value(); }
 
   std::string incarnation;
@@ -140,7 +136,7 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   start({"--secret-file", scratch_.write("secret", "open sesame, please\n")},
         {.secret = "open sesame, please"});
   const PageConnection control(node_->address(), 0, "open sesame, please");
-  const uint32_t term = term_in(control.call(4, ""));
+  const uint32_t term = term_in(control.map_since(0));
   Fields pong = control.call(3, "");
   pong.number(64);
   const uint64_t floor = (uint64_t{term} << 44) + pong.number(64);
@@ -152,7 +148,8 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   const uint64_t version = control.call(11, write, value + pack(digest)).number(64);
   EXPECT_TRUE(get("key") == value);
 
-  Fields grant = control.call(5, str("key") + pack(0, false, uint64_t{0}, uint64_t{0}, false));
+  Fields grant =
+      control.call(5, str("key") + pack(0, false, uint64_t{0}, uint64_t{0}, false, uint64_t{0}));
   const std::string token = grant.bytes(32);
   EXPECT_EQ(token.substr(0, 8), control.incarnation);
   EXPECT_EQ(grant.number(64), version);
@@ -160,13 +157,13 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   EXPECT_EQ(Duration(grant.number(64)), 10min);
   const std::string stamp_extent = grant.bytes(8) + pack(uint64_t{4});
   const std::string stamp = grant.bytes(4);
-  EXPECT_EQ(grant.bytes(2), pack(true, false));
+  EXPECT_EQ(grant.bytes(6), pack(true, false, 1));  // One of its two reads is left.
   const std::string extents = grant.list(16) + stamp_extent;
   EXPECT_EQ(grant.list(4), chunk_checksums(value));
 
   const PageConnection fetch(node_->address(), 1, "open sesame, please");
   EXPECT_EQ(fetch.incarnation, control.incarnation);
-  fetch.call(16, pack<uint32_t>(extents.size() / 16) + extents);
+  fetch.call(16, pack<uint32_t>(extents.size() / 16) + extents + pack(false));
   EXPECT_TRUE(fetch.bytes(value.size() + 4) == value + stamp);
   control.send(6, token + pack(true));
   EXPECT_TRUE(stat_becomes("consumed", 1));

@@ -30,9 +30,21 @@ uint64_t value_of(std::string_view bytes) {
   return value;
 }
 
+template <typename Request>
+void Grants::on_searches(std::string_view requests) {
+  wire::FrameReader frames(wire::kMaxReply);
+  for (Bytes rest = as_bytes(requests); const auto frame = frames.next(rest);) {
+    const auto request = read<Request>(frame->body);
+    if (const Version version = request.search.consumed; version != 0)
+      history_.keys.find(request.key)->second.said_consumed.try_emplace(version, world_.now());
+  }
+}
+
 void Grants::overhear(const Server& server, std::string_view requests, std::string_view replies) {
   wire::Header first;
   wire::Decoder{requests}(first);
+  if (first.type == Type::kLookup) on_searches<wire::Lookup>(requests);
+  if (first.type == Type::kContains) on_searches<wire::Contains>(requests);
   if (first.type != Type::kLookup && first.type != Type::kRenew && first.type != Type::kRelease)
     return;
   wire::FrameReader frames(wire::kMaxReply);

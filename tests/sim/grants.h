@@ -38,6 +38,8 @@ class Grants {
   void forbid_counting(const wire::TokenBytes& token) { entries_.at(token).may_count = false; }
 
  private:
+  template <typename Request>
+  void on_searches(std::string_view requests);
   void on_grant(const Server& server, std::string_view key, wire::Grant grant);
   void on_release(const Server& server, const wire::Release& release);
   void add(const wire::TokenBytes& token, Entry entry);

@@ -42,6 +42,10 @@ struct KeyHistory {
   std::multimap<Version, Time> evictions;       // On any copy.
   std::multimap<Version, Time> grants;          // Renewals too.
   std::multimap<Version, Time> verified_reads;  // When each lease's release first left.
+  // As programs saw them: when each get that hit began, or a lease that was read whole was
+  // released.
+  std::multimap<Version, Time> whole_reads;
+  std::map<Version, Time> said_consumed;  // When a client first told a node so.
   std::vector<Time> partial_losses;  // Counted ones that spare values with `keep` and no `reads`.
   std::vector<Time> losses;          // Counted ones, of the key's partition.
 };

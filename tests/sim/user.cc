@@ -104,6 +104,7 @@ Answer User::get(std::span<const std::string> keys) {
       const std::string& bytes = **values[i];
       calls[i]->value = value_of(bytes);
       calls[i]->version = fleet_.grants.version_of(calls[i]->value);
+      fleet_.history.keys[keys[i]].whole_reads.emplace(calls[i]->version, calls[i]->began);
       if (bytes != bytes_of(calls[i]->value, bytes.size()))
         world_.violate("P1: a get gave the wrong bytes");
     }
@@ -157,6 +158,8 @@ void User::hold(Lease& lease) {
     witness_.leases.erase(token_of(lease));
     return lease.abandon();
   }
+  if (lease.will_count())
+    fleet_.grants.under(token_of(lease)).key->whole_reads.emplace(lease.version(), world_.now());
   lease.release();
   for (int again = 0; again < 3 && world_.percent(temper_.repeats); ++again) {
     sleep(world_.up_to(world_.one_of<Duration>({1ms, 100ms, 2s})));
