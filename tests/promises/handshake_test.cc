@@ -17,7 +17,7 @@ using wire::Medium;
 using wire::Role;
 using wire::Status;
 
-constexpr const char* kSecret = "correct horse battery staple";
+constexpr const char* kSharedSecret = "correct horse battery staple";
 
 Time soon() { return boot_time() + kPatience; }
 
@@ -36,7 +36,7 @@ Message receive(const Raw& from) {
 class Proofs : public TcpNodeTest {
  protected:
   void SetUp() override {
-    start({"--secret-file", scratch_.write("secret", kSecret)}, {.secret = kSecret});
+    start({"--secret-file", scratch_.write("secret", kSharedSecret)}, {.secret = kSharedSecret});
   }
 
   // The node's answer to a hello whose proof was made for `medium` and whatever `change` leaves.
@@ -46,7 +46,7 @@ class Proofs : public TcpNodeTest {
     wire::Hello sent{.role = Role::kPeer, .name = "name"};
     wire::Hello proved = sent;
     change(challenge, proved);
-    sent.proof = wire::prove(kSecret, medium, challenge, proved);
+    sent.proof = wire::prove(kSharedSecret, medium, challenge, proved);
     return raw.call(sent).header.status;
   }
 };
@@ -83,7 +83,7 @@ class MockNode : public testing::Test {
   // The error of a client that insists on shared memory.
   std::future<Error> call() const {
     return std::async([address = tcp_.address.text()] {
-      const ClientOptions options{.transport = Transport::kShm, .secret = kSecret};
+      const ClientOptions options{.transport = Transport::kShm, .secret = kSharedSecret};
       return must(Client::open(address, options)).contains("key").error();
     });
   }
@@ -93,7 +93,7 @@ class MockNode : public testing::Test {
     client.send(Raw::frame(challenge_));
     wire::Welcome welcome = welcome_;
     welcome.proof =
-        wire::prove(kSecret, Medium::kTcp, challenge_, receive<wire::Hello>(client), welcome);
+        wire::prove(kSharedSecret, Medium::kTcp, challenge_, receive<wire::Hello>(client), welcome);
     in_transit(welcome);
     std::string frame;
     wire::append_frame(frame, {}, welcome);
@@ -161,8 +161,8 @@ TEST_F(MockNode, WhoseWelcomeWasAlteredIsRefused) {
 TEST_F(MockNode, ThatIsNotTheOneWantedGetsNoProof) {
   for (const wire::Identity wanted : {wire::Identity{2}, {1, challenge_.incarnation + 1}}) {
     auto refused = std::async([&] {
-      return error_code(wire::greet(wire::connect_tcp(tcp_.address.text(), soon()), {}, {kSecret},
-                                    soon(), wanted));
+      return error_code(wire::greet(wire::connect_tcp(tcp_.address.text(), soon()), {},
+                                    {kSharedSecret}, soon(), wanted));
     });
     const Raw client(accept_from(tcp_.socket));
     client.send(Raw::frame(challenge_));
