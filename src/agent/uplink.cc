@@ -140,10 +140,10 @@ void Uplink::release(std::string_view grant) {
 
 // An uplink whose replies keep coming costs no system call.
 void Uplink::watch(Time now) {
-  if (std::exchange(replied_, false)) return hearing_.reset();
+  if (std::exchange(replied_, false)) return monitor_.reset();
   if (!in_use_ || !channel_.socket()) return;
-  using enum wire::Hearing::State;
-  const wire::Hearing::State state = hearing_.look(channel_.socket(), !askers_.empty(), now);
+  using enum wire::LinkMonitor::State;
+  const wire::LinkMonitor::State state = monitor_.look(channel_.socket(), !askers_.empty(), now);
   in_use_ = state != kIdle || !askers_.empty() || !out_.empty();
   doubted_ = state == kDoubted;
   if (state == kCut || (given_up_ && doubted_)) drop("no answer");

@@ -11,7 +11,7 @@
 #include "wire/agent_messages.h"
 #include "wire/dialer.h"
 #include "wire/frame_reader.h"
-#include "wire/hearing.h"
+#include "wire/link_monitor.h"
 
 namespace leasehold::agent {
 
@@ -74,7 +74,7 @@ class Uplink final : public wire::Connection {
   bool replied_ = false;  // Since the last watch().
   bool doubted_ = false;
   bool given_up_ = false;  // By a client, since the last reply.
-  wire::Hearing hearing_{2s};
+  wire::LinkMonitor monitor_{2s};
   wire::FrameReader frames_{wire::kMaxReply};
 };
 

@@ -7,7 +7,7 @@ namespace {
 
 using client::Call;
 
-constexpr Duration kStatsPatience = 2s;
+constexpr Duration kStatsTimeout = 2s;
 
 Result<std::string> message_of(const Result<std::string>& body) {
   LH_TRY(body);
@@ -38,7 +38,7 @@ class StatsRound final : public client::Conversation {
     for (const Member& member : routes.map.members) {
       client::Endpoint& endpoint = *routes.endpoints[nodes_.size()];
       if (member.up)
-        round.add(endpoint, nodes_.size(), routes.map.members.size() > 1 ? kStatsPatience : kNever);
+        round.add(endpoint, nodes_.size(), routes.map.members.size() > 1 ? kStatsTimeout : kNever);
       nodes_.push_back(
           {endpoint.address(), fmt::format(R"({{"id":"{:016x}","address":"{}","up":false}})",
                                            member.id, endpoint.address())});
@@ -49,8 +49,8 @@ class StatsRound final : public client::Conversation {
   }
 
  private:
-  bool emit(size_t /*member*/, uint32_t id, client::Lane& lane) override {
-    wire::append_request(lane.out.text(), id, wire::StatsRequest{});
+  bool emit(size_t /*member*/, uint32_t id, client::Stream& stream) override {
+    wire::append_request(stream.out.text(), id, wire::StatsRequest{});
     return true;
   }
   void on_reply(size_t member, const client::Reply& reply) override {
@@ -74,7 +74,7 @@ class TransportRound final : public client::Conversation {
   Result<std::vector<NodeTransport>> run(Call& call, const client::Routes& routes) {
     client::Round round(call, *this);
     for (client::Endpoint* endpoint : routes.endpoints) {
-      if (routes.map.members[nodes_.size()].up) round.add(*endpoint, nodes_.size(), kStatsPatience);
+      if (routes.map.members[nodes_.size()].up) round.add(*endpoint, nodes_.size(), kStatsTimeout);
       nodes_.push_back({.address = endpoint->address(),
                         .agent = endpoint->reaches_agent(),
                         .reason = "the node is down"});
@@ -86,8 +86,8 @@ class TransportRound final : public client::Conversation {
 
  private:
   rpc::Effect effect() const override { return rpc::Effect::kNone; }
-  bool emit(size_t /*member*/, uint32_t id, client::Lane& lane) override {
-    wire::append_request(lane.out.text(), id, wire::Ping{});
+  bool emit(size_t /*member*/, uint32_t id, client::Stream& stream) override {
+    wire::append_request(stream.out.text(), id, wire::Ping{});
     return true;
   }
   void on_reply(size_t member, const client::Reply& reply) override {

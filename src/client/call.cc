@@ -43,10 +43,10 @@ Call Call::following_the_map(Core& core, Duration limit) {
   return call;
 }
 
-Call Call::one_attempt(Duration wait, Duration patience) {
-  patience = std::min(patience, core_->options.timeout);
-  Call call = in_background(*core_, wait + patience);
-  call.patience_ = patience;
+Call Call::one_attempt(Duration wait, Duration silence_timeout) {
+  silence_timeout = std::min(silence_timeout, core_->options.timeout);
+  Call call = in_background(*core_, wait + silence_timeout);
+  call.silence_timeout_ = silence_timeout;
   call.parent_ = this;
   return call;
 }
@@ -68,7 +68,7 @@ void Call::progressed(Time now) {
 // A transfer that is still moving may run past the deadline. The longer it has taken, the longer
 // its node may need to pass it on.
 bool Call::out_of_time(Time now, Duration silence, Duration transfer) const {
-  if (patience_) return now >= deadline_ && silence >= *patience_;
+  if (silence_timeout_) return now >= deadline_ && silence >= *silence_timeout_;
   const Duration timeout = core_->options.timeout;
   return now >= deadline_ && (brief_ || silence >= std::min(timeout, timeout / 16 + 2 * transfer));
 }
@@ -86,10 +86,10 @@ bool Call::interrupted(Time now) {
 
 // Naps grow, since thousands of clients that wake every few milliseconds take the cores from the
 // node that they wait for.
-Duration Call::nap(Time now, Time since, Duration patience) const {
+Duration Call::nap(Time now, Time since, Duration silence_timeout) const {
   const Duration silence = std::max<Duration>(now - since, 0s);
   return std::min(std::clamp(std::min(silence, deadline_ - now), kPollEvery, kLongestNap),
-                  std::max<Duration>(patience - silence, 1ms));
+                  std::max<Duration>(silence_timeout - silence, 1ms));
 }
 
 Result<> Call::pause() {
@@ -97,7 +97,7 @@ Result<> Call::pause() {
   // A long transfer that broke has used its time well, and gets another go.
   if (pauses_ == 0 && !brief_) deadline_ = std::max(deadline_, moved_at_ + allowance_);
   if (interrupted(boot_time())) return Error{Errc::kInterrupted, "interrupted"};
-  if (patience_) return Error{Errc::kUnavailable, why_.empty() ? "no answer" : why_};
+  if (silence_timeout_) return Error{Errc::kUnavailable, why_.empty() ? "no answer" : why_};
   const Duration left = remaining();
   if (left <= 0s) {
     allowance_ = std::min(allowance_, kAfterGivingUp);

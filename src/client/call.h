@@ -14,8 +14,8 @@ class Call {
   // One in the background that does fetch the map.
   static Call following_the_map(Core& core, Duration limit);
   // A part of this call that is never retried, for a caller that has somewhere else to go. After
-  // `wait`, it gives up on a node that has been silent for `patience`.
-  Call one_attempt(Duration wait, Duration patience);
+  // `wait`, it gives up on a node that has been silent for `silence_timeout`.
+  Call one_attempt(Duration wait, Duration silence_timeout);
   // Has `work` done once, if the call should meet a silent node or have to try again.
   void when_held_up(std::function<void()> work) { when_held_up_ = std::move(work); }
   void held_up();
@@ -36,7 +36,7 @@ class Call {
   bool out_of_time(Time now, Duration silence, Duration transfer) const;
   bool interrupted(Time now);
   // How long to sleep on a node that has been silent `since`, before looking at the time again.
-  Duration nap(Time now, Time since, Duration patience) const;
+  Duration nap(Time now, Time since, Duration silence_timeout) const;
   // Waits a little before the next attempt, and checks the map. Fails once there is to be none.
   Result<> pause();
 
@@ -47,7 +47,7 @@ class Call {
   // What progress earns. It shrinks once a key has timed out, or each window of a long batch would
   // wait a whole timeout for the same node.
   Duration allowance_;
-  std::optional<Duration> patience_;  // Of one attempt.
+  std::optional<Duration> silence_timeout_;  // Of one attempt.
   Time moved_at_{0};
   Time polled_at_;
   uint64_t random_;

@@ -48,13 +48,13 @@ void Core::send_releases(std::span<Endpoint* const> endpoints) {
   {
     const rpc::Reactor::Scope reactor;
     for (Endpoint* endpoint : endpoints) {
-      if (Lane* lane = endpoint->open_lane(*reactor, now)) lane->add_releases(false);
+      if (Stream* stream = endpoint->open_stream(*reactor, now)) stream->add_releases(false);
     }
     reactor->flush(now);
   }
   const bool left = std::any_of(endpoints.begin(), endpoints.end(),
                                 [](const Endpoint* each) { return each->releases.has_unsent(); });
-  left ? keeper.wake() : keeper.look_later();
+  left ? janitor.wake() : janitor.look_later();
 }
 
 void Core::note_verified(Holding& holding, bool verified) {

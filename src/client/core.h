@@ -5,7 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "client/copy_choice.h"
-#include "client/keeper.h"
+#include "client/janitor.h"
 #include "client/queue_claims.h"
 #include "client/queue_placement.h"
 #include "client/router.h"
@@ -40,7 +40,7 @@ class Core {
 
  public:
   // Last, so that they stop first.
-  Keeper keeper{*this};
+  Janitor janitor{*this};
   Renewer renewer{*this};
   rpc::Executor helpers;
 };

@@ -9,21 +9,21 @@ namespace {
 // A fetch that has been silent this long gets its turns all the same, since it may have to renew.
 constexpr Duration kAdvanceAfter = 10ms;
 // How long a node may take over each step of a handshake before the call looks at the map.
-constexpr Duration kDialPatience = 500ms;
-constexpr Duration kLeastDialPatience = 50ms;
+constexpr Duration kDialTimeout = 500ms;
+constexpr Duration kLeastDialTimeout = 50ms;
 constexpr Duration kAskOthersAfter = 200ms;
 constexpr Duration kAskOthersEvery = 160ms;  // On average.
 constexpr Duration kAskOthersWhileParked = 2s;
 
-bool is_open(const Flow& flow) { return flow.lane->state == Lane::State::kOpen; }
+bool is_open(const Flow& flow) { return flow.stream->state == Stream::State::kOpen; }
 
 bool is_over(const Flow& flow) {
-  return flow.failure || (flow.lane->state != Lane::State::kOpening && flow.finished());
+  return flow.failure || (flow.stream->state != Stream::State::kOpening && flow.finished());
 }
 
-Duration patience_of(const Flow& flow) {
-  return is_open(flow) ? flow.patience
-                       : std::clamp(flow.patience, kLeastDialPatience, kDialPatience);
+Duration timeout_of(const Flow& flow) {
+  return is_open(flow) ? flow.silence_timeout
+                       : std::clamp(flow.silence_timeout, kLeastDialTimeout, kDialTimeout);
 }
 
 void give_up(Flow& flow, Errc code, std::string_view why) {
@@ -33,12 +33,13 @@ void give_up(Flow& flow, Errc code, std::string_view why) {
 
 void note_failure(Flow& flow, std::string_view why, Time now) {
   give_up(flow, Errc::kUnavailable, why);
-  flow.patience < kDialPatience ? flow.endpoint->note_slow(now) : flow.endpoint->note_failure(now);
+  flow.silence_timeout < kDialTimeout ? flow.endpoint->note_slow(now)
+                                      : flow.endpoint->note_failure(now);
 }
 
 void advance(Flow& flow, Time now) {
   flow.ready = false;
-  if (flow.incarnation != 0 && flow.incarnation != flow.lane->incarnation) {
+  if (flow.incarnation != 0 && flow.incarnation != flow.stream->incarnation) {
     flow.failure = fail(Errc::kLeaseInvalid, "{} has restarted", flow.endpoint->address());
     return;
   }
@@ -56,14 +57,14 @@ void ask_others(Call& call, Flow& flow, Time now) {
     router.refresh(call, flow.endpoint);
   const std::shared_ptr<const Routes> routes = router.current();
   if (routes && routes->map.cluster != 0 && flow.role == wire::Role::kControl && !is_over(flow) &&
-      !routes->lists(*flow.endpoint, flow.lane->incarnation)) {
+      !routes->lists(*flow.endpoint, flow.stream->incarnation)) {
     note_failure(flow, "it has left the cluster", now);
   }
 }
 
 // `now` is a time since which its connection has been read.
 void check_silence(Call& call, Flow& flow, Time now) {
-  rpc::Connection& connection = flow.lane->connection;
+  rpc::Connection& connection = flow.stream->connection;
   flow.moved_at = connection.moved_at(flow);
   const Duration silence = now - flow.moved_at;
   if (silence < 1ms) return;
@@ -71,7 +72,7 @@ void check_silence(Call& call, Flow& flow, Time now) {
   if (flow.failure) return;
   const bool late = is_open(flow) ? call.out_of_time(now, silence, flow.moved_at - flow.began_at)
                                   : now >= std::max(call.deadline(), flow.began_at + 20ms);
-  if (late || silence >= patience_of(flow)) return note_failure(flow, "no answer", now);
+  if (late || silence >= timeout_of(flow)) return note_failure(flow, "no answer", now);
   if (is_open(flow) && silence >= kAskOthersAfter && !call.brief()) ask_others(call, flow, now);
 }
 
@@ -91,7 +92,7 @@ void drive(Call& call, std::span<Flow* const> flows) {
     const bool interrupted = call.interrupted(now);
     Time until = kNever;
     for (Flow* flow : flows) {
-      if (flow->lane == nullptr) continue;
+      if (flow->stream == nullptr) continue;
       const bool fetching = flow->role == wire::Role::kFetch;
       if (is_open(*flow) && !is_over(*flow) &&
           (flow->ready || (fetching && now - flow->moved_at >= kAdvanceAfter))) {
@@ -104,9 +105,9 @@ void drive(Call& call, std::span<Flow* const> flows) {
       if (flow->moved_at - flow->began_at > kAdvanceAfter) call.bytes_moved(flow->moved_at);
       if (is_over(*flow)) {
         abandoned |= flow->failure.has_value();
-        flow->lane->connection.detach(*flow, now);
+        flow->stream->connection.detach(*flow, now);
       } else {
-        until = std::min(until, now + call.nap(now, flow->moved_at, patience_of(*flow)));
+        until = std::min(until, now + call.nap(now, flow->moved_at, timeout_of(*flow)));
       }
     }
     if (until == kNever) break;
@@ -114,8 +115,8 @@ void drive(Call& call, std::span<Flow* const> flows) {
   }
   reactor->flush(now);
   reactor->sweep();
-  if (abandoned && !call.brief()) call.core().keeper.wake();
-  if (!call.brief()) call.core().keeper.look_later();
+  if (abandoned && !call.brief()) call.core().janitor.wake();
+  if (!call.brief()) call.core().janitor.look_later();
 }
 
 }  // namespace leasehold::client

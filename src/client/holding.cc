@@ -5,12 +5,12 @@
 
 namespace leasehold::client {
 
-Holding::Holding(Core& core, Endpoint& endpoint, const Lane& lane, wire::Grant granted,
+Holding::Holding(Core& core, Endpoint& endpoint, const Stream& stream, wire::Grant granted,
                  Time asked_at)
     : core(core),
       endpoint(endpoint),
-      incarnation(lane.incarnation),
-      segment(lane.segment),
+      incarnation(stream.incarnation),
+      segment(stream.segment),
       inline_value(std::exchange(granted.value, {})),
       grant(std::move(granted)),
       token_(grant.token),
@@ -106,7 +106,7 @@ void Holding::pin() {
     const Lock lock(mutex_);
     if (pins_++ > 0) return;
   }
-  core.keeper.keep_renewed(*this);
+  core.janitor.keep_renewed(*this);
 }
 
 void Holding::unpin() {
@@ -119,7 +119,7 @@ void Holding::unpin() {
     release = take_release();
   }
   if (release) core.release(endpoint, {&*release, 1});
-  core.keeper.stop_renewing(*this);
+  core.janitor.stop_renewing(*this);
 }
 
 std::optional<wire::Release> Holding::take_release() {

@@ -11,7 +11,7 @@ namespace leasehold::client {
 
 class Holding {
  public:
-  Holding(Core& core, Endpoint& endpoint, const Lane& lane, wire::Grant granted, Time asked_at);
+  Holding(Core& core, Endpoint& endpoint, const Stream& stream, wire::Grant granted, Time asked_at);
   Holding(const Holding&) = delete;
   Holding& operator=(const Holding&) = delete;
   ~Holding();
@@ -63,7 +63,7 @@ class Holding {
   bool whole_read_ ABSL_GUARDED_BY(mutex_) = false;
   bool ended_ ABSL_GUARDED_BY(mutex_) = false;
   bool gone_ ABSL_GUARDED_BY(mutex_) = false;  // Released, or abandoned.
-  std::mutex pinning_;                         // Keeps the keeper's set in step with pins_.
+  std::mutex pinning_;                         // Keeps the janitor's set in step with pins_.
 };
 
 // Ends each, with one message for each node.

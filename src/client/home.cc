@@ -8,7 +8,7 @@ namespace {
 
 using wire::Status;
 
-constexpr Duration kPatience = 5s;
+constexpr Duration kTimeout = 5s;
 constexpr uint64_t kFillBytes = 64 * kKiB;
 
 struct Finds final : Conversation {
@@ -16,11 +16,11 @@ struct Finds final : Conversation {
       : call(call), pieces(pieces), local(local), claim(claim), found(pieces.size()) {}
 
   // By TCP, this host's mirror is no nearer than the object.
-  bool usable(const Lane& lane) const { return lane.segment || !local; }
+  bool usable(const Stream& stream) const { return stream.segment || !local; }
 
-  bool emit(size_t item, uint32_t id, Lane& lane) override {
-    wire::append_request(lane.out.text(), id,
-                         wire::FindMirror{pieces[item]->id(), claim && usable(lane)});
+  bool emit(size_t item, uint32_t id, Stream& stream) override {
+    wire::append_request(stream.out.text(), id,
+                         wire::FindMirror{pieces[item]->id(), claim && usable(stream)});
     return true;
   }
   void on_reply(size_t item, const Reply& reply) override {
@@ -28,14 +28,14 @@ struct Finds final : Conversation {
     if (reply.status == Status::kOk) mirror.holding = hold(call, reply, asked_at);
     const bool sound = reply.status != Status::kOk ||
                        (mirror.holding && pieces[item]->matches(mirror.holding->grant));
-    if (sound && usable(reply.lane)) found[item] = std::move(mirror);
+    if (sound && usable(reply.stream)) found[item] = std::move(mirror);
   }
   void on_failure(size_t /*item*/, const Error& /*error*/, bool /*sent*/) override {}
   rpc::Effect effect() const override { return rpc::Effect::kLease; }
 
   std::vector<Mirror> run(Endpoint& node) {
     Round round(call, *this);
-    for (size_t i = 0; i < pieces.size(); ++i) round.add(node, i, kPatience);
+    for (size_t i = 0; i < pieces.size(); ++i) round.add(node, i, kTimeout);
     round.run();
     return std::move(found);
   }
@@ -51,10 +51,10 @@ struct Finds final : Conversation {
 struct Fills final : Conversation {
   Fills(const Piece& piece, Bytes bytes) : piece(piece), bytes(bytes) { chunker.add(bytes); }
 
-  bool emit(size_t item, uint32_t id, Lane& lane) override {
+  bool emit(size_t item, uint32_t id, Stream& stream) override {
     const uint64_t offset = item * kFillBytes;
     wire::append_request(
-        lane.out.text(), id,
+        stream.out.text(), id,
         wire::FillMirror{piece.id(), static_cast<uint32_t>(bytes.size()), chunker.digest(),
                          static_cast<uint32_t>(offset), as_text(bytes).substr(offset, kFillBytes)});
     return true;
@@ -92,19 +92,19 @@ Mirror Home::find_or_claim(Call& call, Piece& piece) const {
 }
 
 void Home::await(Call& call, const Piece& piece) const {
-  consult(call, *node_, wire::AwaitMirror{piece.id()}, kPatience);
+  consult(call, *node_, wire::AwaitMirror{piece.id()}, kTimeout);
 }
 
 bool Home::fill(Call& call, const Piece& piece, Bytes bytes) const {
   Fills fills(piece, bytes);
   Round round(call, fills);
-  for (size_t i = 0; i < divide_up(bytes.size(), kFillBytes); ++i) round.add(*node_, i, kPatience);
+  for (size_t i = 0; i < divide_up(bytes.size(), kFillBytes); ++i) round.add(*node_, i, kTimeout);
   round.run();
   return fills.ok;
 }
 
 void Home::give_up(Call& call, const Piece& piece) const {
-  consult(call, *node_, wire::FillMirror{.piece = piece.id()}, kPatience);
+  consult(call, *node_, wire::FillMirror{.piece = piece.id()}, kTimeout);
 }
 
 std::shared_ptr<Holding> find_remote_mirror(Call& call, Endpoint& node, Piece& piece) {

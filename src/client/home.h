@@ -1,4 +1,4 @@
-// This host's node, as the keeper of its readers' mirrors.
+// This host's node, as the janitor of its readers' mirrors.
 #pragma once
 
 #include "client/piece.h"
@@ -46,11 +46,11 @@ struct Advice {
 
 // Sends a request that does no harm if it is lost or late.
 template <typename Request>
-Advice consult(Call& call, Endpoint& node, const Request& request, Duration patience) {
+Advice consult(Call& call, Endpoint& node, const Request& request, Duration silence_timeout) {
   struct Question final : Conversation {
     explicit Question(const Request& request) : request(request) {}
-    bool emit(size_t /*item*/, uint32_t id, Lane& lane) override {
-      wire::append_request(lane.out.text(), id, request);
+    bool emit(size_t /*item*/, uint32_t id, Stream& stream) override {
+      wire::append_request(stream.out.text(), id, request);
       return true;
     }
     void on_reply(size_t /*item*/, const Reply& reply) override {
@@ -64,7 +64,7 @@ Advice consult(Call& call, Endpoint& node, const Request& request, Duration pati
     Advice advice;
   } question(request);
   Round round(call, question);
-  round.add(node, 0, patience);
+  round.add(node, 0, silence_timeout);
   round.run();
   return question.advice;
 }

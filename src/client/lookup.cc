@@ -11,8 +11,8 @@ namespace {
 
 using wire::Status;
 
-constexpr Duration kPatience = 1s;
-constexpr Duration kLastPatience = 4s;  // Every copy has failed of late, so all may just be busy.
+constexpr Duration kTimeout = 1s;
+constexpr Duration kLastTimeout = 4s;  // Every copy has failed of late, so all may just be busy.
 constexpr Duration kWatchSlice = 1s;
 constexpr uint8_t kBusyTries = 4;  // At a copy that has counted a read, before the next is asked.
 constexpr uint64_t kGolden = 0x9e3779b97f4a7c15;
@@ -85,10 +85,10 @@ class Lookups final : public Conversation {
     }
     round_.add(*routes.endpoints[partition.chain[item.asked].member], i,
                candidates == 1    ? kNever
-               : best == kSuspect ? kLastPatience
+               : best == kSuspect ? kLastTimeout
                : sound > 1 && best != kCounting
-                   ? std::min(kPatience, call_.core().copies.hedge_after())
-                   : kPatience);
+                   ? std::min(kTimeout, call_.core().copies.hedge_after())
+                   : kTimeout);
   }
 
   Merit merit_of(const Routes& routes, size_t member, const Found& item) const {
@@ -104,22 +104,22 @@ class Lookups final : public Conversation {
   }
   bool suits_agent(size_t /*item*/) const override { return true; }
 
-  bool emit(size_t i, uint32_t id, Lane& lane) override {
+  bool emit(size_t i, uint32_t id, Stream& stream) override {
     const std::string_view key = keys_[items_[i].index];
     const Found& item = items_[i];
     const wire::Search search{item.waited_for, item.lacking != 0,
                               item.counted ? item.counted->consumed() : 0};
     if (item.conceding) {
-      wire::append_request(lane.out.text(), id, wire::Concede{key, item.term, item.up_to});
+      wire::append_request(stream.out.text(), id, wire::Concede{key, item.term, item.up_to});
     } else if (want_ == Want::kPresence) {
-      wire::append_request(lane.out.text(), id, wire::Contains{key, search});
+      wire::append_request(stream.out.text(), id, wire::Contains{key, search});
     } else {
       const uint32_t limit =
-          want_ == Want::kLease || lane.segment ? 0 : inline_limit(round_.company());
+          want_ == Want::kLease || stream.segment ? 0 : inline_limit(round_.company());
       wire::append_request(
-          lane.out.text(), id,
+          stream.out.text(), id,
           wire::Lookup{key, limit, want_ == Want::kValue && call_.core().options.release,
-                       lane.deadline_in_ticks(call_.deadline(), tick_), search});
+                       stream.deadline_in_ticks(call_.deadline(), tick_), search});
     }
     return true;
   }
@@ -150,7 +150,7 @@ class Lookups final : public Conversation {
     call_.note(reply.error());
     stuck_ = true;
     wire::Outcome outcome;
-    if (wire::decode(reply.body, outcome)) reply.lane.note_ticks(outcome.ticks, reply.now);
+    if (wire::decode(reply.body, outcome)) reply.stream.note_ticks(outcome.ticks, reply.now);
     if (item.waited_for < first_version(item.term)) item.waited_for = outcome.version;
     if (std::exchange(item.lacking, 0) == 0 && (!item.counted || ++item.busy % kBusyTries == 0))
       item.turn = item.next_turn();
@@ -221,7 +221,7 @@ std::shared_ptr<Holding> hold(Call& call, const Reply& reply, Time asked_at) {
       !(grant.value.empty() || (grant.value.size() == grant.size && grant.size <= kChunkSize))) {
     return nullptr;
   }
-  return std::make_shared<Holding>(call.core(), reply.endpoint, reply.lane, std::move(grant),
+  return std::make_shared<Holding>(call.core(), reply.endpoint, reply.stream, std::move(grant),
                                    asked_at);
 }
 
@@ -253,8 +253,8 @@ void look_up(Call& call, Keys keys, std::span<Found> items, Want want) {
 
 Result<> watch(Call& call, Keys keys, std::span<const Found> items, Time until) {
   struct Watches final : Conversation {
-    bool emit(size_t index, uint32_t id, Lane& lane) override {
-      wire::append_request(lane.out.text(), id, wire::Watch{keys[index], wait});
+    bool emit(size_t index, uint32_t id, Stream& stream) override {
+      wire::append_request(stream.out.text(), id, wire::Watch{keys[index], wait});
       return true;
     }
     void on_reply(size_t /*index*/, const Reply& reply) override {
@@ -281,7 +281,7 @@ Result<> watch(Call& call, Keys keys, std::span<const Found> items, Time until) 
         (*routes)->partition((*routes)->map.partition_of(item.hash)).chain;
     watches.failed |= chain.empty();
     if (!chain.empty())
-      round.add(*(*routes)->endpoints[chain[0].member], item.index, watches.wait + kPatience);
+      round.add(*(*routes)->endpoints[chain[0].member], item.index, watches.wait + kTimeout);
   }
   round.run();
   return watches.failed ? call.pause() : Result<>();

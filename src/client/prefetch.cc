@@ -114,7 +114,7 @@ class Prefetch {
 
   Found find(Call& call, std::string_view key, Want want, uint8_t turn = 0) const {
     Found found{.turn = turn};
-    Call brief = call.briefly(swarm_.patience());
+    Call brief = call.briefly(swarm_.silence_timeout());
     look_up(brief, {&key, 1}, {&found, 1}, want);
     return found;
   }
@@ -126,7 +126,7 @@ class Prefetch {
     const std::vector<std::string_view> keys(names.begin(), names.end());
     FoundList all(keys.size());
     for (size_t i = 0; i < all.size(); ++i) all[i] = {.index = i, .turn = task.failures};
-    Call brief = call.briefly(swarm_.patience());
+    Call brief = call.briefly(swarm_.silence_timeout());
     look_up(brief, keys, all, Want::kLease);
     const Found* first = std::ranges::find_if(all, [](const Found& each) { return each.present; });
     if (first == all.end()) return all[0];
@@ -152,7 +152,7 @@ class Prefetch {
         break;
       }
       if (watched && writer_finished(call)) continue;
-      Call brief = call.briefly(kWatch + swarm_.patience());
+      Call brief = call.briefly(kWatch + swarm_.silence_timeout());
       (void)watch(brief, {&key, 1}, {&found, 1}, std::min(until_, boot_time() + kWatch));
     }
     return nullptr;

@@ -9,11 +9,11 @@ std::vector<Result<std::string>> Questions::ask() {
   return std::exchange(answers_, {});
 }
 
-bool Questions::emit(size_t item, uint32_t id, Lane& lane) {
+bool Questions::emit(size_t item, uint32_t id, Stream& stream) {
   const auto& [type, body] = requests_[item];
-  wire::Encoder{lane.out.text()}(
+  wire::Encoder{stream.out.text()}(
       wire::Header{.size = static_cast<uint32_t>(body.size()), .type = type, .id = id});
-  lane.out.text().append(body);
+  stream.out.text().append(body);
   return true;
 }
 

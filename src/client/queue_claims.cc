@@ -6,7 +6,7 @@ namespace leasehold::client {
 namespace {
 
 constexpr Duration kRetryAfter = 100ms;
-constexpr Duration kAbandonPatience = 1s;
+constexpr Duration kAbandonTimeout = 1s;
 constexpr int kAbandonAttempts = 8;
 
 }  // namespace
@@ -180,7 +180,7 @@ void Renewer::send_abandoned() {
     const Lock lock(mutex_);
     abandoned.swap(abandoned_);
   }
-  Call call = Call::in_background(core_, kAbandonPatience);
+  Call call = Call::in_background(core_, kAbandonTimeout);
   Questions questions(call);
   for (const Abandoned& each : abandoned)
     questions.add(*each.node, wire::Hold{.queue = each.queue, .abandoned = each.claim}, kNever);

@@ -5,7 +5,7 @@
 namespace leasehold::client {
 namespace {
 
-constexpr Duration kLeastPatience = 200ms;
+constexpr Duration kLeastTimeout = 200ms;
 constexpr uint64_t kSlowestBytesPerMs = 20'000;
 constexpr Duration kPlaceKept = 100ms;
 constexpr uint64_t kBytesInATurn = 64 * kMiB;
@@ -112,9 +112,10 @@ bool Placement::avoids(NodeId node) const {
       avoided(), [&](const Avoided& each) { return each.one == node && each.other == node; });
 }
 
-// A put that is made again costs twice, so under overload the patience must grow with the waits.
-Duration Placement::patience(uint64_t bytes) const {
-  return kLeastPatience + 3 * slow_put_.load(std::memory_order_relaxed) +
+// A put that is made again costs twice, so under overload the timeout must grow with the
+// waits.
+Duration Placement::silence_timeout(uint64_t bytes) const {
+  return kLeastTimeout + 3 * slow_put_.load(std::memory_order_relaxed) +
          bytes / kSlowestBytesPerMs * 1ms;
 }
 

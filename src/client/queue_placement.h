@@ -29,7 +29,7 @@ class Placement {
   bool avoids(NodeId node) const;
 
   // How long a put of that size may go unanswered before it is made elsewhere.
-  Duration patience(uint64_t bytes) const;
+  Duration silence_timeout(uint64_t bytes) const;
   void note_put(uint64_t bytes, Duration took);
   // It rises with the bytes put, so that a writer with no node of its own fills none.
   uint64_t turn() const;

@@ -27,11 +27,11 @@ uint64_t size_of(const QueueItem& item) { return item.header.size() + item.data.
 bool post(Endpoint& head, const wire::Confirm& confirm) {
   const Time now = boot_time();
   const rpc::Reactor::Scope reactor;
-  Lane* lane = head.open_lane(*reactor, now);
-  if (lane == nullptr) return false;
-  lane->connection.begin_frames(*lane);
-  wire::append_request(lane->out.text(), 0, confirm);
-  lane->connection.end_frames();
+  Stream* stream = head.open_stream(*reactor, now);
+  if (stream == nullptr) return false;
+  stream->connection.begin_frames(*stream);
+  wire::append_request(stream->out.text(), 0, confirm);
+  stream->connection.end_frames();
   reactor->flush(now);
   return true;
 }
@@ -152,7 +152,7 @@ class Run {
   Result<> admit(const Routes& routes, const Target& target, const Limit& limit, Duration wait,
                  wire::Confirm& confirm) {
     confirm.admission = call_.core().next_write_id();
-    Call attempt = call_.one_attempt(wait, placement_.patience(0));
+    Call attempt = call_.one_attempt(wait, placement_.silence_timeout(0));
     LH_TRY(ask(attempt, *routes.endpoints[target.head],
                wire::Admit{task_.queue, confirm.admission, bytes(), limit.share, wait}));
     return {};
@@ -184,7 +184,7 @@ class Run {
                       entry.item->header});
     }
     const uint64_t size = bytes();
-    Call attempt = call_.one_attempt(wait, placement_.patience(size));
+    Call attempt = call_.one_attempt(wait, placement_.silence_timeout(size));
     std::vector<Attempted> attempts = put_once(attempt, puts, !in_doubt());
 
     Result<> trouble;
@@ -216,7 +216,7 @@ class Run {
   // for.
   void send(Endpoint& head, const wire::Confirm& confirm) {
     if (confirm.admission == 0 && post(head, confirm)) return;
-    Call attempt = call_.one_attempt(0s, placement_.patience(0));
+    Call attempt = call_.one_attempt(0s, placement_.silence_timeout(0));
     (void)ask(attempt, head, confirm);
   }
 

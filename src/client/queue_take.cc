@@ -9,8 +9,8 @@ namespace {
 
 using Via = wire::Take::Via;
 
-constexpr Duration kPatience = 1s;
-constexpr Duration kSweepPatience = 250ms;
+constexpr Duration kTimeout = 1s;
+constexpr Duration kSweepTimeout = 250ms;
 constexpr Duration kHandBackTime = 100ms;
 constexpr Duration kAvoidSilent = 4s;
 // After a wait this long, every node has had time to offer what it has.
@@ -20,13 +20,14 @@ constexpr uint64_t kAlignment = 64;
 }  // namespace
 
 std::vector<Inspected> inspect(Call& call, const Routes& routes, std::string_view queue,
-                               Duration patience) {
+                               Duration silence_timeout) {
   std::vector<Inspected> nodes;
   Questions questions(call);
   for (const uint16_t member : call.core().placement.homes(routes, 0)) {
-    if (patience != kNever && call.core().placement.avoids(routes.map.members[member].id)) continue;
+    if (silence_timeout != kNever && call.core().placement.avoids(routes.map.members[member].id))
+      continue;
     nodes.push_back({member});
-    questions.add(*routes.endpoints[member], wire::Inspect{queue}, patience);
+    questions.add(*routes.endpoints[member], wire::Inspect{queue}, silence_timeout);
   }
   const std::vector<Result<std::string>> answers = questions.ask();
   for (size_t i = 0; i < nodes.size(); ++i) {
@@ -90,7 +91,7 @@ Result<> Taking::step(const Routes& routes) {
   Round round(call_, *this);
   for (size_t i = 0; i < requests_.size(); ++i) {
     round.add(*requests_[i].node, i,
-              requests_[i].take.wait + kPatience + core_.placement.patience(0));
+              requests_[i].take.wait + kTimeout + core_.placement.silence_timeout(0));
   }
   round.run();
   asked_ = true;
@@ -151,7 +152,7 @@ void Taking::ask_home(const Routes& routes) {
 // Asks every node what it has, and then those with the oldest items for them.
 void Taking::sweep(const Routes& routes) {
   swept_ = true;
-  std::vector<Inspected> nodes = inspect(call_, routes, take_.queue, kSweepPatience);
+  std::vector<Inspected> nodes = inspect(call_, routes, take_.queue, kSweepTimeout);
   // Any node may be the only one left that is not being avoided for a fault that has passed.
   if (nodes.empty()) nodes = inspect(call_, routes, take_.queue, kNever);
   std::erase_if(nodes, [&](const Inspected& node) {
@@ -171,8 +172,8 @@ void Taking::sweep(const Routes& routes) {
   }
 }
 
-bool Taking::emit(size_t item, uint32_t id, Lane& lane) {
-  wire::append_request(lane.out.text(), id, requests_[item].take);
+bool Taking::emit(size_t item, uint32_t id, Stream& stream) {
+  wire::append_request(stream.out.text(), id, requests_[item].take);
   return true;
 }
 
@@ -206,7 +207,7 @@ void Taking::on_reply(size_t item, const Reply& reply) {
                 wire::kMaxDuration,
                 each.deliveries}});
     leased.item.key = std::move(each.key);
-    leased.holding = std::make_unique<Holding>(core_, reply.endpoint, reply.lane,
+    leased.holding = std::make_unique<Holding>(core_, reply.endpoint, reply.stream,
                                                std::move(each.grant), reply.now);
   }
 }

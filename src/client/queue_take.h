@@ -8,13 +8,13 @@
 
 namespace leasehold::client {
 
-// The figures of each member that is up and answers within `patience`, or else its error.
+// The figures of each member that is up and answers within `silence_timeout`, or else its error.
 struct Inspected {
   uint16_t member;
   Result<QueueStats> stats;
 };
 std::vector<Inspected> inspect(Call& call, const Routes& routes, std::string_view queue,
-                               Duration patience);
+                               Duration silence_timeout);
 
 // Does not wait long: what it cannot hand back at once is left to the background.
 void hand_back(Core& core, const std::shared_ptr<Claims>& claims, bool unread);
@@ -60,7 +60,7 @@ class Taking final : private Conversation {
   void give_buffers(std::span<TakenItem> items);
   void give_up(std::span<const Leased> items, bool unread);
 
-  bool emit(size_t item, uint32_t id, Lane& lane) override;
+  bool emit(size_t item, uint32_t id, Stream& stream) override;
   void on_reply(size_t item, const Reply& reply) override;
   void on_failure(size_t item, const Error& error, bool sent) override;
   rpc::Effect effect() const override { return rpc::Effect::kNone; }  // See Renewer::abandon().

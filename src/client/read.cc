@@ -12,7 +12,7 @@ namespace {
 using fetch::Verdict;
 
 constexpr uint64_t kLongRead = 4 * kMiB;  // From this much on, the leases are renewed meanwhile.
-constexpr Duration kFetchPatience = 3s;
+constexpr Duration kFetchTimeout = 3s;
 constexpr int kFetchAttempts = 2;  // A connection can break while its node lives.
 // One TCP stream is often slower than its link, so a read of this much is fetched in two halves.
 constexpr uint64_t kWorthTwoStreams = 2 * kMiB;
@@ -26,7 +26,7 @@ struct Part {
 };
 using Parts = absl::InlinedVector<Part, 1>;
 
-// The parts that come from one process of one node, by one lane.
+// The parts that come from one process of one node, by one stream.
 class Source final : public Flow {
  public:
   explicit Source(const Part& first)
@@ -68,11 +68,11 @@ class Source final : public Flow {
     if (pins_.empty() && now >= renew_at_) {
       for (const Part& part : parts_) pins_.emplace_back(*part.read->holding);
     }
-    if (!lane->connection.take_turn(*this)) return false;
-    wire::Channel& channel = lane->connection.channel();
-    const std::optional<bool> moved = transfer_.advance(channel, lane->out);
+    if (!stream->connection.take_turn(*this)) return false;
+    wire::Channel& channel = stream->connection.channel();
+    const std::optional<bool> moved = transfer_.advance(channel, stream->out);
     const bool asks_again = moved.value_or(false) && transfer_.must_ask() && !finished();
-    return asks_again && !transfer_.advance(channel, lane->out) ? std::nullopt : moved;
+    return asks_again && !transfer_.advance(channel, stream->out) ? std::nullopt : moved;
   }
   bool finished() const override { return transfer_.finished(); }
   bool sending() const override { return transfer_.must_ask(); }
@@ -145,7 +145,7 @@ void transfer(Call& call, Parts& parts, bool may_retry) {
   if (!remote.empty()) {
     const std::shared_ptr<const Routes> routes = call.core().router.current();
     for (Flow* flow : remote)
-      flow->patience = routes && routes->map.copies > 1 ? kFetchPatience : kNever;
+      flow->silence_timeout = routes && routes->map.copies > 1 ? kFetchTimeout : kNever;
     drive(call, remote);
   }
   parts.clear();

@@ -19,14 +19,16 @@ Error Reply::error() const {
              : error;
 }
 
-void Round::add(Endpoint& endpoint, size_t item, Duration patience) {
+void Round::add(Endpoint& endpoint, size_t item, Duration silence_timeout) {
   const bool by_agent = conversation_.suits_agent(item);
   auto* exchange = std::find_if(exchanges_.begin(), exchanges_.end(), [&](const Exchange& each) {
     return each.endpoint == &endpoint && each.by_agent == by_agent;
   });
   if (exchange == exchanges_.end()) exchange = &exchanges_.emplace_back(*this, endpoint);
   exchange->by_agent = by_agent;
-  exchange->patience = exchange->items.empty() ? patience : std::min(exchange->patience, patience);
+  exchange->silence_timeout = exchange->items.empty()
+                                  ? silence_timeout
+                                  : std::min(exchange->silence_timeout, silence_timeout);
   exchange->items.push_back({item});
 }
 
@@ -63,18 +65,18 @@ void Round::Exchange::report_failure() {
 }
 
 std::optional<bool> Round::Exchange::advance(Time now) {
-  rpc::Connection& connection = lane->connection;
+  rpc::Connection& connection = stream->connection;
   if (!sending() || !connection.has_room() || !connection.take_turn(*this)) return false;
-  if (emitted_ == 0 && id_ == 0) releases = lane->add_releases(true);
+  if (emitted_ == 0 && id_ == 0) releases = stream->add_releases(true);
   while (sending() && !failure && (connection.has_room() || (id_ != 0 && connection.is_shared()))) {
     round_->company_ = items.size();
     if (id_ == 0) id_ = connection.begin_request(*this, emitted_);
-    if (!round_->conversation_.emit(items[emitted_].number, id_, *lane)) continue;
+    if (!round_->conversation_.emit(items[emitted_].number, id_, *stream)) continue;
     connection.end_frames();
     id_ = 0;
     ++emitted_;
   }
-  queued_to = lane->out.sent() + lane->out.size();
+  queued_to = stream->out.sent() + stream->out.size();
   if (id_ == 0) connection.end_turn();
   // The agent's requests leave together, at the reactor's next turn.
   if (!connection.is_shared()) connection.flush(now);
@@ -86,17 +88,17 @@ void Round::Exchange::on_reply(uint32_t number, const wire::Frame& frame, Time n
   ++answered_;
   round_->call_.core().router.note_epoch(*endpoint, frame.header.epoch);
   round_->conversation_.on_reply(items[number].number,
-                                 {*endpoint, *lane, frame.header.status, frame.body, now});
+                                 {*endpoint, *stream, frame.header.status, frame.body, now});
 }
 
 Result<std::string> ask_frame(Call& call, Endpoint& endpoint, std::string_view frame) {
   struct Question final : Conversation {
-    bool emit(size_t /*item*/, uint32_t id, Lane& lane) override {
+    bool emit(size_t /*item*/, uint32_t id, Stream& stream) override {
       wire::Header header;
       wire::Decoder{frame}(header);
       header.id = id;
-      wire::Encoder{lane.out.text()}(header);
-      lane.out.text().append(frame.substr(sizeof header));
+      wire::Encoder{stream.out.text()}(header);
+      stream.out.text().append(frame.substr(sizeof header));
       return true;
     }
     void on_reply(size_t /*item*/, const Reply& reply) override {

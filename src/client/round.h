@@ -11,7 +11,7 @@ inline constexpr size_t kWindow = 1024;
 
 struct Reply {
   Endpoint& endpoint;
-  Lane& lane;
+  Stream& stream;
   wire::Status status;
   std::string_view body;
   Time now;
@@ -23,7 +23,7 @@ class Conversation {
  public:
   virtual ~Conversation() = default;
   // Queues the item's request under `id`, or some of it. False means call again for the rest.
-  virtual bool emit(size_t item, uint32_t id, Lane& lane) = 0;
+  virtual bool emit(size_t item, uint32_t id, Stream& stream) = 0;
   // It must not wait.
   virtual void on_reply(size_t item, const Reply& reply) = 0;
   // `sent` is false only if the node cannot have seen the request.
@@ -42,7 +42,7 @@ class Round {
  public:
   Round(Call& call, Conversation& conversation) : call_(call), conversation_(conversation) {}
 
-  void add(Endpoint& endpoint, size_t item, Duration patience = kNever);
+  void add(Endpoint& endpoint, size_t item, Duration silence_timeout = kNever);
   void run();
   // How many items travel with the one that is being emitted.
   size_t company() const { return company_; }
@@ -55,7 +55,7 @@ class Round {
     void on_reply(uint32_t number, const wire::Frame& frame, Time now) override;
     // A put may be refused before all of its value has been sent.
     bool finished() const override {
-      return answered_ == items.size() && emitted_ == answered_ && lane->out.sent() >= queued_to;
+      return answered_ == items.size() && emitted_ == answered_ && stream->out.sent() >= queued_to;
     }
     bool sending() const override { return emitted_ < items.size(); }
     void report_failure();

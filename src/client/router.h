@@ -11,7 +11,7 @@
 namespace leasehold::client {
 
 using rpc::Endpoint;
-using rpc::Lane;
+using rpc::Stream;
 
 class Call;
 

@@ -83,8 +83,8 @@ bool Surveyor::ask(Round& round, size_t i) {
   return true;
 }
 
-bool Surveyor::emit(size_t i, uint32_t id, Lane& lane) {
-  wire::append_request(lane.out.text(), id,
+bool Surveyor::emit(size_t i, uint32_t id, Stream& stream) {
+  wire::append_request(stream.out.text(), id,
                        wire::List{pages_[i].partition, pages_[i].from, prefix_});
   return true;
 }

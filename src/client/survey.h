@@ -30,7 +30,7 @@ class Surveyor final : private Conversation {
 
  private:
   bool ask(Round& round, size_t i);
-  bool emit(size_t i, uint32_t id, Lane& lane) override;
+  bool emit(size_t i, uint32_t id, Stream& stream) override;
   void on_reply(size_t i, const Reply& reply) override;
   void on_failure(size_t i, const Error& error, bool sent) override;
 

@@ -6,9 +6,9 @@ namespace leasehold::client {
 namespace {
 
 constexpr int kFeedersTried = 3;
-constexpr Duration kLeastPatience = 600ms;
+constexpr Duration kLeastTimeout = 600ms;
 constexpr Duration kLongestQueue = 5s;
-constexpr int kPatienceFactor = 4;
+constexpr int kTimeoutFactor = 4;
 constexpr Duration kAnswerTime = 2s;  // The object's node answers within half of this.
 
 // Waits for a free feeder. 0 is the object itself, and empty means that its node did not say.
@@ -30,14 +30,16 @@ Endpoint* sound_node(const Routes& routes, NodeId id) {
 
 }  // namespace
 
-Duration Swarm::patience() const { return std::max(kLeastPatience, kPatienceFactor * usual_time_); }
+Duration Swarm::silence_timeout() const {
+  return std::max(kLeastTimeout, kTimeoutFactor * usual_time_);
+}
 
 void Swarm::note_time(Duration taken) { usual_time_ = (7 * usual_time_ + taken) / 8; }
 
 bool Swarm::read_feeder(Call& call, NodeId feeder, Piece& piece, MutableBytes bytes) {
   Endpoint* node = sound_node(*call.core().router.current(), feeder);
   if (node == nullptr) return false;
-  Call brief = call.briefly(patience());
+  Call brief = call.briefly(silence_timeout());
   const std::shared_ptr<Holding> mirror = find_remote_mirror(brief, *node, piece);
   const bool read = mirror && read_range(brief, *mirror, bytes).ok();
   if (mirror) note_time(boot_time() - brief.started());

@@ -16,7 +16,7 @@ class Swarm {
   // mirror was stored.
   Result<bool> fetch(Call& call, const Home& home, Piece& piece, MutableBytes bytes);
   // How long another node gets to deliver a piece, judging by how long they have taken.
-  Duration patience() const;
+  Duration silence_timeout() const;
 
  private:
   bool read_feeder(Call& call, NodeId feeder, Piece& piece, MutableBytes bytes);

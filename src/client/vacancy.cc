@@ -7,7 +7,7 @@
 namespace leasehold::client {
 namespace {
 
-constexpr Duration kPatience = 1s;
+constexpr Duration kTimeout = 1s;
 
 // Asks the copy at one place of each chain. Its items are members.
 class Questions final : private Conversation {
@@ -30,7 +30,7 @@ class Questions final : private Conversation {
     bool asked = false;
     for (size_t member = 0; member < requests_.size(); ++member) {
       if (requests_[member].partitions.empty()) continue;
-      round.add(*routes_.endpoints[member], member, std::min(kPatience, call.remaining() / 4));
+      round.add(*routes_.endpoints[member], member, std::min(kTimeout, call.remaining() / 4));
       asked = true;
     }
     round.run();
@@ -38,8 +38,8 @@ class Questions final : private Conversation {
   }
 
  private:
-  bool emit(size_t member, uint32_t id, Lane& lane) override {
-    wire::append_request(lane.out.text(), id, requests_[member]);
+  bool emit(size_t member, uint32_t id, Stream& stream) override {
+    wire::append_request(stream.out.text(), id, requests_[member]);
     return true;
   }
 

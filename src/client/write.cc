@@ -235,42 +235,42 @@ class Writes final : public Conversation {
 
   // The ticks are an estimate, and may be ahead. A retry then waits for the node to reach the floor
   // of the attempt before it, or its fence would not stop that one.
-  void choose_floor(State& state, const Lane& lane) const {
-    if (std::exchange(state.incarnation, lane.incarnation) != lane.incarnation)
+  void choose_floor(State& state, const Stream& stream) const {
+    if (std::exchange(state.incarnation, stream.incarnation) != stream.incarnation)
       state.doubtful_floor = 0;
-    state.floor = std::max({first_version(state.term) + lane.ticks(boot_time(), tick_),
+    state.floor = std::max({first_version(state.term) + stream.ticks(boot_time(), tick_),
                             state.least_floor, state.doubtful_floor});
   }
 
-  bool emit(size_t i, uint32_t id, Lane& lane) override {
+  bool emit(size_t i, uint32_t id, Stream& stream) override {
     const PutItem& item = items_[i];
-    Lane::Sending& sending = lane.sending;
+    Stream::Sending& sending = stream.sending;
     State& state = states_[i];
-    if (!sending.begun) choose_floor(state, lane);
-    const uint64_t deadline = lane.deadline_in_ticks(call_.deadline(), tick_);
+    if (!sending.begun) choose_floor(state, stream);
+    const uint64_t deadline = stream.deadline_in_ticks(call_.deadline(), tick_);
     if (kind_ == WriteKind::kRemove) {
       wire::append_request(
-          lane.out.text(), id,
+          stream.out.text(), id,
           wire::Remove{state.term, state.id, state.floor, state.first_floor, item.key, deadline});
     } else if (kind_ == WriteKind::kFinish) {
       wire::append_request(
-          lane.out.text(), id,
+          stream.out.text(), id,
           wire::Finish{state.term, state.id, state.floor, state.first_floor, item.key});
     }
     if (kind_ != WriteKind::kPut) return true;
     if (!std::exchange(sending.begun, true)) {
       wire::append_request(
-          lane.out.text(), id,
+          stream.out.text(), id,
           wire::Put{state.term, state.id, state.floor, state.first_floor, item.key, size_of(item),
                     item.options.retention, item.options.if_absent, deadline});
     }
-    if (sending.bytes == 0 && item.header.size() < kKiB) lane.add_value(item.header);
+    if (sending.bytes == 0 && item.header.size() < kKiB) stream.add_value(item.header);
     const Bytes rest = sending.bytes < item.header.size()
                            ? item.header.subspan(sending.bytes)
                            : item.data.subspan(sending.bytes - item.header.size());
-    lane.add_value(rest.first(std::min(rest.size(), kSlice)));
+    stream.add_value(rest.first(std::min(rest.size(), kSlice)));
     if (sending.bytes < size_of(item)) return false;
-    wire::Encoder{lane.out.text()}(sending.chunker.digest());
+    wire::Encoder{stream.out.text()}(sending.chunker.digest());
     sending = {};
     return true;
   }
@@ -279,7 +279,7 @@ class Writes final : public Conversation {
     State& state = states_[i];
     wire::Outcome outcome;
     if (!wire::decode(reply.body, outcome)) return on_failure(i, reply.error(), true);
-    reply.lane.note_ticks(outcome.ticks, reply.now);
+    reply.stream.note_ticks(outcome.ticks, reply.now);
     state.unanswered = false;
     switch (reply.status) {
       case Status::kOk:

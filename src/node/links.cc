@@ -3,12 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include "wire/frame_reader.h"
-#include "wire/hearing.h"
+#include "wire/link_monitor.h"
 
 namespace leasehold::node {
 namespace {
 
-using wire::Hearing;
+using wire::LinkMonitor;
 
 constexpr Duration kRedialPause = 100ms;
 constexpr Duration kUnheardLink = 900ms;
@@ -59,12 +59,12 @@ class Links::Link final : public wire::Connection {
   // sooner. A link whose replies keep coming costs no system call.
   bool watch(Time now) {
     if (std::exchange(replied_, false)) {
-      hearing_.reset();
+      monitor_.reset();
       return false;
     }
     if (!in_use_ || !channel_.socket()) return false;
-    using enum Hearing::State;
-    const Hearing::State state = hearing_.look(channel_.socket(), unanswered_ > 0, now);
+    using enum LinkMonitor::State;
+    const LinkMonitor::State state = monitor_.look(channel_.socket(), unanswered_ > 0, now);
     if (state != kWaiting) peer_->out_of_reach = state == kDoubted || state == kCut;
     if (state == kMoving) {
       moved_at_ = now;
@@ -113,7 +113,7 @@ class Links::Link final : public wire::Connection {
   bool in_use_ = false;   // Something may be unsent, unheard or unanswered.
   bool replied_ = false;  // Since the last watch().
   Time moved_at_{0};
-  Hearing hearing_{bulk_ ? kUnheardBulk : kUnheardLink};
+  LinkMonitor monitor_{bulk_ ? kUnheardBulk : kUnheardLink};
   wire::FrameReader frames_{wire::kMaxRequest};
 };
 

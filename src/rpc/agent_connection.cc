@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kPingAfter = 100ms;
 constexpr Duration kStalledAfter = 500ms;  // From the ping.
 
-uint32_t stream_of(const Lane& lane) { return static_cast<uint32_t>(lane.id); }
+uint32_t number_of(const Stream& stream) { return static_cast<uint32_t>(stream.id); }
 
 }  // namespace
 
@@ -20,16 +20,16 @@ AgentConnection::AgentConnection(AgentLink& link, Pool& pool, wire::Channel chan
   channel_ = std::move(channel);
 }
 
-Lane* AgentConnection::lane_to(Endpoint& endpoint, bool only_open) {
-  std::unique_ptr<Lane>& lane = lanes_[&endpoint];
-  if (!lane) lane = std::make_unique<Lane>(*this, endpoint);
-  if (only_open) return lane->state == Lane::State::kOpen ? lane.get() : nullptr;
-  if (lane->state == Lane::State::kClosed) {
-    begin_opening(*lane);
+Stream* AgentConnection::stream_to(Endpoint& endpoint, bool only_open) {
+  std::unique_ptr<Stream>& stream = streams_[&endpoint];
+  if (!stream) stream = std::make_unique<Stream>(*this, endpoint);
+  if (only_open) return stream->state == Stream::State::kOpen ? stream.get() : nullptr;
+  if (stream->state == Stream::State::kClosed) {
+    begin_opening(*stream);
     wire::append_request(out_.text(), 0,
-                         wire::OpenStream{stream_of(*lane), endpoint.address(), endpoint.id()});
+                         wire::OpenStream{number_of(*stream), endpoint.address(), endpoint.id()});
   }
-  return lane.get();
+  return stream.get();
 }
 
 // Silence may be a node's or the agent's own, and only the agent can tell.
@@ -44,11 +44,11 @@ void AgentConnection::on_silence(Time since, Time now) {
   pinged_at_ = now;
 }
 
-void AgentConnection::begin_frames(Lane& lane, uint32_t id, const Signal* of) {
+void AgentConnection::begin_frames(Stream& stream, uint32_t id, const Signal* of) {
   header_at_ = out_.text().size();
   body_from_ = out_.size() + sizeof(wire::Header);
   const auto batch = static_cast<uint32_t>(reinterpret_cast<uintptr_t>(of) / alignof(Signal));
-  wire::append_request(out_.text(), id, wire::Forward{stream_of(lane), batch});
+  wire::append_request(out_.text(), id, wire::Forward{number_of(stream), batch});
 }
 
 void AgentConnection::end_frames() {
@@ -57,35 +57,36 @@ void AgentConnection::end_frames() {
   std::memcpy(out_.text().data() + header_at_, &size, sizeof size);
 }
 
-void AgentConnection::reset(Lane& lane) {
-  wire::append_request(out_.text(), 0, wire::StreamClosed{stream_of(lane)});
-  close_lane(lane, {Errc::kUnavailable, "another call gave up on the connection"}, false);
+void AgentConnection::reset(Stream& stream) {
+  wire::append_request(out_.text(), 0, wire::StreamClosed{number_of(stream)});
+  close_stream(stream, {Errc::kUnavailable, "another call gave up on the connection"}, false);
 }
 
 // A reply or a notice may cross the closing of its stream.
 bool AgentConnection::on_notice(const wire::Frame& frame, Time now) {
   if (wire::StreamOpened notice; frame.header.type == wire::Type::kStreamOpened) {
     if (!wire::decode(frame.body, notice)) return false;
-    if (Lane* lane = lane_numbered(notice.stream))
-      opened(*lane, notice.incarnation, notice.ticks, now);
+    if (Stream* stream = stream_numbered(notice.stream))
+      opened(*stream, notice.incarnation, notice.ticks, now);
   }
   if (wire::StreamClosed notice; frame.header.type == wire::Type::kStreamClosed) {
     if (!wire::decode(frame.body, notice)) return false;
-    if (Lane* lane = lane_numbered(notice.stream))
-      close_lane(*lane, {Errc::kUnavailable, notice.why}, true);
+    if (Stream* stream = stream_numbered(notice.stream))
+      close_stream(*stream, {Errc::kUnavailable, notice.why}, true);
   }
   return true;
 }
 
-Lane* AgentConnection::lane_numbered(uint32_t stream) {
-  for (const auto& [endpoint, lane] : lanes_) {
-    if (stream_of(*lane) == stream && lane->state != Lane::State::kClosed) return lane.get();
+Stream* AgentConnection::stream_numbered(uint32_t number) {
+  for (const auto& [endpoint, stream] : streams_) {
+    if (number_of(*stream) == number && stream->state != Stream::State::kClosed)
+      return stream.get();
   }
   return nullptr;
 }
 
-void AgentConnection::for_each_lane(absl::FunctionRef<void(Lane&)> visit) {
-  for (const auto& [endpoint, lane] : lanes_) visit(*lane);
+void AgentConnection::for_each_stream(absl::FunctionRef<void(Stream&)> visit) {
+  for (const auto& [endpoint, stream] : streams_) visit(*stream);
 }
 
 }  // namespace leasehold::rpc

@@ -34,16 +34,16 @@ bool worth_resetting(wire::Channel& channel, Duration silence) {
 }  // namespace
 
 void Connection::attach(Flow& flow, Time now) {
-  flow.lane = lane_to(*flow.endpoint, false);
+  flow.stream = stream_to(*flow.endpoint, false);
   flow.began_at = flow.moved_at = now;
   flows_.push_back(&flow);
   if (role_ == wire::Role::kFetch) take_turn(flow);
 }
 
 void Connection::detach(Flow& flow, Time now) {
-  Lane& lane = *std::exchange(flow.lane, nullptr);
+  Stream& stream = *std::exchange(flow.stream, nullptr);
   std::erase(flows_, &flow);
-  const bool begun = turn_ == &flow && lane.state == Lane::State::kOpen && !flow.finished();
+  const bool begun = turn_ == &flow && stream.state == Stream::State::kOpen && !flow.finished();
   if (turn_ == &flow) end_turn();
   if (flow.unanswered > 0) {
     for (auto& [id, request] : requests_) {
@@ -54,9 +54,9 @@ void Connection::detach(Flow& flow, Time now) {
   const bool lasting = flow.effect == Effect::kLasting;
   if (begun || (lasting && flow.queued_to > out_.sent())) {
     close({Errc::kUnavailable, "another call gave up on the connection"}, false);
-  } else if (flow.unanswered > 0 && lane.state == Lane::State::kOpen &&
-             (lasting || (!flow.parked && worth_resetting(channel_, now - lane.silent_since)))) {
-    reset(lane);
+  } else if (flow.unanswered > 0 && stream.state == Stream::State::kOpen &&
+             (lasting || (!flow.parked && worth_resetting(channel_, now - stream.silent_since)))) {
+    reset(stream);
   }
 }
 
@@ -64,7 +64,7 @@ Time Connection::moved_at(const Flow& flow) const {
   const bool queued =
       dialling() || (turn_ != nullptr && turn_ != &flow) || flow.queued_to > out_.sent();
   const bool receiving = flows_.size() == 1 && frames_.within_frame();
-  return queued || receiving || (flow.sending() && flow.lane->state == Lane::State::kOpen)
+  return queued || receiving || (flow.sending() && flow.stream->state == Stream::State::kOpen)
              ? std::max({flow.moved_at, moved_at_, turn_ != nullptr ? turn_->moved_at : Time(0)})
              : flow.moved_at;
 }
@@ -97,14 +97,14 @@ bool Connection::has_room() {
 }
 
 uint32_t Connection::begin_request(Flow& flow, uint32_t number) {
-  Lane& lane = *flow.lane;
+  Stream& stream = *flow.stream;
   do {
     ++last_id_;
   } while (last_id_ == 0 ||
-           !requests_.try_emplace(last_id_, Request{&flow, &lane, number, flow.effect}).second);
+           !requests_.try_emplace(last_id_, Request{&flow, &stream, number, flow.effect}).second);
   ++flow.unanswered;
-  if (lane.unanswered++ == 0) lane.silent_since = flow.moved_at;
-  begin_frames(lane, last_id_, flow.signal);
+  if (stream.unanswered++ == 0) stream.silent_since = flow.moved_at;
+  begin_frames(stream, last_id_, flow.signal);
   return last_id_;
 }
 
@@ -153,22 +153,22 @@ bool Connection::dispatch(const wire::Frame& frame, Time now) {
     return on_notice(frame, now);
   const Request request = found->second;
   requests_.erase(found);
-  Lane& lane = *request.lane;
-  --lane.unanswered;
-  lane.silent_since = now;
+  Stream& stream = *request.stream;
+  --stream.unanswered;
+  stream.silent_since = now;
   if (Flow* const flow = request.flow) {
     --flow->unanswered;
     flow->moved_at = now;
     // The agent may say Busy in the node's stead.
     if (flow->releases != 0 && frame.header.status != wire::Status::kBusy)
-      lane.endpoint->releases.confirm(lane.id, std::exchange(flow->releases, 0));
+      stream.endpoint->releases.confirm(stream.id, std::exchange(flow->releases, 0));
     flow->on_reply(request.number, frame, now);
     if (flow->finished()) flow->wake();
   } else if (request.effect == Effect::kLease && frame.header.status == wire::Status::kOk) {
     wire::Release release;
     wire::Decoder{frame.body}(release.token);
-    lane.endpoint->releases.add({&release, 1}, now);
-    if (turn_ == nullptr) lane.add_releases(false);
+    stream.endpoint->releases.add({&release, 1}, now);
+    if (turn_ == nullptr) stream.add_releases(false);
   }
   return true;
 }
@@ -209,8 +209,8 @@ void Connection::rest() {
   // The node may yet read the end of a put that it has refused, but ignores it.
   if (requests_.empty()) channel_.note_all_received();
   if (out_.empty()) return;
-  // The next call to take it will send them, and this has the keeper make one.
-  for_each_lane([](Lane& lane) { lane.endpoint->releases.send_again(lane.id); });
+  // The next call to take it will send them, and this has the janitor make one.
+  for_each_stream([](Stream& stream) { stream.endpoint->releases.send_again(stream.id); });
 }
 
 // A write into a connection that has died cannot be told from one that the node applied.
@@ -223,7 +223,7 @@ bool Connection::still_usable(Time now) {
 Duration Connection::tidy(Time now) {
   const Duration idle = now - moved_at_;
   bool releasing = false;
-  for_each_lane([&](Lane& lane) { releasing |= !lane.endpoint->releases.empty(); });
+  for_each_stream([&](Stream& stream) { releasing |= !stream.endpoint->releases.empty(); });
   if (!requests_.empty() || (releasing && now - std::max(moved_at_, looked_at_) > kTrimAfter))
     on_polled(POLLIN, now);
   flush(now);
@@ -236,46 +236,47 @@ Duration Connection::tidy(Time now) {
   return granting ? idle / 4 : idle <= 2 * kTrimAfter ? kTrimAfter / 2 : kNever;
 }
 
-void Connection::begin_opening(Lane& lane) {
-  static std::atomic<uint64_t> lanes{0};
-  lane.id = ++lanes;
-  lane.state = Lane::State::kOpening;
+void Connection::begin_opening(Stream& stream) {
+  static std::atomic<uint64_t> streams{0};
+  stream.id = ++streams;
+  stream.state = Stream::State::kOpening;
 }
 
-void Connection::opened(Lane& lane, uint64_t incarnation, uint64_t ticks, Time now) {
-  lane.state = Lane::State::kOpen;
-  lane.incarnation = incarnation;
-  lane.note_ticks(ticks, now);
-  lane.endpoint->note_incarnation(incarnation);
+void Connection::opened(Stream& stream, uint64_t incarnation, uint64_t ticks, Time now) {
+  stream.state = Stream::State::kOpen;
+  stream.incarnation = incarnation;
+  stream.note_ticks(ticks, now);
+  stream.endpoint->note_incarnation(incarnation);
   for (Flow* flow : flows_) {
-    if (flow->lane != &lane) continue;
+    if (flow->stream != &stream) continue;
     flow->began_at = flow->moved_at = now;
     flow->wake();
   }
 }
 
-void Connection::close_lane(Lane& lane, const Error& why, bool nodes_fault) {
-  const Lane::State was = std::exchange(lane.state, Lane::State::kClosed);
-  if (was == Lane::State::kClosed) return;
-  lane.endpoint->releases.send_again(lane.id);
-  lane.unanswered = 0;
-  absl::erase_if(requests_, [&](const auto& entry) { return entry.second.lane == &lane; });
+void Connection::close_stream(Stream& stream, const Error& why, bool nodes_fault) {
+  const Stream::State was = std::exchange(stream.state, Stream::State::kClosed);
+  if (was == Stream::State::kClosed) return;
+  stream.endpoint->releases.send_again(stream.id);
+  stream.unanswered = 0;
+  absl::erase_if(requests_, [&](const auto& entry) { return entry.second.stream == &stream; });
   for (Flow* flow : flows_) {
-    if (flow->lane != &lane || flow->failure || (was == Lane::State::kOpen && flow->finished()))
+    if (flow->stream != &stream || flow->failure ||
+        (was == Stream::State::kOpen && flow->finished()))
       continue;
     flow->failure =
-        fail(why.code, "{}{}: {}", was == Lane::State::kOpen ? "" : "cannot connect to ",
-             lane.endpoint->address(), why.message);
+        fail(why.code, "{}{}: {}", was == Stream::State::kOpen ? "" : "cannot connect to ",
+             stream.endpoint->address(), why.message);
     flow->unanswered = 0;
     flow->wake();
-    if (nodes_fault) lane.endpoint->note_failure(boot_time());
+    if (nodes_fault) stream.endpoint->note_failure(boot_time());
   }
 }
 
 void Connection::close(const Error& why, bool nodes_fault) {
   if (std::exchange(closed_, true)) return;
   wire::hang_up(channel_.fd());
-  for_each_lane([&](Lane& lane) { close_lane(lane, why, nodes_fault); });
+  for_each_stream([&](Stream& stream) { close_stream(stream, why, nodes_fault); });
 }
 
 void Connection::lose() { close({Errc::kUnavailable, "the connection was closed"}, !is_shared()); }

@@ -9,8 +9,8 @@
 #include <poll.h>
 
 #include "rpc/flow.h"
-#include "rpc/lane.h"
 #include "rpc/pool.h"
+#include "rpc/stream.h"
 
 namespace leasehold::rpc {
 
@@ -30,7 +30,7 @@ class Connection {
   bool has_rings() { return channel_.rings() != nullptr; }
   virtual bool dialling() const { return false; }
   // It may still have to open, unless it is null. With `only_open` it is null rather than that.
-  virtual Lane* lane_to(Endpoint& endpoint, bool only_open) = 0;
+  virtual Stream* stream_to(Endpoint& endpoint, bool only_open) = 0;
 
   void attach(Flow& flow, Time now);
   void detach(Flow& flow, Time now);
@@ -50,7 +50,8 @@ class Connection {
   // Gives the id for a request of the flow's. Queue all of it, and then call end_frames().
   uint32_t begin_request(Flow& flow, uint32_t number);
   // The same, for frames that have no reply.
-  virtual void begin_frames(Lane& /*lane*/, uint32_t /*id*/ = 0, const Signal* /*of*/ = nullptr) {}
+  virtual void begin_frames(Stream& /*stream*/, uint32_t /*id*/ = 0,
+                            const Signal* /*of*/ = nullptr) {}
   virtual void end_frames() {}
   // Whether requests are cut from the stream on the way, and so must be queued whole.
   virtual bool is_shared() const { return false; }
@@ -69,16 +70,16 @@ class Connection {
   virtual Duration tidy(Time now);
 
  protected:
-  void begin_opening(Lane& lane);
-  void opened(Lane& lane, uint64_t incarnation, uint64_t ticks, Time now);
+  void begin_opening(Stream& stream);
+  void opened(Stream& stream, uint64_t incarnation, uint64_t ticks, Time now);
   // Fails its flows, and has its releases sent again.
-  void close_lane(Lane& lane, const Error& why, bool nodes_fault);
+  void close_stream(Stream& stream, const Error& why, bool nodes_fault);
   void close(const Error& why, bool nodes_fault);
-  // Drops all that is on its way by that lane.
-  virtual void reset(Lane& lane) = 0;
+  // Drops all that is on its way by that stream.
+  virtual void reset(Stream& stream) = 0;
   // For a frame that answers no request. False if it makes no sense.
   virtual bool on_notice(const wire::Frame& /*frame*/, Time /*now*/) { return false; }
-  virtual void for_each_lane(absl::FunctionRef<void(Lane&)> visit) = 0;
+  virtual void for_each_stream(absl::FunctionRef<void(Stream&)> visit) = 0;
 
   Pool* pool_;
   const wire::Role role_;
@@ -90,7 +91,7 @@ class Connection {
  private:
   struct Request {
     Flow* flow;  // Null once that has given up.
-    Lane* lane;
+    Stream* stream;
     uint32_t number;
     Effect effect;
   };

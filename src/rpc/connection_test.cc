@@ -14,16 +14,16 @@ constexpr Time kNow = 1h;
 class Paired final : public Connection {
  public:
   Paired(Endpoint& endpoint, wire::Role role)
-      : Connection(endpoint.pool(role), role, kNow), lane_(*this, endpoint) {
+      : Connection(endpoint.pool(role), role, kNow), stream_(*this, endpoint) {
     std::array<int, 2> ends{};
     EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
     channel_ = wire::Channel(Fd(ends[0]));
     node = Fd(ends[1]);
-    begin_opening(lane_);
-    opened(lane_, 1, 1, kNow);
+    begin_opening(stream_);
+    opened(stream_, 1, 1, kNow);
   }
 
-  Lane* lane_to(Endpoint& /*endpoint*/, bool /*only_open*/) override { return &lane_; }
+  Stream* stream_to(Endpoint& /*endpoint*/, bool /*only_open*/) override { return &stream_; }
   void hear(std::string_view bytes) const {
     EXPECT_EQ(send(node.get(), bytes.data(), bytes.size(), 0), std::ssize(bytes));
   }
@@ -31,10 +31,10 @@ class Paired final : public Connection {
   Fd node;
 
  private:
-  void reset(Lane& /*lane*/) override { ADD_FAILURE(); }
-  void for_each_lane(absl::FunctionRef<void(Lane&)> visit) override { visit(lane_); }
+  void reset(Stream& /*stream*/) override { ADD_FAILURE(); }
+  void for_each_stream(absl::FunctionRef<void(Stream&)> visit) override { visit(stream_); }
 
-  Lane lane_;
+  Stream stream_;
 };
 
 struct Waiting final : Flow {

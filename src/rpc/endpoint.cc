@@ -40,11 +40,12 @@ void Endpoint::attach(Reactor& reactor, Flow& flow, Time now) {
   connection->attach(flow, now);
 }
 
-Lane* Endpoint::open_lane(Reactor& reactor, Time now) {
+Stream* Endpoint::open_stream(Reactor& reactor, Time now) {
   Connection* connection = last_by_agent_ ? agent_connection(reactor, false, now) : nullptr;
-  if (Lane* lane = connection != nullptr ? connection->lane_to(*this, true) : nullptr) return lane;
+  if (Stream* stream = connection != nullptr ? connection->stream_to(*this, true) : nullptr)
+    return stream;
   connection = reactor.find(control_, false, now);
-  return connection != nullptr ? connection->lane_to(*this, true) : nullptr;
+  return connection != nullptr ? connection->stream_to(*this, true) : nullptr;
 }
 
 bool Endpoint::reaches_agent() {
@@ -76,15 +77,15 @@ void Endpoint::retire() {
 void Endpoint::adopt_connection(Endpoint& seed) {
   if (id_ == 0 || seed.id_ != 0 || seed.address_ != address_ || seed.answering_node_ != id_) return;
   std::unique_ptr<Connection> connection = seed.control_.take(false, boot_time());
-  const Lane* const lane = connection ? connection->lane_to(seed, true) : nullptr;
+  const Stream* const stream = connection ? connection->stream_to(seed, true) : nullptr;
   // Of several, an older one may be to a node that was there before.
-  if (lane == nullptr || lane->incarnation != seed.incarnation_) return;
+  if (stream == nullptr || stream->incarnation != seed.incarnation_) return;
   answering_node_ = id_;
-  incarnation_ = lane->incarnation;
+  incarnation_ = stream->incarnation;
   note_why_tcp(seed.why_tcp());
   {
     const Lock lock(mutex_);
-    segment_ = lane->segment;
+    segment_ = stream->segment;
   }
   static_cast<NodeConnection&>(*connection).move_to(*this);
   Pool::give_back(std::move(connection));

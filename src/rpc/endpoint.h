@@ -25,14 +25,14 @@ class Endpoint {
   NodeId id() const { return id_; }
   Transport transport() const { return transport_; }
 
-  // Gives the flow a lane, which may still have to open, or else a failure.
+  // Gives the flow a stream, which may still have to open, or else a failure.
   void attach(Reactor& reactor, Flow& flow, Time now);
   // One that can take frames now, by the way that the last request went. It may be null.
-  Lane* open_lane(Reactor& reactor, Time now);
+  Stream* open_stream(Reactor& reactor, Time now);
   // Requests that allow it go through the agent from now on. Null ends that.
   void use_agent(AgentLink* agent, size_t place);
 
-  // For the keeper. Gives how long until there may be more to do.
+  // For the janitor. Gives how long until there may be more to do.
   Duration tidy(Time now);
   void retire();
   // Takes over the connection that fetched the map from `seed`, if that is this node by the same

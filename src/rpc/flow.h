@@ -11,7 +11,7 @@ namespace leasehold::rpc {
 
 class Endpoint;
 class Task;
-struct Lane;
+struct Stream;
 
 // Wakes a call that waits for its flows.
 struct Signal {
@@ -23,7 +23,7 @@ struct Signal {
 
 // What giving a request up takes.
 enum class Effect : uint8_t {
-  kLasting,  // It must not arrive late, or the node holds something for it: the lane is reset.
+  kLasting,  // It must not arrive late, or the node holds something for it: the stream is reset.
   kLease,    // The reply begins with a token, which is released.
   kNone,
 };
@@ -35,7 +35,8 @@ class Flow {
   Flow& operator=(Flow&&) = default;
   virtual ~Flow() = default;
 
-  // Does what it can without waiting. Gives whether anything moved, or nothing if the lane failed.
+  // Does what it can without waiting. Gives whether anything moved, or nothing if the stream
+  // failed.
   virtual std::optional<bool> advance(Time now) = 0;
   // It must not wait. `number` is what was given to Connection::begin_request().
   virtual void on_reply(uint32_t /*number*/, const wire::Frame& /*frame*/, Time /*now*/) {}
@@ -52,12 +53,13 @@ class Flow {
   // A fetch has its connection to itself, and reads it.
   wire::Role role = wire::Role::kControl;
   Effect effect = Effect::kLasting;
-  bool by_agent = false;       // It may go through the host's agent.
-  bool parked = false;         // The node may well be silent, since it waits for something.
-  uint64_t incarnation = 0;    // If set, only that process will do.
-  Duration patience = kNever;  // How much silence to bear, where there is another copy to ask.
+  bool by_agent = false;     // It may go through the host's agent.
+  bool parked = false;       // The node may well be silent, since it waits for something.
+  uint64_t incarnation = 0;  // If set, only that process will do.
+  Duration silence_timeout =
+      kNever;  // How much silence to bear, where there is another copy to ask.
 
-  Lane* lane = nullptr;  // While it is attached to a connection.
+  Stream* stream = nullptr;  // While it is attached to a connection.
   Signal* signal = nullptr;
   std::optional<Error> failure;
   bool ready = true;       // advance() may have something to do.

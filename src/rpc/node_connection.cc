@@ -9,19 +9,19 @@ namespace leasehold::rpc {
 NodeConnection::NodeConnection(Endpoint& endpoint, std::unique_ptr<Dial> dial, Time now)
     : Connection(endpoint.pool(dial->role()), dial->role(), now),
       dial_(std::move(dial)),
-      lane_(*this, endpoint) {
-  begin_opening(lane_);
+      stream_(*this, endpoint) {
+  begin_opening(stream_);
 }
 
-NodeConnection::~NodeConnection() { lane_.endpoint->releases.send_again(lane_.id); }
+NodeConnection::~NodeConnection() { stream_.endpoint->releases.send_again(stream_.id); }
 
 void NodeConnection::move_to(Endpoint& endpoint) {
   pool_ = &endpoint.pool(role_);
-  lane_.endpoint = &endpoint;
+  stream_.endpoint = &endpoint;
 }
 
-Lane* NodeConnection::lane_to(Endpoint& /*endpoint*/, bool only_open) {
-  return only_open && dialling() ? nullptr : &lane_;
+Stream* NodeConnection::stream_to(Endpoint& /*endpoint*/, bool only_open) {
+  return only_open && dialling() ? nullptr : &stream_;
 }
 
 pollfd NodeConnection::interest() {
@@ -40,7 +40,7 @@ bool NodeConnection::on_polled(int16_t events, Time now) {
 }
 
 Result<> NodeConnection::advance_dial(Time now) {
-  Endpoint& endpoint = *lane_.endpoint;
+  Endpoint& endpoint = *stream_.endpoint;
   const Result<bool> finished = dial_->advance(now);
   endpoint.note_answering_node(dial_->answering_node());
   LH_TRY(finished);
@@ -57,8 +57,8 @@ Result<> NodeConnection::advance_dial(Time now) {
     endpoint.note_why_tcp("the client's transport is set to tcp");
   }
   if (role_ == wire::Role::kFetch) wire::outlast_cuts(dial->tcp.socket);
-  if (!lane_.segment) channel_ = wire::Channel(std::move(dial->tcp.socket));
-  opened(lane_, dial->tcp.welcome.incarnation, dial->tcp.welcome.ticks, now);
+  if (!stream_.segment) channel_ = wire::Channel(std::move(dial->tcp.socket));
+  opened(stream_, dial->tcp.welcome.incarnation, dial->tcp.welcome.ticks, now);
   return {};
 }
 
@@ -69,9 +69,9 @@ Result<> NodeConnection::map_rings(Result<wire::Dialed> dialed) {
   Result<wire::Rings> rings = wire::Rings::map(dialed->files[0], wire::Side::kClient);
   LH_TRY(rings);
   auto segment =
-      lane_.endpoint->map_segment(std::move(dialed->files[1]), dialed->welcome.incarnation);
+      stream_.endpoint->map_segment(std::move(dialed->files[1]), dialed->welcome.incarnation);
   LH_TRY(segment);
-  lane_.segment = *std::move(segment);
+  stream_.segment = *std::move(segment);
   channel_ = wire::Channel(std::move(dialed->socket), std::move(*rings));
   return {};
 }
@@ -79,7 +79,7 @@ Result<> NodeConnection::map_rings(Result<wire::Dialed> dialed) {
 // A connection to a dead node would keep its segment in memory.
 bool NodeConnection::hopeless(Time now) const {
   return dialling() ? dial_->hopeless(now)
-                    : lane_.segment && !lane_.segment->alive(lane_.incarnation);
+                    : stream_.segment && !stream_.segment->alive(stream_.incarnation);
 }
 
 bool NodeConnection::still_usable(Time now) {
@@ -87,11 +87,11 @@ bool NodeConnection::still_usable(Time now) {
 }
 
 Duration NodeConnection::tidy(Time now) {
-  if (hopeless(now)) reset(lane_);
+  if (hopeless(now)) reset(stream_);
   return closed() || dialling() ? kNever : Connection::tidy(now);
 }
 
-void NodeConnection::reset(Lane& /*lane*/) {
+void NodeConnection::reset(Stream& /*stream*/) {
   close({Errc::kUnavailable, "another call gave up on the connection"}, false);
 }
 

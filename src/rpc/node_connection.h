@@ -16,21 +16,21 @@ class NodeConnection final : public Connection {
   void move_to(Endpoint& endpoint);
 
   bool dialling() const override { return dial_ != nullptr; }
-  Lane* lane_to(Endpoint& endpoint, bool only_open) override;
+  Stream* stream_to(Endpoint& endpoint, bool only_open) override;
   pollfd interest() override;
   bool on_polled(int16_t events, Time now) override;
   bool still_usable(Time now) override;
   Duration tidy(Time now) override;
 
  private:
-  void reset(Lane& lane) override;
-  void for_each_lane(absl::FunctionRef<void(Lane&)> visit) override { visit(lane_); }
+  void reset(Stream& stream) override;
+  void for_each_stream(absl::FunctionRef<void(Stream&)> visit) override { visit(stream_); }
   bool hopeless(Time now) const;
   Result<> advance_dial(Time now);
   Result<> map_rings(Result<wire::Dialed> dialed);
 
   std::unique_ptr<Dial> dial_;
-  Lane lane_;
+  Stream stream_;
 };
 
 }  // namespace leasehold::rpc

@@ -16,35 +16,36 @@ void Releases::add(std::span<const wire::Release> releases, Time now) {
   recount();
 }
 
-uint64_t Releases::send_on(uint64_t lane, bool before_request, List& due) {
+uint64_t Releases::send_on(uint64_t stream, bool before_request, List& due) {
   if (empty()) return 0;
   const Lock lock(mutex_);
   const uint64_t mark = ++marks_;
   for (size_t i = 0; before_request && i < sent_.size(); ++i) {
-    if (!sent_[i].release.verified || sent_[i].lane == lane) continue;
+    if (!sent_[i].release.verified || sent_[i].stream == stream) continue;
     due.push_back(sent_[i].release);
-    sent_[i].lane = lane;
+    sent_[i].stream = stream;
     sent_[i].mark = mark;
   }
   for (const Entry& entry : unsent_) {
     due.push_back(entry.release);
     if (sent_.size() < kMostRemembered)
-      sent_.push_back({entry.release, entry.added_at, lane, mark});
+      sent_.push_back({entry.release, entry.added_at, stream, mark});
   }
   unsent_.clear();
   recount();
   return mark;
 }
 
-void Releases::confirm(uint64_t lane, uint64_t mark) {
+void Releases::confirm(uint64_t stream, uint64_t mark) {
   const Lock lock(mutex_);
-  std::erase_if(sent_, [&](const Entry& each) { return each.lane == lane && each.mark <= mark; });
+  std::erase_if(sent_,
+                [&](const Entry& each) { return each.stream == stream && each.mark <= mark; });
   recount();
 }
 
-void Releases::send_again(uint64_t lane) {
+void Releases::send_again(uint64_t stream) {
   const Lock lock(mutex_);
-  const auto lost = [&](const Entry& each) { return each.lane == lane; };
+  const auto lost = [&](const Entry& each) { return each.stream == stream; };
   std::copy_if(sent_.begin(), sent_.end(), std::back_inserter(unsent_), lost);
   std::erase_if(sent_, lost);
 }

@@ -1,7 +1,7 @@
 // The releases that one node is not yet known to have. Any thread may use it.
 //
-// Invariant: a release is remembered until a later reply on its lane shows that the node has read
-// it, and is sent again if that lane is lost. A repeat is harmless.
+// Invariant: a release is remembered until a later reply on its stream shows that the node has read
+// it, and is sent again if that stream is lost. A repeat is harmless.
 #pragma once
 
 #include <atomic>
@@ -18,12 +18,12 @@ class Releases {
   using List = absl::InlinedVector<wire::Release, 8>;
 
   void add(std::span<const wire::Release> releases, Time now);
-  // Adds to `due` those that are unsent, and gives the mark that a later reply on `lane` confirms.
-  // Before a request, it also adds the verified ones that went by other lanes, so that the request
-  // cannot overtake a read that has been counted.
-  uint64_t send_on(uint64_t lane, bool before_request, List& due);
-  void confirm(uint64_t lane, uint64_t mark);
-  void send_again(uint64_t lane);
+  // Adds to `due` those that are unsent, and gives the mark that a later reply on `stream`
+  // confirms. Before a request, it also adds the verified ones that went by other streams, so that
+  // the request cannot overtake a read that has been counted.
+  uint64_t send_on(uint64_t stream, bool before_request, List& due);
+  void confirm(uint64_t stream, uint64_t mark);
+  void send_again(uint64_t stream);
   // Forgets those from before `cutoff`.
   void forget(Time cutoff);
 
@@ -34,7 +34,7 @@ class Releases {
   struct Entry {
     wire::Release release;
     Time added_at;
-    uint64_t lane = 0;
+    uint64_t stream = 0;
     uint64_t mark = 0;
   };
 

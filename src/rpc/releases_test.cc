@@ -11,9 +11,9 @@ class ReleasesTest : public testing::Test {
     const wire::Release release{{name}, verified};
     releases_.add({&release, 1}, now);
   }
-  std::string send_on(uint64_t lane, bool before_request = true) {
+  std::string send_on(uint64_t stream, bool before_request = true) {
     Releases::List due;
-    mark_ = releases_.send_on(lane, before_request, due);
+    mark_ = releases_.send_on(stream, before_request, due);
     std::string names;
     for (const wire::Release& release : due) names += release.token[0];
     return names;
@@ -38,7 +38,7 @@ TEST_F(ReleasesTest, AreSentAgainUnlessALaterReplyHasConfirmedThem) {
   EXPECT_TRUE(releases_.empty());
 }
 
-TEST_F(ReleasesTest, ARequestOnAnotherLaneDoesNotOvertakeACountedRead) {
+TEST_F(ReleasesTest, ARequestOnAnotherStreamDoesNotOvertakeACountedRead) {
   add('a');
   add('v', true);
   EXPECT_EQ(send_on(1, false), "av");

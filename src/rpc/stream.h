@@ -14,10 +14,10 @@ namespace leasehold::rpc {
 class Connection;
 class Endpoint;
 
-struct Lane {
+struct Stream {
   enum class State : uint8_t { kClosed, kOpening, kOpen };
 
-  Lane(Connection& connection, Endpoint& endpoint);
+  Stream(Connection& connection, Endpoint& endpoint);
 
   // Queues or sends the front of the value that is being sent, and checksums it.
   void add_value(Bytes bytes);

@@ -1,4 +1,4 @@
-#include "wire/hearing.h"
+#include "wire/link_monitor.h"
 
 #include <linux/sockios.h>
 #include <netinet/in.h>
@@ -22,7 +22,7 @@ bool has_unsent(const Fd& socket) {
 
 }  // namespace
 
-Hearing::State Hearing::look(const Fd& socket, bool awaited, Time now) {
+LinkMonitor::State LinkMonitor::look(const Fd& socket, bool awaited, Time now) {
   tcp_info info{};
   socklen_t length = sizeof info;
   getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
@@ -41,9 +41,9 @@ Hearing::State Hearing::look(const Fd& socket, bool awaited, Time now) {
   const std::chrono::microseconds slow_round_trip(info.tcpi_rtt + uint64_t{4} * info.tcpi_rttvar);
   const Duration overdue =
       now - *waiting_since_ - std::min<Duration>(2 * slow_round_trip, kLongestAllowance);
-  return overdue >= patience_     ? State::kCut
-         : overdue >= kDoubtAfter ? State::kDoubted
-                                  : State::kWaiting;
+  return overdue >= silence_timeout_ ? State::kCut
+         : overdue >= kDoubtAfter    ? State::kDoubted
+                                     : State::kWaiting;
 }
 
 }  // namespace leasehold::wire

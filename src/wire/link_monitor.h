@@ -9,7 +9,7 @@
 
 namespace leasehold::wire {
 
-class Hearing {
+class LinkMonitor {
  public:
   enum class State : uint8_t {
     kIdle,     // The peer's kernel has all that was sent.
@@ -20,8 +20,8 @@ class Hearing {
     kCut,
   };
 
-  // `patience` comes on top of an allowance for the queues on the path.
-  explicit Hearing(Duration patience) : patience_(patience) {}
+  // `silence_timeout` comes on top of an allowance for the queues on the path.
+  explicit LinkMonitor(Duration silence_timeout) : silence_timeout_(silence_timeout) {}
 
   // Call several times a second, until it gives kIdle. While a reply is `awaited` an idle
   // connection is probed, so go on calling.
@@ -30,7 +30,7 @@ class Hearing {
   void reset() { waiting_since_.reset(); }
 
  private:
-  Duration patience_;
+  Duration silence_timeout_;
   std::optional<Time> waiting_since_;
   bool probing_ = false;
 };

@@ -1,4 +1,4 @@
-#include "rpc/lane.h"
+#include "rpc/stream.h"
 
 #include "rpc/connection.h"
 #include "rpc/endpoint.h"
@@ -14,14 +14,14 @@ constexpr int kRateTolerance = 500;
 
 }  // namespace
 
-Lane::Lane(Connection& connection, Endpoint& endpoint)
+Stream::Stream(Connection& connection, Endpoint& endpoint)
     : connection(connection), endpoint(&endpoint), out(connection.out()) {}
 
 // Into a node's ring, the value goes in one pass with its checksum. It goes past this core's cache,
 // which the node would otherwise have to fetch it from. A last byte is always queued, so that the
 // flush which follows publishes the rest, or waits for room. Once the ring is full, all of the
 // bytes are queued, so that the caller stops offering more.
-void Lane::add_value(Bytes bytes) {
+void Stream::add_value(Bytes bytes) {
   if (segment && bytes.size() >= kDirectBytes) {
     wire::Rings& rings = *connection.channel().rings();
     out.flush(connection.channel());
@@ -36,7 +36,7 @@ void Lane::add_value(Bytes bytes) {
   sending.bytes += bytes.size();
 }
 
-uint64_t Lane::add_releases(bool before_request) {
+uint64_t Stream::add_releases(bool before_request) {
   Releases::List due;
   const uint64_t mark = endpoint->releases.send_on(id, before_request, due);
   for (size_t first = 0; first < due.size(); first += kReleasesInARun) {
@@ -48,18 +48,18 @@ uint64_t Lane::add_releases(bool before_request) {
   return mark;
 }
 
-void Lane::note_ticks(uint64_t heard, Time now) {
+void Stream::note_ticks(uint64_t heard, Time now) {
   if (heard == 0) return;  // The agent has answered in the node's stead.
   ticks_ = heard;
   ticks_at_ = now;
 }
 
-uint64_t Lane::deadline_in_ticks(Time deadline, Duration tick) const {
+uint64_t Stream::deadline_in_ticks(Time deadline, Duration tick) const {
   const Duration span = std::max(deadline, boot_time()) - ticks_at_;
   return ticks_ + (span + span / kRateTolerance + kTicksLag) / tick;
 }
 
-uint64_t Lane::ticks(Time now, Duration tick) const {
+uint64_t Stream::ticks(Time now, Duration tick) const {
   const Duration since = std::max<Duration>(now - ticks_at_ - kTicksLag, 0s);
   return ticks_ + (since - since / kRateTolerance) / tick;
 }

@@ -18,11 +18,11 @@ namespace leasehold::client {
 class Core;
 class Holding;
 
-class Keeper {
+class Janitor {
  public:
-  explicit Keeper(Core& core) : core_(core) {}
+  explicit Janitor(Core& core) : core_(core) {}
   // Makes a last, brief attempt to deliver the releases.
-  ~Keeper();
+  ~Janitor();
 
   // There may be chores soon. This is cheap when it knows already.
   void look_later() {

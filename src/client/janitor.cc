@@ -1,4 +1,4 @@
-#include "client/keeper.h"
+#include "client/janitor.h"
 
 #include "client/holding.h"
 #include "client/round.h"
@@ -25,8 +25,8 @@ Duration retry_gap(const Holding& holding) {
 
 // Any request takes a node's releases along, and its reply confirms them.
 struct Pings final : Conversation {
-  bool emit(size_t /*item*/, uint32_t id, Lane& lane) override {
-    wire::append_request(lane.out.text(), id, wire::Ping{});
+  bool emit(size_t /*item*/, uint32_t id, Stream& stream) override {
+    wire::append_request(stream.out.text(), id, wire::Ping{});
     return true;
   }
   void on_reply(size_t /*item*/, const Reply& /*reply*/) override {}
@@ -38,9 +38,9 @@ struct Pings final : Conversation {
 }  // namespace
 
 // The renewals that are due on one node. Any of their holdings may end meanwhile.
-class Keeper::Renewals final : public Conversation {
+class Janitor::Renewals final : public Conversation {
  public:
-  explicit Renewals(Keeper& keeper) : keeper_(keeper) {}
+  explicit Renewals(Janitor& janitor) : janitor_(janitor) {}
 
   void add(Holding& holding) {
     due_.push_back({&holding, holding.grant.token, holding.token()});
@@ -48,7 +48,7 @@ class Keeper::Renewals final : public Conversation {
   }
 
   void run(Endpoint& endpoint) {
-    Core& core = keeper_.core_;
+    Core& core = janitor_.core_;
     Call call = Call::in_background(core, std::clamp(ttl_ / 8, kShortestChore, kLongestChore));
     asked_at_ = call.started();
     Round round(call, *this);
@@ -64,17 +64,17 @@ class Keeper::Renewals final : public Conversation {
     wire::TokenBytes token;
   };
 
-  bool emit(size_t i, uint32_t id, Lane& lane) override {
-    wire::append_request(lane.out.text(), id, wire::Renew{due_[i].token});
+  bool emit(size_t i, uint32_t id, Stream& stream) override {
+    wire::append_request(stream.out.text(), id, wire::Renew{due_[i].token});
     return true;
   }
 
   void on_reply(size_t i, const Reply& reply) override {
     wire::TokenBytes fresh;
     const bool granted = reply.status == wire::Status::kOk && wire::decode(reply.body, fresh);
-    const Lock lock(keeper_.mutex_);
-    if (const auto entry = keeper_.renewed_.find(due_[i].holding);
-        entry != keeper_.renewed_.end() && entry->first->grant.token == due_[i].first_token) {
+    const Lock lock(janitor_.mutex_);
+    if (const auto entry = janitor_.renewed_.find(due_[i].holding);
+        entry != janitor_.renewed_.end() && entry->first->grant.token == due_[i].first_token) {
       Holding& holding = *entry->first;
       if (granted) fresh = holding.replace(due_[i].token, fresh, asked_at_);
       entry->second = holding.token() == due_[i].token ? kNever : renewal_time(holding);
@@ -85,14 +85,14 @@ class Keeper::Renewals final : public Conversation {
   void on_failure(size_t /*item*/, const Error& /*error*/, bool /*sent*/) override {}
   rpc::Effect effect() const override { return rpc::Effect::kLease; }
 
-  Keeper& keeper_;
+  Janitor& janitor_;
   std::vector<Due> due_;
   std::vector<wire::Release> spare_;
   Duration ttl_{0};
   Time asked_at_{0};
 };
 
-Keeper::~Keeper() {
+Janitor::~Janitor() {
   {
     const Lock lock(mutex_);
     stopping_ = true;
@@ -104,14 +104,14 @@ Keeper::~Keeper() {
   confirm(nodes, kShortestChore);
 }
 
-void Keeper::wake() {
+void Janitor::wake() {
   const Lock lock(mutex_);
   if (stopping_ || std::exchange(woken_, true)) return;
   watching_ = true;
   task_ ? task_->unpark() : void(task_ = executor_.start([this] { run(); }));
 }
 
-void Keeper::keep_renewed(Holding& holding) {
+void Janitor::keep_renewed(Holding& holding) {
   {
     const Lock lock(mutex_);
     const Time when = renewed_[&holding] = renewal_time(holding);
@@ -121,12 +121,12 @@ void Keeper::keep_renewed(Holding& holding) {
   wake();
 }
 
-void Keeper::stop_renewing(Holding& holding) {
+void Janitor::stop_renewing(Holding& holding) {
   const Lock lock(mutex_);
   renewed_.erase(&holding);
 }
 
-void Keeper::run() {
+void Janitor::run() {
   mutex_.lock();
   for (int quiet_looks = 0; !stopping_;) {
     if (std::exchange(woken_, false)) quiet_looks = 0;
@@ -147,7 +147,7 @@ void Keeper::run() {
   mutex_.unlock();
 }
 
-void Keeper::renew_due() {
+void Janitor::renew_due() {
   const Lock lock(mutex_);
   const Time now = boot_time();
   if (now < next_renewal_) return;
@@ -176,7 +176,7 @@ void Keeper::renew_due() {
   }
 }
 
-Duration Keeper::tidy() {
+Duration Janitor::tidy() {
   const Time now = boot_time();
   rpc::AgentLink* const agent = core_.router.agent();
   Duration later = agent != nullptr ? agent->tidy(now) : kNever;
@@ -199,7 +199,7 @@ Duration Keeper::tidy() {
   return later;
 }
 
-void Keeper::confirm(std::span<Endpoint* const> nodes, Duration limit) {
+void Janitor::confirm(std::span<Endpoint* const> nodes, Duration limit) {
   Call call = Call::in_background(core_, limit);
   Pings pings;
   Round round(call, pings);
