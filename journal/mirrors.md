@@ -26,7 +26,7 @@ by which readers share a fetch.
 
 ## Measurements
 
-`docs/scale.md` has the runs on separate machines. These are from one shared 32-core machine under
+`docs/scale.md` at `dfb6289` has the runs on separate machines. These are from one shared 32-core machine under
 other load, so the times are noisy. `bench/hosts.sh 6 1GiB RATE` made one publishing host and five
 reading ones. The model was 8 shards of 32 MiB. Each cell has two runs, made alternately.
 

@@ -35,7 +35,7 @@ was chosen so that this ends before a client's 10 s. A lost release may be sent 
 
 ## On 60 machines
 
-`docs/scale.md` has the commands, and [scale.md](scale.md#sixty-machines-again) the method and the runs.
+`docs/scale.md` at `dfb6289` has the commands, and [scale.md](scale.md#sixty-machines-again) the method and the runs.
 These are the four pairs with a SIGKILL at peak. The later builds have stations and other changes too.
 
 | | `7395163` | `d51e3f7` three times, then `d6d693b` |

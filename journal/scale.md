@@ -1,6 +1,6 @@
 # Runs on separate machines
 
-`docs/scale.md` has the figures. This is how they were got, and what they left open. The first runs had
+`docs/scale.md` at `dfb6289` has the figures. This is how they were got, and what they left open. The first runs had
 15 machines. [The later ones](#sixty-machines) had 60, and were [repeated](#sixty-machines-again) on 60 others,
 [once more](#away-from-stations) after a fix, and [again](#after-held-output-and-lists-of-holes) for the current figures.
 
@@ -317,7 +317,7 @@ in `hot`. All were reads under a lease from the killed node: "the lease's node i
 
 ### Sixty machines, at `43ff9a5`
 
-`docs/scale.md` has the figures. The order was ten clusters of 6, one of 60 (closed loop, 3,000 clients,
+`docs/scale.md` at `dfb6289` has the figures. The order was ten clusters of 6, one of 60 (closed loop, 3,000 clients,
 `weights`), the release on 60, the new build on 60 again, and the release in tens of 6. The two turns of the
 new build on 60 differ by 1%, so these machines did not drift. They were the slowest yet, and the builds
 cannot be told apart on them: 584 against 583 puts a second, and 123 µs of client CPU for both.

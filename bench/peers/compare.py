@@ -94,7 +94,7 @@ def main() -> None:
             summary.append("|".join([label, *cells]))
             print(name, summary[-1], flush=True)
     if not args.print_only:
-        pages.write(results, ROOT / "docs/performance.md", RESULTS)
+        pages.write(results, ROOT / "docs/performance.md")
     print("", *summary, sep="\n")
 
 

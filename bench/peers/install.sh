@@ -1,7 +1,7 @@
 #!/bin/bash
 # Installs the peers. memcached comes from Debian. Valkey (from conda-forge, so micromamba must be
 # on PATH) and Mooncake Store (its makers' wheel) go into build/peers. With --quick it
-# leaves out Mooncake and the plots, which `compare.sh cluster sustained --print-only` does not use.
+# leaves out Mooncake, which `compare.sh cluster sustained` does not use.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
@@ -10,4 +10,4 @@ micromamba create --quiet --yes --prefix "$PWD/build/peers/valkey" --channel con
   valkey-server=9.1
 [[ ${1:-} != --quick ]] || exit 0
 /usr/bin/python3 -m venv build/peers/venv
-build/peers/venv/bin/pip install --quiet matplotlib mooncake-transfer-engine-non-cuda==0.3.13.post1
+build/peers/venv/bin/pip install --quiet mooncake-transfer-engine-non-cuda==0.3.13.post1

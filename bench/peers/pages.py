@@ -1,6 +1,7 @@
-"""Draws the plots, and puts each part's table between its marker and the next `<!-- end -->`."""
+"""Puts each part's table between its marker and the next `<!-- end -->`."""
 
 import re
+import statistics
 from pathlib import Path
 from typing import TypedDict
 
@@ -22,39 +23,32 @@ def readable(value: float | None) -> str:
     return f"{value:,.0f}" if abs(value) >= 1000 else f"{value:.4g}"
 
 
+def cell(column: str, turns: list[Figures], with_range: bool) -> str:
+    """Faults are added up. Any other figure is the median of the turns."""
+    values = [turn[column] for turn in turns if turn.get(column) is not None]
+    if not values:
+        return "-"
+    text = readable(sum(values) if column == "faults" else statistics.median(values))
+    if with_range and len(values) > 1:
+        text += f" ({readable(min(values))} to {readable(max(values))})"
+    return text + (f" in {len(values)} of {len(turns)}" if len(values) < len(turns) else "")
+
+
 def table(part: str, lines: dict[str, Figures]) -> str:
+    turns: dict[str, list[Figures]] = {}
+    for label, line in lines.items():
+        turns.setdefault(re.sub(r", turn \d+$", "", label), []).append(line)
     columns = PARTS[part].columns
     rows = [["", *columns.values()], ["---", *["--:"] * len(columns)]]
-    rows += [[label, *(readable(line.get(c)) for c in columns)] for label, line in lines.items()]
+    for label, each in turns.items():
+        rows.append([label, *(cell(column, each, n == 0) for n, column in enumerate(columns))])
     return "".join(f"| {' | '.join(row)} |\n" for row in rows)
 
 
-def plot(lines: dict[str, Figures], figure: str, title: str, path: Path) -> None:
-    import matplotlib.pyplot as plt  # A run that only prints does without it.
-
-    values = {label: line[figure] for label, line in lines.items() if line.get(figure) is not None}
-    canvas, axes = plt.subplots(figsize=(8, 1 + 0.28 * len(values)), layout="constrained")
-    colours = ["#1f6feb" if label.startswith("leasehold") else "#9aa4af" for label in values]
-    bars = axes.barh(list(values), list(values.values()), color=colours)
-    axes.bar_label(bars, [readable(value) for value in values.values()], padding=3)
-    axes.set(title=title, xticks=[])
-    axes.margins(x=0.12, y=0.02)
-    axes.invert_yaxis()
-    axes.spines[["top", "right", "bottom"]].set_visible(False)
-    with plt.rc_context({"svg.fonttype": "none", "svg.hashsalt": "leasehold"}):
-        canvas.savefig(path, metadata={"Date": None})
-
-
-def write(results: Results, page: Path, plots: Path) -> None:
+def write(results: Results, page: Path) -> None:
     text = page.read_text()
     for part, result in results.items():
         between = rf"(?<=<!-- {part} -->\n).*?(?=<!-- end -->)"
         section = f"{table(part, result['lines'])}\n{result['conditions']}\n"
         text = re.sub(between, section, text, count=1, flags=re.DOTALL)
     page.write_text(text)
-    for part, figure, title in [
-        ("relay", "puts_per_second", "relay: sustained puts a second"),
-        ("get", "get_p99_us", "One get: p99 in µs (less is better)"),
-    ]:
-        if part in results:
-            plot(results[part]["lines"], figure, title, plots / f"{part}.svg")
