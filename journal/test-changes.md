@@ -190,14 +190,15 @@ and no other has checked them.
 | Simulator: the items of a batch ended with the batch (22dab4e) | A stale answer could hide behind a slow neighbour. | A put or a get ends at the last reply that its client heard about its key. |
 | Simulator: a handout counted only if `take` returned it (22dab4e) | A second taker, or a delivery after `done`, that the client then dropped. | Every delivery that a client hears is judged. One that was never returned holds no lease against a later one. |
 | Simulator: a queue may stall on full nodes | Any cluster of small nodes that never became whole, for any reason. | Its items are then removed, and it must become whole and empty, as with keys. 3 of 4,000 seeds stall, and each recovers. |
-| Simulator: a merge after unrecorded misses may keep only `keep` values | It follows [the docs](../docs/cluster.md#old-copies), but needed no lost machine, and any change of the term counted. | It needs a lost machine, and a term that rises. |
+| Simulator: a merge after unrecorded misses may keep only `keep` values | It follows [the docs](../docs/cluster.md#old-copies), but needed no lost machine, and any change of the term counted. | It needs a lost machine, and a term that rises. No seed below reached this rule. `Restart` has a case of that merge. |
 | `VastStore` went with the lists of holes | Its two rules outlive them: a put evicts only the object whose room it takes, and finds a removed object's room anywhere. | Both are back. |
 | A large value's pieces were tested only among free holes | Eviction for a large value among leased objects was untested. | The case is back, with its limits on eviction and alignment. See below for the count. |
 | `AFetchThatIsCutOffLeavesNoClaim` asked about the last piece | That piece may never have been claimed. | It asks about every piece. |
 | `ABusyCopyKeepsItsLinksAndItsPlace` leaves out the connection for pings | Nothing showed that any link was left to watch. | Both heads must have one. |
+| `ALeaseThatIsGrantedDuringAFillIsToldAfterIt` took any hint (fecd786) | A hint with the wrong count. | It must tell of one lease. |
 | Chaos: `--rejoin-wait` outlasts every fault by default | The `shared` load no longer met a stand-in that is filled at once. | `make chaos` has a short run with no wait. It passed. |
 
-With these, 3,000 seeds of keys, 1,500 of large puts and 4,000 of queues passed.
+With these, 15,000 seeds of keys, 1,500 of large puts and 4,000 of queues passed.
 
 ### Still weaker
 
@@ -205,7 +206,8 @@ With these, 3,000 seeds of keys, 1,500 of large puts and 4,000 of queues passed.
 |---|---|
 | A value of 3 MiB among leased objects of 32 KiB had at most 4 pieces | It has 71, since a victim no longer takes its neighbours. They are aligned, and a view joins up to 1,024. So a value of over 32 MiB that evicts such objects may be viewed as a copy, as [the docs](../docs/python.md#leases-and-views) allow. |
 | Simulator: a `remove_prefix` whose term ends just as it is answered | That partition is judged over the whole call, and only if it succeeds. |
-| `CarriesManyClientsOnOneConnectionToEachNode` tries again with new clients | A client may go without an agent that is slow to greet. An agent that is never used still fails the test, and one that is often missed does not. |
+| `CarriesManyClientsOnOneConnectionToEachNode` has no empty value | An empty value is fetched on a connection of the client's own, so the agent does not share that. The bound is the same. A retry that the test had for a while is gone. |
+| Simulator: a `reads` value may be missing once a client has called it consumed (961d1e4) | It follows the design, and that word must follow k whole reads. But a `get` counts from when it began, so a word that comes during the last one passes. |
 | Chaos: `--mix-with` and `--upgrade-from` are gone | The two protocols refuse each other. Both releases' stored data is still opened, but not after a stop under load. |
 
 ### Upheld
@@ -224,9 +226,9 @@ With these, 3,000 seeds of keys, 1,500 of large puts and 4,000 of queues passed.
 | Simulator: a search that gives up tries again with fewer guesses | As strict. It still has to find a lawful order. |
 | The control simulation leaves out old copies with no margin | As strict. It applies only to a counted loss, and such copies used to be erased. |
 | Writes resume in 0.9 s and 1.9 s, not 4 s; a repair has few sources and many receivers | Stricter, and [by design](../docs/cluster.md#placement). |
-| Chaos: a failure needs an outage of its own partition or host; a failed `get` uses up no read | Stricter. |
+| Chaos: a failure needs an outage of its own partition or host; a failed `get` uses up no read | Stricter. Only the new faults of agents suspend the rules on counts. |
 | Chaos: a mirror is at most 1 MiB, a refused drain is tried again, and a partial listing is a failed call | By design. |
 | `SlowCopy` leaves out a peer's connection; a small batch has 4 values | As strict. Some of the client's must remain. |
 | Weights: claims, late manifests, casts and listings | They follow the new design. A reader must still get one whole set. |
-| Handshake, protocol, bad input, fuzzing, tensors, TransferQueue and the dead node's segment | As strict or stricter. |
+| The holders' rows, the library's exported classes, handshake, protocol, bad input, fuzzing, tensors, TransferQueue and the dead node's segment | As strict or stricter. |
 | Mutants follow their lines | None is gone, and each matches once. They were not run. |

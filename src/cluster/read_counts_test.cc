@@ -105,7 +105,7 @@ TEST_F(ReadCounts, ALeaseThatIsGrantedDuringAFillIsToldAfterIt) {
   lease();
   EXPECT_FALSE(hinted_);
   next_copy_answers(Status::kOk);
-  EXPECT_TRUE(hinted_);
+  EXPECT_EQ(hinted_change_, (wire::Tally{1, 0}));
 }
 
 TEST_F(ReadCounts, AFillThatIsSentAgainBringsTheLeasesThatTheFirstMissed) {

@@ -40,6 +40,7 @@ class OneNode : public testing::Test, public Links {
     using replication::operation_of;
     if (header.type == kNotice) noticed_ = decode(wire::Notice{}).what;
     if (header.type == kHint) hinted_ = decode(wire::Hint{}).total;
+    if (header.type == kHint) hinted_change_ = decode(wire::Hint{}).change;
     if (header.type == kCopyValue) sent_ = operation_of(decode(wire::CopyValue{}));
     if (header.type == kCopyRemove) sent_ = operation_of(decode(wire::CopyRemove{}));
   }
@@ -163,6 +164,7 @@ class OneNode : public testing::Test, public Links {
   Operation sent_;
   std::optional<What> noticed_;
   std::optional<wire::Tally> hinted_;
+  wire::Tally hinted_change_;
   uint64_t keys_ = 0;
 };
 
