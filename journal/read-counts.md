@@ -152,3 +152,10 @@ four, its thread went from 9.1 to 3.5 ms of CPU a second. Most of the rest is wa
 
 Splitting `Chain` and `Session` did not shorten them. With the new claims on room, the two folders went from 3,988 lines to about 4,700,
 mostly in headers and in a message for each operation.
+
+## The client's count must err upwards
+
+The first version (`961d1e4`) took one off the client's latest count at each release. An independent check found that this lost data with no fault: a lease that was released by its token, and
+again later, was taken off twice if another grant had come between, and the client then had the object freed a read early. It hit 401 of 6,393 values in random mixes of calls.
+Mending that one path would have left forks, which can repeat a release too. A release now counts down from the count at its own grant, which cannot include its read. The cost is that
+two leases of one client that overlap count as one, and then only the copy that served them knows.

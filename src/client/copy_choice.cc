@@ -26,15 +26,18 @@ Counted& CopyChoice::update(uint64_t hash, NodeId node, const wire::Grant& grant
   return known;
 }
 
-void CopyChoice::note_granted(uint64_t hash, NodeId node, const wire::Grant& grant, Time now) {
+uint32_t CopyChoice::note_granted(uint64_t hash, NodeId node, const wire::Grant& grant, Time now) {
   const Lock lock(mutex_);
-  update(hash, node, grant, now);
+  const Counted& known = update(hash, node, grant, now);
+  return known.version == grant.version ? known.reads_left : grant.reads_left;
 }
 
-void CopyChoice::note_read(uint64_t hash, NodeId node, const wire::Grant& grant, Time now) {
+void CopyChoice::note_read(uint64_t hash, NodeId node, const wire::Grant& grant,
+                           uint32_t left_at_grant, Time now) {
   const Lock lock(mutex_);
   Counted& known = update(hash, node, grant, now);
-  if (known.version == grant.version && known.reads_left > 0) --known.reads_left;
+  if (known.version == grant.version && left_at_grant > 0)
+    known.reads_left = std::min(known.reads_left, left_at_grant - 1);
 }
 
 std::optional<Counted> CopyChoice::counted(uint64_t hash, Time now) {

@@ -39,9 +39,13 @@ class CopyChoice {
   // The copy that has counted a client's read hears of it first, so the key's next read goes there.
   // That is remembered for a few seconds, by when the other copies have heard or the map has
   // changed. That copy may be leaving or slow, though, so the client also counts down for itself.
-  void note_granted(uint64_t hash, NodeId node, const wire::Grant& grant, Time now);
-  // Call it before the release is sent. Then no grant has counted a read that is still to be noted.
-  void note_read(uint64_t hash, NodeId node, const wire::Grant& grant, Time now);
+  // Gives how many reads are left, at most.
+  uint32_t note_granted(uint64_t hash, NodeId node, const wire::Grant& grant, Time now);
+  // It counts down from what note_granted() gave, which cannot include this read. A later grant
+  // may, if the lease was also released by its token, and counting twice would free the object
+  // early.
+  void note_read(uint64_t hash, NodeId node, const wire::Grant& grant, uint32_t left_at_grant,
+                 Time now);
   std::optional<Counted> counted(uint64_t hash, Time now);
 
  private:

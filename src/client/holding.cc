@@ -71,7 +71,7 @@ wire::TokenBytes Holding::replace(const wire::TokenBytes& old, const wire::Token
 void Holding::count_under(uint64_t hash, Time now) {
   const Lock lock(mutex_);
   counted_under_ = hash;
-  core.copies.note_granted(hash, endpoint.id(), grant, now);
+  left_at_grant_ = core.copies.note_granted(hash, endpoint.id(), grant, now);
 }
 
 void Holding::note_read(uint64_t offset, uint64_t size) {
@@ -128,7 +128,7 @@ std::optional<wire::Release> Holding::take_release() {
   if (grant.released || !core.options.release) return std::nullopt;
   if (counted_under_ && whole_read_) {
     if (const Time now = boot_time(); now < deadline)
-      core.copies.note_read(*counted_under_, endpoint.id(), grant, now);
+      core.copies.note_read(*counted_under_, endpoint.id(), grant, left_at_grant_, now);
   }
   return wire::Release{token_, whole_read_};
 }

@@ -59,6 +59,7 @@ class Holding {
   std::atomic<int64_t> deadline_;
   uint64_t verified_to_ ABSL_GUARDED_BY(mutex_) = 0;
   std::optional<uint64_t> counted_under_ ABSL_GUARDED_BY(mutex_);
+  uint32_t left_at_grant_ ABSL_GUARDED_BY(mutex_) = 0;
   int pins_ ABSL_GUARDED_BY(mutex_) = 0;
   bool whole_read_ ABSL_GUARDED_BY(mutex_) = false;
   bool ended_ ABSL_GUARDED_BY(mutex_) = false;

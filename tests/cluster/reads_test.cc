@@ -105,6 +105,19 @@ TEST_F(Reads, AClientSeesItsOwnLastReadThoughTheCopyThatServedItCannotBeAsked) {
   EXPECT_FALSE(get(key));
 }
 
+TEST_F(Reads, AReadThatIsReleasedByItsTokenAndAgainCountsOnce) {
+  start(3);
+  put("key", "value", {{.reads = 3}});
+  std::optional<Lease> first = must(client_->lease("key"));
+  ASSERT_EQ(must(first->read()), "value");
+  client_->release(first->token());
+  ASSERT_TRUE(eventually([&] { return total("leased_bytes") == 0; }));
+  ASSERT_TRUE(get("key"));
+  first->release();
+  EXPECT_TRUE(get("key"));
+  EXPECT_FALSE(get("key"));
+}
+
 TEST_F(Reads, WritesAndListingsSeeTheEffectOfTheClientsOwnReads) {
   start(3);
   const std::vector<std::function<bool(const std::string&)>> finds{

@@ -147,6 +147,7 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   const uint32_t digest = crc32c(as_bytes(chunk_checksums(value)));
   const uint64_t version = control.call(11, write, value + pack(digest)).number(64);
   EXPECT_TRUE(get("key") == value);
+  ASSERT_TRUE(stat_becomes("leased_bytes", 0));
 
   Fields grant =
       control.call(5, str("key") + pack(0, false, uint64_t{0}, uint64_t{0}, false, uint64_t{0}));
