@@ -1,0 +1,33 @@
+# The rebuilt cluster on 60 machines
+
+The figures and their method are in [the manual](../docs/performance.md#on-60-machines), and the trials of the agent in [its entry](agent.md#on-60-machines). Rates are from `5791433`,
+the first two fault runs from `c67367f`, and the weights from a build of a few minutes later. The fixes that came after those were not timed on these machines.
+
+## Against the release
+
+| Independent keys, for each node | Runs |
+|---|---|
+| `dfb6289`, without stations | 588, 614, 620 |
+| `5791433` | 959, 910, 893 |
+| memcached | 1,532, 1,554, 1,579, 1,623 |
+
+That is 1.5 times the release, and 0.58 of memcached, where the release had 0.39. The two builds ran in blocks, not in turn, since each needs the cluster formed and filled again.
+The later two runs of the release began 3 s late on some machine. Groups at 60 machines keep 87% of their rate at 6, and independent keys 62%.
+
+I had first compared at 10 clients a machine, where the ratio is 0.72. That flattered us: memcached gains a fifth from twice the clients, and Leasehold nothing.
+
+A segment in `/dev/shm` costs 8% here. My guess is that it lacks huge pages, which matter more under nested paging. That was not tested.
+
+## Faults
+
+- The first run offered 800 a second, which I took for 80% of a peak of 1,029. That peak came from a run that began late on some machines. The true one was 858, so writers were behind before any fault.
+  Even so, no healthy node was marked down, and nothing was wrong, failed or lost.
+- At 680 the cluster has little to spare, and a rolling restart takes more than that. Each restart has 3,000 clients fetch the map's changes and dial the node again, and its partners
+  take its writes and send them back. Which of those costs most was not measured. Failed calls there were not traced; waits were far beyond their 10 s timeout.
+- A node that runs a tenth of the time keeps its place, since it answers within the failure detector's limit. Reads go round it, but puts cannot: a batch of 64 nearly always has a key with a copy on it.
+  Taking a slow node out of its chains for a while would mend that. It is not built, and it is the largest gap that these runs found.
+
+## The queue
+
+Among 60 machines a queue relays 38% of what it does among 6, for each node. It sent 48 outer segments for each item against 26, and one crossing of the bytes is about 20.
+So at 60 nearly every item is taken on another host, and at 6 about a quarter. This agrees with the namespaces, and shows that saturated links are not needed for it: busy cores are enough.
