@@ -209,6 +209,9 @@ TEST_P(WorkQueue, GoesWithItsPrefixAndNoOtherQueueDoes) {
 }
 
 TEST_P(WorkQueue, AForkedChildHoldsNothingOfItsParents) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "TSan cannot start a thread in the child of a process that has several";
+#endif
   start();
   put_all(queue(), {"parent's", "child's"});
   std::optional<Batch> batch = must(queue().take(1));

@@ -35,7 +35,11 @@ TEST_P(Tasks, ShareAFewConnectionsForValuesOfEverySize) {
 }
 
 TEST_P(Tasks, ThatWaitAreWokenByOthersOnTheSameConnection) {
+#ifdef __SANITIZE_THREAD__
+  constexpr size_t kWaits = 50;  // It tracks each task as a thread.
+#else
   constexpr size_t kWaits = 1000;
+#endif
   start();
   run(2 * kWaits, [&](size_t i) {
     const std::string key = numbered("key", i % kWaits);
