@@ -574,6 +574,39 @@ the cluster took 24 and 27 s to be whole. That fits the 30 s for which a node wi
 
 Not checked: P2's 5 ms, a queue's order and its 20 ms, weights from several ranks under faults, a relayed handshake, and more than 6 nodes.
 
+### After the last fixes
+
+Another model that wrote none of the product or the test ran each fresh seed once, and read the last changes. The findings are
+model-labelled. The load average was 20 to 60 on 32 cores. Roles were `relay,shared,queue,policy` unless the row names others.
+
+| Commit | Seed, and shape | Operations | Faults | Violations |
+|---|---|---|---|---|
+| 618e539 | 7341: 5 nodes of 40 MiB, every kind of fault | 2,853,516 | 39 | 0 |
+| 618e539 | 7342: 6 of 48, 3 copies, every kind | 3,591,409 | 39 | 0 |
+| 618e539 | 7343: 1 of 24 | 228,580 | 9 | 0 |
+| 618e539 | 7344: 4 of 32, `relay,counters`, slow repair | 335,744 | 2 | 0 |
+| 618e539 | 7345: 4 of 28 | 926,450 | 12 | 0 |
+| 3a4331a | 7346: 5 of 40 | 1,507,311 | 16 | 0 |
+| 3a4331a | 7347: 5 of 128, 3 copies, `relay,shared,batches,buffers` | 778,360 | 8 | 0 |
+
+**Bug 12, a loss that these runs missed.** The fix of bug 11 freed a `reads=k` object after k - 1 reads, on a cluster with no fault. A client
+read under a lease, released it by its token, got another grant of the key, and then released the `Lease` too. That grant had counted the
+read, and the client subtracted it again. It was found by reading the code: the load sends a token only after `Lease.release`, and still does.
+Random mixes of lease calls, beside an exact count, lost 401 of 6,393 values at 618e539, and 0 of 5,955 if no release went by token.
+4f10a7f counts down from the lease's own grant and adds a test. At 3a4331a the same mixes lost 0 of 6,081.
+
+**Times.** After `kill`, `kill-editor` or `wipe` in a cluster, the probes' reads waited up to 36 ms and their puts up to 0.86 s. After a pause or an
+isolation, reads waited up to 0.81 s and puts up to 1.8 s. After a cut from peers alone, puts waited up to 4.4 s.
+
+| The checker has | Promises |
+|---|---|
+| A rule | P1, P4 to P7, `once`, `keep`, `ttl`, `reads`, own reads, `waits`, `remove_prefix`, listings, rolling restarts, which calls may fail, and a queue's durability, single taker, redelivery mark and single `done` |
+| Part of one | P3: an expired lease reads nothing, and all memory comes back at the end. Failover: a failed call is judged, and a slow one only reported |
+| None | P2. A queue's order, fairness and 20 ms, how soon a crashed taker's items return, that `done` frees memory at once, and that a put does not wait for a failover. That a returning node is sent only what it missed. The last paragraph of "Service" in the guarantees |
+
+Expiry hides a lost release, so these runs do not show that the agent releases late grants or confirms releases. Nor do they count whether a
+write outlasted its term. Only 18 of the 39 kinds of fault were run after the fix of bug 12, which changed the client alone.
+
 ## Decisions
 
 **Eviction lines need times.** On a full node nearly every plain object is in the eviction log in the
