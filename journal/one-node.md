@@ -18,6 +18,12 @@ Thousands of objects relayed a second: closed loop, 60 nodes, two copies, TCP, i
 
 CPU for each object went from 460 µs at `dfb6289` to 278.
 
+### Sustained rates
+
+Three searches each at `d148ba4`, with trials of 1.5 s and a confirming run of 5 s, gave nothing usable. The host kept back 330 to 1,250 core-seconds in each turn of 90 s, against
+under 50 in the closed-loop turns above. With independent keys memcached held 1,304 and 2,491 a second, and one search was cut short. Leasehold held 1,439 once, and nothing twice.
+With groups, memcached passed trials at 7,222 and 22,857, and Leasehold at 3,218. Leasehold's turns used twice the CPU and lost about twice as much to the host. The search needs repeating on a quiet machine.
+
 ## One node
 
 Runs lasted 1 to 3 s. On the first VM the host took 11 to 304 core-seconds from a turn, so its tails are noisy. The last three columns are from a second, quieter VM.
@@ -67,5 +73,8 @@ The Python runs were of 0.1 s, used a build between the two new commits, and had
 | `--threads 12 --fetch-threads 4` | 508, 509, 402 | 22 |
 | Fetch threads never poll (a third VM) | 297, 284, 206 | 16 |
 | A pause lasts at most 8 ms, not 250 (the same) | 359, 339, 254 | 14 |
+| `--fetch-threads 8`, where 16 gave 260, 289, 278 (a fourth VM) | 257, 310, 305 | 15 |
+| `--fetch-threads 5` (the same) | 270, 398, 380 | 18 |
 
-None was kept. The pause is worth 12% to 18% on 60 nodes, fewer fetch threads were not timed on large reads, and the last two, which I expected to cure it, did not.
+None was kept. The pause is worth 12% to 18% on 60 nodes. I expected a shorter pause, or fetch threads that never poll, to cure it, and they did not.
+Five fetch threads won back part, and large reads held. But `relay` by TCP fell from 278, 338 and 354 thousand to 282, 274 and 288, and lost 1,266 to 6,504 reads a run where 16 threads lost none.
