@@ -232,3 +232,11 @@ With these, 15,000 seeds of keys, 1,500 of large puts and 4,000 of queues passed
 | Weights: claims, late manifests, casts and listings | They follow the new design. A reader must still get one whole set. |
 | The holders' rows, the library's exported classes, handshake, protocol, bad input, fuzzing, tensors, TransferQueue and the dead node's segment | As strict or stricter. |
 | Mutants follow their lines | None is gone, and each matches once. They were not run. |
+
+## Changed after that review
+
+These three were changed by their author, and no other model has checked them. All are new in this release.
+
+- `HostAgent.ReleasesGrantsThatComeAfterTheirClientHasGone` stalled a fixed node, which its 16 keys miss about one time in 18. It now stalls the node that the client asks most, and checks that a late grant came.
+- `Tasks.ThatWaitAreWokenByOthersOnTheSameConnection` has 50 waits under ThreadSanitizer, which tracks each task as a thread. Other builds keep 1,000.
+- `WorkQueue.AForkedChildHoldsNothingOfItsParents` is skipped under ThreadSanitizer, which allows no new thread after a fork.

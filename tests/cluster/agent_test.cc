@@ -138,12 +138,24 @@ TEST_F(HostAgent, ReleasesGrantsThatComeAfterTheirClientHasGone) {
   const Batch kept("kept", 5000);
   std::optional<Client> client = remote();
   kept.put(*client, {{.keep = true}});
-  {
-    const Swamped swamped(*nodes_[1]);
+  const auto lease_all = [&] {
     for (Maybe<Lease>& lease : client->lease_many(kept.keys)) EXPECT_TRUE(must(std::move(lease)));
+  };
+  // The client asks only some of the nodes for these keys, and always the same ones.
+  lease_all();
+  size_t asked = 0;
+  for (size_t node = 1; node < nodes_.size(); ++node) {
+    if (stat(node, "grants") > stat(asked, "grants")) asked = node;
+  }
+  std::this_thread::sleep_for(1100ms);  // For it to forget any that was slow.
+  const uint64_t granted = stat(asked, "grants");
+  {
+    const Swamped swamped(*nodes_[asked]);
+    lease_all();
     client.reset();
   }
-  EXPECT_TRUE(eventually([&] { return stat(1, "grants") > 0 && total("leased_bytes") == 0; }));
+  EXPECT_TRUE(eventually([&] { return stat(asked, "grants") > granted; }));
+  EXPECT_TRUE(eventually([&] { return total("leased_bytes") == 0; }));
 }
 
 TEST_F(HostAgent, PassesOnTheLossAndReturnOfANode) {
