@@ -235,8 +235,9 @@ With these, 15,000 seeds of keys, 1,500 of large puts and 4,000 of queues passed
 
 ## Changed after that review
 
-These three were changed by their author, and no other model has checked them. All are new in this release.
+A second model read these four changes by their author, without running them, and found that none hides a fault (model-labelled). The first and fourth tests were wrong: the first is now stricter, and the fourth as strict. The second and third check less under ThreadSanitizer alone, and are unchanged in other builds. All are new in this release.
 
 - `HostAgent.ReleasesGrantsThatComeAfterTheirClientHasGone` stalled a fixed node, which its 16 keys miss about one time in 18. It now stalls the node that the client asks most, and checks that a late grant came.
 - `Tasks.ThatWaitAreWokenByOthersOnTheSameConnection` has 50 waits under ThreadSanitizer, which tracks each task as a thread. Other builds keep 1,000.
 - `WorkQueue.AForkedChildHoldsNothingOfItsParents` is skipped under ThreadSanitizer, which allows no new thread after a fork.
+- `ProtocolPage.IsEnoughToPutLeaseFetchAndRelease` now waits for the release of its `get` (4f10a7f). A client does not wait for a release, so a lookup on another connection could overtake it and find two reads left. It must still find exactly one.
