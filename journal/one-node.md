@@ -22,7 +22,12 @@ CPU for each object went from 460 µs at `dfb6289` to 278.
 
 Three searches each at `d148ba4`, with trials of 1.5 s and a confirming run of 5 s, gave nothing usable. The host kept back 330 to 1,250 core-seconds in each turn of 90 s, against
 under 50 in the closed-loop turns above. With independent keys memcached held 1,304 and 2,491 a second, and one search was cut short. Leasehold held 1,439 once, and nothing twice.
-With groups, memcached passed trials at 7,222 and 22,857, and Leasehold at 3,218. Leasehold's turns used twice the CPU and lost about twice as much to the host. The search needs repeating on a quiet machine.
+With groups, memcached passed trials at 7,222 and 22,857, and Leasehold at 3,218. Leasehold's turns used twice the CPU and lost about twice as much to the host.
+
+Six searches at `ebcb54c`, on a quieter VM and with a confirming run of 3 s, all found a rate. With independent keys Leasehold held 31,400 and 23,260 a second, and memcached 89,440 and 88,840.
+With groups of 64, in one search each, they held 138,700 and 113,800. At those rates an independent key cost Leasehold 602 to 639 µs of CPU and 8 to 10 context switches, against 278 µs and 2.3 in
+the closed loop. It cost memcached about 170 µs and 1.7. The host kept back 88 and 55 core-seconds in Leasehold's searches with independent keys (73 and 56 s long), and 1 to 8 in the other four.
+We do not know whether Leasehold's wake-ups caused those waits, or how much of its gap they explain.
 
 ## One node
 
