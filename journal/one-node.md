@@ -29,6 +29,10 @@ With groups of 64, in one search each, they held 138,700 and 113,800. At those r
 the closed loop. It cost memcached about 170 µs and 1.7. The host kept back 88 and 55 core-seconds in Leasehold's searches with independent keys (73 and 56 s long), and 1 to 8 in the other four.
 We do not know whether Leasehold's wake-ups caused those waits, or how much of its gap they explain.
 
+I suspected the agent, whose hops add wake-ups, and searched three more times without it at `a5bf5ba`. That settled nothing. The first search passed trials up to 60,620 a second, narrowly missed both
+confirming runs (11.7 ms at that rate, 10.4 ms at 56,377), and ran out of time. The second found 3,340 while the host kept back 205 core-seconds. The third found 31,160, having been sent low by one stall.
+memcached held 91,320 in between, with 3 core-seconds kept back. So the agent may cost sustained rate on one machine, and the next step is to time it on and off at fixed rates, where one stall cannot steer a search.
+
 ## One node
 
 Runs lasted 1 to 3 s. On the first VM the host took 11 to 304 core-seconds from a turn, so its tails are noisy. The last three columns are from a second, quieter VM.
