@@ -10,6 +10,20 @@ pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 pkg_check_modules(grpc REQUIRED IMPORTED_TARGET grpc++ protobuf)
 
+# As 49 shared libraries, gRPC and Abseil nearly double the command's start. So their archives are
+# used where they exist, except under a sanitizer, whose suppressions name the libraries.
+if(NOT LEASEHOLD_SANITIZE)
+  set_property(TARGET PkgConfig::grpc PROPERTY INTERFACE_LINK_LIBRARIES)
+  foreach(library IN LISTS grpc_LINK_LIBRARIES)
+    string(REGEX REPLACE "(lib(absl|address_sorting|gpr|grpc|protobuf|re2|upb)[^/]*)\\.so$" "\\1.a"
+           archive ${library})
+    if(EXISTS ${archive})
+      set(library ${archive})
+    endif()
+    set_property(TARGET PkgConfig::grpc APPEND PROPERTY INTERFACE_LINK_LIBRARIES ${library})
+  endforeach()
+endif()
+
 if(LEASEHOLD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

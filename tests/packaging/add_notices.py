@@ -10,8 +10,17 @@ import shutil
 import sys
 from pathlib import Path
 
-# The libraries that are only headers, and so are not in auditwheel's list.
-COMPILED_IN = ["libcli11-dev", "libxxhash-dev", "nlohmann-json3-dev"]
+# The libraries that are headers or archives, and so are not in auditwheel's list.
+COMPILED_IN = [
+    "libabsl-dev",
+    "libcli11-dev",
+    "libgrpc++-dev",
+    "libgrpc-dev",
+    "libprotobuf-dev",
+    "libre2-dev",
+    "libxxhash-dev",
+    "nlohmann-json3-dev",
+]
 
 
 def add_debian_notice(package: str, folder: Path) -> None:
