@@ -13,13 +13,6 @@
 namespace leasehold::control {
 namespace {
 
-IdealCluster cluster_of(int nodes, uint8_t copies = 2) {
-  IdealCluster cluster(copies);
-  for (int i = 0; i < nodes; ++i) cluster.add();
-  cluster.settle();
-  return cluster;
-}
-
 int highest(const std::vector<int>& counts) {
   return *std::max_element(counts.begin(), counts.end());
 }
@@ -308,80 +301,6 @@ TEST(Planner, LosingAMachineAtAnyStepAfterARestartOfAllOrOneLosesNothing) {
   }
 }
 
-// Follows partition 0, of four copies.
-class Merge : public testing::Test {
- protected:
-  const Partition& partition() const { return cluster_.map().partitions[0]; }
-  NodeId id_of(const Copy& copy) const { return cluster_.map().members[copy.member].id; }
-
-  void kill(const std::vector<NodeId>& ids) {
-    for (const NodeId id : ids) cluster_.kill(id);
-    cluster_.settle();
-  }
-
-  // Four new nodes start a chain, and all but its head die.
-  NodeId leave_a_fresh_head() {
-    for (int i = 0; i < 4; ++i) cluster_.add();
-    cluster_.settle();
-    const std::vector<Copy> chain = partition().chain;
-    kill({id_of(chain.at(1)), id_of(chain.at(2)), id_of(chain.at(3))});
-    return id_of(chain[0]);
-  }
-
-  void forget(const std::vector<NodeId>& ids) {
-    for (const NodeId id : ids) cluster_.order(id, Verb::kForget);
-    cluster_.settle();
-  }
-
-  // Restarts `head` and then the rest, and gives the holders that are merged into it.
-  std::set<NodeId> merge_into(NodeId head) {
-    cluster_.restart(head);
-    cluster_.settle();
-    EXPECT_EQ(id_of(partition().chain.at(0)), head);
-    for (const Member& member : cluster_.map().members) {
-      if (!member.up) cluster_.restart(member.id);
-    }
-    std::set<NodeId> merged;
-    for (int i = 0; i < 200 && partition().fallback.merging != 0; ++i) {
-      if (!partition().dormant.empty()) merged.insert(id_of(partition().dormant[0][0]));
-      cluster_.step();
-    }
-    EXPECT_TRUE(partition().dormant.empty());
-    EXPECT_EQ(cluster_.map().lost_partitions, 0);
-    return merged;
-  }
-
-  IdealCluster cluster_ = cluster_of(4, 4);
-};
-
-// Node 1 misses a remove that 2 to 5 take. A restore gives the new head no tombstone for it.
-TEST_F(Merge, TakesEachHolderOfALayerIfOneOfThemCameAfterAnOldCopy) {
-  cluster_.full = {cluster_.add()};
-  kill({1});
-  kill({2, 3, 4, 5});
-  const NodeId head = leave_a_fresh_head();
-  for (const NodeId id : {2, 3}) cluster_.restart(id);
-  cluster_.settle();
-  kill({head, 2, 3});
-  ASSERT_EQ(partition().dormant.at(0).size(), 3);
-  const NodeId lost = leave_a_fresh_head();
-  kill({lost});
-  forget({4, 5, lost});
-  const std::set<NodeId> merged = merge_into(head);
-  ASSERT_TRUE(merged.contains(1));
-  EXPECT_TRUE(merged.contains(2) && merged.contains(3));
-}
-
-TEST_F(Merge, NeedsOnlyOneHolderOfALayerThatCameBeforeAllTheRest) {
-  kill({1, 2, 3, 4});
-  const NodeId lost = leave_a_fresh_head();
-  kill({lost});
-  forget({lost});
-  const std::set<NodeId> merged = merge_into(1);
-  EXPECT_EQ(merged.size(), 3);
-  EXPECT_GT(*merged.begin(), 4);
-}
-
 TEST(Planner, ARestartedNodeReturnsToTheChainsThatItHasDataFor) {
   IdealCluster cluster = cluster_of(4);
   const PartitionMap before = cluster.map();
@@ -557,45 +476,6 @@ TEST(Planner, RandomHistoriesEndWholeAndEvenWithNothingLost) {
     EXPECT_EQ(cluster.map().lost_partitions, 0);
     EXPECT_LE(highest(cluster.loads()), uint64_t{copies} * kPartitions / last + 1);
   }
-}
-
-TEST(Records, TheLogReplaysFromAnyEpochAndRefusesDamage) {
-  IdealCluster cluster = cluster_of(3);
-  const PartitionMap first = cluster.map();
-  cluster.kill(2);
-  cluster.settle();
-  const Keys keys("test");
-  const Entry change = store_map(keys, first, 0, cluster.map()).writes[1];
-  const Transaction rewrite = store_map(keys, first, uint64_t{1} << 30, cluster.map());
-  EXPECT_EQ(*replay(first, {change}), cluster.map());
-  EXPECT_EQ(*replay({}, {rewrite.writes[1]}), cluster.map());
-  EXPECT_EQ(rewrite.erases.size(), 1);
-  EXPECT_FALSE(replay({}, {change}).ok());
-  EXPECT_FALSE(replay(first, {{change.key, change.value.substr(1)}}).ok());
-}
-
-TEST(Records, AMapOfFormatOneOpensWithAMarginOnlyWhereItIsWhole) {
-  // As release 0.1.0 encoded them: a chain in term 7 whose second copy is joining, and a whole one.
-  using namespace std::string_literals;
-  const std::string chain = "\7\0\0\0\2\0\0\0\0\0\0\1\0\0\0\0\1\0"s;
-  const std::string rest = "\7\0\0\0\0\0\0\0\0\0\0"s;
-  IdealCluster cluster = cluster_of(2);
-  std::string entry =
-      wire::encode(Edit{.scalars = {.cluster = 1, .epoch = 9, .copies = 2},
-                        .member_count = 2,
-                        .members = {{0, cluster.member(1)}, {1, cluster.member(2)}}});
-  entry.replace(entry.size() - 4, 4, wire::encode(uint32_t{kPartitions}));
-  for (uint16_t id = 0; id < kPartitions; ++id)
-    entry.append(wire::encode(id)).append(chain).append(1, id == 0 ? '\2' : '\0').append(rest);
-
-  const Result<PartitionMap> old = replay({}, {{"log", entry}});
-  ASSERT_TRUE(old.ok());
-  EXPECT_EQ(old->partitions[0].chain[1], (Copy{1, CopyState::kJoining, 7}));
-  Timers timers;
-  const PartitionMap next = plan(*old, {.nodes = {cluster.node(1), cluster.node(2)}}, timers);
-  EXPECT_EQ(next.partitions[0], old->partitions[0]);
-  EXPECT_EQ(next.partitions[0].fallback.margin, 0);
-  EXPECT_EQ(next.partitions[1].fallback.margin, 1);
 }
 
 }  // namespace

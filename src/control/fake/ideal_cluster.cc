@@ -153,4 +153,11 @@ std::vector<int> IdealCluster::next_copies() const {
   return counts;
 }
 
+IdealCluster cluster_of(int nodes, uint8_t copies) {
+  IdealCluster cluster(copies);
+  for (int i = 0; i < nodes; ++i) cluster.add();
+  cluster.settle();
+  return cluster;
+}
+
 }  // namespace leasehold::control

@@ -63,4 +63,7 @@ class IdealCluster {
   Costs costs_;
 };
 
+// One that has settled.
+IdealCluster cluster_of(int nodes, uint8_t copies = 2);
+
 }  // namespace leasehold::control

@@ -1,0 +1,50 @@
+#include "control/records.h"
+
+#include <gtest/gtest.h>
+
+#include "control/fake/ideal_cluster.h"
+
+namespace leasehold::control {
+namespace {
+
+TEST(Records, TheLogReplaysFromAnyEpochAndRefusesDamage) {
+  IdealCluster cluster = cluster_of(3);
+  const PartitionMap first = cluster.map();
+  cluster.kill(2);
+  cluster.settle();
+  const Keys keys("test");
+  const Entry change = store_map(keys, first, 0, cluster.map()).writes[1];
+  const Transaction rewrite = store_map(keys, first, uint64_t{1} << 30, cluster.map());
+  EXPECT_EQ(*replay(first, {change}), cluster.map());
+  EXPECT_EQ(*replay({}, {rewrite.writes[1]}), cluster.map());
+  EXPECT_EQ(rewrite.erases.size(), 1);
+  EXPECT_FALSE(replay({}, {change}).ok());
+  EXPECT_FALSE(replay(first, {{change.key, change.value.substr(1)}}).ok());
+}
+
+TEST(Records, AMapOfFormatOneOpensWithAMarginOnlyWhereItIsWhole) {
+  // As release 0.1.0 encoded them: a chain in term 7 whose second copy is joining, and a whole one.
+  using namespace std::string_literals;
+  const std::string chain = "\7\0\0\0\2\0\0\0\0\0\0\1\0\0\0\0\1\0"s;
+  const std::string rest = "\7\0\0\0\0\0\0\0\0\0\0"s;
+  IdealCluster cluster = cluster_of(2);
+  std::string entry =
+      wire::encode(Edit{.scalars = {.cluster = 1, .epoch = 9, .copies = 2},
+                        .member_count = 2,
+                        .members = {{0, cluster.member(1)}, {1, cluster.member(2)}}});
+  entry.replace(entry.size() - 4, 4, wire::encode(uint32_t{kPartitions}));
+  for (uint16_t id = 0; id < kPartitions; ++id)
+    entry.append(wire::encode(id)).append(chain).append(1, id == 0 ? '\2' : '\0').append(rest);
+
+  const Result<PartitionMap> old = replay({}, {{"log", entry}});
+  ASSERT_TRUE(old.ok());
+  EXPECT_EQ(old->partitions[0].chain[1], (Copy{1, CopyState::kJoining, 7}));
+  Timers timers;
+  const PartitionMap next = plan(*old, {.nodes = {cluster.node(1), cluster.node(2)}}, timers);
+  EXPECT_EQ(next.partitions[0], old->partitions[0]);
+  EXPECT_EQ(next.partitions[0].fallback.margin, 0);
+  EXPECT_EQ(next.partitions[1].fallback.margin, 1);
+}
+
+}  // namespace
+}  // namespace leasehold::control
