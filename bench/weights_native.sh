@@ -9,10 +9,10 @@ start=$(($(date +%s) + 4))
 pids=()
 for host in $(seq "$HOSTS"); do
   role=(--publish false --fetchers "${FETCHERS:-4}")
-  [[ $host == 1 ]] && role=(--publishers 1 --fetchers 0)
+  [[ $host == 1 ]] && role=(--fetchers 0)
   on "$host" "$leasehold" bench weights --address "198.18.0.$host:7400" --secret-file /run/secret \
     --seed 1 --start-at "$start" --machines "$HOSTS" --fill none --rate "${RELAY_RATE:-0}" \
-    --piece 16MiB "${role[@]}" "${options[@]}" --json >"/run/weights$host.json" &
+    --piece 256MiB "${role[@]}" "${options[@]}" --json >"/run/weights$host.json" &
   pids+=($!)
 done
 wait "${pids[@]}"

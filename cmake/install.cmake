@@ -6,12 +6,16 @@ include(GNUInstallDirs)
 set(exports ${PROJECT_BINARY_DIR}/exports.map)
 file(CONFIGURE OUTPUT ${exports} CONTENT [[{
   global: extern "C++" { leasehold::Client::*; leasehold::Lease::*; leasehold::View::*;
-                         leasehold::Queue::*; leasehold::Batch::*; };
+                         leasehold::Queue::*; leasehold::Batch::*;
+                         leasehold::weights::Draft::*; leasehold::weights::Writer::*;
+                         leasehold::weights::Snapshot::*; leasehold::weights::publish*;
+                         leasehold::weights::remove*; leasehold::weights::this_host*; };
   local: *;
 };]])
 
-add_library(leasehold_shared SHARED $<TARGET_OBJECTS:leasehold_client>)
-target_link_libraries(leasehold_shared PRIVATE leasehold_client)
+add_library(leasehold_shared SHARED $<TARGET_OBJECTS:leasehold_client>
+            $<TARGET_OBJECTS:leasehold_weights>)
+target_link_libraries(leasehold_shared PRIVATE leasehold_weights)
 target_link_options(leasehold_shared PRIVATE LINKER:--version-script=${exports},--as-needed)
 target_compile_features(leasehold_shared INTERFACE cxx_std_20)
 set_target_properties(leasehold_shared PROPERTIES

@@ -42,16 +42,18 @@ def parse() -> argparse.Namespace:
     option("--tensors", type=int, default=32)
     option("--rounds", type=int, default=3)
     option("--link-mbit", type=float, help="to give times as multiples of one pass over a link")
+    option("--interface", help="whose bytes to count; the default is all but loopback")
     option("--ignore-host", type=int, help="one that is to be killed or slowed, and not waited for")
     option("--late", action="store_true", help="readers begin only once the set is published")
     option("--gloo", metavar="HOST:PORT", help="broadcast with Gloo instead; host 0 listens there")
     return parser.parse_args()
 
 
-def link_bytes() -> list[int]:
-    """Received and sent, on all of this machine's links but loopback."""
+def link_bytes(interface: str | None) -> list[int]:
+    """Received and sent."""
     rows = [line.split(":") for line in Path("/proc/self/net/dev").read_text().splitlines()[2:]]
-    counts = [fields.split() for name, fields in rows if name.strip() != "lo"]
+    links = {name.strip(): fields.split() for name, fields in rows if name.strip() != "lo"}
+    counts = [links[interface]] if interface else links.values()
     return [sum(int(each[column]) for each in counts) for column in (0, 8)]
 
 
@@ -138,11 +140,14 @@ class Process:
             for i, array in enumerate(self.arrays if self.publishes else []):
                 array[...] = self.content(step, i)
             self.meet(f"{step}/ready")
-            start, before = time.monotonic() + LEAD_SECONDS, link_bytes()
+            start, before = time.monotonic() + LEAD_SECONDS, link_bytes(self.options.interface)
             self.move(step, start)
             seconds = time.monotonic() - start
             self.meet(f"{step}/done")
-            moved = [now - then for now, then in zip(link_bytes(), before, strict=True)]
+            moved = [
+                now - then
+                for now, then in zip(link_bytes(self.options.interface), before, strict=True)
+            ]
             right = all((each == self.content(step, i)).all() for i, each in enumerate(self.arrays))
             reports = self.meet(f"{step}/checked", [self.publishes, seconds, right, *moved])
             if reports:
@@ -166,10 +171,13 @@ def summarise(options: argparse.Namespace, reports: list[Any]) -> dict[str, Any]
         "most_sent_models": sent.max() / model,
         "publisher_sent_models": sent[publishes].max() / model,
     }
+    if options.late:
+        slowest = summary["after_publishing_s"] = slowest - summary["publish_s"]
     if options.link_mbit:
         rate = options.link_mbit * 1e6 / 8
         summary["passes"] = slowest / (model / rate)
-        summary["times_busiest_link"] = slowest / (max(received.max(), sent.max()) / rate)
+        if not options.late:
+            summary["times_busiest_link"] = slowest / (max(received.max(), sent.max()) / rate)
     return {name: round(float(value), 3) for name, value in summary.items()}
 
 

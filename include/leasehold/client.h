@@ -18,7 +18,8 @@ namespace leasehold {
 
 namespace client {
 class PerProcess;
-}
+struct Internals;
+}  // namespace client
 
 enum class Transport : uint8_t {
   kAuto,  // Shared memory for nodes on this host, TCP for the rest.
@@ -124,9 +125,6 @@ class Client {
   // Gives the new version, or nothing if `if_absent` was set and the key exists.
   Maybe<Version> put(std::string_view key, Bytes data, const PutOptions& options = {}) const;
   std::vector<Maybe<Version>> put_many(std::span<const PutItem> items) const;
-  // Puts distinct keys a few at a time, so that a prefetch() can follow. It stops at an error.
-  // A value whose nodes are slow, full or failing may go under a spare_key() instead, or as well.
-  Result<> put_in_order(std::span<const PutItem> items) const;
 
   // Each get leases, copies, checks and releases, and retries a read that fails its check.
   Maybe<std::string> get(std::string_view key, Duration wait = {}) const;
@@ -150,9 +148,6 @@ class Client {
   void release_many(std::span<Lease* const> leases) const;
   // Verified reads of parts of leased objects. Little more than those bytes crosses the network.
   Result<> read_slices(std::span<const SliceItem> items) const;
-  // Mirrors those parts in this host's node, each as soon as its key appears, so that a later
-  // read_slices() of the same runs finds them there. It may leave any of them out.
-  Result<> prefetch(std::span<const PrefetchItem> items, const PrefetchOptions& options) const;
   // Sends any token, from any client, any number of times. A damaged one releases nothing.
   void release(std::string_view token) const;
 
@@ -179,6 +174,7 @@ class Client {
 
  private:
   friend class Queue;
+  friend struct client::Internals;
   explicit Client(std::shared_ptr<client::PerProcess> cores) : cores_(std::move(cores)) {}
   std::shared_ptr<client::PerProcess> cores_;
 };

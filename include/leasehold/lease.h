@@ -13,6 +13,7 @@ namespace leasehold {
 namespace client {
 class Holding;
 class Core;
+struct Internals;
 struct ViewState;
 }  // namespace client
 
@@ -67,6 +68,7 @@ class Lease {
 
  private:
   friend class Client;
+  friend struct client::Internals;
   explicit Lease(std::shared_ptr<client::Holding> holding) : holding_(std::move(holding)) {}
   std::shared_ptr<client::Holding> holding_;
 };

@@ -1,7 +1,6 @@
 // Parts of objects that are not one range, such as some columns of a matrix.
 #pragma once
 
-#include <string>
 #include <vector>
 
 #include "leasehold/lease.h"
@@ -27,28 +26,6 @@ struct Slice {
 struct SliceItem {
   const Lease* lease = nullptr;
   std::vector<Slice> slices;
-};
-
-inline constexpr uint8_t kSpareKeys = 2;
-
-// To go round a slow node, Client::put_in_order() may store a value under one of these, instead of
-// its key or as well. They are numbered from 1 to kSpareKeys, and 0 is the key itself.
-inline std::string spare_key(std::string_view key, uint8_t number) {
-  std::string spare(key);
-  return number == 0 ? spare : spare.append("~").append(std::to_string(number));
-}
-
-struct PrefetchItem {
-  std::string_view key;
-  std::vector<Runs> runs;  // As they will be read.
-};
-
-struct PrefetchOptions {
-  Duration limit{0};  // On the whole call.
-  // Keys that are missing are waited for, in the order given, as long as this key exists.
-  std::string_view while_key;
-  // Hosts whose links have other work, such as the writer's. They are asked to send little.
-  std::vector<std::string> busy_hosts;
 };
 
 }  // namespace leasehold

@@ -1,7 +1,7 @@
 """Holds many objects in place while they are read in several steps."""
 
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 from leasehold._errors import LeaseInvalid, Unavailable
@@ -18,26 +18,11 @@ class Leased:
         self.missing = [key for key in keys if key not in self.leases]
         self._renew_at = self._half_time()
 
-    def look_elsewhere(self, others: Callable[[str], Sequence[str]]) -> None:
-        """For each missing key, leases one of the `others` that would have the same value."""
-        pairs = [(key, other) for key in self.missing for other in others(key)]
-        found = zip(pairs, self._client.lease_many([other for _, other in pairs]), strict=True)
-        self.leases |= {key: lease for (key, _), lease in found if lease is not None}
-        self.missing = [key for key in self.missing if key not in self.leases]
-        self._renew_at = self._half_time()
-
     def read(self, keys: Iterable[str], buffers: Sequence[Any], offset: int = 0) -> None:
         """Fills each buffer from `offset` in its object, or raises `LeaseInvalid`."""
         self._renew_if_due()
         leases = [self.leases[key] for key in keys]
         self._client.read_many(leases, buffers, [offset] * len(leases))
-
-    def read_slices(self, slices: Mapping[str, Any]) -> None:
-        """Likewise for runs of bytes. The other leases go along, to be renewed meanwhile."""
-        self._renew_if_due()
-        self._client._read_slices(
-            [(each, slices.get(key, [])) for key, each in self.leases.items()]
-        )
 
     def _renew_if_due(self) -> None:
         if time.monotonic() <= self._renew_at:

@@ -8,7 +8,6 @@ import functools
 import itertools
 import json
 import zlib
-from collections import Counter
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -31,22 +30,28 @@ class Index(NamedTuple):
     blocks: list[list[Block]]  # For each array.
     step: int | None = None
     metadata: Any = None  # An outline.
-    busy_hosts: Sequence[str] = ()  # They send so much of the set that they should pass none on.
-
-    @classmethod
-    def of_first_format(cls, layout: Layout) -> "Index":
-        """There, each array is whole, and is a stream of its own."""
-        specs = enumerate(layout.specs)
-        return cls(layout, [[Block(i, 0, Box.whole(spec.shape))] for i, spec in specs])
 
     def encode(self) -> bytes:
         return zlib.compress(json.dumps(self).encode(), 1)
 
     @classmethod
-    def decode(cls, stored: bytes) -> "Index":
-        layout, arrays, *rest = json.loads(zlib.decompress(stored))
-        blocks = [[Block(stream, at, _box(box)) for stream, at, box in each] for each in arrays]
-        return cls(Layout.from_json(layout), blocks, *rest)
+    def decode(cls, stored: bytes, sizes: list[int]) -> "Index":
+        if not stored and len(sizes) == 1:  # As from the command line.
+            spec = _arrays.describe(_arrays.allocate(0))._replace(shape=sizes, size=sizes[0])
+            return cls._of_whole_streams(Layout({"array": 0}, [spec]))
+        try:
+            if stored.startswith(b"["):  # Of release 0.1.
+                return cls._of_whole_streams(Layout.from_json(json.loads(stored)))
+            layout, arrays, *rest = json.loads(zlib.decompress(stored))
+            blocks = [[Block(stream, at, _box(box)) for stream, at, box in each] for each in arrays]
+            return cls(Layout.from_json(layout), blocks, *rest)
+        except (zlib.error, ValueError, TypeError):
+            raise InvalidArgument("these weights have an index that is not Python's") from None
+
+    @classmethod
+    def _of_whole_streams(cls, layout: Layout) -> "Index":
+        specs = enumerate(layout.specs)
+        return cls(layout, [[Block(i, 0, Box.whole(spec.shape))] for i, spec in specs])
 
 
 def _box(parsed: Any) -> Box:
@@ -120,11 +125,7 @@ def place(offers: Sequence[Offer], step: int | None, metadata: Any) -> Placement
                 streams[rank].append(array)
                 sizes[rank] += box.elements * _shards.item_size(spec)
             blocks[-1].append(placed[chosen])
-    sent: Counter[str] = Counter()
-    for offer, size in zip(offers, sizes, strict=True):
-        sent[offer.host] += size
-    busy = [host for host, size in sent.items() if 3 * size > sum(sizes)]
-    return Placement(Index(layout, blocks, step, metadata, busy), streams, sizes)
+    return Placement(Index(layout, blocks, step, metadata), streams, sizes)
 
 
 def _holders(

@@ -7,7 +7,7 @@ ended before this one began. Every key here has a ttl, and ID is new for each ra
     NAME/.call                    the leader's ID, until all have joined
     NAME/.ranks/ID/alive          runs out if that rank dies
     NAME/.ranks/LEADER/RANK       a rank's ID, step and world size, and what it has
-    NAME/.ranks/ID/orders         the set, and which of its arrays that rank is to write
+    NAME/.ranks/ID/orders         the draft's ticket, and which of its arrays that rank is to write
     NAME/.ranks/ID/written        it has written them
     NAME/.ranks/ID/version        the set is published
 
@@ -23,10 +23,8 @@ from typing import Any, NamedTuple
 
 from leasehold import _errors
 from leasehold._errors import Error, InvalidArgument, Unavailable
-from leasehold._heartbeat import Heartbeat
-from leasehold._native import Client
+from leasehold._native import Client, Heartbeat, Writer
 from leasehold._weight_index import Offer
-from leasehold._weight_sets import WeightSet
 
 # A rank that is silent for this long is taken for dead. It is longer than a failover takes.
 SILENCE_SECONDS = 20.0
@@ -51,7 +49,6 @@ class _Rank:
         self._id = secrets.token_hex(8)
         self._call = f"{seat.name}/.call"
         self._deadline = time.monotonic() + seat.timeout
-        self._heartbeat = Heartbeat(client, SILENCE_SECONDS)
 
     def _key(self, rank_id: str, topic: object) -> str:
         return f"{self._seat.name}/.ranks/{rank_id}/{topic}"
@@ -100,13 +97,14 @@ class _Rank:
 
     @contextlib.contextmanager
     def _alive(self) -> Iterator[None]:
-        self._heartbeat.add(self._key(self._id, "alive"), b"", self._seat.wait)
+        key = self._key(self._id, "alive")
+        heartbeat = Heartbeat.start(self._client, key, SILENCE_SECONDS, self._seat.wait)
         try:
-            yield
+            with heartbeat:
+                yield
         finally:
-            self._heartbeat.stop()
             with contextlib.suppress(Unavailable):
-                self._client.remove(self._key(self._id, "alive"))
+                self._client.remove(key)
 
 
 class Leader(_Rank):
@@ -167,8 +165,8 @@ class Leader(_Rank):
                 )
         return {rank: Offer.from_json(joins[rank][3]) for rank in joins if rank in self._joined}
 
-    def send_orders(self, weight_set: WeightSet, streams: list[list[int]]) -> None:
-        orders = [{"set": weight_set, "arrays": arrays} for arrays in streams[1:]]
+    def send_orders(self, ticket: str, streams: list[list[int]]) -> None:
+        orders = [{"ticket": ticket, "arrays": arrays} for arrays in streams[1:]]
         self._put(dict(zip(self._keys("orders"), orders, strict=True)))
         self._awaited = "version"
 
@@ -186,7 +184,7 @@ class Follower(_Rank):
     def __init__(self, client: Client, seat: Seat) -> None:
         super().__init__(client, seat)
         self._led_by = ""
-        self._set: WeightSet | None = None
+        self._writer: Writer | None = None
         self._reported = False
 
     @contextlib.contextmanager
@@ -195,19 +193,14 @@ class Follower(_Rank):
             try:
                 yield self
             except BaseException as error:
-                if self._set is not None:
-                    self._withdraw(self._set, error)
+                if self._writer is not None:
+                    if not self._reported:
+                        self._put_error([self._key(self._id, "written")], error)
+                    with contextlib.suppress(Unavailable):
+                        self._writer.withdraw()
                 raise
 
-    def _withdraw(self, weight_set: WeightSet, error: BaseException) -> None:
-        """Its shards may have been put after the set was freed."""
-        if not self._reported:
-            self._put_error([self._key(self._id, "written")], error)
-        with contextlib.suppress(Unavailable):
-            if not (self._reported and self._client.contains(weight_set.mark)):
-                self._client.remove_many(weight_set.keys_and_spares(self._seat.rank))
-
-    def join(self, offer: Offer) -> tuple[WeightSet, list[int]]:
+    def join(self, offer: Offer) -> tuple[Writer, list[int]]:
         """Answers each call that appears, since the first may be a dead leader's."""
         seat = self._seat
         orders = None
@@ -226,8 +219,8 @@ class Follower(_Rank):
                 raise self._missed(f"not every rank came within {seat.timeout:g} s")
             if self._led_by:
                 orders = self._take(self._key(self._id, "orders"), _POLL_SECONDS)
-        self._set = WeightSet(*orders["set"])
-        return self._set, orders["arrays"]
+        self._writer = Writer.open(self._client, seat.name, orders["ticket"], seat.rank, seat.wait)
+        return self._writer, orders["arrays"]
 
     def await_version(self) -> int:
         """Call once this rank's arrays are written."""

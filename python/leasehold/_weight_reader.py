@@ -1,7 +1,6 @@
 """Works out which stored bytes a fetch needs and where each goes, and then reads them."""
 
 import math
-from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
@@ -10,29 +9,29 @@ import numpy as np
 from leasehold import _arrays, _shards, _targets, _tree
 from leasehold._arrays import Raw, Spec, is_tensor
 from leasehold._errors import InvalidArgument
-from leasehold._leased import Leased
-from leasehold._native import Client
+from leasehold._native import Snapshot
 from leasehold._shards import Box, Local
 from leasehold._weight_index import Block, Index
-from leasehold._weight_sets import WeightSet
 
 # Bounds the staging memory for arrays that are cast, strided or on a device.
 BATCH_BYTES = 256 << 20
 
 
 class Runs(NamedTuple):
-    """`number` runs of `length` bytes, which begin `stride` bytes apart."""
+    """`number` runs of `length` bytes, which begin `stride` bytes apart in a stream."""
 
+    stream: int
     offset: int
     length: int
     stride: int
     number: int
 
 
-def runs_of(box: Box, shape: tuple[int, ...], item_size: int, start: int) -> Iterator[Runs]:
-    """The bytes of `box`, in C order, in an array of `shape` that is stored from `start`."""
+def runs_of(box: Box, block: Block, item_size: int) -> Iterator[Runs]:
+    """The bytes of a part of `block`, in C order."""
+    box, shape = box.within(block.box), block.box.shape
     strides = [math.prod(shape[d + 1 :]) * item_size for d in range(len(shape))]
-    start += sum(at * stride for at, stride in zip(box.offset, strides, strict=True))
+    start = block.start + sum(at * stride for at, stride in zip(box.offset, strides, strict=True))
     *outer, inner = [d for d in range(len(shape)) if box.shape[d] != shape[d]] or [0]
     length = math.prod(box.shape[inner:]) * item_size
     # The runs are evenly spaced as far out as the next dimension that is cut.
@@ -40,7 +39,7 @@ def runs_of(box: Box, shape: tuple[int, ...], item_size: int, start: int) -> Ite
     number = math.prod(box.shape[even:inner])
     for index in np.ndindex(*box.shape[:even]):
         offset = start + sum(i * stride for i, stride in zip(index, strides, strict=False))
-        yield Runs(offset, length, strides[inner - 1] if inner else length, number)
+        yield Runs(block.stream, offset, length, strides[inner - 1] if inner else length, number)
 
 
 class _Copy:
@@ -62,32 +61,26 @@ class _Copy:
         else:
             self.others.append(target)
 
-
-class _Want(NamedTuple):
-    """What one copy takes from one shard."""
-
-    copy: _Copy
-    runs: Runs  # From the start of the shard.
-    start: int  # In the copy's bytes.
+    def buffers(self, raw: Raw) -> Iterator[Raw]:
+        """The part of `raw` that each of the runs fills."""
+        start = 0
+        for runs in self.runs:
+            yield raw[start : (start := start + runs.length * runs.number)]
 
 
 class Reading:
     """The reading of one set, into `targets` or else into new arrays."""
 
-    def __init__(
-        self, weight_set: WeightSet, index: Index, targets: dict[_tree.Path, Local] | None
-    ) -> None:
-        self.set = weight_set
+    def __init__(self, index: Index, targets: dict[_tree.Path, Local] | None) -> None:
         self.index = index
         self._targets = targets
         self._copies: dict[tuple[Block, Box], _Copy] = {}
         self._filled: dict[int, Any] = {}
         self._new: dict[int, Raw] = {}
         self._plan_new(range(len(index.blocks)) if targets is None else self._plan_filled(targets))
-        self._wants: dict[tuple[int, int], list[_Want]] = defaultdict(list)
-        for (block, _), copy in self._copies.items():
-            self._share_out(block.stream, copy)
-        self.keys = [weight_set.key(*shard) for shard in self._wants]
+        places = sorted(self._copies, key=lambda each: (each[0].start, each[0].stream))
+        self._order = [self._copies[place] for place in places]
+        self.ranges = [runs for copy in self._order for runs in copy.runs]
 
     def _plan_new(self, numbers: Iterable[int]) -> None:
         tied: dict[tuple[Block, ...], Raw] = {}
@@ -124,57 +117,39 @@ class Reading:
             if box.elements == 0:
                 continue
             if (block, box) not in self._copies:
-                runs = runs_of(box.within(block.box), block.box.shape, item_size, block.start)
+                runs = runs_of(box, block, item_size)
                 part = spec._replace(shape=[*box.shape], size=box.elements * item_size)
                 self._copies[block, box] = _Copy(part, [*runs])
             data = target.data.detach() if is_tensor(target.data) else target.data
             self._copies[block, box].add(box.within(target.box).of(data), target.spec)
 
-    def _share_out(self, stream: int, copy: _Copy) -> None:
-        size = self.set.shard_bytes
-        start = 0
-        for runs in copy.runs:
-            end = runs.offset + (runs.number - 1) * runs.stride + runs.length
-            for part in range(runs.offset // size, (end - 1) // size + 1):
-                shifted = runs._replace(offset=runs.offset - part * size)
-                self._wants[stream, part].append(_Want(copy, shifted, start))
-            start += runs.length * runs.number
-
-    def prefetch(self, client: Client, seconds: float) -> None:
-        """Mirrors the shards on this host as they are put. The ranks write side by side."""
-        shards = sorted(self._wants, key=lambda each: (each[1] + 1) / self.set.sizes[each[0]])
-        wanted = [
-            (self.set.key(*each), [want.runs for want in self._wants[each]]) for each in shards
-        ]
-        client._prefetch(wanted, seconds, self.set.claim, self.index.busy_hosts)
-
-    def read(self, leased: Leased) -> Any:
+    def read(self, snapshot: Snapshot) -> Any:
         """Fills the arrays and gives the state, or raises `LeaseInvalid`."""
         _targets.note_change((self._targets or {}).values())
-        shards = sorted(self._wants)
-        last_shard = {want.copy: shard for shard in shards for want in self._wants[shard]}
-        memory: dict[_Copy, Raw] = {}
-        for batch in self._batches(shards):
-            slices = {}
-            for shard in batch:
-                slices[self.set.key(*shard)] = [_slice(want, memory) for want in self._wants[shard]]
-            leased.read_slices(slices)
-            for copy in [copy for copy in memory if last_shard[copy] <= batch[-1]]:
-                raw = memory.pop(copy)
+        first = 0
+        for batch in self._batches():
+            memory = {
+                copy: _arrays.allocate(copy.spec.size) if copy.in_place is None else copy.in_place
+                for copy in batch
+            }
+            buffers = [buffer for copy in batch for buffer in copy.buffers(memory[copy])]
+            snapshot.read(buffers, first)
+            first += len(buffers)
+            for copy in batch:
                 for target in copy.others:
-                    _arrays.assign(target, _arrays.from_raw(copy.spec, raw))
+                    _arrays.assign(target, _arrays.from_raw(copy.spec, memory[copy]))
+            del memory, buffers
         layout = self.index.layout
         new = {i: _arrays.from_raw(layout.specs[i], raw) for i, raw in self._new.items()}
         return layout.build([self._filled.get(i, new.get(i)) for i in range(len(layout.specs))])
 
-    def _batches(self, shards: list[tuple[int, int]]) -> list[list[tuple[int, int]]]:
-        staged = sum(copy.spec.size for copy in self._copies.values() if copy.in_place is None)
-        count = max(BATCH_BYTES // self.set.shard_bytes if staged > BATCH_BYTES else len(shards), 1)
-        return [shards[first : first + count] for first in range(0, len(shards), count)]
-
-
-def _slice(want: _Want, memory: dict[_Copy, Raw]) -> tuple[Runs, Raw]:
-    copy = want.copy
-    if copy not in memory:
-        memory[copy] = _arrays.allocate(copy.spec.size) if copy.in_place is None else copy.in_place
-    return want.runs, memory[copy][want.start : want.start + want.runs.length * want.runs.number]
+    def _batches(self) -> Iterator[list[_Copy]]:
+        batch: list[_Copy] = []
+        staged = 0
+        for copy in self._order:
+            batch.append(copy)
+            staged += copy.spec.size if copy.in_place is None else 0
+            if staged >= BATCH_BYTES:
+                yield batch
+                batch, staged = [], 0
+        yield batch

@@ -6,25 +6,23 @@ however differently the two are sharded.
 
 import json
 import operator
-import socket
 import sys
 import time
 from typing import Any, NamedTuple
 
 from leasehold import _shards, _targets, _tree
 from leasehold._errors import InvalidArgument
-from leasehold._native import Client
+from leasehold._native import Client, Draft, Writer, remove_weights, this_host
 from leasehold._shards import Shard
-from leasehold._weight_draft import Draft
 from leasehold._weight_fetch import AllGather, Fetch
 from leasehold._weight_index import Offer, place
 from leasehold._weight_ranks import Follower, Leader, Seat
-from leasehold._weight_sets import collect
 from leasehold._weight_writer import write_stream
 
 __all__ = ["Shard", "Weights", "fetch", "publish", "remove"]
 
 _MOST_METADATA = 64 << 10
+_SHARD_BYTES = 0  # Follows the size of the set.
 
 
 class _Pair(NamedTuple):
@@ -70,21 +68,21 @@ def publish(
     if not (timeout > 0 and (ttl is None or ttl > 0)):
         raise InvalidArgument("timeout and ttl must be more than 0 seconds")
     outline = _outline_of(metadata)
-    offer = Offer.of(
-        socket.gethostname(), layout, parts, sampled=seat.world_size > 1 and not meshes
-    )
+    offer = Offer.of(this_host(), layout, parts, sampled=seat.world_size > 1 and not meshes)
 
     if seat.rank > 0:
         with Follower(client, seat).session() as follower:
-            weight_set, own = follower.join(offer)
-            write_stream(client, weight_set, seat.rank, (parts[i].data for i in own), wait)
+            writer, own = follower.join(offer)
+            write_stream(writer, (parts[i].data for i in own))
             return follower.await_version()
     with Leader(client, seat).session() as leader:
-        placement = place([offer, *leader.gather_offers()], step, outline)
-        with Draft(client, name, placement, ttl, wait) as draft:
-            draft.begin()
-            leader.send_orders(draft.set, placement.streams)
-            write_stream(client, draft.set, 0, (parts[i].data for i in placement.streams[0]), wait)
+        offers = [offer, *leader.gather_offers()]
+        index, arrays, sizes = place(offers, step, outline)
+        streams = [(size, each.host) for size, each in zip(sizes, offers, strict=True)]
+        with Draft.begin(client, name, streams, index.encode(), ttl, wait, _SHARD_BYTES) as draft:
+            leader.send_orders(draft.ticket(), arrays)
+            writer = Writer.open(client, name, draft.ticket(), 0, wait)
+            write_stream(writer, (parts[i].data for i in arrays[0]))
             leader.await_written()
             version = draft.commit()
             leader.send_version(version)
@@ -125,8 +123,7 @@ def fetch(
 
 def remove(client: Client, name: str) -> None:
     """Removes the weights called `name`. Readers who have begun still finish."""
-    client.remove(name)
-    collect(client, name)
+    remove_weights(client, name)
 
 
 def _rank_and_size(rank: int | None, world_size: int | None, meshes: list[Any]) -> tuple[int, int]:

@@ -46,7 +46,7 @@ ClientClass bind_client(nanobind::module_& module);
 void bind_gets(ClientClass& client);
 void bind_queue(nanobind::module_& module, ClientClass& client);
 void bind_reads(ClientClass& client);
-void bind_slices(ClientClass& client);
+void bind_weights(nanobind::module_& module);
 void bind_writes(ClientClass& client);
 
 // For unwrap_batch, where nanobind knows the conversion.

@@ -20,6 +20,6 @@ NB_MODULE(_native, module) {
   bind_gets(client);
   bind_queue(module, client);
   bind_reads(client);
-  bind_slices(client);
+  bind_weights(module);
   bind_writes(client);
 }

@@ -11,7 +11,7 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 import leasehold
-from leasehold import _weight_draft, _weight_ranks, weights
+from leasehold import _weight_ranks, weights
 from leasehold.weights import Shard
 from waiting import total, until, until_total
 
@@ -63,7 +63,7 @@ def reshardings(draw):
 @settings(max_examples=60, deadline=None, suppress_health_check=[*HealthCheck])
 @given(reshardings(), st.sampled_from([7, 64, 1 << 20]), st.sampled_from(["int16", "int64"]))
 def test_any_block_can_be_fetched_from_any_grid(any_client, monkeypatch, case, shard_bytes, dtype):
-    monkeypatch.setattr(_weight_draft, "MOST_SHARD_BYTES", shard_bytes)
+    monkeypatch.setattr(weights, "_SHARD_BYTES", shard_bytes)
     shape, grid, wanted = case
     whole = np.arange(np.prod(shape), dtype="int16").reshape(shape)
 
@@ -290,7 +290,7 @@ def test_a_set_with_a_ttl_goes_by_itself_and_is_never_seen_in_part(client):
 def test_a_set_that_is_never_finished_leaves_a_waiting_sampler_untouched(client):
     version = weights.publish(client, "policy", {"w": MATRIX})
     if (pid := os.fork()) == 0:
-        _weight_draft.Draft.commit = lambda _: os._exit(0)
+        _weight_ranks.Leader.await_written = lambda _: os._exit(0)
         weights.publish(client, "policy", {"w": MATRIX + 1})
     into = {"w": MATRIX.copy()}
     assert weights.fetch(client, "policy", into=into, newer_than=version, wait=1) is None

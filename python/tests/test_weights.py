@@ -1,8 +1,8 @@
-import contextlib
-import itertools
 import os
 import signal
+import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -10,7 +10,7 @@ import pytest
 import torch
 
 import leasehold
-from leasehold import _weight_draft, _weight_reader, _weight_sets, _weight_writer, local, weights
+from leasehold import _arrays, _weight_reader, _weight_writer, local, weights
 from waiting import total, until, until_total
 
 
@@ -26,24 +26,14 @@ def sets_in(client):
     return {info.key.split("/")[2] for info in client.scan("policy/.sets/")}
 
 
-class Meddling:
-    """A client that calls `before(name)` ahead of each of its calls."""
-
-    def __init__(self, client, before):
-        self.client, self.before = client, before
-
-    def __getattr__(self, name):
-        self.before(name)
-        return getattr(self.client, name)
-
-
-def once_before(client, call, action):
+def once_held(action):
+    """A group of one rank, which does `action` when a fetch first holds a set and is to read it."""
     actions = [action]
-    return Meddling(client, lambda name: name == call and actions and actions.pop()())
+    return lambda vote: [actions and actions.pop()(), vote][1:]
 
 
 def test_a_model_is_filled_in_place_whatever_the_shard_size(any_client, monkeypatch):
-    monkeypatch.setattr(_weight_draft, "MOST_SHARD_BYTES", 100)
+    monkeypatch.setattr(weights, "_SHARD_BYTES", 100)
     monkeypatch.setattr(_weight_reader, "BATCH_BYTES", 300)
     monkeypatch.setattr(_weight_writer, "BATCH_BYTES", 300)
 
@@ -113,13 +103,10 @@ def test_readers_never_mix_versions_under_two_publishers(client):
     until_total(client, "objects", 0)
 
 
-@pytest.mark.parametrize(("overtaken_before", "step"), [("lease_many", 2), ("_read_slices", 1)])
-def test_an_overtaken_reader_gets_one_whole_set(client, overtaken_before, step):
+def test_an_overtaken_reader_gets_the_whole_set_that_it_holds(client):
     weights.publish(client, "policy", state_of(1))
-    slow = once_before(
-        client, overtaken_before, lambda: weights.publish(client, "policy", state_of(2))
-    )
-    assert steps_in(weights.fetch(slow, "policy").state) == {step}
+    slow = once_held(lambda: weights.publish(client, "policy", state_of(2)))
+    assert steps_in(weights.fetch(client, "policy", group=slow).state) == {1}
 
 
 def test_a_set_that_does_not_fit_leaves_the_old_one_and_nothing_else(client):
@@ -130,19 +117,20 @@ def test_a_set_that_does_not_fit_leaves_the_old_one_and_nothing_else(client):
     assert steps_in(weights.fetch(client, "policy").state) == {1}
 
 
-def test_a_dead_publishers_replacement_needs_room_for_only_two_sets(client, monkeypatch):
+def test_a_dead_publishers_replacement_needs_room_for_only_two_sets(client):
     size = 440_000  # The node has room for 2.4 sets.
-    monkeypatch.setattr(_weight_writer, "BATCH_BYTES", 0)
     weights.publish(client, "policy", state_of(1, size=size))
 
-    def die_once_most_shards_are_stored(_):
-        if total(client, "payload_bytes") > 1.8 * 64 * size:
-            os._exit(0)
+    def write_stream(writer, arrays):
+        for array in arrays:
+            _weight_writer.write_stream(writer, [array])
+            if total(client, "payload_bytes") > 1.8 * 64 * size:
+                os._exit(0)
 
     if (pid := os.fork()) == 0:
         try:
-            dying = Meddling(client, die_once_most_shards_are_stored)
-            weights.publish(dying, "policy", state_of(2, size=size))
+            weights.write_stream = write_stream
+            weights.publish(client, "policy", state_of(2, size=size))
         finally:
             os._exit(1)
     assert os.waitpid(pid, 0)[1] == 0
@@ -150,79 +138,6 @@ def test_a_dead_publishers_replacement_needs_room_for_only_two_sets(client, monk
     assert steps_in(weights.fetch(client, "policy").state) == {1}
     weights.publish(client, "policy", state_of(3, size=size))
     assert steps_in(weights.fetch(client, "policy").state) == {3}
-
-
-def test_a_publisher_that_outstays_its_claim_publishes_nothing(client):
-    def put(key, data, **options):
-        if key == "policy":
-            client.remove_prefix("policy/.writing/")
-            _weight_sets.collect(client, "policy")
-        return client.put(key, data, **options)
-
-    weights.publish(client, "policy", state_of(1))
-    stalled = Meddling(client, lambda _: None)
-    stalled.put = put
-    with pytest.raises(leasehold.Unavailable, match="stalled"):
-        weights.publish(stalled, "policy", state_of(2))
-    assert steps_in(weights.fetch(client, "policy").state) == {1}
-
-
-def test_a_slow_publisher_keeps_its_claim_while_another_overtakes_it(client, monkeypatch):
-    monkeypatch.setattr(_weight_draft, "SILENCE_SECONDS", 1.0)
-
-    def put(key, data, **options):
-        if key == "policy":
-            clock = client.lease(next(client.scan("policy/.sets/")).key)
-            until(lambda: clock.remaining < 28.5)
-            weights.publish(client, "policy", state_of(1))
-        return client.put(key, data, **options)
-
-    slow = Meddling(client, lambda _: None)
-    slow.put = put
-    weights.publish(slow, "policy", state_of(2))
-    assert steps_in(weights.fetch(client, "policy").state) == {2}
-
-
-def test_a_slow_collector_spares_the_next_set_in_the_same_slot(client):
-    weights.publish(client, "policy", state_of(1))
-    client.remove("policy")
-    slow = once_before(
-        client, "remove_many", lambda: weights.publish(client, "policy", state_of(2))
-    )
-    _weight_sets.collect(slow, "policy")
-    weights.publish(client, "policy", state_of(3))
-    assert len(sets_in(client)) == 1
-
-
-@pytest.mark.parametrize("replaced", [False, True])
-def test_a_manifest_put_that_lands_late_finds_its_shards_or_the_next_sets(client, replaced):
-    late = []
-
-    def put(key, data, **options):
-        if key != "policy":
-            return client.put(key, data, **options)
-        late.append(data)
-        raise leasehold.Unavailable("no answer")
-
-    unanswered = Meddling(client, lambda _: None)
-    unanswered.put = put
-    with pytest.raises(leasehold.Unavailable):
-        weights.publish(unanswered, "policy", state_of(1))
-    if replaced:
-        weights.publish(client, "policy", state_of(2))
-    client.put("policy", late[0], keep=True)
-    assert steps_in(weights.fetch(client, "policy").state) == {2 if replaced else 1}
-
-
-def test_publishing_lists_only_its_own_slots(client):
-    prefixes = set()
-    watched = Meddling(client, lambda _: None)
-    watched.scan = lambda prefix: prefixes.add(prefix) or client.scan(prefix)
-    watched.list = watched.remove_prefix = None
-    for step in range(3):
-        weights.publish(watched, "policy", state_of(step))
-    assert prefixes == {"policy/.slots/"}
-    assert len(sets_in(client)) == 1
 
 
 def test_a_lost_shard_or_a_foreign_key_is_an_error(client):
@@ -236,152 +151,74 @@ def test_a_lost_shard_or_a_foreign_key_is_an_error(client):
     assert client.get("other") == b"something else"
 
 
-def test_a_fetch_whose_leases_run_out_starts_again():
+def test_a_fetch_whose_leases_cannot_be_renewed_starts_again():
     with local.node("16MiB", lease_ttl="1s") as node:
         client = leasehold.Client(node.addresses)
-        weights.publish(client, "policy", state_of(1))
+        version = weights.publish(client, "policy", state_of(1))
+        votes = []
 
-        def dawdle():
-            clock = client.lease("policy")
-            until(lambda: clock.remaining == 0)
+        def freeze_the_node_once(vote):
+            if not votes:
+                os.kill(node.pids[0], signal.SIGSTOP)
+                time.sleep(2.1)  # A renewal that was on its way runs out too.
+                os.kill(node.pids[0], signal.SIGCONT)
+            votes.append(vote)
+            return [vote]
 
-        slow = once_before(client, "_read_slices", dawdle)
-        assert steps_in(weights.fetch(slow, "policy").state) == {1}
+        assert steps_in(weights.fetch(client, "policy", group=freeze_the_node_once).state) == {1}
+        assert votes == [version, False, version, True]
 
 
 def test_a_read_longer_than_the_ttl_renews_its_leases(monkeypatch):
-    monkeypatch.setattr(_weight_draft, "MOST_SHARD_BYTES", 16000)
+    monkeypatch.setattr(weights, "_SHARD_BYTES", 16000)
     monkeypatch.setattr(_weight_reader, "BATCH_BYTES", 1)
     with local.node("16MiB", lease_ttl="1s") as node:
         client = leasehold.Client(node.addresses)
-        weights.publish(client, "policy", state_of(1, arrays=16))
-        calls = []
+        version = weights.publish(client, "policy", state_of(1, arrays=16))
+        votes, assign = [], _arrays.assign
 
-        def dawdle(name):
-            calls.append(name)
-            if name == "_read_slices":
-                clock = client.lease("policy")
-                until(lambda: clock.remaining < 0.85)
+        def dawdle(*arguments):
+            clock = client.lease("policy")
+            until(lambda: clock.remaining < 0.85)
+            assign(*arguments)
 
+        monkeypatch.setattr(_arrays, "assign", dawdle)
         into = {name: np.zeros(1000) for name in state_of(1, arrays=16) if name != "step"}
-        weights.fetch(Meddling(client, dawdle), "policy", into=into)
+        weights.fetch(client, "policy", into=into, group=lambda vote: votes.append(vote) or [vote])
         assert steps_in(into) == {1}
-        assert calls.count("lease_many") == 1
+        assert votes == [version, True]
         assert total(client, "renewals") > 0
 
 
-def test_a_failed_renewal_makes_a_fetch_start_again(client, monkeypatch):
-    def unreachable(_lease):
-        monkeypatch.undo()
-        raise leasehold.Unavailable("no answer")
-
-    weights.publish(client, "policy", state_of(1))
-    monkeypatch.setattr(leasehold.Lease, "remaining", 0.0)
-    monkeypatch.setattr(leasehold.Lease, "renew", unreachable)
-    assert steps_in(weights.fetch(client, "policy").state) == {1}
-    assert leasehold.Lease.renew is not unreachable
-
-
 def test_a_fetch_survives_the_death_of_a_node_that_it_leased_from(monkeypatch):
-    monkeypatch.setattr(_weight_draft, "MOST_SHARD_BYTES", 8000)
+    monkeypatch.setattr(weights, "_SHARD_BYTES", 8000)
     with local.cluster(3, "32MiB") as cluster:
         client = leasehold.Client(cluster.addresses)
         weights.publish(client, "policy", state_of(1, arrays=64))
-        unlucky = once_before(
-            client, "_read_slices", lambda: os.kill(cluster.pids[0], signal.SIGKILL)
-        )
-        assert steps_in(weights.fetch(unlucky, "policy").state) == {1}
+        unlucky = once_held(lambda: os.kill(cluster.pids[0], signal.SIGKILL))
+        assert steps_in(weights.fetch(client, "policy", group=unlucky).state) == {1}
         weights.publish(client, "policy", state_of(2, arrays=64))
         assert steps_in(weights.fetch(client, "policy").state) == {2}
         assert len(sets_in(client)) == 1
 
 
 def test_a_publisher_goes_round_a_node_that_hangs(monkeypatch):
-    def put_in_order(*arguments):
+    def write_stream(*arguments):
         os.kill(cluster.pids[0], signal.SIGSTOP)
         resume = threading.Timer(1.2, os.kill, (cluster.pids[0], signal.SIGCONT))
         resume.start()
-        client._put_in_order(*arguments)
+        _weight_writer.write_stream(*arguments)
         resume.join()
 
-    monkeypatch.setattr(_weight_draft, "MOST_SHARD_BYTES", 4000)
+    monkeypatch.setattr(weights, "_SHARD_BYTES", 4000)
     with local.cluster(6, "16MiB") as cluster:
         client = leasehold.Client(cluster.addresses)
-        unlucky = Meddling(client, lambda _: None)
-        unlucky._put_in_order = put_in_order
-        weights.publish(unlucky, "policy", state_of(1, arrays=64))
+        monkeypatch.setattr(weights, "write_stream", write_stream)
+        weights.publish(client, "policy", state_of(1, arrays=64))
         assert [info for info in client.scan("policy/.sets/") if "~" in info.key]
         assert steps_in(weights.fetch(client, "policy").state) == {1}
         weights.remove(client, "policy")
         assert not sets_in(client)
-
-
-class Frozen:
-    """A publisher of step 9 whose claim runs out, and `meanwhile` runs, before one of its calls."""
-
-    def __init__(self, client, meanwhile, *, freezes_at, dies_at=None):
-        self.client, self.meanwhile = client, meanwhile
-        self.freezes_at, self.dies_at = freezes_at, dies_at
-        self.calls = 0
-
-    def __getattr__(self, name):
-        self.calls += 1
-        if self.calls == self.freezes_at:
-            self.client.remove_prefix("policy/.writing/")
-            self.meanwhile()
-        if self.dies_at is not None and self.calls >= self.dies_at:
-            raise SystemExit
-        return getattr(self.client, name)
-
-    def publish(self):
-        with contextlib.suppress(leasehold.Unavailable, SystemExit):
-            return weights.publish(self, "policy", state_of(9))
-
-
-# The publisher's own clock shows no stall here, as when a request is held up on its way.
-@pytest.mark.parametrize("calls_until_death", [None, 1, 2, 3, 4, 5, 6])
-def test_a_publisher_frozen_at_any_step_leaves_the_weights_readable(client, calls_until_death):
-    seen = []
-
-    def read():
-        seen.append(weights.fetch(client, "policy"))
-
-    def overtake():
-        read()
-        weights.publish(client, "policy", state_of(2))
-        read()
-
-    for step in itertools.count(1):
-        client.remove_prefix("policy")
-        weights.publish(client, "policy", state_of(1))
-        seen.clear()
-        death = calls_until_death and step + calls_until_death
-        frozen = Frozen(client, overtake, freezes_at=step, dies_at=death)
-        version = frozen.publish()
-        if frozen.calls < step:
-            break
-        read()
-        _weight_sets.collect(client, "policy")
-        read()
-        assert all(steps_in(each.state) in ({1}, {2}, {9}) for each in seen), step
-        assert [each.version for each in seen] == sorted(each.version for each in seen), step
-        assert steps_in(seen[-1].state) != {1} and seen[-1].version >= (version or 0), step
-        assert weights.fetch(client, "policy", newer_than=seen[-1].version) is None, step
-        if not death:
-            assert len(sets_in(client)) == 1, step
-            weights.remove(client, "policy")
-            assert not [info.key for info in client.scan("policy") if "/.after/" not in info.key]
-    assert step > 10
-
-
-def test_a_collector_that_stalls_does_not_hide_the_next_set(client):
-    def overtake():
-        weights.publish(client, "policy", state_of(2))
-
-    weights.publish(client, "policy", state_of(1))
-    client.remove("policy")
-    _weight_sets.collect(once_before(client, "remove", overtake), "policy")
-    assert steps_in(weights.fetch(client, "policy").state) == {2}
 
 
 def test_a_manifest_that_lands_after_a_removal_brings_nothing_back(client):
@@ -390,21 +227,6 @@ def test_a_manifest_that_lands_after_a_removal_brings_nothing_back(client):
     weights.remove(client, "policy")
     client.put("policy", manifest, keep=True)
     assert weights.fetch(client, "policy") is None
-
-
-def test_a_set_with_no_room_to_be_confirmed_leaves_the_old_one(client):
-    def put(key, data, **options):
-        if "/.verdict/" in key and data:
-            raise leasehold.Full("no room")
-        return client.put(key, data, **options)
-
-    version = weights.publish(client, "policy", state_of(1))
-    cramped = Meddling(client, lambda _: None)
-    cramped.put = put
-    with pytest.raises(leasehold.Full):
-        weights.publish(cramped, "policy", state_of(2))
-    found = weights.fetch(client, "policy")
-    assert (found.version, steps_in(found.state), len(sets_in(client))) == (version, {1}, 1)
 
 
 def test_a_set_published_by_the_first_release_is_read_and_replaced(client):
@@ -418,6 +240,29 @@ def test_a_set_published_by_the_first_release_is_read_and_replaced(client):
     assert weights.fetch(client, "policy").state["bias"].tolist() == [1, 2, 3]
     weights.publish(client, "policy", state_of(2))
     assert len(sets_in(client)) == 1
+
+
+def test_a_first_release_set_may_hold_what_only_pythons_json_allows(client):
+    name, record = 'a\udc80"', rb'["a\udc80\"", "d41ac029854f0e08", 4, []]'
+    manifest = b'["leasehold.weights/1", %s, [{"list": [Infinity]}, []]]' % record
+    client.put_many({name: manifest, f"{name}/.slots/0": record}, keep=True)
+    assert weights.fetch(client, name).state == [float("inf")]
+
+
+def test_a_file_from_the_command_line_comes_as_an_array_of_bytes():
+    with local.node("16MiB") as node:
+        client = leasehold.Client(node.addresses)
+
+        def run(action, **options):
+            command = [local._command(), "weights", action, "policy", "-a", node.addresses]
+            return subprocess.run(command, capture_output=True, check=False, **options)
+
+        value = os.urandom(1_000_000)
+        version = int(run("publish", input=value).stdout)
+        found = weights.fetch(client, "policy")
+        assert (found.version, found.state.tobytes()) == (version, value)
+        weights.publish(client, "policy", state_of(1))
+        assert (run("fetch").returncode, run("fetch").stdout) == (2, b"")
 
 
 def test_a_sampler_gets_the_new_weights_though_their_version_is_lower(client):

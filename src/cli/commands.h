@@ -7,7 +7,7 @@
 
 #include "agent/agent.h"
 #include "cli/settings.h"
-#include "leasehold/client.h"
+#include "leasehold/weights.h"
 
 namespace leasehold::cli {
 
@@ -32,6 +32,7 @@ void up(UpArgs args);
 struct Source {
   std::string file = "-";
   std::optional<std::string> value;
+  bool sharded = false;  // It need not fit one node.
 };
 // Reads it, and shows progress while `store` runs.
 void store_value(const Session& session, const Source& source, Duration wait,
@@ -74,6 +75,17 @@ void queue_put(const Session& session, const QueueArgs& args);
 void queue_take(const Session& session, const QueueArgs& args);
 void queue_stat(const Session& session, const QueueArgs& args);
 void queue_clear(const Session& session, const QueueArgs& args);
+
+struct WeightsArgs {
+  std::string name;
+  std::string file = "-";
+  weights::PublishOptions publish;
+  Version newer_than = 0;
+  Duration wait{0};
+};
+void weights_publish(const Session& session, const WeightsArgs& args);
+void weights_fetch(const Session& session, const WeightsArgs& args);
+void weights_remove(const Session& session, const WeightsArgs& args);
 
 void show_stats(const Session& session, bool json);
 void show_transports(const Session& session);

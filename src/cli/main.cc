@@ -302,6 +302,33 @@ void add_queue(CLI::App& app) {
   add("clear", "Remove every item", queue_clear);
 }
 
+void add_weights(CLI::App& app) {
+  auto& args = lasting<WeightsArgs>();
+  CLI::App& weights = *app.add_subcommand("weights", "Send a large file to many hosts at once");
+  weights.require_subcommand(1);
+  const auto add = [&](const char* name, const char* help, auto run) -> CLI::App& {
+    auto& client = lasting<ClientCommand>(weights, name, help);
+    client.command.add_option("name", args.name, "The weights'")->required();
+    client.on_run([&args, run](const Session& session) { run(session, args); });
+    return client.command;
+  };
+  CLI::App& publish = add("publish", "Replace them, and print their version", weights_publish);
+  publish.add_option("file", args.file, "Default: standard input");
+  add_time(publish, "--ttl", args.publish.ttl, "Remove them after this long");
+  add_time(publish, "--wait", args.publish.wait, "Queue this long for room");
+  CLI::App& fetch =
+      add("fetch", "Write them out, and print their version if to a file", weights_fetch);
+  fetch.add_option("file,-o,--output", args.file, "Default: standard output");
+  const auto parse_version = [](const std::string& text) -> Result<Version> {
+    if (Version version = 0; absl::SimpleAtoi(text, &version)) return version;
+    return fail(Errc::kInvalidArgument, "'{}' is not a version", printable(text));
+  };
+  add_parsed(fetch, "--newer-than", args.newer_than, parse_version, "Exit with 1 if still this")
+      ->type_name("VERSION");
+  add_time(fetch, "--wait", args.wait, "Wait this long for them, and follow their publisher");
+  add("rm", "Remove them", weights_remove);
+}
+
 void add_stat(CLI::App& app) {
   auto& client = lasting<ClientCommand>(app, "stat", "Show nodes, their memory, and repair");
   CLI::Option* json =
@@ -361,7 +388,7 @@ int run(int argc, char** argv) {
   app.get_formatter()->column_width(34);
   for (const auto add :
        {add_serve, add_agent, add_up, add_put, add_get, add_exists, add_rm, add_ls, add_queue,
-        add_stat, add_transports, add_top, add_drain, add_forget, add_wipe}) {
+        add_weights, add_stat, add_transports, add_top, add_drain, add_forget, add_wipe}) {
     add(app);
   }
   // Declaring the workloads means parsing their files, which takes longer than a whole small get.

@@ -19,12 +19,13 @@ namespace {
 // take all of this machine's memory. Smaller inputs than this are not worth the question.
 constexpr uint64_t kAskForLimitFrom = 64 * kMiB;
 
-uint64_t largest_node(const Client& client) {
-  uint64_t largest = 0;
+uint64_t most_room(const Client& client, bool sharded) {
+  uint64_t room = 0;
   for (const nlohmann::json& node : fetch_stats(client)) {
-    largest = std::max(largest, node.value("memory_bytes", uint64_t{0}));
+    const uint64_t memory = node.value("memory_bytes", uint64_t{0});
+    room = sharded ? room + memory : std::max(room, memory);
   }
-  return largest;
+  return room;
 }
 
 std::string json_of(const ObjectInfo& object) {
@@ -54,10 +55,10 @@ void store_value(const Session& session, const Source& source, Duration wait,
     input.emplace(source.file, [&](uint64_t size) {
       if (size < kMiB) return;
       progress.set("read " + format_size(size));
-      if (size >= kAskForLimitFrom && !limit) limit = largest_node(session.client);
+      if (size >= kAskForLimitFrom && !limit) limit = most_room(session.client, source.sharded);
       if (limit && size > *limit) {
-        quit(Exit::kInvalid, "the input is larger than the {} of the largest node",
-             format_size(*limit));
+        quit(Exit::kInvalid, "the input is larger than the {} of {}", format_size(*limit),
+             source.sharded ? "all nodes" : "the largest node");
       }
     });
   }

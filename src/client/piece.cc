@@ -50,7 +50,8 @@ Piece::Piece(Holding& origin, uint64_t window, std::span<const Slice> slices) : 
                        });
     if (size == 0) continue;
     runs_.push_back(slice.runs);
-    if (!slice.buffer.empty()) buffers_.push_back(slice.buffer.subspan(packed_end - size, size));
+    buffers_.push_back(slice.buffer.empty() ? MutableBytes()
+                                            : slice.buffer.subspan(packed_end - size, size));
     wanted_ += size;
   }
   id_.from = from / kChunkSize * kChunkSize;
@@ -67,8 +68,10 @@ bool Piece::matches(const wire::Grant& mirror) const {
                                   origin_->grant.checksums.begin() + id_.from / kChunkSize));
 }
 
+bool Piece::has_buffer() const { return !std::ranges::all_of(buffers_, &MutableBytes::empty); }
+
 std::optional<MutableBytes> Piece::in_place() const {
-  if (buffers_.size() != 1 || wanted_ != size()) return std::nullopt;
+  if (buffers_.size() != 1 || buffers_[0].size() != size()) return std::nullopt;
   return buffers_[0];
 }
 
@@ -78,7 +81,7 @@ void Piece::deliver(Bytes bytes) const {
     std::byte* to = buffers_[i].data();
     wire::for_each_run(runs_[i], id_.from, id_.to, [&](uint64_t offset, uint64_t, uint64_t length) {
       const std::byte* from = gathered_ ? next : bytes.data() + (offset - id_.from);
-      to = std::copy_n(from, length, to);
+      if (to != nullptr) to = std::copy_n(from, length, to);
       next = from + length;
     });
   }

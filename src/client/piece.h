@@ -8,7 +8,7 @@ namespace leasehold::client {
 
 class Piece {
  public:
-  // Cuts the slices up by window. Their buffers may be empty, if the bytes are only to be mirrored.
+  // Cuts the slices up by window. One whose buffer is empty is only mirrored.
   static void cut(Holding& origin, std::span<const Slice> slices, std::vector<Piece>& pieces);
 
   Holding& origin() const { return *origin_; }
@@ -17,6 +17,7 @@ class Piece {
   // Whether that can be the grant of this piece's mirror.
   bool matches(const wire::Grant& mirror) const;
 
+  bool has_buffer() const;
   // The reader's buffer, if the piece's bytes can go there as they are. Otherwise they go to
   // other memory, and then through deliver().
   std::optional<MutableBytes> in_place() const;

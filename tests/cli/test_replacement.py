@@ -34,7 +34,6 @@ def test_new_work_goes_on_and_only_the_old_keys_of_the_lost_partitions_wait(
     assert "partial" in cluster.complaint("ls", "nothing/", code=UNAVAILABLE)
     assert client.remove_prefix("new/") == len(new)
     assert client.get_many(new) == [None] * len(new)
-    with pytest.warns(leasehold.PartialListing):
-        for step in range(3):
-            weights.publish(client, "policy", {"w": bytes([step]) * (4 << 20)})
-            assert weights.fetch(client, "policy").state == {"w": bytes([step]) * (4 << 20)}
+    for step in range(3):
+        weights.publish(client, "policy", {"w": bytes([step]) * (4 << 20)})
+        assert weights.fetch(client, "policy").state == {"w": bytes([step]) * (4 << 20)}

@@ -50,8 +50,9 @@ Arguments entry_to(Host host) {
   return host == Host::kNear ? Arguments() : Arguments{"nsenter", "--net=" + far_namespace};
 }
 
-SlowLink::SlowLink() {
-  run_on(Host::kFar, "tc qdisc add dev eth0 root tbf rate 32mbit burst 128kb latency 50ms");
+SlowLink::SlowLink(std::string_view rate) {
+  run_on(Host::kFar,
+         fmt::format("tc qdisc add dev eth0 root tbf rate {} burst 128kb latency 50ms", rate));
 }
 
 SlowLink::~SlowLink() { run_on(Host::kFar, "tc qdisc delete dev eth0 root"); }

@@ -18,7 +18,7 @@ Arguments entry_to(Host host);
 // While this exists, the far host sends at most 4 MB a second.
 class SlowLink {
  public:
-  SlowLink();
+  explicit SlowLink(std::string_view rate = "32mbit");
   SlowLink(const SlowLink&) = delete;
   SlowLink& operator=(const SlowLink&) = delete;
   ~SlowLink();

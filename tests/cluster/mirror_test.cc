@@ -2,8 +2,11 @@
 #include <future>
 
 #include "base/checksum.h"
+#include "client/internals.h"
 #include "cluster.h"
+#include "leasehold/weights.h"
 #include "support/raw.h"
+#include "weights/prefetch.h"
 #include "wire/mirror_messages.h"
 
 namespace leasehold::support {
@@ -58,10 +61,15 @@ class Mirror : public ClusterTest {
   // Every fourth run of 1 KiB.
   Runs quarter(int64_t which) const { return {which * 1024, kKiB, 4 * kKiB, value_.size() / 4096}; }
 
-  bool reads_right(const Runs& runs) const {
-    std::string expected;
+  std::string bytes_of(const Runs& runs) const {
+    std::string bytes;
     for (uint64_t i = 0; i < runs.count; ++i)
-      expected += value_.substr(runs.offset + i * runs.stride, runs.length);
+      bytes += value_.substr(runs.offset + i * runs.stride, runs.length);
+    return bytes;
+  }
+
+  bool reads_right(const Runs& runs) const {
+    const std::string expected = bytes_of(runs);
     std::string got(expected.size(), '\0');
     const Client client = connect();
     const Lease lease = must(client.lease(key_)).value();
@@ -145,20 +153,22 @@ TEST_F(Mirror, AMirrorWithOtherBytesIsNotRead) {
   read_by(1);
 }
 
-TEST_F(Mirror, AFetchThatIsCutOffLeavesNoClaim) {
-  start_with_shard();
+// The pieces share a link on which they would take 17 s, so none is whole when the node dies.
+TEST_F(Mirror, AFetchThatIsCutOffLeavesNoMirrorAndNoClaim) {
+  start_with_shard(8 * kMiB);
   const Lease held = must(client_->lease(key_)).value();
   std::vector<wire::PieceId> pieces;
   while (pieces.size() * kMiB < value_.size()) pieces.push_back(piece(pieces.size()));
-  const SlowLink slow;
+  std::optional<SlowLink> slow(std::in_place, "4mbit");
   auto reading = std::async([&] { return held.read(); });
   EXPECT_TRUE(eventually([&] { return stat(1, "fetched_bytes") > 0; }));
   nodes_[1]->kill();
+  slow.reset();
   EXPECT_EQ(error_code(reading.get()), Errc::kLeaseInvalid);
-  EXPECT_EQ(stat(0, "writing_bytes"), 0U);
+  EXPECT_EQ(stat(0, "mirror_objects") + stat(0, "writing_bytes"), 0U);
   const Raw local(nodes_[0]->address(), wire::Role::kControl);
   for (const wire::PieceId& each : pieces)
-    EXPECT_NE(local.call(wire::FindMirror{each}).header.status, wire::Status::kBusy);
+    EXPECT_EQ(local.call(wire::FindMirror{each}).header.status, wire::Status::kAbsent);
 }
 
 TEST_F(Mirror, ALeaseCanBeReadThroughAClientThatHasNoMapYet) {
@@ -204,9 +214,11 @@ TEST_F(Mirror, APrefetchFollowsAWriterAndSparesTheReadAnyFetch) {
   const std::string never = key_on({1});
   const std::string later = key_on({1});
   put("writing", "");
-  const std::vector<PrefetchItem> items{
+  const std::vector<weights::PrefetchItem> items{
       {never, {quarter(0)}}, {key_, {quarter(0)}}, {later, {quarter(0)}}};
-  auto prefetch = std::async([&] { return connect().prefetch(items, {60s, "writing"}).ok(); });
+  auto prefetch = std::async([&] {
+    return weights::prefetch(*client::Internals::core(connect()), items, {60s, "writing"}).ok();
+  });
   EXPECT_TRUE(eventually([&] { return stat(0, "mirror_bytes") == kMiB / 2; }));
   put(later, value_);
   EXPECT_TRUE(eventually([&] { return stat(0, "mirror_bytes") == kMiB; }));
@@ -214,6 +226,27 @@ TEST_F(Mirror, APrefetchFollowsAWriterAndSparesTheReadAnyFetch) {
   EXPECT_TRUE(prefetch.get());
   EXPECT_TRUE(reads_right(quarter(0)));
   EXPECT_EQ(stat(1, "fetched_bytes"), kMiB);
+}
+
+TEST_F(Mirror, WeightsThatAreReadRangeByRangeComeFromWhatTheWaitHasMirrored) {
+  start_with_shard(2 * kMiB);
+  const std::string name = "{" + key_on({1}) + "}";
+  const std::vector<weights::Range> ranges{{0, quarter(0)}, {0, quarter(2)}};
+  auto holding = std::async([&] {
+    return weights::Snapshot::hold(
+        connect(), name, {.wait = 60s, .choose = [&](const weights::Contents&) { return ranges; }});
+  });
+  auto draft = must(weights::Draft::begin(*client_, name, {{{value_.size()}}}));
+  must(must(weights::Writer::open(*client_, name, draft.ticket(), 0)).write({{as_bytes(value_)}}));
+  EXPECT_TRUE(eventually([&] { return stat(0, "mirror_bytes") == kMiB; }));
+  must(draft.commit());
+  const weights::Snapshot held = must(holding.get()).value();
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    std::string got(kMiB / 2, '\0');
+    must(held.read({{std::as_writable_bytes(std::span(got))}}, i));
+    EXPECT_TRUE(got == bytes_of(ranges[i].runs));
+  }
+  EXPECT_LT(stat(1, "fetched_bytes"), kMiB + kKiB);
 }
 
 // The object is on node 1, which has been told that node 2 has all of it.

@@ -1,5 +1,5 @@
-// Puts a few objects at a time, so that the first are stored early and readers can follow. A value
-// whose put is held up goes under a spare key instead, and so to other nodes.
+#include "weights/ordered_puts.h"
+
 #include <absl/container/flat_hash_map.h>
 
 #include <list>
@@ -7,9 +7,14 @@
 #include "base/error.h"
 #include "client/helpers.h"
 #include "client/write.h"
+#include "weights/set.h"
 
-namespace leasehold::client {
+namespace leasehold::weights {
 namespace {
+
+using client::Call;
+using client::Core;
+using client::Routes;
 
 constexpr size_t kOnTheirWay = 24;  // Enough to fill a link while each passes between its copies.
 constexpr size_t kMostAtOnce = 96;
@@ -101,7 +106,7 @@ class OrderedPuts {
         attempts_.end(), {item, choose_key(item), boot_time(), rpc::Task::current()});
     PutItem own = items_[item];
     own.key = attempt->key;
-    const Maybe<Version> put = write_all(core_, WriteKind::kPut, {&own, 1})[0];
+    const Maybe<Version> put = write_all(core_, client::WriteKind::kPut, {&own, 1})[0];
     if (put.ok() && !attempt->hedged) {
       usual_ += (boot_time() - attempt->begun - usual_) / 8;
       for (const NodeId node : nodes_of(attempt->key)) strikes_[node] = 0;
@@ -138,19 +143,16 @@ class OrderedPuts {
 };
 
 }  // namespace
-}  // namespace leasehold::client
 
-namespace leasehold {
-
-Result<> Client::put_in_order(std::span<const PutItem> items) const {
-  client::Call call(*cores_->core());
-  client::OrderedPuts puts(call.core(), items);
+Result<> put_in_order(Core& core, std::span<const PutItem> items) {
+  Call call(core);
+  OrderedPuts puts(core, items);
   // A helper whose put is overtaken ends there, so they can run out.
   while (!puts.finished()) {
-    LH_TRY(client::run_helpers(call, std::min(items.size(), client::kMostAtOnce),
-                               [&](client::Call& /*own*/) { return puts.step(); }));
+    LH_TRY(run_helpers(call, std::min(items.size(), kMostAtOnce),
+                       [&](Call& /*own*/) { return puts.step(); }));
   }
   return puts.result;
 }
 
-}  // namespace leasehold
+}  // namespace leasehold::weights

@@ -1,5 +1,5 @@
-// Mirrors objects on this host while they are still being put, so that a later read finds them
-// here. It is only ever a head start: whatever it misses, that read fetches.
+#include "weights/prefetch.h"
+
 #include <map>
 
 #include "base/error.h"
@@ -7,10 +7,12 @@
 #include "client/helpers.h"
 #include "client/lookup.h"
 #include "client/swarm.h"
-#include "wire/runs.h"
+#include "weights/set.h"
 
-namespace leasehold::client {
+namespace leasehold::weights {
 namespace {
+
+using namespace client;  // NOLINT(google-build-using-namespace)
 
 constexpr Duration kWatch = 250ms;
 constexpr Duration kRetry = 200ms;
@@ -235,31 +237,21 @@ wire::PieceId id_of(std::span<const PrefetchItem> items) {
 }
 
 }  // namespace
-}  // namespace leasehold::client
 
-namespace leasehold {
-
-Result<> Client::prefetch(std::span<const PrefetchItem> items,
-                          const PrefetchOptions& options) const {
-  LH_TRY(client::check_wait(options.limit));
-  for (const PrefetchItem& item : items) {
-    LH_TRY(check_key(item.key));
-    if (!std::ranges::all_of(item.runs, [](const Runs& runs) { return wire::well_formed(runs); }))
-      return Error{Errc::kInvalidArgument, "runs must not be empty or overlap"};
-  }
-  client::Call call(*cores_->core());
-  const Result<std::shared_ptr<const client::Routes>> routes = call.core().router.routes(call);
+Result<> prefetch(Core& core, std::span<const PrefetchItem> items, const PrefetchOptions& options) {
+  Call call(core);
+  const Result<std::shared_ptr<const Routes>> routes = core.router.routes(call);
   LH_TRY(routes);
-  client::Endpoint* home = client::home_node(**routes);
-  if (home == nullptr || call.core().options.transport != Transport::kAuto) return {};
-  const wire::PieceId id = client::id_of(items);
+  Endpoint* home = home_node(**routes);
+  if (home == nullptr || core.options.transport != Transport::kAuto) return {};
+  const wire::PieceId id = id_of(items);
   if (consult(call, *home, wire::FindMirror{id, true}, 1s).status != wire::Status::kAbsent)
     return {};
-  client::Prefetch prefetch(items, options);
-  LH_TRY(client::run_helpers(call, std::min(items.size(), client::kHelpers),
-                             [&](client::Call& own) { return prefetch.step(own); }));
+  Prefetch prefetch(items, options);
+  LH_TRY(run_helpers(call, std::min(items.size(), kHelpers),
+                     [&](Call& own) { return prefetch.step(own); }));
   consult(call, *home, wire::FillMirror{.piece = id}, 1s);
   return {};
 }
 
-}  // namespace leasehold
+}  // namespace leasehold::weights

@@ -1,0 +1,112 @@
+// Publishes sets of weights to many readers, who each get one version whole or none of it. Readers
+// that are waiting follow the writers and pass the bytes to each other, so that every link carries
+// a set about once. A set is one stream of bytes from each writer, and an index that describes
+// them.
+#pragma once
+
+#include "leasehold/client.h"
+
+namespace leasehold::weights {
+
+class Holder;
+class Publication;
+class StreamWriter;
+
+struct PublishOptions {
+  Bytes index;       // Readers get it before they choose what to read.
+  Duration ttl{0};   // The set goes this long after its writing began. Zero means no limit.
+  Duration wait{0};  // How long each put queues for room.
+  // The size of the objects that streams are cut into. Zero chooses one from the size of the set.
+  uint64_t shard_bytes = 0;
+};
+
+// Makes the parts, end to end, the one stream of the set called `name`, and frees older sets.
+Result<Version> publish(const Client& client, std::string_view name, std::span<const Bytes> parts,
+                        const PublishOptions& options = {});
+// Gives whether there was a set. Readers that hold it still finish.
+Result<bool> remove(const Client& client, std::string_view name);
+
+struct Stream {
+  uint64_t size = 0;
+  std::string host;  // Its writer's this_host(). A host that sends much is spared other work.
+};
+std::string this_host();
+
+// A set that several writers fill, or one in several steps. Leaving scope frees it, unless it is
+// or may yet become current.
+class Draft {
+ public:
+  static Result<Draft> begin(const Client& client, std::string_view name,
+                             std::span<const Stream> streams, const PublishOptions& options = {});
+  Draft(Draft&&) noexcept;
+  Draft& operator=(Draft&&) noexcept;
+  ~Draft();
+
+  std::string ticket() const;  // Text by which a Writer in any process finds this draft.
+  // Publishes the set. Call it once, when the last write() of every stream has succeeded.
+  Result<Version> commit();
+
+ private:
+  explicit Draft(std::unique_ptr<Publication> publication);
+  std::unique_ptr<Publication> publication_;
+};
+
+class Writer {
+ public:
+  static Result<Writer> open(const Client& client, std::string_view name, std::string_view ticket,
+                             size_t stream, Duration wait = {});
+  Writer(Writer&&) noexcept;
+  Writer& operator=(Writer&&) noexcept;
+  ~Writer();
+
+  // Adds to the stream. The link idles between calls, so give each as much as there is.
+  Result<> write(std::span<const Bytes> parts);
+  // For a writer that gives up on its draft. Frees what it wrote, unless that may be published.
+  Result<> withdraw();
+
+ private:
+  explicit Writer(std::unique_ptr<StreamWriter> writer);
+  std::unique_ptr<StreamWriter> writer_;
+};
+
+struct Contents {
+  std::string id;               // No other set has it.
+  std::vector<uint64_t> sizes;  // Of its streams.
+  std::string index;
+};
+
+struct Range {
+  size_t stream = 0;
+  Runs runs;
+};
+
+struct HoldOptions {
+  // Gives nothing if the current set is still this version after `wait`.
+  Version newer_than = 0;
+  Duration wait{0};
+  // Says what will be read of a set, which may never be published. It is called on the caller's
+  // thread. The default is one range for each stream.
+  std::function<Result<std::vector<Range>>(const Contents&)> choose;
+};
+
+// Keeps the chosen ranges of one set readable, though the set is replaced.
+class Snapshot {
+ public:
+  static Maybe<Snapshot> hold(const Client& client, std::string_view name,
+                              const HoldOptions& options = {});
+  Snapshot(Snapshot&&) noexcept;
+  Snapshot& operator=(Snapshot&&) noexcept;
+  ~Snapshot();
+
+  Version version() const;
+  const Contents& contents() const;
+  // Fills each buffer with a range's runs, end to end, beginning with range number `first`. After
+  // kLeaseInvalid, hold the set again.
+  Result<> read(std::span<const MutableBytes> buffers, size_t first = 0) const;
+
+ private:
+  explicit Snapshot(std::unique_ptr<Holder> holder);
+  std::unique_ptr<Holder> holder_;
+};
+
+}  // namespace leasehold::weights

@@ -1,0 +1,153 @@
+// What `leasehold.weights` is built on. It adds only the arrays, and the meeting of ranks.
+#include "leasehold/weights.h"
+
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/pair.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/tuple.h>
+#include <nanobind/stl/vector.h>
+
+#include "arguments.h"
+#include "client.h"
+#include "errors.h"
+#include "weights/heartbeat.h"
+
+namespace leasehold::python {
+namespace {
+
+using namespace nb::literals;
+using weights::Draft;
+using weights::Heartbeat;
+using weights::Snapshot;
+using weights::Writer;
+
+// A context manager for a value whose destructor may wait for nodes.
+template <typename T>
+class Scoped {
+ public:
+  explicit Scoped(T value) : value_(std::move(value)) {}
+
+  static nb::class_<Scoped> bind(nb::module_& module, const char* name) {
+    return nb::class_<Scoped>(module, name)
+        .def("__enter__", [](nb::object self) { return self; })
+        .def("__exit__", [](Scoped& self, const nb::args& /*raised*/) {
+          Unlocked::run([&] { return std::exchange(self.value_, std::nullopt).has_value(); });
+        });
+  }
+
+  T& open() {
+    if (!value_) raise({Errc::kInvalidArgument, "it is closed"});
+    return *value_;
+  }
+  template <typename Call>
+  auto run(Call call) {
+    T& value = open();
+    return unwrap(Unlocked::run([&] { return call(value); }));
+  }
+
+ private:
+  std::optional<T> value_;
+};
+
+template <typename Span>
+struct Buffers {
+  Buffers(nb::handle objects, Buffer (*open)(nb::handle)) {
+    for (const nb::handle each : objects) spans.push_back(owners.emplace_back(open(each)).bytes());
+  }
+  std::vector<Buffer> owners;
+  std::vector<Span> spans;
+};
+
+Scoped<Draft> begin(const PyClient& client, nb::handle name,
+                    const std::vector<std::pair<uint64_t, std::string>>& sizes_and_hosts,
+                    const nb::bytes& index, std::optional<double> ttl, double wait,
+                    uint64_t shard_bytes) {
+  std::vector<weights::Stream> streams;
+  for (const auto& [size, host] : sizes_and_hosts) streams.push_back({size, host});
+  const weights::PublishOptions options{contents(index),
+                                        ttl ? to_positive_duration(*ttl, "ttl") : Duration(),
+                                        to_duration(wait, "wait"), shard_bytes};
+  const Key key(name);
+  return Scoped(unwrap(
+      client.run([&](const Client& c) { return Draft::begin(c, key.text(), streams, options); })));
+}
+
+Scoped<Writer> open_writer(const PyClient& client, nb::handle name, const std::string& ticket,
+                           size_t stream, double wait) {
+  return Scoped(unwrap(
+      Writer::open(client.open(), Key(name).text(), ticket, stream, to_duration(wait, "wait"))));
+}
+
+// `choose` gives the ranges, or else a str that says why the set is of no use.
+Result<std::vector<weights::Range>> call_choose(nb::handle choose, const weights::Contents& set) {
+  using Chosen = std::vector<std::tuple<size_t, int64_t, uint64_t, uint64_t, uint64_t>>;
+  Result<std::vector<weights::Range>> ranges;
+  const bool called = Unlocked::call_python([&] {
+    const nb::object chosen = choose(set.sizes, nb::bytes(set.index.data(), set.index.size()));
+    if (nb::isinstance<nb::str>(chosen)) {
+      ranges = Error{Errc::kInvalidArgument, std::string(Key(chosen).text())};
+      return;
+    }
+    for (const auto& [stream, offset, length, stride, count] : nb::cast<Chosen>(chosen))
+      ranges->push_back({stream, {offset, length, stride, count}});
+  });
+  if (!called) return Error{Errc::kInterrupted, "interrupted"};
+  return ranges;
+}
+
+std::optional<Scoped<Snapshot>> hold(const PyClient& client, nb::handle name, Version newer_than,
+                                     double wait, nb::handle choose) {
+  const weights::HoldOptions options{
+      newer_than, to_duration(wait, "wait"),
+      [choose](const weights::Contents& set) { return call_choose(choose, set); }};
+  const Key key(name);
+  std::optional<Snapshot> held =
+      unwrap(client.run([&](const Client& c) { return Snapshot::hold(c, key.text(), options); }));
+  return held ? std::optional(Scoped(std::move(*held))) : std::nullopt;
+}
+
+Scoped<std::unique_ptr<Heartbeat>> start_heartbeat(const PyClient& client, nb::handle name,
+                                                   double ttl, double wait) {
+  const std::string key(Key(name).text());
+  const Duration lasts = to_positive_duration(ttl, "ttl");
+  const Duration waits = to_duration(wait, "wait");
+  return Scoped(unwrap(client.run([&](const Client& c) {
+    weights::Records records(c);
+    return Heartbeat::start(records, key, "", lasts, waits);
+  })));
+}
+
+void remove(const PyClient& client, nb::handle name) {
+  const Key key(name);
+  unwrap(client.run([&](const Client& c) { return weights::remove(c, key.text()); }));
+}
+
+}  // namespace
+
+void bind_weights(nb::module_& module) {
+  Scoped<Draft>::bind(module, "Draft")
+      .def_static("begin", begin, "client"_a, "name"_a, "streams"_a, "index"_a, "ttl"_a.none(),
+                  "wait"_a, "shard_bytes"_a)
+      .def("ticket", [](Scoped<Draft>& self) { return self.open().ticket(); })
+      .def("commit", [](Scoped<Draft>& self) { return self.run(std::mem_fn(&Draft::commit)); });
+  Scoped<Writer>::bind(module, "Writer")
+      .def_static("open", open_writer)
+      .def("write",
+           [](Scoped<Writer>& self, nb::handle parts) {
+             const Buffers<Bytes> buffers(parts, Buffer::to_read);
+             self.run([&](Writer& writer) { return writer.write(buffers.spans); });
+           })
+      .def("withdraw", [](Scoped<Writer>& self) { self.run(std::mem_fn(&Writer::withdraw)); });
+  Scoped<Snapshot>::bind(module, "Snapshot")
+      .def_static("hold", hold)
+      .def("version", [](Scoped<Snapshot>& self) { return self.open().version(); })
+      .def("read", [](Scoped<Snapshot>& self, nb::handle targets, size_t first) {
+        const Buffers<MutableBytes> buffers(targets, Buffer::to_write);
+        self.run([&](const Snapshot& held) { return held.read(buffers.spans, first); });
+      });
+  Scoped<std::unique_ptr<Heartbeat>>::bind(module, "Heartbeat")
+      .def_static("start", start_heartbeat);
+  module.def("remove_weights", remove).def("this_host", weights::this_host);
+}
+
+}  // namespace leasehold::python

@@ -1,0 +1,1 @@
+leasehold_library(weights USES leasehold_client)

@@ -1,0 +1,192 @@
+#include "weights/catalog.h"
+
+#include "base/error.h"
+#include "client/internals.h"
+#include "rpc/executor.h"
+
+namespace leasehold::weights {
+namespace {
+
+Version version_of(const std::optional<Manifest>& manifest) {
+  return manifest ? manifest->version : 0;
+}
+
+}  // namespace
+
+Maybe<Manifest> Catalog::last_manifest() {
+  const Maybe<Record> record = records_.get(name_);
+  LH_TRY(record);
+  if (!*record) return {};
+  std::optional<Manifest> manifest = Manifest::decode(name_, (*record)->value, (*record)->version);
+  if (!manifest)
+    return fail(Errc::kInvalidArgument, "the key '{}' does not hold published weights", name_);
+  return manifest;
+}
+
+Maybe<Manifest> Catalog::current(std::optional<Manifest> last) {
+  std::pair<Version, Version> seen;
+  for (int attempt = 0; attempt < kAttempts; ++attempt) {
+    if (!last) return {};
+    const Result<bool> confirmed = confirm(*last);
+    if (failed_with(confirmed, Errc::kFull)) return last;  // It has no verdict, so it is whole.
+    LH_TRY(confirmed);
+    if (*confirmed) return last;
+    Result<Entries> entries = listed();
+    if (entries.ok()) entries = with_verdicts(*entries);
+    LH_TRY(entries);
+    // A survey takes several calls, so it counts once a second one agrees.
+    std::optional<Manifest> found = newest(*entries);
+    const std::pair now(last->version, version_of(found));
+    if (std::exchange(seen, now) == now) return found;
+    Maybe<Manifest> again = last_manifest();
+    LH_TRY(again);
+    last = *std::move(again);
+  }
+  return fail(Errc::kUnavailable, "the weights '{}' changed during each of {} attempts", name_,
+              kAttempts);
+}
+
+Result<bool> Catalog::confirm(const Manifest& manifest, Duration wait) {
+  const Set& set = manifest.set;
+  Maybe<Record> verdict = records_.get(set.verdict());
+  LH_TRY(verdict);
+  if (!*verdict) {
+    if (Result<bool> there = exists(set); !there.ok() || !*there) return there;
+    PutOptions options = set.put_options(wait);
+    options.if_absent = true;
+    const Maybe<Version> put = records_.put(set.verdict(), manifest.verdict(), options);
+    LH_TRY(put);
+    verdict = *put ? Maybe<Record>(Record{manifest.verdict()}) : records_.get(set.verdict());
+    LH_TRY(verdict);
+  }
+  if (!*verdict || (*verdict)->value.empty()) return false;
+  if (Result<bool> there = exists(set); !there.ok() || *there) return there;
+  LH_TRY(records_.remove(set.verdict()));  // It may have been put after the set was freed.
+  return false;
+}
+
+Result<bool> Catalog::condemn(const Set& set) {
+  const Maybe<Version> put =
+      records_.put(set.verdict(), "", {.retention = {.keep = true}, .if_absent = true});
+  LH_TRY(put);
+  return put->has_value();
+}
+
+// The earliest sets have no mark.
+Result<bool> Catalog::exists(const Set& set) {
+  const Maybe<Record> mark = records_.get(set.mark());
+  LH_TRY(mark);
+  if (*mark) return true;
+  const Result<Entries> entries = listed();
+  LH_TRY(entries);
+  return std::ranges::any_of(*entries, [&](const Entry& each) { return each.set.id == set.id; });
+}
+
+Result<Catalog::Entries> Catalog::listed() {
+  const Result<std::vector<std::string>> slots = records_.list(Set::slots_of(name_));
+  LH_TRY(slots);
+  const Result<RecordList> found = records_.get_many(*slots, 0s);
+  LH_TRY(found);
+  Entries entries;
+  for (size_t i = 0; i < slots->size(); ++i) {
+    const std::optional<Record>& record = (*found)[i];
+    if (std::optional<Set> set = record ? Set::decode(name_, record->value) : std::nullopt)
+      entries.push_back({(*slots)[i], record->version, std::move(*set)});
+  }
+  return entries;
+}
+
+Result<RecordList> Catalog::get_each(const Entries& entries, std::string (Set::*key)() const) {
+  std::vector<std::string> keys;
+  for (const Entry& entry : entries) keys.push_back((entry.set.*key)());
+  return records_.get_many(keys, 0s);
+}
+
+// Gives those that still had their slots after their verdicts were read.
+Result<Catalog::Entries> Catalog::with_verdicts(const Entries& entries) {
+  const Result<RecordList> verdicts = get_each(entries, &Set::verdict);
+  LH_TRY(verdicts);
+  std::vector<std::string> slots;
+  for (const Entry& entry : entries) slots.push_back(entry.slot);
+  const Result<RecordList> now = records_.get_many(slots, 0s);
+  LH_TRY(now);
+  Entries still;
+  for (size_t i = 0; i < entries.size(); ++i) {
+    if ((*now)[i] && (*now)[i]->version == entries[i].slot_version)
+      still.emplace_back(entries[i]).verdict = (*verdicts)[i];
+  }
+  return still;
+}
+
+std::optional<Manifest> Catalog::newest(const Entries& entries) {
+  std::optional<Manifest> best;
+  for (const Entry& entry : entries) {
+    std::optional<Manifest> confirmed =
+        entry.verdict ? Manifest::of_verdict(entry.set, entry.verdict->value) : std::nullopt;
+    if (version_of(confirmed) > version_of(best)) best = std::move(confirmed);
+  }
+  return best;
+}
+
+Result<> Catalog::collect() {
+  const Result<Entries> all = listed();
+  LH_TRY(all);
+  const Result<RecordList> claims = get_each(*all, &Set::claim);
+  LH_TRY(claims);
+  // This confirms the set of a publisher that died just too soon.
+  Maybe<Manifest> in_use = last_manifest();
+  if (in_use.ok()) in_use = current(*in_use);
+  LH_TRY(in_use);
+  const Result<Entries> entries = with_verdicts(*all);
+  LH_TRY(entries);
+  const Maybe<Record> named = records_.get(name_);
+  LH_TRY(named);
+  absl::flat_hash_set<std::string> spared;
+  for (size_t i = 0; i < all->size(); ++i) {
+    if ((*claims)[i]) spared.insert((*all)[i].set.id);
+  }
+  for (const std::optional<Manifest>& manifest : {*in_use, newest(*entries)}) {
+    if (manifest && *named) spared.insert(manifest->set.id);
+  }
+  for (const Entry& entry : *entries) {
+    const Result<> freed = spared.contains(entry.set.id) ? Result<>() : free(entry);
+    if (!failed_with(freed, Errc::kFull)) LH_TRY(freed);
+  }
+  return {};
+}
+
+Result<> Catalog::free(const Entry& entry) {
+  const Result<bool> decided = entry.verdict ? Result<bool>(true) : condemn(entry.set);
+  LH_TRY(decided);
+  if (!*decided) return {};
+  const std::vector<std::string> keys = entry.set.all_keys();
+  Result<bool> removed = records_.remove_many(keys);
+  // Where every copy is down, the first remove of an unused key is in doubt.
+  if (failed_with(removed, Errc::kUnavailable)) removed = records_.remove_many(keys);
+  LH_TRY(removed);
+  LH_TRY(records_.remove(entry.slot));
+  LH_TRY(records_.remove(entry.set.verdict()));
+  return {};
+}
+
+Result<> Catalog::collect_dead(Duration limit) {
+  const Result<Entries> entries = listed();
+  LH_TRY(entries);
+  Result<RecordList> unchanged = get_each(*entries, &Set::claim);
+  LH_TRY(unchanged);
+  client::Call call(*client::Internals::core(records_.client()));
+  const auto silent = [](const std::optional<Record>& claim) { return claim.has_value(); };
+  while (std::ranges::any_of(*unchanged, silent) && boot_time() < call.started() + limit) {
+    if (call.interrupted(boot_time())) return Error{Errc::kInterrupted, "interrupted"};
+    rpc::sleep(10ms);
+    const Result<RecordList> now = get_each(*entries, &Set::claim);
+    LH_TRY(now);
+    for (size_t i = 0; i < now->size(); ++i) {
+      std::optional<Record>& claim = (*unchanged)[i];
+      if (claim && (!(*now)[i] || (*now)[i]->version != claim->version)) claim.reset();
+    }
+  }
+  return collect();
+}
+
+}  // namespace leasehold::weights

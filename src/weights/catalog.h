@@ -1,0 +1,58 @@
+// Which set of a name is current, and when one may be freed.
+//
+// A set's shards are kept under keys that no other set uses, and are never rewritten. A put of the
+// manifest gives the set its version. That put can land at any time, even after the set was freed,
+// so it decides nothing. The set's verdict does, and only the first put of a verdict counts: it
+// confirms the set, or condemns it.
+//
+// Invariant: the current set is the confirmed one with the highest version, and it is never freed
+// while the name exists. A verdict holds only while its set exists, and goes after it.
+#pragma once
+
+#include "weights/records.h"
+#include "weights/set.h"
+
+namespace leasehold::weights {
+
+// How often a reader starts again because publishers have overtaken it.
+inline constexpr int kAttempts = 100;
+
+class Catalog {
+ public:
+  Catalog(Records& records, std::string name) : records_(records), name_(std::move(name)) {}
+
+  // The one that was put last, whatever its verdict.
+  Maybe<Manifest> last_manifest();
+  // The set to read, given that. It is the same, unless its publisher was taken for dead.
+  Maybe<Manifest> current(std::optional<Manifest> last);
+  // For a set whose manifest has landed. False if it was condemned first, or is gone.
+  Result<bool> confirm(const Manifest& manifest, Duration wait = {});
+  // False if the set has a verdict already.
+  Result<bool> condemn(const Set& set);
+
+  // Frees the sets that are not current and never will be.
+  Result<> collect();
+  // The same, once each publisher's claim has been renewed or has run out, or after `limit`.
+  Result<> collect_dead(Duration limit);
+
+ private:
+  struct Entry {
+    std::string slot;
+    Version slot_version = 0;
+    Set set;
+    std::optional<Record> verdict;
+  };
+  using Entries = std::vector<Entry>;
+
+  Result<Entries> listed();
+  Result<RecordList> get_each(const Entries& entries, std::string (Set::*key)() const);
+  Result<Entries> with_verdicts(const Entries& entries);
+  static std::optional<Manifest> newest(const Entries& entries);
+  Result<bool> exists(const Set& set);
+  Result<> free(const Entry& entry);
+
+  Records& records_;
+  std::string name_;
+};
+
+}  // namespace leasehold::weights

@@ -1,0 +1,179 @@
+#include "weights/holder.h"
+
+#include <numeric>
+
+#include "base/error.h"
+#include "client/internals.h"
+#include "client/lookup.h"
+#include "client/mirror.h"
+#include "rpc/executor.h"
+
+namespace leasehold::weights {
+namespace {
+
+// Concurrent publishers can skip a wake-up, so a waiting reader also looks this often.
+constexpr Duration kPoll = 1s;
+constexpr Duration kVerdictPoll = 250ms;
+constexpr Duration kSettledPoll = 25ms;
+
+Duration left_of(Time until, Duration most) {
+  return std::clamp<Duration>(until - boot_time(), 0s, most);
+}
+
+Maybe<Contents> read_contents(Records& records, const Manifest& manifest) {
+  Contents contents{manifest.set.id, manifest.set.sizes, manifest.index.value_or("")};
+  if (!manifest.index) {
+    contents.sizes.pop_back();
+    const Result<RecordList> parts =
+        records.get_many(manifest.set.shards(contents.sizes.size()), 0s);
+    LH_TRY(parts);
+    for (const std::optional<Record>& part : *parts) {
+      if (!part) return {};
+      contents.index += part->value;
+    }
+  }
+  return std::optional(std::move(contents));
+}
+
+std::vector<Range> whole_streams(const Contents& contents) {
+  std::vector<Range> ranges;
+  for (const uint64_t size : contents.sizes) ranges.push_back({ranges.size(), {0, size}});
+  return ranges;
+}
+
+}  // namespace
+
+Holder::Holder(std::shared_ptr<Records> records, std::string_view name)
+    : records_(std::move(records)),
+      core_(client::Internals::core(records_->client())),
+      name_(name),
+      catalog_(*records_, name_) {}
+
+Result<bool> Holder::hold(const HoldOptions& options) {
+  LH_TRY(client::check_wait(options.wait));
+  const Time until = boot_time() + options.wait;
+  for (int attempt = 0; attempt < kAttempts; ++attempt) {
+    const Maybe<Manifest> manifest = await_other(options, until);
+    LH_TRY(manifest);
+    if (!*manifest) return false;
+    if (std::exchange(version_, (*manifest)->version) == (*manifest)->version) {
+      return fail(Errc::kUnavailable, "the weights '{}' have lost a shard; publish them again",
+                  name_);
+    }
+    Result<bool> held = plan(**manifest, options);
+    if (held.ok() && *held) held = lease_shards();
+    if (!held.ok() || *held) return held;
+  }
+  return fail(Errc::kUnavailable, "the weights '{}' changed during each of {} attempts", name_,
+              kAttempts);
+}
+
+// The current set never goes back, so any other is newer, even if the cluster has been rebuilt and
+// numbers it lower.
+Maybe<Manifest> Holder::await_other(const HoldOptions& options, Time until) {
+  for (client::Call call(*core_); !call.interrupted(boot_time());) {
+    const Maybe<Manifest> last = catalog_.last_manifest();
+    LH_TRY(last);
+    const Version version = *last ? (*last)->version : 0;
+    if (version != options.newer_than) {
+      Maybe<Manifest> current = catalog_.current(*last);
+      if (!current.ok() || (*current && (*current)->version != options.newer_than)) return current;
+    }
+    if (boot_time() >= until) return {};
+    // An announcement is only a hint.
+    const Result<> awaited = await_next(version, options, until);
+    if (!failed_with(awaited, Errc::kUnavailable)) LH_TRY(awaited);
+  }
+  return Error{Errc::kInterrupted, "interrupted"};
+}
+
+// Returns when the set that follows `last` may have been published. It touches none of the caller's
+// memory, since that may never happen.
+Result<> Holder::await_next(Version last, const HoldOptions& options, Time until) {
+  const Maybe<Record> record = records_->get(Announcement::key(name_, last), left_of(until, kPoll));
+  LH_TRY(record);
+  if (!*record) return {};
+  const std::optional<Announcement> coming = Announcement::decode(name_, (*record)->value);
+  if (!coming || coming->set.id == settled_) {  // It was condemned, or its name was removed.
+    rpc::sleep(left_of(until, kSettledPoll));
+    return {};
+  }
+  const Set& set = coming->set;
+  if (std::exchange(followed_, set.id) != set.id) {
+    const Result<bool> planned = plan({.set = set}, options);
+    if (!failed_with(planned, Errc::kInvalidArgument)) LH_TRY(planned);
+    if (!planned.ok() || !*planned) return {};
+    return prefetch(*core_, plan_->shards(),
+                    {left_of(until, options.wait), set.claim(), coming->busy_hosts});
+  }
+  const Maybe<Record> verdict = records_->get(set.verdict(), left_of(until, kVerdictPoll));
+  LH_TRY(verdict);
+  if (*verdict) settled_ = set.id;
+  return {};
+}
+
+Result<bool> Holder::plan(const Manifest& manifest, const HoldOptions& options) {
+  if (plan_ && plan_->contents().id == manifest.set.id) return true;
+  plan_.reset();
+  Maybe<Contents> contents = read_contents(*records_, manifest);
+  LH_TRY(contents);
+  if (!*contents) return false;
+  Result<std::vector<Range>> ranges =
+      options.choose ? options.choose(**contents) : whole_streams(**contents);
+  LH_TRY(ranges);
+  Result<Plan> plan = Plan::make(manifest.set, **std::move(contents), *std::move(ranges));
+  LH_TRY(plan);
+  plan_ = *std::move(plan);
+  return true;
+}
+
+Result<bool> Holder::lease_shards() {
+  const std::span<const PrefetchItem> shards = plan_->shards();
+  std::vector<std::optional<Lease>> found(shards.size());
+  std::vector<size_t> missing(shards.size());
+  std::iota(missing.begin(), missing.end(), 0);
+  for (uint8_t spare = 0; spare <= kSpareKeys; ++spare) {
+    std::vector<std::string> keys;
+    for (const size_t i : missing) keys.push_back(spare_key(shards[i].key, spare));
+    std::vector<Maybe<Lease>> leases = records_->client().lease_many(views_of(keys));
+    for (size_t i = 0; i < missing.size(); ++i) {
+      LH_TRY(leases[i]);
+      found[missing[i]] = *std::move(leases[i]);
+    }
+    std::erase_if(missing, [&](size_t i) { return found[i].has_value(); });
+  }
+  for (std::optional<Lease>& lease : found) {
+    if (lease) leases_.push_back(*std::move(lease));
+  }
+  if (!missing.empty()) {
+    let_go();
+    return false;
+  }
+  for (const Lease& lease : leases_) pins_.emplace_back(client::Internals::holding(lease));
+  return true;
+}
+
+void Holder::let_go() {
+  pins_.clear();
+  if (!core_->inherited()) records_->client().release_many(leases_);
+  leases_.clear();
+}
+
+Result<> Holder::read(std::span<const MutableBytes> buffers, size_t first) const {
+  const Result<std::vector<std::vector<Slice>>> slices = plan_->slices(buffers, first);
+  LH_TRY(slices);
+  std::vector<client::Piece> pieces;
+  for (size_t i = 0; i < leases_.size(); ++i) {
+    if ((*slices)[i].empty()) continue;
+    client::Holding& holding = client::Internals::holding(leases_[i]);
+    LH_TRY(holding.check(boot_time()));
+    client::Piece::cut(holding, (*slices)[i], pieces);
+  }
+  std::erase_if(pieces, [](const client::Piece& piece) { return !piece.has_buffer(); });
+  client::Call call(*core_);
+  client::read_pieces(call, pieces);
+  for (const client::Piece& piece : pieces) LH_TRY(piece.result);
+  return {};
+}
+
+}  // namespace leasehold::weights

@@ -1,0 +1,46 @@
+// One reader's fetch: it waits for a set, following the writers, and then leases every shard that
+// it needs, so that the set stays though it is replaced.
+#pragma once
+
+#include "client/holding.h"
+#include "weights/catalog.h"
+#include "weights/plan.h"
+
+namespace leasehold::weights {
+
+class Holder {
+ public:
+  Holder(std::shared_ptr<Records> records, std::string_view name);
+  Holder(const Holder&) = delete;
+  Holder& operator=(const Holder&) = delete;
+  ~Holder() { let_go(); }
+
+  // False if there is no newer set.
+  Result<bool> hold(const HoldOptions& options);
+
+  // Once it holds one:
+  Version version() const { return version_; }
+  const Contents& contents() const { return plan_->contents(); }
+  Result<> read(std::span<const MutableBytes> buffers, size_t first) const;
+
+ private:
+  Maybe<Manifest> await_other(const HoldOptions& options, Time until);
+  Result<> await_next(Version last, const HoldOptions& options, Time until);
+  // These give false if the set is gone.
+  Result<bool> plan(const Manifest& manifest, const HoldOptions& options);
+  Result<bool> lease_shards();
+  void let_go();
+
+  std::shared_ptr<Records> records_;
+  std::shared_ptr<client::Core> core_;
+  std::string name_;
+  Catalog catalog_;
+  std::string followed_;  // The ids of the last set that was prefetched,
+  std::string settled_;   // and of the last that was announced and has had its verdict.
+  std::optional<Plan> plan_;
+  Version version_ = 0;
+  std::vector<Lease> leases_;  // One for each of the plan's shards.
+  std::vector<client::Pin> pins_;
+};
+
+}  // namespace leasehold::weights

@@ -1,0 +1,12 @@
+// Puts a few objects at a time, so that the first are stored early and readers can follow. A value
+// whose put is held up goes under a spare key instead, and so to other nodes.
+#pragma once
+
+#include "client/core.h"
+
+namespace leasehold::weights {
+
+// The keys are distinct. It stops at an error.
+Result<> put_in_order(client::Core& core, std::span<const PutItem> items);
+
+}  // namespace leasehold::weights

@@ -1,0 +1,139 @@
+#include "weights/publication.h"
+
+#include <map>
+#include <numeric>
+
+#include "base/error.h"
+#include "base/units.h"
+#include "client/internals.h"
+#include "client/lookup.h"
+
+namespace leasehold::weights {
+namespace {
+
+// Readers pass shards on while later ones are put, so a set is cut into many, within these sizes.
+constexpr uint64_t kLeastShard = 256 * kKiB;
+constexpr uint64_t kMostShard = 32 * kMiB;
+
+uint64_t total(std::span<const uint64_t> sizes) { return std::reduce(sizes.begin(), sizes.end()); }
+
+uint64_t shard_bytes_for(std::span<const uint64_t> sizes) {
+  const uint64_t wanted = std::max(std::ranges::max(sizes) / 1024, total(sizes) / 2048);
+  return std::bit_floor(std::clamp(wanted, kLeastShard, kMostShard));
+}
+
+std::vector<std::string> busy_hosts(std::span<const Stream> streams, uint64_t set_size) {
+  std::map<std::string, uint64_t> sent;
+  for (const Stream& stream : streams) sent[stream.host] += stream.size;
+  std::vector<std::string> busy;
+  for (const auto& [host, size] : sent) {
+    if (size > set_size / 3) busy.push_back(host);
+  }
+  return busy;
+}
+
+}  // namespace
+
+Publication::Publication(std::shared_ptr<Records> records, std::string_view name)
+    : records_(std::move(records)),
+      core_(client::Internals::core(records_->client())),
+      catalog_(*records_, std::string(name)),
+      set_{std::string(name), fmt::format("{:016x}", core_->next_write_id())} {}
+
+Result<> Publication::begin(std::span<const Stream> streams, const PublishOptions& options) {
+  LH_TRY(client::check_wait(options.wait));
+  if (!client::check_wait(options.ttl).ok())
+    return Error{Errc::kInvalidArgument, "ttl must be from 0 to 50 years"};
+  for (const Stream& stream : streams) set_.sizes.push_back(stream.size);
+  set_.sizes.push_back(options.index.size());
+  set_.shard_bytes = options.shard_bytes > 0 ? options.shard_bytes : shard_bytes_for(set_.sizes);
+  set_.ttl = options.ttl;
+  wait_ = options.wait;
+  if (!Set::decode(set_.name, set_.encode()))
+    return Error{Errc::kInvalidArgument, "the set would have too many shards"};
+  const Result<Version> previous = make_way();
+  LH_TRY(previous);
+
+  began_ = boot_time();
+  state_ = State::kWriting;
+  const PutOptions lasting = set_.put_options(wait_);
+  LH_TRY(keep_alive(set_.claim(), ""));
+  LH_TRY(records_->put(set_.mark(), "", lasting));
+  // Where every copy is down, this is what lets a key that is new be known to be missing.
+  const Result<bool> removed = records_->remove(set_.verdict());
+  if (failed_with(removed, Errc::kInterrupted)) return removed.error();
+  LH_TRY(records_->put(set_.slot(), set_.encode(), lasting));
+  std::string_view index = as_text(options.index);
+  for (const std::string& key : set_.shards(streams.size())) {
+    LH_TRY(records_->put(key, index.substr(0, set_.shard_bytes), lasting));
+    index.remove_prefix(std::min(set_.shard_bytes, index.size()));
+  }
+  return keep_alive(Announcement::key(set_.name, *previous),
+                    Announcement{set_, busy_hosts(streams, total(set_.sizes))}.encode());
+}
+
+// Frees what dead publishers have left, and gives the version that this set is to follow. Older
+// sets may be out of reach, or lost.
+Result<Version> Publication::make_way() {
+  const Maybe<Manifest> last = catalog_.last_manifest();
+  if (failed_with(last, Errc::kUnavailable)) return Version{0};
+  LH_TRY(last);
+  const Result<> collected = catalog_.collect_dead(kSilence + 1s);
+  if (!failed_with(collected, Errc::kUnavailable)) LH_TRY(collected);
+  return *last ? (*last)->version : 0;
+}
+
+Result<> Publication::keep_alive(const std::string& key, const std::string& value) {
+  Result<std::unique_ptr<Heartbeat>> heartbeat =
+      Heartbeat::start(*records_, key, value, kSilence, wait_);
+  LH_TRY(heartbeat);
+  heartbeats_.push_back(*std::move(heartbeat));
+  return {};
+}
+
+Result<Version> Publication::commit() {
+  if (state_ != State::kWriting) return Error{Errc::kInvalidArgument, "a draft is committed once"};
+  state_ = State::kRefused;
+  const Duration ttl = set_.ttl > 0s ? set_.ttl - (boot_time() - began_) : 0s;
+  if (set_.ttl > 0s && ttl <= 0s) {
+    return fail(Errc::kInvalidArgument, "publishing took longer than the ttl of {}",
+                format_duration(set_.ttl));
+  }
+  const Maybe<Version> put = records_->put(
+      set_.name, Manifest::encode(set_), {.retention = {.keep = true, .ttl = ttl}, .wait = wait_});
+  if (!failed_with(put, Errc::kFull)) state_ = State::kInDoubt;
+  LH_TRY(put);
+  const Version version = put->value_or(0);
+  const Result<bool> won = win_verdict({version, set_});
+  LH_TRY(won);
+  state_ = *won ? State::kPublished : State::kRefused;
+  if (*won) return version;
+  return fail(Errc::kUnavailable, "publishing '{}' stalled, and its shards may be gone", set_.name);
+}
+
+Result<bool> Publication::win_verdict(const Manifest& manifest) {
+  Result<bool> confirmed = catalog_.confirm(manifest, wait_);
+  if (!failed_with(confirmed, Errc::kFull)) return confirmed;
+  const Result<bool> condemned = catalog_.condemn(set_);
+  LH_TRY(condemned);
+  if (!*condemned) return catalog_.confirm(manifest);  // A reader has found room.
+  state_ = State::kRefused;
+  return confirmed;
+}
+
+// A manifest in doubt may still arrive, so its claim has to run out. What fails here is left to the
+// next publisher.
+Publication::~Publication() {
+  heartbeats_.clear();
+  if (!core_->inherited() && state_ != State::kUnlisted && state_ != State::kInDoubt)
+    std::ignore = tidy();
+}
+
+Result<> Publication::tidy() {
+  // Shards that were put after a stall may have no slot.
+  if (state_ != State::kPublished) LH_TRY(records_->remove_many(set_.all_keys()));
+  LH_TRY(records_->remove(set_.claim()));
+  return catalog_.collect();
+}
+
+}  // namespace leasehold::weights

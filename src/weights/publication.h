@@ -1,0 +1,45 @@
+// A set of weights from its first put until it is published. catalog.h has the rules.
+#pragma once
+
+#include "base/clock.h"
+#include "leasehold/weights.h"
+#include "weights/catalog.h"
+#include "weights/heartbeat.h"
+
+namespace leasehold::weights {
+
+// A publisher that is silent for this long is taken for dead by the next.
+inline constexpr Duration kSilence = 2500ms;
+
+class Publication {
+ public:
+  Publication(std::shared_ptr<Records> records, std::string_view name);
+  Publication(const Publication&) = delete;
+  Publication& operator=(const Publication&) = delete;
+  // Frees the set, unless it is or may yet become current, and frees those that it has replaced.
+  ~Publication();
+
+  // Lists the set, stores its index, and tells waiting readers that it is coming.
+  Result<> begin(std::span<const Stream> streams, const PublishOptions& options);
+  const Set& set() const { return set_; }
+  Result<Version> commit();
+
+ private:
+  enum class State : uint8_t { kUnlisted, kWriting, kRefused, kInDoubt, kPublished };
+
+  Result<Version> make_way();
+  Result<> keep_alive(const std::string& key, const std::string& value);
+  Result<bool> win_verdict(const Manifest& manifest);
+  Result<> tidy();
+
+  std::shared_ptr<Records> records_;
+  std::shared_ptr<client::Core> core_;
+  Catalog catalog_;
+  Set set_;
+  Duration wait_{0};
+  Time began_{0};
+  State state_ = State::kUnlisted;
+  std::vector<std::unique_ptr<Heartbeat>> heartbeats_;
+};
+
+}  // namespace leasehold::weights

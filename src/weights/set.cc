@@ -1,0 +1,159 @@
+#include "weights/set.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include <charconv>
+
+#include "base/clock.h"
+#include "base/units.h"
+
+namespace leasehold::weights {
+namespace {
+
+constexpr std::string_view kFirstFormat = R"(["leasehold.weights/1", )";
+constexpr std::string_view kFormat = R"(["leasehold.weights/2", )";
+constexpr std::string_view kNoIndex = "null";
+// With a ttl, all else outlasts the manifest by this much, which is more than clocks may differ.
+constexpr Duration kTtlMargin = 2s;
+constexpr uint64_t kMostShards = 1 << 24;
+
+// Reads the records, which release 0.1 wrote with Python's json.dumps. That allows NaN and lone
+// surrogates, so a JSON parser would refuse some.
+struct Scanner {
+  bool skip(std::string_view expected) {
+    const bool found = rest.starts_with(expected);
+    if (found) rest.remove_prefix(expected.size());
+    return found;
+  }
+  bool number(uint64_t& to) {
+    const auto [end, error] = std::from_chars(rest.data(), rest.data() + rest.size(), to);
+    rest.remove_prefix(end - rest.data());
+    return error == std::errc();
+  }
+  // Escapes stay as they are.
+  bool string(std::string& to) {
+    if (!skip("\"")) return false;
+    size_t end = 0;
+    while (end < rest.size() && rest[end] != '"') end += rest[end] == '\\' ? 2 : 1;
+    if (end >= rest.size()) return false;
+    to = rest.substr(0, end);
+    rest.remove_prefix(end + 1);
+    return true;
+  }
+  bool set(std::string_view name, Set& to) {
+    if (!(skip("[") && string(to.name) && skip(", ") && string(to.id) && skip(", ") &&
+          number(to.shard_bytes) && to.shard_bytes > 0 && skip(", [")))
+      return false;
+    to.name = name;
+    for (uint64_t shards = 0; !skip("]"); skip(", ")) {
+      if (!number(to.sizes.emplace_back())) return false;
+      shards += std::min(to.sizes.back() / to.shard_bytes, kMostShards);
+      if (shards >= kMostShards) return false;
+    }
+    uint64_t ttl = 0;
+    if (skip(", ") && !number(ttl)) return false;
+    to.ttl = Duration(ttl);
+    return skip("]");
+  }
+  // The last element of an array.
+  bool index(std::optional<std::string>& to) {
+    if (!skip(", ") || !rest.ends_with(']')) return false;
+    rest.remove_suffix(1);
+    if (rest != kNoIndex) to = rest;
+    return true;
+  }
+
+  std::string_view rest;
+};
+
+}  // namespace
+
+std::string spare_key(std::string_view key, uint8_t number) {
+  return number == 0 ? std::string(key) : fmt::format("{}~{}", key, number);
+}
+
+std::optional<Set> Set::decode(std::string_view name, std::string_view record) {
+  Set set;
+  return Scanner{record}.set(name, set) ? std::optional(std::move(set)) : std::nullopt;
+}
+
+// Its key has the name.
+std::string Set::encode() const {
+  return fmt::format(R"(["", "{}", {}, [{}], {}])", id, shard_bytes, absl::StrJoin(sizes, ", "),
+                     ttl.count());
+}
+
+std::string Set::shard(size_t stream, uint64_t part) const {
+  return fmt::format("{}/.sets/{}/{}.{}", name, id, stream, part);
+}
+
+std::vector<std::string> Set::shards(size_t stream) const {
+  std::vector<std::string> keys(divide_up(sizes[stream], shard_bytes));
+  for (size_t part = 0; part < keys.size(); ++part) keys[part] = shard(stream, part);
+  return keys;
+}
+
+std::vector<std::string> Set::shards_and_spares(size_t stream) const {
+  std::vector<std::string> keys;
+  for (const std::string& key : shards(stream)) {
+    for (uint8_t i = 0; i <= kSpareKeys; ++i) keys.push_back(spare_key(key, i));
+  }
+  return keys;
+}
+
+std::vector<std::string> Set::all_keys() const {
+  std::vector<std::string> keys;
+  for (size_t stream = 0; stream < sizes.size(); ++stream)
+    std::ranges::move(shards_and_spares(stream), std::back_inserter(keys));
+  keys.push_back(mark());
+  return keys;
+}
+
+PutOptions Set::put_options(Duration wait) const {
+  return {.retention = {.keep = true, .ttl = ttl > 0s ? ttl + kTtlMargin : 0s}, .wait = wait};
+}
+
+std::optional<Manifest> Manifest::decode(std::string_view name, std::string_view text,
+                                         Version version) {
+  Manifest manifest{version};
+  Scanner in{text};
+  const bool read = (in.skip(kFormat) || in.skip(kFirstFormat)) && in.set(name, manifest.set) &&
+                    in.index(manifest.index) && (manifest.index || !manifest.set.sizes.empty());
+  return read ? std::optional(std::move(manifest)) : std::nullopt;
+}
+
+std::string Manifest::encode(const Set& set) {
+  return fmt::format("{}{}, {}]", kFormat, set.encode(), kNoIndex);
+}
+
+std::optional<Manifest> Manifest::of_verdict(const Set& set, std::string_view verdict) {
+  Manifest manifest{.set = set};
+  Scanner in{verdict};
+  const bool read = in.skip("[") && in.number(manifest.version) && in.index(manifest.index) &&
+                    (manifest.index || !set.sizes.empty());
+  return read ? std::optional(std::move(manifest)) : std::nullopt;
+}
+
+std::string Manifest::verdict() const {
+  return fmt::format("[{}, {}]", version, index ? std::string_view(*index) : kNoIndex);
+}
+
+std::string Announcement::key(const std::string& name, Version follows) {
+  return fmt::format("{}/.after/{}", name, follows);
+}
+
+std::optional<Announcement> Announcement::decode(std::string_view name, std::string_view text) {
+  Announcement announcement;
+  Scanner in{text};
+  if (!in.set(name, announcement.set) || announcement.set.sizes.empty()) return std::nullopt;
+  announcement.busy_hosts = absl::StrSplit(std::string(in.rest), '\n', absl::SkipEmpty());
+  return announcement;
+}
+
+std::string Announcement::encode() const {
+  return set.encode() + "\n" + absl::StrJoin(busy_hosts, "\n");
+}
+
+}  // namespace leasehold::weights

@@ -1,0 +1,77 @@
+// Where a set of weights is stored, and the text of its records. No I/O.
+//
+//   NAME                          the manifest that was put last
+//   NAME/.sets/ID/STREAM.PART     a shard of one writer's stream, or of the index, which is the
+//   last NAME/.sets/ID/STREAM.PART~N   the same, instead or as well, if a node was slow to take it
+//   NAME/.slots/ID                lists a set's shards, from before they are put until they are
+//   gone NAME/.exists/ID               put once, before the slot; a set exists while it has either
+//   NAME/.verdict/ID              empty if it condemns; else the set's version
+//   NAME/.writing/ID              the publisher's claim, which runs out if it dies
+//   NAME/.after/VERSION           the set that is being written to follow that version
+//
+// Sets of release 0.1 have no stream for the index, which is in the manifest and the verdict, and
+// their slots are numbered.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "leasehold/client.h"
+
+namespace leasehold::weights {
+
+// To go round a slow node, a shard may be stored under a spare key. They are numbered from 1 to
+// kSpareKeys, and 0 is the key itself.
+inline constexpr uint8_t kSpareKeys = 2;
+std::string spare_key(std::string_view key, uint8_t number);
+
+struct Set {
+  static std::optional<Set> decode(std::string_view name, std::string_view record);
+  std::string encode() const;
+
+  std::string shard(size_t stream, uint64_t part) const;
+  std::vector<std::string> shards(size_t stream) const;
+  std::vector<std::string> shards_and_spares(size_t stream) const;
+  // Its shards, their spares and its mark.
+  std::vector<std::string> all_keys() const;
+  std::string mark() const { return name + "/.exists/" + id; }
+  std::string slot() const { return slots_of(name) + id; }
+  std::string verdict() const { return name + "/.verdict/" + id; }
+  std::string claim() const { return name + "/.writing/" + id; }
+  static std::string slots_of(const std::string& name) { return name + "/.slots/"; }
+
+  // For a put that must last as long as the set.
+  PutOptions put_options(Duration wait) const;
+
+  std::string name;
+  std::string id;
+  uint64_t shard_bytes = 0;
+  std::vector<uint64_t> sizes;
+  Duration ttl{0};
+};
+
+struct Manifest {
+  static std::optional<Manifest> decode(std::string_view name, std::string_view text,
+                                        Version version);
+  static std::string encode(const Set& set);
+  // Empty if the verdict condemns the set.
+  static std::optional<Manifest> of_verdict(const Set& set, std::string_view verdict);
+  std::string verdict() const;
+
+  Version version = 0;
+  Set set;
+  std::optional<std::string> index;  // Of a set of release 0.1.
+};
+
+// Tells readers that are waiting which set is being written.
+struct Announcement {
+  static std::string key(const std::string& name, Version follows);
+  static std::optional<Announcement> decode(std::string_view name, std::string_view text);
+  std::string encode() const;
+
+  Set set;
+  std::vector<std::string> busy_hosts;  // They send so much of it that they should pass none on.
+};
+
+}  // namespace leasehold::weights

@@ -1,0 +1,38 @@
+// Cuts one stream of a set into shards, and puts them in order.
+#pragma once
+
+#include <deque>
+
+#include "weights/records.h"
+#include "weights/set.h"
+
+namespace leasehold::weights {
+
+class StreamWriter {
+ public:
+  StreamWriter(Client client, Set set, size_t stream, Duration wait)
+      : records_(std::move(client)), set_(std::move(set)), stream_(stream), wait_(wait) {}
+
+  Result<> write(std::span<const Bytes> parts);
+  Result<> withdraw();
+
+ private:
+  struct Batch {
+    std::vector<PutItem> items;
+    std::deque<std::string> owned;  // Their keys, and the values that had to be joined.
+    uint64_t joined_bytes = 0;
+  };
+
+  void end_shard(std::vector<Bytes>& parts, Batch& batch);
+  Result<> send(Batch& batch);
+
+  Records records_;
+  Set set_;
+  size_t stream_;
+  Duration wait_;
+  uint64_t taken_ = 0;
+  std::string unsent_;  // The start of a shard that the last write() did not fill.
+  bool failed_ = false;
+};
+
+}  // namespace leasehold::weights

@@ -1,0 +1,83 @@
+#include "leasehold/weights.h"
+
+#include "base/error.h"
+#include "base/host.h"
+#include "client/lookup.h"
+#include "weights/holder.h"
+#include "weights/publication.h"
+#include "weights/stream_writer.h"
+
+namespace leasehold::weights {
+
+Result<Version> publish(const Client& client, std::string_view name, std::span<const Bytes> parts,
+                        const PublishOptions& options) {
+  Stream stream{.host = this_host()};
+  for (const Bytes part : parts) stream.size += part.size();
+  Result<Draft> draft = Draft::begin(client, name, {&stream, 1}, options);
+  LH_TRY(draft);
+  Result<Writer> writer = Writer::open(client, name, draft->ticket(), 0, options.wait);
+  LH_TRY(writer);
+  LH_TRY(writer->write(parts));
+  return draft->commit();
+}
+
+Result<bool> remove(const Client& client, std::string_view name) {
+  Records records(client);
+  Result<bool> removed = client.remove(name);
+  LH_TRY(removed);
+  LH_TRY(Catalog(records, std::string(name)).collect());
+  return removed;
+}
+
+std::string this_host() { return host_name(); }
+
+Result<Draft> Draft::begin(const Client& client, std::string_view name,
+                           std::span<const Stream> streams, const PublishOptions& options) {
+  auto publication = std::make_unique<Publication>(std::make_shared<Records>(client), name);
+  LH_TRY(publication->begin(streams, options));
+  return Draft(std::move(publication));
+}
+
+Draft::Draft(std::unique_ptr<Publication> publication) : publication_(std::move(publication)) {}
+Draft::Draft(Draft&&) noexcept = default;
+Draft& Draft::operator=(Draft&&) noexcept = default;
+Draft::~Draft() = default;
+std::string Draft::ticket() const { return publication_->set().encode(); }
+Result<Version> Draft::commit() { return publication_->commit(); }
+
+Result<Writer> Writer::open(const Client& client, std::string_view name, std::string_view ticket,
+                            size_t stream, Duration wait) {
+  LH_TRY(client::check_wait(wait));
+  std::optional<Set> set = Set::decode(name, ticket);
+  if (!set || set->sizes.empty()) return Error{Errc::kInvalidArgument, "that is no draft's ticket"};
+  if (stream >= set->sizes.size() - 1)
+    return fail(Errc::kInvalidArgument, "the draft has no stream {}", stream);
+  return Writer(std::make_unique<StreamWriter>(client, *std::move(set), stream, wait));
+}
+
+Writer::Writer(std::unique_ptr<StreamWriter> writer) : writer_(std::move(writer)) {}
+Writer::Writer(Writer&&) noexcept = default;
+Writer& Writer::operator=(Writer&&) noexcept = default;
+Writer::~Writer() = default;
+Result<> Writer::write(std::span<const Bytes> parts) { return writer_->write(parts); }
+Result<> Writer::withdraw() { return writer_->withdraw(); }
+
+Maybe<Snapshot> Snapshot::hold(const Client& client, std::string_view name,
+                               const HoldOptions& options) {
+  auto holder = std::make_unique<Holder>(std::make_shared<Records>(client), name);
+  const Result<bool> held = holder->hold(options);
+  LH_TRY(held);
+  return *held ? std::optional(Snapshot(std::move(holder))) : std::nullopt;
+}
+
+Snapshot::Snapshot(std::unique_ptr<Holder> holder) : holder_(std::move(holder)) {}
+Snapshot::Snapshot(Snapshot&&) noexcept = default;
+Snapshot& Snapshot::operator=(Snapshot&&) noexcept = default;
+Snapshot::~Snapshot() = default;
+Version Snapshot::version() const { return holder_->version(); }
+const Contents& Snapshot::contents() const { return holder_->contents(); }
+Result<> Snapshot::read(std::span<const MutableBytes> buffers, size_t first) const {
+  return holder_->read(buffers, first);
+}
+
+}  // namespace leasehold::weights

@@ -1,0 +1,320 @@
+// Faults go between the calls by which publishers and collectors keep their records.
+#include "leasehold/weights.h"
+
+#include <set>
+
+#include "support/fixture.h"
+#include "weights/holder.h"
+#include "weights/publication.h"
+
+namespace leasehold::support {
+namespace {
+
+using weights::Snapshot;
+
+const std::string kName = "policy";  // NOLINT(cert-err58-cpp)
+constexpr uint64_t kShard = 1000;
+
+struct Step {
+  std::string_view call;
+  std::string_view key;
+  std::string_view value;
+
+  bool puts_manifest() const { return call == "put" && key == kName; }
+};
+using Meddler = std::function<Result<>(const Step&)>;
+
+// Calls `before` ahead of each call, and fails if that does.
+class Meddled final : public weights::Records {
+ public:
+  Meddled(Client client, Meddler before) : Records(std::move(client)), before_(std::move(before)) {}
+
+  Result<weights::RecordList> get_many(std::span<const std::string> keys, Duration wait) override {
+    const Result<> going = before_({"get"});
+    return going.ok() ? Records::get_many(keys, wait) : going.error();
+  }
+  Maybe<Version> put(const std::string& key, std::string_view value,
+                     const PutOptions& options) override {
+    const Result<> going = before_({"put", key, value});
+    return going.ok() ? Records::put(key, value, options) : going.error();
+  }
+  Result<bool> remove_many(std::span<const std::string> keys) override {
+    const Result<> going = before_({"remove", keys.front()});
+    return going.ok() ? Records::remove_many(keys) : going.error();
+  }
+  Result<std::vector<std::string>> list(const std::string& prefix) override {
+    const Result<> going = before_({"list", prefix});
+    return going.ok() ? Records::list(prefix) : going.error();
+  }
+
+ private:
+  Meddler before_;
+};
+
+class Weights : public TcpNodeTest {
+ protected:
+  struct Fetched {
+    Version version = 0;
+    int step = 0;  // 0 if there is no set.
+  };
+
+  void SetUp() override { start(); }
+
+  static std::string state_of(int step) { return test_value(step, 8 * kShard + 7); }
+
+  Version publish(int step) const {
+    const std::string state = state_of(step);
+    return must(weights::publish(*client_, kName, {{as_bytes(state)}}, {.shard_bytes = kShard}));
+  }
+
+  Result<Version> publish(int step, const Meddler& before) const {
+    const std::string state = state_of(step);
+    weights::Publication draft(std::make_shared<Meddled>(*client_, before), kName);
+    Result<> going = draft.begin({{{state.size()}}}, {as_bytes("index"), 0s, 0s, kShard});
+    if (going.ok()) going = before({"write"});
+    if (!going.ok()) return going.error();
+    must(must(weights::Writer::open(*client_, kName, draft.set().encode(), 0))
+             .write({{as_bytes(state)}}));
+    return draft.commit();
+  }
+
+  static std::string read(const Snapshot& held, uint64_t size, size_t range = 0) {
+    std::string bytes(size, '\0');
+    must(held.read({{std::as_writable_bytes(std::span(bytes))}}, range));
+    return bytes;
+  }
+
+  Fetched fetch(Version newer_than = 0) const {
+    const std::optional<Snapshot> held = must(Snapshot::hold(*client_, kName, {newer_than}));
+    if (!held) return {};
+    const std::string state = read(*held, held->contents().sizes.at(0));
+    for (int step = 1; step < 10; ++step) {
+      if (state == state_of(step)) return {held->version(), step};
+    }
+    throw std::runtime_error("the set is no one step's");
+  }
+
+  void collect(const Meddler& before = [](const Step&) { return Result<>(); }) const {
+    Meddled records(*client_, before);
+    must(weights::Catalog(records, kName).collect());
+  }
+
+  // Does `action` ahead of the first such call on a key with that prefix.
+  static Meddler once_before(std::string call, std::string prefix, std::function<void()> action) {
+    return [=, done = std::make_shared<bool>()](const Step& step) {
+      if (step.call == call && step.key.starts_with(prefix) && !std::exchange(*done, true))
+        action();
+      return Result<>();
+    };
+  }
+
+  std::vector<std::string> keys(const std::string& prefix) const {
+    return must(weights::Records(*client_).list(prefix));
+  }
+
+  size_t sets() const {
+    const std::string prefix = kName + "/.sets/";
+    std::set<std::string> ids;
+    for (const std::string& key : keys(prefix)) ids.insert(key.substr(0, key.rfind('/')));
+    return ids.size();
+  }
+
+  void end_claims() const { must(client_->remove_prefix(kName + "/.writing/")); }
+};
+
+TEST_F(Weights, SeveralWritersFillASetInPartsOfAnySize) {
+  const std::array<std::string, 3> values{test_value(1, 5 * kShard), "", test_value(2, 2345)};
+  const std::string index = test_value(3, 2500);
+  std::vector<weights::Stream> streams;
+  for (const std::string& value : values) streams.push_back({value.size(), weights::this_host()});
+  auto draft =
+      must(weights::Draft::begin(*client_, kName, streams, {as_bytes(index), 0s, 0s, kShard}));
+  for (size_t i = 0; i < values.size(); ++i) {
+    auto writer = must(weights::Writer::open(connect(), kName, draft.ticket(), i));
+    std::vector<Bytes> parts;
+    for (size_t at = 0, size = 0; at < values[i].size();
+         at += size, size = (size * 7 + 90) % 1300) {
+      parts.push_back(as_bytes(std::string_view(values[i]).substr(at, size)));
+      if (size % 4 == 1) must(writer.write(std::exchange(parts, {})));
+    }
+    must(writer.write(parts));
+    EXPECT_EQ(error_code(writer.write({{as_bytes("x")}})), Errc::kInvalidArgument);
+  }
+  EXPECT_EQ(fetch().step, 0);
+  const Version version = must(draft.commit());
+  EXPECT_EQ(error_code(draft.commit()), Errc::kInvalidArgument);
+
+  const Snapshot held = must(Snapshot::hold(*client_, kName)).value();
+  EXPECT_EQ(held.version(), version);
+  EXPECT_TRUE(held.contents().index == index);
+  for (size_t i = 0; i < values.size(); ++i)
+    EXPECT_TRUE(read(held, values[i].size(), i) == values[i]);
+}
+
+TEST_F(Weights, BadRangesBuffersAndTicketsAreRefused) {
+  publish(1);
+  const uint64_t size = state_of(1).size();
+  for (const weights::Range& range : std::vector<weights::Range>{
+           {1, {0, 1}}, {0, {-1, 2}}, {0, {1, size}}, {0, {0, 4, 2, 2}}, {0, {0, 1, size, 2}}}) {
+    const auto choose = [&](const weights::Contents&) { return std::vector{range}; };
+    EXPECT_EQ(error_code(Snapshot::hold(*client_, kName, {.choose = choose})),
+              Errc::kInvalidArgument);
+  }
+  const Snapshot held = must(Snapshot::hold(*client_, kName)).value();
+  EXPECT_THROW(read(held, size - 1), std::runtime_error);
+  EXPECT_THROW(read(held, size, 1), std::runtime_error);
+  const auto draft = must(weights::Draft::begin(*client_, kName, {{{1}}}));
+  const std::string ticket = draft.ticket();
+  EXPECT_EQ(error_code(weights::Writer::open(*client_, kName, ticket, 1)), Errc::kInvalidArgument);
+  for (size_t cut = 0; cut < ticket.size(); ++cut)
+    EXPECT_FALSE(weights::Writer::open(*client_, kName, ticket.substr(0, cut), 0).ok());
+}
+
+TEST_F(Weights, AReaderThatIsOvertakenAtAnyStepGetsOneWholeSet) {
+  int calls = 0;
+  for (int overtaken_at = 1; calls >= overtaken_at - 1; ++overtaken_at) {
+    publish(1);
+    calls = 0;
+    const Meddler count = [&](const Step&) {
+      if (++calls == overtaken_at) publish(2);
+      return Result<>();
+    };
+    const auto choose = [&](const weights::Contents& set) {
+      must(count({}));
+      return std::vector<weights::Range>{{0, {0, set.sizes[0]}}};
+    };
+    weights::Holder holder(std::make_shared<Meddled>(*client_, count), kName);
+    ASSERT_TRUE(must(holder.hold({.choose = choose})));
+    publish(3);
+    std::string state = state_of(3);
+    must(holder.read({{std::as_writable_bytes(std::span(state))}}, 0));
+    EXPECT_TRUE(state == state_of(calls >= overtaken_at ? 2 : 1)) << overtaken_at;
+  }
+}
+
+TEST_F(Weights, APublisherThatOutstaysItsClaimPublishesNothing) {
+  publish(1);
+  const Result<Version> stalled = publish(2, [&](const Step& step) {
+    if (!step.puts_manifest()) return Result<>();
+    end_claims();
+    collect();
+    return Result<>();
+  });
+  EXPECT_EQ(error_code(stalled), Errc::kUnavailable);
+  EXPECT_CONTAINS(error_text(stalled), "stalled");
+  EXPECT_EQ(fetch().step, 1);
+}
+
+TEST_F(Weights, ASlowPublisherKeepsItsClaimWhileAnotherOvertakesIt) {
+  must(publish(2, [&](const Step& step) {
+    if (!step.puts_manifest()) return Result<>();
+    const Time outlived = boot_time() + weights::kSilence + 500ms;
+    EXPECT_TRUE(eventually([&] { return boot_time() > outlived; }));
+    publish(1);
+    return Result<>();
+  }));
+  EXPECT_EQ(fetch().step, 2);
+}
+
+TEST_F(Weights, ACollectorThatStallsSparesTheNextSet) {
+  for (const char* before : {"/.sets/", "/.slots/", "/.verdict/"}) {
+    publish(1);
+    must(client_->remove(kName));
+    collect(once_before("remove", kName + before, [&] { publish(2); }));
+    EXPECT_EQ(fetch().step, 2) << before;
+    publish(3);
+    EXPECT_EQ(sets(), 1U) << before;
+  }
+}
+
+TEST_F(Weights, AManifestThatLandsLateFindsItsShardsOrTheNextSets) {
+  for (const bool replaced : {false, true}) {
+    must(client_->remove_prefix(kName));
+    std::string late;
+    const Result<Version> unanswered = publish(1, [&](const Step& step) -> Result<> {
+      if (!step.puts_manifest()) return {};
+      late = step.value;
+      return Error{Errc::kUnavailable, "no answer"};
+    });
+    EXPECT_EQ(error_code(unanswered), Errc::kUnavailable);
+    if (replaced) publish(2);
+    put(kName, late, {{.keep = true}});
+    EXPECT_EQ(fetch().step, replaced ? 2 : 1);
+  }
+}
+
+TEST_F(Weights, PublishingListsOnlyItsOwnSlots) {
+  std::set<std::string> prefixes;
+  for (int step = 1; step <= 3; ++step) {
+    must(publish(step, [&](const Step& each) {
+      if (each.call == "list") prefixes.emplace(each.key);
+      return Result<>();
+    }));
+  }
+  EXPECT_EQ(prefixes, std::set{kName + "/.slots/"});
+  EXPECT_EQ(sets(), 1U);
+}
+
+TEST_F(Weights, ASetWithNoRoomToBeConfirmedLeavesTheOldOne) {
+  const Version version = publish(1);
+  const Result<Version> cramped = publish(2, [&](const Step& step) -> Result<> {
+    if (!step.key.starts_with(kName + "/.verdict/") || step.value.empty()) return {};
+    return Error{Errc::kFull, "no room"};
+  });
+  EXPECT_EQ(error_code(cramped), Errc::kFull);
+  EXPECT_EQ(fetch().version, version);
+  EXPECT_EQ(fetch().step, 1);
+  EXPECT_EQ(sets(), 1U);
+}
+
+// The publisher's own clock shows no stall here, as when a request is held up on its way.
+class FrozenPublisher : public Weights {
+ protected:
+  // It publishes step 9. Before that call its claim runs out, and step 2 overtakes it. It dies
+  // `lives` calls later, unless that is 0. False if it makes fewer calls.
+  bool freeze_at(int call, int lives) {
+    must(client_->remove_prefix(kName));
+    publish(1);
+    std::vector<Fetched> seen;
+    int calls = 0;
+    const Result<Version> version = publish(9, [&](const Step&) -> Result<> {
+      if (++calls == call) {
+        end_claims();
+        seen.push_back(fetch());
+        publish(2);
+        seen.push_back(fetch());
+      }
+      if (lives == 0 || calls < call + lives) return {};
+      return Error{Errc::kInterrupted, "dead"};
+    });
+    if (calls < call) return false;
+    seen.push_back(fetch());
+    collect();
+    seen.push_back(fetch());
+    for (const Fetched& each : seen)
+      EXPECT_TRUE(each.step == 1 || each.step == 2 || each.step == 9);
+    EXPECT_TRUE(std::ranges::is_sorted(seen, {}, &Fetched::version));
+    EXPECT_NE(seen.back().step, 1);
+    EXPECT_GE(seen.back().version, version.ok() ? *version : 0);
+    EXPECT_EQ(fetch(seen.back().version).step, 0);
+    if (lives == 0) expect_nothing_left();
+    return true;
+  }
+
+  void expect_nothing_left() const {
+    EXPECT_EQ(sets(), 1U);
+    EXPECT_TRUE(must(weights::remove(*client_, kName)));
+    for (const std::string& key : keys(kName)) EXPECT_CONTAINS(key, "/.after/");
+  }
+};
+
+TEST_F(FrozenPublisher, LeavesTheWeightsReadableAtAnyStep) {
+  for (int lives = 0; lives <= 6; ++lives) {
+    int call = 1;
+    for (; freeze_at(call, lives); ++call) ASSERT_FALSE(HasFailure()) << call << " " << lives;
+    EXPECT_GT(call, 10);
+  }
+}
+
+}  // namespace
+}  // namespace leasehold::support
