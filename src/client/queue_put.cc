@@ -207,7 +207,7 @@ class Run {
     }
     const Time now = boot_time();
     if (left.size() < left_.size()) call_.progressed(now);
-    if (left.empty() && wait == 0s) placement_.note_put(size, now - attempt.started());
+    if (left.empty() && wait == 0s) placement_.note_put(size, confirm.took = now - attempt.started());
     left_ = std::move(left);
     return trouble;
   }

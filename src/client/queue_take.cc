@@ -1,6 +1,8 @@
 #include "client/queue_take.h"
 
 #include "base/error.h"
+#include "base/trial.h"
+#include "client/lookup.h"
 #include "client/questions.h"
 #include "client/read.h"
 
@@ -267,6 +269,22 @@ Result<> Taking::read_items() {
   }
   core_.renewer.keep(reading.claims_, leased_at + ttl_ / 3);
   give_buffers(reading.items_);
+  if (TRIAL("second", 0)) {
+    const std::shared_ptr<const Routes> routes = core_.router.current();
+    std::vector<std::string_view> keys;
+    std::vector<Found> found;
+    for (size_t i = 0; i < leased.size(); ++i) {
+      keys.emplace_back(reading.items_[i].key);
+      const std::vector<Copy>& chain = routes->partition(leased[i].lease.item.partition).chain;
+      if (!routes->on_this_host[chain[0].member] && routes->on_this_host[chain.back().member])
+        found.push_back({.index = i});
+    }
+    if (!found.empty()) look_up(call_, keys, found, Want::kValue);
+    for (const Found& each : found) {
+      if (each.holding && each.holding->grant.version == leased[each.index].lease.item.version)
+        leased[each.index].holding = each.holding;
+    }
+  }
   std::vector<RangeRead> reads;
   for (size_t i = 0; i < leased.size(); ++i) {
     const TakenItem& item = reading.items_[i];

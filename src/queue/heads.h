@@ -10,6 +10,7 @@ class Heads {
   struct Head {
     NodeId node = 0;
     uint64_t incarnation = 0;
+    NodeId second = 0;
     Term term = 0;
     bool up = false;
     bool self = false;

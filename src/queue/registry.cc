@@ -23,6 +23,7 @@ Registry::Queue* Registry::open(std::string_view name, bool always) {
   if (const auto known = queues_.find(name); known != queues_.end()) return &known->second;
   if (!always && queues_.size() >= kMostQueues) return nullptr;
   Queue& queue = queues_[std::string(name)];
+  queue.heads = &heads_;
   queue.matcher.set_peers(peers_);
   return &queue;
 }

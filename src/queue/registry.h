@@ -16,8 +16,9 @@ class Registry {
     Matcher matcher;
     Quota quota;
     Time used_at{0};
+    const Heads* heads = nullptr;
 
-    Supply supply(Time now) const { return {backlog.ready(), backlog.oldest(now)}; }
+    Supply supply(Time now) const { return {backlog.ready(), backlog.oldest(now), heads->of(backlog.first_partition()).second}; }
     QueueStats stats(Time now) const;
   };
   struct Message {
