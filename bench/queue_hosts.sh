@@ -25,6 +25,7 @@ on_every_host() {
 }
 
 if [[ -n ${VARIANTS:-} ]]; then
+  runs=0
   for variant in $VARIANTS; do
     python3 "$(dirname "$0")/set_trials.py" fine_ticks ${variant//,/ }
     run=(queue --name "q$((++runs))")

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/trial.h"
 #include "client/lookup.h"
 #include "client/questions.h"
 #include "client/write.h"
@@ -183,6 +184,7 @@ class Run {
       puts.push_back({keys.emplace_back(key_for(entry, routes, target)), entry.item->data, options,
                       entry.item->header});
     }
+    ++LH_CELL("puts");
     const uint64_t size = bytes();
     Call attempt = call_.one_attempt(wait, placement_.silence_timeout(size));
     std::vector<Attempted> attempts = put_once(attempt, puts, !in_doubt());

@@ -141,6 +141,14 @@ void Taking::ask_home(const Routes& routes) {
   const auto* home = std::ranges::find_if(homes, [&](uint16_t member) {
     return !core_.placement.avoids(routes.map.members[member].id);
   });
+  if (TRIAL("follow", 0) && home != homes.end()) {
+    const auto* last = std::ranges::find_if(homes, [&](uint16_t member) {
+      const Member& each = routes.map.members[member];
+      return each.id == core_.placement.supplier && !core_.placement.avoids(each.id);
+    });
+    if (last != homes.end() && (routes.map.members[*last].host == routes.map.members[*home].host))
+      home = last;
+  }
   add_request(routes, home != homes.end() ? *home : homes[call_.random() % homes.size()],
               Via::kHome, missing());
   take_.home = requests_[0].id;
@@ -188,6 +196,9 @@ void Taking::on_reply(size_t item, const Reply& reply) {
       delivery.items.size() > requests_[item].take.count)
     return on_failure(item, malformed, true);
   heard_.answered = true;
+  if (!delivery.items.empty()) core_.placement.supplier = requests_[item].id;
+  ++(delivery.items.empty() ? requests_[item].take.via == Via::kHome ? LH_CELL("empty_home") : LH_CELL("empty_away")
+     : requests_[item].take.via == Via::kHome ? LH_CELL("full_home") : LH_CELL("full_away"));
   heard_.again |= delivery.again;
   heard_.cold |= delivery.cold;
   if (!delivery.leads.empty()) heard_.leads = std::move(delivery.leads);

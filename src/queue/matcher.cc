@@ -101,7 +101,7 @@ Matcher::Plan Matcher::plan(const wire::Take& request, Supply supply, Time now) 
 void Matcher::park(const wire::Take& request, cluster::Waiter waiter, Time now) {
   const Time deadline = now + std::min(request.wait, wire::kLongestPark);
   parked_.emplace(now - std::clamp<Duration>(request.waited, 0s, wire::kMaxDuration),
-                  Parked{request.taker, request.claim, request.count, deadline, std::move(waiter)});
+                  Parked{request.taker, request.claim, request.count, deadline, std::move(waiter), request, now});
   wanted_ += request.count;
   next_deadline_ = std::min(next_deadline_, deadline);
   tell_wants(now);
@@ -227,6 +227,12 @@ void Matcher::dispatch(Supply supply, Time now) {
     if (at_home) {
       const Parked& first = parked_.begin()->second;
       promises_.push_back({first.taker, std::min(first.count, available), now + promise_time});
+      if (TRIAL("direct", 0) && now - first.since < 100ms) {
+        woken.emplace_back(first.request, first.waiter).first.wait = first.deadline - now;
+        wanted_ -= first.count;
+        parked_.erase(parked_.begin());
+        continue;
+      }
       answer(parked_.begin(), {.again = true});
     } else if (away != nullptr) {
       unwanted_since_ = std::min(unwanted_since_, now);

@@ -54,6 +54,7 @@ class Matcher {
   void tick(Supply supply, Time now);
 
   std::vector<Addressed> take_notices() { return std::exchange(notices_, {}); }
+  std::vector<std::pair<wire::Take, cluster::Waiter>> woken;
   size_t takers() const { return parked_.size(); }
 
  private:
@@ -63,6 +64,8 @@ class Matcher {
     uint32_t count;
     Time deadline;
     cluster::Waiter waiter;
+    wire::Take request;
+    Time since;
   };
   struct Peer {
     NodeId id = 0;

@@ -1,6 +1,7 @@
 #include "queue/registry.h"
 
 #include "base/probe.h"
+#include "base/trial.h"
 
 namespace leasehold::queue {
 namespace {
@@ -92,7 +93,12 @@ bool Registry::heads_all(std::span<const wire::Held> leases) {
 }
 
 void Registry::collect_notices(std::string_view name, Queue& queue) {
+  for (auto& [take, waiter] : std::exchange(queue.matcher.woken, {})) {
+    messages_.push_back({0, std::string(name), take, waiter});
+    has_messages_ = true;
+  }
   for (auto& [to, notice] : queue.matcher.take_notices()) {
+    ++(notice.kind == wire::QueueNotice::Kind::kWant ? LH_CELL("wants") : notice.kind == wire::QueueNotice::Kind::kOffer ? LH_CELL("offers") : LH_CELL("notices"));
     notice.queue = name;
     notice.node = self_;
     wire::append_request(messages_.emplace_back(Message{to}).frame, 0, notice);

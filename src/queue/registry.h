@@ -24,6 +24,8 @@ class Registry {
   struct Message {
     NodeId to;
     std::string frame;
+    wire::Take take;
+    cluster::Waiter waiter;
   };
 
   explicit Registry(const Clock& clock) : clock_(clock), started_(clock.now()) {}

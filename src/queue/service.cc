@@ -41,7 +41,13 @@ void Service::tick(Context& context) {
 }
 
 void Service::send_messages(Context& context) {
-  for (const Registry::Message& message : registry_.take_messages()) {
+  for (Registry::Message& message : registry_.take_messages()) {
+    if (message.waiter.outlet) {
+      message.take.queue = message.frame;
+      on(context, message.take, message.waiter);
+      send_messages(context);
+      continue;
+    }
     if (const auto peer = engine_->replica.peer(message.to))
       context.links.send(peer, cluster::Traffic::kHint, message.frame);
   }
