@@ -8,33 +8,22 @@
 
 # shellcheck disable=SC2154 # hosts.sh sets the variables.
 on_every_host() {
-  local start=$(($(date +%s) + ${LEAD:-4 + HOSTS / 10})) before pids=()
+  local start=$(($(date +%s) + 4 + HOSTS / 10)) before pids=()
   before=$(bytes_between_hosts)
   for host in $(seq "$HOSTS"); do
     on "$host" "$leasehold" bench "$@" --address "198.18.0.$host:7400" --secret-file /run/secret \
       --memory "$memory" --fill none --machines "$HOSTS" --seed 1 --start-at "$start" \
-      --writers 2 --readers 4 --warmup "${WARMUP:-3}s" --duration "${SECONDS_MEASURED:-10}s" --json \
+      --writers 2 --readers 4 --warmup 3s --duration "${SECONDS_MEASURED:-10}s" --json \
       >"/run/report$host.json" &
     pids+=($!)
   done
   wait "${pids[@]}"
   "$leasehold" bench merge --json /run/report*.json | jq -c --arg run "$*" \
     --argjson sent $(($(bytes_between_hosts) - before)) '.rows[0].figures | {$run, relayed_per_second,
-      crossings: ($sent / (.objects_put * .put_bytes / .puts)), put_wait_p99_us, read_wait_p50_us, read_wait_p99_us,
+      crossings: ($sent / (.objects_put * .put_bytes / .puts)), put_wait_p99_us, read_wait_p99_us,
       wrong, failed, lost, objects_put, objects_done}'
 }
 
-if [[ -n ${VARIANTS:-} ]]; then
-  runs=0
-  for variant in $VARIANTS; do
-    python3 "$(dirname "$0")/set_trials.py" fine_ticks ${variant//,/ }
-    run=(queue --name "q$((++runs))")
-    [[ $variant == keyed ]] && run=(relay --most-reads 1)
-    on_every_host "${run[@]}" | jq -r --arg v "$variant" '"\($v) \(.relayed_per_second | round) x\(.crossings * 100 | round) put \(.put_wait_p99_us / 1000 | round) read \(.read_wait_p50_us / 1000 | round) \(.read_wait_p99_us / 1000 | round) bad \(.wrong + .failed + .lost)"'
-    "$leasehold" queue clear "q$runs" "${cluster[@]}" >/dev/null
-  done
-  exit
-fi
 on_every_host relay --most-reads 1
 on_every_host relay --most-reads 1 --group 64
 on_every_host queue

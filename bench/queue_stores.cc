@@ -4,10 +4,8 @@
 #include <absl/strings/str_split.h>
 
 #include <deque>
-#include <future>
 
 #include "base/clock.h"
-#include "base/trial.h"
 #include "base/units.h"
 #include "bench/failure.h"
 #include "bench/link.h"
@@ -54,17 +52,6 @@ class LeaseholdQueue final : public QueueStore {
     for (size_t i = 0; i < taken_.size(); ++i) {
       if (!taken_[i].abandon) finished_.push_back(i);
     }
-    if (TRIAL("done_later", 0)) {
-      if (finishing_.size() == 4) finishing_.pop_front();
-      finishing_.push_back(std::async(
-          std::launch::async, [batch = *std::move(batch_), indices = finished_]() mutable {
-            for (const Result<bool>& result : batch.done(indices)) {
-              if (!must(result)) give_up("another taker was first");
-            }
-            batch.abandon();
-          }));
-      return;
-    }
     const std::vector<Result<bool>> results = batch_->done(finished_);
     for (size_t i = 0; i < results.size(); ++i) {
       taken_[finished_[i]].outcome = !results[i].ok() ? Outcome::kFailed
@@ -87,7 +74,6 @@ class LeaseholdQueue final : public QueueStore {
   std::deque<std::vector<std::byte>> buffers_;
   std::vector<Taken> taken_;
   std::vector<size_t> finished_;
-  std::deque<std::future<void>> finishing_;
 };
 
 // One list on each shard. A batch is one RPUSH to one shard, and a WAIT for its replicas. A take is

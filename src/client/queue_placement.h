@@ -38,8 +38,6 @@ class Placement {
   Time waiting_since(std::string_view queue, Time now) const;
   void note_take(std::string_view queue, std::optional<Time> still_waiting_since, Time now);
 
-  std::atomic<NodeId> supplier{0};
-
  private:
   struct Avoided {
     NodeId one;

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "base/error.h"
-#include "base/trial.h"
 #include "client/lookup.h"
 #include "client/questions.h"
 #include "client/write.h"
@@ -184,7 +183,6 @@ class Run {
       puts.push_back({keys.emplace_back(key_for(entry, routes, target)), entry.item->data, options,
                       entry.item->header});
     }
-    ++LH_CELL("puts");
     const uint64_t size = bytes();
     Call attempt = call_.one_attempt(wait, placement_.silence_timeout(size));
     std::vector<Attempted> attempts = put_once(attempt, puts, !in_doubt());
@@ -209,7 +207,7 @@ class Run {
     }
     const Time now = boot_time();
     if (left.size() < left_.size()) call_.progressed(now);
-    if (left.empty() && wait == 0s) placement_.note_put(size, confirm.took = now - attempt.started());
+    if (left.empty() && wait == 0s) placement_.note_put(size, now - attempt.started());
     left_ = std::move(left);
     return trouble;
   }

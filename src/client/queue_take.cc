@@ -1,8 +1,6 @@
 #include "client/queue_take.h"
 
 #include "base/error.h"
-#include "base/trial.h"
-#include "client/lookup.h"
 #include "client/questions.h"
 #include "client/read.h"
 
@@ -141,14 +139,6 @@ void Taking::ask_home(const Routes& routes) {
   const auto* home = std::ranges::find_if(homes, [&](uint16_t member) {
     return !core_.placement.avoids(routes.map.members[member].id);
   });
-  if (TRIAL("follow", 0) && home != homes.end()) {
-    const auto* last = std::ranges::find_if(homes, [&](uint16_t member) {
-      const Member& each = routes.map.members[member];
-      return each.id == core_.placement.supplier && !core_.placement.avoids(each.id);
-    });
-    if (last != homes.end() && (routes.map.members[*last].host == routes.map.members[*home].host))
-      home = last;
-  }
   add_request(routes, home != homes.end() ? *home : homes[call_.random() % homes.size()],
               Via::kHome, missing());
   take_.home = requests_[0].id;
@@ -196,9 +186,6 @@ void Taking::on_reply(size_t item, const Reply& reply) {
       delivery.items.size() > requests_[item].take.count)
     return on_failure(item, malformed, true);
   heard_.answered = true;
-  if (!delivery.items.empty()) core_.placement.supplier = requests_[item].id;
-  ++(delivery.items.empty() ? requests_[item].take.via == Via::kHome ? LH_CELL("empty_home") : LH_CELL("empty_away")
-     : requests_[item].take.via == Via::kHome ? LH_CELL("full_home") : LH_CELL("full_away"));
   heard_.again |= delivery.again;
   heard_.cold |= delivery.cold;
   if (!delivery.leads.empty()) heard_.leads = std::move(delivery.leads);
@@ -280,22 +267,6 @@ Result<> Taking::read_items() {
   }
   core_.renewer.keep(reading.claims_, leased_at + ttl_ / 3);
   give_buffers(reading.items_);
-  if (TRIAL("second", 0)) {
-    const std::shared_ptr<const Routes> routes = core_.router.current();
-    std::vector<std::string_view> keys;
-    std::vector<Found> found;
-    for (size_t i = 0; i < leased.size(); ++i) {
-      keys.emplace_back(reading.items_[i].key);
-      const std::vector<Copy>& chain = routes->partition(leased[i].lease.item.partition).chain;
-      if (!routes->on_this_host[chain[0].member] && routes->on_this_host[chain.back().member])
-        found.push_back({.index = i});
-    }
-    if (!found.empty()) look_up(call_, keys, found, Want::kValue);
-    for (const Found& each : found) {
-      if (each.holding && each.holding->grant.version == leased[each.index].lease.item.version)
-        leased[each.index].holding = each.holding;
-    }
-  }
   std::vector<RangeRead> reads;
   for (size_t i = 0; i < leased.size(); ++i) {
     const TakenItem& item = reading.items_[i];

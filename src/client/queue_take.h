@@ -35,7 +35,7 @@ class Taking final : private Conversation {
   struct Leased {
     TakenItem item;
     wire::Held lease;
-    std::shared_ptr<Holding> holding;
+    std::unique_ptr<Holding> holding;
   };
   // What the replies of one round have said.
   struct Heard {

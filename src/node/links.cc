@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/trial.h"
 #include "wire/frame_reader.h"
 #include "wire/link_monitor.h"
 
@@ -32,7 +31,7 @@ Duration idle_wait(uint64_t memory) {
 // A connection from this thread to a peer. Frames queue on it while it is being dialled.
 class Links::Link final : public wire::Connection {
  public:
-  Link(Links& owner, std::shared_ptr<cluster::Peer> peer, int bulk)
+  Link(Links& owner, std::shared_ptr<cluster::Peer> peer, bool bulk)
       : Connection(wire::Channel(Fd())), owner_(owner), peer_(std::move(peer)), bulk_(bulk) {}
 
   void on_dialed(Result<wire::Dialed> dialed) {
@@ -108,13 +107,13 @@ class Links::Link final : public wire::Connection {
 
   Links& owner_;
   std::shared_ptr<cluster::Peer> peer_;
-  int bulk_;
+  bool bulk_;
 
   int64_t unanswered_ = 0;
   bool in_use_ = false;   // Something may be unsent, unheard or unanswered.
   bool replied_ = false;  // Since the last watch().
   Time moved_at_{0};
-  LinkMonitor monitor_{bulk_ == 1 ? kUnheardBulk : kUnheardLink};
+  LinkMonitor monitor_{bulk_ ? kUnheardBulk : kUnheardLink};
   wire::FrameReader frames_{wire::kMaxRequest};
 };
 
@@ -138,8 +137,7 @@ void Links::clear() {
 
 void Links::send(const std::shared_ptr<cluster::Peer>& peer, cluster::Traffic traffic,
                  std::string_view frame, std::span<const Bytes> value, std::string_view trailer) {
-  const bool small = traffic == cluster::Traffic::kRemoval || traffic == cluster::Traffic::kHint;
-  const int bulk = traffic == cluster::Traffic::kBulk ? 1 : small && TRIAL("own_link", 0) ? 2 : 0;
+  const bool bulk = traffic == cluster::Traffic::kBulk;
   std::shared_ptr<Link>& link = links_[{peer.get(), bulk}];
   if (!link) {
     link = std::make_shared<Link>(*this, peer, bulk);

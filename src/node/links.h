@@ -34,7 +34,7 @@ class Links final : public cluster::Links {
   ForwardTime clock_{boot_clock()};
   Time next_watch_{0};
   // By peer, and whether the link is for bulk traffic.
-  absl::flat_hash_map<std::pair<cluster::Peer*, int>, std::shared_ptr<Link>> links_;
+  absl::flat_hash_map<std::pair<cluster::Peer*, bool>, std::shared_ptr<Link>> links_;
   wire::Dialer dialer_;
 };
 

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/random.h"
-#include "base/trial.h"
 
 namespace leasehold::node {
 // A connection that a client or a peer opened to this node.
@@ -70,7 +69,7 @@ Worker::Worker(cluster::Engine& engine, Options options)
       evictor_{.random = random_value<uint64_t>()},
       loop_(options_.ticks ? "timers" : "control",
             options_.ticks
-                ? wire::Loop::Hooks{[this] { tick(); }, TRIAL("fine_ticks", 0) ? 2ms : engine.replica.store().options().tick()}
+                ? wire::Loop::Hooks{[this] { tick(); }, engine.replica.store().options().tick()}
                 : wire::Loop::Hooks{[this] { links_.tick(); }, Links::kTick}),
       links_(engine, evictor_, loop_, options_.credentials) {
   loop_.start();
@@ -83,11 +82,6 @@ void Worker::stop() {
 
 void Worker::tick() {
   cluster::Context ticking = context();
-  static int turn = 0;
-  if (TRIAL("fine_ticks", 0) && ++turn % 8 != 0) {
-    if (TRIAL("start_ms", 0)) engine_.queues->tick(ticking);
-    return;
-  }
   engine_.tick(ticking);
   links_.watch();
 }

@@ -81,7 +81,6 @@ class Backlog {
   size_t ready() const { return ready_.size(); }
   uint64_t bytes() const { return counts_.bytes; }
   Duration oldest(Time now) const { return ready_.empty() ? 0s : now - ready_.begin()->time; }
-  PartitionId first_partition() const { return ready_.empty() ? 0 : ready_.begin()->partition; }
   QueueStats stats(Time now) const;
   void count_delivery(bool again) {
     ++counts_.delivered;

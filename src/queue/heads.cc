@@ -8,7 +8,6 @@ Heads::Head head_in(const PartitionMap& map, const Partition& partition, const M
   if (partition.chain.empty()) return head;
   const Member& member = map.members[partition.chain[0].member];
   head.node = member.id;
-  head.second = map.members[partition.chain.back().member].id;
   head.incarnation = member.incarnation;
   head.up = member.up && partition.chain[0].state != CopyState::kJoining;
   head.self = head.up && member.id == self.id && member.incarnation == self.incarnation;

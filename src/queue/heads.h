@@ -10,7 +10,6 @@ class Heads {
   struct Head {
     NodeId node = 0;
     uint64_t incarnation = 0;
-    NodeId second = 0;
     Term term = 0;
     bool up = false;
     bool self = false;

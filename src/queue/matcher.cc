@@ -3,7 +3,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/probe.h"
-#include "base/trial.h"
 
 namespace leasehold::queue {
 namespace {
@@ -47,11 +46,9 @@ Matcher::Peer* Matcher::peer(NodeId id) {
   return found != peers_.end() && found->id == id ? &*found : nullptr;
 }
 
-size_t Matcher::unpromised(Supply supply, bool at_home) const {
+size_t Matcher::unpromised(Supply supply) const {
   size_t left = supply.ready;
-  for (const Promise& promise : promises_) {
-    if (promise.firm || !at_home) left -= std::min<size_t>(left, promise.count);
-  }
+  for (const Promise& promise : promises_) left -= std::min<size_t>(left, promise.count);
   return left;
 }
 
@@ -67,7 +64,7 @@ void Matcher::settle(uint64_t to, uint32_t count) {
 // there, unless this node has none.
 Matcher::Plan Matcher::plan(const wire::Take& request, Supply supply, Time now) {
   settle(request.via == Via::kLead ? request.home : request.taker, request.count);
-  const uint32_t here = capped(request.via == Via::kSweep ? supply.ready : unpromised(supply, request.via == Via::kHome && TRIAL("steal", 0)));
+  const uint32_t here = capped(request.via == Via::kSweep ? supply.ready : unpromised(supply));
   if (here > 0) misses_ = 0;
   if (request.via != Via::kHome) return {.here = std::min(here, request.count)};
 
@@ -101,7 +98,7 @@ Matcher::Plan Matcher::plan(const wire::Take& request, Supply supply, Time now) 
 void Matcher::park(const wire::Take& request, cluster::Waiter waiter, Time now) {
   const Time deadline = now + std::min(request.wait, wire::kLongestPark);
   parked_.emplace(now - std::clamp<Duration>(request.waited, 0s, wire::kMaxDuration),
-                  Parked{request.taker, request.claim, request.count, deadline, std::move(waiter), request, now});
+                  Parked{request.taker, request.claim, request.count, deadline, std::move(waiter)});
   wanted_ += request.count;
   next_deadline_ = std::min(next_deadline_, deadline);
   tell_wants(now);
@@ -197,9 +194,7 @@ void Matcher::on_offer(Peer& from, uint32_t count) {
   notices_.push_back({from.id, {.kind = Kind::kPass, .count = count}});
 }
 
-Matcher::Peer* Matcher::longest_waiting_peer(NodeId second_copy) {
-  if (Peer* holder = peer(second_copy); holder && holder->wants > 0 && TRIAL("second", 0))
-    return holder;
+Matcher::Peer* Matcher::longest_waiting_peer() {
   Peer* longest = nullptr;
   for (Peer& each : peers_) {
     if (each.wants > 0 &&
@@ -214,31 +209,19 @@ Matcher::Peer* Matcher::longest_waiting_peer(NodeId second_copy) {
 // is made than there are items for. So a line of n that are gone is passed in log n rounds.
 void Matcher::dispatch(Supply supply, Time now) {
   if (supply.ready == 0) misses_ = 0;
-  if (supply.ready == 0) unwanted_since_ = kNever;
-  const Duration put_time = put_time_ < TRIAL("slow_ms", 0) * 1ms ? 0s : put_time_;
-  const Duration head_start = TRIAL("start_ms", 0) * 1ms + put_time * TRIAL("start_put", 0) / 100;
-  const Duration promise_time = kPromiseTime + put_time * TRIAL("promise_put", 0) / 100;
   while (unpromised(supply) > 0 || promises_.size() < misses_) {
     const uint32_t available = std::max(capped(unpromised(supply)), 1U);
-    Peer* away = longest_waiting_peer(supply.second_copy);
+    Peer* away = longest_waiting_peer();
     const bool at_home =
         anyone_waits() && (away == nullptr || !away->starving ||
                            parked_.begin()->first <= away->waiting_since + kStarving);
     if (at_home) {
       const Parked& first = parked_.begin()->second;
-      promises_.push_back({first.taker, std::min(first.count, available), now + promise_time});
-      if (TRIAL("direct", 0) && now - first.since < 100ms) {
-        woken.emplace_back(first.request, first.waiter).first.wait = first.deadline - now;
-        wanted_ -= first.count;
-        parked_.erase(parked_.begin());
-        continue;
-      }
+      promises_.push_back({first.taker, std::min(first.count, available), now + kPromiseTime});
       answer(parked_.begin(), {.again = true});
     } else if (away != nullptr) {
-      unwanted_since_ = std::min(unwanted_since_, now);
-      if (!away->starving && now < attended_until_ && now < unwanted_since_ + head_start) return;
       const uint32_t count = std::min(std::exchange(away->wants, 0), available);
-      promises_.push_back({away->id, count, now + promise_time, away->starving});
+      promises_.push_back({away->id, count, now + kPromiseTime});
       tell_supply(*away, Kind::kOffer, count, supply, now);
     } else {
       return;

@@ -20,7 +20,6 @@ namespace leasehold::queue {
 struct Supply {
   size_t ready = 0;
   Duration oldest{0};
-  NodeId second_copy = 0;  // Of the oldest.
 };
 
 class Matcher {
@@ -47,14 +46,12 @@ class Matcher {
   void abandon(uint64_t claim);
   bool abandoned(uint64_t claim) const;
 
-  void note_put(Duration took) { put_time_ = (3 * put_time_ + took) / 4; }
   void hear(const wire::QueueNotice& notice, Time now);
   // Call when there may be items that no one has been promised.
   void dispatch(Supply supply, Time now);
   void tick(Supply supply, Time now);
 
   std::vector<Addressed> take_notices() { return std::exchange(notices_, {}); }
-  std::vector<std::pair<wire::Take, cluster::Waiter>> woken;
   size_t takers() const { return parked_.size(); }
 
  private:
@@ -64,8 +61,6 @@ class Matcher {
     uint32_t count;
     Time deadline;
     cluster::Waiter waiter;
-    wire::Take request;
-    Time since;
   };
   struct Peer {
     NodeId id = 0;
@@ -86,13 +81,12 @@ class Matcher {
     uint64_t to;
     uint32_t count;
     Time until;
-    bool firm = true;
   };
   using Line = std::multimap<Time, Parked>;  // By when each began to wait.
 
   Peer* peer(NodeId id);
-  Peer* longest_waiting_peer(NodeId second_copy);
-  size_t unpromised(Supply supply, bool at_home = false) const;
+  Peer* longest_waiting_peer();
+  size_t unpromised(Supply supply) const;
   uint32_t spare(Supply supply, Time now) const;
   void settle(uint64_t to, uint32_t count);
   Line::iterator answer(Line::iterator taker, const wire::Delivery& delivery);
@@ -114,8 +108,6 @@ class Matcher {
   Time has_takers_until_{0};
   Time attended_until_{0};
   Time next_refresh_{0};
-  Duration put_time_{0};
-  Time unwanted_since_ = kNever;
   std::vector<Addressed> notices_;
 };
 

@@ -1,7 +1,6 @@
 #include "queue/registry.h"
 
 #include "base/probe.h"
-#include "base/trial.h"
 
 namespace leasehold::queue {
 namespace {
@@ -24,7 +23,6 @@ Registry::Queue* Registry::open(std::string_view name, bool always) {
   if (const auto known = queues_.find(name); known != queues_.end()) return &known->second;
   if (!always && queues_.size() >= kMostQueues) return nullptr;
   Queue& queue = queues_[std::string(name)];
-  queue.heads = &heads_;
   queue.matcher.set_peers(peers_);
   return &queue;
 }
@@ -93,12 +91,7 @@ bool Registry::heads_all(std::span<const wire::Held> leases) {
 }
 
 void Registry::collect_notices(std::string_view name, Queue& queue) {
-  for (auto& [take, waiter] : std::exchange(queue.matcher.woken, {})) {
-    messages_.push_back({0, std::string(name), take, waiter});
-    has_messages_ = true;
-  }
   for (auto& [to, notice] : queue.matcher.take_notices()) {
-    ++(notice.kind == wire::QueueNotice::Kind::kWant ? LH_CELL("wants") : notice.kind == wire::QueueNotice::Kind::kOffer ? LH_CELL("offers") : LH_CELL("notices"));
     notice.queue = name;
     notice.node = self_;
     wire::append_request(messages_.emplace_back(Message{to}).frame, 0, notice);

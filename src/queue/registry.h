@@ -16,16 +16,13 @@ class Registry {
     Matcher matcher;
     Quota quota;
     Time used_at{0};
-    const Heads* heads = nullptr;
 
-    Supply supply(Time now) const { return {backlog.ready(), backlog.oldest(now), heads->of(backlog.first_partition()).second}; }
+    Supply supply(Time now) const { return {backlog.ready(), backlog.oldest(now)}; }
     QueueStats stats(Time now) const;
   };
   struct Message {
     NodeId to;
     std::string frame;
-    wire::Take take;
-    cluster::Waiter waiter;
   };
 
   explicit Registry(const Clock& clock) : clock_(clock), started_(clock.now()) {}

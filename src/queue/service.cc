@@ -41,13 +41,7 @@ void Service::tick(Context& context) {
 }
 
 void Service::send_messages(Context& context) {
-  for (Registry::Message& message : registry_.take_messages()) {
-    if (message.waiter.outlet) {
-      message.take.queue = message.frame;
-      on(context, message.take, message.waiter);
-      send_messages(context);
-      continue;
-    }
+  for (const Registry::Message& message : registry_.take_messages()) {
     if (const auto peer = engine_->replica.peer(message.to))
       context.links.send(peer, cluster::Traffic::kHint, message.frame);
   }
@@ -262,7 +256,6 @@ void Service::on(Context& context, const wire::Supersede& request, Waiter& waite
 void Service::on(Context& /*context*/, const wire::Confirm& request, Waiter& waiter) {
   const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
     for (const ItemId id : request.items) queue.backlog.confirm(id);
-    queue.matcher.note_put(request.took);
     queue.quota.end(request.admission);
     queue.quota.serve(queue.backlog.bytes(), now);
     queue.matcher.dispatch(queue.supply(now), now);

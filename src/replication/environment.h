@@ -30,7 +30,6 @@ struct Peer {
 
 enum class Traffic : uint8_t {
   kLive,
-  kRemoval,
   kBulk,  // Must not hold up live traffic.
   // The rest have no reply, and may be dropped.
   kHint,         // A reader may be waiting for it.

@@ -108,7 +108,7 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
   const wire::Envelope envelope{op.origin, op.term, op.link, op.key, op.version, op.resent};
   switch (op.kind) {
     case Kind::kRemove:
-      return links.send(peer, Traffic::kRemoval, frame(wire::CopyRemove{envelope, op.id}));
+      return links.send(peer, Traffic::kLive, frame(wire::CopyRemove{envelope, op.id}));
     case Kind::kRecordMiss:
       return links.send(peer, Traffic::kLive, frame(wire::RecordMiss{envelope}));
     case Kind::kOffer:

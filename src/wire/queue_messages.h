@@ -101,8 +101,7 @@ struct Confirm {
   std::string_view queue;
   uint64_t admission = 0;  // That it has now used, or 0.
   std::vector<ItemId> items;
-  Duration took{0};
-  LH_FIELDS(m.queue, m.admission, m.items, m.took)
+  LH_FIELDS(m.queue, m.admission, m.items)
 };
 
 // Asks for leave to put `bytes` more, such that the node then heads at most `share` of the queue.
