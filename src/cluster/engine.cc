@@ -10,7 +10,7 @@ namespace {
 // Entries erased in one tick, and extra ones for a partition whose chain is waiting for it.
 constexpr size_t kSweepBudget = 16384;
 constexpr size_t kUrgentSweep = 4096;
-constexpr Duration kPatience = 1500ms;
+constexpr Duration kPatience = 1200ms;
 // For a peer that is in reach, and so is busy or hung. It is out before a client's 10 s have gone.
 constexpr Duration kBusyPatience = 5s;
 constexpr uint64_t kSlowestBytesPerMs = 20'000;
@@ -138,6 +138,7 @@ void Engine::add_to(control::Report& report, const Locked& at) {
             return each.op.term == role.term && silent(*role.next, each, at.shard.now(), raw_now);
           })) {
     report.unreachable.push_back(role.next->member.id);
+    if (role.next->out_of_reach) report.unheard.push_back(role.next->member.id);
   }
 }
 

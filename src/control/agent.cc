@@ -45,14 +45,7 @@ class ThreadedAgent final : public Agent, private Peers {
                                [this](auto task) { post(std::move(task)); })),
         controller_(options, self, boot_clock(), *etcd_, *this, data),
         status_(controller_.status()),
-        ticker_([this, stop = stop_ticking_.get_future()] {
-          do {
-            run<std::monostate>([this](const auto& done) {
-              controller_.tick();
-              done({});
-            }).wait();
-          } while (stop.wait_for(kTick) == std::future_status::timeout);
-        }) {}
+        ticker_([this, stop = stop_ticking_.get_future()] { keep_ticking(stop); }) {}
 
   ~ThreadedAgent() override {
     stop_ticking_.set_value();
@@ -77,6 +70,19 @@ class ThreadedAgent final : public Agent, private Peers {
   Result<> health() const override { return snapshot().health; }
 
  private:
+  // Only the sleep is timed, so the loop's own work does not count as a stall.
+  void keep_ticking(const std::future<void>& stop) {
+    for (Duration overslept{0};;) {
+      run<std::monostate>([this, overslept](const auto& done) {
+        controller_.tick(overslept);
+        done({});
+      }).wait();
+      const auto due = std::chrono::steady_clock::now() + kTick;
+      if (stop.wait_until(due) == std::future_status::ready) return;
+      overslept = std::chrono::steady_clock::now() - due;
+    }
+  }
+
   Status snapshot() const {
     const Lock lock(mutex_);
     return status_;

@@ -46,7 +46,7 @@ Controller::Controller(const ClusterOptions& options, const Member& self, const 
                 .copies = context_.copies,
                 .rejoin_wait = options.rejoin_wait.value_or(0s)} {}
 
-void Controller::tick() {
+void Controller::tick(Duration overslept) {
   for (auto pending = orders_.begin(); pending != orders_.end(); ++pending) submit(pending);
   extend_service();
   if (!active()) return;
@@ -57,6 +57,7 @@ void Controller::tick() {
   freshness_.tick();
   detector_.tick();
   readiness_.update();
+  note_pace(overslept);
   resume_writes();
   if (now >= next_report_) {
     next_report_ = now + (repairing_ ? 0s : kRetryPeriod);
@@ -66,6 +67,14 @@ void Controller::tick() {
                   [&](const auto& entry) { return now - entry.second > kComplaintEcho; });
   }
   publish();
+}
+
+void Controller::note_pace(Duration overslept) {
+  stalls_.note(overslept);
+  const bool was_stalling = std::exchange(presence_.pace, stalls_.pace()) == Pace::kStalling;
+  if (was_stalling == (presence_.pace == Pace::kStalling)) return;
+  was_stalling ? spdlog::info("this node has stopped stalling")
+               : spdlog::warn("this node is stalling: it gets to run less than half of the time");
 }
 
 void Controller::poll_soon() {
@@ -246,6 +255,7 @@ void Controller::publish() {
     return;
   presence_.reconnected = freshness_.reconnected();
   presence_.refusing = detector_.refusing();
+  presence_.suspects = detector_.suspects();
   registration_.maintain(presence_);
   joined_ |= registration_.age().has_value();
 }
@@ -320,6 +330,7 @@ Status Controller::status() const {
   Status status{context_.map, context_.copies, editor_.seated() && etcd_reachable_, etcd_reachable_,
                 health_};
   status.caught_up = readiness_.caught_up();
+  status.stalling = presence_.pace == Pace::kStalling;
   for (const auto& [peer, time] : complained_at_) status.silent.insert(peer);
   return status;
 }

@@ -25,8 +25,8 @@ class Controller {
   Controller& operator=(const Controller&) = delete;
   ~Controller() = default;
 
-  // To be called every kTick.
-  void tick();
+  // To be called after each sleep of kTick, with how much longer that took.
+  void tick(Duration overslept);
   // See Agent::handle. A peer's request is answered before this returns.
   void handle(std::string_view json, Callback<std::string> done);
   // Stops serving for good, and tells the editor. `done` follows even if that fails.
@@ -43,6 +43,7 @@ class Controller {
   };
 
   bool active() const { return !stopped_ && health_.ok(); }
+  void note_pace(Duration overslept);
   void poll();
   void poll_soon();
   Result<> digest(Time sent, Outcome outcome);
@@ -65,6 +66,7 @@ class Controller {
   Freshness freshness_;
   FailureDetector detector_{context_};
   Readiness readiness_{context_};
+  Stalls stalls_;
   Pacer polling_;
   Pacer reseeding_;
   Presence presence_;

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "control/draft.h"
 #include "control/fake/sim_cluster.h"
 
 namespace leasehold::control {
@@ -36,6 +37,17 @@ class ControllerTest : public testing::Test {
   }
   size_t follower(size_t nth = 1) { return (sim_->editor().value() + nth) % nodes_; }
   uint64_t lost() { return sim_->stored_map().lost_partitions; }
+
+  // Those nodes run for 50 ms in each 500, until the condition holds or the time is up.
+  std::optional<Duration> stall_until(const std::vector<size_t>& nodes,
+                                      const std::function<bool()>& condition, Duration limit) {
+    for (Duration spent{0}; spent < limit; spent += 500ms) {
+      for (const size_t node : nodes) sim_->pause(node, 450ms);
+      if (const auto took = sim_->run_until(condition, 500ms)) return spent + *took;
+    }
+    return std::nullopt;
+  }
+  size_t members_down() const { return nodes_ - count_up(sim_->stored_map()); }
 
   void inject_fault(bool may_lose_data);
 
@@ -91,6 +103,57 @@ TEST_F(ControllerTest, NodesThatStallAgainAndAgainAreNotMarkedDown) {
     sim.run_for(700ms);
   }
   EXPECT_EQ(sim.stored_map().epoch, 1);
+}
+
+TEST_F(ControllerTest, ANodeThatKeepsStallingIsLeftOutUntilItStopsEvenTheEditor) {
+  for (const size_t nth : {1, 0}) {
+    SimCluster& sim = form(4);
+    const size_t slow = follower(nth);
+    EXPECT_TRUE(stall_until(
+        {slow}, [&] { return !sim.listed_up(slow); }, 2500ms));
+    stall_until(
+        {slow}, [] { return false; }, 1s);
+    EXPECT_FALSE(stall_until(
+        {slow}, [&] { return !sim.writable() || members_down() != 1; }, 1min));
+    EXPECT_TRUE(sim.status(slow).stalling);
+    EXPECT_TRUE(heals(4s));
+    ASSERT_EQ(sim.violation(), "");
+  }
+}
+
+TEST_F(ControllerTest, NodesThatAllStallAlikeKeepTheirPlaces) {
+  SimCluster& sim = form(6);
+  for (int round = 0; round < 150; ++round) {
+    for (size_t node = 0; node < nodes_; ++node) sim.pause(node, 2ms * (round + sim.draw(40)));
+    sim.run_for(400ms);
+  }
+  EXPECT_TRUE(sim.status(0).stalling);
+  EXPECT_EQ(sim.stored_map().epoch, 1);
+}
+
+TEST_F(ControllerTest, OfTwoNodesThatStallInASmallClusterOnlyOneIsLeftOut) {
+  form(8, 3);
+  EXPECT_FALSE(stall_until(
+      {follower(1), follower(2)}, [&] { return members_down() > 1; }, 20s));
+  EXPECT_EQ(members_down(), 1);
+}
+
+TEST_F(ControllerTest, ANodeThatStallsStaysIfItHasAnOnlyCopy) {
+  form(4, 1);
+  EXPECT_FALSE(stall_until(
+      {follower()}, [&] { return members_down() > 0; }, 10s));
+}
+
+TEST_F(ControllerTest, ANodeThatStallsIsTakenBackWhenTooFewOthersAreLeft) {
+  SimCluster& sim = form(3);
+  const size_t slow = follower(1);
+  const size_t other = follower(2);
+  stall_until(
+      {slow}, [] { return false; }, 5s);
+  ASSERT_FALSE(sim.listed_up(slow));
+  sim.kill(other);
+  EXPECT_TRUE(stall_until(
+      {slow}, [&] { return sim.listed_up(slow); }, 2s));
 }
 
 TEST_F(ControllerTest, ANodeOnANewSegmentHasCaughtUpOnlyOnceNoCopyIsMissing) {
@@ -461,7 +524,7 @@ TEST_F(ControllerTest, ANodeCutFromItsPeersIsShunnedUntilItReachesThemAgain) {
     for (size_t peer = 0; peer < 4; ++peer) {
       if (peer != victim) sim.cut(victim, peer);
     }
-    EXPECT_LT(time_to_writes(), 5s);
+    EXPECT_LT(time_to_writes(), 2s);
     EXPECT_TRUE(writes_go_on_for(15s));
     for (size_t node = 0; node < 4; ++node) EXPECT_EQ(sim.listed_up(node), node != victim);
     sim.heal();
@@ -483,7 +546,8 @@ TEST_F(ControllerTest, ANodeThatIsShunnedOftenIsStillBackWithinAMinute) {
   }
 }
 
-// The cut ends at each moment around the one at which the editor acts on it.
+// The cut is of one link, so the editor waits. It ends at each moment around the one at which the
+// editor acts on it.
 TEST_F(ControllerTest, NobodyIsShunnedOnceEveryNodeHasReportedNoCopyMissing) {
   int shunned = 0;
   for (Duration cut = 3s; cut < 5s; cut += 100ms) {
@@ -495,12 +559,10 @@ TEST_F(ControllerTest, NobodyIsShunnedOnceEveryNodeHasReportedNoCopyMissing) {
         return describe(sim.status(node))["copies_missing"] == 0;
       });
     };
-    for (size_t peer = 0; peer < 4; ++peer) {
-      if (peer != victim) sim.cut(victim, peer);
-    }
+    sim.cut(victim, follower(2));
     const uint64_t before = probe_counts()["control.shunned"];
     sim.run_for(cut);
-    EXPECT_FALSE(sim.listed_up(victim) && none_missing());
+    EXPECT_FALSE(members_down() == 0 && none_missing());
     sim.heal();
     ASSERT_TRUE(sim.run_until(none_missing));
     const uint64_t by_then = probe_counts()["control.shunned"];

@@ -22,6 +22,11 @@ struct Draft {
     return map.partitions[id].term = old.partitions[id].term + 1;
   }
 
+  void set_up(Member& member, bool up) const {
+    member.up = up;
+    member.changed = map.epoch;
+  }
+
   // The newest running process with that id, if any.
   const Presence* running(NodeId id) const;
   // The registration of the very incarnation that the map lists, even if it has stopped.
@@ -57,6 +62,10 @@ inline bool holds(const Partition& partition, MemberIndex member) {
                      [member](const Layer& layer) { return holds(layer, member); });
 }
 
+inline size_t count_up(const PartitionMap& map) {
+  return std::ranges::count_if(map.members, &Member::up);
+}
+
 inline bool is_joining(const Copy& copy) { return copy.state == CopyState::kJoining; }
 
 // Whether the chain is at full strength, with nothing joining or leaving.
@@ -83,6 +92,10 @@ void retire_replaced(Draft& draft);     // chains.cc
 void balance_heads(Draft& draft);       // heads.cc
 
 void place_first_copies(Draft& draft);  // first_map.cc
+
+void shun_worst(Draft& draft);  // outcasts.cc
+// For a shunned member whose process is registered.
+bool may_end_shunning(const Draft& draft, MemberIndex index);  // outcasts.cc
 
 // The rest are in old_copies.cc.
 

@@ -95,4 +95,12 @@ std::vector<uint64_t> FailureDetector::refusing() const {
   return incarnations;
 }
 
+std::vector<NodeId> FailureDetector::suspects() const {
+  std::vector<NodeId> ids;
+  for (const auto& [incarnation, watch] : watches_) {
+    if (watch->state == State::kChallenged) ids.push_back(watch->member.id);
+  }
+  return ids;
+}
+
 }  // namespace leasehold::control

@@ -20,6 +20,7 @@ class FailureDetector {
   void tick();
   // The incarnations that answered pings, and now refuse them.
   std::vector<uint64_t> refusing() const;
+  std::vector<NodeId> suspects() const;  // Those that have been challenged, and are still silent.
 
  private:
   enum class State : uint8_t { kTrusted, kSuspected, kChallenged };

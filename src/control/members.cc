@@ -10,16 +10,6 @@ namespace {
 
 constexpr int kManyAbsent = 3;
 
-void set_up(Draft& draft, Member& member, bool up) {
-  member.up = up;
-  member.changed = draft.map.epoch;
-}
-
-size_t count_up(const PartitionMap& map) {
-  return std::count_if(map.members.begin(), map.members.end(),
-                       [](const Member& member) { return member.up; });
-}
-
 struct Holdings {
   bool in_chain = false;
   bool at_rest = false;  // In a layer, or as an old copy.
@@ -35,42 +25,6 @@ std::vector<Holdings> holdings_of(const PartitionMap& map) {
     for (const OldCopy& old : partition.fallback.old_copies) holdings[old.member].at_rest = true;
   }
   return holdings;
-}
-
-// Takes out the member with most complaints by or about it, preferring the accused.
-void shun_worst(Draft& draft) {
-  struct Score {
-    int involved = 0;
-    int accused = 0;
-    bool overdue = false;
-  };
-  PartitionMap& map = draft.map;
-  std::map<MemberIndex, Score> scores;
-  for (size_t from = 0; from < map.members.size(); ++from) {
-    const Presence* node = draft.presence(map.members[from]);
-    if (node == nullptr || !map.members[from].up) continue;
-    for (const NodeId id : node->report.unreachable) {
-      const auto about = map.find(id);
-      if (!about || !map.members[*about].up) continue;
-      const Duration age = draft.timers.age(Timers::Kind::kComplaint, node->member.id, id);
-      for (Score* score : {&scores[from], &scores[*about]}) {
-        ++score->involved;
-        score->overdue |= age >= kComplaintWait;
-      }
-      ++scores[*about].accused;
-    }
-  }
-  const auto worst = std::max_element(scores.begin(), scores.end(), [](auto& a, auto& b) {
-    return std::pair(a.second.involved, a.second.accused) <
-           std::pair(b.second.involved, b.second.accused);
-  });
-  // With no node to spare, shunning one would not let writes go on.
-  if (worst == scores.end() || !worst->second.overdue || count_up(map) <= map.copies) return;
-  LH_PROBE("control.shunned");
-  Member& member = map.members[worst->first];
-  set_up(draft, member, false);
-  member.shunned = true;
-  count_failure(member.shuns);
 }
 
 bool is_refusing(const Draft& draft, const Member& member) {
@@ -179,17 +133,13 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
     member = newcomer(node.member);
     member.draining = draining;
   } else if (member.shunned) {
-    if (node.reconnected != member.changed ||
-        draft.time_in_state(member) <
-            std::min(back_off(kFirstShunWait, member.shuns), kLongestShunWait)) {
-      return;
-    }
+    if (!may_end_shunning(draft, index)) return;
     member.shunned = false;
   } else if (in_chain) {
     LH_PROBE("control.returned_before_drop");
   }
   member.rejoin_wait = node.rejoin_wait;
-  set_up(draft, member, true);
+  draft.set_up(member, true);
   for (PartitionId id = 0; id < kPartitions; ++id) {
     if (holds(draft.map.partitions[id], index)) draft.new_term(id);
   }
@@ -214,7 +164,7 @@ void mark_departures(Draft& draft) {
         draft.timers.age(Timers::Kind::kAbsence, member.id) <
             (suspicious ? kReregisterTime : kAbsenceWait))
       continue;
-    set_up(draft, member, false);
+    draft.set_up(member, false);
   }
   shun_worst(draft);
 }
@@ -259,7 +209,7 @@ void admit_members(Draft& draft) {
     } else {
       member.incarnation = member.boots = 0;
     }
-    set_up(draft, map.members.emplace_back(std::move(member)), at_once);
+    draft.set_up(map.members.emplace_back(std::move(member)), at_once);
   }
 }
 

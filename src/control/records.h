@@ -13,6 +13,7 @@
 
 #include "control/data_plane.h"
 #include "control/etcd.h"
+#include "control/stalls.h"
 
 namespace leasehold::control {
 
@@ -51,9 +52,11 @@ struct Presence {
   Report report;
   Duration rejoin_wait{0};
   std::vector<uint64_t> refusing;  // Incarnations whose addresses have begun to refuse its pings.
+  std::vector<NodeId> suspects;    // Members that leave its pings unanswered.
+  Pace pace = Pace::kSteady;
 
   LH_FIELDS(m.member, m.copies, m.cluster, m.stopped, m.adopted, m.reconnected, m.leaving, m.report,
-            m.rejoin_wait, m.refusing)
+            m.rejoin_wait, m.refusing, m.suspects, m.pace)
 };
 
 enum class Verb : uint8_t { kDrain, kUndrain, kForget };

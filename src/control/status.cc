@@ -48,7 +48,7 @@ void add(const Status& status, const Partition& partition, Totals& totals) {
 const char* state_of(const Member& member) {
   if (member.up) return member.draining ? "draining" : "up";
   if (is_candidate(member)) return "about to join";
-  return member.shunned ? "down: it and its peers cannot reach each other" : "down";
+  return member.shunned ? "down: it stalls, or it and its peers cannot reach each other" : "down";
 }
 
 }  // namespace
@@ -78,6 +78,7 @@ nlohmann::json describe(const Status& status) {
           {"groups", map.hashing == Hashing::kByGroup},
           {"editor", status.editor},
           {"caught_up", status.caught_up},
+          {"stalling", status.stalling},
           {"etcd_reachable", status.etcd_reachable},
           {"members", std::move(members)},
           {"copies_missing", totals.missing},

@@ -19,6 +19,7 @@ struct Status {
   Result<> health;
   std::set<NodeId> silent;  // Peers that this node has complained of lately.
   bool caught_up = false;   // See Readiness.
+  bool stalling = false;    // See Stalls.
 };
 
 // The "cluster" object of a node's statistics.

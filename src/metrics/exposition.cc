@@ -84,6 +84,7 @@ constexpr Figure kClusterGauges[] = {
     {"copies", "Copies wanted of each partition."},
     {"groups", "1 if keys are grouped by their tag."},
     {"caught_up", "1 once this node has caught up since its start."},
+    {"stalling", "1 while this node gets to run less than half of the time."},
     {"editor", "1 on the node that edits the map."},
     {"etcd_reachable", "1 while this node reaches etcd."},
     {"copies_missing", "Copies of partitions that are wanted and not in sync."},

@@ -22,6 +22,7 @@ class ClusterTest : public testing::Test {
   }
   void start_empty_etcd();
   std::string segment_of(size_t node) const { return scratch_.path(numbered("segment", node)); }
+  bool settled();  // Whether every node has one map, in which the partitions are spread.
   void TearDown() override;
   Client connect(ClientOptions options = {}) const;
 
@@ -44,8 +45,6 @@ class ClusterTest : public testing::Test {
   std::optional<Client> client_;
 
  private:
-  bool settled();
-
   // A node is ready only once the others are there, and ends with the thread that started it.
   std::latch ended_{1};
   std::vector<std::jthread> parents_;

@@ -57,5 +57,32 @@ TEST_F(SlowCopy, FailsOnlyItsOwnKeysOfABatch) {
     EXPECT_EQ(error_code(stored[i]), i == 2 ? std::optional(Errc::kUnavailable) : std::nullopt);
 }
 
+TEST_F(SlowCopy, ThatKeepsStallingIsLeftOutAndThenSentOnlyWhatItMissed) {
+  start(4, {"--rejoin-wait", "10m"});
+  std::vector<std::string> keys;
+  for (size_t i = 0; i < 40; ++i)
+    put(keys.emplace_back(i % 2 == 0 ? key_on({3, 0}) : key_on({1, 3})), "old");
+  std::jthread stalls([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(50ms)) {
+      const Frozen frozen(*nodes_[3]);
+      std::this_thread::sleep_for(450ms);
+    }
+  });
+  const auto logged = [&](size_t node, std::string_view text) {
+    return nodes_[node]->log().find(text) != std::string::npos;
+  };
+  ASSERT_TRUE(eventually([&] { return logged(0, "it stalls"); }));
+  EXPECT_TRUE(logged(3, "is stalling"));
+  for (size_t i = 0; i < 4; ++i) put(keys[i], "new");
+  stalls = {};
+
+  ASSERT_TRUE(eventually([&] { return total("repair_objects") >= 4 && settled(); }));
+  EXPECT_EQ(total("repair_objects"), 4U);
+  for (size_t i = 0; i < keys.size(); ++i) {
+    EXPECT_TRUE(holds(3, keys[i]));
+    EXPECT_EQ(get(keys[i]), i < 4 ? "new" : "old");
+  }
+}
+
 }  // namespace
 }  // namespace leasehold::support

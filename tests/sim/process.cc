@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kWorkers = 3;
 constexpr Duration kRedialPause = 100ms;
+constexpr Duration kUnheardLink = 400ms;  // As LinkMonitor would find.
 constexpr Duration kStuckLink = 2s;
 constexpr Duration kStallTimeout = 2s;
 constexpr uint64_t kPieceSize = 16;
@@ -57,6 +58,8 @@ class Process::Worker final : public cluster::Links {
   void close_links(bool all) {
     links_.remove_if([&](Link& link) {
       const Duration silence = world_.now() - link.moved;
+      if (link.unanswered > 0 && silence > kUnheardLink && is_cut(link))
+        link.peer->out_of_reach = true;
       const bool broken =
           all || link.ended || link.peer->retired ||
           (link.socket ? link.unanswered > 0 && silence > kStuckLink : silence > kRedialPause);
@@ -75,6 +78,13 @@ class Process::Worker final : public cluster::Links {
     int unanswered = 0;
     bool ended = false;
   };
+
+  bool is_cut(const Link& link) const {
+    const Network& network = process_.fleet_.network;
+    const int here = process_.machine_.host;
+    const int there = std::stoi(link.peer->member.address);
+    return !network.passes(here, there) || !network.passes(there, here);
+  }
 
   Link& link_to(const std::shared_ptr<cluster::Peer>& peer, bool bulk) {
     for (Link& link : links_) {
@@ -266,7 +276,7 @@ void Process::run_timers() {
   cluster::Context context = workers_.back()->context();
   engine_->tick(context);
   machine_.leases->check(true);
-  if (controller_) controller_->tick();
+  if (controller_) controller_->tick(std::exchange(overslept_, 0s));
 }
 
 void Process::tick() {
@@ -276,7 +286,11 @@ void Process::tick() {
     return each->closed();
   });
   run_timers();
-  fleet_.world.after(store_->options().tick(), life_, [this] { tick(); });
+  const Duration period = store_->options().tick();
+  fleet_.world.after(period, life_, [this, due = fleet_.world.now() + period] {
+    overslept_ = fleet_.world.now() - due;
+    tick();
+  });
 }
 
 }  // namespace leasehold::sim

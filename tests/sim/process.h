@@ -49,6 +49,7 @@ class Process final : public control::Peers {
   std::list<std::shared_ptr<Accepted>> accepted_;
   control::FakeLink etcd_;
   std::unique_ptr<control::Controller> controller_;
+  Duration overslept_{0};  // Before the timers that are due.
 };
 
 }  // namespace leasehold::sim

@@ -12,6 +12,9 @@ constexpr size_t kBusyKeys = 16;
 constexpr Duration kPutsAfterAKill = 1s;
 constexpr Duration kPutsAfterSilence = 2s;
 constexpr Duration kReadsAfterAKill = 100ms;
+constexpr Duration kPutsAfterACut = 2s;
+constexpr Duration kToLeaveOutAStaller = 3500ms;
+constexpr Duration kCallsBesideAStaller = 100ms;  // Once it is out.
 constexpr Duration kCatchUp = 10s;
 
 Setting calm_setting(World& world) {
@@ -51,11 +54,7 @@ class TimedRun {
     for (const std::string& key : keys_) put(key);
     sleep(2s + world_.up_to(1s));
     Machine& victim = fleet_.machines[world_.below(fleet_.machines.size())];
-    fleet_.kill(victim);
-    work_for(3s, victim.refuses ? kPutsAfterAKill : kPutsAfterSilence,
-             victim.refuses ? kReadsAfterAKill : kPutsAfterSilence);
-    sleep(world_.up_to(55s));
-    fleet_.start(victim);
+    (this->*world_.one_of({&TimedRun::kill, &TimedRun::stall, &TimedRun::cut_from_peers}))(victim);
     for (const Time back = world_.now(); !fleet_.whole(); sleep(100ms)) {
       if (world_.now() - back > kCatchUp) world_.violate("time: a node did not catch up");
     }
@@ -63,6 +62,35 @@ class TimedRun {
       world_.violate("time: {} values were copied for {} keys that changed", sent, kBusyKeys);
     close_all(world_, {{&user_.program()}});
     done_ = true;
+  }
+
+  void kill(Machine& victim) {
+    fleet_.kill(victim);
+    work_for(3s, victim.refuses ? kPutsAfterAKill : kPutsAfterSilence,
+             victim.refuses ? kReadsAfterAKill : kPutsAfterSilence);
+    sleep(world_.up_to(55s));
+    fleet_.start(victim);
+  }
+
+  // It runs for 50 ms in each 500.
+  void stall(Machine& victim) {
+    const std::shared_ptr<Life> life = victim.process->life();
+    const int pauses = 30 + static_cast<int>(world_.below(60));
+    for (int i = 0; i < pauses; ++i)
+      world_.after(i * 500ms, [this, life] { life->paused_until = world_.now() + 450ms; });
+    const Time end = world_.now() + pauses * 500ms;
+    work_for(kToLeaveOutAStaller, kPutsAfterSilence, kPutsAfterSilence);
+    work_for(5s, kCallsBesideAStaller, kCallsBesideAStaller);
+    sleep(end - world_.now());
+  }
+
+  // Clients and etcd still reach it.
+  void cut_from_peers(Machine& victim) {
+    for (const Machine& other : fleet_.machines)
+      fleet_.network.cuts.insert({{victim.host, other.host}, {other.host, victim.host}});
+    work_for(4s, kPutsAfterACut, kReadsAfterAKill);
+    sleep(world_.up_to(55s));
+    fleet_.network.cuts.clear();
   }
 
   void work_for(Duration time, Duration put_limit, Duration read_limit) {

@@ -80,9 +80,11 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
       }
     }
     for (const Member& peer : map_->members) {
-      Time& answered = answered_.try_emplace(peer.id, now()).first->second;
-      if (!peer.up || sim_.connected(place_, place_of(peer))) answered = now();
-      if (now() - answered > kPatience) report.unreachable.push_back(peer.id);
+      if (now() - answered_.try_emplace(peer.id, now()).first->second <= kPatience) continue;
+      report.unreachable.push_back(peer.id);
+      if (sim_.cuts_.contains({place_, place_of(peer)}) ||
+          sim_.cuts_.contains({place_of(peer), place_}))
+        report.unheard.push_back(peer.id);
     }
     return report;
   }
@@ -91,9 +93,14 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
     sim_.call_peer(place_, std::stoul(address), std::move(json), std::move(done));
   }
 
-  void tick() {
-    controller_.tick();
-    sim_.schedule_at_node(place_, self_.incarnation, kTick, [this] { tick(); });
+  void tick(Duration overslept) {
+    for (const Member& peer : map_->members) {
+      if (!peer.up || sim_.connected(place_, place_of(peer))) answered_[peer.id] = now();
+    }
+    controller_.tick(overslept);
+    sim_.schedule_at_node(
+        place_, self_.incarnation, kTick,
+        [this, due = sim_.clock_.now() + kTick] { tick(sim_.clock_.now() - due); });
   }
 
   void step_clock_back(Duration step) { origin_ -= step; }
@@ -305,7 +312,7 @@ void SimCluster::start(size_t node) {
   machine.paused_until = {};
   machine.process = std::make_unique<Process>(*this, node);
   schedule_at_node(node, machine.member.incarnation, 1ms * draw(25),
-                   [&machine] { machine.process->tick(); });
+                   [&machine] { machine.process->tick(0s); });
 }
 
 void SimCluster::kill(size_t node) { machines_[node].process.reset(); }
@@ -329,9 +336,9 @@ void SimCluster::pause(size_t node, Duration duration) {
 
 void SimCluster::step_clock_back(size_t node, Duration step) {
   if (!connected(node, node)) return;
-  machines_[node].process->controller().tick();
+  machines_[node].process->controller().tick(0s);
   machines_[node].process->step_clock_back(step);
-  machines_[node].process->controller().tick();
+  machines_[node].process->controller().tick(0s);
 }
 
 void SimCluster::cut_from_etcd(size_t node, bool cut) { machines_[node].etcd_cut = cut; }

@@ -1,0 +1,140 @@
+// Members that are running, but hold up writes: they cannot reach their peers, or keep stalling.
+// Such a member is shunned. It is marked down, and leaves and returns as after a restart.
+#include <set>
+
+#include "base/probe.h"
+#include "control/draft.h"
+
+namespace leasehold::control {
+namespace {
+
+constexpr size_t kMembersForEachStaller = 20;  // That may be out at one time. One always may.
+
+// What the members say of one, and it of them.
+struct Score {
+  std::set<MemberIndex> parties;  // Those that it does not reach, or that do not reach it.
+  int accusations = 0;
+  bool overdue = false;  // A complaint by or about it has lasted kComplaintWait.
+  bool unheard = false;  // In one, the kernel is silent too, so that the peer is not just busy.
+
+  std::pair<size_t, int> rank() const { return {parties.size(), accusations}; }
+};
+
+// Only unanswered writes are a reason to act. Unanswered pings show which end is at fault, however
+// few the writes are.
+std::vector<Score> score_members(const Draft& draft) {
+  const PartitionMap& map = draft.map;
+  std::vector<Score> scores(map.members.size());
+  const auto accuse = [&](MemberIndex from, MemberIndex about) {
+    scores[from].parties.insert(about);
+    scores[about].parties.insert(from);
+    ++scores[about].accusations;
+  };
+  for (size_t from = 0; from < map.members.size(); ++from) {
+    const Presence* node = draft.presence(map.members[from]);
+    if (node == nullptr || !map.members[from].up) continue;
+    for (const NodeId id : node->suspects) {
+      const auto about = map.find(id);
+      if (about && map.members[*about].up && draft.running(id) != nullptr) accuse(from, *about);
+    }
+    for (const NodeId id : node->report.unreachable) {
+      const auto about = map.find(id);
+      if (!about || !map.members[*about].up) continue;
+      accuse(from, *about);
+      const Duration age = draft.timers.age(Timers::Kind::kComplaint, node->member.id, id);
+      for (Score* score : {&scores[from], &scores[*about]}) {
+        score->overdue |= age >= kComplaintWait;
+        score->unheard |= std::ranges::count(node->report.unheard, id) > 0;
+      }
+    }
+  }
+  return scores;
+}
+
+// If one member is plainly at fault, there is no need to wait and see who else is dying.
+std::optional<MemberIndex> find_cut_off(const Draft& draft) {
+  const std::vector<Score> scores = score_members(draft);
+  const auto worst = std::ranges::max_element(scores, {}, [](const Score& score) {
+    return std::pair(score.overdue || score.unheard, score.rank());
+  });
+  if (worst == scores.end()) return std::nullopt;
+  const bool plain =
+      worst->unheard && worst->accusations > 0 &&
+      std::ranges::all_of(scores, [&](const Score& other) {
+        return &other == &*worst || 2 * other.parties.size() <= worst->parties.size();
+      });
+  if (!worst->overdue && !plain) return std::nullopt;
+  return worst - scores.begin();
+}
+
+Pace pace_of(const Draft& draft, const Member& member) {
+  const Presence* node = draft.presence(member);
+  return node != nullptr ? node->pace : Pace::kUneven;
+}
+
+bool stands_out_as_slow(const Draft& draft, const Member& member) {
+  if (pace_of(draft, member) != Pace::kStalling) return false;
+  size_t others = 0;
+  size_t steady = 0;
+  for (const Member& other : draft.map.members) {
+    if (!other.up || other.id == member.id) continue;
+    ++others;
+    steady += pace_of(draft, other) == Pace::kSteady ? 1 : 0;
+  }
+  return 3 * steady >= 2 * others;
+}
+
+// Whether every key can be read and written without the member.
+bool can_be_spared(const Draft& draft, MemberIndex member) {
+  const PartitionMap& map = draft.map;
+  const auto serves = [&](const Copy& copy) {
+    return copy.member != member && draft.is_up(copy) && copy.state == CopyState::kInSync;
+  };
+  return count_up(map) - (map.members[member].up ? 1 : 0) >= map.copies &&
+         std::ranges::all_of(map.partitions, [&](const Partition& partition) {
+           return !holds(partition, member) ||
+                  (partition.dormant.empty() && std::ranges::any_of(partition.chain, serves));
+         });
+}
+
+bool is_better_left_out(const Draft& draft, MemberIndex member) {
+  return stands_out_as_slow(draft, draft.map.members[member]) && can_be_spared(draft, member);
+}
+
+std::optional<MemberIndex> find_staller(const Draft& draft) {
+  const std::vector<Member>& members = draft.map.members;
+  const size_t out = std::ranges::count_if(members, [&](const Member& member) {
+    return member.shunned && draft.presence(member) != nullptr;
+  });
+  if (out >= std::max<size_t>(members.size() / kMembersForEachStaller, 1)) return std::nullopt;
+  for (size_t i = 0; i < members.size(); ++i) {
+    if (!members[i].up || !is_better_left_out(draft, i)) continue;
+    LH_PROBE("control.staller_found");
+    return i;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void shun_worst(Draft& draft) {
+  std::optional<MemberIndex> worst = find_cut_off(draft);
+  if (!worst) worst = find_staller(draft);
+  // With no node to spare, shunning one would not let writes go on.
+  if (!worst || count_up(draft.map) <= draft.map.copies) return;
+  LH_PROBE("control.shunned");
+  Member& member = draft.map.members[*worst];
+  draft.set_up(member, false);
+  member.shunned = true;
+  count_failure(member.shuns);
+}
+
+bool may_end_shunning(const Draft& draft, MemberIndex index) {
+  const Member& member = draft.map.members[index];
+  return draft.presence(member)->reconnected == member.changed &&
+         draft.time_in_state(member) >=
+             std::min(back_off(kFirstShunWait, member.shuns), kLongestShunWait) &&
+         !is_better_left_out(draft, index);
+}
+
+}  // namespace leasehold::control
