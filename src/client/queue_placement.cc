@@ -129,19 +129,32 @@ uint64_t Placement::turn() const {
   return bytes_put_.load(std::memory_order_relaxed) / kBytesInATurn;
 }
 
-Time Placement::waiting_since(std::string_view queue, Time now) const {
+Placement::Taker Placement::begin_take(std::string_view queue, Time now) const {
   const uint64_t name = hash_bytes(queue);
   const Lock lock(mutex_);
-  const EmptyTake& last = empty_takes_[name % empty_takes_.size()];
-  return last.queue == name && now - last.ended < kPlaceKept ? last.since : now;
+  const LastTake& last = last_takes_[name % last_takes_.size()];
+  if (last.queue != name) return {now};
+  return {now < last.place_kept_until ? last.taker.waiting_since : now, last.taker.supplier};
 }
 
-void Placement::note_take(std::string_view queue, std::optional<Time> still_waiting_since,
-                          Time now) {
+void Placement::end_take(std::string_view queue, Taker taker, bool empty, Time now) {
   const uint64_t name = hash_bytes(queue);
   const Lock lock(mutex_);
-  empty_takes_[name % empty_takes_.size()] =
-      still_waiting_since ? EmptyTake{name, *still_waiting_since, now} : EmptyTake{};
+  last_takes_[name % last_takes_.size()] = {name, taker, empty ? now + kPlaceKept : Time(0)};
+}
+
+std::optional<uint16_t> Placement::where_to_wait(const Routes& routes, NodeId supplier,
+                                                 uint64_t random) const {
+  const Members members = homes(routes, 0);
+  if (members.empty()) return std::nullopt;
+  const auto usable = [&](uint16_t member) { return !avoids(routes.map.members[member].id); };
+  const auto near = [&](uint16_t member) { return routes.map.members[member].host == host_; };
+  const auto* best = std::ranges::find_if(members, usable);
+  if (best == members.end()) return members[random % members.size()];
+  const std::optional<uint16_t> last = routes.map.find(supplier);
+  return last && routes.map.members[*last].up && usable(*last) && near(*last) == near(*best)
+             ? *last
+             : *best;
 }
 
 }  // namespace leasehold::client

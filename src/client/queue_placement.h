@@ -34,9 +34,17 @@ class Placement {
   // It rises with the bytes put, so that a writer with no node of its own fills none.
   uint64_t turn() const;
 
-  // A take that follows an empty one keeps its place in line, or short waits would never win.
-  Time waiting_since(std::string_view queue, Time now) const;
-  void note_take(std::string_view queue, std::optional<Time> still_waiting_since, Time now);
+  // What one take leaves to the next.
+  struct Taker {
+    // A take that follows an empty one keeps its place in line, or short waits would never win.
+    Time waiting_since{0};
+    NodeId supplier = 0;  // Of the last items.
+  };
+  Taker begin_take(std::string_view queue, Time now) const;
+  void end_take(std::string_view queue, Taker taker, bool empty, Time now);
+  // Writers stay with a node for a while. So of those that are equally near, it is the supplier.
+  std::optional<uint16_t> where_to_wait(const Routes& routes, NodeId supplier,
+                                        uint64_t random) const;
 
  private:
   struct Avoided {
@@ -45,10 +53,10 @@ class Placement {
     Time until;
   };
 
-  struct EmptyTake {
+  struct LastTake {
     uint64_t queue = 0;  // The hash of its name.
-    Time since{0};
-    Time ended{0};
+    Taker taker;
+    Time place_kept_until{0};
   };
 
   std::vector<Avoided> avoided() const;
@@ -61,7 +69,7 @@ class Placement {
   std::atomic<Time> avoids_until_{0s};
   mutable Mutex mutex_;
   std::vector<Avoided> avoided_ ABSL_GUARDED_BY(mutex_);
-  std::array<EmptyTake, 16> empty_takes_ ABSL_GUARDED_BY(mutex_);  // By the hash.
+  std::array<LastTake, 16> last_takes_ ABSL_GUARDED_BY(mutex_);  // By the hash.
 };
 
 }  // namespace leasehold::client

@@ -23,7 +23,7 @@ constexpr Duration kAvoidFull = 200ms;
 
 uint64_t size_of(const QueueItem& item) { return item.header.size() + item.data.size(); }
 
-// Sends it for no reply. False if no connection can take it now.
+// Sends it for no reply. False unless all of it has left.
 bool post(Endpoint& head, const wire::Confirm& confirm) {
   const Time now = boot_time();
   const rpc::Reactor::Scope reactor;
@@ -33,7 +33,7 @@ bool post(Endpoint& head, const wire::Confirm& confirm) {
   wire::append_request(stream->out.text(), 0, confirm);
   stream->connection.end_frames();
   reactor->flush(now);
-  return true;
+  return stream->out.empty();
 }
 
 struct Limit {
@@ -207,7 +207,10 @@ class Run {
     }
     const Time now = boot_time();
     if (left.size() < left_.size()) call_.progressed(now);
-    if (left.empty() && wait == 0s) placement_.note_put(size, now - attempt.started());
+    if (left.empty() && wait == 0s) {
+      confirm.took = now - attempt.started();
+      placement_.note_put(size, confirm.took);
+    }
     left_ = std::move(left);
     return trouble;
   }

@@ -53,7 +53,7 @@ Taking::Taking(std::shared_ptr<Core> core, std::string_view queue, uint16_t max_
       count_(count),
       options_(options),
       call_(core_, options.wait),
-      waiting_since_(core_.placement.waiting_since(queue, call_.started())),
+      taker_(core_.placement.begin_take(queue, call_.started())),
       take_{.queue = queue,
             .taker = core_.next_write_id(),
             .min_step = options.min_step,
@@ -69,9 +69,7 @@ Result<Batch> Taking::run() {
     const Result<std::shared_ptr<const Routes>> routes = core_.router.routes(call_);
     going = routes.ok() ? step(**routes) : routes.error();
   }
-  core_.placement.note_take(take_.queue,
-                            batch_.items_.empty() ? std::optional(waiting_since_) : std::nullopt,
-                            boot_time());
+  core_.placement.end_take(take_.queue, taker_, batch_.items_.empty(), boot_time());
   if (going.ok() || (going.error().code == Errc::kUnavailable && !batch_.items_.empty()))
     return std::move(batch_);
   batch_.hand_back_unread();
@@ -134,17 +132,14 @@ void Taking::add_request(const Routes& routes, uint16_t member, Via via, size_t 
 }
 
 void Taking::ask_home(const Routes& routes) {
-  const Placement::Members homes = core_.placement.homes(routes, 0);
-  if (homes.empty()) return;
-  const auto* home = std::ranges::find_if(homes, [&](uint16_t member) {
-    return !core_.placement.avoids(routes.map.members[member].id);
-  });
-  add_request(routes, home != homes.end() ? *home : homes[call_.random() % homes.size()],
-              Via::kHome, missing());
+  const std::optional<uint16_t> home =
+      core_.placement.where_to_wait(routes, taker_.supplier, call_.random());
+  if (!home) return;
+  add_request(routes, *home, Via::kHome, missing());
   take_.home = requests_[0].id;
   wire::Take& take = requests_[0].take;
   const Time now = asked_ ? boot_time() : call_.started();
-  take.waited = now - waiting_since_;
+  take.waited = now - taker_.waiting_since;
   if (batch_.items_.size() < options_.at_least)
     take.wait = std::clamp<Duration>(call_.started() + options_.wait - now, 0s, wire::kLongestPark);
 }
@@ -193,6 +188,7 @@ void Taking::on_reply(size_t item, const Reply& reply) {
     const std::optional<wire::ItemKey> key = wire::ItemKey::parse(each.key);
     if (!key || each.partition >= kPartitions) continue;
     ttl_ = delivery.ttl;
+    taker_.supplier = requests_[item].id;
     // The item is kept, and the stamp shows if it is freed. So its read needs no lease or deadline.
     each.grant.released = true;
     each.grant.ttl = wire::kMaxDuration;

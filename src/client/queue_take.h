@@ -70,7 +70,7 @@ class Taking final : private Conversation {
   const size_t count_;
   const TakeOptions& options_;
   Call call_;
-  const Time waiting_since_;
+  Placement::Taker taker_;
   wire::Take take_;  // What all of its requests share.
   Next next_;
   bool swept_ = false;

@@ -11,6 +11,10 @@ using Kind = wire::QueueNotice::Kind;
 using Via = wire::Take::Via;
 
 constexpr Duration kPromiseTime = 10ms;
+// An item reaches a taker on another node within this, unless its put alone took longer.
+constexpr Duration kPrompt = 20ms;
+// A taker that asked this lately is as likely to be alive as one that is asking now.
+constexpr Duration kSurelyAlive = 100ms;
 constexpr Duration kRefreshEvery = 1s;
 // A trainer may come for a batch only once in a long step, and should then know where to go.
 constexpr Duration kTakersRemembered = 120s;
@@ -60,10 +64,24 @@ void Matcher::settle(uint64_t to, uint32_t count) {
   });
 }
 
+// The takers that were offered them find nothing, which costs far less than the items' crossing.
+void Matcher::withdraw_offers(Supply supply, uint32_t needed) {
+  uint64_t spoken_for = std::min<uint64_t>(needed, supply.ready);
+  for (const Promise& promise : promises_) spoken_for += promise.count;
+  uint64_t excess = spoken_for - std::min<uint64_t>(spoken_for, supply.ready);
+  std::erase_if(promises_, [&](Promise& promise) {
+    const uint32_t part = promise.yields ? std::min<uint64_t>(excess, promise.count) : 0;
+    if (part > 0) LH_PROBE("queue.offer_withdrawn");
+    excess -= part;
+    return (promise.count -= part) == 0;
+  });
+}
+
 // Nodes are drawn on in order of their oldest item. Young items elsewhere are left to the takers
 // there, unless this node has none.
 Matcher::Plan Matcher::plan(const wire::Take& request, Supply supply, Time now) {
   settle(request.via == Via::kLead ? request.home : request.taker, request.count);
+  if (request.via == Via::kHome) withdraw_offers(supply, request.count);
   const uint32_t here = capped(request.via == Via::kSweep ? supply.ready : unpromised(supply));
   if (here > 0) misses_ = 0;
   if (request.via != Via::kHome) return {.here = std::min(here, request.count)};
@@ -97,17 +115,23 @@ Matcher::Plan Matcher::plan(const wire::Take& request, Supply supply, Time now) 
 
 void Matcher::park(const wire::Take& request, cluster::Waiter waiter, Time now) {
   const Time deadline = now + std::min(request.wait, wire::kLongestPark);
-  parked_.emplace(now - std::clamp<Duration>(request.waited, 0s, wire::kMaxDuration),
-                  Parked{request.taker, request.claim, request.count, deadline, std::move(waiter)});
+  const auto taker =
+      parked_.emplace(now - std::clamp<Duration>(request.waited, 0s, wire::kMaxDuration),
+                      Parked{request, now, deadline, std::move(waiter)});
+  taker->second.request.queue = {};
   wanted_ += request.count;
   next_deadline_ = std::min(next_deadline_, deadline);
   tell_wants(now);
 }
 
+Matcher::Line::iterator Matcher::leave(Line::iterator taker) {
+  wanted_ -= taker->second.request.count;
+  return parked_.erase(taker);
+}
+
 Matcher::Line::iterator Matcher::answer(Line::iterator taker, const wire::Delivery& delivery) {
   taker->second.waiter.reply(wire::Status::kOk, 0, wire::encode(delivery));
-  wanted_ -= taker->second.count;
-  return parked_.erase(taker);
+  return leave(taker);
 }
 
 bool Matcher::anyone_waits() {
@@ -119,8 +143,9 @@ bool Matcher::anyone_waits() {
 void Matcher::abandon(uint64_t claim) {
   if (abandoned_.size() == kAbandonedClaims) abandoned_.pop_front();
   abandoned_.push_back(claim);
-  const auto taker = std::find_if(parked_.begin(), parked_.end(),
-                                  [&](const auto& each) { return each.second.claim == claim; });
+  const auto taker = std::find_if(parked_.begin(), parked_.end(), [&](const auto& each) {
+    return each.second.request.claim == claim;
+  });
   if (taker != parked_.end()) answer(taker, {});
 }
 
@@ -184,7 +209,7 @@ void Matcher::hear(const wire::QueueNotice& notice, Time now) {
 void Matcher::on_offer(Peer& from, uint32_t count) {
   from.told = false;
   while (count > 0 && anyone_waits()) {
-    const uint32_t wanted = parked_.begin()->second.count;
+    const uint32_t wanted = parked_.begin()->second.request.count;
     count -= std::min(count, wanted);
     answer(parked_.begin(), {.leads = {{from.id, wanted}}});
   }
@@ -205,24 +230,53 @@ Matcher::Peer* Matcher::longest_waiting_peer() {
   return longest;
 }
 
+void Matcher::note_put(Duration took) {
+  slow_put_ = took > kPrompt ? std::min(took, kLeftToHome) : 0s;
+}
+
+// Where copying an item is slow, so is sending it to another node's taker. Those of this node then
+// get as long to come for it. The first call starts that time.
+bool Matcher::has_head_start(Time now) {
+  unclaimed_since_ = std::min(unclaimed_since_, now);
+  return now < attended_until_ && now < unclaimed_since_ + slow_put_;
+}
+
+void Matcher::wake_first(uint32_t unspoken_for, Time now) {
+  auto& [since, first] = *parked_.begin();
+  promises_.push_back({first.request.taker, std::clamp(unspoken_for, 1U, first.request.count),
+                       now + kPromiseTime + slow_put_});
+  if (unspoken_for == 0 || now - first.came >= kSurelyAlive)
+    return void(answer(parked_.begin(), {.again = true}));
+  LH_PROBE("queue.taker_resumed");
+  first.request.waited = now - since;
+  first.request.wait = first.deadline - now;
+  resumed_.push_back({first.request, std::move(first.waiter)});
+  leave(parked_.begin());
+}
+
+void Matcher::offer(Peer& to, uint32_t unspoken_for, Supply supply, Time now) {
+  const uint32_t count = std::clamp(unspoken_for, 1U, std::exchange(to.wants, 0));
+  promises_.push_back({to.id, count, now + kPromiseTime + 2 * slow_put_, !to.starving});
+  tell_supply(to, Kind::kOffer, count, supply, now);
+}
+
 // Wants go stale, and takers die. After each promise that comes to nothing, but the first, one more
 // is made than there are items for. So a line of n that are gone is passed in log n rounds.
 void Matcher::dispatch(Supply supply, Time now) {
-  if (supply.ready == 0) misses_ = 0;
+  if (supply.ready == 0) {
+    misses_ = 0;
+    unclaimed_since_ = kNever;
+  }
   while (unpromised(supply) > 0 || promises_.size() < misses_) {
-    const uint32_t available = std::max(capped(unpromised(supply)), 1U);
+    const uint32_t unspoken_for = capped(unpromised(supply));
     Peer* away = longest_waiting_peer();
     const bool at_home =
         anyone_waits() && (away == nullptr || !away->starving ||
                            parked_.begin()->first <= away->waiting_since + kStarving);
     if (at_home) {
-      const Parked& first = parked_.begin()->second;
-      promises_.push_back({first.taker, std::min(first.count, available), now + kPromiseTime});
-      answer(parked_.begin(), {.again = true});
-    } else if (away != nullptr) {
-      const uint32_t count = std::min(std::exchange(away->wants, 0), available);
-      promises_.push_back({away->id, count, now + kPromiseTime});
-      tell_supply(*away, Kind::kOffer, count, supply, now);
+      wake_first(unspoken_for, now);
+    } else if (away != nullptr && (away->starving || !has_head_start(now))) {
+      offer(*away, unspoken_for, supply, now);
     } else {
       return;
     }

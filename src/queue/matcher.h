@@ -2,8 +2,13 @@
 //
 // A taker waits on one node only, its home. That tells each other node once that it wants items,
 // and tells it again only after that node has made an offer. So idle takers cost nothing each, and
-// an item costs a few messages, however many nodes and takers there are. A taker is woken, and then
-// asks for the items itself, so one that has died holds them up only until its promise lapses.
+// an item costs a few messages, however many nodes and takers there are. A taker that has waited
+// for long is woken, and then asks for the items itself. So one that has died meanwhile holds them
+// up only until its promise lapses.
+//
+// Sending an item to another node costs a crossing of the network, and keeps a taker there from its
+// own node's items, which then have to cross too. So an offer gives way to any taker that comes
+// here first, unless the other is starving.
 //
 // Any notice may be lost. Wants are repeated every second, and nothing here affects who holds what.
 #pragma once
@@ -35,6 +40,12 @@ class Matcher {
     bool cold = false;
   };
 
+  // A taker that is to be served now, as if it had just asked.
+  struct Resumed {
+    wire::Take request;  // Without its queue.
+    cluster::Waiter waiter;
+  };
+
   // The other nodes that are up.
   void set_peers(std::span<const Member> members);
 
@@ -46,19 +57,21 @@ class Matcher {
   void abandon(uint64_t claim);
   bool abandoned(uint64_t claim) const;
 
+  // Items have become ready, whose put took that long.
+  void note_put(Duration took);
   void hear(const wire::QueueNotice& notice, Time now);
   // Call when there may be items that no one has been promised.
   void dispatch(Supply supply, Time now);
   void tick(Supply supply, Time now);
 
   std::vector<Addressed> take_notices() { return std::exchange(notices_, {}); }
+  std::vector<Resumed> take_resumed() { return std::exchange(resumed_, {}); }
   size_t takers() const { return parked_.size(); }
 
  private:
   struct Parked {
-    uint64_t taker;
-    uint64_t claim;
-    uint32_t count;
+    wire::Take request;  // Without its queue.
+    Time came;
     Time deadline;
     cluster::Waiter waiter;
   };
@@ -81,6 +94,7 @@ class Matcher {
     uint64_t to;
     uint32_t count;
     Time until;
+    bool yields = false;  // To a taker of this node.
   };
   using Line = std::multimap<Time, Parked>;  // By when each began to wait.
 
@@ -89,6 +103,11 @@ class Matcher {
   size_t unpromised(Supply supply) const;
   uint32_t spare(Supply supply, Time now) const;
   void settle(uint64_t to, uint32_t count);
+  void withdraw_offers(Supply supply, uint32_t needed);
+  void wake_first(uint32_t unspoken_for, Time now);
+  void offer(Peer& to, uint32_t unspoken_for, Supply supply, Time now);
+  bool has_head_start(Time now);
+  Line::iterator leave(Line::iterator taker);
   Line::iterator answer(Line::iterator taker, const wire::Delivery& delivery);
   bool anyone_waits();
   void on_offer(Peer& from, uint32_t count);
@@ -108,6 +127,9 @@ class Matcher {
   Time has_takers_until_{0};
   Time attended_until_{0};
   Time next_refresh_{0};
+  Duration slow_put_{0};           // How long the last put took, or 0 if it was prompt.
+  Time unclaimed_since_ = kNever;  // Since when items have been ready with no taker here for them.
+  std::vector<Resumed> resumed_;
   std::vector<Addressed> notices_;
 };
 

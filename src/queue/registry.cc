@@ -76,9 +76,9 @@ void Registry::pass_on(std::string_view name, std::span<const wire::Held> leases
     LH_PROBE("queue.leases_passed_on");
     const auto part = leases.first(std::min<size_t>(leases.size(), wire::kMaxTake));
     leases = leases.subspan(part.size());
-    wire::append_request(messages_.emplace_back(Message{to}).frame, 0,
+    wire::append_request(due_.messages.emplace_back(Message{to}).frame, 0,
                          wire::Hold{name, {part.begin(), part.end()}});
-    has_messages_ = true;
+    has_due_ = true;
   }
 }
 
@@ -90,20 +90,24 @@ bool Registry::heads_all(std::span<const wire::Held> leases) {
   return true;
 }
 
-void Registry::collect_notices(std::string_view name, Queue& queue) {
+void Registry::collect_due(std::string_view name, Queue& queue) {
   for (auto& [to, notice] : queue.matcher.take_notices()) {
     notice.queue = name;
     notice.node = self_;
-    wire::append_request(messages_.emplace_back(Message{to}).frame, 0, notice);
-    has_messages_ = true;
+    wire::append_request(due_.messages.emplace_back(Message{to}).frame, 0, notice);
+    has_due_ = true;
+  }
+  for (Matcher::Resumed& taker : queue.matcher.take_resumed()) {
+    due_.takers.emplace_back(name, std::move(taker));
+    has_due_ = true;
   }
 }
 
-std::vector<Registry::Message> Registry::take_messages() {
-  if (!has_messages_) return {};
+std::optional<Registry::Due> Registry::take_due() {
+  if (!has_due_) return std::nullopt;
   const Lock lock(mutex_);
-  has_messages_ = false;
-  return std::exchange(messages_, {});
+  has_due_ = false;
+  return std::exchange(due_, {});
 }
 
 void Registry::tick() {
@@ -114,7 +118,7 @@ void Registry::tick() {
     queue.backlog.expire(now);
     queue.matcher.tick(queue.supply(now), now);
     queue.quota.expire(queue.backlog.bytes(), now);
-    collect_notices(name, queue);
+    collect_due(name, queue);
     if (!queue.backlog.empty() || queue.matcher.takers() > 0 || !queue.quota.idle())
       queue.used_at = now;
     entry = now - queue.used_at > kForgetAfter ? queues_.erase(entry) : std::next(entry);

@@ -24,6 +24,11 @@ class Registry {
     NodeId to;
     std::string frame;
   };
+  // What is left to do once the lock has been given up.
+  struct Due {
+    std::vector<Message> messages;
+    std::vector<std::pair<std::string, Matcher::Resumed>> takers;  // Each with its queue.
+  };
 
   explicit Registry(const Clock& clock) : clock_(clock), started_(clock.now()) {}
 
@@ -40,18 +45,17 @@ class Registry {
     Queue* queue = open(name, false);
     if (queue == nullptr) return false;
     work(*queue, queue->used_at = clock_.now());
-    collect_notices(name, *queue);
+    collect_due(name, *queue);
     return true;
   }
   bool heads_all(std::span<const wire::Held> leases);
-  // What is to be sent to other nodes.
-  std::vector<Message> take_messages();
+  std::optional<Due> take_due();
   std::map<std::string, QueueStats, std::less<>> stats();
   QueueStats stats(std::string_view name);
 
  private:
   Queue* open(std::string_view name, bool always) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void collect_notices(std::string_view name, Queue& queue) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void collect_due(std::string_view name, Queue& queue) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void pass_on(std::string_view name, std::span<const wire::Held> leases, NodeId to)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -63,8 +67,8 @@ class Registry {
   Heads heads_ ABSL_GUARDED_BY(mutex_);
   NodeId self_ ABSL_GUARDED_BY(mutex_) = 0;
   std::vector<Member> peers_ ABSL_GUARDED_BY(mutex_);
-  std::vector<Message> messages_ ABSL_GUARDED_BY(mutex_);
-  std::atomic<bool> has_messages_{false};
+  Due due_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<bool> has_due_{false};
 };
 
 }  // namespace leasehold::queue

@@ -36,14 +36,20 @@ void Service::adopt(const PartitionMap& map) {
 void Service::tick(Context& context) {
   context.guard.unlock();
   registry_.tick();
-  send_messages(context);
+  follow_up(context);
   standbys_.tick(*engine_, context, clock_.now());
 }
 
-void Service::send_messages(Context& context) {
-  for (const Registry::Message& message : registry_.take_messages()) {
-    if (const auto peer = engine_->replica.peer(message.to))
-      context.links.send(peer, cluster::Traffic::kHint, message.frame);
+void Service::follow_up(Context& context) {
+  while (std::optional<Registry::Due> due = registry_.take_due()) {
+    for (auto& [queue, taker] : due->takers) {
+      taker.request.queue = queue;
+      on(context, taker.request, taker.waiter);
+    }
+    for (const Registry::Message& message : due->messages) {
+      if (const auto peer = engine_->replica.peer(message.to))
+        context.links.send(peer, cluster::Traffic::kHint, message.frame);
+    }
   }
 }
 
@@ -79,7 +85,7 @@ bool Service::handle(Context& context, const wire::Frame& frame, Waiter& waiter)
   Request request;
   if (!wire::decode(frame.body, request)) return false;
   on(context, request, waiter);
-  send_messages(context);
+  follow_up(context);
   return true;
 }
 
@@ -256,6 +262,7 @@ void Service::on(Context& context, const wire::Supersede& request, Waiter& waite
 void Service::on(Context& /*context*/, const wire::Confirm& request, Waiter& waiter) {
   const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
     for (const ItemId id : request.items) queue.backlog.confirm(id);
+    queue.matcher.note_put(request.took);
     queue.quota.end(request.admission);
     queue.quota.serve(queue.backlog.bytes(), now);
     queue.matcher.dispatch(queue.supply(now), now);

@@ -51,7 +51,7 @@ class Service final : public cluster::QueueService {
   enum class Leave : uint8_t { kNothing, kReceipt, kWhatIsThere };
   std::optional<Leave> what_to_leave(const cluster::Locked& at, const Key& key, Item::Fate fate);
   Receipt new_receipt(Context& context);
-  void send_messages(Context& context);
+  void follow_up(Context& context);
   // Half of the skew bound covers the clocks, and the rest is left for noticing.
   Duration lease_time() const;
 

@@ -101,7 +101,8 @@ struct Confirm {
   std::string_view queue;
   uint64_t admission = 0;  // That it has now used, or 0.
   std::vector<ItemId> items;
-  LH_FIELDS(m.queue, m.admission, m.items)
+  Duration took{0};  // The put, or 0 if it may have waited for room.
+  LH_FIELDS(m.queue, m.admission, m.items, m.took)
 };
 
 // Asks for leave to put `bytes` more, such that the node then heads at most `share` of the queue.
