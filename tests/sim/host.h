@@ -16,6 +16,7 @@ struct Host {
   Wiretap& wiretap;
   size_t short_percent = 0;  // Of sends and receives, those that take only a part.
   size_t stale_percent = 0;  // Of its requests for a newer map, those that are refused.
+  std::string name = "apart";
   Time clock_origin = 1h;
   std::map<int, std::shared_ptr<Descriptor>> descriptors;
   int next_descriptor = kFirstDescriptor;

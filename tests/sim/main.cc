@@ -79,9 +79,10 @@ constexpr std::array kRequiredProbes{"chain.absence_passed_on",
                                      "store.table_full"};
 constexpr std::array kLargePutProbes{"session.pieces_missing", "session.put_of_pieces"};
 constexpr std::array kQueueProbes{
-    "queue.item_withheld",      "queue.lease_expired",    "queue.leases_passed_on",
-    "queue.offer_passed",       "queue.receipt",          "queue.standby_became_the_item",
-    "queue.standby_not_needed", "sim.done_lost_the_race", "sim.lead_followed"};
+    "queue.item_withheld",      "queue.lease_expired",   "queue.leases_passed_on",
+    "queue.offer_passed",       "queue.receipt",         "queue.standby_became_the_item",
+    "queue.standby_not_needed", "queue.offer_withdrawn", "queue.taker_resumed",
+    "sim.done_lost_the_race",   "sim.lead_followed"};
 
 thread_local uint64_t running_seed = 0;
 
@@ -106,6 +107,7 @@ struct Options {
 };
 
 Verdict run(const Options& options, uint64_t seed) {
+  if (options.queues && options.time_limits) return run_timed_queue_seed(seed, options.trace);
   if (options.queues) return run_queue_seed(seed, options.trace);
   if (options.time_limits) return run_timed_seed(seed, options.trace);
   return run_seed(seed, options.large_puts, options.trace);
@@ -166,7 +168,8 @@ int main(int argc, char** argv) {
   app.add_flag("--large-puts", options.large_puts,
                "Have many puts reserve room, and travel in pieces");
   app.add_flag("--queues", options.queues, "Run a work queue, in place of calls on keys");
-  app.add_flag("--time-limits", options.time_limits, "Time the calls through one fault");
+  app.add_flag("--time-limits", options.time_limits,
+               "Time the calls through one fault or, with --queues, the deliveries");
   app.add_flag("--trace", options.trace, "Print every fault, map, message between nodes and call");
   app.add_flag("--require-probes", options.require_probes,
                "Fail unless the rare branches were reached");

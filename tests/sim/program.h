@@ -29,6 +29,9 @@ class Program {
   // What a call that failed has said. A sound one may fail in only a few ways.
   Call::Answer answer_for(const Error& error) const;
 
+  // Gives its host the name of that machine. Call this before the client is used.
+  void place_beside(const Machine& machine) { host_.name = machine.address(); }
+
   const Client& client() const { return inside_->client; }
   int host() const { return host_.life->host; }
 

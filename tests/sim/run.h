@@ -18,5 +18,7 @@ Verdict run_seed(uint64_t seed, bool large_puts, bool tracing);
 Verdict run_queue_seed(uint64_t seed, bool tracing);
 // One node of a calm cluster fails and returns, and calls must keep to their time limits.
 Verdict run_timed_seed(uint64_t seed, bool tracing);
+// A work queue with no faults, whose items must be delivered promptly and in order.
+Verdict run_timed_queue_seed(uint64_t seed, bool tracing);
 
 }  // namespace leasehold::sim

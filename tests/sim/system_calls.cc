@@ -51,6 +51,7 @@ extern "C" {
 int __real_clock_gettime(clockid_t clock, timespec* reading);
 void __real_randombytes_buf(void* bytes, size_t size);
 int __real_getaddrinfo(const char* name, const char* port, const addrinfo* hints, addrinfo** found);
+int __real_gethostname(char* name, size_t size);
 int __real_close(int fd);
 
 int __wrap_clock_gettime(clockid_t clock, timespec* reading) {
@@ -67,6 +68,12 @@ int __wrap_nanosleep(const timespec* time, timespec* /*left*/) {
 void __wrap_randombytes_buf(void* bytes, size_t size) {
   if (Strand::running() == nullptr) return __real_randombytes_buf(bytes, size);
   std::generate_n(static_cast<uint8_t*>(bytes), size, [] { return host().fleet.world.bits(); });
+}
+
+int __wrap_gethostname(char* name, size_t size) {
+  if (Strand::running() == nullptr) return __real_gethostname(name, size);
+  name[host().name.copy(name, size - 1)] = 0;
+  return 0;
 }
 
 int __wrap_eventfd(unsigned /*value*/, int /*flags*/) { return open(std::make_shared<Bell>()); }
