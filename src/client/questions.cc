@@ -10,10 +10,7 @@ std::vector<Result<std::string>> Questions::ask() {
 }
 
 bool Questions::emit(size_t item, uint32_t id, Stream& stream) {
-  const auto& [type, body] = requests_[item];
-  wire::Encoder{stream.out.text()}(
-      wire::Header{.size = static_cast<uint32_t>(body.size()), .type = type, .id = id});
-  stream.out.text().append(body);
+  requests_[item].emit(id, stream);
   return true;
 }
 

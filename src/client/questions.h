@@ -12,7 +12,7 @@ class Questions final : private Conversation {
   template <typename Request>
   void add(Endpoint& endpoint, const Request& request, Duration silence_timeout) {
     round_.add(endpoint, requests_.size(), silence_timeout);
-    requests_.emplace_back(Request::kType, wire::encode(request));
+    requests_.emplace_back(request);
   }
   // Gives each reply's message, in the order of the questions.
   std::vector<Result<std::string>> ask();
@@ -23,7 +23,7 @@ class Questions final : private Conversation {
   void on_failure(size_t item, const Error& error, bool sent) override;
 
   Round round_;
-  std::vector<std::pair<wire::Type, std::string>> requests_;
+  std::vector<Question> requests_;
   std::vector<Result<std::string>> answers_;
 };
 

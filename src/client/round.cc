@@ -91,14 +91,16 @@ void Round::Exchange::on_reply(uint32_t number, const wire::Frame& frame, Time n
                                  {*endpoint, *stream, frame.header.status, frame.body, now});
 }
 
-Result<std::string> ask_frame(Call& call, Endpoint& endpoint, std::string_view frame) {
-  struct Question final : Conversation {
+void Question::emit(uint32_t id, Stream& stream) const {
+  wire::Encoder{stream.out.text()}(
+      wire::Header{.size = static_cast<uint32_t>(body.size()), .type = type, .id = id});
+  stream.out.text().append(body);
+}
+
+Result<std::string> ask(Call& call, Endpoint& endpoint, const Question& question) {
+  struct Asking final : Conversation {
     bool emit(size_t /*item*/, uint32_t id, Stream& stream) override {
-      wire::Header header;
-      wire::Decoder{frame}(header);
-      header.id = id;
-      wire::Encoder{stream.out.text()}(header);
-      stream.out.text().append(frame.substr(sizeof header));
+      question->emit(id, stream);
       return true;
     }
     void on_reply(size_t /*item*/, const Reply& reply) override {
@@ -109,19 +111,19 @@ Result<std::string> ask_frame(Call& call, Endpoint& endpoint, std::string_view f
     // Giving up a mere question must not cost the connection, where grants may yet come.
     rpc::Effect effect() const override {
       using enum wire::Type;
-      const auto type = static_cast<wire::Type>(frame[offsetof(wire::Header, type)]);
+      const wire::Type type = question->type;
       return type == kMap || type == kPing || type == kStats ? rpc::Effect::kNone
                                                              : rpc::Effect::kLasting;
     }
 
-    std::string_view frame;
+    const Question* question = nullptr;
     Result<std::string> answer;
-  } question;
-  question.frame = frame;
-  Round round(call, question);
+  } asking;
+  asking.question = &question;
+  Round round(call, asking);
   round.add(endpoint, 0);
   round.run();
-  return std::move(question.answer);
+  return std::move(asking.answer);
 }
 
 }  // namespace leasehold::client

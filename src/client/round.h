@@ -79,14 +79,23 @@ class Round {
   size_t company_ = 0;
 };
 
-// Sends one frame, whatever its id, and gives the body of its kOk reply.
-Result<std::string> ask_frame(Call& call, Endpoint& endpoint, std::string_view frame);
+// A request that is encoded already, for callers that ask things of several types.
+struct Question {
+  template <typename Request>
+  explicit Question(const Request& request) : type(Request::kType), body(wire::encode(request)) {}
+
+  void emit(uint32_t id, Stream& stream) const;
+
+  wire::Type type;
+  std::string body;
+};
+
+// Gives the body of the kOk reply.
+Result<std::string> ask(Call& call, Endpoint& endpoint, const Question& question);
 
 template <typename Request>
 Result<std::string> ask(Call& call, Endpoint& endpoint, const Request& request) {
-  std::string frame;
-  wire::append_request(frame, 1, request);
-  return ask_frame(call, endpoint, frame);
+  return ask(call, endpoint, Question(request));
 }
 
 }  // namespace leasehold::client
