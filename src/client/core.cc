@@ -62,10 +62,12 @@ void Core::note_verified(Holding& holding, bool verified) {
   verified ? void(verified_.insert(&holding)) : void(verified_.erase(&holding));
 }
 
-bool Core::was_verified(const wire::TokenBytes& token) {
+wire::Release Core::release_of(const wire::TokenBytes& token) {
   const Lock lock(mutex_);
-  return std::any_of(verified_.begin(), verified_.end(),
-                     [&](const Holding* each) { return each->token() == token; });
+  for (const Holding* each : verified_) {
+    if (each->token() == token) return each->release_of(token, true);
+  }
+  return {token};
 }
 
 PerProcess::PerProcess(std::vector<std::string> seeds, ClientOptions options)

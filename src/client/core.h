@@ -4,10 +4,11 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "client/copy_choice.h"
+#include "client/hedging.h"
 #include "client/janitor.h"
 #include "client/queue_claims.h"
 #include "client/queue_placement.h"
+#include "client/read_log.h"
 #include "client/router.h"
 
 namespace leasehold::client {
@@ -24,12 +25,13 @@ class Core {
 
   // Leases of `reads=` objects that have been read in full. Releasing one by its token is a read.
   void note_verified(Holding& holding, bool verified);
-  bool was_verified(const wire::TokenBytes& token);
+  wire::Release release_of(const wire::TokenBytes& token);
 
   const ClientOptions options;
   const uint64_t salt;  // Spreads clients over the copies of a hot object.
   Router router;
-  CopyChoice copies;
+  Hedging hedging;
+  ReadLog read_log;
   Placement placement{salt};
 
  private:

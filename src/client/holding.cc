@@ -1,6 +1,7 @@
 #include "client/holding.h"
 
 #include "base/error.h"
+#include "base/key.h"
 #include "client/round.h"
 
 namespace leasehold::client {
@@ -68,10 +69,19 @@ wire::TokenBytes Holding::replace(const wire::TokenBytes& old, const wire::Token
   return std::exchange(token_, fresh);
 }
 
-void Holding::count_under(uint64_t hash, Time now) {
-  const Lock lock(mutex_);
-  counted_under_ = hash;
-  left_at_grant_ = core.copies.note_granted(hash, endpoint.id(), grant, now);
+void Holding::count_under(std::string_view looked_up, uint64_t hash, Time now) {
+  {
+    const Lock lock(mutex_);
+    logged_ = core.read_log.note_granted(looked_up, hash, endpoint.id(), grant.version,
+                                         release_of(token_, false).reading(), now);
+  }
+  core.janitor.look_later();
+}
+
+wire::Release Holding::release_of(const wire::TokenBytes& token, bool verified) const {
+  if (!grant.counted || grant.reads_left > wire::kMaxNamedReads) return {token, verified};
+  const uint64_t id = hash_bytes({grant.token.data(), grant.token.size()});
+  return {token, verified, static_cast<uint32_t>(id), static_cast<uint8_t>(grant.reads_left)};
 }
 
 void Holding::note_read(uint64_t offset, uint64_t size) {
@@ -126,11 +136,12 @@ std::optional<wire::Release> Holding::take_release() {
   if (!ended_ || pins_ > 0 || std::exchange(gone_, true)) return std::nullopt;
   const Time deadline(deadline_.exchange(0));
   if (grant.released || !core.options.release) return std::nullopt;
-  if (counted_under_ && whole_read_) {
+  const wire::Release release = release_of(token_, whole_read_);
+  if (logged_) {
     if (const Time now = boot_time(); now < deadline)
-      core.copies.note_read(*counted_under_, endpoint.id(), grant, left_at_grant_, now);
+      core.read_log.note_released(logged_, endpoint.id(), release.reading(), now);
   }
-  return wire::Release{token_, whole_read_};
+  return release;
 }
 
 std::optional<wire::Release> Holding::end() {

@@ -27,7 +27,7 @@ class Holding {
                            Time asked_at);
 
   // Lets the client's later lookups of this key know of the lease, and of its read.
-  void count_under(uint64_t hash, Time now);
+  void count_under(std::string_view looked_up, uint64_t hash, Time now);
   // Ranges that run on from the start to the end add up to one whole read.
   void note_read(uint64_t offset, uint64_t size);
   bool whole_read() const;
@@ -38,6 +38,7 @@ class Holding {
   void unpin();
   // Gives the release to send, if it is due now.
   std::optional<wire::Release> end();
+  wire::Release release_of(const wire::TokenBytes& token, bool verified) const;
   void release();
   void abandon();
 
@@ -58,8 +59,7 @@ class Holding {
   wire::TokenBytes token_ ABSL_GUARDED_BY(mutex_);
   std::atomic<int64_t> deadline_;
   uint64_t verified_to_ ABSL_GUARDED_BY(mutex_) = 0;
-  std::optional<uint64_t> counted_under_ ABSL_GUARDED_BY(mutex_);
-  uint32_t left_at_grant_ ABSL_GUARDED_BY(mutex_) = 0;
+  ReadLog::Entry logged_ ABSL_GUARDED_BY(mutex_);
   int pins_ ABSL_GUARDED_BY(mutex_) = 0;
   bool whole_read_ ABSL_GUARDED_BY(mutex_) = false;
   bool ended_ ABSL_GUARDED_BY(mutex_) = false;

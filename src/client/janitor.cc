@@ -1,6 +1,7 @@
 #include "client/janitor.h"
 
 #include "client/holding.h"
+#include "client/report.h"
 #include "client/round.h"
 
 namespace leasehold::client {
@@ -13,6 +14,9 @@ constexpr Duration kShortestChore = 500ms;
 // Giving up on a node costs the connection, and a busy node can least afford to greet all its
 // clients again.
 constexpr Duration kLongestChore = 8s;
+// By then, the map shows whether a node was lost just after a client's last lease.
+constexpr Duration kCheckMapWhenIdleFor = 10s;
+constexpr Duration kLongestReport = 1min;
 
 // Rounded down, so that many leases go in one batch.
 Time renewal_time(const Holding& holding) {
@@ -21,6 +25,19 @@ Time renewal_time(const Holding& holding) {
 
 Duration retry_gap(const Holding& holding) {
   return std::clamp<Duration>(holding.grant.ttl / 32, 5ms, kLookEvery);
+}
+
+// The log's last leases from the nodes that are down, or that `is_silent`.
+std::vector<ReadLog::Entry> leases_of_lost_nodes(Core& core,
+                                                 absl::FunctionRef<bool(Endpoint&)> is_silent) {
+  const std::shared_ptr<const Routes> routes = core.router.current();
+  if (!routes || !core.read_log.last_noted()) return {};
+  absl::flat_hash_set<NodeId> sound;
+  for (size_t i = 0; i < routes->endpoints.size(); ++i) {
+    if (routes->map.members[i].up && !is_silent(*routes->endpoints[i]))
+      sound.insert(routes->map.members[i].id);
+  }
+  return core.read_log.take_last_of([&](NodeId node) { return !sound.contains(node); });
 }
 
 // Any request takes a node's releases along, and its reply confirms them.
@@ -102,6 +119,10 @@ Janitor::~Janitor() {
   std::erase_if(
       nodes, [](Endpoint* node) { return node->releases.empty() || node->suspect(boot_time()); });
   confirm(nodes, kShortestChore);
+  Call call = Call::in_background(core_, kShortestChore);
+  report_leases(call, leases_of_lost_nodes(core_, [](Endpoint& node) {
+                  return !node.releases.empty() || node.suspect(boot_time());
+                }));
 }
 
 void Janitor::wake() {
@@ -134,6 +155,7 @@ void Janitor::run() {
     watching_ = quiet_looks == 0;
     mutex_.unlock();
     renew_due();
+    watch_for_lost_nodes();
     const Duration later = tidy();
     quiet_looks = later != kNever ? 0 : std::min(quiet_looks + 1, 2);
     const Duration usual = quiet_looks < 2 ? kLookEvery : kIdleLookEvery;
@@ -197,6 +219,27 @@ Duration Janitor::tidy() {
     });
   }
   return later;
+}
+
+void Janitor::watch_for_lost_nodes() {
+  auto objects = leases_of_lost_nodes(core_, [](Endpoint& /*node*/) { return false; });
+  if (!objects.empty()) {
+    executor_.start([this, objects = std::move(objects)] {
+      Call call = Call::following_the_map(core_, kLongestReport);
+      report_leases(call, objects);
+    });
+  }
+  // A client that makes no more calls would never see a new map.
+  const std::optional<Time> last = core_.read_log.last_noted();
+  if (!last || boot_time() - *last < kCheckMapWhenIdleFor ||
+      std::exchange(map_checked_for_, *last) == *last)
+    return;
+  executor_.start([this] {
+    Call call = Call::following_the_map(core_, kLongestChore);
+    while (!core_.router.refresh(call) && call.pause().ok()) {
+    }
+    wake();
+  });
 }
 
 void Janitor::confirm(std::span<Endpoint* const> nodes, Duration limit) {

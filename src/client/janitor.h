@@ -1,5 +1,6 @@
 // A client's work in the background. It renews the leases of open views and long reads, sends the
-// releases that could not leave at once, trims idle rings, and lets go of dead nodes' segments.
+// releases that could not leave at once, reports the last leases of nodes that go down, trims idle
+// rings, and lets go of dead nodes' segments.
 //
 // Invariant: it touches a Holding only under its own mutex, and never waits while it holds that.
 // Each node's chores are tasks of their own, so a silent node delays no other's.
@@ -40,6 +41,7 @@ class Janitor {
   void renew_due();
   // Gives how long it may be until the next look.
   Duration tidy();
+  void watch_for_lost_nodes();
   void confirm(std::span<rpc::Endpoint* const> nodes, Duration limit);
 
   Core& core_;
@@ -53,6 +55,7 @@ class Janitor {
   // The nodes with such a chore under way. Only the tasks use these.
   absl::flat_hash_set<rpc::Endpoint*> renewing_;
   absl::flat_hash_set<rpc::Endpoint*> releasing_;
+  Time map_checked_for_{0};  // That lease of the read log.
   rpc::Executor executor_;
 };
 

@@ -42,7 +42,7 @@ class Lookups final : public Conversation {
       if (!items_[i].done) route(routes, i);
     }
     round_.run();
-    if (answered_at_ > asked_at_) call_.core().copies.note_round(answered_at_ - asked_at_);
+    if (answered_at_ > asked_at_) call_.core().hedging.note_round(answered_at_ - asked_at_);
     stuck = stuck_;
     return std::any_of(items_.begin(), items_.end(), [](const Found& item) { return !item.done; });
   }
@@ -84,11 +84,10 @@ class Lookups final : public Conversation {
       return call_.note({Errc::kUnavailable, "a copy that may hold the key is down"});
     }
     round_.add(*routes.endpoints[partition.chain[item.asked].member], i,
-               candidates == 1    ? kNever
-               : best == kSuspect ? kLastTimeout
-               : sound > 1 && best != kCounting
-                   ? std::min(kTimeout, call_.core().copies.hedge_after())
-                   : kTimeout);
+               candidates == 1                  ? kNever
+               : best == kSuspect               ? kLastTimeout
+               : sound > 1 && best != kCounting ? std::min(kTimeout, call_.core().hedging.after())
+                                                : kTimeout);
   }
 
   Merit merit_of(const Routes& routes, size_t member, const Found& item) const {
@@ -107,8 +106,11 @@ class Lookups final : public Conversation {
   bool emit(size_t i, uint32_t id, Stream& stream) override {
     const std::string_view key = keys_[items_[i].index];
     const Found& item = items_[i];
-    const wire::Search search{item.waited_for, item.lacking != 0,
-                              item.counted ? item.counted->consumed() : 0};
+    wire::Search search{item.waited_for, item.lacking != 0};
+    if (item.counted) {
+      search.version = item.counted->version;
+      search.reads = item.counted->reads;
+    }
     if (item.conceding) {
       wire::append_request(stream.out.text(), id, wire::Concede{key, item.term, item.up_to});
     } else if (want_ == Want::kPresence) {
@@ -141,7 +143,7 @@ class Lookups final : public Conversation {
       item.done = item.present = true;
       if (item.holding && worth_mirroring(*item.holding)) item.holding->key = keys_[item.index];
       if (item.holding && item.holding->grant.counted && reply.endpoint.id() != 0)
-        item.holding->count_under(item.hash, reply.now);
+        item.holding->count_under(keys_[item.index], item.hash, reply.now);
     }
     item.unanswered = false;
   }
@@ -229,7 +231,7 @@ void look_up(Call& call, Keys keys, std::span<Found> items, Want want) {
   bool any = false;
   for (Found& item : items) {
     item = {.index = item.index, .hash = hash_key(keys[item.index]), .turn = item.turn};
-    item.counted = call.core().copies.counted(item.hash, call.started());
+    item.counted = call.core().read_log.counted(item.hash, call.started());
     if (const Result<> valid = check_key(keys[item.index]); !valid.ok()) item.error = valid.error();
     item.done = item.error.has_value();
     any |= !item.done;

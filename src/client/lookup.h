@@ -1,6 +1,6 @@
 // Finds keys. Any in-sync copy may answer, but each evicts on its own, so a key is a miss only when
 // every one of them lacks it. A client sees its own reads at once: it begins with the copy that has
-// counted them, and tells each copy that it asks if it has had the last.
+// counted them, and names them to each copy that it asks.
 #pragma once
 
 #include "client/holding.h"

@@ -8,7 +8,7 @@ std::vector<bool> settle_own_reads(Core& core, Keys keys) {
   const Time now = boot_time();
   std::vector<Found> read;
   for (size_t i = 0; i < keys.size(); ++i) {
-    if (core.copies.counted(hash_key(keys[i]), now)) read.push_back({.index = i});
+    if (core.read_log.counted(hash_key(keys[i]), now)) read.push_back({.index = i});
   }
   std::vector<bool> missing(keys.size());
   if (read.empty()) return missing;

@@ -186,18 +186,18 @@ bool Router::has_rested(Duration least, int times_the_last) const {
 
 // The slower the nodes answer, the less often they are asked and the longer they are given. A fixed
 // limit would keep a new map from the clients of a busy cluster, and have them ask for it for ever.
-void Router::refresh(Call& call, const Endpoint* avoid) {
+bool Router::refresh(Call& call, const Endpoint* avoid) {
   const std::shared_ptr<const Routes> routes = current();
   if (!routes || call.brief() ||
       (has_newer_ == nullptr && !has_rested(avoid != nullptr ? kSilenceGap : kRefreshGap, 4)))
-    return;
-  if (fetching_.exchange(true)) return;
+    return false;
+  if (fetching_.exchange(true)) return false;
   const absl::Cleanup done = [this] { fetching_ = false; };
   const Time began = boot_time();
   refreshed_at_ = began.count();
   Endpoint* newer = has_newer_.exchange(nullptr);
   Endpoint* from = newer != nullptr ? newer : pick_to_ask(call, *routes, avoid);
-  if (from == nullptr) return;
+  if (from == nullptr) return false;
   const Duration limit =
       std::clamp(std::max(kRefreshTime * (1 << failed_refreshes_), 3 * refresh_took_.load()),
                  kRefreshTime, kLongestRefresh);
@@ -205,9 +205,10 @@ void Router::refresh(Call& call, const Endpoint* avoid) {
   if (follow(brief, *routes, *from, newer != nullptr).ok()) {
     refresh_took_ = boot_time() - began;
     failed_refreshes_ = 0;
-  } else if (brief.remaining() <= 0s) {
-    failed_refreshes_ = std::min(failed_refreshes_ + 1, 3);
+    return true;
   }
+  if (brief.remaining() <= 0s) failed_refreshes_ = std::min(failed_refreshes_ + 1, 3);
+  return false;
 }
 
 }  // namespace leasehold::client

@@ -39,8 +39,8 @@ class Router {
   // The current routes, fetched first if there are none, or if a node has shown a newer epoch and
   // they have not taken much of this client's time of late.
   Result<std::shared_ptr<const Routes>> routes(Call& call);
-  // Asks some node other than `avoid` whether the map has changed.
-  void refresh(Call& call, const Endpoint* avoid = nullptr);
+  // Asks some node other than `avoid` whether the map has changed. True if it answered.
+  bool refresh(Call& call, const Endpoint* avoid = nullptr);
   void note_epoch(Endpoint& from, uint32_t epoch);
 
   std::vector<Endpoint*> endpoints() const;

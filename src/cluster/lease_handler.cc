@@ -138,8 +138,8 @@ void LeaseHandler::answer_inline(Context& context, uint32_t id, const wire::Gran
   }
   if (!grant.released) return;
   const auto token = std::bit_cast<lease::Token>(grant.token);
-  const bool verified = false;
-  drained_ += engine_.reads.release(context, {&token, 1}, {&verified, 1}) ? 1 : 0;
+  const wire::Reading unread;
+  drained_ += engine_.reads.release(context, {&token, 1}, {&unread, 1}) ? 1 : 0;
   context.guard.unlock();
 }
 
@@ -160,7 +160,7 @@ bool LeaseHandler::serve_releases(Context& context, const wire::Frame& frame, By
   wire::Release request;
   if (!wire::decode(frame.body, request)) return false;
   absl::InlinedVector<lease::Token, kLongestRun> tokens;
-  absl::InlinedVector<bool, kLongestRun> verified;
+  absl::InlinedVector<wire::Reading, kLongestRun> leases;
   absl::InlinedVector<size_t, kLongestRun + 1> starts;  // Of each object's and holder's tokens.
   wire::Header header;
   do {
@@ -170,12 +170,12 @@ bool LeaseHandler::serve_releases(Context& context, const wire::Frame& frame, By
         token->generation != tokens.back().generation || token->holder != tokens.back().holder)
       starts.push_back(tokens.size());
     tokens.push_back(*token);
-    verified.push_back(request.verified);
+    leases.push_back(request.reading());
   } while (tokens.size() < kLongestRun && take_another(rest, header, request));
   starts.push_back(tokens.size());
   for (size_t i = 0; i + 1 < starts.size(); ++i) {
     const size_t count = starts[i + 1] - starts[i];
-    if (engine_.reads.release(context, {&tokens[starts[i]], count}, {&verified[starts[i]], count}))
+    if (engine_.reads.release(context, {&tokens[starts[i]], count}, {&leases[starts[i]], count}))
       ++drained_;
   }
   context.guard.unlock();

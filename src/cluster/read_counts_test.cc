@@ -22,11 +22,20 @@ class ReadCounts : public OneNode {
     return std::bit_cast<lease::Token>(grant.token);
   }
 
-  void read() {
-    const lease::Token token = lease();
-    const bool verified = true;
+  void release(const lease::Token& token, wire::Reading name) {
     Context here = context();
-    engine_.reads.release(here, {&token, 1}, {&verified, 1});
+    engine_.reads.release(here, {&token, 1}, {&name, 1});
+  }
+
+  void read() { release(lease(), {.verified = true}); }
+
+  Status look_after(wire::Readings reads, Version version = kVersion) {
+    return look_for({.version = version, .reads = std::move(reads)}).status;
+  }
+
+  void report(wire::Readings leases) {
+    Context here = context();
+    EXPECT_EQ(engine_.reads.report(here, {key_.text, kVersion, std::move(leases)}), Status::kOk);
   }
 
   void wait_for_audit() {
@@ -65,9 +74,47 @@ TEST_F(ReadCounts, ACopyDoesNotServeWhatAnotherMayHaveConsumed) {
 
 TEST_F(ReadCounts, AReaderThatHasHadTheLastReadFreesThatVersionAndNoOther) {
   store_as_last_copy({.reads = 2});
-  EXPECT_EQ(look_for({.consumed = kVersion - 1}).status, Status::kOk);
-  EXPECT_EQ(look_for({.consumed = kVersion}).status, Status::kAbsent);
+  EXPECT_EQ(look_after({{7, 1, true}}, kVersion - 1), Status::kOk);
+  EXPECT_EQ(look_after({{7, 1, true}}), Status::kAbsent);
   EXPECT_EQ(noticed_, What::kGone);
+}
+
+TEST_F(ReadCounts, AReadThatIsNamedAndAlsoHintedCountsOnce) {
+  store_as_last_copy({.reads = 3});
+  EXPECT_EQ(look_after({{7, 3, true}}), Status::kOk);
+  hear({key_.text, kVersion, term_, {1, 1}, {1, 1}, false, false, false, {{7, 3, true}}});
+  release(lease(), {8, 2, true});
+  EXPECT_EQ(look_after({{7, 3, true}, {8, 2, true}}), Status::kOk);
+  EXPECT_EQ(look_after({{9, 3, true}}), Status::kAbsent);
+}
+
+// One of them may be the read that the other's grant had counted already.
+TEST_F(ReadCounts, NamesAddOnlyToTheReadsFromBeforeTheFirstOfThem) {
+  store_as_last_copy({.reads = 4});
+  EXPECT_EQ(look_after({{7, 3, true}, {8, 2, true}}), Status::kOk);
+  EXPECT_EQ(look_after({{9, 3, true}}), Status::kAbsent);
+}
+
+TEST_F(ReadCounts, ReportedLeasesThatWereNeverReleasedMakeAnObjectEvictableAndDoNotFreeIt) {
+  store_as_last_copy({.reads = 2});
+  report({{7, 2, false}});
+  report({{7, 2, false}});
+  pass(1min);
+  EXPECT_EQ(entry().place(), store::Place::kKept);
+  release(lease(), {8, 2, true});
+  EXPECT_EQ(noticed_, What::kSpent);
+  pass(1min);
+  EXPECT_TRUE(store::is_queue(entry().place()));
+}
+
+TEST_F(ReadCounts, AReportedLeaseThatIsGivenBackDoesNotCount) {
+  store_as_last_copy({.reads = 2});
+  hear({key_.text, kVersion, term_, {.granted = 1}, {.granted = 1}});
+  report({{7, 2, false}});
+  hear({key_.text, kVersion, term_, {.granted = -1}, {.granted = 0}});
+  release(lease(), {8, 2, true});
+  pass(1min);
+  EXPECT_EQ(entry().place(), store::Place::kKept);
 }
 
 TEST_F(ReadCounts, AValueThatIsConsumedWhileStagedIsNeverServed) {

@@ -53,7 +53,7 @@ Status find_settled(const Locked& at, const Key& key, bool missed_elsewhere, Obj
 
 Answer find(const Locked& at, const Key& key, const wire::Search& search, Object& object) {
   if (!at.answers_reads()) return {Status::kWrongNode};
-  if (search.consumed != 0) take_last_read(at, key, search.consumed);
+  if (!search.reads.empty()) take_readings(at, key, search.version, search.reads);
   object = at.find(key);
   Version up_to = at.state().last_version;
   if (const Pending* pending = at.pending_for(key)) {
@@ -146,7 +146,7 @@ std::optional<lease::Token> Reads::open(const wire::TokenBytes& bytes) {
 }
 
 bool Reads::release(Context& context, std::span<const lease::Token> tokens,
-                    std::span<const bool> verified) {
+                    std::span<const wire::Reading> leases) {
   store::Shard& shard = context.guard.lock(tokens[0].slot % kShards);
   const Object object = shard.holder_of(tokens[0].slot / kShards, tokens[0].generation);
   const uint64_t size = object ? object.size() : 0;
@@ -159,7 +159,7 @@ bool Reads::release(Context& context, std::span<const lease::Token> tokens,
   for (size_t i = 0; i < tokens.size(); ++i) {
     // Each release may free it.
     if (const Object held = shard.holder_of(tokens[i].slot / kShards, tokens[i].generation)) {
-      last |= release_counted(replica_, context, shard, held, tokens[i].sequence, verified[i]);
+      last |= release_counted(replica_, context, shard, held, tokens[i].sequence, leases[i]);
     } else {
       ++shard.counters()[store::kStaleReleases];
     }
@@ -187,6 +187,14 @@ Answer Reads::contains(Context& context, const wire::Contains& request) {
   const Key key(request.key);
   Object object;
   return find(replica_.lock(context, key), key, request.search, object);
+}
+
+Status Reads::report(Context& context, const wire::Report& request) {
+  const Key key(request.key);
+  const Locked at = replica_.lock(context, key);
+  if (!at.answers_reads()) return Status::kWrongNode;
+  take_readings(at, key, request.version, request.leases);
+  return Status::kOk;
 }
 
 Status Reads::concede(Context& context, const wire::Concede& request) {

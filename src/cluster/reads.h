@@ -37,9 +37,10 @@ class Reads {
   // Releases tokens of one slot, generation and holder, and says whether they were its last
   // holders.
   bool release(Context& context, std::span<const lease::Token> tokens,
-               std::span<const bool> verified);
+               std::span<const wire::Reading> leases);
   Status renew(Context& context, wire::TokenBytes& token, uint16_t account);
   Answer contains(Context& context, const wire::Contains& request);
+  Status report(Context& context, const wire::Report& request);
   Status concede(Context& context, const wire::Concede& request);
   void watch(Context& context, const wire::Watch& request, Waiter waiter);
 

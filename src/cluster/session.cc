@@ -101,6 +101,8 @@ bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) 
       return handle<wire::NameClient>(context, frame);
     case Type::kContains:
       return handle<wire::Contains>(context, frame);
+    case Type::kReport:
+      return handle<wire::Report>(context, frame);
     case Type::kConcede:
       return handle<wire::Concede>(context, frame);
     case Type::kWatch:
@@ -147,6 +149,11 @@ void Session::on(Context& /*context*/, uint32_t /*id*/, const wire::NameClient& 
 void Session::on(Context& context, uint32_t id, const wire::Contains& request) {
   if (replies_.accept_key(id, request.key))
     replies_.send_read(id, engine_.reads.contains(context, request));
+}
+
+void Session::on(Context& context, uint32_t id, const wire::Report& request) {
+  if (replies_.accept_key(id, request.key))
+    replies_.send_read(id, {engine_.reads.report(context, request)});
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Concede& request) {

@@ -18,8 +18,15 @@ constexpr uint64_t kHintEvery = 64;
 
 bool is_spent(Object object) { return object.terms().granted >= int64_t{object.terms().reads}; }
 
+wire::Readings named_reads(const Locked& at, Object object) {
+  const wire::Readings* known = at.extras.readings.find({at.id, object.version()});
+  return known != nullptr ? wire::verified_among(*known) : wire::Readings{};
+}
+
 wire::Hint hint_of(const Locked& at, Object object, Tally change) {
-  return {object.key(), object.version(), at.role().term, change, tally_of(object)};
+  wire::Hint hint{object.key(), object.version(), at.role().term, change, tally_of(object)};
+  if (change.verified > 0) hint.reads = named_reads(at, object);
+  return hint;
 }
 
 // A joiner hears only from the copy that fills it, which alone knows what the fill has counted.
@@ -76,10 +83,11 @@ Object version_of(const Locked& at, const Key& key, Version version) {
 void consume(const Locked& at, const Key& key, Object object) {
   object.change_terms([](store::Terms& terms) { terms.verified = terms.reads; });
   ++at.shard.counters()[store::kConsumed];
+  at.extras.readings.erase({at.id, object.version()});
   if (object.state() != store::State::kStaged) at.shard.remove(key, object.version(), 0);
 }
 
-// These two say whether the object stays.
+// These three say whether the object stays.
 bool add_reads(const Locked& at, const Key& key, Object object, uint32_t reads) {
   if (uint64_t{object.terms().verified} + reads < object.terms().reads) {
     object.change_terms([&](store::Terms& terms) { terms.verified += reads; });
@@ -93,6 +101,29 @@ bool add_reads(const Locked& at, const Key& key, Object object, uint32_t reads) 
 bool add(const Locked& at, const Key& key, Object object, Tally change) {
   if (change.granted != 0) at.shard.note_remote_lease(object, change.granted);
   return change.verified == 0 || add_reads(at, key, object, change.verified);
+}
+
+bool add_names(const Locked& at, const Key& key, Object object,
+               std::span<const wire::Reading> leases) {
+  if (leases.empty() || at.replica.alone() || has_had_its_reads(object)) return true;
+  wire::Readings& known = at.extras.readings.update({at.id, object.version()});
+  for (const wire::Reading& lease : leases) wire::add_reading(known, lease);
+  if (!wire::leave_no_reads(known)) return true;
+  if (wire::leave_no_reads(wire::verified_among(known))) {
+    LH_PROBE("counts.told_by_the_reader");
+    return add_reads(at, key, object, reads_left(object));
+  }
+  if (is_spent(object)) return true;
+  LH_PROBE("counts.spent_by_a_report");
+  notify_others(at, What::kSpent, key.text, object.version());
+  raise_tally(at, key, object, {.granted = static_cast<int32_t>(object.terms().reads)});
+  return true;
+}
+
+// The lease that was given back may be one that had been reported.
+void forget_unreleased(const Locked& at, Object object) {
+  if (wire::Readings* known = at.extras.readings.find({at.id, object.version()}))
+    *known = wire::verified_among(*known);
 }
 
 // As much of `change` as takes `own` no higher than `total`.
@@ -138,7 +169,8 @@ void note_grant(const Locked& at, Object object) {
 }
 
 bool release_counted(Replica& replica, Context& context, store::Shard& shard, Object object,
-                     uint64_t sequence, bool verified) {
+                     uint64_t sequence, wire::Reading lease) {
+  const bool verified = lease.verified;
   const std::string text(object.key());
   const Version version = object.version();
   const Tally before = tally_of(object);
@@ -150,8 +182,13 @@ bool release_counted(Replica& replica, Context& context, store::Shard& shard, Ob
   const Role& role = at.role();
   const Tally change = verified ? Tally{.verified = 1} : Tally{.granted = -1};
   if (!counts_here(role, stays)) {
-    hint_head(at, {text, version, role.term, change, {0, before.verified + 1}});
-  } else if (!verified || add_reads(at, key, object, 1)) {
+    wire::Hint hint{text, version, role.term, change, {0, before.verified + 1}};
+    if (verified) wire::add_reading(hint.reads, lease);
+    hint_head(at, hint);
+  } else if (!verified) {
+    forget_unreleased(at, object);
+    hint_others(at, object, change, Traffic::kReleaseHint);
+  } else if (add_reads(at, key, object, 1) && add_names(at, key, object, {&lease, 1})) {
     hint_others(at, object, change, Traffic::kReleaseHint);
   }
   return last;
@@ -165,7 +202,8 @@ void take_hint(const Locked& at, const Key& key, const wire::Hint& hint) {
   const bool filled_since = hint.capped || role.joining() || hint.term < role.since;
   const Tally change =
       filled_since ? capped(hint.change, tally_of(object), hint.total) : hint.change;
-  if (!add(at, key, object, change)) return;
+  if (change.granted < 0) forget_unreleased(at, object);
+  if (!add(at, key, object, change) || !add_names(at, key, object, hint.reads)) return;
   if (hint.pass_on) return hint_others(at, object, change, Traffic::kReleaseHint);
   if (role.next && (hint.for_next || hint.term < role.next_since)) hint_joiner(at, object, change);
 }
@@ -181,11 +219,10 @@ void take_count_notice(const Locked& at, const Key& key, const wire::Notice& not
   notify_others(at, What::kSpent, key.text, notice.version);
 }
 
-void take_last_read(const Locked& at, const Key& key, Version version) {
+void take_readings(const Locked& at, const Key& key, Version version,
+                   const wire::Readings& leases) {
   const Object object = version_of(at, key, version);
-  if (!object || !object.counted() || has_had_its_reads(object)) return;
-  LH_PROBE("counts.told_by_the_reader");
-  add_reads(at, key, object, reads_left(object));
+  if (object && object.counted()) add_names(at, key, object, leases);
 }
 
 void ask_if_still_kept(const Locked& at, Object object) {
@@ -194,13 +231,15 @@ void ask_if_still_kept(const Locked& at, Object object) {
 
 void send_missed_reads(const Locked& at, Object filled, Tally sent) {
   const Tally total = tally_of(filled);
-  if (total == sent || !at.role().next) return;
-  LH_PROBE("counts.read_during_a_fill");
+  const wire::Readings names = total.verified > 0 ? named_reads(at, filled) : wire::Readings{};
+  if ((total == sent && names.empty()) || !at.role().next) return;
+  if (total != sent) LH_PROBE("counts.read_during_a_fill");
   const Tally change{total.granted - sent.granted, total.verified - sent.verified};
   // No other hint tells of these leases, and a cap would drop them if a later one came first.
-  const Tally cap{INT32_MAX, total.verified};
-  tell(at, at.role().next,
-       wire::Hint{filled.key(), filled.version(), at.role().term, change, cap, true});
+  wire::Hint hint{
+      filled.key(), filled.version(), at.role().term, change, {INT32_MAX, total.verified}, true};
+  hint.reads = names;
+  tell(at, at.role().next, hint);
 }
 
 void raise_tally(const Locked& at, const Key& key, Object object, Tally total) {

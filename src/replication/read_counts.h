@@ -1,7 +1,8 @@
 // Counts the leases and reads of an object over all its copies, and frees a `reads` object at its
 // last read. A copy counts what it serves itself, and tells the others with no reply. So no read
-// waits for another node. A reader sees its own reads at once, since it keeps to one copy, and
-// tells any that it asks when it has had the last.
+// waits for another node. Reads also have names (see wire/readings.h), which their readers tell to
+// any copy that they ask. So a reader sees its own reads at once, and outlives the copy that it
+// read from as their witness. Names never add to a count. They only prove that no reads are left.
 //
 // Invariant: no copy counts a read twice. A hint is never sent again, and one that a fill may have
 // covered is capped. A copy that is behind catches up from the facts in wire::Notice, which are
@@ -23,13 +24,13 @@ bool worth_a_hint(const Locked& at, store::Object object, uint32_t grants = 1);
 void note_grant(const Locked& at, store::Object object);
 // Ends a lease on a `reads` object, which may be gone afterwards. Says whether it was the last.
 bool release_counted(Replica& replica, Context& context, store::Shard& shard, store::Object object,
-                     uint64_t sequence, bool verified);
+                     uint64_t sequence, wire::Reading lease);
 
 void take_hint(const Locked& at, const Key& key, const wire::Hint& hint);
 // For kStillKept, kSpent and kGone.
 void take_count_notice(const Locked& at, const Key& key, const wire::Notice& notice);
 // The reader's own word, which may come before that of the copy that it read from.
-void take_last_read(const Locked& at, const Key& key, Version version);
+void take_readings(const Locked& at, const Key& key, Version version, const wire::Readings& leases);
 // Asks whether the other copies still keep this `reads` object.
 void ask_if_still_kept(const Locked& at, store::Object object);
 

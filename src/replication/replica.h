@@ -5,6 +5,7 @@
 
 #include <bitset>
 
+#include "base/recent.h"
 #include "replication/partition.h"
 #include "replication/pending_index.h"
 #include "replication/watchers.h"
@@ -26,6 +27,8 @@ struct ShardExtras {
   // The partitions that the timer must visit. It clears the bit of one that it finds idle.
   std::bitset<kPartitions / store::kShards> to_tend;
   Watchers watchers;
+  // Of the `reads` objects that are partly read.
+  Recent<std::pair<PartitionId, Version>, wire::Readings> readings{8192};
   Time starved_until{0};           // A write has lately found no slot.
   Time refusing_records_until{0};  // One of these has lately been full.
   TombstoneShare misses{.heap_limit = 0.7};

@@ -12,6 +12,7 @@
 #include "wire/codec.h"
 #include "wire/local_socket.h"
 #include "wire/partition_map.h"
+#include "wire/readings.h"
 
 namespace leasehold::wire {
 
@@ -51,6 +52,7 @@ enum class Type : uint8_t {
   kRemove = 17,
   kConcede = 18,
   kLateFetch = 19,
+  kReport = 20,
 
   kFindVacant = 22,  // See vacancy.h.
   // Only between nodes. See peer_messages.h.
@@ -179,9 +181,11 @@ struct Search {
   // Another copy has said kAbsent. A `reads` object may have had its last read there, so this copy
   // says kBusy until it has found out. The read then starts again.
   bool missed_elsewhere = false;
-  // A version of the key whose last read this client has finished, or 0. The copy frees it first.
-  Version consumed = 0;
-  LH_FIELDS(m.waited_for, m.missed_elsewhere, m.consumed)
+  // The reads of one version that this client has lately finished. If they and those that the copy
+  // knows of leave none, it frees that version first.
+  Version version = 0;
+  Readings reads;
+  LH_FIELDS(m.waited_for, m.missed_elsewhere, m.version, m.reads)
 
   bool operator==(const Search&) const = default;
 };
@@ -226,7 +230,20 @@ struct Release {  // It has no reply.
   static constexpr Type kType = Type::kRelease;
   TokenBytes token{};
   bool verified = false;  // The whole value was read under this lease, and passed its check.
-  LH_FIELDS(m.token, m.verified)
+  uint32_t id = 0;        // For these two, see Reading.
+  uint8_t reads_left = 0;
+  LH_FIELDS(m.token, m.verified, m.id, m.reads_left)
+
+  Reading reading() const { return {id, reads_left, verified}; }
+};
+
+// To any copy in sync, of leases that a node which has gone down may never have told it of.
+struct Report {
+  static constexpr Type kType = Type::kReport;
+  std::string_view key;
+  Version version = 0;
+  Readings leases;
+  LH_FIELDS(m.key, m.version, m.leases)
 };
 
 struct Renew {  // The reply is the new TokenBytes.

@@ -121,7 +121,8 @@ struct Hint {
   bool capped = false;   // A fill may have counted the change, so add no more than reaches `total`.
   bool pass_on = false;  // From a copy that has left the chain, to the head.
   bool for_next = false;  // The next copy is a joiner, and has not been told.
-  LH_FIELDS(m.key, m.version, m.term, m.change, m.total, m.capped, m.pass_on, m.for_next)
+  Readings reads;         // The verified ones that the sender knows by name.
+  LH_FIELDS(m.key, m.version, m.term, m.change, m.total, m.capped, m.pass_on, m.for_next, m.reads)
 };
 
 // A fact or a question about one key. It has no reply, and may be late, lost or repeated.

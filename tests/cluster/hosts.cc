@@ -57,8 +57,9 @@ SlowLink::SlowLink(std::string_view rate) {
 
 SlowLink::~SlowLink() { run_on(Host::kFar, "tc qdisc delete dev eth0 root"); }
 
-Blackhole::Blackhole(uint16_t port) {
-  run_on(Host::kFar, fmt::format("ip rule add priority 1 ipproto tcp sport {} blackhole", port));
+Blackhole::Blackhole(uint16_t port, Way way) {
+  run_on(Host::kFar, fmt::format("ip rule add priority 1 ipproto tcp {} {} blackhole",
+                                 way == kFrom ? "sport" : "dport", port));
 }
 
 Blackhole::~Blackhole() { run_on(Host::kFar, "ip rule delete priority 1"); }

@@ -24,10 +24,12 @@ class SlowLink {
   ~SlowLink();
 };
 
-// While this exists, the far host loses all that it sends from that port.
+// While this exists, the far host loses all that it sends from that port, or to it.
 class Blackhole {
  public:
-  explicit Blackhole(uint16_t port);
+  enum Way : uint8_t { kFrom, kTo };
+
+  explicit Blackhole(uint16_t port, Way way = kFrom);
   Blackhole(const Blackhole&) = delete;
   Blackhole& operator=(const Blackhole&) = delete;
   ~Blackhole();

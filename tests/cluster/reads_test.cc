@@ -3,7 +3,9 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster.h"
+#include "store/arena.h"
 #include "support/raw.h"
+#include "wire/socket.h"
 
 namespace leasehold::support {
 namespace {
@@ -44,6 +46,19 @@ class Reads : public ClusterTest {
     nodes_[1]->stop();
     put(key, "value");
     return key;
+  }
+
+  // A new `reads` object, on nodes 0 and 1, that `client` reads from node 1.
+  std::string put_to_be_read_from_1(const Client& client, uint32_t reads) {
+    for (size_t turn = reads;; ++turn) {
+      std::string key = turn % 2 == 0 ? key_on({0, 1}) : key_on({1, 0});
+      put(key, "value");
+      if (must(client.lease(key))->node() == nodes_[1]->address()) {
+        put(key, "value", {{.reads = reads}});
+        return key;
+      }
+      must(client_->remove(key));
+    }
   }
 
   void expect_no_leak_through_restarts(void (NodeProcess::*end)());
@@ -103,6 +118,68 @@ TEST_F(Reads, AClientSeesItsOwnLastReadThoughTheCopyThatServedItCannotBeAsked) {
   const Frozen silent(*nodes_[stat(0, "grants") > before ? 0 : 1]);
   last->release();
   EXPECT_FALSE(get(key));
+}
+
+TEST_F(Reads, AClientSeesItsOwnLastReadThoughOthersEndedDuringIt) {
+  start(3);
+  const Client reader = connect({.transport = Transport::kTcp});
+  std::vector<std::string> keys;
+  std::vector<Lease> last;
+  for (uint32_t i = 0; i < 12; ++i) {
+    const uint32_t before = i % 2;
+    const uint32_t during = 1 + i / 2 % 2;
+    const std::string& key = keys.emplace_back(put_to_be_read_from_1(reader, before + during + 1));
+    if (before > 0) ASSERT_TRUE(get(key));
+    must(last.emplace_back(*must(reader.lease(key))).read());
+    for (uint32_t read = 0; read < during; ++read) {
+      if (i % 3 == 0) must(last.emplace_back(*must(reader.lease(key))).read());
+      if (i % 3 != 0) ASSERT_TRUE(must((i % 3 == 1 ? reader : *client_).get(key)));
+    }
+  }
+  std::this_thread::sleep_for(300ms);  // For every copy to hear of the reads that have ended.
+  const Frozen silent(*nodes_[1]);
+  reader.release_many(last);
+  const std::vector<std::string_view> again(keys.begin(), keys.end());
+  for (const auto& value : reader.get_many(again)) EXPECT_FALSE(must(value));
+}
+
+TEST_F(Reads, AMachineThatIsLostBeforeItHasToldOfItsLeasesLeavesOnlyUnreadObjectsKept) {
+  start({Host::kNear, Host::kFar}, {"--lease-ttl", "2s"});
+  const Client idle = connect({.transport = Transport::kTcp});
+  const Client careless = connect({.transport = Transport::kTcp, .release = false});
+  std::optional leaving = connect({.transport = Transport::kTcp});
+  std::vector<Lease> held;
+  std::vector<Lease> released_late;
+  const std::vector<std::pair<const Client*, std::function<void(Lease)>>> readers{
+      {&idle, [](Lease lease) { must(lease.read()); }},
+      {&idle, [](Lease lease) { lease.abandon(); }},
+      {&idle, [&](Lease lease) { held.push_back(std::move(lease)); }},
+      {&careless, [](Lease lease) { must(lease.read()); }},
+      {&*leaving, [&](Lease lease) { must(released_late.emplace_back(std::move(lease)).read()); }}};
+  std::vector<std::string> keys(2 * readers.size());
+  for (size_t i = 0; i < keys.size(); ++i)
+    keys[i] = put_to_be_read_from_1(*readers[i / 2].first, 1 + i % 2);
+  const std::string given_back = put_to_be_read_from_1(idle, 1);
+  const std::string half_read = put_to_be_read_from_1(idle, 2);
+
+  const Blackhole cut(must(wire::HostPort::parse(nodes_[0]->address())).port, Blackhole::kTo);
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const auto& [client, use] = readers[i / 2];
+    for (size_t read = 0; read < 1 + i % 2; ++read) use(*must(client->lease(keys[i])));
+  }
+  ASSERT_TRUE(must(idle.lease(given_back)) && must(idle.get(half_read)));
+  nodes_[1]->kill();
+  released_late.clear();
+  leaving.reset();
+
+  const auto only_these_stay = [&](uint64_t kept, uint64_t objects) {
+    return eventually([&] {
+      return stat(0, "objects") == objects && stat(0, "kept_bytes") == kept * store::footprint(5);
+    });
+  };
+  EXPECT_TRUE(only_these_stay(2, 8)) << stat(0, "kept_bytes") << " " << stat(0, "objects");
+  ASSERT_TRUE(get(given_back) && get(half_read));
+  EXPECT_TRUE(only_these_stay(0, 6));
 }
 
 TEST_F(Reads, AReadThatIsReleasedByItsTokenAndAgainCountsOnce) {

@@ -88,8 +88,13 @@ class Run {
       case 2:
       case 3:
         return frame(wire::Lookup{key(), static_cast<uint32_t>(size()), below(2) == 1}, kLookupId);
-      case 4:
-        return frame(wire::Release{token(), below(2) == 1});
+      case 4: {
+        const wire::Reading name{static_cast<uint32_t>(below(4)), static_cast<uint8_t>(below(256)),
+                                 below(2) == 1};
+        return below(4) == 0
+                   ? frame(wire::Report{key(), version_, {name}})
+                   : frame(wire::Release{token(), name.verified, name.id, name.reads_left});
+      }
       case 5:
         return frame(wire::Renew{token()});
       case 6:

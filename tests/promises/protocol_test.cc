@@ -150,7 +150,7 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   ASSERT_TRUE(stat_becomes("leased_bytes", 0));
 
   Fields grant =
-      control.call(5, str("key") + pack(0, false, uint64_t{0}, uint64_t{0}, false, uint64_t{0}));
+      control.call(5, str("key") + pack(0, false, uint64_t{0}, uint64_t{0}, false, uint64_t{0}, 0));
   const std::string token = grant.bytes(32);
   EXPECT_EQ(token.substr(0, 8), control.incarnation);
   EXPECT_EQ(grant.number(64), version);
@@ -166,7 +166,7 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   EXPECT_EQ(fetch.incarnation, control.incarnation);
   fetch.call(16, pack<uint32_t>(extents.size() / 16) + extents + pack(false));
   EXPECT_TRUE(fetch.bytes(value.size() + 4) == value + stamp);
-  control.send(6, token + pack(true));
+  control.send(6, token + pack(true, 0, uint8_t{0}));
   EXPECT_TRUE(stat_becomes("consumed", 1));
 }
 

@@ -35,8 +35,21 @@ void Grants::on_searches(std::string_view requests) {
   wire::FrameReader frames(wire::kMaxReply);
   for (Bytes rest = as_bytes(requests); const auto frame = frames.next(rest);) {
     const auto request = read<Request>(frame->body);
-    if (const Version version = request.search.consumed; version != 0)
-      history_.keys.find(request.key)->second.said_consumed.try_emplace(version, world_.now());
+    if constexpr (Request::kType == Type::kReport) {
+      on_named(request.key, request.version, request.leases);
+    } else {
+      on_named(request.key, request.search.version, request.search.reads);
+    }
+  }
+}
+
+// A read counts from when any node first hears of it, by its name or by its release.
+void Grants::on_named(std::string_view key, Version version, const wire::Readings& leases) {
+  for (const wire::Reading& read : wire::verified_among(leases)) {
+    KeyHistory& history = history_.keys.find(key)->second;
+    if (!counted_.emplace(&history, version, read.id).second) continue;
+    history.named_reads.emplace(version, world_.now());
+    history.verified_reads.emplace(version, world_.now());
   }
 }
 
@@ -45,6 +58,7 @@ void Grants::overhear(const Server& server, std::string_view requests, std::stri
   wire::Decoder{requests}(first);
   if (first.type == Type::kLookup) on_searches<wire::Lookup>(requests);
   if (first.type == Type::kContains) on_searches<wire::Contains>(requests);
+  if (first.type == Type::kReport) on_searches<wire::Report>(requests);
   if (first.type != Type::kLookup && first.type != Type::kRenew && first.type != Type::kRelease)
     return;
   wire::FrameReader frames(wire::kMaxReply);
@@ -93,7 +107,9 @@ void Grants::on_release(const Server& server, const wire::Release& release) {
   entry.released = true;
   if (!release.verified || std::exchange(entry.counted, true)) return;
   if (!entry.may_count) world_.violate("reads: a client counted a read that it had not made");
-  entry.key->verified_reads.emplace(entry.grant.version, world_.now());
+  if (release.reads_left == 0 ||
+      counted_.emplace(entry.key, entry.grant.version, release.id).second)
+    entry.key->verified_reads.emplace(entry.grant.version, world_.now());
 }
 
 }  // namespace leasehold::sim

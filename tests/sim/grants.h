@@ -2,6 +2,8 @@
 // feeds the history and each segment's oracle.
 #pragma once
 
+#include <set>
+
 #include "history.h"
 #include "lease_oracle.h"
 
@@ -40,6 +42,7 @@ class Grants {
  private:
   template <typename Request>
   void on_searches(std::string_view requests);
+  void on_named(std::string_view key, Version version, const wire::Readings& leases);
   void on_grant(const Server& server, std::string_view key, wire::Grant grant);
   void on_release(const Server& server, const wire::Release& release);
   void add(const wire::TokenBytes& token, Entry entry);
@@ -48,6 +51,7 @@ class Grants {
   History& history_;
   std::map<wire::TokenBytes, Entry> entries_;
   std::map<uint64_t, Version> versions_;
+  std::set<std::tuple<const KeyHistory*, Version, uint32_t>> counted_;  // With each read's id.
 };
 
 // The bytes that `value` names. They begin with it.

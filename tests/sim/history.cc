@@ -235,12 +235,9 @@ class KeyCheck {
     if (retention.reads > 0)
       put.gone_from =
           std::min(put.gone_from, nth(key_.verified_reads, put.version, retention.reads));
-    if (const auto said = key_.said_consumed.find(put.version); said != key_.said_consumed.end()) {
-      const auto [first, end] = key_.whole_reads.equal_range(put.version);
-      const auto before = [&](const auto& read) { return read.second <= said->second; };
-      if (retention.reads == 0 || std::count_if(first, end, before) < retention.reads)
-        world_.violate("reads: {} was called consumed with reads to come: {}", name_, put.text());
-      put.gone_from = std::min(put.gone_from, said->second);
+    for (uint32_t n = 1; nth(key_.named_reads, put.version, n) != kNever; ++n) {
+      if (nth(key_.named_reads, put.version, n) < nth(key_.whole_reads, put.version, n))
+        world_.violate("reads: a read of {} was named before it was made: {}", name_, put.text());
     }
     const auto excuse = [&](const std::vector<Time>& losses) {
       const auto loss = std::lower_bound(losses.begin(), losses.end(), put.began);

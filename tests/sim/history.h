@@ -45,7 +45,7 @@ struct KeyHistory {
   // As programs saw them: when each get that hit began, or a lease that was read whole was
   // released.
   std::multimap<Version, Time> whole_reads;
-  std::map<Version, Time> said_consumed;  // When a client first told a node so.
+  std::multimap<Version, Time> named_reads;  // When a client first told a node of each, by name.
   std::vector<Time> partial_losses;  // Counted ones that spare values with `keep` and no `reads`.
   std::vector<Time> losses;          // Counted ones, of the key's partition.
 };

@@ -1,0 +1,97 @@
+#include "client/read_log.h"
+
+#include <absl/container/flat_hash_set.h>
+
+namespace leasehold::client {
+namespace {
+
+constexpr Duration kRememberFor = 4s;
+constexpr size_t kMostForANode = 8192;
+
+}  // namespace
+
+void ReadLog::age(Time now) {
+  if (std::chrono::abs(now - aged_at_) < kRememberFor) return;
+  by_key_.turn();
+  aged_at_ = now;
+  has_counted_ = !by_key_.empty();
+}
+
+ReadLog::Entry& ReadLog::newest(uint64_t hash, Time now) {
+  age(now);
+  has_counted_.store(true, std::memory_order_relaxed);
+  return by_key_.update(hash);
+}
+
+void ReadLog::note(const Entry& entry, NodeId node, wire::Reading lease, Time now) {
+  entry->leases.node = node;
+  wire::add_reading(entry->leases.reads, lease);
+  noted_at_ = now;
+  auto& last = by_node_[node];
+  if (!last.empty() && last.back().second == entry) last.pop_back();
+  last.emplace_back(now, entry);
+  while (last.size() > kMostForANode || now - last.front().first > kRememberFor) last.pop_front();
+}
+
+ReadLog::Entry ReadLog::note_granted(std::string_view key, uint64_t hash, NodeId node,
+                                     Version version, wire::Reading lease, Time now) {
+  const Lock lock(mutex_);
+  Entry& known = newest(hash, now);
+  Entry entry = known;
+  if (!entry || entry->leases.version != version)
+    entry = std::make_shared<Object>(Object{std::string(key), hash, {.version = version}});
+  if (!known || known->leases.version < version) known = entry;
+  note(entry, node, lease, now);
+  return entry;
+}
+
+void ReadLog::note_released(const Entry& entry, NodeId node, wire::Reading lease, Time now) {
+  const Lock lock(mutex_);
+  if (!lease.verified) {
+    wire::Readings& reads = entry->leases.reads;
+    reads.erase(std::remove(reads.begin(), reads.end(), lease), reads.end());
+    return;
+  }
+  note(entry, node, lease, now);
+  // A long lease outlasts its key's place here, and another may have taken that since.
+  Entry& known = newest(entry->hash, now);
+  if (!known || known->leases.version < entry->leases.version) known = entry;
+  if (known != entry && known->leases.version == entry->leases.version)
+    note(known, node, lease, now);
+}
+
+std::optional<Counted> ReadLog::counted(uint64_t hash, Time now) {
+  if (!has_counted_.load(std::memory_order_relaxed)) return std::nullopt;
+  const Lock lock(mutex_);
+  age(now);
+  const Entry* entry = by_key_.find(hash);
+  if (entry == nullptr) return std::nullopt;
+  const Counted& leases = (*entry)->leases;
+  return Counted{leases.node, leases.version, wire::verified_among(leases.reads)};
+}
+
+Counted ReadLog::leases_on(const Entry& entry) const {
+  const Lock lock(mutex_);
+  return entry->leases;
+}
+
+std::vector<ReadLog::Entry> ReadLog::take_last_of(absl::FunctionRef<bool(NodeId)> is_lost) {
+  const Lock lock(mutex_);
+  std::vector<Entry> entries;
+  std::erase_if(by_node_, [&](const auto& node) {
+    if (!is_lost(node.first)) return false;
+    absl::flat_hash_set<const Object*> seen;
+    for (const auto& [time, entry] : node.second) {
+      if (!entry->leases.reads.empty() && seen.insert(entry.get()).second) entries.push_back(entry);
+    }
+    return true;
+  });
+  return entries;
+}
+
+std::optional<Time> ReadLog::last_noted() const {
+  const Lock lock(mutex_);
+  return by_node_.empty() ? std::nullopt : std::optional(noted_at_);
+}
+
+}  // namespace leasehold::client

@@ -1,0 +1,68 @@
+// The leases that a client has lately had on `reads` objects. The copy that granted one tells the
+// others of it a moment later, or never if it is lost first, so the client tells them too: in its
+// next lookup of the key, and when that copy goes down. Any thread may use it.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "base/clock.h"
+#include "base/mutex.h"
+#include "base/recent.h"
+#include "wire/messages.h"
+
+namespace leasehold::client {
+
+// The newest `reads` object that a client has leased under a key.
+struct Counted {
+  NodeId node = 0;  // It hears of the client's read first, so the key's next lookup goes there.
+  Version version = 0;
+  wire::Readings reads;
+};
+
+class ReadLog {
+ public:
+  struct Object {
+    std::string key;
+    uint64_t hash = 0;
+    Counted leases;  // The log's mutex guards it.
+  };
+  using Entry = std::shared_ptr<Object>;
+
+  Entry note_granted(std::string_view key, uint64_t hash, NodeId node, Version version,
+                     wire::Reading lease, Time now);
+  // A lease that is released unread is forgotten.
+  void note_released(const Entry& entry, NodeId node, wire::Reading lease, Time now);
+
+  // With only the reads that count. It is remembered for a few seconds, by when every copy has
+  // heard.
+  std::optional<Counted> counted(uint64_t hash, Time now);
+  Counted leases_on(const Entry& entry) const;
+
+  // Gives what those nodes may have been alone in knowing, once.
+  std::vector<Entry> take_last_of(absl::FunctionRef<bool(NodeId)> is_lost);
+  // When the last lease was granted or read, or nothing if no node has any left to take.
+  std::optional<Time> last_noted() const;
+
+ private:
+  static constexpr size_t kGeneration = 1 << 16;
+
+  void age(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Entry& newest(uint64_t hash, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void note(const Entry& entry, NodeId node, wire::Reading lease, Time now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  std::atomic<bool> has_counted_{false};
+  mutable Mutex mutex_;
+  Recent<uint64_t, Entry> by_key_ ABSL_GUARDED_BY(mutex_){kGeneration};
+  // Only a node's later leases push out its earlier ones, so the last of a lost node stay.
+  std::map<NodeId, std::deque<std::pair<Time, Entry>>> by_node_ ABSL_GUARDED_BY(mutex_);
+  Time aged_at_ ABSL_GUARDED_BY(mutex_){0};
+  Time noted_at_ ABSL_GUARDED_BY(mutex_){0};
+};
+
+}  // namespace leasehold::client
