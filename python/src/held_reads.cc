@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "call_site.h"
 #include "errors.h"
 #include "gil.h"
 #include "lease.h"
@@ -9,7 +10,7 @@
 namespace leasehold::python {
 namespace {
 
-// Values on their way to the code that asked for them. The GIL guards it.
+// Values on their way to a coroutine. The GIL guards it.
 struct CallScope {
   void count() {
     if (handed) HeldReads(*std::exchange(handed, std::nullopt)).count();
@@ -19,16 +20,47 @@ struct CallScope {
   bool cancelled = false;
 };
 
+// Values on their way to the main thread's code. The interpreter runs signal handlers as a call
+// returns, and drops its result if one raises. Pending calls run just after that, and the next such
+// check comes when the result has been stored.
+struct Returning {
+  HeldReads reads;
+  CallSite site;
+};
+
 thread_local CallScope* worker_scope = nullptr;
 unsigned long main_thread = 0;
-bool count_is_pending = false;
+bool settling_is_pending = false;
 
-CallScope& main_scope() {
-  static auto* const scope = new CallScope;  // It must not be destroyed after the interpreter.
-  return *scope;
+bool on_main_thread() { return PyThread_get_thread_ident() == main_thread; }
+
+std::vector<Returning>& returning() {
+  static auto* const all = new std::vector<Returning>;  // It must outlive the interpreter.
+  return *all;
 }
 
-CallScope& this_scope() { return worker_scope != nullptr ? *worker_scope : main_scope(); }
+bool settle_soon();
+
+void settle() {
+  for (Returning& each : std::exchange(returning(), {})) {
+    const CallSite::Result result = each.site.result();
+    if (result == CallSite::kUndecided && settle_soon()) {
+      returning().push_back(std::move(each));
+    } else if (result != CallSite::kDropped) {
+      each.reads.count();
+    }
+  }
+}
+
+bool settle_soon() {
+  const auto pending = [](void* /*unused*/) {
+    settling_is_pending = false;
+    settle();
+    return 0;
+  };
+  settling_is_pending = settling_is_pending || Py_AddPendingCall(pending, nullptr) == 0;
+  return settling_is_pending;
+}
 
 void raise_if_interrupted() {
   if (PyErr_CheckSignals() != 0) throw nb::python_error();
@@ -36,20 +68,6 @@ void raise_if_interrupted() {
     PyErr_SetNone(nb::module_::import_("concurrent.futures").attr("CancelledError").ptr());
     throw nb::python_error();
   }
-}
-
-// The interpreter raises KeyboardInterrupt as a call returns, and drops its result. So a signal
-// during the release, which is a system call, would lose the value. A pending call runs just after
-// that check, and the next check comes when the result has been stored.
-bool count_after_return() {
-  const auto count = [](void* /*unused*/) {
-    count_is_pending = false;
-    main_scope().count();
-    return 0;
-  };
-  if (PyThread_get_thread_ident() != main_thread) return false;
-  count_is_pending = count_is_pending || Py_AddPendingCall(count, nullptr) == 0;
-  return count_is_pending;
 }
 
 nb::object run_in(CallScope& scope, const nb::callable& function) {
@@ -112,22 +130,29 @@ void ReturnedReads::count() {
 
 void hand_over(HeldReads reads) {
   if (reads.empty()) return;
-  bool later = false;
-  do {  // A signal handler that is written in Python runs the pending call too soon.
-    later = worker_scope != nullptr || count_after_return();
-    raise_if_interrupted();
-  } while (later && worker_scope == nullptr && !count_is_pending);
+  raise_if_interrupted();
   count_earlier_reads();  // A callback or a signal handler may have made calls.
-  later ? void(this_scope().handed.emplace(std::move(reads))) : reads.count();
+  if (worker_scope != nullptr) {
+    worker_scope->handed.emplace(std::move(reads));
+  } else if (on_main_thread()) {
+    CallSite site;  // Before the pending call, since it may collect garbage.
+    settle_soon() ? returning().push_back({std::move(reads), std::move(site)}) : reads.count();
+  } else {
+    reads.count();
+  }
 }
 
-void count_earlier_reads() { this_scope().count(); }
+void count_earlier_reads() {
+  if (worker_scope != nullptr) return worker_scope->count();
+  if (!returning().empty() && on_main_thread()) settle();
+}
 
 bool interrupted() { return Unlocked::inside() && !Unlocked::call_python(raise_if_interrupted); }
 
 void bind_held_reads(nb::module_& module) {
   main_thread = nb::cast<unsigned long>(
       nb::module_::import_("threading").attr("main_thread")().attr("ident"));
+  CallSite::learn_opcodes();
   nb::class_<ReturnedReads>(module, "_ReturnedReads").def("count", &ReturnedReads::count);
   nb::class_<CallScope>(module, "_CallScope")
       .def(nb::init<>())

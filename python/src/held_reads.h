@@ -50,7 +50,7 @@ class ReturnedReads {
 // come, and otherwise has the reads counted as soon as the values have arrived.
 void hand_over(HeldReads reads);
 
-// Counts what this thread's last call handed over. That it makes another shows that they arrived.
+// Counts what this thread's last call handed over, if it arrived, so that the next sees the effect.
 void count_earlier_reads();
 
 // For ClientOptions::interrupted: runs signal handlers, and looks for a cancellation.

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import ctypes
+import itertools
 import pickle
 import random
 import signal
@@ -156,6 +158,70 @@ def test_ctrl_c_during_a_copy_does_not_count_the_read(client):
     with client.lease("key") as lease, ctrl_c_after(0.001):
         lease.read()
     assert reads_left(client) == {"key": 1}
+
+
+# Native code raises the signal after the get has returned, and before the interpreter has its value.
+def then_signal(get):
+    return itertools.chain(map(get, ["key"]), map(ctypes.CDLL(None)["raise"], [signal.SIGALRM]))
+
+
+def leave_after_a_call(client):
+    def handler(*_):
+        client.contains("other")
+        raise KeyboardInterrupt
+
+    return handler
+
+
+@pytest.mark.timeout(60, method="thread")
+@pytest.mark.parametrize("handler", [lambda _: signal.default_int_handler, leave_after_a_call])
+def test_ctrl_c_as_a_get_returns_does_not_count_the_read(client, handler):
+    client.put("key", b"x", reads=1)
+    previous = signal.signal(signal.SIGALRM, handler(client))
+    try:
+        value = list(then_signal(client.get))
+    except KeyboardInterrupt:
+        value = client.get("key")
+    signal.signal(signal.SIGALRM, previous)
+    assert value == b"x"
+    assert reads_left(client) == {}
+
+
+@pytest.mark.timeout(60, method="thread")
+def test_a_signal_that_raises_nothing_as_a_get_returns_leaves_the_read_counted(client):
+    client.put("key", b"x", reads=1)
+    previous = signal.signal(signal.SIGALRM, lambda *_: client.contains("other"))
+    assert list(then_signal(client.get)) == [b"x", 0]
+    signal.signal(signal.SIGALRM, previous)
+    assert reads_left(client) == {}
+
+
+@pytest.mark.timeout(60, method="thread")
+@pytest.mark.parametrize("name", ["get", "get_many", "get_into", "tensors.get"])
+def test_every_value_reaches_the_caller_once_through_ctrl_c_at_any_moment(client, name):
+    get = GETS.get(name, lambda c, wait: tensors.get(c, "key", wait=wait))
+    previous = signal.signal(signal.SIGALRM, signal.default_int_handler)
+    delay, until = 1e-4, time.monotonic() + 1
+    while time.monotonic() < until:
+        client.put("key", STORED, reads=1)
+        value = None
+        try:
+            signal.setitimer(signal.ITIMER_REAL, delay * random.uniform(0.9, 1.1) + 1e-6)
+            value = get(client, 0)
+            time.sleep(30)
+        except KeyboardInterrupt:
+            assert client.contains("key") == (value is None)
+        delay *= 1.02 if value is None else 0.98  # So that it comes as the call returns.
+    signal.signal(signal.SIGALRM, previous)
+
+
+def test_values_that_native_code_passes_on_are_counted(client):
+    client.put_many({"looped": b"1", "called_back": b"2"}, reads=1)
+    for value in map(client.get, ["looped"]):
+        assert value == b"1"
+    again = map(lambda _: client.get("called_back"), map(client.get, ["called_back"]))
+    assert list(again) == [None]
+    assert reads_left(client) == {}
 
 
 @pytest.mark.timeout(60, method="thread")
