@@ -160,7 +160,7 @@ def test_ctrl_c_during_a_copy_does_not_count_the_read(client):
     assert reads_left(client) == {"key": 1}
 
 
-# Native code raises the signal after the get has returned, and before the interpreter has its value.
+# Native code raises the signal after the get has returned, before the interpreter has its value.
 def then_signal(get):
     return itertools.chain(map(get, ["key"]), map(ctypes.CDLL(None)["raise"], [signal.SIGALRM]))
 
@@ -208,7 +208,8 @@ def test_every_value_reaches_the_caller_once_through_ctrl_c_at_any_moment(client
         try:
             signal.setitimer(signal.ITIMER_REAL, delay * random.uniform(0.9, 1.1) + 1e-6)
             value = get(client, 0)
-            time.sleep(30)
+            while True:
+                time.sleep(0.001)
         except KeyboardInterrupt:
             assert client.contains("key") == (value is None)
         delay *= 1.02 if value is None else 0.98  # So that it comes as the call returns.
@@ -219,8 +220,8 @@ def test_values_that_native_code_passes_on_are_counted(client):
     client.put_many({"looped": b"1", "called_back": b"2"}, reads=1)
     for value in map(client.get, ["looped"]):
         assert value == b"1"
-    again = map(lambda _: client.get("called_back"), map(client.get, ["called_back"]))
-    assert list(again) == [None]
+    gone = filter(lambda _: not client.contains("called_back"), map(client.get, ["called_back"]))
+    assert list(gone) == [b"2"]
     assert reads_left(client) == {}
 
 
