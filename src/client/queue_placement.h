@@ -38,7 +38,7 @@ class Placement {
   struct Taker {
     // A take that follows an empty one keeps its place in line, or short waits would never win.
     Time waiting_since{0};
-    NodeId supplier = 0;  // Of the last items.
+    NodeId supplier = 0;  // Of the last items that were offered to it while it waited.
   };
   Taker begin_take(std::string_view queue, Time now) const;
   void end_take(std::string_view queue, Taker taker, bool empty, Time now);

@@ -183,12 +183,13 @@ void Taking::on_reply(size_t item, const Reply& reply) {
   heard_.answered = true;
   heard_.again |= delivery.again;
   heard_.cold |= delivery.cold;
+  if (requests_[item].take.via == Via::kHome) offered_ = delivery.offered;
   if (!delivery.leads.empty()) heard_.leads = std::move(delivery.leads);
   for (wire::Delivered& each : delivery.items) {
     const std::optional<wire::ItemKey> key = wire::ItemKey::parse(each.key);
     if (!key || each.partition >= kPartitions) continue;
     ttl_ = delivery.ttl;
-    taker_.supplier = requests_[item].id;
+    if (offered_) taker_.supplier = requests_[item].id;
     // The item is kept, and the stamp shows if it is freed. So its read needs no lease or deadline.
     each.grant.released = true;
     each.grant.ttl = wire::kMaxDuration;

@@ -75,6 +75,7 @@ class Taking final : private Conversation {
   Next next_;
   bool swept_ = false;
   bool asked_ = false;
+  bool offered_ = false;  // In its home's last answer.
   Duration ttl_{0};
   size_t found_ = 0;
   std::vector<Request> requests_;

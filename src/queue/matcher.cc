@@ -16,6 +16,8 @@ constexpr Duration kPrompt = 20ms;
 // A taker that asked this lately is as likely to be alive as one that is asking now.
 constexpr Duration kSurelyAlive = 100ms;
 constexpr Duration kRefreshEvery = 1s;
+// Each thread has its own links, so a notice can be overtaken by one that was sent this much later.
+constexpr Duration kOvertakenBy = 100ms;
 // A trainer may come for a batch only once in a long step, and should then know where to go.
 constexpr Duration kTakersRemembered = 120s;
 // A taker gets the items of its own node first, unless another's are this much older.
@@ -56,12 +58,15 @@ size_t Matcher::unpromised(Supply supply) const {
   return left;
 }
 
-void Matcher::settle(uint64_t to, uint32_t count) {
+// Gives how much of the count had been promised.
+uint32_t Matcher::settle(uint64_t to, uint32_t count) {
+  uint32_t settled = 0;
   std::erase_if(promises_, [&](Promise& promise) {
-    const uint32_t part = promise.to == to ? std::min(count, promise.count) : 0;
-    count -= part;
+    const uint32_t part = promise.to == to ? std::min(count - settled, promise.count) : 0;
+    settled += part;
     return (promise.count -= part) == 0;
   });
+  return settled;
 }
 
 // The takers that were offered them find nothing, which costs far less than the items' crossing.
@@ -80,9 +85,12 @@ void Matcher::withdraw_offers(Supply supply, uint32_t needed) {
 // Nodes are drawn on in order of their oldest item. Young items elsewhere are left to the takers
 // there, unless this node has none.
 Matcher::Plan Matcher::plan(const wire::Take& request, Supply supply, Time now) {
-  settle(request.via == Via::kLead ? request.home : request.taker, request.count);
+  const size_t promised =
+      settle(request.via == Via::kLead ? request.home : request.taker, request.count);
   if (request.via == Via::kHome) withdraw_offers(supply, request.count);
-  const uint32_t here = capped(request.via == Via::kSweep ? supply.ready : unpromised(supply));
+  // Where more has been promised than there is, the first to come has it.
+  const size_t claim = request.via == Via::kSweep ? supply.ready : std::min(promised, supply.ready);
+  const uint32_t here = capped(std::max(claim, unpromised(supply)));
   if (here > 0) misses_ = 0;
   if (request.via != Via::kHome) return {.here = std::min(here, request.count)};
 
@@ -178,10 +186,11 @@ void Matcher::tell_supply(Peer& to, Kind kind, uint32_t count, Supply supply, Ti
       {to.id, {.kind = kind, .count = count, .ready = spare(supply, now), .time = supply.oldest}});
 }
 
-// Its home has taken the count off what it knew, so a node that has run out need not say so.
-void Matcher::advertise_to(NodeId home, Supply supply, Time now) {
+// Its home has taken the count off what it knew, so a node that has just run out need not say so.
+void Matcher::advertise_to(NodeId home, bool in_vain, Supply supply, Time now) {
   Peer* to = peer(home);
-  if (to != nullptr && (spare(supply, now) > 0 || now - to->advertised_at > kAdvertiseAfter))
+  if (to != nullptr &&
+      (in_vain || spare(supply, now) > 0 || now - to->advertised_at > kAdvertiseAfter))
     tell_supply(*to, Kind::kAdvert, 0, supply, now);
 }
 
@@ -191,6 +200,8 @@ void Matcher::hear(const wire::QueueNotice& notice, Time now) {
   const Duration time = std::clamp<Duration>(notice.time, 0s, wire::kMaxDuration);
   if (notice.kind == Kind::kWant) {
     from->has_takers_until = now + 3 * kRefreshEvery;
+    if (notice.count == 0 && now < from->wanted_at + kOvertakenBy) return;
+    from->wanted_at = now;
     from->wants = notice.count;
     from->waiting_since = now - time;
     from->starving = time > kStarving;
@@ -211,7 +222,7 @@ void Matcher::on_offer(Peer& from, uint32_t count) {
   while (count > 0 && anyone_waits()) {
     const uint32_t wanted = parked_.begin()->second.request.count;
     count -= std::min(count, wanted);
-    answer(parked_.begin(), {.leads = {{from.id, wanted}}});
+    answer(parked_.begin(), {.leads = {{from.id, wanted}}, .offered = true});
   }
   if (count == 0) return;
   LH_PROBE("queue.offer_passed");
@@ -243,8 +254,8 @@ bool Matcher::has_head_start(Time now) {
 
 void Matcher::wake_first(uint32_t unspoken_for, Time now) {
   auto& [since, first] = *parked_.begin();
-  promises_.push_back({first.request.taker, std::clamp(unspoken_for, 1U, first.request.count),
-                       now + kPromiseTime + slow_put_});
+  promises_.push_back(
+      {first.request.taker, std::clamp(unspoken_for, 1U, first.request.count), now + kPromiseTime});
   if (unspoken_for == 0 || now - first.came >= kSurelyAlive)
     return void(answer(parked_.begin(), {.again = true}));
   LH_PROBE("queue.taker_resumed");
@@ -256,7 +267,7 @@ void Matcher::wake_first(uint32_t unspoken_for, Time now) {
 
 void Matcher::offer(Peer& to, uint32_t unspoken_for, Supply supply, Time now) {
   const uint32_t count = std::clamp(unspoken_for, 1U, std::exchange(to.wants, 0));
-  promises_.push_back({to.id, count, now + kPromiseTime + 2 * slow_put_, !to.starving});
+  promises_.push_back({to.id, count, now + kPromiseTime, !to.starving});
   tell_supply(to, Kind::kOffer, count, supply, now);
 }
 

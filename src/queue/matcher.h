@@ -52,7 +52,7 @@ class Matcher {
   Plan plan(const wire::Take& request, Supply supply, Time now);
   void park(const wire::Take& request, cluster::Waiter waiter, Time now);
   // A taker from another home has been here, so what its home knows is out of date.
-  void advertise_to(NodeId home, Supply supply, Time now);
+  void advertise_to(NodeId home, bool in_vain, Supply supply, Time now);
   // Ends the wait of the request with that claim, even if it has yet to come.
   void abandon(uint64_t claim);
   bool abandoned(uint64_t claim) const;
@@ -82,6 +82,7 @@ class Matcher {
     // Its takers.
     Time has_takers_until{0};
     uint32_t wants = 0;
+    Time wanted_at{0};
     Time waiting_since{0};
     bool starving = false;
     Time advertised_at{0};
@@ -102,7 +103,7 @@ class Matcher {
   Peer* longest_waiting_peer();
   size_t unpromised(Supply supply) const;
   uint32_t spare(Supply supply, Time now) const;
-  void settle(uint64_t to, uint32_t count);
+  uint32_t settle(uint64_t to, uint32_t count);
   void withdraw_offers(Supply supply, uint32_t needed);
   void wake_first(uint32_t unspoken_for, Time now);
   void offer(Peer& to, uint32_t unspoken_for, Supply supply, Time now);

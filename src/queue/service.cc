@@ -127,7 +127,7 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
     parked = request.wait > 0s && plan.here == 0 && delivery.leads.empty() && !sweeps;
     if (parked) queue.matcher.park(request, waiter, now);
     if (request.via == wire::Take::Via::kLead)
-      queue.matcher.advertise_to(request.home, queue.supply(now), now);
+      queue.matcher.advertise_to(request.home, plan.here == 0, queue.supply(now), now);
     queue.matcher.dispatch(queue.supply(now), now);
   });
   if (!known || parked) return;

@@ -61,9 +61,10 @@ struct Delivery {
   Duration ttl{0};
   std::vector<Delivered> items;
   std::vector<Lead> leads;
-  bool again = false;  // Another request may get more at once.
-  bool cold = false;   // Other nodes have not been telling this one of their items.
-  LH_FIELDS(m.ttl, m.items, m.leads, m.again, m.cold)
+  bool again = false;    // Another request may get more at once.
+  bool cold = false;     // Other nodes have not been telling this one of their items.
+  bool offered = false;  // The lead is to a node that has items and no taker.
+  LH_FIELDS(m.ttl, m.items, m.leads, m.again, m.cold, m.offered)
 };
 
 struct Held {

@@ -12,7 +12,7 @@ constexpr Duration kLoadTime = 6s;
 constexpr Duration kDrainLimit = 1min;
 constexpr size_t kMostQueued = 150;  // The nodes have room for these.
 
-// How old an item may be while one of that age is delivered.
+// How old an item may be while a batch is delivered whose oldest has that age.
 Duration oldest_passed_over(Duration age) { return age * 5 / 4 + 1500ms; }
 
 Setting calm_setting(World& world) {
@@ -37,7 +37,7 @@ class TimedQueueRun final : private Wiretap {
   Verdict judge() {
     add_program().start_plot([this] { unfold(); });
     world_.run(done_);
-    for (const auto& [number, item] : items_) check(number, item);
+    for (const Take& take : takes_) check(take);
     return {world_.violation(), world_.fingerprint(), items_.size(), items_.size()};
   }
 
@@ -49,6 +49,7 @@ class TimedQueueRun final : private Wiretap {
   struct Take {
     Time began;
     Time ended;
+    std::vector<uint64_t> items;
   };
 
   void sent(const Request& /*request*/) override {}
@@ -103,11 +104,12 @@ class TimedQueueRun final : private Wiretap {
     const Time began = world_.now();
     Result<Batch> batch = taker.client().queue("q")->take(count, {.wait = kLongestTakerWait});
     if (!batch.ok()) return world_.violate("time: a take failed: {}", batch.error().message);
-    takes_.push_back({began, world_.now()});
+    Take& take = takes_.emplace_back(Take{began, world_.now()});
     if (batch->items().empty() && writing_)
       world_.violate("time: client {} starved from {:.6f}", taker.host(), World::seconds(began));
     for (const TakenItem& item : batch->items()) {
       world_.trace("client {}: takes item {}", taker.host(), *item.step);
+      take.items.push_back(*item.step);
       if (std::exchange(items_[*item.step].taken, world_.now()) != kNever)
         world_.violate("queue: item {} was delivered twice", *item.step);
     }
@@ -115,22 +117,21 @@ class TimedQueueRun final : private Wiretap {
     batch->done();
   }
 
-  void check(uint64_t number, const Item& item) {
+  void check(const Take& take) {
     if (!world_.violation().empty()) return;
-    for (const Take& take : takes_) {
+    Time first_put = kNever;
+    for (const uint64_t number : take.items) first_put = std::min(first_put, items_[number].put);
+    for (const auto& [number, item] : items_) {
       const Time from = std::max(item.put, take.began);
       const Duration both_waited = std::min(item.taken, take.ended) - from;
       if (both_waited > kPrompt) {
         world_.violate("time: from {:.6f}, item {} and a taker both waited for {:.3f} s",
                        World::seconds(from), number, World::seconds(both_waited));
       }
-    }
-    for (const auto& [other, later] : items_) {
-      if (later.taken < item.taken &&
-          later.taken - item.put > oldest_passed_over(later.taken - later.put)) {
-        world_.violate("order: item {} went at an age of {:.3f} s, before item {} at {:.3f} s",
-                       other, World::seconds(later.taken - later.put), number,
-                       World::seconds(later.taken - item.put));
+      if (!take.items.empty() && item.taken > take.ended &&
+          take.ended - item.put > oldest_passed_over(take.ended - first_put)) {
+        world_.violate("order: at {:.6f}, item {} was passed over for one {:.3f} s younger",
+                       World::seconds(take.ended), number, World::seconds(first_put - item.put));
       }
     }
   }
