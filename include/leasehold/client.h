@@ -56,6 +56,13 @@ struct PutItem {
   Bytes data;
   PutOptions options;
   Bytes header;  // Stored in front of `data`, so that a caller need not join the two.
+  std::span<const Bytes> rest;  // Stored after `data`, in the same way.
+
+  uint64_t size() const {
+    uint64_t total = header.size() + data.size();
+    for (const Bytes part : rest) total += part.size();
+    return total;
+  }
 };
 
 // A range of a leased object, and where to copy it.

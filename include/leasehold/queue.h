@@ -31,6 +31,7 @@ struct QueueItem {
   std::optional<uint64_t> step;  // An item without one is never below a `min_step`.
   Bytes header;                  // Stored in front of `data`.
   uint8_t format = 0;            // For the taker. The Python package uses 0 for plain bytes, and 1.
+  std::span<const Bytes> rest;   // Stored after `data`.
 };
 
 struct QueuePutOptions {

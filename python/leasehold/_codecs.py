@@ -63,18 +63,24 @@ def _restore_objects(_: Any, items: list[Any], extra: Any) -> Any:
     return array.reshape(extra[1])
 
 
+# These two go round PyTorch's dispatcher, as its own pickling does. It takes 0.2 ms a call.
 def _reduce_jagged(tensor: Any) -> tuple[Any, Any]:
-    parts = {"values": tensor.values(), "offsets": tensor.offsets(), "lengths": tensor.lengths()}
+    parts = {"values": tensor._values, "offsets": tensor.offsets(), "lengths": tensor.lengths()}
     # Padding depends on whether these are known. Each is held as the length of a tensor.
     known = [tensor._min_seqlen_tensor, tensor._max_seqlen_tensor]
     return parts, [tensor._ragged_idx, *[None if each is None else len(each) for each in known]]
 
 
-def _restore_jagged(_: Any, parts: dict[str, Any], extra: Any) -> Any:
+def _restore_jagged(cls: Any, parts: dict[str, Any], extra: Any) -> Any:
     if parts["values"] is None:
         return None
-    options = dict(zip(["jagged_dim", "min_seqlen", "max_seqlen"], extra, strict=True))
-    return sys.modules["torch"].nested.nested_tensor_from_jagged(**parts, **options)
+    dimension, *bounds = extra
+    known = {
+        name: sys.modules["torch"].zeros(bound, 0)
+        for name, bound in zip(["min_seqlen", "max_seqlen"], bounds, strict=True)
+        if bound is not None
+    }
+    return cls(**parts, _ragged_idx=dimension, _metadata_cache=known)
 
 
 def _restore_nested(_: Any, rows: list[Any], dtype: Any) -> Any:

@@ -20,7 +20,7 @@ class _Tensor(Protocol):
 _Buffer: TypeAlias = Buffer | _Array
 _Target: TypeAlias = _Buffer | _Tensor
 _Key: TypeAlias = str | bytes
-_Value: TypeAlias = _Buffer | tuple[_Buffer, _Buffer]
+_Value: TypeAlias = _Buffer | tuple[_Buffer, ...]
 _Items: TypeAlias = Mapping[str, _Value] | Mapping[bytes, _Value] | Iterable[tuple[_Key, _Value]]
 _Range: TypeAlias = tuple[int, int, int, int, int]  # Stream, offset, length, stride and count.
 _B = TypeVar("_B", bound=_Target)

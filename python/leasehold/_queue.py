@@ -18,7 +18,7 @@ def encode(value: Any) -> tuple[Any, int]:
         return value, _BYTES
     from leasehold import tensors
 
-    return tensors.encode(value), _TENSORS
+    return tensors.encode_parts(value), _TENSORS
 
 
 def encode_all(values: Iterable[Any]) -> list[tuple[Any, int]]:
@@ -28,9 +28,9 @@ def encode_all(values: Iterable[Any]) -> list[tuple[Any, int]]:
 
 
 def allocate(size: int) -> Any:
-    from leasehold import _arrays
+    from leasehold import _buffers
 
-    return _arrays.allocate(size)
+    return _buffers.allocate(size)
 
 
 def _decode(buffer: Any, item_format: int) -> Any:

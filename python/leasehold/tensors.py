@@ -15,33 +15,37 @@ from leasehold import _arrays, _tree
 from leasehold._errors import InvalidArgument
 from leasehold._native import Client, View
 
-__all__ = ["decode", "encode", "get", "get_many", "put", "put_many"]
+__all__ = ["decode", "encode", "encode_parts", "get", "get_many", "put", "put_many"]
 
 _MAGIC = b"LHT1"
 _PREFIX = struct.Struct("<4sI")
 _ALIGNMENT = 64
+_ZEROS = np.zeros(_ALIGNMENT, np.uint8)
 
 
 def _padding(size: int) -> int:
     return -size % _ALIGNMENT
 
 
-def encode(value: Any) -> tuple[bytes, _arrays.Raw]:
-    """A (header, data) pair for `Client.put`. A lone contiguous array is not copied."""
+def encode_parts(value: Any) -> tuple[Any, ...]:
+    """A tuple of buffers for `Client.put`. They point into the arrays that are contiguous."""
     if value is None:
         raise TypeError("None cannot be stored, since it would look like a miss")
     layout, arrays = _tree.split(value)
     text = json.dumps(layout, separators=(",", ":")).encode()
     header = _PREFIX.pack(_MAGIC, len(text)) + text
-    header += bytes(_padding(len(header)))
     pieces: list[_arrays.Raw] = []
     for array in arrays.values():
-        if pieces:
-            pieces.append(np.zeros(_padding(len(pieces[-1])), np.uint8))
+        if pieces and (padding := _padding(len(pieces[-1]))):
+            pieces.append(_ZEROS[:padding])
         pieces.append(_arrays.to_raw(array))
-    if len(pieces) == 1:
-        return header, pieces[0]
-    return header, np.concatenate(pieces or [_arrays.allocate(0)])
+    return header + bytes(_padding(len(header))), *(pieces or [_arrays.allocate(0)])
+
+
+def encode(value: Any) -> tuple[bytes, _arrays.Raw]:
+    """The same as a (header, data) pair. A lone contiguous array is not copied."""
+    header, *pieces = encode_parts(value)
+    return header, pieces[0] if len(pieces) == 1 else np.concatenate(pieces)
 
 
 def decode(buffer: Any) -> Any:
@@ -73,12 +77,12 @@ def _decode(buffer: Any) -> Any:
 
 def put(client: Client, key: str | bytes, value: Any, **options: Any) -> int | None:
     """`Client.put`, with its options, for an array or a nest of dicts, lists and tuples."""
-    return client.put(key, encode(value), **options)
+    return client.put(key, encode_parts(value), **options)
 
 
 def put_many(client: Client, items: Mapping[Any, Any], **options: Any) -> list[Any]:
     """`put` for each item, in one batch."""
-    return client.put_many([(key, encode(value)) for key, value in items.items()], **options)
+    return client.put_many([(key, encode_parts(value)) for key, value in items.items()], **options)
 
 
 def get(client: Client, key: str | bytes, *, wait: float = 0.0) -> Any:

@@ -101,12 +101,15 @@ std::vector<Buffer> to_targets(nb::handle buffers, size_t count) {
 }
 
 Value::Value(nb::handle value) {
-  if (PyTuple_Check(value.ptr()) && PyTuple_GET_SIZE(value.ptr()) == 2) {
-    header = Buffer::to_read(PyTuple_GET_ITEM(value.ptr(), 0));
-    data = Buffer::to_read(PyTuple_GET_ITEM(value.ptr(), 1));
-  } else {
-    data = Buffer::to_read(value);
+  if (!PyTuple_Check(value.ptr()) || PyTuple_GET_SIZE(value.ptr()) < 2) {
+    data_ = Buffer::to_read(value);
+    return;
   }
+  header_ = Buffer::to_read(PyTuple_GET_ITEM(value.ptr(), 0));
+  data_ = Buffer::to_read(PyTuple_GET_ITEM(value.ptr(), 1));
+  for (Py_ssize_t i = 2; i < PyTuple_GET_SIZE(value.ptr()); ++i)
+    rest_.emplace_back(
+        owners_.emplace_back(Buffer::to_read(PyTuple_GET_ITEM(value.ptr(), i))).bytes());
 }
 
 nb::tuple to_tuple(nb::handle items) {

@@ -69,11 +69,20 @@ class Buffer {
 // The caller's buffers, one for each of a batch's `count` items.
 std::vector<Buffer> to_targets(nb::handle buffers, size_t count);
 
-// What a put stores: one buffer, or the two of a (header, data) tuple, end to end.
-struct Value {
+// What a put stores: one buffer, or those of a tuple, end to end.
+class Value {
+ public:
   explicit Value(nb::handle value);
-  Buffer header;
-  Buffer data;
+  // It points into this.
+  PutItem item(std::string_view key = {}, const PutOptions& options = {}) const {
+    return {key, data_.bytes(), options, header_.bytes(), rest_};
+  }
+
+ private:
+  Buffer header_;
+  Buffer data_;
+  std::vector<Buffer> owners_;
+  std::vector<Bytes> rest_;
 };
 
 // A snapshot of an iterable. A lone str or bytes is refused rather than split into characters.

@@ -52,11 +52,12 @@ class QueuePut {
     const nb::tuple pairs = to_tuple(items);
     values_.reserve(pairs.size());
     for (const nb::handle pair : pairs) {
-      const Value& value = values_.emplace_back(pair[0]);
-      items_.push_back({.data = value.data.bytes(),
+      const PutItem value = values_.emplace_back(pair[0]).item();
+      items_.push_back({.data = value.data,
                         .step = step ? std::optional(to_unsigned(*step, "step")) : std::nullopt,
-                        .header = value.header.bytes(),
-                        .format = nb::cast<uint8_t>(pair[1])});
+                        .header = value.header,
+                        .format = nb::cast<uint8_t>(pair[1]),
+                        .rest = value.rest});
     }
   }
 

@@ -14,9 +14,7 @@ using namespace nb::literals;
 struct Entry {
   Entry(nb::handle key, nb::handle value) : key(key), value(value) {}
 
-  PutItem item(const PutOptions& options) const {
-    return {key.text(), value.data.bytes(), options, value.header.bytes()};
-  }
+  PutItem item(const PutOptions& options) const { return value.item(key.text(), options); }
 
   Key key;
   Value value;

@@ -29,6 +29,24 @@ def test_items_come_back_as_they_were_put(any_client):
     assert queue.stats()["done"] == 4
 
 
+def test_the_memory_of_an_item_is_used_again_only_once_nothing_refers_to_it(any_client):
+    queue = any_client.queue("q")
+
+    def relay(number):
+        queue.put({"odd": np.ones(3, np.uint8), "large": torch.full((1 << 18,), number)})
+        with queue.take() as batch:
+            batch.done()
+            return batch.values[0]["large"][1:]
+
+    first, second = relay(1), relay(2)
+    place = second.data_ptr()
+    del second
+    third, fourth = relay(3), relay(4)
+    assert third.data_ptr() == place
+    for number, tensor in [(1, first), (3, third), (4, fourth)]:
+        assert (tensor == number).all()
+
+
 def test_leaving_a_batch_hands_back_what_is_not_done(client):
     queue = client.queue("q")
     queue.put_many([b"a", b"b", b"c"])

@@ -87,6 +87,16 @@ def test_a_contiguous_array_is_neither_copied_to_put_nor_to_view(client):
         assert np.array_equal(array, GRID)
 
 
+def test_the_arrays_of_a_nest_are_not_joined_to_put(any_client):
+    sizes = [5, 0, 64, 300_001, 0, 4096, 5_000_000, 1]
+    nest = [np.random.default_rng(size).integers(256, size=size, dtype=np.uint8) for size in sizes]
+    _, *parts = tensors.encode_parts(nest)
+    assert all(any(np.shares_memory(part, each) for part in parts) for each in nest if len(each))
+    for value in (nest, nest[:4]):
+        tensors.put(any_client, "key", value)
+        assert any_client.get("key") == b"".join(map(bytes, tensors.encode(value)))
+
+
 def test_none_is_refused_since_it_would_look_like_a_miss(client):
     with pytest.raises(TypeError, match="miss"):
         tensors.put(client, "key", None)

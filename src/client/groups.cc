@@ -14,7 +14,7 @@ using Refusals = absl::flat_hash_map<std::string_view, Error>;  // By group.
 // One that waits for room and is freed by its reads can pass through a smaller node.
 uint64_t room_for(const PutItem& item) {
   const bool passes = item.options.wait > 0s && item.options.retention.reads > 0;
-  return passes ? 0 : item.header.size() + item.data.size();
+  return passes ? 0 : item.size();
 }
 
 uint64_t smallest_copy(const PartitionMap& map, std::string_view group) {

@@ -21,7 +21,11 @@ constexpr Duration kAvoidSilent = 4s;
 constexpr Duration kAvoidBusy = 1s;
 constexpr Duration kAvoidFull = 200ms;
 
-uint64_t size_of(const QueueItem& item) { return item.header.size() + item.data.size(); }
+PutItem put_of(const QueueItem& item, std::string_view key = {}, const PutOptions& options = {}) {
+  return {key, item.data, options, item.header, item.rest};
+}
+
+uint64_t size_of(const QueueItem& item) { return put_of(item).size(); }
 
 // Sends it for no reply. False unless all of it has left.
 bool post(Endpoint& head, const wire::Confirm& confirm) {
@@ -179,10 +183,9 @@ class Run {
     std::vector<PutItem> puts;
     keys.reserve(left_.size());
     puts.reserve(left_.size());
-    for (Entry& entry : left_) {
-      puts.push_back({keys.emplace_back(key_for(entry, routes, target)), entry.item->data, options,
-                      entry.item->header});
-    }
+    for (Entry& entry : left_)
+      puts.push_back(
+          put_of(*entry.item, keys.emplace_back(key_for(entry, routes, target)), options));
     const uint64_t size = bytes();
     Call attempt = call_.one_attempt(wait, placement_.silence_timeout(size));
     std::vector<Attempted> attempts = put_once(attempt, puts, !in_doubt());

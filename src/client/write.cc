@@ -23,7 +23,19 @@ constexpr uint64_t kSlice = 256 * kKiB;
 // A larger value is worth its own packets, and is spared the agent's copies.
 constexpr uint64_t kLargestByAgent = 128 * kKiB;
 
-uint64_t size_of(const PutItem& item) { return item.header.size() + item.data.size(); }
+Bytes part_of(const PutItem& item, size_t number) {
+  return number == 0 ? item.header : number == 1 ? item.data : item.rest[number - 2];
+}
+
+// Some of the value must be left.
+Bytes next_slice(const PutItem& item, Stream::Sending& sending) {
+  while (sending.bytes - sending.part_begins == part_of(item, sending.part).size()) {
+    sending.part_begins = sending.bytes;
+    ++sending.part;
+  }
+  const Bytes left = part_of(item, sending.part).subspan(sending.bytes - sending.part_begins);
+  return left.first(std::min(left.size(), kSlice));
+}
 
 Result<> check_item(const PutItem& item) {
   LH_TRY(check_key(item.key));
@@ -39,6 +51,7 @@ Result<> check_item(const PutItem& item) {
 struct State {
   uint64_t id = 0;
   uint64_t hash = 0;
+  uint64_t size = 0;
   Term term = 0;
   Version floor = 0;
   Version least_floor = 0;  // That a node has asked for, in this term.
@@ -67,7 +80,8 @@ class Writes final : public Conversation {
     for (size_t i = 0; i < items_.size(); ++i) {
       states_[i] = {.id = call_.core().next_write_id(),
                     .hash = hash_key(items_[i].key),
-                    .needs_room = size_of(items_[i]) >= kReserveFirst};
+                    .size = items_[i].size()};
+      states_[i].needs_room = states_[i].size >= kReserveFirst;
       if (const Result<> valid = check_item(items_[i]); !valid.ok()) settle(i, valid.error());
     }
     Result<> going;
@@ -135,7 +149,7 @@ class Writes final : public Conversation {
       ahead_of_reserved(unsent, [&] { settle_if_present(i); });
       if (state.done) return;
     }
-    const Reservations::Put put{i, state.id, size_of(items_[i]),
+    const Reservations::Put put{i, state.id, state.size,
                                 unsent.routes.map.partition_of(state.hash)};
     const bool in_cluster = unsent.routes.map.members.size() > 1;
     if (put.size >= kReserveFirst && in_cluster) return queue_beside_others(put, unsent);
@@ -230,7 +244,7 @@ class Writes final : public Conversation {
   }
 
   bool suits_agent(size_t i) const override {
-    return !states_[i].needs_room && size_of(items_[i]) <= kLargestByAgent;
+    return !states_[i].needs_room && states_[i].size <= kLargestByAgent;
   }
 
   // The ticks are an estimate, and may be ahead. A retry then waits for the node to reach the floor
@@ -261,15 +275,11 @@ class Writes final : public Conversation {
     if (!std::exchange(sending.begun, true)) {
       wire::append_request(
           stream.out.text(), id,
-          wire::Put{state.term, state.id, state.floor, state.first_floor, item.key, size_of(item),
+          wire::Put{state.term, state.id, state.floor, state.first_floor, item.key, state.size,
                     item.options.retention, item.options.if_absent, deadline});
     }
-    if (sending.bytes == 0 && item.header.size() < kKiB) stream.add_value(item.header);
-    const Bytes rest = sending.bytes < item.header.size()
-                           ? item.header.subspan(sending.bytes)
-                           : item.data.subspan(sending.bytes - item.header.size());
-    stream.add_value(rest.first(std::min(rest.size(), kSlice)));
-    if (sending.bytes < size_of(item)) return false;
+    if (sending.bytes < state.size) stream.add_value(next_slice(item, sending));
+    if (sending.bytes < state.size) return false;
     wire::Encoder{stream.out.text()}(sending.chunker.digest());
     sending = {};
     return true;

@@ -43,6 +43,8 @@ struct Stream {
   struct Sending {
     bool begun = false;
     uint64_t bytes = 0;
+    size_t part = 0;  // Of a value that is in several places.
+    uint64_t part_begins = 0;
     Chunker chunker;
   } sending;
 
