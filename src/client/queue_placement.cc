@@ -1,6 +1,7 @@
 #include "client/queue_placement.h"
 
 #include "base/host.h"
+#include "base/trial.h"
 
 namespace leasehold::client {
 namespace {
@@ -126,7 +127,7 @@ void Placement::note_put(uint64_t bytes, Duration took) {
 }
 
 uint64_t Placement::turn() const {
-  return bytes_put_.load(std::memory_order_relaxed) / kBytesInATurn;
+  return bytes_put_.load(std::memory_order_relaxed) / kBytesInATurn * TRIAL("turns", 1);
 }
 
 Placement::Taker Placement::begin_take(std::string_view queue, Time now) const {

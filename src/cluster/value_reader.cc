@@ -1,4 +1,5 @@
 #include "cluster/value_reader.h"
+#include "base/trial.h"
 
 namespace leasehold::cluster {
 
@@ -9,7 +10,7 @@ std::optional<uint32_t> ValueReader::read(Bytes& bytes, Upload& upload, std::byt
       const auto& extents = upload.room->extents();
       while (within_extent_ >= extents[extent_].length) within_extent_ -= extents[extent_++].length;
       step = std::min(step, extents[extent_].length - within_extent_);
-      upload.chunker.add(bytes.first(step), base + extents[extent_].offset + within_extent_);
+      upload.chunker.add(bytes.first(step), base + extents[extent_].offset + within_extent_, TRIAL("warm_arena", 0) ? Reuse::kSoon : Reuse::kLater);
       within_extent_ += step;
     }
     position_ += step;
