@@ -10,7 +10,6 @@
 #include "bench/failure.h"
 #include "bench/link.h"
 #include "bench/tally.h"
-#include "base/trial.h"
 
 namespace leasehold::bench {
 namespace {
@@ -59,7 +58,6 @@ class LeaseholdQueue final : public QueueStore {
                                      : *results[i]    ? Outcome::kDone
                                                       : Outcome::kMiss;
     }
-    LH_CELL("done") += finished_.size();
     batch_->abandon();
   }
 

@@ -1,7 +1,6 @@
 #include "client/queue_placement.h"
 
 #include "base/host.h"
-#include "base/trial.h"
 
 namespace leasehold::client {
 namespace {
@@ -127,7 +126,7 @@ void Placement::note_put(uint64_t bytes, Duration took) {
 }
 
 uint64_t Placement::turn() const {
-  return bytes_put_.load(std::memory_order_relaxed) / kBytesInATurn * TRIAL("turns", 1);
+  return bytes_put_.load(std::memory_order_relaxed) / kBytesInATurn;
 }
 
 Placement::Taker Placement::begin_take(std::string_view queue, Time now) const {

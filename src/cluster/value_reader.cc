@@ -1,5 +1,4 @@
 #include "cluster/value_reader.h"
-#include "base/trial.h"
 
 namespace leasehold::cluster {
 
@@ -10,7 +9,7 @@ std::optional<uint32_t> ValueReader::read(Bytes& bytes, Upload& upload, std::byt
       const auto& extents = upload.room->extents();
       while (within_extent_ >= extents[extent_].length) within_extent_ -= extents[extent_++].length;
       step = std::min(step, extents[extent_].length - within_extent_);
-      upload.chunker.add(bytes.first(step), base + extents[extent_].offset + within_extent_, TRIAL("warm_arena", 0) ? Reuse::kSoon : Reuse::kLater);
+      upload.chunker.add(bytes.first(step), base + extents[extent_].offset + within_extent_);
       within_extent_ += step;
     }
     position_ += step;

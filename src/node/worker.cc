@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/random.h"
-#include "base/trial.h"
 
 namespace leasehold::node {
 // A connection that a client or a peer opened to this node.
@@ -27,8 +26,6 @@ class Worker::Client final : public wire::Connection, public cluster::Outlet {
     if (closed_) return;
     if (owner().is_current()) {
       session_->reply(id, status, version, std::move(message));
-      if (!from_peer_ && weak_from_this().use_count() > 5 && TRIAL("last_reply", 0))
-        return flush_within(1ms);
       return flush_soon();
     }
     owner().post([self = std::static_pointer_cast<Client>(shared_from_this()), id, status, version,
@@ -47,7 +44,7 @@ class Worker::Client final : public wire::Connection, public cluster::Outlet {
 
   bool within_request() const { return session_->within_request() || session_->broken(); }
   // A peer's stream carries the writes of many clients, and each awaits its own reply.
-  bool within_batch() const override { return (!from_peer_ || TRIAL("peer_hold", 0)) && session_->within_request(); }
+  bool within_batch() const override { return !from_peer_ && session_->within_request(); }
 
   void on_silence(Duration silence) override {
     if (silence < worker_.options_.stall_timeout || !within_request()) return;

@@ -2,7 +2,6 @@
 
 #include "rpc/executor.h"
 #include "rpc/thread.h"
-#include "base/trial.h"
 
 namespace leasehold::rpc {
 namespace {
@@ -79,7 +78,7 @@ void Reactor::turn(Time until, const bool& awake, const Fd& bell) {
     only_rings &= connection.has_rings();
   }
   bool sleep = !moved && !awake && until > now &&
-               (connections_.empty() || TRIAL("no_spin", 0) ||
+               (connections_.empty() ||
                 !spinner.spin(now, only_rings ? kRingBudget : wire::Spinner::kBudget));
   if (sleep || !only_rings) {
     Sockets sockets;

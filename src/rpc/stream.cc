@@ -2,7 +2,6 @@
 
 #include "rpc/connection.h"
 #include "rpc/endpoint.h"
-#include "base/trial.h"
 
 namespace leasehold::rpc {
 namespace {
@@ -27,7 +26,7 @@ void Stream::add_value(Bytes bytes) {
     wire::Rings& rings = *connection.channel().rings();
     out.flush(connection.channel());
     const MutableBytes room = out.empty() ? rings.room(bytes.size() - 1) : MutableBytes();
-    sending.chunker.add(bytes.first(room.size()), room.data(), TRIAL("warm_ring", 0) ? Reuse::kSoon : Reuse::kLater);
+    sending.chunker.add(bytes.first(room.size()), room.data());
     rings.add(room.size());
     sending.bytes += room.size();
     if (out.empty()) bytes = bytes.subspan(room.size(), 1);

@@ -9,12 +9,11 @@
 
 #include "base/check.h"
 #include "base/units.h"
-#include "base/trial.h"
 
 namespace leasehold::wire {
 namespace {
 
-constexpr size_t kScratch = 1024 * kKiB;
+constexpr size_t kScratch = 256 * kKiB;
 constexpr Duration kHotFor = 500us;
 constexpr Duration kHoldFor = 1ms;
 constexpr Duration kNapWhileHolding = 5ms;  // A timer before the kernel's next tick costs more.
@@ -30,7 +29,7 @@ void Connection::flush_soon() {
   if (loop_ == nullptr) return;
   corked_ = false;
   if (!std::exchange(dirty_, true)) loop_->dirty_.push_back(shared_from_this());
-  const bool may_wait = (loop_->reading_ == this || (loop_->reading_ != nullptr && urgent() && TRIAL("link_hold", 0))) && !congested();
+  const bool may_wait = loop_->reading_ == this && !congested();
   loop_->flush_at_ = std::min(loop_->flush_at_, may_wait ? loop_->now_ + kHoldFor : Time(0));
 }
 
@@ -194,7 +193,7 @@ void Loop::run_posted() {
 
 bool Loop::read(Connection& connection) {
   if (connection.loop_ == nullptr || connection.closing_ || connection.congested()) return false;
-  const std::optional<Bytes> bytes = connection.channel_.peek({scratch_.get(), TRIAL("scratch", 256) * kKiB});
+  const std::optional<Bytes> bytes = connection.channel_.peek({scratch_.get(), kScratch});
   if (!bytes) connection.close();
   if (!bytes || bytes->empty()) return false;
   connection.active_at_ = now_;

@@ -9,7 +9,6 @@
 
 #include "base/error.h"
 #include "base/units.h"
-#include "base/trial.h"
 
 namespace leasehold::wire {
 namespace {
@@ -111,7 +110,7 @@ std::optional<Bytes> Rings::peek() {
   const uint64_t waiting = in_.written->load(std::memory_order_acquire) - consumed_;
   if (waiting > in_.capacity) return std::nullopt;
   const uint64_t at = consumed_ & (in_.capacity - 1);
-  return Bytes(in_.data + at, std::min({waiting, in_.capacity - at, TRIAL("peek", kMaxPeek / kKiB) * kKiB}));
+  return Bytes(in_.data + at, std::min({waiting, in_.capacity - at, kMaxPeek}));
 }
 
 void Rings::consume(size_t size) {
