@@ -14,8 +14,9 @@ constexpr size_t kMembersForEachStaller = 20;  // That may be out at one time. O
 struct Score {
   std::set<MemberIndex> parties;  // Those that it does not reach, or that do not reach it.
   int accusations = 0;
-  bool overdue = false;  // A complaint by or about it has lasted kComplaintWait.
-  bool unheard = false;  // In one, the kernel is silent too, so that the peer is not just busy.
+  int suspects = 0;         // Running members that do not answer its pings.
+  bool in_dispute = false;  // There is a complaint by or about it.
+  bool overdue = false;     // One has lasted kComplaintWait.
 
   std::pair<size_t, int> rank() const { return {parties.size(), accusations}; }
 };
@@ -35,7 +36,9 @@ std::vector<Score> score_members(const Draft& draft) {
     if (node == nullptr || !map.members[from].up) continue;
     for (const NodeId id : node->suspects) {
       const auto about = map.find(id);
-      if (about && map.members[*about].up && draft.running(id) != nullptr) accuse(from, *about);
+      if (!about || !map.members[*about].up || draft.running(id) == nullptr) continue;
+      accuse(from, *about);
+      ++scores[from].suspects;
     }
     for (const NodeId id : node->report.unreachable) {
       const auto about = map.find(id);
@@ -44,22 +47,22 @@ std::vector<Score> score_members(const Draft& draft) {
       const Duration age = draft.timers.age(Timers::Kind::kComplaint, node->member.id, id);
       for (Score* score : {&scores[from], &scores[*about]}) {
         score->overdue |= age >= kComplaintWait;
-        score->unheard |= std::ranges::count(node->report.unheard, id) > 0;
+        score->in_dispute = true;
       }
     }
   }
   return scores;
 }
 
-// If one member is plainly at fault, there is no need to wait and see who else is dying.
+// If one member is plainly at fault, there is no need to wait and see who else is dying. A busy
+// one is waited for: its own pings are answered.
 std::optional<MemberIndex> find_cut_off(const Draft& draft) {
   const std::vector<Score> scores = score_members(draft);
-  const auto worst = std::ranges::max_element(scores, {}, [](const Score& score) {
-    return std::pair(score.overdue || score.unheard, score.rank());
-  });
+  const auto worst = std::ranges::max_element(
+      scores, {}, [](const Score& score) { return std::pair(score.in_dispute, score.rank()); });
   if (worst == scores.end()) return std::nullopt;
   const bool plain =
-      worst->unheard && worst->accusations > 0 &&
+      worst->in_dispute && worst->accusations > 0 && worst->suspects >= 2 &&
       std::ranges::all_of(scores, [&](const Score& other) {
         return &other == &*worst || 2 * other.parties.size() <= worst->parties.size();
       });
