@@ -5,7 +5,6 @@
 #include "base/error.h"
 #include "base/host.h"
 #include "client/round.h"
-#include "wire/map_changes.h"
 
 namespace leasehold::client {
 namespace {
@@ -105,9 +104,9 @@ Result<> Router::check_only_lone_node(Call& call, const Endpoint& found) {
 
 Result<> Router::fetch(Call& call, Endpoint& from, bool seed) {
   const std::shared_ptr<const Routes> old = current();
-  const PartitionMap* held = old && !seed ? &old->map : nullptr;
+  const Routes* held = seed ? nullptr : old.get();
   const Result<std::string> body =
-      ask(call, from, wire::MapRequest{held != nullptr ? held->epoch : 0});
+      ask(call, from, wire::MapRequest{held != nullptr ? held->map.epoch : 0});
   LH_TRY(body);
   const auto malformed = [&] {
     return fail(Errc::kUnavailable, "{} sent a malformed map", from.address());
@@ -118,15 +117,15 @@ Result<> Router::fetch(Call& call, Endpoint& from, bool seed) {
   if (old && old->map.cluster == map.cluster && map.epoch <= old->map.epoch) return {};
   // Only the addresses that the program gave can say that it now belongs to another cluster.
   if (old && old->map.cluster != map.cluster && !seed) return fetch_first(call);
-  if (!reply.complete(held)) return malformed();
+  wire::HeldPartitions partitions = held != nullptr ? held->partitions : wire::HeldPartitions();
+  if (!partitions.take(reply)) return malformed();
   if (map.cluster == 0) LH_TRY(check_only_lone_node(call, from));
-  install(std::move(map), from);
+  install(std::make_shared<Routes>(Routes{std::move(map), std::move(partitions)}), from);
   return {};
 }
 
-void Router::install(PartitionMap map, Endpoint& from) {
+void Router::install(std::shared_ptr<Routes> routes, Endpoint& from) {
   const std::string host = host_name();
-  auto routes = std::make_shared<Routes>(Routes{std::move(map)});
   const Lock lock(mutex_);
   if (routes_ && routes_->map.cluster == routes->map.cluster &&
       routes_->map.epoch >= routes->map.epoch)

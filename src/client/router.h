@@ -7,6 +7,7 @@
 
 #include "rpc/agent_link.h"
 #include "rpc/endpoint.h"
+#include "wire/map_changes.h"
 
 namespace leasehold::client {
 
@@ -16,14 +17,13 @@ using rpc::Stream;
 class Call;
 
 struct Routes {
-  PartitionMap map;
+  PartitionMap map;  // Without its partitions.
+  wire::HeldPartitions partitions;
   std::vector<Endpoint*> endpoints;  // One for each member.
   std::vector<bool> on_this_host;
 
   // A lone node's partitions are all alike, so one of them stays in the cache for all.
-  const Partition& partition(PartitionId id) const {
-    return map.partitions[map.cluster == 0 ? 0 : id];
-  }
+  const Partition& partition(PartitionId id) const { return partitions[map.cluster == 0 ? 0 : id]; }
   Endpoint* head_of(PartitionId id) const;  // Null if it is down.
   // Whether the map lists that process as up.
   bool lists(const Endpoint& endpoint, uint64_t incarnation) const;
@@ -53,7 +53,7 @@ class Router {
   Endpoint* pick_to_ask(Call& call, const Routes& routes, const Endpoint* avoid) const;
   Result<> follow(Call& call, const Routes& routes, Endpoint& from, bool newer);
   bool has_rested(Duration least, int times_the_last) const;
-  void install(PartitionMap map, Endpoint& from);
+  void install(std::shared_ptr<Routes> routes, Endpoint& from);
   Endpoint& endpoint(const std::string& address, NodeId id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const wire::Credentials credentials_;

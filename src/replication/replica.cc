@@ -131,7 +131,7 @@ void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
     }
   }
   listed_up_ = listed && map->members[*self].up;
-  auto published = std::make_shared<const wire::PublishedMap>(*map, published_map().get());
+  auto published = std::make_shared<const wire::PublishedMap>(map, published_map().get());
   {
     const Lock lock(mutex_);
     published_map_.swap(published);
@@ -180,7 +180,6 @@ bool Replica::has_room_for_fill(uint64_t size) const {
 // What is in flight is not touched here. The chain's pump() sends it again or settles it.
 void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed) {
   Partition& partition = partitions_[id];
-  extras_[shard.number()].to_tend.set(id / store::kShards);
   if (role.term != partition.role.term || role.repairs != partition.role.repairs)
     partition.repair = {.outstanding = partition.repair.outstanding};
   if (role.term != partition.role.term) partition.newest_link = 0;
@@ -208,6 +207,8 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
                       was.only_kept_before != now.only_kept_before;
   if (tidies && !partition.erasing) partition.sweep_cursor = 0;
   shard.keep_tombstones(id, tombstones);
+  if (was.since != 0 || now.since != 0 || partition.sweep_cursor != kEndPosition)
+    extras_[shard.number()].to_tend.set(id / store::kShards);
 }
 
 void Replica::finish_erasing(PartitionId id) {

@@ -4,38 +4,67 @@ namespace leasehold::wire {
 
 // A node may skip epochs, and so miss a change that was undone. But only the editor's notes are
 // ever undone within a term, and clients do not read those.
-PublishedMap::PublishedMap(const PartitionMap& map, const PublishedMap* previous)
-    : outline_(map),
-      partitions_(std::exchange(outline_.partitions, {})),
-      changed_(partitions_.size(), map.epoch),
-      whole_(encode(MapReply{map})) {
-  if (previous == nullptr || previous->outline_.cluster != map.cluster) return;
-  for (size_t id = 0; id < partitions_.size(); ++id) {
-    if (partitions_[id] == previous->partitions_[id]) changed_[id] = previous->changed_[id];
+PublishedMap::PublishedMap(std::shared_ptr<const PartitionMap> map, const PublishedMap* previous)
+    : map_(std::move(map)), changed_(map_->partitions.size(), map_->epoch) {
+  if (previous == nullptr || previous->map_->cluster != map_->cluster) return;
+  for (size_t id = 0; id < changed_.size(); ++id) {
+    if (map_->partitions[id] == previous->map_->partitions[id])
+      changed_[id] = previous->changed_[id];
   }
 }
 
 std::string PublishedMap::since(uint32_t epoch) const {
-  std::vector<uint16_t> places;
+  const PartitionMap& map = *map_;
+  MapReply reply{{map.cluster,
+                  map.epoch,
+                  map.author,
+                  map.copies,
+                  map.lost_partitions,
+                  map.members,
+                  {},
+                  map.hashing}};
   for (size_t id = 0; id < changed_.size(); ++id) {
-    if (changed_[id] > epoch) places.push_back(id);
+    if (changed_[id] > epoch) reply.places.push_back(id);
   }
-  if (places.size() > changed_.size() / 2) return whole_;
-  PartitionMap changes = outline_;
-  for (const uint16_t id : places) changes.partitions.push_back(partitions_[id]);
-  return encode(changes) + encode(places);
+  if (reply.places.size() > changed_.size() / 2) {
+    std::call_once(encoded_, [&] { whole_ = encode(MapReply{map}); });
+    return whole_;
+  }
+  for (const uint16_t id : reply.places) reply.map.partitions.push_back(map.partitions[id]);
+  return encode(reply);
 }
 
-bool MapReply::complete(const PartitionMap* held) {
-  if (map.partitions.size() != kPartitions) {
-    if (held == nullptr || places.size() != map.partitions.size()) return false;
-    std::vector<Partition> changes = std::exchange(map.partitions, held->partitions);
-    for (size_t i = 0; i < changes.size(); ++i) {
-      if (places[i] >= map.partitions.size()) return false;
-      map.partitions[places[i]] = std::move(changes[i]);
-    }
+bool HeldPartitions::take(MapReply& reply) {
+  const size_t members = reply.map.members.size();
+  const auto fits = [members](const Partition& each) { return well_formed(each, members); };
+  std::vector<Partition> taken = std::exchange(reply.map.partitions, {});
+  if (!std::ranges::all_of(taken, fits)) return false;
+  const bool members_left = members < std::exchange(members_, members);
+  if (taken.size() == kPartitions) {
+    replace_all(std::move(taken));
+    return true;
   }
-  return well_formed(map);
+  if (current_.empty() || reply.places.size() != taken.size()) return false;
+  const std::vector<Partition>& batch =
+      *batches_.emplace_back(std::make_shared<const std::vector<Partition>>(std::move(taken)));
+  for (size_t i = 0; i < batch.size(); ++i) {
+    if (reply.places[i] >= kPartitions) return false;
+    current_[reply.places[i]] = &batch[i];
+  }
+  outdated_ += batch.size() + 1;
+  if (outdated_ < kPartitions && !members_left) return true;
+  std::vector<Partition> all;
+  all.reserve(kPartitions);
+  for (const Partition* partition : current_) all.push_back(*partition);
+  replace_all(std::move(all));
+  return std::ranges::all_of(*batches_[0], fits);
+}
+
+void HeldPartitions::replace_all(std::vector<Partition> partitions) {
+  batches_ = {std::make_shared<const std::vector<Partition>>(std::move(partitions))};
+  outdated_ = 0;
+  current_.clear();
+  for (const Partition& partition : *batches_[0]) current_.push_back(&partition);
 }
 
 }  // namespace leasehold::wire

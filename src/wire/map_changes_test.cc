@@ -13,16 +13,29 @@ PartitionMap first_map() {
   return map;
 }
 
-std::optional<PartitionMap> follow(const PartitionMap* held, std::string_view body) {
+PublishedMap publish(const PartitionMap& map, const PublishedMap* previous) {
+  return {std::make_shared<PartitionMap>(map), previous};
+}
+
+std::optional<PartitionMap> follow(HeldPartitions& held, std::string_view body) {
   MapReply reply;
-  if (!reply.decode(body) || !reply.complete(held)) return std::nullopt;
+  if (!reply.decode(body) || !held.take(reply)) return std::nullopt;
+  for (PartitionId id = 0; id < kPartitions; ++id) reply.map.partitions.push_back(held[id]);
   return reply.map;
+}
+
+std::optional<PartitionMap> follow(const PartitionMap* map, std::string_view body) {
+  HeldPartitions held;
+  if (map != nullptr) follow(held, encode(MapReply{*map}));
+  return follow(held, body);
 }
 
 TEST(MapChanges, BringAnyEarlierMapUpToDateThoughTheNodeSkippedIt) {
   std::mt19937 random(1);
   std::vector<PartitionMap> history{first_map()};
-  std::optional<PublishedMap> published;
+  std::unique_ptr<PublishedMap> published;
+  HeldPartitions steady;  // Of a client that follows every map that the node has.
+  uint32_t steady_epoch = 0;
   for (int edit = 0; edit < 60; ++edit) {
     PartitionMap map = history.back();
     ++map.epoch;
@@ -34,7 +47,9 @@ TEST(MapChanges, BringAnyEarlierMapUpToDateThoughTheNodeSkippedIt) {
     }
     history.push_back(map);
     if (random() % 2 == 0) continue;
-    published = PublishedMap(map, published ? &*published : nullptr);
+    published =
+        std::make_unique<PublishedMap>(std::make_shared<PartitionMap>(map), published.get());
+    ASSERT_TRUE(follow(steady, published->since(std::exchange(steady_epoch, map.epoch))) == map);
     for (const PartitionMap& held : history)
       ASSERT_TRUE(follow(&held, published->since(held.epoch)) == map) << held.epoch;
   }
@@ -42,13 +57,13 @@ TEST(MapChanges, BringAnyEarlierMapUpToDateThoughTheNodeSkippedIt) {
 
 TEST(MapChanges, AreSmallButAClientWithNoMapGetsItWhole) {
   PartitionMap map = first_map();
-  const PublishedMap before(map, nullptr);
+  const PublishedMap before = publish(map, nullptr);
   map.epoch = ++map.partitions[5].term + 1;
-  const PublishedMap after(map, &before);
+  const PublishedMap after = publish(map, &before);
   EXPECT_LT(after.since(1).size(), 200U);
   EXPECT_EQ(after.since(0), encode(MapReply{map}));
   map.cluster = 8;
-  EXPECT_EQ(PublishedMap(map, &after).since(1), encode(MapReply{map}));
+  EXPECT_EQ(publish(map, &after).since(1), encode(MapReply{map}));
 }
 
 TEST(MapChanges, ThatDoNotFitAreRefused) {
@@ -65,6 +80,9 @@ TEST(MapChanges, ThatDoNotFitAreRefused) {
   EXPECT_FALSE(follow(&held, at({0}) + "x"));
   EXPECT_FALSE(follow(&held, encode(changes)));
   changes.partitions[0].chain[0].member = 1;
+  EXPECT_FALSE(follow(&held, at({0})));
+  changes.partitions[0].chain.clear();
+  changes.members.clear();
   EXPECT_FALSE(follow(&held, at({0})));
 }
 

@@ -21,20 +21,21 @@ bool fill_is_put_off(const PartitionMap& map, const Partition& partition) {
 }
 
 bool well_formed(const PartitionMap& map) {
+  return map.partitions.size() == kPartitions &&
+         std::ranges::all_of(map.partitions, [&](const Partition& partition) {
+           return well_formed(partition, map.members.size());
+         });
+}
+
+bool well_formed(const Partition& partition, size_t members) {
   const auto known = [&](const std::vector<Copy>& copies) {
-    return std::all_of(copies.begin(), copies.end(), [&](const Copy& copy) {
-      return copy.member < map.members.size() && copy.state <= CopyState::kJoining;
+    return std::ranges::all_of(copies, [&](const Copy& copy) {
+      return copy.member < members && copy.state <= CopyState::kJoining;
     });
   };
-  return map.partitions.size() == kPartitions &&
-         std::all_of(map.partitions.begin(), map.partitions.end(), [&](const Partition& partition) {
-           const std::vector<OldCopy>& old = partition.fallback.old_copies;
-           return known(partition.chain) &&
-                  std::all_of(
-                      old.begin(), old.end(),
-                      [&](const OldCopy& copy) { return copy.member < map.members.size(); }) &&
-                  std::all_of(partition.dormant.begin(), partition.dormant.end(), known);
-         });
+  return known(partition.chain) && std::ranges::all_of(partition.dormant, known) &&
+         std::ranges::all_of(partition.fallback.old_copies,
+                             [&](const OldCopy& copy) { return copy.member < members; });
 }
 
 }  // namespace leasehold

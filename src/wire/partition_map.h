@@ -183,5 +183,6 @@ PartitionMap lone_map(Member self);
 
 // Whether a decoded map has every partition, and names only members that it lists.
 bool well_formed(const PartitionMap& map);
+bool well_formed(const Partition& partition, size_t members);
 
 }  // namespace leasehold
