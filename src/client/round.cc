@@ -5,6 +5,8 @@
 namespace leasehold::client {
 namespace {
 
+using rpc::Route;
+
 // The agent pays where a batch is spread thinly over many nodes. Otherwise its items share their
 // packets already, and the agent would only add two hops and two copies.
 constexpr size_t kFewestNodesForAgent = 4;
@@ -20,12 +22,12 @@ Error Reply::error() const {
 }
 
 void Round::add(Endpoint& endpoint, size_t item, Duration silence_timeout) {
-  const bool by_agent = conversation_.suits_agent(item);
+  const Route route = conversation_.suits_agent(item) ? Route::kOwnIfOpen : Route::kOwn;
   auto* exchange = std::find_if(exchanges_.begin(), exchanges_.end(), [&](const Exchange& each) {
-    return each.endpoint == &endpoint && each.by_agent == by_agent;
+    return each.endpoint == &endpoint && each.route == route;
   });
   if (exchange == exchanges_.end()) exchange = &exchanges_.emplace_back(*this, endpoint);
-  exchange->by_agent = by_agent;
+  exchange->route = route;
   exchange->silence_timeout = exchange->items.empty()
                                   ? silence_timeout
                                   : std::min(exchange->silence_timeout, silence_timeout);
@@ -37,16 +39,18 @@ void Round::run() {
   size_t nodes = 0;
   size_t items = 0;
   for (const Exchange& exchange : exchanges_) {
-    nodes += exchange.by_agent ? 1 : 0;
-    items += exchange.by_agent ? exchange.items.size() : 0;
+    if (exchange.route == Route::kOwn) continue;
+    ++nodes;
+    items += exchange.items.size();
   }
   const bool thin = nodes >= kFewestNodesForAgent && items <= kMostItemsEachForAgent * nodes;
   absl::InlinedVector<Flow*, 8> flows;
   for (Exchange& exchange : exchanges_) {
     exchange.effect = conversation_.effect();
     exchange.parked = conversation_.parked();
-    exchange.by_agent = conversation_.follows_leases() ? exchange.endpoint->leases_by_agent()
-                                                       : exchange.by_agent && thin;
+    if (conversation_.follows_leases() ? exchange.endpoint->leases_by_agent()
+                                       : thin && exchange.route != Route::kOwn)
+      exchange.route = Route::kAgent;
     flows.push_back(&exchange);
   }
   drive(call_, flows);
@@ -114,6 +118,9 @@ Result<std::string> ask(Call& call, Endpoint& endpoint, const Question& question
       const wire::Type type = question->type;
       return type == kMap || type == kPing || type == kStats ? rpc::Effect::kNone
                                                              : rpc::Effect::kLasting;
+    }
+    bool suits_agent(size_t /*item*/) const override {
+      return question->type == wire::Type::kMap || question->type == wire::Type::kPing;
     }
 
     const Question* question = nullptr;

@@ -8,6 +8,9 @@ namespace leasehold::rpc {
 namespace {
 
 constexpr Duration kGiveUpReleases = 60s;  // Expiry has taken over by then, or will.
+// A node that restarts would otherwise greet all its clients within a second or two, at a cost of
+// several seconds of its work. A client that calls it often is soon back on its own connection.
+constexpr uint32_t kDetoursForARedial = 32;
 
 }  // namespace
 
@@ -22,13 +25,17 @@ Connection* Endpoint::agent_connection(Reactor& reactor, bool may_dial, Time now
 }
 
 void Endpoint::attach(Reactor& reactor, Flow& flow, Time now) {
-  Connection* connection = flow.by_agent ? agent_connection(reactor, true, now) : nullptr;
-  flow.by_agent = connection != nullptr;
-  if (flow.effect == Effect::kLease &&
-      last_by_agent_.load(std::memory_order_relaxed) != flow.by_agent)
-    last_by_agent_ = flow.by_agent;
+  Connection* connection =
+      flow.route == Route::kAgent ? agent_connection(reactor, true, now) : nullptr;
   if (connection == nullptr) connection = reactor.find(pool(flow.role), true, now);
+  if (connection == nullptr && flow.route == Route::kOwnIfOpen && dialled_ &&
+      ++detours_ % kDetoursForARedial != 0)
+    connection = agent_connection(reactor, true, now);
+  const bool by_agent = connection != nullptr && connection->is_shared();
+  if (flow.effect == Effect::kLease && last_by_agent_.load(std::memory_order_relaxed) != by_agent)
+    last_by_agent_ = by_agent;
   if (connection == nullptr) {
+    if (flow.role == wire::Role::kControl) dialled_ = true;
     auto dial = std::make_unique<Dial>(flow.role, transport_, credentials_);
     if (const Result<> begun = dial->begin(address_, id_, now); !begun.ok()) {
       flow.failure =

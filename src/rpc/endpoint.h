@@ -85,6 +85,8 @@ class Endpoint {
   std::atomic<AgentLink*> agent_{nullptr};
   std::atomic<size_t> place_{0};
   std::atomic<bool> last_by_agent_{false};
+  std::atomic<bool> dialled_{false};
+  std::atomic<uint32_t> detours_{0};  // Requests that found no connection open since then.
 
   mutable Mutex mutex_;
   std::string why_tcp_ ABSL_GUARDED_BY(mutex_);

@@ -28,6 +28,13 @@ enum class Effect : uint8_t {
   kNone,
 };
 
+// How a request would best reach its node. Without an agent, all take the client's own connection.
+enum class Route : uint8_t {
+  kOwn,
+  kOwnIfOpen,  // It suits the agent too, and is not worth a handshake.
+  kAgent,
+};
+
 class Flow {
  public:
   explicit Flow(Endpoint& endpoint) : endpoint(&endpoint) {}
@@ -53,7 +60,7 @@ class Flow {
   // A fetch has its connection to itself, and reads it.
   wire::Role role = wire::Role::kControl;
   Effect effect = Effect::kLasting;
-  bool by_agent = false;     // It may go through the host's agent.
+  Route route = Route::kOwn;
   bool parked = false;       // The node may well be silent, since it waits for something.
   uint64_t incarnation = 0;  // If set, only that process will do.
   Duration silence_timeout =

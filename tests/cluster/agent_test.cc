@@ -175,6 +175,28 @@ TEST_F(HostAgent, PassesOnTheLossAndReturnOfANode) {
   relay(client, "frozen");
 }
 
+TEST_F(HostAgent, SparesARestartedNodeTheHandshakesOfClientsThatSeldomCallIt) {
+  durable_ = true;
+  start(3);
+  start_agent();
+  std::vector<Client> clients;
+  while (clients.size() < 12) clients.push_back(remote());
+  const auto put_on_it = [&](int times) {
+    for (const Client& client : clients) {
+      for (int i = 0; i < times; ++i) must(client.put(key_on({1, 0}), as_bytes("value")));
+    }
+  };
+  put_on_it(1);
+  nodes_[1]->stop();
+  nodes_[1]->restart();
+  ASSERT_TRUE(eventually([&] { return settled(); }));
+  put_on_it(2);
+  // A client on a busy machine may have found the agent slow to greet.
+  EXPECT_LT(connections(1), clients.size() / 2);
+  put_on_it(32);
+  EXPECT_GE(connections(1), clients.size());
+}
+
 TEST_F(HostAgent, AStalledClientHoldsUpNoOther) {
   start(6, {"--memory", "64MiB"});
   start_agent();
