@@ -18,9 +18,9 @@ class ControllerTest : public testing::Test {
   ~ControllerTest() override { spdlog::set_level(spdlog::level::info); }
   void TearDown() override { EXPECT_EQ(sim_->violation(), ""); }
 
-  SimCluster& form(size_t nodes, uint8_t copies = 2, uint64_t seed = 1) {
+  SimCluster& form(size_t nodes, uint8_t copies = 2, uint64_t seed = 1, Duration rejoin_wait = 0s) {
     nodes_ = nodes;
-    sim_ = std::make_unique<SimCluster>(nodes, copies, seed);
+    sim_ = std::make_unique<SimCluster>(nodes, copies, seed, rejoin_wait);
     EXPECT_TRUE(heals());
     sim_->run_for(kColdStartWait);
     return *sim_;
@@ -166,6 +166,18 @@ TEST_F(ControllerTest, ANodeOnANewSegmentHasCaughtUpOnlyOnceNoCopyIsMissing) {
   }
   EXPECT_TRUE(heals());
   EXPECT_EQ(lost(), 0);
+}
+
+TEST_F(ControllerTest, ARollingRestartPilesHeadsOnNoNode) {
+  SimCluster& sim = form(16, 2, 1, 1min);
+  for (size_t node = 0; node < nodes_; ++node) {
+    sim.stop_cleanly(node);
+    sim.start(node);
+    ASSERT_TRUE(sim.run_until([&] { return sim.status(node).caught_up; }, 5s));
+    std::vector<int> heads(nodes_);
+    for (const Partition& each : sim.stored_map().partitions) ++heads[each.chain[0].member];
+    ASSERT_LT(std::ranges::max(heads), 1.25 * kPartitions / nodes_) << node;
+  }
 }
 
 TEST_F(ControllerTest, ANewNodeHasNotCaughtUpWhileADeadMemberIsListedAsUp) {

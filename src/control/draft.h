@@ -69,12 +69,14 @@ inline size_t count_up(const PartitionMap& map) {
 inline bool is_joining(const Copy& copy) { return copy.state == CopyState::kJoining; }
 
 // Whether the chain is at full strength, with nothing joining or leaving.
-inline bool is_quiet(const Draft& draft, PartitionId id) {
-  const Partition& partition = draft.map.partitions[id];
-  return partition.chain.size() == draft.map.copies &&
+inline bool is_quiet(const PartitionMap& map, const Partition& partition) {
+  return partition.chain.size() == map.copies &&
          std::all_of(partition.chain.begin(), partition.chain.end(), [&](const Copy& copy) {
-           return copy.state == CopyState::kInSync && !copy.replaced && draft.is_up(copy);
+           return copy.state == CopyState::kInSync && !copy.replaced && map.members[copy.member].up;
          });
+}
+inline bool is_quiet(const Draft& draft, PartitionId id) {
+  return is_quiet(draft.map, draft.map.partitions[id]);
 }
 
 // A wait that doubles with each of `count` failures.
@@ -92,6 +94,9 @@ void retire_replaced(Draft& draft);     // chains.cc
 void balance_heads(Draft& draft);       // heads.cc
 
 void place_first_copies(Draft& draft);  // first_map.cc
+
+// Whether the member heads no chain and is about to be given some, or is being given them.
+bool awaits_first_heads(const PartitionMap& map, MemberIndex member);  // heads.cc
 
 void shun_worst(Draft& draft);  // outcasts.cc
 // For a shunned member whose process is registered.

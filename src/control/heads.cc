@@ -7,7 +7,8 @@
 namespace leasehold::control {
 namespace {
 
-constexpr size_t kMaxHandovers = 32;
+constexpr size_t kMaxHandovers =
+    256;  // Most batches of puts meet even a few, so few rounds are best.
 constexpr double kTolerance = 0.15;  // As a fraction of a member's fair number of heads.
 
 class HeadCounts {
@@ -34,6 +35,10 @@ class HeadCounts {
     return best - chain.begin();
   }
 
+  bool is_owed(const std::vector<Copy>& chain, MemberIndex member) const {
+    return heads_[member] == 0 && least_busy(chain)->member == member && gap(chain) > kTolerance;
+  }
+
  private:
   std::vector<Copy>::const_iterator least_busy(const std::vector<Copy>& chain) const {
     return std::min_element(chain.begin(), chain.end(), [&](const Copy& a, const Copy& b) {
@@ -48,6 +53,10 @@ class HeadCounts {
   std::vector<int> heads_;
   std::vector<double> fair_;
 };
+
+bool is_at_rest(const PartitionMap& map, const Partition& partition) {
+  return is_quiet(map, partition) && partition.dormant.empty();
+}
 
 // A handover that the head does not complete is called off, so that writes go on.
 void finish_handover(Draft& draft, HeadCounts& counts, PartitionId id) {
@@ -69,12 +78,21 @@ void finish_handover(Draft& draft, HeadCounts& counts, PartitionId id) {
 
 }  // namespace
 
+bool awaits_first_heads(const PartitionMap& map, MemberIndex member) {
+  const auto at_rest = [&](const Partition& each) { return is_at_rest(map, each); };
+  if (!std::ranges::all_of(map.partitions, at_rest)) return false;
+  const HeadCounts counts(map);
+  return std::ranges::any_of(map.partitions, [&](const Partition& each) {
+    return (each.handover && holds(each.chain, member)) || counts.is_owed(each.chain, member);
+  });
+}
+
 void balance_heads(Draft& draft) {
   HeadCounts counts(draft.map);
   bool at_rest = draft.membership_has_settled();
   for (PartitionId id = 0; id < kPartitions; ++id) {
     const Partition& partition = draft.map.partitions[id];
-    at_rest &= is_quiet(draft, id) && partition.dormant.empty() && !partition.handover;
+    at_rest &= is_at_rest(draft.map, partition) && !partition.handover;
     if (partition.handover) finish_handover(draft, counts, id);
   }
   // The pause before each batch keeps the share of writes that are held up small.

@@ -49,10 +49,13 @@ void Readiness::update() {
   if (caught_up_ || self == nullptr || !self->up) return;
   const PartitionMap& map = *context_.map;
   const Time now = context_.now();
-  if (std::exchange(judged_, map.epoch) != map.epoch)
-    waiting_for_ = partitions_to_wait_for(map, static_cast<uint16_t>(self - map.members.data()));
+  if (std::exchange(judged_, map.epoch) != map.epoch) {
+    const auto index = static_cast<MemberIndex>(self - map.members.data());
+    waiting_for_ = partitions_to_wait_for(map, index);
+    awaits_heads_ = awaits_first_heads(map, index);
+  }
   all_running_ |= !has_new_segment(*self) || self->changed == 1;
-  caught_up_ = all_running_ && waiting_for_ == 0;
+  caught_up_ = all_running_ && waiting_for_ == 0 && !awaits_heads_;
   if (!all_running_ && pinging_.start(now)) {
     ping_all(context_, [this](const std::vector<Pong>& pongs) {
       pinging_.finish(context_.now() + kPingPeriod);

@@ -3,6 +3,7 @@
 // A node on a new segment may stand for one whose data is gone, and the next may lose its data too.
 // So it waits for every repair in the cluster. A node that has kept its segment waits only for its
 // own copies. Neither waits for a node that is down, so a cluster can start one node at a time.
+// Both wait to head some chains, or a rolling restart would pile those on a few nodes.
 #pragma once
 
 #include "control/context.h"
@@ -26,6 +27,7 @@ class Readiness {
   Pacer pinging_;
   uint32_t judged_ = 0;  // The epoch that `waiting_for_` is of.
   size_t waiting_for_ = 0;
+  bool awaits_heads_ = false;
   bool all_running_ = false;
   bool caught_up_ = false;
   Time next_note_{0};

@@ -80,11 +80,8 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
       }
     }
     for (const Member& peer : map_->members) {
-      if (now() - answered_.try_emplace(peer.id, now()).first->second <= kPatience) continue;
-      report.unreachable.push_back(peer.id);
-      if (sim_.cuts_.contains({place_, place_of(peer)}) ||
-          sim_.cuts_.contains({place_of(peer), place_}))
-        report.unheard.push_back(peer.id);
+      if (now() - answered_.try_emplace(peer.id, now()).first->second > kPatience)
+        report.unreachable.push_back(peer.id);
     }
     return report;
   }
@@ -149,9 +146,10 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
   Controller controller_;
 };
 
-SimCluster::SimCluster(size_t nodes, uint8_t copies, uint64_t seed)
+SimCluster::SimCluster(size_t nodes, uint8_t copies, uint64_t seed, Duration rejoin_wait)
     : random_(seed),
-      options_{.copies = copies, .wall_clock = [] { return Duration{0}; }},
+      options_{
+          .copies = copies, .rejoin_wait = rejoin_wait, .wall_clock = [] { return Duration{0}; }},
       machines_(nodes) {
   for (size_t node = 0; node < nodes; ++node) {
     wipe(node);

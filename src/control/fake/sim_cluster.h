@@ -14,7 +14,7 @@ namespace leasehold::control {
 
 class SimCluster {
  public:
-  SimCluster(size_t nodes, uint8_t copies, uint64_t seed);
+  SimCluster(size_t nodes, uint8_t copies, uint64_t seed, Duration rejoin_wait = 0s);
   ~SimCluster();
 
   void run_for(Duration duration);
