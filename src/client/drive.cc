@@ -56,9 +56,12 @@ void ask_others(Call& call, Flow& flow, Time now) {
   if (Duration(call.random()) % every < call.nap(now, flow.moved_at, kNever))
     router.refresh(call, flow.endpoint);
   const std::shared_ptr<const Routes> routes = router.current();
-  if (routes && routes->map.cluster != 0 && flow.role == wire::Role::kControl && !is_over(flow) &&
+  // A node that has left still serves fetches, and with one copy no other can.
+  const bool has_recourse = flow.role == wire::Role::kControl || flow.silence_timeout != kNever;
+  if (routes && routes->map.cluster != 0 && has_recourse && !is_over(flow) &&
       !routes->lists(*flow.endpoint, flow.stream->incarnation)) {
     note_failure(flow, "it has left the cluster", now);
+    if (flow.role == wire::Role::kFetch) flow.failure->code = Errc::kLeaseInvalid;  // Not retried.
   }
 }
 

@@ -57,6 +57,18 @@ TEST_F(SlowCopy, FailsOnlyItsOwnKeysOfABatch) {
     EXPECT_EQ(error_code(stored[i]), i == 2 ? std::optional(Errc::kUnavailable) : std::nullopt);
 }
 
+TEST_F(SlowCopy, IsFetchedFromNoLongerOnceItHasLeftTheCluster) {
+  start(3);
+  const std::string key = key_on({0, 1});
+  put(key, test_value(1, 200'000));
+  const Client client = connect({.transport = Transport::kTcp});
+  const Lease lease = must(client.lease(key)).value();
+  must(lease.read());
+  const Frozen frozen(*nodes_[stat(0, "grants") > 0 ? 0 : 1]);
+  ASSERT_TRUE(eventually([&] { return nodes_[2]->log().find("is down") != std::string::npos; }));
+  EXPECT_NE(error_text(lease.read()).find("has left the cluster"), std::string::npos);
+}
+
 TEST_F(SlowCopy, ThatKeepsStallingIsLeftOutAndThenSentOnlyWhatItMissed) {
   start(4, {"--rejoin-wait", "10m"});
   std::vector<std::string> keys;
