@@ -4,6 +4,9 @@
 #   bench/machine.sh start STORE                    the server, and on the first host etcd
 #   bench/machine.sh relay STORE START [OPTION...]  prints a report, for `leasehold bench merge`
 #   bench/machine.sh queue STORE START [OPTION...]  the same; give every machine one --seed
+#   bench/machine.sh crash STORE START SECONDS      kills the server, and starts it that much later
+#   bench/machine.sh stall STORE START SECONDS      lets it run for 50 ms in each 500
+#   bench/machine.sh roll STORE START               restarts it once the host before is ready again
 #   bench/machine.sh stop
 #
 # STORE is memcached, leasehold or another build in the bundle. START is in seconds since 1970, and
@@ -30,7 +33,7 @@ ulimit -n "$(ulimit -Hn)"
 address_of() { getent ahostsv4 "${hosts[$1]}" | awk 'NR == 1 { print $1 }'; }
 
 launch() {
-  "$bundle/bin/$2" "${@:3}" >"$state/$1.log" 2>&1 </dev/null &
+  "$bundle/bin/$2" "${@:3}" >>"$state/$1.log" 2>&1 </dev/null &
   echo $! >"$state/$1.pid"
 }
 
@@ -51,7 +54,7 @@ start() {
   fi
   install --mode 600 "$bundle/secret" "$state/secret"
   launch server "$store" serve --memory "${mib}MiB" --listen "$own:7400" --host "${hosts[INDEX]}" \
-    --secret-file "$state/secret" --etcd "$etcd" "${extra[@]}"
+    --secret-file "$state/secret" --etcd "$etcd" --metrics "$own:7401" "${extra[@]}"
 }
 
 relay() {
@@ -70,16 +73,64 @@ relay() {
     --warmup 2s --duration 12s "${@:2}"
 }
 
-stop() {
-  for name in server etcd; do
-    if running $name; then kill -KILL "$(<"$state/$name.pid")"; fi
-    while running $name; do sleep 0.1; done
+end() {
+  if running "$1"; then kill "-$2" "$(<"$state/$1.pid")"; fi
+  while running "$1"; do sleep 0.02; done
+}
+
+sleep_until() { sleep "$(awk "BEGIN { left = $1 - $EPOCHREALTIME; print (left > 0 ? left : 0) }")"; }
+
+# Whether the server at an address is ready, and was started after a given time.
+ready_since() {
+  (exec 3<>"/dev/tcp/$1/7401" && printf 'GET /metrics HTTP/1.0\r\n\r\n' >&3 && cat <&3) 2>/dev/null |
+    awk -v since="$2" -v now="$EPOCHREALTIME" '
+      /^leasehold_cluster_caught_up / { ready = $2 }
+      /^leasehold_uptime_seconds / { fresh = now - $2 > since - 1 }
+      END { exit !(ready && fresh) }'
+}
+
+await_ready() {
+  local address
+  address=$(address_of "$1")
+  until ready_since "$address" "$2"; do sleep 0.4; done
+}
+
+crash() {
+  sleep_until "$1"
+  end server KILL
+  sleep "$2"
+  start
+}
+
+stall() {
+  local pid
+  pid=$(<"$state/server.pid")
+  sleep_until "$1"
+  for _ in $(seq $((2 * $2))); do
+    kill -STOP "$pid" && sleep 0.45 && kill -CONT "$pid" && sleep 0.05
   done
+}
+
+# Prints when it stopped the server, and when that was ready again.
+roll() {
+  sleep_until "$1"
+  if [[ $INDEX != 0 ]]; then await_ready $((INDEX - 1)) "$1"; fi
+  local stopped=$EPOCHREALTIME
+  end server TERM
+  start
+  await_ready "$INDEX" "$1"
+  echo "$stopped $EPOCHREALTIME"
+}
+
+stop() {
+  end server KILL
+  end etcd KILL
   rm -rf "$state/etcd"
 }
 
 case $action in
   start | stop) "$action" ;;
+  crash | stall | roll) "$action" "${@:3}" ;;
   relay | queue) relay "${@:3}" ;;
-  *) echo "$0: the action is start, relay, queue or stop, not '$action'" >&2 && exit 2 ;;
+  *) echo "$0: there is no action '$action'" >&2 && exit 2 ;;
 esac
