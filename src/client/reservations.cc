@@ -11,18 +11,46 @@ constexpr uint64_t kMostBytes = kGiB;  // Room lapses if its put is long in comi
 // What a put replaces is freed only once it is stored, so until then its room may cost evictions.
 constexpr uint64_t kShareOfNode = 8;
 
+// Gives false if the request is still in the node's queue, and must be sent again.
+Result<bool> ask_for_room(Call& call, Endpoint& node, const wire::Reserve& request) {
+  struct Question final : Conversation {
+    bool emit(size_t /*item*/, uint32_t id, Stream& stream) override {
+      wire::append_request(stream.out.text(), id, request);
+      return true;
+    }
+    void on_reply(size_t /*item*/, const Reply& reply) override {
+      const bool granted = reply.status == wire::Status::kOk;
+      answer = granted || reply.status == wire::Status::kStale ? Result(granted)
+                                                               : Result<bool>(reply.error());
+    }
+    void on_failure(size_t /*item*/, const Error& error, bool /*sent*/) override { answer = error; }
+
+    wire::Reserve request;
+    Result<bool> answer;
+  } question;
+  question.request = request;
+  Round round(call, question);
+  round.add(node, 0);
+  round.run();
+  return question.answer;
+}
+
 }  // namespace
 
 Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
   absl::InlinedVector<uint16_t, 4> members;
   for (const Copy& copy : routes_.partition(put.partition).chain) members.push_back(copy.member);
   std::sort(members.begin(), members.end());
-  for (const uint16_t member : members) {
-    if (!routes_.map.members[member].up)
+  const size_t first = held_.size();
+  for (size_t i = 0; i < members.size();) {
+    if (!routes_.map.members[members[i]].up)
       return Error{Errc::kUnavailable, "a copy of the key's partition is down"};
     const Duration wait = std::max<Duration>(until - boot_time(), 0s);
-    LH_TRY(ask(call, *routes_.endpoints[member], wire::Reserve{put.id, put.size, wait}));
-    held_.push_back({put, member});
+    const Result<bool> granted =
+        ask_for_room(call, *routes_.endpoints[members[i]], {put.id, put.size, wait});
+    LH_TRY(granted);
+    if (first + i == held_.size()) held_.push_back({put, members[i]});
+    i = *granted ? i + 1 : 0;  // Asking again renews the room that it has.
   }
   return {};
 }

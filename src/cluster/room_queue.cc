@@ -9,6 +9,7 @@ namespace {
 using replication::why_full;
 
 constexpr size_t kMaxWaiting = 65536;
+constexpr int kRenewalsInAHold = 4;
 constexpr uint64_t kPlenty = 16;
 constexpr uint64_t kMostEvicted = 4;  // Outside the lock, in times the size asked for.
 
@@ -46,14 +47,19 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
   std::optional<store::Room> room =
       plenty ? store_.reserve(request.size, evictor, kMostEvicted * request.size) : std::nullopt;
   const Lock lock(mutex_);
-  if (holds_locked(request.id)) return waiter.reply(wire::Status::kOk);
-  if (room) return grant(request.id, std::move(*room), waiter);
+  if (room && !holds_locked(request.id)) grant(request.id, std::move(*room), waiter.outlet);
+  if (holds_locked(request.id)) {
+    reserved_.at(request.id).deadline = clock_.now() + hold_;
+    return waiter.reply(wire::Status::kOk);
+  }
+  if (resume(request, waiter)) return;
   serve_locked(evictor);
   const auto last = queue_.insert(queue_.end(), {request.id,
                                                  request.size,
                                                  clock_.now() + request.wait,
                                                  std::move(waiter),
-                                                 {request.size, open_room(store_)}});
+                                                 {request.size, open_room(store_)},
+                                                 clock_.now()});
   recount();
   if (!try_to_serve(evictor, last)) {
     if (request.wait > 0s && queue_.size() <= kMaxWaiting) return;
@@ -61,6 +67,22 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
   }
   queue_.erase(last);
   recount();
+}
+
+bool RoomQueue::resume(const wire::Reserve& request, Waiter& waiter) {
+  const auto found = answered_.find(request.id);
+  if (found == answered_.end() || found->second->size != request.size) return false;
+  Request& queued = *answered_.extract(found).mapped();
+  queued.asked_at = clock_.now();
+  queued.deadline = queued.asked_at + request.wait;
+  queued.waiter = std::move(waiter);
+  queued.answered = false;
+  return true;
+}
+
+auto RoomQueue::dequeue(std::list<Request>::iterator request) -> std::list<Request>::iterator {
+  if (request->answered) answered_.erase(request->id);
+  return queue_.erase(request);
 }
 
 bool RoomQueue::holds(uint64_t id) {
@@ -111,18 +133,18 @@ std::optional<Landing> RoomQueue::take_landed(uint64_t id, uint64_t size, uint64
   return landing;
 }
 
-void RoomQueue::grant(uint64_t id, store::Room room, const Waiter& waiter) {
+void RoomQueue::grant(uint64_t id, store::Room room, const std::shared_ptr<Outlet>& outlet) {
   Reservation& reservation = reserved_[id];
   reservation.landing.emplace(std::move(room));
   reservation.deadline = clock_.now() + hold_;
-  reservation.outlet = waiter.outlet;
+  reservation.outlet = outlet;
   holding_ = reserved_.size();
-  waiter.reply(wire::Status::kOk);
 }
 
 void RoomQueue::cancel(uint64_t id) {
   const Lock lock(mutex_);
   reserved_.erase(id);
+  if (const auto found = answered_.find(id); found != answered_.end()) dequeue(found->second);
   recount();
 }
 
@@ -145,8 +167,10 @@ bool RoomQueue::may_pass(std::list<Request>::iterator end, uint64_t size, Obstac
 bool RoomQueue::try_to_serve(store::Evictor& evictor, std::list<Request>::iterator request) {
   if (!may_pass(request, request->size, Obstacle::kKeep)) return false;
   std::optional<store::Room> room = store_.reserve(request->size, evictor);
-  if (room) grant(request->id, std::move(*room), request->waiter);
-  return room.has_value();
+  if (!room) return false;
+  grant(request->id, std::move(*room), request->waiter.outlet);
+  if (!request->answered) request->waiter.reply(wire::Status::kOk);
+  return true;
 }
 
 void RoomQueue::serve_locked(store::Evictor& evictor) {
@@ -157,9 +181,9 @@ void RoomQueue::serve_locked(store::Evictor& evictor) {
   size_t passed = 0;
   for (auto request = queue_.begin(); request != queue_.end() && passed < most;) {
     if (request->waiter.outlet->closed()) {
-      request = queue_.erase(request);
+      request = dequeue(request);
     } else if (request->size <= open.back() && try_to_serve(evictor, request)) {
-      request = queue_.erase(request);
+      request = dequeue(request);
       open = open_room(store_);
       for (auto earlier = queue_.begin(); earlier != request && passed <= kClaims; ++earlier)
         earlier->claim.update(open, now);
@@ -175,11 +199,24 @@ void RoomQueue::expire() {
   if (waiting_ == 0 && holding_ == 0) return;
   const Lock lock(mutex_);
   const Time now = clock_.now();
-  std::erase_if(queue_, [&](const Request& request) {
-    if (now < request.deadline && !request.waiter.outlet->closed()) return false;
-    request.waiter.reply(wire::Status::kFull, 0, why_full(store_, request.size));
-    return true;
-  });
+  for (auto request = queue_.begin(); request != queue_.end();) {
+    const Duration silence = now - request->asked_at;
+    if (now >= request->deadline || request->waiter.outlet->closed() ||
+        (request->answered && silence >= hold_)) {
+      if (!request->answered)
+        request->waiter.reply(wire::Status::kFull, 0, why_full(store_, request->size));
+      request = dequeue(request);
+      continue;
+    }
+    if (!request->answered && silence >= hold_ / kRenewalsInAHold) {
+      LH_PROBE("room.told_to_ask_again");
+      request->waiter.reply(wire::Status::kStale, 0, "there is no room yet");
+      request->answered = true;
+      request->asked_at = now;
+      answered_[request->id] = request;
+    }
+    ++request;
+  }
   absl::erase_if(reserved_, [&](const auto& entry) {
     if (now < entry.second.deadline && !entry.second.outlet->closed()) return false;
     LH_PROBE("room.reservation_reclaimed");

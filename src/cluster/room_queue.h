@@ -25,7 +25,9 @@ struct Landing {
 
 class RoomQueue {
  public:
-  // A reservation that no write claims within `hold` is taken back.
+  // A reservation that is neither used nor asked for again within `hold` is taken back. A request
+  // that waits is told kStale well before that, so that its client can renew what it has elsewhere.
+  // It keeps its place if it is then sent again.
   RoomQueue(store::Store& store, const Clock& clock, Duration hold)
       : store_(store), clock_(clock), hold_(hold) {}
 
@@ -60,6 +62,8 @@ class RoomQueue {
     Time deadline;
     Waiter waiter;
     RoomClaim claim;
+    Time asked_at;
+    bool answered = false;  // With kStale. It is then in `answered_`.
   };
   struct Reservation {
     std::optional<Landing> landing;  // Empty while it is lent.
@@ -70,7 +74,11 @@ class RoomQueue {
   bool holds_locked(uint64_t id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<Landing> borrow(uint64_t id, absl::FunctionRef<bool(const Landing&)> suits)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void grant(uint64_t id, store::Room room, const Waiter& waiter)
+  // False unless the request is in the queue, and was to be sent again.
+  bool resume(const wire::Reserve& request, Waiter& waiter) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::list<Request>::iterator dequeue(std::list<Request>::iterator request)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void grant(uint64_t id, store::Room room, const std::shared_ptr<Outlet>& outlet)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Whether the claims of those that wait before `end` leave room for a put.
   bool may_pass(std::list<Request>::iterator end, uint64_t size, Obstacle becomes)
@@ -86,6 +94,7 @@ class RoomQueue {
   ForwardTime clock_ ABSL_GUARDED_BY(mutex_);
   Duration hold_;
   std::list<Request> queue_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<uint64_t, std::list<Request>::iterator> answered_ ABSL_GUARDED_BY(mutex_);
   size_t reach_ ABSL_GUARDED_BY(mutex_) = kClaims;  // How many the next serve() may pass over.
   absl::flat_hash_map<uint64_t, Reservation> reserved_ ABSL_GUARDED_BY(mutex_);
   // The two sizes, so that the usual case takes no lock.

@@ -78,6 +78,24 @@ TEST_F(Waiters, OneThatNothingMakesRoomForHoldsUpNobody) {
   EXPECT_FALSE(hopeless->status);
 }
 
+TEST_F(Waiters, OneThatAsksAgainKeepsItsPlaceAndOneThatDoesNotLosesIt) {
+  fill(kAll, {.keep = true});
+  for (const uint64_t id : {1, 2, 3}) reserve(id, kSmall);
+  std::shared_ptr<Answer> third;
+  std::shared_ptr<Answer> second;
+  for (int turn = 0; turn < 5; ++turn) {
+    clock_.advance(3s);
+    rooms_.expire();
+    if (second) EXPECT_EQ(second->status, wire::Status::kStale);
+    third = reserve(3, kSmall);
+    second = reserve(2, kSmall);
+  }
+  EXPECT_EQ(rooms_.waiting(), 2);
+  remove("0");
+  EXPECT_EQ(second->status, wire::Status::kOk);
+  EXPECT_FALSE(third->status);
+}
+
 TEST_F(Waiters, OneThatKeptObjectsShutOutLeavesRolloutsAlone) {
   fill(kAll * 8 / 10, {.keep = true});
   reserve(1, kMemory / 2);

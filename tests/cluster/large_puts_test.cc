@@ -150,6 +150,27 @@ TEST_F(LargePuts, ThatEitherCopyRefusesLeaveNoRoomReserved) {
   }
 }
 
+TEST_F(LargePuts, KeepTheirRoomOnOneCopyAndTheirPlaceOnTheOtherForAsLongAsTheyWait) {
+  start(2, {"--memory", "32MiB", "--stall-timeout", "500ms"});
+  leave_free(kShard);
+  for (const size_t fuller : {0, 1}) {
+    const Raw rival(nodes_[fuller]->address(), wire::Role::kControl);
+    const auto hold_room = [&] { return rival.call(wire::Reserve{1, kShard}).header.status; };
+    ASSERT_EQ(hold_room(), wire::Status::kOk);
+    auto waiting = std::async([&] { put("key", test_value(0, kShard), {.wait = kPatience}); });
+    ASSERT_TRUE(eventually([&] { return stat(fuller, "room_waiters") == 1; }));
+    const uint64_t held = stat(1 - fuller, "writing_bytes");  // None, if it is asked second.
+    for (const Time end = boot_time() + 1s; boot_time() < end;) {
+      ASSERT_EQ(hold_room(), wire::Status::kOk);
+      ASSERT_EQ(stat(1 - fuller, "writing_bytes"), held);
+      ASSERT_EQ(stat(fuller, "room_waiters"), 1);
+    }
+    rival.call(wire::Cancel{1});
+    waiting.get();
+    must(client_->remove("key"));
+  }
+}
+
 // Only what a batch has stored can be evicted for the rest, so none may wait while it holds room.
 TEST_F(LargePuts, OfBatchesThatWaitForTheSameRoomAllGoThrough) {
   start(2, flags_);
