@@ -301,6 +301,9 @@ class Writes final : public Conversation {
       case Status::kFull:
       case Status::kCopyFull:
         state.first_floor = 0;  // The head has checked that no earlier attempt took effect.
+        // A receipt needs one of the few slots that overwrites share, and those soon come back.
+        if (kind_ == WriteKind::kFinish)
+          return on_failure(i, {Errc::kUnavailable, reply.error().message}, false);
         if (crowded_out_ != nullptr && !state.needs_room) return crowded_out_->push_back(i);
         if (reply.now >= wait_ends(i)) return settle(i, reply.error());
         stuck_ |= std::exchange(state.needs_room, true);

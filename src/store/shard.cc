@@ -74,10 +74,11 @@ uint64_t Shard::scan(PartitionId partition, std::string_view prefix, uint64_t fr
   return next;
 }
 
-Object Shard::create(const Description& description, uint64_t size,
-                     std::span<const Extent> extents) {
+Object Shard::create(const Description& description, uint64_t size, std::span<const Extent> extents,
+                     uint64_t spare_slots) {
   for (int evicted = 0; evicted < kEvictionsForASlot; ++evicted) {
-    if (const Object object = table_.create(description, size, extents)) {
+    const bool may_take = table_.free_slots() > spare_slots;
+    if (const Object object = may_take ? table_.create(description, size, extents) : Object{}) {
       leases_.reset(object.slot().lease);
       return object;
     }
@@ -102,7 +103,9 @@ bool Shard::evict_for_slot() {
 }
 
 Object Shard::stage(const Key& key, const Description& description, Room& room, uint64_t id) {
-  const Object object = create(description, room.size(), room.extents());
+  const bool spares = table_.free_slots() <= kSlotsForOverwrites && !readable(find(key));
+  const Object object =
+      create(description, room.size(), room.extents(), spares ? kSlotsForOverwrites : 0);
   if (!object) return {};
   room.keep();
   note_bytes(object, true);
@@ -158,7 +161,7 @@ bool Shard::remove(const Key& key, Version version, uint64_t id) {
   const bool leave_tombstone = tombstones_[index_of(key.hash, false)];
   Object entry = find(key);
   if (!entry && leave_tombstone) {
-    entry = create({.key = key.text, .version = version}, 0, {});
+    entry = create({.key = key.text, .version = version}, 0, {}, 0);
     if (!entry) return false;
     add_to_index(key, entry);
   }

@@ -22,6 +22,9 @@ namespace leasehold::store {
 
 class Shard;
 
+// A new value needs a slot before the old one gives up its own. So no new key gets the last few.
+inline constexpr uint64_t kSlotsForOverwrites = 32;
+
 struct Options {
   lease::Timing timing;
   const Policy* policy = &kKeepUnread;
@@ -120,7 +123,8 @@ class Shard {
     return mirror ? kOwnPartitions : partition_of(hash) / kShards;
   }
   void add_to_index(const Key& key, Object entry);
-  Object create(const Description& description, uint64_t size, std::span<const Extent> extents);
+  Object create(const Description& description, uint64_t size, std::span<const Extent> extents,
+                uint64_t spare_slots);
   bool evict_for_slot();
   void index_recovered();
   void recover_entry(Object object);

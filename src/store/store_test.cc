@@ -197,9 +197,9 @@ TEST(Store, ALeakedLeaseEndsWithinTheSkewBoundOnTheStoresOwnTick) {
   }
 }
 
-TEST(Store, AFullTableEvictsForASlotAndRefusesWhenAllAreKept) {
+TEST(Store, AFullTableEvictsForASlotAndRefusesNewKeysWhenAllAreKept) {
   TestStore store(64 * kMiB, {}, 1);
-  const uint64_t slots = store.memory().geometry().slots * kShards;
+  const uint64_t slots = (store.memory().geometry().slots - kSlotsForOverwrites) * kShards;
   for (uint64_t i = 0; i < 2 * slots; ++i) ASSERT_TRUE(store.put(std::to_string(i), ""));
   uint64_t kept = 0;
   for (uint64_t i = 0; i < 2 * slots; ++i) {
@@ -207,6 +207,7 @@ TEST(Store, AFullTableEvictsForASlotAndRefusesWhenAllAreKept) {
   }
   EXPECT_EQ(kept, slots);
   EXPECT_EQ(store->usage().free, 64 * kMiB - slots * kGranule);
+  for (int i = 0; i < 100; ++i) EXPECT_TRUE(store.put("kept0", "y", {.keep = true}));
 }
 
 TEST(Store, APutThatCannotFitAmongSmallKeptObjectsEvictsNothing) {

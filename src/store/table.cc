@@ -37,6 +37,7 @@ Object Table::create(const Description& description, uint64_t size,
   if (!record) return {};
 
   first_free_ = slot.links.next;
+  ++slots_taken_;
   record_bytes_ += record_size;
   slot.record = static_cast<uint32_t>(*record / 4);
   slot.links = {};
@@ -57,6 +58,7 @@ void Table::destroy(Object object) {
   Slot& slot = object.slot();
   object.set_state(State::kFree);
   const uint64_t size = object.record_size();
+  --slots_taken_;
   record_bytes_ -= size;
   if (size / 4 < kCachedSizes && cached_records_[size / 4].size() < kCachedRecords) {
     cached_records_[size / 4].push_back(slot.record);
@@ -171,6 +173,7 @@ Result<> Table::recover() {
       return invalid_slot(id);
     }
   }
+  slots_taken_ = static_cast<uint32_t>(records.size());
   std::sort(records.begin(), records.end());
   uint64_t end = 0;
   for (const auto& [start, length] : records) {

@@ -24,6 +24,7 @@ class Table {
   const segment::Geometry& geometry() const { return memory_.geometry(); }
   uint64_t bytes() const { return slots_used() * sizeof(Slot) + state_.heap_used; }
 
+  uint64_t free_slots() const { return geometry().slots - slots_taken_; }
   uint64_t heap_used() const { return state_.heap_used; }
   uint64_t record_bytes() const { return record_bytes_; }  // Of those that are in use.
 
@@ -55,6 +56,7 @@ class Table {
   std::byte* heap_;
   // One more than its id. Free slots are chained through `links.next`.
   uint32_t first_free_ = 0;
+  uint32_t slots_taken_ = 0;
   uint64_t record_bytes_ = 0;
   FreeSpace heap_space_;
   std::array<std::vector<uint32_t>, kCachedSizes> cached_records_;
