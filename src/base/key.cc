@@ -3,6 +3,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <cstring>
+
 #include "base/error.h"
 
 namespace leasehold {
@@ -16,7 +18,15 @@ std::string_view group_of(std::string_view key) {
 
 uint64_t hash_bytes(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
+uint64_t hash_bytes(std::string_view bytes, uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
 uint64_t hash_key(std::string_view key) {
+  if (uint64_t own = 0; is_page_key(key)) {
+    std::memcpy(&own, key.data(), sizeof own);
+    return own;
+  }
   constexpr uint64_t kGroupBits = uint64_t{kPartitions - 1} * kPartitions;
   const uint64_t whole = hash_bytes(key);
   const std::string_view group = group_of(key);

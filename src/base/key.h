@@ -30,8 +30,14 @@ enum class Hashing : uint8_t {
   kByGroup,
 };
 
-// XXH3-64 with seed 0.
+// XXH3-64, with seed 0 unless another is given.
 uint64_t hash_bytes(std::string_view bytes);
+uint64_t hash_bytes(std::string_view bytes, uint64_t seed);
+
+// A key of this size, which no client can use, is a page of a checkpoint. It begins with its hash.
+inline constexpr size_t kPageKeySize = 1048;
+static_assert(kPageKeySize > kMaxKeySize);
+constexpr bool is_page_key(std::string_view key) { return key.size() == kPageKeySize; }
 
 // The key's hash_bytes(), with a second partition in the middle, so that it serves either Hashing:
 //

@@ -314,9 +314,16 @@ TEST_F(OneNode, AReturnedJoinerConcedesOnlyOnceItCanDropItsOldValue) {
 }
 
 TEST_F(OneNode, MissesRunOutOfRoomBeforeTheyCostAnOldCopy) {
-  adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
+  adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}));
   const uint64_t limit = memory_.geometry().slots / 4;
-  EXPECT_EQ(misses_until_refused(limit), limit / 2);
+  const Operation miss{
+      .kind = Kind::kRecordMiss, .origin = Origin::kChain, .version = first_version(2)};
+  std::string text;
+  uint64_t misses = 0;
+  for (; misses <= limit && write(miss)->status == Status::kOk; ++misses)
+    key_ = Key(text = next_key());
+  EXPECT_EQ(misses, limit / 2);
+  EXPECT_EQ(noticed_, What::kCrowded);
   remove_other_keys(limit);
   EXPECT_TRUE(engine_.report().crowded.empty());
 }
@@ -420,7 +427,7 @@ TEST_F(OneNode, TombstonesForAnOldCopyAreReportedLongBeforeTheyFillTheTable) {
   uint64_t removed = 0;
   for (; engine_.report().crowded.empty() && removed < slots / 2; removed += 256)
     remove_other_keys(256);
-  EXPECT_NEAR(removed, static_cast<double>(slots) / 4, 256);
+  EXPECT_NEAR(removed, static_cast<double>(slots) * 3 / 8, 256);
 }
 
 TEST_F(OneNode, AMergeThatLosesALayerDropsWhatItBroughtAndKeepsNewWrites) {

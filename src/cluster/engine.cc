@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "replication/chain.h"
+#include "replication/checkpoints.h"
 #include "replication/comparisons.h"
 
 namespace leasehold::cluster {
@@ -26,8 +27,7 @@ bool silent(const Peer& peer, const Pending& pending, Time now, Time raw_now) {
 bool is_idle(const Partition& partition) {
   const Role& role = partition.role;
   return partition.pending.empty() && !role.repairs && !role.handing_over() && !role.unchecked() &&
-         !role.missed_writes() && !role.records_misses && !role.layers.sheds &&
-         partition.sweep_cursor == kEndPosition;
+         !role.missed_writes() && !role.layers.sheds && partition.sweep_cursor == kEndPosition;
 }
 
 }  // namespace
@@ -37,6 +37,7 @@ Engine::Engine(store::Store& store, const Clock& clock, const EngineOptions& opt
       reads(replica, options.token_secret),
       rooms(store, clock, options.stall_timeout),
       piece_size(options.piece_size),
+      checkpoint_at_(options.checkpoint_at),
       repair_(options.repair_rate),
       audit_(replica),
       tick_clock_(clock),
@@ -107,6 +108,8 @@ void Engine::tend(Context& context, PartitionId id, size_t& sweep_budget, contro
   if (role.layers.sheds && role.in_chain() && at.partition.ready && sweep_budget > 0 &&
       replica.cramped(at))
     sweep_budget -= std::min(sweep_budget, shed_tombstones(at));
+  tend_checkpoint(at, checkpoint_at_);
+  start_follow_ups(at);
   add_to(report, at);
 }
 
@@ -121,10 +124,8 @@ void Engine::add_to(control::Report& report, const Locked& at) {
   } else if ((role.repairs || role.checks()) && at.partition.repair.no_room) {
     report.no_room.push_back({id, role.term});
   }
-  if (role.missed_writes() && role.in_chain() && replica.crowded(at))
+  if (role.missed_writes() && role.in_chain() && is_beyond_checkpoints(at))
     report.crowded.push_back({id, role.term});
-  if (role.records_misses && role.in_chain() && at.shard.now() < at.extras.refusing_records_until)
-    report.unrecorded.push_back({id, role.term});
   if (role.handing_over() && at.partition.pending.empty()) {
     LH_PROBE("chain.quiet_for_handover");
     report.quiet.push_back({id, role.term});

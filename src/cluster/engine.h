@@ -19,7 +19,8 @@ struct EngineOptions {
   lease::TokenSigner::Secret token_secret{};
   Duration stall_timeout = 10s;
   uint64_t repair_rate = 512 * kMiB;
-  uint64_t piece_size = kMiB;  // A larger value with reserved room is passed on as it arrives.
+  uint64_t piece_size = kMiB;   // A larger value with reserved room is passed on as it arrives.
+  double checkpoint_at = 0.25;  // Of a shard's room for tombstones.
 };
 
 // How long releases took from their arrival to making memory reusable.
@@ -75,6 +76,7 @@ class Engine final : public control::DataPlane {
   void tend(Context& context, PartitionId id, size_t& sweep_budget, control::Report& report);
   void add_to(control::Report& report, const Locked& at);
 
+  double checkpoint_at_;
   Repair repair_;
   Audit audit_;
   ForwardTime tick_clock_;

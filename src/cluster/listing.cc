@@ -1,5 +1,7 @@
 #include "cluster/listing.h"
 
+#include "replication/checkpoints.h"
+
 namespace leasehold::cluster {
 namespace {
 
@@ -13,9 +15,12 @@ void add_stored(const Locked& at, const wire::List& request, wire::Survey& surve
   std::vector<Object> entries;
   survey.listing.next = at.shard.scan(at.id, request.prefix, request.from, kListPage, entries);
   for (const Object entry : entries) {
-    if (!at.shard.readable(entry) || !entry.key().starts_with(request.prefix) || at.is_void(entry))
+    if (entry.state() != store::State::kLive || !entry.key().starts_with(request.prefix) ||
+        at.is_void(entry))
       continue;
-    if (role.unchecked() && entry.version() < first_version(role.since)) {
+    // A ttl that has just ended here may not have on an old copy.
+    if (!at.shard.readable(entry) ||
+        (role.unchecked() && entry.version() < first_version(role.since))) {
       survey.unsettled.emplace_back(entry.key());
       continue;
     }
@@ -42,7 +47,8 @@ Status take_survey(const Locked& at, const wire::List& request, bool has_matches
   if (role.incomplete() && (!role.stranded() || role.merging != 0)) return Status::kUnknown;
   survey = {.listing = {.next = kEndPosition},
             .term = role.term,
-            .holders_outside = role.records_misses || role.incomplete(),
+            .holders_outside = role.incomplete() ||
+                               (role.records_misses && role.is_head() && !all_absence_lasts(at)),
             .partial = role.incomplete()};
   // What a new joiner is still erasing will never be served.
   if (!at.partition.ready) return role.returned() ? Status::kBusy : Status::kOk;

@@ -4,12 +4,6 @@
 namespace leasehold::cluster {
 namespace {
 
-// Member 2 is being merged into a chain of term 4.
-leasehold::Partition merging(std::vector<Copy> chain) {
-  return {
-      .term = 4, .chain = std::move(chain), .dormant = {{in_sync(2)}}, .fallback = {.merging = 4}};
-}
-
 class Marks : public OneNode {
  protected:
   std::shared_ptr<Answer> write_mark(std::string_view prefix, Term term, Origin origin,
@@ -38,7 +32,7 @@ TEST_F(Marks, AMergeDropsOnlyTheValuesThatAMarkFromAnEarlierTermCovers) {
   adopt(with_old_copy(2, {in_sync(3), joining(0, 2)}));
   write_mark("ke", 2, Origin::kChain);
   write_mark("other", 3, Origin::kChain);
-  adopt(merging({in_sync(0, 2)}));
+  adopt(merging(4, {in_sync(0, 2)}));
   write({.origin = Origin::kRestore, .version = first_version(1) + 1});
   EXPECT_NE(entry().state(), store::State::kLive);
   write({.origin = Origin::kRestore, .version = first_version(2) + 1});
@@ -46,7 +40,7 @@ TEST_F(Marks, AMergeDropsOnlyTheValuesThatAMarkFromAnEarlierTermCovers) {
 }
 
 TEST_F(Marks, AMergeTakesAMarkOnlyOnceTheWholeChainHasDroppedWhatItCovers) {
-  adopt(merging({in_sync(0), in_sync(1)}));
+  adopt(merging(4, {in_sync(0), in_sync(1)}));
   write({.origin = Origin::kRestore, .version = first_version(1) + 1});
   EXPECT_EQ(write_mark("", 2, Origin::kRestore)->status, Status::kBusy);
   next_copy_answers(Status::kOk);
@@ -65,7 +59,7 @@ TEST_F(Marks, AMergeTakesAMarkOnlyOnceTheWholeChainHasDroppedWhatItCovers) {
 TEST_F(Marks, AMarkThatNamesATermStillToComeCoversNothing) {
   adopt(with_old_copy(2, {in_sync(3), joining(0, 2)}));
   write_mark("k", 9, Origin::kChain, 2);
-  adopt(merging({in_sync(0, 2)}));
+  adopt(merging(4, {in_sync(0, 2)}));
   write({.origin = Origin::kRestore, .version = first_version(3) + 1});
   EXPECT_EQ(entry().state(), store::State::kLive);
   write({.id = 2});
@@ -80,7 +74,7 @@ TEST_F(Marks, AValueWhoseKeyIsSpeltLikeAMarkIsServedAndCoversNothing) {
   const Key usual = std::exchange(key_, Key(text));
   write({});
   next_copy_answers(Status::kOk);
-  adopt(merging({in_sync(0)}));
+  adopt(merging(4, {in_sync(0)}));
   key_ = usual;
   write({.origin = Origin::kRestore, .version = first_version(1) + 1});
   adopt({5, {in_sync(0)}});
@@ -107,7 +101,7 @@ TEST_F(Marks, MarksRunOutOfRoomBeforeTheyCostAnOldCopy) {
   adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}));
   const uint64_t limit = memory_.geometry().slots / 4;
   EXPECT_EQ(marks_until_refused(limit), limit / 2);
-  remove_other_keys(limit);
+  remove_other_keys(limit * 3 / 2);
   EXPECT_TRUE(engine_.report().crowded.empty());
 }
 

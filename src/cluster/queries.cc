@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "replication/chain.h"
+#include "replication/checkpoints.h"
 #include "replication/messages.h"
 #include "replication/read_counts.h"
 
@@ -102,6 +103,9 @@ void take_notice(const Locked& at, const Key& key, const Notice& notice) {
       return take_count_notice(at, key, notice);
     case What::kWanted:
       return restore_now(at, key);
+    case What::kCrowded:
+      if (at.role().is_head()) ask_for_checkpoint(at, key.text);
+      return start_follow_ups(at);
     case What::kForget:
     case What::kForgotten:
       return forget(at, key, notice);

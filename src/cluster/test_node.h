@@ -21,6 +21,14 @@ inline leasehold::Partition with_old_copy(Term term, std::vector<Copy> chain) {
       .term = term, .chain = std::move(chain), .fallback = {.margin = 1, .old_copies = {{1, 1}}}};
 }
 
+// Member 2 is being merged into a chain of that term.
+inline leasehold::Partition merging(Term term, std::vector<Copy> chain) {
+  return {.term = term,
+          .chain = std::move(chain),
+          .dormant = {{in_sync(2)}},
+          .fallback = {.merging = term}};
+}
+
 // The node is member 0. All writes are of one key, and have one id unless they are given another.
 class OneNode : public testing::Test, public Links {
  protected:
@@ -43,6 +51,7 @@ class OneNode : public testing::Test, public Links {
     if (header.type == kHint) hinted_change_ = decode(wire::Hint{}).change;
     if (header.type == kCopyValue) sent_ = operation_of(decode(wire::CopyValue{}));
     if (header.type == kCopyRemove) sent_ = operation_of(decode(wire::CopyRemove{}));
+    if (header.type == kRecordMiss) sent_ = operation_of(decode(wire::RecordMiss{}));
   }
 
   std::shared_ptr<PartitionMap> map_with(const leasehold::Partition& partition,
@@ -143,6 +152,7 @@ class OneNode : public testing::Test, public Links {
           store::Guard(*store_).lock(store::shard_of(key_.partition())).remove(Key(text), 1, 0));
     }
     pass(20ms);
+    pass(4s);  // So long that a checkpoint is overdue.
   }
 
   store::Object entry() {

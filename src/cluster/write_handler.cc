@@ -29,8 +29,9 @@ bool WriteHandler::accept(uint32_t id, Operation op, Upload& upload) {
     replies_.send(id, Status::kBusy, 0, replication::kOverdue);
     return false;
   }
+  const bool is_page = op.origin != Origin::kClient && op.kind != Kind::kPut && is_page_key(op.key);
   std::optional<Waiter> waiter =
-      replies_.accept_key(id, op.key) ? replies_.defer(id) : std::nullopt;
+      is_page || replies_.accept_key(id, op.key) ? replies_.defer(id) : std::nullopt;
   if (!waiter) return false;
   upload.hash = hash_key(op.key);
   upload.op = std::move(op);

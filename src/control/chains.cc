@@ -34,11 +34,6 @@ void apply_reports_on_old_copies(Draft& draft, MemberIndex from, const Report& r
       draft.new_term(claim.partition);
     }
   }
-  for (const PartitionTerm& claim : report.unrecorded) {
-    if (!is_current(draft, claim)) continue;
-    LH_PROBE("control.misses_unrecorded");
-    draft.map.partitions[claim.partition].fallback.unrecorded = true;
-  }
   for (const PartitionTerm& claim : report.crowded) {
     if (!is_current(draft, claim)) continue;
     LH_PROBE("control.old_copies_given_up");

@@ -18,21 +18,20 @@ struct PartitionTerm {
 
 // An entry holds only while its partition is still in that term.
 struct Report {
-  std::vector<PartitionTerm> filled;      // This node has filled the joining copy that follows it.
-  std::vector<PartitionTerm> restored;    // This node has restored the newest dormant layer.
-  std::vector<PartitionTerm> no_room;     // Such work is stuck, because the receiver is full.
-  std::vector<NodeId> unreachable;        // Peers that have left writes unanswered for a while.
-  std::vector<PartitionTerm> quiet;       // This node heads a handover, and has no write pending.
-  std::vector<PartitionTerm> checked;     // This node has checked its old copy against the head.
-  std::vector<PartitionTerm> crowded;     // It has no room for the tombstones that old copies need.
-  std::vector<PartitionTerm> unrecorded;  // It has no room to record misses or removed prefixes.
-  std::vector<NodeId> unheard;            // The unreachable peers whose kernels are silent too.
+  std::vector<PartitionTerm> filled;    // This node has filled the joining copy that follows it.
+  std::vector<PartitionTerm> restored;  // This node has restored the newest dormant layer.
+  std::vector<PartitionTerm> no_room;   // Such work is stuck, because the receiver is full.
+  std::vector<NodeId> unreachable;      // Peers that have left writes unanswered for a while.
+  std::vector<PartitionTerm> quiet;     // This node heads a handover, and has no write pending.
+  std::vector<PartitionTerm> checked;   // This node has checked its old copy against the head.
+  std::vector<PartitionTerm> crowded;   // It has no room for the tombstones that old copies need.
+  std::vector<NodeId> unheard;          // The unreachable peers whose kernels are silent too.
   bool can_group = false;  // Since it started, it has held no key that hashing by group would move.
   uint64_t kept_bytes = 0;  // That cannot be evicted. It is told to peers, and not to etcd.
 
   bool operator==(const Report&) const = default;
   LH_FIELDS(m.filled, m.restored, m.no_room, m.unreachable, m.quiet, m.checked, m.crowded,
-            m.unrecorded, m.can_group, m.unheard)
+            m.can_group, m.unheard)
 };
 
 class DataPlane {

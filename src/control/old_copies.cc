@@ -1,8 +1,8 @@
 // Keeps what leaves a chain until the partition is whole again, and falls back on it.
 //
 // Invariant: each write acknowledged since the partition was whole is on `margin + 1` of its
-// holders, as a value or a tombstone. So after the loss of one, the newest entry among the rest is
-// right.
+// holders, as a value, a tombstone or a checkpoint. So after the loss of one, the newest entry
+// among the rest is right.
 #include "base/probe.h"
 #include "control/draft.h"
 
@@ -39,8 +39,6 @@ void fall_back(Partition& partition) {
   partition.dormant = split_unlike(partition.dormant);
   Term& merging = partition.fallback.merging;
   merging = std::max(merging, partition.chain.empty() ? partition.term : partition.chain[0].since);
-  if (partition.fallback.unrecorded)
-    partition.fallback.only_kept_before = std::max(partition.fallback.only_kept_before, merging);
   if (partition.dormant.empty()) merging = 0;
 }
 
@@ -99,7 +97,6 @@ void write_off(Draft& draft, MemberIndex member) {
     if (covered) {
       partition.dormant.erase(layer);
       fall_back(partition);
-      draft.map.lost_partitions += partition.fallback.unrecorded ? 1 : 0;
     } else {
       lose(partition, layer);
       ++draft.map.lost_partitions;
@@ -115,10 +112,7 @@ void release_old_copies(Draft& draft) {
     const bool whole =
         partition.dormant.empty() &&
         std::count_if(chain.begin(), chain.end(), std::not_fn(is_joining)) >= draft.map.copies;
-    if (whole) {
-      partition.fallback.margin = draft.map.copies - 1;
-      partition.fallback.unrecorded = false;
-    }
+    if (whole) partition.fallback.margin = draft.map.copies - 1;
     if (!whole && partition.fallback.margin > 0) continue;
     std::erase_if(partition.fallback.old_copies, [&](const OldCopy& old) {
       const Member& member = draft.map.members[old.member];

@@ -32,17 +32,10 @@ bool patch(std::vector<T>& list, size_t size, std::vector<Changed<T>>& changed) 
 
 // What format 3 adds after the fallbacks.
 struct Additions {
-  struct OfPartition {
-    bool unrecorded = false;
-    Term only_kept_before = 0;
-    LH_FIELDS(m.unrecorded, m.only_kept_before)
-  };
-
   Hashing hashing = Hashing::kWholeKey;
   Duration sequence_origin{0};
   std::vector<Duration> rejoin_waits;
-  std::vector<OfPartition> partitions;
-  LH_FIELDS(m.hashing, m.sequence_origin, m.rejoin_waits, m.partitions)
+  LH_FIELDS(m.hashing, m.sequence_origin, m.rejoin_waits)
 };
 
 // An entry of format 1 leaves no margin, which is right: a copy that left its chain was erased.
@@ -52,21 +45,16 @@ bool decode_edit(std::string_view entry, Edit& edit) {
   const size_t members = edit.members.size();
   const size_t partitions = edit.partitions.size();
   std::vector<Fallback> fallbacks(partitions);
-  Additions more{.rejoin_waits = std::vector<Duration>(members),
-                 .partitions = std::vector<Additions::OfPartition>(partitions)};
+  Additions more{.rejoin_waits = std::vector<Duration>(members)};
   if (!decoder.finished()) decoder(fallbacks);
   if (!decoder.finished()) decoder(more);
-  if (!decoder.finished() || fallbacks.size() != partitions ||
-      more.partitions.size() != partitions || more.rejoin_waits.size() != members)
+  if (!decoder.finished() || fallbacks.size() != partitions || more.rejoin_waits.size() != members)
     return false;
   edit.scalars.hashing = more.hashing;
   edit.scalars.sequence_origin = more.sequence_origin;
   for (size_t i = 0; i < members; ++i) edit.members[i].value.rejoin_wait = more.rejoin_waits[i];
-  for (size_t i = 0; i < partitions; ++i) {
-    Fallback& fallback = edit.partitions[i].value.fallback = std::move(fallbacks[i]);
-    fallback.unrecorded = more.partitions[i].unrecorded;
-    fallback.only_kept_before = more.partitions[i].only_kept_before;
-  }
+  for (size_t i = 0; i < partitions; ++i)
+    edit.partitions[i].value.fallback = std::move(fallbacks[i]);
   return true;
 }
 
@@ -114,10 +102,8 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
   Additions more{to.hashing, to.sequence_origin};
   for (const Changed<Member>& change : edit.members)
     more.rejoin_waits.push_back(change.value.rejoin_wait);
-  for (const Changed<Partition>& change : edit.partitions) {
-    const Fallback& fallback = fallbacks.emplace_back(change.value.fallback);
-    more.partitions.push_back({fallback.unrecorded, fallback.only_kept_before});
-  }
+  for (const Changed<Partition>& change : edit.partitions)
+    fallbacks.push_back(change.value.fallback);
   std::string entry;
   wire::Encoder{entry}(edit, fallbacks, more);
   return entry;

@@ -136,10 +136,8 @@ void log_changes(const PartitionMap& from, const PartitionMap& to) {
     spdlog::info("epoch {}: no chain waits for a node that is down any more", to.epoch);
   }
   size_t exposed = 0;
-  size_t unrecorded = 0;
   for (PartitionId id = 0; id < kPartitions; ++id) {
     const Fallback& before = from.partitions[id].fallback;
-    unrecorded += !before.unrecorded && to.partitions[id].fallback.unrecorded ? 1 : 0;
     exposed +=
         before.margin > 0 && !before.old_copies.empty() && to.partitions[id].fallback.margin == 0
             ? 1
@@ -149,10 +147,6 @@ void log_changes(const PartitionMap& from, const PartitionMap& to) {
     spdlog::warn(
         "epoch {}: {} partitions have no old copies to fall back on until they are repaired",
         to.epoch, exposed);
-  }
-  if (unrecorded > 0) {
-    spdlog::warn("epoch {}: {} partitions can fall back only on kept objects until they are whole",
-                 to.epoch, unrecorded);
   }
   if (to.lost_partitions > from.lost_partitions) {
     spdlog::error(

@@ -179,8 +179,10 @@ void on_reply(const Locked& at, uint32_t id, Status status, Version version) {
   if (pending->op.term != at.role().term) return;
   note_lag(at, *pending);
   const bool damaged = status == Status::kInvalid && pending->repair;
-  if (took_effect(status) || refused(status) || damaged)
-    return settle(at, pending, status == Status::kFull ? Status::kCopyFull : status);
+  if (took_effect(status) || refused(status) || damaged) {
+    settle(at, pending, status == Status::kFull ? Status::kCopyFull : status);
+    return start_follow_ups(at);
+  }
   if (status == Status::kStale && pending->came_late < kMaxLate) ++pending->came_late;
   // The next copy has not seen a put whose pieces it lacks, so the whole value is no resend.
   const bool unseen = status == Status::kInvalid && pending->attempt.of_pieces;
@@ -195,6 +197,7 @@ void pump(const Locked& at) {
   auto next = all.begin();
   for (size_t left = all.size(); left > 0; --left) pump_one(at, next++);
   pump_checks(at);
+  start_follow_ups(at);
 }
 
 }  // namespace leasehold::replication

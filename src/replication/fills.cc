@@ -1,8 +1,8 @@
 #include "replication/fills.h"
 
 #include "base/probe.h"
-#include "replication/marks.h"
 #include "replication/messages.h"
+#include "replication/range_tombstones.h"
 #include "replication/read_counts.h"
 
 namespace leasehold::replication {
@@ -102,7 +102,7 @@ Verdict screen_fill(const Locked& at, Pending& pending) {
   if (pending.origin == Origin::kRestore) {
     // A late frame must bring nothing that a listing has since done without.
     if (at.role().stranded()) return Status::kBusy;
-    if (const Verdict verdict = apply_marks(at, op)) return verdict;
+    if (const Verdict verdict = apply_range_tombstones(at, pending)) return verdict;
   }
   if (is_superseded(at, op, at.shard.find(pending.key()))) {
     LH_PROBE("chain.repair_superseded");

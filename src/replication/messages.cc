@@ -21,6 +21,7 @@ void describe_value(Operation& put, Object value, Time now) {
   put.size = value.size();
   put.retention = {.keep = value.has(store::kKeep)};
   put.heat = value.slot().heat;
+  put.was_if_absent = value.has(store::kIfAbsent);
   put.tally = tally_of(value);
   if (!value.has(store::kHasTerms)) return;
   const store::Terms terms = value.terms();
@@ -69,6 +70,7 @@ Operation operation_of(const wire::CopyValue& message) {
   put.exposed = message.exposed;
   put.tally = message.tally;
   put.heat = message.heat;
+  put.was_if_absent = message.was_if_absent;
   return put;
 }
 
@@ -121,7 +123,7 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
   LH_CHECK(value);
   describe_value(op, value, at.shard.now());
   const wire::CopyValue copy{envelope,     op.id,      op.sent_at, op.size, op.retention,
-                             op.if_absent, op.exposed, op.tally,   op.heat};
+                             op.if_absent, op.exposed, op.tally,   op.heat, op.was_if_absent};
   const uint32_t digest = digest_of(value.checksums());
   if (in_pieces) return links.send(peer, Traffic::kBulk, frame(wire::CopyPieces{copy, digest}));
   const bool bulk = op.size >= kBulkSize || op.origin != Origin::kChain;

@@ -1,11 +1,25 @@
 #include "replication/misses.h"
 
 #include "base/probe.h"
+#include "replication/checkpoints.h"
 #include "replication/checks.h"
 
 namespace leasehold::replication {
+namespace {
 
 using store::Object;
+
+// Above a layer, only a key that the head has an entry for can miss, so there are not many.
+bool has_room_to_record(const Locked& at, const Key& key) {
+  if (at.shard.find(key)) return true;
+  if (is_page_key(key.text)) return at.replica.has_room_for_page(at);
+  if (at.role().incomplete() || at.replica.has_room_for_miss(at)) return true;
+  LH_PROBE("chain.no_room_for_a_miss");
+  ask_for_checkpoint(at, key.text);
+  return false;
+}
+
+}  // namespace
 
 bool may_miss(const Locked& at, const Key& key) {
   const Role& role = at.role();
@@ -15,7 +29,8 @@ bool may_miss(const Locked& at, const Key& key) {
   // The tombstone of a remove that is still on its way says nothing of the other copies.
   if (const Pending* pending = at.pending_for(key); pending && pending->op.kind == Kind::kRemove)
     return pending->miss_was_recorded && pending->began == role.term;
-  if (records_miss(at, at.shard.find(key))) return true;
+  const Object entry = at.shard.find(key);
+  if (entry ? records_miss(at, entry) : is_checkpointed(at, key)) return true;
   confirm(at, key);
   return false;
 }
@@ -26,8 +41,7 @@ bool records_miss(const Locked& at, Object entry) {
 
 // Nothing is pending on the key, so a new version is above all its values and below all to come.
 Verdict begin_miss(const Locked& at, Pending& pending) {
-  if (!at.shard.find(pending.key()) && !at.replica.has_room_in(at, at.extras.misses))
-    return Status::kFull;
+  if (!has_room_to_record(at, pending.key())) return Status::kFull;
   pending.op.kind = Kind::kRecordMiss;
   pending.op.version = at.replica.next_version(at);
   return std::nullopt;
@@ -37,15 +51,13 @@ Verdict begin_miss(const Locked& at, Pending& pending) {
 Status record_miss(const Locked& at, const Pending& pending) {
   const Key key = pending.key();
   if (!at.role().joining() && at.shard.readable(at.find(key))) return Status::kOk;
-  const bool needs_slot = !at.shard.find(key);
-  if ((needs_slot && !at.replica.has_room_in(at, at.extras.misses)) ||
-      !at.shard.remove(key, pending.op.version, 0)) {
+  if (!has_room_to_record(at, key) || !at.shard.remove(key, pending.op.version, 0))
     return Status::kFull;
-  }
-  if (const Object tombstone = at.shard.find(key)) {
+  if (const auto page = CheckpointPage::in(key.text)) {
+    take_page(at, *page, key.text);
+  } else if (const Object tombstone = at.shard.find(key)) {
     LH_PROBE("chain.miss_recorded");
     tombstone.slot().unconfirmed = 0;
-    if (needs_slot) ++at.extras.misses.used;
   }
   return Status::kOk;
 }

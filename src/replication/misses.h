@@ -3,7 +3,8 @@
 //
 // Invariant: the head then says that a key is absent only if, in this term, each of `copies` nodes
 // has been left with a tombstone for it, or with a value that will leave one. A miss needs the
-// head's word and then each other copy's, so by its end they all have tombstones.
+// head's word and then each other copy's, so by its end they all have tombstones. A checkpoint's
+// page does as well as a tombstone.
 #pragma once
 
 #include "replication/replica.h"

@@ -29,6 +29,7 @@ struct Operation {
   uint64_t size = 0;
   Retention retention;
   bool if_absent = false;
+  bool was_if_absent = false;
   uint64_t deadline = 0;
   Version version = 0;
   uint64_t link = 0;

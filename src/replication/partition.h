@@ -4,9 +4,12 @@
 // on different keys need no order between them, and may travel over different connections.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <optional>
 #include <vector>
 
+#include "replication/checkpoint_page.h"
 #include "replication/operation.h"
 #include "replication/role.h"
 #include "wire/prefix_mark.h"
@@ -19,9 +22,25 @@ struct HeadRequest {
   Attempt attempt;
 };
 
-struct KnownMark {
-  wire::PrefixMark mark;
-  uint64_t cleared = 0;  // Below this position, the head has no entry that the mark covers.
+// A mark, or else a page of a checkpoint.
+struct RangeTombstone {
+  uint64_t from = 0;
+  uint64_t to = kEndPosition;
+  uint64_t cleared = 0;  // Below this position, the head has removed all that it covers.
+  std::optional<wire::PrefixMark> mark;
+  std::string key;
+};
+
+// It lasts for one term. Only the last two fields are of use to other copies than the head.
+struct Checkpoint {
+  Version version = 0;   // Of the one that is under way, or 0.
+  uint64_t next = 0;     // Where its next page begins.
+  uint64_t covered = 0;  // Every copy has pages up to here.
+  std::string last_page;
+  Time retry_at{0};
+  absl::flat_hash_set<uint64_t> lone_keys;  // Every copy has had a page for each of these.
+  std::vector<std::string> marks;           // That its pages have passed.
+  Time overdue_at = kNever;                 // While this copy asks for a page.
 };
 
 // A page of values that another copy has been asked about.
@@ -42,7 +61,7 @@ struct RepairJob {
   size_t outstanding = 0;
   Time paused_until{0};
   bool no_room = false;
-  std::optional<std::vector<KnownMark>> marks;  // On the head of a restore, once it has looked.
+  std::optional<std::vector<RangeTombstone>> ranges;  // On a restore's head, once it has looked.
 
   bool is_done() const {
     return cursor == kEndPosition && !comparison && keys.empty() && wanted.empty() &&
@@ -65,6 +84,7 @@ struct Partition {
   uint32_t attempts = 0;
   std::list<Pending> pending;
   RepairJob repair;
+  Checkpoint checkpoint;
   uint64_t shed_cursor = 0;
   Version audited = 0;  // The newest when the audit last came by.
 };

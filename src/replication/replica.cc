@@ -9,29 +9,30 @@ namespace {
 constexpr size_t kSweepPage = 128;
 // Their pages are never given back, so tombstones may take about a tenth of the node's memory.
 constexpr uint64_t kMemoryForATombstone = 1024;
-constexpr uint64_t kFewTombstones = 4096;  // In a shard.
-constexpr double kCrowdedHeap = 0.75;      // Above the heap_limit of each TombstoneShare.
+constexpr uint64_t kFewTombstones = 4096;   // In a shard.
+constexpr uint64_t kTombstonesInAPage = 8;  // By the memory that they take.
+// Shares of the record heap.
+constexpr double kHeapForRecords = 0.7;  // No miss or mark is recorded past this.
+constexpr double kCrowdedHeap = 0.75;
+constexpr double kHeapForPages = 0.95;
 constexpr double kCatchUpCeiling = 0.98;
-constexpr Duration kRefusalMemory = 1s;
 constexpr Duration kLongestMembership = 5s;
+
+uint64_t spare_slots(const Locked& at) {
+  return at.shard.table().geometry().slots - at.shard.counters()[store::kObjects];
+}
 
 uint64_t tombstone_limit(const Locked& at) {
   const segment::Geometry& geometry = at.shard.table().geometry();
   return std::min(std::max(geometry.memory / kMemoryForATombstone / store::kShards, kFewTombstones),
-                  (geometry.slots - at.shard.counters()[store::kObjects]) / 4);
-}
-
-// A tombstone does not say whose share it is in, and both the sweep and a put of their key end
-// them.
-void recount_shares(const Locked& at) {
-  ShardExtras& extras = at.extras;
-  extras.marks.used = std::min(extras.marks.used, at.shard.tombstones());
-  extras.misses.used = std::min(extras.misses.used, at.shard.tombstones() - extras.marks.used);
+                  spare_slots(at) / 4);
 }
 
 double heap_share(const Locked& at, uint64_t bytes) {
   return static_cast<double>(bytes) / static_cast<double>(at.shard.table().geometry().heap_bytes);
 }
+
+double heap_in_use(const Locked& at) { return heap_share(at, at.shard.table().record_bytes()); }
 
 }  // namespace
 
@@ -183,6 +184,8 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   if (role.term != partition.role.term || role.repairs != partition.role.repairs)
     partition.repair = {.outstanding = partition.repair.outstanding};
   if (role.term != partition.role.term) partition.newest_link = 0;
+  if (role.term != partition.role.term || role.old_copies != partition.role.old_copies)
+    partition.checkpoint = {};
   const Role was = std::exchange(partition.role, std::move(role));
   const Role& now = partition.role;
   std::atomic<Term>& since = store_.state().partitions[id].since;
@@ -203,8 +206,7 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   // every write that the joiner has.
   const bool tombstones = !listed || !now.in_chain() || now.incomplete() || now.missed_writes();
   const bool tidies = (shard.keeps_tombstones(id) && !tombstones) ||
-                      (was.guarded() && !now.guarded()) || was.void_before != now.void_before ||
-                      was.only_kept_before != now.only_kept_before;
+                      (was.guarded() && !now.guarded()) || was.void_before != now.void_before;
   if (tidies && !partition.erasing) partition.sweep_cursor = 0;
   shard.keep_tombstones(id, tombstones);
   if (was.since != 0 || now.since != 0 || partition.sweep_cursor != kEndPosition)
@@ -247,7 +249,7 @@ size_t Replica::sweep(const Locked& at) {
       entry.slot().unconfirmed = 0;
     }
   }
-  recount_shares(at);
+  at.extras.marks = std::min(at.extras.marks, at.shard.tombstones());
   if (partition.erasing && partition.sweep_cursor == kEndPosition) {
     LH_PROBE("replica.erased_old_data");
     finish_erasing(at.id);
@@ -256,12 +258,17 @@ size_t Replica::sweep(const Locked& at) {
   return entries.size() + 1;
 }
 
+double Replica::tombstone_load(const Locked& at) const {
+  if (heap_in_use(at) >= kHeapForRecords) return 1;
+  return static_cast<double>(at.shard.tombstones()) / static_cast<double>(tombstone_limit(at) + 1);
+}
+
+// Misses may have taken half of the limit, and the others are allowed all of it.
 bool Replica::crowded(const Locked& at) const {
   const uint64_t tombstones = at.shard.tombstones();
-  const uint64_t shares = at.extras.misses.used + at.extras.marks.used;
-  return tombstones > 0 &&
-         (at.shard.now() < at.extras.starved_until || tombstones > tombstone_limit(at) + shares ||
-          heap_share(at, at.shard.table().record_bytes()) > kCrowdedHeap);
+  return tombstones > 0 && (at.shard.now() < at.extras.starved_until ||
+                            tombstones > tombstone_limit(at) * 3 / 2 + at.extras.marks ||
+                            heap_in_use(at) > kCrowdedHeap);
 }
 
 bool Replica::cramped(const Locked& at) const {
@@ -269,12 +276,23 @@ bool Replica::cramped(const Locked& at) const {
          (at.shard.tombstones() > 0 && heap_share(at, at.shard.table().heap_used()) > kCrowdedHeap);
 }
 
-bool Replica::has_room_in(const Locked& at, const TombstoneShare& share) const {
-  recount_shares(at);
-  const bool room = share.used < tombstone_limit(at) / 2 &&
-                    heap_share(at, at.shard.table().record_bytes()) < share.heap_limit;
-  if (!room) at.extras.refusing_records_until = at.shard.now() + kRefusalMemory;
-  return room;
+bool Replica::has_room_for_miss(const Locked& at) const {
+  return at.shard.tombstones() < tombstone_limit(at) / 2 + at.extras.marks &&
+         heap_in_use(at) < kHeapForRecords;
+}
+
+bool Replica::has_room_for_mark(const Locked& at) const {
+  return at.extras.marks < tombstone_limit(at) / 2 && heap_in_use(at) < kHeapForRecords;
+}
+
+bool Replica::has_room_for_page(const Locked& at) const {
+  return at.shard.tombstones() + at.shard.pages() < spare_slots(at) / 4 * 3 &&
+         heap_in_use(at) < kHeapForPages;
+}
+
+bool Replica::has_room_for_lone_page(const Locked& at) const {
+  return at.shard.pages() < tombstone_limit(at) / kTombstonesInAPage &&
+         heap_in_use(at) < kHeapForRecords;
 }
 
 void Replica::serve_until(Time deadline) {

@@ -13,13 +13,6 @@
 
 namespace leasehold::replication {
 
-// Misses and marks each have a share of a shard's tombstones, so that no number of them makes the
-// shard crowded.
-struct TombstoneShare {
-  double heap_limit;  // It takes no more once records fill this much of their room.
-  uint64_t used = 0;  // At most this many of the tombstones are its own.
-};
-
 struct ShardExtras {
   Time serve_until{0};  // On the shard's clock.
   PendingIndex pending;
@@ -29,10 +22,8 @@ struct ShardExtras {
   Watchers watchers;
   // Of the `reads` objects that are partly read.
   Recent<std::pair<PartitionId, Version>, wire::Readings> readings{8192};
-  Time starved_until{0};           // A write has lately found no slot.
-  Time refusing_records_until{0};  // One of these has lately been full.
-  TombstoneShare misses{.heap_limit = 0.7};
-  TombstoneShare marks{.heap_limit = 0.65};
+  Time starved_until{0};  // A write has lately found no slot.
+  uint64_t marks = 0;     // About so many of the tombstones are marks.
 };
 
 class Replica;
@@ -73,14 +64,7 @@ struct Locked {
     return role().returned() && entry.version() < first_version(role().since);
   }
   // Whether a loss has left no telling if the entry's key has changed since.
-  bool is_void(store::Object entry) const {
-    if (entry.version() >= first_version(role().only_kept_before))
-      return role().voids(entry.version());
-    const bool is_value =
-        entry.state() == store::State::kLive || entry.state() == store::State::kStaged;
-    return role().voids(entry.version()) ||
-           (is_value && (!entry.has(store::kKeep) || entry.counted()));
-  }
+  bool is_void(store::Object entry) const { return role().voids(entry.version()); }
   // The key's entry, unless a layer that is still to be merged, or was lost, may have a newer one.
   store::Object find(const Key& key) const {
     const store::Object entry = shard.find(key);
@@ -120,9 +104,13 @@ class Replica {
   bool crowded(const Locked& at) const;
   // The same, but free records count as used, since they may be too scattered to use.
   bool cramped(const Locked& at) const;
-  // `share` is one of the shard's two. If it is full, the editor is asked to do without the
-  // records.
-  bool has_room_in(const Locked& at, const TombstoneShare& share) const;
+  // How much of their room the shard's tombstones take. It is crowded well above 1.
+  double tombstone_load(const Locked& at) const;
+  // None of these makes the shard crowded, however many are asked for.
+  bool has_room_for_miss(const Locked& at) const;
+  bool has_room_for_mark(const Locked& at) const;
+  bool has_room_for_page(const Locked& at) const;
+  bool has_room_for_lone_page(const Locked& at) const;
   uint64_t kept_bytes() const;
   // Whether a fill may bring a value that cannot be evicted, and still leave room for puts.
   bool has_room_for_fill(uint64_t size) const;

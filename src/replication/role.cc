@@ -89,16 +89,14 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers
   const bool holders_outside =
       !partition.dormant.empty() || count_returned(partition) < fallback.old_copies.size();
   // A copy that is down may have left already, in a map that a client has and this node has not.
-  Role role{
-      .term = partition.term,
-      .old_copies = old_copies_of(map, partition),
-      .enough_copies = all_up && chain.size() >= map.copies,
-      .may_fall_back =
-          fallback.margin > 0 && !(fallback.old_copies.empty() && partition.dormant.empty()),
-      .records_misses = fallback.margin > 0 && !fallback.unrecorded && (!all_up || holders_outside),
-      .merging = fallback.merging,
-      .void_before = fallback.void_before,
-      .only_kept_before = fallback.only_kept_before};
+  Role role{.term = partition.term,
+            .old_copies = old_copies_of(map, partition),
+            .enough_copies = all_up && chain.size() >= map.copies,
+            .may_fall_back =
+                fallback.margin > 0 && !(fallback.old_copies.empty() && partition.dormant.empty()),
+            .records_misses = fallback.margin > 0 && (!all_up || holders_outside),
+            .merging = fallback.merging,
+            .void_before = fallback.void_before};
   if (!chain.empty() && chain[0].member != self) role.head = peers[chain[0].member];
   if (!partition.dormant.empty()) add_layers(role, map, partition, self, peers);
   for (size_t place = 0; place < chain.size(); ++place) {

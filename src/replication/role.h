@@ -58,9 +58,8 @@ struct Role {
   // A holder that no miss can ask may have to stand in for this chain. See misses.h.
   bool records_misses = false;
   Layers layers;
-  Term merging = 0;  // For these three, see Fallback.
+  Term merging = 0;  // For these two, see Fallback.
   Term void_before = 0;
-  Term only_kept_before = 0;
 
   std::shared_ptr<Peer> head;
   std::shared_ptr<Peer> next;

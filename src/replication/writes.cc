@@ -1,10 +1,11 @@
 #include "replication/writes.h"
 
 #include "base/probe.h"
+#include "replication/checkpoints.h"
 #include "replication/checks.h"
 #include "replication/fills.h"
-#include "replication/marks.h"
 #include "replication/misses.h"
+#include "replication/range_tombstones.h"
 #include "replication/read_counts.h"
 #include "replication/retries.h"
 
@@ -21,8 +22,9 @@ store::Description describe(const Operation& put, const Chunker& chunker, Time n
   const bool has_terms = retention.reads > 0 || retention.ttl > 0s;
   return {.key = put.key,
           .version = put.version,
-          .flags = static_cast<uint8_t>((retention.keep ? store::kKeep : 0) |
-                                        (has_terms ? store::kHasTerms : 0)),
+          .flags = static_cast<uint8_t>(
+              (retention.keep ? store::kKeep : 0) | (has_terms ? store::kHasTerms : 0) |
+              (put.if_absent || put.was_if_absent ? store::kIfAbsent : 0)),
           .heat = put.heat,
           .terms = {.reads = retention.reads,
                     .verified = put.tally.verified,
@@ -175,13 +177,15 @@ void publish(const Locked& at, const Pending& pending) {
   if (consumed || is_void) at.shard.remove(key, pending.op.version, 0);
 }
 
-// Whether the key's value shuts out any earlier attempt at an if-absent put. No head has staged one
+// Whether no earlier attempt at an if-absent put can still take effect. No head has staged one
 // beside a value that it could not have evicted, and a merge prefers a value of this term.
 bool shuts_out_earlier_attempts(const Locked& at, const Key& key) {
   const Object entry = at.find(key);
-  if (!at.shard.readable(entry) || at.in_doubt(entry)) return false;
-  return (entry.has(store::kKeep) && !entry.has(store::kHasTerms)) ||
-         entry.version() >= first_version(at.role().term);
+  if (at.shard.readable(entry) && !at.in_doubt(entry) &&
+      ((entry.has(store::kKeep) && !entry.has(store::kHasTerms)) ||
+       entry.version() >= first_version(at.role().term)))
+    return true;
+  return voids_earlier_attempts(at, key);
 }
 
 Status answer_for_client(const Locked& at, const Pending& pending, Status status) {

@@ -39,7 +39,8 @@ struct Links {
 
 inline constexpr uint8_t kKeep = 1;
 inline constexpr uint8_t kHasTerms = 2;
-inline constexpr uint8_t kMirror = 4;  // Another node's object, held for readers on this host.
+inline constexpr uint8_t kMirror = 4;    // Another node's object, held for readers on this host.
+inline constexpr uint8_t kIfAbsent = 8;  // It was put on that condition.
 inline constexpr uint8_t kMaxHeat = 3;
 inline constexpr uint64_t kMaxValue = (uint64_t{1} << 40) - 1;
 

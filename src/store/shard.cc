@@ -137,6 +137,15 @@ void Shard::note_live(Object object, uint64_t hash, bool live) {
   live ? void(deadlines_.insert(entry)) : void(deadlines_.erase(entry));
 }
 
+void Shard::count_tombstone(Object tombstone, uint64_t hash, int change) {
+  if (is_page_key(tombstone.key())) {
+    pages_ += change;
+  } else {
+    all_tombstones_ += change;
+    tombstone_counts_[index_of(hash, false)] += change;
+  }
+}
+
 void Shard::add_to_index(const Key& key, Object entry) {
   indexes_[index_of(key.hash, entry.has(kMirror))].insert(position_of(key.hash), entry.id());
   if (moved_by_grouping(key.hash) && !had_grouped_key_) had_grouped_key_ = true;
@@ -164,6 +173,7 @@ bool Shard::remove(const Key& key, Version version, uint64_t id) {
     entry = create({.key = key.text, .version = version}, 0, {}, 0);
     if (!entry) return false;
     add_to_index(key, entry);
+    count_tombstone(entry, key.hash, 1);
   }
   const bool changes_state =
       entry && (entry.state() == State::kLive || entry.state() == State::kFree);
@@ -181,7 +191,9 @@ bool Shard::remove(const Key& key, Version version, uint64_t id) {
 void Shard::erase(Object entry) { retire(entry, hash_key(entry.key()), false); }
 
 void Shard::retire(Object entry, uint64_t hash, bool leave_tombstone) {
-  if (entry.state() == State::kLive) note_live(entry, hash, false);
+  const bool live = entry.state() == State::kLive;
+  if (live) note_live(entry, hash, false);
+  if (live == leave_tombstone) count_tombstone(entry, hash, live ? 1 : -1);
   if (!leave_tombstone)
     indexes_[index_of(hash, entry.has(kMirror))].erase(position_of(hash), entry.id());
   if (entry.holds_bytes()) {

@@ -78,11 +78,12 @@ class Shard {
     return by_prefix_.partitions_with(prefix);
   }
   bool empty(PartitionId partition) const { return indexes_[partition / kShards].size() == 0; }
-  uint64_t tombstones() const {
-    uint64_t entries = 0;
-    for (const Index& index : indexes_) entries += index.size();
-    return entries - counters_[kObjects];
+  // The pages of checkpoints are stored as tombstones, but counted apart.
+  uint64_t tombstones() const { return all_tombstones_; }
+  uint64_t tombstones(PartitionId partition) const {
+    return tombstone_counts_[partition / kShards];
   }
+  uint64_t pages() const { return pages_; }
   // While this is on, a key that loses its value keeps a tombstone.
   void keep_tombstones(PartitionId partition, bool on) { tombstones_[partition / kShards] = on; }
   bool keeps_tombstones(PartitionId partition) const { return tombstones_[partition / kShards]; }
@@ -131,6 +132,7 @@ class Shard {
   void retire(Object entry, uint64_t hash, bool leave_tombstone);
   void note_bytes(Object object, bool held);
   void note_live(Object object, uint64_t hash, bool live);
+  void count_tombstone(Object tombstone, uint64_t hash, int change);
   void retire_value(Object entry);
   void refile(Object object);
   void file_live(Object object);
@@ -157,6 +159,9 @@ class Shard {
   absl::btree_set<std::pair<Time, uint32_t>> deadlines_;       // Of the live objects with a ttl.
   std::vector<std::pair<uint32_t, uint32_t>> recovered_ages_;  // (age in its queue, slot)
   std::bitset<kOwnPartitions + 1> tombstones_;
+  std::array<uint32_t, kOwnPartitions> tombstone_counts_{};
+  uint64_t all_tombstones_ = 0;
+  uint64_t pages_ = 0;
   std::array<Index, kOwnPartitions + 1> indexes_;  // The last is for mirrors.
   PrefixIndex by_prefix_{table_};
 };

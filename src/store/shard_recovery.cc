@@ -82,7 +82,8 @@ void Shard::recover_entry(Object object) {
         (rival.version() == object.version() && rival.state() == State::kLive)) {
       return lose(object);
     }
-    if (rival.state() == State::kLive) note_live(rival, key.hash, false);
+    rival.state() == State::kLive ? note_live(rival, key.hash, false)
+                                  : count_tombstone(rival, key.hash, -1);
     index.erase(position_of(key.hash), rival.id());
     lose(rival);
   }
@@ -91,7 +92,8 @@ void Shard::recover_entry(Object object) {
     LH_PROBE("recovery.staged_write");
     object.set_state(State::kLive);
   }
-  if (object.state() == State::kLive) note_live(object, key.hash, true);
+  object.state() == State::kLive ? note_live(object, key.hash, true)
+                                 : count_tombstone(object, key.hash, 1);
 }
 
 }  // namespace leasehold::store

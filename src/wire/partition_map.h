@@ -111,10 +111,6 @@ struct Fallback {
   Term merging = 0;
   Term void_before = 0;  // What `merging` was when a merge lost a layer. Older entries are void.
   std::vector<OldCopy> old_copies;
-  // The chain has had no room to record its misses, and has gone on without. So a holder outside it
-  // may have a value that was seen to be missing, unless that value has `keep` and no `reads`.
-  bool unrecorded = false;
-  Term only_kept_before = 0;  // Where a merge then began. Older values of other kinds are void.
 
   const OldCopy* find(uint16_t member) const {
     const auto old = std::find_if(old_copies.begin(), old_copies.end(),
@@ -126,7 +122,6 @@ struct Fallback {
   }
 
   bool operator==(const Fallback&) const = default;
-  // The last two fields are stored apart. See control/records.h.
   LH_FIELDS(m.margin, m.merging, m.void_before, m.old_copies)
 };
 

@@ -45,8 +45,9 @@ struct CopyValue {
   bool exposed = false;  // It may have been read on a copy that the receiver knows nothing of.
   Tally tally;
   uint8_t heat = 0;
+  bool was_if_absent = false;  // As it was first put. It is no condition on the receiver.
   LH_FIELDS(m.envelope, m.id, m.sent_at, m.size, m.retention.keep, m.retention.reads,
-            m.retention.ttl, m.if_absent, m.exposed, m.tally, m.heat)
+            m.retention.ttl, m.if_absent, m.exposed, m.tally, m.heat, m.was_if_absent)
 };
 
 // Part of a value that is still arriving at the sender, for the room that write `id` has reserved.
@@ -76,7 +77,8 @@ struct CopyRemove {
   LH_FIELDS(m.envelope, m.id)
 };
 
-// The head has no value for the key, and the version is for its tombstones.
+// The head has no value for the key, and the version is for its tombstones. The key may be a page
+// of a checkpoint.
 struct RecordMiss {
   static constexpr Type kType = Type::kRecordMiss;
   Envelope envelope;
@@ -135,6 +137,7 @@ struct Notice {
     kWanted,     // To a layer's holder: a reader waits for this key.
     kForget,     // To each holder of a layer in turn.
     kForgotten,  // From the last of them to the chain.
+    kCrowded,    // To the head: the sender needs a checkpoint of this key's partition.
   };
   What what{};
   std::string_view key;

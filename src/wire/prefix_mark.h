@@ -2,7 +2,7 @@
 // removed, or no copy in that term's chain had it. A holder outside the chain may still have one.
 //
 // A mark is the tombstone of a key that spells it out. So it is written with an ordinary remove,
-// and is copied, recovered and swept like any other. cluster/chain_marks.cc acts on it.
+// and is copied, recovered and swept like any other. See replication/range_tombstones.h.
 #pragma once
 
 #include <map>

@@ -11,7 +11,7 @@ add_dependencies(across_nodes_test leasehold)
 # Those that only wait longer, or move more bytes, are left out under a sanitizer.
 set(long "*HoweverLong*:*ASmallPart*:*ALongBatch*:*MadeAnew")
 set(overload "Overload.*")
-set(restarts "Restart.Of*:Reads.LeasesThatAreNeverReleased*")
+set(restarts "Restart.Of*:LongRepair.*:Reads.LeasesThatAreNeverReleased*")
 add_test(NAME across_nodes_long COMMAND across_nodes_test --gtest_filter=${long})
 add_test(NAME across_nodes_restarts COMMAND across_nodes_test --gtest_filter=${restarts})
 add_test(NAME across_nodes_overload COMMAND across_nodes_test --gtest_filter=${overload})

@@ -10,30 +10,21 @@ namespace {
 using Moves = ClusterTest;
 
 TEST_F(Moves, APutIfAbsentThatASilentHeadMayHaveSeenStillFindsItsKey) {
-  start(3, {"--repair-rate", "4KiB"});
-  const std::vector<std::string> keys{key_on({0, 1}), key_on({0, 1})};
-  // The first key's partition will take a minute to be whole again.
-  for (uint64_t i = 0, stored = 0; stored < 60; ++i) {
-    const std::string other = numbered("beside", i);
-    if (partition_of(hash_key(other)) != partition_of(hash_key(keys[0]))) continue;
-    put(other, "value", {{.keep = true}});
-    ++stored;
-  }
-  put(keys[0], "first", {{.keep = true}});
-  put(keys[1], "first");
+  durable_ = true;  // So the head is awaited, and no partition becomes whole.
+  start(3);
+  const std::vector<Retention> kinds{{}, {.keep = true}, {.reads = 2}, {.keep = true, .ttl = 1h}};
+  std::vector<std::string> keys;
+  for (const Retention& kind : kinds) put(keys.emplace_back(key_on({0, 1})), "first", {kind});
+  std::vector<PutItem> items;
+  for (const std::string& key : keys)
+    items.push_back({key, as_bytes("second"), {.if_absent = true}});
   const Client client = connect({.timeout = kPatience});
   must(client.put(key_on({0, 1}), as_bytes("so that it is connected")));
-  const auto put_if_absent = [&](const std::string& key) {
-    return client.put(key, as_bytes("second"), {.if_absent = true});
-  };
-  std::future<Maybe<Version>> evictable;
   {
     const Frozen head(*nodes_[0]);
-    evictable = std::async(put_if_absent, keys[1]);
-    EXPECT_EQ(must(put_if_absent(keys[0])), std::nullopt);
+    for (const Maybe<Version>& result : client.put_many(items))
+      EXPECT_EQ(must(result), std::nullopt);
   }
-  // The old head might have evicted this one and taken the put, so the answer may wait for it.
-  EXPECT_EQ(must(evictable.get()), std::nullopt);
   for (const std::string& key : keys) EXPECT_EQ(get(key), "first");
 }
 

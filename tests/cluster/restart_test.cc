@@ -1,9 +1,11 @@
 // A machine is lost while nodes that have restarted are still catching up.
+#include <future>
 #include <map>
 #include <nlohmann/json.hpp>
 
 #include "cluster.h"
 #include "store/node_state.h"
+#include "support/queues.h"
 #include "support/raw.h"
 #include "wire/prefix_mark.h"
 
@@ -66,9 +68,11 @@ class Restart : public ClusterTest {
       EXPECT_TRUE(wire::decode(raw.call(wire::List{Key(key).partition(), 0, key}).body, survey));
       return !survey.listing.objects.empty();
     };
-    for (uint64_t id = 1, size = kMiB; size > 0 && listed(); ++id) {
+    uint64_t id = 1;
+    for (uint64_t size = kMiB; size > 0 && listed(); ++id) {
       if (raw.call(wire::Reserve{id, size}).header.status != wire::Status::kOk) size /= 2;
     }
+    while (--id > 0) raw.call(wire::Cancel{id});
     ASSERT_FALSE(listed());
   }
 
@@ -196,22 +200,62 @@ TEST_F(Restart, AKeyThatOnlyAJoinerHasIsListedAndRemovedByPrefix) {
   EXPECT_EQ(get(evicted), std::nullopt);
 }
 
-TEST_F(Restart, OfAnOldCopyAfterMoreMissesThanCanBeRecordedBringsBackOnlyKeptValues) {
-  durable_ = true;
-  start(3, {"--max-objects", "1"});  // A shard has room to record 128.
-  const std::string evicted = key_on({0, 1});
-  const std::vector<std::string> beside = keys_beside(evicted, 400);
-  put(evicted, "value");
-  put(beside[0], "value", {{.keep = true}});
-  expected_ = {{evicted, std::nullopt}, {beside[0], "value"}};
-  evict_from(0, evicted);
-  nodes_[1]->kill();
-  for (size_t i = 1; i < beside.size(); ++i) ASSERT_EQ(get(beside[i]), std::nullopt);
-  ASSERT_EQ(get(evicted), std::nullopt);
-  lose_machine(0);
-  restart(1);
-  for (const auto& [key, value] : expected_) EXPECT_EQ(get(key), value) << key;
-  EXPECT_GT(cluster_stat("lost_partitions"), 0);
+// A shard has room for 256 tombstones. Node 1 is left down with a key that node 0 has evicted.
+class LongRepair : public Restart {
+ protected:
+  void SetUp() override {
+    durable_ = true;
+    start(3, {"--max-objects", "1"});
+    evicted_ = key_on({0, 1});
+    beside_ = keys_beside(evicted_, 1200);
+    put(evicted_, "value");
+    evict_from(0, evicted_);
+    expected_[evicted_].reset();
+    for (size_t i = 0; i < 200; ++i, beside_.pop_back()) {
+      put(beside_.back(), "value", {{.keep = i % 3 == 0, .reads = i % 3 == 1 ? 9U : 0U}});
+      expected_[beside_.back()] = "value";
+    }
+    nodes_[1]->kill();
+  }
+
+  void lose_the_complete_copy() {
+    ASSERT_GT(cluster_stat("copies_missing"), 0);
+    lose_machine(0);
+    restart(1);
+    expect_every_key();
+  }
+
+  std::string evicted_;
+  std::vector<std::string> beside_;
+};
+
+TEST_F(LongRepair, LosesNothingAndBringsNothingBackAfterAnyNumberOfMisses) {
+  ASSERT_EQ(get(evicted_), std::nullopt);
+  for (const std::string& key : beside_) ASSERT_EQ(get(key), std::nullopt);
+  lose_the_complete_copy();
+}
+
+TEST_F(LongRepair, LosesNothingAndBringsNothingBackAfterAnyNumberOfPrefixes) {
+  EXPECT_EQ(must(client_->remove_prefix(evicted_)), 0);
+  for (uint64_t step = 0; step < 10; ++step) {
+    const std::string prefix = numbered("step", step) + "/";
+    put(prefix + "key", "value", {{.keep = true}});
+    EXPECT_EQ(must(client_->remove_prefix(prefix)), 1);
+    expected_[prefix + "key"].reset();
+  }
+  lose_the_complete_copy();
+}
+
+TEST_F(LongRepair, LosesNothingAndBringsNothingBackAfterAnyNumberOfRemoves) {
+  for (const std::string& key : {evicted_, std::prev(expected_.end(), 2)->first}) {
+    must(client_->remove(key));
+    expected_[key].reset();
+  }
+  for (const std::string& key : beside_) {
+    put(key, "value");
+    ASSERT_TRUE(must(client_->remove(key)));
+  }
+  lose_the_complete_copy();
 }
 
 TEST_F(Restart, OfAnOldCopyLosesNothingHoweverManyItemsAQueueHasRefused) {
@@ -232,17 +276,42 @@ TEST_F(Restart, OfAnOldCopyLosesNothingHoweverManyItemsAQueueHasRefused) {
   EXPECT_EQ(cluster_stat("lost_partitions"), 0);
 }
 
-TEST_F(Restart, PrefixesAreRemovedForAsLongAsANodeIsAway) {
+TEST_F(Restart, OfAHeadDoesNotBringAPutIfAbsentThatWasToldItsKeyExists) {
   durable_ = true;
-  start(3, {"--max-objects", "1"});  // There is room for the marks of one call.
-  nodes_[1]->kill();
-  for (uint64_t step = 0; step < 5; ++step) {
-    const std::string prefix = numbered("step", step) + "/";
-    put(prefix + "key", std::string(kMiB, 'x'), {{.keep = true}});
-    EXPECT_EQ(must(client_->remove_prefix(prefix)), 1);
-    EXPECT_EQ(get(prefix + "key"), std::nullopt);
+  start(3);
+  const std::string key = key_on({0, 1});
+  put(key, "first");
+  evict_from(0, key);
+  const Client client = connect({.timeout = kPatience});
+  must(client.put(key_on({0, 1}), as_bytes("so that it is connected")));
+  const uint64_t before = stat(0, "payload_bytes");
+  std::future<Maybe<Version>> second;
+  {
+    const Swamped next(*nodes_[1]);
+    second = std::async([&] { return client.put(key, as_bytes("second"), {.if_absent = true}); });
+    ASSERT_TRUE(eventually([&] { return stat(0, "payload_bytes") > before; }));
+    nodes_[0]->kill();
   }
-  EXPECT_GT(cluster_stat("copies_missing"), 0);
+  EXPECT_EQ(must(second.get()), std::nullopt);
+  lose_machine(1);
+  restart(0);
+  EXPECT_NE(get(key), "second");
+}
+
+// No item is confirmed after a restart, so each leaves a receipt.
+TEST_F(Restart, OfNodesWhoseTablesAreFullLetsEveryItemBeDone) {
+  durable_ = true;
+  start(2, {"--max-objects", "1"});
+  const Queue queue = must(client_->queue("rollouts"));
+  const Texts values = numbered_texts("item", 500);
+  put_all(queue, values);
+  const Texts keys = numbered_texts("kept", 40'000);
+  std::vector<PutItem> ballast;
+  for (const std::string& key : keys) ballast.push_back({key, {}, {{.keep = true}}});
+  ASSERT_EQ(error_code(client_->put_many(ballast).back()), Errc::kFull);
+  restart_all();
+  Batch batch = take_exactly(queue, values.size());
+  EXPECT_EQ(sorted(finish(batch)), sorted(values));
 }
 
 TEST_F(Restart, OfBothHoldersBringsNothingBackOfAPrefixThatWasRemovedWithoutThem) {

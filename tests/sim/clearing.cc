@@ -24,24 +24,19 @@ std::optional<Time> Clearing::missing_by(const std::string& key) const {
   return cleared->second;
 }
 
-std::optional<Clearing::Place> Clearing::place_of(const Request& request, PartitionId id,
-                                                  Term term) const {
-  if (fleet_->setting.lone) return Place{};
-  const PartitionMap& map = fleet_->map();
-  const std::vector<Copy>& chain = map.partitions[id].chain;
-  for (size_t i = 0; i < chain.size() && map.partitions[id].term == term; ++i) {
-    if (map.members[chain[i].member].incarnation == request.incarnation)
-      return Place{i, chain.size() - i - 1};
-  }
-  return std::nullopt;
+Clearing::Place Clearing::place_of(const Request& request, PartitionId id, Term term) const {
+  if (fleet_->setting.lone) return {};
+  const std::vector<uint64_t>& chain = fleet_->chain_in(id, term);
+  const size_t before = std::ranges::find(chain, request.incarnation) - chain.begin();
+  LH_CHECK(before < chain.size());
+  return {before, chain.size() - before - 1};
 }
 
 // A copy is asked only if those before it have said that they have nothing.
 void Clearing::on_vacant(const Request& request, const wire::Vacant& vacant) {
   const auto asked = request.as<wire::FindVacant>();
   for (const auto& [id, term] : asked.partitions) {
-    const std::optional<Place> place = place_of(request, id, term);
-    if (place && place->after == 0 && std::ranges::count(vacant.partitions, id) > 0)
+    if (std::ranges::count(vacant.partitions, id) > 0 && place_of(request, id, term).after == 0)
       cleared_.emplace(id, fleet_->world.now());
   }
 }
@@ -50,19 +45,19 @@ void Clearing::on_survey(const Request& request, const wire::Survey& survey) {
   for (const wire::Listed& object : survey.listing.objects) listed_.insert(object.key);
   listed_.insert(survey.unsettled.begin(), survey.unsettled.end());
   const auto list = request.as<wire::List>();
-  const std::optional<Place> place = place_of(request, list.partition, survey.term);
+  const Place place = place_of(request, list.partition, survey.term);
   auto& [walk, page, answered, answered_at] = progress_[list.partition];
-  if (!place || list.from != walk.from || walk.step == Step::kMark) return;
-  if (place->before == 0) {
+  if (list.from != walk.from || walk.step == Step::kMark) return;
+  if (place.before == 0) {
     page = survey;
-  } else if (place->before != answered || request.sent < answered_at || survey.term != page.term) {
+  } else if (place.before != answered || request.sent < answered_at || survey.term != page.term) {
     return;
   }
   page.holders_outside |= survey.holders_outside;
   page.listing.next = std::min(page.listing.next, survey.listing.next);
-  answered = place->after == 0 ? 0 : place->before + 1;
+  answered = place.after == 0 ? 0 : place.before + 1;
   answered_at = fleet_->world.now();
-  if (place->after > 0 || walk.step == Step::kDone) return;
+  if (place.after > 0 || walk.step == Step::kDone) return;
   walk.advance(page);
   if (walk.step == Step::kDone) cleared_.emplace(list.partition, answered_at);
 }

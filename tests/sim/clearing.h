@@ -26,12 +26,12 @@ class Clearing {
     Time answered_at{0};
   };
 
-  // The copies before and after the one that answered. Unknown once the term has ended.
+  // The copies before and after the one that answered.
   struct Place {
     size_t before = 0;
     size_t after = 0;
   };
-  std::optional<Place> place_of(const Request& request, PartitionId id, Term term) const;
+  Place place_of(const Request& request, PartitionId id, Term term) const;
 
   void on_vacant(const Request& request, const wire::Vacant& vacant);
   void on_survey(const Request& request, const wire::Survey& survey);

@@ -191,13 +191,18 @@ void Fleet::follow_map() {
   if (const Result<> lawful = control::check_step(map_, next); !lawful.ok())
     world.violate("map: {}", lawful.error().message);
   if (map_.epoch != 0) note_old_copies_given_up(next);
-  if (next.lost_partitions > map_.lost_partitions + note_partial_losses(next)) {
+  if (next.lost_partitions > map_.lost_partitions) {
     if (within_budget_) world.violate("P7: a partition was lost within the fault budget");
     note_loss([&](PartitionId id) {
       return !keys_are_safe_ && (setting.copies == 1 || may_have_lost(map_, next, id));
     });
   }
   map_ = std::move(next);
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    std::vector<uint64_t>& chain = chains_[{id, map_.partitions[id].term}] = {};
+    for (const Copy& copy : map_.partitions[id].chain)
+      chain.push_back(map_.members[copy.member].incarnation);
+  }
   for (const Action& action : std::exchange(at_next_edit, {})) action();
   // A machine that was lost as it joined may be listed only now. It had no keys, so it may cost an
   // empty partition, and excuses no miss. During a repair it may have been put above the keys.
@@ -214,23 +219,6 @@ void Fleet::note_old_copies_given_up(const PartitionMap& next) {
     gave_up_old_copies_ |= given_up && setting.long_keys;
   }
   if (gave_up_old_copies_ && !lost_since_whole_.empty()) within_budget_ = keys_are_safe_ = false;
-}
-
-// Only a table of long keys runs out of room for its misses.
-uint64_t Fleet::note_partial_losses(const PartitionMap& next) {
-  uint64_t count = 0;
-  for (PartitionId id = 0; id < kPartitions && map_.epoch != 0 && setting.long_keys; ++id) {
-    if (next.partitions[id].fallback.only_kept_before <=
-        map_.partitions[id].fallback.only_kept_before)
-      continue;
-    LH_PROBE("sim.only_kept_values_merged");
-    if (lost_since_whole_.empty()) world.violate("P7: values were given up, with no machine lost");
-    ++count;
-    for (auto& [name, key] : history.keys) {
-      if (next.partition_of(hash_key(name)) == id) key.partial_losses.push_back(world.now());
-    }
-  }
-  return count;
 }
 
 void Fleet::note_loss(const std::function<bool(PartitionId)>& lost) {

@@ -52,6 +52,10 @@ class Fleet {
     return machines[std::stoul(address)].process.get();
   }
   const PartitionMap& map() const { return map_; }
+  // The incarnations in a partition's chain, in any term that it has had.
+  const std::vector<uint64_t>& chain_in(PartitionId id, Term term) const {
+    return chains_.at({id, term});
+  }
   bool whole() const;
   // An order to end a drain may have been lost.
   void undrain_all();
@@ -79,11 +83,11 @@ class Fleet {
   void count_losses();
   void follow_map();
   void note_old_copies_given_up(const PartitionMap& next);
-  uint64_t note_partial_losses(const PartitionMap& next);
   void note_loss(const std::function<bool(PartitionId)>& lost);
   void expire_leases();
 
   PartitionMap map_;
+  std::map<std::pair<PartitionId, Term>, std::vector<uint64_t>> chains_;
   std::set<NodeId> wiped_;
   std::set<NodeId> lost_since_whole_;
   // Since the cluster was whole. It excuses a loss only if a machine is lost too.

@@ -239,12 +239,8 @@ class KeyCheck {
       if (nth(key_.named_reads, put.version, n) < nth(key_.whole_reads, put.version, n))
         world_.violate("reads: a read of {} was named before it was made: {}", name_, put.text());
     }
-    const auto excuse = [&](const std::vector<Time>& losses) {
-      const auto loss = std::lower_bound(losses.begin(), losses.end(), put.began);
-      if (loss != losses.end()) put.gone_from = std::min(put.gone_from, *loss);
-    };
-    excuse(key_.losses);
-    if (!retention.keep || retention.reads > 0) excuse(key_.partial_losses);
+    const auto loss = std::lower_bound(key_.losses.begin(), key_.losses.end(), put.began);
+    if (loss != key_.losses.end()) put.gone_from = std::min(put.gone_from, *loss);
   }
 
   const std::string& name_;

@@ -46,8 +46,7 @@ struct KeyHistory {
   // released.
   std::multimap<Version, Time> whole_reads;
   std::multimap<Version, Time> named_reads;  // When a client first told a node of each, by name.
-  std::vector<Time> partial_losses;  // Counted ones that spare values with `keep` and no `reads`.
-  std::vector<Time> losses;          // Counted ones, of the key's partition.
+  std::vector<Time> losses;                  // Counted ones, of the key's partition.
 };
 
 struct History {

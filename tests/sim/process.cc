@@ -195,7 +195,8 @@ Process::Process(Fleet& fleet, Machine& machine)
   cluster::EngineOptions engine{.self = {header.node_id, header.incarnation, header.boots, address,
                                          address, header.geometry.memory},
                                 .stall_timeout = kStallTimeout,
-                                .repair_rate = fleet.setting.repair_rate};
+                                .repair_rate = fleet.setting.repair_rate,
+                                .checkpoint_at = fleet.setting.checkpoint_at};
   if (fleet.setting.large_puts) engine.piece_size = kPieceSize;
   for (unsigned char& byte : engine.token_secret) byte = world.bits();
   if (fleet.setting.lone)

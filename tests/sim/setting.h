@@ -30,6 +30,7 @@ struct Setting {
         remove_percent(world.one_of({2, 10, 25})),
         prefix_percent(world.one_of({0, 0, 1, 8})),
         rejoin_wait(world.one_of<Duration>({0s, 2s, 20s})),
+        checkpoint_at(world.one_of({0.0, 0.01, 0.25})),
         large_puts(large) {}
 
   std::string text() const {
@@ -58,6 +59,7 @@ struct Setting {
   size_t remove_percent;
   size_t prefix_percent;  // Of all calls, those that remove a prefix.
   Duration rejoin_wait;
+  double checkpoint_at;
   // Many values are large enough for a client to reserve room first, and they travel in pieces.
   bool large_puts;
 };

@@ -1,0 +1,206 @@
+// Checkpoints on one scripted node.
+#include "cluster/test_node.h"
+
+namespace leasehold::cluster {
+namespace {
+
+using replication::CheckpointPage;
+
+constexpr Version kOld = first_version(1) + 10;
+
+class Checkpoints : public OneNode {
+ protected:
+  // Of the whole partition. It lists the key at that version, or not at all.
+  std::string page(Term term, std::optional<Version> listed) const {
+    return wire::encode(
+        CheckpointPage{.hash = key_.hash | uint64_t{UINT32_MAX} << 32,
+                       .version = first_version(term) + 1,
+                       .count = listed.has_value(),
+                       .exhaustive = 1,
+                       .values = {{{CheckpointPage::id_of(key_.text), listed.value_or(0)}}}});
+  }
+
+  std::optional<Status> bring(const std::string& page, Kind kind, Origin origin) {
+    const Key usual = std::exchange(key_, Key(page));
+    const auto answer = write({.kind = kind, .origin = origin, .version = first_version(2) + 2});
+    key_ = usual;
+    return answer->status;
+  }
+  void hear_page(const std::string& page) { bring(page, Kind::kRecordMiss, Origin::kChain); }
+  auto restore(const std::string& page) { return bring(page, Kind::kRemove, Origin::kRestore); }
+
+  // Whether a merge takes a value of a new key, after a page that lists it at that version.
+  bool merges(std::optional<Version> listed, Version version, bool was_if_absent = false) {
+    key_ = Key(text_ = next_key());
+    adopt({.term = ++term_, .chain = {in_sync(0, term_)}});
+    adopt(merging(++term_, {in_sync(0, term_ - 1)}));
+    restore(page(2, listed));
+    write({.origin = Origin::kRestore, .was_if_absent = was_if_absent, .version = version});
+    const bool taken = entry().state() == store::State::kLive;
+    adopt({.term = ++term_, .chain = {in_sync(1)}});
+    return taken;
+  }
+
+  // The node has a value from a term in which the partition was whole, and heads a repair.
+  void head_a_repair() {
+    adopt({1, {in_sync(0), in_sync(1)}});
+    write({});
+    next_copy_answers(Status::kOk);
+    adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
+    next_copy_answers(Status::kOk);
+  }
+
+  void evict() {
+    ASSERT_TRUE(store::Guard(*store_).lock(shard_number()).evict(store::Place::kUnread));
+  }
+
+  uint32_t shard_number() const { return store::shard_of(key_.partition()); }
+  uint64_t tombstones() { return store::Guard(*store_).lock(shard_number()).tombstones(); }
+  uint64_t pages() { return store::Guard(*store_).lock(shard_number()).pages(); }
+  uint64_t limit() const { return memory_.geometry().slots / 4; }
+
+  std::string text_;
+};
+
+TEST_F(Checkpoints, MissesTakeNoMoreRoomOnceEveryCopyHasOne) {
+  head_a_repair();
+  EXPECT_EQ(misses_until_refused(2 * limit()), 2 * limit() + 1);
+  EXPECT_EQ(tombstones(), 0);
+  EXPECT_EQ(contains(), Status::kOk);
+  EXPECT_FALSE(survey().holders_outside);
+}
+
+TEST_F(Checkpoints, EachReplacesTheTombstonesMarksAndPagesBeforeIt) {
+  adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}));
+  const PartitionId id = key_.partition();
+  for (Term term = 2; term < 5; ++term) {
+    adopt(with_old_copy(term + 1, {in_sync(2), joining(0, 2)}));
+    bring(wire::PrefixMark::of("k", 2).keys_in({id})[id], Kind::kRemove, Origin::kChain);
+    remove_other_keys(limit() / 2);
+    EXPECT_EQ(std::exchange(noticed_, {}), What::kCrowded);
+    hear_page(page(term_, {}));
+    EXPECT_EQ(tombstones(), 0);
+    EXPECT_EQ(pages(), 1);
+  }
+}
+
+TEST_F(Checkpoints, NoBurstOfTombstonesCostsTheOldCopiesWhilePagesCome) {
+  adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}));
+  remove_other_keys(2 * limit());
+  ASSERT_FALSE(engine_.report().crowded.empty());
+  CheckpointPage first = CheckpointPage::in(page(2, {})).value();
+  first.hash &= UINT32_MAX;
+  hear_page(wire::encode(first));
+  pass(20ms);
+  EXPECT_TRUE(engine_.report().crowded.empty());
+}
+
+TEST_F(Checkpoints, APageOfAnEarlierTermReplacesNothing) {
+  adopt(with_old_copy(3, {in_sync(2), joining(0, 3)}));
+  remove_other_keys(1);
+  hear_page(page(2, {}));
+  EXPECT_EQ(tombstones(), 1);
+}
+
+TEST_F(Checkpoints, ATombstoneStaysIfItIsNewerThanTheValueThatThePageLists) {
+  adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}));
+  write({.kind = Kind::kRemove, .origin = Origin::kChain, .version = kOld + 1});
+  hear_page(page(2, kOld));
+  EXPECT_EQ(tombstones(), 1);
+  hear_page(page(2, kOld + 1));
+  EXPECT_EQ(tombstones(), 0);
+}
+
+TEST_F(Checkpoints, AMissIsRecordedIfTheValueWentAfterItsPageWasMade) {
+  head_a_repair();
+  hear(What::kCrowded, 0, 0);
+  evict();
+  next_copy_answers(Status::kOk);
+  ASSERT_EQ(pages(), 1);
+  EXPECT_TRUE(survey().holders_outside);
+  EXPECT_EQ(contains(), Status::kBusy);
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(contains(), Status::kAbsent);
+}
+
+TEST_F(Checkpoints, APageIsOfNoUseToAMissInTheNextTerm) {
+  adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
+  hear(What::kCrowded, 0, 0);
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(contains(), Status::kAbsent);
+  adopt(with_old_copy(3, {in_sync(0), joining(3, 3)}));
+  EXPECT_EQ(contains(), Status::kBusy);
+}
+
+TEST_F(Checkpoints, APageListsAPutThatIsOnItsWay) {
+  adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
+  write({});
+  const Version staged = sent_.version;
+  hear(What::kCrowded, 0, 0);
+  EXPECT_EQ(CheckpointPage::in(sent_.key).value().version_of("key"), staged);
+}
+
+TEST_F(Checkpoints, APageWaitsForAValueThatOnlyTheHeadMayHave) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  write({.retention = {.keep = true}});
+  adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
+  for (int i = 0; i < 2; ++i) {
+    hear(What::kCrowded, 0, 0);
+    pass(1s);
+    ASSERT_EQ(sent_.key, "key");
+    next_copy_answers(Status::kNoCopy);
+  }
+  pass(1s);
+  next_copy_answers(Status::kOk);
+  pass(1s);
+  EXPECT_TRUE(is_page_key(sent_.key));
+}
+
+TEST_F(Checkpoints, AMergeDropsOnlyWhatThePageRulesOut) {
+  term_ = 2;
+  EXPECT_FALSE(merges({}, kOld));
+  EXPECT_TRUE(merges({}, first_version(2) + 3));
+  EXPECT_FALSE(merges(kOld, kOld - 1));
+  EXPECT_TRUE(merges(kOld, kOld, true));
+  EXPECT_TRUE(merges(kOld, kOld + 1));  // Its copy has lost the listed value to it.
+  EXPECT_FALSE(merges(kOld, kOld + 1, true));
+  EXPECT_TRUE(merges(kOld, first_version(2) + 3, true));
+}
+
+TEST_F(Checkpoints, AMergeTakesAPageOnlyOnceTheWholeChainHasDroppedWhatItCovers) {
+  adopt(merging(4, {in_sync(0), in_sync(1)}));
+  write({.origin = Origin::kRestore, .version = kOld - 1});
+  next_copy_answers(Status::kOk);
+  evict();  // The next copy still has it.
+  for (int tries = 0; tries < 2; ++tries) EXPECT_EQ(restore(page(2, kOld)), Status::kBusy);
+  ASSERT_EQ(sent_.key, "key");
+  ASSERT_EQ(sent_.kind, Kind::kRemove);
+  next_copy_answers(Status::kOk);
+  restore(page(2, kOld));
+  EXPECT_TRUE(is_page_key(sent_.key));
+}
+
+TEST_F(Checkpoints, ARetriedPutIfAbsentFindsItsKeyOnceTheNextCopyHasAPageForIt) {
+  head_a_repair();
+  const Operation retry{.id = 2, .first_floor = first_version(1) + 1000, .if_absent = true};
+  for (int tries = 0; tries < 2; ++tries, pass(20ms))
+    EXPECT_EQ(write(retry)->status, Status::kUnsure);
+  EXPECT_EQ(CheckpointPage::in(sent_.key).value().version_of("key"), entry().version());
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(write(retry)->status, Status::kExists);
+}
+
+TEST_F(Checkpoints, AReturnedJoinerDropsItsOwnPutIfAbsentThatThePageRulesOut) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  write({.if_absent = true});
+  adopt({.term = 2, .chain = {in_sync(1)}, .fallback = {.margin = 1, .old_copies = {{0, 1}}}});
+  adopt({.term = 3,
+         .chain = {in_sync(1), joining(0, 3)},
+         .fallback = {.margin = 1, .old_copies = {{0, 1}}}});
+  const Version staged = entry().version();
+  hear_page(page(3, staged - 1));
+  EXPECT_FALSE(entry());
+}
+
+}  // namespace
+}  // namespace leasehold::cluster

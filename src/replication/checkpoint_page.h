@@ -1,0 +1,65 @@
+// Says which values the head had, among the keys at a range of positions. Any other that is older
+// than the page is gone, or was never acknowledged.
+//
+// A page is the tombstone of a key that spells it out, and that is longer than any client's. So it
+// is recovered, restored and swept like any other. It lies at the last position of its range.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <optional>
+
+#include "wire/partition_map.h"
+
+#ifndef LEASEHOLD_PAGE_VALUES  // Only the simulator sets it.
+#define LEASEHOLD_PAGE_VALUES 64
+#endif
+
+namespace leasehold::replication {
+
+struct CheckpointPage {
+  static constexpr size_t kCapacity = LEASEHOLD_PAGE_VALUES;
+
+  struct Value {
+    uint64_t key = 0;     // See id_of().
+    Version version = 0;  // 0 for a key that the head lacks.
+  };
+
+  uint64_t hash = 0;    // Of its own key. See hash_key().
+  Version version = 0;  // No value has it.
+  uint32_t from = 0;
+  uint16_t count = 0;
+  uint16_t exhaustive = 0;  // If this is 0, it says nothing of the keys that it does not list.
+  std::array<Value, 64> values{};
+
+  static std::optional<CheckpointPage> in(std::string_view key) {
+    if (!is_page_key(key)) return std::nullopt;
+    CheckpointPage page;
+    return wire::decode(key, page) && page.count <= kCapacity ? std::optional(page) : std::nullopt;
+  }
+  // The keys of a page agree in many bits of their own hashes, and so need another.
+  static uint64_t id_of(std::string_view key) { return hash_bytes(key, 1); }
+
+  uint64_t to() const { return uint64_t{position_of(hash)} + 1; }
+
+  std::optional<Version> version_of(std::string_view key) const {
+    const std::span listed(values.data(), count);
+    const auto found = std::ranges::find(listed, id_of(key), &Value::key);
+    return found != listed.end() ? std::optional(found->version) : std::nullopt;
+  }
+
+  // For a value in its range: the version of a remove that stands for it, or 0 if it may be served.
+  //
+  // A put that is newer than the head's value was never acknowledged. But it has cost its copy that
+  // value, and so it stays, unless it was `if_absent` and found none.
+  Version remove_for(std::string_view key, Version value, bool was_if_absent) const {
+    const std::optional<Version> listed = version_of(key);
+    if (!listed) return exhaustive != 0 && value <= version ? version : 0;
+    if (value < *listed) return *listed - 1;
+    const bool of_earlier_term = value >> kTermShift < version >> kTermShift;
+    return was_if_absent && value > *listed && of_earlier_term ? value : 0;
+  }
+};
+static_assert(sizeof(CheckpointPage) == kPageKeySize);
+
+}  // namespace leasehold::replication

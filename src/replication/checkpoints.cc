@@ -1,0 +1,242 @@
+#include "replication/checkpoints.h"
+
+#include "base/probe.h"
+#include "replication/checks.h"
+#include "replication/messages.h"
+
+namespace leasehold::replication {
+namespace {
+
+using store::Object;
+
+constexpr size_t kScanStep = CheckpointPage::kCapacity / 2;
+constexpr size_t kMostScanned = 1024;  // For one page.
+constexpr Duration kRetryAfter = 200ms;
+constexpr Duration kPageOverdue = 3s;  // Longer than a failover.
+
+// By position.
+using Values = std::vector<std::pair<uint32_t, CheckpointPage::Value>>;
+
+uint64_t hash_at(PartitionId id, uint32_t position) {
+  return uint64_t{position} << 32 | uint64_t{id} * (kPartitions + 1);
+}
+
+// Above a layer, the head does not know what is left.
+bool may_checkpoint(const Locked& at) {
+  const Role& role = at.role();
+  return at.partition.ready && role.in_chain() && role.missed_writes() && !role.incomplete();
+}
+
+bool may_send(const Locked& at) {
+  return at.partition.ready && at.role().duty == Duty::kHead && at.role().enough_copies;
+}
+
+void send_page(const Locked& at, std::string text) {
+  const uint64_t hash = hash_key(text);
+  at.follow_up({.op = {.kind = Kind::kRecordMiss,
+                       .origin = Origin::kRestore,
+                       .term = at.role().term,
+                       .key = std::move(text),
+                       .version = at.replica.next_version(at),
+                       .link = at.partition.newest_link},
+                .hash = hash});
+}
+
+// Gives where it stopped. A value in doubt may be on no other node, so it must not void the one
+// before it. There is then no page until it has been sent on.
+std::optional<uint64_t> add_published(const Locked& at, uint64_t from, Values& values) {
+  std::vector<Object> entries;
+  for (size_t seen = 0;
+       from < kEndPosition && values.size() < CheckpointPage::kCapacity && seen < kMostScanned;
+       seen += entries.size()) {
+    entries.clear();
+    from = at.shard.scan(at.id, from, kScanStep, entries);
+    for (const Object entry : entries) {
+      if (entry.state() != store::State::kLive || at.is_void(entry)) continue;
+      const Key key(entry.key());
+      if (at.in_doubt(entry)) {
+        LH_PROBE("checkpoint.met_a_value_in_doubt");
+        confirm(at, key);
+        return std::nullopt;
+      }
+      values.push_back({position_of(key.hash), {CheckpointPage::id_of(key.text), entry.version()}});
+    }
+  }
+  return from;
+}
+
+// False if one is of an earlier term. It may yet be refused, and an old copy may have it.
+bool add_staged(const Locked& at, uint64_t from, uint64_t to, Values& values) {
+  for (const Pending& put : at.partition.pending) {
+    const uint32_t position = position_of(put.hash);
+    if (put.hold != Hold::kStaged || position < from || position >= to) continue;
+    if (put.op.version < first_version(at.role().term)) return false;
+    const Object entry = at.find(put.key());
+    if (!entry || entry.state() != store::State::kLive)
+      values.push_back({position, {CheckpointPage::id_of(put.op.key), put.op.version}});
+  }
+  return true;
+}
+
+std::optional<CheckpointPage> next_page(const Locked& at) {
+  const Checkpoint& checkpoint = at.partition.checkpoint;
+  Values values;
+  std::optional<uint64_t> to = add_published(at, checkpoint.next, values);
+  if (!to || !add_staged(at, checkpoint.next, *to, values)) return std::nullopt;
+  std::ranges::sort(values, {}, &Values::value_type::first);
+  if (values.size() > CheckpointPage::kCapacity) to = values[CheckpointPage::kCapacity].first;
+  if (*to == checkpoint.next) return std::nullopt;
+  CheckpointPage page{.hash = hash_at(at.id, *to - 1),
+                      .version = checkpoint.version,
+                      .from = static_cast<uint32_t>(checkpoint.next),
+                      .exhaustive = 1};
+  for (const auto& [position, value] : values) {
+    if (position < *to) page.values[page.count++] = value;
+  }
+  return page;
+}
+
+void advance(const Locked& at) {
+  Checkpoint& checkpoint = at.partition.checkpoint;
+  if (checkpoint.version == 0 || !may_send(at) || at.shard.now() < checkpoint.retry_at ||
+      at.pending_for(Key(checkpoint.last_page)) != nullptr)
+    return;
+  checkpoint.retry_at = at.shard.now() + kRetryAfter;
+  if (!at.replica.has_room_for_page(at)) return;
+  if (const auto page = next_page(at)) send_page(at, checkpoint.last_page = wire::encode(*page));
+}
+
+std::vector<Object> entries_under(const Locked& at, const CheckpointPage& page) {
+  std::vector<Object> entries;
+  for (uint64_t from = page.from; from < page.to();)
+    from = at.shard.scan(at.id, from, kScanStep, entries);
+  std::erase_if(entries,
+                [&](Object entry) { return position_of(hash_key(entry.key())) >= page.to(); });
+  return entries;
+}
+
+// A merge does not hold its head's own pages against that head's values.
+void drop_old_values(const Locked& at, const CheckpointPage& page) {
+  for (const Object entry : entries_under(at, page)) {
+    if (entry.state() != store::State::kLive || !at.is_old(entry) ||
+        page.remove_for(entry.key(), entry.version(), entry.has(store::kIfAbsent)) == 0)
+      continue;
+    LH_PROBE("checkpoint.old_value_dropped");
+    const std::string key(entry.key());
+    at.shard.remove(Key(key), entry.version(), 0);
+  }
+}
+
+// The head keeps the tombstone of a value that the page lists, since its misses rest on that.
+bool replaces(const Locked& at, const CheckpointPage& page, Object tombstone) {
+  if (const auto earlier = CheckpointPage::in(tombstone.key()))
+    return earlier->version <= page.version;
+  const std::optional<Version> listed = page.version_of(tombstone.key());
+  return tombstone.version() < (listed ? *listed + (at.role().is_head() ? 0 : 1) : page.version);
+}
+
+// An earlier page that ends in this one's range is wholly covered, since the pages come in order.
+// A mark is covered only by them all.
+void drop_tombstones(const Locked& at, const CheckpointPage& page, std::string_view text) {
+  std::vector<std::string>& marks = at.partition.checkpoint.marks;
+  for (const Object entry : entries_under(at, page)) {
+    if (entry.state() == store::State::kLive || entry.key() == text) continue;
+    if (wire::PrefixMark::in(entry.key())) {
+      marks.emplace_back(entry.key());
+    } else if (replaces(at, page, entry)) {
+      LH_PROBE("checkpoint.tombstone_dropped");
+      at.shard.erase(entry);
+    }
+  }
+  if (page.to() < kEndPosition) return;
+  for (const std::string& key : std::exchange(marks, {})) {
+    const Object mark = at.shard.find(Key(key));
+    if (!mark || mark.state() == store::State::kLive || !replaces(at, page, mark)) continue;
+    LH_PROBE("checkpoint.mark_dropped");
+    at.shard.erase(mark);
+    at.extras.marks -= std::min<uint64_t>(at.extras.marks, 1);
+  }
+}
+
+}  // namespace
+
+void ask_for_checkpoint(const Locked& at, std::string_view key) {
+  if (!may_checkpoint(at)) return;
+  if (!at.role().is_head())
+    return tell(at, at.role().head, wire::Notice{wire::Notice::What::kCrowded, key});
+  Checkpoint& checkpoint = at.partition.checkpoint;
+  if (checkpoint.version == 0) checkpoint.version = at.replica.next_version(at);
+  advance(at);
+}
+
+// A checkpoint costs the same however few tombstones it drops, so those with most go first.
+void tend_checkpoint(const Locked& at, double load) {
+  if (!may_checkpoint(at)) return;
+  advance(at);
+  Time& overdue_at = at.partition.checkpoint.overdue_at;
+  const uint64_t own = at.shard.tombstones(at.id);
+  if (own == 0 || own * (kPartitions / store::kShards) < at.shard.tombstones() ||
+      at.replica.tombstone_load(at) < load) {
+    overdue_at = kNever;
+    return;
+  }
+  overdue_at = std::min(overdue_at, at.shard.now() + kPageOverdue);
+  std::vector<Object> any;
+  for (uint64_t from = 0; any.empty();) from = at.shard.scan(at.id, from, 1, any);
+  ask_for_checkpoint(at, any[0].key());
+}
+
+bool is_beyond_checkpoints(const Locked& at) {
+  const Time now = at.shard.now();
+  return at.replica.crowded(at) && (!may_checkpoint(at) || now < at.extras.starved_until ||
+                                    now >= at.partition.checkpoint.overdue_at);
+}
+
+// The chain may have changed since an earlier term's page set out, and lack those before it.
+void take_page(const Locked& at, const CheckpointPage& page, std::string_view text) {
+  if (page.version < first_version(at.role().term)) return;
+  if (at.role().unchecked()) drop_old_values(at, page);
+  Checkpoint& checkpoint = at.partition.checkpoint;
+  if (page.exhaustive == 0) {
+    if (at.role().is_head()) checkpoint.lone_keys.insert(page.values[0].key);
+    return;
+  }
+  drop_tombstones(at, page, text);
+  checkpoint.overdue_at = kNever;
+  if (page.version != checkpoint.version) return;
+  checkpoint.covered = std::max(checkpoint.covered, page.to());
+  checkpoint.next = page.to() % kEndPosition;
+  checkpoint.retry_at = Time(0);
+  if (checkpoint.next == 0) checkpoint.version = 0;
+  advance(at);
+}
+
+bool is_checkpointed(const Locked& at, const Key& key) {
+  return position_of(key.hash) < at.partition.checkpoint.covered;
+}
+
+bool all_absence_lasts(const Locked& at) {
+  return at.partition.checkpoint.covered == kEndPosition && at.shard.tombstones(at.id) == 0;
+}
+
+bool voids_earlier_attempts(const Locked& at, const Key& key) {
+  const uint64_t id = CheckpointPage::id_of(key.text);
+  if (is_checkpointed(at, key) || at.partition.checkpoint.lone_keys.contains(id)) return true;
+  const Object entry = at.find(key);
+  const bool held = at.shard.readable(entry);
+  if (!may_send(at) || (held && at.in_doubt(entry))) return false;
+  std::string text = wire::encode(CheckpointPage{.hash = hash_at(at.id, position_of(key.hash)),
+                                                 .version = first_version(at.role().term),
+                                                 .from = position_of(key.hash),
+                                                 .count = 1,
+                                                 .values = {{{id, held ? entry.version() : 0}}}});
+  if (!at.replica.has_room_for_lone_page(at)) {
+    ask_for_checkpoint(at, key.text);
+  } else if (at.pending_for(Key(text)) == nullptr) {
+    LH_PROBE("checkpoint.page_for_one_key");
+    send_page(at, std::move(text));
+  }
+  return false;
+}
+
+}  // namespace leasehold::replication

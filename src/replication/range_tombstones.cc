@@ -1,0 +1,124 @@
+#include "replication/range_tombstones.h"
+
+#include "base/probe.h"
+#include "replication/checkpoints.h"
+
+namespace leasehold::replication {
+namespace {
+
+using store::Object;
+using wire::PrefixMark;
+
+constexpr size_t kScanned = 1024;
+
+// A mark that names a later term than its own write's would cover puts that came after it. A page
+// has nothing to add to a plain restore, since its head is among the layers.
+std::optional<RangeTombstone> range_in(const Locked& at, std::string_view key, Version written) {
+  if (const auto mark = PrefixMark::in(key); mark && mark->version() <= written)
+    return RangeTombstone{.mark = mark, .key = std::string(key)};
+  if (const auto page = CheckpointPage::in(key); page && at.role().merging != 0)
+    return RangeTombstone{page->from, page->to(), page->from, {}, std::string(key)};
+  return std::nullopt;
+}
+
+// The version of a remove that stands for that entry, or 0 if the range does not cover it.
+Version remove_for(const RangeTombstone& range, const Key& key, Version version, bool if_absent) {
+  const uint32_t position = position_of(key.hash);
+  if (position < range.from || position >= range.to || is_page_key(key.text)) return 0;
+  if (const std::optional<PrefixMark>& mark = range.mark)
+    return version <= mark->version() && mark->matches(key.text) ? mark->version() : 0;
+  const std::optional<CheckpointPage> page = CheckpointPage::in(range.key);
+  return page && !PrefixMark::in(key.text) ? page->remove_for(key.text, version, if_absent) : 0;
+}
+
+std::vector<RangeTombstone>& ranges_of(const Locked& at) {
+  std::optional<std::vector<RangeTombstone>>& ranges = at.partition.repair.ranges;
+  if (ranges) return *ranges;
+  ranges.emplace();
+  for (uint64_t from = 0; from < kEndPosition;) {
+    std::vector<Object> entries;
+    from = at.shard.scan(at.id, from, kScanned, entries);
+    for (const Object entry : entries) {
+      if (entry.state() == store::State::kLive) continue;
+      if (auto range = range_in(at, entry.key(), entry.version())) ranges->push_back(*range);
+    }
+  }
+  return *ranges;
+}
+
+// Whether a value that it may cover, or a remove in its place, is on its way down the chain.
+bool has_pending(const Partition& partition, const RangeTombstone& range) {
+  return std::ranges::any_of(partition.pending, [&](const Pending& each) {
+    return remove_for(range, each.key(), each.op.version, true) != 0;
+  });
+}
+
+// The restorer sends the range again at each tick, and each time this does some of it. It says
+// whether the chain is now clear of all that the range covers. A tombstone is cleared too, since a
+// later copy may have the value that left it.
+bool clear_some(const Locked& at, RangeTombstone& range) {
+  if (has_pending(at.partition, range)) return false;
+  if (range.cleared >= range.to) return true;
+  if (at.partition.pending.size() > kScanned) return false;  // The chain might refuse the removes.
+  std::vector<Object> entries;
+  uint64_t next = range.cleared;
+  while (next < range.to && entries.size() < kScanned)
+    next = at.shard.scan(at.id, next, CheckpointPage::kCapacity, entries);
+  bool clear = true;
+  for (const Object entry : entries) {
+    const Key key(entry.key());
+    const Version version = remove_for(range, key, entry.version(), entry.has(store::kIfAbsent));
+    if (version == 0) continue;
+    clear = false;
+    if (at.pending_for(key) != nullptr) {
+      next = range.cleared;
+      continue;
+    }
+    if (at.shard.readable(entry)) LH_PROBE("chain.range_came_after_its_value");
+    at.follow_up({.op = {.kind = Kind::kRemove,
+                         .origin = Origin::kRestore,
+                         .term = at.role().term,
+                         .key = std::string(key.text),
+                         .version = version,
+                         .link = at.partition.newest_link},
+                  .hash = key.hash});
+  }
+  range.cleared = next;
+  return clear && next >= range.to;
+}
+
+}  // namespace
+
+bool admit_mark(const Locked& at, const Pending& remove) {
+  if (!PrefixMark::in(remove.op.key) || !at.shard.keeps_tombstones(at.id) ||
+      remove.op.version < first_version(at.role().term) || at.shard.find(remove.key()))
+    return true;
+  if (!at.replica.has_room_for_mark(at)) {
+    ask_for_checkpoint(at, remove.op.key);
+    return false;
+  }
+  ++at.extras.marks;
+  return true;
+}
+
+Verdict apply_range_tombstones(const Locked& at, Pending& pending) {
+  Operation& op = pending.op;
+  std::vector<RangeTombstone>& ranges = ranges_of(at);
+  if (const auto range = range_in(at, op.key, op.version); range && op.kind == Kind::kRemove) {
+    auto known = std::ranges::find_if(ranges, [&](const RangeTombstone& each) {
+      return each.to == range->to && each.key == op.key;
+    });
+    if (known == ranges.end()) known = ranges.insert(known, *range);
+    return at.role().merging == 0 || clear_some(at, *known) ? Verdict() : Status::kBusy;
+  }
+  for (const RangeTombstone& range : ranges) {
+    const Version version = remove_for(range, pending.key(), op.version, op.was_if_absent);
+    if (version == 0) continue;
+    if (op.kind == Kind::kPut) LH_PROBE("chain.value_came_after_its_range");
+    op.kind = Kind::kRemove;
+    op.version = version;
+  }
+  return std::nullopt;
+}
+
+}  // namespace leasehold::replication
