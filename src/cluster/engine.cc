@@ -139,7 +139,6 @@ void Engine::add_to(control::Report& report, const Locked& at) {
             return each.op.term == role.term && silent(*role.next, each, at.shard.now(), raw_now);
           })) {
     report.unreachable.push_back(role.next->member.id);
-    if (role.next->out_of_reach) report.unheard.push_back(role.next->member.id);
   }
 }
 

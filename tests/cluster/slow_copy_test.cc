@@ -83,7 +83,8 @@ TEST_F(SlowCopy, ThatKeepsStallingIsLeftOutAndThenSentOnlyWhatItMissed) {
   const auto logged = [&](size_t node, std::string_view text) {
     return nodes_[node]->log().find(text) != std::string::npos;
   };
-  ASSERT_TRUE(eventually([&] { return logged(0, "it stalls"); }));
+  ASSERT_TRUE(eventually([&] { return logged(0, "no chain waits"); }));
+  EXPECT_TRUE(logged(0, "it stalls"));
   EXPECT_TRUE(logged(3, "is stalling"));
   for (size_t i = 0; i < 4; ++i) put(keys[i], "new");
   stalls = {};
