@@ -51,7 +51,7 @@ Result<bool> Swarm::fetch(Call& call, const Home& home, Piece& piece, MutableByt
   std::optional<NodeId> feeder;
   bool fed = false;
   for (int tried = 0; tried < kFeedersTried && !fed && call.remaining() > 0s; ++tried) {
-    feeder = ask_for_feeder(call, tracker, {piece.id(), home.id(), feeder.value_or(0)});
+    feeder = ask_for_feeder(call, tracker, {piece.id(), home.id(), feeder.value_or(0), load_});
     if (feeder.value_or(0) == 0) break;
     fed = read_feeder(call, *feeder, piece, bytes);
   }
@@ -63,11 +63,11 @@ Result<bool> Swarm::fetch(Call& call, const Home& home, Piece& piece, MutableByt
   }
   // Even a call that is out of time or interrupted ends its claim, since others wait for that.
   Call last = Call::in_background(call.core(), kLongestQueue);
-  const bool stored = read.ok() && home.fill(last, piece, bytes);
+  const bool stored = read.ok() && home.fill(last, piece, bytes, load_);
   if (!stored) home.give_up(last, piece);
   LH_TRY(read);
   if (feeder)
-    consult(last, tracker, wire::EndFeed{piece.id(), home.id(), stored && offers_}, kAnswerTime);
+    consult(last, tracker, wire::EndFeed{piece.id(), home.id(), stored && offers_, load_}, kAnswerTime);
   return stored;
 }
 

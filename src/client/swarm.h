@@ -23,6 +23,7 @@ class Swarm {
   void note_time(Duration taken);
 
   bool offers_;
+  uint64_t load_ = 0;
   Duration usual_time_ = 500ms;
 };
 

@@ -58,6 +58,7 @@ void MirrorHandler::on(Context& context, uint32_t id, const wire::FindMirror& re
   store::Object object;
   const Status status = engine_.mirrors.find(context, request, replies_.outlet(), object);
   if (status != Status::kOk) return replies_.send(id, status);
+  if (request.remote) Feeders::note_feed(engine_.replica.clock().now());
   wire::Grant grant;
   const Key key = Mirrors::key_of(request.piece);
   engine_.reads.grant_lease(engine_.replica.lock(context, key), object, grant);
@@ -72,7 +73,7 @@ void MirrorHandler::on(Context& context, uint32_t id, const wire::AwaitMirror& r
 }
 
 void MirrorHandler::on(Context& context, uint32_t id, const wire::FillMirror& request) {
-  replies_.send(id, engine_.mirrors.fill(context, request, replies_.outlet()));
+  replies_.send(id, engine_.mirrors.fill(context, request, replies_.outlet()), Feeders::load(engine_.replica.clock().now()));
 }
 
 void MirrorHandler::on(Context& context, uint32_t id, const wire::AskFeeder& request) {

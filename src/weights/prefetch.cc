@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/host.h"
+#include "base/knob.h"
 #include "client/helpers.h"
 #include "client/lookup.h"
 #include "client/swarm.h"
@@ -14,6 +15,7 @@ namespace {
 
 using namespace client;  // NOLINT(google-build-using-namespace)
 
+size_t helpers() { return knob("helpers", kHelpers); }
 constexpr Duration kWatch = 250ms;
 constexpr Duration kRetry = 200ms;
 constexpr size_t kOvertaken = 32;  // A key is late once the one this far after it has come.
@@ -24,25 +26,25 @@ constexpr int kAttempts = 3;
 class Timing {
  public:
   void note_present(uint64_t pieces_so_far) {
-    if (pieces_so_far >= kHelpers / 2)
+    if (pieces_so_far >= helpers() / 2)
       pace_ = std::min(pace_, (boot_time() - started_) / static_cast<int64_t>(pieces_so_far));
   }
   void note_fetched(Duration taken) {
-    if (taken < limit() / 2) window_ = std::min<double>(window_ + 1, kHelpers);
+    if (taken < limit() / 2) window_ = std::min<double>(window_ + 1, helpers());
     usual_ += (taken - usual_) / 16;
   }
   // A host whose link is slow must not swamp it, since the writer's puts may need it too.
   void note_failure() { window_ = std::max(window_ * 0.9, 1.0); }
   bool allows(size_t fetching) const { return static_cast<double>(fetching) < window_; }
   Duration limit() const {
-    return std::max<Duration>({1s, 2 * static_cast<int>(kHelpers) * pace_, 3 * usual_});
+    return std::max<Duration>({1s, 2 * static_cast<int>(helpers()) * pace_, 3 * usual_});
   }
 
  private:
   Time started_ = boot_time();
   Duration pace_ = 150ms;
   Duration usual_{0};
-  double window_ = kHelpers;
+  double window_ = helpers();
 };
 
 // Which item to try next: each in order, and again later if it was set aside.
@@ -88,6 +90,8 @@ class Prefetch {
         agenda_(items.size()),
         swarm_(!busy(host_name())) {}
 
+  int good = 0, bad = 0;
+  Duration spent{0};
   bool step(Call& call) {
     std::optional<Agenda::Task> task = agenda_.take();
     if (!task || given_up_ || boot_time() >= until_) return false;
@@ -185,7 +189,9 @@ class Prefetch {
       ++fetching_;
       const Result<> mirrored = mirror(call, *home, piece);
       --fetching_;
-      mirrored.ok() ? timing_.note_fetched(boot_time() - begun) : timing_.note_failure();
+      ++(mirrored.ok() ? good : bad);
+      spent += boot_time() - begun;
+    mirrored.ok() ? timing_.note_fetched(boot_time() - begun) : timing_.note_failure();
       LH_TRY(mirrored);
     }
     return {};
@@ -248,8 +254,9 @@ Result<> prefetch(Core& core, std::span<const PrefetchItem> items, const Prefetc
   if (consult(call, *home, wire::FindMirror{id, true}, 1s).status != wire::Status::kAbsent)
     return {};
   Prefetch prefetch(items, options);
-  LH_TRY(run_helpers(call, std::min(items.size(), kHelpers),
+  LH_TRY(run_helpers(call, std::min(items.size(), helpers()),
                      [&](Call& own) { return prefetch.step(own); }));
+  if (knob("trace", 0)) fmt::print(stderr, "prefetch {}ms good {} bad {} each {}ms\n", (boot_time() - call.started()) / 1ms, prefetch.good, prefetch.bad, prefetch.spent / std::max(prefetch.good, 1) / 1ms);
   consult(call, *home, wire::FillMirror{.piece = id}, 1s);
   return {};
 }

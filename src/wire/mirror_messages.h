@@ -25,7 +25,8 @@ struct FindMirror {
   static constexpr Type kType{40};
   PieceId piece;
   bool claim = false;  // With kAbsent, the asker becomes the one to fetch it.
-  LH_FIELDS(m.piece, m.claim)
+  bool remote = false;
+  LH_FIELDS(m.piece, m.claim, m.remote)
 };
 
 // Answered when the claim ends, or after a while.
@@ -53,7 +54,8 @@ struct AskFeeder {
   PieceId piece;
   NodeId node = 0;
   NodeId failed = 0;  // The feeder that was given last time, if any.
-  LH_FIELDS(m.piece, m.node, m.failed)
+  uint64_t load = 0;
+  LH_FIELDS(m.piece, m.node, m.failed, m.load)
 };
 
 // Frees the feeder of `node`.
@@ -62,7 +64,8 @@ struct EndFeed {
   PieceId piece;
   NodeId node = 0;
   bool can_feed = false;  // The node now has the mirror, and a link to spare.
-  LH_FIELDS(m.piece, m.node, m.can_feed)
+  uint64_t load = 0;
+  LH_FIELDS(m.piece, m.node, m.can_feed, m.load)
 };
 
 // Asks for those bytes of the runs that lie in one window of a leased object. The node checks the
