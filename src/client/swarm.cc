@@ -61,12 +61,19 @@ Result<bool> Swarm::fetch(Call& call, const Home& home, Piece& piece, MutableByt
   } else if (!fed) {
     read = piece.read_origin(call, bytes);
   }
-  // Even a call that is out of time or interrupted ends its claim, since others wait for that.
+  if (read.ok()) return keep(call, home, piece, bytes);
   Call last = Call::in_background(call.core(), kLongestQueue);
-  const bool stored = read.ok() && home.fill(last, piece, bytes, load_);
+  home.give_up(last, piece);
+  return read.error();
+}
+
+// Even a call that is out of time or interrupted ends its claim, since others wait for that.
+bool Swarm::keep(Call& call, const Home& home, const Piece& piece, Bytes bytes) {
+  Call last = Call::in_background(call.core(), kLongestQueue);
+  const bool stored = home.fill(last, piece, bytes, load_);
   if (!stored) home.give_up(last, piece);
-  LH_TRY(read);
-  if (feeder)
+  Endpoint& tracker = piece.origin().endpoint;
+  if (!tracker.suspect(boot_time()))
     consult(last, tracker, wire::EndFeed{piece.id(), home.id(), stored && offers_, load_}, kAnswerTime);
   return stored;
 }

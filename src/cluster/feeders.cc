@@ -54,9 +54,9 @@ void Feeders::ask(const wire::AskFeeder& request, Waiter waiter, Time now) {
 
 void Feeders::end_feed(const wire::EndFeed& request, Time now) {
   const Lock lock(mutex_);
-  const auto found = swarms_.find(hash_of(request.piece));
-  if (found == swarms_.end()) return;
-  Swarm& swarm = found->second;
+  const uint64_t hash = hash_of(request.piece);
+  if (swarms_.size() >= kMaxSwarms && !swarms_.contains(hash)) return;
+  Swarm& swarm = swarms_[hash];
   swarm.used_at = now;
   swarm.free_feeder_of(request.node);
   if (request.can_feed && swarm.holders.size() < kMaxNodes &&

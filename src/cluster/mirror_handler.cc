@@ -69,7 +69,7 @@ void MirrorHandler::on(Context& context, uint32_t id, const wire::FindMirror& re
 
 void MirrorHandler::on(Context& context, uint32_t id, const wire::AwaitMirror& request) {
   if (auto waiter = replies_.defer(id))
-    engine_.mirrors.await(context, request.piece, std::move(*waiter));
+    engine_.mirrors.await(context, request, std::move(*waiter));
 }
 
 void MirrorHandler::on(Context& context, uint32_t id, const wire::FillMirror& request) {

@@ -78,7 +78,7 @@ class OrderedPuts {
       for (const NodeId node : nodes_of(attempt.key)) ++strikes_[node];
       if (has_untried_key(attempt.item)) return attempt.item;
     }
-    return on_time < size_t(knob("way", kOnTheirWay)) && next_ < items_.size() ? std::optional(next_++) : std::nullopt;
+    return on_time < std::min<size_t>(knob("way", kOnTheirWay), knob("first", 99) + items_.size() - left_) && next_ < items_.size() ? std::optional(next_++) : std::nullopt;
   }
 
   std::vector<NodeId> nodes_of(std::string_view key) const {

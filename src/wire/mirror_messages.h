@@ -33,7 +33,8 @@ struct FindMirror {
 struct AwaitMirror {
   static constexpr Type kType{41};
   PieceId piece;
-  LH_FIELDS(m.piece)
+  Duration unclaimed{0};  // How long to wait for a mirror that may not have been claimed yet.
+  LH_FIELDS(m.piece, m.unclaimed)
 };
 
 // The next bytes of a mirror. The last of them end the claim, and so does a `size` of 0.
