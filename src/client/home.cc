@@ -20,7 +20,7 @@ struct Finds final : Conversation {
 
   bool emit(size_t item, uint32_t id, Stream& stream) override {
     wire::append_request(stream.out.text(), id,
-                         wire::FindMirror{pieces[item]->id(), claim && usable(stream), !local});
+                         wire::FindMirror{pieces[item]->id(), claim && usable(stream)});
     return true;
   }
   void on_reply(size_t item, const Reply& reply) override {
@@ -59,14 +59,13 @@ struct Fills final : Conversation {
                          static_cast<uint32_t>(offset), as_text(bytes).substr(offset, kFillBytes)});
     return true;
   }
-  void on_reply(size_t /*item*/, const Reply& reply) override { ok &= reply.status == Status::kOk; wire::Outcome outcome; if (wire::decode(reply.body, outcome)) load = outcome.version; }
+  void on_reply(size_t /*item*/, const Reply& reply) override { ok &= reply.status == Status::kOk; }
   void on_failure(size_t /*item*/, const Error& /*error*/, bool /*sent*/) override { ok = false; }
 
   const Piece& piece;
   Bytes bytes;
   Chunker chunker;
   bool ok = true;
-  uint64_t load = 0;
 };
 
 }  // namespace
@@ -96,12 +95,11 @@ void Home::await(Call& call, const Piece& piece) const {
   consult(call, *node_, wire::AwaitMirror{piece.id()}, kTimeout);
 }
 
-bool Home::fill(Call& call, const Piece& piece, Bytes bytes, uint64_t& load) const {
+bool Home::fill(Call& call, const Piece& piece, Bytes bytes) const {
   Fills fills(piece, bytes);
   Round round(call, fills);
   for (size_t i = 0; i < divide_up(bytes.size(), kFillBytes); ++i) round.add(*node_, i, kTimeout);
   round.run();
-  load = fills.load;
   return fills.ok;
 }
 

@@ -27,7 +27,7 @@ class Home {
   Mirror find_or_claim(Call& call, Piece& piece) const;
   // Returns when another reader's claim has ended, or after a while.
   void await(Call& call, const Piece& piece) const;
-  bool fill(Call& call, const Piece& piece, Bytes bytes, uint64_t& load) const;
+  bool fill(Call& call, const Piece& piece, Bytes bytes) const;
   void give_up(Call& call, const Piece& piece) const;
 
  private:

@@ -51,7 +51,7 @@ Result<bool> Swarm::fetch(Call& call, const Home& home, Piece& piece, MutableByt
   std::optional<NodeId> feeder;
   bool fed = false;
   for (int tried = 0; tried < kFeedersTried && !fed && call.remaining() > 0s; ++tried) {
-    feeder = ask_for_feeder(call, tracker, {piece.id(), home.id(), feeder.value_or(0), load_});
+    feeder = ask_for_feeder(call, tracker, {piece.id(), home.id(), feeder.value_or(0)});
     if (feeder.value_or(0) == 0) break;
     fed = read_feeder(call, *feeder, piece, bytes);
   }
@@ -61,20 +61,13 @@ Result<bool> Swarm::fetch(Call& call, const Home& home, Piece& piece, MutableByt
   } else if (!fed) {
     read = piece.read_origin(call, bytes);
   }
-  if (read.ok()) return keep(call, home, piece, bytes);
+  // Even a call that is out of time or interrupted ends its claim, since others wait for that.
   Call last = Call::in_background(call.core(), kLongestQueue);
-  home.give_up(last, piece);
-  return read.error();
-}
-
-// Even a call that is out of time or interrupted ends its claim, since others wait for that.
-bool Swarm::keep(Call& call, const Home& home, const Piece& piece, Bytes bytes) {
-  Call last = Call::in_background(call.core(), kLongestQueue);
-  const bool stored = home.fill(last, piece, bytes, load_);
+  const bool stored = read.ok() && home.fill(last, piece, bytes);
   if (!stored) home.give_up(last, piece);
-  Endpoint& tracker = piece.origin().endpoint;
-  if (!tracker.suspect(boot_time()))
-    consult(last, tracker, wire::EndFeed{piece.id(), home.id(), stored && offers_, load_}, kAnswerTime);
+  LH_TRY(read);
+  if (feeder)
+    consult(last, tracker, wire::EndFeed{piece.id(), home.id(), stored && offers_}, kAnswerTime);
   return stored;
 }
 

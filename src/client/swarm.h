@@ -15,8 +15,6 @@ class Swarm {
   // Fetches a piece that the caller has claimed into `bytes`, and ends the claim. Gives whether the
   // mirror was stored.
   Result<bool> fetch(Call& call, const Home& home, Piece& piece, MutableBytes bytes);
-  // The same for bytes that the caller has got by itself.
-  bool keep(Call& call, const Home& home, const Piece& piece, Bytes bytes);
   // How long another node gets to deliver a piece, judging by how long they have taken.
   Duration silence_timeout() const;
 
@@ -25,7 +23,6 @@ class Swarm {
   void note_time(Duration taken);
 
   bool offers_;
-  uint64_t load_ = 0;
   Duration usual_time_ = 500ms;
 };
 

@@ -1,38 +1,17 @@
 #include "cluster/feeders.h"
 
-#include <cmath>
-#include <mutex>
-
-#include "base/knob.h"
-
 namespace leasehold::cluster {
 namespace {
 
 constexpr size_t kMaxSwarms = 16384;
 constexpr size_t kMaxNodes = 1024;        // Of those that hold a piece, and of those that ask.
-[[maybe_unused]] constexpr Duration kLongestFeed = 500ms;  // After that, the feeder takes another node as well.
+constexpr Duration kLongestFeed = 500ms;  // After that, the feeder takes another node as well.
 constexpr Duration kLongestAsk = 1s;
 constexpr Duration kSwarmTime = 10s;
 
 uint64_t hash_of(const wire::PieceId& piece) { return hash_bytes(wire::encode(piece)); }
 
 }  // namespace
-
-namespace {
-std::mutex rate_mutex;
-double rate = 0;
-Time rate_at{0};
-double decayed(Time now, double more) {
-  const std::lock_guard lock(rate_mutex);
-  rate = rate * std::exp(-double((now - std::exchange(rate_at, now)).count()) / 1e6 / knob("tau", 1000)) + more;
-  return rate;
-}
-}
-void Feeders::note_feed(Time now) { decayed(now, 1); }
-uint64_t Feeders::load(Time now) {
-  const int64_t mode = knob("mode", 0);
-  return mode == 1 ? decayed(now, 0) : mode == 2 ? transfers_under_way.load() : 0;
-}
 
 // Past a bound, a node fetches from the object itself.
 void Feeders::ask(const wire::AskFeeder& request, Waiter waiter, Time now) {
@@ -47,21 +26,21 @@ void Feeders::ask(const wire::AskFeeder& request, Waiter waiter, Time now) {
     return holder.node != 0 && (holder.node == request.node || holder.node == request.failed);
   });
   // Those that come first pass the piece on most often, so the order differs for each piece.
-  const uint64_t turn = hash_bytes(wire::encode(hash ^ request.node)) >> 32 | request.load << 32;
+  const uint64_t turn = hash_bytes(wire::encode(hash ^ request.node));
   swarm.askers.push_back({request.node, std::move(waiter), now, turn});
   swarm.match(now);
 }
 
 void Feeders::end_feed(const wire::EndFeed& request, Time now) {
   const Lock lock(mutex_);
-  const uint64_t hash = hash_of(request.piece);
-  if (swarms_.size() >= kMaxSwarms && !swarms_.contains(hash)) return;
-  Swarm& swarm = swarms_[hash];
+  const auto found = swarms_.find(hash_of(request.piece));
+  if (found == swarms_.end()) return;
+  Swarm& swarm = found->second;
   swarm.used_at = now;
   swarm.free_feeder_of(request.node);
   if (request.can_feed && swarm.holders.size() < kMaxNodes &&
       std::ranges::find(swarm.holders, request.node, &Holder::node) == swarm.holders.end())
-    swarm.holders.push_back({.node = request.node, .load = request.load});
+    swarm.holders.push_back({request.node});
   swarm.match(now);
 }
 
@@ -82,27 +61,20 @@ void Feeders::expire(Time now) {
 
 void Feeders::Swarm::free_feeder_of(NodeId node) {
   for (Holder& holder : holders) {
-    if (holder.second == node) holder.second = 0;
-    if (holder.feeding == node) holder.feeding = std::exchange(holder.second, 0);
+    if (holder.feeding == node) holder.feeding = 0;
   }
 }
 
 void Feeders::Swarm::match(Time now) {
   while (!askers.empty()) {
     Holder* feeder = nullptr;
-    holders[0].load = load(now);
-    const int64_t gate = knob("gate", 1 << 30);
     for (Holder& holder : holders) {
-      const bool two = knob("feeds", 1) == 2 || (holder.node == 0 && knob("seed", 1) == 2 && holders.size() < 4);
-      const bool free = holder.feeding == 0 || (two && holder.second == 0) ||
-                        now - holder.since >= knob("longest", 500) * 1ms;
-      if (int64_t(holder.load) >= gate && holders.size() >= 4 && holder.node != 0) continue;
-      if (free && (feeder == nullptr || holder.feeds + holder.load <= feeder->feeds + feeder->load)) feeder = &holder;
+      const bool free = holder.feeding == 0 || now - holder.since >= kLongestFeed;
+      if (free && (feeder == nullptr || holder.feeds <= feeder->feeds)) feeder = &holder;
     }
     if (feeder == nullptr) return;
-    if (feeder->node == 0) note_feed(now);
     const auto asker = std::ranges::min_element(askers, {}, &Asker::turn);
-    *feeder = {feeder->node, asker->node, now, feeder->feeds + 1, feeder->load, feeder->feeding};
+    *feeder = {feeder->node, asker->node, now, feeder->feeds + 1};
     asker->waiter.reply(Status::kOk, feeder->node);
     askers.erase(asker);
   }

@@ -19,8 +19,6 @@ class Feeders {
   void end_feed(const wire::EndFeed& request, Time now);
   // Frees the feeders of nodes that are slow or gone, and forgets old pieces.
   void expire(Time now);
-  static void note_feed(Time now);
-  static uint64_t load(Time now);
 
  private:
   struct Holder {
@@ -28,8 +26,6 @@ class Feeders {
     NodeId feeding = 0;  // 0 while it is free.
     Time since{0};
     uint32_t feeds = 0;
-    uint64_t load = 0;
-    NodeId second = 0;
   };
   struct Asker {
     NodeId node = 0;

@@ -58,7 +58,6 @@ void MirrorHandler::on(Context& context, uint32_t id, const wire::FindMirror& re
   store::Object object;
   const Status status = engine_.mirrors.find(context, request, replies_.outlet(), object);
   if (status != Status::kOk) return replies_.send(id, status);
-  if (request.remote) Feeders::note_feed(engine_.replica.clock().now());
   wire::Grant grant;
   const Key key = Mirrors::key_of(request.piece);
   engine_.reads.grant_lease(engine_.replica.lock(context, key), object, grant);
@@ -69,11 +68,11 @@ void MirrorHandler::on(Context& context, uint32_t id, const wire::FindMirror& re
 
 void MirrorHandler::on(Context& context, uint32_t id, const wire::AwaitMirror& request) {
   if (auto waiter = replies_.defer(id))
-    engine_.mirrors.await(context, request, std::move(*waiter));
+    engine_.mirrors.await(context, request.piece, std::move(*waiter));
 }
 
 void MirrorHandler::on(Context& context, uint32_t id, const wire::FillMirror& request) {
-  replies_.send(id, engine_.mirrors.fill(context, request, replies_.outlet()), Feeders::load(engine_.replica.clock().now()));
+  replies_.send(id, engine_.mirrors.fill(context, request, replies_.outlet()));
 }
 
 void MirrorHandler::on(Context& context, uint32_t id, const wire::AskFeeder& request) {

@@ -26,14 +26,12 @@ Status Mirrors::find(Context& context, const wire::FindMirror& request,
   return Status::kAbsent;
 }
 
-void Mirrors::await(Context& context, const wire::AwaitMirror& request, Waiter waiter) {
-  const Key key = key_of(request.piece);
+void Mirrors::await(Context& context, const wire::PieceId& piece, Waiter waiter) {
+  const Key key = key_of(piece);
   const Locked at = replica_.lock(context, key);
-  const bool coming = request.unclaimed > 0s ? !at.shard.find(key, true)
-                                             : claims_[at.shard.number()].contains(key.hash);
-  if (!coming) return waiter.reply(Status::kOk);
+  if (!claims_[at.shard.number()].contains(key.hash)) return waiter.reply(Status::kOk);
   if (at.extras.watchers.size() >= kMaxWaiters) return waiter.reply(Status::kBusy);
-  at.extras.watchers.add(key.hash, std::move(waiter), at.shard.now() + (request.unclaimed > 0s ? std::min(request.unclaimed, kLongestAwait) : kLongestAwait));
+  at.extras.watchers.add(key.hash, std::move(waiter), at.shard.now() + kLongestAwait);
 }
 
 // The first bytes renew a claim that has run out, and put an end to any other client's fill.

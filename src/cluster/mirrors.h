@@ -18,7 +18,7 @@ class Mirrors {
   // With kOk, `object` is the mirror, and its shard is still locked.
   Status find(Context& context, const wire::FindMirror& request, const std::weak_ptr<Outlet>& asker,
               store::Object& object);
-  void await(Context& context, const wire::AwaitMirror& request, Waiter waiter);
+  void await(Context& context, const wire::PieceId& piece, Waiter waiter);
   Status fill(Context& context, const wire::FillMirror& request,
               const std::weak_ptr<Outlet>& filler);
   // Ends the claims of that shard whose clients have gone or stalled.

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "base/knob.h"
 #include "wire/frame_reader.h"
 #include "wire/socket.h"
 
@@ -19,7 +18,6 @@ class Server::Connection final : public wire::Connection {
  public:
   Connection(Server& server, Fd socket)
       : wire::Connection(wire::Channel(std::move(socket))), server_(server) {}
-  ~Connection() override { transfers_under_way -= under_way_; }
 
  private:
   size_t on_bytes(Bytes bytes) override {
@@ -37,7 +35,6 @@ class Server::Connection final : public wire::Connection {
         return bytes.size();
       }
       if (fetch.caught_up) channel_.note_all_received();
-      transfers_under_way += int(late) - std::exchange(under_way_, int(late));
       answer(frame->header.id, fetch, late);
     }
     return bytes.size() - rest.size();
@@ -71,7 +68,6 @@ class Server::Connection final : public wire::Connection {
   }
 
   Server& server_;
-  int under_way_ = 0;
   wire::FrameReader frames_{wire::kMaxRequest};
 };
 

@@ -5,7 +5,6 @@
 #include <list>
 
 #include "base/error.h"
-#include "base/knob.h"
 #include "client/helpers.h"
 #include "client/write.h"
 #include "weights/set.h"
@@ -41,8 +40,6 @@ class OrderedPuts {
   }
 
   Result<> result;
-  int hedges = 0;
-  Duration usual() const { return usual_; }
 
  private:
   struct State {
@@ -67,18 +64,17 @@ class OrderedPuts {
       refused_.pop_back();
       if (has_untried_key(item)) return item;
     }
-    const Duration late = std::max(2 * usual_, Duration(knob("leastlate", 250) * 1ms));
+    const Duration late = std::max(2 * usual_, kLeastLate);
     const Time now = boot_time();
     size_t on_time = 0;
     for (Attempt& attempt : attempts_) {
       on_time += now - attempt.begun < late ? 1 : 0;
       const bool stuck = now - attempt.begun > 2 * late && items_.size() - left_ >= kOnTheirWay;
       if (!stuck || std::exchange(attempt.hedged, true)) continue;
-      ++hedges;
       for (const NodeId node : nodes_of(attempt.key)) ++strikes_[node];
       if (has_untried_key(attempt.item)) return attempt.item;
     }
-    return on_time < std::min<size_t>(knob("way", kOnTheirWay), knob("first", 99) + items_.size() - left_) && next_ < items_.size() ? std::optional(next_++) : std::nullopt;
+    return on_time < kOnTheirWay && next_ < items_.size() ? std::optional(next_++) : std::nullopt;
   }
 
   std::vector<NodeId> nodes_of(std::string_view key) const {
@@ -156,7 +152,6 @@ Result<> put_in_order(Core& core, std::span<const PutItem> items) {
     LH_TRY(run_helpers(call, std::min(items.size(), kMostAtOnce),
                        [&](Call& /*own*/) { return puts.step(); }));
   }
-  if (knob("trace", 0)) fmt::print(stderr, "puts {}ms hedges {} usual {}ms\n", (boot_time() - call.started()) / 1ms, puts.hedges, puts.usual() / 1ms);
   return puts.result;
 }
 

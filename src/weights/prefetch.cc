@@ -4,11 +4,9 @@
 
 #include "base/error.h"
 #include "base/host.h"
-#include "base/knob.h"
 #include "client/helpers.h"
 #include "client/lookup.h"
 #include "client/swarm.h"
-#include "weights/parents.h"
 #include "weights/set.h"
 
 namespace leasehold::weights {
@@ -16,7 +14,6 @@ namespace {
 
 using namespace client;  // NOLINT(google-build-using-namespace)
 
-size_t helpers() { return knob("helpers", kHelpers); }
 constexpr Duration kWatch = 250ms;
 constexpr Duration kRetry = 200ms;
 constexpr size_t kOvertaken = 32;  // A key is late once the one this far after it has come.
@@ -27,26 +24,25 @@ constexpr int kAttempts = 3;
 class Timing {
  public:
   void note_present(uint64_t pieces_so_far) {
-    if (pieces_so_far >= 32)
+    if (pieces_so_far >= kHelpers / 2)
       pace_ = std::min(pace_, (boot_time() - started_) / static_cast<int64_t>(pieces_so_far));
   }
   void note_fetched(Duration taken) {
-    if (taken < limit() / 2) window_ = std::min<double>(window_ + 1, helpers());
+    if (taken < limit() / 2) window_ = std::min<double>(window_ + 1, kHelpers);
     usual_ += (taken - usual_) / 16;
   }
   // A host whose link is slow must not swamp it, since the writer's puts may need it too.
   void note_failure() { window_ = std::max(window_ * 0.9, 1.0); }
   bool allows(size_t fetching) const { return static_cast<double>(fetching) < window_; }
-  Duration patience(uint64_t pieces) const { return std::max<Duration>(20ms, knob("patience", 56) * static_cast<int64_t>(pieces) * pace_); }
   Duration limit() const {
-    return std::max<Duration>({1s, 2 * static_cast<int>(helpers()) * pace_, 3 * usual_});
+    return std::max<Duration>({1s, 2 * static_cast<int>(kHelpers) * pace_, 3 * usual_});
   }
 
  private:
   Time started_ = boot_time();
   Duration pace_ = 150ms;
   Duration usual_{0};
-  double window_ = helpers();
+  double window_ = kHelpers;
 };
 
 // Which item to try next: each in order, and again later if it was set aside.
@@ -85,24 +81,13 @@ class Agenda {
 
 class Prefetch {
  public:
-  Prefetch(std::span<const PrefetchItem> items, const PrefetchOptions& options, Endpoint& home, wire::PieceId roll)
-      : home_(home), roll_(roll), items_(items),
+  Prefetch(std::span<const PrefetchItem> items, const PrefetchOptions& options)
+      : items_(items),
         options_(options),
         until_(boot_time() + options.limit),
         agenda_(items.size()),
         swarm_(!busy(host_name())) {}
 
-  Parents parents_;
-  size_t roll_item() const { return std::min<size_t>(knob("roll", 8), items_.size() - 1); }
-  // A host that is behind would be a bad parent.
-  void enrol(Call& call) {
-    if (busy(host_name()) || !knob("trees", 1)) return;
-    consult(call, home_, wire::FindMirror{roll_, true}, 1s);
-    enrolled_ = !find(call, items_[roll_item()].key, Want::kPresence).present;
-    if (!enrolled_) consult(call, home_, wire::FillMirror{.piece = roll_}, 1s);
-  }
-  int good = 0, bad = 0;
-  Duration spent{0};
   bool step(Call& call) {
     std::optional<Agenda::Task> task = agenda_.take();
     if (!task || given_up_ || boot_time() >= until_) return false;
@@ -111,8 +96,7 @@ class Prefetch {
     call.progressed(boot_time());
     agenda_.note_present(task->item);
     timing_.note_present(task->item * divide_up(holding->grant.size, wire::kPieceWindow));
-    if (task->item == roll_item() && std::exchange(enrolled_, false)) parents_.find(call, home_, roll_);
-    if (!mirror(call, *holding, *task).ok() && ++task->failures < kAttempts)
+    if (!mirror(call, *holding, items_[task->item]).ok() && ++task->failures < kAttempts)
       agenda_.set_aside(*task);
     return true;
   }
@@ -184,9 +168,7 @@ class Prefetch {
   }
 
   // Past three quarters of the node, later mirrors would only evict the earlier.
-  Result<> mirror(Call& call, Holding& origin, const Agenda::Task& task) {
-    const PrefetchItem& item = items_[task.item];
-    const Time due = task.late || task.failures > 0 ? Time(0) : boot_time() + timing_.patience(divide_up(origin.grant.size, wire::kPieceWindow));
+  Result<> mirror(Call& call, Holding& origin, const PrefetchItem& item) {
     const std::optional<Home> home = Home::of(*call.core().router.current(), origin, kNever);
     if (!home) return {};
     std::vector<Slice> slices;
@@ -201,17 +183,15 @@ class Prefetch {
       call.progressed(boot_time());
       const Time begun = boot_time();
       ++fetching_;
-      const Result<> mirrored = mirror(call, *home, piece, task.item, due);
+      const Result<> mirrored = mirror(call, *home, piece);
       --fetching_;
-      ++(mirrored.ok() ? good : bad);
-      spent += boot_time() - begun;
-    mirrored.ok() ? timing_.note_fetched(boot_time() - begun) : timing_.note_failure();
+      mirrored.ok() ? timing_.note_fetched(boot_time() - begun) : timing_.note_failure();
       LH_TRY(mirrored);
     }
     return {};
   }
 
-  Result<> mirror(Call& call, const Home& home, Piece& piece, size_t shard, Time due) {
+  Result<> mirror(Call& call, const Home& home, Piece& piece) {
     Call brief = call.briefly(timing_.limit());
     wire::Status status = home.find_or_claim(call, piece).status;
     for (; status == wire::Status::kBusy; status = home.find_or_claim(call, piece).status) {
@@ -221,19 +201,13 @@ class Prefetch {
     if (status == wire::Status::kInvalid) given_up_ = true;
     if (status != wire::Status::kAbsent) return {};
     const auto memory = std::make_unique_for_overwrite<std::byte[]>(piece.size());
-    const MutableBytes bytes(memory.get(), piece.size());
-    const bool fed = boot_time() < due && parents_.read(call, shard, piece, bytes, due);
-    Call rest = call.briefly(timing_.limit());
-    const Result<bool> stored = fed ? swarm_.keep(call, home, piece, bytes) : swarm_.fetch(rest, home, piece, bytes);
+    const Result<bool> stored = swarm_.fetch(brief, home, piece, {memory.get(), piece.size()});
     if (!stored.ok()) slow_nodes_.insert(&piece.origin().endpoint);
     LH_TRY(stored);
     if (!*stored) given_up_ = true;
     return {};
   }
 
-  Endpoint& home_;
-  wire::PieceId roll_;
-  bool enrolled_ = false;
   std::span<const PrefetchItem> items_;
   const PrefetchOptions& options_;
   Time until_;
@@ -273,14 +247,9 @@ Result<> prefetch(Core& core, std::span<const PrefetchItem> items, const Prefetc
   const wire::PieceId id = id_of(items);
   if (consult(call, *home, wire::FindMirror{id, true}, 1s).status != wire::Status::kAbsent)
     return {};
-  if (items.empty()) return {};
-  wire::PieceId roll = id;
-  roll.version = 1;
-  Prefetch prefetch(items, options, *home, roll);
-  prefetch.enrol(call);
-  LH_TRY(run_helpers(call, std::min(items.size(), helpers()),
+  Prefetch prefetch(items, options);
+  LH_TRY(run_helpers(call, std::min(items.size(), kHelpers),
                      [&](Call& own) { return prefetch.step(own); }));
-  if (knob("trace", 0)) fmt::print(stderr, "prefetch {}ms good {} bad {} each {}ms fed {}\n", (boot_time() - call.started()) / 1ms, prefetch.good, prefetch.bad, prefetch.spent / std::max(prefetch.good, 1) / 1ms, prefetch.parents_.fed);
   consult(call, *home, wire::FillMirror{.piece = id}, 1s);
   return {};
 }

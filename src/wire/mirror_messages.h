@@ -25,16 +25,14 @@ struct FindMirror {
   static constexpr Type kType{40};
   PieceId piece;
   bool claim = false;  // With kAbsent, the asker becomes the one to fetch it.
-  bool remote = false;
-  LH_FIELDS(m.piece, m.claim, m.remote)
+  LH_FIELDS(m.piece, m.claim)
 };
 
 // Answered when the claim ends, or after a while.
 struct AwaitMirror {
   static constexpr Type kType{41};
   PieceId piece;
-  Duration unclaimed{0};  // How long to wait for a mirror that may not have been claimed yet.
-  LH_FIELDS(m.piece, m.unclaimed)
+  LH_FIELDS(m.piece)
 };
 
 // The next bytes of a mirror. The last of them end the claim, and so does a `size` of 0.
@@ -55,8 +53,7 @@ struct AskFeeder {
   PieceId piece;
   NodeId node = 0;
   NodeId failed = 0;  // The feeder that was given last time, if any.
-  uint64_t load = 0;
-  LH_FIELDS(m.piece, m.node, m.failed, m.load)
+  LH_FIELDS(m.piece, m.node, m.failed)
 };
 
 // Frees the feeder of `node`.
@@ -65,8 +62,7 @@ struct EndFeed {
   PieceId piece;
   NodeId node = 0;
   bool can_feed = false;  // The node now has the mirror, and a link to spare.
-  uint64_t load = 0;
-  LH_FIELDS(m.piece, m.node, m.can_feed, m.load)
+  LH_FIELDS(m.piece, m.node, m.can_feed)
 };
 
 // Asks for those bytes of the runs that lie in one window of a leased object. The node checks the
