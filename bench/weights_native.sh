@@ -1,19 +1,42 @@
 #!/bin/bash
 # For bench/hosts.sh: `leasehold bench weights`, with one host publishing and the rest fetching.
 #
-#   FETCHERS=4 RELAY_RATE=0 bench/hosts.sh 16 512MiB 500mbit bench/weights_native.sh
+#   bench/hosts.sh 16 512MiB 500mbit bench/weights_native.sh
+#   RELAY=1 OPTIONS='--shards 8' FETCHERS=1 bench/hosts.sh 6 8GiB 25gbit bench/weights_native.sh
+#
+# With RELAY, every host also relays at half of the closed loop's peak, which is measured first. Each
+# of ROUNDS then has the relay alone, and beside the weights.
 # shellcheck disable=SC2154
 
 read -ra options <<<"${OPTIONS:---shards 16 --shard-size 16MiB}"
-start=$(($(date +%s) + 4))
-pids=()
-for host in $(seq "$HOSTS"); do
-  role=(--publish false --fetchers "${FETCHERS:-4}")
-  [[ $host == 1 ]] && role=(--fetchers 0)
-  on "$host" "$leasehold" bench weights --address "198.18.0.$host:7400" --secret-file /run/secret \
-    --seed 1 --start-at "$start" --machines "$HOSTS" --fill none --rate "${RELAY_RATE:-0}" \
-    --piece 256MiB "${role[@]}" "${options[@]}" --json >"/run/weights$host.json" &
-  pids+=($!)
+
+# Prints the merged figures.
+on_every_host() {
+  local start=$(($(date +%s) + 3 + HOSTS / 10)) pids=() role=()
+  for host in $(seq "$HOSTS"); do
+    if [[ $1 == weights ]]; then
+      role=(--seed "$start" --piece 256MiB --publish false --fetchers "${FETCHERS:-4}")
+      [[ $host == 1 ]] && role=(--seed "$start" --fetchers 0)
+    fi
+    on "$host" "$leasehold" bench "$@" "${role[@]}" --address "198.18.0.$host:7400" \
+      --secret-file /run/secret --start-at "$start" --machines "$HOSTS" --fill none \
+      --writers 2 --readers 2 --json >"/run/report$host.json" &
+    pids+=($!)
+  done
+  wait "${pids[@]}"
+  "$leasehold" bench merge --json /run/report*.json | jq -c '.rows[0].figures | {
+    slowest_reader_seconds, publish_seconds, puts_per_second, put_wait_p99_us, wrong, failed, lost
+  } | del(..|nulls)'
+  "$leasehold" rm "${cluster[@]}" --prefix weights/ >/dev/null
+}
+
+rate=0
+if [[ ${RELAY:-} ]]; then
+  peak=$(on_every_host relay --duration 2s)
+  echo "peak $peak"
+  rate=$(jq ".puts_per_second / 2 / $HOSTS | round" <<<"$peak")
+fi
+for _ in $(seq "${ROUNDS:-3}"); do
+  [[ $rate == 0 ]] || echo "alone $(on_every_host relay --rate "$rate" --duration 2s)"
+  echo "weights $(on_every_host weights --rate "$rate" "${options[@]}")"
 done
-wait "${pids[@]}"
-"$leasehold" bench merge /run/weights*.json

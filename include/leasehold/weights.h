@@ -17,6 +17,7 @@ struct PublishOptions {
   Duration ttl{0};   // The set goes this long after its writing began. Zero means no limit.
   Duration wait{0};  // How long each put queues for room.
   // The size of the objects that streams are cut into. Zero chooses one from the size of the set.
+  // Hosts do not share objects of 64 KiB or less.
   uint64_t shard_bytes = 0;
 };
 

@@ -238,7 +238,8 @@ def test_the_stubs_name_all_that_the_extension_has():
     }
     assert declared == {
         cls.__name__: {name for name in vars(cls) if not name.startswith("_")}
-        for cls in (leasehold.Client, leasehold.Lease, leasehold.View)
+        for cls in vars(leasehold._native).values()
+        if isinstance(cls, type) and not cls.__name__.startswith("_")
     }
 
 

@@ -9,7 +9,7 @@
 namespace leasehold::client {
 
 // How many pieces one call keeps on their way: enough to fill a link while most wait their turn.
-inline constexpr size_t kHelpers = 64;
+inline constexpr size_t kHelpers = 128;
 
 // Runs `step` over and over on each of `count` tasks, until it gives false there. Steps give way to
 // each other only where they wait for a node, so they need no lock. Each has a Call of its own,

@@ -61,20 +61,30 @@ void Feeders::expire(Time now) {
 
 void Feeders::Swarm::free_feeder_of(NodeId node) {
   for (Holder& holder : holders) {
-    if (holder.feeding == node) holder.feeding = 0;
+    for (Feed& feed : holder.under_way) {
+      if (feed.to == node) feed = {};
+    }
   }
+}
+
+Feeders::Feed* Feeders::Holder::free_feed(Time now) {
+  for (Feed& feed : under_way) {
+    if (feed.to == 0 || now - feed.since >= kLongestFeed) return &feed;
+  }
+  return nullptr;
 }
 
 void Feeders::Swarm::match(Time now) {
   while (!askers.empty()) {
     Holder* feeder = nullptr;
     for (Holder& holder : holders) {
-      const bool free = holder.feeding == 0 || now - holder.since >= kLongestFeed;
+      const bool free = holder.free_feed(now) != nullptr;
       if (free && (feeder == nullptr || holder.feeds <= feeder->feeds)) feeder = &holder;
     }
     if (feeder == nullptr) return;
     const auto asker = std::ranges::min_element(askers, {}, &Asker::turn);
-    *feeder = {feeder->node, asker->node, now, feeder->feeds + 1};
+    *feeder->free_feed(now) = {asker->node, now};
+    ++feeder->feeds;
     asker->waiter.reply(Status::kOk, feeder->node);
     askers.erase(asker);
   }

@@ -1,7 +1,7 @@
 // Tells each host that wants a piece of this node's objects where to get it. The hosts that have
-// the piece double with every transfer, and one whose link is busy is asked less.
+// the piece multiply with every transfer, and one whose link is busy is asked less.
 //
-// Invariant: a node is only ever sent to one that has all of the piece, and each of those feeds one
+// Invariant: a node is only ever sent to one that has all of the piece, and each of those feeds two
 // at a time. It is all advice: a reader checks what it gets, and may always read the object itself.
 #pragma once
 
@@ -21,11 +21,17 @@ class Feeders {
   void expire(Time now);
 
  private:
-  struct Holder {
-    NodeId node = 0;     // 0 is this node, which has the object itself.
-    NodeId feeding = 0;  // 0 while it is free.
+  struct Feed {
+    NodeId to = 0;  // 0 while it is free.
     Time since{0};
+  };
+  struct Holder {
+    NodeId node = 0;  // 0 is this node, which has the object itself.
+    // With one, its link would idle for the round trips between transfers.
+    std::array<Feed, 2> under_way;
     uint32_t feeds = 0;
+
+    Feed* free_feed(Time now);
   };
   struct Asker {
     NodeId node = 0;

@@ -111,7 +111,7 @@ void Transfer::copy_inline(Bytes value) {
 // A large read asks for its bytes late, which spares the node a copy, and then for the stamps. Each
 // request covers kMaxFetchExtents pieces, so that is how often a reply's header comes.
 void Transfer::request_more(wire::OutQueue& out) {
-  const bool late = requested_ == 0 && bytes_ >= kLateBytes;
+  const bool late = requested_ == 0 && bytes_ > kLateBytes;
   first_requested_ = requested_;
   requested_ =
       late ? std::stable_partition(pieces_.begin(), pieces_.end(),

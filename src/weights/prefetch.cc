@@ -18,13 +18,14 @@ constexpr Duration kWatch = 250ms;
 constexpr Duration kRetry = 200ms;
 constexpr size_t kOvertaken = 32;  // A key is late once the one this far after it has come.
 constexpr int kAttempts = 3;
+constexpr uint64_t kEnoughForPace = 32;  // Pieces.
 
 // How long a piece may take, judging by the writer's pace and by how long earlier ones took, and
 // how many may be on their way.
 class Timing {
  public:
   void note_present(uint64_t pieces_so_far) {
-    if (pieces_so_far >= kHelpers / 2)
+    if (pieces_so_far >= kEnoughForPace)
       pace_ = std::min(pace_, (boot_time() - started_) / static_cast<int64_t>(pieces_so_far));
   }
   void note_fetched(Duration taken) {

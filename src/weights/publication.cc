@@ -12,14 +12,14 @@ namespace leasehold::weights {
 namespace {
 
 // Readers pass shards on while later ones are put, so a set is cut into many, within these sizes.
-constexpr uint64_t kLeastShard = 256 * kKiB;
+constexpr uint64_t kShards = 2048;
+constexpr uint64_t kLeastShard = 128 * kKiB;
 constexpr uint64_t kMostShard = 32 * kMiB;
 
 uint64_t total(std::span<const uint64_t> sizes) { return std::reduce(sizes.begin(), sizes.end()); }
 
 uint64_t shard_bytes_for(std::span<const uint64_t> sizes) {
-  const uint64_t wanted = std::max(std::ranges::max(sizes) / 1024, total(sizes) / 2048);
-  return std::bit_floor(std::clamp(wanted, kLeastShard, kMostShard));
+  return std::bit_floor(std::clamp(total(sizes) / kShards, kLeastShard, kMostShard));
 }
 
 std::vector<std::string> busy_hosts(std::span<const Stream> streams, uint64_t set_size) {

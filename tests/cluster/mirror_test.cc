@@ -303,7 +303,8 @@ TEST_F(FedMirror, AFeederThatHasNothingIsPassedOverAndLeftWithNoClaim) {
 TEST_F(FedMirror, AHostThatNeverFinishesHoldsNoOneUp) {
   start_with_feeder();
   const Raw origin(nodes_[1]->address(), wire::Role::kControl);
-  ASSERT_EQ(origin.call(wire::AskFeeder{piece(), 77}).header.status, wire::Status::kOk);
+  for (const NodeId node : {77, 78})
+    ASSERT_EQ(origin.call(wire::AskFeeder{piece(), node}).header.status, wire::Status::kOk);
   read_by(4);
   EXPECT_EQ(fetches(), 1U);
 }
