@@ -19,6 +19,14 @@ constexpr uint64_t kGoodPiece = 128 * kKiB;
 // Searches in a row that may find nothing, as when another thread takes the hole first.
 constexpr int kMostMisses = 100'000;
 
+// Of several regions, the last is never much more than one part in kMaxRegions, so that it costs
+// little to leave it to large values.
+uint64_t region_size_for(uint64_t length) {
+  const uint64_t others = std::min(length / kMinRegion, kMaxRegions - 1);
+  return round_up(others < 2 ? length : divide_up(length - length / kMaxRegions, others),
+                  kRegionAlignment);
+}
+
 uint64_t shortest_piece(uint64_t length, Fit fit) {
   if (fit == Fit::kPieces) return 0;
   return length < kAlignedObject ? length : std::max(length / kViewPieces, kGoodPiece);
@@ -29,23 +37,30 @@ uint64_t shortest_piece(uint64_t length, Fit fit) {
 Arena::Arena(Extent bounds, uint64_t page_size)
     : bounds_(bounds),
       page_size_(page_size),
-      region_size_(
-          round_up(divide_up(bounds.length,
-                             std::clamp<uint64_t>(bounds.length / kMinRegion, 1, kMaxRegions)),
-                   kRegionAlignment)),
+      region_size_(region_size_for(bounds.length)),
       regions_(divide_up(bounds.length, region_size_)) {}
 
 size_t Arena::region_of(uint64_t offset) const {
   return (offset - bounds_.offset) / region_size_ % regions_.size();
 }
 
-Arena::Region& Arena::roomiest() {
-  return *std::max_element(regions_.begin(), regions_.end(), [](const Region& a, const Region& b) {
-    return a.largest.load(std::memory_order_relaxed) < b.largest.load(std::memory_order_relaxed);
-  });
+Arena::Region& Arena::roomiest(size_t regions) {
+  return *std::max_element(regions_.begin(), regions_.begin() + static_cast<ptrdiff_t>(regions),
+                           [](const Region& a, const Region& b) {
+                             return a.largest.load(std::memory_order_relaxed) <
+                                    b.largest.load(std::memory_order_relaxed);
+                           });
 }
 
-void Arena::note_largest(Region& region) {
+uint64_t Arena::free_in_last(size_t count) const {
+  uint64_t free = 0;
+  for (size_t i = regions_.size() - count; i < regions_.size(); ++i)
+    free += regions_[i].free.load(std::memory_order_relaxed);
+  return free;
+}
+
+void Arena::note_change(Region& region, uint64_t freed) {
+  region.free.store(region.free.load(std::memory_order_relaxed) + freed, std::memory_order_relaxed);
   const uint64_t largest = region.space.largest().length;
   if (largest != region.largest.load(std::memory_order_relaxed)) region.largest = largest;
 }
@@ -58,16 +73,17 @@ bool Arena::take_from_count(uint64_t length) {
   return true;
 }
 
-bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out) {
+bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out, size_t spared) {
   if (length == 0) return true;
   const uint64_t least = shortest_piece(length, fit);
-  if (largest_hole() < least || !take_from_count(length)) return false;
+  const size_t regions = regions_.size() - spared;
+  if (largest_hole(regions) < least || !take_from_count(length)) return false;
 
   const size_t first = region_of(near);
-  for (size_t i = 0; i < regions_.size() && length <= kMaxExtent; ++i) {
-    if (take_whole(regions_[(first + i) % regions_.size()], length, out)) return true;
+  for (size_t i = 0; i < regions && length <= kMaxExtent; ++i) {
+    if (take_whole(regions_[(first + i) % regions], length, out)) return true;
   }
-  if (least < length && gather(length, least, out)) return true;
+  if (least < length && gather(length, least, regions, out)) return true;
 
   if (fit == Fit::kPieces) LH_PROBE("arena.too_many_pieces");
   free_ += length - bytes_in(out);
@@ -77,11 +93,14 @@ bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out) {
 }
 
 // Finds bytes that have been taken from the count, in pieces of about `least` or more.
-bool Arena::gather(uint64_t length, uint64_t least, Extents& out) {
+bool Arena::gather(uint64_t length, uint64_t least, size_t regions, Extents& out) {
   uint64_t missing = length;
   for (int misses = 0; missing > 0 && out.size() < max_extents(length);) {
-    if (largest_hole() < std::min(least, missing + page_size_)) break;
-    const uint64_t taken = take_pieces(roomiest(), missing, length >= kAlignedObject, out);
+    const uint64_t largest = largest_hole(regions);
+    if (largest < std::min(least, missing + page_size_) ||
+        (largest == 0 && regions < regions_.size()))
+      break;
+    const uint64_t taken = take_pieces(roomiest(regions), missing, length >= kAlignedObject, out);
     missing -= taken;
     misses = taken > 0 ? 0 : misses + 1;
     LH_CHECK(misses < kMostMisses);  // Or the count has bytes that are nowhere.
@@ -95,7 +114,7 @@ bool Arena::take_whole(Region& region, uint64_t length, Extents& out) {
   const std::optional<Extent> hole = region.space.best_fit(length);
   if (!hole) return false;
   region.space.remove(*hole, out.emplace_back(part_of(*hole, length)));
-  note_largest(region);
+  note_change(region, -length);
   return true;
 }
 
@@ -122,7 +141,7 @@ uint64_t Arena::take_pieces(Region& region, uint64_t wanted, bool align, Extents
     out.push_back(piece);
     taken += piece.length;
   }
-  note_largest(region);
+  note_change(region, -taken);
   return taken;
 }
 
@@ -135,7 +154,7 @@ void Arena::free(Extent extent) {
       Region& region = regions_[index];
       const Lock lock(region.mutex);
       region.space.add({extent.offset, length});
-      note_largest(region);
+      note_change(region, length);
     }
     free_ += length;
     extent = {extent.offset + length, extent.length - length};

@@ -49,25 +49,37 @@ class Arena {
   explicit Arena(Extent bounds, uint64_t page_size = kPageSize);
 
   // `length` is a multiple of kGranule. What is free around offset `near` is tried first.
-  bool allocate(uint64_t length, Fit fit, uint64_t near, Extents& out);
+  // Nothing is taken from the `spared` last regions.
+  bool allocate(uint64_t length, Fit fit, uint64_t near, Extents& out, size_t spared = 0);
   void free(Extent extent);
 
   uint64_t free_bytes() const { return free_; }
   uint64_t capacity() const { return bounds_.length; }
+  size_t regions() const { return regions_.size(); }
+  uint64_t region_size() const { return region_size_; }
+  // These two are of that many last regions.
+  uint64_t free_in_last(size_t count) const;
+  uint64_t start_of_last(size_t count) const {
+    return bounds_.offset + (regions_.size() - count) * region_size_;
+  }
 
  private:
   struct alignas(kCacheLine) Region {
     Mutex mutex;
     FreeSpace space ABSL_GUARDED_BY(mutex);
-    alignas(kCacheLine) std::atomic<uint64_t> largest{0};  // A hint that is read without the lock.
+    alignas(kCacheLine) std::atomic<uint64_t> largest{0};  // Hints that are read without the lock.
+    std::atomic<uint64_t> free{0};
   };
 
   size_t region_of(uint64_t offset) const;
-  Region& roomiest();
-  uint64_t largest_hole() { return roomiest().largest.load(std::memory_order_relaxed); }
+  Region& roomiest(size_t regions);
+  uint64_t largest_hole(size_t regions) {
+    return roomiest(regions).largest.load(std::memory_order_relaxed);
+  }
   bool take_from_count(uint64_t length);
-  bool gather(uint64_t length, uint64_t least, Extents& out);
-  static void note_largest(Region& region) ABSL_EXCLUSIVE_LOCKS_REQUIRED(region.mutex);
+  bool gather(uint64_t length, uint64_t least, size_t regions, Extents& out);
+  static void note_change(Region& region, uint64_t freed)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(region.mutex);
   static bool take_whole(Region& region, uint64_t length, Extents& out);
   uint64_t take_pieces(Region& region, uint64_t wanted, bool align, Extents& out) const;
   Extent whole_pages(Extent hole) const;

@@ -13,13 +13,17 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 // If every put took the scraps that were just freed, objects would end up in ever smaller pieces.
 // So a put that finds no good room may evict a few more victims first, while little is free.
 constexpr int kExtraVictims = 32;
-constexpr uint64_t kSlackShare = 64;
 
 // The shard that has the oldest object gives one more for each so many in the queue, up to a limit,
 // before all are surveyed again. Those may be younger than the oldest by one part in kLeeway.
 constexpr uint64_t kObjectsPerCredit = 1024;
 constexpr uint64_t kMaxCredit = 32;
 constexpr int32_t kLeeway = 64;
+
+// Objects of one age often lie together, and those of one shard never do. So a large value takes
+// its victims in exact order, unless they are too small to pay for a survey each.
+constexpr uint64_t kManyVictims = kMiB;
+constexpr uint64_t kWorthASurvey = 4 * kKiB;
 
 // One queue, over all the shards.
 struct QueueSurvey {
@@ -53,11 +57,14 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t pat
   uint64_t evicted = 0;
   Extents extents;
   for (int extra = 0;;) {
-    const uint64_t free = arena_.free_bytes();
+    const LargeZone::Spared spared = may_evict ? zone_.spared_by(length) : LargeZone::Spared{};
+    const uint64_t free = std::max(arena_.free_bytes(), spared.bytes) - spared.bytes;
     if (free >= length) {
       const bool settle =
           !may_evict || extra++ >= kExtraVictims || free >= length + capacity() / kSlackShare;
-      if (arena_.allocate(length, settle ? Fit::kPieces : Fit::kWhole, evictor.near, extents)) {
+      if (arena_.allocate(length, settle ? Fit::kPieces : Fit::kWhole,
+                          zone_.place_for(length, evictor.near), extents, spared.regions)) {
+        zone_.note_stored(length, extents);
         if (!extents.empty()) evictor.near = extents.back().offset;
         return Room(arena_, std::move(extents), size);
       }
@@ -69,6 +76,7 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t pat
     if (!may_evict) return std::nullopt;
     if (!std::exchange(checked, true) && !could_fit(length, evictor.shard)) return std::nullopt;
     const std::optional<uint64_t> freed = evict_one(evictor);
+    if (length >= kManyVictims && freed >= kWorthASurvey) evictor.credit = 0;
     evicted += freed.value_or(0);
     may_evict = freed && evicted < patience;
   }

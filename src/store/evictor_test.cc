@@ -83,9 +83,32 @@ TEST_F(LargeStore, ALargeValueAmongLeasedObjectsTakesPiecesThatAViewCanJoinAndEv
     leases.push_back(store_.lease(name_of(i)).value());
   ASSERT_TRUE(store_.put_with(evictor_, "large", 3 * kMiB));
   const Extents pieces = store_.find("large").value().extents;
-  EXPECT_LE(pieces.size(), 3 * kMiB / kValue);  // At most one for each victim.
+  EXPECT_LE(pieces.size(), 4U);
   for (const Extent& piece : pieces) EXPECT_EQ((piece.offset | piece.length) % kPageSize, 0U);
   EXPECT_LE(store_.count(kEvictedBytes), 4 * kMiB);
+}
+
+// Objects of one age no longer lie together once the memory has turned over.
+TEST(FullStore, WeightsThatAreReplacedAmongRolloutsComeToBeWholeAndCostNoRoom) {
+  constexpr uint64_t kMemory = 4 * kGiB;
+  constexpr uint64_t kWeights = 16 * kMiB;
+  constexpr uint64_t kMean = kMemory / kFilling;
+  TestStore store(kMemory);
+  std::mt19937_64 random(1);
+  for (uint64_t step = 0, next = 0; step < 36; ++step) {
+    for (const uint64_t end = next + kFilling / 8; next < end; ++next) {
+      store.step_clock(100us);
+      ASSERT_TRUE(store.put_size(name_of(next), 1 + random() % (2 * kMean)));
+      store.touch(name_of(next - random() % std::min(next + 1, kFilling / 16)));
+    }
+    if (step < 16) continue;
+    const std::string name = "weights" + name_of(step % 2);
+    ASSERT_TRUE(store.put_size(name, kWeights, {.keep = true}));
+    if (step >= 30) EXPECT_LE(store.find(name).value().extents.size(), 4U) << step;
+    EXPECT_LE(store->usage().free, 2 * kMemory / 64 + kWeights);
+  }
+  for (uint64_t i = 0; store.put_size("kept" + name_of(i), kMean, {.keep = true});) ++i;
+  EXPECT_LT(store->usage().free + store->usage().evictable, kMean);
 }
 
 TEST_F(LargeStore, ValuesOfOneAwkwardSizeStayWhole) {
@@ -228,12 +251,18 @@ TEST_F(LargeStore, ASmallPutThatCannotFitEvictsNothing) {
 class VastStore : public testing::Test {
  protected:
   static constexpr uint64_t kObjects = 64;
+  static constexpr uint64_t kGap = 2 * kMiB;
 
   void SetUp() override {
     for (uint64_t i = 0; i < kObjects; ++i) {
-      store_.step_clock(1ms);
+      ASSERT_TRUE(store_.put_size("gap" + name_of(i), kGap, {.keep = true}));
+      ASSERT_TRUE(store_.put_size("kept" + name_of(i), kGiB - kGap, {.keep = true}));
+    }
+    for (uint64_t i = 0; i < kObjects; ++i) {
+      store_.remove("gap" + name_of(i));
       ASSERT_TRUE(store_.put_size(name_of(i), kSmall));
-      ASSERT_TRUE(store_.put_size("kept" + name_of(i), kGiB - kSmall, {.keep = true}));
+      store_.pass(2ms);
+      ASSERT_TRUE(store_.put_size("gap" + name_of(i), kGap - kSmall, {.keep = true}));
     }
     ASSERT_EQ(store_->usage().free, 0U);
     ASSERT_EQ(store_.count(kEvictions), 0U);

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "store/large_zone.h"
 #include "store/segment_clock.h"
 #include "store/shard.h"
 #include "store/turnover.h"
@@ -66,6 +67,9 @@ class Store {
  private:
   friend class Guard;
 
+  static constexpr uint64_t kSlackShare =
+      64;  // Of the memory, which may stay free to keep holes large.
+
   Result<> recover(unsigned threads);
   const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
   bool could_fit(uint64_t length, uint32_t first_shard) const;
@@ -79,6 +83,7 @@ class Store {
   SegmentClock clock_;
   Extent bounds_;
   Arena arena_;
+  LargeZone zone_{arena_, arena_.capacity() / kSlackShare};
   Turnover turnover_;
   alignas(kCacheLine) std::array<std::unique_ptr<Shard>, kShards> shards_;
 };
