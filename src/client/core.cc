@@ -64,8 +64,8 @@ void Core::note_verified(Holding& holding, bool verified) {
 
 wire::Release Core::release_of(const wire::TokenBytes& token) {
   const Lock lock(mutex_);
-  for (const Holding* each : verified_) {
-    if (each->token() == token) return each->release_of(token, true);
+  for (Holding* each : verified_) {
+    if (const std::optional<wire::Release> release = each->release_by(token)) return *release;
   }
   return {token};
 }

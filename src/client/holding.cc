@@ -136,6 +136,15 @@ std::optional<wire::Release> Holding::take_release() {
   if (!ended_ || pins_ > 0 || std::exchange(gone_, true)) return std::nullopt;
   const Time deadline(deadline_.exchange(0));
   if (grant.released || !core.options.release) return std::nullopt;
+  return log_release(deadline);
+}
+
+std::optional<wire::Release> Holding::release_by(const wire::TokenBytes& token) {
+  const Lock lock(mutex_);
+  return token == token_ ? std::optional(log_release(Time(deadline_.load()))) : std::nullopt;
+}
+
+wire::Release Holding::log_release(Time deadline) {
   const wire::Release release = release_of(token_, whole_read_);
   if (logged_) {
     if (const Time now = boot_time(); now < deadline)

@@ -38,7 +38,8 @@ class Holding {
   void unpin();
   // Gives the release to send, if it is due now.
   std::optional<wire::Release> end();
-  wire::Release release_of(const wire::TokenBytes& token, bool verified) const;
+  // The release of a lease that has been read whole, if that is its token. It does not end it.
+  std::optional<wire::Release> release_by(const wire::TokenBytes& token);
   void release();
   void abandon();
 
@@ -53,6 +54,8 @@ class Holding {
   std::string key;  // Set if the object is large enough to mirror.
 
  private:
+  wire::Release release_of(const wire::TokenBytes& token, bool verified) const;
+  wire::Release log_release(Time deadline) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<wire::Release> take_release() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   mutable Mutex mutex_;

@@ -267,6 +267,14 @@ class Session:
         self._single("release", held.key, held.at_release(), held.lease.release, _done)
         held.facts["released"] = True
 
+    def release_by_token(self, held: Held) -> None:
+        """Only the first release of a lease counts as a read."""
+        token = held.lease.token
+        self._single(
+            "release", held.key, held.at_release(), lambda: self.client.release(token), _done
+        )
+        held.verified = False
+
     def release_many(self, many: Sequence[Held]) -> None:
         """A lease that is listed twice is recorded once."""
         distinct = list({id(held): held for held in many}.values())

@@ -138,8 +138,9 @@ def thin(load: Load, rng: random.Random) -> None:
             load.writer.sweep(prefix(1))
 
 
-def _consume(session: Session, rng: random.Random, sizes: dict[str, int]) -> None:
-    way = _pick(rng, {"get": 4, "singly": 1, "into": 1, "lease": 1})
+def _consume(session: Session, rng: random.Random, sizes: dict[str, int], late: list[Held]) -> None:
+    """Leases that it releases by their tokens go into `late`, to be released again."""
+    way = _pick(rng, {"get": 4, "singly": 1, "into": 1, "lease": 1, "token": 1})
     if way == "get":
         session.get(list(sizes))
     elif way == "singly":
@@ -150,7 +151,11 @@ def _consume(session: Session, rng: random.Random, sizes: dict[str, int]) -> Non
     else:
         for held in session.lease(list(sizes)):
             session.read(held)
-            session.release(held)
+            if way == "token":
+                session.release_by_token(held)
+                late.append(held)
+            else:
+                session.release(held)
 
 
 def own_reads(load: Load, rng: random.Random) -> None:
@@ -161,8 +166,12 @@ def own_reads(load: Load, rng: random.Random) -> None:
         sizes = {f"{prefix}{n}": values.rollout_size(rng) for n in range(count)}
         load.session(rng).put(sizes, wait=1, reads=reads, ttl=20)
         session = load.session(rng)
+        late: list[Held] = []
         for _ in range(reads):
-            _consume(session, rng, sizes)
+            earlier, late = late, []
+            _consume(session, rng, sizes, late)
+            if earlier:
+                session.release_many(earlier)
         then = _pick(rng, {"read": 5, "contains": 1, "add": 1, "remove": 1, "list": 0.3})
         if then == "contains":
             session.contains(list(sizes))
@@ -172,7 +181,9 @@ def own_reads(load: Load, rng: random.Random) -> None:
             session.remove(list(sizes))
         elif then == "list":
             session.scan(prefix, list(sizes))
-        _consume(session, rng, sizes)
+        _consume(session, rng, sizes, late)
+        if late:
+            session.release_many(late)
 
 
 def lister(load: Load, rng: random.Random) -> None:
@@ -389,12 +400,15 @@ def audit(load: Load, _: random.Random) -> None:
 def _let_go(load: Load, session: Session, rng: random.Random, held: Held) -> None:
     """Ends a lease as a good client would, or as a bad one."""
     token = held.lease.token
-    ending = _pick(rng, {"release": 6, "never": 1, "repeat": 3})
+    ending = _pick(rng, {"release": 5, "never": 1, "repeat": 3, "token": 2})
     if ending == "never":
         held.lease.abandon()
         return
     damaged = bytearray(token)
     damaged[rng.randrange(len(token))] ^= 1 << rng.randrange(8)
+    if ending == "token":
+        session.release_by_token(held)
+        session.contains([held.key])
     session.release(held)
     if ending == "repeat":
         held.lease.release()
