@@ -70,19 +70,18 @@ TEST_F(Overload, ABusyCopyKeepsItsLinksAndItsPlace) {
   put(keys[0], "value");
   client_ = connect();
   std::set<std::string> links = connections_to(nodes_[1]->address());
+  for (const std::string& end : for_pings) links.erase(end);
+  const auto is_link = [&](const std::string& end) { return links.contains(end); };
+  // Each head has one thread, so this link is the one that its writes will take.
+  for (const size_t head : {0, 2})
+    ASSERT_EQ(std::ranges::count_if(links_between(head, 1), is_link), 1);
   const std::string small = key_on({2, 1});
 
   std::optional<Swamped> swamped(*nodes_[1]);
   auto large = std::async([&] { return client_->put_many(items); });
   auto lone = std::async([&] { put(small, "value"); });
-  std::this_thread::sleep_for(250ms);
-  links.merge(from_peers());
-  for (const std::string& end : for_pings) links.erase(end);
-  for (const size_t head : {0, 2}) {
-    EXPECT_TRUE(std::ranges::any_of(links_between(head, 1),
-                                    [&](const std::string& end) { return links.contains(end); }));
-  }
-  std::this_thread::sleep_for(4750ms);
+  for (const Time until = boot_time() + 5s; boot_time() < until; std::this_thread::sleep_for(100ms))
+    EXPECT_LE(from_peers().size(), 2 + for_pings.size());
   swamped.reset();
   lone.get();
   for (const auto& result : large.get()) EXPECT_EQ(error_text(result), "no error");
