@@ -1,7 +1,7 @@
 """What earlier releases left behind: a lone node's segment, and a cluster's segments and records.
 
-Each release has one archive in tests/fixtures. Never write one anew. To add a release, run
-`CLI_UNDER_TEST=ITS_PROGRAM python -m tests.cli.releases ARCHIVE`.
+Each release has its archives in tests/fixtures. Never write one anew. To add a release, run
+`CLI_UNDER_TEST=ITS_PROGRAM python -m tests.cli.releases ARCHIVE`, and `loaded_release` likewise.
 """
 
 import base64
@@ -126,6 +126,12 @@ def listing(node: Service) -> list[dict]:
     return [{field: entry[field] for field in fields if field in entry} for entry in entries]
 
 
+def pack(archive: str, folder: Path, segments: tuple[str, ...], facts: dict) -> None:
+    (folder / "facts.json").write_text(json.dumps(facts))
+    command = ["tar", "--sparse", "--hole-detection=raw", "-czf", archive, "-C", str(folder)]
+    subprocess.run([*command, "facts.json", *segments], check=True)
+
+
 def make(archive: str) -> None:
     with tempfile.TemporaryDirectory(dir="/dev/shm") as name, etcd() as url:
         folder = Path(name)
@@ -139,9 +145,7 @@ def make(archive: str) -> None:
             wait_until_whole(first[0], len(NODES))
             for node in first:
                 node.process.terminate()
-        (folder / "facts.json").write_text(json.dumps(facts | {"records": records_in(url)}))
-        pack = ["tar", "--sparse", "--hole-detection=raw", "-czf", archive, "-C", name]
-        subprocess.run([*pack, "facts.json", "lone", *NODES], check=True)
+        pack(archive, folder, ("lone", *NODES), facts | {"records": records_in(url)})
 
 
 if __name__ == "__main__":

@@ -7,7 +7,10 @@ from pathlib import Path
 
 import pytest
 
-from .conftest import MISS, ROOT, wait_for
+import leasehold
+
+from .conftest import MISS, PATIENCE, ROOT, wait_for
+from .loaded_release import value_of
 from .releases import (
     NODES,
     PLAIN,
@@ -104,3 +107,24 @@ def test_a_cluster_keeps_tagged_keys_when_a_node_is_missing_at_the_upgrade(clust
         for key in PLAIN + TAGGED:
             assert nodes[0]("get", key).decode() == key
         assert not is_grouping(nodes[0])
+
+
+@pytest.mark.parametrize("folder", ["dfb6289-under-load"], indirect=True)
+@pytest.mark.parametrize("first", [NODES, NODES[::2]])
+def test_a_cluster_that_was_killed_under_load_keeps_what_it_acknowledged(cluster, facts, first):
+    def found_on(node):
+        with leasehold.Client(node.address, timeout=PATIENCE) as client:
+            leases = client.lease_many(list(facts["allowed"]))
+            values = [lease and lease.read() for lease in leases]
+            for lease in filter(None, leases):
+                lease.release_unread()
+        return dict(zip(facts["allowed"], values, strict=True))
+
+    with cluster(first) as nodes:
+        found = found_on(nodes[0])
+    for key, numbers in facts["allowed"].items():
+        assert found[key] in [None if n is None else value_of(key, n) for n in numbers], key
+    with cluster() as nodes:
+        wait_until_whole(nodes[0], len(NODES))
+        for key, value in found_on(nodes[1]).items():
+            assert value == found[key] or (value is None and "evict" in key), key
