@@ -25,8 +25,11 @@ _Items: TypeAlias = Mapping[str, _Value] | Mapping[bytes, _Value] | Iterable[tup
 _Range: TypeAlias = tuple[int, int, int, int, int]  # Stream, offset, length, stride and count.
 _B = TypeVar("_B", bound=_Target)
 _T = TypeVar("_T")
+_F = TypeVar("_F", bound=Callable[..., Any])
 
 __version__: str
+
+def _getter(function: _F, /) -> _F: ...
 
 class _CallScope:
     def run(self, function: Callable[[], _T], /) -> _T: ...

@@ -13,7 +13,7 @@ import numpy as np
 
 from leasehold import _arrays, _tree
 from leasehold._errors import InvalidArgument
-from leasehold._native import Client, View
+from leasehold._native import Client, View, _getter
 
 __all__ = ["decode", "encode", "encode_parts", "get", "get_many", "put", "put_many"]
 
@@ -85,11 +85,13 @@ def put_many(client: Client, items: Mapping[Any, Any], **options: Any) -> list[A
     return client.put_many([(key, encode_parts(value)) for key, value in items.items()], **options)
 
 
+@_getter
 def get(client: Client, key: str | bytes, *, wait: float = 0.0) -> Any:
     """What was put, in writable memory on the CPU, or None on a miss."""
     return get_many(client, [key], wait=wait)[0]
 
 
+@_getter
 def get_many(client: Client, keys: Iterable[str | bytes], *, wait: float = 0.0) -> list[Any]:
     """`get` for each key, in one batch. An error carries the other values in `results`."""
     return client.get_many(keys, wait=wait, allocate=_arrays.allocate, decode=decode)

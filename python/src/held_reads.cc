@@ -70,12 +70,29 @@ void raise_if_interrupted() {
   }
 }
 
-nb::object run_in(CallScope& scope, const nb::callable& function) {
+template <typename Function>
+nb::object run_in(CallScope& scope, const Function& function) {
   const absl::Cleanup leave = [outer = std::exchange(worker_scope, &scope)] {
     worker_scope = outer;
   };
   return function();
 }
+
+// A function in Python whose last call of a client gives its result. The interpreter may run signal
+// handlers as it returns too, so its reads are handed over only then.
+struct Getter {
+  nb::object call(const nb::args& args, const nb::kwargs& kwargs) const {
+    const auto run = [&] { return function(*args, **kwargs); };
+    if (worker_scope != nullptr || !on_main_thread()) return run();
+    count_earlier_reads();
+    CallScope scope;
+    nb::object result = run_in(scope, run);
+    if (scope.handed) hand_over(*std::move(scope.handed));
+    return result;
+  }
+
+  nb::handle function;  // Its __wrapped__ keeps it.
+};
 
 }  // namespace
 
@@ -154,9 +171,16 @@ void bind_held_reads(nb::module_& module) {
       nb::module_::import_("threading").attr("main_thread")().attr("ident"));
   CallSite::learn_opcodes();
   nb::class_<ReturnedReads>(module, "_ReturnedReads").def("count", &ReturnedReads::count);
+  nb::class_<Getter>(module, "_Getter", nb::dynamic_attr(), nb::is_weak_referenceable())
+      .def("__call__", &Getter::call)
+      .def("__get__", [](nb::handle self, const nb::args& /*owner*/) { return nb::borrow(self); })
+      .def("__reduce__", [](nb::handle self) { return nb::getattr(self, "__qualname__"); });
+  module.def("_getter", [](nb::handle function) {
+    return nb::module_::import_("functools").attr("update_wrapper")(Getter{function}, function);
+  });
   nb::class_<CallScope>(module, "_CallScope")
       .def(nb::init<>())
-      .def("run", run_in)
+      .def("run", run_in<nb::callable>)
       .def("cancel", [](CallScope& self) { self.cancelled = true; })
       .def("count", &CallScope::count)
       .def("give_back", [](CallScope& self) { self.handed.reset(); });

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
+import inspect
 import itertools
 import pickle
 import random
@@ -199,7 +200,7 @@ def test_a_signal_that_raises_nothing_as_a_get_returns_leaves_the_read_counted(c
 @pytest.mark.timeout(60, method="thread")
 @pytest.mark.parametrize("name", ["get", "get_many", "get_into", "tensors.get"])
 def test_every_value_reaches_the_caller_once_through_ctrl_c_at_any_moment(client, name):
-    get = GETS.get(name, lambda c, wait: tensors.get(c, "key", wait=wait))
+    get = GETS.get(name, lambda c, wait: tensors.get(c, *["key"], wait=wait))
     previous = signal.signal(signal.SIGALRM, signal.default_int_handler)
     delay, until = 1e-4, time.monotonic() + 1
     while time.monotonic() < until:
@@ -214,6 +215,11 @@ def test_every_value_reaches_the_caller_once_through_ctrl_c_at_any_moment(client
             assert client.contains("key") == (value is None)
         delay *= 1.02 if value is None else 0.98  # So that it comes as the call returns.
     signal.signal(signal.SIGALRM, previous)
+
+
+def test_the_getters_of_tensors_pass_for_functions():
+    assert pickle.loads(pickle.dumps(tensors.get)) is tensors.get
+    assert list(inspect.signature(tensors.get_many).parameters) == ["client", "keys", "wait"]
 
 
 def test_values_that_native_code_passes_on_are_counted(client):
