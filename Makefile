@@ -1,6 +1,9 @@
 # Each goal first installs the Debian packages that it lacks. `make help` lists the goals.
 
 JOBS ?= $(shell nproc)
+# How many goals `make test` runs at once. Each needs 8 cores and 24 GB to itself.
+LANES ?= $(shell awk '/^MemTotal/ { n = $$2 / 24e6; if (n > $(JOBS) / 8) n = $(JOBS) / 8; \
+                                    print (n < 1 ? 1 : int(n)) }' /proc/meminfo)
 PREFIX ?= /usr/local
 SEEDS ?= 100000
 # With these, the builds made by pip and in other folders find the same entries in ccache.
@@ -18,10 +21,19 @@ package_files := pyproject.toml CMakeLists.txt $(wildcard cmake/* python/*/*.py*
                  $(filter-out tests/% %_test.cc,$(sources))
 ctest := ctest --output-on-failure --no-tests=error --timeout 600 --parallel $(JOBS) --test-dir
 
+pytest := .venv/bin/pytest --quiet -p no:cacheprovider
+chaos := .venv/bin/python -m tests.chaos run --leasehold build/leasehold
+side_by_side := $(MAKE) --no-print-directory --jobs $(LANES) --output-sync=target SIDE_BY_SIDE=1
+python_tests := test-python-package test-transfer-queue test-commands
+short_chaos := chaos-one-node chaos-cluster chaos-batches
+
+ifndef SIDE_BY_SIDE
 .NOTPARALLEL:
-.PHONY: all cli demo python install wheel test test-packages test-setup test-cpp test-python \
-        test-packaging asan tsan chaos chaos-short fuzz fuzz-short lint lint-format lint-python \
-        lint-shell lint-cpp sim mutants format clean help
+endif
+.PHONY: all cli demo python install wheel test test-builds test-suites test-each-build test-faults \
+        test-packages test-setup build-tests test-cpp test-python $(python_tests) test-packaging \
+        build-asan build-tsan asan tsan chaos chaos-short $(short_chaos) fuzz fuzz-short lint \
+        lint-format lint-python lint-shell lint-cpp sim mutants format clean help
 
 all: cli python ## Build build/leasehold, and .venv with the Python package
 
@@ -36,7 +48,7 @@ demo: cli ## Relay rollouts through a full node, with release on and off
 # pip compiles with the same commands as `cli`, so ccache has all but the binding already.
 python: cli .venv/installed
 
-.venv/installed .venv/installed-for-tests: $(package_files)
+.venv/installed .venv/installed-for-tests: $(package_files) | cli
 	@scripts/install-packages $(compile_packages) deploy/packages.txt python/packages.txt
 	@test -x .venv/bin/pip || python3 -m venv .venv
 	.venv/bin/pip install --quiet '.$(if $(findstring tests,$@),[test])'
@@ -49,47 +61,78 @@ install: cli ## Install the command and the C++ library under PREFIX
 wheel: test-setup ## Build a self-contained wheel in dist/
 	tests/packaging/build-wheel.sh dist
 
-test: lint test-cpp test-python test-packaging chaos-short asan tsan fuzz-short ## Run every check
+test: test-builds test-suites test-faults ## Run every check
+
+# No test that waits for a cluster runs beside a compiler, and faults are injected on a calm machine.
+# In each stage, the longest goals come first.
+test-builds: test-packages
+	+@$(side_by_side) lint-cpp test-packaging fuzz-short build-asan build-tsan build-tests lint
+
+test-suites: test-setup
+	+@$(side_by_side) test-each-build $(python_tests)
+
+# Each of these takes every core.
+test-each-build: build-tests
+	+@$(MAKE) SIDE_BY_SIDE= --old-file=build-tests test-cpp tsan asan
+
+test-faults: test-setup
+	+@$(side_by_side) chaos-short
 
 test-packages:
 	@scripts/install-packages packages.txt $(shell find $(folders) deploy scripts -name packages.txt)
 
 test-setup: test-packages cli .venv/installed-for-tests
 
-test-cpp: test-packages cli ## Run the C++ tests, optimised
+build-tests: test-packages cli
 	cmake --build build
+
+test-cpp: build-tests ## Run the C++ tests, optimised
 	$(ctest) build
 
-test-python: test-setup ## Run the tests of the Python package and the command line
-	.venv/bin/pytest --quiet
+test-python: $(python_tests) ## Run the tests of the Python package and the command line
+
+test-python-package: test-setup
+	$(pytest) python/tests --ignore python/tests/test_transfer_queue.py
+
+test-transfer-queue: test-setup
+	$(pytest) python/tests/test_transfer_queue.py
+
+# One of them installs from the build folder.
+test-commands: test-setup build-tests
+	$(pytest) --ignore python/tests
 
 test-packaging: test-setup ## Install a wheel and a git URL outside the checkout, and use them
 	tests/packaging/check.sh
 
-asan: sanitizers := address,undefined
+build-asan: sanitizers := address,undefined
+build-tsan: sanitizers := thread
+build-asan build-tsan: test-packages
+	scripts/build-sanitized build/$(@:build-%=%) $(sanitizers)
+
 asan: skipped := release-only
-tsan: sanitizers := thread
 tsan: skipped := release-only|no-threads
-asan tsan: test-packages ## Run the C++ tests under the sanitizers
-	scripts/build-sanitized build/$@ $(sanitizers)
+asan tsan: %: build-% ## Run the C++ tests under the sanitizers
 	$(ctest) build/$@ --label-exclude '$(skipped)'
 
 chaos: all ## Check the promises on a cluster under faults, for about a quarter of an hour
 	@scripts/install-packages tests/chaos/packages.txt
-	.venv/bin/python -m tests.chaos run --leasehold build/leasehold
-	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short --nodes 4 \
-	  --rejoin-wait 0s --records build/chaos/replaced
-	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short --nodes 4 --rounds 3 \
-	  --roles relay,counters --faults kill --repair-rate 512KiB --rejoin-wait 1s \
-	  --records build/chaos/counters
-	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --nodes 4 --roles relay,queue,policy \
-	  --gap 1 --rejoin-wait 1s --records build/chaos/queue
+	$(chaos)
+	$(chaos) --short --nodes 4 --rejoin-wait 0s --records build/chaos/replaced
+	$(chaos) --short --nodes 4 --rounds 3 --roles relay,counters --faults kill \
+	  --repair-rate 512KiB --rejoin-wait 1s --records build/chaos/counters
+	$(chaos) --nodes 4 --roles relay,queue,policy --gap 1 --rejoin-wait 1s --records build/chaos/queue
 
-chaos-short: test-setup
-	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short
-	.venv/bin/python -m tests.chaos run --leasehold build/leasehold --short --nodes 4 --mib 96 \
-	  --roles relay,batches,buffers,queue,policy --faults kill,bounce,pause --rejoin-wait 1s \
-	  --records build/chaos/batches
+chaos-short: $(short_chaos)
+
+chaos-one-node: test-setup
+	$(chaos) --short --nodes 1
+
+chaos-cluster: test-setup
+	$(chaos) --short --nodes 4
+
+chaos-batches: test-setup
+	$(chaos) --short --nodes 4 --mib 96 --roles relay,batches,buffers,queue,policy \
+	  --faults kill,bounce,pause --rejoin-wait 1s --records build/chaos/batches
 
 sim: test-packages cli ## Run SEEDS seeded simulations, about 5 core-hours by default
 	cmake --build build --target simulate

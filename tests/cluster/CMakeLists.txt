@@ -17,9 +17,9 @@ add_test(NAME across_nodes_restarts COMMAND across_nodes_test --gtest_filter=${r
 add_test(NAME across_nodes_overload COMMAND across_nodes_test --gtest_filter=${overload})
 set_tests_properties(across_nodes_long across_nodes_restarts across_nodes_overload
                      PROPERTIES LABELS release-only)
-foreach(part RANGE 3)
+foreach(part RANGE 7)
   add_test(NAME across_nodes_${part} COMMAND across_nodes_test
            --gtest_filter=-${long}:${restarts}:${overload})
   set_tests_properties(across_nodes_${part} PROPERTIES
-                       ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${part}")
+                       ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${part}")
 endforeach()
