@@ -110,6 +110,7 @@ def fetch(
     if not wait >= 0:
         raise InvalidArgument(f"wait must be 0 or more seconds, not {wait}")
     deadline = time.monotonic() + wait
+    newer_than = max(operator.index(newer_than or 0), 0)
     targets = None if into is None else _targets.split(into)
     all_gather = _all_gather(group, _shards.meshes(targets or {}))
     found = Fetch(client, name, targets, all_gather).run(newer_than, deadline)

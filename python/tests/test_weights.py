@@ -74,6 +74,7 @@ def test_a_reader_waits_for_a_newer_version(client):
             version = weights.publish(client, "policy", state_of(step))
             assert (fetch.result().version, steps_in(fetch.result().state)) == (version, {step})
     assert weights.fetch(client, "policy", newer_than=version) is None
+    assert weights.fetch(client, "policy", newer_than=-1).version == version
 
 
 def test_readers_never_mix_versions_under_two_publishers(client):
