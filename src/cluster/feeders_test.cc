@@ -35,21 +35,21 @@ class FeedersTest : public testing::Test {
   Time now_{1s};
 };
 
-TEST_F(FeedersTest, TheHoldersDoubleAndEachFeedsOneAtATime) {
-  for (NodeId node = 1; node < 64; ++node) ask(node);
+TEST_F(FeedersTest, TheHoldersTripleAndEachFeedsTwoAtATime) {
+  for (NodeId node = 1; node < 81; ++node) ask(node);
   std::set<NodeId> holders{0};
-  for (size_t round = 0; round < 6; ++round) {
+  for (size_t round = 0; round < 4; ++round) {
     const Feeds feeds = take();
-    std::set<NodeId> busy;
+    std::multiset<NodeId> busy;
     for (const auto& [node, feeder] : feeds) busy.insert(feeder);
-    ASSERT_EQ(feeds.size(), holders.size());
-    ASSERT_EQ(busy, holders);
+    ASSERT_EQ(feeds.size(), 2 * holders.size());
+    for (const NodeId holder : holders) ASSERT_EQ(busy.count(holder), 2U);
     for (const auto& [node, feeder] : feeds) {
       holders.insert(node);
       end(node);
     }
   }
-  EXPECT_EQ(holders.size(), 64U);
+  EXPECT_EQ(holders.size(), 81U);
 }
 
 TEST_F(FeedersTest, ANodeThatCannotFeedOrHasFailedToIsNotChosen) {
@@ -61,16 +61,17 @@ TEST_F(FeedersTest, ANodeThatCannotFeedOrHasFailedToIsNotChosen) {
   EXPECT_EQ(take(), (Feeds{{1, 0}, {2, 0}, {3, 2}}));
   ask(3, 2);
   ask(4);
-  EXPECT_EQ(take(), (Feeds{{3, 0}}));
+  ask(5);
+  EXPECT_EQ(take(), (Feeds{{3, 0}, {4, 0}}));
 }
 
 TEST_F(FeedersTest, ANodeThatNeverFinishesHoldsOthersUpOnlyBriefly) {
-  for (NodeId node = 1; node <= 4; ++node) ask(node);
-  EXPECT_EQ(take().size(), 1U);
+  for (NodeId node = 1; node <= 7; ++node) ask(node);
+  EXPECT_EQ(take().size(), 2U);
   pass(500ms);
-  EXPECT_EQ(take().size(), 1U);
+  EXPECT_EQ(take().size(), 2U);
   pass(500ms);
-  EXPECT_EQ(take().size(), 1U);
+  EXPECT_EQ(take().size(), 2U);
   EXPECT_EQ(answers_->sent_away.size(), 1U);
 }
 
