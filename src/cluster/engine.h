@@ -20,7 +20,7 @@ struct EngineOptions {
   Duration stall_timeout = 10s;
   uint64_t repair_rate = 512 * kMiB;
   uint64_t piece_size = kMiB;   // A larger value with reserved room is passed on as it arrives.
-  double checkpoint_at = 0.25;  // Of a shard's room for tombstones.
+  double checkpoint_at = 0.25;  // See Replica::tombstone_load().
 };
 
 // How long releases took from their arrival to making memory reusable.

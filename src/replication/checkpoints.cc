@@ -106,19 +106,22 @@ void advance(const Locked& at) {
   if (const auto page = next_page(at)) send_page(at, checkpoint.last_page = wire::encode(*page));
 }
 
-std::vector<Object> entries_under(const Locked& at, const CheckpointPage& page) {
+// The values, or else the tombstones.
+std::vector<Object> entries_under(const Locked& at, const CheckpointPage& page, bool values) {
   std::vector<Object> entries;
   for (uint64_t from = page.from; from < page.to();)
     from = at.shard.scan(at.id, from, kScanStep, entries);
-  std::erase_if(entries,
-                [&](Object entry) { return position_of(hash_key(entry.key())) >= page.to(); });
+  std::erase_if(entries, [&](Object entry) {
+    return (entry.state() == store::State::kLive) != values ||
+           position_of(hash_key(entry.key())) >= page.to();
+  });
   return entries;
 }
 
 // A merge does not hold its head's own pages against that head's values.
 void drop_old_values(const Locked& at, const CheckpointPage& page) {
-  for (const Object entry : entries_under(at, page)) {
-    if (entry.state() != store::State::kLive || !at.is_old(entry) ||
+  for (const Object entry : entries_under(at, page, true)) {
+    if (!at.is_old(entry) ||
         page.remove_for(entry.key(), entry.version(), entry.has(store::kIfAbsent)) == 0)
       continue;
     LH_PROBE("checkpoint.old_value_dropped");
@@ -139,8 +142,8 @@ bool replaces(const Locked& at, const CheckpointPage& page, Object tombstone) {
 // A mark is covered only by them all.
 void drop_tombstones(const Locked& at, const CheckpointPage& page, std::string_view text) {
   std::vector<std::string>& marks = at.partition.checkpoint.marks;
-  for (const Object entry : entries_under(at, page)) {
-    if (entry.state() == store::State::kLive || entry.key() == text) continue;
+  for (const Object entry : entries_under(at, page, false)) {
+    if (entry.key() == text) continue;
     if (wire::PrefixMark::in(entry.key())) {
       marks.emplace_back(entry.key());
     } else if (replaces(at, page, entry)) {

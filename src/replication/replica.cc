@@ -7,7 +7,8 @@ namespace leasehold::replication {
 namespace {
 
 constexpr size_t kSweepPage = 128;
-// Their pages are never given back, so tombstones may take about a tenth of the node's memory.
+// Their pages are never given back, so tombstones may take about a tenth of the node's memory, or
+// as much as its objects' own metadata.
 constexpr uint64_t kMemoryForATombstone = 1024;
 constexpr uint64_t kFewTombstones = 4096;   // In a shard.
 constexpr uint64_t kTombstonesInAPage = 8;  // By the memory that they take.
@@ -22,10 +23,19 @@ uint64_t spare_slots(const Locked& at) {
   return at.shard.table().geometry().slots - at.shard.counters()[store::kObjects];
 }
 
+// About as many entries as a checkpoint has to read, here or on the head.
+uint64_t checkpoint_cost(const Locked& at) {
+  return std::max({at.shard.counters()[store::kObjects],
+                   at.shard.pages() * CheckpointPage::kCapacity, kFewTombstones});
+}
+
+uint64_t affordable_tombstones(const Locked& at) {
+  const uint64_t memory = at.shard.table().geometry().memory;
+  return std::max(memory / kMemoryForATombstone / store::kShards, kFewTombstones);
+}
+
 uint64_t tombstone_limit(const Locked& at) {
-  const segment::Geometry& geometry = at.shard.table().geometry();
-  return std::min(std::max(geometry.memory / kMemoryForATombstone / store::kShards, kFewTombstones),
-                  spare_slots(at) / 4);
+  return std::min(std::max(affordable_tombstones(at), checkpoint_cost(at)), spare_slots(at) / 4);
 }
 
 double heap_share(const Locked& at, uint64_t bytes) {
@@ -260,7 +270,8 @@ size_t Replica::sweep(const Locked& at) {
 
 double Replica::tombstone_load(const Locked& at) const {
   if (heap_in_use(at) >= kHeapForRecords) return 1;
-  return static_cast<double>(at.shard.tombstones()) / static_cast<double>(tombstone_limit(at) + 1);
+  return static_cast<double>(at.shard.tombstones()) /
+         static_cast<double>(std::min(tombstone_limit(at) + 1, checkpoint_cost(at)));
 }
 
 // Misses may have taken half of the limit, and the others are allowed all of it.
@@ -291,7 +302,8 @@ bool Replica::has_room_for_page(const Locked& at) const {
 }
 
 bool Replica::has_room_for_lone_page(const Locked& at) const {
-  return at.shard.pages() < tombstone_limit(at) / kTombstonesInAPage &&
+  return at.shard.pages() <
+             std::min(affordable_tombstones(at) / kTombstonesInAPage, spare_slots(at) / 4) &&
          heap_in_use(at) < kHeapForRecords;
 }
 

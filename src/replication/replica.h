@@ -104,7 +104,7 @@ class Replica {
   bool crowded(const Locked& at) const;
   // The same, but free records count as used, since they may be too scattered to use.
   bool cramped(const Locked& at) const;
-  // How much of their room the shard's tombstones take. It is crowded well above 1.
+  // The shard's tombstones, as a share of its objects or, if that is less, of their room.
   double tombstone_load(const Locked& at) const;
   // None of these makes the shard crowded, however many are asked for.
   bool has_room_for_miss(const Locked& at) const;
