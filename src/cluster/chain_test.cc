@@ -151,6 +151,18 @@ TEST_F(OneNode, AValueOnItsWayToAJoinerIsNotAbsentThoughItsTtlHasEnded) {
   EXPECT_EQ(contains(), Status::kAbsent);
 }
 
+TEST_F(OneNode, AFillWaitsForARemoveThatKeptAKeyFromItButNotForLaterOnes) {
+  adopt({1, {in_sync(0)}});
+  write({});
+  engine_.adopt(map_with({term_ = 2, {in_sync(0), joining(1, 2)}}));
+  for (const uint64_t id : {2, 3}) write({.kind = Kind::kRemove, .id = id});
+  pass(20ms);
+  EXPECT_TRUE(engine_.report().filled.empty());
+  next_copy_answers(Status::kAbsent);
+  pass(20ms);
+  EXPECT_EQ(engine_.report().filled.size(), 1);
+}
+
 TEST_F(OneNode, AShortChainAboveALayerRemovesWithoutAcknowledging) {
   adopt({1, {in_sync(0), in_sync(1)}, {{in_sync(2)}}});
   write({});

@@ -89,13 +89,22 @@ bool Repair::compare(const Locked& at, const std::shared_ptr<Peer>& peer) {
 
 // A write that was sent again may have been read on a copy that has left. It must settle while the
 // receiver is still joining, since an in-sync copy would be allowed to refuse it.
-bool Repair::finished(const Partition& partition) {
-  const RepairJob& job = partition.repair;
+//
+// So must a remove that may have kept its key from being sent. The receiver would otherwise lack
+// the key and know of no remove, and would tell a retry that there had been none.
+bool Repair::finished(Partition& partition) {
+  RepairJob& job = partition.repair;
   if (!partition.ready || !job.is_done()) return false;
   if (partition.role.checks()) return !job.check_again;
+  if (!job.newest_when_done) {
+    job.newest_when_done = 0;
+    for (const Pending& each : partition.pending)
+      job.newest_when_done = std::max(*job.newest_when_done, each.op.version);
+  }
   return partition.role.repairs && job.outstanding == 0 &&
-         std::none_of(partition.pending.begin(), partition.pending.end(), [&](const Pending& each) {
-           return each.op.resent || each.op.term != partition.role.term;
+         std::ranges::none_of(partition.pending, [&](const Pending& each) {
+           return each.op.resent || each.op.term != partition.role.term ||
+                  (each.op.kind == Kind::kRemove && each.op.version <= job.newest_when_done);
          });
 }
 

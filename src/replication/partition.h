@@ -61,6 +61,7 @@ struct RepairJob {
   size_t outstanding = 0;
   Time paused_until{0};
   bool no_room = false;
+  std::optional<Version> newest_when_done;            // Of the writes that were then in flight.
   std::optional<std::vector<RangeTombstone>> ranges;  // On a restore's head, once it has looked.
 
   bool is_done() const {
