@@ -20,9 +20,11 @@ Faults::Faults(Fleet& fleet) : fleet_(fleet), world_(fleet.world), menu_{&Faults
                             &Faults::revoke_leases,  &Faults::stall_messages,
                             &Faults::step_clock,     &Faults::join,
                             &Faults::drain,          &Faults::crash_then_wipe,
-                            &Faults::lose_survivors, &Faults::stop_etcd_at_an_edit}) {
+                            &Faults::lose_survivors, &Faults::stop_etcd_at_an_edit,
+                            &Faults::stall}) {
     if (world_.percent(35)) menu_.push_back(fault);
   }
+  if (fleet.setting.loses_survivors) menu_.resize(2 * menu_.size(), &Faults::lose_survivors);
 }
 
 void Faults::run(Duration duration) {
@@ -134,6 +136,17 @@ Task<> Faults::pause() {
   world_.trace("node {} pauses for {:.3f}", machine.host, World::seconds(time));
   machine.process->life()->paused_until = world_.now() + time;
   co_await Sleep(world_, time);
+  co_return {};
+}
+
+// It runs for 50 ms in each 500.
+Task<> Faults::stall() {
+  const Machine& machine = any();
+  world_.trace("node {} stalls", machine.host);
+  for (size_t left = 4 + world_.below(9); left > 0; --left) {
+    if (machine.awake()) machine.process->life()->paused_until = world_.now() + 450ms;
+    co_await Sleep(world_, 500ms);
+  }
   co_return {};
 }
 

@@ -34,6 +34,7 @@ class Faults {
   Task<> wipe();
   Task<> forget();
   Task<> pause();
+  Task<> stall();
   Task<> isolate();
   Task<> split();
   Task<> cut_one_way();

@@ -80,6 +80,9 @@ constexpr std::array kRequiredProbes{"chain.absence_passed_on",
                                      "sim.read_of_freed_memory",
                                      "sim.unanswered_put_was_read",
                                      "store.table_full"};
+constexpr std::array kMergeProbes{"chain.range_came_after_its_value",
+                                  "chain.value_came_after_its_range",
+                                  "checkpoint.page_for_one_key"};
 constexpr std::array kLargePutProbes{"session.pieces_missing", "session.put_of_pieces"};
 constexpr std::array kQueueProbes{
     "queue.item_withheld",      "queue.lease_expired",   "queue.leases_passed_on",
@@ -103,6 +106,7 @@ struct Options {
   unsigned jobs = std::min(std::thread::hardware_concurrency(), 8U);
   uint64_t max_failures = 10;
   bool large_puts = false;
+  bool merges = false;
   bool queues = false;
   bool time_limits = false;
   bool trace = false;
@@ -113,6 +117,7 @@ Verdict run(const Options& options, uint64_t seed) {
   if (options.queues && options.time_limits) return run_timed_queue_seed(seed, options.trace);
   if (options.queues) return run_queue_seed(seed, options.trace);
   if (options.time_limits) return run_timed_seed(seed, options.trace);
+  if (options.merges) return run_merge_seed(seed, options.trace);
   return run_seed(seed, options.large_puts, options.trace);
 }
 
@@ -148,6 +153,7 @@ int simulate(const Options& options) {
              total.fingerprint, finished, total.calls, total.answered, failures.load());
   using Names = std::span<const char* const>;
   for (const char* name : options.queues       ? Names(kQueueProbes)
+                          : options.merges     ? Names(kMergeProbes)
                           : options.large_puts ? Names(kLargePutProbes)
                                                : Names(kRequiredProbes)) {
     if (!options.require_probes || probes.contains(name)) continue;
@@ -170,6 +176,7 @@ int main(int argc, char** argv) {
   app.add_option("--max-failures", options.max_failures, "Stop after this many");
   app.add_flag("--large-puts", options.large_puts,
                "Have many puts reserve room, and travel in pieces");
+  app.add_flag("--merges", options.merges, "Have repairs last, and most of them lose a machine");
   app.add_flag("--queues", options.queues, "Run a work queue, in place of calls on keys");
   app.add_flag("--time-limits", options.time_limits,
                "Time the calls through one fault or, with --queues, the deliveries");

@@ -18,9 +18,9 @@ constexpr int kRushedCalls = 40;  // More than a client has connections.
 
 class Run {
  public:
-  Run(World& world, bool large_puts)
+  Run(World& world, const Setting& setting)
       : world_(world),
-        setting_(world, large_puts),
+        setting_(setting),
         fleet_(world, setting_),
         faults_(fleet_),
         auditor_(fleet_, kFirstClientHost - 1, {}, kAuditorsTimeout) {
@@ -103,7 +103,7 @@ class Run {
   }
 
   Put draw_put(const std::string& key) {
-    PutOptions put{.if_absent = world_.percent(12)};
+    PutOptions put{.if_absent = world_.percent(setting_.if_absent_percent)};
     if (world_.percent(setting_.kept_percent)) {
       put.retention.keep = world_.percent(55);
       if (!put.retention.keep || world_.percent(10)) put.retention.reads = 1 + world_.below(3);
@@ -279,7 +279,25 @@ class Run {
 
 Verdict run_seed(uint64_t seed, bool large_puts, bool tracing) {
   World world(seed, tracing);
-  return Run(world, large_puts).judge();
+  return Run(world, Setting(world, large_puts)).judge();
+}
+
+// Few writes leave many values that only an old copy has.
+Verdict run_merge_seed(uint64_t seed, bool tracing) {
+  World world(seed, tracing);
+  Setting setting(world, false);
+  setting.lone = setting.roomy = setting.long_keys = false;
+  setting.copies = world.one_of({2, 2, 3});
+  setting.nodes = setting.copies + 1 + world.below(2);
+  setting.keys = world.one_of({16, 40, 80});
+  setting.largest_value = world.one_of({600, 1500, 3000});
+  setting.kept_percent = world.one_of({0, 0, 30});
+  setting.if_absent_percent = world.one_of({12, 70, 95});
+  setting.rejoin_wait = 20s;
+  setting.repair_rate = 8 * kKiB;
+  setting.fault_gap = 8s;
+  setting.loses_survivors = true;
+  return Run(world, setting).judge();
 }
 
 }  // namespace leasehold::sim

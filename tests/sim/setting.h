@@ -62,6 +62,8 @@ struct Setting {
   double checkpoint_at;
   // Many values are large enough for a client to reserve room first, and they travel in pieces.
   bool large_puts;
+  size_t if_absent_percent = 12;
+  bool loses_survivors = false;  // Half of the faults are of that kind.
 };
 
 }  // namespace leasehold::sim

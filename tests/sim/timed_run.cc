@@ -51,10 +51,11 @@ class TimedRun {
  private:
   void unfold() {
     while (!fleet_.whole()) sleep(100ms);
-    for (const std::string& key : keys_) put(key);
+    for (size_t i = 0; i < keys_.size(); ++i) put(keys_[i], {{.keep = i % 2 == 0}});
     sleep(2s + world_.up_to(1s));
     Machine& victim = fleet_.machines[world_.below(fleet_.machines.size())];
-    (this->*world_.one_of({&TimedRun::kill, &TimedRun::stall, &TimedRun::cut_from_peers}))(victim);
+    (this->*world_.one_of({&TimedRun::kill, &TimedRun::freeze, &TimedRun::stall,
+                           &TimedRun::cut_from_peers}))(victim);
     for (const Time back = world_.now(); !fleet_.whole(); sleep(100ms)) {
       if (world_.now() - back > kCatchUp) world_.violate("time: a node did not catch up");
     }
@@ -70,6 +71,14 @@ class TimedRun {
              victim.refuses ? kReadsAfterAKill : kPutsAfterSilence);
     sleep(world_.up_to(55s));
     fleet_.start(victim);
+  }
+
+  // Requests still reach it, so their senders must take them to have been seen.
+  void freeze(Machine& victim) {
+    const Time end = world_.now() + 5s + world_.up_to(50s);
+    victim.process->life()->paused_until = end;
+    work_for(3s, kPutsAfterSilence, kPutsAfterSilence);
+    sleep(end - world_.now());
   }
 
   // It runs for 50 ms in each 500.
@@ -99,6 +108,11 @@ class TimedRun {
       user_.program().repeat(working, 40ms, [this, put_limit] {
         timed("put", put_limit, [&] { return put(keys_[kStillKeys + world_.below(kBusyKeys)]); });
       });
+      user_.program().repeat(working, 40ms, [this, put_limit] {
+        timed(
+            "put if absent", put_limit,
+            [&] { return put(keys_[world_.below(kStillKeys)], {.if_absent = true}); }, Answer::kNo);
+      });
       user_.program().repeat(working, 40ms, [this, read_limit] {
         timed("get", read_limit, [&] { return user_.get({&keys_[world_.below(kStillKeys)], 1}); });
       });
@@ -108,16 +122,17 @@ class TimedRun {
     await_idle(world_, {{&user_.program()}});
   }
 
-  Answer put(const std::string& key) {
-    const Put put{key, 100, {{.keep = true}}};
+  Answer put(const std::string& key, const PutOptions& options = {{.keep = true}}) {
+    const Put put{key, 100, options};
     return user_.put({&put, 1});
   }
 
-  void timed(const char* name, Duration limit, const std::function<Answer()>& call) {
+  void timed(const char* name, Duration limit, const std::function<Answer()>& call,
+             Answer expected = Answer::kYes) {
     const Time began = world_.now();
     const Answer answer = call();
     ++calls_;
-    if (answer != Answer::kYes) world_.violate("time: a {} failed", name);
+    if (answer != expected) world_.violate("time: a {} failed", name);
     if (world_.now() - began > limit)
       world_.violate("time: a {} took {:.3f} s", name, World::seconds(world_.now() - began));
   }
