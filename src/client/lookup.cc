@@ -25,8 +25,12 @@ uint32_t inline_limit(size_t items) {
   return std::clamp<uint64_t>(kInlineForEachNode / items, kAlwaysInline, wire::kMaxInline);
 }
 
+// A node that the round asks anyway costs no more packets or wake-ups. Past this many items, that
+// saving is worth less than drawing on both copies' links and threads.
+constexpr uint16_t kMostGathered = 8;
+
 // Of a copy, as the one to ask.
-enum Merit : uint8_t { kUnusable, kSuspect, kSlow, kSound, kNear, kCounting };
+enum Merit : uint8_t { kUnusable, kSuspect, kSlow, kSound, kAskedAnyway, kNear, kCounting };
 
 class Lookups final : public Conversation {
  public:
@@ -38,6 +42,7 @@ class Lookups final : public Conversation {
     asked_at_ = answered_at_ = boot_time();
     stuck_ = false;
     tick_ = wire::tick_of(routes.map);
+    items_of_.assign(routes.map.members.size(), 0);
     for (size_t i = 0; i < items_.size(); ++i) {
       if (!items_[i].done) route(routes, i);
     }
@@ -83,7 +88,9 @@ class Lookups final : public Conversation {
       item.lacking = 0;
       return call_.note({Errc::kUnavailable, "a copy that may hold the key is down"});
     }
-    round_.add(*routes.endpoints[partition.chain[item.asked].member], i,
+    const size_t member = partition.chain[item.asked].member;
+    ++items_of_[member];
+    round_.add(*routes.endpoints[member], i,
                candidates == 1                  ? kNever
                : best == kSuspect               ? kLastTimeout
                : sound > 1 && best != kCounting ? std::min(kTimeout, call_.core().hedging.after())
@@ -95,7 +102,10 @@ class Lookups final : public Conversation {
     if (item.turn == 0 && item.counted && item.counted->node == node.id()) return kCounting;
     if (node.suspect(asked_at_)) return kSuspect;
     if (node.slow(asked_at_)) return kSlow;
-    return routes.on_this_host[member] && item.turn == 0 ? kNear : kSound;
+    if (item.turn != 0) return kSound;
+    if (routes.on_this_host[member]) return kNear;
+    const bool gathers = items_of_[member] > 0 && items_of_[member] < kMostGathered;
+    return gathers && item.lacking == 0 ? kAskedAnyway : kSound;
   }
 
   rpc::Effect effect() const override {
@@ -186,7 +196,8 @@ class Lookups final : public Conversation {
   Keys keys_;
   std::span<Found> items_;
   Want want_;
-  absl::InlinedVector<uint32_t, 4> needed_;  // For each item, a bit for each copy.
+  absl::InlinedVector<uint32_t, 4> needed_;     // For each item, a bit for each copy.
+  absl::InlinedVector<uint16_t, 64> items_of_;  // For each member, in this attempt.
   Round round_{call_, *this};
   Duration tick_{1};
   Time asked_at_{0};

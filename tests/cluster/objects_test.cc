@@ -46,6 +46,23 @@ TEST_F(AcrossNodes, EvictionSparesBothCopiesOfKeptAndHotObjects) {
   }
 }
 
+TEST_F(AcrossNodes, ASmallBatchAsksFewNodesAndClientsShareOutTheCopies) {
+  start(2);
+  std::vector<std::string> names;
+  for (size_t i = 0; i < 8; ++i) put(names.emplace_back(numbered("key", i)), "value");
+  const std::vector<std::string_view> keys(names.begin(), names.end());
+  std::array<int, 2> whole_batches{};
+  for (size_t client = 0; client < 64; ++client) {
+    const std::array before{stat(0, "grants"), stat(1, "grants")};
+    for (Maybe<std::string>& value : connect({.transport = Transport::kTcp}).get_many(keys))
+      EXPECT_EQ(must(std::move(value)), "value");
+    for (const size_t node : {0, 1})
+      whole_batches[node] += stat(node, "grants") - before[node] == keys.size() ? 1 : 0;
+  }
+  EXPECT_GT(whole_batches[0], 8);
+  EXPECT_GT(whole_batches[1], 8);
+}
+
 TEST_F(AcrossNodes, ASmallBatchComesWithItsGrantsAndALargeOneIsFetched) {
   start(2);
   const std::string value = test_value(1, 48 * kKiB);
