@@ -30,9 +30,7 @@ void for_each_present(Call& call, Keys keys, Want want, Duration wait,
       present.reserve(todo.size());
       FoundList missing;
       const bool waiting = wait > 0s && boot_time() < until;
-      bool any_failed = false;
       for (Found& item : todo) {
-        any_failed |= item.error.has_value();
         if (item.error) results[item.index] = std::move(*item.error);
         if (item.present) {
           present.push_back(std::move(item));
@@ -40,10 +38,10 @@ void for_each_present(Call& call, Keys keys, Want want, Duration wait,
           missing.push_back(std::move(item));
         }
       }
-      const size_t found = present.size();
-      if (found > 0) use(present);
+      if (!present.empty()) use(present);
       // Leases may have expired while another key took all the time.
-      if ((present.size() < found || any_failed) && keys.size() > 1) call.progressed(boot_time());
+      const bool any_settled = present.size() + missing.size() < todo.size();
+      if (any_settled && keys.size() > 1) call.progressed(boot_time());
       if (!present.empty()) {
         going = call.pause();
       } else if (!missing.empty()) {

@@ -276,6 +276,18 @@ TEST_F(Restart, OfAnOldCopyLosesNothingHoweverManyItemsAQueueHasRefused) {
   EXPECT_EQ(cluster_stat("lost_partitions"), 0);
 }
 
+// Each window of it has to wait for its misses to be recorded, and earns the next one its time.
+TEST_F(Restart, OfANodeLetsABatchOfMissesOutlastItsTimeout) {
+  durable_ = true;
+  start(3);
+  nodes_[1]->kill();
+  const Texts names = numbered_texts("missing", 100'000);
+  const std::vector<std::string_view> keys(names.begin(), names.end());
+  for (const auto& found : client_->contains_many(std::span(keys).first(1000)))
+    ASSERT_FALSE(must(found));
+  for (const auto& found : connect({.timeout = 1s}).contains_many(keys)) ASSERT_FALSE(must(found));
+}
+
 TEST_F(Restart, OfAHeadDoesNotBringAPutIfAbsentThatWasToldItsKeyExists) {
   durable_ = true;
   start(3);
