@@ -92,7 +92,7 @@ ready_since() {
 await_ready() {
   local address
   address=$(address_of "$1")
-  until ready_since "$address" "$2"; do sleep 0.4; done
+  until ready_since "$address" "$2"; do sleep "$3"; done
 }
 
 crash() {
@@ -114,11 +114,13 @@ stall() {
 # Prints when it stopped the server, and when that was ready again.
 roll() {
   sleep_until "$1"
-  if [[ $INDEX != 0 ]]; then await_ready $((INDEX - 1)) "$1"; fi
+  # Asking takes time from the clients, so it asks often only when its turn is near.
+  if ((INDEX >= 3)); then await_ready $((INDEX - 3)) "$1" 5; fi
+  if ((INDEX >= 1)); then await_ready $((INDEX - 1)) "$1" 0.3; fi
   local stopped=$EPOCHREALTIME
   end server TERM
   start
-  await_ready "$INDEX" "$1"
+  await_ready "$INDEX" "$1" 0.3
   echo "$stopped $EPOCHREALTIME"
 }
 
