@@ -4,6 +4,7 @@
 #include "base/error.h"
 
 #include "client/lookup.h"
+#include "client/recall.h"
 #include "client/reservations.h"
 #include "wire/queue_messages.h"
 
@@ -139,6 +140,28 @@ class Writes final : public Conversation {
     }
     send_reserved(unsent);
     unsent.unreserved.run();
+    if (!too_old_.empty()) ask_second_copies(routes);
+  }
+
+  void ask_second_copies(const Routes& routes) {
+    const std::vector<std::pair<size_t, Error>> doubts = std::exchange(too_old_, {});
+    std::vector<wire::Recall> writes;
+    writes.reserve(doubts.size());
+    for (const auto& [i, error] : doubts)
+      writes.push_back({items_[i].key, states_[i].term, states_[i].id, states_[i].first_floor});
+    const std::vector<Recollection> answers = recall(call_, routes, writes);
+    for (size_t n = 0; n < doubts.size(); ++n) {
+      const auto& [i, error] = doubts[n];
+      if (answers[n].status == Status::kOk) {
+        settle(i, std::optional(answers[n].version));
+      } else if (answers[n].status == Status::kAbsent) {
+        states_[i].first_floor = 0;
+      } else if (answers[n].status == Status::kTooOld) {
+        settle(i, error);
+      } else {
+        on_failure(i, error, false);
+      }
+    }
   }
 
   void reserve_and_route(size_t i, Unsent& unsent) {
@@ -312,7 +335,8 @@ class Writes final : public Conversation {
         stuck_ |= std::exchange(state.least_floor, outcome.version) != 0;
         return;
       case Status::kTooOld:
-        return settle(i, reply.error());
+        if (state.first_floor == 0 || kind_ == WriteKind::kFinish) return settle(i, reply.error());
+        return too_old_.push_back({i, reply.error()});
       default:
         on_failure(i, reply.error(), reply.status == Status::kUnsure);
         state.unanswered = false;
@@ -339,6 +363,7 @@ class Writes final : public Conversation {
   Duration tick_{1};
   size_t left_;
   bool stuck_ = false;
+  std::vector<std::pair<size_t, Error>> too_old_;  // For their heads, in this attempt.
   std::vector<size_t>* crowded_out_ = nullptr;  // Set while puts go ahead of some that hold room.
 };
 

@@ -2,6 +2,7 @@
 // reaches only once in thousands of seeds.
 #include "../../tests/support/sanitized.h"
 #include "cluster/test_node.h"
+#include "replication/retries.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -104,6 +105,24 @@ TEST_F(OneNode, ACopyThatWasErasedDoesNotVouchForARetry) {
   write({});
   adopt({5, {in_sync(0, 3), in_sync(1)}});
   EXPECT_EQ(write({.first_floor = first_version(1)})->status, Status::kTooOld);
+}
+
+TEST_F(OneNode, ASecondCopyRecallsAWriteOnlyInAWholePartitionAndAsFarAsItsLogGoes) {
+  const auto recall = [&](uint64_t id, Term first) {
+    Context here = context();
+    return replication::recall(engine_.replica.lock(here, key_),
+                               {key_.text, 3, id, first_version(first)});
+  };
+  const Version version = first_version(2) + 1;
+  adopt({2, {in_sync(1), in_sync(0, 2)}});
+  write({.origin = Origin::kChain, .version = version});
+  EXPECT_EQ(recall(1, 2).first, Status::kWrongNode);
+  adopt({3, {in_sync(2, 3), in_sync(0, 2)}});
+  EXPECT_EQ(recall(1, 2), std::pair(Status::kOk, version));
+  EXPECT_EQ(recall(2, 2).first, Status::kAbsent);
+  EXPECT_EQ(recall(2, 1).first, Status::kTooOld);
+  adopt(with_old_copy(3, {in_sync(2, 3), in_sync(0, 2)}));
+  EXPECT_EQ(recall(2, 2).first, Status::kTooOld);
 }
 
 TEST_F(OneNode, APromotedJoinerCannotRuleOutAnAttemptInTheLayerBelow) {

@@ -5,6 +5,7 @@
 
 #include "replication/comparisons.h"
 #include "replication/read_counts.h"
+#include "replication/retries.h"
 
 namespace leasehold::cluster {
 
@@ -105,6 +106,8 @@ bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) 
       return handle<wire::Report>(context, frame);
     case Type::kConcede:
       return handle<wire::Concede>(context, frame);
+    case Type::kRecall:
+      return handle<wire::Recall>(context, frame);
     case Type::kWatch:
       return handle<wire::Watch>(context, frame);
     case Type::kList:
@@ -159,6 +162,13 @@ void Session::on(Context& context, uint32_t id, const wire::Report& request) {
 void Session::on(Context& context, uint32_t id, const wire::Concede& request) {
   if (replies_.accept_key(id, request.key))
     replies_.send_read(id, {engine_.reads.concede(context, request)});
+}
+
+void Session::on(Context& context, uint32_t id, const wire::Recall& request) {
+  if (!replies_.accept_key(id, request.key)) return;
+  const auto [status, version] =
+      replication::recall(engine_.replica.lock(context, Key(request.key)), request);
+  reply(id, status, version);
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Watch& request) {

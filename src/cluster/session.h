@@ -49,6 +49,7 @@ class Session {
   void on(Context& context, uint32_t id, const wire::Contains& request);
   void on(Context& context, uint32_t id, const wire::Report& request);
   void on(Context& context, uint32_t id, const wire::Concede& request);
+  void on(Context& context, uint32_t id, const wire::Recall& request);
   void on(Context& context, uint32_t id, const wire::Watch& request);
   void on(Context& context, uint32_t id, const wire::List& request);
   void on(Context& context, uint32_t id, const wire::FindVacant& request);

@@ -56,6 +56,23 @@ Verdict give_version(const Locked& at, Pending& pending) {
   return std::nullopt;
 }
 
+// In a whole partition, what is settled here is on every copy, and nothing is staged elsewhere.
+std::pair<Status, Version> recall(const Locked& at, const wire::Recall& write) {
+  const Role& role = at.role();
+  if (role.term != write.term || !at.answers_reads()) return {Status::kWrongNode, 0};
+  if (at.pending_for(Key(write.key)) != nullptr) return {Status::kBusy, 0};
+  const bool whole = role.enough_copies && role.filled_others == role.others.size() &&
+                     !role.may_fall_back && !role.incomplete();
+  if (!whole || at.replica.logged(at, blind_id(write.id)) != 0) return {Status::kTooOld, 0};
+  if (const Version version = at.replica.logged(at, write.id)) {
+    LH_PROBE("chain.recalled_as_done");
+    return {Status::kOk, version};
+  }
+  if (write.first_floor < at.state().horizon) return {Status::kTooOld, 0};
+  LH_PROBE("chain.recalled_as_undone");
+  return {Status::kAbsent, 0};
+}
+
 Verdict pass_on_absence(const Locked& at, Pending& pending) {
   LH_PROBE("chain.absence_passed_on");
   if (!at.shard.remove(pending.key(), pending.op.version, 0)) return Status::kBusy;

@@ -12,6 +12,9 @@ namespace leasehold::replication {
 // and `pending.op.resent` is set.
 Verdict give_version(const Locked& at, Pending& pending);
 
+// What this copy's log says of a write that the head has fenced off, but joined too late to know.
+std::pair<Status, Version> recall(const Locked& at, const wire::Recall& write);
+
 // For a write whose key has no value here any more. An old copy may have an earlier one.
 Verdict pass_on_absence(const Locked& at, Pending& pending);
 

@@ -53,7 +53,7 @@ enum class Type : uint8_t {
   kConcede = 18,
   kLateFetch = 19,
   kReport = 20,
-
+  kRecall = 21,
   kFindVacant = 22,  // See vacancy.h.
   // Only between nodes. See peer_messages.h.
   kCompare = 23,
@@ -269,6 +269,17 @@ struct Concede {
   // copy's term, and one in a term newer than the client's does not count.
   Version up_to = 0;
   LH_FIELDS(m.key, m.term, m.up_to)
+};
+
+// Asks the second copy about a write to which the head has answered kTooOld in that term. The reply
+// is kOk with the write's version, kAbsent if no attempt took effect, or kTooOld.
+struct Recall {
+  static constexpr Type kType = Type::kRecall;
+  std::string_view key;
+  Term term = 0;
+  uint64_t id = 0;
+  Version first_floor = 0;
+  LH_FIELDS(m.key, m.term, m.id, m.first_floor)
 };
 
 struct Watch {

@@ -1,4 +1,5 @@
 // Nodes are restarted as an orchestrator would: one at a time, moving on at each "ready".
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "cluster.h"
@@ -116,6 +117,39 @@ TEST_F(RollingRestart, VersionsGoOnRisingWhenEtcdAndEveryNodeStartAnew) {
   nodes_[1]->restart();
   client_ = connect();
   EXPECT_GT(put("key", "new"), before);
+}
+
+// The head's log has a gap for the time that it was away.
+TEST_F(RollingRestart, FailsNoPutThatWasInDoubtThroughout) {
+  durable_ = true;
+  start(3);
+  std::vector<std::string> keys(40);
+  std::vector<PutItem> items;
+  items.reserve(keys.size());
+  for (std::string& key : keys) items.push_back({key = key_on({1, 2}), as_bytes("value")});
+  std::atomic<bool> holding{false};
+  std::latch held(1);
+  std::latch restarted(1);
+  const auto hold_once = [&] {
+    if (holding.exchange(false)) {
+      held.count_down();
+      restarted.wait();
+    }
+    return false;
+  };
+  const Client client =
+      connect({.transport = Transport::kTcp, .timeout = kPatience, .interrupted = hold_once});
+  must(client.put(key_on({1, 2}), as_bytes("value")));
+  std::optional<Frozen> frozen(*nodes_[1]);
+  holding = true;
+  auto putting = std::async([&] { return client.put_many(items); });
+  held.wait();
+  nodes_[1]->kill();
+  frozen.reset();
+  nodes_[1]->restart();
+  restarted.count_down();
+  for (const auto& result : putting.get()) EXPECT_EQ(error_text(result), "no error");
+  for (const std::string& key : keys) EXPECT_EQ(get(key), "value");
 }
 
 }  // namespace

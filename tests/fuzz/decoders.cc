@@ -48,8 +48,8 @@ void fuzz(std::string_view input) {
   round_trip_one<Challenge, Hello, Welcome, Outcome, Admin, Lookup, Grant, Release, Renew, Contains,
                  Watch, List, Listing, Put, Remove, CopyValue, Piece, CopyPieces, CopyRemove,
                  RecordMiss, OfferValue, CheckValue, Notice, Reserve, Cancel, Fetch, Hint, Concede,
-                 Report, PartitionMap, FindMirror, AwaitMirror, FillMirror, AskFeeder, EndFeed,
-                 Gather, Gathered>(choice, input);
+                 Recall, Report, PartitionMap, FindMirror, AwaitMirror, FillMirror, AskFeeder,
+                 EndFeed, Gather, Gathered>(choice, input);
   LH_CHECK(frames_of(as_bytes(input), 1 + choice) == frames_of(as_bytes(input), input.size()));
 }
 

@@ -106,7 +106,8 @@ class Run {
       case 9:
         return frame(wire::Hint{key(), version_, 1, tally(), tally(), below(2) == 1}) +
                frame(wire::Notice{static_cast<wire::Notice::What>(below(7)), key(), version_, 1}) +
-               frame(wire::Concede{key(), 0, version_});
+               frame(wire::Concede{key(), 0, version_}) +
+               frame(wire::Recall{key(), 0, below(4), version_});
       default:
         return kind == 13 ? write_of_a_peer() : write();
     }

@@ -16,6 +16,7 @@ std::string key_of(const Request& request) {
   if (type == Type::kPut) return std::string(request.as<wire::Put>().key);
   if (type == Type::kLookup) return std::string(request.as<wire::Lookup>().key);
   if (type == Type::kContains) return std::string(request.as<wire::Contains>().key);
+  if (type == Type::kRecall) return std::string(request.as<wire::Recall>().key);
   if (type == Type::kConcede) return std::string(request.as<wire::Concede>().key);
   return {};
 }
@@ -73,6 +74,7 @@ void Witness::sent(const Request& request) {
 // as a write that took effect twice.
 void Witness::check_floors(Write& write, const Request& request) {
   const auto attempt_of = [&](const auto& sent) {
+    write.id = sent.id;
     return Attempt{request.incarnation, sent.floor, sent.first_floor};
   };
   const Attempt attempt = request.header.type == Type::kPut
@@ -97,6 +99,22 @@ void Witness::remove_unseen(PartitionId partition) {
   }
 }
 
+// The history then shows whether the copy was right.
+void Witness::recalled(uint64_t id, Status status) {
+  const auto note = [&](auto& writes) {
+    for (auto& [name, write] : writes) {
+      if (write.id == id && status == Status::kAbsent) write = {write.call, id};
+    }
+  };
+  note(putting_);
+  note(removing_);
+  if (!removal_) return;
+  note(removal_->removes);
+  if (status != Status::kOk || !removal_->removes.contains(id)) return;
+  removal_->removes[id].call->answer = Call::Answer::kYes;
+  removal_->removes[id].call->ended = fleet_.world.now();
+}
+
 void Witness::heard(const Request& request, const wire::Frame& reply) {
   const Type type = request.header.type;
   const Status status = reply.header.status;
@@ -113,6 +131,8 @@ void Witness::heard(const Request& request, const wire::Frame& reply) {
       call.answer = status == Status::kOk ? Call::Answer::kYes : Call::Answer::kNo;
       call.ended = fleet_.world.now();
     }
+  } else if (type == Type::kRecall) {
+    recalled(request.as<wire::Recall>().id, status);
   } else if (type == Type::kRemove && status == Status::kAbsent) {
     LH_PROBE("sim.prefix_marked");
   }

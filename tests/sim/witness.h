@@ -39,6 +39,7 @@ class Witness final : public Wiretap {
   };
   struct Write {
     Call* call = nullptr;
+    uint64_t id = 0;
     Doubt doubt;
     std::vector<Attempt> unanswered;
   };
@@ -51,6 +52,7 @@ class Witness final : public Wiretap {
   };
 
   Write* write_of(const Request& request);
+  void recalled(uint64_t id, wire::Status status);
   void check_floors(Write& write, const Request& request);
   void remove_unseen(PartitionId partition);
 
