@@ -1,0 +1,156 @@
+"""A cluster on one machine. Each node and etcd member is a host with a network of its own."""
+
+import contextlib
+import json
+import secrets
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import leasehold
+from tests.chaos.network import Network
+from tests.chaos.partitions import partition_of
+from tests.chaos.testbed import Program, wait_until
+
+_ETCD_STATUS = """import urllib.request as web
+print(web.urlopen('http://127.0.0.1:2379/v3/maintenance/status', b'{}').read().decode())"""
+
+
+class Cluster:
+    """It must be made in a network namespace of its own."""
+
+    def __init__(self, program: str, network: Network, scratch: Path, logs: Path) -> None:
+        self.program, self._network, self._scratch, self._logs = program, network, scratch, logs
+        self.secret = scratch / "secret"
+        self.secret.touch(0o600)
+        self.secret.write_text(secrets.token_hex())
+        self.nodes: list[Program] = []
+        self._started: list[Program] = []
+        hosts = [network.add_host() for _ in range(3)]
+        peers = ",".join(f"{host.ip}=http://{host.ip}:2380" for host in hosts)
+        self.etcd = [
+            self._make(
+                f"etcd --name {host.ip} --data-dir {scratch}/{host.ip} --initial-cluster {peers} "
+                f"--listen-peer-urls http://{host.ip}:2380 "
+                f"--initial-advertise-peer-urls http://{host.ip}:2380 "
+                "--listen-client-urls http://0.0.0.0:2379 "
+                f"--advertise-client-urls http://{host.ip}:2379",
+                host,
+            )
+            for host in hosts
+        ]
+
+    def _make(self, command: str, host: Any) -> Program:
+        program = Program(host.ip, host, self._logs, command.split)
+        program.start()
+        self._started.append(program)
+        return program
+
+    def add_nodes(self, count: int, flags: str) -> None:
+        urls = ",".join(f"http://{member.host.ip}:2379" for member in self.etcd)
+        for host in [self._network.add_host() for _ in range(count)]:
+            command = (
+                f"{self.program} serve --listen {host.ip}:7400 --etcd {urls} --socket-dir none "
+                f"--segment {self._scratch}/{host.ip}.segment --secret-file {self.secret} {flags}"
+            )
+            self.nodes.append(self._make(command, host))
+
+    def close(self) -> None:
+        for program in self._started:
+            with contextlib.suppress(AssertionError):  # It has ended already.
+                program.signal(signal.SIGKILL)
+                program.join(-signal.SIGKILL)
+
+    @property
+    def addresses(self) -> str:
+        return ",".join(map(address_of, self.nodes))
+
+    def client(self, timeout: float = 10) -> leasehold.Client:
+        return leasehold.Client(
+            self.addresses, transport="tcp", timeout=timeout, secret_file=self.secret
+        )
+
+    def stats(self) -> list[dict[str, Any]]:
+        with contextlib.suppress(leasehold.Unavailable):
+            return [each for each in self.client(timeout=2).stats() if each["up"]]
+        return []
+
+    def total(self, field: str) -> int:
+        return sum(each[field] for each in self.stats())
+
+    def view(self) -> dict[str, Any]:
+        return dict(self.stats()[0]["cluster"])
+
+    def is_whole(self) -> bool:
+        views = [each["cluster"] for each in self.stats()]
+        return len(views) == len(self.nodes) and all(
+            view["copies_missing"] == view["partitions_repairing"] == 0
+            and view["etcd_reachable"]
+            and all(member["up"] and member["partitions"] for member in view["members"])
+            for view in views
+        )
+
+    def wait_until_whole(self) -> None:
+        wait_until("the cluster to be whole", self.is_whole, 300)
+
+    def wait_until_still(self) -> None:
+        """Until it is whole, and the map has not changed for a second."""
+
+        def still() -> bool:
+            epoch = self.view()["epoch"]
+            time.sleep(1)
+            return self.is_whole() and self.view()["epoch"] == epoch
+
+        wait_until("the map to stand still", still, 300)
+
+    def node(self, editor: bool = False) -> Program:
+        chosen = {each["address"] for each in self.stats() if each["cluster"]["editor"] == editor}
+        return next(node for node in reversed(self.nodes) if address_of(node) in chosen)
+
+    def etcd_leader(self) -> Program:
+        def leads(member: Program) -> bool:
+            command = [*member.host.enter, sys.executable, "-c", _ETCD_STATUS]
+            status = json.loads(subprocess.check_output(command))
+            return bool(status["leader"] == status["header"]["member_id"])
+
+        return next(filter(leads, self.etcd))
+
+    def split_by_holder(self, keys: Sequence[str], node: Program) -> tuple[list[str], list[str]]:
+        """The keys that have a copy on that node, and the rest."""
+        placement = self.client().admin({"op": "placement"})
+        member = placement["members"].index(address_of(node))
+        held = {key for key in keys if member in placement["chains"][partition_of(key)]}
+        return [key for key in keys if key in held], [key for key in keys if key not in held]
+
+    def keep(self, numbers: range, size: int) -> None:
+        """Stores a kept object for each number."""
+        client, value = self.client(timeout=60), secrets.token_bytes(size)
+        batch = min(10_000, (16 << 20) // size)
+
+        def put(first: int) -> None:
+            last = min(first + batch, numbers.stop)
+            client.put_many({f"kept/{n}": value for n in range(first, last)}, keep=True)
+
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(put, numbers[::batch]))
+
+
+def address_of(node: Program) -> str:
+    return f"{node.host.ip}:7400"
+
+
+@contextlib.contextmanager
+def formed(program: str, network: Network, logs: Path, nodes: int, flags: str) -> Iterator[Cluster]:
+    with (
+        tempfile.TemporaryDirectory(dir="/dev/shm") as scratch,
+        contextlib.closing(Cluster(program, network, Path(scratch), logs)) as cluster,
+    ):
+        cluster.add_nodes(nodes, flags)
+        cluster.wait_until_whole()
+        yield cluster
