@@ -24,11 +24,13 @@ ReadLog::Entry& ReadLog::newest(uint64_t hash, Time now) {
 }
 
 void ReadLog::note(const Entry& entry, NodeId node, wire::Reading lease, Time now) {
-  entry->leases.node = node;
   wire::add_reading(entry->leases.reads, lease);
   noted_at_ = now;
   auto& last = by_node_[node];
-  if (!last.empty() && last.back().second == entry) last.pop_back();
+  const bool is_listed = std::exchange(entry->leases.node, node) == node && !last.empty() &&
+                         now - entry->listed_at < kRememberFor / 8;
+  if (is_listed) return;
+  entry->listed_at = now;
   last.emplace_back(now, entry);
   while (last.size() > kMostForANode || now - last.front().first > kRememberFor) last.pop_front();
 }

@@ -29,7 +29,8 @@ class ReadLog {
   struct Object {
     std::string key;
     uint64_t hash = 0;
-    Counted leases;  // The log's mutex guards it.
+    Counted leases;     // The log's mutex guards these two.
+    Time listed_at{0};  // Among the last of `leases.node`.
   };
   using Entry = std::shared_ptr<Object>;
 

@@ -30,13 +30,15 @@ wire::Hint hint_of(const Locked& at, Object object, Tally change) {
 }
 
 // A joiner hears only from the copy that fills it, which alone knows what the fill has counted.
+// These hints wait for nothing: once it is in sync others come directly, and the cap drops any they
+// pass.
 void hint_joiner(const Locked& at, Object object, Tally change) {
   // A lease that is granted during the value's own fill is told once that has landed.
   const Pending* pending = at.pending_for(Key(object.key()));
   if (change.granted > 0 && pending != nullptr && pending->repair) return;
   wire::Hint hint = hint_of(at, object, change);
   hint.capped = hint.for_next = true;
-  tell(at, at.role().next, hint, Traffic::kReleaseHint);
+  tell(at, at.role().next, hint);
 }
 
 void hint_others(const Locked& at, Object object, Tally change, Traffic traffic) {
@@ -46,7 +48,7 @@ void hint_others(const Locked& at, Object object, Tally change, Traffic traffic)
   wire::Hint hint = hint_of(at, object, change);
   for (size_t i = 0; i < role.filled_others; ++i) {
     hint.for_next = has_joiner && !fills && i + 1 == role.filled_others;
-    tell(at, role.others[i], hint, traffic);
+    tell(at, role.others[i], hint, hint.for_next ? Traffic::kHint : traffic);
   }
   if (fills) hint_joiner(at, object, change);
 }
@@ -113,7 +115,6 @@ bool add_names(const Locked& at, const Key& key, Object object,
     LH_PROBE("counts.told_by_the_reader");
     return add_reads(at, key, object, reads_left(object));
   }
-  if (is_spent(object)) return true;
   LH_PROBE("counts.spent_by_a_report");
   notify_others(at, What::kSpent, key.text, object.version());
   raise_tally(at, key, object, {.granted = static_cast<int32_t>(object.terms().reads)});
