@@ -195,7 +195,9 @@ No exact record of that is both small and simple. Only the last row was built.
 
 This gives something up. If the records have run out, and the last complete copy is then lost before the repair ends,
 older values of the other kinds go with it, and the loss is counted. Before, they survived and the job stopped. Nothing
-comes back, and kept values stay. The simulator reached that merge once in 12,000 seeds, so a test on real nodes guards it.
+comes back, and kept values stay. The simulator reached that merge once in 12,000 seeds.
+
+That was the wrong trade, since it weakened P7. [Checkpoints](checkpoints.md) have replaced it.
 
 **Above a dormant layer** a mark now works too, so `remove_prefix` goes on while both copies are down. Every restore
 applies marks, not only a merge. The head refuses restored values while the restorer is down, or a late frame could land

@@ -24,7 +24,7 @@ The wait belongs to the node: 75 s with a segment, 5 s without. A new member end
 **The exposure.** For a machine that is really lost, at 400 GB with four partners, the window for a second loss grows from
 186 s to 261 s. If each machine is lost once a year, the chance of it goes from 2.4 to 3.3 in 100,000. For a restart it adds
 nothing while the tombstones fit, since the old copy and the stand-in together hold everything. A node of 256 MiB under full
-load outgrows them in seconds. Its old copy then still saves the fill, but no longer covers a loss.
+load outgrew them in seconds. Its old copy then still saved the fill, but no longer covered a loss until there were [checkpoints](checkpoints.md).
 
 ## Catching up
 

@@ -30,7 +30,7 @@ The first try at the wiped-etcd test failed for the wrong reason: the restarted 
 
 ## Known, and left
 
-- A put that waits longer than `--stall-timeout` for its second copy loses its reservation on the first, and queues there again from the back. Holding it for the whole wait would let a stalled writer keep room as long.
+- A put that waits longer than `--stall-timeout` for its second copy loses its reservation on the first, and queues there again from the back. Holding it for the whole wait would let a stalled writer keep room as long. It has [since been fixed](waiting-for-room.md#waiting-on-a-second-copy).
 - A put that can never fit, because of kept objects, makes the node refuse other puts for as long as it waits. That is the price of first come, first served.
 - A call can last about 1.5 times its timeout, when its last attempt starts late on a connection that then goes silent. (Since cut to a sixteenth over, unless a long transfer was under way.)
 - Ctrl-C is not noticed while a name is being resolved or a connection opened. The second takes 3 s at most.

@@ -205,7 +205,7 @@ With these, 15,000 seeds of keys, 1,500 of large puts and 4,000 of queues passed
 | Change | Why it stays |
 |---|---|
 | A value of 3 MiB among leased objects of 32 KiB had at most 4 pieces | It has 71, since a victim no longer takes its neighbours. They are aligned, and a view joins up to 1,024. So a value of over 32 MiB that evicts such objects may be viewed as a copy, as [the docs](../docs/python.md#leases-and-views) allow. |
-| Simulator: a `remove_prefix` whose term ends just as it is answered | That partition is judged over the whole call, and only if it succeeds. |
+| Simulator: a `remove_prefix` whose term ends just as it is answered | That partition was judged over the whole call, and only if it succeeded. The strict check [is back](checkpoints.md#what-the-work-found). |
 | `CarriesManyClientsOnOneConnectionToEachNode` has no empty value | An empty value is fetched on a connection of the client's own, so the agent does not share that. The bound is the same. A retry that the test had for a while is gone. |
 | Simulator: a `reads` value may be missing once a client has called it consumed (961d1e4) | It follows the design, and that word must follow k whole reads. But a `get` counts from when it began, so a word that comes during the last one passes. |
 | Chaos: `--mix-with` and `--upgrade-from` are gone | The two protocols refuse each other. Both releases' stored data is still opened, but not after a stop under load. |

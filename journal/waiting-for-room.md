@@ -18,6 +18,23 @@ The first four were ruled out by working through these cases, which became the `
 | Claim everything that is freed | Rollouts that come and go beside 80% of kept objects soon hand all their room to a hopeless waiter |
 | **Claim what is freed of the kind that is in the way** (`7964e67`) | Chosen. None of the 1,500 is refused, and a large put is served through a flow that takes whatever it can |
 
+## Waiting on a second copy
+
+A put reserves on each copy in turn, and its first room lapsed after `--stall-timeout` if the second was slow to come. Only the last row was built.
+
+| Design | Why not |
+|---|---|
+| Hold the first room for all of the put's `wait` | A stalled writer would keep it as long |
+| The client waits in short slices, and renews between them | It would lose its place in the second queue each time |
+| **The node says "ask again" after a quarter of the timeout, and keeps the place** (06db68e) | Chosen. A stalled writer now loses its place too |
+
+## A full table
+
+A new value needs a slot before the old one gives up its own. So with `--max-objects` full of kept objects no key could be overwritten, and a
+queue's item could not leave its receipt. Writing in place would leave nothing to go back to if the next copy refused. Instead, new keys do not
+get a shard's last 32 slots (a8b528d), and a `done` that finds those busy tries again. Tombstones were at first kept from them too, which held up
+removes. A joiner that lacks the item needs an ordinary slot, so with none its `done` ends in `Unavailable`.
+
 ## What is left
 
 A standing backlog of unread `reads` objects with a flow beside it looks, in bytes, just like a long queue that is moving. Only holding
