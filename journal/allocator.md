@@ -90,3 +90,31 @@ cache misses of finding a key.
   node whose only reclaimable bytes lie in holes that average under a millionth of its size.
 - Metadata is under 96 bytes at full size, but not at 4 GiB with rollout sizes.
 - The worst object still has about a thousand extents, and a view of such an object may be a copy.
+
+## Large values without sweeps
+
+When [sweeps](sweeps.md) went, a test's bound on the pieces of a 3 MiB value went from 4 to 96. The test understated it. A scratch program turned a store over six
+times with log-normal values of median 20 KB, each read 0 to 500 ms later, and began large puts once it was full. These are the median pieces in the last
+two turnovers, from one run with one seed. A value in so many pieces is viewed as a copy, and each of its grants lists them all.
+
+| Store | Large values | `dfb6289` | Without sweeps | **With a zone** (`3a6c4b1`) |
+|---|---|--:|--:|--:|
+| 16 GiB | Weights of 16 MiB, two kept at a time | 4 | 153 | 1 |
+| 16 GiB | Weights of 128 MiB | 5 | 1,657 | 1 |
+| 16 GiB | 16 MiB, a ninth of all bytes, evicted in turn | 7 | 329 | 3 |
+| 16 GiB | 128 MiB, the same | 6 | 34,728 | 2,990 |
+| 16 GiB | 16 MiB, half of all bytes | 6 | 326 | 116 |
+| 16 GiB | 128 MiB, the same | 8 | 7,716 | 873 |
+| 4 GiB | Weights of 16 MiB | 5 | 180 | 1 |
+| 4 GiB | Weights of 128 MiB | 5 | 1,180 | 302 |
+| 4 GiB | 128 MiB, a ninth of all bytes | 39 | 32,870 | 33,394 |
+
+| Option | Result |
+|---|---|
+| A large value takes its victims in exact order | It restores the test's bound, on a store that has been filled once. After some turnovers it gave 78 pieces for 86, since age and place have parted by then. Kept, as it costs little |
+| **Small values stay out of the last regions while under 1/64 of memory is free there** | Chosen. Free memory rises from 1.6% to at most 3.1%, on nodes that have had a value of 16 MiB cut up |
+| The same, but large values that do not fit whole avoid the zone, or evict until they do | No better in the median, and small values had up to 1.4 pieces |
+| Move small objects aside | Not built. Nothing finds an object by its address |
+
+**The zone is no match for sweeps** where large values are a big share of the memory, or one is over 1/64 of it. It takes a turnover to empty, too.
+Sweeps of only those neighbours whose turn has nearly come would need small values to be laid down in order again.

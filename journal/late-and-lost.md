@@ -62,6 +62,7 @@ So waiting would add 28 to 99 µs to a lease, which is 70 to 160%. The stall wei
 job's reads, and break the 100 ms that is promised. What waiting would save is small. A counted hint leaves before
 its grant, so a crash of the process loses none that an open link can take. An object stays only if its lease was granted in
 the few seconds of a cut or as a machine died, and its reader also never released. `remove_prefix` or a `ttl` still frees it.
+A reader that lives now [reports its lease](read-counts.md#a-lost-machine).
 
 ## A ttl that gains time
 

@@ -62,7 +62,7 @@ whose cap then dropped the first lease. A joiner now hears only from its filler,
 their sum afterwards, with no cap. In 27 runs without segments, none needed the audit.
 
 What remains is the case of [late-and-lost.md](late-and-lost.md#why-a-grant-still-does-not-wait): a machine grants a lease, is
-lost for good before any other hears, and takes the release with it.
+lost for good before any other hears, and takes the release with it. Its readers now [report it](#a-lost-machine).
 
 Conditional puts, removes and listings ask the head, which may be 2 ms behind the copy that served a read. So for a key that the client has lately
 read under `reads`, they first look it up, and the miss brings the other copies into line. Other keys pay nothing.
@@ -101,8 +101,7 @@ The simulator then failed seed 74, where a release was lost with its node and th
 but the checker knew only of releases that a node had taken. It now takes the client's word too, and fails a run in which that word
 comes before the programs have finished k whole reads.
 
-One case is left. If another client reads the object after this one's last grant, neither knows that it had the last read. Each then
-relies on the copy that it read from, and any other copy hears a few milliseconds later.
+That left overlapping reads, which [names](#names-for-the-last-reads) have since covered.
 
 ## When hints leave
 
@@ -159,3 +158,65 @@ The first version (`961d1e4`) took one off the client's latest count at each rel
 again later, was taken off twice if another grant had come between, and the client then had the object freed a read early. It hit 401 of 6,393 values in random mixes of calls.
 Mending that one path would have left forks, which can repeat a release too. A release now counts down from the count at its own grant, which cannot include its read. The cost is that
 two leases of one client that overlap count as one, and then only the copy that served them knows.
+
+## Names for the last reads
+
+Counting down fails when reads overlap. Two leases on a `reads=2` object each find 2 left, so neither holder knows that it had the
+last. If it then asks a copy that has heard of one read, that copy cannot tell whether it was this client's. Only the last row was built (`275a0ff`).
+
+| Option | Why not |
+|---|---|
+| The other copy says `Busy`, and asks the one that served the read | That one is silent, or it would have been asked. A rightful second read would wait out a failover |
+| The client's word adds to the count, and the hint is then skipped | A copy that has restarted or forgotten adds it twice, and frees the object early |
+| Each read has an id, and k distinct ids free the object | Sound, but a copy must remember every read for the object's life, through fills and restarts |
+| **An id, and the reads that were left at its grant** | Chosen |
+
+Take any set of leases. None of them was among the reads that had been counted when the first was granted. So n leases that
+each found at most n left leave none, and nobody needs to know which came first. A set of one is the old countdown, which went.
+Names never change a count. They only prove a final fact, so they may be repeated or forgotten. A node keeps those of partly read objects in memory, and
+passes them on with hints and after fills. They cost 5 bytes in a release and 10 in a hint, and no message. A `reads=1` object
+is never entered. Only the last 64 reads have names, which bounds a lookup.
+
+## A lost machine
+
+[The proof](late-and-lost.md#why-a-grant-still-does-not-wait) that a lost granter must leak forgot a witness: the reader. A client keeps its last
+4 s of named leases for each node, and reports them when the map shows that node down. Verified ones can free the object, and
+others only make it evictable. An idle client would never see that map, so it pings once, 10 s after its last such lease. One that exits reports
+what a silent node has not confirmed.
+
+**What cannot be fixed** is a reader that is lost with the machine. No survivor can tell that from a reader that died just before it
+asked, and then the object must stay. One more case could be fixed and is not: the lost lease is reported, and another reader of the same
+object never releases. That lease has no name at the copies, and naming every grant would cost each read an insertion.
+
+## Three copies still leaked
+
+The test of leaks had three nodes, two copies and at most two reads. Five nodes, three copies and `reads=3` left objects kept for ever in every rolling
+restart without segments. Each run had 30,000 to 60,000 objects, leased three times within milliseconds and never released.
+
+| Build | Objects left, in each run |
+|---|---|
+| Before | 7, 3, 2, 2 |
+| No hint stays corked within 2 s of a new map | 1, 1, 1, 0 |
+| The same, with no reports from the client, and slowed by a trace | 4, 0, 11, 1 |
+| Hints for a joiner wait at neither hop (`5c5b1bd`), with no reports | 0, 0, 0, 0 |
+| The same, with reports | 0, 1, 0 |
+
+We guessed at a corked hint that outlasts the copy which should pass it on, and fixed that first. The trace then showed another cause in all five
+objects that we read. As a joiner comes into sync, a direct hint passes those that are still going by its filler, and their cap then drops them.
+The copies that knew better left before the audit came round. **The race is narrowed and not closed**: a thread that stalls for 2 ms at that instant still loses it.
+Leaving off the cap once a fill has finished only moves the boundary, and a mistake there would free objects early, so it was not built.
+
+## Ctrl-C as a get returns
+
+The interpreter runs signal handlers after a call has returned and before its result is stored. We had called that a fraction of a microsecond that
+no library can close. A timer that steers itself to that instant lost reads within a second, and `tensors.get(c, key, **options)` lost one in six.
+
+| Option | Why not |
+|---|---|
+| A Python wrapper that counts through an attribute, after which nothing is checked | Sound only where the interpreter inlines the wrapper: not in 3.10, or through `**options` |
+| See whether anything still refers to the value | Empty bytes and small integers are shared |
+| **See where the calling frame is when the pending call runs** | Chosen |
+
+Pending calls run straight after the handlers. A frame that is still at its call has the value, and one that has left a call instruction was unwound.
+A handler in Python runs the pending call too soon, and is known by its argument, the interrupted frame. `tensors.get` is wrapped in native code, so
+the same holds for its own return. None was lost in 69,000 steered signals, over two handlers and four ways to call. Only Python 3.11 was run.

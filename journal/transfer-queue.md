@@ -77,8 +77,17 @@ Only the last was built. It also sees the save, so it records each cell's versio
 index that was cleared and reused after the checkpoint would give another sample's data. Workers learn
 of a load from one small get in each call.
 
-Of TransferQueue's end-to-end tests of checkpoints, keys and life cycles, 75 pass. Three fail because
-they look for SimpleStorage's own files, or expect its override of `include_storage=False`.
+TransferQueue's end-to-end tests of checkpoints, keys and life cycles now run in CI on this backend. Three cannot pass,
+and are marked so.
+
+| Test | What it needs |
+|---|---|
+| `test_tensor_fields` | The file `simple_storage/storage_unit_info.json` |
+| `test_load_raises_on_storage_unit_count_mismatch` | The same file, which it edits to list one more storage unit |
+| `test_storage_saved_is_true` | `include_storage=False` to be overridden, which TransferQueue does only for its own class |
+
+Empty files of those names would pass two and mean nothing. The real format holds a pickle of each storage unit, and loads only
+into as many units, which a cluster does not have. Passing the third would take away the checkpoint without storage.
 
 ## What is left
 
