@@ -175,6 +175,18 @@ TEST_F(ReadCounts, AHintFromBeforeAJoinerCameIsPassedOnToIt) {
   EXPECT_EQ(sent_to_->member.id, 2);
 }
 
+TEST_F(ReadCounts, AHintOnItsWayToAJoinerWaitsAtNeitherHop) {
+  store_as_last_copy({.reads = 3});
+  adopt({2, {in_sync(0), in_sync(1), joining(2, 2)}});
+  lease();
+  EXPECT_EQ(sent_as_, Traffic::kHint);
+  adopt({3, {in_sync(1), in_sync(0), joining(2, 2)}});
+  next_copy_answers(Status::kOk);
+  hear({key_.text, kVersion, 3, {.granted = 1}, {.granted = 2}, false, false, true});
+  EXPECT_EQ(hinted_, (wire::Tally{2, 0}));
+  EXPECT_EQ(sent_as_, Traffic::kHint);
+}
+
 TEST_F(ReadCounts, ACopyThatLeavesSaysWhatIsSpent) {
   store_as_last_copy({.reads = 1});
   lease();

@@ -34,9 +34,10 @@ class OneNode : public testing::Test, public Links {
  protected:
   using What = wire::Notice::What;
 
-  void send(const std::shared_ptr<Peer>& peer, Traffic /*traffic*/, std::string_view frame,
+  void send(const std::shared_ptr<Peer>& peer, Traffic traffic, std::string_view frame,
             std::span<const Bytes> /*value*/, std::string_view /*trailer*/) override {
     sent_to_ = peer;
+    sent_as_ = traffic;
     wire::Header header;
     ASSERT_TRUE(wire::decode(frame.substr(0, sizeof header), header));
     if (header.id != 0) sent_header_ = header;
@@ -170,6 +171,7 @@ class OneNode : public testing::Test, public Links {
   store::Evictor evictor_;
   Term term_ = 0;
   std::shared_ptr<Peer> sent_to_;
+  Traffic sent_as_{};
   wire::Header sent_header_;
   Operation sent_;
   std::optional<What> noticed_;
