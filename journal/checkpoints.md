@@ -70,7 +70,7 @@ them, a million misses, 200 more prefixes, and some overwrites and removes. A se
 | A million misses | 10.1 to about 11 s | 1.4 to 2.4 s |
 | 200 prefixes | 0.2 to 0.4 s | 4.3 to 4.5 s |
 
-Prefixes are slower, at 22 ms each, since each now leaves its 2,730 marks where it had stopped leaving any.
+The misses owe their gain to [a fix in the client](#what-the-work-found). Prefixes are slower, at 22 ms each, since each now leaves its 2,730 marks where it had stopped leaving any.
 
 Four nodes ran `relay --reads=true` at 60,000 puts of 1 KiB a second, by TCP. One was killed with about 10 s to go.
 

@@ -32,12 +32,12 @@ class Checkpoints : public OneNode {
   // Whether a merge takes a value of a new key, after a page that lists it at that version.
   bool merges(std::optional<Version> listed, Version version, bool was_if_absent = false) {
     key_ = Key(text_ = next_key());
-    adopt({.term = ++term_, .chain = {in_sync(0, term_)}});
-    adopt(merging(++term_, {in_sync(0, term_ - 1)}));
+    adopt({.term = term_ + 1, .chain = {in_sync(0, term_ + 1)}});
+    adopt(merging(term_ + 1, {in_sync(0, term_)}));
     restore(page(2, listed));
     write({.origin = Origin::kRestore, .was_if_absent = was_if_absent, .version = version});
     const bool taken = entry().state() == store::State::kLive;
-    adopt({.term = ++term_, .chain = {in_sync(1)}});
+    adopt({.term = term_ + 1, .chain = {in_sync(1)}});
     return taken;
   }
 

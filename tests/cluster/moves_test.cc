@@ -16,6 +16,7 @@ TEST_F(Moves, APutIfAbsentThatASilentHeadMayHaveSeenStillFindsItsKey) {
   std::vector<std::string> keys;
   for (const Retention& kind : kinds) put(keys.emplace_back(key_on({0, 1})), "first", {kind});
   std::vector<PutItem> items;
+  items.reserve(keys.size());
   for (const std::string& key : keys)
     items.push_back({key, as_bytes("second"), {.if_absent = true}});
   const Client client = connect({.timeout = kPatience});
