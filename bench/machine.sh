@@ -6,7 +6,7 @@
 #   bench/machine.sh queue STORE START [OPTION...]  the same; give every machine one --seed
 #   bench/machine.sh crash STORE START SECONDS      kills the server, and starts it that much later
 #   bench/machine.sh stall STORE START SECONDS      lets it run for 50 ms in each 500
-#   bench/machine.sh roll STORE START               restarts it once the host before is ready again
+#   bench/machine.sh roll STORE START SECONDS       restarts it that long after the host before is ready
 #   bench/machine.sh stop
 #
 # STORE is memcached, leasehold or another build in the bundle. START is in seconds since 1970, and
@@ -117,6 +117,7 @@ roll() {
   # Asking takes time from the clients, so it asks often only when its turn is near.
   if ((INDEX >= 3)); then await_ready $((INDEX - 3)) "$1" 5; fi
   if ((INDEX >= 1)); then await_ready $((INDEX - 1)) "$1" 0.3; fi
+  sleep "$2"
   local stopped=$EPOCHREALTIME
   end server TERM
   start
