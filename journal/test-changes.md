@@ -192,7 +192,7 @@ and no other has checked them.
 | Simulator: a queue may stall on full nodes | Any cluster of small nodes that never became whole, for any reason. | Its items are then removed, and it must become whole and empty, as with keys. 3 of 4,000 seeds stall, and each recovers. |
 | Simulator: a merge after unrecorded misses may keep only `keep` values | It follows [the docs](../docs/cluster.md#old-copies), but needed no lost machine, and any change of the term counted. | It needs a lost machine, and a term that rises. No seed below reached this rule. `Restart` has a case of that merge. |
 | `VastStore` went with the lists of holes | Its two rules outlive them: a put evicts only the object whose room it takes, and finds a removed object's room anywhere. | Both are back. |
-| A large value's pieces were tested only among free holes | Eviction for a large value among leased objects was untested. | The case is back, with its limits on eviction and alignment. See below for the count. |
+| A large value's pieces were tested only among free holes | Eviction for a large value among leased objects was untested. | The case is back, with its limits on eviction and alignment. |
 | `AFetchThatIsCutOffLeavesNoClaim` asked about the last piece | That piece may never have been claimed. | It asks about every piece. |
 | `ABusyCopyKeepsItsLinksAndItsPlace` leaves out the connection for pings | Nothing showed that any link was left to watch. | Both heads must have one. |
 | `ALeaseThatIsGrantedDuringAFillIsToldAfterIt` took any hint (fecd786) | A hint with the wrong count. | It must tell of one lease. |
@@ -204,11 +204,10 @@ With these, 15,000 seeds of keys, 1,500 of large puts and 4,000 of queues passed
 
 | Change | Why it stays |
 |---|---|
-| A value of 3 MiB among leased objects of 32 KiB had at most 4 pieces | It has 71, since a victim no longer takes its neighbours. They are aligned, and a view joins up to 1,024. So a value of over 32 MiB that evicts such objects may be viewed as a copy, as [the docs](../docs/python.md#leases-and-views) allow. |
 | Simulator: a `remove_prefix` whose term ends just as it is answered | That partition was judged over the whole call, and only if it succeeded. The strict check [is back](checkpoints.md#what-the-work-found). |
 | `CarriesManyClientsOnOneConnectionToEachNode` has no empty value | An empty value is fetched on a connection of the client's own, so the agent does not share that. The bound is the same. A retry that the test had for a while is gone. |
 | Simulator: a `reads` value may be missing once a client has called it consumed (961d1e4) | It follows the design, and that word must follow k whole reads. But a `get` counts from when it began, so a word that comes during the last one passes. |
-| Chaos: `--mix-with` and `--upgrade-from` are gone | The two protocols refuse each other. Both releases' stored data is still opened, but not after a stop under load. |
+| Chaos: `--mix-with` and `--upgrade-from` are gone | The two protocols refuse each other. `tests/cli` opens both releases' stored data, and `dfb6289`'s after a kill under load. |
 
 ### Upheld
 
@@ -241,3 +240,16 @@ A second model read these four changes by their author, without running them, an
 - `Tasks.ThatWaitAreWokenByOthersOnTheSameConnection` has 50 waits under ThreadSanitizer, which tracks each task as a thread. Other builds keep 1,000.
 - `WorkQueue.AForkedChildHoldsNothingOfItsParents` is skipped under ThreadSanitizer, which allows no new thread after a fork.
 - `ProtocolPage.IsEnoughToPutLeaseFetchAndRelease` now waits for the release of its `get` (4f10a7f). A client does not wait for a release, so a lookup on another connection could overtake it and find two reads left. It must still find exactly one.
+
+## Restored
+
+These changes are their author's own, and no other model has judged them.
+
+| Test | Now |
+|---|---|
+| A value of 3 MiB among leased objects | At most 4 pieces again, by [a change to the store](allocator.md#large-values-without-sweeps). |
+| `VastStore` | It has the release's setup: each small object lies in a hole that was freed for it. |
+| `ABusyCopyKeepsItsLinksAndItsPlace` | Each head's one link is known before the copy is swamped, so nothing depends on when it is sampled. The connection for pings may still be dialled anew, but no other may appear in the 5 s. It at once caught a busy node that was taken out after 5 s, not 7.5 (fixed in 30de724). |
+| Chaos: releases by token | Two roles release by token first, and again later. |
+| Simulator: a client's word that a value is consumed | Clients now name single reads. Each counts from when a node first hears of it, and the n-th name must follow n whole reads. Before, only the k-th was checked. |
+| `AReaderThatHasHadTheLastReadFreesThatVersionAndNoOther`, `ProtocolPage` | They follow the new fields, with the same assertions. |
