@@ -57,7 +57,7 @@ control::Report Engine::report() {
 
 void Engine::tick(Context& context) {
   const Time now = tick_clock_.now();
-  repair_.refill(now - std::exchange(last_tick_, now), replica.repair_bytes_in_flight);
+  repair_.refill(now - std::exchange(last_tick_, now));
   replica.advance_ticks();
   replica.store().expire();
   rooms.expire();

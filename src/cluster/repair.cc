@@ -12,9 +12,7 @@ using replication::RepairJob;
 
 constexpr size_t kPage = 32;
 constexpr double kBurstSeconds = 0.04;
-constexpr double kLeastWindow = kMiB;
-constexpr double kDeliveryMemory = 0.1;  // In seconds.
-constexpr size_t kMaxChecks = 256;       // In flight for one partition.
+constexpr size_t kMaxChecks = 256;  // In flight for one partition.
 constexpr double kCheckCost = 512;
 constexpr double kComparisonCost = 32;  // For each value.
 
@@ -30,16 +28,9 @@ void scan_page(const Locked& at) {
 
 }  // namespace
 
-// What is in flight is kept to what the receivers have lately taken in two bursts' time. More would
-// only queue, ahead of the puts that wait for the same receiver.
-void Repair::refill(Duration elapsed, uint64_t in_flight) {
-  const double seconds = std::chrono::duration<double>(elapsed).count();
-  allowance_ = std::min(allowance_ + rate_ * seconds, rate_ * kBurstSeconds);
-  const double delivered = std::max(sent_ - static_cast<double>(in_flight), 0.0);
-  sent_ = static_cast<double>(in_flight);
-  delivery_rate_ = (delivery_rate_ * kDeliveryMemory + delivered) / (kDeliveryMemory + seconds);
-  window_ = std::min(std::max(2 * delivery_rate_ * kBurstSeconds, kLeastWindow),
-                     2 * rate_ * kBurstSeconds);
+void Repair::refill(Duration elapsed) {
+  allowance_ = std::min(allowance_ + rate_ * std::chrono::duration<double>(elapsed).count(),
+                        rate_ * kBurstSeconds);
 }
 
 bool Repair::step(const Locked& at) {
@@ -53,8 +44,8 @@ bool Repair::step(const Locked& at) {
     if (job.cursor < kEndPosition) scan_page(at);
   }
   for (size_t sent = 0; sent < kPage && !(job.keys.empty() && job.wanted.empty()); ++sent) {
-    if (allowance_ <= 0 || static_cast<double>(at.replica.repair_bytes_in_flight) > window_)
-      return false;
+    const uint64_t before = at.replica.repair_bytes_in_flight;
+    if (allowance_ <= 0 || static_cast<double>(before) > 2 * rate_ * kBurstSeconds) return false;
     const bool asks = role.next_returned && job.wanted.empty();
     std::vector<std::string>& keys = job.wanted.empty() ? job.keys : job.wanted;
     Upload upload{.op = {.kind = asks ? Kind::kOffer : Kind::kPut,
@@ -65,10 +56,8 @@ bool Repair::step(const Locked& at) {
     keys.pop_back();
     upload.hash = hash_key(upload.op.key);
     const store::Object entry = at.shard.find(upload.key());
-    const auto cost = static_cast<double>(
+    allowance_ -= static_cast<double>(
         replication::repair_cost(!asks && at.shard.readable(entry) ? entry.size() : 0));
-    allowance_ -= cost;
-    sent_ += cost;
     ++job.outstanding;
     replication::submit(at, std::move(upload));
   }

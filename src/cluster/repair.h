@@ -14,7 +14,7 @@ class Repair {
   explicit Repair(uint64_t bytes_per_second) : rate_(static_cast<double>(bytes_per_second)) {}
 
   // Call once in each round, before step().
-  void refill(Duration elapsed, uint64_t in_flight);
+  void refill(Duration elapsed);
   // Sends a few keys, and says whether it would send more in this round.
   bool step(const Locked& at);
   static bool finished(Partition& partition);
@@ -25,9 +25,6 @@ class Repair {
 
   double rate_;
   double allowance_ = 0;
-  double sent_ = 0;  // What was in flight when this round began, and has been sent in it.
-  double delivery_rate_ = 0;
-  double window_ = 0;
 };
 
 }  // namespace leasehold::cluster
