@@ -17,14 +17,15 @@ uint64_t room_for(const PutItem& item) {
   return passes ? 0 : item.size();
 }
 
-uint64_t smallest_copy(const PartitionMap& map, std::string_view group) {
+uint64_t smallest_copy(const Routes& routes, std::string_view group) {
   uint64_t least = UINT64_MAX;
-  for (const Copy& copy : map.partitions[hash_bytes(group) % kPartitions].chain)
-    least = std::min(least, map.members[copy.member].memory);
+  for (const Copy& copy : routes.partition(hash_bytes(group) % kPartitions).chain)
+    least = std::min(least, routes.map.members[copy.member].memory);
   return least;
 }
 
-Refusals groups_too_large(const PartitionMap& map, std::span<const PutItem> items) {
+Refusals groups_too_large(const Routes& routes, std::span<const PutItem> items) {
+  const PartitionMap& map = routes.map;
   uint64_t total = 0;
   for (const PutItem& item : items) total += room_for(item);
   const auto holds_all = [&](const Member& member) { return total <= member.memory; };
@@ -38,7 +39,7 @@ Refusals groups_too_large(const PartitionMap& map, std::span<const PutItem> item
   }
   Refusals refusals;
   for (const auto& [group, size] : sizes) {
-    const uint64_t memory = smallest_copy(map, group);
+    const uint64_t memory = smallest_copy(routes, group);
     if (size <= memory) continue;
     refusals.emplace(group, fail(Errc::kInvalidArgument,
                                  "the group {{{}}} has {} in this batch, and its node has {}; "
@@ -81,7 +82,7 @@ std::vector<Maybe<Version>> put_groups(Core& core, std::span<const PutItem> item
     Call call(core);
     const Result<std::shared_ptr<const Routes>> routes = core.router.routes(call);
     if (!routes.ok()) return std::vector<Maybe<Version>>(items.size(), routes.error());
-    refusals = groups_too_large((*routes)->map, items);
+    refusals = groups_too_large(**routes, items);
   }
   std::vector<Maybe<Version>> results = refusals.empty() ? write_all(core, WriteKind::kPut, items)
                                                          : put_all_but(core, items, refusals);

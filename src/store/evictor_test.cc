@@ -104,7 +104,9 @@ TEST(FullStore, WeightsThatAreReplacedAmongRolloutsComeToBeWholeAndCostNoRoom) {
     if (step < 16) continue;
     const std::string name = "weights" + name_of(step % 2);
     ASSERT_TRUE(store.put_size(name, kWeights, {.keep = true}));
-    if (step >= 30) EXPECT_LE(store.find(name).value().extents.size(), 4U) << step;
+    if (step >= 30) {
+      EXPECT_LE(store.find(name).value().extents.size(), 4U) << step;
+    }
     EXPECT_LE(store->usage().free, 2 * kMemory / 64 + kWeights);
   }
   for (uint64_t i = 0; store.put_size("kept" + name_of(i), kMean, {.keep = true});) ++i;
