@@ -48,11 +48,7 @@ void Core::send_releases(std::span<Endpoint* const> endpoints) {
   {
     const rpc::Reactor::Scope reactor;
     for (Endpoint* endpoint : endpoints) {
-      Stream* stream = endpoint->open_stream(*reactor, now);
-      if (stream == nullptr) continue;
-      stream->add_releases(false);
-      static const bool corks = getenv("CORK") != nullptr;
-      if (corks) stream->connection.flush(now, true);
+      if (Stream* stream = endpoint->open_stream(*reactor, now)) stream->add_releases(false);
     }
     reactor->flush(now);
   }

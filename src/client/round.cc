@@ -21,7 +21,7 @@ Error Reply::error() const {
              : error;
 }
 
-void Round::add(Endpoint& endpoint, size_t item, Duration silence_timeout, uint64_t bytes) {
+void Round::add(Endpoint& endpoint, size_t item, Duration silence_timeout) {
   const Route route = conversation_.suits_agent(item) ? Route::kOwnIfOpen : Route::kOwn;
   auto* exchange = std::find_if(exchanges_.begin(), exchanges_.end(), [&](const Exchange& each) {
     return each.endpoint == &endpoint && each.route == route;
@@ -32,7 +32,6 @@ void Round::add(Endpoint& endpoint, size_t item, Duration silence_timeout, uint6
                                   ? silence_timeout
                                   : std::min(exchange->silence_timeout, silence_timeout);
   exchange->items.push_back({item});
-  exchange->bytes += bytes;
 }
 
 void Round::run() {
@@ -54,10 +53,6 @@ void Round::run() {
       exchange.route = Route::kAgent;
     flows.push_back(&exchange);
   }
-  static const bool sorts = getenv("SORT") != nullptr;
-  if (sorts)
-    std::ranges::stable_sort(flows, std::greater(),
-                             [](Flow* flow) { return static_cast<Exchange*>(flow)->bytes; });
   drive(call_, flows);
   for (Exchange& exchange : exchanges_) exchange.report_failure();
   exchanges_.clear();

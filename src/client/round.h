@@ -42,7 +42,7 @@ class Round {
  public:
   Round(Call& call, Conversation& conversation) : call_(call), conversation_(conversation) {}
 
-  void add(Endpoint& endpoint, size_t item, Duration silence_timeout = kNever, uint64_t bytes = 0);
+  void add(Endpoint& endpoint, size_t item, Duration silence_timeout = kNever);
   void run();
   // How many items travel with the one that is being emitted.
   size_t company() const { return company_; }
@@ -65,7 +65,6 @@ class Round {
       bool answered = false;
     };
     absl::InlinedVector<Item, 2> items;
-    uint64_t bytes = 0;
 
    private:
     Round* round_;

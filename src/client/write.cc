@@ -263,7 +263,7 @@ class Writes final : public Conversation {
     }
     const Term term = routes.partition(partition).term;
     if (std::exchange(state.term, term) != term) state.least_floor = state.doubtful_floor = 0;
-    round.add(*head, i, kNever, items_[i].size());
+    round.add(*head, i);
   }
 
   bool suits_agent(size_t i) const override {

@@ -80,13 +80,6 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
     admit_members(draft);
     if (draft.map.members.size() < map.copies) return map;
     place_first_copies(draft);
-    if (getenv("PAIRS")) {
-      const size_t pairs = draft.map.members.size() / 2;
-      for (size_t id = 0; id < kPartitions; ++id) {
-        draft.map.partitions[id].chain[0].member = id % pairs * 2;
-        draft.map.partitions[id].chain[1].member = id % pairs * 2 + 1;
-      }
-    }
     release_old_copies(draft);
     return std::move(draft.map);
   }
@@ -101,7 +94,7 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
   place_copies(draft);
   release_old_copies(draft);
   retire_replaced(draft);
-  if (!getenv("PAIRS")) balance_heads(draft);
+  balance_heads(draft);
   return std::move(draft.map);
 }
 

@@ -108,10 +108,10 @@ uint32_t Connection::begin_request(Flow& flow, uint32_t number) {
   return last_id_;
 }
 
-bool Connection::flush(Time now, bool corked) {
+bool Connection::flush(Time now) {
   if (!has_output() || full_ || role_ == wire::Role::kFetch) return false;
   const uint64_t before = out_.sent();
-  const std::optional<size_t> sent = out_.flush(channel_, corked);
+  const std::optional<size_t> sent = out_.flush(channel_);
   // A refusal may have come before the connection was closed.
   if (!sent && !receive(now)) lose();
   full_ = sent == 0 && !has_rings();

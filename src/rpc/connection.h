@@ -41,7 +41,6 @@ class Connection {
 
   // A flow that is in the middle of a request, or is fetching, has the turn. No other may send.
   bool has_turn_free() const;
-  bool only_awaits_replies() { return role_ == wire::Role::kControl && !has_rings() && !dialling() && !closed_ && !flows_.empty() && !requests_.empty() && out_.empty(); }
   bool turn_is_of(const Task* task) const;
   bool take_turn(Flow& flow);
   void end_turn();
@@ -58,7 +57,7 @@ class Connection {
   virtual bool is_shared() const { return false; }
 
   // For the reactor. These give whether anything moved.
-  bool flush(Time now, bool corked = false);
+  bool flush(Time now);
   bool receive(Time now);
   virtual pollfd interest();
   bool prepare_to_sleep();

@@ -89,15 +89,7 @@ void Reactor::turn(Time until, const bool& awake, const Fd& bell) {
     }
     sockets.push_back({bell.get(), POLLIN});
     const Duration wait = sleep ? std::min(until - now, kLongestSleep) : 0s;
-    static const int fewest = getenv("LAST") ? atoi(getenv("LAST")) : 1 << 30;
-    Sockets few;
-    int awaited = 0;
-    for (size_t i = connections_.size(); sleep && !bell && i-- > 0;) {
-      if (connections_[i]->only_awaits_replies() ? awaited++ == 0 : connections_[i]->flows() > 0 || connections_[i]->has_output())
-        few.push_back(sockets[i]);
-    }
-    if (awaited >= fewest) poll_for(few, wait);
-    poll_for(sockets, awaited >= fewest ? 0s : wait);
+    poll_for(sockets, wait);
     const Time woken = sleep ? boot_time() : now;
     looked_at_ = std::min(woken, now + wait);
     for (size_t i = 0; i + 1 < sockets.size(); ++i)
