@@ -65,8 +65,9 @@ def closed_loop(context: Context) -> Lines:
 
 
 def sustained(context: Context) -> Lines:
-    """Few readers make larger calls. Groups are large already, and go faster than 8 can read."""
+    """Few readers make larger calls, but 8 cannot keep up. The agent's hops lengthen the tail."""
     run: Options = {"search": True, "duration": context.duration, "search_writers": scaled(64)}
+    direct = replace(context, options={"agent": False} | context.options)
     return in_turn(
-        context, run | {"search_readers": scaled(8)}, run | {"search_readers": scaled(16)}
+        direct, run | {"search_readers": scaled(12)}, run | {"search_readers": scaled(16)}
     )
