@@ -43,6 +43,7 @@ void Backlog::move(ItemId id, Item& item, State state, Time held_until) {
 
 void Backlog::put_on_hold(ItemId id, Item& item, uint64_t claim, Time until) {
   item.claim = claim;
+  item.unsent = false;
   move(id, item, State::kHeld, until);
 }
 
@@ -126,10 +127,20 @@ Backlog::Picks Backlog::pick(const wire::Take& request, uint32_t count, Time now
     if (!request.set_aside) item.max_deliveries = request.max_deliveries;
     if (item.deliveries < UINT16_MAX) ++item.deliveries;
     put_on_hold(id, item, request.claim, now + lease);
+    item.unsent = true;
     picks.taken.push_back({id, item});
     bytes += item.size;
   }
   return picks;
+}
+
+bool Backlog::commit(ItemId id, uint64_t claim, bool again) {
+  Item* item = find(id);
+  if (item == nullptr || item->claim != claim) return false;
+  item->unsent = false;
+  ++counts_.delivered;
+  counts_.redelivered += again ? 1 : 0;
+  return true;
 }
 
 void Backlog::withhold(ItemId id, Time until) {
@@ -186,7 +197,7 @@ std::vector<wire::Held> Backlog::resign(PartitionId partition, Time now) {
   for (auto entry = items_.lower_bound({partition, 0});
        entry != items_.end() && entry->first.partition == partition; ++entry) {
     auto& [id, item] = *entry;
-    if (item.claim != 0 && item.held_until > now)
+    if (item.claim != 0 && !item.unsent && item.held_until > now)
       leases.push_back({id, item.claim, item.held_until - now, item.deliveries});
     set_led(item, false);
     release(id, item);

@@ -36,7 +36,8 @@ struct Item {
   Fate fate = Fate::kExpired;
   uint16_t deliveries = 0;
   uint16_t max_deliveries = UINT16_MAX;
-  uint64_t claim = 0;  // 0 while it is only withheld, and any claim may have it.
+  uint64_t claim = 0;   // 0 while it is only withheld, and any claim may have it.
+  bool unsent = false;  // It has been picked for that claim, and may yet be withheld.
   Time held_until{0};
 
   bool awaits_confirmation(Time now) const {
@@ -65,6 +66,8 @@ class Backlog {
 
   // Leases up to `count` of the oldest items to the request's claim.
   Picks pick(const wire::Take& request, uint32_t count, Time now, Duration lease);
+  // Call for a picked item before sending it. False if it is no longer this node's to give.
+  bool commit(ItemId id, uint64_t claim, bool again);
   // Takes back a delivery that could not be made, and keeps the item out of reach until then.
   void withhold(ItemId id, Time until);
   void hold(const wire::Held& held, Time now);
@@ -82,10 +85,6 @@ class Backlog {
   uint64_t bytes() const { return counts_.bytes; }
   Duration oldest(Time now) const { return ready_.empty() ? 0s : now - ready_.begin()->time; }
   QueueStats stats(Time now) const;
-  void count_delivery(bool again) {
-    ++counts_.delivered;
-    counts_.redelivered += again ? 1 : 0;
-  }
 
  private:
   // Items that a restart finds all have one time, and versions then give their order.

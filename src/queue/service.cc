@@ -173,8 +173,11 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
   if (picks.taken.empty()) return;
   registry_.with(request.queue, [&](Queue& queue, Time now) {
     for (const ItemId id : withheld) queue.backlog.withhold(id, now + kWithheldFor);
-    for (const wire::Delivered& item : delivery.items)
-      queue.backlog.count_delivery(item.redelivered);
+    const size_t gone = std::erase_if(delivery.items, [&](const wire::Delivered& item) {
+      return !queue.backlog.commit({item.partition, item.grant.version}, request.claim,
+                                   item.redelivered);
+    });
+    delivery.again |= gone > 0;
   });
 }
 

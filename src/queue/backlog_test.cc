@@ -1,0 +1,26 @@
+#include "queue/backlog.h"
+
+#include <gtest/gtest.h>
+
+namespace leasehold::queue {
+namespace {
+
+// Another thread may adopt a map while a take is between picking its items and sending them.
+TEST(Backlog, PassesOnOnlyTheLeasesThatATakerIsToldOf) {
+  constexpr PartitionId kPartition = 3;
+  constexpr uint64_t kClaim = 7;
+  const ItemId sent{kPartition, 1};
+  const ItemId unsent{kPartition, 2};
+  Backlog backlog;
+  for (const ItemId id : {sent, unsent}) backlog.add(id, {.led = true, .confirmed = true});
+  ASSERT_EQ(backlog.pick({.claim = kClaim, .max_deliveries = 10}, 2, 1s, 30s).taken.size(), 2U);
+  EXPECT_TRUE(backlog.commit(sent, kClaim, false));
+
+  const std::vector<wire::Held> leases = backlog.resign(kPartition, 2s);
+  ASSERT_EQ(leases.size(), 1U);
+  EXPECT_EQ(leases[0].item, sent);
+  EXPECT_FALSE(backlog.commit(unsent, kClaim, false));
+}
+
+}  // namespace
+}  // namespace leasehold::queue
