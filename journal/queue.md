@@ -22,6 +22,10 @@ Neither side can then write a partition that they share, so keys are safe. But a
 The old one called it a first delivery (seed 309111 at 0351b8c, and one more of 15,000). Refusing takes would stop a queue whenever a node
 dies during an outage of etcd. Instead a node that serves on the word of all but one says of every item that it may have been delivered.
 
+A take picks its items, looks each up under its shard's lock, and withholds those that it cannot serve. A map that came in between had the old head pass on leases
+that no taker would hear of, and those items then waited for a TTL. One rolling restart of five left two items held for over 20 s and never delivered, which fits. I found the race by reading, and did not catch it
+in the act. The simulator cannot, since a take is one step there. A lease is now passed on only once it is in a reply, and 20 more restarts had no such stall.
+
 ## A put that does not wait, and takes effect once
 
 Retrying under a new key makes two items whenever the first attempt landed. These were considered:
@@ -47,8 +51,8 @@ chains is now avoided. Neither change was measured alone.
 ## Waiting takers
 
 A taker that waited on every node would cost 120 messages for each item, to be woken and to wait again. So it waits on one,
-and nodes trade one-bit wants and offers. The woken taker then asks for the items itself. Granting them in the wake-up would
-save a round trip, but a cancelled taker would hold them for a TTL, and behind an agent the node cannot see that it has gone.
+and nodes trade one-bit wants and offers. The woken taker then asks for the items itself. Granting them in the wake-up
+saves a round trip, but a taker whose machine has died would hold them for a TTL. So only one that asked within 100 ms gets them that way.
 
 At first every taker that came in a node's first 100 ms asked all nodes what they had. 3,000 that started together made 180,000
 connections, and cost each node about 4.5% of a core over 22 s (busy machine). Now only the first does, and waiting takers cost 1.4%.
@@ -68,15 +72,25 @@ Six hosts at 300 Mbit/s, on a busy machine. Each row adds to the one above. Keye
 The first three guesses blamed the rules of fairness, and were wrong. A batch arrives over many ticks on a slow link, and each tick
 woke another taker for an item or two, until none was left for the rest.
 
-**This does not hold at 60 hosts**: 1.84 crossings, and 1.2 times keyed `relay`, against 2.2 times at 6. At 30 hosts, 67% of the bytes
-were taken remotely with 4 takers on each, and 23% with 12, though that run was slower, on a busy machine. The likely cause is that a
-removal waits behind values on the link to the second copy, so takers spend most of their time in `done`, and an item must go at once to
-any taker that waits. Untried: a link of their own for removals, a `done` that does not block, and reading from the second copy.
+That held only at six hosts. [Its own entry](queue-speed.md) has what happened at 60, and the other limits of speed.
 
-## Processors as the limit
-
-By TCP an item crosses a socket three times, as it does with memcached written twice, and the queue adds a wake-up, a take and a replicated
-removal. It reached 0.84 of memcached's best case and 1.8 times Valkey's lists; the goal was twice the better. Shared memory gained only 9%.
-
-Its first profile showed a fault outside the queue: a put that had filled its ring spun until the node caught up. Mending that
+The first profile showed a fault outside the queue: a put that had filled its ring spun until the node caught up. Mending that
 (70f410e) took a client's CPU for each item from 41 to 16 µs, on a busy machine.
+
+## Asserting the 20 ms and the order
+
+`simulate --queues --time-limits` runs 2 to 8 nodes with no faults, and up to 0.5 ms each way. Its takers wait or work, beside nodes or apart.
+It fails if any item and any taker have both waited for 20 ms, which is stricter than the p99 that is promised. The measured p99 had been 2.3 ms, so
+I expected it to pass. 35 of the first 66 seeds failed.
+
+| Fault | Seeds that it failed | Mended by |
+|---|---|---|
+| A confirmation that the socket took in part waited for the writer's next call | About half | Sending it again, for a reply |
+| The second's notice that no one waits overtook a want, on another thread's link. The item waited for up to 1 s | 1 of 300 | Ignoring such a notice for 100 ms after a want |
+| After offers were passed, more was promised than there was. Each taker that came then left the item to the others, and they all asked again | 12 of 3,000 | The first to come has it |
+| A home sent its taker to a node that had run out, once for each item that it had last heard of. That taker never waited, so no other node made it an offer | 1 of 5,000 | A node says so when a taker comes in vain |
+
+I did not trace all of the 12, but none of them failed after that change.
+
+My first rule for order compared every two items, and 5 of 3,000 seeds broke it. The three that I traced were no fault: a taker that is sent to a node for its oldest
+item fills its batch with younger ones there. The rule is now about a batch's oldest item.

@@ -29,5 +29,6 @@ A segment in `/dev/shm` costs 8% here. My guess is that it lacks huge pages, whi
 
 ## The queue
 
-Among 60 machines a queue relays 38% of what it does among 6, for each node. It sent 48 outer segments for each item against 26, and one crossing of the bytes is about 20.
-So at 60 nearly every item is taken on another host, and at 6 about a quarter. This agrees with the namespaces, and shows that saturated links are not needed for it: busy cores are enough.
+Among 60 machines a queue relayed 38% of what it did among 6, for each node. It sent 48 outer segments for each item against 26, and one crossing of the bytes is about 20.
+So at 60 nearly every item was taken on another host, and at 6 about a quarter. This agrees with the namespaces, and shows that saturated links are not needed for it: busy cores are enough.
+[That is mended](queue-speed.md), and 60 now keep the rate of 6.
