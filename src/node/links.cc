@@ -131,21 +131,7 @@ bool Links::map_is_new() {
   return new_until_ != Time(0);
 }
 
-namespace {
-
-Mutex trial_mutex;
-std::vector<Links*> trial_links;  // Of the control threads.
-
-}  // namespace
-
-void Links::tick() {
-  thread_local bool known = false;
-  if (!std::exchange(known, true)) {
-    const Lock lock(trial_mutex);
-    trial_links.push_back(this);
-  }
-  watch();
-}
+void Links::tick() { watch(); }
 
 void Links::watch() {
   const Time now = clock_.now();
@@ -166,24 +152,6 @@ void Links::clear() {
 void Links::send(const std::shared_ptr<cluster::Peer>& peer, cluster::Traffic traffic,
                  std::string_view frame, std::span<const Bytes> value, std::string_view trailer) {
   const bool bulk = traffic == cluster::Traffic::kBulk;
-  // A trial: one thread has the link to a peer, and the others hand it their frames.
-  static const bool one_link = getenv("ONE_LINK") != nullptr;
-  if (one_link && engine_.replica.epoch() != 0) {
-    thread_local std::vector<Links*> all;
-    if (static const Time began = boot_time(); all.empty() && boot_time() - began > 300ms) {
-      const Lock lock(trial_mutex);
-      all = trial_links;
-    }
-    Links* const owner = all.empty() ? this : all[(peer->member.id % 1021 + bulk) % all.size()];
-    if (owner != this) {
-      owner->loop_.post([owner, peer, traffic, frame = std::string(frame),
-                         value = std::vector(value.begin(), value.end()),
-                         trailer = std::string(trailer)] {
-        owner->send(peer, traffic, frame, value, trailer);
-      });
-      return;
-    }
-  }
   std::shared_ptr<Link>& link = links_[{peer.get(), bulk}];
   if (!link) {
     link = std::make_shared<Link>(*this, peer, bulk);
