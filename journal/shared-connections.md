@@ -36,6 +36,22 @@ round trip, and it needs no library in the wheel.
 | A 4 KiB get by shared memory, p50 of three runs | 4.0, 3.9, 4.6 µs | 4.5, 4.2, 4.7 µs |
 | A lookup leaves a slow copy after | 1 s | 10 ms |
 
+## Links between nodes
+
+Each control thread has its own link to each partner. With 40 partners that was 3,600 sockets on a large node. With [four](placement.md#few-partners), 32 threads have 128, and as many again while they send large values.
+
+`4528c0c` tried one link for each partner, owned by one thread, to which the others hand their frames. These are two nodes of 8 threads by TCP, in the closed loop on 16 cores of a busy machine.
+
+| | Thousands relayed a second | Messages for each object | Switches | CPU µs |
+|---|---|---|---|---|
+| Each thread's own links | 89, 112, 85 | 2.4 | 0.7 | 109 to 159 |
+| One link | 59, 67, 64 | 2.7 to 2.8 | 1.0 to 1.2 | 181 to 197 |
+
+It shared no more packets, since a thread that is woken sends at once. Each put changed threads twice more, and one thread at the far end stored every second copy. So the links stay as they are.
+
+Nodes and clients share the channel, its output queue, the frames, the handshake and the check for a cut link. They do not share a loop. A node's loop owns its connections and calls handlers, while
+a client's reactor borrows connections for as long as its caller waits. One loop for both would mean the hand-over that was dropped above.
+
 ## Giving a request up
 
 A flow says what its requests do. One with a lasting effect still resets the connection, because a put that ended in `Unavailable` must not be sent
