@@ -48,7 +48,7 @@ cover a little better, but every reader of one set of keys would choose alike. T
 **Pairs** gain most, and at 50,000 a second took the p99 from 9.1 and 9.4 ms to 7.2 and 9.8. But a lost node then has one source, so its repair takes [twice as long](placement.md#few-partners), and that one node
 takes all of its reads and writes meanwhile. On 60 machines something is always restarting, so I kept two partners each way.
 
-**Releases** are a quarter of a node's wake-ups on paper, and I expected a quarter of the cost. Holding them saved 4% in the closed loop and 7% at 60,000 a second, and did not move the p99. Many wake a node that is
+**Releases** are a quarter of a node's wake-ups on paper, and I expected a quarter of the cost. Holding them saved 4% in the closed loop and 6% at 60,000 a second, and did not move the p99. Probably many find the node
 awake already. That bounds the designs that would keep P2, and I built none of them:
 
 - A node that runs short of room could ask for the held releases. Linux does not send corked bytes merely because data arrives, so each client would need a thread that listens.
