@@ -44,8 +44,8 @@ class Draft {
   ~Draft();
 
   std::string ticket() const;  // Text by which a Writer in any process finds this draft.
-  // Publishes the set. Call it once, when the last write() of every stream has succeeded.
-  Result<Version> commit();
+  // Publishes the set, given the receipt of each stream in order.
+  Result<Version> commit(std::span<const std::string> receipts);
 
  private:
   explicit Draft(std::unique_ptr<Publication> publication);
@@ -62,6 +62,7 @@ class Writer {
 
   // Adds to the stream. The link idles between calls, so give each as much as there is.
   Result<> write(std::span<const Bytes> parts);
+  Result<std::string> receipt() const;  // Text for commit(), once the stream is whole.
   // For a writer that gives up on its draft. Frees what it wrote, unless that may be published.
   Result<> withdraw();
 

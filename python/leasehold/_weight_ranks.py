@@ -8,7 +8,7 @@ ended before this one began. Every key here has a ttl, and ID is new for each ra
     NAME/.ranks/ID/alive          runs out if that rank dies
     NAME/.ranks/LEADER/RANK       a rank's ID, step and world size, and what it has
     NAME/.ranks/ID/orders         the draft's ticket, and which of its arrays that rank is to write
-    NAME/.ranks/ID/written        it has written them
+    NAME/.ranks/ID/written        its receipt, once it has written them
     NAME/.ranks/ID/version        the set is published
 
 In the place of any of the last three may come an error, which the rank that waits for it raises.
@@ -170,9 +170,12 @@ class Leader(_Rank):
         self._put(dict(zip(self._keys("orders"), orders, strict=True)))
         self._awaited = "version"
 
-    def await_written(self) -> None:
-        for rank, rank_id in self._joined.items():
-            self._await(self._key(rank_id, "written"), rank_id, rank, self._id)
+    def await_written(self) -> list[str]:
+        """The other ranks' receipts, in order."""
+        return [
+            self._await(self._key(rank_id, "written"), rank_id, rank, self._id)["receipt"]
+            for rank, rank_id in sorted(self._joined.items())
+        ]
 
     def send_version(self, version: int) -> None:
         self._put({key: {"version": version} for key in self._keys("version")})
@@ -222,9 +225,8 @@ class Follower(_Rank):
         self._writer = Writer.open(self._client, seat.name, orders["ticket"], seat.rank, seat.wait)
         return self._writer, orders["arrays"]
 
-    def await_version(self) -> int:
-        """Call once this rank's arrays are written."""
+    def await_version(self, receipt: str) -> int:
         self._reported = True
-        self._put({self._key(self._id, "written"): {}})
+        self._put({self._key(self._id, "written"): {"receipt": receipt}})
         key = self._key(self._id, "version")
         return int(self._await(key, self._led_by, 0, self._led_by)["version"])

@@ -74,7 +74,7 @@ def publish(
         with Follower(client, seat).session() as follower:
             writer, own = follower.join(offer)
             write_stream(writer, (parts[i].data for i in own))
-            return follower.await_version()
+            return follower.await_version(writer.receipt())
     with Leader(client, seat).session() as leader:
         offers = [offer, *leader.gather_offers()]
         index, arrays, sizes = place(offers, step, outline)
@@ -83,8 +83,7 @@ def publish(
             leader.send_orders(draft.ticket(), arrays)
             writer = Writer.open(client, name, draft.ticket(), 0, wait)
             write_stream(writer, (parts[i].data for i in arrays[0]))
-            leader.await_written()
-            version = draft.commit()
+            version = draft.commit([writer.receipt(), *leader.await_written()])
             leader.send_version(version)
     return version
 

@@ -129,7 +129,9 @@ void bind_weights(nb::module_& module) {
       .def_static("begin", begin, "client"_a, "name"_a, "streams"_a, "index"_a, "ttl"_a.none(),
                   "wait"_a, "shard_bytes"_a)
       .def("ticket", [](Scoped<Draft>& self) { return self.open().ticket(); })
-      .def("commit", [](Scoped<Draft>& self) { return self.run(std::mem_fn(&Draft::commit)); });
+      .def("commit", [](Scoped<Draft>& self, const std::vector<std::string>& receipts) {
+        return self.run([&](Draft& draft) { return draft.commit(receipts); });
+      });
   Scoped<Writer>::bind(module, "Writer")
       .def_static("open", open_writer)
       .def("write",
@@ -137,6 +139,7 @@ void bind_weights(nb::module_& module) {
              const Buffers<Bytes> buffers(parts, Buffer::to_read);
              self.run([&](Writer& writer) { return writer.write(buffers.spans); });
            })
+      .def("receipt", [](Scoped<Writer>& self) { return unwrap(self.open().receipt()); })
       .def("withdraw", [](Scoped<Writer>& self) { self.run(std::mem_fn(&Writer::withdraw)); });
   Scoped<Snapshot>::bind(module, "Snapshot")
       .def_static("hold", hold)

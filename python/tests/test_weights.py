@@ -216,7 +216,11 @@ def test_a_publisher_goes_round_a_node_that_hangs(monkeypatch):
         client = leasehold.Client(cluster.addresses)
         monkeypatch.setattr(weights, "write_stream", write_stream)
         weights.publish(client, "policy", state_of(1, arrays=64))
-        assert [info for info in client.scan("policy/.sets/") if "~" in info.key]
+        spares = {info.key for info in client.scan("policy/.sets/") if "~" in info.key}
+        moved = [key for key in spares if key.split("/")[-1].encode() in client.get("policy")]
+        assert moved
+        # A put under the first key may be stuck, so a reader must not so much as look there.
+        client.put_many({key.split("~")[0]: bytes(4000) for key in moved})
         assert steps_in(weights.fetch(client, "policy").state) == {1}
         weights.remove(client, "policy")
         assert not sets_in(client)

@@ -2,6 +2,10 @@
 // each other, as its object's node directs, so that no link carries much more than the others.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <list>
+
 #include "client/home.h"
 
 namespace leasehold::client {
@@ -19,10 +23,15 @@ class Swarm {
   Duration silence_timeout() const;
 
  private:
+  // Runs `transfer` once few enough others are running, unless the call ends first.
+  Result<> in_turn(Call& call, uint64_t bytes, absl::FunctionRef<Result<>()> transfer);
   bool read_feeder(Call& call, NodeId feeder, Piece& piece, MutableBytes bytes);
   void note_time(Duration taken);
 
   bool offers_;
+  int transfers_ = 0;
+  double most_transfers_ = 8;
+  std::list<rpc::Task*> queue_;
   Duration usual_time_ = 500ms;
 };
 

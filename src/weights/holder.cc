@@ -1,7 +1,5 @@
 #include "weights/holder.h"
 
-#include <numeric>
-
 #include "base/error.h"
 #include "client/internals.h"
 #include "client/lookup.h"
@@ -61,30 +59,36 @@ Result<bool> Holder::hold(const HoldOptions& options) {
                   name_);
     }
     Result<bool> held = plan(**manifest, options);
-    if (held.ok() && *held) held = lease_shards();
+    if (held.ok() && *held) held = lease_shards((*manifest)->moves);
     if (!held.ok() || *held) return held;
   }
   return fail(Errc::kUnavailable, "the weights '{}' changed during each of {} attempts", name_,
               kAttempts);
 }
 
-// The current set never goes back, so any other is newer, even if the cluster has been rebuilt and
-// numbers it lower.
+// As in a get, the wait is also time in which nodes may come to answer.
 Maybe<Manifest> Holder::await_other(const HoldOptions& options, Time until) {
+  Version last = 0;
   for (client::Call call(*core_); !call.interrupted(boot_time());) {
-    const Maybe<Manifest> last = catalog_.last_manifest();
-    LH_TRY(last);
-    const Version version = *last ? (*last)->version : 0;
-    if (version != options.newer_than) {
-      Maybe<Manifest> current = catalog_.current(*last);
-      if (!current.ok() || (*current && (*current)->version != options.newer_than)) return current;
-    }
-    if (boot_time() >= until) return {};
-    // An announcement is only a hint.
-    const Result<> awaited = await_next(version, options, until);
+    Maybe<Manifest> other = other_than(options.newer_than, last);
+    const bool settled = other.ok() ? other->has_value() : !failed_with(other, Errc::kUnavailable);
+    if (settled || boot_time() >= until) return other;
+    const Result<> awaited = await_next(last, options, until);
     if (!failed_with(awaited, Errc::kUnavailable)) LH_TRY(awaited);
   }
   return Error{Errc::kInterrupted, "interrupted"};
+}
+
+// The current set never goes back, so any other is newer, even if the cluster has been rebuilt and
+// numbers it lower. It sets `last` to the version of the manifest that was put last.
+Maybe<Manifest> Holder::other_than(Version version, Version& last) {
+  Maybe<Manifest> found = catalog_.last_manifest();
+  LH_TRY(found);
+  last = *found ? (*found)->version : 0;
+  if (last != version) found = catalog_.current(*found);
+  LH_TRY(found);
+  if (*found && (*found)->version == version) found->reset();
+  return found;
 }
 
 // Returns when the set that follows `last` may have been published. It touches none of the caller's
@@ -127,27 +131,19 @@ Result<bool> Holder::plan(const Manifest& manifest, const HoldOptions& options) 
   return true;
 }
 
-Result<bool> Holder::lease_shards() {
-  const std::span<const PrefetchItem> shards = plan_->shards();
-  std::vector<std::optional<Lease>> found(shards.size());
-  std::vector<size_t> missing(shards.size());
-  std::iota(missing.begin(), missing.end(), 0);
-  for (uint8_t spare = 0; spare <= kSpareKeys; ++spare) {
-    std::vector<std::string> keys;
-    for (const size_t i : missing) keys.push_back(spare_key(shards[i].key, spare));
-    std::vector<Maybe<Lease>> leases = records_->client().lease_many(views_of(keys));
-    for (size_t i = 0; i < missing.size(); ++i) {
-      LH_TRY(leases[i]);
-      found[missing[i]] = *std::move(leases[i]);
+Result<bool> Holder::lease_shards(const Moves& moves) {
+  const std::vector<std::string> keys = plan_->keys(moves);
+  Result<bool> whole = true;
+  for (Maybe<Lease>& lease : records_->client().lease_many(views_of(keys))) {
+    if (lease.ok() && *lease) {
+      leases_.push_back(**std::move(lease));
+    } else if (whole.ok()) {
+      whole = lease.ok() ? Result<bool>(false) : lease.error();
     }
-    std::erase_if(missing, [&](size_t i) { return found[i].has_value(); });
   }
-  for (std::optional<Lease>& lease : found) {
-    if (lease) leases_.push_back(*std::move(lease));
-  }
-  if (!missing.empty()) {
+  if (leases_.size() < keys.size()) {
     let_go();
-    return false;
+    return whole;
   }
   for (const Lease& lease : leases_) pins_.emplace_back(client::Internals::holding(lease));
   return true;

@@ -25,10 +25,11 @@ class Holder {
 
  private:
   Maybe<Manifest> await_other(const HoldOptions& options, Time until);
+  Maybe<Manifest> other_than(Version version, Version& last);
   Result<> await_next(Version last, const HoldOptions& options, Time until);
   // These give false if the set is gone.
   Result<bool> plan(const Manifest& manifest, const HoldOptions& options);
-  Result<bool> lease_shards();
+  Result<bool> lease_shards(const Moves& moves);
   void let_go();
 
   std::shared_ptr<Records> records_;

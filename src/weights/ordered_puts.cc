@@ -25,7 +25,11 @@ constexpr int kStrikes = 2;  // A node in so many such puts in a row is avoided.
 class OrderedPuts {
  public:
   OrderedPuts(Core& core, std::span<const PutItem> items)
-      : core_(core), items_(items), states_(items.size()), left_(items.size()) {}
+      : spares(items.size()),
+        core_(core),
+        items_(items),
+        states_(items.size()),
+        left_(items.size()) {}
 
   bool finished() const { return left_ == 0 || !result.ok(); }
 
@@ -40,6 +44,7 @@ class OrderedPuts {
   }
 
   Result<> result;
+  std::vector<uint8_t> spares;
 
  private:
   struct State {
@@ -87,7 +92,7 @@ class OrderedPuts {
   }
 
   // The first of the item's untried keys that is on no slow node, or else the first untried.
-  std::string choose_key(size_t item) {
+  uint8_t choose_key(size_t item) {
     std::optional<uint8_t> chosen;
     for (uint8_t i = 0; i <= kSpareKeys; ++i) {
       if ((states_[item].tried >> i & 1) != 0) continue;
@@ -98,12 +103,14 @@ class OrderedPuts {
       if (sound) break;
     }
     states_[item].tried |= 1U << chosen.value_or(0);
-    return spare_key(items_[item].key, chosen.value_or(0));
+    return chosen.value_or(0);
   }
 
   void put(size_t item) {
+    const uint8_t spare = choose_key(item);
     const auto attempt = attempts_.insert(
-        attempts_.end(), {item, choose_key(item), boot_time(), rpc::Task::current()});
+        attempts_.end(),
+        {item, spare_key(items_[item].key, spare), boot_time(), rpc::Task::current()});
     PutItem own = items_[item];
     own.key = attempt->key;
     const Maybe<Version> put = write_all(core_, client::WriteKind::kPut, {&own, 1})[0];
@@ -122,6 +129,7 @@ class OrderedPuts {
     }
     if (put.ok()) {
       states_[item].stored = true;
+      spares[item] = spare;
       --left_;
     } else if (result.ok()) {
       result = put.error();
@@ -144,7 +152,7 @@ class OrderedPuts {
 
 }  // namespace
 
-Result<> put_in_order(Core& core, std::span<const PutItem> items) {
+Result<std::vector<uint8_t>> put_in_order(Core& core, std::span<const PutItem> items) {
   Call call(core);
   OrderedPuts puts(core, items);
   // A helper whose put is overtaken ends there, so they can run out.
@@ -152,7 +160,8 @@ Result<> put_in_order(Core& core, std::span<const PutItem> items) {
     LH_TRY(run_helpers(call, std::min(items.size(), kMostAtOnce),
                        [&](Call& /*own*/) { return puts.step(); }));
   }
-  return puts.result;
+  LH_TRY(puts.result);
+  return std::move(puts.spares);
 }
 
 }  // namespace leasehold::weights

@@ -6,7 +6,7 @@
 
 namespace leasehold::weights {
 
-// The keys are distinct. It stops at an error.
-Result<> put_in_order(client::Core& core, std::span<const PutItem> items);
+// The keys are distinct. It stops at an error, or gives the number of the key that each is under.
+Result<std::vector<uint8_t>> put_in_order(client::Core& core, std::span<const PutItem> items);
 
 }  // namespace leasehold::weights

@@ -37,11 +37,21 @@ Result<Plan> Plan::make(const Set& set, Contents contents, std::vector<Range> ra
     for (const size_t i : sources)
       shard.runs.emplace_back(ranges[i].runs).offset -=
           static_cast<int64_t>(part * set.shard_bytes);
+    plan.places_.emplace_back(stream, part);
     plan.sources_.push_back(std::move(sources));
   }
   plan.contents_ = std::move(contents);
   plan.ranges_ = std::move(ranges);
   return plan;
+}
+
+std::vector<std::string> Plan::keys(const Moves& moves) const {
+  std::vector<std::string> keys;
+  for (size_t i = 0; i < shards_.size(); ++i) {
+    const auto moved = moves.find(places_[i]);
+    keys.push_back(spare_key(shards_[i].key, moved == moves.end() ? 0 : moved->second));
+  }
+  return keys;
 }
 
 Result<std::vector<std::vector<Slice>>> Plan::slices(std::span<const MutableBytes> buffers,

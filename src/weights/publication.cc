@@ -91,8 +91,14 @@ Result<> Publication::keep_alive(const std::string& key, const std::string& valu
   return {};
 }
 
-Result<Version> Publication::commit() {
+Result<Version> Publication::commit(std::span<const std::string> receipts) {
   if (state_ != State::kWriting) return Error{Errc::kInvalidArgument, "a draft is committed once"};
+  Manifest manifest{.set = set_};
+  for (size_t stream = 0; stream + 1 < set_.sizes.size(); ++stream) {
+    if (stream >= receipts.size() ||
+        !Receipt::decode(receipts[stream], set_, stream, manifest.moves))
+      return fail(Errc::kInvalidArgument, "stream {} of the draft lacks its receipt", stream);
+  }
   state_ = State::kRefused;
   const Duration ttl = set_.ttl > 0s ? set_.ttl - (boot_time() - began_) : 0s;
   if (set_.ttl > 0s && ttl <= 0s) {
@@ -100,14 +106,14 @@ Result<Version> Publication::commit() {
                 format_duration(set_.ttl));
   }
   const Maybe<Version> put = records_->put(
-      set_.name, Manifest::encode(set_), {.retention = {.keep = true, .ttl = ttl}, .wait = wait_});
+      set_.name, manifest.encode(), {.retention = {.keep = true, .ttl = ttl}, .wait = wait_});
   if (!failed_with(put, Errc::kFull)) state_ = State::kInDoubt;
   LH_TRY(put);
-  const Version version = put->value_or(0);
-  const Result<bool> won = win_verdict({version, set_});
+  manifest.version = put->value_or(0);
+  const Result<bool> won = win_verdict(manifest);
   LH_TRY(won);
   state_ = *won ? State::kPublished : State::kRefused;
-  if (*won) return version;
+  if (*won) return manifest.version;
   return fail(Errc::kUnavailable, "publishing '{}' stalled, and its shards may be gone", set_.name);
 }
 

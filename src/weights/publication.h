@@ -22,7 +22,7 @@ class Publication {
   // Lists the set, stores its index, and tells waiting readers that it is coming.
   Result<> begin(std::span<const Stream> streams, const PublishOptions& options);
   const Set& set() const { return set_; }
-  Result<Version> commit();
+  Result<Version> commit(std::span<const std::string> receipts);
 
  private:
   enum class State : uint8_t { kUnlisted, kWriting, kRefused, kInDoubt, kPublished };

@@ -14,7 +14,6 @@ namespace {
 
 constexpr std::string_view kFirstFormat = R"(["leasehold.weights/1", )";
 constexpr std::string_view kFormat = R"(["leasehold.weights/2", )";
-constexpr std::string_view kNoIndex = "null";
 // With a ttl, all else outlasts the manifest by this much, which is more than clocks may differ.
 constexpr Duration kTtlMargin = 2s;
 constexpr uint64_t kMostShards = 1 << 24;
@@ -57,16 +56,32 @@ struct Scanner {
     to.ttl = Duration(ttl);
     return skip("]");
   }
-  // The last element of an array.
-  bool index(std::optional<std::string>& to) {
+  bool moves(Moves& to) {
+    if (!skip("\"")) return false;
+    for (uint64_t stream = 0, part = 0, spare = 0; !skip("\""); to[{stream, part}] = spare) {
+      if (!(number(stream) && skip(".") && number(part) && skip("~") && number(spare) && skip(" ")))
+        return false;
+    }
+    return true;
+  }
+  // The last element of a manifest or a verdict: the moves, or the index of release 0.1.
+  bool ending(Manifest& to) {
     if (!skip(", ") || !rest.ends_with(']')) return false;
     rest.remove_suffix(1);
-    if (rest != kNoIndex) to = rest;
+    if (!rest.starts_with('[')) return moves(to.moves) && !to.set.sizes.empty();
+    to.index = rest;
     return true;
   }
 
   std::string_view rest;
 };
+
+std::string text_of(const Moves& moves) {
+  std::string text = "\"";
+  for (const auto& [shard, spare] : moves)
+    text += fmt::format("{}.{}~{} ", shard.first, shard.second, spare);
+  return text + "\"";
+}
 
 }  // namespace
 
@@ -115,29 +130,37 @@ PutOptions Set::put_options(Duration wait) const {
   return {.retention = {.keep = true, .ttl = ttl > 0s ? ttl + kTtlMargin : 0s}, .wait = wait};
 }
 
+bool Receipt::decode(std::string_view text, const Set& set, size_t stream, Moves& moves) {
+  Scanner in{text};
+  return in.skip(fmt::format("{} {} ", set.id, stream)) && in.moves(moves);
+}
+
+std::string Receipt::encode(const Set& set, size_t stream, const Moves& moves) {
+  return fmt::format("{} {} {}", set.id, stream, text_of(moves));
+}
+
 std::optional<Manifest> Manifest::decode(std::string_view name, std::string_view text,
                                          Version version) {
   Manifest manifest{version};
   Scanner in{text};
   const bool read = (in.skip(kFormat) || in.skip(kFirstFormat)) && in.set(name, manifest.set) &&
-                    in.index(manifest.index) && (manifest.index || !manifest.set.sizes.empty());
+                    in.ending(manifest);
   return read ? std::optional(std::move(manifest)) : std::nullopt;
 }
 
-std::string Manifest::encode(const Set& set) {
-  return fmt::format("{}{}, {}]", kFormat, set.encode(), kNoIndex);
+std::string Manifest::encode() const {
+  return fmt::format("{}{}, {}]", kFormat, set.encode(), text_of(moves));
 }
 
 std::optional<Manifest> Manifest::of_verdict(const Set& set, std::string_view verdict) {
   Manifest manifest{.set = set};
   Scanner in{verdict};
-  const bool read = in.skip("[") && in.number(manifest.version) && in.index(manifest.index) &&
-                    (manifest.index || !set.sizes.empty());
+  const bool read = in.skip("[") && in.number(manifest.version) && in.ending(manifest);
   return read ? std::optional(std::move(manifest)) : std::nullopt;
 }
 
 std::string Manifest::verdict() const {
-  return fmt::format("[{}, {}]", version, index ? std::string_view(*index) : kNoIndex);
+  return fmt::format("[{}, {}]", version, index ? *index : text_of(moves));
 }
 
 std::string Announcement::key(const std::string& name, Version follows) {

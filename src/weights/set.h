@@ -5,7 +5,7 @@
 //   last NAME/.sets/ID/STREAM.PART~N   the same, instead or as well, if a node was slow to take it
 //   NAME/.slots/ID                lists a set's shards, from before they are put until they are
 //   gone NAME/.exists/ID               put once, before the slot; a set exists while it has either
-//   NAME/.verdict/ID              empty if it condemns; else the set's version
+//   NAME/.verdict/ID              empty if it condemns; else the set's version and moves
 //   NAME/.writing/ID              the publisher's claim, which runs out if it dies
 //   NAME/.after/VERSION           the set that is being written to follow that version
 //
@@ -13,6 +13,7 @@
 // their slots are numbered.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -51,16 +52,28 @@ struct Set {
   Duration ttl{0};
 };
 
+// The shards that were stored under a spare key, by stream and part. A put under another of their
+// keys may be stuck at a slow node, and would hold up a reader that looked there.
+using Moves = std::map<std::pair<uint64_t, uint64_t>, uint8_t>;
+
+// A writer's word that its stream is whole.
+struct Receipt {
+  // Adds to `moves`. False unless it is of that stream.
+  static bool decode(std::string_view text, const Set& set, size_t stream, Moves& moves);
+  static std::string encode(const Set& set, size_t stream, const Moves& moves);
+};
+
 struct Manifest {
   static std::optional<Manifest> decode(std::string_view name, std::string_view text,
                                         Version version);
-  static std::string encode(const Set& set);
+  std::string encode() const;
   // Empty if the verdict condemns the set.
   static std::optional<Manifest> of_verdict(const Set& set, std::string_view verdict);
   std::string verdict() const;
 
   Version version = 0;
   Set set;
+  Moves moves;
   std::optional<std::string> index;  // Of a set of release 0.1.
 };
 

@@ -55,15 +55,27 @@ void StreamWriter::end_shard(std::vector<Bytes>& parts, Batch& batch) {
 }
 
 Result<> StreamWriter::send(Batch& batch) {
-  Result<> sent = put_in_order(*client::Internals::core(records_.client()), batch.items);
-  failed_ = !sent.ok();
+  const Result<std::vector<uint8_t>> spares =
+      put_in_order(*client::Internals::core(records_.client()), batch.items);
+  failed_ = !spares.ok();
   batch = {};
-  return sent;
+  LH_TRY(spares);
+  for (const uint8_t spare : *spares) {
+    if (spare != 0) moves_[{stream_, shards_sent_}] = spare;
+    ++shards_sent_;
+  }
+  return {};
+}
+
+Result<std::string> StreamWriter::receipt() const {
+  if (failed_ || taken_ < set_.sizes[stream_])
+    return fail(Errc::kInvalidArgument, "stream {} is not whole", stream_);
+  return Receipt::encode(set_, stream_, moves_);
 }
 
 // Its shards may have been put after the set was freed.
 Result<> StreamWriter::withdraw() {
-  if (!failed_ && taken_ == set_.sizes[stream_]) {
+  if (receipt().ok()) {
     const Maybe<Record> mark = records_.get(set_.mark());
     LH_TRY(mark);
     if (*mark) return {};

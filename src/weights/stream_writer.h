@@ -14,6 +14,7 @@ class StreamWriter {
       : records_(std::move(client)), set_(std::move(set)), stream_(stream), wait_(wait) {}
 
   Result<> write(std::span<const Bytes> parts);
+  Result<std::string> receipt() const;
   Result<> withdraw();
 
  private:
@@ -31,6 +32,8 @@ class StreamWriter {
   size_t stream_;
   Duration wait_;
   uint64_t taken_ = 0;
+  uint64_t shards_sent_ = 0;
+  Moves moves_;
   std::string unsent_;  // The start of a shard that the last write() did not fill.
   bool failed_ = false;
 };

@@ -18,7 +18,9 @@ Result<Version> publish(const Client& client, std::string_view name, std::span<c
   Result<Writer> writer = Writer::open(client, name, draft->ticket(), 0, options.wait);
   LH_TRY(writer);
   LH_TRY(writer->write(parts));
-  return draft->commit();
+  const Result<std::string> receipt = writer->receipt();
+  LH_TRY(receipt);
+  return draft->commit({&*receipt, 1});
 }
 
 Result<bool> remove(const Client& client, std::string_view name) {
@@ -43,7 +45,9 @@ Draft::Draft(Draft&&) noexcept = default;
 Draft& Draft::operator=(Draft&&) noexcept = default;
 Draft::~Draft() = default;
 std::string Draft::ticket() const { return publication_->set().encode(); }
-Result<Version> Draft::commit() { return publication_->commit(); }
+Result<Version> Draft::commit(std::span<const std::string> receipts) {
+  return publication_->commit(receipts);
+}
 
 Result<Writer> Writer::open(const Client& client, std::string_view name, std::string_view ticket,
                             size_t stream, Duration wait) {
@@ -60,6 +64,7 @@ Writer::Writer(Writer&&) noexcept = default;
 Writer& Writer::operator=(Writer&&) noexcept = default;
 Writer::~Writer() = default;
 Result<> Writer::write(std::span<const Bytes> parts) { return writer_->write(parts); }
+Result<std::string> Writer::receipt() const { return writer_->receipt(); }
 Result<> Writer::withdraw() { return writer_->withdraw(); }
 
 Maybe<Snapshot> Snapshot::hold(const Client& client, std::string_view name,

@@ -237,9 +237,10 @@ TEST_F(Mirror, WeightsThatAreReadRangeByRangeComeFromWhatTheWaitHasMirrored) {
         connect(), name, {.wait = 60s, .choose = [&](const weights::Contents&) { return ranges; }});
   });
   auto draft = must(weights::Draft::begin(*client_, name, {{{value_.size()}}}));
-  must(must(weights::Writer::open(*client_, name, draft.ticket(), 0)).write({{as_bytes(value_)}}));
+  auto writer = must(weights::Writer::open(*client_, name, draft.ticket(), 0));
+  must(writer.write({{as_bytes(value_)}}));
   EXPECT_TRUE(eventually([&] { return stat(0, "mirror_bytes") == kMiB; }));
-  must(draft.commit());
+  must(draft.commit({{must(writer.receipt())}}));
   const weights::Snapshot held = must(holding.get()).value();
   for (size_t i = 0; i < ranges.size(); ++i) {
     std::string got(kMiB / 2, '\0');

@@ -73,9 +73,9 @@ class Weights : public TcpNodeTest {
     Result<> going = draft.begin({{{state.size()}}}, {as_bytes("index"), 0s, 0s, kShard});
     if (going.ok()) going = before({"write"});
     if (!going.ok()) return going.error();
-    must(must(weights::Writer::open(*client_, kName, draft.set().encode(), 0))
-             .write({{as_bytes(state)}}));
-    return draft.commit();
+    auto writer = must(weights::Writer::open(*client_, kName, draft.set().encode(), 0));
+    must(writer.write({{as_bytes(state)}}));
+    return draft.commit({{must(writer.receipt())}});
   }
 
   static std::string read(const Snapshot& held, uint64_t size, size_t range = 0) {
@@ -129,8 +129,11 @@ TEST_F(Weights, SeveralWritersFillASetInPartsOfAnySize) {
   for (const std::string& value : values) streams.push_back({value.size(), weights::this_host()});
   auto draft =
       must(weights::Draft::begin(*client_, kName, streams, {as_bytes(index), 0s, 0s, kShard}));
+  std::vector<std::string> receipts;
   for (size_t i = 0; i < values.size(); ++i) {
+    EXPECT_EQ(error_code(draft.commit(receipts)), Errc::kInvalidArgument);
     auto writer = must(weights::Writer::open(connect(), kName, draft.ticket(), i));
+    EXPECT_EQ(writer.receipt().ok(), values[i].empty());
     std::vector<Bytes> parts;
     for (size_t at = 0, size = 0; at < values[i].size();
          at += size, size = (size * 7 + 90) % 1300) {
@@ -138,11 +141,13 @@ TEST_F(Weights, SeveralWritersFillASetInPartsOfAnySize) {
       if (size % 4 == 1) must(writer.write(std::exchange(parts, {})));
     }
     must(writer.write(parts));
+    receipts.push_back(must(writer.receipt()));
     EXPECT_EQ(error_code(writer.write({{as_bytes("x")}})), Errc::kInvalidArgument);
   }
   EXPECT_EQ(fetch().step, 0);
-  const Version version = must(draft.commit());
-  EXPECT_EQ(error_code(draft.commit()), Errc::kInvalidArgument);
+  EXPECT_FALSE(draft.commit({{receipts[2], receipts[1], receipts[0]}}).ok());
+  const Version version = must(draft.commit(receipts));
+  EXPECT_EQ(error_code(draft.commit(receipts)), Errc::kInvalidArgument);
 
   const Snapshot held = must(Snapshot::hold(*client_, kName)).value();
   EXPECT_EQ(held.version(), version);
@@ -241,6 +246,19 @@ TEST_F(Weights, AManifestThatLandsLateFindsItsShardsOrTheNextSets) {
     put(kName, late, {{.keep = true}});
     EXPECT_EQ(fetch().step, replaced ? 2 : 1);
   }
+}
+
+TEST_F(Weights, AReaderThatWaitsOutlastsAManifestThatCannotBeRead) {
+  publish(1);
+  int failures = 0;
+  const auto records = std::make_shared<Meddled>(*client_, [&](const Step&) -> Result<> {
+    if (failures-- <= 0) return {};
+    return Error{Errc::kUnavailable, "a write to the key is in flight"};
+  });
+  failures = 1;
+  EXPECT_EQ(error_code(weights::Holder(records, kName).hold({})), Errc::kUnavailable);
+  failures = 4;
+  EXPECT_TRUE(must(weights::Holder(records, kName).hold({.wait = kPatience})));
 }
 
 TEST_F(Weights, PublishingListsOnlyItsOwnSlots) {
