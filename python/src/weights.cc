@@ -63,6 +63,7 @@ Scoped<Draft> begin(const PyClient& client, nb::handle name,
                     const nb::bytes& index, std::optional<double> ttl, double wait,
                     uint64_t shard_bytes) {
   std::vector<weights::Stream> streams;
+  streams.reserve(sizes_and_hosts.size());
   for (const auto& [size, host] : sizes_and_hosts) streams.push_back({size, host});
   const weights::PublishOptions options{contents(index),
                                         ttl ? to_positive_duration(*ttl, "ttl") : Duration(),

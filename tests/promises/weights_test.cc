@@ -100,7 +100,8 @@ class Weights : public TcpNodeTest {
   }
 
   // Does `action` ahead of the first such call on a key with that prefix.
-  static Meddler once_before(std::string call, std::string prefix, std::function<void()> action) {
+  static Meddler once_before(const std::string& call, const std::string& prefix,
+                             const std::function<void()>& action) {
     return [=, done = std::make_shared<bool>()](const Step& step) {
       if (step.call == call && step.key.starts_with(prefix) && !std::exchange(*done, true))
         action();
@@ -126,6 +127,7 @@ TEST_F(Weights, SeveralWritersFillASetInPartsOfAnySize) {
   const std::array<std::string, 3> values{test_value(1, 5 * kShard), "", test_value(2, 2345)};
   const std::string index = test_value(3, 2500);
   std::vector<weights::Stream> streams;
+  streams.reserve(values.size());
   for (const std::string& value : values) streams.push_back({value.size(), weights::this_host()});
   auto draft =
       must(weights::Draft::begin(*client_, kName, streams, {as_bytes(index), 0s, 0s, kShard}));
