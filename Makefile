@@ -99,7 +99,7 @@ test-transfer-queue: test-setup
 
 # One of them installs from the build folder.
 test-commands: test-setup build-tests
-	$(pytest) --ignore python/tests
+	$(pytest) examples tests
 
 test-packaging: test-setup ## Install a wheel and a git URL outside the checkout, and use them
 	tests/packaging/check.sh
