@@ -70,7 +70,7 @@ for host in $(seq "$hosts"); do
   on "$host" build/leasehold serve --memory $((2 * mib))MiB --listen "127.0.1.$host:7400" \
     --etcd http://127.0.0.1:2379 --threads 2 --fetch-threads 2 --socket-dir none &>"/run/node$host" &
 done
-build/peers/venv/lib/python3*/site-packages/mooncake/mooncake_master --rpc_address=127.0.0.1 \
+"$(find build/peers/venv/lib -name mooncake_master)" --rpc_address=127.0.0.1 \
   --rpc_port=7100 --metrics_host=127.0.0.1 --enable_metric_reporting=false \
   --default_kv_lease_ttl=30s &>/run/master &
 timeout 30 sh -c "until [ \$(cat /run/node* | grep -c ^ready) = $hosts ]; do sleep 0.5; done"
