@@ -133,7 +133,7 @@ class Restart : public ClusterTest {
 };
 
 TEST_F(Restart, OfEveryNodeAndThenTheLossOfOneLosesNothing) {
-  start_with_keys(2, "16KiB");
+  start_with_keys(2, "1KiB");  // Comparing their versions takes 12 s.
   restart_all();
   change_keys();
   ASSERT_GT(cluster_stat("copies_missing"), 0);
