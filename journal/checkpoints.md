@@ -115,7 +115,8 @@ a node that freezes, it does 108 times in 400.
   remembers each, and the strict check has found nothing.
 
 In 1,500 ordinary seeds, a page or mark came after a value that it covered once. `--merges` has long repairs that lose a machine, and does so 111
-times. The simulator's pages hold two keys, and two seeds in three take checkpoints far sooner than a node would.
+times. The simulator's pages hold two keys, and two seeds in three take checkpoints far sooner than a node would. At 92e7517,
+8,000 ordinary seeds passed, with 7,500 of merges, 4,000 of large puts and 8,000 of queues.
 
 ## What is left
 
