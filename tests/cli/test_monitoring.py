@@ -68,7 +68,8 @@ def test_they_say_why_puts_are_refused_and_who_is_to_blame(serve):
 HOLDER = """
 import sys, leasehold
 client = leasehold.Client(sys.argv[1], name="crashes", transport="tcp", agent=sys.argv[2])
-leases = client.lease_many([f"large{i}" for i in range(32)])
+keys = [f"large{i}" for i in range(32)]
+leases = [client.lease_many(half) for half in (keys[:16], keys[16:])]  # Thin enough for the agent.
 print(flush=True)
 sys.stdin.read()
 """
