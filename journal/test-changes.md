@@ -250,6 +250,7 @@ These changes are their author's own, and no other model has judged them.
 | A value of 3 MiB among leased objects | At most 4 pieces again, by [a change to the store](allocator.md#large-values-without-sweeps). |
 | `VastStore` | It has the release's setup: each small object lies in a hole that was freed for it. |
 | `ABusyCopyKeepsItsLinksAndItsPlace` | Each head's one link is known before the copy is swamped, so nothing depends on when it is sampled. The connection for pings may still be dialled anew, but no other may appear in the 5 s. It at once caught a busy node that was taken out after 5 s, not 7.5 (fixed in 30de724). |
+| `test_a_crashed_client_is_named_until_its_leases_end` | Its holder leases in two batches of 16, not one of 32. Since lookups gather on fewer nodes (540d6d8), 32 keys on 8 nodes no longer went by the agent. The assertions are the same. |
 | Chaos: releases by token | Two roles release by token first, and again later. |
 | Simulator: a client's word that a value is consumed | Clients now name single reads. Each counts from when a node first hears of it, and the n-th name must follow n whole reads. Before, only the k-th was checked. |
 | `AReaderThatHasHadTheLastReadFreesThatVersionAndNoOther`, `ProtocolPage` | They follow the new fields, with the same assertions. |
