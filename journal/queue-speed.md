@@ -39,6 +39,9 @@ The trial had no such threshold; on its links every put was far slower. On a qui
 On 60 VMs, each node's rate went from 1,335 to 3,739, against 3,679 in clusters of 6. The earlier figure is from other VMs, and had its segments in `/dev/shm`, which cost keyed `relay` 8%.
 In clusters of 6, two more runs gave 3,891 and 3,754, and began late on some machine.
 
+The manual's rates are from `7ca3b5b`, before two [small repairs](queue.md) to leases and to starving takers. On the links of 100 Mbit/s, at load averages of 150 to 200, the build without the second gave 15.0 and 18.1 thousand,
+and with it 13.8, 16.1 and 18.4. Each low figure is the first run of the queue on its cluster, with 1.3 to 1.5 crossings. I did not find whether the cause is the dialling or the busy machine.
+
 ### The ceiling on links
 
 A link of 200 Mbit/s carries 920 items a second, before headers. Each host relays 650. It has two writers, each with one put in flight to a random second copy, so

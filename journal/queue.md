@@ -89,8 +89,9 @@ I expected it to pass. 35 of the first 66 seeds failed.
 | The second's notice that no one waits overtook a want, on another thread's link. The item waited for up to 1 s | 1 of 300 | Ignoring such a notice for 100 ms after a want |
 | After offers were passed, more was promised than there was. Each taker that came then left the item to the others, and they all asked again | 12 of 3,000 | The first to come has it |
 | A home sent its taker to a node that had run out, once for each item that it had last heard of. That taker never waited, so no other node made it an offer | 1 of 5,000 | A node says so when a taker comes in vain |
+| A taker that had waited for over 1 s lost an offered item, and its home did not tell of it again for a second. Twice in a row made 3 s, which the run counts as starving | 3 of 10,000 | Its vain request counts as a want |
 
-I did not trace all of the 12, but none of them failed after that change.
+I did not trace all of the 12, but none of them failed after that change. With all five mended, 14,000 seeds pass.
 
 My first rule for order compared every two items, and 5 of 3,000 seeds broke it. The three that I traced were no fault: a taker that is sent to a node for its oldest
 item fills its batch with younger ones there. The rule is now about a batch's oldest item.

@@ -120,11 +120,14 @@ Taking::Next Taking::decide(bool whole_request) {
   return options_.wait < kLongWait && !swept_ ? Next::kSweep : Next::kEnd;
 }
 
+Time Taking::now() const { return asked_ ? boot_time() : call_.started(); }
+
 void Taking::add_request(const Routes& routes, uint16_t member, Via via, size_t count) {
   size_t room = missing();
   for (const Request& earlier : requests_) room -= earlier.take.count;
   wire::Take take = take_;
   take.via = via;
+  take.waited = now() - taker_.waiting_since;
   take.claim = core_.next_write_id();
   take.count = std::min({count, room, size_t{wire::kMaxTake}});
   if (take.count > 0)
@@ -138,10 +141,9 @@ void Taking::ask_home(const Routes& routes) {
   add_request(routes, *home, Via::kHome, missing());
   take_.home = requests_[0].id;
   wire::Take& take = requests_[0].take;
-  const Time now = asked_ ? boot_time() : call_.started();
-  take.waited = now - taker_.waiting_since;
   if (batch_.items_.size() < options_.at_least)
-    take.wait = std::clamp<Duration>(call_.started() + options_.wait - now, 0s, wire::kLongestPark);
+    take.wait =
+        std::clamp<Duration>(call_.started() + options_.wait - now(), 0s, wire::kLongestPark);
 }
 
 // Asks every node what it has, and then those with the oldest items for them.

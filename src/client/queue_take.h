@@ -49,6 +49,7 @@ class Taking final : private Conversation {
   enum class Next : uint8_t { kHome, kLeads, kSweep, kEnd };
 
   size_t missing() const { return count_ - batch_.items_.size(); }
+  Time now() const;  // For the first request, it is when the call began.
   Result<> step(const Routes& routes);
   Next decide(bool whole_round);
   void add_request(const Routes& routes, uint16_t member, wire::Take::Via via, size_t count);

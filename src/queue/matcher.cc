@@ -69,6 +69,13 @@ uint32_t Matcher::settle(uint64_t to, uint32_t count) {
   return settled;
 }
 
+void Matcher::note_want(Peer& from, uint32_t count, Duration waited, Time now) {
+  from.wanted_at = now;
+  from.wants = count;
+  from.waiting_since = now - std::min<Duration>(waited, wire::kMaxDuration);
+  from.starving = waited > kStarving;
+}
+
 // The takers that were offered them find nothing, which costs far less than the items' crossing.
 void Matcher::withdraw_offers(Supply supply, uint32_t needed) {
   uint64_t spoken_for = std::min<uint64_t>(needed, supply.ready);
@@ -92,6 +99,10 @@ Matcher::Plan Matcher::plan(const wire::Take& request, Supply supply, Time now) 
   const size_t claim = request.via == Via::kSweep ? supply.ready : std::min(promised, supply.ready);
   const uint32_t here = capped(std::max(claim, unpromised(supply)));
   if (here > 0) misses_ = 0;
+  // It will wait again, but its home would not say so until the next refresh.
+  if (Peer* home = peer(request.home);
+      home != nullptr && request.via == Via::kLead && here == 0 && request.waited > kStarving)
+    note_want(*home, request.count, request.waited, now);
   if (request.via != Via::kHome) return {.here = std::min(here, request.count)};
 
   // Only the first is told, or a crowd that starts together would each ask every node.
@@ -201,10 +212,7 @@ void Matcher::hear(const wire::QueueNotice& notice, Time now) {
   if (notice.kind == Kind::kWant) {
     from->has_takers_until = now + 3 * kRefreshEvery;
     if (notice.count == 0 && now < from->wanted_at + kOvertakenBy) return;
-    from->wanted_at = now;
-    from->wants = notice.count;
-    from->waiting_since = now - time;
-    from->starving = time > kStarving;
+    note_want(*from, notice.count, time, now);
   } else if (notice.kind == Kind::kPass) {
     settle(from->id, notice.count);
     ++misses_;

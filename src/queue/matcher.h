@@ -104,6 +104,7 @@ class Matcher {
   size_t unpromised(Supply supply) const;
   uint32_t spare(Supply supply, Time now) const;
   uint32_t settle(uint64_t to, uint32_t count);
+  static void note_want(Peer& from, uint32_t count, Duration waited, Time now);
   void withdraw_offers(Supply supply, uint32_t needed);
   void wake_first(uint32_t unspoken_for, Time now);
   void offer(Peer& to, uint32_t unspoken_for, Supply supply, Time now);
