@@ -59,8 +59,11 @@ std::vector<Endpoint*> Router::endpoints() const {
   return all;
 }
 
+// The first to tell of a newer map is asked for it. The last of a batch is its slowest node.
 void Router::note_epoch(Endpoint& from, uint32_t epoch) {
-  if (epoch > epoch_.load(std::memory_order_relaxed)) has_newer_ = &from;
+  Endpoint* none = nullptr;
+  if (epoch > epoch_.load(std::memory_order_relaxed))
+    has_newer_.compare_exchange_strong(none, &from);
 }
 
 Result<std::shared_ptr<const Routes>> Router::routes(Call& call) {
@@ -195,7 +198,11 @@ bool Router::refresh(Call& call, const Endpoint* avoid) {
   const Time began = boot_time();
   refreshed_at_ = began.count();
   Endpoint* newer = has_newer_.exchange(nullptr);
-  Endpoint* from = newer != nullptr ? newer : pick_to_ask(call, *routes, avoid);
+  // A call that retries hears only from the node that holds it up, which may be too slow to ask.
+  Endpoint* from = newer == nullptr || failed_refreshes_ > 0
+                       ? pick_to_ask(call, *routes, newer != nullptr ? newer : avoid)
+                       : nullptr;
+  if (from == nullptr) from = newer;
   if (from == nullptr) return false;
   const Duration limit =
       std::clamp(std::max(kRefreshTime * (1 << failed_refreshes_), 3 * refresh_took_.load()),
