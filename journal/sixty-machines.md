@@ -22,10 +22,8 @@ A segment in `/dev/shm` costs 8% here. My guess is that it lacks huge pages, whi
 
 - The first run offered 800 a second, which I took for 80% of a peak of 1,029. That peak came from a run that began late on some machines. The true one was 858, so writers were behind before any fault.
   Even so, no healthy node was marked down, and nothing was wrong, failed or lost.
-- At 680 the cluster has little to spare, and a rolling restart takes more than that. Each restart has 3,000 clients fetch the map's changes and dial the node again, and its partners
-  take its writes and send them back. Which of those costs most was not measured. Failed calls there were not traced; waits were far beyond their 10 s timeout.
-- A node that runs a tenth of the time keeps its place, since it answers within the failure detector's limit. Reads go round it, but puts cannot: a batch of 64 nearly always has a key with a copy on it.
-  Taking a slow node out of its chains for a while would mend that. It is not built, and it is the largest gap that these runs found.
+- At 680, with this build, a killed node gave a put p99 of 2.5 s, a node that ran a tenth of the time 15 s, and a rolling restart 67 s, with 27 failed calls. At 500 the restart gave 6.5 s, and none failed.
+  [slow-nodes.md](slow-nodes.md) and [rolling-restarts.md](rolling-restarts.md) have what was done about those, and the later runs.
 
 ## The queue
 
