@@ -125,7 +125,7 @@ void Loop::run() {
   while (running_) {
     bool worked = poll_hot(false);
     if (hot_.empty() || now_ - checked_at_ >= kCheckSocketsEvery) worked |= dispatch_events(0);
-    if (!worked && !must_flush() && !spinner_.spin(now_))
+    if (!worked && !must_flush() && !spinner_.spin(now_, connections_.size()))
       worked = poll_hot(true) || !hot_.empty() || sleep();
     if ((must_flush() && flush_dirty()) || worked) spinner_.worked();
     now_ = clock_.now();
