@@ -5,8 +5,6 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "base/knob.h"
-
 namespace leasehold {
 
 inline constexpr size_t kCacheLine = 64;

@@ -83,6 +83,7 @@ void check_silence(Call& call, Flow& flow, Time now) {
 
 void drive(Call& call, std::span<Flow* const> flows) {
   const rpc::Reactor::Scope reactor;
+  reactor->note_nodes(call.core().router.nodes());
   rpc::Signal signal{rpc::Task::current()};
   Time now = boot_time();
   for (Flow* flow : flows) {

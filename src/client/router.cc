@@ -147,6 +147,7 @@ void Router::install(std::shared_ptr<Routes> routes, Endpoint& from) {
       endpoint.retire();
   }
   epoch_ = routes->map.epoch;
+  nodes_ = routes->endpoints.size();
   has_newer_ = nullptr;
   routes_ = std::move(routes);
 }

@@ -43,6 +43,7 @@ class Router {
   bool refresh(Call& call, const Endpoint* avoid = nullptr);
   void note_epoch(Endpoint& from, uint32_t epoch);
 
+  size_t nodes() const { return nodes_; }  // In the current routes.
   std::vector<Endpoint*> endpoints() const;
   rpc::AgentLink* agent() const { return agent_.get(); }  // Null if none is wanted.
 
@@ -60,6 +61,7 @@ class Router {
   const Transport transport_;
   std::vector<Endpoint*> seeds_;
   std::atomic<uint32_t> epoch_{0};
+  std::atomic<size_t> nodes_{0};
   std::atomic<Endpoint*> has_newer_{nullptr};
   std::atomic<bool> fetching_{false};
   std::atomic<int64_t> refreshed_at_{0};

@@ -54,6 +54,17 @@ absl::InlinedVector<Twins, kLongestRun> twins_in(std::span<Asked> run) {
   return keys;
 }
 
+// An order for the items of a run in which each shard's lock is taken once, and its cache lines
+// fetched once. The items of one shard keep their order.
+template <typename ShardOf>
+absl::InlinedVector<uint32_t, kLongestRun> by_shard(size_t items, ShardOf shard_of) {
+  absl::InlinedVector<uint32_t, kLongestRun> order;
+  for (size_t i = 0; i < items; ++i) order.push_back(shard_of(i) * kLongestRun + i);
+  std::sort(order.begin(), order.end());
+  for (uint32_t& item : order) item %= kLongestRun;
+  return order;
+}
+
 }  // namespace
 
 bool LeaseHandler::serve_lookups(Context& context, const wire::Frame& frame, Bytes& rest) {
@@ -72,14 +83,10 @@ bool LeaseHandler::serve_lookups(Context& context, const wire::Frame& frame, Byt
   const auto keys = twins_in(run);
   absl::InlinedVector<uint64_t, kLongestRun> hashes;
   for (const Twins twins : keys) hashes.push_back(hash_key(twins[0].request.key));
-  for (const uint64_t hash : hashes) engine_.replica.prefetch(hash);
-  const store::Store& store = engine_.replica.store();
-  absl::InlinedVector<uint32_t, kLongestRun> order;
-  for (size_t i = 0; i < keys.size(); ++i) order.push_back(store::shard_of(store.partition_of(hashes[i])) << 8 | i);
-  if (LH_FETCHES(512)) std::sort(order.begin(), order.end());
-  for (size_t n = 0; n < keys.size(); ++n) {
-    const size_t i = order[n] & 255;
-    if (LH_FETCHES(256) && n + 1 < keys.size() && order[n + 1] >> 8 != order[n] >> 8) store.prefetch_shard(order[n + 1] >> 8);
+  const auto shard_of = [&](size_t i) {
+    return store::shard_of(engine_.replica.partition_of(hashes[i]));
+  };
+  for (const size_t i : by_shard(keys.size(), shard_of)) {
     const Twins twins = keys[i];
     const Key key(twins[0].request.key, hashes[i]);
     size_t more = 0;
@@ -184,16 +191,8 @@ bool LeaseHandler::serve_releases(Context& context, const wire::Frame& frame, By
     leases.push_back(request.reading());
   } while (tokens.size() < kLongestRun && take_another(rest, header, request));
   starts.push_back(tokens.size());
-  const store::Store& store = engine_.replica.store();
-  absl::InlinedVector<uint32_t, kLongestRun> order;
-  for (size_t i = 0; i + 1 < starts.size(); ++i) {
-    order.push_back(tokens[starts[i]].slot % store::kShards << 8 | i);
-    if (LH_FETCHES(8) && starts.size() > 2) store.prefetch_slot(tokens[starts[i]].slot);
-  }
-  if (LH_FETCHES(512)) std::sort(order.begin(), order.end());
-  for (size_t n = 0; n < order.size(); ++n) {
-    const size_t i = order[n] & 255;
-    if (LH_FETCHES(256) && n + 1 < order.size() && order[n + 1] >> 8 != order[n] >> 8) store.prefetch_shard(order[n + 1] >> 8);
+  const auto shard_of = [&](size_t i) { return tokens[starts[i]].slot % store::kShards; };
+  for (const size_t i : by_shard(starts.size() - 1, shard_of)) {
     const size_t count = starts[i + 1] - starts[i];
     if (engine_.reads.release(context, {&tokens[starts[i]], count}, {&leases[starts[i]], count}))
       ++drained_;

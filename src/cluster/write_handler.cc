@@ -34,7 +34,6 @@ bool WriteHandler::accept(uint32_t id, Operation op, Upload& upload) {
       is_page || replies_.accept_key(id, op.key) ? replies_.defer(id) : std::nullopt;
   if (!waiter) return false;
   upload.hash = hash_key(op.key);
-  engine_.replica.prefetch(upload.hash);
   upload.op = std::move(op);
   upload.waiter = std::move(*waiter);
   return true;

@@ -79,7 +79,6 @@ class LeaseBook {
   // Forgets tokens too old to matter.
   void trim(Time now) { spent_.trim(now); }
 
-  void prefetch() const { spent_.prefetch(); }
   const Timing& timing() const { return timing_; }
   size_t sealed_windows() const { return sealed_in_use_; }
   uint64_t expired_holders() const { return expired_holders_; }

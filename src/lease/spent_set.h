@@ -10,7 +10,6 @@
 #include <utility>
 
 #include "base/clock.h"
-#include "base/prefetch.h"
 
 namespace leasehold::lease {
 
@@ -20,7 +19,6 @@ class SpentSet {
 
   explicit SpentSet(uint64_t limit) : max_blocks_(limit / kBlockTokens + 1) {}
 
-  void prefetch() const { prefetch_to_write(&last_); }
   uint64_t last_issued() const { return last_; }
 
   // Issues `count` tokens in a row, and gives the last.

@@ -95,16 +95,6 @@ class Replica {
 
   PartitionId partition_of(uint64_t hash) const { return store_.partition_of(hash); }
 
-  // Starts fetching what an operation on that key will read. It needs no lock.
-  void prefetch(uint64_t hash) const {
-    const PartitionId id = partition_of(hash);
-    if (LH_FETCHES(2)) {
-    prefetch_to_read(&partitions_[id], offsetof(Partition, repair));
-    prefetch_to_read(&store_.state().partitions[id]);
-    }
-    if (LH_FETCHES(4)) store_.prefetch_key(hash);
-  }
-
   void adopt(const std::shared_ptr<const PartitionMap>& map);
   void serve_until(Time deadline);
   // Erases some of what the node must not hold, and gives how many entries it looked at.

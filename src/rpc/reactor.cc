@@ -79,7 +79,7 @@ void Reactor::turn(Time until, const bool& awake, const Fd& bell) {
   }
   bool sleep = !moved && !awake && until > now &&
                (connections_.empty() ||
-                !spinner.spin(now, only_rings ? kRingBudget : wire::Spinner::kBudget));
+                !spinner.spin(now, nodes_, only_rings ? kRingBudget : wire::Spinner::kBudget));
   if (sleep || !only_rings) {
     Sockets sockets;
     const bool may_sleep = sleep;

@@ -26,6 +26,8 @@ class Reactor {
   Connection* find(Pool& pool, bool may_wait, Time now);
   Connection& adopt(std::unique_ptr<Connection> connection);
 
+  // How many nodes the cluster has, which decides how long it polls.
+  void note_nodes(size_t nodes) { nodes_ = nodes; }
   void flush(Time now);
   // Sends and receives what it can. It first sleeps, unless something has set `awake`, until there
   // is something to do, `bell` is readable, or `until`.
@@ -39,6 +41,7 @@ class Reactor {
  private:
   absl::InlinedVector<std::unique_ptr<Connection>, 8> connections_;
   Time looked_at_{0};
+  size_t nodes_ = 0;
 };
 
 // The thread's reactor, which lasts as long as its outermost scope.

@@ -76,17 +76,6 @@ bool Arena::take_from_count(uint64_t length) {
 bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out, size_t spared) {
   if (length == 0) return true;
   const uint64_t least = shortest_piece(length, fit);
-  if (LH_FETCHES(128)) {
-    for (size_t i = 0, first = region_of(near); i < regions_.size() && length <= kMaxExtent; ++i) {
-      Region& region = regions_[(first + i) % regions_.size()];
-      if (region.largest.load(std::memory_order_relaxed) < length) continue;
-      prefetch_to_write(&region, 5 * kCacheLine);
-      if (!take_from_count(length)) return false;
-      if (take_whole(region, length, out)) return true;
-      free_ += length;
-      break;
-    }
-  }
   const size_t regions = regions_.size() - spared;
   if (largest_hole(regions) < least || !take_from_count(length)) return false;
 

@@ -53,11 +53,6 @@ class Arena {
   bool allocate(uint64_t length, Fit fit, uint64_t near, Extents& out, size_t spared = 0);
   void free(Extent extent);
 
-  void prefetch(uint64_t offset) const {
-    const Region& region = regions_[region_of(offset)];
-    prefetch_to_write(&region, 5 * kCacheLine);
-    prefetch_to_write(&region.largest);
-  }
   uint64_t free_bytes() const { return free_; }
   uint64_t capacity() const { return bounds_.length; }
   size_t regions() const { return regions_.size(); }

@@ -22,8 +22,6 @@ void Index::place(Entry entry) {
 void Index::resize() {
   const size_t capacity = size_ * 100 / 68 + 8;
   const std::vector<Entry> old = std::exchange(entries_, std::vector<Entry>(capacity));
-  hinted_entries_ = entries_.data();
-  hinted_size_ = capacity;
   for (const Entry& entry : old) {
     if (entry.used()) place(entry);
   }

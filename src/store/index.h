@@ -8,9 +8,6 @@
 #include <cstdint>
 #include <optional>
 #include <vector>
-#include <atomic>
-
-#include "base/prefetch.h"
 
 namespace leasehold::store {
 
@@ -24,12 +21,6 @@ class Index {
       if (entries_[i].position == position && matches(entries_[i].id())) return entries_[i].id();
     }
     return std::nullopt;
-  }
-
-  // It needs no lock. During a resize it may fetch the wrong line, which is harmless.
-  void prefetch(uint32_t position) const {
-    const uint64_t home = position * hinted_size_.load(std::memory_order_relaxed) >> 32;
-    prefetch_to_read(offset_by(hinted_entries_.load(std::memory_order_relaxed), home * sizeof(Entry)), kCacheLine + 1);
   }
 
   void insert(uint32_t position, uint32_t id);
@@ -55,8 +46,6 @@ class Index {
 
   std::vector<Entry> entries_;
   size_t size_ = 0;
-  std::atomic<const Entry*> hinted_entries_{nullptr};
-  std::atomic<size_t> hinted_size_{0};
 };
 
 }  // namespace leasehold::store

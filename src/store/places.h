@@ -44,12 +44,10 @@ class Places {
 
   // Starts fetching the slots that moving it will write.
   void prefetch_neighbours(Object object) const {
-    prefetch_link(object.slot().links.previous);
-    prefetch_link(object.slot().links.next);
+    for (const uint32_t link : {object.slot().links.previous, object.slot().links.next}) {
+      if (link - 1 < kHead - 1) prefetch_to_write(&table_.at(link - 1).slot());
+    }
   }
-  void prefetch() const { prefetch_to_write(&occupancy_, sizeof occupancy_ + sizeof queues_); }
-  // The slot that an object would follow in a queue, or on the timer that most leases join.
-  void prefetch_back(Place place) const { prefetch_link(queues_[static_cast<size_t>(place)].links.previous); }
 
   Object front(Place queue) const;
   Object due(Time now);  // An object whose timer has rung. The caller must move it.
@@ -70,9 +68,6 @@ class Places {
     return index < kQueues    ? queues_[index]
            : index == newest_ ? queues_[kQueues]
                               : timer_heads_[index - kQueues];
-  }
-  void prefetch_link(uint32_t link) const {
-    if (link - 1 < kHead - 1) prefetch_to_write(&table_.at(link - 1).slot());
   }
   Links& links(uint32_t link);
   uint32_t new_head();

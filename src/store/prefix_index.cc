@@ -16,39 +16,16 @@ void for_each_bit(uint64_t bits, Visit visit) {
 
 }  // namespace
 
-PrefixIndex::PrefixIndex(const Table& table) : table_(table), buckets_(2) {
-  ranges_.emplace(Bound(""), 1);
+PrefixIndex::PrefixIndex(const Table& table) : table_(table), buckets_(1) {
+  ranges_.emplace(Bound(""), 0);
 }
 
 void PrefixIndex::insert(Object object, size_t partition) {
   if (object.id() < skipped_) return;
   if (object.id() >= entry_of_.size()) entry_of_.resize(table_.slots_used());
-  if (LH_FETCHES(1024)) {
-    add(kRecent, object.id(), static_cast<uint8_t>(partition));
-    if (buckets_[kRecent].size() == kEntries) file_recent();
-    return;
-  }
   const uint32_t bucket = range_of(object.key())->second;
   add(bucket, object.id(), static_cast<uint8_t>(partition));
   if (buckets_[bucket].size() == kEntries) split(bucket);
-}
-
-void PrefixIndex::file_recent() {
-  const auto keys = keys_in(kRecent);
-  for (const auto& [key, entry] : keys) {
-    const uint32_t bucket = range_of(key)->second;
-    move(kRecent, entry, bucket);
-    if (buckets_[bucket].size() == kEntries) split(bucket);
-  }
-}
-
-PrefixIndex::Keys PrefixIndex::keys_in(uint32_t bucket) const {
-  Keys keys;
-  for (int entry = 0; entry < std::ssize(keys); ++entry) {
-    keys[entry] = {key_of(buckets_[bucket].ids[entry]), entry};
-    prefetch_to_read(keys[entry].first.data());
-  }
-  return keys;
 }
 
 void PrefixIndex::add(uint32_t bucket, uint32_t id, uint8_t partition) {
@@ -67,7 +44,11 @@ void PrefixIndex::move(uint32_t from, int entry, uint32_t to) {
 }
 
 void PrefixIndex::split(uint32_t bucket) {
-  Keys keys = keys_in(bucket);
+  std::array<std::pair<std::string_view, int>, kEntries> keys;
+  for (int entry = 0; entry < std::ssize(keys); ++entry) {
+    keys[entry] = {key_of(buckets_[bucket].ids[entry]), entry};
+    prefetch_to_read(keys[entry].first.data());
+  }
   const auto by_key = [](const auto& a, const auto& b) { return a.first < b.first; };
   auto* const middle = keys.begin() + kEntries / 2;
   std::nth_element(keys.begin(), middle, keys.end(), by_key);
@@ -91,7 +72,7 @@ void PrefixIndex::erase(Object object) {
   const uint32_t entry = entry_of_[object.id()];
   Bucket& bucket = buckets_[entry / kEntries];
   bucket.used &= ~(uint64_t{1} << entry % kEntries);
-  if (entry / kEntries == kRecent || (bucket.size() != kFew && bucket.size() != 0)) return;
+  if (bucket.size() != kFew && bucket.size() != 0) return;
   const auto range = range_of(object.key());
   if (!merge_with_previous(range)) merge_with_previous(std::next(range));
 }
@@ -114,7 +95,6 @@ void PrefixIndex::walk(std::string_view prefix,
   const auto matches = [&](Ranges::const_iterator range) {
     return range != ranges_.end() && std::string_view(range->first).starts_with(prefix);
   };
-  if (!visit(buckets_[kRecent], false)) return;
   auto range = range_of(prefix);
   for (bool begins_within = matches(range);; begins_within = true) {
     const Bucket& bucket = buckets_[range->second];

@@ -16,7 +16,6 @@
 #include <bitset>
 #include <vector>
 
-#include "base/prefetch.h"
 #include "store/table.h"
 
 namespace leasehold::store {
@@ -34,9 +33,6 @@ class PrefixIndex {
   void insert(Object object, size_t partition);
   void erase(Object object);
 
-  void prefetch(Object object) const {
-    if (object.id() < entry_of_.size()) prefetch_to_write(&buckets_[entry_of_[object.id()] / kEntries]);
-  }
   // Leaves out every slot that has been used, until next_skipped() has given it.
   void skip_all() { skipped_ = table_.slots_used(); }
   // The caller must insert that slot's object, if it has one that belongs here.
@@ -52,8 +48,6 @@ class PrefixIndex {
 
  private:
   static constexpr uint32_t kEntries = 64;
-  static constexpr uint32_t kRecent = 0;
-  using Keys = std::array<std::pair<std::string_view, int>, kEntries>;
 
   struct Bucket {
     int size() const { return std::popcount(used); }
@@ -83,8 +77,6 @@ class PrefixIndex {
   std::string_view key_of(uint32_t id) const { return table_.at(id).key(); }
   void add(uint32_t bucket, uint32_t id, uint8_t partition);
   void move(uint32_t from, int entry, uint32_t to);
-  Keys keys_in(uint32_t bucket) const;
-  void file_recent();
   void split(uint32_t bucket);
   bool merge_with_previous(Ranges::const_iterator range);
 

@@ -30,7 +30,6 @@ Shard::Shard(segment::Memory& memory, uint32_t number, Arena& arena, const Clock
       places_(table_, options.tick()) {}
 
 Object Shard::find(const Key& key, bool mirror) const {
-  if (LH_FETCHES(16)) places_.prefetch_back(Place::kLeased);
   const auto id =
       indexes_[index_of(key.hash, mirror)].find(position_of(key.hash), [&](uint32_t slot) {
         const Object object = table_.at(slot);
@@ -104,10 +103,6 @@ bool Shard::evict_for_slot() {
 }
 
 Object Shard::stage(const Key& key, const Description& description, Room& room, uint64_t id) {
-  if (LH_FETCHES(16)) {
-    log_.prefetch_next();
-    places_.prefetch_back(Place::kUnread);
-  }
   const bool spares = table_.free_slots() <= kSlotsForOverwrites && !readable(find(key));
   const Object object =
       create(description, room.size(), room.extents(), spares ? kSlotsForOverwrites : 0);
@@ -285,10 +280,6 @@ uint64_t Shard::grant(Object object, uint32_t count) {
 Object Shard::holder_of(uint32_t id, uint32_t generation) const {
   if (id >= table_.slots_used()) return {};
   const Object object = table_.at(id);
-  if (LH_FETCHES(16)) {
-    places_.prefetch_neighbours(object);
-    places_.prefetch_back(Place::kRead);
-  }
   return object.holds_bytes() && object.slot().stamp.load(std::memory_order_relaxed) == generation
              ? object
              : Object{};
@@ -346,14 +337,8 @@ std::optional<Victim> Shard::evict(Place queue) {
   const Object front = places_.front(queue);
   if (!front) return std::nullopt;
   places_.prefetch_neighbours(front);
-  if (LH_FETCHES(32)) by_prefix_.prefetch(front);
   const Victim victim{start_of(front), front.size(), queue_time(now_)};
-  if (LH_FETCHES(64)) arena_.prefetch(victim.offset);
   evict(front);
-  if (const Object next = places_.front(queue); next && LH_FETCHES(32)) {
-    prefetch_to_read(next.record(), kCacheLine + 1);
-    places_.prefetch_neighbours(next);
-  }
   return victim;
 }
 

@@ -123,13 +123,6 @@ class Shard {
   size_t index_of(uint64_t hash, bool mirror) const {
     return mirror ? kOwnPartitions : partition_of(hash) / kShards;
   }
-  void prefetch_own_state() const {
-    prefetch_to_write(&counters_, kRemoves * sizeof(uint64_t));
-    leases_.prefetch();
-    places_.prefetch();
-  }
-  void prefetch_key(uint64_t hash) const { indexes_[index_of(hash, false)].prefetch(position_of(hash)); }
-  void prefetch_slot(uint32_t id) const { prefetch_to_write(&table_.at(id).slot()); }
   void add_to_index(const Key& key, Object entry);
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents,
                 uint64_t spare_slots);

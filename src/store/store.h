@@ -50,15 +50,6 @@ class Store {
   PartitionId partition_of(uint64_t hash) const {
     return leasehold::partition_of(hash, state_.hashing);
   }
-  // These need no lock. They start fetching what finding a key, or a token's object, will read.
-  void prefetch_key(uint64_t hash) const {
-    shards_[shard_of(partition_of(hash))]->prefetch_key(hash);
-  }
-  void prefetch_shard(uint32_t number) const {
-    prefetch_to_write(&shards_[number]->mutex_);
-    shards_[number]->prefetch_own_state();
-  }
-  void prefetch_slot(uint32_t slot) const { shards_[slot % kShards]->prefetch_slot(slot / kShards); }
   // Whether it has held a key, since it was opened, whose partition depends on the Hashing.
   bool had_grouped_keys() const;
   // Changes the Hashing, before the store is served from. False if that might lose a key.
@@ -111,7 +102,6 @@ class Guard {
     if (wanted != held_) {
       unlock();
       wanted->mutex_.lock();
-      if (LH_FETCHES(1)) wanted->prefetch_own_state();
       wanted->now_ = wanted->clock_.now();
       held_ = wanted;
     }

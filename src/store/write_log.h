@@ -4,7 +4,6 @@
 // Invariant: every write to a partition with a version above its horizon is in the ring.
 #pragma once
 
-#include "base/prefetch.h"
 #include "segment/memory.h"
 #include "store/table.h"
 
@@ -24,9 +23,6 @@ class WriteLog {
   // Takes back the write that staged `object`, and marks its slot free, as one step.
   void take_back(PartitionId partition, uint64_t id, Object object);
 
-  void prefetch_next() const {
-    prefetch_to_write(&entries_[state_.log_next.load(std::memory_order_relaxed) % entries_.size()]);
-  }
   // Forgets every write, and leaves the horizons to the caller.
   void clear();
 

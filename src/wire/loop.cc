@@ -121,15 +121,11 @@ void Loop::remove(Connection& connection) {
 void Loop::run() {
   current_loop = this;
   pthread_setname_np(pthread_self(), name_);
-  if (const uint64_t slice = LH_KNOB("LH_SLICE", 0); slice != 0 && (name_[0] == 'c' || LH_KNOB("LH_SLICE_ALL", 0))) {
-    struct { uint32_t size, policy; uint64_t flags; int32_t nice; uint32_t priority; uint64_t runtime, deadline, period; } attr{48, 0, 0, 0, 0, slice * 1000, 0, 0};
-    syscall(314, 0, &attr, 0);
-  }
   now_ = clock_.now();
   while (running_) {
     bool worked = poll_hot(false);
     if (hot_.empty() || now_ - checked_at_ >= kCheckSocketsEvery) worked |= dispatch_events(0);
-    if (!worked && !must_flush() && !spinner_.spin(now_))
+    if (!worked && !must_flush() && !spinner_.spin(now_, connections_.size()))
       worked = poll_hot(true) || !hot_.empty() || sleep();
     if ((must_flush() && flush_dirty()) || worked) spinner_.worked();
     now_ = clock_.now();

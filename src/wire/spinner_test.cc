@@ -9,8 +9,8 @@ namespace {
 // Counts the waits in a row that go straight to sleep, and lets the next one poll in vain.
 int sleeps_before_polling(Spinner& spinner) {
   int sleeps = 0;
-  while (sleeps < 1000 && !spinner.spin(1h)) ++sleeps;
-  EXPECT_FALSE(spinner.spin(1h + 1ms));
+  while (sleeps < 1000 && !spinner.spin(1h, 1)) ++sleeps;
+  EXPECT_FALSE(spinner.spin(1h + 1ms, 1));
   return sleeps;
 }
 
@@ -19,7 +19,7 @@ TEST(Spinner, PollsEverMoreRarelyInVainAndAgainOnceItPays) {
   for (const int sleeps : {0, 0, 1, 3, 7, 15, 31, 63, 63})
     EXPECT_EQ(sleeps_before_polling(spinner), sleeps);
   for (int wait = 0; wait < 100; ++wait) {
-    spinner.spin(1h);
+    spinner.spin(1h, 1);
     spinner.worked();
   }
   sleeps_before_polling(spinner);
@@ -28,22 +28,31 @@ TEST(Spinner, PollsEverMoreRarelyInVainAndAgainOnceItPays) {
 
 TEST(Spinner, StopsPollingWhenTheClockGoesBack) {
   Spinner spinner;
-  EXPECT_TRUE(spinner.spin(1h));
-  EXPECT_FALSE(spinner.spin(1h - 1s));
+  EXPECT_TRUE(spinner.spin(1h, 1));
+  EXPECT_FALSE(spinner.spin(1h - 1s, 1));
 }
 
-TEST(Spinner, StopsPollingForLongerEachTimeWhileOtherThreadsKeepTakingTheCore) {
-  Spinner spinner;
-  Time now = 1h;
-  for (int offer = 0; offer < 100; ++offer) spinner.note_offer(now, offer < 7 ? 1ms : 2us);
-  EXPECT_TRUE(spinner.spin(now));
-  for (const Duration pause : {1600us, 3200us, 6400us}) {
-    spinner.note_offer(now, 100us);
-    EXPECT_FALSE(spinner.spin(now + pause - 1us));
-    EXPECT_TRUE(spinner.spin(now += pause));
+TEST(Spinner, WithManyPeersPollsOnlyForAsLongAsAWakeUpTakes) {
+  for (const size_t peers : {Spinner::kFewPeers, Spinner::kFewPeers + 1}) {
+    Spinner spinner;
+    EXPECT_TRUE(spinner.spin(1h, peers, 1h));
+    EXPECT_EQ(spinner.spin(1h + 60us, peers, 1h), peers == Spinner::kFewPeers);
   }
-  spinner.note_offer(now += 1s, 100us);
-  EXPECT_TRUE(spinner.spin(now + 1600us));
+}
+
+TEST(Spinner, LosesAtMostASixteenthOfTheTimeToProgramsThatKeepTheCore) {
+  Spinner spinner;
+  const auto polls_at = [&](Time now) { return Spinner(spinner).spin(now, 1); };
+  Time now = 1h;
+  for (int offer = 0; offer < 100; ++offer) spinner.note_offer(now, offer < 4 ? 1ms : 400us);
+  EXPECT_TRUE(polls_at(now));
+  for (int offer = 0; offer < 3; ++offer) {
+    spinner.note_offer(now, 3ms);
+    EXPECT_FALSE(polls_at(now + 47ms));
+    EXPECT_TRUE(polls_at(now += 48ms));
+  }
+  spinner.note_offer(now, 1h);  // As when the process was stopped.
+  EXPECT_TRUE(polls_at(now + 250ms));
 }
 
 }  // namespace
