@@ -10,7 +10,7 @@ pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 pkg_check_modules(grpc REQUIRED IMPORTED_TARGET grpc++ protobuf)
 
-# As 49 shared libraries, gRPC and Abseil nearly double the command's start. So their archives are
+# As 47 shared libraries, gRPC and Abseil nearly double the command's start. So their archives are
 # used where they exist, except under a sanitizer, whose suppressions name the libraries.
 if(NOT LEASEHOLD_SANITIZE)
   set_property(TARGET PkgConfig::grpc PROPERTY INTERFACE_LINK_LIBRARIES)

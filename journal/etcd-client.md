@@ -26,6 +26,8 @@ one cost here that grows with the cluster. Only the command links it: the Python
 do not, so it cannot clash with `grpcio` in a Ray process. `etcd.proto` lists the few fields that nodes use,
 since etcd's own files pull in gogoproto and Google's API annotations.
 
+The slower start was later [removed](one-node.md#the-commands-start) by linking gRPC from its archives.
+
 ## What gRPC did not fix
 
 - **TLS errors are no better.** A rejected certificate is `UNAVAILABLE: Socket closed`, like an etcd that is

@@ -35,55 +35,126 @@ memcached held 91,320 in between, with 3 core-seconds kept back. So the agent ma
 
 ## One node
 
-Runs lasted 1 to 3 s. On the first VM the host took 11 to 304 core-seconds from a turn, so its tails are noisy. The last three columns are from a second, quieter VM.
+These are the two builds in turn on one VM, in runs of 1 to 5 s. The second had the changes below, on the main line of half an hour before `fd175aa`. The host kept back 89 core-seconds
+in `dfb6289`'s first turn, and at most 9 in any other. The last column is from earlier VMs, at `e6cd483` or `c67367f`.
 
-| | `dfb6289` | `e6cd483` | `dfb6289`, no stations | `c67367f` | memcached |
-|---|---|---|---|---|---|
-| `relay`, shared memory, k/s | 521, 785, 804 | 256, 419, 450 | 606, 660, 640 | 378, 430, 451 | |
-| The node's CPU for each operation, µs | 5.2 | 12.6 | 7.2 | 12.2 | |
-| `relay`, TCP, k/s | 463, 483, 367 | 307, 138, 343 | 373, 469, 426 | 290, 331, 330 | 285, 326, 308 |
-| `hot`, shared memory, k/s | 898, 1,114, 694 | 1,284, 576, 1,457 | | | |
-| `hot`, TCP, k/s | 547, 496, 470 | 262, 233, 145 | 491, 580, 550 | 307, 299, 291 | 315, 349, 355 |
-| `hot`, three nodes, TCP, k/s | 87, 160, 201 | 195, 143, 129 | | | |
-| Its CPU for each operation, node and client, µs | 103, 68, 59 | 89, 120, 120 | | | |
-| 4 KiB get, shared memory, p50 µs | 4.7, 4.0, 3.9 | 5.8, 4.6, 4.4 | | | |
-| 4 KiB get, TCP, p50 µs | 26, 24, 24 | 25, 22, 20 | | 25, 24, 21 | 74, 74, 84 |
-| 1 MiB reads, shared memory, GB/s | 37, 23, 46 | 31, 36, 49 | | | |
-| 16 MiB reads, shared memory | 23, 28, 41 | 28, 31, 37 | | | |
-| 1 MiB reads, TCP | 9.7, 14.9, 9.4 | 8.5, 6.1, 9.0 | | | |
-| 16 MiB reads, TCP | 12.8, 7.8, 12.9 | 11.5, 13.1, 13.4 | | | |
-| One key's grants and releases, shared memory, M/s | 21, 22, 18 | 17, 14, 16 | | | |
-| The same by TCP | 13, 13, 13 | 11, 12, 8.2 | | | |
-| Cold keys', shared memory | 9.2, 9.3, 6.0 | 5.5, 6.3, 5.5 | | | |
-| `squeeze`, TCP, p50 µs | 297, 200, 187 | 299, 317, 350 | | | |
-| The same beside 200,000 puts/s, p50 µs | 22,413, 48, 49 | 573, 5,538, 532 | | | |
-| The same, p99 ms | 55, 1.6, 2.1 | 3.5, 19, 5.1 | | | |
-| Bytes for each of 10,000 idle clients | 3,293, 3,346, 3,358 | 2,883, 3,198, 2,800 | | | |
-| Python 4 KiB get, TCP, k/s | | | 60, 52, 43 | 45, 42, 41 | 9 to 12 |
-| The same by shared memory | | | 235, 279, 267 | 165, 191, 153 | |
-| `leasehold --version`, ms | 19, 12, 11 | 20, 21, 20 | | | |
+| | `dfb6289` | Now | Change in the median | Before these changes |
+|---|---|---|--:|---|
+| `hot`, TCP, k/s | 507, 510, 515 | 553, 544, 576 | +8% | 307, 299, 291 |
+| Its CPU for each read, node and client, µs | 21, 20, 20 | 44, 43, 45 | | 47, 45 |
+| `hot`, shared memory, k/s | 1,238, 1,262, 1,065 | 1,480, 1,439, 1,556 | +20% | 1,284, 576, 1,457 |
+| `hot`, three nodes, TCP, k/s | 110, 197, 178 | 184, 155, 166 | -7% | 195, 143, 129 |
+| Its CPU for each read, µs | 105, 61, 67 | 90, 99, 96 | **+43%** | 89, 120, 120 |
+| `relay`, shared memory, k/s | 915, 915, 970 | 514, 512, 528 | **-44%** | 378, 430, 451 |
+| `relay`, TCP, k/s | 537, 559, 583 | 339, 352, 362 | **-37%** | 290, 331, 330 |
+| 4 KiB get, shared memory, p50 µs | 4.1, 3.6, 3.9 | 5.1, 5.1, 4.7 | **+28%** | 5.8, 4.6, 4.4 |
+| The same from 200 clients, k/s | 2,000, 1,722, 1,625 | 1,057, 1,063, 964 | **-39%** | 932 |
+| 4 KiB get, TCP, p50 µs | 22, 24, 22 | 21, 23, 21 | -5% | 25, 24, 21 |
+| 1 MiB reads, TCP, GB/s | 11.7, 9.1, 11.9 | 13.9, 12.8, 14.6 | +19% | 8.5, 6.1, 9.0 |
+| 16 MiB reads, TCP | 10.6, 12.8, 11.3 | 11.1, 12.0, 12.4 | +6% | 11.5, 13.1, 13.4 |
+| 1 MiB reads, shared memory | 41, 41, 41 | 41, 39, 42 | 0% | 31, 36, 49 |
+| 16 MiB reads, shared memory | 21, 23, 19 | 22, 24, 22 | +7% | 28, 31, 37 |
+| One key's grants and releases, shared memory, M/s | 20, 23, 22 | 19, 19, 19 | **-11%** | 17, 14, 16 |
+| The same by TCP | 13.5, 14.8, 13.3 | 11.7, 11.5, 10.6 | **-15%** | 11, 12, 8.2 |
+| Cold keys', shared memory | 9.2, 9.5, 10.6 | 7.7, 8.1, 7.8 | **-18%** | 5.5, 6.3, 5.5 |
+| The same by TCP | 7.9, 8.7, 7.5 | 6.1, 6.6, 6.4 | **-19%** | |
+| `squeeze`, TCP, p50 µs | 220, 183, 197 | 248, 233, 218 | **+18%** | 299, 317, 350 |
+| The same, p99 | 582, 512, 696 | 514, 463, 569 | -12% | 980 |
+| The same beside 200,000 puts/s, p50 µs | 50, 47, 49 | 399, 375, 354 | **7.7x** | 573, 5,538, 532 |
+| The same, p99 ms | 1.4, 1.2, 2.3 | 4.3, 4.0, 3.4 | **2.8x** | 3.5, 19, 5.1 |
+| Python 4 KiB get, shared memory, k/s | 295, 281, 260 | 234, 251, 234 | **-17%** | 243, 268 |
+| The same by TCP | 50, 63, 58 | 47, 58, 61 | 0% | 48, 48 |
+| `leasehold --version`, ms | 14.6, 9.7, 11.0 | 11.6, 10.2, 9.9 | -7% | 20, 21, 20 |
 
-The Python runs were of 0.1 s, used a build between the two new commits, and had stations on. At its rates `dfb6289` lost up to 2,745 reads in a run on 16 GiB. The new builds lost none.
+`dfb6289` had its stations here. Without them, on another VM, it relayed 640,000 by shared memory and 426,000 by TCP. At its rates it lost 63,000 to 164,000 reads in a run by shared memory, and the new build none.
+Python's earlier figures, of 165,000 and 42,000, came from runs of 0.1 s. These lasted 0.7 s.
+On an overloaded machine, `relay` once gave 65,000 against `dfb6289`'s 222,000. That was not repeated.
 
-## Why
+The trials below are in `f06ba58`, and ran on two more VMs. Each figure is one run, so small differences mean nothing.
 
-- **`relay`.** Without stations `dfb6289` loses 18% by shared memory and 8% by TCP, across the two VMs. The rest, a third and a quarter, goes with 5 µs more of the node's CPU for each operation.
-  That is about what [the store's removals](sweeps.md#removed) cost alone. In a profile the largest item after copying was `Shard::find`, which no longer prefetches. Nothing was brought back.
-- **`relay` on an overloaded machine** gave 65,000 against 222,000, at under twice the CPU for each object. So the time goes in waiting. Our reading is that a station ran on its client's core, where a woken thread now queues for one.
-- **`squeeze` beside `relay`.** We think that a release had a station to itself, and now waits behind a batch on a shared thread. That was not run without stations.
-- **The start.** The command now links gRPC, and loads 67 libraries in place of 32.
-- **Grants, and gets by shared memory**, were not traced.
-- **`hot` by TCP is a real regression**, and no removal explains it. Its 12 clients, 12 control threads and 12 fetch threads all poll on 32 cores, so the [new rule](shared-connections.md#polling) finds the machine crowded and the node stops polling.
+## Polling
 
-| `hot` by TCP, one change each | Thousands of reads a second | Node CPU for each operation, µs |
-|---|---|--:|
-| As it is | 307, 299, 291 | 15 |
-| Polling never pauses | 533, 472, 402 | 30 |
-| `--threads 12 --fetch-threads 4` | 508, 509, 402 | 22 |
-| Fetch threads never poll (a third VM) | 297, 284, 206 | 16 |
-| A pause lasts at most 8 ms, not 250 (the same) | 359, 339, 254 | 14 |
-| `--fetch-threads 8`, where 16 gave 260, 289, 278 (a fourth VM) | 257, 310, 305 | 15 |
-| `--fetch-threads 5` (the same) | 270, 398, 380 | 18 |
+The [last rule](shared-connections.md#polling) paused polling once eight offers of the core had been taken for 15 µs. It was wrong in both directions.
 
-None was kept. The pause is worth 12% to 18% on 60 nodes. I expected a shorter pause, or fetch threads that never poll, to cure it, and they did not.
-Five fetch threads won back part, and large reads held. But `relay` by TCP fell from 278, 338 and 354 thousand to 282, 274 and 288, and lost 1,266 to 6,504 reads a run where 16 threads lost none.
+- **In `hot`** each node thread has one client, and waits about 250 µs between its requests. The kernel often queues a woken thread on its waker's core, so an offer is taken by the very thread
+  that is awaited. We infer that the rule read this as crowding: the machine was under half busy while the node slept.
+- **On 60 nodes** something nearly always comes within 300 µs, so every node's polls "succeeded", and went on. The put p99 was 35 ms or more at 30,000 puts a second.
+
+| Rule | `hot` by TCP, k/s | 60 nodes: put p99, ms |
+|---|---|---|
+| As it was | 260, 305 | |
+| Never poll | 264, 262 | 11.4 at 30,000/s; 9.6 at 50,000/s; 15 and 19 in the closed loop |
+| Poll 50 µs, with no offer | 262, 266 | |
+| Never pause | 502, 174 | |
+| Pause only if `/proc/loadavg` has more runnable threads than cores | 279, 503 | 6.4 at 30,000/s; 34 in the closed loop |
+| Poll 40 µs, and longer only while that file shows a spare core | 438, 422, 359 | 14.5 at 50,000/s; 37 in the closed loop |
+| The same, only up to 80% of the cores | 370, 344, 160 | |
+| **Poll long only among eight peers or fewer** (`fd175aa`) | 553, 544, 576 | 10.6 and 12.8 at 50,000/s; 15.1 in the closed loop |
+| Never poll, in turn with that | | 15.3 and 13.3; 13.8 |
+
+I expected the kernel's count of runnable threads to settle it, and one run on 60 nodes agreed. But pollers then fill every spare core, and a burst finds none free. The count also includes the pollers, so no margin can be left.
+What tells the two cases apart is the thread's own position. With few peers, its sleep holds them up. With many, they have other work meanwhile, which needs the core.
+
+The pause now answers only to absences of 500 µs or more, and keeps them to a sixteenth of the time. In the closed loop 60 nodes relayed 100,000 a second, against 106,000 with no polling, in one run each.
+Beside 64 busy loops, four clients made 53,000 gets a second by shared memory, against 64,000 at `dfb6289`. **By TCP they made 40,000 against 67,000, with a p99 of 3.2 ms against 0.1.** That is one run, and was not traced.
+
+**The threads stay as they were.** Four fetch threads also cured `hot` (508, 509, 402), since fewer threads then poll. But five cost `relay` by TCP 17%, and lost 1,266 to 6,504 reads a run.
+Under the last rule, fetch threads that never poll gave 297, 284 and 206, and a pause of at most 8 ms gave 359, 339 and 254.
+
+**Three nodes miss their goal**, of half of `dfb6289`'s CPU for each read, or about 32 µs. With no polling at all a read costs 74. There is then about one context switch for each read, and the two largest items in the
+profile are the kernel's wake-up and switch. Stations avoided those, by running on the client's core.
+
+## `squeeze` beside `relay`
+
+We had thought that a release waits behind a batch on a shared thread. But a thread for each connection gained nothing. The machine is 65% busy, and `perf sched` showed a woken thread waiting for a core for
+19 to 44 µs at the median and 0.6 to 0.8 ms at p99. The path has three such waits. So the goal of 1 ms needs a path with no wake-up, and **is missed**.
+
+| | p50, µs | p99, ms |
+|---|--:|--:|
+| `dfb6289` | 46 | 1.6 |
+| The same, with no stations | 289 | 1.8 |
+| The last rule of polling | 528 | 3.6 |
+| Never poll | 561 | 2.9 |
+| The same, and control threads have slices of 100 µs | 500 | 2.8 |
+| Never pause | 422 | 3.3 |
+| Poll 1 ms, which made the machine 93% busy | 782 | 7.4 |
+| 64 control threads, with polling by the load | 401 | 5.3 |
+| One holder, the same | 328 | 2.3 |
+
+Stations explain most of the median. They do not explain the tail, but a run has only 76 to 386 rounds, except with one holder.
+
+## The store
+
+A profile of `relay` is flat. `Shard::find` leads with about 6% of the node's time, the arena's functions have about 15% together, and the rest is a cache miss or two in each of thirty functions.
+Every trial here reads nothing without its lock, but for an index's address.
+
+| | `relay`, shared memory: k/s | The node's CPU, µs | Cold keys' grants, M/s |
+|---|---|---|---|
+| As it was | 457, 432, 501, 419 | 12.1, 12.5, 11.4, 12.8 | 5.9, 6.2 |
+| Prefetch a shard's own lines, once it is locked | | | 6.5, 7.4 |
+| And the partition, index entry and token's slot | 453, 495 | 12.0, 11.4 | |
+| And list neighbours, and the next victim | 506, 486, 473, 472 | 11.0, 11.6, 12.0, 11.3 | 6.7, 6.1 |
+| And the next shard's lines | 470, 499 | 11.3, 11.0 | 6.4, 6.7 |
+| And serve a run in the order of shards | 478, 449 | 11.5, 11.8 | 8.5, 8.3 |
+| And file new keys in the prefix index 64 at a time | 445, 468 | 11.7, 11.2 | |
+| And prefetch the arena's region | 443, 435 | 12.5, 12.8 | |
+| **Only the order of shards** (`57cee9f`), on the last VM | 514, 512, 528 | 11.3, 11.6, 11.0 | 7.7, 8.1, 7.8 |
+
+I expected prefetching to win back most of `relay`'s loss. It won about 6%, for some 70 lines. In a profile of 24 nodes it saved 3% of the store's and the chain's time, and the deferred keys took
+the prefix index from 2.0% of the machine to 1.6%. Neither was kept. The order of shards was, since it takes 20 lines. The last row also has the new rule of polling.
+
+So `relay` stays where [the removal of sweeps and pockets](sweeps.md#removed) left it. A single get by shared memory has the same profile in both builds, mostly lines passing between cores, and prefetching did not move it.
+Its loss, and the rest of that of grants, **were not traced to any one cause**.
+
+## The command's start
+
+The loader took 39% of the samples, and the kernel's mapping of files much of the rest. These are medians of 40, on a busy machine.
+
+| | Shared libraries | ms |
+|---|--:|--:|
+| `dfb6289` | 32 | 20 |
+| With gRPC | 67 | 34 |
+| gRPC and Protobuf from their archives | | 29 |
+| **Abseil too** (`88843e3`) | 20 | 22 |
+
+The command grows from 6 to 17 MB, and a fix to gRPC now needs a new build. OpenSSL stays shared.

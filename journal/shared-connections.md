@@ -86,6 +86,8 @@ My first rule stopped polling whenever one offer was taken for 15 µs. On an idl
 looks the same. It now takes eight such offers that successful polls have not made up for. On 15 nodes and 8 cores that is within 6% of never polling
 (31.6, 34.2 and 39.6 thousand, against 33.3, 36.3 and 41.9), and an idle get's p99 is as it was.
 
+That rule harmed both one node and the tail of 60, and [was replaced](one-node.md#polling).
+
 ## Late grants
 
 A lookup that is given up may still be granted, and the grant can be released only if its connection is still there. Three things closed it too soon, and each left memory leased until the TTL:
