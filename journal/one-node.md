@@ -96,7 +96,14 @@ I expected the kernel's count of runnable threads to settle it, and one run on 6
 What tells the two cases apart is the thread's own position. With few peers, its sleep holds them up. With many, they have other work meanwhile, which needs the core.
 
 The pause now answers only to absences of 500 µs or more, and keeps them to a sixteenth of the time. In the closed loop 60 nodes relayed 100,000 a second, against 106,000 with no polling, in one run each.
-Beside 64 busy loops, four clients made 53,000 gets a second by shared memory, against 64,000 at `dfb6289`. **By TCP they made 40,000 against 67,000, with a p99 of 3.2 ms against 0.1.** That is one run, and was not traced.
+Beside 64 busy loops, four clients made 53,000 gets a second by shared memory, against 64,000 at `dfb6289`. By TCP they made 40,000 against 67,000, with a p99 of 3.2 ms against 0.1.
+A sixteenth was too much to lose: each of three threads gave away a time slice every 64 ms, which is one get in a hundred. The share is now 1/128. These are eight clients beside 32 busy loops on 16 cores:
+
+| | Thousands of gets a second | p99, ms |
+|---|---|---|
+| `dfb6289` | 52, 59, 38, 55 | 0.24, 0.22, 3.8, 0.21 |
+| A sixteenth | 41, 33, 62, 45 | 3.7, 4.1, 0.11, 3.1 |
+| 1/128 | 60, 58 | 0.17, 0.14 |
 
 **The threads stay as they were.** Four fetch threads also cured `hot` (508, 509, 402), since fewer threads then poll. But five cost `relay` by TCP 17%, and lost 1,266 to 6,504 reads a run.
 Under the last rule, fetch threads that never poll gave 297, 284 and 206, and a pause of at most 8 ms gave 359, 339 and 254.

@@ -61,8 +61,8 @@ class Spinner {
   static constexpr Duration kOfferEvery = 5us;
   static constexpr Duration kSlice = 500us;    // Under Linux's shortest.
   static constexpr Duration kTolerated = 4ms;  // Lost at once, as to a passing task.
-  static constexpr int kShare = 16;
-  static constexpr Duration kLongestPause = 250ms;
+  static constexpr int kShare = 128;
+  static constexpr Duration kLongestPause = 1s;
   static constexpr int kMaxSkips = 63;
 
   bool begin(Time now) {

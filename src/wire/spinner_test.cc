@@ -40,7 +40,7 @@ TEST(Spinner, WithManyPeersPollsOnlyForAsLongAsAWakeUpTakes) {
   }
 }
 
-TEST(Spinner, LosesAtMostASixteenthOfTheTimeToProgramsThatKeepTheCore) {
+TEST(Spinner, LosesUnderAHundredthOfTheTimeToProgramsThatKeepTheCore) {
   Spinner spinner;
   const auto polls_at = [&](Time now) { return Spinner(spinner).spin(now, 1); };
   Time now = 1h;
@@ -48,11 +48,11 @@ TEST(Spinner, LosesAtMostASixteenthOfTheTimeToProgramsThatKeepTheCore) {
   EXPECT_TRUE(polls_at(now));
   for (int offer = 0; offer < 3; ++offer) {
     spinner.note_offer(now, 3ms);
-    EXPECT_FALSE(polls_at(now + 47ms));
-    EXPECT_TRUE(polls_at(now += 48ms));
+    EXPECT_FALSE(polls_at(now + 383ms));
+    EXPECT_TRUE(polls_at(now += 384ms));
   }
   spinner.note_offer(now, 1h);  // As when the process was stopped.
-  EXPECT_TRUE(polls_at(now + 250ms));
+  EXPECT_TRUE(polls_at(now + 1s));
 }
 
 }  // namespace
