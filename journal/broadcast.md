@@ -1,6 +1,6 @@
 # Broadcast: weights at the speed of the links
 
-All figures are from `bench/hosts.sh` through `leasehold.weights`, on a 32-core machine that others kept at a
+The figures up to [60 machines](#on-60-machines) are from `bench/hosts.sh` through `leasehold.weights`, on a 32-core machine that others kept at a
 load of 25 to 170. Unless stated, there are 16 hosts with 500 Mbit/s links, 256 MiB in 32 tensors, and one reader
 on each host. A pass is the model's bytes over the link's rate: 4.29 s. Each figure is one round.
 
@@ -50,9 +50,7 @@ only smaller shards shorten. At 60 hosts, with 128 MiB at 200 Mbit/s, the same s
 Small shards cost lookups. With four readers on a host, it received 1.12 to 1.16 models, since each reader watched for
 every shard. One reader now prefetches for all that want the same, `4a1c5d7`, and that is 1.05 to 1.07.
 
-Gloo's `broadcast`, with one rank on each host, took 19.0 and 19.5 s: its root sends the model four times. Mooncake
-Store was not run. It listens on every address, so it is run only where there is nothing but loopback, and these hosts
-need links.
+Gloo's `broadcast`, with one rank on each host, took 19.0 and 19.5 s: its root sends the model four times.
 
 ## A host at a tenth of the speed
 
@@ -74,14 +72,94 @@ have no spare keys. If the dead host has a copy of one of those, the commit wait
 One run on 60 hosts failed outright: a node could not tell what a retried put had done. Such a put now goes under a spare
 key too, `8492c4b`.
 
-## What is not settled
+## On 60 machines
 
-- `leasehold bench weights` on the same hosts (`bench/weights_native.sh`) took 5.7 to 11.9 s in nine runs. Its 60 readers
-  also compare every byte within the timed part. In the traced runs the links were idle for the last 0.5 to 2 s, and in
-  the slow ones never full, so the busy machine is the likely cause. That was not shown on an idle one.
-- With whole shards of 16 MiB and plain gets, it took 11.1 s in one run. Plain calls do not overlap a put and its readers.
-- A relay beside it was not measured in a way that counts. On one node at 10,000 puts a second, put p99 was 4.7 and 5.9 ms
-  with small parts, and 6.8 ms and 2.3 s with whole shards. On 16 hosts at 5 Gbit/s, where cores were the limit, it was 101 ms.
+VMs of 2 cores at 200 Mbit/s took 1.5 passes for 128 MiB, with two readers each, where namespaces took 1.2 to 1.3. The publisher sent 1.3 models, and the
+guess was that it fed other hosts. A trace of every link showed otherwise. Its puts ended at 1.1 passes, and its excess was mostly retransmission: 12 puts at once, and not 24, cut
+it to 1.06. The readers were the limit. They received at 75% of their links' rate, since each had 64 pieces on their way and a piece took 0.73 s.
+
+Each figure is one round, with the settings of `c755d6c` and `b1eacae`.
+
+| Change from 1.55 to 1.58 passes | Passes | |
+|---|---|---|
+| 128 pieces on their way, or 256 | 1.50, 1.51 | 128 kept |
+| No separate round trip for the stamp | 1.53 | Kept for pieces of 128 KiB |
+| A holder feeds two hosts at a time | 1.48 | Kept |
+| 12 puts at once | 1.51 | Puts then took 1.3 passes |
+| Shards of 512 KiB | 1.61 | |
+| Shards of 128 KiB, and 256 pieces | 1.43 | Kept. With 512 MiB, it gave 1.30 against 1.37 |
+| The four that were kept | 1.38, 1.38, 1.46 | `fcbdd46` |
+| Prefer the feeder that has sent least of late | 1.73 | Likely because every object's node picks the same hosts, from old news |
+| Prefer the one with the fewest transfers under way | 1.59 | |
+| Cubic, not BBR | 1.60 | |
+| Packets of 9,000 bytes, not 60,000 | 1.52, 1.51 | The guess was that large packets overflow the links' queues |
+| Shards of 64 KiB | No end in 70 s | They are not mirrored, so every reader asks the same two nodes at once |
+
+### Two fixed trees
+
+Trees in order of arrival differ for every piece, so they keep the swarm's cold connections and uneven load. `b1eacae` builds true ones. The hosts that wait in time find each
+other, and form one heap for even shards and the opposite heap for odd. Each sends exactly what it receives, to two fixed children, and falls back on the swarm if a parent is late.
+
+| | Trees | Swarm, in the same session |
+|---|---|---|
+| 60 VMs, 256 KiB; 1, 2, 3, 6 or 64 reads from a parent at once | 1.89, 1.54, 1.62, 1.69, 1.70 | 1.50 |
+| 128 KiB | 1.48 | 1.46, 1.38 |
+| 256 KiB, with packets of 9,000 bytes | 1.48, 1.46 | 1.46 to 1.52 |
+| 16 namespaces | 1.15 to 1.24 | 1.10, 1.12 |
+
+They were expected to give 1.23. But links ran at 75% to 80% here too. A tree has no slack: what one edge loses, its whole subtree loses for good, and the swarm takes another path.
+They were also a second mechanism, so they are gone.
+
+### The roofline
+
+Plain sockets that pass bytes along a chain of the same 60 VMs, as they arrive, took 1.14 and 1.19 passes. That has no second copy, commit or checks, and one slow host stops it.
+
+The swarm must keep uplinks 98% busy with transfers that meet at random, and it reached 86% to 87%: at any moment the busiest tenth of them were full, and the idlest tenth under 70%. That is
+1.2 passes. Filling the pipeline costs about 0.6 s, and the last leases and stragglers 0.4 s, whatever the model. So 128 MiB takes 1.39, and 512 MiB takes 1.28.
+
+## C++ had only half of it
+
+`leasehold bench weights` took 5.7 to 11.9 s. It had its own copy of the following and the spare keys, read 16 MiB at a time, and timed its comparing of every byte. A C++ program would have had to
+write the same. Exporting the parts was the smaller change, but it would have left two kinds of set. So the sets, their commit and the following moved to `src/weights`, `0ceb6c0`, and the parts are
+private. The benchmark now takes 5.3 s, with its last comparison untimed.
+
+Readers that begin after the commit took "2.2 passes", of which the first is the publishing. From the commit it was 1.09 to 1.16. It is now 1.30 to 1.55, measured on a busier machine, and the smaller shards may
+be the cause.
+
+## The slow host again
+
+With smaller shards and more pieces, a host at a tenth of the speed made nearly every other reader fail. Its readers' transfers starved its node's links, so writes stayed in flight for over 10 s.
+
+| Change in `898f466` | Effect |
+|---|---|
+| The manifest says which key holds each shard, from the writers' receipts. A reader that waits outlasts `Unavailable` | Sound readers finish. Before, they asked for a shard's first key, where an abandoned put could be stuck |
+| At most 16 transfers for each reader | Not enough with four readers: `publish` took 15 s, and later puts hung |
+| Eight at first, and fewer while each gets under 5 Mbit/s | No reader has failed since |
+
+The goal of 2 s is missed. In four runs the others lost 2.5, 5.1, 2.1 and 8.1 s, at loads of 30 to 170, and in two more, at 100 and 290, under 1 s and 9.5 s. The code before `0ceb6c0` lost 2.8 s in one run that day.
+With shards of 256 KiB, two runs lost under 1 s and a third was cut off unfinished on a starved machine. So shards of 128 KiB may have cost this what they gained on the VMs. That is not settled.
+In one traced run, the reader that prefetched for its host ended about 0.7 s after the others there, since it waits for its helpers.
+
+Nor are 60 namespaces settled. At loads of 170 to 340 they took 1.5 to 2.4 passes, and once 4.1, in 2 tensors or 32. The older code took 1.2 to 1.7 that day at a load of about 50. Smaller shards cost more CPU, which
+60 hosts on 16 cores lack.
+
+## Beside a relay
+
+The expectation was that links with room would be enough. They are not: the broadcast is a closed loop, so it fills whatever is narrowest, which is then the nodes' threads and their connections to each other.
+These are three hosts at 100 Gbit/s on 16 busy cores, with a relay at half its peak, whose put p99 alone was 12 ms.
+
+| Puts and pieces on their way | Put p99, ms | 2 GiB took, s |
+|---|---|---|
+| 24 and 128, as kept | 128, 87 | 1.2, 1.3 |
+| 4 and 8 | 47, 21 | 2.5, 1.4 |
+| 2 and 4 | 68, 27 | 3.4, 2.5 |
+
+Small windows do not reach 10 ms, and slow links need large ones. Nodes that serve shards and mirrors only after other requests were not built, and are the next thing to try.
+
+## Mooncake Store
+
+It listens on every address, so it may run only where there is nothing but loopback. `bench/peers/weights.sh` makes a host of each user there, with a source address and a class of its own. A packet is
+classified once, so only sending is limited. Mooncake's readers poll for parts in order. With one copy, parts of 1 MiB and 16 threads were best, at 1.9 to 2.0 passes. Parts of 256 KiB or 4 MiB, or 64 threads, gave 2.3 to 2.9.
 
 ## A measurement that was void
 

@@ -65,4 +65,4 @@ and the lock that kept two collectors from emptying a reused slot is gone.
 ## A wrong guess
 
 Pinning every lease during each batch was expected to renew them all. A batch can end before the renewal is sent,
-and the old test of a slow read caught that. Leases are renewed between batches too.
+and the old test of a slow read caught that. A reader's leases are now renewed for as long as it holds the set.

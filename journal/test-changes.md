@@ -254,3 +254,15 @@ These changes are their author's own, and no other model has judged them.
 | Chaos: releases by token | Two roles release by token first, and again later. |
 | Simulator: a client's word that a value is consumed | Clients now name single reads. Each counts from when a node first hears of it, and the n-th name must follow n whole reads. Before, only the k-th was checked. |
 | `AReaderThatHasHadTheLastReadFreesThatVersionAndNoOther`, `ProtocolPage` | They follow the new fields, with the same assertions. |
+
+## Weights in C++
+
+These changes are their author's own, and no other model has judged them.
+
+| Test | Now |
+|---|---|
+| `Mirror.AFetchThatIsCutOffLeavesNoMirrorAndNoClaim` | It again requires no mirror at all, and each piece to be absent. The object is 8 whole pieces, on a link too slow to finish one. |
+| Faults between a publisher's or a collector's calls | They moved with the code, to `tests/promises/weights_test.cc`, with the same assertions. A reader is now overtaken at every step. |
+| A fetch whose leases run out, and one whose renewal fails | They are one test, which freezes the node, since leases are renewed in the background. It requires the second attempt. |
+| `test_replacement.py` | `publish` no longer passes on a `PartialListing` warning, so the test does not expect one. It must still publish and fetch. |
+| `FeedersTest`, `FedMirror.AHostThatNeverFinishesHoldsNoOneUp` | They follow two feeds for each holder. |
