@@ -33,7 +33,7 @@ second. A log of missed writes, as in Ceph, would have to survive its keeper's r
 smallest, but under load nearly every range differs. So each side sends pages of 1,024 versions, and gets back which match. A
 version names one value, so no key is sent or read. Fills also stopped sending tombstones, except above a layer.
 
-From `src/control/figures/restart.py`, on three nodes of a shared machine at a load of 60 to 90. Each was run once.
+From `src/control/figures/restart.py` at `2f4e674`, on three nodes of a shared machine at a load of 60 to 90. Each was run once.
 
 | Objects on the node | Writes that it missed | Sent to it | Whole after its return |
 |--:|--:|--:|--:|

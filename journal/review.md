@@ -16,7 +16,7 @@ The client, the node's threads, the sessions and the room queue were written in 
 | Each 1,024 keys of a batch waited a whole timeout for the same dead node, since the other keys counted as progress. | Reading; not run on the old code | After one timeout, progress earns only 100 ms | `CostsALongBatchOneTimeout` |
 | An idle client kept a killed node's segment mapped for up to an hour. Without `--segment`, that is all of the node's memory, which its successor needs. | Still mapped after 30 s | The background thread looks every 2 s | `LetsGoOfADeadNodesSegmentWhileIdle` |
 | Under `ulimit -v`, a client that could not map the segment retried until its timeout. | Unavailable after 10 s | It uses TCP, or fails at once if shared memory was demanded | `FallsBackToTcpWithoutAddressSpaceForTheSegment` |
-| A put to a paused head stalled until it woke. The map was checked only from the seventh attempt, and each attempt took 0.5 s. | Failover measurements | The map is checked after any 2 ms | `src/control/figures/failover.py` |
+| A put to a paused head stalled until it woke. The map was checked only from the seventh attempt, and each attempt took 0.5 s. | Failover measurements | The map is checked after any 2 ms | `bench/faults` |
 | After etcd was wiped, a client kept its old map for ever if the nodes kept their identities, because the new epochs were lower. | "Does not head that partition" until the timeout | A process that the map does not list makes the client ask its first addresses again | `AClientFollowsItsNodeIntoAClusterThatWasMadeAnew` |
 | Clients could use up `--max-connections`, and peers were then refused, which stopped every write. | Reading; not run on the old code | Peers are exempt | `ClientsCannotUseUpTheConnectionsThatPeersNeed` |
 | A claim to fetch a mirror lasted a fixed 5 s. A slower fetch was done again, and a dead reader held up the rest. | 2 fetches for 3 readers; 5 s of waiting | A claim lasts while bytes arrive and its connection is open | `ReadersShareAFetchHoweverLongItTakes`, `AnotherReaderTakesOverFromOneThatDies` |
