@@ -18,6 +18,18 @@ I had first compared at 10 clients a machine, where the ratio is 0.72. That flat
 
 A segment in `/dev/shm` costs 8% here. My guess is that it lacks huge pages, which matter more under nested paging. That was not tested.
 
+Those runs were repeated on other VMs at `e9b0cd5`, with the stores in turn, after [lookups were gathered](thin-batches.md):
+
+| For each node | Runs | Earlier |
+|---|---|---|
+| Independent keys | 925, 894, 898 | 910 |
+| The same, without the agent | 828, 821, 825 | |
+| memcached | 1,415, 1,436, 1,423 | 1,570 |
+| Groups of 64 | 1,395, 1,376, 1,398 | 1,515 |
+| memcached, groups of 64 | 1,760, 1,790, 1,777 | 1,915 |
+
+These VMs were slower, and the ratio for independent keys went from 0.58 to 0.63. I had thought of removing the agent, since it gains nothing on one large machine. It stays for the 9% here.
+
 ## Faults
 
 - The first run offered 800 a second, which I took for 80% of a peak of 1,029. That peak came from a run that began late on some machines. The true one was 858, so writers were behind before any fault.
