@@ -136,8 +136,8 @@ With smaller shards and more pieces, a host at a tenth of the speed made nearly 
 | At most 16 transfers for each reader | Not enough with four readers: `publish` took 15 s, and later puts hung |
 | Eight at first, and fewer while each gets under 5 Mbit/s | No reader has failed since |
 
-The goal of 2 s is missed. In four runs the others lost 2.5, 5.1, 2.1 and 8.1 s, at loads of 30 to 170, and in two more, at 100 and 290, under 1 s and 9.5 s. The code before `0ceb6c0` lost 2.8 s in one run that day.
-With shards of 256 KiB, two runs lost under 1 s and a third was cut off unfinished on a starved machine. So shards of 128 KiB may have cost this what they gained on the VMs. That is not settled.
+The goal of 2 s is missed. At loads of 30 to 290, the others lost under 1 s twice, and then 2.1, 2.2, 2.5, 5.1, 8.1 and 9.5 s. The code before `0ceb6c0` lost 2.8 s in one run that day.
+With shards of 256 KiB, four runs lost under 1 s. One run of each size was cut off unfinished, on a starved machine. So shards of 128 KiB probably cost this what they gained on the VMs.
 In one traced run, the reader that prefetched for its host ended about 0.7 s after the others there, since it waits for its helpers.
 
 Nor are 60 namespaces settled. At loads of 170 to 340 they took 1.5 to 2.4 passes, and once 4.1, in 2 tensors or 32. The older code took 1.2 to 1.7 that day at a load of about 50. Smaller shards cost more CPU, which
