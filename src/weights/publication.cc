@@ -13,7 +13,7 @@ namespace {
 
 // Readers pass shards on while later ones are put, so a set is cut into many, within these sizes.
 constexpr uint64_t kShards = 2048;
-constexpr uint64_t kLeastShard = 128 * kKiB;
+constexpr uint64_t kLeastShard = 256 * kKiB;
 constexpr uint64_t kMostShard = 32 * kMiB;
 
 uint64_t total(std::span<const uint64_t> sizes) { return std::reduce(sizes.begin(), sizes.end()); }
