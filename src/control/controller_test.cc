@@ -558,32 +558,37 @@ TEST_F(ControllerTest, ANodeThatIsShunnedOftenIsStillBackWithinAMinute) {
   }
 }
 
-// The cut is of one link, so the editor waits. It ends at each moment around the one at which the
-// editor acts on it.
+// The cut ends at each moment around the one at which the editor acts on it. That is soon if it is
+// from every peer, and later if it is of one link.
 TEST_F(ControllerTest, NobodyIsShunnedOnceEveryNodeHasReportedNoCopyMissing) {
-  int shunned = 0;
-  for (Duration cut = 3s; cut < 5s; cut += 100ms) {
-    SimCluster& sim = form(4);
-    const size_t victim = follower();
-    const auto none_missing = [&] {
-      const std::array<size_t, 4> nodes{0, 1, 2, 3};
-      return std::all_of(nodes.begin(), nodes.end(), [&](size_t node) {
-        return describe(sim.status(node))["copies_missing"] == 0;
-      });
-    };
-    sim.cut(victim, follower(2));
-    const uint64_t before = probe_counts()["control.shunned"];
-    sim.run_for(cut);
-    EXPECT_FALSE(members_down() == 0 && none_missing());
-    sim.heal();
-    ASSERT_TRUE(sim.run_until(none_missing));
-    const uint64_t by_then = probe_counts()["control.shunned"];
-    sim.run_for(2s);
-    EXPECT_EQ(probe_counts()["control.shunned"], by_then) << cut.count();
-    shunned += by_then > before ? 1 : 0;
+  for (const bool from_all : {false, true}) {
+    const Duration shortest = from_all ? 500ms : 3s;
+    int shunned = 0;
+    for (Duration cut = shortest; cut < shortest + 2s; cut += 100ms) {
+      SimCluster& sim = form(4);
+      const size_t victim = follower();
+      const auto none_missing = [&] {
+        const std::array<size_t, 4> nodes{0, 1, 2, 3};
+        return std::all_of(nodes.begin(), nodes.end(), [&](size_t node) {
+          return describe(sim.status(node))["copies_missing"] == 0;
+        });
+      };
+      for (size_t peer = 0; peer < 4; ++peer) {
+        if (from_all ? peer != victim : peer == follower(2)) sim.cut(victim, peer);
+      }
+      const uint64_t before = probe_counts()["control.shunned"];
+      sim.run_for(cut);
+      if (cut >= 2s) EXPECT_FALSE(members_down() == 0 && none_missing());
+      sim.heal();
+      ASSERT_TRUE(sim.run_until(none_missing));
+      const uint64_t by_then = probe_counts()["control.shunned"];
+      sim.run_for(2s);
+      EXPECT_EQ(probe_counts()["control.shunned"], by_then) << cut.count();
+      shunned += by_then > before ? 1 : 0;
+    }
+    EXPECT_GT(shunned, 0);
+    EXPECT_LT(shunned, 20);
   }
-  EXPECT_GT(shunned, 0);
-  EXPECT_LT(shunned, 20);
 }
 
 TEST_F(ControllerTest, ComplainingOfDyingNodesGetsNobodyShunned) {
