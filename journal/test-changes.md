@@ -243,7 +243,7 @@ A second model read these four changes by their author, without running them, an
 
 ## Restored
 
-These changes are their author's own, and no other model has judged them.
+These changes are their author's own. Another model judges them [below](#since-2f4e674).
 
 | Test | Now |
 |---|---|
@@ -257,7 +257,7 @@ These changes are their author's own, and no other model has judged them.
 
 ## Weights in C++
 
-These changes are their author's own, and no other model has judged them.
+These changes are their author's own. Another model judges them [below](#since-2f4e674).
 
 | Test | Now |
 |---|---|
@@ -266,3 +266,47 @@ These changes are their author's own, and no other model has judged them.
 | A fetch whose leases run out, and one whose renewal fails | They are one test, which freezes the node, since leases are renewed in the background. It requires the second attempt. |
 | `test_replacement.py` | `publish` no longer passes on a `PartialListing` warning, so the test does not expect one. It must still publish and fetch. |
 | `FeedersTest`, `FedMirror.AHostThatNeverFinishesHoldsNoOneUp` | They follow two feeds for each holder. |
+
+## Since 2f4e674
+
+These verdicts are model-labelled, by a model that wrote none of the changes. It read every changed line of the tests,
+simulators, chaos load and mutants, and ran only the two that it tightened. No change was found to hide a wrong answer.
+No other model has checked the tightenings.
+
+### Weaker, and tightened
+
+| Change | What it let through | Now |
+|---|---|---|
+| `NobodyIsShunnedOnceEveryNodeHasReportedNoCopyMissing` cut one link, not every one | A node that is cut from all its peers is now shunned sooner, by a rule of its own. No test ended such a cut around that moment. | It sweeps both kinds of cut, and passes (18fea70). |
+| The timed simulation draws one of four faults | Its 200 seeds timed about 50 kills, not 200. | It runs 800 seeds, which pass (18fea70). |
+
+### Still weaker
+
+| Change | What is left |
+|---|---|
+| The queue's 20 ms now assumes no fault, and puts that take under 20 ms | The promise was narrowed to fit the design. After one slower put, a node that has takers of its own may hold back an offer for as long again, up to 1 s. The timed simulation has a quick network, and no test checks that bound. |
+| Simulator: a queue's order is judged by a batch's oldest item, not by every pair | The first rule asked more than "roughly oldest first", and the new one is what the docs promise. But only three of the five seeds that broke the first were traced, and no mutant shows that the new one can fail. |
+| Tombstones are reported at 3/8 of the table, not 1/4, and the fixture waits 4 s for it | [By design](checkpoints.md): a checkpoint gets its turn first. The amount is checked as closely, but any report within 4 s passes, where it had to come in 20 ms. |
+| A full table holds 32 fewer keys in each shard (two tests) | By design, and in the changelog. The counts are still exact, and an overwrite must now succeed. |
+
+### Upheld
+
+| Change | Verdict |
+|---|---|
+| `LongRepair` replaces two `Restart` tests | Stricter. It has 1,000 misses, not 400, and 10 prefixes, not 5. Values of every kind must survive, where only `keep` values had to. |
+| `Restart.OfEveryNodeAndThenTheLossOfOneLosesNothing` repairs at 1 KiB a second, not 16 | As strict. Only its precondition needed it: the machine must be lost during the repair. |
+| `MissesRunOutOfRoomBeforeTheyCostAnOldCopy` runs on the last copy | As strict. The count is the same, and the copy must also ask for a checkpoint. `MarksRunOutOfRoomBeforeTheyCostAnOldCopy` has half as many tombstones again. |
+| `APutIfAbsentThatASilentHeadMayHaveSeenStillFindsItsKey` | Stricter. Four kinds of value must be answered for while the head is frozen. |
+| `SlowCopy.ThatKeepsStallingIsLeftOutAndThenSentOnlyWhatItMissed` waits until the node has left its chains (ee119c7) | The test was wrong, since an earlier put could still reach the node. The count is still exact. |
+| `ABusyCopyKeepsItsLinksAndItsPlace`, `VastStore`, the value of 3 MiB and `AFetchThatIsCutOffLeavesNoMirrorAndNoClaim` | Stricter. The last has a slower link, so that no piece can be whole. |
+| `test_a_crashed_client_is_named_until_its_leases_end` leases in two batches | As strict. The load changed only so that it still goes by the agent. |
+| Simulator: no partial loss is excused, and every `remove_prefix` is judged by partition | Stricter. One required probe went with its code, and more came. |
+| Simulator: reads are named, and a recalled write is no longer in doubt | As strict or stricter. Each name must follow a whole read, and the history judges the recall. |
+| Simulator: a link that is cut is out of reach after 400 ms | It models the real monitor, but knows the cut from the network itself. So the simulated 2 s after a cut says nothing of that monitor. |
+| The control simulation notes a peer's answers at each tick, not at each report | As strict. Silence was counted from too early. Writes must resume in 2 s, not 5. |
+| Both simulators have stalls, and the data simulator has checkpoints | Stricter. Old seeds draw other schedules. |
+| Chaos: releases by token | Stricter. A lease is abandoned one time in 11, not one in 10. |
+| Weights: the faults between calls moved to C++ | As strict. Each case has its counterpart, and a reader is overtaken at every step. `test_replacement.py` no longer expects a warning from `publish`. |
+| `FeedersTest`, `FedMirror`, `Spinner`, `ReadCounts`, `MapChanges` and `ProtocolPage` | They follow the new designs and fields. |
+| The tests of records and of merges have their own files | No assertion changed. |
+| Mutants | Two went with their code, and 12 are new. Each of the 100 matches once. They were not run. |
