@@ -35,12 +35,28 @@ queue's item could not leave its receipt. Writing in place would leave nothing t
 get a shard's last 32 slots (a8b528d), and a `done` that finds those busy tries again. Tombstones were at first kept from them too, which held up
 removes. A joiner that lacks the item needs an ordinary slot, so with none its `done` ends in `Unavailable`.
 
+## A standing backlog
+
+A standing backlog of unread `reads` objects with a flow beside it looks, in bytes, just like a long queue that is moving. Trials told them
+apart by holding the flow back, for twice as long each time. On three nodes with a backlog of 78% and six hopeless waiters, that got 51% of
+small `reads` and `keep` puts refused over 4 s, and no plain one. The age of what is freed tells them apart without a refusal.
+Only the last row was built.
+
+| Where the age comes from | Why not |
+|---|---|
+| A time in each slot | A slot has no spare byte, so it needs a new segment format |
+| The `on_kept` hook | It reports `keep` objects only, and not that a last read has freed one |
+| The puts that pass the queue | The queue never learns when they leave |
+| **The store notes the kept objects that come while anyone waits** | Chosen. With no waiter it reads one flag |
+
+`Waiters.PutsThatWereHeldBackInVainGoOn` ran a flow beside a standing backlog until a put was refused, which no longer happens.
+It now reaches its trial through later objects that stay.
+
 ## What is left
 
-A standing backlog of unread `reads` objects with a flow beside it looks, in bytes, just like a long queue that is moving. Only holding
-the flow back tells them apart. So there a hopeless waiter still gets `reads` puts refused, for 100 ms once they have turned over all the
-free room, and for twice as long each later time. Knowing the age of each freed object would settle it, but the store does not report that.
-On three nodes with a backlog of 78% and six such waiters, 51% of small `reads` and `keep` puts were refused over 4 s, and no plain one. With a backlog of `keep` objects, none was.
+Trials remain where leases or writes are in the way, and where the older objects have left enough but later ones stay. A waiter cannot
+know that those will stay, so there it still gets puts refused during its trials. While anyone waits, each change of a kept object takes
+one lock that all shards share. That cost has not been measured.
 
 ## A wrong guess
 

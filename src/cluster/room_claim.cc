@@ -36,13 +36,24 @@ void RoomClaim::update(const OpenRoom& open, Time now) {
 }
 
 bool RoomClaim::allows(uint64_t size, Obstacle becomes, Time now) {
-  if (claimed_ == 0 || static_cast<size_t>(becomes) > obstacle()) return true;
+  if (static_cast<size_t>(becomes) > obstacle()) return true;
+  // The room that there would be without the objects that came after it.
+  const store::Newcomers::Held later = watch_->held();
+  OpenRoom open = open_;
+  open[static_cast<size_t>(Obstacle::kKeep)] += later.until_removed;
+  open[static_cast<size_t>(Obstacle::kReads)] += later.kept;
+  const size_t kind = obstacle();
+  const bool kept = kind <= static_cast<size_t>(Obstacle::kReads);
+  const uint64_t freed = kept ? open[kind] - std::min(open[kind], open_at_first_[kind]) : 0;
+  const bool shut_out = kept && std::min(open[0], open[1]) < size_;
+  const uint64_t claim = shut_out ? freed : std::max(freed, claimed_);
+  if (claim == 0) return true;
   // What is being written may turn out to be in the way.
   const uint64_t before_writes = open_[static_cast<size_t>(Obstacle::kLease)];
   const uint64_t writing =
       obstacle() + 1 == kObstacles ? 0 : before_writes - std::min(before_writes, open_.back());
-  if (store::footprint(size) + writing + claimed_ <= open_[obstacle()]) return true;
-  trial_ends_ = std::min(trial_ends_, now + trial_);
+  if (store::footprint(size) + writing + claim <= open_[obstacle()]) return true;
+  if (!shut_out) trial_ends_ = std::min(trial_ends_, now + trial_);
   return false;
 }
 

@@ -5,6 +5,8 @@
 // Only what is in its way counts. If it would not fit beside the `keep` objects alone, it claims
 // only their room, and only from other `keep` puts. Likewise for `reads` objects, leases and
 // writes.
+//
+// While kept objects that are older than it shut it out, it claims only the room that those free.
 #pragma once
 
 #include "store/store.h"
@@ -28,7 +30,11 @@ OpenRoom open_room(const store::Store& store);
 
 class RoomClaim {
  public:
-  RoomClaim(uint64_t size, const OpenRoom& open) : size_(size), open_(open) {}
+  RoomClaim(uint64_t size, store::Store& store)
+      : size_(size),
+        watch_(std::make_unique<store::Newcomers::Watch>(store.newcomers())),
+        open_(open_room(store)),
+        open_at_first_(open_) {}
 
   // Call whenever room may have been freed, and before allows().
   void update(const OpenRoom& open, Time now);
@@ -39,7 +45,9 @@ class RoomClaim {
   size_t obstacle() const;
 
   uint64_t size_;
+  std::unique_ptr<store::Newcomers::Watch> watch_;
   OpenRoom open_;
+  OpenRoom open_at_first_;
   uint64_t claimed_ = 0;
   int64_t gain_ = 0;  // What has been freed since it came, less what has been taken.
   int64_t best_gain_ = 0;

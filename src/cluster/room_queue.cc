@@ -58,7 +58,7 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
                                                  request.size,
                                                  clock_.now() + request.wait,
                                                  std::move(waiter),
-                                                 {request.size, open_room(store_)},
+                                                 {request.size, store_},
                                                  clock_.now()});
   recount();
   if (!try_to_serve(evictor, last)) {

@@ -119,9 +119,37 @@ TEST_F(Waiters, OneBehindAHopelessOneIsNotStarvedByASteadyFlow) {
   EXPECT_FALSE(hopeless->status);
 }
 
-TEST_F(Waiters, PutsThatWereHeldBackInVainGoOn) {
+TEST_F(Waiters, OneThatAStandingBacklogShutsOutLeavesAFlowAlone) {
   fill(kAll * 8 / 10, {.reads = 1});
+  for (uint64_t i = 0; i < 4 * kAll; ++i) {
+    if (i % kAll == 0) reserve(1 + i, kMemory / 2);
+    ASSERT_TRUE(put("rollout", {.reads = 1}) && put("kept", {.keep = true})) << i;
+    remove("rollout");
+    remove("kept");
+  }
+}
+
+TEST_F(Waiters, WhatABacklogFreesInBurstsIsKeptForOne) {
+  constexpr uint64_t kBurst = kAll / 10;
+  fill(8 * kBurst, {.reads = 1});
+  const auto large = reserve(1, kMemory / 2);
+  uint64_t next = 8 * kBurst;
+  for (uint64_t burst = 0; burst < 6; ++burst) {
+    for (int turn = 0; turn < 3; ++turn) {
+      while (put(std::to_string(next), {.reads = 1})) ++next;
+      clock_.advance(5s);
+    }
+    for (uint64_t i = 0; i < kBurst; ++i) remove(std::to_string(burst * kBurst + i));
+  }
+  EXPECT_EQ(large->status, wire::Status::kOk);
+}
+
+TEST_F(Waiters, PutsThatWereHeldBackInVainGoOn) {
+  fill(kAll * 6 / 10, {.reads = 1});
   reserve(1, kMemory / 2);
+  for (uint64_t i = 0; i < kAll * 3 / 10; ++i)
+    ASSERT_TRUE(put("later" + std::to_string(i), {.reads = 1}));
+  for (uint64_t i = 0; i < kAll * 2 / 10; ++i) remove(std::to_string(i));
   while (put("rollout", {.reads = 1})) {
     remove("rollout");
   }

@@ -10,7 +10,8 @@ void add(std::atomic<T>& counter, int64_t delta) {
 
 }  // namespace
 
-Places::Places(const Table& table, Duration tick) : table_(table), tick_(tick) {
+Places::Places(const Table& table, Duration tick, Newcomers* newcomers)
+    : table_(table), tick_(tick), newcomers_(newcomers) {
   for (uint32_t queue = 0; queue < kQueues; ++queue)
     queues_[queue] = {{kHead + queue, kHead + queue}};
 }
@@ -85,6 +86,7 @@ void Places::move(Object object, Place place, Time wake, Time now) {
     head(list).links.previous = object.id() + 1;
   }
   account(object, 1);
+  if (newcomers_ != nullptr) newcomers_->note_moved(object);
 }
 
 void Places::backdate(Object object, uint32_t age) {

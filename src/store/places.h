@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
+#include "store/newcomers.h"
 #include "store/table.h"
 
 namespace leasehold::store {
@@ -34,7 +35,7 @@ static_assert(sizeof(Occupancy) == kCacheLine);
 class Places {
  public:
   // Timers ring up to `tick` late.
-  Places(const Table& table, Duration tick);
+  Places(const Table& table, Duration tick, Newcomers* newcomers = nullptr);
 
   // Moves an object to the back of a queue, or to another place with a timer unless kNever.
   void move(Object object, Place place, Time wake, Time now);
@@ -79,6 +80,7 @@ class Places {
   std::array<Head, kQueues + 1> queues_;    // The last is that of the timer that most leases join.
   alignas(kCacheLine) const Table& table_;  // From here on, it seldom changes.
   Duration tick_;
+  Newcomers* newcomers_;
   uint32_t newest_ = 0;  // That timer's list, or 0.
   Time newest_rings_{0};
   std::vector<Head> timer_heads_;

@@ -27,7 +27,7 @@ Shard::Shard(segment::Memory& memory, uint32_t number, Arena& arena, const Clock
       log_(memory, number),
       clock_(clock),
       leases_(options.timing),
-      places_(table_, options.tick()) {}
+      places_(table_, options.tick(), options.newcomers) {}
 
 Object Shard::find(const Key& key, bool mirror) const {
   const auto id =
@@ -130,6 +130,7 @@ void Shard::note_live(Object object, uint64_t hash, bool live) {
     const uint64_t bytes = footprint(object.size());
     until_removed_.store(until_removed() + (live ? bytes : -bytes), std::memory_order_relaxed);
   }
+  options_.newcomers->note_live(object, live);
   if (object.has(kKeep) && !object.has(kMirror) && options_.on_kept)
     options_.on_kept(*this, object, live);
   if (deadline_of(object) == kNever) return;

@@ -31,6 +31,7 @@ struct Options {
   std::function<void(std::string_view key, Version)> before_eviction;
   // An object with kKeep has become its key's value, or is ceasing to be. The shard is locked.
   std::function<void(const Shard&, Object, bool live)> on_kept;
+  Newcomers* newcomers = nullptr;  // The store sets it.
 
   // How often Shard::expire() must run, and how coarse its timers are.
   Duration tick() const { return std::min<Duration>(timing.skew / 16, 20ms); }

@@ -30,6 +30,7 @@ Store::Store(segment::Memory& memory, const Clock& clock, Options options)
       bounds_{memory.geometry().arena_offset(), memory.geometry().memory},
       arena_(bounds_),
       turnover_(bounds_.length) {
+  options_.newcomers = &newcomers_;
   for (uint32_t number = 0; number < kShards; ++number) {
     shards_[number] = std::make_unique<Shard>(memory, number, arena_, clock_, options_);
   }

@@ -61,6 +61,7 @@ class Store {
   bool out_of_space() const { return memory_.out_of_space(); }
   uint64_t capacity() const { return arena_.capacity(); }
   const Turnover& turnover() const { return turnover_; }
+  Newcomers& newcomers() { return newcomers_; }
   NodeState& state() const { return state_; }
   const Options& options() const { return options_; }
 
@@ -85,6 +86,7 @@ class Store {
   Arena arena_;
   LargeZone zone_{arena_, arena_.capacity() / kSlackShare};
   Turnover turnover_;
+  Newcomers newcomers_;
   alignas(kCacheLine) std::array<std::unique_ptr<Shard>, kShards> shards_;
 };
 

@@ -45,6 +45,24 @@ TEST_F(Room, PutsThatFitGoOnBesideOnesThatKeptObjectsShutOut) {
   giving_up_ = true;
 }
 
+TEST_F(Room, PutsThatFitGoOnBesideOnesThatAStandingBacklogShutsOut) {
+  start_nearly_full({.reads = 1});
+  std::vector<std::future<Maybe<Version>>> waiters;
+  for (uint64_t i = 0; i < 4; ++i) waiters.push_back(put_large(i));
+  EXPECT_TRUE(eventually([&] { return total("room_waiters") == waiters.size(); }));
+  uint64_t refused = 0;
+  const std::string value = test_value(1, 20 * kKiB);
+  for (uint64_t i = 0; i < 1000; ++i) {
+    const Retention retention{.keep = i % 2 == 0, .reads = static_cast<uint32_t>(i % 2)};
+    refused += client_->put(numbered("small", i), as_bytes(value), {retention}).ok() ? 0 : 1;
+    get(numbered("small", i));
+    must(client_->remove(numbered("small", i)));
+  }
+  EXPECT_EQ(refused, 0U);
+  EXPECT_EQ(total("room_waiters"), waiters.size());
+  giving_up_ = true;
+}
+
 TEST_F(Room, ALargePutIsNotStarvedByRolloutsThatTakeWhateverIsFreed) {
   start_nearly_full({.reads = 1});
   std::future<Maybe<Version>> large = put_large(0);
