@@ -231,7 +231,7 @@ TEST_F(Mirror, APrefetchFollowsAWriterAndSparesTheReadAnyFetch) {
 TEST_F(Mirror, WeightsThatAreReadRangeByRangeComeFromWhatTheWaitHasMirrored) {
   start_with_shard(2 * kMiB);
   const std::string name = "{" + key_on({1}) + "}";
-  const std::vector<weights::Range> ranges{{0, quarter(0)}, {0, quarter(2)}};
+  std::vector<weights::Range> ranges{{0, quarter(0)}, {0, quarter(2)}};
   auto holding = std::async([&] {
     return weights::Snapshot::hold(
         connect(), name, {.wait = 60s, .choose = [&](const weights::Contents&) { return ranges; }});
