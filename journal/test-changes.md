@@ -308,5 +308,6 @@ No other model has checked the tightenings.
 | Chaos: releases by token | Stricter. A lease is abandoned one time in 11, not one in 10. |
 | Weights: the faults between calls moved to C++ | As strict. Each case has its counterpart, and a reader is overtaken at every step. `test_replacement.py` no longer expects a warning from `publish`. |
 | `FeedersTest`, `FedMirror`, `Spinner`, `ReadCounts`, `MapChanges` and `ProtocolPage` | They follow the new designs and fields. |
+| `Waiters.PutsThatWereHeldBackInVainGoOn` has another setup (7786bad) | As strict. The old setup no longer holds a put back, and is now a test that none is. A put must still be refused, and go on after 100 ms. |
 | The tests of records and of merges have their own files | No assertion changed. |
 | Mutants | Two went with their code, and 12 are new. Each of the 100 matches once. They were not run. |
