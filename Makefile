@@ -121,6 +121,8 @@ chaos: all ## Check the promises on a cluster under faults, for about a quarter 
 	$(chaos) --short --nodes 4 --rounds 3 --roles relay,counters --faults kill \
 	  --repair-rate 512KiB --rejoin-wait 1s --records build/chaos/counters
 	$(chaos) --nodes 4 --roles relay,queue,policy --gap 1 --rejoin-wait 1s --records build/chaos/queue
+	$(chaos) --short --nodes 4 --rounds 2 --roles relay,tombstones --rate 1200 \
+	  --faults lose-late,stall-and-lose,pause --records build/chaos/tombstones
 
 chaos-short: $(short_chaos)
 

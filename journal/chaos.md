@@ -607,6 +607,41 @@ isolation, reads waited up to 0.81 s and puts up to 1.8 s. After a cut from peer
 Expiry hides a lost release, so these runs do not show that the agent releases late grants or confirms releases. Nor do they count whether a
 write outlasted its term. Only 18 of the 39 kinds of fault were run after the fix of bug 12, which changed the client alone.
 
+## After 2f4e674
+
+A model that wrote none of the product or the test added three faults and a load, and ran each fresh seed once. The findings are
+model-labelled. Up to eight runs shared 16 cores with other work, at a load average of 40 to 180.
+
+| Change | Added | How we know that it is reached |
+|---|---|---|
+| Checkpoints | The role `tombstones`, and `lose-late` | With the mutant `a-merge-ignores-pages`, three such faults gave 792 violations of P6 (seed 537556843) |
+| `if_absent` in a failover | A thread of that role that makes no other call | With probes printed, 4 node processes sent a page for one key (seed 326511248). No bug was planted |
+| A node that stalls | `stall` and `stall-and-lose` | The nodes log that it stalls and is taken out |
+
+The role's first form spread its keys over all partitions, which by arithmetic left each shard short of a checkpoint. It now uses six tags.
+
+| Commit | Seed, and shape | Operations | Faults | Violations |
+|---|---|---|---|---|
+| 0fc8097 | 11 runs like those below, with every kind of fault | 6,934,538 | 99 | 0 |
+| 594cfc3 | 510037783, 199215718 and 570247613: 4, 5 and 4 nodes, `relay,shared,queue,policy`, each with a third of the 42 kinds | 2,549,160 | 42 | 0 |
+| 594cfc3 | 544012237: 4 nodes, `relay,tombstones,queue`, slow repair | 1,410,989 | 6 | 0 |
+| 594cfc3 | 113533245: 5 nodes, 3 copies, `tombstones` too, slow repair | 1,368,030 | 5 | 0 |
+| 594cfc3 | 264094450 (4 nodes of 20 MiB) and 1026407755 (1 of 22): 823 puts were refused | 710,979 | 17 | 0 |
+| 594cfc3 | 998731581 (`batches`) and 284882210 (`counters`) | 586,901 | 9 | 0 |
+| 594cfc3 | 796387330: `policy`, changed to call `leasehold weights` | 155,316 | 7 | 0 |
+| 594cfc3 | 407529144: 1 node of 2 GiB, changed to have filler and values of up to 24 MiB, for the zone | 230,722 | 8 | 0 |
+
+The last two changes were not kept. The zone's first run (seed 647289438) had no filler, held 1.2 GiB after five minutes, and was stopped
+unchecked, before any fault. At 594cfc3, 500 simulator seeds from 20410000 also passed for each of the plain load, merges, queues and large puts.
+
+**Times at 594cfc3, in clusters of two copies, `counters` aside.** After `kill`, `kill-editor` or `wipe`, the probes' reads waited up to 49 ms and their puts
+up to 0.91 s. After a pause or an isolation they waited up to 0.44 s and 1.83 s, and during `stall` up to 93 ms and 0.70 s.
+
+**Not covered.** P2. A queue's order and its 20 ms, and whether items stay on their host. That the zone formed, or kept any value whole. Tombstones
+that run out of room, or a full object table. A machine lost just after a refused `if_absent` of an evicted key, except by chance. That a stalling node
+is out within 3.5 s, and the p99 of other partitions meanwhile. That a `reads=k` object goes after a fault, though it may never go early. Weights from
+several ranks under faults, and more than 5 nodes.
+
 ## Decisions
 
 **Eviction lines need times.** On a full node nearly every plain object is in the eviction log in the

@@ -69,7 +69,7 @@ def _add_run_options(add: argparse.ArgumentParser) -> None:
     option(
         "--roles",
         default="relay,shared",
-        help="also batches, buffers, churn, counters, policy, queue, streams",
+        help="also batches, buffers, churn, counters, policy, queue, streams, tombstones",
     )
     option("--link-mbit", type=int, help="what a host can receive; large values then take a while")
     option("--rate", type=float, help="rollouts a second, over all clients")

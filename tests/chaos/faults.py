@@ -7,6 +7,7 @@ cluster is whole again, so that no more than `copies - 1` machines are ever lost
 import random
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import nullcontext
@@ -21,6 +22,7 @@ from .record import Fault, Lines
 from .testbed import Node, Program, StuckError, Testbed, end_all, wait_until
 
 Injection = Iterator[None]
+_STALL_PERIOD = 0.1
 
 
 def _ips(programs: Sequence[Program]) -> list[str]:
@@ -172,10 +174,10 @@ class Injector:
                 node.start_until_ready()
         yield
 
-    def lose_while_away(self) -> Injection:
-        """Machines are lost while a crashed node's repair is put off, or has only just begun."""
-        for _ in self.kill():
-            time.sleep(self.rng.uniform(0.5, 4))
+    def lose_while_away(self, first: str = "kill", after: float = 0.5) -> Injection:
+        """Machines are lost while an absent node's repair is put off, or is under way."""
+        for _ in FAULTS[first](self):
+            time.sleep(self.rng.uniform(after, after + 3.5))
             lost = self.order[1 : self.bed.args.copies]
             self.fault.detail += "then lost "
             self.fault.erased += _ips(lost)
@@ -225,6 +227,25 @@ class Injector:
 
     def pause(self) -> Injection:
         return self._pause_nodes(self.order[:1])
+
+    def stall(self) -> Injection:
+        """A node runs for a tenth of the time, in pauses too short to cost it its membership."""
+        node, undone = self.order[0], threading.Event()
+
+        def stutter() -> None:
+            while not undone.wait(_STALL_PERIOD / 10):
+                node.signal(signal.SIGSTOP)
+                time.sleep(_STALL_PERIOD * 9 / 10)
+                node.signal(signal.SIGCONT)
+
+        self._name([node])
+        self.fault.silenced.append(node.host.ip)
+        thread = threading.Thread(target=stutter, daemon=True)
+        with self.outages.of_nodes([node]):
+            thread.start()
+            yield
+            undone.set()
+            thread.join()
 
     def cut(self, away: str, directions: str = "both", count: int = 1) -> Injection:
         """Cuts nodes off from `away`: some of peers, peer, etcd and clients."""
@@ -361,6 +382,9 @@ FAULTS: dict[str, Callable[[Injector], Injection]] = {
     "agent-kill": Injector.agent_kill,
     "agent-pause": Injector.agent_pause,
     "agent-and-node": Injector.agent_and_node,
+    "stall": Injector.stall,
+    "stall-and-lose": partial(Injector.lose_while_away, first="stall", after=3.5),
+    "lose-late": partial(Injector.lose_while_away, after=8),
 }
 SINGLE_NODE_FAULTS = list(FAULTS)[: list(FAULTS).index("kill-two")]
 # These are undone at once. The others are held past the membership lease.

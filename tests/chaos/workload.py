@@ -13,6 +13,8 @@ GROUP/batch/ERA/...  large and small values that every client overwrites, many t
 GROUP/buffers/ERA/N  values that every client overwrites, and reads many at a time into buffers
 GROUP/stream/...     large values that are always on their way, so that faults land inside them
 GROUP/churn/SLOT/... small values, so many that a large node frees and evicts them in bulk
+GROUP/gone/SLOT/...  small values, most of which go or were never put, so that tombstones pile up
+GROUP/claim/N        plain values that are only put with `if_absent`, so only eviction makes way
 GROUP/fading/...     plain values that one client watches until they are evicted
 GROUP/relay/SLOT/... rollouts that one client writes once, reads, audits and sweeps
 GROUP/open, limited  two work queues; see queue_load.py
@@ -56,6 +58,10 @@ _BUFFER_KEYS = 48
 _STREAM_KEYS = 4
 _CHURN_BATCH = 200
 _CHURN_BATCHES_WATCHED = 600
+_GONE_TAGS = 6  # So few partitions that their shards fill with tombstones in seconds.
+_GONE_BATCH = 60
+_GONE_BATCHES_WATCHED = 300
+_CLAIM_KEYS = 3000
 
 
 @dataclass
@@ -390,6 +396,37 @@ def churn(load: Load, rng: random.Random) -> None:
         load.session(rng).remove(rng.sample(rng.choice(watched), 20))
 
 
+def tombstones(load: Load, rng: random.Random) -> None:
+    """Makes repairs take checkpoints. What stayed and what went are both read again much later."""
+    watched: deque[tuple[str, list[str]]] = deque()
+    for _ in load.paced(load.rate / 20):
+        tag = f"{{gone{rng.randrange(_GONE_TAGS)}}}"
+        prefix = f"{load.group}/gone/{load.slot}/{tag}{rng.getrandbits(40):x}/"
+        keys = [f"{prefix}{n}" for n in range(_GONE_BATCH)]
+        watched.append((prefix, keys))
+        options = _retention(rng, plain=2, keep=2, reads=1)
+        load.session(rng).put(dict.fromkeys(keys[::3], 100), wait=1, **options)
+        load.session(rng).contains(keys + [f"{key}-never" for key in keys])
+        prefix, keys = rng.choice(watched)
+        load.session(rng).remove(rng.sample(keys, 10))
+        load.session(rng).put(dict.fromkeys(rng.sample(keys, 4), 100), if_absent=rng.random() < 0.7)
+        if rng.random() < 0.1:
+            load.writer.sweep(prefix)
+        load.session(rng).get(rng.choice(watched)[1])
+        if len(watched) > _GONE_BATCHES_WATCHED:
+            load.session(rng).remove(watched.popleft()[1])
+
+
+def claim(writes: bool, load: Load, rng: random.Random) -> None:
+    """The writer makes no other call, so every failover meets an `if_absent` and its retry."""
+    for _ in load.paced(load.rate / 10):
+        keys = [f"{load.group}/claim/{n}" for n in rng.sample(range(_CLAIM_KEYS), 12)]
+        if writes:
+            load.session(rng).put(dict.fromkeys(keys, 8000), if_absent=True, wait=1)
+        else:
+            load.session(rng).get(keys[:4])
+
+
 def audit(load: Load, _: random.Random) -> None:
     """Lists and reads every cold key once, and ends."""
     keys = load.cold_keys()
@@ -558,6 +595,7 @@ ROLES: dict[str, list[Role]] = {
         for number in range(_COUNTERS)
     ],
     "streams": [stream_puts, stream_reads],
+    "tombstones": [tombstones, partial(claim, True), partial(claim, False)],
     "policy": [weights_load.publish_and_fetch],
     "probe": [partial(_probe, True), partial(_probe, False)] * _PROBES,
     "queue": [queue_load.write, *(partial(queue_load.take, name) for name in ("open", "limited"))],
