@@ -103,7 +103,10 @@ Result<> check_etcd_options(const ClusterOptions& options) {
 
 Endpoints::Endpoints(ClusterOptions options, size_t first)
     : options_(std::move(options)), members_(options_.etcd.size()), turn_(first % members_.size()) {
-  gpr_set_log_function([](gpr_log_func_args* line) { spdlog::debug("gRPC: {}", line->message); });
+  // gRPC's threads outlive static objects, so this reference is never dropped.
+  static const auto* const logger = new std::shared_ptr(spdlog::default_logger());
+  gpr_set_log_function(
+      [](gpr_log_func_args* line) { (*logger)->debug("gRPC: {}", line->message); });
 }
 
 Result<> Endpoints::call(Duration timeout, const Rpc& rpc) {
