@@ -18,12 +18,16 @@ class _Waker:
         loop.add_reader(self.mailbox.fileno(), self._wake)
 
     async def until_ended(self, call: _PendingCall) -> None:
-        while not call.poll():
+        ended = call.poll()
+        if ended:  # Other tasks get their turn, and can cancel this one, however quick the call.
+            await asyncio.sleep(0)
+        while not ended:
             woken = self._waiting[id(call)] = self._loop.create_future()
             try:
                 await woken
             finally:
                 del self._waiting[id(call)]
+            ended = call.poll()
 
     def _wake(self) -> None:
         for number in self.mailbox.take():
