@@ -44,6 +44,7 @@ Closed loop, without the agent, in thousands of objects a second. The losers are
 
 **Gathering** costs nothing, since either copy may answer. The first key still goes by the client's own lot, so hot keys use both copies. Choosing the copy that most of the batch's keys have would
 cover a little better, but every reader of one set of keys would choose alike. The trial had no limit. On two nodes it sent a whole batch of 64 to one, so a node now draws keys only until it has eight.
+On six nodes it could then leave a batch with three, which is too few for the agent, and a test of the agent failed in about a third of its runs. So it now begins once a batch has four nodes.
 
 **Pairs** gain most, and at 50,000 a second took the p99 from 9.1 and 9.4 ms to 7.2 and 9.8. But a lost node then has one source, so its repair takes [twice as long](placement.md#few-partners), and that one node
 takes all of its reads and writes meanwhile. On 60 machines something is always restarting, so I kept two partners each way.

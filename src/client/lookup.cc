@@ -104,7 +104,9 @@ class Lookups final : public Conversation {
     if (node.slow(asked_at_)) return kSlow;
     if (item.turn != 0) return kSound;
     if (routes.on_this_host[member]) return kNear;
-    const bool gathers = items_of_[member] > 0 && items_of_[member] < kMostGathered;
+    // It must not make a batch too narrow for the agent.
+    const bool gathers = round_.exchanges() >= kFewestNodesForAgent && items_of_[member] > 0 &&
+                         items_of_[member] < kMostGathered;
     return gathers && item.lacking == 0 ? kAskedAnyway : kSound;
   }
 

@@ -3,16 +3,8 @@
 #include "base/error.h"
 
 namespace leasehold::client {
-namespace {
 
 using rpc::Route;
-
-// The agent pays where a batch is spread thinly over many nodes. Otherwise its items share their
-// packets already, and the agent would only add two hops and two copies.
-constexpr size_t kFewestNodesForAgent = 4;
-constexpr size_t kMostItemsEachForAgent = 4;  // On average.
-
-}  // namespace
 
 Error Reply::error() const {
   const Error error = wire::error_of(status, body);

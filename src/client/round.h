@@ -9,6 +9,11 @@ namespace leasehold::client {
 // Batches are cut to this size, which is within what a node lets one connection have waiting.
 inline constexpr size_t kWindow = 1024;
 
+// The agent pays where a batch is spread thinly over many nodes. Otherwise its items share their
+// packets already, and the agent would only add two hops and two copies.
+inline constexpr size_t kFewestNodesForAgent = 4;
+inline constexpr size_t kMostItemsEachForAgent = 4;  // On average.
+
 struct Reply {
   Endpoint& endpoint;
   Stream& stream;
@@ -44,6 +49,7 @@ class Round {
 
   void add(Endpoint& endpoint, size_t item, Duration silence_timeout = kNever);
   void run();
+  size_t exchanges() const { return exchanges_.size(); }
   // How many items travel with the one that is being emitted.
   size_t company() const { return company_; }
 

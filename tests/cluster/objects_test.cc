@@ -46,21 +46,21 @@ TEST_F(AcrossNodes, EvictionSparesBothCopiesOfKeptAndHotObjects) {
   }
 }
 
-TEST_F(AcrossNodes, ASmallBatchAsksFewNodesAndClientsShareOutTheCopies) {
-  start(2);
+TEST_F(AcrossNodes, AWideBatchKeepsToTheNodesThatItAsksAnyway) {
+  start(5);
   std::vector<std::string> names;
-  for (size_t i = 0; i < 8; ++i) put(names.emplace_back(numbered("key", i)), "value");
+  for (size_t i = 0; i < 16; ++i) names.push_back(key_on({i % 4, (i + 1) % 4}));
+  for (size_t i = 0; i < 8; ++i) names.push_back(key_on({i % 4, 4}));
+  for (const std::string& name : names) put(name, "value");
   const std::vector<std::string_view> keys(names.begin(), names.end());
-  std::array<int, 2> whole_batches{};
-  for (size_t client = 0; client < 64; ++client) {
-    const std::array before{stat(0, "grants"), stat(1, "grants")};
+  int spared = 0;  // By lot alone, one client in 256 would spare the last node.
+  for (size_t client = 0; client < 32; ++client) {
+    const uint64_t before = stat(4, "grants");
     for (Maybe<std::string>& value : connect({.transport = Transport::kTcp}).get_many(keys))
       EXPECT_EQ(must(std::move(value)), "value");
-    for (const size_t node : {0, 1})
-      whole_batches[node] += stat(node, "grants") - before[node] == keys.size() ? 1 : 0;
+    spared += stat(4, "grants") == before ? 1 : 0;
   }
-  EXPECT_GT(whole_batches[0], 8);
-  EXPECT_GT(whole_batches[1], 8);
+  EXPECT_GT(spared, 4);
 }
 
 TEST_F(AcrossNodes, ASmallBatchComesWithItsGrantsAndALargeOneIsFetched) {
