@@ -2,6 +2,7 @@
 // Neither has a way out.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -41,5 +42,7 @@ bool sends_unheard_to(const std::string& address);
 bool lingers_to(const std::string& address);
 // The near ends of the connections from the near host to that address: all, or one node's.
 std::set<std::string> connections_to(const std::string& address, const NodeProcess* from = nullptr);
+// The same, with how much each has sent.
+std::map<std::string, uint64_t> bytes_sent_to(const std::string& address, const NodeProcess* from);
 
 }  // namespace leasehold::support

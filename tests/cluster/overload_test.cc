@@ -58,30 +58,35 @@ TEST_F(Overload, ABusyCopyKeepsItsLinksAndItsPlace) {
   items.reserve(keys.size());
   for (std::string& key : keys)
     items.push_back({.key = key = key_on({0, 1}), .data = as_bytes(value)});
-  // Before any write, one peer is connected to it: for pings, which are dialled anew when late.
   const auto from_peers = [&] {
     std::set<std::string> ends = links_between(0, 1);
     ends.merge(links_between(2, 1));
     return ends;
   };
-  ASSERT_TRUE(eventually([&] { return !from_peers().empty(); }));
-  const std::set<std::string> for_pings = from_peers();
-  put(key_on({2, 1}), "value");
-  put(keys[0], "value");
+  // Each head has one thread, so the connection that carries this write is the one that all will.
+  std::set<std::string> links;
+  for (const size_t head : {0, 2}) {
+    auto before = bytes_sent_to(nodes_[1]->address(), &*nodes_[head]);
+    put(key_on({head, 1}), value);
+    for (const auto& [end, bytes] : bytes_sent_to(nodes_[1]->address(), &*nodes_[head])) {
+      if (bytes - before[end] >= value.size()) links.insert(end);
+    }
+  }
+  ASSERT_EQ(links.size(), 2);
+  // The others are for pings, which are dialled anew when late. One peer pings it now, and both
+  // may.
+  ASSERT_TRUE(eventually([&] { return from_peers().size() > links.size(); }));
   client_ = connect();
-  std::set<std::string> links = connections_to(nodes_[1]->address());
-  for (const std::string& end : for_pings) links.erase(end);
-  const auto is_link = [&](const std::string& end) { return links.contains(end); };
-  // Each head has one thread, so this link is the one that its writes will take.
-  for (const size_t head : {0, 2})
-    ASSERT_EQ(std::ranges::count_if(links_between(head, 1), is_link), 1);
+  const std::set<std::string> all = connections_to(nodes_[1]->address());
+  const std::set<std::string> peers = from_peers();
+  std::ranges::set_difference(all, peers, std::inserter(links, links.end()));
   const std::string small = key_on({2, 1});
 
   std::optional<Swamped> swamped(*nodes_[1]);
   auto large = std::async([&] { return client_->put_many(items); });
   auto lone = std::async([&] { put(small, "value"); });
   for (const Time until = boot_time() + 5s; boot_time() < until; std::this_thread::sleep_for(100ms))
-    EXPECT_LE(from_peers().size(), 2 + for_pings.size());
+    EXPECT_LE(from_peers().size(), peers.size() + 1);
   swamped.reset();
   lone.get();
   for (const auto& result : large.get()) EXPECT_EQ(error_text(result), "no error");
