@@ -642,6 +642,26 @@ that run out of room, or a full object table. A machine lost just after a refuse
 is out within 3.5 s, and the p99 of other partitions meanwhile. That a `reads=k` object goes after a fault, though it may never go early. Weights from
 several ranks under faults, and more than 5 nodes.
 
+### Repeated at 9c6c97d
+
+Another model that wrote none of the code ran four fresh seeds once each, side by side, at a load average of up to 60. The findings are
+model-labelled. Three runs passed. The fourth failed before its first fault, and was not repeated.
+
+| Options of `run --short` | Operations | Faults | Violations |
+|---|---|---|---|
+| `--nodes 5 --mib 96 --seed 2599465299 --roles relay,batches,buffers --faults kill,pause,agent-kill,agent-and-node --rejoin-wait 1s` | 223,577 | 4 | 0 |
+| `--nodes 5 --seed 967245864 --roles relay,shared,queue,policy --faults kill-editor,isolate,stall,rolling-restart --rejoin-wait 1s` | 295,891 | 4 | 0 |
+| `--nodes 4 --seed 2155078526 --roles relay,tombstones --rate 1200 --faults lose-late,stall-and-lose,pause` | 459,989 | 3 | 0 |
+| `--nodes 6 --mib 96 --seed 4042438369 --roles relay,batches,buffers,queue --faults bounce,cut-peers,agent-pause,client-crash` | 328,544 | 0 | 18: a node did not fill, and 17 items were not done |
+
+- **A node did not fill.** After the 60 s allowed, one node held 77 of its 96 MiB and had evicted nothing. The other five had evicted. The short
+  form's load was too light for six nodes of that size, which get no filler. So its four faults were not injected at this commit.
+- **The 17 items appear to follow from that.** The queue's rule assumes a drained queue, and a run that gives up kills its clients and drains
+  nothing. The items were in three batches, taken 3.0, 2.4 and 0.01 s before the end, and a taker may hold a batch for 4.5 s. No record shows
+  that they would have been done.
+- **Not counted.** How many lookups were gathered, and how many of the first run's batches went by an agent. The second run waited until its
+  clients had used one.
+
 ## Decisions
 
 **Eviction lines need times.** On a full node nearly every plain object is in the eviction log in the

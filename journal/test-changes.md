@@ -311,3 +311,15 @@ No other model has checked the tightenings.
 | `Waiters.PutsThatWereHeldBackInVainGoOn` has another setup (7786bad) | As strict. The old setup no longer holds a put back, and is now a test that none is. A put must still be refused, and go on after 100 ms. |
 | The tests of records and of merges have their own files | No assertion changed. |
 | Mutants | Two went with their code, and 12 are new. Each of the 100 matches once. They were not run. |
+
+## The last three changes
+
+These verdicts are model-labelled, by a model that wrote none of the changes, and were reached by reading. None hides a wrong answer.
+
+| Test and change | Was it wrong? | As strict? |
+|---|---|---|
+| `ABusyCopyKeepsItsLinksAndItsPlace` knows each head's link by the bytes that it carries (9c6c97d) | Yes. It took every connection that was open before the first write for a ping, and a late join can leave a link open. | Yes. Each link has carried a write, and it and the client's connections must be open at the end. It no longer requires that a head's first write opens only one connection. |
+| The same test allows one more connection while the copy is swamped (9c6c97d) | Only in rare conditions, which the reported failure did not show. A second peer can call the copy, but swamping the copy does not make it do so. Each member pings the next, and looks further only past a suspect. So the copy's own pinger must also be 200 ms late, or etcd must be late enough for nodes to ask each other to vouch. A joining node pings everyone, but before the count is taken. | **Weaker by one connection** than at 05d21cc: one head could dial a second link and keep its first. A link that is closed or replaced still fails, as does a second extra connection. At 2f4e674 there was no bound, and only a connection that was open 250 ms into the fault had to last. Allowing each peer its link and one other connection would be tighter when both have already called. |
+| `NobodyIsShunnedOnceEveryNodeHasReportedNoCopyMissing` sweeps both kinds of cut (18fea70) | It had lost the cut from every peer. | Stricter. The 20 cuts of one link keep every assertion, and each sweep must have both outcomes. Cuts from every peer last 0.5 to 2.4 s, not 3 to 4.9 s as at 2f4e674. So only 5 of those 20 must show in the status, but by 2 s, not 3. Any member that is down now satisfies that check, where it had to be the victim. |
+| The timed simulation runs 800 seeds (18fea70) | It timed a quarter as many kills as before. | Stricter. The first 200 seeds and the limits are the same. |
+| Chaos: `stall`, `stall-and-lose`, `lose-late` and the role `tombstones` (6b6ce0b) | No. These are additions. | Stricter. The checker and the default short runs are unchanged, and `lose-while-away` still waits 0.5 to 4 s after a kill. A long run's seed now draws another order of faults. |
