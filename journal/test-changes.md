@@ -323,3 +323,5 @@ These verdicts are model-labelled, by a model that wrote none of the changes, an
 | `NobodyIsShunnedOnceEveryNodeHasReportedNoCopyMissing` sweeps both kinds of cut (18fea70) | It had lost the cut from every peer. | Stricter. The 20 cuts of one link keep every assertion, and each sweep must have both outcomes. Cuts from every peer last 0.5 to 2.4 s, not 3 to 4.9 s as at 2f4e674. So only 5 of those 20 must show in the status, but by 2 s, not 3. Any member that is down now satisfies that check, where it had to be the victim. |
 | The timed simulation runs 800 seeds (18fea70) | It timed a quarter as many kills as before. | Stricter. The first 200 seeds and the limits are the same. |
 | Chaos: `stall`, `stall-and-lose`, `lose-late` and the role `tombstones` (6b6ce0b) | No. These are additions. | Stricter. The checker and the default short runs are unchanged, and `lose-while-away` still waits 0.5 to 4 s after a kill. A long run's seed now draws another order of faults. |
+
+The author adds that the bound did fail, in 1 of 40 runs on an overloaded machine, for 0.6 s and with both links intact. That fits a late ping or a call to vouch, but the connection was not identified.
