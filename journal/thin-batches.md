@@ -74,3 +74,32 @@ In the closed loop an object cost 315 µs, against memcached's 185. By a profile
 A batch of 64 puts is 40 exchanges with heads and about 50 between nodes, where memcached's is 53. Reads add a release to each exchange. That is 7.1 messages against 5.2, and 2.5 switches against 1.2, which by
 [the roofline's prices](roofline.md#measured) is 47 µs. The rest is flat. Apart from copies, checksums and the index of prefixes, no function has 1% of the machine: 60 nodes take turns on 32 cores, so each wakes to cold caches.
 Plain sockets with no store at all reach 1.1 to 1.5 times memcached with these calls, so twice its rate needs calls that are merged, which is what [groups](groups.md) and [queues](queue.md) are.
+
+## Three builds in turn
+
+One VM ran `compare.sh cluster` at `b86de04`, with `--older` builds of the baseline and the release, and then `compare.sh sustained`. [The manual](../docs/performance.md#the-main-job-on-60-nodes) has both commands.
+Each older build ran its own benchmark, with `--fetch-threads 1` as the new one has. Every run is here, in its order, and rates are in thousands a second.
+
+| Closed loop, 5 s | Independent keys | CPU µs for each | Put p99, ms | Groups of 64 |
+|---|---|---|---|---|
+| `a63d8f8`, the baseline | 63.0, 70.1, 67.1 | 447, 425, 446 | 27, 24, 25 | |
+| `dfb6289`, with `--no-stations` | 60.4, 62.0, 61.2 | 478, 485, 492 | 32, 34, 32 | |
+| `b86de04`, through the agent | 71.4, 89.2, 93.4 | 358, 321, 311 | 22, 17, 16 | 180, 188, 197 |
+| memcached | 128, 141, 147 | 199, 196, 195 | 14, 13, 12 | 163, 170, 168 |
+| Valkey | 86.2, 88.3, 90.0 | 286, 291, 289 | 21, 20, 20 | 104, 104, 101 |
+
+By the medians, the new build relays 1.46 times as much as the release and 1.33 times as much as the baseline. The older builds' CPU is their figure for an operation, times 2.5.
+The host kept back 35 core-seconds in the 33 s of the new build's first turn, and 30 in the other 358 s. That turn was only 1.18 times the release's, and lost to Valkey.
+
+**The closed loop shows no gain from the work above.** [On an earlier VM](one-node.md#the-cluster), `d148ba4` relayed 102,000, which was 0.68 of memcached's rate and 1.6 times the release's. Here the ratio to memcached is 0.63.
+With groups it went from 1.21 to 1.12. The peers were 4% to 10% slower on this VM, and Leasehold 11% to 12%. `d148ba4` did not take a turn, so these runs cannot tell a small loss from a difference between VMs.
+
+| Sustained for 5 s, without the agent | Independent keys | CPU µs for each | Switches | Groups of 64 |
+|---|---|---|---|---|
+| `b86de04` | 48.5, 46.7, 54.5 | 429, 451, 419 | 5.1, 5.1, 4.5 | 138, 144, 144 |
+| memcached | 95.3, 92.5, 89.0 | 181, 183, 189 | 1.8, 1.8, 1.8 | 125, 124, 122 |
+
+The gap is 1.9 times, where [the earlier searches](one-node.md#sustained-rates) gave 2.8 and 3.8. The method changed as well as the code: those had the agent and 8 readers. The host kept back 27 core-seconds in these 563 s.
+Every trial that missed did so on the put p99 alone. Six of the twelve first confirming runs missed, two of Leasehold's and four of memcached's, and each then held at 7% less.
+
+Each search begins with a closed loop of 3 s. Without the agent, those gave 88.2, 94.4 and 99.9, against memcached's 143, 146 and 149. That ratio is 0.65, so the agent is still level here.
