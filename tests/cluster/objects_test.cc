@@ -48,19 +48,30 @@ TEST_F(AcrossNodes, EvictionSparesBothCopiesOfKeptAndHotObjects) {
 
 TEST_F(AcrossNodes, AWideBatchKeepsToTheNodesThatItAsksAnyway) {
   start(5);
-  std::vector<std::string> names;
-  for (size_t i = 0; i < 16; ++i) names.push_back(key_on({i % 4, (i + 1) % 4}));
-  for (size_t i = 0; i < 8; ++i) names.push_back(key_on({i % 4, 4}));
-  for (const std::string& name : names) put(name, "value");
-  const std::vector<std::string_view> keys(names.begin(), names.end());
-  int spared = 0;  // By lot alone, one client in 256 would spare the last node.
-  for (size_t client = 0; client < 32; ++client) {
+  const Client client = connect({.transport = Transport::kTcp});
+  const auto asks_last_node = [&](const std::vector<std::string>& names) {
     const uint64_t before = stat(4, "grants");
-    for (Maybe<std::string>& value : connect({.transport = Transport::kTcp}).get_many(keys))
+    const std::vector<std::string_view> keys(names.begin(), names.end());
+    for (Maybe<std::string>& value : client.get_many(keys))
       EXPECT_EQ(must(std::move(value)), "value");
-    spared += stat(4, "grants") == before ? 1 : 0;
-  }
-  EXPECT_GT(spared, 4);
+    return stat(4, "grants") > before;
+  };
+  // Alone, some keys go to each copy. A late reply can turn one to the other, and spoil a try.
+  EXPECT_TRUE(eventually([&] {
+    std::vector<std::string> names;
+    for (const bool to_last : {false, true}) {
+      for (size_t node = 0; node < 4; ++node) {
+        EXPECT_TRUE(eventually([&] {
+          const std::string key = key_on({node, 4});
+          put(key, "value");
+          if (asks_last_node({key}) != to_last) return false;
+          names.push_back(key);
+          return true;
+        }));
+      }
+    }
+    return !asks_last_node(names) && asks_last_node({names.back()});
+  }));
 }
 
 TEST_F(AcrossNodes, ASmallBatchComesWithItsGrantsAndALargeOneIsFetched) {
