@@ -143,6 +143,49 @@ In one traced run, the reader that prefetched for its host ended about 0.7 s aft
 Nor are 60 namespaces settled. At loads of 170 to 340 they took 1.5 to 2.4 passes, and once 4.1, in 2 tensors or 32. The older code took 1.2 to 1.7 that day at a load of about 50. Smaller shards cost more CPU, which
 60 hosts on 16 cores lack.
 
+## Back to shards of 256 KiB
+
+`dd491e9` made the smallest shard 256 KiB again, for the slow host's sake. The price was expected to be what 128 KiB had gained on the VMs, about 0.1 passes. Both sizes were then run on an
+idle 32-core machine, and on a new set of 60 VMs. No read was wrong.
+
+| 16 namespaces; each figure is one run | 256 KiB | 128 KiB |
+|---|---|---|
+| The round before the fault, s | 5.16, 5.21, 5.30 | 5.19, 5.30, 5.18 |
+| What the others lost to a host at a tenth of the speed, s | 0.2, 0.5, 1.5 | No end, 1.1, 1.6 |
+| `publish` in that round, s | 5.7, 5.5, 24.6 | No end, 6.5, 7.4 |
+
+The run with no end was cut off after 65 s, where most take about 20. So a starved machine is not needed for that. It printed nothing for the round, so whether a reader or only `publish` was stuck is
+not known, nor that 256 KiB rules it out. Three runs each favour 256 KiB, but by less than the loaded machine did.
+
+| 60 VMs, all of one set; passes in each round | 128 MiB | 512 MiB |
+|---|---|---|
+| 256 KiB, `dd491e9` | 1.70, 1.55, 1.53; later 1.57, 1.55, 1.53 | 1.64, 1.65, 1.70 |
+| 128 KiB, `98fc9e9` | 1.61, 1.53, 1.58 | Not run: its shards are 256 KiB either way |
+| The programs of the earlier VM runs, from before `898f466` | 1.66, 1.60, 1.53 | 1.64, 1.64 |
+| Those, on the earlier set of VMs | 1.37 to 1.41 | 1.28, 1.28 |
+
+The first row looked like a cost of 0.15 passes. But 512 MiB had lost more, with unchanged shards, so the next guess was the limit on transfers of `898f466`. The old programs refuted both: they were
+as slow here. **So 256 KiB cost nothing that these VMs could show, and the set of VMs matters more than the shard's size.** It may still cost 0.1 passes on a faster set.
+
+Why this set was slower was not found, and the chain of plain sockets was not run on it. Publishing alone took 1.44 to 1.50 passes for 128 MiB, and the publisher sent 1.17 to 1.30 models. With no reader at work,
+it took 1.17 to 1.25. A larger model did not help, so the loss is in the steady rate, not in filling the pipeline.
+
+| Other runs | With 256 KiB | Before, with 128 KiB, on a busy machine or the earlier VMs |
+|---|---|---|
+| 16 namespaces, in 32 tensors and in 2; passes | 1.19 to 1.21 for both | 1.18; 1.18 to 1.38 |
+| The same from C++ | 1.38, 1.25, 1.26 | 1.23 to 1.25 |
+| Readers that begin after the commit | 1.42, 1.45, 1.30 | 1.30 to 1.55 |
+| 60 namespaces, in 32 tensors and in 2 | 1.20 to 1.21 for both | 1.5 to 4.1 |
+| 60 VMs, in 2 tensors | 1.62, 1.54, 1.66 | 1.38 to 1.42 |
+| 60 VMs, from C++ | Not run | 1.40 to 1.47 |
+| 60 VMs, readers that begin after the commit | 1.60, 1.68, 1.60 | 1.62 to 1.72 |
+| Eight publishers and quarters, over the busiest link's time: 16 namespaces; 60 VMs | 1.19, 1.18, 1.21; 1.64, 1.47, 1.46 | 1.07 to 1.21; 1.20 to 1.38 |
+| What the others lost to a killed host, s | 1.3, 1.0, 2.6 | 1.5 to 2.0 |
+| Put p99 of a relay beside 2 GiB on three hosts, whose shards are 1 MiB either way, ms | 319, 587, 139, at 31,000 puts a second | 128, 87, at 25,000 |
+
+So 60 namespaces are as quick as 16, once the machine is idle. Late readers are no quicker with larger shards, so the shards were not why they slowed from 1.09 to 1.16. The goal of 1.3 passes is
+met in namespaces through Python, and missed on the VMs. That of 2 s is met for a slow host, and missed once in three for a killed one.
+
 ## Beside a relay
 
 The expectation was that links with room would be enough. They are not: the broadcast is a closed loop, so it fills whatever is narrowest, which is then the nodes' threads and their connections to each other.
