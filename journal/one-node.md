@@ -165,3 +165,18 @@ The loader took 39% of the samples, and the kernel's mapping of files much of th
 | **Abseil too** (`88843e3`) | 20 | 22 |
 
 The command grows from 6 to 17 MB, and a fix to gRPC now needs a new build. OpenSSL stays shared.
+
+## Stations do not explain what is left
+
+I hoped that the losses by shared memory were the price of removing stations. `dfb6289` with `--no-stations` and `2cd3622` took turns on an idle 32-core VM, for 1 s each.
+
+| | `dfb6289`, no stations | `2cd3622` |
+|---|---|---|
+| 4 KiB get by shared memory, p50 µs | 4.1, 3.9, 3.7 | 4.5, 4.6, 4.2 |
+| The same from 200 clients, k/s | 1,810, 1,666, 1,928 | 1,002, 1,023, 1,048 |
+| One key's grants and releases, shared memory, M/s | 23, 22, 27 | 18, 21, 22 |
+| The same by TCP | 15, 15, 18 | 10, 12, 13 |
+| Cold keys', shared memory | 10.1, 10.2, 12.1 | 6.9, 8.7, 8.4 |
+| The same by TCP | 8.9, 8.2, 9.0 | 5.8, 6.8, 6.4 |
+
+They are not. The cold keys may miss the store's prefetching. For 200 clients I would look first at the rule for polling, since [yielding doubled that figure](waiting.md#options) once. Neither was traced.

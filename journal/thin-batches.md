@@ -93,6 +93,7 @@ The host kept back 35 core-seconds in the 33 s of the new build's first turn, an
 
 **The closed loop shows no gain from the work above.** [On an earlier VM](one-node.md#the-cluster), `d148ba4` relayed 102,000, which was 0.68 of memcached's rate and 1.6 times the release's. Here the ratio to memcached is 0.63.
 With groups it went from 1.21 to 1.12. The peers were 4% to 10% slower on this VM, and Leasehold 11% to 12%. `d148ba4` did not take a turn, so these runs cannot tell a small loss from a difference between VMs.
+A third VM settled that, with `2f4e674` and `2cd3622` in turn for 3 s each: 91, 97 and 101 thousand against 101, 98 and 99, and with groups 204 to 207 against 203 to 205. They are level.
 
 | Sustained for 5 s, without the agent | Independent keys | CPU µs for each | Switches | Groups of 64 |
 |---|---|---|---|---|
