@@ -64,7 +64,7 @@ wheel: test-setup ## Build a self-contained wheel in dist/
 test: test-builds test-suites tsan test-faults ## Run every check
 
 # No test that waits for a cluster runs beside a compiler, and faults are injected on a calm machine.
-# ThreadSanitizer runs alone too: a node that it has slowed loses its membership if cores are short.
+# ThreadSanitizer runs alone too, since the nodes that it slows must still renew their leases.
 # In each stage, the longest goals come first.
 test-builds: test-packages
 	+@$(side_by_side) lint-cpp test-packaging fuzz-short build-asan build-tsan build-tests lint
