@@ -61,10 +61,9 @@ install: cli ## Install the command and the C++ library under PREFIX
 wheel: test-setup ## Build a self-contained wheel in dist/
 	tests/packaging/build-wheel.sh dist
 
-test: test-builds test-suites tsan test-faults ## Run every check
+test: test-builds test-suites test-faults ## Run every check
 
 # No test that waits for a cluster runs beside a compiler, and faults are injected on a calm machine.
-# ThreadSanitizer runs alone too, since the nodes that it slows must still renew their leases.
 # In each stage, the longest goals come first.
 test-builds: test-packages
 	+@$(side_by_side) lint-cpp test-packaging fuzz-short build-asan build-tsan build-tests lint
@@ -74,7 +73,7 @@ test-suites: test-setup
 
 # Each of these takes every core.
 test-each-build: build-tests
-	+@$(MAKE) SIDE_BY_SIDE= --old-file=build-tests test-cpp asan
+	+@$(MAKE) SIDE_BY_SIDE= --old-file=build-tests test-cpp tsan asan
 
 test-faults: test-setup
 	+@$(side_by_side) chaos-short
@@ -112,9 +111,8 @@ build-asan build-tsan: test-packages
 
 asan: skipped := release-only
 tsan: skipped := release-only|no-threads
-tsan: ctest_options := --parallel $(shell echo $$((($(JOBS) + 1) / 2)))
 asan tsan: %: build-% ## Run the C++ tests under the sanitizers
-	$(ctest) build/$@ --label-exclude '$(skipped)' $(ctest_options)
+	$(ctest) build/$@ --label-exclude '$(skipped)'
 
 chaos: all ## Check the promises on a cluster under faults, for about a quarter of an hour
 	@scripts/install-packages tests/chaos/packages.txt

@@ -26,4 +26,5 @@ Under ThreadSanitizer, a cluster of six failed to form in two of three runs. I b
 Each time, the first map had only two or three nodes. Moving 2,700 copies to the rest ranks every partition for every move, which took 9 s in that build, on the thread that
 renews the editor's lease. Each new editor began the same plan. Those files are now built without that sanitizer, and a cluster grown so keeps one editor.
 
-The stage stays, for slack, and costs about three minutes. The plan is still quadratic. A bound on the moves in one edit would be the real cure, and is not built.
+The stage of its own is gone again. On 16 tests at once it took over four minutes, and two other tests ran out of time in one run: `Bounds.Waiters`, which takes 20 s
+in that build even alone, and a repair's wait in `RollingRestart`. Neither was traced. The plan is still quadratic. A bound on the moves in one edit would be the real cure, and is not built.
