@@ -3,13 +3,6 @@ leasehold_library(control USES leasehold_wire leasehold_etcd_rpc nlohmann_json::
                   OpenSSL::SSL PkgConfig::httplib
                   TEST_USES leasehold_control_fake)
 
-# Planning the growth from two nodes to six ranks millions of moves, on one thread. Under
-# ThreadSanitizer that would outlast the editor's lease, and each new editor would begin again.
-if(LEASEHOLD_SANITIZE MATCHES thread)
-  set_source_files_properties(moves.cc ledger.cc chains.cc heads.cc PROPERTIES
-                              COMPILE_OPTIONS "-O3;-fno-sanitize=thread"
-                              SKIP_UNITY_BUILD_INCLUSION ON)
-endif()
 if(LEASEHOLD_TESTS)
   add_subdirectory(fake)
   # The simulations have one thread and take long under a sanitizer.

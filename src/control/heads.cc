@@ -2,7 +2,7 @@
 // has joined or restarted would otherwise head none. A handover holds up a partition's writes for
 // two edits, so it waits until all else is done, and is used only on a marked difference.
 #include "base/probe.h"
-#include "control/draft.h"
+#include "control/alike.h"
 
 namespace leasehold::control {
 namespace {
@@ -76,6 +76,23 @@ void finish_handover(Draft& draft, HeadCounts& counts, PartitionId id) {
   }
 }
 
+// The widest gap goes first. A member that is back thus heads the runs that it did before.
+void start_handovers(PartitionMap& map, HeadCounts& counts) {
+  const auto gap = [&](const Alike& alike) { return counts.gap(map.partitions[alike[0]].chain); };
+  const auto is_uneven = [&](const Partition& each) { return counts.gap(each.chain) > kTolerance; };
+  if (std::ranges::none_of(map.partitions, is_uneven)) return;
+  // Each batch starts somewhere else, so that one that is called off is not tried again at once.
+  std::vector<Alike> uneven = quiet_partitions_by_holders(map, map.epoch * 251);
+  std::erase_if(uneven, [&](const Alike& alike) { return gap(alike) <= kTolerance; });
+  for (size_t started = 0; started < kMaxHandovers && !uneven.empty(); ++started) {
+    const auto widest = std::ranges::max_element(uneven, {}, gap);
+    Partition& partition = map.partitions[widest->back()];
+    partition.handover = counts.choose(partition.chain) != 0;
+    widest->pop_back();
+    if (widest->empty()) uneven.erase(widest);
+  }
+}
+
 }  // namespace
 
 bool awaits_first_heads(const PartitionMap& map, MemberIndex member) {
@@ -100,20 +117,7 @@ void balance_heads(Draft& draft) {
       draft.timers.age(Timers::Kind::kRest, draft.old.epoch) < kHandoverPause) {
     return;
   }
-  // Each batch starts somewhere else, so that one that is called off is not tried again at once.
-  std::vector<Partition*> uneven;
-  for (uint32_t i = 0; i < kPartitions; ++i) {
-    Partition& partition = draft.map.partitions[(i + draft.map.epoch * 251) % kPartitions];
-    if (counts.gap(partition.chain) > kTolerance) uneven.push_back(&partition);
-  }
-  // The widest gap goes first. A member that is back thus heads the runs that it did before.
-  for (size_t started = 0; started < kMaxHandovers && !uneven.empty(); ++started) {
-    const auto widest = std::max_element(uneven.begin(), uneven.end(), [&](auto* a, auto* b) {
-      return counts.gap(a->chain) < counts.gap(b->chain);
-    });
-    (*widest)->handover = counts.choose((*widest)->chain) != 0;
-    uneven.erase(widest);
-  }
+  start_handovers(draft.map, counts);
 }
 
 }  // namespace leasehold::control

@@ -1,7 +1,6 @@
 // A move adds a joiner and marks the copy that it replaces. A partition has one move at a time.
 // Each move for balance lowers the sum of the members' squared excesses, so moving comes to an end.
-#include <numeric>
-
+#include "control/alike.h"
 #include "control/ledger.h"
 #include "control/partners.h"
 
@@ -46,12 +45,8 @@ void move_misplaced(Draft& draft, Ledger& ledger) {
 
 class Balancer {
  public:
-  Balancer(Draft& draft, Ledger& ledger)
-      : draft_(draft), ledger_(ledger), held_(draft.map.members.size()) {
-    for (PartitionId id = 0; id < kPartitions; ++id) {
-      for (const Copy& copy : draft.map.partitions[id].chain) held_[copy.member].push_back(id);
-    }
-    for (size_t i = 0; i < held_.size(); ++i) {
+  Balancer(Draft& draft, Ledger& ledger) : draft_(draft), ledger_(ledger) {
+    for (size_t i = 0; i < draft.map.members.size(); ++i) {
       if (!ledger.takes_copies(i)) continue;
       (ledger.excess(i) < 0 ? receivers_ : donors_).push_back(i);
     }
@@ -80,7 +75,7 @@ class Balancer {
       return ledger_.excess(a) > ledger_.excess(b);
     });
     return std::any_of(willing.begin(), willing.end(), [&](MemberIndex donor) {
-      const auto id = best_partition(donor, receiver);
+      const auto id = take_best(donor, receiver);
       if (!id) return false;
       const std::vector<Copy>& chain = draft_.map.partitions[*id].chain;
       partners_->count(chain, -1);
@@ -109,27 +104,44 @@ class Balancer {
             head_gain(chain, donor)};
   }
 
-  std::optional<PartitionId> best_partition(MemberIndex donor, MemberIndex receiver) {
-    if (!partners_) partners_.emplace(draft_.map);
-    const std::vector<PartitionId>& held = held_[donor];
-    std::optional<PartitionId> best;
-    std::tuple<bool, bool, int, double> highest;
-    const size_t start = ledger_.draw(held.size());
-    for (size_t i = 0; i < held.size(); ++i) {
-      const PartitionId id = held[(start + i) % held.size()];
-      const auto rank = merit(draft_.map.partitions[id].chain, donor, receiver);
-      if (best && rank <= highest) continue;
-      if (!is_quiet(draft_, id) || !ledger_.fits(id, receiver, Ledger::Fit::kGood, donor)) continue;
-      best = id;
-      highest = rank;
+  void survey() {
+    partners_.emplace(draft_.map);
+    movable_ = quiet_partitions_by_holders(draft_.map);
+    held_.resize(draft_.map.members.size());
+    for (Alike& alike : movable_) {
+      for (const Copy& copy : draft_.map.partitions[alike[0]].chain)
+        held_[copy.member].push_back(&alike);
     }
-    return best;
+  }
+
+  // Among those that tie, each partition has the same chance.
+  std::optional<PartitionId> take_best(MemberIndex donor, MemberIndex receiver) {
+    if (!partners_) survey();
+    std::vector<Alike*>& held = held_[donor];
+    std::erase_if(held, [](const Alike* alike) { return alike->empty(); });
+    Alike* best = nullptr;
+    std::tuple<bool, bool, int, double> highest;
+    size_t ties = 0;
+    for (Alike* alike : held) {
+      const auto rank = merit(draft_.map.partitions[alike->back()].chain, donor, receiver);
+      if (best != nullptr && rank < highest) continue;
+      if (!ledger_.fits(alike->back(), receiver, Ledger::Fit::kGood, donor)) continue;
+      ties = (best != nullptr && rank == highest ? ties : 0) + alike->size();
+      highest = rank;
+      if (ledger_.draw(ties) < alike->size()) best = alike;
+    }
+    if (best == nullptr) return std::nullopt;
+    const PartitionId id = std::exchange((*best)[ledger_.draw(best->size())], best->back());
+    best->pop_back();
+    return id;
   }
 
   Draft& draft_;
   Ledger& ledger_;
-  std::vector<std::vector<PartitionId>> held_;
-  std::optional<Partners> partners_;  // Made only if something has to move.
+  // These three are made only if something has to move.
+  std::optional<Partners> partners_;
+  std::vector<Alike> movable_;
+  std::vector<std::vector<Alike*>> held_;  // By each member.
   std::vector<MemberIndex> donors_;
   std::vector<MemberIndex> receivers_;
 };

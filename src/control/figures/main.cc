@@ -85,5 +85,6 @@ int main() {
       "|---|---|---|---|---|---|---|---|---|---|\n");
   for (const int nodes : {6, 60, 600}) leasehold::control::print_figures(nodes);
   leasehold::control::print_exposure(60);
-  for (const int group : {58, 1}) leasehold::control::print_growth(60, group);
+  for (const int nodes : {6, 60, 600}) leasehold::control::print_growth(nodes, nodes - 2);
+  leasehold::control::print_growth(60, 1);
 }
