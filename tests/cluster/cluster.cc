@@ -8,6 +8,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "seat.h"
 #include "support/raw.h"
 #include "wire/map_changes.h"
 
@@ -53,6 +54,7 @@ void ClusterTest::start_empty_etcd() {
 void ClusterTest::start(const std::vector<Host>& hosts, const Arguments& flags) {
   etcd_url_ = next_url();
   start_empty_etcd();
+  std::optional<HeldSeat> seat(etcd_url_);
   nodes_.resize(hosts.size());
   const auto started = std::make_shared<std::latch>(hosts.size());
   for (size_t i = 0; i < hosts.size(); ++i) {
@@ -72,6 +74,8 @@ void ClusterTest::start(const std::vector<Host>& hosts, const Arguments& flags) 
       nodes_[i].reset();
     });
   }
+  EXPECT_TRUE(seat->await_nodes(hosts.size()));
+  seat.reset();
   started->wait();
   for (const auto& node : nodes_) {
     if (!node->ready()) throw std::runtime_error("a node did not start: " + node->log());

@@ -27,7 +27,7 @@ class ClusterTest : public testing::Test {
   Client connect(ClientOptions options = {}) const;
 
   // A key, new each time, whose copies are on those nodes. They are in that order unless no
-  // partition's are, as happens when a node has joined late.
+  // partition's are, as can happen once a node has come back.
   std::string key_on(const std::vector<size_t>& chain);
   Version put(std::string_view key, std::string_view value, const PutOptions& options = {}) const;
   std::optional<std::string> get(std::string_view key) const { return must(client_->get(key)); }

@@ -16,8 +16,6 @@
 namespace leasehold::support {
 namespace {
 
-constexpr int kStartMilliseconds = 120'000;
-
 pid_t spawn(Arguments command, const Fd& output, const std::string& log) {
   std::vector<char*> words;
   for (std::string& word : command) words.push_back(word.data());
@@ -36,7 +34,7 @@ pid_t spawn(Arguments command, const Fd& output, const std::string& log) {
 std::string first_line(const Fd& input) {
   std::string line;
   pollfd wanted{input.get(), POLLIN};
-  for (char letter = 0; poll(&wanted, 1, kStartMilliseconds) == 1 &&
+  for (char letter = 0; poll(&wanted, 1, kLongestStart / 1ms) == 1 &&
                         read(input.get(), &letter, 1) == 1 && letter != '\n';) {
     line += letter;
   }

@@ -4,12 +4,16 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/fd.h"
 #include "support/scratch.h"
 
 namespace leasehold::support {
 
 using Arguments = std::vector<std::string>;
+
+// Nodes that start together take turns in the kernel for each huge page.
+inline constexpr Duration kLongestStart = 120s;
 
 // A loopback host that is this process's alone, so that no other program takes a dead node's port.
 std::string own_host();
