@@ -19,6 +19,14 @@ size_t RoomClaim::obstacle() const {
   return first;
 }
 
+OpenRoom RoomClaim::open_but_for_newcomers() const {
+  const store::Newcomers::Held later = watch_->held();
+  OpenRoom open = open_;
+  open[static_cast<size_t>(Obstacle::kKeep)] += later.until_removed;
+  open[static_cast<size_t>(Obstacle::kReads)] += later.kept;
+  return open;
+}
+
 void RoomClaim::update(const OpenRoom& open, Time now) {
   const auto change = static_cast<int64_t>(open[obstacle()] - open_[obstacle()]);
   open_ = open;
@@ -36,23 +44,22 @@ void RoomClaim::update(const OpenRoom& open, Time now) {
 }
 
 bool RoomClaim::allows(uint64_t size, Obstacle becomes, Time now) {
-  if (static_cast<size_t>(becomes) > obstacle()) return true;
-  // The room that there would be without the objects that came after it.
-  const store::Newcomers::Held later = watch_->held();
-  OpenRoom open = open_;
-  open[static_cast<size_t>(Obstacle::kKeep)] += later.until_removed;
-  open[static_cast<size_t>(Obstacle::kReads)] += later.kept;
   const size_t kind = obstacle();
-  const bool kept = kind <= static_cast<size_t>(Obstacle::kReads);
-  const uint64_t freed = kept ? open[kind] - std::min(open[kind], open_at_first_[kind]) : 0;
-  const bool shut_out = kept && std::min(open[0], open[1]) < size_;
-  const uint64_t claim = shut_out ? freed : std::max(freed, claimed_);
+  if (static_cast<size_t>(becomes) > kind) return true;
+  uint64_t claim = claimed_;
+  bool shut_out = false;
+  if (kind <= static_cast<size_t>(Obstacle::kReads)) {
+    const OpenRoom open = open_but_for_newcomers();
+    const uint64_t freed = open[kind] - std::min(open[kind], open_at_first_[kind]);
+    shut_out = std::min(open[0], open[1]) < size_;
+    claim = shut_out ? freed : std::max(freed, claimed_);
+  }
   if (claim == 0) return true;
   // What is being written may turn out to be in the way.
   const uint64_t before_writes = open_[static_cast<size_t>(Obstacle::kLease)];
   const uint64_t writing =
-      obstacle() + 1 == kObstacles ? 0 : before_writes - std::min(before_writes, open_.back());
-  if (store::footprint(size) + writing + claim <= open_[obstacle()]) return true;
+      kind + 1 == kObstacles ? 0 : before_writes - std::min(before_writes, open_.back());
+  if (store::footprint(size) + writing + claim <= open_[kind]) return true;
   if (!shut_out) trial_ends_ = std::min(trial_ends_, now + trial_);
   return false;
 }

@@ -43,6 +43,8 @@ class RoomClaim {
 
  private:
   size_t obstacle() const;
+  // Takes a lock that kept puts share, and a step for each claim before this one.
+  OpenRoom open_but_for_newcomers() const;
 
   uint64_t size_;
   std::unique_ptr<store::Newcomers::Watch> watch_;
