@@ -101,6 +101,12 @@ class Run {
     return total;
   }
 
+  // A node that is in no cluster has no other to stand by for it. Giving up on it would only send
+  // it the same work again, and leave a receipt for each item.
+  Duration silence_timeout(const Routes& routes, uint64_t size) const {
+    return routes.map.cluster == 0 ? kNever : placement_.silence_timeout(size);
+  }
+
   // Each refusal moves it on to the next node. Only a fault takes it past the holders of a limit.
   std::optional<Target> choose(const Routes& routes, const Limit& limit) {
     Placement::Members homes =
@@ -156,7 +162,7 @@ class Run {
   Result<> admit(const Routes& routes, const Target& target, const Limit& limit, Duration wait,
                  wire::Confirm& confirm) {
     confirm.admission = call_.core().next_write_id();
-    Call attempt = call_.one_attempt(wait, placement_.silence_timeout(0));
+    Call attempt = call_.one_attempt(wait, silence_timeout(routes, 0));
     LH_TRY(ask(attempt, *routes.endpoints[target.head],
                wire::Admit{task_.queue, confirm.admission, bytes(), limit.share, wait}));
     return {};
@@ -187,7 +193,7 @@ class Run {
       puts.push_back(
           put_of(*entry.item, keys.emplace_back(key_for(entry, routes, target)), options));
     const uint64_t size = bytes();
-    Call attempt = call_.one_attempt(wait, placement_.silence_timeout(size));
+    Call attempt = call_.one_attempt(wait, silence_timeout(routes, size));
     std::vector<Attempted> attempts = put_once(attempt, puts, !in_doubt());
 
     Result<> trouble;

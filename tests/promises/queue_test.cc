@@ -1,4 +1,7 @@
 // The promises of a work queue, on one node.
+#include <sys/wait.h>
+
+#include <csignal>
 #include <future>
 #include <thread>
 
@@ -37,6 +40,20 @@ TEST_P(WorkQueue, GivesItemsInOrderUntilTheyAreDone) {
   EXPECT_EQ(finish(first), Texts());
   EXPECT_EQ(stat("objects"), 0);
   EXPECT_EQ(stats().done, values.size());
+}
+
+TEST_P(WorkQueue, ANodeThatPausesIsSentAnItemOnceAndKeepsNothingOfIt) {
+  start();
+  put_all(queue(), {"before"});
+  kill(node_->pid(), SIGSTOP);
+  waitpid(node_->pid(), nullptr, WUNTRACED);
+  auto writer = std::async(std::launch::async, [&] { put_all(queue(), {"during"}); });
+  EXPECT_EQ(writer.wait_for(1s), std::future_status::timeout);
+  kill(node_->pid(), SIGCONT);
+  writer.get();
+  Batch batch = take_exactly(queue(), 2);
+  EXPECT_EQ(finish(batch), (Texts{"before", "during"}));
+  EXPECT_EQ(stat("objects"), 0);
 }
 
 TEST_P(WorkQueue, HandsBackWhatIsNotDoneAndSaysSo) {
