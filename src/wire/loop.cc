@@ -159,6 +159,9 @@ bool Loop::dispatch_events(int timeout_ms) {
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
   if (timeout_ms != 0) now_ = clock_.now();
   checked_at_ = now_;
+  // Those that have gone come first, so that nothing is handed to them that could be taken back.
+  const auto gone = [](const epoll_event& event) { return (event.events & EPOLLHUP) != 0; };
+  std::partition(events.begin(), events.begin() + std::max(count, 0), gone);
   for (int i = 0; i < count; ++i) {
     auto* connection = static_cast<Connection*>(events[i].data.ptr);
     if (connection == nullptr) {
@@ -168,7 +171,7 @@ bool Loop::dispatch_events(int timeout_ms) {
     } else if (connection->channel_.rings() == nullptr) {
       if ((events[i].events & ~EPOLLIN) != 0) connection->flush_soon();
       if ((events[i].events & ~EPOLLOUT) != 0) read(*connection);
-    } else if (connection->channel_.answer_doorbell()) {
+    } else if (!gone(events[i]) && connection->channel_.answer_doorbell()) {
       heat(*connection);
       read(*connection);
     } else {
