@@ -116,8 +116,10 @@ Janitor::~Janitor() {
   }
   executor_.stop();
   std::vector<Endpoint*> nodes = core_.router.endpoints();
-  std::erase_if(
-      nodes, [](Endpoint* node) { return node->releases.empty() || node->suspect(boot_time()); });
+  // A node that was passed over as slow may owe grants, which are released as they come.
+  std::erase_if(nodes, [now = boot_time()](Endpoint* node) {
+    return (node->releases.empty() && !node->slow(now)) || node->suspect(now);
+  });
   confirm(nodes, kShortestChore);
   Call call = Call::in_background(core_, kShortestChore);
   report_leases(call, leases_of_lost_nodes(core_, [](Endpoint& node) {

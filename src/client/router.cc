@@ -160,6 +160,9 @@ Endpoint* Router::pick_to_ask(Call& call, const Routes& routes, const Endpoint* 
     if (routes.map.members[i].up && each != avoid && !each->suspect(now))
       candidates.push_back(each);
   }
+  // A read that has passed over a slow copy must not then wait for that node's map.
+  const auto slow = [now](const Endpoint* each) { return each->slow(now); };
+  if (!std::ranges::all_of(candidates, slow)) std::erase_if(candidates, slow);
   // Every member may have been replaced.
   if (candidates.empty() && routes.map.cluster != 0) {
     candidates = routes.endpoints;

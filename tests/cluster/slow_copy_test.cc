@@ -32,6 +32,22 @@ TEST_F(SlowCopy, IsPassedOverAndItsLateGrantsAreReleased) {
     EXPECT_TRUE(connections_to(nodes_[1]->address()).contains(each));
 }
 
+TEST_F(SlowCopy, HasItsLateGrantsReleasedByAClientThatCloses) {
+  start(2, {"--lease-ttl", "1h"});
+  std::vector<std::string> names;
+  for (int i = 0; i < 16; ++i) put(names.emplace_back(numbered("key", i)), "value");
+  const std::vector<std::string_view> keys(names.begin(), names.end());
+  std::optional<Client> client = connect({.transport = Transport::kTcp});
+  must(client->list("key"));  // It has now met both nodes, and has nothing to release.
+  {
+    const Swamped swamped(*nodes_[1]);
+    for (Maybe<Lease>& lease : client->lease_many(keys)) EXPECT_TRUE(must(std::move(lease)));
+  }
+  client.reset();
+  EXPECT_TRUE(eventually([&] { return stat(1, "grants") > 0; }));
+  EXPECT_TRUE(eventually([&] { return total("leased_bytes") == 0; }));
+}
+
 // A miss takes a second round, and a put on a new connection may too.
 TEST_F(SlowCopy, FailsOnlyItsOwnKeysOfABatch) {
   start(3);
