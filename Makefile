@@ -71,9 +71,10 @@ test-builds: test-packages
 test-suites: test-setup
 	+@$(side_by_side) test-each-build $(python_tests)
 
-# Each of these takes every core.
+# Each of these takes every core. ThreadSanitizer's nodes need them most, so they come last, when
+# Python's tests are over.
 test-each-build: build-tests
-	+@$(MAKE) SIDE_BY_SIDE= --old-file=build-tests test-cpp tsan asan
+	+@$(MAKE) SIDE_BY_SIDE= --old-file=build-tests test-cpp asan tsan
 
 test-faults: test-setup
 	+@$(side_by_side) chaos-short

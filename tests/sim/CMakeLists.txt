@@ -25,12 +25,15 @@ list(TRANSFORM wrappers REPLACE ".* __wrap_([a-z_]+).*" "LINKER:--wrap=\\1")
 target_link_options(simulate PRIVATE ${wrappers})
 
 if(NOT LEASEHOLD_SANITIZE)
-  add_test(NAME simulation COMMAND simulate --seeds 1500 --require-probes)
-  add_test(NAME simulation_of_large_puts COMMAND simulate --seeds 1500 --large-puts --require-probes)
-  add_test(NAME simulation_of_merges COMMAND simulate --seeds 500 --merges --require-probes)
-  add_test(NAME simulation_of_queues COMMAND simulate --seeds 500 --queues --require-probes)
-  add_test(NAME simulation_of_time_limits COMMAND simulate --seeds 800 --time-limits)
-  add_test(NAME simulation_of_queue_times COMMAND simulate --seeds 200 --queues --time-limits)
-  add_test(NAME a_seed_replays COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_replay.sh
+  # Their time is simulated, so they leave the cores to the tests whose time is real.
+  set(simulate nice -n 19 $<TARGET_FILE:simulate>)
+  add_test(NAME simulation COMMAND ${simulate} --seeds 1500 --require-probes)
+  add_test(NAME simulation_of_large_puts
+           COMMAND ${simulate} --seeds 1500 --large-puts --require-probes)
+  add_test(NAME simulation_of_merges COMMAND ${simulate} --seeds 500 --merges --require-probes)
+  add_test(NAME simulation_of_queues COMMAND ${simulate} --seeds 500 --queues --require-probes)
+  add_test(NAME simulation_of_time_limits COMMAND ${simulate} --seeds 800 --time-limits)
+  add_test(NAME simulation_of_queue_times COMMAND ${simulate} --seeds 200 --queues --time-limits)
+  add_test(NAME a_seed_replays COMMAND nice -n 19 ${CMAKE_CURRENT_SOURCE_DIR}/check_replay.sh
                                        $<TARGET_FILE:simulate>)
 endif()
