@@ -4,8 +4,9 @@
 #   bench/hosts.sh 16 512MiB 500mbit bench/weights_native.sh
 #   RELAY=1 OPTIONS='--shards 8' FETCHERS=1 bench/hosts.sh 6 8GiB 25gbit bench/weights_native.sh
 #
-# With RELAY, every host also relays at half of the closed loop's peak, which is measured first. Each
-# of ROUNDS then has the relay alone, and beside the weights.
+# With RELAY, every host also relays at half of the closed loop's peak, which is measured first, or at
+# RATE puts a second in all. Each of ROUNDS then has the relay alone, and beside the weights. A host has
+# WRITERS, enough that a call seldom waits for its writer's last one.
 # shellcheck disable=SC2154
 
 read -ra options <<<"${OPTIONS:---shards 16 --shard-size 16MiB}"
@@ -20,18 +21,19 @@ on_every_host() {
     fi
     on "$host" "$leasehold" bench "$@" "${role[@]}" --address "198.18.0.$host:7400" \
       --secret-file /run/secret --start-at "$start" --machines "$HOSTS" --fill none \
-      --writers 2 --readers 2 --json >"/run/report$host.json" &
+      --writers "${WRITERS:-8}" --readers 2 --json >"/run/report$host.json" &
     pids+=($!)
   done
   wait "${pids[@]}"
   "$leasehold" bench merge --json /run/report*.json | jq -c '.rows[0].figures | {
-    slowest_reader_seconds, publish_seconds, puts_per_second, put_wait_p99_us, wrong, failed, lost
+    slowest_reader_seconds, publish_seconds, puts_per_second, put_wait_p50_us, put_wait_p99_us,
+    wrong, failed, lost
   } | del(..|nulls)'
   "$leasehold" rm "${cluster[@]}" --prefix weights/ >/dev/null
 }
 
-rate=0
-if [[ ${RELAY:-} ]]; then
+rate=$((${RATE:-0} / HOSTS))
+if [[ ${RELAY:-} && $rate == 0 ]]; then
   peak=$(on_every_host relay --duration 2s)
   echo "peak $peak"
   rate=$(jq ".puts_per_second / 2 / $HOSTS | round" <<<"$peak")

@@ -7,6 +7,7 @@
 #include <list>
 
 #include "client/home.h"
+#include "wire/socket.h"
 
 namespace leasehold::client {
 
@@ -14,7 +15,7 @@ namespace leasehold::client {
 class Swarm {
  public:
   // `offers` is whether this host may be asked to pass pieces on.
-  explicit Swarm(bool offers = true) : offers_(offers) {}
+  explicit Swarm(bool offers = true) : offers_(offers) { wire::process_is_bulk = true; }
 
   // Fetches a piece that the caller has claimed into `bytes`, and ends the claim. Gives whether the
   // mirror was stored.
