@@ -7,7 +7,7 @@ Each prints a line of JSON if it has timed something.
     mesh   each host pulls the model in pieces from hosts drawn at random, which all have it already
     puts   each host sends small values to one host and from there to the next, as a put travels
 
-    plain_links.py chain --addresses 10.0.0.1 10.0.0.2 --host 1 --start-at 1800000000 --link-mbit 500
+    plain_links.py chain --addresses 10.0.0.1 10.0.0.2 --host 1 --start-at "$START" --link-mbit 500
 """
 
 import argparse

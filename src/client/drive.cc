@@ -1,7 +1,6 @@
 #include "client/drive.h"
 
 #include "base/error.h"
-#include "base/trial.h"
 #include "rpc/executor.h"
 
 namespace leasehold::client {
@@ -92,7 +91,6 @@ void drive(Call& call, std::span<Flow* const> flows) {
     flow->endpoint->attach(*reactor, *flow, now);
   }
   bool abandoned = false;
-  const Time begun = now;
   for (Time looked_at = now;;) {
     now = boot_time();
     const bool interrupted = call.interrupted(now);
@@ -110,8 +108,6 @@ void drive(Call& call, std::span<Flow* const> flows) {
       }
       if (flow->moved_at - flow->began_at > kAdvanceAfter) call.bytes_moved(flow->moved_at);
       if (is_over(*flow)) {
-        if (now - begun > (flow->parked ? 1100ms : 400ms) || (flow->failure && now - begun > 200ms))
-          LH_TRACE("flow {} role {} effect {} parked {} took {} ms: {}", flow->endpoint->address(), int(flow->role), int(flow->effect), flow->parked, (now - begun) / 1ms, flow->failure ? flow->failure->message : "");
         abandoned |= flow->failure.has_value();
         flow->stream->connection.detach(*flow, now);
       } else {

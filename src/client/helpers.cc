@@ -35,16 +35,4 @@ Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> st
   return {};
 }
 
-Sideline::Sideline(Core& core, std::function<void()> work)
-    : core_(core), task_(core.helpers.start([this, work = std::move(work)] {
-        work();
-        ended_ = true;
-      })) {}
-
-Sideline::~Sideline() {
-  if (core_.inherited() || ended_) return;
-  task_->interrupt();
-  while (!ended_) rpc::sleep(1ms);
-}
-
 }  // namespace leasehold::client

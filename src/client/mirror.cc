@@ -2,7 +2,6 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
-#include "base/trial.h"
 #include "client/helpers.h"
 #include "client/swarm.h"
 
@@ -97,7 +96,6 @@ Result<> read_absent(const Call& whole, Call& call, Swarm& swarm, Piece& piece,
 
 // Once a piece has failed, the others that would come from the same node fail with it.
 void fetch_absent(Call& call, std::span<Piece* const> pieces) {
-  LH_TRACE("{} absent", pieces.size());
   Swarm swarm;
   size_t next = 0;
   absl::flat_hash_map<const Endpoint*, Error> failed;

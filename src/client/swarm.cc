@@ -1,7 +1,6 @@
 #include "client/swarm.h"
 
 #include "base/error.h"
-#include "base/trial.h"
 #include "rpc/executor.h"
 
 namespace leasehold::client {
@@ -44,7 +43,7 @@ void Swarm::note_time(Duration taken) { usual_time_ = (7 * usual_time_ + taken) 
 
 Result<> Swarm::in_turn(Call& call, uint64_t bytes, absl::FunctionRef<Result<>()> transfer) {
   const auto own = queue_.insert(queue_.end(), rpc::Task::current());
-  const auto may_begin = [&] { return transfers_ < std::min(most_transfers_, LH_SETTING("LH_TRANSFERS", 999)) && own == queue_.begin(); };
+  const auto may_begin = [&] { return transfers_ < most_transfers_ && own == queue_.begin(); };
   const auto wake_next = [&] { queue_.empty() ? void() : queue_.front()->unpark(); };
   const Time until = call.brief() ? call.deadline() : kNever;
   while (!may_begin() && boot_time() < until && !call.interrupted(boot_time())) (*own)->park(until);
@@ -57,8 +56,6 @@ Result<> Swarm::in_turn(Call& call, uint64_t bytes, absl::FunctionRef<Result<>()
   call.progressed(begun);
   ++transfers_;
   Result<> result = transfer();
-  if (static int count = 0; ++count % 64 == 0 || !result.ok())
-    LH_TRACE("transfer {} took {} ms, {} of {:.0f}, {} queued: {}", count, (boot_time() - begun) / 1ms, transfers_, most_transfers_, queue_.size(), result.ok() ? "" : result.error().message);
   const bool slow =
       boot_time() - begun > std::max(kLeastSlow, static_cast<int64_t>(bytes) * kSlowByte);
   if (slow) {

@@ -7,7 +7,6 @@
 #include <list>
 
 #include "client/home.h"
-#include "wire/socket.h"
 
 namespace leasehold::client {
 
@@ -15,7 +14,7 @@ namespace leasehold::client {
 class Swarm {
  public:
   // `offers` is whether this host may be asked to pass pieces on.
-  explicit Swarm(bool offers = true) : offers_(offers) { wire::process_is_bulk = true; }
+  explicit Swarm(bool offers = true) : offers_(offers) {}
 
   // Fetches a piece that the caller has claimed into `bytes`, and ends the claim. Gives whether the
   // mirror was stored.

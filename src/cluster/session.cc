@@ -58,16 +58,12 @@ template <typename Request>
 bool Session::handle_write(Context& context, const wire::Frame& frame) {
   Request request;
   if (!wire::decode(frame.body, request)) return false;
-  if constexpr (requires { request.retention.keep, request.size; })
-    in_bulk_ = request.retention.keep && request.size >= 256 * kKiB;
   writes_.on(context, frame.header.id, request);
   return true;
 }
 
 bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) {
   if (wire::is_for_peers(frame.header.type) && !replies_.to_peer()) return false;
-  in_bulk_ = frame.header.type == Type::kCopyPieces || frame.header.type == Type::kPiece ||
-             (frame.header.type >= wire::FindMirror::kType && frame.header.type <= wire::Gather::kType);
   switch (frame.header.type) {
     case Type::kPut:
       return handle_write<wire::Put>(context, frame);

@@ -32,8 +32,6 @@ class Session {
 
   // Once true, the connection must be closed. The reason is in the output.
   bool broken() const { return broken_; }
-  // Whether its last request was for a shard of weights or a mirror.
-  bool in_bulk() const { return in_bulk_; }
   bool within_request() const { return writes_.within_value() || frames_.within_frame(); }
 
  private:
@@ -70,7 +68,6 @@ class Session {
   MirrorHandler mirrors_{engine_, replies_, accounts_};
   wire::FrameReader frames_{wire::kMaxRequest};
   bool broken_ = false;
-  bool in_bulk_ = false;
 };
 
 }  // namespace leasehold::cluster

@@ -4,7 +4,6 @@
 
 #include "wire/frame_reader.h"
 #include "wire/link_monitor.h"
-#include "wire/socket.h"
 
 namespace leasehold::node {
 namespace {
@@ -43,7 +42,6 @@ class Links::Link final : public wire::Connection {
           "cannot reach the peer {}: {}", peer_->member.address, dialed.error().message);
       return on_closed();
     }
-    if (bulk_) wire::mark_as_bulk(dialed->socket);
     channel_ = wire::Channel(std::move(dialed->socket));
     owner_.loop_.add(shared_from_this());
   }

@@ -46,8 +46,6 @@ class Worker::Client final : public wire::Connection, public cluster::Outlet {
   // A peer's stream carries the writes of many clients, and each awaits its own reply.
   bool within_batch() const override { return !from_peer_ && session_->within_request(); }
 
-  bool in_bulk() const override { return session_ && session_->in_bulk(); }
-
   void on_silence(Duration silence) override {
     if (silence < worker_.options_.stall_timeout || !within_request()) return;
     spdlog::warn("closed a connection that stalled in the middle of a request");

@@ -1,15 +1,11 @@
 #include "replication/messages.h"
 
-#include "base/trial.h"
-
 namespace leasehold::replication {
 namespace {
 
 using store::Object;
 
 constexpr uint64_t kBulkSize = kMiB;
-// Weights come as a stream of kept values, which are no smaller than this.
-constexpr uint64_t kKeptBulkSize = 256 * kKiB;
 
 Operation opened(Kind kind, const wire::Envelope& envelope) {
   return {.kind = kind,
@@ -130,8 +126,7 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
                              op.if_absent, op.exposed, op.tally,   op.heat, op.was_if_absent};
   const uint32_t digest = digest_of(value.checksums());
   if (in_pieces) return links.send(peer, Traffic::kBulk, frame(wire::CopyPieces{copy, digest}));
-  const bool bulk =
-      op.size >= (op.retention.keep && LH_SETTING("LH_KEPT_BULK", 1) != 0 ? kKeptBulkSize : kBulkSize) || op.origin != Origin::kChain;
+  const bool bulk = op.size >= kBulkSize || op.origin != Origin::kChain;
   links.send(peer, bulk ? Traffic::kBulk : Traffic::kLive, frame(copy), bytes_of(at, value),
              wire::encode(digest));
 }

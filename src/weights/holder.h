@@ -2,7 +2,6 @@
 // it needs, so that the set stays though it is replaced.
 #pragma once
 
-#include "client/helpers.h"
 #include "client/holding.h"
 #include "weights/catalog.h"
 #include "weights/plan.h"
@@ -28,7 +27,6 @@ class Holder {
   Maybe<Manifest> await_other(const HoldOptions& options, Time until);
   Maybe<Manifest> other_than(Version version, Version& last);
   Result<> await_next(Version last, const HoldOptions& options, Time until);
-  void start_prefetch(PrefetchOptions options);
   // These give false if the set is gone.
   Result<bool> plan(const Manifest& manifest, const HoldOptions& options);
   Result<bool> lease_shards(const Moves& moves);
@@ -42,10 +40,8 @@ class Holder {
   std::string settled_;   // and of the last that was announced and has had its verdict.
   std::optional<Plan> plan_;
   Version version_ = 0;
-  std::vector<std::shared_ptr<client::Holding>> leases_;  // One for each of the plan's shards.
+  std::vector<Lease> leases_;  // One for each of the plan's shards.
   std::vector<client::Pin> pins_;
-  // The reader does not wait for it, since its last steps may be held up at a slow node.
-  std::optional<client::Sideline> prefetch_;
 };
 
 }  // namespace leasehold::weights

@@ -5,11 +5,9 @@
 #include <list>
 
 #include "base/error.h"
-#include "base/trial.h"
 #include "client/helpers.h"
 #include "client/write.h"
 #include "weights/set.h"
-#include "wire/socket.h"
 
 namespace leasehold::weights {
 namespace {
@@ -22,9 +20,7 @@ constexpr size_t kOnTheirWay = 24;  // Enough to fill a link while each passes b
 constexpr size_t kMostAtOnce = 96;
 // A put that takes twice the usual makes way for the next. At twice that, it is made elsewhere too.
 constexpr Duration kLeastLate = 250ms;
-// The nodes of a late put are avoided, as a pair, for this many times as long as it is late. A
-// node alone cannot be judged: a slow one is quick with a few puts, and its partners share its guilt.
-constexpr int kAvoidedFor = 10;
+constexpr int kStrikes = 2;  // A node in so many such puts in a row is avoided.
 
 class OrderedPuts {
  public:
@@ -42,7 +38,7 @@ class OrderedPuts {
     if (const std::optional<size_t> item = take()) {
       put(*item);
     } else {
-      rpc::sleep(LH_SETTING("LH_PACE_MBIT", 0) > 0 ? 1ms * static_cast<int>(1 + core_.next_write_id() % 9) : 5ms);
+      rpc::sleep(5ms);
     }
     return true;
   }
@@ -55,17 +51,11 @@ class OrderedPuts {
     uint32_t tried = 0;  // A bit for each of its keys.
     bool stored = false;
   };
-  struct Choice {
-    uint8_t spare = 0;
-    uint64_t chain = 0;
-    Time avoided_until{0};
-  };
   struct Attempt {
     size_t item;
-    uint64_t chain;
+    std::string key;
     Time begun;
     rpc::Task* task;
-    int looks = 0;  // For other nodes to put it on.
     bool hedged = false;
   };
 
@@ -83,60 +73,51 @@ class OrderedPuts {
     const Time now = boot_time();
     size_t on_time = 0;
     for (Attempt& attempt : attempts_) {
-      const Duration age = now - attempt.begun;
-      if (age < late) {
-        ++on_time;
-        continue;
-      }
-      Time& until = avoided_until_[attempt.chain];
-      until = std::max(until, now + kAvoidedFor * (age - late));
-      if (attempt.hedged || age < (2 + attempt.looks) * late || items_.size() - left_ < kOnTheirWay)
-        continue;
-      ++attempt.looks;
-      attempt.hedged =
-          has_untried_key(attempt.item) && choose_key(attempt.item, now).avoided_until < until;
-      if (attempt.hedged) return attempt.item;
+      on_time += now - attempt.begun < late ? 1 : 0;
+      const bool stuck = now - attempt.begun > 2 * late && items_.size() - left_ >= kOnTheirWay;
+      if (!stuck || std::exchange(attempt.hedged, true)) continue;
+      for (const NodeId node : nodes_of(attempt.key)) ++strikes_[node];
+      if (has_untried_key(attempt.item)) return attempt.item;
     }
-    const double mbit = LH_SETTING("LH_PACE_MBIT", 0);
-    if (mbit > 0 && next_ * items_[0].size() * 8.0 / mbit * 1us > now - began_) return std::nullopt;
-    return on_time < LH_SETTING("LH_PUTS", kOnTheirWay) && next_ < items_.size() ? std::optional(next_++) : std::nullopt;
+    return on_time < kOnTheirWay && next_ < items_.size() ? std::optional(next_++) : std::nullopt;
   }
 
-  // Stands for the nodes that hold the key, in any order.
-  uint64_t chain_of(std::string_view key) const {
-    uint64_t chain = 0;
+  std::vector<NodeId> nodes_of(std::string_view key) const {
+    std::vector<NodeId> nodes;
     if (const std::shared_ptr<const Routes> routes = core_.router.current()) {
       for (const Copy& copy : routes->partition(routes->map.partition_of(hash_key(key))).chain)
-        chain ^= routes->map.members[copy.member].id;
+        nodes.push_back(routes->map.members[copy.member].id);
     }
-    return chain;
+    return nodes;
   }
 
-  // Of the item's untried keys, the first of those whose nodes are avoided for the least time.
-  Choice choose_key(size_t item, Time now) const {
-    Choice best{.avoided_until = kNever};
-    for (uint8_t i = 0; i <= kSpareKeys && best.avoided_until > now; ++i) {
+  // The first of the item's untried keys that is on no slow node, or else the first untried.
+  uint8_t choose_key(size_t item) {
+    std::optional<uint8_t> chosen;
+    for (uint8_t i = 0; i <= kSpareKeys; ++i) {
       if ((states_[item].tried >> i & 1) != 0) continue;
-      const uint64_t chain = chain_of(spare_key(items_[item].key, i));
-      const auto avoided = avoided_until_.find(chain);
-      const Time until = avoided != avoided_until_.end() ? avoided->second : now;
-      if (until < best.avoided_until) best = {i, chain, until};
+      const bool sound =
+          std::ranges::none_of(nodes_of(spare_key(items_[item].key, i)),
+                               [&](NodeId node) { return strikes_[node] >= kStrikes; });
+      if (!chosen || sound) chosen = i;
+      if (sound) break;
     }
-    return best;
+    states_[item].tried |= 1U << chosen.value_or(0);
+    return chosen.value_or(0);
   }
 
   void put(size_t item) {
-    const auto [spare, chain, avoided_until] = choose_key(item, boot_time());
-    states_[item].tried |= 1U << spare;
-    const std::string key = spare_key(items_[item].key, spare);
-    const auto attempt =
-        attempts_.insert(attempts_.end(), {item, chain, boot_time(), rpc::Task::current()});
+    const uint8_t spare = choose_key(item);
+    const auto attempt = attempts_.insert(
+        attempts_.end(),
+        {item, spare_key(items_[item].key, spare), boot_time(), rpc::Task::current()});
     PutItem own = items_[item];
-    own.key = key;
+    own.key = attempt->key;
     const Maybe<Version> put = write_all(core_, client::WriteKind::kPut, {&own, 1})[0];
-    if (!put.ok() || attempt->hedged || item % 64 == 0)
-      LH_TRACE("put {}~{} took {} ms, usual {} ms, {} at once: {}", item, spare, (boot_time() - attempt->begun) / 1ms, usual_ / 1ms, attempts_.size(), put.ok() ? "" : put.error().message);
-    if (put.ok() && !attempt->hedged) usual_ += (boot_time() - attempt->begun - usual_) / 8;
+    if (put.ok() && !attempt->hedged) {
+      usual_ += (boot_time() - attempt->begun - usual_) / 8;
+      for (const NodeId node : nodes_of(attempt->key)) strikes_[node] = 0;
+    }
     const bool timed_out = boot_time() - attempt->begun >= core_.options.timeout;
     attempts_.erase(attempt);
     if (states_[item].stored) return;
@@ -163,25 +144,22 @@ class OrderedPuts {
   std::vector<State> states_;
   size_t left_;
   size_t next_ = 0;
-  Time began_ = boot_time();
   std::list<Attempt> attempts_;
   std::vector<size_t> refused_;
   Duration usual_ = 200ms;
-  absl::flat_hash_map<uint64_t, Time> avoided_until_;
+  absl::flat_hash_map<NodeId, int> strikes_;
 };
 
 }  // namespace
 
 Result<std::vector<uint8_t>> put_in_order(Core& core, std::span<const PutItem> items) {
   Call call(core);
-  wire::process_is_bulk = true;
   OrderedPuts puts(core, items);
   // A helper whose put is overtaken ends there, so they can run out.
   while (!puts.finished()) {
     LH_TRY(run_helpers(call, std::min(items.size(), kMostAtOnce),
                        [&](Call& /*own*/) { return puts.step(); }));
   }
-  LH_TRACE("puts done");
   LH_TRY(puts.result);
   return std::move(puts.spares);
 }

@@ -3,7 +3,6 @@
 #include <map>
 
 #include "base/error.h"
-#include "base/trial.h"
 #include "base/host.h"
 #include "client/helpers.h"
 #include "client/lookup.h"
@@ -19,7 +18,6 @@ constexpr Duration kWatch = 250ms;
 constexpr Duration kRetry = 200ms;
 constexpr size_t kOvertaken = 32;  // A key is late once the one this far after it has come.
 constexpr int kAttempts = 3;
-constexpr int kUsualSpares = 2;  // The others are seldom used.
 constexpr uint64_t kEnoughForPace = 32;  // Pieces.
 
 // How long a piece may take, judging by the writer's pace and by how long earlier ones took, and
@@ -132,7 +130,7 @@ class Prefetch {
     FoundList all(keys.size());
     for (size_t i = 0; i < all.size(); ++i) all[i] = {.index = i, .turn = task.failures};
     Call brief = call.briefly(swarm_.silence_timeout());
-    look_up(brief, keys, all, Want::kNearLease);
+    look_up(brief, keys, all, Want::kLease);
     const Found* first = std::ranges::find_if(all, [](const Found& each) { return each.present; });
     if (first == all.end()) return all[0];
     Found found = *first;
@@ -148,11 +146,9 @@ class Prefetch {
     const std::string_view key = items_[task.item].key;
     for (bool watched = false; boot_time() < until_ && !call.interrupted(boot_time());
          watched = true) {
-      // The brief calls never fetch the map, and would go on asking a node that has gone.
-      std::ignore = call.core().router.routes(call);
       const bool last_chance = finished_;
-      const int usual = agenda_.passed(task.item) ? kUsualSpares : 0;
-      const Found found = lease(call, task, task.late || last_chance ? kSpareKeys : usual);
+      const bool overdue = task.late || last_chance || agenda_.passed(task.item);
+      const Found found = lease(call, task, overdue ? kSpareKeys : 0);
       if (found.holding || last_chance) return found.holding;
       if (task.late || (watched && agenda_.overtaken(task.item))) {
         agenda_.set_aside(task);
@@ -191,7 +187,6 @@ class Prefetch {
       const Result<> mirrored = mirror(call, *home, piece);
       --fetching_;
       mirrored.ok() ? timing_.note_fetched(boot_time() - begun) : timing_.note_failure();
-      if (!mirrored.ok()) LH_TRACE("{} failed after {} ms: {}", item.key, (boot_time() - begun) / 1ms, mirrored.error().message);
       LH_TRY(mirrored);
     }
     return {};
@@ -253,13 +248,11 @@ Result<> prefetch(Core& core, std::span<const PrefetchItem> items, const Prefetc
   const wire::PieceId id = id_of(items);
   if (consult(call, *home, wire::FindMirror{id, true}, 1s).status != wire::Status::kAbsent)
     return {};
-  LH_TRACE("prefetching");
   Prefetch prefetch(items, options);
-  Result<> ran = run_helpers(call, std::min(items.size(), kHelpers),
-                             [&](Call& own) { return prefetch.step(own); });
-  LH_TRACE("prefetched");
+  LH_TRY(run_helpers(call, std::min(items.size(), kHelpers),
+                     [&](Call& own) { return prefetch.step(own); }));
   consult(call, *home, wire::FillMirror{.piece = id}, 1s);
-  return ran;
+  return {};
 }
 
 }  // namespace leasehold::weights

@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "base/error.h"
-#include "base/trial.h"
 #include "base/units.h"
 #include "client/internals.h"
 #include "client/lookup.h"
@@ -52,9 +51,7 @@ Result<> Publication::begin(std::span<const Stream> streams, const PublishOption
   wait_ = options.wait;
   if (!Set::decode(set_.name, set_.encode()))
     return Error{Errc::kInvalidArgument, "the set would have too many shards"};
-  LH_TRACE("begin");
   const Result<Version> previous = make_way();
-  LH_TRACE("made way");
   LH_TRY(previous);
 
   began_ = boot_time();
@@ -71,7 +68,6 @@ Result<> Publication::begin(std::span<const Stream> streams, const PublishOption
     LH_TRY(records_->put(key, index.substr(0, set_.shard_bytes), lasting));
     index.remove_prefix(std::min(set_.shard_bytes, index.size()));
   }
-  LH_TRACE("announcing");
   return keep_alive(Announcement::key(set_.name, *previous),
                     Announcement{set_, busy_hosts(streams, total(set_.sizes))}.encode());
 }
@@ -113,10 +109,8 @@ Result<Version> Publication::commit(std::span<const std::string> receipts) {
       set_.name, manifest.encode(), {.retention = {.keep = true, .ttl = ttl}, .wait = wait_});
   if (!failed_with(put, Errc::kFull)) state_ = State::kInDoubt;
   LH_TRY(put);
-  LH_TRACE("manifest put");
   manifest.version = put->value_or(0);
   const Result<bool> won = win_verdict(manifest);
-  LH_TRACE("verdict");
   LH_TRY(won);
   state_ = *won ? State::kPublished : State::kRefused;
   if (*won) return manifest.version;
@@ -137,10 +131,8 @@ Result<bool> Publication::win_verdict(const Manifest& manifest) {
 // next publisher.
 Publication::~Publication() {
   heartbeats_.clear();
-  LH_TRACE("heartbeats ended");
   if (!core_->inherited() && state_ != State::kUnlisted && state_ != State::kInDoubt)
     std::ignore = tidy();
-  LH_TRACE("tidied");
 }
 
 Result<> Publication::tidy() {

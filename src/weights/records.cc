@@ -1,16 +1,8 @@
 #include "weights/records.h"
 
 #include "base/error.h"
-#include "client/helpers.h"
-#include "client/internals.h"
-#include "client/round.h"
 
 namespace leasehold::weights {
-namespace {
-
-constexpr size_t kWindowsAtOnce = 16;
-
-}  // namespace
 
 Result<RecordList> Records::get_many(std::span<const std::string> keys, Duration wait) {
   RecordList records(keys.size());
@@ -41,23 +33,11 @@ Maybe<Version> Records::put(const std::string& key, std::string_view value,
   return client_.put(key, as_bytes(value), options);
 }
 
-// A batch goes a window at a time, and each would wait in turn for the slowest node.
 Result<bool> Records::remove_many(std::span<const std::string> keys) {
-  Result<bool> any = false;
-  const auto remove_window = [&](client::Call& /*own*/) {
-    const auto window = keys.first(std::min(keys.size(), client::kWindow));
-    keys = keys.subspan(window.size());
-    for (const Result<bool>& removed : client_.remove_many(views_of(window))) {
-      if (any.ok() && (!removed.ok() || *removed)) any = removed;
-    }
-    return !keys.empty();
-  };
-  client::Call call(*client::Internals::core(client_));
-  const size_t windows = divide_up(keys.size(), client::kWindow);
-  if (windows > 1) {
-    LH_TRY(client::run_helpers(call, std::min(windows, kWindowsAtOnce), remove_window));
-  } else {
-    remove_window(call);
+  bool any = false;
+  for (const Result<bool>& removed : client_.remove_many(views_of(keys))) {
+    LH_TRY(removed);
+    any |= *removed;
   }
   return any;
 }

@@ -23,8 +23,8 @@
 namespace leasehold::weights {
 
 // To go round a slow node, a shard may be stored under a spare key. They are numbered from 1 to
-// kSpareKeys, and 0 is the key itself. With two, one node of 16 has all the keys of one shard in 500.
-inline constexpr uint8_t kSpareKeys = 4;
+// kSpareKeys, and 0 is the key itself.
+inline constexpr uint8_t kSpareKeys = 2;
 std::string spare_key(std::string_view key, uint8_t number);
 
 struct Set {

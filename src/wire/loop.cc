@@ -8,7 +8,6 @@
 #include <array>
 
 #include "base/check.h"
-#include "base/trial.h"
 #include "base/units.h"
 
 namespace leasehold::wire {
@@ -126,7 +125,6 @@ void Loop::run() {
   while (running_) {
     bool worked = poll_hot(false);
     if (hot_.empty() || now_ - checked_at_ >= kCheckSocketsEvery) worked |= dispatch_events(0);
-    if (!bulk_.empty()) worked |= read_bulk();
     if (!worked && !must_flush() && !spinner_.spin(now_, connections_.size()))
       worked = poll_hot(true) || !hot_.empty() || sleep();
     if ((must_flush() && flush_dirty()) || worked) spinner_.worked();
@@ -143,7 +141,6 @@ void Loop::run() {
   flush_dirty();
   while (!connections_.empty()) connections_.begin()->first->close();
   hot_.clear();
-  bulk_.clear();
   dirty_.clear();
   removed_.clear();
 }
@@ -173,10 +170,10 @@ bool Loop::dispatch_events(int timeout_ms) {
       continue;
     } else if (connection->channel_.rings() == nullptr) {
       if ((events[i].events & ~EPOLLIN) != 0) connection->flush_soon();
-      if ((events[i].events & ~EPOLLOUT) != 0) read_in_turn(*connection);
+      if ((events[i].events & ~EPOLLOUT) != 0) read(*connection);
     } else if (!gone(events[i]) && connection->channel_.answer_doorbell()) {
       heat(*connection);
-      read_in_turn(*connection);
+      read(*connection);
     } else {
       // A client that has exited may have left releases in its ring.
       for (int part = 0; part < 8 && read(*connection);) ++part;
@@ -213,29 +210,6 @@ bool Loop::read(Connection& connection) {
   return true;
 }
 
-bool Loop::read_in_turn(Connection& connection) {
-  if (LH_SETTING("LH_BULK_GAP_US", -1) < 0 || !connection.in_bulk()) {
-    const bool moved = read(connection);
-    read_others_ |= moved;
-    return moved;
-  }
-  if (!std::exchange(connection.in_line_, true)) bulk_.push_back(connection.shared_from_this());
-  return false;
-}
-
-bool Loop::read_bulk() {
-  if (std::exchange(read_others_, false) && now_ < bulk_due_) return true;
-  while (!bulk_.empty()) {
-    const std::shared_ptr<Connection> next = std::move(bulk_.front());
-    bulk_.pop_front();
-    next->in_line_ = false;
-    if (!read(*next)) continue;
-    bulk_due_ = now_ + static_cast<int64_t>(LH_SETTING("LH_BULK_GAP_US", -1)) * 1us;
-    return true;
-  }
-  return false;
-}
-
 void Loop::heat(Connection& connection) {
   if (connection.loop_ == nullptr || std::exchange(connection.hot_, true)) return;
   if (Rings* rings = connection.channel_.rings()) rings->cancel_sleep();
@@ -251,10 +225,10 @@ bool Loop::poll_hot(bool cool_all) {
     const bool blocked = !connection.out_.empty();
     bool stays = false;
     if (connection.loop_ != nullptr && rings == nullptr) {
-      stays = connection.channel_.has_leftover() && read_in_turn(connection);
+      stays = connection.channel_.has_leftover() && read(connection);
       worked |= stays;
     } else if (connection.loop_ != nullptr) {
-      const bool moved = !cool_all && (read_in_turn(connection) || (blocked && flush(connection)));
+      const bool moved = !cool_all && (read(connection) || (blocked && flush(connection)));
       worked |= moved;
       stays = moved || (!cool_all && now_ - connection.active_at_ < kHotFor) ||
               !rings->prepare_to_sleep(!connection.congested() && !connection.closing_, blocked);

@@ -8,7 +8,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <thread>
@@ -55,8 +54,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual bool within_batch() const { return false; }
   // Such a connection is flushed before the others.
   virtual bool urgent() const { return false; }
-  // Such connections are read after the others, and only one of them in a turn.
-  virtual bool in_bulk() const { return false; }
 
   Channel channel_;
   OutQueue out_;
@@ -70,7 +67,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   uint32_t events_ = 0;
   bool hot_ = false;   // Polled on every turn, without waiting for its socket.
   Time due_ = kNever;  // It is in the loop's lingering_ unless this is kNever.
-  bool in_line_ = false;  // It is in the loop's bulk_.
   bool dirty_ = false;
   bool corked_ = false;  // Only cork_soon() has made it dirty.
   bool closing_ = false;
@@ -105,8 +101,6 @@ class Loop {
   bool dispatch_events(int timeout_ms);
   void run_posted();
   bool read(Connection& connection);
-  bool read_in_turn(Connection& connection);
-  bool read_bulk();
   bool poll_hot(bool cool_all);
   bool flush_dirty();
   bool flush(Connection& connection);
@@ -134,9 +128,6 @@ class Loop {
   Mapping scratch_;
   absl::flat_hash_map<Connection*, std::shared_ptr<Connection>> connections_;
   std::vector<std::shared_ptr<Connection>> hot_;
-  std::deque<std::shared_ptr<Connection>> bulk_;
-  Time bulk_due_{0};
-  bool read_others_ = false;  // In this turn.
   std::vector<std::shared_ptr<Connection>> dirty_;
   std::vector<std::shared_ptr<Connection>> lingering_;
   std::vector<std::shared_ptr<Connection>> removed_;  // Kept until the turn's events are done.

@@ -13,7 +13,6 @@
 #include <array>
 
 #include "base/error.h"
-#include "base/trial.h"
 #include "base/units.h"
 
 namespace leasehold::wire {
@@ -160,7 +159,6 @@ Result<Fd> Connector::begin_next() {
     const std::shared_ptr<const addrinfo> each = std::exchange(next_, {next_, next_->ai_next});
     Fd socket(::socket(each->ai_family, kStream, 0));
     if (is_loopback(numeric_host(*each->ai_addr, each->ai_addrlen))) stop_pacing(socket);
-    if (process_is_bulk) mark_as_bulk(socket);
     if (socket &&
         (connect(socket.get(), each->ai_addr, each->ai_addrlen) == 0 || errno == EINPROGRESS)) {
       tune_tcp(socket);
@@ -203,12 +201,6 @@ void tune_tcp(const Fd& socket) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 4);
   // Otherwise the wait between tries doubles, and a call outlasts a cut by up to as long again.
   set_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, 2000);
-}
-
-void mark_as_bulk(const Fd& socket) {
-  if (LH_SETTING("LH_TOS", 0) != 0) set_option(socket, IPPROTO_IP, IP_TOS, 8);
-  if (LH_SETTING("LH_UNSENT", 0) != 0)
-    set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, LH_SETTING("LH_UNSENT", 0));
 }
 
 void outlast_cuts(const Fd& socket) { set_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, 120'000); }

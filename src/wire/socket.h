@@ -1,7 +1,6 @@
 // Addresses and sockets. An address is HOST:PORT, with an IPv6 host in brackets.
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <span>
 #include <string>
@@ -65,10 +64,6 @@ void tune_tcp(const Fd& socket);
 void outlast_cuts(const Fd& socket);
 // Has the kernel check that the other end is there: each second, or else about once a minute.
 void probe_when_idle(const Fd& socket, bool eagerly);
-
-// Asks queues on the way to send its packets last.
-void mark_as_bulk(const Fd& socket);
-inline std::atomic<bool> process_is_bulk{false};
 
 // Ends the connection and drops what is unsent, even if a forked child has it too.
 void hang_up(int socket);
