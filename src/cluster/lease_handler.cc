@@ -2,7 +2,6 @@
 
 #include <bit>
 
-#include "base/xp.h"
 #include "replication/deadlines.h"
 
 namespace leasehold::cluster {
@@ -84,7 +83,6 @@ bool LeaseHandler::serve_lookups(Context& context, const wire::Frame& frame, Byt
   const auto keys = twins_in(run);
   absl::InlinedVector<uint64_t, kLongestRun> hashes;
   for (const Twins twins : keys) hashes.push_back(hash_key(twins[0].request.key));
-  if (XP(T)) for (const uint64_t hash : hashes) engine_.replica.prefetch(hash);
   const auto shard_of = [&](size_t i) {
     return store::shard_of(engine_.replica.partition_of(hashes[i]));
   };
@@ -189,7 +187,6 @@ bool LeaseHandler::serve_releases(Context& context, const wire::Frame& frame, By
     if (tokens.empty() || token->slot != tokens.back().slot ||
         token->generation != tokens.back().generation || token->holder != tokens.back().holder)
       starts.push_back(tokens.size());
-    if (XP(T)) engine_.replica.store().prefetch_slot(token->slot % store::kShards, token->slot / store::kShards);
     tokens.push_back(*token);
     leases.push_back(request.reading());
   } while (tokens.size() < kLongestRun && take_another(rest, header, request));

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "base/xp.h"
 #include "base/probe.h"
 #include "replication/chain.h"
 #include "replication/deadlines.h"
@@ -35,7 +34,6 @@ bool WriteHandler::accept(uint32_t id, Operation op, Upload& upload) {
       is_page || replies_.accept_key(id, op.key) ? replies_.defer(id) : std::nullopt;
   if (!waiter) return false;
   upload.hash = hash_key(op.key);
-  if (XP(T)) { engine_.replica.prefetch(upload.hash); prefetch_to_write(&engine_.replica.store().state().partitions[engine_.replica.partition_of(upload.hash)]); }
   upload.op = std::move(op);
   upload.waiter = std::move(*waiter);
   return true;

@@ -95,12 +95,6 @@ class Replica {
 
   PartitionId partition_of(uint64_t hash) const { return store_.partition_of(hash); }
 
-  void prefetch(uint64_t hash) const {
-    const PartitionId id = partition_of(hash);
-    prefetch_to_read(&partitions_[id], offsetof(Partition, repair));
-    store_.prefetch_index(id);
-  }
-
   void adopt(const std::shared_ptr<const PartitionMap>& map);
   void serve_until(Time deadline);
   // Erases some of what the node must not hold, and gives how many entries it looked at.

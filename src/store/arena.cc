@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/probe.h"
-#include "base/xp.h"
 
 namespace leasehold::store {
 namespace {
@@ -78,11 +77,11 @@ bool Arena::allocate(uint64_t length, Fit fit, uint64_t near, Extents& out, size
   if (length == 0) return true;
   const uint64_t least = shortest_piece(length, fit);
   const size_t regions = regions_.size() - spared;
-  if (((!XP(A) || regions_[region_of(near) % regions].largest.load(std::memory_order_relaxed) < least) && largest_hole(regions) < least) || !take_from_count(length)) return false;
+  if (largest_hole(regions) < least || !take_from_count(length)) return false;
 
   const size_t first = region_of(near);
   for (size_t i = 0; i < regions && length <= kMaxExtent; ++i) {
-    if (take_whole(regions_[(XP(H) ? (first + regions - i) : (first + i)) % regions], length, out)) return true;
+    if (take_whole(regions_[(first + i) % regions], length, out)) return true;
   }
   if (least < length && gather(length, least, regions, out)) return true;
 

@@ -8,7 +8,6 @@
 #pragma once
 
 #include "store/arena.h"
-#include "base/xp.h"
 
 namespace leasehold::store {
 
@@ -26,11 +25,6 @@ class LargeZone {
   Spared spared_by(uint64_t length) const {
     const size_t regions = length < kLargeValue ? size() : 0;
     const uint64_t free = arena_.free_in_last(regions);
-    if (XP(Z) && free >= slack_ + length) {
-      size_t keep = regions;
-      while (keep > 0 && arena_.free_in_last(keep) > slack_) --keep;
-      return {keep, slack_};
-    }
     return {free < slack_ + length ? regions : 0, std::min(free, slack_)};
   }
 
@@ -39,7 +33,6 @@ class LargeZone {
     const size_t regions = size();
     if (regions == 0) return near;
     const uint64_t start = arena_.start_of_last(regions);
-    if (XP(H) && length >= kLargeValue) return arena_.start_of_last(1);
     return length >= kLargeValue ? std::max(near, start) : near < start ? near : start - 1;
   }
 

@@ -50,8 +50,6 @@ class Places {
     }
   }
 
-  void prefetch() const { prefetch_to_write(&occupancy_, sizeof occupancy_ + sizeof queues_); }
-
   Object front(Place queue) const;
   Object due(Time now);  // An object whose timer has rung. The caller must move it.
   uint64_t leased_bytes_waking_before(Time time) const;

@@ -121,12 +121,6 @@ class Shard {
   friend class Guard;
   friend class Store;
 
-  // What every operation writes.
-  void prefetch() const {
-    prefetch_to_write(&counters_[kGrants], sizeof(uint64_t) * kRemoves);
-    prefetch_to_write(&leases_, sizeof leases_);
-    places_.prefetch();
-  }
   size_t index_of(uint64_t hash, bool mirror) const {
     return mirror ? kOwnPartitions : partition_of(hash) / kShards;
   }

@@ -6,7 +6,6 @@
 #include <memory>
 #include <optional>
 
-#include "base/xp.h"
 #include "store/large_zone.h"
 #include "store/segment_clock.h"
 #include "store/shard.h"
@@ -56,8 +55,6 @@ class Store {
   // Changes the Hashing, before the store is served from. False if that might lose a key.
   bool hash_by(Hashing hashing);
 
-  void prefetch_slot(uint32_t shard, uint32_t id) const { prefetch_to_write(offset_by(&shards_[shard]->table_.at(0).slot(), size_t{id} * sizeof(Slot))); }
-  void prefetch_index(PartitionId id) const { prefetch_to_read(&shards_[shard_of(id)]->indexes_[id / kShards]); }
   Usage usage() const;
   Counters counters();
   std::byte* base() const { return base_; }
@@ -107,7 +104,6 @@ class Guard {
     if (wanted != held_) {
       unlock();
       wanted->mutex_.lock();
-      if (XP(L)) wanted->prefetch();
       wanted->now_ = wanted->clock_.now();
       held_ = wanted;
     }

@@ -6,8 +6,6 @@
 namespace leasehold::wire {
 namespace {
 
-constexpr size_t kMany = Spinner::kFewPeers + 1;
-
 // Counts the waits in a row that go straight to sleep, and lets the next one poll in vain.
 int sleeps_before_polling(Spinner& spinner) {
   int sleeps = 0;
@@ -46,27 +44,15 @@ TEST(Spinner, LosesUnderAHundredthOfTheTimeToProgramsThatKeepTheCore) {
   Spinner spinner;
   const auto polls_at = [&](Time now) { return Spinner(spinner).spin(now, 1); };
   Time now = 1h;
-  for (int offer = 0; offer < 100; ++offer) spinner.note_offer(now, offer < 4 ? 1ms : 400us, kMany);
+  for (int offer = 0; offer < 100; ++offer) spinner.note_offer(now, offer < 4 ? 1ms : 400us);
   EXPECT_TRUE(polls_at(now));
   for (int offer = 0; offer < 3; ++offer) {
-    spinner.note_offer(now, 3ms, kMany);
+    spinner.note_offer(now, 3ms);
     EXPECT_FALSE(polls_at(now + 383ms));
     EXPECT_TRUE(polls_at(now += 384ms));
   }
-  spinner.note_offer(now, 1h, kMany);  // As when the process was stopped.
+  spinner.note_offer(now, 1h);  // As when the process was stopped.
   EXPECT_TRUE(polls_at(now + 1s));
-}
-
-TEST(Spinner, AmongFewPeersPausesOnlyForAHabitOfWholeSlices) {
-  Spinner spinner;
-  const auto polls = [&] { return Spinner(spinner).spin(1h, 1); };
-  for (int offer = 0; offer < 1000; ++offer) spinner.note_offer(1h, 600us, 1);
-  EXPECT_TRUE(polls());
-  spinner = {};
-  spinner.note_offer(1h, 1s, 1);
-  EXPECT_TRUE(polls());
-  for (int offer = 0; offer < 300; ++offer) spinner.note_offer(1h, offer % 50 == 0 ? 6ms : 2us, 1);
-  EXPECT_FALSE(polls());
 }
 
 }  // namespace
