@@ -14,6 +14,7 @@
 
 #include "base/clock.h"
 #include "base/mutex.h"
+#include "wire/courtesy.h"
 
 namespace leasehold::wire {
 
@@ -31,20 +32,25 @@ class Spinner {
   // Call when there was nothing to do. False means sleep.
   bool spin(Time now, size_t peers, Duration budget = kBudget) {
     if (!begin(now)) return false;
-    if (peers > kFewPeers) budget = kWakeUp;
+    const bool many_peers = peers > kFewPeers;
+    const bool offers = many_peers || courtesy_.in_force(now);
+    if (many_peers) budget = kWakeUp;
+    if (!offers) budget = kBriefBudget;
     if (now < since_ || now - since_ >= budget) {
       back_off();
-    } else if (now - offered_at_ >= kOfferEvery) {
-      offer(now, peers > kFewPeers);
+    } else if (offers && now - offered_at_ >= kOfferEvery) {
+      offer(now, many_peers);
     } else {
       for (int i = 0; i < 4; ++i) relax();
     }
     return spinning_;
   }
 
-  // The core was away that long after an offer. A program that computes keeps it for a whole time
-  // slice, so polling pauses once such losses take more than their share of the time.
-  void note_offer(Time now, Duration away) {
+  // The core was away that long after an offer. Among many peers, polling pauses once long absences
+  // take more than their share of the time. Among few, a pause costs far more, and the turns of
+  // other pollers add up to such absences.
+  void note_offer(Time now, Duration away, bool many_peers) {
+    if (!many_peers) return courtesy_.note(now, away);
     if (away < kSlice) return;
     resumes_at_ = std::min(std::max(resumes_at_, now - kShare * kTolerated) + kShare * away,
                            now + kLongestPause);
@@ -58,6 +64,7 @@ class Spinner {
 
  private:
   static constexpr Duration kWakeUp = 50us;
+  static constexpr Duration kBriefBudget = 25us;  // With no offers.
   static constexpr Duration kOfferEvery = 5us;
   static constexpr Duration kSlice = 500us;    // Under Linux's shortest.
   static constexpr Duration kTolerated = 4ms;  // Lost at once, as to a passing task.
@@ -81,7 +88,7 @@ class Spinner {
   void offer(Time now, bool many_peers) {
     sched_yield();
     offered_at_ = boot_time();
-    note_offer(offered_at_, offered_at_ - now);
+    note_offer(offered_at_, offered_at_ - now, many_peers);
     if (many_peers && offered_at_ - now >= kWakeUp) back_off();
   }
 
@@ -91,6 +98,7 @@ class Spinner {
     penalty_ = std::min(2 * penalty_ + 1, kMaxSkips);
   }
 
+  Courtesy courtesy_;
   Time since_{0};
   Time offered_at_{0};
   Time resumes_at_{0};

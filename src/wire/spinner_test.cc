@@ -40,19 +40,62 @@ TEST(Spinner, WithManyPeersPollsOnlyForAsLongAsAWakeUpTakes) {
   }
 }
 
-TEST(Spinner, LosesUnderAHundredthOfTheTimeToProgramsThatKeepTheCore) {
+TEST(Spinner, WithManyPeersLosesUnderAHundredthOfTheTimeToProgramsThatKeepTheCore) {
   Spinner spinner;
-  const auto polls_at = [&](Time now) { return Spinner(spinner).spin(now, 1); };
+  const auto polls_at = [&](Time now) {
+    return Spinner(spinner).spin(now, Spinner::kFewPeers + 1);
+  };
   Time now = 1h;
-  for (int offer = 0; offer < 100; ++offer) spinner.note_offer(now, offer < 4 ? 1ms : 400us);
+  for (int offer = 0; offer < 100; ++offer) spinner.note_offer(now, offer < 4 ? 1ms : 400us, true);
   EXPECT_TRUE(polls_at(now));
   for (int offer = 0; offer < 3; ++offer) {
-    spinner.note_offer(now, 3ms);
+    spinner.note_offer(now, 3ms, true);
     EXPECT_FALSE(polls_at(now + 383ms));
     EXPECT_TRUE(polls_at(now += 384ms));
   }
-  spinner.note_offer(now, 1h);  // As when the process was stopped.
+  spinner.note_offer(now, 1h, true);  // As when the process was stopped.
   EXPECT_TRUE(polls_at(now + 1s));
+}
+
+TEST(Spinner, WithFewPeersPollsBrieflyOnlyBesideProgramsThatKeepTheCore) {
+  Spinner spinner;
+  const auto polls_long_at = [&](Time now) {
+    Spinner copy = spinner;
+    EXPECT_TRUE(copy.spin(now, 1));
+    return copy.spin(now + 100us, 1);
+  };
+  for (int offer = 0; offer < 1000; ++offer) spinner.note_offer(1h, 600us, false);
+  EXPECT_TRUE(polls_long_at(1h));  // Those were the turns of other pollers.
+  for (int offer = 0; offer < 100 && polls_long_at(1h); ++offer)
+    spinner.note_offer(1h, 10ms, false);
+  EXPECT_FALSE(polls_long_at(1h + 19ms));
+  EXPECT_TRUE(polls_long_at(1h + 20ms));
+}
+
+TEST(Courtesy, OutlastsOneLongAbsence) {
+  Courtesy courtesy;
+  for (int i = 0; i < 100; ++i) courtesy.note(1h, i == 50 ? Duration(1s) : 20us);
+  EXPECT_TRUE(courtesy.in_force(1h));
+}
+
+TEST(Courtesy, PausesWhenRareLongAbsencesTakeMostOfTheTime) {
+  Courtesy courtesy;
+  for (int i = 0; i < 300; ++i) courtesy.note(1h, i % 30 == 0 ? 10ms : 10us);
+  EXPECT_FALSE(courtesy.in_force(1h));
+}
+
+TEST(Courtesy, PausesBesideProgramsThatComputeForLongerEachTimeButNotForEver) {
+  Courtesy courtesy;
+  Time now = 1h;
+  std::vector<Duration> pauses;
+  while (pauses.size() < 7) {
+    for (int i = 0; i < 100 && courtesy.in_force(now); ++i) courtesy.note(now, 10ms);
+    const Time began = now;
+    EXPECT_TRUE(courtesy.in_force(now - 1min));
+    while (!courtesy.in_force(now) && now < began + 1min) now += 1ms;
+    pauses.push_back(now - began);
+  }
+  EXPECT_EQ(pauses, (std::vector<Duration>{20ms, 80ms, 320ms, 1280ms, 5s, 5s, 5s}));
 }
 
 }  // namespace
