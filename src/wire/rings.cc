@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 #include "base/units.h"
 
 namespace leasehold::wire {
@@ -16,6 +17,7 @@ namespace {
 constexpr uint64_t kRequestBytes = kMiB;
 const uint64_t kRepliesAt = kPageSize + kRequestBytes;
 constexpr uint64_t kMaxPeek = 256 * kKiB;  // So that room comes back while the writer carries on.
+constexpr size_t kShortMessage = 3 * kCacheLine;
 
 constexpr uint32_t kForInput = 1;
 constexpr uint32_t kForRoom = 2;
@@ -106,10 +108,12 @@ std::optional<size_t> Rings::write(std::span<const iovec> parts) {
   return written_ - start;
 }
 
+// The position and a short message then come from the other core together, and not in turn.
 std::optional<Bytes> Rings::peek() {
+  const uint64_t at = consumed_ & (in_.capacity - 1);
+  prefetch_to_read(in_.data + at, kShortMessage);
   const uint64_t waiting = in_.written->load(std::memory_order_acquire) - consumed_;
   if (waiting > in_.capacity) return std::nullopt;
-  const uint64_t at = consumed_ & (in_.capacity - 1);
   return Bytes(in_.data + at, std::min({waiting, in_.capacity - at, kMaxPeek}));
 }
 
