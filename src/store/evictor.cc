@@ -11,8 +11,10 @@ namespace {
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
 // If every put took the scraps that were just freed, objects would end up in ever smaller pieces.
-// So a put that finds no good room may evict a few more victims first, while little is free.
-constexpr int kExtraVictims = 32;
+// So a put that finds no good room may evict a few more victims first, while little is free. A
+// large one may evict more, or it would take every free byte, down to the dust.
+constexpr uint64_t kExtraVictims = 32;
+constexpr uint64_t kBytesPerExtraVictim = 32 * kKiB;
 
 // The shard that has the oldest object gives one more for each so many in the queue, up to a limit,
 // before all are surveyed again. Those may be younger than the oldest by one part in kLeeway.
@@ -56,12 +58,13 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t pat
   bool checked = false;
   uint64_t evicted = 0;
   Extents extents;
-  for (int extra = 0;;) {
+  const uint64_t most_extra = std::max(kExtraVictims, length / kBytesPerExtraVictim);
+  for (uint64_t extra = 0;;) {
     const LargeZone::Spared spared = may_evict ? zone_.spared_by(length) : LargeZone::Spared{};
     const uint64_t free = std::max(arena_.free_bytes(), spared.bytes) - spared.bytes;
     if (free >= length) {
       const bool settle =
-          !may_evict || extra++ >= kExtraVictims || free >= length + capacity() / kSlackShare;
+          !may_evict || extra++ >= most_extra || free >= length + capacity() / kSlackShare;
       if (arena_.allocate(length, settle ? Fit::kPieces : Fit::kWhole,
                           zone_.place_for(length, evictor.near), extents, spared.regions)) {
         zone_.note_stored(length, extents);

@@ -164,10 +164,57 @@ void study(const char* name, uint64_t memory, const Sizes& sizes, uint64_t turns
   fmt::print("{}: use {:.4f} at the first refusal\n", name, churner.use_at_first_refusal());
 }
 
+// Turns a store over nine times with values of about 20 KB and, once it is full, `large` ones that
+// come at random and make up `share` of the bytes. Each is read once, a while later. Gives how many
+// pieces each large value had in the last four turns, in order.
+std::vector<size_t> pieces_of_large(uint64_t memory, uint64_t large, double share) {
+  constexpr double kMeanSmall = 33'000;
+  TestStore store(memory);
+  Random random(1);
+  std::lognormal_distribution<double> small(std::log(20'000), 1);
+  std::bernoulli_distribution is_large(share / (1 - share) * kMeanSmall /
+                                       static_cast<double>(large));
+  absl::btree_multimap<uint64_t, uint64_t> reads;
+  std::vector<size_t> pieces;
+  for (uint64_t next = 0, offered = 0; offered < 9 * memory; ++next) {
+    const uint64_t size =
+        offered > memory && is_large(random) ? large : static_cast<uint64_t>(small(random)) + 1;
+    offered += size;
+    store.step_clock(Duration(size / 2));
+    for (; !reads.empty() && reads.begin()->first <= offered; reads.erase(reads.begin()))
+      store.touch(Churner::key(reads.begin()->second));
+    LH_CHECK(store.put_size(Churner::key(next), size));
+    reads.emplace(offered + random() % std::min(1000 * kMiB, memory / 4), next);
+    if (offered >= 5 * memory && size == large)
+      pieces.push_back(store.find(Churner::key(next))->extents.size());
+  }
+  std::ranges::sort(pieces);
+  return pieces;
+}
+
+TEST(SimulatedStore, DoesNotMakeALargeValueOfDust) {
+  if (kSanitized) GTEST_SKIP() << "it measures, and the smaller tests run the same code";
+  constexpr uint64_t kLarge = 16 * kMiB;
+  const std::vector<size_t> pieces = pieces_of_large(kGiB / 2, kLarge, 0.11);
+  ASSERT_FALSE(pieces.empty());
+  EXPECT_GE(kLarge / pieces.back(), 20'000) << pieces.back();
+}
+
 // The figures in journal/allocator.md. Run them with --gtest_also_run_disabled_tests.
 TEST(AllocatorStudy, DISABLED_Rollouts) { study("rollouts", 4 * kGiB, rollout_size, 20); }
 TEST(AllocatorStudy, DISABLED_Drift) { study("drift", 4 * kGiB, drifting_size, 28); }
 TEST(AllocatorStudy, DISABLED_FullSize) { study("400 GB", 400'000'000'000, rollout_size, 3); }
+TEST(AllocatorStudy, DISABLED_LargeValues) {
+  for (const uint64_t memory : {16 * kGiB, 4 * kGiB}) {
+    for (const uint64_t large : {16 * kMiB, 128 * kMiB}) {
+      for (const double share : {0.11, 0.5}) {
+        const std::vector<size_t> pieces = pieces_of_large(memory, large, share);
+        fmt::print("{} values, {} of {}: {} pieces (p90 {})\n", format_size(large), share,
+                   format_size(memory), pieces[pieces.size() / 2], pieces[pieces.size() * 9 / 10]);
+      }
+    }
+  }
+}
 
 }  // namespace
 }  // namespace leasehold::store
