@@ -26,28 +26,26 @@ void for_each_present(Call& call, Keys keys, Want want, Duration wait,
     Result<> going = client::check_wait(wait);
     while (!todo.empty() && going.ok()) {
       client::look_up(call, keys, todo, want);
-      FoundList present;
-      present.reserve(todo.size());
+      const size_t asked = todo.size();
       FoundList missing;
       const bool waiting = wait > 0s && boot_time() < until;
-      for (Found& item : todo) {
-        if (item.error) results[item.index] = std::move(*item.error);
-        if (item.present) {
-          present.push_back(std::move(item));
-        } else if (!item.error && waiting) {
-          missing.push_back(std::move(item));
+      for (const Found& item : todo) {
+        if (item.error) {
+          results[item.index] = *item.error;
+        } else if (!item.present && waiting) {
+          missing.push_back(item);
         }
       }
-      if (!present.empty()) use(present);
+      todo.erase(std::ranges::remove(todo, false, &Found::present).begin(), todo.end());
+      if (!todo.empty()) use(todo);
       // Leases may have expired while another key took all the time.
-      const bool any_settled = present.size() + missing.size() < todo.size();
+      const bool any_settled = todo.size() + missing.size() < asked;
       if (any_settled && keys.size() > 1) call.progressed(boot_time());
-      if (!present.empty()) {
+      if (!todo.empty()) {
         going = call.pause();
       } else if (!missing.empty()) {
         going = client::watch(call, keys, missing, until);
       }
-      todo = std::move(present);
       todo.insert(todo.end(), missing.begin(), missing.end());
     }
     for (const Found& item : todo) results[item.index] = going.error();

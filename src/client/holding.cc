@@ -154,7 +154,7 @@ wire::Release Holding::log_release(Time deadline) {
 }
 
 std::optional<wire::Release> Holding::end() {
-  if (core.inherited()) return std::nullopt;
+  if (deadline_ == 0 || core.inherited()) return std::nullopt;
   const Lock lock(mutex_);
   ended_ = true;
   return take_release();

@@ -133,7 +133,7 @@ class Lookups final : public Conversation {
       wire::append_request(
           stream.out.text(), id,
           wire::Lookup{key, limit, want_ == Want::kValue && call_.core().options.release,
-                       stream.deadline_in_ticks(call_.deadline(), tick_), search});
+                       stream.deadline_in_ticks(call_.deadline(), round_.now(), tick_), search});
     }
     return true;
   }

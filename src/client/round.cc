@@ -64,8 +64,9 @@ std::optional<bool> Round::Exchange::advance(Time now) {
   rpc::Connection& connection = stream->connection;
   if (!sending() || !connection.has_room() || !connection.take_turn(*this)) return false;
   if (emitted_ == 0 && id_ == 0) releases = stream->add_releases(true);
+  round_->company_ = items.size();
+  round_->now_ = now;
   while (sending() && !failure && (connection.has_room() || (id_ != 0 && connection.is_shared()))) {
-    round_->company_ = items.size();
     if (id_ == 0) id_ = connection.begin_request(*this, emitted_);
     if (!round_->conversation_.emit(items[emitted_].number, id_, *stream)) continue;
     connection.end_frames();

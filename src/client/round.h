@@ -52,6 +52,7 @@ class Round {
   size_t exchanges() const { return exchanges_.size(); }
   // How many items travel with the one that is being emitted.
   size_t company() const { return company_; }
+  Time now() const { return now_; }  // The same.
 
  private:
   class Exchange final : public Flow {
@@ -83,6 +84,7 @@ class Round {
   Conversation& conversation_;
   absl::InlinedVector<Exchange, 1> exchanges_;
   size_t company_ = 0;
+  Time now_{0};
 };
 
 // A request that is encoded already, for callers that ask things of several types.

@@ -284,7 +284,7 @@ class Writes final : public Conversation {
     Stream::Sending& sending = stream.sending;
     State& state = states_[i];
     if (!sending.begun) choose_floor(state, stream);
-    const uint64_t deadline = stream.deadline_in_ticks(call_.deadline(), tick_);
+    const uint64_t deadline = stream.deadline_in_ticks(call_.deadline(), boot_time(), tick_);
     if (kind_ == WriteKind::kRemove) {
       wire::append_request(
           stream.out.text(), id,

@@ -55,7 +55,8 @@ Answer find(const Locked& at, const Key& key, const wire::Search& search, Object
   if (!at.answers_reads()) return {Status::kWrongNode};
   if (!search.reads.empty()) take_readings(at, key, search.version, search.reads);
   object = at.find(key);
-  Version up_to = at.state().last_version;
+  // Only a miss needs it, and every put writes its cache line.
+  Version up_to = at.shard.readable(object) ? 0 : at.state().last_version;
   if (const Pending* pending = at.pending_for(key)) {
     if (came_later(at, *pending, search.waited_for)) {
       LH_PROBE("reads.passed_a_later_write");

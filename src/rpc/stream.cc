@@ -54,8 +54,8 @@ void Stream::note_ticks(uint64_t heard, Time now) {
   ticks_at_ = now;
 }
 
-uint64_t Stream::deadline_in_ticks(Time deadline, Duration tick) const {
-  const Duration span = std::max(deadline, boot_time()) - ticks_at_;
+uint64_t Stream::deadline_in_ticks(Time deadline, Time now, Duration tick) const {
+  const Duration span = std::max(deadline, now) - ticks_at_;
   return ticks_ + (span + span / kRateTolerance + kTicksLag) / tick;
 }
 

@@ -28,7 +28,7 @@ struct Stream {
   // The node's sequence clock as of a moment ago, judged from when it was last heard.
   uint64_t ticks(Time now, Duration tick) const;
   // What that clock will have passed once a caller with that deadline has surely given up.
-  uint64_t deadline_in_ticks(Time deadline, Duration tick) const;
+  uint64_t deadline_in_ticks(Time deadline, Time now, Duration tick) const;
 
   Connection& connection;
   Endpoint* endpoint;
