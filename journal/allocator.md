@@ -118,3 +118,25 @@ two turnovers, from one run with one seed. A value in so many pieces is viewed a
 
 **The zone is no match for sweeps** where large values are a big share of the memory, or one is over 1/64 of it. It takes a turnover to empty, too.
 Sweeps of only those neighbours whose turn has nearly come would need small values to be laid down in order again.
+
+## Dust
+
+Victims of 33 KB would give a 128 MiB value 4,000 pieces, so 33,394 needed another cause. A put settled for pieces after 32 extra victims, whatever its size. A large one then took every free byte,
+down to holes of 16 bytes, and left the same dust for the next. It may now evict one more victim for each 32 KiB, still only while under 1/64 of memory is spare (`89a628a`).
+
+These are **simulated**, by `AllocatorStudy.DISABLED_LargeValues` with one seed. Large values come at random, so the figures differ from those above. Each cell is the median pieces, and the p90.
+
+| Store; large values; their share of the bytes | Before | **More victims** | One for each 16 KiB | A zone with two ends | Both of those |
+|---|--:|--:|--:|--:|--:|
+| 16 GiB; 128 MiB; a ninth | 549; 10,611 | 341; 2,820 | 377; 2,801 | 1,944; 5,606 | 1,862; 2,811 |
+| 16 GiB; 128 MiB; half | 2,159; 5,574 | 565; 1,064 | 578; 1,063 | 2,208; 5,054 | 1,525; 2,732 |
+| 4 GiB; 128 MiB; a ninth | 21,656; 36,059 | 3,120; 3,919 | 3,037; 3,926 | 20,893; 35,441 | 2,694; 4,027 |
+| 16 GiB; 16 MiB; a ninth | 2; 435 | 2; 360 | 3; 344 | 12; 399 | 10; 354 |
+| 16 GiB; 16 MiB; half | 85; 174 | 74; 141 | 70; 127 | 212; 336 | 175; 294 |
+
+Free memory stayed at 1.7% to 3.0%. Such a put may evict about twice as much at once as it did, and the puts after it less. We did not time that.
+
+In the zone with two ends (`eccf16e`), large values fill from the top, and small ones that spill in fill from the bottom. I expected it to keep them apart, and it was mostly worse.
+
+**This is still far from the 6 to 39 of sweeps.** The number of large values in a store wanders by more than the slack, so some must take their room from small ones, at one piece for each victim.
+Only evicting out of order, or moving small objects, would change that.

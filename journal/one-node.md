@@ -151,7 +151,7 @@ I expected prefetching to win back most of `relay`'s loss. It won about 6%, for 
 the prefix index from 2.0% of the machine to 1.6%. Neither was kept. The order of shards was, since it takes 20 lines. The last row also has the new rule of polling.
 
 So `relay` stays where [the removal of sweeps and pockets](sweeps.md#removed) left it. A single get by shared memory has the same profile in both builds, mostly lines passing between cores, and prefetching did not move it.
-Its loss, and the rest of that of grants, **were not traced to any one cause**.
+Its loss, and the rest of that of grants, [have no one cause](#single-gets-and-grants).
 
 ## The command's start
 
@@ -179,4 +179,76 @@ I hoped that the losses by shared memory were the price of removing stations. `d
 | Cold keys', shared memory | 10.1, 10.2, 12.1 | 6.9, 8.7, 8.4 |
 | The same by TCP | 8.9, 8.2, 9.0 | 5.8, 6.8, 6.4 |
 
-They are not. The cold keys may miss the store's prefetching. For 200 clients I would look first at the rule for polling, since [yielding doubled that figure](waiting.md#options) once. Neither was traced.
+They are not. The cold keys may miss the store's prefetching. For 200 clients I would look first at the rule for polling, since [yielding doubled that figure](waiting.md#options) once.
+
+## 200 clients
+
+It was the rule for polling. `dfb6289` is without stations from here on, and each table is from one idle 32-core VM, in runs of 1 s. The second VM's switches, and the store's, are in `eccf16e`.
+
+| Rule | Thousands of gets a second: first VM | Second VM |
+|---|---|---|
+| `dfb6289` | 1,255, 1,262 | 1,579, 2,205, 1,909 |
+| Absences of 500 µs pause polling for 128 times as long | 896, 889 | |
+| Only those of 2 ms; or of 2.8 ms | 928, 866; 885, 863 | |
+| Short offers earn the pause back | 930, 863 | |
+| Never pause | 1,427, 1,453 | |
+| `dfb6289`'s weighted mean and its pauses of 20 ms and up, with no polling in them | 1,077, 1,465 | |
+| That mean decides, but the pause is still 128 times the absence | | 767, 1,776, 1,195 |
+| The same, and an offer at least every 200 µs | | 968, 1,820, 1,057 |
+| The same without those offers, but polling for 25 µs in a pause | | 647, 1,327, 1,236 |
+| No mean, but polling for 25 µs in a pause | | 684, 1,138, 1,087 |
+| **The mean, pauses of 20 ms and up, and 25 µs of polling in them** | | 1,992, 1,464, 1,616 |
+
+I expected the threshold to be the fault, and then the trigger. It is the length of the first pause. Whole slices are lost now and then with no busy loop in sight, probably to a pair that answer
+each other within 5 µs and so never offer. One such loss cost 400 ms of sleeping for every reply. The median tells the two states apart: 8 µs while polling, and 200 while asleep.
+
+So a thread with few peers has `dfb6289`'s rule again (`8ae6e1a`). I wanted one rule for all, but the other is what keeps 60 nodes from polling, and I left it as it was. That costs 50 lines.
+Beside 64 busy loops, eight clients by TCP made 77, 82 and 101 thousand gets a second, against 65, 90 and 91. Their p99 was over 1 ms in two runs of three, in both builds.
+
+## Single gets and grants
+
+The profiles differ by tens of nanoseconds in a dozen places. The client takes about 15% longer over each lease, in the table of requests in flight, the list of unconfirmed releases and a larger record
+for each key. The node waits about 300 ns for a partition's cache line, which `dfb6289` prefetched.
+
+| Change | One get's p50, µs: without; with | Grants, M/s: without; with | Kept |
+|---|---|---|---|
+| A poller prefetches the ring's next three lines | 5.0, 5.3, 5.2; 4.5, 4.7, 4.8. On another VM, 4.0, 6.0, 4.2, 4.2; 4.0, 3.7, 4.0, 3.8 | | `42a56f4` |
+| A lookup reads no clock, is not moved between lists, ends with one lock and not three, and a hit skips the partition's version | | One key: 16.3, 16.3, 16.4; 18.0, 16.8, 17.3. Cold: 6.5, 6.5, 5.6; 6.3, 6.7, 6.8. These also have the other changes | `4542931` |
+| No accounts of who holds what | | One key: 18.3, 18.2, 17.4; 18.3, 18.8, 18.4. Cold: level | No |
+| Prefetch the partition and its index's head before the lock | Medians of eight: 4.54; 4.35 | One key: 19.5; 20.4. Cold: 7.7; 8.0 | No |
+| That, and the shard's lines after the lock | 4.54; 4.74 | 19.5; 20.7 and 7.7; 7.8 | No |
+| Prefetch each released token's slot too | | One key: 18.2; 13.7. Cold: 7.0; 7.3 | No |
+
+The accounts looked guilty, with a tenth of the node's work in two atomic additions. Those probably only wait for earlier stores, as the unlock does without them.
+The two prefetches of the store also took `relay` from 442, 456 and 475 thousand to 471, 520 and 489. That is under the bar of 10% by which [the others went](sweeps.md#removed).
+
+`relay`'s node spends 12.6 to 13.2 µs on an operation, against 7.1 to 7.6. Of its time outside polling and copying, about a sixth goes to the arena's holes, which pockets spared it, and a sixth to finding keys. The prefix index, which is new,
+takes 6%. Not looking at every region before each put gained nothing (475 against 483).
+
+## Where it stands
+
+These are `4542931` and `dfb6289` in turn. The host kept back 37 core-seconds in 208 s. **Most lines still miss the goal of 10%.**
+
+| | `dfb6289`, no stations | `4542931` | Change in the median |
+|---|---|---|--:|
+| 4 KiB gets from 200 clients, k/s | 1,683, 1,576, 1,448 | 1,640, 1,350, 1,409 | -11% |
+| 4 KiB get, p50 µs | 4.4, 4.8, 4.5 | 5.5, 5.4, 5.3 | +20% |
+| The same on a quieter VM, with 1 GiB: the median of eight | 4.3 (3.9 to 4.5) | 4.5 (4.1 to 5.0) | +6% |
+| 32 KiB get, p50 µs | 7.0, 7.5, 7.2 | 8.6, 7.8, 7.5 | +8% |
+| Python 4 KiB get, k/s | 416, 281, 287, 410, 281 | 260, 245, 238, 258, 256 | -11% |
+| One key's grants and releases, shared memory, M/s | 21.3, 20.5, 21.8 | 18.5, 18.3, 19.4 | -13% |
+| The same by TCP | 12.9, 12.8, 11.3 | 10.4, 10.5, 9.8 | -19% |
+| Cold keys', shared memory | 9.5, 8.5, 9.3 | 7.2, 7.3, 7.8 | -21% |
+| The same by TCP | 7.3, 7.6, 7.2 | 5.8, 5.4, 5.5 | -24% |
+| `relay`, shared memory, k/s | 600, 672, 624 | 419, 446, 377 | -33% |
+| `relay`, TCP | 403, 421, 462 | 332, 390, 320 | -21% |
+| `hot`, TCP, k/s | 245, 576, 497 | 509, 467, 381 | -6% |
+
+The cluster lost nothing. This is 60 nodes on another VM, in runs of 2 s, before and after the four changes:
+
+| | Before | After |
+|---|---|---|
+| Closed loop, k/s | 93.8, 93.5, 86.4 | 98.2, 96.4, 85.2 |
+| Its CPU for each object, µs | 325, 315, 326 | 310, 308, 321 |
+| Put p99 at 45,000 a second with no agent, ms | 8.5, 8.4, 11.1 | 8.1, 16.0, 11.3 |
+| `hot` on three nodes by TCP, k/s | 124, 156 | 140, 136 |
