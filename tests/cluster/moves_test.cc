@@ -37,7 +37,12 @@ TEST_F(Moves, AWaitForAKeyLeavesANodeAsSoonAsItsPartitionHas) {
   auto reader = std::async([&] { return connect().get(key, kPatience); });
   ASSERT_TRUE(eventually([&] { return stat(0, "key_waiters") == 2; }));
   must(client_->admin(R"({"op": "drain", "node": ")" + nodes_[0]->address() + R"("})"));
-  EXPECT_EQ(watcher.reply().value().header.status, wire::Status::kOk);  // A timeout says kAbsent.
+  // A watch lasts 10 s at most, and then says kAbsent. If it has outlived its partition's stay, the
+  // next is refused.
+  wire::Status status = watcher.reply().value().header.status;
+  for (int again = 0; again < 2 && status == wire::Status::kAbsent; ++again)
+    status = watcher.call(wire::Watch{key, 10s}).header.status;
+  EXPECT_EQ(status, wire::Status::kOk);
   put(key, "value");
   EXPECT_EQ(must(reader.get()), "value");
 }

@@ -65,7 +65,9 @@ class Restart : public ClusterTest {
     const Raw raw(nodes_[node]->address(), wire::Role::kControl);
     const auto listed = [&] {
       wire::Survey survey;
-      EXPECT_TRUE(wire::decode(raw.call(wire::List{Key(key).partition(), 0, key}).body, survey));
+      EXPECT_TRUE(eventually([&] {  // It refuses while its map is in doubt.
+        return wire::decode(raw.call(wire::List{Key(key).partition(), 0, key}).body, survey);
+      }));
       return !survey.listing.objects.empty();
     };
     uint64_t id = 1;
