@@ -19,7 +19,7 @@ sources = $(shell find $(folders) -name '*.cc' -o -name '*.h')
 compile_packages := packages.txt $(wildcard src/*/packages.txt bench/packages.txt)
 package_files := pyproject.toml CMakeLists.txt $(wildcard cmake/* python/*/*.py* python/*/*/*.py) \
                  $(filter-out tests/% %_test.cc,$(sources))
-ctest := ctest --output-on-failure --no-tests=error --timeout 600 --parallel $(JOBS) --test-dir
+ctest := ctest --output-on-failure --no-tests=error --timeout 600 --test-dir
 
 pytest := .venv/bin/pytest --quiet -p no:cacheprovider
 chaos := .venv/bin/python -m tests.chaos run --leasehold build/leasehold
@@ -88,7 +88,7 @@ build-tests: test-packages cli
 	cmake --build build
 
 test-cpp: build-tests ## Run the C++ tests, optimised
-	$(ctest) build
+	$(ctest) build --parallel $(JOBS)
 
 test-python: $(python_tests) ## Run the tests of the Python package and the command line
 
@@ -111,9 +111,12 @@ build-asan build-tsan: test-packages
 	scripts/build-sanitized build/$(@:build-%=%) $(sanitizers)
 
 asan: skipped := release-only
+asan: at_once := $(JOBS)
 tsan: skipped := release-only|no-threads
+# One cluster keeps four cores busy in this build, and nodes that get none take each other for dead.
+tsan: at_once := $(shell echo $$((($(JOBS) + 3) / 4)))
 asan tsan: %: build-% ## Run the C++ tests under the sanitizers
-	$(ctest) build/$@ --label-exclude '$(skipped)'
+	$(ctest) build/$@ --parallel $(at_once) --label-exclude '$(skipped)'
 
 chaos: all ## Check the promises on a cluster under faults, for about a quarter of an hour
 	@scripts/install-packages tests/chaos/packages.txt
