@@ -36,7 +36,8 @@ void for_each_present(Call& call, Keys keys, Want want, Duration wait,
           missing.push_back(item);
         }
       }
-      todo.erase(std::ranges::remove(todo, false, &Found::present).begin(), todo.end());
+      const auto is_not_there = [](const Found& item) { return !item.present; };
+      todo.erase(std::remove_if(todo.begin(), todo.end(), is_not_there), todo.end());
       if (!todo.empty()) use(todo);
       // Leases may have expired while another key took all the time.
       const bool any_settled = todo.size() + missing.size() < asked;
