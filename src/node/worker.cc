@@ -45,6 +45,7 @@ class Worker::Client final : public wire::Connection, public cluster::Outlet {
   bool within_request() const { return session_->within_request() || session_->broken(); }
   // A peer's stream carries the writes of many clients, and each awaits its own reply.
   bool within_batch() const override { return !from_peer_ && session_->within_request(); }
+  bool carries_many() const override { return from_peer_; }
 
   void on_silence(Duration silence) override {
     if (silence < worker_.options_.stall_timeout || !within_request()) return;

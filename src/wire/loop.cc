@@ -14,6 +14,7 @@ namespace leasehold::wire {
 namespace {
 
 constexpr size_t kScratch = 256 * kKiB;
+constexpr int kOthersForARead = 2;
 constexpr Duration kHotFor = 500us;
 constexpr Duration kHoldFor = 1ms;
 constexpr Duration kNapWhileHolding = 5ms;  // A timer before the kernel's next tick costs more.
@@ -170,13 +171,13 @@ bool Loop::dispatch_events(int timeout_ms) {
       continue;
     } else if (connection->channel_.rings() == nullptr) {
       if ((events[i].events & ~EPOLLIN) != 0) connection->flush_soon();
-      if ((events[i].events & ~EPOLLOUT) != 0) read(*connection);
+      if ((events[i].events & ~EPOLLOUT) != 0) take_turn(*connection, count);
     } else if (!gone(events[i]) && connection->channel_.answer_doorbell()) {
       heat(*connection);
       read(*connection);
     } else {
       // A client that has exited may have left releases in its ring.
-      for (int part = 0; part < 8 && read(*connection);) ++part;
+      for (int part = 0; part < 8 && read(*connection) > 0;) ++part;
       connection->close();
     }
   }
@@ -194,11 +195,19 @@ void Loop::run_posted() {
   for (const auto& task : tasks) task();
 }
 
-bool Loop::read(Connection& connection) {
-  if (connection.loop_ == nullptr || connection.closing_ || connection.congested()) return false;
+// With one read each, a connection that carries the work of many would fall ever further behind
+// on a busy thread, however little the others brought.
+void Loop::take_turn(Connection& connection, int ready) {
+  int reads = connection.carries_many() ? 1 + ready / kOthersForARead : 1;
+  while (read(connection) == kScratch && --reads > 0) {
+  }
+}
+
+size_t Loop::read(Connection& connection) {
+  if (connection.loop_ == nullptr || connection.closing_ || connection.congested()) return 0;
   const std::optional<Bytes> bytes = connection.channel_.peek({scratch_.get(), kScratch});
   if (!bytes) connection.close();
-  if (!bytes || bytes->empty()) return false;
+  if (!bytes || bytes->empty()) return 0;
   connection.active_at_ = now_;
   reading_ = &connection;
   connection.channel_.consume(*bytes, connection.on_bytes(*bytes));
@@ -207,7 +216,7 @@ bool Loop::read(Connection& connection) {
   reading_ = nullptr;
   if (!dirty_.empty() && (connection.closing_ || !connection.within_batch())) flush_at_ = Time(0);
   if (connection.channel_.has_leftover()) heat(connection);
-  return true;
+  return bytes->size();
 }
 
 void Loop::heat(Connection& connection) {
@@ -225,10 +234,10 @@ bool Loop::poll_hot(bool cool_all) {
     const bool blocked = !connection.out_.empty();
     bool stays = false;
     if (connection.loop_ != nullptr && rings == nullptr) {
-      stays = connection.channel_.has_leftover() && read(connection);
+      stays = connection.channel_.has_leftover() && read(connection) > 0;
       worked |= stays;
     } else if (connection.loop_ != nullptr) {
-      const bool moved = !cool_all && (read(connection) || (blocked && flush(connection)));
+      const bool moved = !cool_all && (read(connection) > 0 || (blocked && flush(connection)));
       worked |= moved;
       stays = moved || (!cool_all && now_ - connection.active_at_ < kHotFor) ||
               !rings->prepare_to_sleep(!connection.congested() && !connection.closing_, blocked);

@@ -54,6 +54,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual bool within_batch() const { return false; }
   // Such a connection is flushed before the others.
   virtual bool urgent() const { return false; }
+  // Whether its bytes are those of many clients. It is then read for longer, the more others wait.
+  virtual bool carries_many() const { return false; }
 
   Channel channel_;
   OutQueue out_;
@@ -100,7 +102,8 @@ class Loop {
   bool sleep();
   bool dispatch_events(int timeout_ms);
   void run_posted();
-  bool read(Connection& connection);
+  void take_turn(Connection& connection, int ready);
+  size_t read(Connection& connection);  // Gives how many bytes it found.
   bool poll_hot(bool cool_all);
   bool flush_dirty();
   bool flush(Connection& connection);
