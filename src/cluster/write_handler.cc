@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "replication/chain.h"
 #include "replication/deadlines.h"
+#include "replication/retries.h"
 
 namespace leasehold::cluster {
 
@@ -67,6 +68,7 @@ void WriteHandler::on_operation(Context& context, uint32_t id, Operation op) {
 
 void WriteHandler::submit(Context& context, Upload upload) {
   const Locked at = engine_.replica.lock(context, upload.key());
+  replication::carry_forward(at, upload);
   replication::submit(at, std::move(upload));
   engine_.leave(context);  // Or what it takes would hide what is freed next from puts that wait.
 }

@@ -79,8 +79,9 @@ struct Partition {
   bool ready = false;  // It has a part, and holds nothing that is void or pending from before it.
   bool erasing = false;
   uint64_t sweep_cursor =
-      kEndPosition;   // Of erasing, or else of clearing out tombstones and marks.
-  Version fence = 0;  // A write whose floor is below this may be an attempt that was given up.
+      kEndPosition;     // Of erasing, or else of clearing out tombstones and marks.
+  Term head_since = 0;  // This process has been the head in that term and in each one since.
+  Version fence = 0;    // A write whose floor is below this may be an attempt that was given up.
   uint64_t newest_link = 0;  // Of the copy before this one, or of the restorer.
   uint32_t attempts = 0;
   std::list<Pending> pending;

@@ -198,6 +198,8 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
     partition.checkpoint = {};
   const Role was = std::exchange(partition.role, std::move(role));
   const Role& now = partition.role;
+  if (now.term != was.term && (was.duty != Duty::kHead || now.term != was.term + 1))
+    partition.head_since = now.term;
   std::atomic<Term>& since = store_.state().partitions[id].since;
   const bool is_void = now.since == 0 ? since != 0 || !shard.empty(id)
                                       : since < now.base || since > std::max(now.term, now.since);

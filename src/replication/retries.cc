@@ -56,6 +56,17 @@ Verdict give_version(const Locked& at, Pending& pending) {
   return std::nullopt;
 }
 
+// A floor below the horizon would make a retry too old. Pieces went to the chain of their own term.
+void carry_forward(const Locked& at, Upload& write) {
+  Operation& op = write.op;
+  if (op.term >= at.role().term || op.term < at.partition.head_since || op.first_floor != 0 ||
+      op.origin != Origin::kClient || op.floor < at.state().horizon)
+    return;
+  LH_PROBE("chain.write_carried_forward");
+  op.term = at.role().term;
+  write.in_pieces = false;
+}
+
 // In a whole partition, what is settled here is on every copy, and nothing is staged elsewhere.
 std::pair<Status, Version> recall(const Locked& at, const wire::Recall& write) {
   const Role& role = at.role();

@@ -12,6 +12,10 @@ namespace leasehold::replication {
 // and `pending.op.resent` is set.
 Verdict give_version(const Locked& at, Pending& pending);
 
+// Moves a client's first attempt into the present term, if the head has not changed since its own.
+// Any retry of it has then come here too, and raised the fence.
+void carry_forward(const Locked& at, Upload& write);
+
 // What this copy's log says of a write that the head has fenced off, but joined too late to know.
 std::pair<Status, Version> recall(const Locked& at, const wire::Recall& write);
 
