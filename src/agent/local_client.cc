@@ -85,8 +85,9 @@ void LocalClient::on_opened(const Stream& stream, uint64_t incarnation, uint64_t
   flush_soon();
 }
 
-void LocalClient::on_lost(Stream& stream, std::string why) {
-  wire::append_request(out_.text(), 0, wire::StreamClosed{stream.number, std::move(why)});
+void LocalClient::on_lost(Stream& stream, wire::StreamClosed notice) {
+  notice.stream = stream.number;
+  wire::append_request(out_.text(), 0, notice);
   flush_soon();
   streams_.erase(stream.number);
 }

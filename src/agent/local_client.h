@@ -19,7 +19,7 @@ class LocalClient final : public wire::Connection {
   void answer(const Asker& asker, wire::Header header, std::string_view body);
   void forget(const Asker& asker);
   void on_opened(const Stream& stream, uint64_t incarnation, uint64_t ticks);
-  void on_lost(Stream& stream, std::string why);
+  void on_lost(Stream& stream, wire::StreamClosed notice);
 
  private:
   size_t on_bytes(Bytes bytes) override;

@@ -28,7 +28,7 @@ void Uplinks::watch() {
 
 void Uplink::on_dialed(Result<wire::Dialed> dialed) {
   if (!dialed.ok()) {
-    why_closed_ = dialed.error().message;
+    ending_.why = dialed.error().message;
     return on_closed();
   }
   incarnation_ = dialed->welcome.incarnation;
@@ -104,6 +104,12 @@ size_t Uplink::on_bytes(Bytes bytes) {
   doubted_ = given_up_ = false;
   for (Bytes rest = bytes; !rest.empty();) {
     const std::optional<wire::Frame> frame = frames_.next(rest);
+    if (wire::StreamClosed notice; frame && frame->header.type == wire::Type::kStreamClosed &&
+                                   wire::decode(frame->body, notice)) {
+      ending_.settled = notice.settled;
+      drop(std::move(notice.why));
+      break;
+    }
     if (frame ? dispatch(*frame) : !frames_.oversized()) continue;
     drop("the node sent a malformed reply");
     break;
@@ -154,7 +160,7 @@ void Uplink::on_silence(Duration silence) {
 }
 
 void Uplink::drop(std::string why) {
-  why_closed_ = std::move(why);
+  ending_.why = std::move(why);
   wire::hang_up(channel_.fd());
   close();
 }
@@ -165,7 +171,7 @@ void Uplink::on_closed() {
   }
   for (const std::shared_ptr<Stream>& stream : std::exchange(streams_, {})) {
     stream->uplink = nullptr;
-    std::exchange(stream->client, nullptr)->on_lost(*stream, why_closed_);
+    std::exchange(stream->client, nullptr)->on_lost(*stream, ending_);
   }
   owner_.uplinks_.erase(Name(name_));
 }

@@ -69,7 +69,7 @@ class Uplink final : public wire::Connection {
   absl::flat_hash_map<uint32_t, Asker> askers_;
   uint32_t last_id_ = 0;
   std::vector<bool> named_{true};  // Which Header::client numbers are taken.
-  std::string why_closed_ = "the connection was closed";
+  wire::StreamClosed ending_{.why = "the connection was closed"};  // For each stream.
   bool in_use_ = false;   // Something may be unsent, unheard or unanswered.
   bool replied_ = false;  // Since the last watch().
   bool doubted_ = false;

@@ -100,6 +100,37 @@ TEST_F(OneNode, AFloorFromAnEarlierProcessIsStale) {
   EXPECT_EQ(write({.floor = first_version(1) + 1'000'000})->status, Status::kStale);
 }
 
+TEST_F(OneNode, AFirstAttemptIsCarriedForwardOnlyOverTermsThatThisNodeHasHeaded) {
+  const auto term_for = [&](Term sent_in, Version first_floor = 0) {
+    Upload upload{{.term = sent_in, .floor = first_version(sent_in), .first_floor = first_floor}};
+    Context here = context();
+    carry_forward(engine_.replica.lock(here, key_), upload);
+    return upload.op.term;
+  };
+  adopt({1, {in_sync(1), in_sync(0)}});
+  adopt({2, {in_sync(0), joining(2, 2)}});
+  adopt({3, {in_sync(0), in_sync(2, 2)}});
+  EXPECT_EQ(term_for(1), 1);
+  EXPECT_EQ(term_for(2), 3);
+  EXPECT_EQ(term_for(2, first_version(2)), 2);
+  EXPECT_EQ(term_for(4), 4);
+  adopt({5, {in_sync(0), in_sync(2, 2)}});  // Another may have headed term 4.
+  EXPECT_EQ(term_for(3), 3);
+}
+
+TEST_F(OneNode, ANodeThatIsStoppingFinishesItsWritesAndTakesNoMore) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  const auto begun = write({});
+  const auto behind = write({.id = 2});
+  engine_.replica.stopping = true;
+  EXPECT_EQ(write({.id = 3})->status, Status::kBusy);
+  EXPECT_TRUE(engine_.replica.has_client_writes());
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(begun->status, Status::kOk);
+  EXPECT_EQ(behind->status, Status::kBusy);
+  EXPECT_FALSE(engine_.replica.has_client_writes());
+}
+
 TEST_F(OneNode, ACopyThatWasErasedDoesNotVouchForARetry) {
   adopt({1, {in_sync(0), in_sync(1)}});
   write({});

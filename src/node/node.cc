@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include <absl/functional/function_ref.h>
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <sched.h>
@@ -29,6 +30,18 @@ using wire::Gate;
 constexpr Duration kRejoinWait = 75s;
 // A node with no segment comes back empty, so waiting for it only saves moving its share twice.
 constexpr Duration kShortRejoinWait = 5s;
+// How long a node that is stopping waits for the writes in flight, and then for its last replies.
+constexpr Duration kLastWrites = 2s;
+constexpr Duration kLinger = 250ms;
+
+bool wait_for(absl::FunctionRef<bool()> condition, Duration limit) {
+  const auto deadline = std::chrono::steady_clock::now() + limit;
+  while (!condition()) {
+    if (std::chrono::steady_clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(2ms);
+  }
+  return true;
+}
 
 unsigned core_count() { return Limits().cores(); }
 
@@ -47,9 +60,14 @@ class RunningNode final : public Node {
 
   // Threads stop before anything that they use is destroyed.
   ~RunningNode() override {
+    const bool settled = gate_ && finish_writes();
     gate_.reset();
     errands_.stop();
+    if (settled) std::ranges::for_each(workers_, &Worker::dismiss_clients);
     agent_.reset();
+    // Closing a socket that has unread bytes drops those that are unsent.
+    if (settled)
+      wait_for([&] { return std::ranges::all_of(workers_, &Worker::clients_have_heard); }, kLinger);
     if (timers_) timers_->stop();
     for (Worker& worker : workers_) worker.stop();
     engine_.reset();
@@ -104,6 +122,12 @@ class RunningNode final : public Node {
 
  private:
   bool alone() const { return options_.cluster.etcd.empty(); }
+
+  // A write that is left in doubt may fail, since the next head's log need not go back to its term.
+  bool finish_writes() {
+    engine_->replica.stopping = true;
+    return wait_for([&] { return !engine_->replica.has_client_writes(); }, kLastWrites);
+  }
 
   Error foreign_segment() const {
     return fail(Errc::kInvalidArgument,

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/random.h"
+#include "wire/agent_messages.h"
+#include "wire/socket.h"
 
 namespace leasehold::node {
 // A connection that a client or a peer opened to this node.
@@ -33,6 +35,17 @@ class Worker::Client final : public wire::Connection, public cluster::Outlet {
   }
 
   bool closed() const override { return closed_; }
+  bool from_peer() const { return from_peer_; }
+
+  void dismiss() {
+    wire::append_request(out_.text(), 0,
+                         wire::StreamClosed{.why = "the node is stopping", .settled = true});
+    flush_soon();
+  }
+
+  bool has_heard() {
+    return out_.empty() && (channel_.rings() != nullptr || wire::all_acknowledged(channel_.fd()));
+  }
 
  private:
   size_t on_bytes(Bytes bytes) override {
@@ -79,6 +92,21 @@ Worker::Worker(cluster::Engine& engine, Options options)
 void Worker::stop() {
   loop_.stop();
   links_.clear();
+}
+
+void Worker::visit_clients(const std::function<void(Client&)>& visitor) {
+  loop_.visit([&](wire::Connection& connection) {
+    auto* client = dynamic_cast<Client*>(&connection);
+    if (client != nullptr && !client->from_peer()) visitor(*client);
+  });
+}
+
+void Worker::dismiss_clients() { visit_clients(&Client::dismiss); }
+
+bool Worker::clients_have_heard() {
+  bool all = true;
+  visit_clients([&](Client& client) { all = all && client.has_heard(); });
+  return all;
 }
 
 void Worker::tick() {

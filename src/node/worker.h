@@ -22,6 +22,9 @@ class Worker {
 
   // Any thread may call these.
   void serve(wire::Channel channel, const wire::Hello& hello);
+  // Tells each client that its writes have all been answered, and that no more will be taken.
+  void dismiss_clients();
+  bool clients_have_heard();
   wire::Loop& loop() { return loop_; }
 
  private:
@@ -29,6 +32,7 @@ class Worker {
 
   cluster::Context context() { return {store::Guard(engine_.replica.store()), evictor_, links_}; }
   void tick();
+  void visit_clients(const std::function<void(Client&)>& visitor);
 
   cluster::Engine& engine_;
   Options options_;

@@ -62,7 +62,8 @@ Verdict admit(const Locked& at, const Upload& upload) {
   // A short chain may be waiting for a layer's holders, and they for room that only a remove can
   // make. So that goes ahead, though it is not acknowledged.
   const bool makes_room = op.kind == Kind::kRemove && role.incomplete();
-  if (op.origin == Origin::kClient && (!at.fresh() || !(role.enough_copies || makes_room)))
+  if (op.origin == Origin::kClient &&
+      (!at.fresh() || at.replica.stopping || !(role.enough_copies || makes_room)))
     return Status::kBusy;
   return std::nullopt;
 }

@@ -333,6 +333,18 @@ std::shared_ptr<Peer> Replica::peer(NodeId id) const {
   return nullptr;
 }
 
+bool Replica::has_client_writes() {
+  const auto is_clients = [](const Pending& each) { return each.origin == Origin::kClient; };
+  store::Guard guard(store_);
+  for (uint32_t number = 0; number < store::kShards; ++number) {
+    guard.lock(number);
+    for (uint32_t id = number; id < kPartitions; id += store::kShards) {
+      if (std::ranges::any_of(partitions_[id].pending, is_clients)) return true;
+    }
+  }
+  return false;
+}
+
 size_t Replica::watchers() {
   size_t total = 0;
   store::Guard guard(store_);

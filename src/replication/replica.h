@@ -139,6 +139,9 @@ class Replica {
   // Set if the segment's objects belong to another cluster. The node then takes no part.
   bool foreign() const { return foreign_; }
   size_t watchers();
+  // Once this is set, and no client's write is in flight, none ever is.
+  std::atomic<bool> stopping{false};
+  bool has_client_writes();
   // Null unless the map lists that node as up.
   std::shared_ptr<Peer> peer(NodeId id) const;
 

@@ -71,8 +71,7 @@ bool AgentConnection::on_notice(const wire::Frame& frame, Time now) {
   }
   if (wire::StreamClosed notice; frame.header.type == wire::Type::kStreamClosed) {
     if (!wire::decode(frame.body, notice)) return false;
-    if (Stream* stream = stream_numbered(notice.stream))
-      close_stream(*stream, {Errc::kUnavailable, notice.why}, true);
+    if (Stream* stream = stream_numbered(notice.stream)) on_closed_by_far_end(*stream, notice, now);
   }
   return true;
 }

@@ -273,6 +273,19 @@ void Connection::close_stream(Stream& stream, const Error& why, bool nodes_fault
   }
 }
 
+// Where the node has settled its writes, those that it has not answered are as good as refused.
+void Connection::on_closed_by_far_end(Stream& stream, const wire::StreamClosed& notice, Time now) {
+  std::vector<uint32_t> refused;
+  for (const auto& [id, request] : requests_) {
+    if (notice.settled && request.stream == &stream && request.effect == Effect::kLasting)
+      refused.push_back(id);
+  }
+  const std::string body = wire::encode(wire::Outcome{.message = notice.why});
+  for (const uint32_t id : refused)
+    dispatch({{.status = wire::Status::kBusy, .id = id}, body}, now);
+  close_stream(stream, {Errc::kUnavailable, notice.why}, true);
+}
+
 void Connection::close(const Error& why, bool nodes_fault) {
   if (std::exchange(closed_, true)) return;
   wire::hang_up(channel_.fd());

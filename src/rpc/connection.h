@@ -11,6 +11,7 @@
 #include "rpc/flow.h"
 #include "rpc/pool.h"
 #include "rpc/stream.h"
+#include "wire/agent_messages.h"
 
 namespace leasehold::rpc {
 
@@ -75,6 +76,7 @@ class Connection {
   // Fails its flows, and has its releases sent again.
   void close_stream(Stream& stream, const Error& why, bool nodes_fault);
   void close(const Error& why, bool nodes_fault);
+  void on_closed_by_far_end(Stream& stream, const wire::StreamClosed& notice, Time now);
   // Drops all that is on its way by that stream.
   virtual void reset(Stream& stream) = 0;
   // For a frame that answers no request. False if it makes no sense.

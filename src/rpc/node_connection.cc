@@ -91,6 +91,15 @@ Duration NodeConnection::tidy(Time now) {
   return closed() || dialling() ? kNever : Connection::tidy(now);
 }
 
+bool NodeConnection::on_notice(const wire::Frame& frame, Time now) {
+  wire::StreamClosed notice;
+  if (frame.header.type != wire::Type::kStreamClosed || !wire::decode(frame.body, notice))
+    return false;
+  on_closed_by_far_end(stream_, notice, now);
+  close({Errc::kUnavailable, notice.why}, true);
+  return true;
+}
+
 void NodeConnection::reset(Stream& /*stream*/) {
   close({Errc::kUnavailable, "another call gave up on the connection"}, false);
 }

@@ -24,6 +24,7 @@ class NodeConnection final : public Connection {
 
  private:
   void reset(Stream& stream) override;
+  bool on_notice(const wire::Frame& frame, Time now) override;
   void for_each_stream(absl::FunctionRef<void(Stream&)> visit) override { visit(stream_); }
   bool hopeless(Time now) const;
   Result<> advance_dial(Time now);

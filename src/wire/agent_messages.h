@@ -34,12 +34,14 @@ struct StreamOpened {
   LH_FIELDS(m.stream, m.incarnation, m.ticks)
 };
 
-// From either side. What the stream has unanswered stays so.
+// From either side. What the stream has unanswered stays so. A node that stops cleanly sends it
+// too.
 struct StreamClosed {
   static constexpr Type kType = Type::kStreamClosed;
   uint32_t stream = 0;
   std::string why;
-  LH_FIELDS(m.stream, m.why)
+  bool settled = false;  // No write that is unanswered has taken effect, or will.
+  LH_FIELDS(m.stream, m.why, m.settled)
 };
 
 // The rest of the body goes to the node. It is one request with its value, whose reply comes back

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <latch>
 
 #include "base/check.h"
 #include "base/units.h"
@@ -110,6 +111,15 @@ void Loop::add(const std::shared_ptr<Connection>& connection) {
     --count_;
     connection->on_closed();
   }
+}
+
+void Loop::visit(const std::function<void(Connection&)>& visitor) {
+  const auto done = std::make_shared<std::latch>(1);
+  const bool posted = post([this, &visitor, done] {
+    for (const auto& [connection, owner] : connections_) visitor(*connection);
+    done->count_down();
+  });
+  if (posted) done->wait();
 }
 
 void Loop::remove(Connection& connection) {

@@ -42,6 +42,24 @@ class RollingRestart : public ClusterTest {
     }
   }
 
+  // Stops a client's thread once, in the middle of a call that has been waiting.
+  struct Hold {
+    std::atomic<bool> wanted{false};
+    std::latch begun{1};
+    std::latch ended{1};
+  };
+
+  Client connect_with(Hold& hold) const {
+    const auto hold_once = [&hold] {
+      if (hold.wanted.exchange(false)) {
+        hold.begun.count_down();
+        hold.ended.wait();
+      }
+      return false;
+    };
+    return connect({.transport = Transport::kTcp, .timeout = kPatience, .interrupted = hold_once});
+  }
+
   // The second is killed, and the others are stopped cleanly.
   void restart_each() const {
     for (size_t node = 0; node < nodes_.size(); ++node) {
@@ -127,27 +145,44 @@ TEST_F(RollingRestart, FailsNoPutThatWasInDoubtThroughout) {
   std::vector<PutItem> items;
   items.reserve(keys.size());
   for (std::string& key : keys) items.push_back({key = key_on({1, 2}), as_bytes("value")});
-  std::atomic<bool> holding{false};
-  std::latch held(1);
-  std::latch restarted(1);
-  const auto hold_once = [&] {
-    if (holding.exchange(false)) {
-      held.count_down();
-      restarted.wait();
-    }
-    return false;
-  };
-  const Client client =
-      connect({.transport = Transport::kTcp, .timeout = kPatience, .interrupted = hold_once});
+  Hold hold;
+  const Client client = connect_with(hold);
   must(client.put(key_on({1, 2}), as_bytes("value")));
   std::optional<Frozen> frozen(*nodes_[1]);
-  holding = true;
+  hold.wanted = true;
   auto putting = std::async([&] { return client.put_many(items); });
-  held.wait();
+  hold.begun.wait();
   nodes_[1]->kill();
   frozen.reset();
   nodes_[1]->restart();
-  restarted.count_down();
+  hold.ended.count_down();
+  for (const auto& result : putting.get()) EXPECT_EQ(error_text(result), "no error");
+  for (const std::string& key : keys) EXPECT_EQ(get(key), "value");
+}
+
+// The next head has joined since the client got its map, so it could not tell what they did.
+TEST_F(RollingRestart, ACleanStopLeavesNoUnansweredPutInDoubt) {
+  durable_ = true;
+  start(3, {"--stall-timeout", "10m"});
+  const std::string large(kMiB, 'x');  // Together they are more than the kernel holds.
+  std::vector<std::string> keys(24);
+  std::vector<PutItem> items;
+  items.reserve(keys.size());
+  Hold hold;
+  const Client client = connect_with(hold);
+  for (std::string& key : keys) {
+    must(client.put(key = key_on({1, 2}), as_bytes("value"), {{.keep = true}}));
+    items.push_back({key, as_bytes(large), {.if_absent = true}});
+  }
+  nodes_[2]->stop();
+  nodes_[2]->restart();
+  std::optional<Frozen> frozen(*nodes_[1]);
+  hold.wanted = true;
+  auto putting = std::async([&] { return client.put_many(items); });
+  hold.begun.wait();
+  frozen.reset();
+  nodes_[1]->stop();
+  hold.ended.count_down();
   for (const auto& result : putting.get()) EXPECT_EQ(error_text(result), "no error");
   for (const std::string& key : keys) EXPECT_EQ(get(key), "value");
 }
