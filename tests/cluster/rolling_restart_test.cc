@@ -176,11 +176,11 @@ TEST_F(RollingRestart, ACleanStopLeavesNoUnansweredPutInDoubt) {
   }
   nodes_[2]->stop();
   nodes_[2]->restart();
-  std::optional<Frozen> frozen(*nodes_[1]);
+  std::optional<Swamped> swamped(*nodes_[1]);
   hold.wanted = true;
   auto putting = std::async([&] { return client.put_many(items); });
   hold.begun.wait();
-  frozen.reset();
+  swamped.reset();
   nodes_[1]->stop();
   hold.ended.count_down();
   for (const auto& result : putting.get()) EXPECT_EQ(error_text(result), "no error");
