@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kRefreshGap = 40ms;
 constexpr Duration kSilenceGap = 120ms;  // However many of a batch's nodes are silent.
 constexpr Duration kLongestRest = 1s;
+// Between maps that no refusal has called for. In a large cluster, most edits touch few of a
+// client's keys, and many clients would fetch each.
+constexpr Duration kRestForEachNode = 16ms;
 constexpr Duration kRefreshTime = 400ms;
 constexpr Duration kLongestRefresh = 2s;
 constexpr Duration kSeedTime = 1s;
@@ -78,7 +81,9 @@ Result<std::shared_ptr<const Routes>> Router::routes(Call& call) {
     call.note(fetched.error());
     LH_TRY(call.pause());
   }
-  if (has_newer_.load(std::memory_order_relaxed) != nullptr && has_rested(0s, 10)) refresh(call);
+  if (has_newer_.load(std::memory_order_relaxed) != nullptr &&
+      has_rested(std::min(kRestForEachNode * static_cast<int64_t>(nodes_), kLongestRest), 10))
+    refresh(call);
   return current();
 }
 
