@@ -100,6 +100,20 @@ TEST_F(OneNode, AFloorFromAnEarlierProcessIsStale) {
   EXPECT_EQ(write({.floor = first_version(1) + 1'000'000})->status, Status::kStale);
 }
 
+TEST_F(OneNode, ARetryShutsOutItsOwnEarlierAttemptsForGoodAndOtherRetriesGoOn) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  const Version floor = first_version(1) + engine_.replica.ticks();
+  const auto retry = [&](uint64_t id) {
+    const auto answer = write({.id = id, .floor = floor, .first_floor = floor});
+    next_copy_answers(Status::kOk);
+    return answer->status;
+  };
+  for (uint64_t id = 1; id <= 20; ++id) EXPECT_EQ(retry(id), Status::kOk) << id;
+  EXPECT_EQ(write({.id = 1, .floor = floor})->status, Status::kStale);
+  pass(1min);
+  EXPECT_EQ(write({.id = 20, .floor = floor})->status, Status::kStale);
+}
+
 TEST_F(OneNode, AFirstAttemptIsCarriedForwardOnlyOverTermsThatThisNodeHasHeaded) {
   const auto term_for = [&](Term sent_in, Version first_floor = 0) {
     Upload upload{{.term = sent_in, .floor = first_version(sent_in), .first_floor = first_floor}};

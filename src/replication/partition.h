@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "replication/checkpoint_page.h"
+#include "replication/fence.h"
 #include "replication/operation.h"
 #include "replication/role.h"
 #include "wire/prefix_mark.h"
@@ -81,7 +82,7 @@ struct Partition {
   uint64_t sweep_cursor =
       kEndPosition;     // Of erasing, or else of clearing out tombstones and marks.
   Term head_since = 0;  // This process has been the head in that term and in each one since.
-  Version fence = 0;    // A write whose floor is below this may be an attempt that was given up.
+  Fence fence;
   uint64_t newest_link = 0;  // Of the copy before this one, or of the restorer.
   uint32_t attempts = 0;
   std::list<Pending> pending;

@@ -34,12 +34,13 @@ Verdict give_version(const Locked& at, Pending& pending) {
   Replica& replica = at.replica;
   op.resent = false;
   // A floor from this node's future came from an earlier process, and would pass any fence.
-  if (op.floor < at.partition.fence || op.floor > replica.newest_version(at)) {
-    op.version = at.partition.fence;
+  const Version fence = at.partition.fence.height_for(op.id, at.shard.now());
+  if (op.floor < fence || op.floor > replica.newest_version(at)) {
+    op.version = fence;
     return Status::kStale;
   }
   if (op.first_floor != 0) {
-    at.partition.fence = replica.next_version(at);
+    at.partition.fence.raise(op.id, replica.next_version(at), at.shard.now());
     op.version = replica.logged(at, op.id);
     if (op.version != 0) {
       LH_PROBE("chain.retry_found_done");

@@ -1,6 +1,6 @@
 // Makes a client's write take effect once, however often it is sent.
 //
-// Invariant: a retry raises the partition's fence, so that no attempt before it can land
+// Invariant: a retry raises a fence, so that no attempt before it can land
 // afterwards. Then the log says whether one has landed already.
 #pragma once
 
