@@ -24,7 +24,7 @@ No test was dropped, and TransferQueue's own were added.
 
 Under ThreadSanitizer, a cluster of six failed to form in two of three runs. I blamed the Python suites beside it, and gave it a stage of its own. It failed there too.
 Each time, the first map had only two or three nodes. Moving 2,700 copies to the rest ranks every partition for every move, which took 9 s in that build, on the thread that
-renews the editor's lease. Each new editor began the same plan. Those files are now built without that sanitizer, and a cluster grown so keeps one editor.
+renews the editor's lease. Each new editor began the same plan. Building those files without that sanitizer hid it for a while. [The plan is now cheap](placement.md#the-cost-of-a-plan), and they are built with it again.
 
 The stage of its own is gone again. On 16 tests at once it took over four minutes, and two other tests ran out of time in one run: `Bounds.Waiters`, which takes 20 s
-in that build even alone, and a repair's wait in `RollingRestart`. Neither was traced. The plan is still quadratic. A bound on the moves in one edit would be the real cure, and is not built.
+in that build even alone, and a repair's wait in `RollingRestart`. Neither was traced.

@@ -100,6 +100,28 @@ join, a loss, a drain and a restart:
 
 At 600 nodes the mean is under seven heads, so 31.6% is two too many.
 
+## The cost of a plan
+
+The editor plans on the thread that renews its lease. Each move ranked every partition of its donor, so growing from two nodes took 8 million rankings in one edit.
+Under ThreadSanitizer that was 9 s, and each new editor lost its lease in the same plan. Handovers ranked every partition for each of 256 in the same way.
+
+| Option | Verdict |
+|---|---|
+| Bound the moves in one edit | Not built. It brings back the slow start above |
+| Plan on another thread | Not built. The simulator would no longer run the real controller |
+| **Rank once for all the partitions that have the same holders** | Built (`2e76d10`). A donor has a few such sets, and at most one for each pair of partners |
+
+| Longest plan, ms; one run each | Before | After |
+|---|--:|--:|
+| 2 nodes grow to 6 | 103 | 0.9 |
+| To 60 | 129 | 2.3 |
+| To 600 | 241 | 31 |
+| A replacement among 6 | 13 | 2.4 |
+| The first map of 600, which is unchanged | 68 | 66 |
+
+Balance and the copies moved are the same in every row of `placement_figures`. Partners differ by the draw: a cluster grown at once from 2 to 60 has 8.9 next copies where it had 7.9, and one grown
+one by one 6.2 where it had 6.5. Drawing among the sets that tie, and not among their partitions, gave 9.3 and 5.8.
+
 ## What is not solved
 
 **Shares count partitions, not bytes.** A few very large objects can fill one node before the others.
@@ -130,5 +152,4 @@ and members that are down still count.
 | 600 | loss | 2.4% | 31.6% | 2.0, 5 | 13 | 13.0 | 5 |
 | 60 | grown from 2, one by one | 0.3% | 11.3% | 6.0, 17 | 136 | 136.5 | 16 |
 
-The map that clients fetch is 126 KiB at 60 nodes and 183 KiB at 600. A planning step at 600 nodes takes
-about 10 ms, and the first map 60 ms.
+The map that clients fetch is 126 KiB at 60 nodes and 183 KiB at 600.

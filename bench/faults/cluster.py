@@ -1,11 +1,11 @@
 """A cluster on one machine. Each node and etcd member is a host with a network of its own."""
 
+import base64
 import contextlib
+import http.client
 import json
 import secrets
 import signal
-import subprocess
-import sys
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
@@ -18,8 +18,7 @@ from tests.chaos.network import Network
 from tests.chaos.partitions import partition_of
 from tests.chaos.testbed import Program, wait_until
 
-_ETCD_STATUS = """import urllib.request as web
-print(web.urlopen('http://127.0.0.1:2379/v3/maintenance/status', b'{}').read().decode())"""
+_MAP_HEAD = b"/leasehold/default/map/head"
 
 
 class Cluster:
@@ -115,11 +114,20 @@ class Cluster:
 
     def etcd_leader(self) -> Program:
         def leads(member: Program) -> bool:
-            command = [*member.host.enter, sys.executable, "-c", _ETCD_STATUS]
-            status = json.loads(subprocess.check_output(command))
+            status = json.load(_ask_etcd(member, "maintenance/status"))
             return bool(status["leader"] == status["header"]["member_id"])
 
         return next(filter(leads, self.etcd))
+
+    @contextlib.contextmanager
+    def etcd_full_after_an_edit(self) -> Iterator[None]:
+        """Raises the alarm that etcd raises when it has reached its quota."""
+        member, key = self.etcd[0], base64.b64encode(_MAP_HEAD).decode()
+        with _ask_etcd(member, "watch", create_request={"key": key}) as events:
+            next(line for line in events if b'"events"' in line)
+        _ask_etcd(member, "maintenance/alarm", action="ACTIVATE", alarm="NOSPACE", memberID=1)
+        yield
+        _ask_etcd(member, "maintenance/alarm", action="DEACTIVATE", alarm="NOSPACE", memberID=1)
 
     def split_by_holder(self, keys: Sequence[str], node: Program) -> tuple[list[str], list[str]]:
         """The keys that have a copy on that node, and the rest."""
@@ -139,6 +147,14 @@ class Cluster:
 
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(put, numbers[::batch]))
+
+
+def _ask_etcd(member: Program, path: str, **request: object) -> http.client.HTTPResponse:
+    connection = http.client.HTTPConnection(member.host.ip, 2379, timeout=10)
+    connection.request("POST", f"/v3/{path}", json.dumps(request))
+    response = connection.getresponse()
+    assert response.status == http.HTTPStatus.OK, response.read()
+    return response
 
 
 def address_of(node: Program) -> str:

@@ -8,6 +8,7 @@ import time
 import warnings
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 import leasehold
 from leasehold import weights
@@ -68,6 +69,23 @@ def _cut_from_peers(cluster: Cluster) -> None:
     time.sleep(3)
     for host in (node.host, *peers):
         host.heal()
+
+
+def _fill_etcd_in_handovers(cluster: Cluster) -> None:
+    """Once a node that has restarted heads a chain, edits begin and end handovers in turn."""
+    node, client = cluster.node(), cluster.client()
+
+    def heads_a_chain() -> bool:
+        placement = client.admin({"op": "placement"})
+        member = placement["members"].index(address_of(node))
+        return any(chain[0] == member for chain in placement["chains"])
+
+    _crash([node], 0, signal.SIGTERM)
+    wait_until("it to head nothing", lambda: not heads_a_chain())
+    wait_until("its first handover", heads_a_chain)
+    for _ in range(3):
+        with cluster.etcd_full_after_an_edit():
+            time.sleep(3)
 
 
 def _slowest_calls(fault: Callable[[Cluster], object]) -> Callable[[Scene], str]:
@@ -217,7 +235,7 @@ def _if_absent_in_failover(scene: Scene) -> str:
     return f'{len(calls.times) - calls.failed:,} said "exists", {calls.failed} failed'
 
 
-def _wait_while_moving(scene: Scene) -> str:
+def _late_wakes(orders: tuple[str, ...], scene: Scene) -> str:
     cluster = scene.cluster
     writer, reader, names = cluster.client(), cluster.client(), itertools.count()
     lateness = Calls()
@@ -238,9 +256,10 @@ def _wait_while_moving(scene: Scene) -> str:
 
     node, first = address_of(cluster.node()), cluster.view()["epoch"]
     with repeating(wait_for_a_put, threads=16):
-        for order in ("drain", "undrain"):
+        for order in orders:
             cluster.client().admin({"op": order, "node": node})
             time.sleep(5)
+        time.sleep(10 - 5 * len(orders))
     return (
         f"{len(lateness.times)} waits over {cluster.view()['epoch'] - first} edits: late by "
         f"{_ms(lateness.quantile(0.99))} at p99, {_ms(lateness.slowest)} at most"
@@ -284,7 +303,9 @@ EVENTS = {
     "if-absent": Event(_if_absent_in_failover, 6),
     "pause-etcd-leader": Event(_slowest_calls(lambda c: _pause(c.etcd_leader(), 4))),
     "kill-etcd": Event(_slowest_calls(lambda c: _crash(c.etcd, 4))),
-    "wait-while-moving": Event(_wait_while_moving, 12, spoils=True),
+    "fill-etcd": Event(_slowest_calls(_fill_etcd_in_handovers), 15),
+    "wait-at-rest": Event(partial(_late_wakes, ()), 12),
+    "wait-while-moving": Event(partial(_late_wakes, ("drain", "undrain")), 12, spoils=True),
     "restart-when-full": Event(_restart(signal.SIGTERM, 0), 8, Shape(kept=0.85), spoils=True),
     "crash-with-15-million": Event(
         _restart(signal.SIGKILL, 5), 20, Shape(small_objects=15_000_000), spoils=True
