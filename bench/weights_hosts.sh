@@ -33,5 +33,9 @@ if [[ ${FAULT:-} ]]; then
     on "$HOSTS" tc qdisc change dev eth0 "${tenth[@]}"
   fi
 fi
-wait "${pids[1]}" || true
+# If a process fails, the first host would wait for it.
+mapfile -t logs < <(seq -f /run/weights%g.log $((HOSTS - 1)))
+while kill -0 "${pids[1]}" 2>/dev/null && ! grep -qs Traceback "${logs[@]}"; do
+  sleep 0.2
+done
 grep -hv '^begin' /run/weights*.log >&2 || true

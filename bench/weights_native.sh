@@ -7,21 +7,32 @@
 # With RELAY, every host also relays at half of the closed loop's peak, which is measured first, or at
 # RATE puts a second in all. Each of ROUNDS then has the relay alone, and beside the weights. A host has
 # WRITERS, enough that a call seldom waits for its writer's last one.
+# With PUBLISHER_RATE, the publisher is on a host with no node, whose link has that rate. If that is
+# low, the nodes' links have room. RELAY_OPTIONS are for the relay.
 # shellcheck disable=SC2154
 
 read -ra options <<<"${OPTIONS:---shards 16 --shard-size 16MiB}"
+read -ra relay_options <<<"${RELAY_OPTIONS:-}"
+[[ ! ${PUBLISHER_RATE:-} ]] ||
+  tc qdisc add dev bridge0 root tbf rate "$PUBLISHER_RATE" burst 1mb latency 20ms
 
 # Prints the merged figures.
 on_every_host() {
   local start=$(($(date +%s) + 3 + HOSTS / 10)) pids=() role=()
+  rm -f /run/report*.json
+  if [[ $1 == weights && ${PUBLISHER_RATE:-} ]]; then
+    "$leasehold" bench weights "${options[@]}" "${cluster[@]}" --seed "$start" --start-at "$start" \
+      --rate 0 --fetchers 0 --fill none --json >/run/report0.json &
+    pids+=($!)
+  fi
   for host in $(seq "$HOSTS"); do
     if [[ $1 == weights ]]; then
       role=(--seed "$start" --piece 256MiB --publish false --fetchers "${FETCHERS:-4}")
-      [[ $host == 1 ]] && role=(--seed "$start" --fetchers 0)
+      [[ $host == 1 && ! ${PUBLISHER_RATE:-} ]] && role=(--seed "$start" --fetchers 0)
     fi
     on "$host" "$leasehold" bench "$@" "${role[@]}" --address "198.18.0.$host:7400" \
       --secret-file /run/secret --start-at "$start" --machines "$HOSTS" --fill none \
-      --writers "${WRITERS:-8}" --readers 2 --json >"/run/report$host.json" &
+      --writers "${WRITERS:-8}" --readers 2 "${relay_options[@]}" --json >"/run/report$host.json" &
     pids+=($!)
   done
   wait "${pids[@]}"

@@ -11,6 +11,7 @@ constexpr Duration kAdvanceAfter = 10ms;
 // How long a node may take over each step of a handshake before the call looks at the map.
 constexpr Duration kDialTimeout = 500ms;
 constexpr Duration kLeastDialTimeout = 50ms;
+constexpr Duration kFairTime = 200ms;
 constexpr Duration kAskOthersAfter = 200ms;
 constexpr Duration kAskOthersEvery = 160ms;  // On average.
 constexpr Duration kAskOthersWhileParked = 2s;
@@ -65,6 +66,12 @@ void ask_others(Call& call, Flow& flow, Time now) {
   }
 }
 
+// A brief call's end says little of a node that it asked at the last moment, or of this host's own,
+// which is slow when the caller is. Taken for failed, either would be shunned for seconds.
+bool ended_too_soon(const Call& call, const Flow& flow) {
+  return call.brief() && (call.deadline() - flow.began_at < kFairTime || flow.stream->segment);
+}
+
 // `now` is a time since which its connection has been read.
 void check_silence(Call& call, Flow& flow, Time now) {
   rpc::Connection& connection = flow.stream->connection;
@@ -75,6 +82,10 @@ void check_silence(Call& call, Flow& flow, Time now) {
   if (flow.failure) return;
   const bool late = is_open(flow) ? call.out_of_time(now, silence, flow.moved_at - flow.began_at)
                                   : now >= std::max(call.deadline(), flow.began_at + 20ms);
+  if (late && silence < timeout_of(flow) && ended_too_soon(call, flow)) {
+    flow.endpoint->note_slow(now);
+    return give_up(flow, Errc::kUnavailable, "no answer");
+  }
   if (late || silence >= timeout_of(flow)) return note_failure(flow, "no answer", now);
   if (is_open(flow) && silence >= kAskOthersAfter && !call.brief()) ask_others(call, flow, now);
 }

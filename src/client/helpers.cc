@@ -35,4 +35,23 @@ Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> st
   return {};
 }
 
+Sideline::Sideline(Core& core, std::function<void()> work)
+    : core_(core), task_(core.helpers.start([this, work = std::move(work)] {
+        work();
+        ended_ = true;
+      })) {}
+
+Sideline::~Sideline() {
+  if (core_.inherited() || ended_) return;
+  task_->interrupt();
+  while (!ended_) rpc::sleep(1ms);
+}
+
+Result<> Sideline::await() const {
+  for (Call call(core_); !ended_; rpc::sleep(1ms)) {
+    if (call.interrupted(boot_time())) return Error{Errc::kInterrupted, "interrupted"};
+  }
+  return {};
+}
+
 }  // namespace leasehold::client

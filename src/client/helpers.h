@@ -16,4 +16,21 @@ inline constexpr size_t kHelpers = 128;
 // which is interrupted if `call` is.
 Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> step);
 
+// A task that works beside its caller. Its end interrupts the task, and waits for it.
+class Sideline {
+ public:
+  Sideline(Core& core, std::function<void()> work);
+  Sideline(const Sideline&) = delete;
+  Sideline& operator=(const Sideline&) = delete;
+  ~Sideline();
+
+  // Lets the work end by itself, unless the caller is interrupted.
+  Result<> await() const;
+
+ private:
+  Core& core_;
+  std::atomic<bool> ended_{false};
+  std::shared_ptr<rpc::Task> task_;
+};
+
 }  // namespace leasehold::client

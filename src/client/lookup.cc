@@ -29,8 +29,8 @@ uint32_t inline_limit(size_t items) {
 // saving is worth less than drawing on both copies' links and threads.
 constexpr uint16_t kMostGathered = 8;
 
-// Of a copy, as the one to ask.
-enum Merit : uint8_t { kUnusable, kSuspect, kSlow, kSound, kAskedAnyway, kNear, kCounting };
+// Of a copy, as the one to ask. Only the last is not hedged against.
+enum Merit : uint8_t { kUnusable, kSuspect, kSlow, kSound, kAskedAnyway, kNear, kWorthAWait };
 
 class Lookups final : public Conversation {
  public:
@@ -91,16 +91,18 @@ class Lookups final : public Conversation {
     const size_t member = partition.chain[item.asked].member;
     ++items_of_[member];
     round_.add(*routes.endpoints[member], i,
-               candidates == 1                  ? kNever
-               : best == kSuspect               ? kLastTimeout
-               : sound > 1 && best != kCounting ? std::min(kTimeout, call_.core().hedging.after())
-                                                : kTimeout);
+               candidates == 1                   ? kNever
+               : best == kSuspect                ? kLastTimeout
+               : sound > 1 && best < kWorthAWait ? std::min(kTimeout, call_.core().hedging.after())
+                                                 : kTimeout);
   }
 
   Merit merit_of(const Routes& routes, size_t member, const Found& item) const {
     const Endpoint& node = *routes.endpoints[member];
-    if (item.turn == 0 && item.counted && item.counted->node == node.id()) return kCounting;
+    if (item.turn == 0 && item.counted && item.counted->node == node.id()) return kWorthAWait;
     if (node.suspect(asked_at_)) return kSuspect;
+    if (item.turn == 0 && want_ == Want::kNearLease && routes.on_this_host[member])
+      return kWorthAWait;
     if (node.slow(asked_at_)) return kSlow;
     if (item.turn != 0) return kSound;
     if (routes.on_this_host[member]) return kNear;
@@ -129,7 +131,7 @@ class Lookups final : public Conversation {
       wire::append_request(stream.out.text(), id, wire::Contains{key, search});
     } else {
       const uint32_t limit =
-          want_ == Want::kLease || stream.segment ? 0 : inline_limit(round_.company());
+          want_ <= Want::kNearLease || stream.segment ? 0 : inline_limit(round_.company());
       wire::append_request(
           stream.out.text(), id,
           wire::Lookup{key, limit, want_ == Want::kValue && call_.core().options.release,

@@ -36,6 +36,7 @@ using FoundList = absl::InlinedVector<Found, 1>;
 enum class Want : uint8_t {
   kPresence,
   kLease,
+  kNearLease,    // On a value so large that a copy on this host is worth waiting for.
   kLeasedValue,  // A lease that will be read at once.
   kValue,        // The same, and it is not needed afterwards.
 };

@@ -6,6 +6,8 @@ namespace {
 using store::Object;
 
 constexpr uint64_t kBulkSize = kMiB;
+// Weights come as a stream of kept values, which are no smaller than this.
+constexpr uint64_t kKeptBulkSize = 256 * kKiB;
 
 Operation opened(Kind kind, const wire::Envelope& envelope) {
   return {.kind = kind,
@@ -126,7 +128,8 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
                              op.if_absent, op.exposed, op.tally,   op.heat, op.was_if_absent};
   const uint32_t digest = digest_of(value.checksums());
   if (in_pieces) return links.send(peer, Traffic::kBulk, frame(wire::CopyPieces{copy, digest}));
-  const bool bulk = op.size >= kBulkSize || op.origin != Origin::kChain;
+  const bool bulk =
+      op.size >= (op.retention.keep ? kKeptBulkSize : kBulkSize) || op.origin != Origin::kChain;
   links.send(peer, bulk ? Traffic::kBulk : Traffic::kLive, frame(copy), bytes_of(at, value),
              wire::encode(digest));
 }

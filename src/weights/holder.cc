@@ -53,6 +53,8 @@ Result<bool> Holder::hold(const HoldOptions& options) {
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
     const Maybe<Manifest> manifest = await_other(options, until);
     LH_TRY(manifest);
+    // A caller that waits a little at a time must not lose the transfers that are under way.
+    if (!*manifest && prefetch_) LH_TRY(prefetch_->await());
     if (!*manifest) return false;
     if (std::exchange(version_, (*manifest)->version) == (*manifest)->version) {
       return fail(Errc::kUnavailable, "the weights '{}' have lost a shard; publish them again",
@@ -106,14 +108,22 @@ Result<> Holder::await_next(Version last, const HoldOptions& options, Time until
   if (std::exchange(followed_, set.id) != set.id) {
     const Result<bool> planned = plan({.set = set}, options);
     if (!failed_with(planned, Errc::kInvalidArgument)) LH_TRY(planned);
-    if (!planned.ok() || !*planned) return {};
-    return prefetch(*core_, plan_->shards(),
-                    {left_of(until, options.wait), set.claim(), coming->busy_hosts});
+    if (planned.ok() && *planned)
+      start_prefetch({left_of(until, options.wait), set.claim(), coming->busy_hosts});
+    return {};
   }
   const Maybe<Record> verdict = records_->get(set.verdict(), left_of(until, kVerdictPoll));
   LH_TRY(verdict);
   if (*verdict) settled_ = set.id;
   return {};
+}
+
+void Holder::start_prefetch(PrefetchOptions options) {
+  std::vector shards(plan_->shards().begin(), plan_->shards().end());
+  prefetch_.emplace(*core_,
+                    [&core = *core_, shards = std::move(shards), options = std::move(options)] {
+                      std::ignore = prefetch(core, shards, options);
+                    });
 }
 
 Result<bool> Holder::plan(const Manifest& manifest, const HoldOptions& options) {
@@ -133,25 +143,31 @@ Result<bool> Holder::plan(const Manifest& manifest, const HoldOptions& options) 
 
 Result<bool> Holder::lease_shards(const Moves& moves) {
   const std::vector<std::string> keys = plan_->keys(moves);
+  client::Call call(*core_);
   Result<bool> whole = true;
-  for (Maybe<Lease>& lease : records_->client().lease_many(views_of(keys))) {
-    if (lease.ok() && *lease) {
-      leases_.push_back(**std::move(lease));
-    } else if (whole.ok()) {
-      whole = lease.ok() ? Result<bool>(false) : lease.error();
+  while (leases_.size() < keys.size() && whole.ok() && *whole) {
+    const auto rest = std::span(keys).subspan(leases_.size());
+    client::FoundList found(std::min(rest.size(), client::kWindow));
+    for (size_t i = 0; i < found.size(); ++i) found[i].index = i;
+    look_up(call, views_of(rest.first(found.size())), found, client::Want::kNearLease);
+    call.progressed(boot_time());
+    for (client::Found& item : found) {
+      if (item.holding) {
+        pins_.emplace_back(*leases_.emplace_back(std::move(item.holding)));
+      } else if (whole.ok()) {
+        whole = item.error ? Result<bool>(*item.error) : false;
+      }
     }
   }
-  if (leases_.size() < keys.size()) {
-    let_go();
-    return whole;
-  }
-  for (const Lease& lease : leases_) pins_.emplace_back(client::Internals::holding(lease));
-  return true;
+  if (leases_.size() < keys.size()) let_go();
+  return whole;
 }
 
 void Holder::let_go() {
   pins_.clear();
-  if (!core_->inherited()) records_->client().release_many(leases_);
+  std::vector<client::Holding*> holdings;
+  for (const auto& lease : leases_) holdings.push_back(lease.get());
+  if (!core_->inherited()) release_all(*core_, holdings);
   leases_.clear();
 }
 
@@ -161,7 +177,7 @@ Result<> Holder::read(std::span<const MutableBytes> buffers, size_t first) const
   std::vector<client::Piece> pieces;
   for (size_t i = 0; i < leases_.size(); ++i) {
     if ((*slices)[i].empty()) continue;
-    client::Holding& holding = client::Internals::holding(leases_[i]);
+    client::Holding& holding = *leases_[i];
     LH_TRY(holding.check(boot_time()));
     client::Piece::cut(holding, (*slices)[i], pieces);
   }

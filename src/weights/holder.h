@@ -2,6 +2,7 @@
 // it needs, so that the set stays though it is replaced.
 #pragma once
 
+#include "client/helpers.h"
 #include "client/holding.h"
 #include "weights/catalog.h"
 #include "weights/plan.h"
@@ -27,6 +28,7 @@ class Holder {
   Maybe<Manifest> await_other(const HoldOptions& options, Time until);
   Maybe<Manifest> other_than(Version version, Version& last);
   Result<> await_next(Version last, const HoldOptions& options, Time until);
+  void start_prefetch(PrefetchOptions options);
   // These give false if the set is gone.
   Result<bool> plan(const Manifest& manifest, const HoldOptions& options);
   Result<bool> lease_shards(const Moves& moves);
@@ -40,8 +42,10 @@ class Holder {
   std::string settled_;   // and of the last that was announced and has had its verdict.
   std::optional<Plan> plan_;
   Version version_ = 0;
-  std::vector<Lease> leases_;  // One for each of the plan's shards.
+  std::vector<std::shared_ptr<client::Holding>> leases_;  // One for each of the plan's shards.
   std::vector<client::Pin> pins_;
+  // The reader does not wait for it, since its last steps may be held up at a slow node.
+  std::optional<client::Sideline> prefetch_;
 };
 
 }  // namespace leasehold::weights

@@ -18,6 +18,7 @@ constexpr Duration kWatch = 250ms;
 constexpr Duration kRetry = 200ms;
 constexpr size_t kOvertaken = 32;  // A key is late once the one this far after it has come.
 constexpr int kAttempts = 3;
+constexpr int kUsualSpares = 2;          // The others are seldom used.
 constexpr uint64_t kEnoughForPace = 32;  // Pieces.
 
 // How long a piece may take, judging by the writer's pace and by how long earlier ones took, and
@@ -130,7 +131,7 @@ class Prefetch {
     FoundList all(keys.size());
     for (size_t i = 0; i < all.size(); ++i) all[i] = {.index = i, .turn = task.failures};
     Call brief = call.briefly(swarm_.silence_timeout());
-    look_up(brief, keys, all, Want::kLease);
+    look_up(brief, keys, all, Want::kNearLease);
     const Found* first = std::ranges::find_if(all, [](const Found& each) { return each.present; });
     if (first == all.end()) return all[0];
     Found found = *first;
@@ -146,9 +147,11 @@ class Prefetch {
     const std::string_view key = items_[task.item].key;
     for (bool watched = false; boot_time() < until_ && !call.interrupted(boot_time());
          watched = true) {
+      // The brief calls never fetch the map, and would go on asking a node that has gone.
+      std::ignore = call.core().router.routes(call);
       const bool last_chance = finished_;
-      const bool overdue = task.late || last_chance || agenda_.passed(task.item);
-      const Found found = lease(call, task, overdue ? kSpareKeys : 0);
+      const int usual = agenda_.passed(task.item) ? kUsualSpares : 0;
+      const Found found = lease(call, task, task.late || last_chance ? kSpareKeys : usual);
       if (found.holding || last_chance) return found.holding;
       if (task.late || (watched && agenda_.overtaken(task.item))) {
         agenda_.set_aside(task);
@@ -249,10 +252,10 @@ Result<> prefetch(Core& core, std::span<const PrefetchItem> items, const Prefetc
   if (consult(call, *home, wire::FindMirror{id, true}, 1s).status != wire::Status::kAbsent)
     return {};
   Prefetch prefetch(items, options);
-  LH_TRY(run_helpers(call, std::min(items.size(), kHelpers),
-                     [&](Call& own) { return prefetch.step(own); }));
+  Result<> ran = run_helpers(call, std::min(items.size(), kHelpers),
+                             [&](Call& own) { return prefetch.step(own); });
   consult(call, *home, wire::FillMirror{.piece = id}, 1s);
-  return {};
+  return ran;
 }
 
 }  // namespace leasehold::weights

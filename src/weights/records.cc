@@ -1,8 +1,16 @@
 #include "weights/records.h"
 
 #include "base/error.h"
+#include "client/helpers.h"
+#include "client/internals.h"
+#include "client/round.h"
 
 namespace leasehold::weights {
+namespace {
+
+constexpr size_t kMostBatches = 16;
+
+}  // namespace
 
 Result<RecordList> Records::get_many(std::span<const std::string> keys, Duration wait) {
   RecordList records(keys.size());
@@ -33,11 +41,23 @@ Maybe<Version> Records::put(const std::string& key, std::string_view value,
   return client_.put(key, as_bytes(value), options);
 }
 
+// The windows of one batch would each wait in turn for the slowest node, so there are several.
 Result<bool> Records::remove_many(std::span<const std::string> keys) {
-  bool any = false;
-  for (const Result<bool>& removed : client_.remove_many(views_of(keys))) {
-    LH_TRY(removed);
-    any |= *removed;
+  const size_t each = std::max<size_t>(client::kWindow, divide_up(keys.size(), kMostBatches));
+  Result<bool> any = false;
+  const auto remove_batch = [&](client::Call& /*own*/) {
+    const std::span batch = keys.first(std::min(keys.size(), each));
+    keys = keys.subspan(batch.size());
+    for (const Result<bool>& removed : client_.remove_many(views_of(batch))) {
+      if (any.ok() && (!removed.ok() || *removed)) any = removed;
+    }
+    return false;
+  };
+  client::Call call(*client::Internals::core(client_));
+  if (keys.size() > each) {
+    LH_TRY(client::run_helpers(call, divide_up(keys.size(), each), remove_batch));
+  } else {
+    remove_batch(call);
   }
   return any;
 }

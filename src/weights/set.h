@@ -23,8 +23,9 @@
 namespace leasehold::weights {
 
 // To go round a slow node, a shard may be stored under a spare key. They are numbered from 1 to
-// kSpareKeys, and 0 is the key itself.
-inline constexpr uint8_t kSpareKeys = 2;
+// kSpareKeys, and 0 is the key itself. With two spares, one shard in 500 would have no way
+// round one node of 16.
+inline constexpr uint8_t kSpareKeys = 4;
 std::string spare_key(std::string_view key, uint8_t number);
 
 struct Set {

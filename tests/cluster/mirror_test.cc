@@ -3,10 +3,12 @@
 
 #include "base/checksum.h"
 #include "client/internals.h"
+#include "client/lookup.h"
 #include "cluster.h"
 #include "leasehold/weights.h"
 #include "support/raw.h"
 #include "weights/prefetch.h"
+#include "weights/set.h"
 #include "wire/mirror_messages.h"
 
 namespace leasehold::support {
@@ -248,6 +250,83 @@ TEST_F(Mirror, WeightsThatAreReadRangeByRangeComeFromWhatTheWaitHasMirrored) {
     EXPECT_TRUE(got == bytes_of(ranges[i].runs));
   }
   EXPECT_LT(stat(1, "fetched_bytes"), kMiB + kKiB);
+}
+
+TEST_F(Mirror, AReaderOfWeightsDoesNotWaitForAPrefetchThatIsHeldUp) {
+  start_with_shard(kMiB);
+  const std::string name = "{" + key_on({1}) + "}";
+  auto draft = must(weights::Draft::begin(*client_, name, {{{2 * kMiB}}}, {.shard_bytes = kMiB}));
+  auto writer = must(weights::Writer::open(*client_, name, draft.ticket(), 0));
+  must(writer.write({{as_bytes(value_), as_bytes(value_)}}));
+  key_ = weights::Set::decode(name, draft.ticket())->shard(0, 0);
+  const wire::PieceId first = piece();
+  const Raw home(nodes_[0]->address(), wire::Role::kControl);
+  const auto keep_claim = [&] { fill(home, first, value_, kChunkSize); };
+  keep_claim();
+  auto holding =
+      std::async([&] { return weights::Snapshot::hold(connect(), name, {.wait = 4 * kPatience}); });
+  EXPECT_TRUE(eventually([&] { return keep_claim(), stat(0, "mirror_bytes") >= kMiB; }));
+  must(draft.commit({{must(writer.receipt())}}));
+  EXPECT_TRUE(
+      eventually([&] { return keep_claim(), holding.wait_for(0s) == std::future_status::ready; }));
+
+  fill(home, first, value_);
+  std::string got(2 * kMiB, '\0');
+  must(must(holding.get()).value().read({{std::as_writable_bytes(std::span(got))}}));
+  EXPECT_TRUE(got == value_ + value_);
+}
+
+TEST_F(Mirror, APrefetchLearnsThatANodeHasGone) {
+  start({Host::kNear, Host::kFar, Host::kFar}, {"--copies", "1"});
+  const std::string writing = key_on({1});
+  const std::vector<weights::PrefetchItem> items{{key_on({1}), {{0, kMiB}}}};
+  put(writing, "", {{.keep = true}});
+  const Client client = connect();
+  must(client.contains(writing));
+  client::Core& core = *client::Internals::core(client);
+  auto prefetch = std::async([&] {
+    return weights::prefetch(core, items, {4 * kPatience, writing}).ok();
+  });
+  EXPECT_TRUE(eventually([&] { return total("misses") > 2; }));
+  nodes_[2]->kill();
+  EXPECT_TRUE(eventually(
+      [&] { return std::ranges::count(core.router.current()->map.members, false, &Member::up); }));
+  must(client_->remove(writing));
+  EXPECT_TRUE(prefetch.get());
+}
+
+TEST_F(Mirror, AShardIsLeasedFromThisHostsCopyThoughThatWasSlowToAnswer) {
+  start({Host::kNear, Host::kFar});
+  put("shard", "bytes");
+  client::Core& core = *client::Internals::core(*client_);
+  const auto is_near = [&](client::Want want) {
+    const std::shared_ptr<const client::Routes> routes = core.router.current();
+    routes->endpoints[routes->on_this_host[0] ? 0 : 1]->note_slow(boot_time());
+    client::Call call(core);
+    client::Found found;
+    look_up(call, {{"shard"}}, {&found, 1}, want);
+    return found.holding && found.holding->segment;
+  };
+  EXPECT_TRUE(eventually([&] { return !is_near(client::Want::kLease); }));
+  EXPECT_TRUE(eventually([&] { return is_near(client::Want::kNearLease); }));
+}
+
+TEST_F(Mirror, ShardsGoToTheNextCopyByAnotherLinkThanSmallWrites) {
+  start(2, {"--threads", "1"});
+  key_ = key_on({0, 1});
+  const auto link_for = [&](uint64_t size) {
+    auto sent = bytes_sent_to(nodes_[1]->address(), &*nodes_[0]);
+    put(key_, test_value(1, size), {{.keep = true}});
+    for (const auto& [end, bytes] : bytes_sent_to(nodes_[1]->address(), &*nodes_[0])) {
+      if (bytes - sent[end] >= size) return end;
+    }
+    return std::string();
+  };
+  // The link for large values, unless one has been made anew meanwhile.
+  EXPECT_TRUE(eventually([&] {
+    const std::string bulk = link_for(kMiB);
+    return !bulk.empty() && link_for(256 * kKiB) == bulk && link_for(128 * kKiB) != bulk;
+  }));
 }
 
 // The object is on node 1, which has been told that node 2 has all of it.

@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "client/internals.h"
+#include "client/round.h"
 #include "cluster.h"
 #include "support/raw.h"
 #include "wire/socket.h"
@@ -43,6 +45,27 @@ TEST_F(SilentNode, CostsALongBatchOneTimeout) {
   for (size_t i = 0; i < keys.size(); ++i)
     ASSERT_EQ(error_code(removed[i]), i % 2 == 0 ? std::nullopt : std::optional(Errc::kUnavailable))
         << i;
+}
+
+// Otherwise the end of a prefetch's lookup keeps every read of that client from the host's mirrors.
+TEST_F(SilentNode, IsNotTakenForFailedByACallThatHadNoTimeForIt) {
+  start(2, {"--copies", "1"});
+  const Client client = connect({.transport = Transport::kTcp});
+  must(client.contains(key_on({1})));
+  client::Core& core = *client::Internals::core(client);
+  const std::vector<client::Endpoint*> nodes = core.router.current()->endpoints;
+  client::Endpoint& node =
+      **std::ranges::find(nodes, nodes_[1]->address(), &client::Endpoint::address);
+  const auto is_blamed_within = [&](Duration limit) {
+    const Time before = node.failed_at();
+    client::Call call = client::Call::in_background(core, limit);
+    EXPECT_EQ(error_code(ask(call, node, wire::Ping{})), Errc::kUnavailable);
+    return node.failed_at() != before;
+  };
+
+  const Frozen frozen(*nodes_[1]);
+  EXPECT_TRUE(eventually([&] { return !is_blamed_within(1ms); }));
+  EXPECT_TRUE(eventually([&] { return is_blamed_within(400ms); }));
 }
 
 class GivenUpWrite : public ClusterTest, public testing::WithParamInterface<bool> {};

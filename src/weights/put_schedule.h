@@ -1,0 +1,74 @@
+// Decides which of a stream's values to put next, and under which of its keys. A few are on their
+// way at a time, in order. One that is held up is put under a spare key too, and so on other nodes,
+// and later ones go round those that held it up. No I/O.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/clock.h"
+
+namespace leasehold::weights {
+
+class PutSchedule {
+ public:
+  struct Put {
+    size_t item = 0;
+    uint8_t spare = 0;
+
+    bool operator==(const Put&) const = default;
+  };
+  // Gives a number that stands for the set of nodes that hold the put's key.
+  using ChainOf = std::function<uint64_t(Put)>;
+
+  PutSchedule(size_t items, ChainOf chain_of)
+      : chain_of_(std::move(chain_of)), items_(items), left_(items) {}
+
+  // Each put that this gives must end in one of the next two calls.
+  std::optional<Put> begin_next(Time now);
+  void note_stored(Put put, Time now);
+  // With `try_again`, another key is used if there is one. False if the item is now given up.
+  bool note_failed(Put put, bool try_again);
+
+  size_t left() const { return left_; }
+  bool is_stored(size_t item) const { return items_[item].stored_under.has_value(); }
+  // Once none is left, the number of the key that each item was first stored under.
+  std::vector<uint8_t> spares() const;
+
+ private:
+  struct Item {
+    uint32_t tried = 0;  // A bit for each of its keys.
+    std::optional<uint8_t> stored_under;
+  };
+  struct Choice {
+    Put put;
+    uint64_t chain = 0;
+    Time avoided_until = kNever;
+  };
+  struct Attempt {
+    Put put;
+    uint64_t chain = 0;
+    Time begun{0};
+    int looks = 0;  // For better nodes.
+    bool hedged = false;
+  };
+
+  bool has_untried_key(size_t item) const;
+  Choice choose_key(size_t item, Time now) const;
+  Put begin(const Choice& choice, Time now);
+  Attempt end(Put put);
+
+  ChainOf chain_of_;
+  std::vector<Item> items_;
+  size_t left_;
+  size_t next_ = 0;
+  std::vector<Attempt> attempts_;
+  std::vector<size_t> refused_;
+  Duration usual_ = 200ms;
+  absl::flat_hash_map<uint64_t, Time> avoided_until_;  // By chain.
+};
+
+}  // namespace leasehold::weights

@@ -1,0 +1,98 @@
+// A writer puts 1,024 shards on 16 nodes, on a fake clock. Its link carries one in 4 ms. A node
+// goes on taking a put that the writer has given up, as a head goes on sending it to the next copy.
+#include "weights/put_schedule.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+#include <map>
+#include <random>
+
+#include "weights/set.h"
+
+namespace leasehold::weights {
+namespace {
+
+using Put = PutSchedule::Put;
+
+constexpr size_t kShards = 1024;
+constexpr size_t kNodes = 16;
+constexpr Duration kPerShard = 4ms;
+constexpr Duration kOnePass = kShards * kPerShard;
+
+struct Outcome {
+  Duration taken{0};
+  size_t puts = 0;
+  Duration backlog{0};  // How much longer node 0 is busy with them.
+};
+
+// From `fault_at`, node 0 takes `slow` over each shard. Each head has two partners.
+Outcome write(uint64_t seed, Duration fault_at, Duration slow, size_t nodes = kNodes) {
+  std::mt19937_64 random(seed);
+  std::vector<std::array<std::array<size_t, 2>, kSpareKeys + 1>> chains(kShards);
+  for (auto& keys : chains) {
+    for (auto& [head, next] : keys) {
+      head = random() % nodes;
+      next = (head + 1 + random() % 2 * 2) % nodes;
+    }
+  }
+  PutSchedule schedule(kShards, [&](Put put) {
+    const auto [head, next] = chains[put.item][put.spare];
+    return uint64_t{1} << head | uint64_t{1} << next;
+  });
+  std::multimap<Time, Put> ends;
+  Outcome outcome;
+  Time link_free{0};
+  Time node_free{0};
+  Time now{0};
+  for (; schedule.left() > 0; now += 1ms) {
+    while (const std::optional<Put> put = schedule.begin_next(now)) {
+      ++outcome.puts;
+      Time end = link_free = std::max(link_free, now) + kPerShard;
+      if (now >= fault_at && std::ranges::count(chains[put->item][put->spare], 0) > 0)
+        end = node_free = std::max(node_free, end) + slow;
+      ends.emplace(end, *put);
+    }
+    while (!ends.empty() && ends.begin()->first <= now)
+      schedule.note_stored(ends.extract(ends.begin()).mapped(), now);
+    std::erase_if(ends, [&](const auto& each) {
+      return schedule.is_stored(each.second.item) && schedule.note_failed(each.second, false);
+    });
+  }
+  outcome.taken = now;
+  outcome.backlog = std::max<Duration>(node_free - now, 0s);
+  return outcome;
+}
+
+TEST(PutSchedule, FillsTheLinkAndPutsEachShardOnceWhileAllIsWell) {
+  const Outcome outcome = write(1, kNever, 0s);
+  EXPECT_EQ(outcome.puts, kShards);
+  EXPECT_LT(outcome.taken, kOnePass + 10ms);
+}
+
+TEST(PutSchedule, GoesRoundANodeThatSlowsAtAnyMoment) {
+  for (const Duration slow : {40ms, 100ms}) {
+    for (int seed = 0; seed < 16; ++seed) {
+      const Outcome outcome = write(seed, seed * kOnePass / 16, slow);
+      EXPECT_LT(outcome.taken, kOnePass + 1500ms) << seed;
+      EXPECT_LT(outcome.backlog, 20 * slow) << seed;
+      EXPECT_LT(outcome.puts, kShards * 11 / 10) << seed;
+    }
+  }
+}
+
+TEST(PutSchedule, MakesNoSecondPutWhereEveryKeyIsOnTheSameNodes) {
+  EXPECT_EQ(write(1, 1s, 40ms, 2).puts, kShards);
+}
+
+TEST(PutSchedule, TriesEachKeyOfARefusedValueOnce) {
+  PutSchedule schedule(1, [](Put put) { return put.spare; });
+  for (uint8_t spare = 0; spare <= kSpareKeys; ++spare) {
+    ASSERT_EQ(schedule.begin_next(Time(0)), (Put{0, spare}));
+    EXPECT_EQ(schedule.note_failed({0, spare}, true), spare < kSpareKeys);
+  }
+  EXPECT_FALSE(schedule.begin_next(Time(0)));
+}
+
+}  // namespace
+}  // namespace leasehold::weights
