@@ -184,7 +184,30 @@ it took 1.17 to 1.25. A larger model did not help, so the loss is in the steady 
 | Put p99 of a relay beside 2 GiB on three hosts, whose shards are 1 MiB either way, ms | 319, 587, 139, at 31,000 puts a second | 128, 87, at 25,000 |
 
 So 60 namespaces are as quick as 16, once the machine is idle. Late readers are no quicker with larger shards, so the shards were not why they slowed from 1.09 to 1.16. The goal of 1.3 passes is
-met in namespaces through Python, and missed on the VMs. That of 2 s is met for a slow host, and missed once in three for a killed one.
+met in namespaces through Python, and missed on the VMs. That of 2 s is met for a slow host, and missed once in three for a killed one. [The causes](broadcast-faults.md) were found later.
+
+## Why VMs take 1.5 passes
+
+The chain was the wrong roofline. `bench/python/plain_links.py mesh` is the swarm's pattern with all else taken away: every host has the whole model already, and pulls it in pieces of 256 KiB from hosts drawn at random.
+Its time includes connecting. Each figure is one run on 60 VMs at 200 Mbit/s, with 128 MiB.
+
+| Passes | First set of VMs | Second |
+|---|---|---|
+| Chain | 1.16, 1.20 | 1.17, 1.15 |
+| Mesh, 8 pieces at a time: the slowest host | 1.52, 1.45 | 1.52, 1.45 |
+| Its median host | 1.31, 1.31 | 1.30, 1.29 |
+| 5 at a time, or 32: the slowest | 1.53; 2.63 | |
+| 8, each paced at 20% of the link; 16 at 6% | 1.39; 1.58 | |
+| Leasehold, before [the fixes for faults](broadcast-faults.md) | 1.61, 1.53, 1.49 | 1.68, 1.62, 1.55 |
+| After | | 1.58, 1.53, 1.56, 1.59 |
+| Before, with at most 12, 8 or 5 transfers for each reader | 1.63, 1.58; 1.78, 1.68; 1.94, 1.90 | |
+| Readers that begin after the commit | 1.66, 1.61 before | 1.96, 1.62, 2.08 after |
+
+So transfers that meet at random cannot reach 1.3 on these links, and the swarm is within 0.15 passes of them, with its second copy, commit and checks. Small windows leave links idle, and large ones lose packets.
+In a traced round the puts ended at 1.24 passes. The rest was the last pieces, and the commit's and the leases' round trips, at 0.2 to 0.3 s each through full queues.
+
+Two things are not explained. With 512 MiB the median reader takes 1.60 passes, where the mesh's takes 1.30 for 128 MiB. And the slowest late reader took about 2 passes in two rounds of the second set, though the median
+one took 1.38 to 1.48, as on the first. The older build was not run so on that set. In 16 namespaces at 500 Mbit/s, the mesh's slowest host takes 1.28 to 1.46, which is what late readers take there.
 
 ## Beside a relay
 
@@ -197,7 +220,7 @@ These are three hosts at 100 Gbit/s on 16 busy cores, with a relay at half its p
 | 4 and 8 | 47, 21 | 2.5, 1.4 |
 | 2 and 4 | 68, 27 | 3.4, 2.5 |
 
-Small windows do not reach 10 ms, and slow links need large ones. Nodes that serve shards and mirrors only after other requests were not built, and are the next thing to try.
+Small windows do not reach 10 ms, and slow links need large ones. [Later runs](broadcast-beside-relay.md) tried the other designs.
 
 ## Mooncake Store
 
