@@ -43,7 +43,7 @@ so none was built.
 
 ## Where links have room, puts wait for cores
 
-These are three hosts at 100 Gbit/s and a model of 1 GiB. No packet was dropped. The nodes' control threads spent 0.2 s waiting for a core for each second on one with a light relay alone, and 0.5 to 0.7 s beside the broadcast.
+These are three hosts at 100 Gbit/s and a model of 1 GiB. No packet was dropped. The nodes' control threads spent 0.2 to 0.4 s waiting for a core for each second on one with the relay alone, and 0.6 to 0.7 s beside the broadcast.
 
 | 6,000 single puts a second | Put p99, ms | Slowest reader, s |
 |---|---|---|
@@ -56,5 +56,5 @@ These are three hosts at 100 Gbit/s and a model of 1 GiB. No packet was dropped.
 **Serving shards last halves the p99, and was not kept.** It still misses the goal, slows the broadcast by up to a quarter, and is a second queue in every node's loop. With batches at 9,000 a second it gave 22 to 32 ms, against 28 to 29 on the same VMs. One read in each
 turn, with no gap, gave nothing. The expectation was that puts wait behind shards within a thread. But a thread cannot put them first while it has no core.
 
-Plain sockets on these links keep a p99 of 1.4 to 2.0 ms for 27 KB, and 6.6 to 9.4 ms for 1.7 MB, beside a mesh that gives each host 5 to 7 Gbit/s. They make only 300 puts a second, and copy each byte half as often. So the links do not explain the miss, and
+Plain sockets on these links keep a p99 of 1.4 to 2.0 ms for 27 KB, and 6.6 to 9.4 ms for 1.7 MB, beside a mesh that gives each host 5 to 7 Gbit/s. They make only 300 puts a second. So the links do not explain the miss, and
 the cores explain it only in part: no run had a machine for each host, with cores to spare, on a fast network. That is the run to make next. If it still misses, try a window that shrinks only while nodes report other puts.

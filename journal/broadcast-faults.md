@@ -38,7 +38,7 @@ The last row is from seven other VMs. An eighth was starved, and took 7 to 11.8 
 
 ## Wrong turns
 
-- **The second row made the slow host worse.** It made a put again only on nodes that were not avoided, and chance losses had a third of the pairs avoided for 2 s each. So a stuck put
+- **The second row made the slow host worse.** It made a put again only on nodes that were not avoided, and each chance loss had a sound pair avoided for 2 s. So a stuck put
   could have nowhere to go. Now the time grows from nothing with the lateness, and the least avoided pair is taken.
 - **Faults at 2 s hid two causes.** There is time to recover before the commit. At 4.7 s there is not. One of the two was made likelier by our own changes: near leases turned a
   hedge into a timeout, and a prefetch that outlives the commit can spoil the read beside it.
