@@ -207,7 +207,7 @@ So transfers that meet at random cannot reach 1.3 on these links, and the swarm 
 In a traced round the puts ended at 1.24 passes. The rest was the last pieces, and the commit's and the leases' round trips, at 0.2 to 0.3 s each through full queues.
 
 Two things are not explained. With 512 MiB the median reader takes 1.60 passes, where the mesh's takes 1.30 for 128 MiB. And the slowest late reader took about 2 passes in two rounds of the second set, though the median
-one took 1.38 to 1.48, as on the first. The older build was not run so on that set. In 16 namespaces at 500 Mbit/s, the mesh's slowest host takes 1.28 to 1.46, which is what late readers take there.
+one took 1.38 to 1.48, as on the first. The older build was not run so on that set, but in turns on 16 busy namespaces it took 1.32 to 1.54, and the newer 1.30 to 1.51. In 16 namespaces at 500 Mbit/s, the mesh's slowest host takes 1.28 to 1.46, which is what late readers take there.
 
 ## Beside a relay
 
