@@ -3,7 +3,7 @@
 ## The problem
 
 On 60 machines at 80% of the peak, a rolling restart held 88% of the offered rate, fell 67 s behind in 190 s, and failed 27 calls. Nobody knew where the time went.
-It is now better, and still not good: the longest run held 98%, fell 40 s behind in 480 s, and failed 49 calls.
+It is now better, and still not good: all 60 restart in 383 s with no pause, at 98% of the offered rate. The worst writers fall 42 s behind, and 2 calls fail.
 
 ## On one machine
 
@@ -49,15 +49,56 @@ The second and last runs began late on some machines. The last has the reports o
 | Send the log with the repair | It changes the horizon's invariant, on which every retry rests |
 | **The client asks the second copy, whose log has no gap** | Built. The head has already fenced the earlier attempts |
 
-A few such failures remain. I expect that they are writes whose second copy was restarting too, but did not check.
+A few such failures remained, for [another reason](#what-traces-showed).
 
-**Of the 49,** 34 clients had no answer for 10 s from one node, which logged nothing. That is not explained. Eight were refused for 10 s by a node that took 13 s to catch up.
+**Of the 49,** 34 clients had no answer for 10 s from one node, which logged nothing. It was the editor, and [the fence](#what-traces-showed) is the likely cause. Eight were refused for 10 s by a node that took 13 s to catch up.
 Reading that code showed that a client fetched a new map from the *last* node of a batch to mention it, which is its slowest, and asked the same one again after a failure. It now asks the first, and then another.
 The last row has that change, and its backlog stopped growing, but it is one short run.
 
 **The window gained nothing.** I thought that a repair's 40 MB in flight delayed the puts to the same node, and kept it to 80 ms of what the receiver took. `c6e43fc` removed it.
 
+## What traces showed
+
+I had assumed that the restarting node was the bottleneck. So a quarter of the batches, and every slow one, logged each attempt, its refusals and the last node to answer, and nodes logged what they sent.
+It seldom was. A catch-up was 40 to 110 MB, and most were over in a second or two. Batches waited for the slowest few machines, which a restart's extra work pushes past saturation. There were four causes.
+
+**A peer's link starved** (`d4dc802`). The slow heads came in pairs that shared a next copy, and `ss` showed 2.5 to 4.7 MB unread on that node's two links. Its loop gave each ready connection one read of 256 KiB,
+and a link carries as much as 30 agents do. It now gets a read for every two ready connections. A fixed larger share was not built, since large values would then hold up small calls on an idle node too.
+
+**Each new term refused the next put** (`2158eda`). Most of a restart's terms leave the head as it was, so it now takes first attempts from any term that it has headed without a break.
+While a node caught up, batches with a `WrongNode` fell from 15–45% to about 1%. Clients of a large cluster then needed the map less often (`0de861f`), which was not timed apart.
+
+**A clean stop left writes in doubt** (`e7bef72`). One failed put had a map 23 edits old. Its head stopped, and the next had restarted since, so its log did not reach the put's term.
+
+| Option | Verdict |
+|---|---|
+| Confirm the map before a write after a pause | A round trip for each idle client's put, and it only narrows the window |
+| Have the retry give its age | A put's safety would rest on clocks, and a window would still be left |
+| Go on answering for a second before closing | The idle clients are the stale ones, and may come at any time |
+| **Finish the writes, and tell clients that the rest were not taken** | Built. It is exact, but only for a clean stop |
+
+**Retries turned each other away** (`2c53a23`). Two calls ended with "no answer" after 10 s, and their traces showed that the node had answered 11 and 17 times, nearly always with `Stale`. The message names only the last wait.
+That saturated head had left 1,300 puts unconfirmed, probably as its membership lapsed. Each retry raised its partition's fence above the floors of all that were on their way, so one got through in each round trip.
+A fence now holds for its own write alone at first. `Stale` had reached over half of the batches after most restarts, and left the traces. Raising the fence only to the retry's floor was ruled out on paper, since floors in one tick tie.
+
+Each row is one run, with no pause, and has the changes of the rows above it. The three clusters had peaks of 943, 994 and 1,016 with 1,200 clients, so compare only within one.
+
+| Cluster | Build | Offered | Held | Restarts | Worst put p99 | Failed |
+|---|---|--:|--:|--:|--:|--:|
+| First | Before | 755 | 633 | 10 in 51 s | 23 s | 0 |
+| | Earlier terms | 755 | 671, 682 | 10 in 48 s, 7 in 38 s | 17 s, 14 s | 0 |
+| | The peer's link | 755 | 733 | 11 in 50 s | 8 s | 1 |
+| Second | The clean stop, and fewer maps | 795 | 754 | 48 in 305 s | 51 s | 3 |
+| | The fence | 795 | 749 | 9 in 69 s | 19 s | 0 |
+| Third | The same | 774 | 758 | 60 in 383 s | 42 s | 2 |
+
+The first row began 5 s late on some machine. With 3,000 clients the third cluster's closed loop relayed 968, but its readers fell 9 s behind and found 11,846 objects evicted.
+
 ## What is left
 
-A joiner takes part in every write. So while a node that has missed much is catching up, nearly every batch waits for it. After 15 s away, which is all of a 512 MiB node, the put p99 reached
-2.1, 2.5, 3.1 and 12 s on four returns, and 8.5 and 10 s in a run that began behind. The stand-ins could go on taking the writes until the node has nearly caught up. That needs a third copy in the chain for a while, and is not built.
+- **The backlog.** Nodes use 10% to 20% more CPU during restarts, at about 20 edits for each, and the slowest machines have none to spare. Fewer edits are the next thing to try.
+- **The last two failures** had no traces. One named a node that took 18 s to restart, and one could not connect.
+- **A joiner takes part in every write.** After 15 s away, the put p99 had reached 2.1 to 12 s on six returns. With the peer's link mended it was 2.3 and 1.8 s, so stand-ins that keep the writes for longer were not built.
+- **A fetch from a silent node** waits until the map has it as down, about 1.1 s. A `get` could give up after a lookup's hedging time and ask the other copy. A lease that the program holds cannot. It is not built.
+- **`get(wait=)`** wakes 45 to 63 ms late at p99 while partitions move, and 34 to 39 ms late at rest on the same busy cores. So most of that is not the moves.
+- **Not traced:** 0 to 2 refused puts in a restart at 85% kept, one `weights.publish` in three refused for room after two nodes were replaced, and the 22 ms of a `remove_prefix` in a repair. Outside one it takes 17 to 39 ms.

@@ -77,11 +77,11 @@ def _fill_etcd_in_handovers(cluster: Cluster) -> None:
 
     def heads_a_chain() -> bool:
         placement = client.admin({"op": "placement"})
-        member = placement["members"].index(address_of(node))
-        return any(chain[0] == member for chain in placement["chains"])
+        heads = (placement["members"][chain[0]] for chain in placement["chains"])
+        return address_of(node) in heads
 
     _crash([node], 0, signal.SIGTERM)
-    wait_until("it to head nothing", lambda: not heads_a_chain())
+    wait_until("it to return", lambda: len(cluster.stats()) == len(cluster.nodes))
     wait_until("its first handover", heads_a_chain)
     for _ in range(3):
         with cluster.etcd_full_after_an_edit():
