@@ -183,7 +183,7 @@ TEST_F(HostAgent, SparesARestartedNodeTheHandshakesOfClientsThatSeldomCallIt) {
   while (clients.size() < 12) clients.push_back(remote());
   const auto put_on_it = [&](int times) {
     for (const Client& client : clients) {
-      for (int i = 0; i < times; ++i) must(client.put(key_on({1, 0}), as_bytes("value")));
+      for (int i = 0; i < times; ++i) must(client.put(key_headed_by(1), as_bytes("value")));
     }
   };
   put_on_it(1);

@@ -107,28 +107,37 @@ Client ClusterTest::connect(ClientOptions options) const {
   return must(Client::open(nodes_[0]->address(), std::move(options)));
 }
 
+uint16_t ClusterTest::member_of(size_t node) const {
+  return std::ranges::find(map_.members, nodes_[node]->address(), &Member::address) -
+         map_.members.begin();
+}
+
+std::string ClusterTest::key_where(const std::function<bool(const Partition&)>& suits) {
+  for (int tries = 0; tries < 100'000; ++tries) {
+    std::string key = numbered("key", keys_++) + ".";  // So that none is a prefix of another.
+    if (suits(map_.partitions[partition_of(hash_key(key))])) return key;
+  }
+  throw std::runtime_error("no partition is on those nodes");
+}
+
 std::string ClusterTest::key_on(const std::vector<size_t>& chain) {
   std::vector<Copy> wanted;
-  for (const size_t node : chain) {
-    const auto member = std::find_if(map_.members.begin(), map_.members.end(), [&](auto& each) {
-      return each.address == nodes_[node]->address();
-    });
-    wanted.push_back({.member = static_cast<uint16_t>(member - map_.members.begin())});
-  }
+  wanted.reserve(chain.size());
+  for (const size_t node : chain) wanted.push_back({.member = member_of(node)});
   const auto same = [](const Copy& a, const Copy& b) { return a.member == b.member; };
   const auto in_order = [&](const Partition& partition) {
     return std::equal(wanted.begin(), wanted.end(), partition.chain.begin(), same);
   };
-  const bool order_exists = std::any_of(map_.partitions.begin(), map_.partitions.end(), in_order);
-  for (int tries = 0; tries < 100'000; ++tries) {
-    std::string key = numbered("key", keys_++) + ".";  // So that none is a prefix of another.
-    const Partition& partition = map_.partitions[partition_of(hash_key(key))];
-    if (order_exists
-            ? in_order(partition)
-            : std::is_permutation(wanted.begin(), wanted.end(), partition.chain.begin(), same))
-      return key;
-  }
-  throw std::runtime_error("no partition is on those nodes");
+  if (std::ranges::any_of(map_.partitions, in_order)) return key_where(in_order);
+  return key_where([&](const Partition& partition) {
+    return std::is_permutation(wanted.begin(), wanted.end(), partition.chain.begin(), same);
+  });
+}
+
+std::string ClusterTest::key_headed_by(size_t node) {
+  return key_where([head = member_of(node)](const Partition& partition) {
+    return partition.chain.front().member == head;
+  });
 }
 
 Version ClusterTest::put(std::string_view key, std::string_view value,

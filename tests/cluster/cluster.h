@@ -29,6 +29,7 @@ class ClusterTest : public testing::Test {
   // A key, new each time, whose copies are on those nodes. They are in that order unless no
   // partition's are, as can happen once a node has come back.
   std::string key_on(const std::vector<size_t>& chain);
+  std::string key_headed_by(size_t node);
   Version put(std::string_view key, std::string_view value, const PutOptions& options = {}) const;
   std::optional<std::string> get(std::string_view key) const { return must(client_->get(key)); }
   bool holds(size_t node, std::string_view key) const;
@@ -45,6 +46,9 @@ class ClusterTest : public testing::Test {
   std::optional<Client> client_;
 
  private:
+  uint16_t member_of(size_t node) const;
+  std::string key_where(const std::function<bool(const Partition&)>& suits);
+
   // A node is ready only once the others are there, and ends with the thread that started it.
   std::latch ended_{1};
   std::vector<std::jthread> parents_;
