@@ -101,7 +101,9 @@ void NodeProcess::stop() {
 
 void NodeProcess::end(int signal) {
   LH_CHECK(pid_ > 0);
-  ::kill(pid_, signal);
+  // Just after SIGCONT, the kernel may choose any thread. ThreadSanitizer puts off the handler
+  // until that thread's next library call, which one that sleeps on a futex never makes.
+  tgkill(pid_, pid_, signal);
   int status = 0;
   waitpid(std::exchange(pid_, 0), &status, 0);
   exit_code_ = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
