@@ -21,7 +21,7 @@ that were also compiling, and every failure's log was kept. Single tests were re
 
 | Seen as | Cause | Change |
 |---|---|---|
-| A write took another link than the test meant | A node that joins late may head no partition with a given partner, and the fixture then gave a key in the other order | The fixture holds the editor's seat in etcd until every node has registered, so all are in the first map. `src/control` and the restart tests cover late joins |
+| A write took another link than the test meant | A node that joins late may head no partition with a given partner, and the fixture then gave a key in the other order | The fixture holds the editor's seat in etcd until every node has registered, so all are in the first map. `src/control` covers a node that misses it, on the planner alone |
 | 200 calls on one thread timed out | They move 120 MB, and under ThreadSanitizer a third of the time goes in faulting in its shadow memory | The client has the tests' usual 30 s, not 10 |
 | A watch ended with its timeout | The drain that it waited for took longer than the 10 s that a watch may last | It watches again. A watch that outlives its partition still fails |
 | A listing could not be decoded | The node refused it, since its map was in doubt | It asks again |

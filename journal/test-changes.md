@@ -312,7 +312,7 @@ No other model has checked the tightenings.
 | The tests of records and of merges have their own files | No assertion changed. |
 | Mutants | Two went with their code, and 12 are new. Each of the 100 matches once. They were not run. |
 
-## The last three changes
+## Three later changes
 
 These verdicts are model-labelled, by a model that wrote none of the changes, and were reached by reading. None hides a wrong answer.
 
@@ -325,3 +325,34 @@ These verdicts are model-labelled, by a model that wrote none of the changes, an
 | Chaos: `stall`, `stall-and-lose`, `lose-late` and the role `tombstones` (6b6ce0b) | No. These are additions. | Stricter. The checker and the default short runs are unchanged, and `lose-while-away` still waits 0.5 to 4 s after a kill. A long run's seed now draws another order of faults. |
 
 The author adds that the bound did fail, in 1 of 40 runs on an overloaded machine, for 0.6 s and with both links intact. That fits a late ping or a call to vouch, but the connection was not identified.
+
+## Since 997f600
+
+These verdicts are model-labelled, by a model that wrote none of the changes. They cover every changed test, fixture and mutant up to 1ac9518,
+and were reached by reading, but for the first row. None hides a wrong answer. The author's reasons are in [Tests that failed on a busy machine](flaky-tests.md).
+
+| Test and change | Was it wrong? | As strict? |
+|---|---|---|
+| `AWideBatchKeepsToTheNodesThatItAsksAnyway` uses keys whose copies are known (0adb593) | Yes. With two copies a client's lot has two patterns, so its 32 clients were two trials. | Stricter. Half of the keys go to the last node when alone, and none may in the batch. One good try in 30 s is enough, but with gathering taken out it failed in 3 runs of 3. |
+| The fixture holds the editor's seat until all have registered (4d58982) | Yes. Which nodes made the first map was chance, so a test could get a chain in another order than it meant. | Stricter for those tests. **But no test on a real cluster now makes a node miss the first map.** See below. |
+| `Tasks.ShareAFewConnectionsForValuesOfEverySize` has a timeout of 30 s, not 10 (74679e4) | Only under ThreadSanitizer. It has no fault, and checks values and a count of connections. | **Weaker than it need be.** In every build, a call may now stall for 30 s. The longer timeout could be kept to `kSanitized`. |
+| `AWaitForAKeyLeavesANodeAsSoonAsItsPartitionHas` watches up to three times (443da0b) | Yes. A watch ends after 10 s, and no time is promised for a drain. | Yes, for what it names: a watch that is not woken times out, and the next is refused. The drain has 30 s, not 10. |
+| `Restart`'s `evict_from` asks again for a listing (443da0b) | Yes. A node whose membership has lapsed must refuse. | Yes. It is setup, and the key must still be gone. |
+| `SparesARestartedNodeTheHandshakesOfClientsThatSeldomCallIt` takes any key that the node heads (5d7de3a) | Yes. After the restart the node may head no chain with that partner, and the puts then went elsewhere. | Yes. Both counts are unchanged. |
+| `ACleanStopLeavesNoUnansweredPutInDoubt` holds up the control threads, and does not freeze the node (40243a7) | Yes. ThreadSanitizer could lose the signal. | Yes. The puts are still unanswered when the client is held. |
+| A test node's stop signal goes to its main thread (1ac9518) | Yes, under ThreadSanitizer. | Yes. `tests/cli` still signals whole processes. |
+| `FailsNoPutThatWasInDoubtThroughout` shares its hold | No. | Yes. No step or assertion changed. |
+| `Spinner` loses under a hundredth of the time only with many peers (8ae6e1a) | No. [The rule changed](one-node.md#200-clients). | The same for many peers. For few, four new tests pin the pauses, and none bounds the time lost. |
+| Sanitized builds use `-O1`, and the planner is under ThreadSanitizer again | No test changed. | Stricter for the planner. `-O1` may drop an access whose result is unused. |
+| ThreadSanitizer runs last, with a test for each four cores, and the simulators at the lowest priority | Yes. A starved node is a fault that no test had planned. | The tests, limits and seeds are the same. But starvation found six faults of the product, and CI now has less of it. Ten failures under it were not traced, and in one some objects were never freed. |
+| Mutants | One follows its line, one needed a longer match, and two are new. | Yes. Each of the 102 matches once. They were not run. |
+
+**A late joiner.** `Planner.NodesThatMissTheFirstMapGetTheirSharesInFewEdits` runs no node. `leasehold up` and the chaos runs get one only by chance, and `test_replacement.py` adds nodes
+only in place of dead ones. So nothing would show again that a cluster of two fails to grow to six under ThreadSanitizer. A test could give up the seat after two nodes, start four more, and require an even spread.
+
+Two new tests need a node to beat a limit of the product on a real clock:
+
+| Test | Fails if |
+|---|---|
+| `SlowCopy.HasItsLateGrantsReleasedByAClientThatCloses` | The client closes over 1 s after it passed over the copy, or the copy takes over 500 ms to answer then |
+| `ACleanStopLeavesNoUnansweredPutInDoubt` | The writes that the node has begun take over 2 s, or its last frame is not sent in 250 ms |
