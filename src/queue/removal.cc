@@ -44,7 +44,7 @@ void submit(const cluster::Locked& at, const wire::Finish& request, std::optiona
 wire::Finish own_request(const cluster::Locked& at, std::string_view key) {
   return {.term = at.role().term,
           .id = (hash_key(key) ^ at.shard.now().count()) | 1,
-          .floor = at.partition.fence.for_all(),
+          .floor = at.replica.newest_version(at),
           .key = key};
 }
 

@@ -26,8 +26,6 @@ class Fence {
     return own == recent_.rend() ? for_all_ : std::max(for_all_, own->height);
   }
 
-  Version for_all() const { return for_all_; }
-
  private:
   static constexpr Duration kApartFor = 10s;  // The floors of other writes have passed it by then.
   static constexpr ptrdiff_t kMostApart = 256;
