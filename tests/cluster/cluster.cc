@@ -55,34 +55,50 @@ void ClusterTest::start(const std::vector<Host>& hosts, const Arguments& flags) 
   etcd_url_ = next_url();
   start_empty_etcd();
   std::optional<HeldSeat> seat(etcd_url_);
-  nodes_.resize(hosts.size());
-  const auto started = std::make_shared<std::latch>(hosts.size());
-  for (size_t i = 0; i < hosts.size(); ++i) {
-    const std::string listen = next_address(hosts[i]);
+  const std::shared_ptr<std::latch> started = launch(hosts, flags);
+  EXPECT_TRUE(seat->await_nodes(hosts.size()));
+  seat.reset();
+  await_cluster(*started);
+  client_ = connect();
+}
+
+void ClusterTest::add_nodes(size_t nodes, const Arguments& flags) {
+  await_cluster(*launch(std::vector(nodes, Host::kNear), flags));
+}
+
+std::shared_ptr<std::latch> ClusterTest::launch(const std::vector<Host>& hosts,
+                                                const Arguments& flags) {
+  size_t i = nodes_.size();
+  nodes_.resize(i + hosts.size());
+  auto started = std::make_shared<std::latch>(hosts.size());
+  for (const Host host : hosts) {
+    const std::string listen = next_address(host);
     Arguments own{"--etcd", etcd_url_, "--listen", listen, "--allow-unauthenticated"};
     if (i < proxies_.size()) {
       proxies_[i].forward_to(listen);
       own.insert(own.end(), {"--advertise", proxies_[i].address()});
     }
-    if (hosts[i] == Host::kFar) own.insert(own.end(), {"--host", "far"});
+    if (host == Host::kFar) own.insert(own.end(), {"--host", "far"});
     if (durable_) own.insert(own.end(), {"--segment", segment_of(i)});
     own.insert(own.end(), flags.begin(), flags.end());
-    parents_.emplace_back([this, i, own, started, entry = entry_to(hosts[i])] {
+    parents_.emplace_back([this, i, own, started, entry = entry_to(host)] {
       nodes_[i] = std::make_unique<NodeProcess>(own, entry);
       started->count_down();
       ended_.wait();
       nodes_[i].reset();
     });
+    ++i;
   }
-  EXPECT_TRUE(seat->await_nodes(hosts.size()));
-  seat.reset();
-  started->wait();
+  return started;
+}
+
+void ClusterTest::await_cluster(const std::latch& started) {
+  started.wait();
   for (const auto& node : nodes_) {
     if (!node->ready()) throw std::runtime_error("a node did not start: " + node->log());
   }
   if (!eventually([this] { return settled(); }))
     throw std::runtime_error("the cluster did not form: " + nodes_[0]->log());
-  client_ = connect();
 }
 
 // They stop together, so that none repairs the loss of another.

@@ -20,6 +20,8 @@ class ClusterTest : public testing::Test {
   void start(size_t nodes, const Arguments& flags = {}) {
     start(std::vector(nodes, Host::kNear), flags);
   }
+  // Starts that many more at once, and waits likewise.
+  void add_nodes(size_t nodes, const Arguments& flags = {});
   void start_empty_etcd();
   std::string segment_of(size_t node) const { return scratch_.path(numbered("segment", node)); }
   bool settled();  // Whether every node has one map, in which the partitions are spread.
@@ -46,6 +48,8 @@ class ClusterTest : public testing::Test {
   std::optional<Client> client_;
 
  private:
+  std::shared_ptr<std::latch> launch(const std::vector<Host>& hosts, const Arguments& flags);
+  void await_cluster(const std::latch& started);
   uint16_t member_of(size_t node) const;
   std::string key_where(const std::function<bool(const Partition&)>& suits);
 

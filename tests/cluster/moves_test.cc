@@ -29,6 +29,14 @@ TEST_F(Moves, APutIfAbsentThatASilentHeadMayHaveSeenStillFindsItsKey) {
   for (const std::string& key : keys) EXPECT_EQ(get(key), "first");
 }
 
+// Two thirds of the copies move, and the plan for that must not outlast its editor's lease.
+TEST_F(Moves, FourNodesThatMissTheFirstMapGetTheirShares) {
+  start(2);
+  for (uint64_t i = 0; i < 100; ++i) put(numbered("key", i), test_value(i, 100), {{.keep = true}});
+  add_nodes(4);
+  for (uint64_t i = 0; i < 100; ++i) EXPECT_TRUE(get(numbered("key", i)) == test_value(i, 100));
+}
+
 TEST_F(Moves, AWaitForAKeyLeavesANodeAsSoonAsItsPartitionHas) {
   start(3);
   const std::string key = key_on({0, 1});

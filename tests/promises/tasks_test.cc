@@ -24,7 +24,8 @@ class Tasks : public NodeTest {
 ON_BOTH_TRANSPORTS(Tasks);
 
 TEST_P(Tasks, ShareAFewConnectionsForValuesOfEverySize) {
-  start({"--memory", "256MiB"}, {.timeout = kPatience});  // The last call waits for all the rest.
+  // The last call waits for all the rest.
+  start({"--memory", "256MiB"}, {.timeout = kSanitized ? kPatience : 10s});
   run(200, [&](size_t i) {
     const std::string value = test_value(i, i % 10 == 0 ? 5'000'000 : i * i * 9);
     put(numbered("key", i), value, {{.reads = 1}});
