@@ -662,6 +662,50 @@ model-labelled. Three runs passed. The fourth failed before its first fault, and
 - **Not counted.** How many lookups were gathered, and how many of the first run's batches went by an agent. The second run waited until its
   clients had used one.
 
+## After 997f600
+
+A model that wrote none of the product or the test ran each fresh seed once, three or four side by side, at a load average of 30 to 66.
+The findings are model-labelled. No late attempt brought anything back. Two older bugs showed, and both were open at f1ca836.
+
+| | Bug | How it showed |
+|---|---|---|
+| 13 | A `reads=k` object is evicted with a read left, with no fault. Cancelling a write resets the connection that it shares with a lookup. That grant is never released, and its expiry counts towards k. | One key, on both copies, under seed 2085636721. On one node, with a `remove` cancelled beside each `get`, 135 of 2,000 objects with `reads=2` were lost after one read. With a `contains` cancelled, none was. The reset is inferred from that and from `Connection::detach`. |
+| 14 | An item is delivered again and does not say so. A taker stalls past its lease, and another takes the item and hands it back. The first one's late renewal then wins it, and `Backlog::hold` takes its stale count of deliveries. | `simulate --queues`, seeds 1068102578 and 1500001024. Both pass in a copy that refuses such a renewal if the item's count is higher, as do 1,500 seeds from 1068102000. |
+
+Runs marked * used a changed copy of the test, which was not kept. It had a role that overwrites, removes and consumes keys of its own. Its faults were
+a clean restart while the agents hold first attempts, the same for over 12 s, a clean stop beside a paused node, and pauses of 0.3 to 1.6 s.
+
+| Commit | Seed, and shape | Operations | Faults | Violations |
+|---|---|---|---|---|
+| 5d7de3a | 2609135200: 4 nodes, `shared,queue`; rolls, drains, pauses, agents | 2,635,151 | 36 | 0 |
+| 5d7de3a | 2161718309: 5 nodes, `shared,queue,policy`; cuts, kills, pauses | 1,986,728 | 28 | 0 |
+| 5d7de3a | 1260826832: 4 nodes, `batches,buffers,streams,queue,policy` | 737,925 | 18 | 0 |
+| 5d7de3a | 749269891: 4 nodes, `tombstones`, slow repair | 2,525,468 | 12 | 0 |
+| 5d7de3a | 2748135774: 4 nodes, `streams,counters`, 1 Gbit/s; clean stops, pauses | 355,714 | 16 | 0 |
+| 5d7de3a | 212462456: 1 node of 22 MiB | 224,400 | 9 | 0 |
+| 5d7de3a | 2085636721*: 4 nodes, `shared,queue`, each of the 42 usual kinds | 4,729,178 | 42 | 2: bug 13 |
+| 5d7de3a | 2045908771*: 5 nodes, `queue` | 1,978,540 | 24 | 0 |
+| 5d7de3a | 1532572064*: 6 nodes, 3 copies, `queue,policy` | 1,829,187 | 24 | 0 |
+| 5d7de3a | 3124584522*: 4 nodes, batches of 300 keys in one partition | 5,224,101 | 28 | 0 |
+| 5d7de3a | 2935574207*: 6 nodes, weights of 12 to 24 MiB; listings showed 83 spare keys | 886,618 | 24 | 0 |
+| f1ca836 | 1201483935: 4 nodes, `shared,queue,policy` | 1,233,080 | 20 | 0 |
+| f1ca836 | 2543719511*: 5 nodes, `queue` | 1,723,227 | 18 | 0 |
+
+Three bugs were planted in 5d7de3a, to see that the changed test reaches the changes.
+
+| Planted | Seed | Operations | Faults | Violations |
+|---|---|---|---|---|
+| An attempt from an earlier term passes the fence | 2903442259* | 353,279 | 4 | 4 |
+| A clean stop calls its writes settled, and does not wait | 940374791* | 446,547 | 6 | 7 |
+| The fence forgets a retry after 10 s | 8155636* | 845,118 | 4 | 13 |
+
+At 5d7de3a the simulator ran 3,000 seeds from 1068100000 in each of the five modes of `make sim`, and with `--time-limits` alone. At f1ca836 it ran
+3,000 from 1500000000 in both modes with queues. Only the two seeds of bug 14 failed.
+
+**Not covered.** P2, and a queue's order and 20 ms on real nodes. The rest between map fetches, which is 96 ms at 6 nodes, at the length that it has at 60.
+The kept test cannot make a late shard go to a second key: that needs 24 shards stored, and its sets have at most 20. Under seed 2085636721
+the cluster twice took over 20 s to be whole after a cut, which was not traced.
+
 ## Decisions
 
 **Eviction lines need times.** On a full node nearly every plain object is in the eviction log in the
