@@ -22,5 +22,21 @@ TEST(Backlog, PassesOnOnlyTheLeasesThatATakerIsToldOf) {
   EXPECT_FALSE(backlog.commit(unsent, kClaim, false));
 }
 
+TEST(Backlog, ATakerThatWakesLateCannotUndoAnothersDelivery) {
+  const ItemId id{3, 1};
+  Backlog backlog;
+  backlog.add(id, {.led = true, .confirmed = true});
+  const auto take = [&](uint64_t claim, Time now) {
+    return backlog.pick({.claim = claim, .max_deliveries = 10}, 1, now, 30s).taken.at(0);
+  };
+  take(7, 1s);
+  backlog.expire(40s);
+  take(8, 41s);
+  backlog.hold({id, 8, 0s, 2}, 42s);   // The second hands it back.
+  backlog.hold({id, 7, 30s, 1}, 43s);  // The first renews it,
+  backlog.hold({id, 7, 0s, 0}, 44s);   // and hands it back unread.
+  EXPECT_EQ(backlog.find(id)->deliveries, 2);
+}
+
 }  // namespace
 }  // namespace leasehold::queue
