@@ -33,7 +33,19 @@ bool worth_resetting(wire::Channel& channel, Duration silence) {
 
 }  // namespace
 
+bool Connection::awaits_grants() {
+  bool any = false;
+  for_each_stream([&](Stream& stream) { any |= stream.grants_due > 0; });
+  return any;
+}
+
+bool Connection::suits(Effect effect) {
+  if (effect == Effect::kLasting) return flows_with(Effect::kLease) == 0 && !awaits_grants();
+  return effect == Effect::kNone || flows_with(Effect::kLasting) == 0;
+}
+
 void Connection::attach(Flow& flow, Time now) {
+  ++flows_with(flow.effect);
   flow.stream = stream_to(*flow.endpoint, false);
   flow.began_at = flow.moved_at = now;
   flows_.push_back(&flow);
@@ -43,6 +55,7 @@ void Connection::attach(Flow& flow, Time now) {
 void Connection::detach(Flow& flow, Time now) {
   Stream& stream = *std::exchange(flow.stream, nullptr);
   std::erase(flows_, &flow);
+  --flows_with(flow.effect);
   const bool begun = turn_ == &flow && stream.state == Stream::State::kOpen && !flow.finished();
   if (turn_ == &flow) end_turn();
   if (flow.unanswered > 0) {
@@ -52,10 +65,15 @@ void Connection::detach(Flow& flow, Time now) {
   }
   // Only a request with a lasting effect has bytes that are not the connection's own.
   const bool lasting = flow.effect == Effect::kLasting;
+  // The agent's connection carries both kinds. A write is soon out of its hands, and the agent
+  // drops a link that is cut.
+  if (is_shared() && lasting && flow.queued_to > out_.sent()) flush(now);
+  const bool resets_at_once = lasting && !(is_shared() && stream.grants_due > 0);
   if (begun || (lasting && flow.queued_to > out_.sent())) {
     close({Errc::kUnavailable, "another call gave up on the connection"}, false);
   } else if (flow.unanswered > 0 && stream.state == Stream::State::kOpen &&
-             (lasting || (!flow.parked && worth_resetting(channel_, now - stream.silent_since)))) {
+             (resets_at_once ||
+              (!flow.parked && worth_resetting(channel_, now - stream.silent_since)))) {
     reset(stream);
   }
 }
@@ -103,6 +121,7 @@ uint32_t Connection::begin_request(Flow& flow, uint32_t number) {
   } while (last_id_ == 0 ||
            !requests_.try_emplace(last_id_, Request{&flow, &stream, number, flow.effect}).second);
   ++flow.unanswered;
+  if (flow.effect == Effect::kLease) ++stream.grants_due;
   if (stream.unanswered++ == 0) stream.silent_since = flow.moved_at;
   begin_frames(stream, last_id_, flow.signal);
   return last_id_;
@@ -155,6 +174,7 @@ bool Connection::dispatch(const wire::Frame& frame, Time now) {
   requests_.erase(found);
   Stream& stream = *request.stream;
   --stream.unanswered;
+  if (request.effect == Effect::kLease) --stream.grants_due;
   stream.silent_since = now;
   if (Flow* const flow = request.flow) {
     --flow->unanswered;
@@ -230,10 +250,7 @@ Duration Connection::tidy(Time now) {
   if (has_output()) rest();  // No one polls it for room.
   if (idle > kTrimAfter && !std::exchange(trimmed_, true)) channel_.trim();
   // A late grant holds memory until it has been read.
-  const bool granting = std::any_of(requests_.begin(), requests_.end(), [](const auto& entry) {
-    return entry.second.effect == Effect::kLease;
-  });
-  return granting ? idle / 4 : idle <= 2 * kTrimAfter ? kTrimAfter / 2 : kNever;
+  return awaits_grants() ? idle / 4 : idle <= 2 * kTrimAfter ? kTrimAfter / 2 : kNever;
 }
 
 void Connection::begin_opening(Stream& stream) {
@@ -258,7 +275,7 @@ void Connection::close_stream(Stream& stream, const Error& why, bool nodes_fault
   const Stream::State was = std::exchange(stream.state, Stream::State::kClosed);
   if (was == Stream::State::kClosed) return;
   stream.endpoint->releases.send_again(stream.id);
-  stream.unanswered = 0;
+  stream.unanswered = stream.grants_due = 0;
   absl::erase_if(requests_, [&](const auto& entry) { return entry.second.stream == &stream; });
   for (Flow* flow : flows_) {
     if (flow->stream != &stream || flow->failure ||

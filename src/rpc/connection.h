@@ -33,6 +33,10 @@ class Connection {
   // It may still have to open, unless it is null. With `only_open` it is null rather than that.
   virtual Stream* stream_to(Endpoint& endpoint, bool only_open) = 0;
 
+  // Giving up a request with a lasting effect resets the stream. A grant that was lost with it
+  // would expire unreleased, and so use up a read of its object. The two kinds therefore keep
+  // apart.
+  bool suits(Effect effect);
   void attach(Flow& flow, Time now);
   void detach(Flow& flow, Time now);
   // When the flow last moved, or else whatever it is queued behind.
@@ -100,10 +104,13 @@ class Connection {
 
   bool dispatch(const wire::Frame& frame, Time now);
   void lose();
+  bool awaits_grants();
+  size_t& flows_with(Effect effect) { return flows_with_[static_cast<size_t>(effect)]; }
 
   wire::FrameReader frames_{wire::kMaxReply};
   absl::flat_hash_map<uint32_t, Request> requests_;
   std::vector<Flow*> flows_;
+  std::array<size_t, 3> flows_with_{};  // By effect.
   Flow* turn_ = nullptr;
   uint32_t last_id_ = 0;
   Time looked_at_{0};

@@ -27,7 +27,7 @@ Connection* Endpoint::agent_connection(Reactor& reactor, bool may_dial, Time now
 void Endpoint::attach(Reactor& reactor, Flow& flow, Time now) {
   Connection* connection =
       flow.route == Route::kAgent ? agent_connection(reactor, true, now) : nullptr;
-  if (connection == nullptr) connection = reactor.find(pool(flow.role), true, now);
+  if (connection == nullptr) connection = reactor.find(pool(flow.role), true, now, flow.effect);
   if (connection == nullptr && flow.route == Route::kOwnIfOpen && dialled_ &&
       ++detours_ % kDetoursForARedial != 0)
     connection = agent_connection(reactor, true, now);

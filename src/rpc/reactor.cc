@@ -39,11 +39,15 @@ Reactor::~Reactor() {
     Pool::give_back(std::move(connection));
 }
 
-Connection* Reactor::find(Pool& pool, bool may_wait, Time now) {
+Connection* Reactor::find(Pool& pool, bool may_wait, Time now, Effect effect) {
+  // A thread's own calls come one at a time, and are not cancelled as a matter of course. A crowd
+  // of them must not dial a node afresh just because it is slow to grant.
+  if (Task::current() == nullptr) effect = Effect::kNone;
   Connection* least_used = nullptr;
   size_t taken = 0;
   for (const std::unique_ptr<Connection>& each : connections_) {
     if (&each->pool() != &pool || each->closed() || (each->dialling() && !may_wait)) continue;
+    if (!each->suits(effect)) continue;
     if (each->has_turn_free()) return each.get();
     // A call that is made in the middle of another cannot wait for that one.
     if (each->turn_is_of(Task::current())) continue;
@@ -51,8 +55,10 @@ Connection* Reactor::find(Pool& pool, bool may_wait, Time now) {
     if (least_used == nullptr || each->flows() < least_used->flows()) least_used = each.get();
   }
   if (may_wait && taken >= kMostConnections) return least_used;
-  std::unique_ptr<Connection> idle = pool.take(may_wait, now);
-  return idle ? &adopt(std::move(idle)) : nullptr;
+  while (std::unique_ptr<Connection> idle = pool.take(may_wait, now)) {
+    if (Connection& taken_up = adopt(std::move(idle)); taken_up.suits(effect)) return &taken_up;
+  }
+  return nullptr;
 }
 
 Connection& Reactor::adopt(std::unique_ptr<Connection> connection) {

@@ -38,7 +38,8 @@ struct Stream {
   uint64_t incarnation = 0;
   std::shared_ptr<const segment::Reader> segment;  // Null over TCP.
   uint32_t unanswered = 0;
-  Time silent_since{0};  // If anything is unanswered.
+  uint32_t grants_due = 0;  // Those of them that ask for a lease.
+  Time silent_since{0};     // If anything is unanswered.
   // How much of the value that is being sent has been queued.
   struct Sending {
     bool begun = false;

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "cluster.h"
+#include "rpc/executor.h"
 
 namespace leasehold::support {
 namespace {
@@ -155,6 +156,31 @@ TEST_F(HostAgent, ReleasesGrantsThatComeAfterTheirClientHasGone) {
     client.reset();
   }
   EXPECT_TRUE(eventually([&] { return stat(asked, "grants") > granted; }));
+  EXPECT_TRUE(eventually([&] { return total("leased_bytes") == 0; }));
+}
+
+TEST_F(HostAgent, LosesNoGrantToAWriteThatIsInterrupted) {
+  start(6, {"--memory", "16MiB"});
+  start_agent();
+  const Batch kept("kept", 100);
+  const Batch absent("absent", 0);
+  const Client client = remote();
+  kept.put(client, {{.keep = true}});
+  std::latch done(1);
+  rpc::Executor executor;
+  executor.start([&] {
+    for (int i = 0; i < 100; ++i) {
+      const auto writer = executor.start([&] { (void)client.remove_many(absent.keys); });
+      executor.start([writer, i] {
+        rpc::sleep(i % 20 * 10us);
+        writer->interrupt();
+      });
+      for (const auto& lease : client.lease_many(kept.keys))
+        EXPECT_EQ(error_text(lease), "no error");
+    }
+    done.count_down();
+  });
+  done.wait();
   EXPECT_TRUE(eventually([&] { return total("leased_bytes") == 0; }));
 }
 

@@ -75,5 +75,32 @@ TEST_P(Tasks, OneThatIsInterruptedInMidValueSpoilsNoOther) {
   EXPECT_TRUE(get("doomed").value_or(value) == value);
 }
 
+// A grant that is lost expires, and counts as a read.
+TEST_P(Tasks, WritesThatAreInterruptedCostNoOtherCallItsGrant) {
+  start({"--memory", "64MiB"});
+  put("rollout", "value", {{.keep = true}});
+  const std::string large(3'000'000, 'x');
+  constexpr uint64_t kGets = 300;
+  rpc::Executor executor;
+  std::latch done(1);
+  executor.start([&] {
+    for (uint64_t i = 0; i < kGets; ++i) {
+      const auto writer = executor.start([&, i] {
+        i % 10 == 0 ? void(client_->put("doomed", as_bytes(large))) : void(client_->remove("none"));
+      });
+      executor.start([writer, i] {
+        rpc::sleep(i % 30 * 5us);
+        writer->interrupt();
+      });
+      EXPECT_EQ(error_text(client_->lease("rollout")), "no error");
+    }
+    done.count_down();
+  });
+  done.wait();
+  executor.stop();
+  EXPECT_EQ(stat("grants"), kGets);
+  EXPECT_TRUE(stat_becomes("leased_bytes", 0));
+}
+
 }  // namespace
 }  // namespace leasehold::support
