@@ -95,3 +95,21 @@ A lookup that is given up may still be granted, and the grant can be released on
 - A connection was reset after a second of silence, so that a cut would heal sooner. That now takes bytes which the node's kernel has not acknowledged, or 8 s.
 - Giving up a request for the map reset it, as if that were a write. This failed the test of slow copies in half of its runs. I blamed the machine's load at first, and was wrong.
 - The agent dropped grants for a client that had gone. It now releases them.
+
+## A cancelled write lost another call's grant
+
+The [fault check](chaos.md) found one `reads=k` object evicted with a read left, with no fault. Giving up a write resets its connection, so that it cannot land late. Under asyncio
+a lookup shared that connection, so its grant was never read or released, and its expiry counted as a read. With a `remove` cancelled beside each `get`, 135 of 2,000 objects were lost.
+
+| Option | Why not |
+|---|---|
+| Read the outstanding grants before the reset | It holds up every task on the thread for as long as the node is slow, or else it only makes the loss rarer |
+| Put off the reset until no grant is due | A write that was given up in mid-value leaves a stream that cannot go on |
+| **Tasks' writes and lookups take different connections** | Chosen. An asyncio client that does both at once has one more connection to a node |
+| The same for every caller | A thread whose lookup was hedged would dial the slow node again for its next put, and so would 3,000 others |
+
+None of the others was built. The agent's connection carries both kinds, but only whole requests. So there a write that is given up resets its stream only if no grant is due.
+With either rule taken out, its test fails: 316 grants for 300 leases, and leases that outlast their client.
+
+A grant can still be lost when a connection breaks, or when a plain thread gives up a write to a node that still owes it the grant of a lookup that it had passed over.
+Its object can then be evicted one read early, as when a reader crashes.
