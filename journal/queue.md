@@ -95,3 +95,10 @@ I did not trace all of the 12, but none of them failed after that change. With a
 
 My first rule for order compared every two items, and 5 of 3,000 seeds broke it. The three that I traced were no fault: a taker that is sent to a node for its oldest
 item fills its batch with younger ones there. The rule is now about a batch's oldest item.
+
+## A late renewal hid a delivery
+
+A taker that woke after its lease could renew it, and then hand the item back unread with its own count of deliveries. That undid another taker's, so the next was not told of a redelivery.
+
+I first refused a renewal whose count was below the item's (4f1d81c). That was worse than the fault: a head that has been away remembers a higher count than its stand-in gave out, so it refused a live lease,
+and 151 of 300 items went to a second taker. 3,000 simulated seeds had passed; an independent reading found it. No lease is refused now. An item whose lease is taken up again is reported as redelivered from then on.

@@ -154,9 +154,10 @@ void Backlog::hold(const wire::Held& held, Time now) {
   Item* item = find(held.item);
   if (item == nullptr || held.claim == 0) return;
   const bool own = item->claim == held.claim;
-  // A lease that has lapsed is taken up again only if nobody has had the item since.
-  if (!own && (item->claim != 0 || held.time <= 0s || item->deliveries > held.deliveries)) return;
-  item->deliveries = held.deliveries;
+  if (!own && (item->claim != 0 || held.time <= 0s)) return;
+  // Another taker may have had it since, and this one's hand-back will not count that.
+  item->inherited |= !own;
+  item->deliveries = own ? held.deliveries : std::max(item->deliveries, held.deliveries);
   if (held.time <= 0s) return release(held.item, *item);
   put_on_hold(held.item, *item, held.claim, now + held.time);
 }

@@ -28,8 +28,10 @@ struct Item {
   uint64_t size = 0;
   uint64_t step = wire::kNoStep;
   Time arrived{0};
-  bool led = false;        // This node heads its partition.
-  bool inherited = false;  // Another process has headed it, and may have delivered it.
+  bool led = false;  // This node heads its partition.
+  // It may have had deliveries that are not counted: another process has headed it, or a lease
+  // that had ended was taken up again.
+  bool inherited = false;
   bool standby = false;    // And undecided. See Standbys.
   bool confirmed = false;  // See wire::Confirm.
   State state = State::kIdle;

@@ -22,7 +22,7 @@ TEST(Backlog, PassesOnOnlyTheLeasesThatATakerIsToldOf) {
   EXPECT_FALSE(backlog.commit(unsent, kClaim, false));
 }
 
-TEST(Backlog, ATakerThatWakesLateCannotUndoAnothersDelivery) {
+TEST(Backlog, ATakerThatWakesLateCannotHideAnothersDelivery) {
   const ItemId id{3, 1};
   Backlog backlog;
   backlog.add(id, {.led = true, .confirmed = true});
@@ -35,7 +35,20 @@ TEST(Backlog, ATakerThatWakesLateCannotUndoAnothersDelivery) {
   backlog.hold({id, 8, 0s, 2}, 42s);   // The second hands it back.
   backlog.hold({id, 7, 30s, 1}, 43s);  // The first renews it,
   backlog.hold({id, 7, 0s, 0}, 44s);   // and hands it back unread.
-  EXPECT_EQ(backlog.find(id)->deliveries, 2);
+  const Item third = take(9, 45s).item;
+  EXPECT_TRUE(third.deliveries > 1 || third.inherited);
+}
+
+TEST(Backlog, AHeadThatReturnsHonoursALeaseWithFewerDeliveriesThanItRemembers) {
+  const ItemId id{3, 1};
+  Backlog backlog;
+  backlog.add(id, {.led = true, .confirmed = true});
+  backlog.find(id)->deliveries = 2;
+  backlog.resign(id.partition, 1s);
+  backlog.lead(id.partition, 3s);
+  backlog.hold({id, 7, 30s, 1}, 2s);
+  backlog.expire(4s);
+  EXPECT_TRUE(backlog.pick({.claim = 8, .max_deliveries = 10}, 1, 4s, 30s).taken.empty());
 }
 
 }  // namespace
