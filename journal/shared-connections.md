@@ -108,8 +108,10 @@ a lookup shared that connection, so its grant was never read or released, and it
 | **Tasks' writes and lookups take different connections** | Chosen. An asyncio client that does both at once has one more connection to a node |
 | The same for every caller | A thread whose lookup was hedged would dial the slow node again for its next put, and so would 3,000 others |
 
-None of the others was built. The agent's connection carries both kinds, but only whole requests. So there a write that is given up resets its stream only if no grant is due.
-With either rule taken out, its test fails: 316 grants for 300 leases, and leases that outlast their client.
+None of the others was built for a client's own connections. Without the rule, its test sees 316 grants for 300 leases.
+
+For the agent's connection, which carries only whole requests, I first put off the reset (4bad40c). The next check lost 160 of 2,400 objects with that, once the cancelled puts were more than
+the agent's ring holds. Those connections now follow the same rule, and the special case is gone.
 
 A grant can still be lost when a connection breaks, or when a plain thread gives up a write to a node that still owes it the grant of a lookup that it had passed over.
 Its object can then be evicted one read early, as when a reader crashes.

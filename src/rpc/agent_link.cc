@@ -40,7 +40,8 @@ Result<wire::Channel> AgentLink::dial(size_t thread, Time now) const {
   return wire::Channel(std::move(dialed->socket), *std::move(rings));
 }
 
-Connection* AgentLink::connection(Reactor& reactor, size_t place, bool may_dial, Time now) {
+Connection* AgentLink::connection(Reactor& reactor, size_t place, bool may_dial, Time now,
+                                  Effect effect) {
   size_t threads = threads_;
   if (threads == 0) {
     if (!may_dial || std::chrono::abs(now - failed_at_.load()) < kLookAgainAfter) return nullptr;
@@ -49,7 +50,7 @@ Connection* AgentLink::connection(Reactor& reactor, size_t place, bool may_dial,
     if (threads == 0) return nullptr;
   }
   Pool& pool = pools_[place % threads];
-  Connection* const found = reactor.find(pool, false, now);
+  Connection* const found = reactor.find(pool, false, now, effect);
   if (found != nullptr || !may_dial) return found;
   Result<wire::Channel> channel = dial(place % threads, boot_time());
   if (channel.ok())

@@ -20,7 +20,7 @@ class AgentLink {
       : name_(std::move(name)), credentials_(credentials) {}
 
   // One to the agent's thread for the node at that place in the map, or null.
-  Connection* connection(Reactor& reactor, size_t place, bool may_dial, Time now);
+  Connection* connection(Reactor& reactor, size_t place, bool may_dial, Time now, Effect effect);
   bool connected() const { return threads_ > 0; }
   void note_failure(Time now);
   Duration tidy(Time now);

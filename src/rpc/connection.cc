@@ -65,15 +65,10 @@ void Connection::detach(Flow& flow, Time now) {
   }
   // Only a request with a lasting effect has bytes that are not the connection's own.
   const bool lasting = flow.effect == Effect::kLasting;
-  // The agent's connection carries both kinds. A write is soon out of its hands, and the agent
-  // drops a link that is cut.
-  if (is_shared() && lasting && flow.queued_to > out_.sent()) flush(now);
-  const bool resets_at_once = lasting && !(is_shared() && stream.grants_due > 0);
   if (begun || (lasting && flow.queued_to > out_.sent())) {
     close({Errc::kUnavailable, "another call gave up on the connection"}, false);
   } else if (flow.unanswered > 0 && stream.state == Stream::State::kOpen &&
-             (resets_at_once ||
-              (!flow.parked && worth_resetting(channel_, now - stream.silent_since)))) {
+             (lasting || (!flow.parked && worth_resetting(channel_, now - stream.silent_since)))) {
     reset(stream);
   }
 }

@@ -19,18 +19,18 @@ void Endpoint::use_agent(AgentLink* agent, size_t place) {
   agent_ = agent;
 }
 
-Connection* Endpoint::agent_connection(Reactor& reactor, bool may_dial, Time now) {
+Connection* Endpoint::agent_connection(Reactor& reactor, bool may_dial, Time now, Effect effect) {
   AgentLink* const agent = agent_.load(std::memory_order_relaxed);
-  return agent != nullptr ? agent->connection(reactor, place_, may_dial, now) : nullptr;
+  return agent != nullptr ? agent->connection(reactor, place_, may_dial, now, effect) : nullptr;
 }
 
 void Endpoint::attach(Reactor& reactor, Flow& flow, Time now) {
   Connection* connection =
-      flow.route == Route::kAgent ? agent_connection(reactor, true, now) : nullptr;
+      flow.route == Route::kAgent ? agent_connection(reactor, true, now, flow.effect) : nullptr;
   if (connection == nullptr) connection = reactor.find(pool(flow.role), true, now, flow.effect);
   if (connection == nullptr && flow.route == Route::kOwnIfOpen && dialled_ &&
       ++detours_ % kDetoursForARedial != 0)
-    connection = agent_connection(reactor, true, now);
+    connection = agent_connection(reactor, true, now, flow.effect);
   const bool by_agent = connection != nullptr && connection->is_shared();
   if (flow.effect == Effect::kLease && last_by_agent_.load(std::memory_order_relaxed) != by_agent)
     last_by_agent_ = by_agent;

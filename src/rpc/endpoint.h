@@ -71,7 +71,8 @@ class Endpoint {
   Releases releases;
 
  private:
-  Connection* agent_connection(Reactor& reactor, bool may_dial, Time now);
+  Connection* agent_connection(Reactor& reactor, bool may_dial, Time now,
+                               Effect effect = Effect::kNone);
 
   const std::string address_;
   const NodeId id_;

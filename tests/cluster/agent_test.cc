@@ -163,18 +163,27 @@ TEST_F(HostAgent, LosesNoGrantToAWriteThatIsInterrupted) {
   start(6, {"--memory", "16MiB"});
   start_agent();
   const Batch kept("kept", 100);
-  const Batch absent("absent", 0);
+  const Batch large("large", 60'000, 60'000);
+  std::vector<PutItem> items;
+  items.reserve(large.keys.size());
+  for (size_t i = 0; i < large.keys.size(); ++i)
+    items.push_back({large.keys[i], as_bytes(large.values[i])});
   const Client client = remote();
   kept.put(client, {{.keep = true}});
   std::latch done(1);
   rpc::Executor executor;
   executor.start([&] {
     for (int i = 0; i < 100; ++i) {
-      const auto writer = executor.start([&] { (void)client.remove_many(absent.keys); });
-      executor.start([writer, i] {
-        rpc::sleep(i % 20 * 10us);
-        writer->interrupt();
-      });
+      // Two batches of puts are more than the agent's ring takes.
+      for (int writers = 0; writers < 2; ++writers) {
+        const auto writer = executor.start([&, i] {
+          i % 5 == 0 ? void(client.put_many(items)) : void(client.remove_many(large.keys));
+        });
+        executor.start([writer, i] {
+          rpc::sleep(i % 19 * 10us);
+          writer->interrupt();
+        });
+      }
       for (const auto& lease : client.lease_many(kept.keys))
         EXPECT_EQ(error_text(lease), "no error");
     }
