@@ -27,4 +27,4 @@ Each time, the first map had only two or three nodes. Moving 2,700 copies to the
 renews the editor's lease. Each new editor began the same plan. Building those files without that sanitizer hid it for a while. [The plan is now cheap](placement.md#the-cost-of-a-plan), and they are built with it again.
 
 The stage of its own is gone again. On 16 tests at once it took over four minutes, and two other tests ran out of time in one run: `Bounds.Waiters`, which takes 20 s
-in that build even alone, and a repair's wait in `RollingRestart`. Neither was traced.
+in that build even alone, and a repair's wait in `RollingRestart`. [Later work](flaky-tests.md) cured the first, and halved the time of the second. After that, whole runs with a warm compiler cache took 13 to 15 minutes, beside other work.

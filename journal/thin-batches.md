@@ -104,3 +104,13 @@ The gap is 1.9 times, where [the earlier searches](one-node.md#sustained-rates) 
 Every trial that missed did so on the put p99 alone. Six of the twelve first confirming runs missed, two of Leasehold's and four of memcached's, and each then held at 7% less.
 
 Each search begins with a closed loop of 3 s. Without the agent, those gave 88.2, 94.4 and 99.9, against memcached's 143, 146 and 149. That ratio is 0.65, so the agent is still level here.
+
+## After the changes for restarts and for one node
+
+Peer links are now read several times in a turn, a retry fences only its own write, and tasks keep writes and lookups apart. None of that moved the closed loop on 60 nodes of one machine.
+These are four turns each, in alternation, of `compare.sh cluster --gib 30 --turns 1 --only leasehold --groups 1`. No answer was wrong or lost.
+
+| Commit | Thousands relayed a second | CPU for each, µs |
+|---|---|---|
+| 997f600 | 93.5, 98.5, 96.9, 98.5 | 313, 284, 293, 291 |
+| c822732 | 98.0, 99.7, 98.9, 100.0 | 286, 283, 285, 288 |
