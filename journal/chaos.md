@@ -706,6 +706,50 @@ At 5d7de3a the simulator ran 3,000 seeds from 1068100000 in each of the five mod
 The kept test cannot make a late shard go to a second key: that needs 24 shards stored, and its sets have at most 20. Under seed 2085636721
 the cluster twice took over 20 s to be whole after a cut, which was not traced.
 
+## The fixes of bugs 13 and 14
+
+A model that wrote none of the product or the test checked these, and the findings are model-labelled. The first fixes were in c822732, and each was faulty.
+No fault run or simulated seed showed that. Both faults were found by reading, and then reproduced on real nodes. Both are gone at 065adcb.
+
+| | Bug at c822732 | How it showed |
+|---|---|---|
+| 15 | New with 4f1d81c: an item under a live lease goes to a second taker. A head that returns remembers more deliveries than its stand-in counted, and so refuses the lease. | On three nodes, 300 items were handed back twice, one node was paused for 4 s, and a taker took them all. After that node's return a second taker got 151. It got none at f1ca836 or 065adcb. |
+| 16 | Bug 13 remains through the agent. A cancelled write whose bytes do not fit the ring closes the whole connection, with grants due. | The last two rows below. With nothing cancelled, none was lost. |
+
+These are the objects with `reads=2` that were lost after one read, with no fault. Each figure is of one run.
+
+| Cancelled beside each read | f1ca836 | c822732 | 065adcb |
+|---|---|---|---|
+| One node, 2,000 objects: a `remove` | 47 | 0 | 0 |
+| A put of 100 bytes | 114 | 0 | 0 |
+| A put of 3 MB | 5 | 0 | 0 |
+| A `remove`, and the read itself | 7 | 0 | 0 |
+| Six nodes and the agent, 2,400 objects: four batches of 16 puts of 16 KB | not run | 0 | 0 |
+| Two batches of 60 KB puts | not run | 160 | 0 |
+| Eight batches of 30 KB puts | not run | 738 | 0 |
+
+No fault run failed or was aborted. The runs marked * repeat the one that showed bug 13, with the same changed test. Those marked + used a copy that sets out to cancel 10% of
+awaited writes, not 0.5%. Every run had asyncio clients, and hosts with and without an agent.
+
+| Commit | Seed, and shape | Operations | Faults | Violations |
+|---|---|---|---|---|
+| c822732 | 2085636721*: 4 nodes, each of the 42 usual kinds | 4,261,982 | 42 | 0 |
+| c822732 | 3135817467+: 4 nodes, `shared,queue` | 1,133,911 | 18 | 0 |
+| c822732 | 4152657284: 4 nodes, `batches,buffers,streams,queue,policy` | 498,448 | 14 | 0 |
+| c822732 | 167381716+: 6 nodes, `shared,batches,queue` | 1,027,726 | 14 | 0 |
+| c822732 | 2293776480: 5 nodes, `shared,queue,policy` | 846,173 | 14 | 0 |
+| 065adcb | 2085636721*: as above | 4,417,440 | 42 | 0 |
+| 065adcb | 1964616713+: 6 nodes, `shared,batches,queue` | 1,194,521 | 16 | 0 |
+| 065adcb | 600301077: 5 nodes, `shared,queue,policy` | 1,068,426 | 20 | 0 |
+| 065adcb | 4065130665: 4 nodes, `batches,buffers,streams,queue,policy` | 403,377 | 14 | 0 |
+
+With `--queues`, the simulator ran 3,000 seeds from 2710000000 at c822732, and 4,000 from 2820000000 at 065adcb. At each it also ran 1,000 in each other mode of `make sim`,
+and the two seeds of bug 14. None failed.
+
+**Left.** By reading, a renewal that arrives after its item was handed back unread now marks the item as redelivered, though nobody has read it. The guarantees allow that only after a fault.
+A grant can still be [lost with a connection](shared-connections.md#a-cancelled-write-lost-another-calls-grant), which the promise `reads` covers only by counting that lease as ended.
+P2, and a queue's order and 20 ms on real nodes, were not checked.
+
 ## Decisions
 
 **Eviction lines need times.** On a full node nearly every plain object is in the eviction log in the

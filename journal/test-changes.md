@@ -356,3 +356,16 @@ Two new tests need a node to beat a limit of the product on a real clock:
 |---|---|
 | `SlowCopy.HasItsLateGrantsReleasedByAClientThatCloses` | The client closes over 1 s after it passed over the copy, or the copy takes over 500 ms to answer then |
 | `ACleanStopLeavesNoUnansweredPutInDoubt` | The writes that the node has begun take over 2 s, or its last frame is not sent in 250 ms |
+
+## From f1ca836 to 065adcb
+
+These verdicts are model-labelled, by a model that wrote none of the changes. They were reached by reading, but for the last row. No test that existed before f1ca836 is weaker.
+
+| Test and change | Was it wrong? | As strict? |
+|---|---|---|
+| `Tasks.ShareAFewConnectionsForValuesOfEverySize` has 10 s again, but for sanitized builds (f1ca836) | It was too lax. | Stricter. AddressSanitizer keeps 30 s, though only ThreadSanitizer needed it. |
+| The fixture can add nodes, and `FourNodesThatMissTheFirstMapGetTheirShares` is new (f1ca836) | No. | Stricter. `start` takes the same steps in the same order, and a late joiner is covered again. |
+| `Tasks.WritesThatAreInterruptedCostNoOtherCallItsGrant` is new (4bad40c) | No. | Stricter. Test nodes' leases last 10 minutes, so expiry cannot satisfy it. |
+| `ATakerThatWakesLateCannotHideAnothersDelivery` requires a reported redelivery, not a count of 2 (4f1d81c, e1dda70) | The count was more than is promised, and the rule that kept it broke live leases. | Yes, for the promise. **Weaker for the count:** a late taker can again reset it, which puts off setting an item aside. The test repeats the service's expression for `redelivered`, and does not call it. |
+| `AHeadThatReturnsHonoursALeaseWithFewerDeliveriesThanItRemembers` is new (e1dda70) | No. | Stricter. It is the sequence of [bug 15](chaos.md#the-fixes-of-bugs-13-and-14). No test has it on a real cluster. |
+| `HostAgent.LosesNoGrantToAWriteThatIsInterrupted` is new, and then gains large puts (4bad40c, 065adcb) | At first it never filled the agent's ring. | Stricter, **but it seldom catches bug 16.** With the source of c822732 it failed in 1 run of 8. With eight writers, not two, it failed in 6 of 6, and passed in 6 of 6 at 065adcb. |
