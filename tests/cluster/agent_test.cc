@@ -174,8 +174,8 @@ TEST_F(HostAgent, LosesNoGrantToAWriteThatIsInterrupted) {
   rpc::Executor executor;
   executor.start([&] {
     for (int i = 0; i < 100; ++i) {
-      // Two batches of puts are more than the agent's ring takes.
-      for (int writers = 0; writers < 2; ++writers) {
+      // The puts are much more than the agent's ring takes.
+      for (int writers = 0; writers < 8; ++writers) {
         const auto writer = executor.start([&, i] {
           i % 5 == 0 ? void(client.put_many(items)) : void(client.remove_many(large.keys));
         });
