@@ -63,6 +63,9 @@ struct Member {
   // How long it may be down before its copies are made anew elsewhere. It is set to 0 when that
   // time is over. Stored in etcd, and not sent to clients.
   Duration rejoin_wait{0};
+  // These two are not sent to clients either.
+  uint64_t kernel = 0;   // Stands for its machine's boot, unless it was told its host. Then 0.
+  bool untried = false;  // It came with no data, and every repair since has yet to end.
 
   bool awaited() const { return !up && rejoin_wait > Duration{0}; }
 
@@ -96,9 +99,20 @@ struct OldCopy {
   uint16_t member = 0;
   Term since = 0;        // Data from before this term is void.
   bool checked = false;  // It is a joiner, and has dropped each old value that the head lacks.
+  // It only took writes in another's place, so it has no better claim than an empty node.
+  bool stand_in = false;
 
   bool operator==(const OldCopy&) const = default;
   LH_FIELDS(m.member, m.since, m.checked)
+};
+
+// Where a member that has been written off was running.
+struct Machine {
+  std::string host;
+  uint64_t kernel = 0;
+
+  bool operator==(const Machine&) const = default;
+  LH_FIELDS(m.host, m.kernel)
 };
 
 // What stands in for a layer whose last holder is lost: all the other holders, merged by version.
@@ -111,6 +125,11 @@ struct Fallback {
   Term merging = 0;
   Term void_before = 0;  // What `merging` was when a merge lost a layer. Older entries are void.
   std::vector<OldCopy> old_copies;
+  // Of the holders of a write, no more than this many on one machine count towards `copies`.
+  uint8_t per_machine = UINT8_MAX;
+  std::vector<Machine> lost;  // One for each loss that the margin has paid for.
+  // The oldest layer has no version of this term or a later one. 0 if that is not known.
+  Term layered_in = 0;
 
   const OldCopy* find(uint16_t member) const {
     const auto old = std::find_if(old_copies.begin(), old_copies.end(),
