@@ -42,7 +42,8 @@ void Editor::observe(const Reading& reading) {
   }
   holder_.emplace();
   if (!wire::decode(reading.seat.value, *holder_)) holder_.reset();
-  if (holder_ != context_.self) {
+  if (!holder_ || holder_->id != context_.self.id ||
+      holder_->incarnation != context_.self.incarnation) {
     seat_.reset();
   } else if (!seat_ || seat_->revision != reading.seat.revision) {
     seat_ = {reading.seat.revision, context_.now()};

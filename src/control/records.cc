@@ -38,6 +38,64 @@ struct Additions {
   LH_FIELDS(m.hashing, m.sequence_origin, m.rejoin_waits)
 };
 
+// What format 4 adds after those, for each member and each partition of the edit.
+struct MemberNotes {
+  static MemberNotes of(const Member& member) { return {member.kernel, member.untried}; }
+  bool give_to(Member& member) const {
+    member.kernel = kernel;
+    member.untried = untried;
+    return true;
+  }
+
+  uint64_t kernel = 0;
+  bool untried = false;
+  LH_FIELDS(m.kernel, m.untried)
+};
+
+struct PartitionNotes {
+  static PartitionNotes of(const Partition& partition) {
+    const Fallback& fallback = partition.fallback;
+    PartitionNotes notes{fallback.per_machine, fallback.lost, fallback.layered_in};
+    for (const OldCopy& old : fallback.old_copies) notes.stand_ins.push_back(old.stand_in ? 1 : 0);
+    return notes;
+  }
+  bool give_to(Partition& partition) const {
+    Fallback& fallback = partition.fallback;
+    if (stand_ins.size() != fallback.old_copies.size()) return false;
+    fallback.per_machine = per_machine;
+    fallback.lost = lost;
+    fallback.layered_in = layered_in;
+    for (size_t i = 0; i < stand_ins.size(); ++i)
+      fallback.old_copies[i].stand_in = stand_ins[i] != 0;
+    return true;
+  }
+
+  uint8_t per_machine = 0;
+  std::vector<Machine> lost;
+  Term layered_in = 0;
+  std::vector<uint8_t> stand_ins;
+  LH_FIELDS(m.per_machine, m.lost, m.layered_in, m.stand_ins)
+};
+
+template <typename Notes, typename T>
+std::vector<Notes> notes_of(const std::vector<Changed<T>>& changed) {
+  std::vector<Notes> notes;
+  notes.reserve(changed.size());
+  for (const Changed<T>& change : changed) notes.push_back(Notes::of(change.value));
+  return notes;
+}
+
+template <typename Notes, typename T>
+bool decode_notes(wire::Decoder& decoder, std::vector<Changed<T>>& changed) {
+  std::vector<Notes> notes;
+  decoder(notes);
+  if (notes.size() != changed.size()) return false;
+  for (size_t i = 0; i < notes.size(); ++i) {
+    if (!notes[i].give_to(changed[i].value)) return false;
+  }
+  return true;
+}
+
 // An entry of format 1 leaves no margin, which is right: a copy that left its chain was erased.
 bool decode_edit(std::string_view entry, Edit& edit) {
   wire::Decoder decoder(entry);
@@ -48,14 +106,15 @@ bool decode_edit(std::string_view entry, Edit& edit) {
   Additions more{.rejoin_waits = std::vector<Duration>(members)};
   if (!decoder.finished()) decoder(fallbacks);
   if (!decoder.finished()) decoder(more);
-  if (!decoder.finished() || fallbacks.size() != partitions || more.rejoin_waits.size() != members)
-    return false;
+  if (fallbacks.size() != partitions || more.rejoin_waits.size() != members) return false;
   edit.scalars.hashing = more.hashing;
   edit.scalars.sequence_origin = more.sequence_origin;
   for (size_t i = 0; i < members; ++i) edit.members[i].value.rejoin_wait = more.rejoin_waits[i];
   for (size_t i = 0; i < partitions; ++i)
     edit.partitions[i].value.fallback = std::move(fallbacks[i]);
-  return true;
+  return decoder.finished() ||
+         (decode_notes<MemberNotes>(decoder, edit.members) &&
+          decode_notes<PartitionNotes>(decoder, edit.partitions) && decoder.finished());
 }
 
 bool apply(Edit& edit, PartitionMap& map) {
@@ -105,7 +164,8 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
   for (const Changed<Partition>& change : edit.partitions)
     fallbacks.push_back(change.value.fallback);
   std::string entry;
-  wire::Encoder{entry}(edit, fallbacks, more);
+  wire::Encoder{entry}(edit, fallbacks, more, notes_of<MemberNotes>(edit.members),
+                       notes_of<PartitionNotes>(edit.partitions));
   return entry;
 }
 

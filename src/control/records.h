@@ -55,8 +55,8 @@ struct Presence {
   std::vector<NodeId> suspects;    // Members that leave its pings unanswered.
   Pace pace = Pace::kSteady;
 
-  LH_FIELDS(m.member, m.copies, m.cluster, m.stopped, m.adopted, m.reconnected, m.leaving, m.report,
-            m.rejoin_wait, m.refusing, m.suspects, m.pace)
+  LH_FIELDS(m.member, m.member.kernel, m.copies, m.cluster, m.stopped, m.adopted, m.reconnected,
+            m.leaving, m.report, m.rejoin_wait, m.refusing, m.suspects, m.pace)
 };
 
 enum class Verb : uint8_t { kDrain, kUndrain, kForget };
@@ -85,8 +85,8 @@ std::vector<T> decode_all(const std::vector<Entry>& entries) {
 }
 
 // In format 2, each Edit is followed by a list with the Fallback of each of its partitions. In
-// format 3, the fields that have been added since then follow that.
-inline constexpr uint32_t kRecordFormat = 3;
+// formats 3 and 4, the fields that each has added follow that.
+inline constexpr uint32_t kRecordFormat = 4;
 
 struct Head {
   uint32_t format = kRecordFormat;

@@ -22,6 +22,17 @@ TEST(Records, TheLogReplaysFromAnyEpochAndRefusesDamage) {
   EXPECT_FALSE(replay(first, {{change.key, change.value.substr(1)}}).ok());
 }
 
+TEST(Records, TheEditorsNotesAreStored) {
+  PartitionMap map = cluster_of(3).map();
+  map.members[1].kernel = 7;
+  map.members[2].untried = true;
+  map.partitions[5].fallback = {.old_copies = {{.member = 1}, {.member = 2, .stand_in = true}},
+                                .per_machine = 1,
+                                .lost = {{"host", 9}},
+                                .layered_in = 3};
+  EXPECT_EQ(*replay({}, {{"log", encode_edit({}, map)}}), map);
+}
+
 TEST(Records, AMapOfFormatOneOpensWithAMarginOnlyWhereItIsWhole) {
   // As release 0.1.0 encoded them: a chain in term 7 whose second copy is joining, and a whole one.
   using namespace std::string_literals;
