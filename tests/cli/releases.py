@@ -1,7 +1,8 @@
 """What earlier releases left behind: a lone node's segment, and a cluster's segments and records.
 
 Each release has its archives in tests/fixtures. Never write one anew. To add a release, run
-`CLI_UNDER_TEST=ITS_PROGRAM python -m tests.cli.releases ARCHIVE`, and `loaded_release` likewise.
+`CLI_UNDER_TEST=ITS_PROGRAM python -m tests.cli.releases ARCHIVE`, and likewise
+`loaded_release` and `job_release`.
 """
 
 import base64

@@ -8,7 +8,9 @@ from pathlib import Path
 import pytest
 
 import leasehold
+from leasehold import weights
 
+from . import job_release as job
 from .conftest import MISS, PATIENCE, ROOT, wait_for
 from .loaded_release import value_of
 from .releases import (
@@ -22,10 +24,11 @@ from .releases import (
     wait_until_whole,
 )
 
+BEFORE_GROUPS = ["9552bd5", "dfb6289"]
 GROUP = [f"new/{{tag}}/{number}" for number in range(24)]
 
 
-@pytest.fixture(params=["9552bd5", "dfb6289"])
+@pytest.fixture(params=[*BEFORE_GROUPS, "295c2d8"])
 def folder(request):
     archive = ROOT / "tests" / "fixtures" / f"release-{request.param}.tar.gz"
     with tempfile.TemporaryDirectory(dir="/dev/shm") as name:
@@ -80,6 +83,7 @@ def test_a_lone_node_keeps_every_object(folder, facts):
         use_old_keys(node, facts["lone"])
 
 
+@pytest.mark.parametrize("folder", BEFORE_GROUPS, indirect=True)
 def test_a_cluster_keeps_every_object_and_groups_keys_once_none_would_move(cluster, facts):
     with cluster() as nodes:
         wait_until_whole(nodes[0], len(NODES))
@@ -102,6 +106,7 @@ def test_a_cluster_keeps_every_object_and_groups_keys_once_none_would_move(clust
         assert_holds(nodes[0], left)
 
 
+@pytest.mark.parametrize("folder", BEFORE_GROUPS, indirect=True)
 def test_a_cluster_keeps_tagged_keys_when_a_node_is_missing_at_the_upgrade(cluster):
     with cluster(NODES[:2]) as nodes:
         for key in PLAIN + TAGGED:
@@ -109,7 +114,7 @@ def test_a_cluster_keeps_tagged_keys_when_a_node_is_missing_at_the_upgrade(clust
         assert not is_grouping(nodes[0])
 
 
-@pytest.mark.parametrize("folder", ["dfb6289-under-load"], indirect=True)
+@pytest.mark.parametrize("folder", ["dfb6289-under-load", "295c2d8-under-load"], indirect=True)
 @pytest.mark.parametrize("first", [NODES, NODES[::2]])
 def test_a_cluster_that_was_killed_under_load_keeps_what_it_acknowledged(cluster, facts, first):
     def found_on(node):
@@ -128,3 +133,36 @@ def test_a_cluster_that_was_killed_under_load_keeps_what_it_acknowledged(cluster
         wait_until_whole(nodes[0], len(NODES))
         for key, value in found_on(nodes[1]).items():
             assert value == found[key] or (value is None and "evict" in key), key
+
+
+@pytest.mark.parametrize("folder", ["295c2d8"], indirect=True)
+@pytest.mark.parametrize("first", [NODES, NODES[:2]])
+def test_a_cluster_with_groups_keeps_every_object(cluster, facts, first):
+    with cluster(first) as nodes:
+        for key in PLAIN + TAGGED:
+            assert nodes[0]("get", key).decode() == key
+    with cluster() as nodes:
+        wait_until_whole(nodes[0], len(NODES))
+        assert is_grouping(nodes[0])
+        assert_holds(nodes[0], facts["cluster"])
+        use_old_keys(nodes[0], facts["cluster"])
+
+
+@pytest.mark.parametrize("folder", ["295c2d8-in-a-job"], indirect=True)
+def test_a_job_finds_its_queue_its_weights_and_its_remaining_reads(cluster, facts):
+    with cluster() as nodes, leasehold.Client(nodes[0].address, timeout=PATIENCE) as client:
+        wait_until_whole(nodes[0], len(NODES))
+        new = weights.fetch(client, job.WEIGHTS)
+        assert (new.version, new.step, new.metadata) == (facts["version"], 41, {"loss": 0.5})
+        assert new.state.keys() == job.STATE.keys()
+        assert all((new.state[name] == array).all() for name, array in job.STATE.items())
+        assert weights.publish(client, job.WEIGHTS, job.STATE, step=42) > new.version
+
+        queue, count = client.queue(job.QUEUE), len(job.ITEMS)
+        with queue.take(count + 1, at_least=count, wait=PATIENCE) as batch:
+            assert sorted(zip(batch.steps, batch.values, strict=True)) == [*job.ITEMS.items()]
+            assert all(batch.done())
+
+        for key, (reads, done, _) in job.COUNTED.items():
+            assert [client.get(key) for _ in range(reads - done)] == [key.encode()] * (reads - done)
+            assert client.get(key) is None
