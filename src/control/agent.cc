@@ -108,12 +108,13 @@ class ThreadedAgent final : public Agent, private Peers {
   }
 
   // The timeout counts from now, so that calls queued behind silent peers do not add up.
-  void call(const std::string& address, std::string json, Callback<std::string> done) override {
+  void call(const Member& member, std::string json, Callback<std::string> done) override {
     const Time deadline = boot_time() + kPeerTimeout;
-    callers_.enqueue([this, address, json = std::move(json), done = std::move(done), deadline] {
+    callers_.enqueue([this, member, json = std::move(json), done = std::move(done), deadline] {
       const Duration left = std::min(deadline - boot_time(), kPeerTimeout);
-      Result<std::string> reply = fail(Errc::kUnavailable, "no time was left to call {}", address);
-      if (left > 0s && !closing_) reply = call_peer_(address, json, left);
+      Result<std::string> reply =
+          fail(Errc::kUnavailable, "no time was left to call {}", member.address);
+      if (left > 0s && !closing_) reply = call_peer_(member, json, left);
       post([done, reply = std::move(reply)] { done(reply); });
     });
   }

@@ -15,10 +15,10 @@
 
 namespace leasehold::control {
 
-// Delivers `json` to Agent::handle on the node at `address`. It blocks, for `timeout` at most, and
+// Delivers `json` to Agent::handle in that very process. It blocks, for `timeout` at most, and
 // several threads call it at once.
-using PeerCall = std::function<Result<std::string>(const std::string& address,
-                                                   std::string_view json, Duration timeout)>;
+using PeerCall = std::function<Result<std::string>(const Member& member, std::string_view json,
+                                                   Duration timeout)>;
 
 class Agent {
  public:

@@ -164,8 +164,8 @@ class AgentTest : public testing::Test {
   }
 
   void start(NodeId id) {
-    const auto call = [this](const std::string& address, std::string_view json, Duration) {
-      Node& peer = *nodes_.at(std::stoi(address));
+    const auto call = [this](const Member& member, std::string_view json, Duration) {
+      Node& peer = *nodes_.at(member.id);
       const std::shared_lock lock(peer.calls);
       return peer.agent ? peer.agent->handle(json) : fail(Errc::kUnavailable, "refused");
     };

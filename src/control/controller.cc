@@ -287,7 +287,7 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
   if (!active()) return done(fail(Errc::kUnavailable, "this node is stopping"));
   const nlohmann::json op = request.value("op", nlohmann::json());
   if (op == "vouch") return done(freshness_.answer(request));
-  if (op == "ping") return done(pong_text(context_.self, presence_.report.kept_bytes));
+  if (op == "ping") return done(pong_text(presence_.report.kept_bytes));
   if (op == "map") return done(freshness_.share_map());
   if (op == "placement") return done(describe_placement(*context_.map).dump());
   const Result<Order> order = parse_order(request, *context_.map);

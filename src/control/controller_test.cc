@@ -327,6 +327,19 @@ TEST_F(ControllerTest, WithoutEtcdTheRestGoOnWhenOneOfSixDiesOrFallsSilent) {
   }
 }
 
+TEST_F(ControllerTest, WithoutEtcdTheRestGoOnWhenOneOfFiveRestarts) {
+  for (const size_t nth : {0, 1}) {
+    SimCluster& sim = form(5);
+    const size_t victim = follower(nth);
+    const size_t other = follower(2);
+    sim.set_etcd_down(true);
+    sim.run_for(2s);
+    sim.kill(victim);
+    sim.start(victim);
+    EXPECT_FALSE(sim.run_until([&] { return !sim.serving(other); }, 10s)) << nth;
+  }
+}
+
 // It has etcd to itself, and marks all the others down. Then a node joins it: one of them that has
 // restarted or has reached etcd again, or a new one.
 TEST_F(ControllerTest, AMemberThatIsLeftOutTakesNoWritesWhileTheRestServe) {

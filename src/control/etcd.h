@@ -9,6 +9,7 @@
 
 #include "leasehold/result.h"
 #include "leasehold/types.h"
+#include "wire/partition_map.h"
 
 namespace leasehold::control {
 
@@ -68,8 +69,9 @@ class Peers {
  public:
   virtual ~Peers() = default;
 
-  // Delivers `json` to Controller::handle at `address`, and fails after kPeerTimeout.
-  virtual void call(const std::string& address, std::string json, Callback<std::string> done) = 0;
+  // Delivers `json` to Controller::handle in that very process, and fails after kPeerTimeout. If
+  // someone else is at its address, the error is wire::another_is_there().
+  virtual void call(const Member& member, std::string json, Callback<std::string> done) = 0;
 };
 
 }  // namespace leasehold::control

@@ -20,6 +20,13 @@ std::string view_text(const PartitionMap& map, const Member& member) {
   return fmt::format("{:x}/{}/{:x}", map.cluster, map.epoch, member.incarnation);
 }
 
+// Empty unless the field is in base 64.
+std::string bytes_in(const json& field) {
+  std::string bytes;
+  if (field.is_string()) absl::Base64Unescape(field.get<std::string>(), &bytes);
+  return bytes;
+}
+
 bool may_leave_one_out(const PartitionMap& map) {
   return is_large_enough_to_leave_one_out(map) &&
          std::all_of(map.members.begin(), map.members.end(), std::mem_fn(&Member::up));
@@ -112,27 +119,22 @@ bool Freshness::waive_handovers() {
   return context_.waived == context_.map->epoch;
 }
 
-void Freshness::note_epoch(NodeId peer, const json& epoch) {
+void Freshness::note_epoch(const Member& peer, const json& epoch) {
   if (epoch.is_number_unsigned() && epoch > context_.map->epoch) ahead_ = peer;
 }
 
 // A node adopts only maps that etcd has stored, so a peer's is as good as etcd's own.
 void Freshness::catch_up() {
-  const auto peer = ahead_ ? context_.map->find(*ahead_) : std::nullopt;
-  if (!peer || !fetching_.start(context_.now())) return;
-  ahead_.reset();
+  if (!ahead_ || !fetching_.start(context_.now())) return;
   auto done = [this](const Result<std::string>& reply) {
     fetching_.finish(context_.now());
-    const json text = reply_field(reply, "map");
-    Entry entry;
-    if (!text.is_string() || !absl::Base64Unescape(text.get<std::string>(), &entry.value)) return;
-    Result<PartitionMap> map = replay({}, {entry});
+    Result<PartitionMap> map = replay({}, {{.value = bytes_in(reply_field(reply, "map"))}});
     if (!map.ok() || map->cluster != context_.map->cluster || map->epoch <= context_.map->epoch)
       return;
     LH_PROBE("control.map_from_a_peer");
     offer(*std::move(map));
   };
-  context_.peers.call(context_.map->members[*peer].address, R"({"op": "map"})", std::move(done));
+  context_.peers.call(*std::exchange(ahead_, std::nullopt), R"({"op": "map"})", std::move(done));
 }
 
 std::string Freshness::share_map() const {
@@ -142,7 +144,7 @@ std::string Freshness::share_map() const {
 std::string Freshness::request_for(const Member& peer) const {
   return json{{"op", "vouch"},
               {"view", view_text(*context_.map, peer)},
-              {"from", context_.self.id},
+              {"from", absl::Base64Escape(wire::encode(context_.self))},
               {"epoch", context_.map->epoch},
               {"promise", left_out_ && gatherer() == context_.listed()}}
       .dump();
@@ -167,10 +169,10 @@ void Freshness::ask_everyone(std::function<void(Tally)> done) {
   for (const Member& peer : peers) {
     if (!peer.up || peer.id == context_.self.id || peer.id == left_out_) continue;
     ++round->waiting;
-    context_.peers.call(peer.address, request_for(peer),
-                        [this, round, id = peer.id](const Result<std::string>& reply) {
-                          note_epoch(id, reply_field(reply, "epoch"));
-                          if (!reply.ok()) round->tally.silent.push_back(id);
+    context_.peers.call(peer, request_for(peer),
+                        [this, round, peer](const Result<std::string>& reply) {
+                          note_epoch(peer, reply_field(reply, "epoch"));
+                          if (!reply.ok()) round->tally.silent.push_back(peer.id);
                           round->tally.all_vouched &= reply_field(reply, "vouched") == true;
                           round->tally.none_edited &= reply_field(reply, "edited") == false;
                           round->count_one();
@@ -180,14 +182,14 @@ void Freshness::ask_everyone(std::function<void(Tally)> done) {
 }
 
 void Freshness::ask_gatherer(const Member& peer) {
-  auto done = [this, sent = context_.now(), id = peer.id,
+  auto done = [this, sent = context_.now(), peer,
                epoch = context_.map->epoch](const Result<std::string>& reply) {
     asking_.finish(sent + kRetryPeriod);
-    note_epoch(id, reply_field(reply, "epoch"));
+    note_epoch(peer, reply_field(reply, "epoch"));
     const PartitionMap& map = *context_.map;
     if (!reply.ok()) {
-      const bool turns_to_stand_in = id == map.author && may_leave_one_out(map);
-      left_out_ = turns_to_stand_in ? std::optional(id) : std::nullopt;
+      const bool turns_to_stand_in = peer.id == map.author && may_leave_one_out(map);
+      left_out_ = turns_to_stand_in ? std::optional(peer.id) : std::nullopt;
     }
     if (reply_field(reply, "waived") == true) context_.waived = std::max(context_.waived, epoch);
     const json age = reply_field(reply, "age_ns");
@@ -195,14 +197,14 @@ void Freshness::ask_gatherer(const Member& peer) {
     LH_PROBE("control.vouched_by_spokesman");
     vouched_ = std::max(vouched_, std::optional(sent - Duration(age.get<int64_t>())));
   };
-  context_.peers.call(peer.address, request_for(peer), std::move(done));
+  context_.peers.call(peer, request_for(peer), std::move(done));
 }
 
 Result<std::string> Freshness::answer(const json& request) {
   const auto view = request.find("view");
   if (view == request.end()) return fail(Errc::kInvalidArgument, "a vouch request needs a view");
   const bool same_view = *view == view_text(*context_.map, context_.self);
-  if (const json from = request.value("from", json()); from.is_number_unsigned())
+  if (Member from; wire::decode(bytes_in(request.value("from", json())), from))
     note_epoch(from, request.value("epoch", json()));
   // The spokesman would not know to ask those whom this node's edit admits.
   const Attempt* doubt = context_.doubt();

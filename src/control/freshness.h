@@ -57,7 +57,7 @@ class Freshness {
   void gather_word();
   const Member* gatherer() const;
   void ask_gatherer(const Member& peer);
-  void note_epoch(NodeId peer, const nlohmann::json& epoch);
+  void note_epoch(const Member& peer, const nlohmann::json& epoch);
   void catch_up();
   bool waive_handovers();
 
@@ -69,7 +69,7 @@ class Freshness {
   Time started_;
   Time promised_until_{0};
   std::optional<PartitionMap> held_back_;
-  std::optional<NodeId> ahead_;  // A peer that has a newer map.
+  std::optional<Member> ahead_;  // A peer that has a newer map.
   std::optional<Time> read_;
   std::optional<Time> vouched_;
   std::optional<Time> unedited_;

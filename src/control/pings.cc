@@ -6,22 +6,19 @@ namespace leasehold::control {
 
 using nlohmann::json;
 
-std::string pong_text(const Member& self, uint64_t kept_bytes) {
-  return json{{"incarnation", self.incarnation}, {"kept_bytes", kept_bytes}}.dump();
-}
+std::string pong_text(uint64_t kept_bytes) { return json{{"kept_bytes", kept_bytes}}.dump(); }
 
 void ping(Context& context, const Member& member, std::function<void(const Pong&)> done) {
-  auto answered = [&context, done = std::move(done), incarnation = member.incarnation,
+  auto answered = [&context, done = std::move(done),
                    sent = context.now()](const Result<std::string>& reply) {
     using enum Pong::Kind;
     if (!reply.ok())
       return done({context.now() - sent < kPeerTimeout / 2 ? kRefused : kSilent, 0, reply.error()});
-    const json answerer = reply_field(reply, "incarnation");
     const json kept = reply_field(reply, "kept_bytes");
     if (!kept.is_number_unsigned()) return done({kSilent});  // It is too busy, or is stopping.
-    done(answerer == incarnation ? Pong{kRunning, kept} : Pong{kRefused});
+    done({kRunning, kept});
   };
-  context.peers.call(member.address, R"({"op": "ping"})", std::move(answered));
+  context.peers.call(member, R"({"op": "ping"})", std::move(answered));
 }
 
 void ping_all(Context& context, const std::function<void(const std::vector<Pong>&)>& done) {

@@ -10,7 +10,7 @@ namespace leasehold::control {
 struct Pong {
   enum class Kind : uint8_t {
     kRunning,
-    kRefused,  // The call failed without waiting, or another process answered.
+    kRefused,  // The call failed without waiting, or another process is there.
     kSilent,
   };
   Kind kind = Kind::kSilent;
@@ -18,7 +18,7 @@ struct Pong {
   std::optional<Error> error;
 };
 
-std::string pong_text(const Member& self, uint64_t kept_bytes);
+std::string pong_text(uint64_t kept_bytes);
 
 void ping(Context& context, const Member& member, std::function<void(const Pong&)> done);
 // Pings each other member that is up. `done` may run before this returns.

@@ -16,6 +16,7 @@
 #include "node/checks.h"
 #include "node/errands.h"
 #include "node/peer_caller.h"
+#include "node/port_holder.h"
 #include "node/statistics.h"
 #include "queue/service.h"
 #include "segment/segment.h"
@@ -80,7 +81,11 @@ class RunningNode final : public Node {
     LH_TRY(listener);
     const Result<std::string> address = advertised(options_, *listener);
     LH_TRY(address);
-    LH_TRY(open_store());
+    {
+      const Result<std::jthread> holder = hold_port(*listener);
+      LH_TRY(holder);
+      LH_TRY(open_store());
+    }
     LH_TRY(start_engine(*address));
     return open_gate(std::move(listener->socket));
   }
@@ -204,8 +209,9 @@ class RunningNode final : public Node {
     auto agent =
         control::Agent::start(options_.cluster, engine.self, *engine_,
                               [caller = std::make_shared<PeerCaller>(worker.credentials)](
-                                  const std::string& peer, std::string_view json,
-                                  Duration timeout) { return caller->call(peer, json, timeout); });
+                                  const Member& peer, std::string_view json, Duration timeout) {
+                                return caller->call(peer, json, timeout);
+                              });
     LH_TRY(agent);
     agent_ = std::move(*agent);
     return {};

@@ -4,29 +4,36 @@
 
 namespace leasehold::node {
 
-Result<std::string> PeerCaller::call(const std::string& address, std::string_view json,
-                                     Duration timeout) {
+Fd PeerCaller::take_idle(const Member& peer) {
+  const Lock lock(mutex_);
+  auto idle = idle_.extract(peer.address);
+  return idle && idle.mapped().incarnation == peer.incarnation ? std::move(idle.mapped().socket)
+                                                               : Fd();
+}
+
+// A connection that was kept may have broken since, which says nothing of the peer. Every request
+// of the membership logic may be repeated.
+Result<std::string> PeerCaller::call(const Member& peer, std::string_view json, Duration timeout) {
   const Time deadline = boot_time() + timeout;
-  Fd socket;
-  {
-    const Lock lock(mutex_);
-    if (auto idle = idle_.extract(address)) socket = std::move(idle.mapped());
-  }
-  if (!socket) {
-    Result<wire::Dialed> dialed = wire::greet(wire::connect_tcp(address, deadline),
-                                              wire::Role::kPeer, credentials_, deadline);
-    LH_TRY(dialed);
-    socket = std::move(dialed->socket);
-  }
   std::string frame;
   wire::append_request(frame, 0, wire::Admin{json});
-  const Result<std::string> body = wire::call(socket, frame, deadline);
+  Fd socket = take_idle(peer);
+  Result<std::string> body = fail(Errc::kUnavailable, "no time was left to call {}", peer.address);
+  if (socket) body = wire::call(socket, frame, deadline);
+  if (!body.ok() && boot_time() < deadline) {
+    Result<wire::Dialed> dialed =
+        wire::greet(wire::connect_tcp(peer.address, deadline), wire::Role::kPeer, credentials_,
+                    deadline, {peer.id, peer.incarnation});
+    LH_TRY(dialed);
+    socket = std::move(dialed->socket);
+    body = wire::call(socket, frame, deadline);
+  }
   LH_TRY(body);
   wire::Outcome outcome;
   if (!wire::decode(*body, outcome))
-    return fail(Errc::kUnavailable, "{} sent a malformed reply", address);
+    return fail(Errc::kUnavailable, "{} sent a malformed reply", peer.address);
   const Lock lock(mutex_);
-  idle_[address] = std::move(socket);
+  idle_[peer.address] = {peer.incarnation, std::move(socket)};
   return outcome.message;
 }
 

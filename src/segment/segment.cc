@@ -325,7 +325,7 @@ Result<> Segment::wipe(const std::string& path) {
   const Result<struct stat> status = own_file(file);
   if (!status.ok()) return refusal(path, status.error());
   std::array<char, 8> magic{};
-  if (status->st_size > 0 && (pread(file.get(), &magic, sizeof magic, 0) < 0 || magic != kMagic)) {
+  if (pread(file.get(), &magic, sizeof magic, 0) < 0 || magic != kMagic) {
     return refusal(path, {Errc::kInvalidArgument, "it is not a Leasehold segment"});
   }
   if (const Result<> gone = discard(file, path); !gone.ok()) return refusal(path, gone.error());

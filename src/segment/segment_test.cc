@@ -101,6 +101,12 @@ TEST_F(SegmentTest, AForeignFileIsNeitherOpenedNorWiped) {
   EXPECT_EQ(scratch_.read("notes"), "somebody's notes");
 }
 
+TEST_F(SegmentTest, AnEmptyFileIsNotWiped) {
+  path_ = scratch_.write("empty", "");
+  EXPECT_FALSE(Segment::wipe(path_).ok());
+  EXPECT_TRUE(std::filesystem::exists(path_));
+}
+
 TEST_F(SegmentTest, NoDamageToTheHeaderGetsItWiped) {
   for (uint64_t offset = 0; offset < sizeof(Header); ++offset) {
     const char before = byte_at(offset);

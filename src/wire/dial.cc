@@ -28,6 +28,8 @@ std::string other_protocol(uint32_t of_node, uint32_t of_client) {
                      of_node, of_client, of_node < of_client ? "node" : "caller");
 }
 
+Error another_is_there() { return {Errc::kUnavailable, "another node or process is there now"}; }
+
 Error error_of(Status status, std::string_view body) {
   Outcome outcome;
   if (!decode(body, outcome)) return not_a_node();
@@ -85,10 +87,9 @@ Result<> Handshake::answer_challenge() {
   if (challenge_->protocol != kProtocol)
     return Error{Errc::kInvalidArgument, other_protocol(challenge_->protocol, kProtocol)};
   if (!decoded) return not_a_node();
-  if (wanted_.node != 0 && challenge_->node != wanted_.node)
-    return Error{Errc::kUnavailable, "another node is there now"};
-  if (wanted_.incarnation != 0 && challenge_->incarnation != wanted_.incarnation)
-    return Error{Errc::kUnavailable, "another process is there now"};
+  if ((wanted_.node != 0 && challenge_->node != wanted_.node) ||
+      (wanted_.incarnation != 0 && challenge_->incarnation != wanted_.incarnation))
+    return another_is_there();
   arrival_ = Arrival(Type::kReply, kMaxRequest);
 
   hello_.nonce = random_value<Nonce>();

@@ -73,6 +73,9 @@ Result<Dialed> greet(Result<Fd> socket, Role role, const Credentials& credential
 
 std::string other_protocol(uint32_t of_node, uint32_t of_client);
 
+// How a dial fails that finds a node or a process other than the one that it is for.
+Error another_is_there();
+
 // The error that a reply other than kOk stands for.
 Error error_of(Status status, std::string_view body);
 

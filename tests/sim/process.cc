@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "fleet.h"
+#include "wire/dial.h"
 
 namespace leasehold::sim {
 namespace {
@@ -235,16 +236,15 @@ Socket Process::accept(const std::shared_ptr<Life>& dialer, wire::Role role) {
   return {replies, requests};
 }
 
-void Process::call(const std::string& address, std::string json,
-                   control::Callback<std::string> done) {
+void Process::call(const Member& member, std::string json, control::Callback<std::string> done) {
   Network& network = fleet_.network;
   const auto reply = [&network, life = life_, done = control::first_only(std::move(done))](
                          Duration delay, const Result<std::string>& result) {
     network.world.after(delay, life, [done, result] { done(result); });
   };
   reply(control::kPeerTimeout, fail(Errc::kUnavailable, "timed out"));
-  Process* other = fleet_.process_at(address);
-  const Machine& machine = fleet_.machines[std::stoul(address)];
+  Process* other = fleet_.process_at(member.address);
+  const Machine& machine = fleet_.machines[std::stoul(member.address)];
   if (!network.passes(life_->host, machine.host)) return;
   const auto refuse = [&network, &machine, reply, from = life_->host] {
     if (machine.refuses && network.passes(machine.host, from))
@@ -252,6 +252,10 @@ void Process::call(const std::string& address, std::string json,
   };
   if (other == nullptr) return refuse();
   const Duration delay = network.delay();
+  if (other->self().incarnation != member.incarnation) {
+    if (network.passes(machine.host, life_->host)) reply(delay, wire::another_is_there());
+    return;
+  }
   network.world.after(delay, [refuse, life = other->life_] {
     if (!life->alive) refuse();  // It died while the request was on its way.
   });

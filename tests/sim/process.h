@@ -22,8 +22,7 @@ class Process final : public control::Peers {
 
   // Gives the dialer's side of a new connection.
   Socket accept(const std::shared_ptr<Life>& dialer, wire::Role role);
-  void call(const std::string& address, std::string json,
-            control::Callback<std::string> done) override;
+  void call(const Member& member, std::string json, control::Callback<std::string> done) override;
   void run_timers();
   void break_links();
 

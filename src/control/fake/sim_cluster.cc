@@ -7,6 +7,7 @@
 #include "control/draft.h"
 #include "control/fake/ideal_cluster.h"
 #include "control/fake/map_rules.h"
+#include "wire/dial.h"
 
 namespace leasehold::control {
 namespace {
@@ -86,8 +87,8 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
     return report;
   }
 
-  void call(const std::string& address, std::string json, Callback<std::string> done) override {
-    sim_.call_peer(place_, std::stoul(address), std::move(json), std::move(done));
+  void call(const Member& member, std::string json, Callback<std::string> done) override {
+    sim_.call_peer(place_, member, std::move(json), std::move(done));
   }
 
   void tick(Duration overslept) {
@@ -181,7 +182,9 @@ std::optional<Duration> SimCluster::travel_to_etcd(size_t node) {
   return 1ms * draw(3000);
 }
 
-void SimCluster::call_peer(size_t from, size_t to, std::string json, Callback<std::string> done) {
+void SimCluster::call_peer(size_t from, const Member& member, std::string json,
+                           Callback<std::string> done) {
+  const size_t to = place_of(member);
   const auto reply = [this, from, incarnation = machines_[from].member.incarnation,
                       done = first_only(std::move(done))](Duration delay,
                                                           const Result<std::string>& result) {
@@ -192,7 +195,9 @@ void SimCluster::call_peer(size_t from, size_t to, std::string json, Callback<st
   if (!running(to) && !cuts_.contains({to, from}))
     return reply(1us * draw(2000), fail(Errc::kUnavailable, "refused"));
   schedule_at_node(to, machines_[to].member.incarnation, 1us * draw(2000),
-                   [this, from, to, reply, json = std::move(json)] {
+                   [this, from, to, reply, wanted = member.incarnation, json = std::move(json)] {
+                     if (machines_[to].member.incarnation != wanted && !cuts_.contains({to, from}))
+                       return reply(1us * draw(2000), wire::another_is_there());
                      machines_[to].process->controller().handle(json, [&](const auto& result) {
                        if (!cuts_.contains({to, from})) reply(1us * draw(2000), result);
                      });

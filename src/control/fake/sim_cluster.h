@@ -89,7 +89,7 @@ class SimCluster {
   void schedule_at_node(size_t node, uint64_t incarnation, Duration delay,
                         std::function<void()> task);
   std::optional<Duration> travel_to_etcd(size_t node);
-  void call_peer(size_t from, size_t to, std::string json, Callback<std::string> done);
+  void call_peer(size_t from, const Member& member, std::string json, Callback<std::string> done);
   bool connected(size_t from, size_t to) const;
   // The machine of a copy, if `from` can reach it and it serves the same term.
   Machine* partner(size_t from, const PartitionMap& map, PartitionId id, const Copy& copy);

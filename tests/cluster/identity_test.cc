@@ -1,0 +1,74 @@
+// Who is taken for a member: only the very process that the map lists.
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/file.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <future>
+
+#include "cluster.h"
+#include "node/node.h"
+#include "node/peer_caller.h"
+#include "support/raw.h"
+#include "wire/map_changes.h"
+
+namespace leasehold::support {
+namespace {
+
+class Identity : public ClusterTest {
+ protected:
+  Member member_at(size_t node) const {
+    wire::MapReply whole;
+    const Raw raw(nodes_[node]->address(), wire::Role::kControl);
+    EXPECT_TRUE(whole.decode(raw.call(wire::MapRequest{}).body));
+    return *std::ranges::find(whole.map.members, nodes_[node]->address(), &Member::address);
+  }
+};
+
+// The challenge is another member's, so the proof would let its holder in there as a peer.
+TEST_F(Identity, WhoeverTakesADeadMembersPortIsSentNoProof) {
+  start(2);
+  const Member living = member_at(0);
+  etcd_.reset();  // So that the dead member stays listed as up.
+  nodes_[1]->kill();
+  const wire::Listener squatter = must(wire::bind_tcp(nodes_[1]->address()));
+  ASSERT_EQ(listen(squatter.socket.get(), SOMAXCONN), 0);
+  for (int calls = 0; calls < 10; ++calls) {
+    must(wire::await(squatter.socket, POLLIN, boot_time() + kPatience));
+    const Raw caller(Fd(accept4(squatter.socket.get(), nullptr, nullptr, SOCK_NONBLOCK)));
+    caller.send(Raw::frame(wire::Challenge{.node = living.id, .incarnation = living.incarnation}));
+    ASSERT_FALSE(caller.reply());
+  }
+}
+
+TEST_F(Identity, ACallToAPeerOutlivesTheConnectionThatWasKeptForIt) {
+  start(2);
+  Member peer = member_at(0);
+  Proxy proxy;
+  proxy.forward_to(std::exchange(peer.address, proxy.address()));
+  node::PeerCaller caller({});
+  must(caller.call(peer, R"({"op": "ping"})", kPatience));
+  proxy.lose_request = true;
+  EXPECT_EQ(error_text(caller.call(peer, R"({"op": "ping"})", kPatience)), "no error");
+}
+
+// The pipe says when the node has its port, and the lock then keeps it from its segment.
+TEST_F(Identity, ANodeThatIsStillStartingHoldsItsPort) {
+  const node::NodeOptions options{.listen = own_host() + ":7400",
+                                  .memory = kMiB,
+                                  .segment = scratch_.write("segment", ""),
+                                  .socket_dir = "none",
+                                  .eviction_log = scratch_.path("pipe")};
+  ASSERT_EQ(mkfifo(options.eviction_log.c_str(), 0600), 0);
+  const Fd lock(open(options.segment.c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_EQ(flock(lock.get(), LOCK_EX), 0);
+  const auto starting = std::async(node::Node::start, options);
+  const Fd pipe(open(options.eviction_log.c_str(), O_RDONLY | O_CLOEXEC));
+  EXPECT_FALSE(wire::bind_tcp(options.listen).ok());
+  EXPECT_EQ(Raw(options.listen).reply().has_value(), false);
+  flock(lock.get(), LOCK_UN);
+}
+
+}  // namespace
+}  // namespace leasehold::support
