@@ -24,7 +24,9 @@ ctest := ctest --output-on-failure --no-tests=error --timeout 600 --test-dir
 pytest := .venv/bin/pytest --quiet -p no:cacheprovider
 chaos := .venv/bin/python -m tests.chaos run --leasehold build/leasehold
 side_by_side := $(MAKE) --no-print-directory --jobs $(LANES) --output-sync=target SIDE_BY_SIDE=1
-python_tests := test-python-package test-transfer-queue test-commands
+# The oldest Python that the package supports, and the newest. micromamba installs them.
+other_pythons := 3.10 3.15
+python_tests := test-python-package test-transfer-queue test-commands test-other-pythons
 short_chaos := chaos-one-node chaos-cluster chaos-batches
 
 ifndef SIDE_BY_SIDE
@@ -32,7 +34,7 @@ ifndef SIDE_BY_SIDE
 endif
 .PHONY: all cli demo python install wheel test test-builds test-suites test-each-build test-faults \
         test-packages test-setup build-tests test-cpp test-python $(python_tests) test-packaging \
-        build-asan build-tsan asan tsan chaos chaos-short $(short_chaos) fuzz fuzz-short lint \
+        build-other-pythons build-asan build-tsan asan tsan chaos chaos-short $(short_chaos) fuzz fuzz-short lint \
         lint-format lint-python lint-shell lint-cpp sim mutants format clean help
 
 all: cli python ## Build build/leasehold, and .venv with the Python package
@@ -66,7 +68,8 @@ test: test-builds test-suites test-faults ## Run every check
 # No test that waits for a cluster runs beside a compiler, and faults are injected on a calm machine.
 # In each stage, the longest goals come first.
 test-builds: test-packages
-	+@$(side_by_side) lint-cpp test-packaging fuzz-short build-asan build-tsan build-tests lint
+	+@$(side_by_side) lint-cpp test-packaging fuzz-short build-asan build-tsan build-tests \
+	  build-other-pythons lint
 
 test-suites: test-setup
 	+@$(side_by_side) test-each-build $(python_tests)
@@ -101,6 +104,20 @@ test-transfer-queue: test-setup
 # One of them installs from the build folder.
 test-commands: test-setup build-tests
 	$(pytest) examples tests
+
+build-other-pythons: $(other_pythons:%=build/python-%/installed)
+
+build/python-%/installed: $(package_files) | test-setup
+	@test -x $(@D)/bin/pip || micromamba create --quiet --yes --prefix $(CURDIR)/$(@D) \
+	  --override-channels --channel conda-forge python=$* pip
+	$(@D)/bin/pip install --quiet --config-settings build-dir=build-wheel-$* . pytest pytest-timeout
+	@touch $@
+
+test-other-pythons: build-other-pythons ## Test when reads count on the oldest and the newest Python
+	set -e; for version in $(other_pythons); do \
+	  build/python-$$version/bin/pytest --quiet -p no:cacheprovider \
+	    python/tests/test_aio.py python/tests/test_*_reads.py; \
+	done
 
 test-packaging: test-setup ## Install a wheel and a git URL outside the checkout, and use them
 	tests/packaging/check.sh
@@ -181,7 +198,7 @@ format: test-setup ## Format the sources
 	.venv/bin/ruff format .
 
 clean: ## Remove what was built
-	rm -rf build build-wheel dist .venv
+	rm -rf build build-wheel* dist .venv
 
 help:
 	@sed -n 's/^\([a-z -]*\):.*## /\1\t/p' Makefile | expand -t 16

@@ -6,7 +6,7 @@ from typing import Any
 class Error(Exception):
     """The base of every error that a call can raise, except `TypeError`."""
 
-    __slots__ = ("_returned_reads",)  # Outside __dict__, so that pickling leaves it behind.
+    __slots__ = ("_returned_reads",)
 
     @property
     def results(self) -> list[Any] | None:
@@ -14,13 +14,26 @@ class Error(Exception):
 
         The values in it count towards their objects' `reads` only if this is used.
         """
+        results: list[Any] | None = self.__dict__.get("results")
         if reads := getattr(self, "_returned_reads", None):
-            reads.count()
-        return self.__dict__.get("results")
+            reads.count(results)
+        return results
 
     @results.setter
     def results(self, results: list[Any] | None) -> None:
         self.__dict__["results"] = results
+        self._returned_reads = None
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy cannot count reads, so it is without the values that have yet to count."""
+        state = dict(self.__dict__)
+        if reads := getattr(self, "_returned_reads", None):
+            state["results"] = results = [*state["results"]]
+            for place in reads.places():
+                results[place] = Unavailable(
+                    "the value was left for the next get: its batch raised"
+                )
+        return type(self), self.args, state
 
 
 class Full(Error):

@@ -1,7 +1,7 @@
 import builtins
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from os import PathLike
-from typing import Any, Literal, Protocol, TypeAlias, TypeVar, overload
+from typing import Any, Literal, ParamSpec, Protocol, TypeAlias, TypeVar, overload
 
 from typing_extensions import Buffer, Self
 
@@ -25,17 +25,20 @@ _Items: TypeAlias = Mapping[str, _Value] | Mapping[bytes, _Value] | Iterable[tup
 _Range: TypeAlias = tuple[int, int, int, int, int]  # Stream, offset, length, stride and count.
 _B = TypeVar("_B", bound=_Target)
 _T = TypeVar("_T")
-_F = TypeVar("_F", bound=Callable[..., Any])
+_P = ParamSpec("_P")
 
 __version__: str
 
-def _getter(function: _F, /) -> _F: ...
+def _getter(function: Callable[_P, Callable[[], list[Any]]], /) -> Callable[_P, Any]: ...
+def _batch_getter(
+    function: Callable[_P, Callable[[], list[Any]]], /
+) -> Callable[_P, list[Any]]: ...
 
 class _CallScope:
     def run(self, function: Callable[[], _T], /) -> _T: ...
     def cancel(self) -> None: ...
     def count(self) -> None: ...
-    def give_back(self) -> None: ...
+    def finish(self, results: list[_T], /) -> _T: ...
 
 class _Mailbox:
     def fileno(self) -> int: ...

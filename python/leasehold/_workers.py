@@ -9,7 +9,9 @@ import os
 import queue
 import threading
 from collections.abc import Callable
-from concurrent.futures import Future
+from typing import TypeVar
+
+_T = TypeVar("_T")
 
 # Threads start on demand. Calls with a `wait` have their own, so that however many there are, the
 # puts and removes that would end their waits still run.
@@ -17,29 +19,57 @@ _THREADS = 32
 _WAITING_THREADS = 1024
 
 
-class _Pool:
-    def __init__(self, limit: int) -> None:
-        self._jobs: queue.SimpleQueue[tuple[Future[None], Callable[[], None]]] = queue.SimpleQueue()
-        self._idle = threading.Semaphore(0)
-        self._unstarted = threading.Semaphore(limit)
+class Job:
+    """`work`, and then `notify`, to be run once in a thread. Neither may raise."""
 
-    def submit(self, work: Callable[[], None]) -> Future[None]:
-        if not self._idle.acquire(blocking=False) and self._unstarted.acquire(blocking=False):
-            threading.Thread(target=self._serve, name="leasehold", daemon=True).start()
-        job: Future[None] = Future()
-        self._jobs.put((job, work))
-        return job
+    def __init__(self, work: Callable[[], None], notify: Callable[[], None]) -> None:
+        self.ended = False
+        self.notify = notify
+        self._unclaimed = [work]
+
+    def run(self) -> None:
+        if work := _take(self._unclaimed):
+            work()
+            self.ended = True
+
+    def withdraw(self) -> None:
+        """Ends it at once, if it has not begun."""
+        if _take(self._unclaimed):
+            self.ended = True
+
+
+def _take(items: list[_T]) -> _T | None:
+    try:
+        return items.pop()
+    except IndexError:
+        return None
+
+
+class _Pool:
+    """It takes no lock, which a KeyboardInterrupt could leave held. Lists stand for semaphores."""
+
+    def __init__(self, limit: int) -> None:
+        self._jobs: queue.SimpleQueue[Job] = queue.SimpleQueue()
+        self._idle: list[bool] = []
+        self._unstarted = [True] * limit
+
+    def submit(self, job: Job) -> None:
+        if not _take(self._idle) and _take(self._unstarted):
+            try:
+                threading.Thread(target=self._serve, name="leasehold", daemon=True).start()
+            except BaseException:
+                self._unstarted.append(True)
+                raise
+        self._jobs.put(job)
 
     def _serve(self) -> None:
         while True:
-            self._run(*self._jobs.get())
+            self._run(self._jobs.get())
 
-    def _run(self, job: Future[None], work: Callable[[], None]) -> None:
-        if running := job.set_running_or_notify_cancel():
-            work()
-        self._idle.release()
-        if running:
-            job.set_result(None)
+    def _run(self, job: Job) -> None:
+        job.run()
+        self._idle.append(True)
+        job.notify()
 
 
 @functools.cache
@@ -50,6 +80,5 @@ def _pool(waiting: bool) -> _Pool:
 os.register_at_fork(after_in_child=_pool.cache_clear)
 
 
-def submit(work: Callable[[], None], *, waiting: bool) -> Future[None]:
-    """Has `work`, which must not raise, run in a thread."""
-    return _pool(waiting).submit(work)
+def submit(job: Job, *, waiting: bool) -> None:
+    _pool(waiting).submit(job)

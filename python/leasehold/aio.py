@@ -20,15 +20,20 @@ __all__ = ["AsyncBatch", "AsyncClient", "AsyncQueue", "call"]
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
 
+_POLL_SECONDS = 0.002
+
 
 async def call(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs) -> _T:
     """Awaits any function that blocks in a client, such as `lease.read` or `weights.fetch`.
 
-    It runs in a thread. The reads of its last call of a client count once it has been awaited.
+    It runs in a thread. Its reads count once it has been awaited, unless it goes on to write, to
+    look the same keys up again, or to read much more.
     """
     scope = _CallScope()
     context = contextvars.copy_context()
-    # The outcome stays out of the futures: a traceback keeps those, and would keep a lease too.
+    loop = asyncio.get_running_loop()
+    done = asyncio.Event()
+    # The outcome stays out of futures: a traceback keeps those, and would keep a lease too.
     results: list[_T] = []
     errors: list[BaseException] = []
 
@@ -38,24 +43,32 @@ async def call(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwarg
         except BaseException as error:
             errors.append(error)
 
-    job = _workers.submit(work, waiting=bool(kwargs.get("wait")))
-    done = asyncio.wrap_future(job)
+    def wake() -> None:
+        with contextlib.suppress(RuntimeError):  # The loop has been closed.
+            loop.call_soon_threadsafe(done.set)
+
+    job = _workers.Job(work, wake)
     try:
-        await asyncio.wait([done])
+        _workers.submit(job, waiting=bool(kwargs.get("wait")))
+        await done.wait()
     except asyncio.CancelledError:
         scope.cancel()
-        job.cancel()
-        while not done.done():
+        job.withdraw()
+        # It polls, since a KeyboardInterrupt in the loop may have cut the wake-up off.
+        while not job.ended:
             with contextlib.suppress(asyncio.CancelledError):
-                await asyncio.wait([done])
-        scope.give_back()
+                await asyncio.sleep(_POLL_SECONDS)
         results.clear()
         errors.clear()
         raise
-    scope.count()
+    except BaseException:  # The coroutine cannot wait any more.
+        scope.cancel()
+        job.withdraw()
+        raise
     if errors:
+        scope.count()
         raise errors.pop()
-    return results.pop()
+    return scope.finish(results)
 
 
 def _awaitable(

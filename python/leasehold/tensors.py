@@ -4,16 +4,17 @@ An object is the 4 bytes "LHT1", a little-endian uint32 length, that much JSON, 
 array's elements in C order, starting at a multiple of 64 bytes.
 """
 
+import functools
 import json
 import struct
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 import numpy as np
 
 from leasehold import _arrays, _tree
 from leasehold._errors import InvalidArgument
-from leasehold._native import Client, View, _getter
+from leasehold._native import Client, View, _batch_getter, _getter
 
 __all__ = ["decode", "encode", "encode_parts", "get", "get_many", "put", "put_many"]
 
@@ -85,13 +86,19 @@ def put_many(client: Client, items: Mapping[Any, Any], **options: Any) -> list[A
     return client.put_many([(key, encode_parts(value)) for key, value in items.items()], **options)
 
 
+def _get_many(client: Client, keys: Iterable[str | bytes], wait: float) -> Callable[[], list[Any]]:
+    return functools.partial(
+        client.get_many, keys, wait=wait, allocate=_arrays.allocate, decode=decode
+    )
+
+
 @_getter
 def get(client: Client, key: str | bytes, *, wait: float = 0.0) -> Any:
     """What was put, in writable memory on the CPU, or None on a miss."""
-    return get_many(client, [key], wait=wait)[0]
+    return _get_many(client, [key], wait)
 
 
-@_getter
-def get_many(client: Client, keys: Iterable[str | bytes], *, wait: float = 0.0) -> list[Any]:
+@_batch_getter
+def get_many(client: Client, keys: Iterable[str | bytes], *, wait: float = 0.0) -> Any:
     """`get` for each key, in one batch. An error carries the other values in `results`."""
-    return client.get_many(keys, wait=wait, allocate=_arrays.allocate, decode=decode)
+    return _get_many(client, keys, wait)

@@ -1,17 +1,13 @@
 #include "call_site.h"
 
 #include <frameobject.h>
-#include <nanobind/stl/string_view.h>
 
-#include <algorithm>
-#include <bitset>
+#include <utility>
 
 namespace leasehold::python {
 namespace {
 
 namespace nb = nanobind;
-
-std::bitset<256> calls;  // By opcode.
 
 nb::object running_frame() { return nb::borrow(reinterpret_cast<PyObject*>(PyEval_GetFrame())); }
 
@@ -24,22 +20,9 @@ int instruction_of(nb::handle frame) { return nb::cast<int>(frame.attr("f_lasti"
 
 }  // namespace
 
-void CallSite::learn_opcodes() {
-  const nb::list names(nb::module_::import_("opcode").attr("opname"));
-  for (size_t i = 0; i < calls.size(); ++i) {
-    const auto name = nb::cast<std::string_view>(names[i]);
-    calls[i] =
-        (name.starts_with("CALL") || name == "PRECALL") && !name.starts_with("CALL_INTRINSIC");
-  }
-}
-
 CallSite::CallSite() : frame_(running_frame()), instruction_(frame_ ? instruction_of(frame_) : 0) {}
 
-// A loop over map(client.get, keys) makes its calls from another kind of instruction, after which
-// nothing is checked.
-bool CallSite::is_a_call() const {
-  return calls[nb::cast<size_t>(frame_.attr("f_code").attr("co_code")[nb::int_(instruction_)])];
-}
+bool CallSite::is_at_the_call() const { return frame_ && instruction_of(frame_) == instruction_; }
 
 // Python gives a signal handler the frame that it has interrupted.
 bool CallSite::is_argument_of(nb::handle callee) const {
@@ -54,17 +37,25 @@ bool CallSite::is_argument_of(nb::handle callee) const {
   return false;
 }
 
-CallSite::Result CallSite::result() noexcept try {
-  if (!frame_) return kDelivered;
+bool CallSite::has_received() noexcept try {
+  if (!is_at_the_call()) return true;
   nb::object callee;
   nb::object frame = running_frame();
   while (frame && !frame.is(frame_)) callee = std::exchange(frame, caller_of(frame));
-  if (!frame || instruction_of(frame_) != instruction_) return is_a_call() ? kDropped : kDelivered;
+  if (!frame) return false;  // It is another thread's.
   // Any other callee is a callback of whatever native code has the result.
   in_handler_ = callee && (in_handler_ || is_argument_of(callee));
-  return in_handler_ ? kUndecided : kDelivered;
+  return !in_handler_;
 } catch (const std::exception&) {
-  return kDropped;
+  return false;
+}
+
+// Native code that was given the result, as by map(), raises its own errors at the same place.
+bool CallSite::is_cut_off_by(nb::handle type) const noexcept try {
+  return running_frame().is(frame_) && is_at_the_call() &&
+         (in_handler_ || PyErr_GivenExceptionMatches(type.ptr(), PyExc_Exception) == 0);
+} catch (const std::exception&) {
+  return false;
 }
 
 }  // namespace leasehold::python

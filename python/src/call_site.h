@@ -1,7 +1,7 @@
 // The instruction of Python code that is making a call, and what then became of the call's result.
 //
-// Invariant: a call instruction ends by running signal handlers and then pending calls. So one that
-// is left with a call still pending was left by an exception.
+// The interpreter may run signal handlers between a call's return and the next instruction. If one
+// raises, the result is dropped. Only that exception, seen at that instruction, is taken as proof.
 #pragma once
 
 #include <nanobind/nanobind.h>
@@ -10,20 +10,15 @@ namespace leasehold::python {
 
 class CallSite {
  public:
-  enum Result : uint8_t {
-    kDelivered,
-    kDropped,
-    kUndecided,  // A signal handler is running, and may yet raise.
-  };
-
-  static void learn_opcodes();
-
   CallSite();  // Of the present call.
-  // Ask on the same thread, and at the latest in a pending call that was added during the call.
-  Result result() noexcept;
+
+  // Whether no signal handler can drop the result any more. Any thread may ask.
+  bool has_received() noexcept;
+  // Whether an exception of that type, which has just reached the running frame, drops the result.
+  bool is_cut_off_by(nanobind::handle type) const noexcept;
 
  private:
-  bool is_a_call() const;
+  bool is_at_the_call() const;
   bool is_argument_of(nanobind::handle callee) const;
 
   nanobind::object frame_;  // Null if no Python code is running.

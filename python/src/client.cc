@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "errors.h"
 #include "pending_call.h"
+#include "returning.h"
 
 namespace leasehold::python {
 namespace {
@@ -113,6 +114,7 @@ std::shared_ptr<Engine> PyClient::engine() {
 
 // The last copy of a client sends its releases before it goes, which can block.
 void PyClient::close() {
+  count_arrived_reads();
   std::optional<Client> client = std::exchange(client_, std::nullopt);
   std::shared_ptr<Engine> engine = std::move(engine_);
   Unlocked::run([&] {

@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "gil.h"
-#include "held_reads.h"
+#include "hand_over.h"
 #include "leasehold/client.h"
 
 namespace leasehold::python {
@@ -22,8 +22,8 @@ class PyClient {
 
   // Runs call(client) without the GIL, on a copy that another thread's close() leaves alone.
   template <typename Call>
-  auto run(Call call) const {
-    count_earlier_reads();
+  auto run(Call call, std::optional<Keys> looked_up = std::nullopt) const {
+    begin_call(looked_up);
     const Client client = open();
     return Unlocked::run([&] { return call(client); });
   }

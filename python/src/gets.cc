@@ -6,8 +6,8 @@
 
 #include "arguments.h"
 #include "errors.h"
-#include "held_reads.h"
 #include "operation.h"
+#include "returned_reads.h"
 
 namespace leasehold::python {
 namespace {
@@ -62,8 +62,8 @@ class Outcomes {
   HeldReads held_reads() {
     HeldReads held;
     if (const std::optional<Client> client = std::exchange(client_, std::nullopt)) {
-      for (Maybe<Lease>& lease : leases_) {
-        if (is_counted(lease)) held.add(*client, **std::move(lease));
+      for (size_t i = 0; i < leases_.size(); ++i) {
+        if (is_counted(leases_[i])) held.add(*client, keys_[i], **std::move(leases_[i]));
       }
     }
     return held;
@@ -77,7 +77,7 @@ class Outcomes {
   ReturnedReads returned_reads() const {
     ReturnedReads reads;
     for (size_t i = 0; i < leases_.size(); ++i) {
-      if (is_counted(leases_[i])) reads.add(*client_, keys_[i], (*leases_[i])->version());
+      if (is_counted(leases_[i])) reads.add(*client_, i, keys_[i], (*leases_[i])->version());
     }
     return reads;
   }
@@ -113,6 +113,7 @@ class Get {
   }
 
   HeldReads held_reads() { return outcomes_.held_reads(); }
+  Keys looked_up() const { return key_.alone(); }
 
  private:
   Key key_;
@@ -152,12 +153,13 @@ class GetMany {
   }
 
   HeldReads held_reads() { return outcomes_.held_reads(); }
+  Keys looked_up() const { return keys_.keys(); }
 
  private:
   // A leasehold.Error fails one item. Any other exception ends the call.
   nb::object decoded(nb::object value) const {
     try {
-      return decode_.is_none() ? std::move(value) : decode_(value);
+      return decode_.is_none() ? std::move(value) : call_back(decode_, value);
     } catch (const nb::python_error& error) {
       if (!is_error(error.value())) throw;
       return nb::borrow(error.value());
@@ -195,6 +197,7 @@ class GetInto {
   }
 
   HeldReads held_reads() { return outcomes_.held_reads(); }
+  Keys looked_up() const { return key_.alone(); }
 
  private:
   Key key_;
@@ -229,6 +232,7 @@ class GetManyInto {
   }
 
   HeldReads held_reads() { return outcomes_.held_reads(); }
+  Keys looked_up() const { return keys_.keys(); }
 
  private:
   KeyList keys_;

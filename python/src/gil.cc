@@ -1,8 +1,5 @@
 #include "gil.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <unistd.h>
-
 namespace leasehold::python {
 namespace {
 
@@ -18,13 +15,7 @@ void Unlocked::leave_python() {
 
 void Unlocked::enter_python() {
   current = nullptr;
-  // At exit, Python before 3.14 ends a daemon thread here with pthread_exit, and unwinding through
-  // C++ frames would abort the process. Park the thread instead, as later versions do.
-  absl::Cleanup park = [] {
-    for (;;) pause();
-  };
-  PyEval_RestoreThread(thread_);
-  std::move(park).Cancel();
+  may_run_python([this] { PyEval_RestoreThread(thread_); });
 }
 
 bool Unlocked::call_python(absl::FunctionRef<void()> callback) {

@@ -3,11 +3,31 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <cxxabi.h>
 #include <nanobind/nanobind.h>
+#include <unistd.h>
 
 #include <exception>
 
 namespace leasehold::python {
+
+// At exit, Python before 3.14 ends a daemon thread with pthread_exit wherever it asks for the GIL,
+// as any Python code may. Destructors would then run without the GIL. So the thread is parked, as
+// in later versions. `step` itself must own nothing.
+template <typename Step>
+auto may_run_python(Step step) {
+  try {
+    return step();
+  } catch (const abi::__forced_unwind&) {
+    for (;;) pause();
+  }
+}
+
+// Every call of a function that may be written in Python goes through this.
+template <typename... Args>
+nanobind::object call_back(nanobind::handle function, const Args&... arguments) {
+  return may_run_python([&] { return function(arguments...); });
+}
 
 // The calling thread's time without the GIL.
 class Unlocked {

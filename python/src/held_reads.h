@@ -4,59 +4,43 @@
 
 #include <nanobind/nanobind.h>
 
+#include <functional>
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "leasehold/client.h"
 
 namespace leasehold::python {
 
+using KeyHash = size_t;
+inline KeyHash hash_of(std::string_view key) { return std::hash<std::string_view>()(key); }
+
 class HeldReads {
  public:
-  HeldReads() = default;
-  HeldReads(HeldReads&&) noexcept = default;
+  HeldReads();
+  HeldReads(HeldReads&& other) noexcept;
   HeldReads& operator=(HeldReads&&) = delete;
   ~HeldReads();
 
   // The read of a get, whose lease ends either way.
-  void add(const Client& client, Lease lease);
-  // A read under a leasehold.Lease, which stays with its holder.
+  void add(const Client& client, std::string_view key, Lease lease);
+  // A read that is about to be made under a leasehold.Lease. Its release waits for the outcome.
   void add_under(nanobind::handle lease);
+  void take_over(HeldReads& other);
 
-  bool empty() const { return leases_.empty() && read_under_.empty(); }
+  bool empty() const { return keys_.empty(); }
+  const std::vector<KeyHash>& keys() const { return keys_; }
+  uint64_t bytes() const { return bytes_; }
   void count();
 
  private:
+  struct Under;
+
   std::optional<Client> client_;
   std::vector<Lease> leases_;
-  std::vector<nanobind::object> read_under_;
+  std::vector<Under> read_under_;
+  std::vector<KeyHash> keys_;
+  uint64_t bytes_ = 0;
 };
-
-// The reads of a batch that raised. They were given back, since an exception may be kept for longer
-// than a lease lasts. If its values are taken after all, they are made again, and counted.
-class ReturnedReads {
- public:
-  void add(const Client& client, std::string_view key, Version version);
-  void count();
-
- private:
-  std::optional<Client> client_;
-  std::vector<std::string> keys_;
-  std::vector<Version> versions_;
-};
-
-// The last step of a call that returns values. It raises instead if Ctrl-C or a cancellation has
-// come, and otherwise has the reads counted as soon as the values have arrived.
-void hand_over(HeldReads reads);
-
-// Counts what this thread's last call handed over, if it arrived, so that the next sees the effect.
-void count_earlier_reads();
-
-// For ClientOptions::interrupted: runs signal handlers, and looks for a cancellation.
-bool interrupted();
-
-// Defines CallScope, in which a worker thread runs a function for a coroutine.
-void bind_held_reads(nanobind::module_& module);
 
 }  // namespace leasehold::python

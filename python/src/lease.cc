@@ -7,7 +7,7 @@
 #include "arguments.h"
 #include "errors.h"
 #include "gil.h"
-#include "held_reads.h"
+#include "hand_over.h"
 #include "view.h"
 
 namespace leasehold::python {
@@ -18,7 +18,7 @@ using namespace nb::literals;
 // Gives convert(what read() gave). The read is forgotten unless that reaches the caller.
 template <typename Read, typename Convert>
 nb::object read_under(PyLease& self, Read read, Convert convert) {
-  count_earlier_reads();
+  begin_call(Keys());
   HeldReads held;
   if (self.lease().counted()) held.add_under(nb::find(self));
   auto result = Unlocked::run(read);

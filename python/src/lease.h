@@ -5,16 +5,18 @@
 
 #include <vector>
 
+#include "held_reads.h"
 #include "leasehold/lease.h"
 
 namespace leasehold::python {
 
 class PyLease {
  public:
-  explicit PyLease(Lease lease) : lease_(std::move(lease)) {}
+  PyLease(Lease lease, std::string_view key) : lease_(std::move(lease)), key_(hash_of(key)) {}
   PyLease(PyLease&&) = default;
 
   Lease& lease() { return lease_; }
+  KeyHash key() const { return key_; }
   nanobind::object view();
   void enter() { entered_ = true; }
   // Checks and closes the views made inside the `with` block, and releases.
@@ -22,6 +24,7 @@ class PyLease {
 
  private:
   Lease lease_;
+  KeyHash key_;
   bool entered_ = false;
   std::vector<nanobind::object> views_;
 };

@@ -2,9 +2,10 @@
 #include <nanobind/nanobind.h>
 
 #include "client.h"
-#include "held_reads.h"
+#include "hand_over.h"
 #include "lease.h"
 #include "pending_call.h"
+#include "returned_reads.h"
 #include "view.h"
 
 NB_MODULE(_native, module) {
@@ -12,7 +13,8 @@ NB_MODULE(_native, module) {
   // A daemon thread or a forked child may well hold a client at exit.
   nanobind::set_leak_warnings(false);
   module.attr("__version__") = LEASEHOLD_PYTHON_VERSION;
-  bind_held_reads(module);
+  bind_hand_over(module);
+  bind_returned_reads(module);
   bind_pending_call(module);
   bind_view(module);
   bind_lease(module);

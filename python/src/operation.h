@@ -4,7 +4,8 @@
 //   op.run(client, gil)    calls the C++ client, without the GIL
 //   op.finish()            makes the result or raises, with the GIL
 //
-// One that reads values also has held_reads(), which gives those of its result.
+// One that reads values also has held_reads(), which gives those of its result. One that
+// changes nothing has looked_up(), for begin_call().
 #pragma once
 
 #include <nanobind/stl/unique_ptr.h>
@@ -14,7 +15,7 @@
 #include "arguments.h"
 #include "client.h"
 #include "errors.h"
-#include "held_reads.h"
+#include "hand_over.h"
 #include "pending_call.h"
 
 namespace leasehold::python {
@@ -27,8 +28,10 @@ class OnKey {
   void run(const Client& client, WithGil /*with_gil*/) { result_ = (client.*kMethod)(key_.text()); }
   nb::object finish() { return nb::cast(unwrap(std::move(result_))); }
 
- private:
+ protected:
   Key key_;
+
+ private:
   std::invoke_result_t<decltype(kMethod), Client, std::string_view> result_;
 };
 
@@ -43,8 +46,10 @@ class OnKeys {
   }
   nb::object finish() { return unwrap_batch(std::move(results_), return_exceptions_, kCast); }
 
- private:
+ protected:
   KeyList keys_;
+
+ private:
   bool return_exceptions_;
   std::invoke_result_t<decltype(kMethod), Client, Keys> results_;
 };
@@ -65,10 +70,13 @@ nb::object finish(std::optional<Op>& op) {
 template <typename Op, typename... Args>
 nb::object call(const PyClient& self, Args... arguments) {
   std::optional<Op> op(std::in_place, arguments...);
-  self.run([&](const Client& client) {
+  std::optional<Keys> looked_up;
+  if constexpr (requires { op->looked_up(); }) looked_up = op->looked_up();
+  const auto run = [&](const Client& client) {
     op->run(client, Unlocked::call_python);
     return true;
-  });
+  };
+  self.run(run, looked_up);
   return finish(op);
 }
 
@@ -80,6 +88,7 @@ std::unique_ptr<PendingCall> prepare(PyClient& self, Args... arguments) {
     nb::object finish() override { return python::finish(op); }
     std::optional<Op> op;
   };
+  begin_call();
   return std::make_unique<PendingCall>(self.engine(), std::make_unique<Steps>(arguments...));
 }
 

@@ -3,7 +3,6 @@
 
 #include "arguments.h"
 #include "errors.h"
-#include "held_reads.h"
 #include "lease.h"
 #include "operation.h"
 
@@ -12,8 +11,8 @@ namespace {
 
 using namespace nb::literals;
 
-nb::object wrap_lease(std::optional<Lease> lease) {
-  return lease ? nb::cast(PyLease(*std::move(lease))) : nb::none();
+nb::object wrap_lease(std::optional<Lease> lease, std::string_view key) {
+  return lease ? nb::cast(PyLease(*std::move(lease), key)) : nb::none();
 }
 
 Lease& to_lease(nb::handle lease) {
@@ -21,13 +20,24 @@ Lease& to_lease(nb::handle lease) {
   return nb::cast<PyLease&>(lease).lease();
 }
 
+struct Contains : OnKey<&Client::contains> {
+  using OnKey::OnKey;
+  Keys looked_up() const { return key_.alone(); }
+};
+
+struct ContainsMany : OnKeys<&Client::contains_many> {
+  using OnKeys::OnKeys;
+  Keys looked_up() const { return keys_.keys(); }
+};
+
 class TakeLease {
  public:
   TakeLease(nb::handle key, double wait) : key_(key), wait_(to_duration(wait, "wait")) {}
   void run(const Client& client, WithGil /*with_gil*/) {
     lease_ = client.lease(key_.text(), wait_);
   }
-  nb::object finish() { return wrap_lease(unwrap(std::move(lease_))); }
+  nb::object finish() { return wrap_lease(unwrap(std::move(lease_)), key_.text()); }
+  Keys looked_up() const { return key_.alone(); }
 
  private:
   Key key_;
@@ -42,7 +52,16 @@ class LeaseMany {
   void run(const Client& client, WithGil /*with_gil*/) {
     leases_ = client.lease_many(keys_.keys(), wait_);
   }
-  nb::object finish() { return unwrap_batch(std::move(leases_), return_exceptions_, wrap_lease); }
+  nb::object finish() {
+    std::vector<Result<nb::object>> wrapped;
+    wrapped.reserve(leases_.size());
+    for (Maybe<Lease>& lease : std::exchange(leases_, {})) {
+      const std::string_view key = keys_.keys()[wrapped.size()];
+      wrapped.push_back(lease.ok() ? Result(wrap_lease(*std::move(lease), key)) : lease.error());
+    }
+    return unwrap_batch(std::move(wrapped), return_exceptions_, kCast);
+  }
+  Keys looked_up() const { return keys_.keys(); }
 
  private:
   KeyList keys_;
@@ -69,6 +88,7 @@ class ReadMany {
 
   nb::object finish() { return unwrap_batch(std::move(sizes_), return_exceptions_, kCast); }
   HeldReads held_reads() { return std::move(reads_); }
+  static Keys looked_up() { return {}; }
 
  private:
   void set_offsets(const nb::tuple& starts) {
@@ -94,10 +114,11 @@ void release_many(const PyClient& self, nb::handle leases) {
   for (const nb::handle item : items) {
     if (!item.is_none() && !PyExceptionInstance_Check(item.ptr())) held.push_back(&to_lease(item));
   }
-  self.run([&](const Client& c) {
+  const auto release = [&](const Client& c) {
     c.release_many(std::span<Lease* const>(held));
     return true;
-  });
+  };
+  self.run(release, Keys());
 }
 
 void release(const PyClient& self, nb::handle token) {
@@ -112,11 +133,10 @@ void release(const PyClient& self, nb::handle token) {
 
 void bind_reads(ClientClass& client) {
   using nb::handle;
-  define<OnKey<&Client::contains>, handle>(client, "contains", "key"_a.none(),
-                                           "Whether the key exists. Takes no lease.");
-  define<OnKeys<&Client::contains_many>, handle, bool>(client, "contains_many", "keys"_a,
-                                                       nb::kw_only(), "return_exceptions"_a = false,
-                                                       "contains() for each key.");
+  define<Contains, handle>(client, "contains", "key"_a.none(),
+                           "Whether the key exists. Takes no lease.");
+  define<ContainsMany, handle, bool>(client, "contains_many", "keys"_a, nb::kw_only(),
+                                     "return_exceptions"_a = false, "contains() for each key.");
   define<TakeLease, handle, double>(client, "lease", "key"_a.none(), nb::kw_only(), "wait"_a = 0.0,
                                     "A Lease, or None on a miss.");
   define<LeaseMany, handle, double, bool>(client, "lease_many", "keys"_a, nb::kw_only(),

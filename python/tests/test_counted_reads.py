@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
+import functools
 import inspect
 import itertools
 import pickle
@@ -17,7 +18,7 @@ import pytest
 
 import leasehold
 from leasehold import aio, tensors
-from waiting import until_total
+from waiting import reads_left, until_total
 
 VALUE = np.arange(4)
 STORED = b"".join(map(bytes, tensors.encode(VALUE)))
@@ -28,12 +29,6 @@ client = leasehold.Client(sys.argv[1])
 while client.contains("key"):
     pass
 """
-
-
-def reads_left(client):
-    """By key, once every release has arrived."""
-    until_total(client, "leased_bytes", 0)
-    return {info.key: info.reads_left for info in client.scan()}
 
 
 GETS = {
@@ -200,7 +195,13 @@ def test_a_signal_that_raises_nothing_as_a_get_returns_leaves_the_read_counted(c
 @pytest.mark.timeout(60, method="thread")
 @pytest.mark.parametrize("name", ["get", "get_many", "get_into", "tensors.get"])
 def test_every_value_reaches_the_caller_once_through_ctrl_c_at_any_moment(client, name):
-    get = GETS.get(name, lambda c, wait: tensors.get(c, *["key"], wait=wait))
+    # No function of Python's lies between, since Ctrl-C may drop a value as that returns too.
+    get = {
+        "get": functools.partial(client.get, "key", wait=0),
+        "get_many": functools.partial(client.get_many, ["key"], wait=0),
+        "get_into": functools.partial(client.get_into, "key", bytearray(len(STORED)), wait=0),
+        "tensors.get": functools.partial(tensors.get, client, "key", wait=0),
+    }[name]
     previous = signal.signal(signal.SIGALRM, signal.default_int_handler)
     delay, until = 1e-4, time.monotonic() + 1
     while time.monotonic() < until:
@@ -208,7 +209,7 @@ def test_every_value_reaches_the_caller_once_through_ctrl_c_at_any_moment(client
         value = None
         try:
             signal.setitimer(signal.ITIMER_REAL, delay * random.uniform(0.9, 1.1) + 1e-6)
-            value = get(client, 0)
+            value = get()
             while True:
                 time.sleep(0.001)
         except KeyboardInterrupt:

@@ -20,6 +20,12 @@ def until_total(client, name, value):
     until(lambda: total(client, name) == value)
 
 
+def reads_left(client):
+    """By key, once every release has arrived."""
+    until_total(client, "leased_bytes", 0)
+    return {info.key: info.reads_left for info in client.scan()}
+
+
 def kill(node):
     """Kills a node started by `local.node`, and returns once it is dead."""
     os.kill(node.pids[0], signal.SIGKILL)

@@ -1,0 +1,84 @@
+#include "hand_over.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "call_scope.h"
+#include "errors.h"
+#include "gil.h"
+#include "returning.h"
+
+namespace leasehold::python {
+namespace {
+
+thread_local CallScope* worker_scope = nullptr;
+
+void raise_if_interrupted() {
+  if (PyErr_CheckSignals() != 0) throw nb::python_error();
+  if (worker_scope != nullptr) worker_scope->raise_if_cancelled();
+}
+
+nb::object run_in(CallScope& scope, nb::handle function) {
+  const absl::Cleanup leave = [outer = std::exchange(worker_scope, &scope)] {
+    worker_scope = outer;
+  };
+  return call_back(function);
+}
+
+// It takes the result out of its list itself, so that no instruction lies between the two steps.
+nb::object finish_scope(CallScope& scope, const nb::list& results) {
+  nb::object result = results.attr("pop")();
+  hand_over(scope.take_reads());
+  return result;
+}
+
+// A function in Python that only describes a get_many(), as a functools.partial. The get is made
+// from here, so that its values go straight to the function's caller.
+struct Getter {
+  nb::object call(const nb::args& args, const nb::kwargs& kwargs) const {
+    const nb::object get = own(may_run_python([&] {
+      return PyObject_Call(function.ptr(), args.ptr(), kwargs.ptr());
+    }));
+    const nb::object values = call_back(get);
+    return alone ? nb::object(values[0]) : values;
+  }
+
+  nb::handle function;  // Its __wrapped__ keeps it.
+  bool alone;           // It has one key, and gives that key's value.
+};
+
+nb::object make_getter(nb::handle function, bool alone) {
+  return nb::module_::import_("functools").attr("update_wrapper")(Getter{function, alone}, function);
+}
+
+}  // namespace
+
+void hand_over(HeldReads reads) {
+  if (reads.empty()) return;
+  worker_scope != nullptr ? worker_scope->hold(std::move(reads))
+                          : count_on_return(std::move(reads));
+}
+
+void begin_call(std::optional<Keys> looked_up) {
+  count_arrived_reads();
+  if (worker_scope != nullptr) worker_scope->begin_call(looked_up);
+}
+
+bool interrupted() { return Unlocked::inside() && !Unlocked::call_python(raise_if_interrupted); }
+
+void bind_hand_over(nb::module_& module) {
+  note_main_thread();
+  nb::class_<Getter>(module, "_Getter", nb::dynamic_attr(), nb::is_weak_referenceable())
+      .def("__call__", &Getter::call)
+      .def("__get__", [](nb::handle self, const nb::args& /*owner*/) { return nb::borrow(self); })
+      .def("__reduce__", [](nb::handle self) { return nb::getattr(self, "__qualname__"); });
+  module.def("_getter", [](nb::handle function) { return make_getter(function, true); })
+      .def("_batch_getter", [](nb::handle function) { return make_getter(function, false); });
+  nb::class_<CallScope>(module, "_CallScope")
+      .def(nb::init<>())
+      .def("run", run_in)
+      .def("cancel", &CallScope::cancel)
+      .def("count", [](CallScope& self) { self.take_reads().count(); })
+      .def("finish", finish_scope);
+}
+
+}  // namespace leasehold::python

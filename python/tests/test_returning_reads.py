@@ -1,0 +1,298 @@
+"""A call that returns normally counts, and one that a signal cuts off does not, on any Python."""
+
+import asyncio
+import contextlib
+import ctypes
+import itertools
+import os
+import pickle
+import signal
+import subprocess
+import sys
+import threading
+
+import pytest
+
+import leasehold
+from leasehold import aio, tensors
+from waiting import reads_left, until, until_total
+
+pytestmark = pytest.mark.timeout(60, method="thread")
+
+TOO_LONG = "k" * 1025
+RAISE_SIGNAL = ctypes.CDLL(None)["raise"]
+
+# Each ends in native code that blocks, so the interpreter does nothing more.
+PROGRAMS = {
+    "keyword": "value = connect().get('key', wait=5); os.read(0, 1)",
+    "tensors": "from leasehold.tensors import get; get(connect(), 'key', wait=5); os.read(0, 1)",
+    "profiled": "c = connect(); sys.setprofile(lambda *_: 0); c.get('key', wait=5); os.read(0, 1)",
+    "loop over map": "for value in map(connect().get, ['key']): os.read(0, 1)",
+    "with view": "with connect().lease('key') as lease, lease.view() as view: pass\nos.read(0, 1)",
+    "child of a thread": """
+def work():
+    if os.fork() == 0:
+        c = connect()
+        c.contains('other')
+        c.get('key')
+        os.read(0, 1)
+        os._exit(0)
+    os.wait()
+thread = threading.Thread(target=work)
+thread.start()
+thread.join()
+""",
+}
+PRELUDE = """
+import os, sys, threading
+def connect():
+    import leasehold
+    return leasehold.Client(sys.argv[1])
+"""
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_a_read_counts_though_its_caller_blocks_at_once(node, client, name):
+    tensors.put(client, "key", [1], reads=1)
+    command = [sys.executable, "-c", PRELUDE + PROGRAMS[name], node.addresses]
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as program:
+        until(lambda: not client.contains("key"))
+    assert program.returncode == 0
+
+
+def test_a_value_that_native_code_has_kept_counts_though_that_code_raises(client):
+    client.put("key", b"x", reads=1)
+    values = []
+    with pytest.raises(TypeError):
+        values.extend(map(client.get, ["key", 5]))
+    assert (values, reads_left(client)) == ([b"x"], {})
+
+
+def time_out(*_):
+    raise TimeoutError
+
+
+def cut_off(function, *arguments, handler=signal.default_int_handler):
+    """Calls `function`, and has `handler` raise before the interpreter has its result."""
+    call = map(function, *[[each] for each in arguments])
+    previous = signal.signal(signal.SIGALRM, handler)
+    try:
+        list(itertools.chain(call, map(RAISE_SIGNAL, [signal.SIGALRM])))
+    except (KeyboardInterrupt, TimeoutError):
+        return
+    finally:
+        signal.signal(signal.SIGALRM, previous)
+    raise AssertionError("the handler did not raise")
+
+
+@pytest.mark.parametrize("handler", [signal.default_int_handler, time_out])
+def test_a_get_that_is_cut_off_as_it_returns_does_not_count(client, handler):
+    tensors.put(client, "key", [1], reads=1)
+    cut_off(client.get, "key", handler=handler)
+    cut_off(tensors.get, client, "key", handler=handler)
+    assert reads_left(client) == {"key": 1}
+
+
+@pytest.mark.parametrize("name", ["read", "view", "read_into"])
+def test_a_leased_read_that_is_cut_off_as_it_returns_does_not_count(client, name):
+    client.put("key", b"x", reads=1)
+    buffers = [[bytearray(1)]] if name == "read_into" else []
+    previous = signal.signal(signal.SIGALRM, signal.default_int_handler)
+    with pytest.raises(KeyboardInterrupt), client.lease("key") as lease:
+        read = map(getattr(leasehold.Lease, name), [lease], *buffers)
+        list(itertools.chain(read, map(RAISE_SIGNAL, [signal.SIGALRM])))
+    signal.signal(signal.SIGALRM, previous)
+    assert reads_left(client) == {"key": 1}
+
+
+def test_a_second_read_that_is_cut_off_leaves_the_first_counted(client):
+    client.put("key", b"x", reads=1)
+    with client.lease("key") as lease:
+        assert lease.read() == b"x"
+        cut_off(leasehold.Lease.read, lease)
+    assert reads_left(client) == {}
+
+
+def test_a_get_that_is_cut_off_in_the_child_of_a_thread_does_not_count(node, client):
+    client.put("key", b"x", reads=1)
+    script = """
+import ctypes, itertools, leasehold, signal
+def child():
+    c = connect()
+    signal.signal(signal.SIGALRM, signal.default_int_handler)
+    values = []
+    try:
+        alarm = map(ctypes.CDLL(None)["raise"], [signal.SIGALRM])
+        values = list(itertools.chain(map(c.get, ["key"]), alarm))
+        signal.raise_signal(signal.SIGCHLD)  # From 3.13, such a child runs handlers only if asked.
+    except KeyboardInterrupt:
+        print(c.contains("key") == (not values), flush=True)
+    os._exit(0)
+thread = threading.Thread(target=lambda: os.wait() if os.fork() else child())
+thread.start()
+thread.join()
+"""
+    command = [sys.executable, "-c", PRELUDE + script, node.addresses]
+    assert subprocess.check_output(command) == b"True\n"
+
+
+def test_a_debugger_misses_no_event_and_changes_no_count(client):
+    def program(events):
+        def trace(frame, event, _):
+            events.append((frame.f_code.co_name, frame.f_lineno, event))
+            return trace
+
+        previous = sys.gettrace()
+        sys.settrace(trace)
+        cut_off(client.get, "dropped")
+        assert client.get("read") == b"x"
+        assert sys.gettrace() is trace
+        sys.settrace(previous)
+        return events
+
+    client.put_many({"dropped": b"x", "read": b"x"})
+    plain = program([])
+    client.put_many({"dropped": b"x", "read": b"x"}, reads=1)
+    assert program([]) == plain
+    assert reads_left(client) == {"dropped": 1}
+
+
+def read_under_a_lease(client, key):
+    with client.lease(key) as lease:
+        return lease.read()
+
+
+FIRST_READS = {
+    "get": leasehold.Client.get,
+    "get_into": lambda client, key: client.get_into(key, bytearray(1000)),
+    "tensors.get": tensors.get,
+    "lease": read_under_a_lease,
+}
+
+
+@pytest.mark.parametrize("name", FIRST_READS)
+def test_a_cancelled_function_uses_none_of_its_reads(client, name):
+    def read_three():
+        return [FIRST_READS[name](client, key) for key in "ab"], client.get("c", wait=50)
+
+    async def main():
+        task = asyncio.create_task(aio.call(read_three))
+        await asyncio.to_thread(until_total, client, "key_waiters", 1)
+        task.cancel()
+        with pytest.raises(asyncio.CancelledError):
+            await task
+        assert reads_left(client) == {"a": 1, "b": 1}
+        client.put("c", b"x", reads=1)
+        await aio.call(read_three)
+        assert reads_left(client) == {}
+
+    tensors.put_many(client, {"a": [1], "b": [2]}, reads=1)
+    asyncio.run(main())
+
+
+def test_a_function_that_goes_on_reading_frees_what_it_has_read(client):
+    keys, value = [str(i) for i in range(200)], bytes(1 << 20)
+
+    async def main():
+        consumer = asyncio.create_task(aio.call(lambda: [client.get(k, wait=20) for k in keys]))
+        for key in keys:
+            await aio.call(client.put, key, value, reads=1, wait=20)
+        return await consumer
+
+    assert asyncio.run(main()) == [value] * len(keys)
+
+
+def test_a_function_whose_calls_are_quick_can_be_cancelled_and_can_clean_up(client):
+    give_up = threading.Event()
+
+    def produce():
+        try:
+            while not give_up.is_set():
+                client.put("key", b"x")
+        finally:
+            client.put("cleaned up", b"x")
+
+    async def main():
+        task = asyncio.create_task(aio.call(produce))
+        await asyncio.to_thread(client.get, "key", wait=20)
+        task.cancel()
+        ended, _ = await asyncio.wait([task], timeout=20)
+        give_up.set()
+        return ended
+
+    assert asyncio.run(main())
+    assert client.contains("cleaned up")
+
+
+def test_a_cancelled_function_ends_though_its_wake_up_is_lost(client):
+    async def main():
+        began, go = threading.Event(), threading.Event()
+        loop = asyncio.get_running_loop()
+        loop.call_soon_threadsafe = lambda *_, **__: None  # As when Ctrl-C cuts a callback off.
+        task = asyncio.create_task(aio.call(lambda: (began.set(), go.wait())))
+        await asyncio.sleep(0)
+        began.wait()
+        task.cancel()
+        go.set()
+        return (await asyncio.wait([task], timeout=20))[0]
+
+    with contextlib.closing(asyncio.new_event_loop()) as loop:
+        assert loop.run_until_complete(main())
+
+
+def test_ctrl_c_after_any_call_in_aio_call_uses_no_read(client):
+    def interrupt_at(number):
+        calls = itertools.count()
+
+        def profile(frame, event, _):
+            if frame.f_code is aio.call.__code__ and event == "c_return" and next(calls) == number:
+                raise KeyboardInterrupt
+
+        return profile
+
+    client.put("key", b"x", reads=1)
+    for number in itertools.count():
+        sys.setprofile(interrupt_at(number))
+        try:
+            assert asyncio.run(aio.call(client.get, "key")) == b"x"
+            break
+        except KeyboardInterrupt:
+            pass
+        finally:
+            sys.setprofile(None)
+    assert number > 0
+    assert reads_left(client) == {}
+
+
+def failed_batch(client):
+    client.put("key", b"x", reads=1)
+    with pytest.raises(leasehold.InvalidArgument) as raised:
+        client.get_many(["key", TOO_LONG])
+    assert reads_left(client) == {"key": 1}
+    return raised.value
+
+
+def test_a_result_that_cannot_be_counted_gives_way_to_the_error(node):
+    with leasehold.Client(node.addresses, timeout=0.5) as client:
+        error = failed_batch(client)
+        os.kill(node.pids[0], signal.SIGSTOP)
+        try:
+            os.waitid(os.P_PID, node.pids[0], os.WSTOPPED | os.WNOWAIT)
+            assert isinstance(error.results[0], leasehold.Unavailable)
+        finally:
+            os.kill(node.pids[0], signal.SIGCONT)
+
+
+def test_a_result_that_another_reader_has_had_meanwhile_is_a_miss(client):
+    error = failed_batch(client)
+    assert client.get("key") == b"x"
+    assert error.results[0] is None
+
+
+def test_a_pickled_error_carries_only_values_that_have_counted(client):
+    error = failed_batch(client)
+    assert isinstance(pickle.loads(pickle.dumps(error)).results[0], leasehold.Unavailable)
+    assert reads_left(client) == {"key": 1}
+    assert error.results[0] == b"x"
+    assert pickle.loads(pickle.dumps(error)).results[0] == b"x"
+    assert reads_left(client) == {}
