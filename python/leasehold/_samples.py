@@ -1,19 +1,22 @@
 """Where a TransferQueue job keeps its samples.
 
-A job starts in a namespace named after its controller, and moves when it loads a checkpoint.
+A job starts in a namespace named after its controller. Each load of a checkpoint begins a new
+generation, which reads the rows of earlier ones but writes only its own. So a late put of the job
+that had the samples before cannot replace any row that has been put since.
 
-    PREFIX/JOB/home                the job's namespace, once it has moved
-    NAMESPACE/{GROUP}/INDEX/FIELD  one field of one sample
-    NAMESPACE/fields/N             the name of the N-th field
-    NAMESPACE/owner                the `home` key of the job that last moved here
-    NAMESPACE/checkpointed         a checkpoint refers to these samples, so they outlive the job
+    PREFIX/JOB.home                           the job's place, once it has loaded a checkpoint
+    NAMESPACE/{GROUP}/INDEX[GENERATION]/FIELD one field of one sample
+    NAMESPACE/fields/N                        the name of the N-th field
+    NAMESPACE/owner                           the `home` key of the job that last moved here
+    NAMESPACE/checkpointed/ID                 a checkpoint needs these samples to outlive the job
 """
 
+import json
 import logging
-import threading
+import uuid
 import zlib
 from collections.abc import Iterable, Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 from leasehold._errors import InvalidArgument
 from leasehold._listing import ObjectInfo, scan
@@ -26,63 +29,99 @@ _GROUP = 8
 _log = logging.getLogger("leasehold.transfer_queue")
 
 
-class Namespace:
-    """The samples under one prefix."""
+class Cell(NamedTuple):
+    sample: int
+    generation: str
+    field: str
 
-    def __init__(self, client: Client, prefix: str, options: dict[str, Any]) -> None:
+    @classmethod
+    def parse(cls, name: str) -> "Cell":
+        sample, field = name.split("/", 1)
+        index, at, generation = sample.partition("@")
+        return cls(int(index), at + generation, field)
+
+
+class Place(NamedTuple):
+    prefix: str
+    generations: tuple[str, ...] = ("",)  # Newest first. The job writes in that one.
+
+    @classmethod
+    def after(cls, prefix: str, generations: Iterable[str]) -> "Place":
+        return cls(prefix, (f"@{uuid.uuid4().hex[:8]}", *generations))
+
+
+class Namespace:
+    """The samples in one place."""
+
+    def __init__(self, client: Client, place: Place, options: dict[str, Any]) -> None:
         self.client = client
-        self.prefix = prefix
-        self.owner_key = f"{prefix}owner"
-        self.checkpointed_key = f"{prefix}checkpointed"
+        self.place = place
+        self.prefix = place.prefix
+        self.generation = place.generations[0]
+        self.owner_key = f"{self.prefix}owner"
+        self._checkpointed = f"{self.prefix}checkpointed"
         self._options = options
-        self._cells = f"{prefix}{{{zlib.crc32(prefix.encode()):x}-"  # Jobs spread differently.
-        self._fields: list[str] = []
-        self._lock = threading.Lock()
+        # Jobs spread differently.
+        self._cells = f"{self.prefix}{{{zlib.crc32(self.prefix.encode()):x}-"
+        # No lock guards it: a put may wait for room here, which only a clear would make.
+        self._fields: tuple[str, ...] = ()
+
+    def key(self, index: int, generation: str, field: str) -> str:
+        return f"{self._cells}{index // _GROUP}}}/{index}{generation}/{field}"
 
     def keys(self, field: str, indexes: Iterable[int]) -> list[str]:
-        cells = self._cells
-        return [f"{cells}{index // _GROUP}}}/{index}/{field}" for index in indexes]
+        return [self.key(index, self.generation, field) for index in indexes]
 
-    def cell_of(self, key: str) -> tuple[str, int]:
-        """The field and index that `key` stands for."""
-        _, index, field = key.removeprefix(self._cells).split("/", 2)
-        return field, int(index)
+    def cell_of(self, key: str) -> Cell:
+        return Cell.parse(key.removeprefix(self._cells).split("/", 1)[1])
 
     def scan(self) -> Iterator[ObjectInfo]:
         return scan(self.client, self._cells, whole=True)
 
-    def put(self, fields: Iterable[str], cells: Iterable[tuple[str, Any]]) -> None:
-        with self._lock:
-            for field in fields:
-                while field not in self._fields:
-                    self.note(self._next_field_key(), field, if_absent=True)
-                    self._catch_up()
-        self.client.put_many(cells, **self._options)
+    def number_of(self, field: str) -> int:
+        """Gives a field that is new to the job the next number."""
+        while field not in (fields := self._fields):
+            if field not in (fields := self._catch_up()):
+                self.note(self._field_key(len(fields)), field, if_absent=True)
+        return fields.index(field)
 
-    def note(self, key: str, text: str, *, if_absent: bool = False) -> bool:
-        """Stores a record that outlasts the samples' `ttl`, and says whether it did."""
+    def put(self, cells: Iterable[tuple[str, Any]]) -> list[Any]:
+        """Gives the versions. Each field must have its number, or no clear would find it."""
+        return self.client.put_many(cells, **self._options)
+
+    def note(self, key: str, text: str, *, if_absent: bool = False) -> None:
+        """Stores a record that outlasts the samples' `ttl`."""
         options: dict[str, Any] = {**self._options, "ttl": None, "if_absent": if_absent}
-        return self.client.put(key, text.encode(), **options) is not None
+        self.client.put(key, text.encode(), **options)
 
     def clear(self, indexes: list[int]) -> None:
         """TransferQueue names only the fields that the samples share, so this tries them all."""
-        with self._lock:
-            self._catch_up()
-            fields = [*self._fields]
-        self.client.remove_many([key for field in fields for key in self.keys(field, indexes)])
+        fields = self._catch_up()
+        for generation in reversed(self.place.generations):  # No older row may show through.
+            self.client.remove_many(
+                [self.key(index, generation, field) for field in fields for index in indexes]
+            )
+
+    def keep_for_checkpoint(self) -> str:
+        """Gives the key that keeps the samples."""
+        key = f"{self._checkpointed}/{uuid.uuid4().hex[:8]}"
+        self.note(key, "")
+        return key
 
     def leave(self) -> None:
-        if self.client.contains(self.checkpointed_key):
+        if any(scan(self.client, self._checkpointed, whole=True)):
             _log.warning("The samples under %s stay, as a checkpoint refers to them", self.prefix)
         else:
             self.client.remove_prefix(self.prefix)
 
-    def _catch_up(self) -> None:
-        while (field := self.client.get(self._next_field_key())) is not None:
-            self._fields.append(field.decode())
+    def _catch_up(self) -> tuple[str, ...]:
+        fields = self._fields
+        while (field := self.client.get(self._field_key(len(fields)))) is not None:
+            self._fields = fields = (*fields, field.decode())
+        return fields
 
-    def _next_field_key(self) -> str:
-        return f"{self.prefix}fields/{len(self._fields)}"
+    def _field_key(self, number: int) -> str:
+        return f"{self.prefix}fields/{number}"
 
 
 class Job:
@@ -93,38 +132,43 @@ class Job:
         self.prefix = f"{prefix}/{name}".replace("{", "%7B").replace("}", "%7D")
         self._client = client
         self._options = options
-        self._home_key = f"{self.prefix}/home"
-        self._namespace = Namespace(client, f"{self.prefix}/", options)
+        self._home_key = f"{self.prefix}.home"
+        self._first = Place(f"{self.prefix}/")
+        self._namespace = self.at(self._first)
+
+    def at(self, place: Place) -> Namespace:
+        return Namespace(self._client, place, self._options)
 
     def namespace(self) -> Namespace:
         """Any process of the job may have loaded a checkpoint since this one last asked."""
-        namespace, is_ours = self._look_up()
+        namespace, is_ours = self.look_up()
         if not is_ours:
             raise InvalidArgument(f"a job restarted from a checkpoint has taken {namespace.prefix}")
         return namespace
 
-    def move_to(self, prefix: str) -> Namespace:
-        """Leaves the job's namespace, and takes another from whichever job has it."""
-        old, is_ours = self._look_up()
-        if is_ours and old.prefix != prefix:
-            old.leave()
-        new = self._namespace = Namespace(self._client, prefix, self._options)
-        if last_owner := self._client.get(new.owner_key):
-            self._client.remove(last_owner)
-        new.note(new.owner_key, self._home_key)
-        new.note(self._home_key, prefix)
-        return new
+    def move_to(self, place: Place) -> Namespace:
+        """This changes nothing in either place."""
+        namespace = self.at(place)
+        namespace.note(self._home_key, json.dumps(place))
+        return namespace
+
+    def take(self, namespace: Namespace) -> None:
+        """From now on, the calls of any other job that had it fail."""
+        namespace.note(namespace.owner_key, self._home_key)
 
     def end(self) -> None:
-        namespace, is_ours = self._look_up()
+        namespace, is_ours = self.look_up()
         if is_ours:
             namespace.leave()
         self._client.remove(self._home_key)
 
-    def _look_up(self) -> tuple[Namespace, bool]:
+    def look_up(self) -> tuple[Namespace, bool]:
+        """The job's namespace, and whether the job still has it."""
         while True:
             known = self._namespace
             home, owner = self._client.get_many([self._home_key, known.owner_key])
-            if home is None or home.decode() == known.prefix:
-                return known, owner in (None, self._home_key.encode())
-            self._namespace = Namespace(self._client, home.decode(), self._options)
+            prefix, generations = json.loads(home) if home else known.place
+            if (place := Place(prefix, tuple(generations))) == known.place:
+                is_first = owner is None and prefix == self._first.prefix
+                return known, is_first or owner == self._home_key.encode()
+            self._namespace = self.at(place)

@@ -4,7 +4,6 @@ Each field of each sample is one kept object, under a prefix that names the job,
 cluster. Nothing is evicted: a sample stays until TransferQueue clears it.
 """
 
-import contextlib
 import functools
 import os
 from collections.abc import Awaitable, Callable
@@ -17,20 +16,19 @@ from transfer_queue.client import AsyncTransferQueueClient
 from transfer_queue.metadata import BatchMeta, extract_field_schema
 from transfer_queue.storage.bootstrap import StorageBootstrapProvider
 from transfer_queue.storage.managers.base import StorageManager, StorageManagerFactory
-from transfer_queue.storage.simple_storage import StorageKeyNotFoundError
 
-from leasehold import _checkpoints, _columns, aio
-from leasehold._errors import InvalidArgument, LeaseInvalid, Unavailable
-from leasehold._leased import Leased
+from leasehold import _checkpoints, _columns, _rows, aio
+from leasehold._errors import InvalidArgument
 from leasehold._native import Client
-from leasehold._samples import Job
+from leasehold._samples import Job, Namespace
+from leasehold._stamps import Recorded
 
 __all__ = ["LeaseholdStorageManager"]
 
 _BACKEND = "Leasehold"
 _CLIENT_SETTINGS = ("addresses", "transport", "timeout", "secret_file")
 _SETTINGS = (*_CLIENT_SETTINGS, "prefix", "wait", "ttl")
-_READ_ATTEMPTS = 8
+_WRITE_TIME = 10.0  # What a call allows another's put of its sample, beyond its wait for room.
 _COPY_FILE = "leasehold_samples.zip"
 _VERSIONS_SUFFIX = ".leasehold.json"  # Beside the file of the controller's state.
 
@@ -42,7 +40,7 @@ class _Importer:
     """
 
 
-# The jobs that this process started, and so must clean up after: their controllers, and its id.
+# Jobs that a process has started, by controller and process id, until `tq.init()` makes its client.
 _started: set[tuple[str, int]] = set()
 
 
@@ -61,18 +59,25 @@ def _start_job(conf: Any) -> _Importer:
 
 
 class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
-    """TransferQueue makes one of these in each process."""
+    """TransferQueue makes one of these for each client."""
+
+    _ends_job_in: int | None = None
 
     def __init__(self, controller_info: Any, config: Any, zmq_context: Any = None) -> None:
         _check(config)
         self._client = Client(**{name: config[name] for name in _CLIENT_SETTINGS if name in config})
-        options = {"keep": True, "wait": config.get("wait", 60.0), "ttl": config.get("ttl")}
+        wait = config.get("wait", 60.0)
+        self._patience = wait + _WRITE_TIME
+        options = {"keep": True, "wait": wait, "ttl": config.get("ttl")}
         prefix = config.get("prefix", "transfer-queue")
         self._job = Job(self._client, prefix, controller_info.id, options)
         # A checkpoint is saved and loaded in two calls. These tell the second of the first.
-        self._newly_checkpointed = False
-        self._loaded_copy = False
+        self._keeping_key: str | None = None
+        self._unpacked: tuple[Path, Namespace] | None = None
         super().__init__(controller_info, config)
+        if (started := (controller_info.id, os.getpid())) in _started:
+            _started.remove(started)
+            self._ends_job_in = os.getpid()
 
     async def put_data(
         self, data: TensorDict, metadata: BatchMeta, data_parser: Callable[[Any], Any] | None = None
@@ -82,12 +87,22 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
             raise InvalidArgument(f"{data.batch_size[0]} samples were given for {len(indexes)}")
         if not indexes:
             return
-        schema = await aio.call(self._write, data, indexes, data_parser)
-        await self.notify_data_update(metadata.partition_ids[0], indexes, schema)
+        # A call with a `wait` takes none of the threads that clears need in order to make room.
+        schema, recorded = await aio.call(
+            self._write, data, indexes, data_parser, wait=self._patience
+        )
+        cells = dict.fromkeys(indexes, dict.fromkeys(schema, str(recorded)))
+        await self.notify_data_update(metadata.partition_ids[0], indexes, schema, cells)
 
     async def get_data(self, metadata: BatchMeta) -> TensorDict:
         fields = metadata.field_names if metadata.size else []
-        columns = await aio.call(self._read, fields, metadata.global_indexes)
+        records = [
+            {field: Recorded.parse(sample[field]) for field in fields if field in sample}
+            for sample in metadata._custom_backend_meta
+        ]
+        columns = await aio.call(
+            _rows.read, self._job, fields, metadata.global_indexes, records, wait=self._patience
+        )
         return TensorDict(columns, batch_size=metadata.size)
 
     async def clear_data(self, metadata: BatchMeta) -> None:
@@ -97,75 +112,67 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         await aio.call(self._save_copy, Path(checkpoint_dir, _COPY_FILE))
 
     async def load_checkpoint(self, checkpoint_dir: str) -> None:
-        await aio.call(_checkpoints.load_copy, self._job, Path(checkpoint_dir, _COPY_FILE))
-        self._loaded_copy = True
+        copy = await aio.call(_checkpoints.unpack_copy, self._job, Path(checkpoint_dir, _COPY_FILE))
+        self._unpacked = Path(checkpoint_dir), copy
 
     def close(self) -> None:
-        """In the process that started the job, this also removes the job's samples."""
+        """For the client of the `tq.init()` that started the job, this removes its samples."""
         super().close()
-        controller = getattr(self, "controller_info", None)  # Unset if __init__ raised.
-        if controller and (started := (controller.id, os.getpid())) in _started:
-            _started.remove(started)
+        if self._ends_job_in == os.getpid():
+            self._ends_job_in = None
             self._job.end()
 
     def _write(
-        self, data: TensorDict, indexes: list[int], parser: Callable[[Any], Any] | None
-    ) -> dict[str, Any]:
+        self, data: TensorDict, indexes: list[int], parser: Callable[[Any], Any] | None, wait: float
+    ) -> tuple[dict[str, Any], Recorded]:
         schema = _schema(data)
         columns = {field: _columns.column_of(data, field) for field in schema}
         if parser is not None:
             columns = _parse(parser, columns)
-        namespace = self._job.namespace()
-        cells: list[tuple[str, Any]] = []
-        for field, column in columns.items():
-            if len(rows := _columns.split(column)) != len(indexes):
-                raise InvalidArgument(f"{field!r} has {len(rows)} rows for {len(indexes)} samples")
-            cells += zip(namespace.keys(field, indexes), rows, strict=True)
-        namespace.put(columns, cells)
-        return schema
-
-    def _read(self, fields: list[str], indexes: list[int]) -> dict[str, Any]:
-        namespace = self._job.namespace()
-        keys = {field: namespace.keys(field, indexes) for field in fields}
-        wanted = [key for column in keys.values() for key in column]
-        for _ in range(_READ_ATTEMPTS):
-            with Leased(self._client, wanted) as leased, contextlib.suppress(LeaseInvalid):
-                if leased.missing:
-                    raise StorageKeyNotFoundError(f"{leased.missing[0]} is not stored")
-                return _columns.read(leased, keys)
-        raise Unavailable(f"the samples could not be read in {_READ_ATTEMPTS} attempts")
+        return schema, _rows.write(self._job, columns, indexes, wait)
 
     def _save_copy(self, path: Path) -> None:
-        namespace = self._job.namespace()
-        if self._newly_checkpointed:  # This checkpoint does not need the samples to stay after all.
-            self._client.remove(namespace.checkpointed_key)
-            self._newly_checkpointed = False
-        _checkpoints.save_copy(namespace, path)
+        _checkpoints.save_copy(self._job.namespace(), path)
+        if key := self._keeping_key:  # This checkpoint does not need the samples to stay after all.
+            self._keeping_key = None
+            self._client.remove(key)
 
-    def _saved_controller(self, path: Path) -> None:
-        namespace = self._job.namespace()
-        _checkpoints.save_versions(namespace, path)
-        self._newly_checkpointed = namespace.note(namespace.checkpointed_key, "", if_absent=True)
+    async def _around_save(self, save: Callable[[], Awaitable[None]], versions: Path) -> None:
+        await save()
+        namespace = await aio.call(self._job.namespace)
+        self._keeping_key = await aio.call(namespace.keep_for_checkpoint)
+        await aio.call(_checkpoints.save_versions, namespace, versions)
 
-    def _loaded_controller(self, path: Path) -> None:
-        if not self._loaded_copy:
-            _checkpoints.load_versions(self._job, path)
-        self._loaded_copy = False
+    async def _around_load(self, load: Callable[[], Awaitable[None]], versions: Path) -> None:
+        (folder, copy), self._unpacked = self._unpacked or (None, None), None
+        if copy and folder != versions.parent:
+            await aio.call(_checkpoints.discard, copy)
+            copy = None
+        move = await aio.call(_checkpoints.Load, self._job, versions, copy)
+        try:
+            await aio.call(move.begin)
+            await load()
+        except BaseException:
+            await aio.call(move.undo)
+            raise
+        await aio.call(move.finish)
 
 
-def _follow(
-    method: Callable[..., Awaitable[None]], hook: Callable[[LeaseholdStorageManager, Path], None]
+def _wrap(
+    method: Callable[..., Awaitable[None]], around: Callable[..., Awaitable[None]]
 ) -> Callable[..., Awaitable[None]]:
     """A checkpoint with `include_storage=False` calls no backend, so the client must be wrapped."""
 
     @functools.wraps(method)
-    async def followed(self: Any, path: str, **options: Any) -> None:
-        await method(self, path, **options)
+    async def wrapped(self: Any, path: str, **options: Any) -> None:
+        call = functools.partial(method, self, path, **options)
         manager = getattr(self, "storage_manager", None)
         if isinstance(manager, LeaseholdStorageManager):
-            await aio.call(hook, manager, Path(f"{path}{_VERSIONS_SUFFIX}"))
+            await around(manager, call, Path(f"{path}{_VERSIONS_SUFFIX}"))
+        else:
+            await call()
 
-    return followed
+    return wrapped
 
 
 def _parse(parser: Callable[[Any], Any], columns: dict[str, Any]) -> dict[str, Any]:
@@ -199,11 +206,11 @@ def _schema(data: TensorDict) -> dict[str, Any]:
 
 StorageBootstrapProvider.register_provider(_BACKEND)(_start_job)
 StorageManagerFactory.register(_BACKEND)(LeaseholdStorageManager)
-AsyncTransferQueueClient.async_save_controller_checkpoint = _follow(
+AsyncTransferQueueClient.async_save_controller_checkpoint = _wrap(
     AsyncTransferQueueClient.async_save_controller_checkpoint,
-    LeaseholdStorageManager._saved_controller,
+    LeaseholdStorageManager._around_save,
 )
-AsyncTransferQueueClient.async_load_controller_checkpoint = _follow(
+AsyncTransferQueueClient.async_load_controller_checkpoint = _wrap(
     AsyncTransferQueueClient.async_load_controller_checkpoint,
-    LeaseholdStorageManager._loaded_controller,
+    LeaseholdStorageManager._around_load,
 )

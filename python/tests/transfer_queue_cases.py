@@ -1,7 +1,9 @@
 """Run by test_transfer_queue.py."""
 
+import asyncio
 import itertools
 import types
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -20,7 +22,7 @@ import leasehold
 import leasehold.transfer_queue
 import offline
 import values
-from leasehold import local
+from leasehold import _rows, _samples, local
 from values import form_of
 
 KEYS = ["a", "b", "c"]
@@ -272,3 +274,67 @@ def test_an_unknown_setting_is_named(cache):
     controller = tq.get_client().storage_manager.controller_info
     with pytest.raises(leasehold.InvalidArgument, match="adresses"):
         leasehold.transfer_queue.LeaseholdStorageManager(controller, {"adresses": "127.0.0.1:1"})
+
+
+def test_closing_a_second_client_removes_nothing(cache, node):
+    tq.kv_put("a", "second", {"x": torch.tensor(1)})
+    second = TransferQueueClient("second", tq.get_client().storage_manager.controller_info)
+    second.initialize_storage_manager("Leasehold", {"addresses": node.addresses})
+    second.close()
+    assert tq.kv_batch_get("a", "second")["x"].tolist() == [1]
+    tq.kv_clear("a", "second")
+
+
+def pair(number):
+    return {"x": torch.tensor([number]), "y": torch.tensor([number])}
+
+
+def test_a_read_does_not_mix_the_fields_of_two_puts(cache):
+    job, put = _samples.Job(cache, "torn", "job", {}), _samples.Namespace.put
+    known = [dict.fromkeys("xy", _rows.write(job, pair(1), [0], 1))]
+
+    def half(namespace, cells):
+        put(namespace, [*cells][:1])
+        raise leasehold.Full("no room for the second")
+
+    with mock.patch.object(_samples.Namespace, "put", half), pytest.raises(leasehold.Full):
+        _rows.write(job, pair(2), [0], 1)
+    for records in known, [{}]:
+        with pytest.raises(leasehold.Unavailable, match="only some fields"):
+            _rows.read(job, ["x", "y"], [0], records, 0.05)
+    _rows.write(job, pair(3), [0], 1)
+    _rows.write(job, {"y": torch.tensor([4])}, [0], 1)
+    for records in known, [{}]:
+        assert _rows.read(job, ["x", "y"], [0], records, 0) == {"x": 3, "y": 4}
+    job.end()
+
+
+def test_two_puts_that_cross_leave_one_of_them_whole(cache):
+    job, put = _samples.Job(cache, "crossed", "job", {}), _samples.Namespace.put
+
+    def crossed(namespace, cells):
+        first, second = cells
+        with mock.patch.object(_samples.Namespace, "put", put):
+            versions = put(namespace, [first])
+            _rows.write(job, pair(2), [0], 1)
+        patch.stop()
+        return versions + put(namespace, [second])
+
+    patch = mock.patch.object(_samples.Namespace, "put", crossed)
+    patch.start()
+    _rows.write(job, pair(1), [0], 10)
+    assert _rows.read(job, ["x", "y"], [0], [{}], 0) == {"x": 1, "y": 1}
+    job.end()
+
+
+def test_puts_that_wait_for_room_do_not_hold_up_the_clears_that_make_it(cache):
+    async def relay(number):
+        await tq.async_kv_put(f"{number}", "full", {"x": torch.zeros(2 << 20, dtype=torch.uint8)})
+        await asyncio.sleep(0.5)
+        await tq.async_kv_clear(f"{number}", "full")
+
+    async def main():
+        await asyncio.wait_for(asyncio.gather(*map(relay, range(100))), 45)
+
+    asyncio.run(main())
+    assert samples_in(cache) == []

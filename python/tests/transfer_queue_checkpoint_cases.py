@@ -1,5 +1,8 @@
 """Run by test_transfer_queue.py. Each start of a job takes seconds, so a case tries much."""
 
+import os
+from unittest import mock
+
 import pytest
 import ray
 import torch
@@ -10,7 +13,7 @@ from tensordict import NonTensorStack, TensorDict
 import leasehold
 import leasehold.transfer_queue
 import offline
-from leasehold import local
+from leasehold import _checkpoints, _rows, _samples, local
 from waiting import until
 
 KEYS = ["a", "b"]
@@ -23,10 +26,13 @@ def node():
         yield running
 
 
-def restart(node):
+def restart(node, **settings):
     tq.close()
     until(lambda: not ray.util.list_named_actors(all_namespaces=True))
-    backend = {"storage_backend": "Leasehold", "Leasehold": {"addresses": node.addresses}}
+    backend = {
+        "storage_backend": "Leasehold",
+        "Leasehold": {"addresses": node.addresses, **settings},
+    }
     tq.init(OmegaConf.create({"backend": backend}))
 
 
@@ -62,6 +68,10 @@ class Worker:
     def __init__(self):
         tq.init()
 
+    def reuse_index_of_a(self):
+        tq.kv_clear("a", "train")
+        tq.kv_put("z", "train", {"x": torch.tensor(9), "odd/{name}": "nine"})
+
     def read(self, keys):
         return tq.kv_batch_get(keys, "train")["x"].tolist()
 
@@ -91,4 +101,93 @@ def test_a_job_restarts_from_a_checkpoint_without_storage(node, tmp_path):
     restart(node)
     tq.load_checkpoint(tmp_path / "saved")
     assert read(["a"])["x"] == [1]
+    tq.close()
+
+
+@pytest.mark.parametrize("include_storage", [True, False])
+def test_an_index_that_is_reused_during_a_save_gives_no_other_sample(
+    node, tmp_path, include_storage
+):
+    restart(node)
+    tq.kv_batch_put(KEYS, "train", DATA)
+    save_versions, worker = _checkpoints.save_versions, Worker.remote()
+
+    def late(*arguments):
+        ray.get(worker.reuse_index_of_a.remote())
+        save_versions(*arguments)
+
+    with mock.patch.object(_checkpoints, "save_versions", late):
+        tq.save_checkpoint(tmp_path / "saved", include_storage=include_storage)
+    tq.load_checkpoint(tmp_path / "saved")
+    assert read(["b"])["x"] == [2]
+    with pytest.raises(tq.StorageKeyNotFoundError):
+        read(["a"])
+
+
+def test_a_load_that_fails_leaves_the_job_as_it_was(node, client, tmp_path):
+    restart(node, wait=0.1)
+    tq.kv_batch_put(KEYS, "train", DATA)
+    tq.save_checkpoint(tmp_path / "old", include_storage=False)
+    tq.kv_put("large", "train", {"x": torch.zeros(40 << 20, dtype=torch.uint8)})
+    tq.save_checkpoint(tmp_path / "large")
+    tq.kv_clear("large", "train")
+    tq.save_checkpoint(tmp_path / "cut")
+    os.truncate(tmp_path / "cut" / "controller_state.pkl", 100)
+    ray.get(Worker.remote().reuse_index_of_a.remote())
+    client.put("another job's", bytes(40 << 20), keep=True)
+    before = {info.key for info in client.scan() if "{" in info.key}
+
+    for name, error in [("large", leasehold.Full), ("cut", RuntimeError)]:
+        with pytest.raises(error):
+            tq.load_checkpoint(tmp_path / name)
+        assert read(["z", "b"]) == {"x": [9, 2], "odd/{name}": ["nine", "two"]}
+        assert {info.key for info in client.scan() if "{" in info.key} == before
+    client.remove("another job's")
+
+    tq.load_checkpoint(tmp_path / "old")
+    assert read(["b"])["x"] == [2]
+    with pytest.raises(tq.StorageKeyNotFoundError):
+        read(["a"])
+
+
+def test_a_put_that_lands_after_a_take_over_fails_and_replaces_nothing(node, client, tmp_path):
+    restart(node)
+    tq.kv_batch_put(KEYS, "train", DATA)
+    tq.save_checkpoint(tmp_path / "saved", include_storage=False)
+    old_job = tq.get_client().storage_manager._job
+    restart(node)
+    put = _samples.Namespace.put
+
+    def after_the_take_over(*arguments):
+        with mock.patch.object(_samples.Namespace, "put", put):
+            tq.load_checkpoint(tmp_path / "saved")
+            tq.kv_put("b", "train", {"x": torch.tensor(5)})
+        versions = put(*arguments)
+        assert read(["b"])["x"] == [5]
+        with pytest.raises(tq.StorageKeyNotFoundError):
+            read(["a"])
+        return versions
+
+    with (
+        mock.patch.object(_samples.Namespace, "put", after_the_take_over),
+        pytest.raises(leasehold.InvalidArgument, match="checkpoint was loaded"),
+    ):
+        _rows.write(old_job, {"x": torch.tensor([7, 7])}, [0, 1], 1)
+    assert read(["b"])["x"] == [5]
+
+
+def test_a_second_take_over_fails_a_process_that_missed_the_first(node, client, tmp_path):
+    restart(node)
+    tq.kv_batch_put(KEYS, "train", DATA)
+    tq.save_checkpoint(tmp_path / "saved", include_storage=False)
+    restart(node)
+    controller = tq.get_client().storage_manager.controller_info.id
+    idle = _samples.Job(client, "transfer-queue", controller, {})
+    tq.load_checkpoint(tmp_path / "saved")
+    versions = tmp_path / "saved" / "controller_state.pkl.leasehold.json"
+    third = _checkpoints.Load(_samples.Job(client, "third", "job", {}), versions, None)
+    third.begin()
+    third.finish()
+    with pytest.raises(leasehold.InvalidArgument, match="has taken"):
+        idle.namespace()
     tq.close()

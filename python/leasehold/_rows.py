@@ -1,0 +1,128 @@
+"""Writes and reads the rows of a TransferQueue job, so that a sample shows each put whole."""
+
+import contextlib
+import itertools
+import random
+import time
+from collections.abc import Iterator
+from typing import Any
+
+from transfer_queue.storage.simple_storage import StorageKeyNotFoundError
+
+from leasehold import _columns
+from leasehold._errors import Error, InvalidArgument, LeaseInvalid, Unavailable
+from leasehold._leased import Leased
+from leasehold._samples import Job, Namespace
+from leasehold._stamps import Recorded, Stamp, is_torn
+
+_READ_ATTEMPTS = 8
+_FIRST_PAUSE, _LONGEST_PAUSE = 0.001, 0.2
+
+# For each sample, what the controller has recorded of its fields.
+Records = list[dict[str, Recorded]]
+
+
+def write(job: Job, columns: dict[str, Any], indexes: list[int], wait: float) -> Recorded:
+    """Gives what the controller is to record of each cell. `wait` bounds a contest of puts."""
+    namespace = job.namespace()
+    stamp = Stamp.new(map(namespace.number_of, columns))
+    samples: dict[int, dict[str, Any]] = {index: {} for index in indexes}
+    for field, column in columns.items():
+        if len(rows := _columns.split(column, stamp)) != len(indexes):
+            raise InvalidArgument(f"{field!r} has {len(rows)} rows for {len(indexes)} samples")
+        for index, key, row in zip(indexes, namespace.keys(field, indexes), rows, strict=True):
+            samples[index][key] = row
+    _put_whole(namespace, [*samples.values()], wait)
+    now, is_ours = job.look_up()
+    if not is_ours or now.place != namespace.place:
+        with contextlib.suppress(Error):
+            namespace.client.remove_many(itertools.chain(*samples.values()))
+        raise InvalidArgument(f"a checkpoint was loaded during a put to {namespace.prefix}")
+    return Recorded(namespace.generation, stamp.put)
+
+
+def _put_whole(namespace: Namespace, samples: list[dict[str, Any]], wait: float) -> None:
+    """Two puts of one sample may each win some fields. The last to write then writes again."""
+    deadline = time.monotonic() + wait
+    for pause in _pauses():
+        cells = {key: row for sample in samples for key, row in sample.items()}
+        versions = dict(zip(cells, namespace.put(cells.items()), strict=True))
+        if len(cells) == len(samples):
+            return
+        with Leased(namespace.client, [*cells]) as leased:
+            is_own = {key: lease.version == versions[key] for key, lease in leased.leases.items()}
+        samples = [each for each in samples if {*map(is_own.get, each)} == {True, False}]
+        if not samples:
+            return
+        if time.monotonic() > deadline:
+            raise Unavailable(f"other puts keep replacing some fields beside {min(samples[0])}")
+        time.sleep(pause)
+
+
+def read(
+    job: Job, fields: list[str], indexes: list[int], records: Records, wait: float
+) -> dict[str, Any]:
+    """Waits up to `wait` for a put that has replaced only some fields of a sample."""
+    deadline, failures, pauses = time.monotonic() + wait, 0, _pauses()
+    while failures < _READ_ATTEMPTS:
+        namespace = job.namespace()
+        try:
+            columns, torn = _read_once(namespace, fields, indexes, records)
+        except LeaseInvalid:
+            failures += 1
+            continue
+        if torn is None:
+            return columns
+        if time.monotonic() > deadline:
+            raise Unavailable(f"a put has replaced only some fields of sample {torn}; put it again")
+        time.sleep(next(pauses))
+    raise Unavailable(f"the samples could not be read in {_READ_ATTEMPTS} attempts")
+
+
+def _read_once(
+    namespace: Namespace, fields: list[str], indexes: list[int], records: Records
+) -> tuple[dict[str, Any], int | None]:
+    """Gives the columns, and the index of a sample that is torn."""
+
+    def candidates(index: int, field: str, recorded: Recorded | None) -> list[str]:
+        generations = namespace.place.generations
+        if recorded:
+            generations = (namespace.generation, recorded.generation)
+        return [namespace.key(index, each, field) for each in dict.fromkeys(generations)]
+
+    wanted = {
+        field: [candidates(i, field, r.get(field)) for i, r in zip(indexes, records, strict=True)]
+        for field in fields
+    }
+    everything = [key for column in wanted.values() for keys in column for key in keys]
+    with Leased(namespace.client, everything) as leased:
+        keys = {field: [_newest(leased, each) for each in wanted[field]] for field in fields}
+        columns, stamps = _columns.read(leased, keys)
+
+    for at, (index, record) in enumerate(zip(indexes, records, strict=True)):
+        rows = {field: (stamps[field][at], record.get(field)) for field in fields}
+        if all(recorded and recorded.put == stamp.put for stamp, recorded in rows.values()):
+            continue
+        for field, (stamp, recorded) in rows.items():
+            # Nobody has put such a row since the load, so it must be the checkpoint's own.
+            if (key := keys[field][at]) != wanted[field][at][0]:
+                if recorded and recorded.put != stamp.put:
+                    raise StorageKeyNotFoundError(f"{key} is not the row of the checkpoint")
+                rows[field] = stamp._replace(fields=0), recorded  # Its job had other numbers.
+        if is_torn({namespace.number_of(field): row for field, row in rows.items()}):
+            return columns, index
+    return columns, None
+
+
+def _newest(leased: Leased, keys: list[str]) -> str:
+    for key in keys:
+        if key in leased.leases:
+            return key
+    raise StorageKeyNotFoundError(f"{keys[-1]} is not stored")
+
+
+def _pauses() -> Iterator[float]:
+    longest = _FIRST_PAUSE
+    while True:
+        yield random.uniform(0, longest)
+        longest = min(2 * longest, _LONGEST_PAUSE)
