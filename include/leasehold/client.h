@@ -145,10 +145,12 @@ class Client {
                                              Duration wait = {}) const;
   // A get that leaves the release to the caller. The read counts towards `reads` only at release().
   std::vector<Maybe<Lease>> get_leased(Keys keys, const BufferSource& buffers, Duration wait = {},
-                                       Leases held = Leases::kAll) const;
+                                       Leases held = Leases::kAll,
+                                       HandOver when = HandOver::kOnReturn) const;
 
   Maybe<Lease> lease(std::string_view key, Duration wait = {}) const;
-  std::vector<Maybe<Lease>> lease_many(Keys keys, Duration wait = {}) const;
+  std::vector<Maybe<Lease>> lease_many(Keys keys, Duration wait = {},
+                                       HandOver when = HandOver::kOnReturn) const;
   // Lease::read_into and Lease::release for many of this client's leases at once.
   std::vector<Result<uint64_t>> read_many(std::span<const ReadItem> items) const;
   void release_many(std::span<Lease> leases) const;

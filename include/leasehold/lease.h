@@ -17,6 +17,13 @@ struct Internals;
 struct ViewState;
 }  // namespace client
 
+// When a lease on a `reads` object is its caller's. Until then it renews itself, and uses up none
+// of those reads if its process dies. From then on, it uses one up if it expires.
+enum class HandOver : uint8_t {
+  kOnReturn,
+  kLater,  // At Lease::hand_over(). It is for a layer that may yet fail to pass the lease on.
+};
+
 // An object's verified bytes. While any copy of a View exists, its memory stays mapped and its
 // lease is held and renewed, even after Lease::release().
 class View {
@@ -60,6 +67,8 @@ class Lease {
   bool will_count() const;
   // What has been read so far will not count towards `reads`. A later whole read will.
   void forget_read();
+
+  void hand_over();  // See HandOver. It does not wait, and repeating it is harmless.
 
   Result<> renew();
   void release();         // Does not wait. Repeating it is harmless.

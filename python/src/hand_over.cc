@@ -35,9 +35,8 @@ nb::object finish_scope(CallScope& scope, const nb::list& results) {
 // from here, so that its values go straight to the function's caller.
 struct Getter {
   nb::object call(const nb::args& args, const nb::kwargs& kwargs) const {
-    const nb::object get = own(may_run_python([&] {
-      return PyObject_Call(function.ptr(), args.ptr(), kwargs.ptr());
-    }));
+    const nb::object get = own(
+        may_run_python([&] { return PyObject_Call(function.ptr(), args.ptr(), kwargs.ptr()); }));
     const nb::object values = call_back(get);
     return alone ? nb::object(values[0]) : values;
   }
@@ -47,7 +46,8 @@ struct Getter {
 };
 
 nb::object make_getter(nb::handle function, bool alone) {
-  return nb::module_::import_("functools").attr("update_wrapper")(Getter{function, alone}, function);
+  return nb::module_::import_("functools")
+      .attr("update_wrapper")(Getter{function, alone}, function);
 }
 
 }  // namespace

@@ -42,10 +42,8 @@ class Download {
     return std::min(args_.length, lease_->size() - std::min(args_.offset, lease_->size()));
   }
 
-  // A release would use up one of the object's `reads` for bytes that reached nobody.
-  void undo() {
-    if (done_ == lease_->size()) lease_->abandon();
-  }
+  // Bytes that reached nobody must use up none of the object's `reads`.
+  void undo() { lease_->forget_read(); }
 
  private:
   void lease_again() {

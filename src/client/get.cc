@@ -1,5 +1,8 @@
 // The calls that look keys up: get, lease and contains.
+#include <absl/cleanup/cleanup.h>
+
 #include "base/error.h"
+#include "client/internals.h"
 #include "client/lookup.h"
 #include "client/read.h"
 
@@ -10,6 +13,8 @@ using client::Call;
 using client::Found;
 using client::FoundList;
 using client::Want;
+
+constexpr Duration kSlowCaller = 100ms;  // At finding buffers. That time is not the nodes'.
 
 // A wait that is out of range fails the call. This only keeps sums with it from overflowing.
 Duration bounded(Duration wait) { return std::clamp<Duration>(wait, 0s, wire::kMaxDuration); }
@@ -74,16 +79,19 @@ void place(const BufferSource& buffers, const FoundList& present,
 // `take` gives the result of a key whose read has passed its check. The leases that it leaves are
 // released. With an `owner`, those that it takes may outlive the client.
 template <typename T, typename Take>
-std::vector<Maybe<T>> get_all(client::Core& core, Keys keys, const BufferSource& buffers,
-                              Duration wait, Want want, const std::shared_ptr<client::Core>& owner,
-                              Take take) {
-  std::vector<Maybe<T>> results(keys.size());
+void get_all(client::Core& core, Keys keys, const BufferSource& buffers, Duration wait, Want want,
+             const std::shared_ptr<client::Core>& owner, std::vector<Maybe<T>>& results,
+             Take take) {
   Call call(core, bounded(wait));
+  bool excused = false;  // Only once, or a read that always fails would be retried for ever.
   for_each_present(call, keys, want, wait, results, [&](FoundList& present) {
     absl::InlinedVector<client::RangeRead, 1> reads(present.size());
     for (const Found& item : present) item.holding->owner = owner;
+    const Time asked = boot_time();
     place(buffers, present, reads);
-    client::read_all(call, reads);
+    if (const Time now = boot_time(); now - asked > kSlowCaller && !std::exchange(excused, true))
+      call.progressed(now);
+    client::read_for_caller(call, reads);
     FoundList again;
     absl::InlinedVector<client::Holding*, 1> left;
     for (size_t i = 0; i < reads.size(); ++i) {
@@ -102,7 +110,15 @@ std::vector<Maybe<T>> get_all(client::Core& core, Keys keys, const BufferSource&
     client::release_all(core, left);
     present = std::move(again);
   });
-  return results;
+}
+
+void hand_over(client::Core& core, std::span<const Maybe<Lease>> leases, HandOver when) {
+  absl::InlinedVector<client::Holding*, 1> counted;
+  for (const Maybe<Lease>& lease : leases) {
+    if (when == HandOver::kOnReturn && lease.ok() && *lease && (*lease)->counted())
+      counted.push_back(&client::Internals::holding(**lease));
+  }
+  if (!counted.empty()) client::hand_over_all(core, counted);
 }
 
 // Offers each key its own buffer.
@@ -119,12 +135,14 @@ BufferSource source_of(std::span<const MutableBytes>& buffers, const uint64_t& o
 
 std::vector<Maybe<uint64_t>> Client::get_many_with(Keys keys, const BufferSource& buffers,
                                                    Duration wait) const {
-  return get_all<uint64_t>(*cores_->core(), keys, buffers, wait, Want::kValue, nullptr,
-                           [](const auto& /*holding*/, uint64_t size) { return size; });
+  std::vector<Maybe<uint64_t>> sizes(keys.size());
+  get_all(*cores_->core(), keys, buffers, wait, Want::kValue, nullptr, sizes,
+          [](const auto& /*holding*/, uint64_t size) { return size; });
+  return sizes;
 }
 
 std::vector<Maybe<Lease>> Client::get_leased(Keys keys, const BufferSource& buffers, Duration wait,
-                                             Leases held) const {
+                                             Leases held, HandOver when) const {
   const std::shared_ptr<client::Core>& core = cores_->core();
   std::vector<client::Pin> renewed_while_waiting;
   const auto take = [&](std::shared_ptr<client::Holding>& holding, uint64_t /*size*/) {
@@ -133,7 +151,16 @@ std::vector<Maybe<Lease>> Client::get_leased(Keys keys, const BufferSource& buff
     return Lease(std::move(holding));
   };
   const Want want = held == Leases::kAll ? Want::kLeasedValue : Want::kValue;
-  return get_all<Lease>(*core, keys, buffers, wait, want, core, take);
+  std::vector<Maybe<Lease>> leases(keys.size());
+  absl::Cleanup if_buffers_throws = [&] {
+    for (Maybe<Lease>& lease : leases) {
+      if (lease.ok() && *lease) (*lease)->forget_read();
+    }
+  };
+  get_all(*core, keys, buffers, wait, want, core, leases, take);
+  std::move(if_buffers_throws).Cancel();
+  hand_over(*core, leases, when);
+  return leases;
 }
 
 std::vector<Maybe<uint64_t>> Client::get_many_into(Keys keys, std::span<const MutableBytes> buffers,
@@ -176,7 +203,7 @@ Maybe<std::string> Client::get(std::string_view key, Duration wait) const {
   return std::move(get_many({&key, 1}, wait)[0]);
 }
 
-std::vector<Maybe<Lease>> Client::lease_many(Keys keys, Duration wait) const {
+std::vector<Maybe<Lease>> Client::lease_many(Keys keys, Duration wait, HandOver when) const {
   const std::shared_ptr<client::Core>& core = cores_->core();
   std::vector<Maybe<Lease>> leases(keys.size());
   std::vector<client::Pin> renewed_while_waiting;
@@ -190,6 +217,7 @@ std::vector<Maybe<Lease>> Client::lease_many(Keys keys, Duration wait) const {
     }
     present.clear();
   });
+  hand_over(*core, leases, when);
   return leases;
 }
 

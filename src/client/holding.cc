@@ -5,6 +5,36 @@
 #include "client/round.h"
 
 namespace leasehold::client {
+namespace {
+
+void tell_each_node(Core& core, std::span<Holding* const> holdings,
+                    std::optional<wire::Release> (Holding::*step)()) {
+  const Time now = boot_time();
+  absl::InlinedVector<Endpoint*, 8> nodes;
+  rpc::Releases::List run;  // For the last of those.
+  const auto end_run = [&] {
+    if (!run.empty()) nodes.back()->releases.add(std::exchange(run, {}), now);
+  };
+  for (Holding* holding : holdings) {
+    const std::optional<wire::Release> release = (holding->*step)();
+    if (!release) continue;
+    if (&holding->core != &core) {
+      holding->core.release(holding->endpoint, {&*release, 1});
+      continue;
+    }
+    if (nodes.empty() || nodes.back() != &holding->endpoint) {
+      end_run();
+      nodes.push_back(&holding->endpoint);
+    }
+    run.push_back(*release);
+  }
+  end_run();
+  std::ranges::sort(nodes, {}, &Endpoint::id);
+  nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
+  if (!nodes.empty()) core.send_releases(nodes);
+}
+
+}  // namespace
 
 Holding::Holding(Core& core, Endpoint& endpoint, const Stream& stream, wire::Grant granted,
                  Time asked_at)
@@ -15,11 +45,14 @@ Holding::Holding(Core& core, Endpoint& endpoint, const Stream& stream, wire::Gra
       inline_value(std::exchange(granted.value, {})),
       grant(std::move(granted)),
       token_(grant.token),
-      deadline_((asked_at + grant.ttl).count()) {}
+      deadline_((asked_at + grant.ttl).count()) {
+  endpoint.note_ttl(grant.ttl);
+}
 
 Holding::~Holding() {
   if (core.inherited()) return;
   release();
+  if (renewal_asked) core.janitor.forget(*this);
   if (owner && grant.counted) core.note_verified(*this, false);
 }
 
@@ -56,32 +89,53 @@ Result<> Holding::renew(Call& call) {
   wire::TokenBytes fresh;
   if (!wire::decode(*body, fresh))
     return Error{Errc::kUnavailable, "the node sent a malformed token"};
-  const wire::Release spare{replace(old, fresh, asked_at)};
-  if (core.options.release) core.release(endpoint, {&spare, 1});
+  rpc::Releases::List due;
+  replace(old, fresh, asked_at, due);
+  if (!due.empty()) core.release(endpoint, due);
   return {};
 }
 
-wire::TokenBytes Holding::replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh,
-                                  Time asked_at) {
+// The node has withdrawn the old token's claim.
+void Holding::replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh, Time asked_at,
+                      rpc::Releases::List& due) {
   const Lock lock(mutex_);
-  if (gone_ || token_ != old) return fresh;
-  deadline_ = (asked_at + grant.ttl).count();
-  return std::exchange(token_, fresh);
+  const bool taken = !gone_ && token_ == old;
+  if (taken) {
+    deadline_ = (asked_at + grant.ttl).count();
+    token_ = fresh;
+    if (claimed_) due.push_back(release_of(fresh, false, Claim::kOpen));
+  }
+  if (core.options.release) due.push_back({taken ? old : fresh});
 }
 
 void Holding::count_under(std::string_view looked_up, uint64_t hash, Time now) {
   {
     const Lock lock(mutex_);
-    logged_ = core.read_log.note_granted(looked_up, hash, endpoint.id(), grant.version,
-                                         release_of(token_, false).reading(), now);
+    logged_ = core.read_log.note_granted(looked_up, hash, endpoint.id(), grant.version, now);
   }
-  core.janitor.look_later();
+  pin();
+  on_its_way_ = true;
 }
 
-wire::Release Holding::release_of(const wire::TokenBytes& token, bool verified) const {
-  if (!grant.counted || grant.reads_left > wire::kMaxNamedReads) return {token, verified};
-  const uint64_t id = hash_bytes({grant.token.data(), grant.token.size()});
-  return {token, verified, static_cast<uint32_t>(id), static_cast<uint8_t>(grant.reads_left)};
+std::optional<wire::Release> Holding::arrive() {
+  return on_its_way_.exchange(false) ? drop_pin() : std::nullopt;
+}
+
+std::optional<wire::Release> Holding::hand_over() {
+  if (!grant.counted || core.inherited()) return std::nullopt;
+  if (const std::optional<wire::Release> release = arrive()) return release;
+  const Lock lock(mutex_);
+  if (ended_ || !check(boot_time()).ok() || std::exchange(claimed_, true)) return std::nullopt;
+  return release_of(token_, false, Claim::kOpen);
+}
+
+wire::Release Holding::release_of(const wire::TokenBytes& token, bool verified, Claim claim) const {
+  wire::Release release{.token = token, .verified = verified, .claim = claim};
+  if (grant.counted && grant.reads_left <= wire::kMaxNamedReads) {
+    release.id = static_cast<uint32_t>(hash_bytes({grant.token.data(), grant.token.size()}));
+    release.reads_left = static_cast<uint8_t>(grant.reads_left);
+  }
+  return release;
 }
 
 void Holding::note_read(uint64_t offset, uint64_t size) {
@@ -92,6 +146,11 @@ void Holding::note_read(uint64_t offset, uint64_t size) {
     if (verified_to_ < grant.size || std::exchange(whole_read_, true)) return;
   }
   if (owner) core.note_verified(*this, true);
+}
+
+uint64_t Holding::read_up_to() const {
+  const Lock lock(mutex_);
+  return verified_to_;
 }
 
 bool Holding::whole_read() const {
@@ -106,6 +165,7 @@ void Holding::forget_read() {
     const Lock lock(mutex_);
     verified_to_ = 0;
     whole_read_ = false;
+    forgotten_ = true;
   }
   core.note_verified(*this, false);
 }
@@ -120,78 +180,81 @@ void Holding::pin() {
 }
 
 void Holding::unpin() {
-  if (core.inherited()) return;
+  if (!core.inherited()) send(drop_pin());
+}
+
+std::optional<wire::Release> Holding::drop_pin() {
   const std::lock_guard in_step(pinning_);
   std::optional<wire::Release> release;
   {
     const Lock lock(mutex_);
-    if (--pins_ > 0) return;
+    if (--pins_ > 0) return std::nullopt;
     release = take_release();
   }
-  if (release) core.release(endpoint, {&*release, 1});
   core.janitor.stop_renewing(*this);
+  return release;
+}
+
+void Holding::send(const std::optional<wire::Release>& release) {
+  if (release) core.release(endpoint, {&*release, 1});
 }
 
 std::optional<wire::Release> Holding::take_release() {
   if (!ended_ || pins_ > 0 || std::exchange(gone_, true)) return std::nullopt;
-  const Time deadline(deadline_.exchange(0));
-  if (grant.released || !core.options.release) return std::nullopt;
-  return log_release(deadline);
+  deadline_ = 0;
+  if (grant.released) return std::nullopt;
+  return core.options.release ? log_read(release_of(token_, whole_read_)) : last_claim();
+}
+
+// For a lease that ends with no release.
+std::optional<wire::Release> Holding::last_claim() {
+  if (whole_read_) return log_read(release_of(token_, false, Claim::kSpent));
+  if (claimed_ && forgotten_) return release_of(token_, false, Claim::kWithdrawn);
+  return std::nullopt;
 }
 
 std::optional<wire::Release> Holding::release_by(const wire::TokenBytes& token) {
   const Lock lock(mutex_);
-  return token == token_ ? std::optional(log_release(Time(deadline_.load()))) : std::nullopt;
+  return token == token_ ? std::optional(log_read(release_of(token_, whole_read_))) : std::nullopt;
 }
 
-wire::Release Holding::log_release(Time deadline) {
-  const wire::Release release = release_of(token_, whole_read_);
-  if (logged_) {
-    if (const Time now = boot_time(); now < deadline)
-      core.read_log.note_released(logged_, endpoint.id(), release.reading(), now);
-  }
+wire::Release Holding::log_read(const wire::Release& release) {
+  if (logged_ && whole_read_)
+    core.read_log.note_read(logged_, endpoint.id(), incarnation, release.reading(), boot_time());
   return release;
 }
 
 std::optional<wire::Release> Holding::end() {
   if (deadline_ == 0 || core.inherited()) return std::nullopt;
-  const Lock lock(mutex_);
-  ended_ = true;
-  return take_release();
+  {
+    const Lock lock(mutex_);
+    ended_ = true;
+    if (pins_ == 0) return take_release();
+  }
+  return arrive();
 }
 
-void Holding::release() {
-  if (const std::optional<wire::Release> release = end()) core.release(endpoint, {&*release, 1});
-}
+void Holding::release() { send(end()); }
 
 void Holding::abandon() {
   if (core.inherited()) return;
-  const Lock lock(mutex_);
-  ended_ = gone_ = true;
-  deadline_ = 0;
+  std::optional<wire::Release> claim;
+  {
+    const Lock lock(mutex_);
+    if (!std::exchange(gone_, true)) claim = last_claim();
+    ended_ = true;
+    deadline_ = 0;
+  }
+  arrive();
+  send(claim);
 }
 
 void release_all(Core& core, std::span<Holding* const> holdings) {
-  const Time now = boot_time();
-  absl::InlinedVector<Endpoint*, 8> nodes;
-  rpc::Releases::List run;  // For the last of those.
-  const auto end_run = [&] {
-    if (!run.empty()) nodes.back()->releases.add(std::exchange(run, {}), now);
-  };
-  for (Holding* holding : holdings) {
-    if (&holding->core != &core) holding->release();
-    const std::optional<wire::Release> release = holding->end();
-    if (!release) continue;
-    if (nodes.empty() || nodes.back() != &holding->endpoint) {
-      end_run();
-      nodes.push_back(&holding->endpoint);
-    }
-    run.push_back(*release);
-  }
-  end_run();
-  std::ranges::sort(nodes, {}, &Endpoint::id);
-  nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
-  if (!nodes.empty()) core.send_releases(nodes);
+  tell_each_node(core, holdings, &Holding::end);
+}
+
+void hand_over_all(Core& core, std::span<Holding* const> holdings) {
+  tell_each_node(core, holdings, &Holding::hand_over);
 }
 
 }  // namespace leasehold::client

@@ -2,14 +2,15 @@
 //
 // Invariant: its deadline is counted on this machine's clock from before the request was sent, so
 // it ends before the node's does. Its token is released at most once, after it was asked for and
-// nothing pins it any more.
+// nothing pins it any more. A lease on a `reads` object is renewed from its grant until it ends or
+// is handed to a caller, and only then is it claimed.
 #pragma once
 
 #include "client/call.h"
 
 namespace leasehold::client {
 
-class Holding {
+class Holding : public std::enable_shared_from_this<Holding> {
  public:
   Holding(Core& core, Endpoint& endpoint, const Stream& stream, wire::Grant granted, Time asked_at);
   Holding(const Holding&) = delete;
@@ -22,14 +23,18 @@ class Holding {
   // Whether the lease has been in force from its grant until `now`.
   Result<> check(Time now) const;
   Result<> renew(Call& call);
-  // Takes the token that a renewal of `old` gave, and gives whichever is now spare.
-  wire::TokenBytes replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh,
-                           Time asked_at);
+  // Takes the token that a renewal of `old` gave, and adds to `due` what its node must be told.
+  void replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh, Time asked_at,
+               rpc::Releases::List& due);
 
-  // Lets the client's later lookups of this key know of the lease, and of its read.
+  // For a `reads` object, as its grant comes. The client's later lookups of this key will know of
+  // its read.
   void count_under(std::string_view looked_up, uint64_t hash, Time now);
+  // Gives the claim to send, if there is one.
+  std::optional<wire::Release> hand_over();
   // Ranges that run on from the start to the end add up to one whole read.
   void note_read(uint64_t offset, uint64_t size);
+  uint64_t read_up_to() const;
   bool whole_read() const;
   void forget_read();
 
@@ -51,12 +56,18 @@ class Holding {
   const wire::Grant grant;
   // Set for a lease that the program holds.
   std::shared_ptr<Core> owner;
-  std::string key;  // Set if the object is large enough to mirror.
+  std::atomic<bool> renewal_asked{false};  // By the janitor, which then knows it until its end.
+  std::string key;                         // Set if the object is large enough to mirror.
 
  private:
-  wire::Release release_of(const wire::TokenBytes& token, bool verified) const;
-  wire::Release log_release(Time deadline) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  wire::Release release_of(const wire::TokenBytes& token, bool verified,
+                           Claim claim = Claim::kNone) const;
+  wire::Release log_read(const wire::Release& release) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<wire::Release> take_release() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::optional<wire::Release> last_claim() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::optional<wire::Release> drop_pin();
+  std::optional<wire::Release> arrive();
+  void send(const std::optional<wire::Release>& release);
 
   mutable Mutex mutex_;
   wire::TokenBytes token_ ABSL_GUARDED_BY(mutex_);
@@ -65,24 +76,33 @@ class Holding {
   ReadLog::Entry logged_ ABSL_GUARDED_BY(mutex_);
   int pins_ ABSL_GUARDED_BY(mutex_) = 0;
   bool whole_read_ ABSL_GUARDED_BY(mutex_) = false;
+  bool forgotten_ ABSL_GUARDED_BY(mutex_) = false;
+  bool claimed_ ABSL_GUARDED_BY(mutex_) = false;
+  std::atomic<bool> on_its_way_{false};  // To a caller. One of the pins is then for that.
   bool ended_ ABSL_GUARDED_BY(mutex_) = false;
   bool gone_ ABSL_GUARDED_BY(mutex_) = false;  // Released, or abandoned.
   std::mutex pinning_;                         // Keeps the janitor's set in step with pins_.
 };
 
-// Ends each, with one message for each node.
+// These send one message to each node.
 void release_all(Core& core, std::span<Holding* const> holdings);
+void hand_over_all(Core& core, std::span<Holding* const> holdings);
 
+// It keeps a holding that is shared. Any other must outlive it.
 class Pin {
  public:
-  explicit Pin(Holding& holding) : holding_(&holding) { holding.pin(); }
-  Pin(Pin&& other) noexcept : holding_(std::exchange(other.holding_, nullptr)) {}
+  explicit Pin(Holding& holding) : owned_(holding.weak_from_this().lock()), holding_(&holding) {
+    holding.pin();
+  }
+  Pin(Pin&& other) noexcept
+      : owned_(std::move(other.owned_)), holding_(std::exchange(other.holding_, nullptr)) {}
   Pin& operator=(Pin&&) = delete;
   ~Pin() {
     if (holding_ != nullptr) holding_->unpin();
   }
 
  private:
+  std::shared_ptr<Holding> owned_;
   Holding* holding_;
 };
 

@@ -27,17 +27,19 @@ Duration retry_gap(const Holding& holding) {
   return std::clamp<Duration>(holding.grant.ttl / 32, 5ms, kLookEvery);
 }
 
-// The log's last leases from the nodes that are down, or that `is_silent`.
+// The log's last reads from the nodes that are down, have restarted, or `is_silent`.
 std::vector<ReadLog::Entry> leases_of_lost_nodes(Core& core,
                                                  absl::FunctionRef<bool(Endpoint&)> is_silent) {
   const std::shared_ptr<const Routes> routes = core.router.current();
   if (!routes || !core.read_log.last_noted()) return {};
-  absl::flat_hash_set<NodeId> sound;
+  absl::flat_hash_set<uint64_t> sound;
   for (size_t i = 0; i < routes->endpoints.size(); ++i) {
-    if (routes->map.members[i].up && !is_silent(*routes->endpoints[i]))
-      sound.insert(routes->map.members[i].id);
+    Endpoint& node = *routes->endpoints[i];
+    const Member& member = routes->map.members[i];
+    if (member.up && !is_silent(node))
+      sound.insert(routes->map.cluster != 0 ? member.incarnation : node.incarnation());
   }
-  return core.read_log.take_last_of([&](NodeId node) { return !sound.contains(node); });
+  return core.read_log.take_last_of([&](uint64_t process) { return !sound.contains(process); });
 }
 
 // Any request takes a node's releases along, and its reply confirms them.
@@ -71,7 +73,7 @@ class Janitor::Renewals final : public Conversation {
     Round round(call, *this);
     for (size_t i = 0; i < due_.size(); ++i) round.add(endpoint, i);
     round.run();
-    if (core.options.release && !spare_.empty()) core.release(endpoint, spare_);
+    if (!to_tell_.empty()) core.release(endpoint, to_tell_);
   }
 
  private:
@@ -90,13 +92,14 @@ class Janitor::Renewals final : public Conversation {
     wire::TokenBytes fresh;
     const bool granted = reply.status == wire::Status::kOk && wire::decode(reply.body, fresh);
     const Lock lock(janitor_.mutex_);
-    if (const auto entry = janitor_.renewed_.find(due_[i].holding);
-        entry != janitor_.renewed_.end() && entry->first->grant.token == due_[i].first_token) {
-      Holding& holding = *entry->first;
-      if (granted) fresh = holding.replace(due_[i].token, fresh, asked_at_);
-      entry->second = holding.token() == due_[i].token ? kNever : renewal_time(holding);
+    Holding* const holding = due_[i].holding;
+    if (janitor_.asked_for_.contains(holding) && holding->grant.token == due_[i].first_token) {
+      if (granted) holding->replace(due_[i].token, fresh, asked_at_, to_tell_);
+      if (const auto entry = janitor_.renewed_.find(holding); entry != janitor_.renewed_.end())
+        entry->second = holding->token() == due_[i].token ? kNever : renewal_time(*holding);
+    } else if (granted && janitor_.core_.options.release) {
+      to_tell_.push_back({fresh});
     }
-    if (granted) spare_.push_back({fresh});
   }
 
   void on_failure(size_t /*item*/, const Error& /*error*/, bool /*sent*/) override {}
@@ -104,7 +107,7 @@ class Janitor::Renewals final : public Conversation {
 
   Janitor& janitor_;
   std::vector<Due> due_;
-  std::vector<wire::Release> spare_;
+  rpc::Releases::List to_tell_;
   Duration ttl_{0};
   Time asked_at_{0};
 };
@@ -149,6 +152,11 @@ void Janitor::stop_renewing(Holding& holding) {
   renewed_.erase(&holding);
 }
 
+void Janitor::forget(Holding& holding) {
+  const Lock lock(mutex_);
+  asked_for_.erase(&holding);
+}
+
 void Janitor::run() {
   mutex_.lock();
   for (int quiet_looks = 0; !stopping_;) {
@@ -183,6 +191,10 @@ void Janitor::renew_due() {
       if (when != kNever && !renewing_.contains(&holding->endpoint)) due.push_back(holding);
     }
     next_renewal_ = std::min(next_renewal_, when);
+  }
+  for (Holding* holding : due) {
+    asked_for_.insert(holding);
+    holding->renewal_asked = true;
   }
   // By node, and in an order that owes nothing to addresses, so that a simulation replays.
   std::ranges::sort(due, {}, [](const Holding* each) {

@@ -32,7 +32,9 @@ class Janitor {
   void wake();
 
   void keep_renewed(Holding& holding);
+  // A renewal that is under way still gives the holding its token, until forget().
   void stop_renewing(Holding& holding);
+  void forget(Holding& holding);
 
  private:
   class Renewals;
@@ -48,6 +50,7 @@ class Janitor {
   std::atomic<bool> watching_{false};
   Mutex mutex_;
   absl::flat_hash_map<Holding*, Time> renewed_ ABSL_GUARDED_BY(mutex_);  // With when to renew each.
+  absl::flat_hash_set<Holding*> asked_for_ ABSL_GUARDED_BY(mutex_);
   Time next_renewal_ ABSL_GUARDED_BY(mutex_) = kNever;
   bool woken_ ABSL_GUARDED_BY(mutex_) = false;
   bool stopping_ ABSL_GUARDED_BY(mutex_) = false;

@@ -21,7 +21,7 @@ using client::Holding;
 Result<uint64_t> read_one(client::RangeRead read) {
   LH_TRY(read.holding->check(Time(0)));
   client::Call call(read.holding->core);
-  client::read_all(call, {&read, 1});
+  client::read_for_caller(call, {&read, 1});
   LH_TRY(read.result);
   return read.buffer.size();
 }
@@ -124,6 +124,11 @@ void Lease::forget_read() {
   if (holding_) holding_->forget_read();
 }
 
+void Lease::hand_over() {
+  if (holding_ && holding_->grant.counted)
+    client::hand_over_all(holding_->core, {{holding_.get()}});
+}
+
 void Lease::release_unread() {
   forget_read();
   release();
@@ -141,7 +146,7 @@ std::vector<Result<uint64_t>> Client::read_many(std::span<const ReadItem> items)
       reads.back().result = Error{Errc::kInvalidArgument, "there is no lease to read"};
   }
   client::Call call(*cores_->core());
-  client::read_all(call, reads);
+  client::read_for_caller(call, reads);
   std::vector<Result<uint64_t>> results;
   results.reserve(reads.size());
   for (const client::RangeRead& read : reads) {

@@ -156,7 +156,7 @@ class Lookups final : public Conversation {
     } else {
       item.done = item.present = true;
       if (item.holding && worth_mirroring(*item.holding)) item.holding->key = keys_[item.index];
-      if (item.holding && item.holding->grant.counted && reply.endpoint.id() != 0)
+      if (item.holding && item.holding->grant.counted)
         item.holding->count_under(keys_[item.index], item.hash, reply.now);
     }
     item.unanswered = false;

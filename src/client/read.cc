@@ -199,6 +199,10 @@ void read_all(Call& call, std::span<RangeRead> reads) {
   parts.reserve(wanted.size());
   for (RangeRead* read : wanted) add_parts(*read, parts);
   for (int attempt = 1; !parts.empty(); ++attempt) transfer(call, parts, attempt < kFetchAttempts);
+}
+
+void read_for_caller(Call& call, std::span<RangeRead> reads) {
+  read_all(call, reads);
   for (const RangeRead& read : reads) {
     if (read.result.ok()) read.holding->note_read(read.offset, read.buffer.size());
   }

@@ -16,5 +16,7 @@ struct RangeRead {
 // A read succeeds only if the node's incarnation, the stamp, the checksums and the reader's own
 // deadline all held after the copy. It never takes a new lease on the object.
 void read_all(Call& call, std::span<RangeRead> reads);
+// The same, where the caller gets all of the bytes. Only these add up to a read that counts.
+void read_for_caller(Call& call, std::span<RangeRead> reads);
 
 }  // namespace leasehold::client

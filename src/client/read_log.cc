@@ -23,12 +23,14 @@ ReadLog::Entry& ReadLog::newest(uint64_t hash, Time now) {
   return by_key_.update(hash);
 }
 
-void ReadLog::note(const Entry& entry, NodeId node, wire::Reading lease, Time now) {
-  wire::add_reading(entry->leases.reads, lease);
+void ReadLog::note(const Entry& entry, NodeId node, uint64_t incarnation, wire::Reading name,
+                   Time now) {
+  wire::add_reading(entry->leases.reads, name);
+  entry->leases.node = node;
   noted_at_ = now;
-  auto& last = by_node_[node];
-  const bool is_listed = std::exchange(entry->leases.node, node) == node && !last.empty() &&
-                         now - entry->listed_at < kRememberFor / 8;
+  auto& last = by_node_[incarnation];
+  const bool is_listed = std::exchange(entry->listed_by, incarnation) == incarnation &&
+                         !last.empty() && now - entry->listed_at < kRememberFor / 8;
   if (is_listed) return;
   entry->listed_at = now;
   last.emplace_back(now, entry);
@@ -36,30 +38,26 @@ void ReadLog::note(const Entry& entry, NodeId node, wire::Reading lease, Time no
 }
 
 ReadLog::Entry ReadLog::note_granted(std::string_view key, uint64_t hash, NodeId node,
-                                     Version version, wire::Reading lease, Time now) {
+                                     Version version, Time now) {
   const Lock lock(mutex_);
   Entry& known = newest(hash, now);
   Entry entry = known;
   if (!entry || entry->leases.version != version)
     entry = std::make_shared<Object>(Object{std::string(key), hash, {.version = version}});
   if (!known || known->leases.version < version) known = entry;
-  note(entry, node, lease, now);
+  entry->leases.node = node;
   return entry;
 }
 
-void ReadLog::note_released(const Entry& entry, NodeId node, wire::Reading lease, Time now) {
+void ReadLog::note_read(const Entry& entry, NodeId node, uint64_t incarnation, wire::Reading name,
+                        Time now) {
   const Lock lock(mutex_);
-  if (!lease.verified) {
-    wire::Readings& reads = entry->leases.reads;
-    reads.erase(std::remove(reads.begin(), reads.end(), lease), reads.end());
-    return;
-  }
-  note(entry, node, lease, now);
+  note(entry, node, incarnation, name, now);
   // A long lease outlasts its key's place here, and another may have taken that since.
   Entry& known = newest(entry->hash, now);
   if (!known || known->leases.version < entry->leases.version) known = entry;
   if (known != entry && known->leases.version == entry->leases.version)
-    note(known, node, lease, now);
+    note(known, node, incarnation, name, now);
 }
 
 std::optional<Counted> ReadLog::counted(uint64_t hash, Time now) {
@@ -77,7 +75,7 @@ Counted ReadLog::leases_on(const Entry& entry) const {
   return entry->leases;
 }
 
-std::vector<ReadLog::Entry> ReadLog::take_last_of(absl::FunctionRef<bool(NodeId)> is_lost) {
+std::vector<ReadLog::Entry> ReadLog::take_last_of(absl::FunctionRef<bool(uint64_t)> is_lost) {
   const Lock lock(mutex_);
   std::vector<Entry> entries;
   std::erase_if(by_node_, [&](const auto& node) {

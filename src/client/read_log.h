@@ -1,4 +1,4 @@
-// The leases that a client has lately had on `reads` objects. The copy that granted one tells the
+// The reads that a client has lately made of `reads` objects. The copy that served one tells the
 // others of it a moment later, or never if it is lost first, so the client tells them too: in its
 // next lookup of the key, and when that copy goes down. Any thread may use it.
 #pragma once
@@ -29,24 +29,25 @@ class ReadLog {
   struct Object {
     std::string key;
     uint64_t hash = 0;
-    Counted leases;     // The log's mutex guards these two.
-    Time listed_at{0};  // Among the last of `leases.node`.
+    Counted leases;          // The log's mutex guards these three.
+    uint64_t listed_by = 0;  // It is among the last of that process.
+    Time listed_at{0};
   };
   using Entry = std::shared_ptr<Object>;
 
-  Entry note_granted(std::string_view key, uint64_t hash, NodeId node, Version version,
-                     wire::Reading lease, Time now);
-  // A lease that is released unread is forgotten.
-  void note_released(const Entry& entry, NodeId node, wire::Reading lease, Time now);
+  Entry note_granted(std::string_view key, uint64_t hash, NodeId node, Version version, Time now);
+  // A caller has had the whole value from that process of that node, and is done with it.
+  void note_read(const Entry& entry, NodeId node, uint64_t incarnation, wire::Reading name,
+                 Time now);
 
   // With only the reads that count. It is remembered for a few seconds, by when every copy has
   // heard.
   std::optional<Counted> counted(uint64_t hash, Time now);
   Counted leases_on(const Entry& entry) const;
 
-  // Gives what those nodes may have been alone in knowing, once.
-  std::vector<Entry> take_last_of(absl::FunctionRef<bool(NodeId)> is_lost);
-  // When the last lease was granted or read, or nothing if no node has any left to take.
+  // Gives what those processes may have been alone in knowing, once.
+  std::vector<Entry> take_last_of(absl::FunctionRef<bool(uint64_t incarnation)> is_lost);
+  // When the last read was noted, or nothing if no node has any left to take.
   std::optional<Time> last_noted() const;
 
  private:
@@ -54,14 +55,14 @@ class ReadLog {
 
   void age(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Entry& newest(uint64_t hash, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void note(const Entry& entry, NodeId node, wire::Reading lease, Time now)
+  void note(const Entry& entry, NodeId node, uint64_t incarnation, wire::Reading name, Time now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::atomic<bool> has_counted_{false};
   mutable Mutex mutex_;
   Recent<uint64_t, Entry> by_key_ ABSL_GUARDED_BY(mutex_){kGeneration};
-  // Only a node's later leases push out its earlier ones, so the last of a lost node stay.
-  std::map<NodeId, std::deque<std::pair<Time, Entry>>> by_node_ ABSL_GUARDED_BY(mutex_);
+  // Only a process's later reads push out its earlier ones, so the last of a lost one stay.
+  std::map<uint64_t, std::deque<std::pair<Time, Entry>>> by_node_ ABSL_GUARDED_BY(mutex_);
   Time aged_at_ ABSL_GUARDED_BY(mutex_){0};
   Time noted_at_ ABSL_GUARDED_BY(mutex_){0};
 };

@@ -1,5 +1,5 @@
-// Tells of leases on `reads` objects whose own node has gone. Without that, the other copies
-// could not tell those objects from unread ones, and would keep them for ever.
+// Tells of reads of `reads` objects whose own node has gone or restarted. Without that, the copies
+// could not tell those objects from unread ones, and would keep them, and serve them again.
 #pragma once
 
 #include "client/call.h"

@@ -3,7 +3,9 @@
 #include "base/probe.h"
 #include "replication/chain.h"
 #include "replication/checkpoints.h"
+#include "replication/claims.h"
 #include "replication/comparisons.h"
+#include "replication/count_news.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -80,6 +82,8 @@ void Engine::tend_shard(Context& context, uint32_t shard, size_t& sweep_budget,
                         control::Report& report) {
   const Locked first = replica.lock(context, shard);
   mirrors.expire(first);
+  lapse_claims(first);
+  retell_news(first);
   first.extras.watchers.expire(first.shard.now());
   const auto wanted = std::exchange(first.extras.to_tend, {});
   if (wanted.none() || replica.alone()) return;

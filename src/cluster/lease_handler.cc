@@ -183,7 +183,8 @@ bool LeaseHandler::serve_releases(Context& context, const wire::Frame& frame, By
   wire::Header header;
   do {
     const std::optional<lease::Token> token = engine_.reads.open(request.token);
-    if (!token) continue;
+    if (token && request.claim != Claim::kNone) engine_.reads.claim(context, *token, request);
+    if (!token || request.claim != Claim::kNone) continue;
     if (tokens.empty() || token->slot != tokens.back().slot ||
         token->generation != tokens.back().generation || token->holder != tokens.back().holder)
       starts.push_back(tokens.size());

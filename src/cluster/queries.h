@@ -6,8 +6,8 @@
 
 namespace leasehold::cluster {
 
-// A copy that missed a hint would keep a `reads` object for ever. So it walks its objects slowly,
-// and asks about those that it has kept for a whole round.
+// A copy that was never told of a read would keep a `reads` object for ever. So it walks its
+// objects slowly, and asks about those that it has kept for a whole round.
 class Audit {
  public:
   explicit Audit(Replica& replica) : replica_(replica) {}

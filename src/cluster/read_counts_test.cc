@@ -2,9 +2,12 @@
 #include <bit>
 
 #include "cluster/test_node.h"
+#include "replication/count_news.h"
 
 namespace leasehold::cluster {
 namespace {
+
+using wire::Tally;
 
 class ReadCounts : public OneNode {
  protected:
@@ -22,7 +25,21 @@ class ReadCounts : public OneNode {
     return std::bit_cast<lease::Token>(grant.token);
   }
 
-  void release(const lease::Token& token, wire::Reading name) {
+  lease::Token claim(const lease::Token& token, Claim claim = Claim::kOpen) {
+    Context here = context();
+    engine_.reads.claim(here, token, {.claim = claim});
+    return token;
+  }
+
+  std::optional<lease::Token> renew(const lease::Token& token) {
+    auto bytes = std::bit_cast<wire::TokenBytes>(token);
+    engine_.reads.sign(bytes, 0, 0);
+    Context here = context();
+    if (engine_.reads.renew(here, bytes, 0) != Status::kOk) return std::nullopt;
+    return std::bit_cast<lease::Token>(bytes);
+  }
+
+  void release(const lease::Token& token, wire::Reading name = {}) {
     Context here = context();
     engine_.reads.release(here, {&token, 1}, {&name, 1});
   }
@@ -38,28 +55,174 @@ class ReadCounts : public OneNode {
     EXPECT_EQ(engine_.reads.report(here, {key_.text, kVersion, std::move(leases)}), Status::kOk);
   }
 
+  // From member 1, unless it names another.
+  void hear_counts(wire::Counts counts) {
+    counts.key = key_.text;
+    counts.version = kVersion;
+    if (counts.term == 0) counts.term = term_;
+    if (counts.sender == 0) counts.sender = 1;
+    Context here = context();
+    take_counts(engine_.replica.lock(here, key_), key_, counts);
+  }
+
+  // Each node that was told something says that it has heard. Gives the last that each was told.
+  std::map<NodeId, Tally> all_hear() {
+    std::map<NodeId, Tally> heard;
+    for (const auto& [node, counts] : std::exchange(told_, {})) {
+      heard[node] = counts.total;
+      Context here = context();
+      if (counts.number != 0) {
+        take_acknowledgement(engine_.replica.lock(here, key_),
+                             {key_.partition(), counts.version, node, counts.number});
+      }
+    }
+    return heard;
+  }
+
+  // With no stall.
+  void run_for(Duration time) {
+    for (; time > 0s; time -= 100ms) {
+      engine_.serve_until(kNever);
+      pass(100ms);
+    }
+  }
+
+  Tally tally() { return replication::tally_of(entry()); }
+  bool evictable() { return store::is_queue(entry().place()); }
+
   void wait_for_audit() {
     for (int ticks = 0; ticks < 10'000 && noticed_ != What::kStillKept; ++ticks) pass(1s);
     ASSERT_EQ(noticed_, What::kStillKept);
   }
 };
 
+using Heard = std::map<NodeId, Tally>;
+
+TEST_F(ReadCounts, GrantsAndRenewalsThatNobodyClaimsCountNothing) {
+  store_as_last_copy({.reads = 1});
+  renew(lease());
+  run_for(1min);
+  EXPECT_FALSE(evictable());
+  EXPECT_EQ(all_hear(), Heard{});
+}
+
+TEST_F(ReadCounts, AClaimedLeaseCountsOnceWhenItExpires) {
+  store_as_last_copy({.reads = 2});
+  claim(claim(lease()));
+  run_for(30s);
+  EXPECT_EQ(tally(), Tally{});
+  claim(lease());
+  run_for(31s);
+  EXPECT_EQ(tally(), (Tally{2, 0}));
+  EXPECT_TRUE(evictable());
+  EXPECT_EQ(all_hear(), (Heard{{1, {2, 0}}}));
+}
+
+TEST_F(ReadCounts, AClaimLapsesOnTimeThoughALaterOneWasReleased) {
+  store_as_last_copy({.reads = 2});
+  claim(lease());
+  run_for(20s);
+  release(claim(lease()), {.verified = true});
+  run_for(11s);
+  EXPECT_TRUE(evictable());
+}
+
+TEST_F(ReadCounts, ALeaseThatIsGivenBackCountsNothingWheneverItsClaimComes) {
+  store_as_last_copy({.reads = 1});
+  const lease::Token early = claim(lease());
+  const lease::Token late = lease();
+  const lease::Token kept = claim(lease(), Claim::kWithdrawn);
+  for (const lease::Token& token : {early, late}) release(token);
+  for (const lease::Token& token : {early, late, kept}) claim(token);
+  run_for(1min);
+  EXPECT_EQ(tally(), Tally{});
+}
+
+TEST_F(ReadCounts, ALeaseCountsOnceThroughRenewalsWhoseRepliesAndReleasesAreLost) {
+  store_as_last_copy({.reads = 9});
+  lease::Token token = claim(lease());
+  for (int i = 0; i < 4; ++i) {
+    run_for(10s);
+    renew(token);
+    const lease::Token fresh = claim(renew(token).value());
+    claim(std::exchange(token, fresh));
+  }
+  run_for(1min);
+  EXPECT_EQ(tally(), (Tally{1, 0}));
+}
+
+TEST_F(ReadCounts, ALeaseCountsOnceThoughItIsUsedAsItsClaimLapses) {
+  store_as_last_copy({.reads = 9});
+  const lease::Token released = claim(lease());
+  const lease::Token renewed = claim(lease());
+  const lease::Token spent = claim(lease());
+  while (tally() == Tally{}) run_for(100ms);
+  claim(lease());
+  release(released, {.verified = true});
+  EXPECT_FALSE(renew(renewed));
+  claim(spent, Claim::kSpent);
+  run_for(1min);
+  EXPECT_EQ(tally(), (Tally{4, 1}));
+}
+
+TEST_F(ReadCounts, AReadThatWillNeverBeReleasedIsToldAtOnceAndCountsOnce) {
+  store_as_last_copy({.reads = 2});
+  const lease::Token token = claim(claim(claim(lease()), Claim::kSpent), Claim::kSpent);
+  EXPECT_GE(told_.back().second.hold, 30s);
+  EXPECT_EQ(all_hear(), (Heard{{1, {1, 0}}}));
+  release(token, {.verified = true});
+  run_for(1min);
+  EXPECT_EQ(tally(), (Tally{1, 1}));
+}
+
+TEST_F(ReadCounts, AnObjectIsKeptForAsLongAsAnotherCopySaysThatItsLeaseLasts) {
+  store_as_last_copy({.reads = 1});
+  hear_counts({.total = {1, 0}, .hold = 2min});
+  run_for(119s);
+  EXPECT_FALSE(evictable());
+  run_for(2s);
+  EXPECT_TRUE(evictable());
+}
+
+// Its reader may have been unable to read, or to give it back.
+TEST_F(ReadCounts, AClaimCountsNothingIfTheNodeStallsOrIsCutOffUnderIt) {
+  store_as_last_copy({.reads = 1});
+  claim(lease());
+  pass(5s);
+  run_for(1min);
+  claim(lease());
+  engine_.serve_until(clock_.now());
+  pass(100ms);
+  run_for(1min);
+  EXPECT_EQ(tally(), Tally{});
+}
+
+TEST_F(ReadCounts, AReadWhoseReleaseComesLateStillFreesItsObject) {
+  store_as_last_copy({.reads = 1});
+  const lease::Token token = lease();
+  run_for(1min);
+  release(token, {7, 1, true});
+  EXPECT_EQ(contains(), Status::kAbsent);
+}
+
 TEST_F(ReadCounts, ReadsHereAndElsewhereAddUpAndTheLastTakesEffectAtOnce) {
   store_as_last_copy({.reads = 3});
   read();
-  hear({key_.text, kVersion, term_, {1, 1}, {1, 1}});
+  hear_counts({.total = {1, 1}, .shares = {{1, 1, {}, {1, 1}}}});
   EXPECT_EQ(contains(), Status::kOk);
   read();
   EXPECT_EQ(contains(), Status::kAbsent);
-  EXPECT_EQ(noticed_, What::kGone);
+  EXPECT_EQ(all_hear(), (Heard{{1, {3, 3}}}));
 }
 
-TEST_F(ReadCounts, ALeaseThatIsGivenBackDoesNotCountThoughItsHintsPassEachOther) {
-  store_as_last_copy({.reads = 1});
-  hear({key_.text, kVersion, term_, {.granted = -1}, {.granted = 0}});
-  hear({key_.text, kVersion, term_, {.granted = 1}, {.granted = 1}});
-  pass(1min);
-  EXPECT_EQ(entry().place(), store::Place::kKept);
+TEST_F(ReadCounts, CountsThatAreRepeatedOrPassEachOtherAddUpOnce) {
+  store_as_last_copy({.reads = 1000});
+  read();
+  for (const uint32_t reads : {100, 99, 100}) {
+    hear_counts({.total = {reads, reads}, .shares = {{1, 1, {}, {reads, reads}}}});
+    hear_counts({.sender = 2, .total = {5, 5}, .shares = {{2, 1, {2, 2}, {3, 3}}}});
+  }
+  EXPECT_EQ(tally(), (Tally{104, 104}));
 }
 
 TEST_F(ReadCounts, ACopyDoesNotServeWhatAnotherMayHaveConsumed) {
@@ -76,13 +239,13 @@ TEST_F(ReadCounts, AReaderThatHasHadTheLastReadFreesThatVersionAndNoOther) {
   store_as_last_copy({.reads = 2});
   EXPECT_EQ(look_after({{7, 1, true}}, kVersion - 1), Status::kOk);
   EXPECT_EQ(look_after({{7, 1, true}}), Status::kAbsent);
-  EXPECT_EQ(noticed_, What::kGone);
+  EXPECT_EQ(all_hear(), (Heard{{1, {2, 2}}}));
 }
 
-TEST_F(ReadCounts, AReadThatIsNamedAndAlsoHintedCountsOnce) {
+TEST_F(ReadCounts, AReadThatIsNamedAndAlsoToldCountsOnce) {
   store_as_last_copy({.reads = 3});
   EXPECT_EQ(look_after({{7, 3, true}}), Status::kOk);
-  hear({key_.text, kVersion, term_, {1, 1}, {1, 1}, false, false, false, {{7, 3, true}}});
+  hear_counts({.total = {1, 1}, .shares = {{1, 1, {}, {1, 1}}}, .names = {{7, 3, true}}});
   release(lease(), {8, 2, true});
   EXPECT_EQ(look_after({{7, 3, true}, {8, 2, true}}), Status::kOk);
   EXPECT_EQ(look_after({{9, 3, true}}), Status::kAbsent);
@@ -95,26 +258,16 @@ TEST_F(ReadCounts, NamesAddOnlyToTheReadsFromBeforeTheFirstOfThem) {
   EXPECT_EQ(look_after({{9, 3, true}}), Status::kAbsent);
 }
 
-TEST_F(ReadCounts, ReportedLeasesThatWereNeverReleasedMakeAnObjectEvictableAndDoNotFreeIt) {
+TEST_F(ReadCounts, ReportedReadsThatWereNeverReleasedMakeAnObjectEvictableAndDoNotFreeIt) {
   store_as_last_copy({.reads = 2});
   report({{7, 2, false}});
   report({{7, 2, false}});
   pass(1min);
-  EXPECT_EQ(entry().place(), store::Place::kKept);
+  EXPECT_FALSE(evictable());
   release(lease(), {8, 2, true});
-  EXPECT_EQ(noticed_, What::kSpent);
+  EXPECT_EQ(all_hear(), (Heard{{1, {2, 1}}}));
   pass(1min);
-  EXPECT_TRUE(store::is_queue(entry().place()));
-}
-
-TEST_F(ReadCounts, AReportedLeaseThatIsGivenBackDoesNotCount) {
-  store_as_last_copy({.reads = 2});
-  hear({key_.text, kVersion, term_, {.granted = 1}, {.granted = 1}});
-  report({{7, 2, false}});
-  hear({key_.text, kVersion, term_, {.granted = -1}, {.granted = 0}});
-  release(lease(), {8, 2, true});
-  pass(1min);
-  EXPECT_EQ(entry().place(), store::Place::kKept);
+  EXPECT_TRUE(evictable());
 }
 
 TEST_F(ReadCounts, AValueThatIsConsumedWhileStagedIsNeverServed) {
@@ -133,76 +286,97 @@ TEST_F(ReadCounts, ACopyDoesNotCallAValueGoneThatIsStillOnItsWay) {
   EXPECT_EQ(noticed_, std::nullopt);
 }
 
-TEST_F(ReadCounts, AReadCountsOnceOnAJoinerThoughItsFillAndItsHintBothTellOfIt) {
+TEST_F(ReadCounts, ALastReadIsToldAgainUntilItIsHeard) {
+  store_as_last_copy({.reads = 1});
+  read();
+  told_.clear();
+  run_for(1s);
+  EXPECT_EQ(all_hear(), (Heard{{1, {1, 1}}}));
+  run_for(1s);
+  EXPECT_EQ(all_hear(), Heard{});
+}
+
+TEST_F(ReadCounts, ACopyThatWasMarkedDownIsToldOfALastReadAsItComesBack) {
+  store_as_last_copy({.reads = 1});
+  adopt({1, {in_sync(1), in_sync(0)}}, 1);
+  read();
+  run_for(1s);
+  EXPECT_EQ(all_hear(), Heard{});
+  adopt({1, {in_sync(1), in_sync(0)}});
+  run_for(1s);
+  EXPECT_EQ(all_hear(), (Heard{{1, {1, 1}}}));
+}
+
+TEST_F(ReadCounts, ACopySaysThatItHasHeardOnlyInTheSendersTerm) {
+  store_as_last_copy({.reads = 3});
+  hear_counts({.term = 2, .number = 5, .total = {1, 1}});
+  EXPECT_EQ(acknowledged_, 0U);
+  hear_counts({.number = 6, .total = {1, 1}});
+  EXPECT_EQ(acknowledged_, 6U);
+}
+
+TEST_F(ReadCounts, AReadCountsOnceOnAJoinerThoughItsFillAndItsNewsBothTellOfIt) {
   adopt({2, {in_sync(1), joining(0, 2)}});
   write({.origin = Origin::kFill, .retention = {.reads = 3}, .version = kVersion, .tally = {1, 1}});
   adopt({3, {in_sync(1), in_sync(0, 2)}});
-  for (const int32_t reads : {1, 2}) {
-    const wire::Tally total{reads, static_cast<uint32_t>(reads)};
-    hear({key_.text, kVersion, 2, {1, 1}, total, true});
-    EXPECT_EQ(replication::tally_of(entry()), total);
+  for (const uint32_t reads : {1, 2}) {
+    const Tally total{reads, reads};
+    hear_counts({.term = 2, .total = total, .shares = {{1, 1, {}, total}}});
+    EXPECT_EQ(tally(), total);
   }
 }
 
-// Its hint might pass the fill, and find no object.
-TEST_F(ReadCounts, ALeaseThatIsGrantedDuringAFillIsToldAfterIt) {
+// The news might pass the fill, and find no object.
+TEST_F(ReadCounts, AReadThatEndsDuringAFillIsToldAgainAfterIt) {
   store_as_last_copy({.reads = 1});
   adopt({2, {in_sync(0), joining(2, 2)}});
   ASSERT_EQ(sent_.origin, Origin::kFill);
-  lease();
-  EXPECT_FALSE(hinted_);
+  read();
+  all_hear();
   next_copy_answers(Status::kOk);
-  EXPECT_EQ(hinted_change_, (wire::Tally{1, 0}));
+  EXPECT_EQ(all_hear(), (Heard{{2, {1, 1}}}));
 }
 
 TEST_F(ReadCounts, AFillThatIsSentAgainBringsTheLeasesThatTheFirstMissed) {
   adopt({2, {in_sync(1), joining(0, 2)}});
-  for (const int32_t leases : {0, 2}) {
+  for (const uint32_t leases : {0, 2}) {
     write({.origin = Origin::kFill,
            .retention = {.reads = 3},
            .version = kVersion,
            .tally = {leases}});
-    EXPECT_EQ(terms().granted, leases);
+    EXPECT_EQ(terms().ended, leases);
   }
 }
 
-TEST_F(ReadCounts, AHintFromBeforeAJoinerCameIsPassedOnToIt) {
+TEST_F(ReadCounts, ALastReadElsewhereIsPassedOnToAJoinerThatHasHadItsFill) {
   store_as_last_copy({.reads = 1});
   adopt({2, {in_sync(1), in_sync(0), joining(2, 2)}});
   next_copy_answers(Status::kOk);
-  hear({key_.text, kVersion, 1, {.granted = 1}, {.granted = 1}});
-  EXPECT_EQ(hinted_, (wire::Tally{1, 0}));
-  EXPECT_EQ(sent_to_->member.id, 2);
+  hear_counts({.total = {1, 1}});
+  EXPECT_EQ(all_hear(), (Heard{{2, {1, 1}}}));
 }
 
-TEST_F(ReadCounts, AHintOnItsWayToAJoinerWaitsAtNeitherHop) {
-  store_as_last_copy({.reads = 3});
-  adopt({2, {in_sync(0), in_sync(1), joining(2, 2)}});
-  lease();
-  EXPECT_EQ(sent_as_, Traffic::kHint);
-  adopt({3, {in_sync(1), in_sync(0), joining(2, 2)}});
-  next_copy_answers(Status::kOk);
-  hear({key_.text, kVersion, 3, {.granted = 1}, {.granted = 2}, false, false, true});
-  EXPECT_EQ(hinted_, (wire::Tally{2, 0}));
-  EXPECT_EQ(sent_as_, Traffic::kHint);
-}
-
-TEST_F(ReadCounts, ACopyThatLeavesSaysWhatIsSpent) {
-  store_as_last_copy({.reads = 1});
-  lease();
-  pass(1s);
+TEST_F(ReadCounts, ALeaseCountsThoughItsCopyHasMovedUnderIt) {
+  store_as_last_copy({.reads = 2});
+  claim(lease());
+  const lease::Token token = lease();
   adopt({2, {in_sync(1), in_sync(2)}});
   EXPECT_FALSE(entry());
-  EXPECT_EQ(noticed_, What::kSpent);
+  release(token, {.verified = true});
+  EXPECT_EQ(all_hear(), (Heard{{1, {1, 1}}}));
+  run_for(31s);
+  EXPECT_TRUE(told_.back().second.pass_on);
+  EXPECT_EQ(all_hear(), (Heard{{1, {2, 1}}}));
 }
 
 TEST_F(ReadCounts, AnObjectWhoseLeaseWasNeverHeardOfBecomesEvictableOnceAnotherCopySaysSo) {
   store_as_last_copy({.reads = 1});
   wait_for_audit();
-  EXPECT_EQ(entry().place(), store::Place::kKept);
-  hear(What::kSpent, kVersion, term_);
-  pass(1min);
-  EXPECT_TRUE(store::is_queue(entry().place()));
+  EXPECT_FALSE(evictable());
+  hear_counts({.total = {1, 0}});
+  EXPECT_TRUE(evictable());
+  hear(What::kStillKept, kVersion, term_);
+  EXPECT_EQ(all_hear(), (Heard{{1, {1, 0}}}));
 }
 
 TEST_F(ReadCounts, AKeptObjectWhoseLastReadWasNeverHeardOfIsAskedAbout) {

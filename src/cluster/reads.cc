@@ -8,8 +8,10 @@
 #include "cluster/queries.h"
 #include "replication/chain.h"
 #include "replication/checks.h"
+#include "replication/claims.h"
 #include "replication/misses.h"
 #include "replication/read_counts.h"
+#include "replication/use_hints.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -118,8 +120,7 @@ void Reads::grant_more(Context& context, const Key& key, const wire::TokenBytes&
                        uint32_t count) {
   const Locked at = replica_.lock(context, key);
   const Object object = at.shard.table().at(std::bit_cast<lease::Token>(granted).slot / kShards);
-  for (; count > 0 && (object.counted() || object.slot().heat < store::kMaxHeat); --count)
-    grant_on(at, object, 1);
+  for (; count > 0 && object.slot().heat < store::kMaxHeat; --count) grant_on(at, object, 1);
   if (count > 0) grant_on(at, object, count);
 }
 
@@ -160,7 +161,7 @@ bool Reads::release(Context& context, std::span<const lease::Token> tokens,
   for (size_t i = 0; i < tokens.size(); ++i) {
     // Each release may free it.
     if (const Object held = shard.holder_of(tokens[i].slot / kShards, tokens[i].generation)) {
-      last |= release_counted(replica_, context, shard, held, tokens[i].sequence, leases[i]);
+      last |= release_counted(replica_, context, held, tokens[i].sequence, leases[i]);
     } else {
       ++shard.counters()[store::kStaleReleases];
     }
@@ -168,18 +169,26 @@ bool Reads::release(Context& context, std::span<const lease::Token> tokens,
   return last;
 }
 
+void Reads::claim(Context& context, const lease::Token& token, const wire::Release& request) {
+  store::Shard& shard = context.guard.lock(token.slot % kShards);
+  const Object object = shard.holder_of(token.slot / kShards, token.generation);
+  if (object && object.counted() && request.claim <= Claim::kSpent)
+    take_claim(replica_, context, object, token.sequence, request.claim, request.reading());
+}
+
 Status Reads::renew(Context& context, wire::TokenBytes& token, uint16_t account) {
   const std::optional<lease::Token> old = open(token);
   if (!old) return Status::kLeaseInvalid;
   store::Shard& shard = context.guard.lock(old->slot % kShards);
   const Object object = shard.holder_of(old->slot / kShards, old->generation);
-  const std::optional<uint64_t> sequence =
-      object ? shard.renew(object, old->sequence) : std::nullopt;
+  if (!object) return Status::kLeaseInvalid;
+  const Key key(object.key());
+  const Locked at = replica_.lock(context, key);
+  if (object.counted() && !withdraw_claim(at, object, old->sequence)) return Status::kLeaseInvalid;
+  const std::optional<uint64_t> sequence = shard.renew(object, old->sequence);
   if (!sequence) return Status::kLeaseInvalid;
   token = token_for(shard, object, *sequence);
   sign(token, account, object.size());
-  const Key key(object.key());
-  const Locked at = replica_.lock(context, key);
   if (worth_a_hint(at, object)) note_grant(at, object);
   return Status::kOk;
 }

@@ -38,6 +38,7 @@ class Reads {
   // holders.
   bool release(Context& context, std::span<const lease::Token> tokens,
                std::span<const wire::Reading> leases);
+  void claim(Context& context, const lease::Token& token, const wire::Release& request);
   Status renew(Context& context, wire::TokenBytes& token, uint16_t account);
   Answer contains(Context& context, const wire::Contains& request);
   Status report(Context& context, const wire::Report& request);

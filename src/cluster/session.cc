@@ -4,8 +4,10 @@
 #include <fmt/core.h>
 
 #include "replication/comparisons.h"
+#include "replication/count_news.h"
 #include "replication/read_counts.h"
 #include "replication/retries.h"
+#include "replication/use_hints.h"
 
 namespace leasehold::cluster {
 
@@ -124,6 +126,10 @@ bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) 
       return handle<wire::Notice>(context, frame);
     case Type::kHint:
       return handle<wire::Hint>(context, frame);
+    case Type::kCounts:
+      return handle<wire::Counts>(context, frame);
+    case Type::kCountsHeard:
+      return handle<wire::CountsHeard>(context, frame);
     default:
       if (frame.header.type < QueueService::kFirstType) return mirrors_.serve(context, frame);
       if (engine_.queues == nullptr) return false;
@@ -196,6 +202,16 @@ void Session::on(Context& context, uint32_t id, const wire::FindVacant& request)
 void Session::on(Context& context, uint32_t /*id*/, const wire::Hint& hint) {
   const Key key(hint.key);
   take_hint(engine_.replica.lock(context, key), key, hint);
+}
+
+void Session::on(Context& context, uint32_t /*id*/, const wire::Counts& counts) {
+  const Key key(counts.key);
+  take_counts(engine_.replica.lock(context, key), key, counts);
+}
+
+void Session::on(Context& context, uint32_t /*id*/, const wire::CountsHeard& heard) {
+  if (heard.partition < kPartitions)
+    take_acknowledgement(engine_.replica.lock(context, heard.partition), heard);
 }
 
 void Session::on(Context& context, uint32_t /*id*/, const wire::Notice& notice) {

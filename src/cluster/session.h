@@ -56,6 +56,8 @@ class Session {
   void on(Context& context, uint32_t id, const wire::Compare& request);
   void on(Context& context, uint32_t id, const wire::Notice& notice);
   void on(Context& context, uint32_t id, const wire::Hint& hint);
+  void on(Context& context, uint32_t id, const wire::Counts& counts);
+  void on(Context& context, uint32_t id, const wire::CountsHeard& heard);
   void on(Context& context, uint32_t id, const wire::StatsRequest& request);
   void on(Context& context, uint32_t id, const wire::Admin& request);
 

@@ -48,8 +48,8 @@ class OneNode : public testing::Test, public Links {
     using enum wire::Type;
     using replication::operation_of;
     if (header.type == kNotice) noticed_ = decode(wire::Notice{}).what;
-    if (header.type == kHint) hinted_ = decode(wire::Hint{}).total;
-    if (header.type == kHint) hinted_change_ = decode(wire::Hint{}).change;
+    if (header.type == kCounts) told_.emplace_back(peer->member.id, decode(wire::Counts{}));
+    if (header.type == kCountsHeard) acknowledged_ = decode(wire::CountsHeard{}).number;
     if (header.type == kCopyValue) sent_ = operation_of(decode(wire::CopyValue{}));
     if (header.type == kCopyRemove) sent_ = operation_of(decode(wire::CopyRemove{}));
     if (header.type == kRecordMiss) sent_ = operation_of(decode(wire::RecordMiss{}));
@@ -101,11 +101,6 @@ class OneNode : public testing::Test, public Links {
     return engine_.reads.contains(here, {key_.text, search});
   }
   Status contains() { return look_for({}).status; }
-
-  void hear(const wire::Hint& hint) {
-    Context here = context();
-    take_hint(engine_.replica.lock(here, key_), key_, hint);
-  }
 
   void hear(What what, Version version, Term term) {
     Context here = context();
@@ -175,8 +170,8 @@ class OneNode : public testing::Test, public Links {
   wire::Header sent_header_;
   Operation sent_;
   std::optional<What> noticed_;
-  std::optional<wire::Tally> hinted_;
-  wire::Tally hinted_change_;
+  std::vector<std::pair<NodeId, wire::Counts>> told_;  // Their keys are not kept.
+  uint64_t acknowledged_ = 0;
   uint64_t keys_ = 0;
 };
 

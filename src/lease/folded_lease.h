@@ -74,6 +74,9 @@ class LeaseBook {
   Released release(FoldedLease& lease, uint64_t token, Time now);
   // Whether `token` is unreleased and unexpired. A renewal is a grant against a live token.
   bool live(FoldedLease& lease, uint64_t token, Time now);
+  // These two need a live token.
+  Claim claim(uint64_t token) { return spent_.claim(token); }
+  void set_claim(uint64_t token, Claim claim) { spent_.set_claim(token, claim); }
   // Ends the windows that are due.
   void expire(FoldedLease& lease, Time now);
   // Forgets tokens too old to matter.

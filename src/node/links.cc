@@ -18,7 +18,6 @@ constexpr uint64_t kMaxHintBacklog = 4 * kMiB;
 constexpr uint64_t kFullPacket = 16 * kKiB;  // Hints wait for no more company than this.
 constexpr Duration kReleaseWait = 2ms;  // Of the 5 ms in which the peer's memory must be reusable.
 constexpr Duration kLongestIdleWait = 100ms;
-constexpr Duration kNewMapFor = 2s;
 constexpr uint64_t kIdleBytesPerMs = 16 * kMiB;
 
 // An object must not be evicted as unread meanwhile, so the wait is a small part of the least time
@@ -52,11 +51,6 @@ class Links::Link final : public wire::Connection {
     using enum cluster::Traffic;
     in_use_ = true;
     if (traffic < kReleaseHint || out_.size() >= kFullPacket) return flush_soon();
-    if (traffic == kGrantHint) {
-      cork_soon();
-      if (owner_.map_is_new()) flush_within(kReleaseWait);
-      return;
-    }
     flush_within(traffic == kReleaseHint ? kReleaseWait : idle_wait(peer_->member.memory));
   }
 
@@ -107,7 +101,7 @@ class Links::Link final : public wire::Connection {
   }
 
   bool congested() const override { return false; }
-  // A hint must leave before the grant that it tells of, to survive this process's death.
+  // A write is answered only once the next copy has it.
   bool urgent() const override { return true; }
 
   Links& owner_;
@@ -121,15 +115,6 @@ class Links::Link final : public wire::Connection {
   LinkMonitor monitor_{bulk_ ? kUnheardBulk : kUnheardLink};
   wire::FrameReader frames_{wire::kMaxRequest};
 };
-
-// A move can be over sooner than a corked hint leaves, and the copy that would have passed it on to
-// the joiner is then gone.
-bool Links::map_is_new() {
-  const uint32_t epoch = engine_.replica.epoch();
-  if (std::exchange(epoch_, epoch) != epoch) new_until_ = clock_.now() + kNewMapFor;
-  if (new_until_ != Time(0) && clock_.now() >= new_until_) new_until_ = Time(0);
-  return new_until_ != Time(0);
-}
 
 void Links::tick() { watch(); }
 

@@ -28,15 +28,11 @@ class Links final : public cluster::Links {
  private:
   class Link;
 
-  bool map_is_new();
-
   cluster::Engine& engine_;
   store::Evictor& evictor_;
   wire::Loop& loop_;
   ForwardTime clock_{boot_clock()};
   Time next_watch_{0};
-  uint32_t epoch_ = 0;
-  Time new_until_{0};
   // By peer, and whether the link is for bulk traffic.
   absl::flat_hash_map<std::pair<cluster::Peer*, bool>, std::shared_ptr<Link>> links_;
   wire::Dialer dialer_;

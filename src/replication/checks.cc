@@ -11,7 +11,7 @@ using store::Object;
 
 // It is no pending operation, since the head may answer by sending its own value down the chain.
 void check(const Locked& at, Object value) {
-  report_if_spent(at, value);
+  report_reads(at, value);
   HeadRequest& check =
       at.partition.repair.checks.emplace_back(HeadRequest{{.kind = Kind::kCheck,
                                                            .origin = Origin::kRestore,

@@ -4,7 +4,6 @@
 
 #include "base/probe.h"
 #include "replication/messages.h"
-#include "replication/read_counts.h"
 
 namespace leasehold::replication {
 namespace {
@@ -35,7 +34,6 @@ size_t compare_page(const Locked& at, const std::shared_ptr<Peer>& peer) {
   page.request.to = job.cursor = at.shard.scan(at.id, job.cursor, kPage, entries);
   for (const Object entry : entries) {
     if (is_comparable(at, entry)) {
-      if (at.role().checks()) report_if_spent(at, entry);
       page.request.fingerprints.push_back(fingerprint(entry));
       page.values.emplace_back(entry, entry.version());
     } else if (at.shard.readable(entry) || at.role().incomplete()) {

@@ -34,7 +34,6 @@ enum class Traffic : uint8_t {
   // The rest have no reply, and may be dropped.
   kHint,         // A reader may be waiting for it.
   kReleaseHint,  // It frees memory, so it may wait only briefly to share a packet.
-  kGrantHint,    // It may wait, but must outlive this process: the lease may never be released.
   kIdleHint,     // It only orders eviction, and may wait a while.
 };
 

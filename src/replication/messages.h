@@ -41,7 +41,7 @@ absl::InlinedVector<Bytes, 4> bytes_of(const Locked& at, store::Object object);
 
 inline wire::Tally tally_of(store::Object object) {
   if (!object.counted()) return {};
-  return {object.terms().granted, object.terms().verified};
+  return {object.terms().ended, object.terms().verified};
 }
 
 }  // namespace leasehold::replication

@@ -255,7 +255,7 @@ size_t Replica::sweep(const Locked& at) {
   partition.sweep_cursor = at.shard.scan(at.id, partition.sweep_cursor, kSweepPage, entries);
   for (const store::Object entry : entries) {
     if (partition.erasing || entry.state() != store::State::kLive || at.is_void(entry)) {
-      report_if_spent(at, entry);
+      report_reads(at, entry);
       at.shard.erase(entry);
     } else if (!partition.role.guarded() && partition.role.enough_copies) {
       entry.slot().unconfirmed = 0;

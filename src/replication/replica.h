@@ -5,7 +5,7 @@
 
 #include <bitset>
 
-#include "base/recent.h"
+#include "replication/count_books.h"
 #include "replication/partition.h"
 #include "replication/pending_index.h"
 #include "replication/watchers.h"
@@ -20,8 +20,7 @@ struct ShardExtras {
   // The partitions that the timer must visit. It clears the bit of one that it finds idle.
   std::bitset<kPartitions / store::kShards> to_tend;
   Watchers watchers;
-  // Of the `reads` objects that are partly read.
-  Recent<std::pair<PartitionId, Version>, wire::Readings> readings{8192};
+  CountBooks counts;
   Time starved_until{0};  // A write has lately found no slot.
   uint64_t marks = 0;     // About so many of the tombstones are marks.
 };
@@ -71,6 +70,14 @@ struct Locked {
     const bool hidden =
         entry && (entry.version() < first_version(role().merging) || is_void(entry));
     return hidden ? store::Object{} : entry;
+  }
+  // That value, even if it is staged: the last copy serves one before the others have published it.
+  store::Object find_version(const Key& key, Version version) const {
+    const Pending* pending = pending_for(key);
+    if (pending != nullptr && pending->hold == Hold::kStaged && pending->op.version == version)
+      return pending->object;
+    const store::Object entry = shard.find(key);
+    return shard.readable(entry) && entry.version() == version ? entry : store::Object{};
   }
   // Whether a value must reach the whole chain before it is served. Were this node lost, the old
   // copies or a layer would otherwise take the key back in time.

@@ -28,9 +28,10 @@ store::Description describe(const Operation& put, const Chunker& chunker, Time n
           .heat = put.heat,
           .terms = {.reads = retention.reads,
                     .verified = put.tally.verified,
-                    .granted = put.tally.granted,
+                    .ended = put.tally.ended,
                     .deadline = retention.ttl > 0s ? (now + retention.ttl).count() : 0,
-                    .hold_until = put.tally.granted > 0 ? (now + timing.span()).count() : 0},
+                    .hold_until =
+                        put.tally.ended > put.tally.verified ? (now + timing.span()).count() : 0},
           .checksums = chunker.checksums()};
 }
 

@@ -49,6 +49,11 @@ class Endpoint {
     return std::chrono::abs(now - Time(slow_at_.load(std::memory_order_relaxed))) < 1s;
   }
 
+  // A release is worth sending for as long as its lease may last.
+  void note_ttl(Duration ttl) {
+    if (ttl.count() > longest_ttl_.load(std::memory_order_relaxed)) longest_ttl_ = ttl.count();
+  }
+
   bool leases_by_agent() const { return last_by_agent_; }
   uint64_t incarnation() const { return incarnation_; }
   NodeId answering_node() const { return answering_node_; }
@@ -81,6 +86,7 @@ class Endpoint {
 
   std::atomic<int64_t> failed_at_{INT64_MIN / 2};
   std::atomic<int64_t> slow_at_{INT64_MIN / 2};
+  std::atomic<int64_t> longest_ttl_{0};
   std::atomic<uint64_t> incarnation_{0};
   std::atomic<NodeId> answering_node_{0};
   std::atomic<AgentLink*> agent_{nullptr};

@@ -23,6 +23,7 @@ struct alignas(64) ShardState {
   uint64_t intent_entry;
   State intent_undone;
   std::atomic<uint32_t> table_format;  // 0 while any slot may still be in format 1.
+  std::atomic<uint32_t> terms_format;  // 0 while any Terms::ended may still be a count of grants.
 };
 
 struct PartitionState {

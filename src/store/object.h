@@ -84,9 +84,9 @@ constexpr uint32_t seal_of(State state) {
 struct [[gnu::packed, gnu::aligned(4)]] Terms {
   uint32_t reads = 0;
   uint32_t verified = 0;
-  int32_t granted = 0;     // Leases on any copy, less those released without a whole read.
+  uint32_t ended = 0;      // For these two, see wire::Tally.
   int64_t deadline = 0;    // When the ttl ends, or 0.
-  int64_t hold_until = 0;  // When the leases that other copies reported will have ended.
+  int64_t hold_until = 0;  // When the leases in `ended` that were never released will have expired.
 };
 
 // An extent in 8 bytes: a 37-bit offset within the arena and a 27-bit length, both in granules.

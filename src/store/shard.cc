@@ -23,6 +23,7 @@ Shard::Shard(segment::Memory& memory, uint32_t number, Arena& arena, const Clock
       arena_(arena),
       options_(options),
       hashing_(memory.at<NodeState>(segment::kStateOffset)->hashing),
+      terms_format_(memory.at<NodeState>(segment::kStateOffset)->shards[number].terms_format),
       table_(memory, number),
       log_(memory, number),
       clock_(clock),
@@ -241,12 +242,11 @@ void Shard::file_live(Object object) {
   bool kept = object.has(kKeep);
   Time wake = kNever;
   if (object.counted() && !kept) {
-    // With no lease left here, every read granted was either verified, or expired or voided.
     const Terms& terms = object.terms();
-    const bool all_granted = terms.granted >= static_cast<int64_t>(terms.reads);
+    const bool spent = terms.ended >= terms.reads;
     const Time hold_until(int64_t{terms.hold_until});
-    kept = !all_granted || now_ < hold_until;
-    if (all_granted) wake = hold_until;
+    kept = !spent || now_ < hold_until;
+    if (spent) wake = hold_until;
   }
   places_.move(object, kept ? Place::kKept : queue_for(object.slot().heat), wake, now_);
 }
@@ -263,8 +263,6 @@ uint64_t Shard::start_of(Object object) const {
 }
 
 uint64_t Shard::add_holders(Object object, uint32_t count) {
-  if (object.counted())
-    object.change_terms([&](Terms& terms) { terms.granted += static_cast<int32_t>(count); });
   const Time before = object.slot().lease.expiry();
   const uint64_t sequence = leases_.grant(object.slot().lease, now_, count);
   if (object.slot().lease.expiry() != before) refile(object);
@@ -294,11 +292,9 @@ lease::Released Shard::drop_holder(Object object, uint64_t sequence) {
   return released;
 }
 
-lease::Released Shard::release(Object object, uint64_t sequence, bool whole_read) {
+lease::Released Shard::release(Object object, uint64_t sequence) {
   const Time before = object.slot().lease.expiry();
   const lease::Released released = drop_holder(object, sequence);
-  if (released == lease::Released::kCounted && object.counted() && !whole_read)
-    object.change_terms([](Terms& terms) { --terms.granted; });
   if (object.slot().lease.expiry() != before) refile(object);
   return released;
 }
@@ -322,14 +318,24 @@ std::optional<uint64_t> Shard::renew(Object object, uint64_t sequence) {
   return add_holders(object, 1);
 }
 
-void Shard::note_remote_lease(Object object, int change, int32_t at_most) {
-  if (change > 0 && object.slot().heat < kMaxHeat) ++object.slot().heat;
-  if (object.counted()) {
-    object.change_terms([&](Terms& terms) {
-      if (change < 0 || terms.granted < at_most) terms.granted += change;
-      if (change > 0) terms.hold_until = (now_ + options_.timing.span()).count();
-    });
-  }
+// If its last window has just ended, its timer is due, and refiles it.
+std::optional<Claim> Shard::claim_of(Object object, uint64_t sequence) {
+  if (!object.slot().lease.held(now_) || !leases_.live(object.slot().lease, sequence, now_))
+    return std::nullopt;
+  return leases_.claim(sequence);
+}
+
+void Shard::note_remote_lease(Object object) {
+  if (object.slot().heat < kMaxHeat) ++object.slot().heat;
+  if (object.state() != State::kStaged) refile(object);
+}
+
+void Shard::set_tally(Object object, uint32_t ended, uint32_t verified, Time hold_until) {
+  object.change_terms([&](Terms& terms) {
+    terms.hold_until = std::max(int64_t{terms.hold_until}, int64_t{hold_until.count()});
+    terms.ended = ended;
+    terms.verified = verified;
+  });
   if (object.state() != State::kStaged) refile(object);
 }
 

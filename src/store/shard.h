@@ -103,13 +103,18 @@ class Shard {
   uint64_t grant(Object object, uint32_t count = 1);
   // The object that a token of this shard names, unless its bytes have been freed.
   Object holder_of(uint32_t id, uint32_t generation) const;
-  // `object` may be gone afterwards. A release without a `whole_read` uses up none of its `reads`.
-  lease::Released release(Object object, uint64_t sequence, bool whole_read);
+  // `object` may be gone afterwards.
+  lease::Released release(Object object, uint64_t sequence);
   // The same for many leases of an object that has no `reads`. Says whether they were its last.
   bool release_all(Object object, std::span<const lease::Token> tokens);
   std::optional<uint64_t> renew(Object object, uint64_t sequence);
-  // Notes that another copy granted (1) or took back (-1) a lease. See wire::Hint.
-  void note_remote_lease(Object object, int change, int32_t at_most = INT32_MAX);
+  // Nothing unless the lease is unreleased and unexpired, as it must be for set_claim().
+  std::optional<Claim> claim_of(Object object, uint64_t sequence);
+  void set_claim(uint64_t sequence, Claim claim) { leases_.set_claim(sequence, claim); }
+  // Notes that another copy granted a lease. See wire::Hint.
+  void note_remote_lease(Object object);
+  // For an object with `reads`. See Terms.
+  void set_tally(Object object, uint32_t ended, uint32_t verified, Time hold_until);
 
   // Evicts the front of a queue.
   std::optional<Victim> evict(Place queue);
@@ -129,6 +134,7 @@ class Shard {
                 uint64_t spare_slots);
   bool evict_for_slot();
   void index_recovered();
+  void migrate_terms();
   void recover_entry(Object object);
   void retire(Object entry, uint64_t hash, bool leave_tombstone);
   void note_bytes(Object object, bool held);
@@ -147,6 +153,7 @@ class Shard {
   Arena& arena_;
   const Options& options_;
   const std::atomic<Hashing>& hashing_;
+  std::atomic<uint32_t>& terms_format_;
   std::atomic<bool> had_grouped_key_{false};  // One that the other Hashing would put elsewhere.
   Table table_;
   WriteLog log_;

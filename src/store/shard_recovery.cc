@@ -10,6 +10,7 @@ namespace leasehold::store {
 
 Result<> Shard::recover(Duration longest_span, std::vector<Extent>& used) {
   LH_TRY(table_.recover());
+  migrate_terms();
   log_.recover(table_);
   by_prefix_.skip_all();
   for (uint32_t id = 0; id < table_.slots_used(); ++id) {
@@ -42,6 +43,22 @@ Result<> Shard::recover(Duration longest_span, std::vector<Extent>& used) {
       used.push_back(extent.unpack(table_.arena_offset()));
   }
   return {};
+}
+
+// Earlier releases counted every grant, as a signed number, whether or not a caller got it. What
+// they had made evictable stays so, or a node that is full of it could take no put. Any other
+// object keeps each read that was not verified. A start that is killed here leaves it to the next.
+void Shard::migrate_terms() {
+  if (terms_format_ != 0) return;
+  for (uint32_t id = 0; id < table_.slots_used(); ++id) {
+    const Object object = table_.at(id);
+    if (!object.holds_bytes() || !object.counted()) continue;
+    object.change_terms([&](Terms& terms) {
+      const bool spent = static_cast<int32_t>(terms.ended) >= int64_t{terms.reads};
+      terms.ended = spent && is_queue(object.place()) ? terms.reads : terms.verified;
+    });
+  }
+  terms_format_ = 1;
 }
 
 void Shard::file_recovered() {

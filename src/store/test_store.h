@@ -111,7 +111,7 @@ class TestStore {
     Guard guard(*store_);
     Shard& shard = guard.lock(lease.shard);
     if (const Object object = shard.holder_of(lease.id, lease.stamp)) {
-      shard.release(object, lease.sequence, true);
+      shard.release(object, lease.sequence);
     }
   }
 

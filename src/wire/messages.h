@@ -8,6 +8,7 @@
 
 #include <array>
 
+#include "base/claim.h"
 #include "base/units.h"
 #include "wire/codec.h"
 #include "wire/local_socket.h"
@@ -65,7 +66,9 @@ enum class Type : uint8_t {
   kOfferValue = 29,
   kCheckValue = 30,
   kHint = 31,
-  kNotice = 32,
+  kCounts = 32,
+  kCountsHeard = 33,
+  kNotice = 34,
   // Only between a client and its host's agent. See agent_messages.h.
   kOpenStream = 96,
   kStreamOpened = 97,
@@ -232,12 +235,13 @@ struct Release {  // It has no reply.
   bool verified = false;  // The whole value was read under this lease, and passed its check.
   uint32_t id = 0;        // For these two, see Reading.
   uint8_t reads_left = 0;
-  LH_FIELDS(m.token, m.verified, m.id, m.reads_left)
+  Claim claim = Claim::kNone;  // With any other, the lease stays in force.
+  LH_FIELDS(m.token, m.verified, m.id, m.reads_left, m.claim)
 
   Reading reading() const { return {id, reads_left, verified}; }
 };
 
-// To any copy in sync, of leases that a node which has gone down may never have told it of.
+// To any copy in sync, of reads that a node which has gone down may never have told it of.
 struct Report {
   static constexpr Type kType = Type::kReport;
   std::string_view key;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "wire/messages.h"
+#include "wire/tally.h"
 
 namespace leasehold::wire {
 
@@ -11,15 +12,6 @@ enum class Origin : uint8_t {
   kChain,    // From the copy before, to be passed on.
   kFill,     // From the copy before, to a joining copy, which does not pass it on.
   kRestore,  // From a dormant layer's holder or an old copy, to the head.
-};
-
-// How often a `reads` object has been read, on all its copies together.
-struct Tally {
-  int32_t granted = 0;  // Leases, less those that were released without a whole read.
-  uint32_t verified = 0;
-  LH_FIELDS(m.granted, m.verified)
-
-  bool operator==(const Tally&) const = default;
 };
 
 // What every replicated operation begins with.
@@ -112,19 +104,39 @@ struct Compare {
   LH_FIELDS(m.partition, m.term, m.from, m.to, m.fingerprints)
 };
 
-// Tells another copy of leases and reads. It has no reply, and is never sent twice.
+// Tells another copy that a value is in use. It has no reply.
 struct Hint {
   static constexpr Type kType = Type::kHint;
   std::string_view key;
   Version version = 0;
+  LH_FIELDS(m.key, m.version)
+};
+
+// All that the sender knows of a value's reads. It may be late, lost or repeated.
+struct Counts {
+  static constexpr Type kType = Type::kCounts;
+  std::string_view key;
+  Version version = 0;
   Term term = 0;
-  Tally change;
-  Tally total;           // The sender's, with the change.
-  bool capped = false;   // A fill may have counted the change, so add no more than reaches `total`.
-  bool pass_on = false;  // From a copy that has left the chain, to the head.
-  bool for_next = false;  // The next copy is a joiner, and has not been told.
-  Readings reads;         // The verified ones that the sender knows by name.
-  LH_FIELDS(m.key, m.version, m.term, m.change, m.total, m.capped, m.pass_on, m.for_next, m.reads)
+  NodeId sender = 0;
+  uint64_t number = 0;   // Unless it is 0, a copy in that term sends it back in a CountsHeard.
+  bool pass_on = false;  // From a node that has left the chain, to the head.
+  Tally total;
+  Duration hold{0};  // Until the last of those leases ends.
+  Shares shares;
+  Readings names;
+  LH_FIELDS(m.key, m.version, m.term, m.sender, m.number, m.pass_on, m.total, m.hold, m.shares,
+            m.names)
+};
+
+// It is no reply, so that it can wait to share a packet.
+struct CountsHeard {
+  static constexpr Type kType = Type::kCountsHeard;
+  PartitionId partition = 0;
+  Version version = 0;
+  NodeId sender = 0;
+  uint64_t number = 0;
+  LH_FIELDS(m.partition, m.version, m.sender, m.number)
 };
 
 // A fact or a question about one key. It has no reply, and may be late, lost or repeated.
@@ -132,7 +144,6 @@ struct Notice {
   static constexpr Type kType = Type::kNotice;
   enum class What : uint8_t {
     kStillKept,  // The sender still keeps this version for reads that are to come.
-    kSpent,      // All of its leases have been granted.
     kGone,       // It has had its last read, or a copy has evicted it.
     kWanted,     // To a layer's holder: a reader waits for this key.
     kForget,     // To each holder of a layer in turn.

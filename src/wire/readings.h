@@ -1,5 +1,5 @@
-// The leases on a `reads` object, each under a name. A count may be told only once, but a name may
-// be told by anyone, any number of times, and forgetting one is safe.
+// The whole reads of a `reads` object, each under the name of its lease. A name may be told by
+// anyone, any number of times, and forgetting one is safe.
 //
 // Invariant: of any set of leases, none was among the reads that had been counted when the first of
 // them was granted. So n leases that each found at most n reads left leave none.
@@ -20,7 +20,7 @@ inline constexpr uint32_t kMaxNamedReads = 64;
 struct Reading {
   uint32_t id = 0;         // Chosen by the holder. Renewals keep it.
   uint8_t reads_left = 0;  // As its grant said. It is 0 for a lease that has no name.
-  bool verified = false;   // Its read counts. Otherwise it has not been released.
+  bool verified = false;   // Its read counts. Otherwise its lease will never be released.
   LH_FIELDS(m.id, m.reads_left, m.verified)
 
   bool operator==(const Reading&) const = default;

@@ -189,6 +189,16 @@ def test_a_closed_pipe_ends_get_and_releases_its_lease(serve, spawn):
     wait_for(lambda: node.figure("leased_bytes") == 0)
 
 
+def test_a_get_whose_last_write_fails_gives_its_read_back(serve, spawn):
+    node = serve("--lease-ttl=10m")
+    node("put", "key", "--reads", "1", input=bytes(3 * MIB))  # One write, which no pipe holds.
+    get = spawn("get", "-a", node.address, "key", bufsize=0)
+    get.stdout.read(1)
+    get.stdout.close()
+    assert get.wait() == 141
+    wait_for(lambda: node.figure("kept_bytes") == 3 * MIB)
+
+
 def test_rm_removes_what_it_finds_and_names_the_rest(node):
     for key in ["a", "b", "c"]:
         node("put", key, "--value", "x")

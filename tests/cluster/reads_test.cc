@@ -152,7 +152,7 @@ TEST_F(Reads, AMachineThatIsLostBeforeItHasToldOfItsLeasesLeavesOnlyUnreadObject
   std::vector<Lease> released_late;
   const std::vector<std::pair<const Client*, std::function<void(Lease)>>> readers{
       {&idle, [](Lease lease) { must(lease.read()); }},
-      {&idle, [](Lease lease) { lease.abandon(); }},
+      {&idle, [](Lease lease) { must(lease.read()), lease.abandon(); }},
       {&idle, [&](Lease lease) { held.push_back(std::move(lease)); }},
       {&careless, [](Lease lease) { must(lease.read()); }},
       {&*leaving, [&](Lease lease) { must(released_late.emplace_back(std::move(lease)).read()); }}};
@@ -177,9 +177,10 @@ TEST_F(Reads, AMachineThatIsLostBeforeItHasToldOfItsLeasesLeavesOnlyUnreadObject
       return stat(0, "objects") == objects && stat(0, "kept_bytes") == kept * store::footprint(5);
     });
   };
-  EXPECT_TRUE(only_these_stay(2, 8)) << stat(0, "kept_bytes") << " " << stat(0, "objects");
-  ASSERT_TRUE(get(given_back) && get(half_read));
-  EXPECT_TRUE(only_these_stay(0, 6));
+  EXPECT_TRUE(only_these_stay(4, 8)) << stat(0, "kept_bytes") << " " << stat(0, "objects");
+  // The leases that are still held were lost before they could be read.
+  ASSERT_TRUE(get(given_back) && get(half_read) && get(keys[4]) && get(keys[5]) && get(keys[5]));
+  EXPECT_TRUE(only_these_stay(0, 4));
 }
 
 TEST_F(Reads, AReadThatIsReleasedByItsTokenAndAgainCountsOnce) {
@@ -250,6 +251,42 @@ TEST_F(Reads, ALeaseThatIsReleasedUnreadAfterItsCopyHasMovedLeavesItsObjectKept)
   for (Lease& lease : leases) lease.release_unread();
   std::this_thread::sleep_for(5s);
   EXPECT_EQ(total("kept_bytes"), 2 * kObjects * kSize);
+}
+
+TEST_F(Reads, ALeaseThatIsGivenBackWhileTheOtherCopyRestartsLeavesItsObjectKept) {
+  durable_ = true;
+  start(3, {"--lease-ttl", "3s", "--max-clock-skew", "200ms"});
+  const std::string key = put_to_be_read_from_1(*client_, 1);
+  std::optional<Lease> held = must(client_->lease(key));
+  std::optional view = must(held->view());
+  std::this_thread::sleep_for(300ms);  // For the other copy to hear whatever it is told.
+  nodes_[0]->stop();
+  view.reset();
+  held->release_unread();
+  nodes_[0]->restart();
+  ASSERT_TRUE(eventually([&] { return whole(); }));
+  std::this_thread::sleep_for(7s);  // Until then, any lease that was heard of keeps its object.
+  EXPECT_GE(total("kept_bytes"), 2 * store::footprint(5));
+  EXPECT_EQ(get(key), "value");
+}
+
+TEST_F(Reads, ABatchThatOneKeyHoldsUpKeepsItsOtherLeases) {
+  start(4, {"--lease-ttl", "600ms", "--max-clock-skew", "100ms"});
+  const std::array names{key_on({0, 1}), key_on({2, 3})};
+  for (const std::string& key : names) put(key, "value", {{.reads = 1}});
+  const std::vector<std::string_view> keys(names.begin(), names.end());
+  std::future<std::vector<Maybe<std::string>>> batch;
+  {
+    const std::array<Frozen, 2> silent{Frozen(*nodes_[2]), Frozen(*nodes_[3])};
+    batch = std::async([&] { return client_->get_many(keys, kPatience); });
+    const Raw first(nodes_[0]->address(), wire::Role::kControl);
+    const Raw second(nodes_[1]->address(), wire::Role::kControl);
+    const auto renewals = [](const Raw& node) -> uint64_t {
+      return nlohmann::json::parse(node.call(wire::StatsRequest{}).message()).at("renewals");
+    };
+    EXPECT_TRUE(eventually([&] { return renewals(first) + renewals(second) >= 6; }));
+  }
+  EXPECT_EQ(must(batch.get()[0]), "value");
 }
 
 TEST_F(Reads, AKeyThatIsOverwrittenWithoutPauseIsReadDuringItsRepair) {

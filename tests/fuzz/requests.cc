@@ -63,9 +63,7 @@ class Run {
   uint64_t size() { return below(256) << below(11); }
   Duration time() { return below(4) * 7s; }
   std::string key() { return {static_cast<char>('a' + below(6))}; }
-  wire::Tally tally() {
-    return {static_cast<int32_t>(below(4)) - 1, static_cast<uint32_t>(below(3))};
-  }
+  wire::Tally tally() { return {static_cast<uint32_t>(below(4)), static_cast<uint32_t>(below(3))}; }
   wire::TokenBytes token() { return tokens_.at(below(tokens_.size())); }
   Context context() { return {store::Guard(*store_), evictor_, links_}; }
 
@@ -91,9 +89,9 @@ class Run {
       case 4: {
         const wire::Reading name{static_cast<uint32_t>(below(4)), static_cast<uint8_t>(below(256)),
                                  below(2) == 1};
-        return below(4) == 0
-                   ? frame(wire::Report{key(), version_, {name}})
-                   : frame(wire::Release{token(), name.verified, name.id, name.reads_left});
+        return below(4) == 0 ? frame(wire::Report{key(), version_, {name}})
+                             : frame(wire::Release{token(), name.verified, name.id, name.reads_left,
+                                                   static_cast<Claim>(below(5))});
       }
       case 5:
         return frame(wire::Renew{token()});
@@ -104,8 +102,18 @@ class Run {
       case 8:
         return frame(wire::Cancel{below(4)}) + frame(wire::List{Key(key()).partition()});
       case 9:
-        return frame(wire::Hint{key(), version_, 1, tally(), tally(), below(2) == 1}) +
-               frame(wire::Notice{static_cast<wire::Notice::What>(below(7)), key(), version_, 1}) +
+        return frame(wire::Hint{key(), version_}) +
+               frame(wire::Counts{key(),
+                                  version_,
+                                  1,
+                                  0,
+                                  below(4),
+                                  below(2) == 1,
+                                  tally(),
+                                  time(),
+                                  {{below(2), below(2), tally(), tally()}}}) +
+               frame(wire::CountsHeard{Key(key()).partition(), version_, 0, below(4)}) +
+               frame(wire::Notice{static_cast<wire::Notice::What>(below(6)), key(), version_, 1}) +
                frame(wire::Concede{key(), 0, version_}) +
                frame(wire::Recall{key(), 0, below(4), version_});
       default:

@@ -48,10 +48,10 @@ class PageConnection {
       : socket_(address), secret_(std::move(secret)) {
     Fields challenge = receive(1);
     const std::string before = '\0' + challenge.rest;  // The medium is TCP.
-    EXPECT_EQ(challenge.number(32), 2U);
+    EXPECT_EQ(challenge.number(32), 3U);
     const std::string zeros(32, '\0');
     const auto hello_with = [&](const std::string& proof) {
-      return pack(uint32_t{2}, role) + std::string(32, 'n') + proof + str("page");
+      return pack(uint32_t{3}, role) + std::string(32, 'n') + proof + str("page");
     };
     const std::string hello = hello_with(hmac('\0' + before + hello_with(zeros)));
     Fields welcome = call(2, hello);
@@ -166,7 +166,7 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   EXPECT_EQ(fetch.incarnation, control.incarnation);
   fetch.call(16, pack<uint32_t>(extents.size() / 16) + extents + pack(false));
   EXPECT_TRUE(fetch.bytes(value.size() + 4) == value + stamp);
-  control.send(6, token + pack(true, 0, uint8_t{0}));
+  control.send(6, token + pack(true, 0, uint8_t{0}, uint8_t{0}));
   EXPECT_TRUE(stat_becomes("consumed", 1));
 }
 

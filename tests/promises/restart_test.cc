@@ -113,10 +113,16 @@ TEST_P(Restart, RetentionAndCountedReadsComeBack) {
   EXPECT_TRUE(eventually([&] { return !contains("twice"); }));
 }
 
-TEST_P(Restart, AReadVoidedByARestartLeavesItsObjectEvictable) {
+TEST_P(Restart, ALeaseVoidedByARestartLeavesItsObjectEvictableOnlyIfItWasRead) {
   start_durable({"--lease-ttl", "300ms", "--max-clock-skew", "10ms"});
   put("once", test_value(1, kMost), {{.reads = 1}});
   lease("once").abandon();
+  node_->restart();
+  ASSERT_TRUE(stat_becomes("leased_bytes", 0));
+  EXPECT_FALSE(fits(kMost));
+  Lease held = lease("once");
+  must(held.read());
+  held.abandon();
   node_->restart();
   EXPECT_TRUE(contains("once"));
   EXPECT_TRUE(fits(kMost, kPatience));

@@ -1,5 +1,6 @@
 #include "grants.h"
 
+#include "setting.h"
 #include "wire/frame_reader.h"
 
 namespace leasehold::sim {
@@ -95,16 +96,17 @@ void Grants::on_grant(const Server& server, std::string_view key, wire::Grant gr
 
 void Grants::add(const wire::TokenBytes& token, Entry entry) {
   entry.at = world_.now();
-  entry.key->grants.emplace(entry.grant.version, entry.at);
   entries_[token] = std::move(entry);
 }
 
 void Grants::on_release(const Server& server, const wire::Release& release) {
-  server.leases->released(release.token);
+  if (release.claim == Claim::kNone) server.leases->released(release.token);
   const auto found = entries_.find(release.token);
-  if (found == entries_.end()) return;
+  if (found == entries_.end() || release.claim != Claim::kNone) return;
   Entry& entry = found->second;
   entry.released = true;
+  if (entry.unread && world_.now() + history_.clock_jumps < entry.at + kTiming.ttl)
+    entry.key->had.erase(*std::exchange(entry.unread, std::nullopt));
   if (!release.verified || std::exchange(entry.counted, true)) return;
   if (!entry.may_count) world_.violate("reads: a client counted a read that it had not made");
   if (release.reads_left == 0 ||

@@ -19,6 +19,8 @@ struct Server {
 
 class Grants {
  public:
+  using Had = decltype(KeyHistory::had)::iterator;
+
   struct Entry {
     Server server;
     wire::Grant grant;  // The first, if this is a renewal.
@@ -28,6 +30,7 @@ class Grants {
     bool released = false;
     bool counted = false;
     bool may_count = true;
+    std::optional<Had> unread;  // Its holder is giving it back.
   };
 
   Grants(World& world, History& history) : world_(world), history_(history) {}
@@ -38,6 +41,7 @@ class Grants {
   Version version_of(uint64_t value) { return versions_[value]; }
   // Its holder has not read it.
   void forbid_counting(const wire::TokenBytes& token) { entries_.at(token).may_count = false; }
+  void note_unread(const wire::TokenBytes& token, Had had) { entries_.at(token).unread = had; }
 
  private:
   template <typename Request>

@@ -224,8 +224,8 @@ class KeyCheck {
     if (retention.keep && evicted < ttl_ends)
       world_.violate("keep: {} was evicted: {}", name_, put.text());
     if (retention.reads > 0 &&
-        evicted < std::min(ttl_ends, nth(key_.grants, put.version, retention.reads))) {
-      world_.violate("reads: {} was evicted with leases still to come: {}", name_, put.text());
+        evicted < std::min(ttl_ends, nth(key_.had, put.version, retention.reads))) {
+      world_.violate("reads: {} was evicted with reads still to come: {}", name_, put.text());
     }
     put.gone_from = std::min(evicted, ttl_ends);
     for (const auto& [version, time] : key_.evictions) {

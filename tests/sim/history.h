@@ -39,8 +39,10 @@ struct Call {
 
 struct KeyHistory {
   std::deque<Call> calls;
-  std::multimap<Version, Time> evictions;       // On any copy.
-  std::multimap<Version, Time> grants;          // Renewals too.
+  std::multimap<Version, Time> evictions;  // On any copy.
+  // When each call began that gave a program the value or a lease, unless its node heard in time
+  // that the lease was given back.
+  std::multimap<Version, Time> had;
   std::multimap<Version, Time> verified_reads;  // When each lease's release first left.
   // As programs saw them: when each get that hit began, or a lease that was read whole was
   // released.

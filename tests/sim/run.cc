@@ -178,7 +178,7 @@ class Run {
     std::set<bool> spent;
     for_each_copy(key, [&](const Copy& /*copy*/, const store::Shard& shard, store::Object entry) {
       if (shard.readable(entry) && entry.counted() && !entry.has(store::kKeep))
-        spent.insert(entry.terms().granted >= int64_t{entry.terms().reads});
+        spent.insert(entry.terms().ended >= entry.terms().reads);
     });
     return spent;
   }

@@ -105,6 +105,7 @@ Answer User::get(std::span<const std::string> keys) {
       calls[i]->value = value_of(bytes);
       calls[i]->version = fleet_.grants.version_of(calls[i]->value);
       fleet_.history.keys[keys[i]].whole_reads.emplace(calls[i]->version, calls[i]->began);
+      fleet_.history.keys[keys[i]].had.emplace(calls[i]->version, calls[i]->began);
       if (bytes != bytes_of(calls[i]->value, bytes.size()))
         world_.violate("P1: a get gave the wrong bytes");
     }
@@ -123,14 +124,15 @@ Answer User::lease(std::span<const std::string> keys) {
       const auto lease = std::make_shared<Lease>(std::move(**leases[i]));
       calls[i]->value = fleet_.grants.under(token_of(*lease)).value;
       calls[i]->version = lease->version();
-      program_.spawn([this, lease] { hold(*lease); });
+      const auto had = fleet_.history.keys[keys[i]].had.emplace(lease->version(), calls[i]->began);
+      program_.spawn([this, lease, had] { hold(*lease, had); });
     }
     end(keys[i], *calls[i], answer);
   }
   return calls[0]->answer;
 }
 
-void User::hold(Lease& lease) {
+void User::hold(Lease& lease, Grants::Had had) {
   const std::string bytes = bytes_of(fleet_.grants.under(token_of(lease)).value, lease.size());
   std::optional<Result<View>> view;  // The client renews its lease.
   if (world_.percent(temper_.renewals / 2)) view = lease.view();
@@ -160,6 +162,7 @@ void User::hold(Lease& lease) {
   }
   if (lease.will_count())
     fleet_.grants.under(token_of(lease)).key->whole_reads.emplace(lease.version(), world_.now());
+  if (!lease.will_count()) fleet_.grants.note_unread(token_of(lease), had);
   lease.release();
   for (int again = 0; again < 3 && world_.percent(temper_.repeats); ++again) {
     sleep(world_.up_to(world_.one_of<Duration>({1ms, 100ms, 2s})));

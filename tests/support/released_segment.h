@@ -35,10 +35,10 @@ inline std::vector<ReleasedObject> released_objects() {
 }
 
 // Gives the segment's path.
-inline std::string unpack_released_segment(const Scratch& scratch) {
-  const std::string command = "tar --no-same-owner -xzf '" LEASEHOLD_FIXTURES
-                              "/segment-0.1.0.tar.gz' -C " +
-                              scratch.path("");
+inline std::string unpack_released_segment(const Scratch& scratch,
+                                           const std::string& name = "segment-0.1.0") {
+  const std::string command = "tar --no-same-owner -xzf '" LEASEHOLD_FIXTURES "/" + name +
+                              ".tar.gz' -C " + scratch.path("");
   LH_CHECK(std::system(command.c_str()) == 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
   return scratch.path("segment");
 }

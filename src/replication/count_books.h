@@ -1,0 +1,65 @@
+// What one shard keeps in memory to count reads. Its lock covers all of it. Each entry is for one
+// object, however many readers that has, and losing any of them can only leave a count too low.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "base/clock.h"
+#include "base/recent.h"
+#include "wire/peer_messages.h"
+
+namespace leasehold::replication {
+
+using CountedId = std::pair<PartitionId, Version>;
+
+// A `reads` object as it was at some time. It may have left this node since.
+struct CountedObject {
+  std::string key;
+  Version version = 0;
+  uint32_t reads = 0;
+  wire::Tally tally;
+};
+
+// What the tally of a partly read object rests on.
+struct Evidence {
+  wire::Shares shares;
+  uint64_t own_share = 0;  // The number of the one that this process adds to, or 0.
+  wire::Readings names;
+};
+
+// A tally that some copy is not yet known to have.
+struct News {
+  std::string key;
+  wire::Tally total;
+  Time hold_until{0};
+  Term term = 0;
+  uint64_t number = 0;  // Of the telling, or 0 while a fill may undo it.
+  Time told_at{0};
+  absl::InlinedVector<NodeId, 2> heard_by;
+};
+
+// The leases on one object whose Claim is kOpen.
+struct OpenClaims {
+  CountedObject object;
+  uint32_t count = 0;
+  uint64_t first_token = 0;
+  Time since{0};
+  Time lapse_at{0};
+};
+
+struct CountBooks {
+  Recent<CountedId, Evidence> evidence{4096};
+  uint64_t numbers = 0;  // The last that a share or a telling was given.
+
+  absl::btree_map<CountedId, News> news;
+  Time retold_at{0};
+  uint32_t retold_in = 0;  // That epoch of the map.
+
+  absl::flat_hash_map<CountedId, OpenClaims> claims;
+  absl::btree_set<std::pair<Time, CountedId>> lapses;
+  Time looked_at{0};
+  Time absent_at{0};  // When the node was last found to have been stalled or cut off.
+};
+
+}  // namespace leasehold::replication

@@ -1,0 +1,35 @@
+#include "replication/use_hints.h"
+
+#include "replication/messages.h"
+
+namespace leasehold::replication {
+namespace {
+
+// A hot object is hinted again when it has been idle, by the clock or by what has been evicted
+// since, and otherwise for one grant in so many.
+constexpr uint32_t kIdleQueueTime = store::queue_time(100ms);
+constexpr uint64_t kHintEvery = 64;
+
+}  // namespace
+
+bool worth_a_hint(const Locked& at, store::Object object, uint32_t grants) {
+  if (at.role().others.empty() || object.has(store::kMirror)) return false;
+  const uint32_t last_used = object.slot().queued;
+  const bool idle = store::is_queue(object.place()) &&
+                    (store::queue_time(at.shard.now()) - last_used > kIdleQueueTime ||
+                     at.replica.store().turnover().has_stepped_since(last_used));
+  return object.slot().heat < store::kMaxHeat || idle ||
+         -at.shard.counters()[store::kGrants] % kHintEvery < grants;
+}
+
+void note_grant(const Locked& at, store::Object object) {
+  for (const auto& peer : at.role().others)
+    tell(at, peer, wire::Hint{object.key(), object.version()}, Traffic::kIdleHint);
+}
+
+void take_hint(const Locked& at, const Key& key, const wire::Hint& hint) {
+  if (const store::Object object = at.find_version(key, hint.version))
+    at.shard.note_remote_lease(object);
+}
+
+}  // namespace leasehold::replication
