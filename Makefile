@@ -144,6 +144,8 @@ chaos: all ## Check the promises on a cluster under faults, for about a quarter 
 	$(chaos) --nodes 4 --roles relay,queue,policy --gap 1 --rejoin-wait 1s --records build/chaos/queue
 	$(chaos) --short --nodes 4 --rounds 2 --roles relay,tombstones --rate 1200 \
 	  --faults lose-late,stall-and-lose,pause --records build/chaos/tombstones
+	$(chaos) --short --nodes 6 --nodes-per-machine 2 --rounds 2 --records build/chaos/machines \
+	  --faults wipe,lose-while-away,lose-late,restart-and-lose,return-and-lose,drain-and-join
 
 chaos-short: $(short_chaos)
 
@@ -164,6 +166,7 @@ sim: test-packages cli ## Run SEEDS seeded simulations, about 5 core-hours by de
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes --queues
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --queues --time-limits
 	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes --merges
+	build/tests/sim/simulate --seeds $(SEEDS) --jobs $(JOBS) --require-probes --hosts
 
 mutants: test-packages ## Plant bugs one at a time, and see that a test catches each
 	python3 tests/mutants/run.py --jobs $(JOBS)

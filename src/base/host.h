@@ -5,9 +5,20 @@
 #include <array>
 #include <climits>
 #include <cstdlib>
+#include <fstream>
 #include <string>
 
 namespace leasehold {
+
+// The same in every container of this machine, until it reboots. Empty if the kernel does not say.
+inline const std::string& boot_id() {
+  static const auto* const id = [] {
+    auto* text = new std::string;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> *text;
+    return text;
+  }();
+  return *id;
+}
 
 inline std::string own_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};

@@ -83,11 +83,14 @@ void change_member(const Session& session, const std::string& op, const std::str
 void wait_until_drained(const Session& session, const std::string& node) {
   Progress progress(session.quiet, "draining");
   bool seen_draining = false;
+  std::string name = node;  // Its id, once that is known, since a restart may change its address.
   do {
     const json cluster = newest_cluster(fetch_stats(session.client));
     if (cluster.is_null()) continue;
-    const json member = find_member(cluster, node);
-    if (member.is_null()) return;
+    const json member = find_member(cluster, name);
+    if (member.is_null())
+      quit(Exit::kUnavailable, "{} left the cluster before it was drained", printable(node));
+    name = member.at("id");
     const bool draining = member.at("draining").get<bool>();
     if (seen_draining && !draining) quit(Exit::kInterrupted, "the drain was undone");
     seen_draining = draining;

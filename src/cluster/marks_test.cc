@@ -55,6 +55,25 @@ TEST_F(Marks, AMergeTakesAMarkOnlyOnceTheWholeChainHasDroppedWhatItCovers) {
   EXPECT_NE(entry().state(), store::State::kLive);
 }
 
+// The layer stood in for this node from term 2, and may have put the key again after its mark.
+TEST_F(Marks, AMarkFromAStandInGivesNoMissBeforeTheMergeHasEnded) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  write({});
+  next_copy_answers(Status::kOk);
+  leasehold::Partition partition = merging(4, {in_sync(0)});
+  partition.fallback.merging = 2;
+  adopt(partition);
+  write_mark("", 3, Origin::kRestore);
+  EXPECT_NE(entry().state(), store::State::kLive);
+  EXPECT_EQ(contains(), Status::kUnknown);
+}
+
+TEST_F(Marks, TheLastLayerOfAMergeLeavesNoTombstoneForAKeyThatTheHeadLacks) {
+  adopt(merging(4, {in_sync(0)}));
+  write({.kind = Kind::kRemove, .origin = Origin::kRestore, .version = first_version(2)});
+  EXPECT_FALSE(entry());
+}
+
 // Its client may have surveyed a cluster that has since been made anew, and so has lower terms.
 TEST_F(Marks, AMarkThatNamesATermStillToComeCoversNothing) {
   adopt(with_old_copy(2, {in_sync(3), joining(0, 2)}));

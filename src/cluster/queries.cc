@@ -78,8 +78,7 @@ size_t Audit::audit_page(const Locked& at) {
 
 void ask_for_restore(const Locked& at, const Key& key) {
   const Role& role = at.role();
-  if (role.layers.restorer && role.merging == 0)
-    tell(at, role.layers.restorer, Notice{What::kWanted, key.text});
+  if (role.layers.restorer) tell(at, role.layers.restorer, Notice{What::kWanted, key.text});
 }
 
 size_t shed_tombstones(const Locked& at) {

@@ -1,7 +1,5 @@
 // How copies advance and leave. Every acknowledged write that is not counted as lost is on each
 // in-sync copy of the chain, or on each holder of one dormant layer.
-#include <set>
-
 #include "base/probe.h"
 #include "control/draft.h"
 
@@ -45,7 +43,9 @@ void apply_report(Draft& draft, MemberIndex from, const Report& report) {
   PartitionMap& map = draft.map;
   for (const PartitionTerm& claim : report.filled) {
     if (!is_current(draft, claim)) continue;
-    if (Copy* joiner = filled_by(map.partitions[claim.partition], from)) {
+    // An empty partition is filled without a word from the joiner, which may be dead.
+    Copy* joiner = filled_by(map.partitions[claim.partition], from);
+    if (joiner != nullptr && draft.has_agreed(claim.partition, *joiner)) {
       joiner->state = CopyState::kInSync;
       std::erase_if(map.partitions[claim.partition].fallback.old_copies,
                     [joiner](const OldCopy& old) { return old.member == joiner->member; });
@@ -107,11 +107,12 @@ void drop_from(Draft& draft, PartitionId id) {
   const bool goes_on = std::any_of(chain.begin(), chain.end(), [&](const Copy& copy) {
     return draft.is_up(copy) && !is_joining(copy);
   });
+  const bool put_off = fill_is_put_off(draft.map, partition);
   Layer stopped;
   std::erase_if(chain, [&](const Copy& copy) {
     if (draft.is_up(copy)) return false;
     if (goes_on || is_joining(copy)) {
-      set_aside(partition, copy);
+      set_aside(partition, copy, is_joining(copy) && put_off);
     } else {
       stopped.push_back({.member = copy.member, .since = copy.since});
     }
@@ -119,6 +120,7 @@ void drop_from(Draft& draft, PartitionId id) {
   });
   if (!goes_on) {
     LH_PROBE("control.layer_made");
+    if (partition.dormant.empty()) partition.fallback.layered_in = draft.new_term(id);
     partition.dormant.insert(partition.dormant.begin(), std::move(stopped));
     set_aside_returned(partition);  // What they hold may be out of date, so none can be the head.
     if (!chain.empty()) chain.front().state = CopyState::kInSync;
@@ -148,29 +150,24 @@ void drop_down_copies(Draft& draft) {
 }
 
 void retire_replaced(Draft& draft) {
-  std::set<std::tuple<MemberIndex, PartitionId, Term>> agreed;
-  for (size_t i = 0; i < draft.map.members.size(); ++i) {
-    const Presence* node = draft.presence(draft.map.members[i]);
-    if (node == nullptr) continue;
-    for (const PartitionTerm& claim : node->leaving) agreed.emplace(i, claim.partition, claim.term);
-  }
   for (PartitionId id = 0; id < kPartitions; ++id) {
     Partition& partition = draft.map.partitions[id];
+    if (can_revive_oldest_layer(draft, partition)) continue;
     std::vector<Copy>& chain = partition.chain;
     const auto old =
         std::find_if(chain.begin(), chain.end(), [](const Copy& copy) { return copy.replaced; });
-    const auto staying = std::count_if(chain.begin(), chain.end(), [&](const Copy& copy) {
+    const bool enough_stay = are_enough(draft.map, partition, [&](const Copy& copy) {
       return !copy.replaced && !is_joining(copy) && draft.is_up(copy);
     });
     for (Copy& copy : chain) {
-      const bool needed = !copy.replaced || staying < draft.map.copies;
+      const bool needed = !copy.replaced || !enough_stay;
       if (copy.state != CopyState::kLeaving || !needed) continue;
       LH_PROBE("control.leaving_called_off");
       copy.state = CopyState::kInSync;
       draft.new_term(id);
     }
-    if (old == chain.end() || staying < draft.map.copies) continue;
-    if (old->state == CopyState::kLeaving && agreed.contains({old->member, id, partition.term})) {
+    if (old == chain.end() || !enough_stay) continue;
+    if (old->state == CopyState::kLeaving && draft.has_agreed(id, *old)) {
       chain.erase(old);
       draft.new_term(id);
     } else {

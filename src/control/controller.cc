@@ -57,6 +57,7 @@ void Controller::tick(Duration overslept) {
   freshness_.tick();
   detector_.tick();
   readiness_.update();
+  if (Result<> alone = succession_.tick(); !alone.ok()) health_ = std::move(alone);
   note_pace(overslept);
   resume_writes();
   if (now >= next_report_) {
@@ -187,15 +188,7 @@ void Controller::adopt(PartitionMap map) {
   const Member* self = context_.listed();
   presence_.leaving.clear();
   repairing_ = false;
-  if (self == nullptr) {
-    for (const Member& member : adopted.members) {
-      const bool predecessor =
-          member.id == context_.self.id || member.address == context_.self.address;
-      if (predecessor && !member.up)
-        presence_.adopted = std::max(presence_.adopted, member.changed);
-    }
-    return;
-  }
+  if (self == nullptr) return;
   for (const Member& member : adopted.members) {
     if (is_candidate(member)) presence_.adopted = std::max(presence_.adopted, member.changed);
   }
@@ -209,7 +202,7 @@ void Controller::adopt(PartitionMap map) {
       const Member& member = adopted.members[copy.member];
       repairing_ |= is_joining(copy);
       if (!member.up) presence_.adopted = std::max(presence_.adopted, member.changed);
-      if (copy.member == index && copy.state == CopyState::kLeaving) {
+      if (copy.member == index && copy.state != CopyState::kInSync) {
         presence_.leaving.push_back({id, partition.term});
       }
     }
@@ -253,6 +246,7 @@ void Controller::publish() {
   if (peers_ != PeerCheck::kPassed ||
       context_.now() - std::max(last_read_, freshness_.serve_until()) > kLongestLapse)
     return;
+  presence_.adopted = std::max(presence_.adopted, succession_.outlived());
   presence_.reconnected = freshness_.reconnected();
   presence_.refusing = detector_.refusing();
   presence_.suspects = detector_.suspects();
@@ -316,7 +310,7 @@ void Controller::stop(const std::function<void()>& done) {
   stopped_ = true;
   data_.serve_until(deadline_ = Time{0});
   if (registration_.lease() == 0) return done();
-  const Transaction farewell{.writes = {registration_.farewell(presence_)}};
+  const Transaction farewell = registration_.farewell(presence_);
   Transaction with_seat = farewell;
   editor_.resign(with_seat);
   context_.etcd.transact(

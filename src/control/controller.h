@@ -13,6 +13,7 @@
 #include "control/readiness.h"
 #include "control/registration.h"
 #include "control/status.h"
+#include "control/succession.h"
 
 namespace leasehold::control {
 
@@ -66,6 +67,7 @@ class Controller {
   Freshness freshness_;
   FailureDetector detector_{context_};
   Readiness readiness_{context_};
+  Succession succession_{context_};
   Stalls stalls_;
   Pacer polling_;
   Pacer reseeding_;

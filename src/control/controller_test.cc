@@ -209,6 +209,44 @@ TEST_F(ControllerTest, AClusterThatHasStoppedCanStartOneNodeAtATime) {
   EXPECT_EQ(lost(), 0);
 }
 
+TEST_F(ControllerTest, AClusterThatWasStoppedInTurnStartsInTheSameOrder) {
+  SimCluster& sim = form(4, 2, 1, 1h);
+  for (size_t node = 0; node < 4; ++node) {
+    sim.stop_cleanly(node);
+    sim.run_for(2 * kLeaseTtl);
+  }
+  for (size_t node = 0; node < 4; ++node) {
+    sim.start(node);
+    ASSERT_TRUE(sim.run_until([&] { return sim.status(node).caught_up; }, 10s)) << node;
+  }
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(sim.etcd().read(Keys("default").nodes()).size(), 4);
+}
+
+TEST_F(ControllerTest, ANewSegmentThatWasOpenedBeforeStillWaitsForTheRepair) {
+  SimCluster& sim = form(4);
+  const size_t node = follower();
+  sim.wipe(node);
+  sim.start(node);
+  sim.kill(node);
+  sim.start(node);
+  ASSERT_TRUE(sim.run_until([&] { return sim.status(node).caught_up; }));
+  EXPECT_EQ(describe(sim.status(node))["copies_missing"], 0);
+}
+
+TEST_F(ControllerTest, ADrainIsNotAcceptedWhileAMemberHasNotSaidWhatItKeeps) {
+  SimCluster& sim = form(4);
+  sim.kept_bytes = SimCluster::kMemory * 70 / 100;
+  sim.run_for(1s);
+  sim.cut(0, 2);
+  std::optional<bool> accepted;
+  sim.order(0, "drain", 1, [&](const auto& answer) { accepted = answer.ok(); });
+  sim.run_for(700ms);
+  sim.heal();
+  sim.run_for(2s);
+  EXPECT_EQ(accepted, false);
+}
+
 TEST_F(ControllerTest, ADrainIsRefusedIfTheKeptObjectsWouldNotFit) {
   SimCluster& sim = form(4);
   for (const uint64_t percent : {70, 65}) {

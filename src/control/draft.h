@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/check.h"
 #include "control/planner.h"
@@ -36,6 +37,10 @@ struct Draft {
     const Presence* node = presence(member);
     return node != nullptr && node->adopted >= epoch;
   }
+  // Whether a copy's node has said, in the partition's present term, that it answers no reads.
+  bool has_agreed(PartitionId id, const Copy& copy) const {
+    return agreed.contains({map.members[copy.member].incarnation, id, map.partitions[id].term});
+  }
   // For how long the stored map has shown the member as up, or as down.
   Duration time_in_state(const Member& member) const;
   // Moving while nodes come and go would move the same data twice.
@@ -48,6 +53,7 @@ struct Draft {
   PartitionMap map;
   std::map<NodeId, const Presence*> newest;
   std::map<std::pair<NodeId, uint64_t>, const Presence*> by_incarnation;
+  std::set<std::tuple<uint64_t, PartitionId, Term>> agreed;
   std::vector<PartitionId> stuck;  // Their first joiner has no room.
 };
 
@@ -62,11 +68,20 @@ inline bool holds(const Partition& partition, MemberIndex member) {
                      [member](const Layer& layer) { return holds(layer, member); });
 }
 
+inline bool has_data(const Partition& partition, MemberIndex member) {
+  return holds(partition, member) || partition.fallback.find(member) != nullptr;
+}
+
 inline size_t count_up(const PartitionMap& map) {
   return std::ranges::count_if(map.members, &Member::up);
 }
 
 inline bool is_joining(const Copy& copy) { return copy.state == CopyState::kJoining; }
+
+// Whether enough copies have all of the partition.
+inline bool is_whole(const PartitionMap& map, const Partition& partition) {
+  return partition.dormant.empty() && are_enough(map, partition, std::not_fn(is_joining));
+}
 
 // Whether the chain is at full strength, with nothing joining or leaving.
 inline bool is_quiet(const PartitionMap& map, const Partition& partition) {
@@ -83,15 +98,17 @@ inline bool is_quiet(const Draft& draft, PartitionId id) {
 inline Duration back_off(Duration first, uint8_t count) { return first * (1 << count) / 2; }
 inline void count_failure(uint8_t& count) { count = std::min<uint8_t>(count + 1, kMaxDoublings); }
 
-void apply_reports(Draft& draft);       // chains.cc
-void mark_departures(Draft& draft);     // members.cc
-void drop_down_copies(Draft& draft);    // chains.cc
-void remove_members(Draft& draft);      // members.cc
-void admit_members(Draft& draft);       // members.cc
-void release_old_copies(Draft& draft);  // old_copies.cc
-void place_copies(Draft& draft);        // placement.cc
-void retire_replaced(Draft& draft);     // chains.cc
-void balance_heads(Draft& draft);       // heads.cc
+void apply_reports(Draft& draft);           // chains.cc
+void mark_departures(Draft& draft);         // members.cc
+void drop_down_copies(Draft& draft);        // chains.cc
+void remove_members(Draft& draft);          // members.cc
+void admit_members(Draft& draft);           // members.cc
+void note_arrivals(Draft& draft);           // arrivals.cc
+void retire_stand_in_chains(Draft& draft);  // stand_ins.cc
+void release_old_copies(Draft& draft);      // old_copies.cc
+void place_copies(Draft& draft);            // placement.cc
+void retire_replaced(Draft& draft);         // chains.cc
+void balance_heads(Draft& draft);           // heads.cc
 
 void place_first_copies(Draft& draft);  // first_map.cc
 
@@ -102,10 +119,14 @@ void shun_worst(Draft& draft);  // outcasts.cc
 // For a shunned member whose process is registered.
 bool may_end_shunning(const Draft& draft, MemberIndex index);  // outcasts.cc
 
+// Whether the newer layers, and any chain above them, can be merged into the oldest.
+bool can_revive_oldest_layer(const Draft& draft, const Partition& partition);  // stand_ins.cc
+void put_oldest_layer_first(Partition& partition);                             // stand_ins.cc
+
 // The rest are in old_copies.cc.
 
 // Notes that a copy which leaves the chain or a layer keeps its data.
-void set_aside(Partition& partition, const Copy& copy);
+void set_aside(Partition& partition, const Copy& copy, bool stand_in = false);
 // Takes out of the chain each joiner that came back with an old copy. Says whether there was one.
 bool set_aside_returned(Partition& partition);
 // Takes out the newest layer, whose data the chain now has. Holders outside it are set aside.

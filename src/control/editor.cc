@@ -3,12 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "control/draft.h"
 #include "control/status.h"
 
 namespace leasehold::control {
 namespace {
 
 constexpr size_t kMaxOrdersPerEdit = 32;  // etcd allows 128 operations in a transaction.
+constexpr size_t kMaxErasesPerEdit = 96;
 // Every node reads every edit, so routine ones are spaced in proportion to the cluster's size.
 constexpr Duration kEditGapPerMember = 2ms;
 
@@ -19,6 +21,17 @@ bool is_carried_out(const Entry& entry, const PartitionMap& map, const Situation
          std::any_of(situation.nodes.begin(), situation.nodes.end(), [&](const Presence& node) {
            return node.member.id == order.node && !node.stopped;
          });
+}
+
+// Whether it is a farewell that has nothing more to tell.
+bool is_spent(const Entry& entry, const PartitionMap& map) {
+  Presence node;
+  if (entry.lease != 0 || !wire::decode(entry.value, node)) return false;
+  const auto index = map.find(node.member.id);
+  if (!index || map.members[*index].incarnation != node.member.incarnation) return true;
+  return !map.members[*index].up &&
+         std::ranges::none_of(map.partitions,
+                              [&](const Partition& each) { return holds(each.chain, *index); });
 }
 
 }  // namespace
@@ -48,7 +61,10 @@ void Editor::observe(const Reading& reading) {
   } else if (!seat_ || seat_->revision != reading.seat.revision) {
     seat_ = {reading.seat.revision, context_.now()};
     timers_ = {};
-    spdlog::info("this node now edits the cluster's map");
+    spdlog::info("this node now edits the cluster's map{}",
+                 outsider_seated() ? ", but waits up to 5.5 minutes for any member that is listed "
+                                     "as up and has neither stopped cleanly nor been forgotten"
+                                   : "");
   }
 }
 
@@ -87,11 +103,11 @@ bool Editor::may_edit(const Situation& situation) {
   if (standing_of(context_.self) != Standing::kOutsider) return true;
   LH_PROBE("control.outsider_seated");
   const std::vector<Member>& members = context_.map->members;
-  const auto down_or_forgotten = [&](const Member& member) {
-    return !member.up || situation.forgets(member.id);
+  const auto has_gone = [&](const Member& member) {
+    return !member.up || situation.forgets(member.id) || situation.has_stopped(member);
   };
   return context_.now() - seat_->since >= kOutsiderWait ||
-         std::all_of(members.begin(), members.end(), down_or_forgotten);
+         std::all_of(members.begin(), members.end(), has_gone);
 }
 
 void Editor::edit(const Reading& reading, const Situation& situation) {
@@ -129,6 +145,10 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
   for (const Entry& order : finished) {
     transaction.guards.push_back(order);
     transaction.erases.push_back({order.key});
+  }
+  for (const Entry& node : reading.nodes) {
+    if (transaction.erases.size() < kMaxErasesPerEdit && is_spent(node, next))
+      transaction.erases.push_back({node.key});
   }
   note_attempt(map, next);
   last_edit_ = now;

@@ -47,5 +47,18 @@ TEST_F(Grouping, WaitsWhileAMemberMayHaveTakenAWriteSinceItsReport) {
   EXPECT_FALSE(begins());
 }
 
+TEST_F(Grouping, BeginsOnceEveryMemberHasComeBackEmpty) {
+  for (Presence& node : situation_.nodes) {
+    node.member.id += 100;
+    node.adopted = UINT32_MAX;
+  }
+  Timers timers;
+  for (int round = 0; round < 30; ++round) {
+    timers.begin_round(round * kLongestRound);
+    map_ = plan(map_, situation_, timers);
+  }
+  EXPECT_EQ(map_.hashing, Hashing::kByGroup);
+}
+
 }  // namespace
 }  // namespace leasehold::control

@@ -43,14 +43,15 @@ void Ledger::append(PartitionId id, MemberIndex member, CopyState state) {
   change(id, [&](auto& chain) { chain.push_back({member, state, draft_.new_term(id)}); });
 }
 
-bool Ledger::crowds_host(PartitionId id, MemberIndex member,
-                         std::optional<MemberIndex> without) const {
+bool Ledger::crowds_host(PartitionId id, MemberIndex member, std::optional<MemberIndex> without,
+                         Fit fit) const {
   const std::vector<Copy>& chain = draft_.map.partitions[id].chain;
   const size_t neighbours = std::count_if(chain.begin(), chain.end(), [&](const Copy& copy) {
     return !copy.replaced && copy.member != without &&
            shares_.host[copy.member] == shares_.host[member];
   });
-  return neighbours >= shares_.per_host;
+  return neighbours >= draft_.map.partitions[id].fallback.per_machine ||
+         (fit < Fit::kEvenOnSameHost && neighbours >= shares_.per_host);
 }
 
 bool Ledger::suits(PartitionId id, MemberIndex member, Fit fit,
@@ -58,7 +59,7 @@ bool Ledger::suits(PartitionId id, MemberIndex member, Fit fit,
   return draft_.map.members[member].up && !holds(draft_.map.partitions[id], member) &&
          (fit >= Fit::kEvenIfDraining || takes_copies(member)) &&
          (fit >= Fit::kEvenIfFull || !draft_.map.members[member].full) &&
-         (fit >= Fit::kEvenOnSameHost || !crowds_host(id, member, donor));
+         !crowds_host(id, member, donor, fit);
 }
 
 bool Ledger::fits(PartitionId id, MemberIndex member, Fit fit,
@@ -72,9 +73,10 @@ std::optional<MemberIndex> Ledger::pick_old(PartitionId id, Fit fit,
                                             std::optional<MemberIndex> donor) const {
   const Partition& partition = draft_.map.partitions[id];
   if (!partition.dormant.empty() && draft_.is_up(partition.dormant[0][0])) return std::nullopt;
+  const auto rank = [](const OldCopy& old) { return std::pair(old.stand_in, old.since); };
   const OldCopy* oldest = nullptr;
   for (const OldCopy& old : partition.fallback.old_copies) {
-    if ((oldest == nullptr || old.since < oldest->since) && suits(id, old.member, fit, donor))
+    if ((oldest == nullptr || rank(old) < rank(*oldest)) && suits(id, old.member, fit, donor))
       oldest = &old;
   }
   return oldest == nullptr ? std::nullopt : std::optional(oldest->member);

@@ -16,7 +16,8 @@ class Ledger {
  public:
   explicit Ledger(Draft& draft);
 
-  // How particular to be about a receiver. Each level gives up one wish of the level before.
+  // How particular to be about a receiver. Each level gives up one wish of the level before. None
+  // puts more copies on a host than the partition's `per_machine`.
   enum class Fit : uint8_t { kGood, kEvenIfFull, kEvenOnSameHost, kEvenIfDraining };
 
   // Whether `member` could take a new copy of the partition, in place of `donor`'s if that is
@@ -26,7 +27,7 @@ class Ledger {
   std::optional<MemberIndex> pick(PartitionId id, Fit fit, std::optional<MemberIndex> donor = {});
 
   // A member that fits but for its old copy, with which it could return to the chain. None
-  // returns during a restore.
+  // returns during a restore. A stand-in is the last choice.
   std::optional<MemberIndex> pick_old(PartitionId id, Fit fit,
                                       std::optional<MemberIndex> donor = {}) const;
 
@@ -35,7 +36,8 @@ class Ledger {
 
   bool takes_copies(MemberIndex member) const { return shares_.target[member] > 0; }
   // Whether the other staying copies already use up the allowance of that member's host.
-  bool crowds_host(PartitionId id, MemberIndex member, std::optional<MemberIndex> without) const;
+  bool crowds_host(PartitionId id, MemberIndex member, std::optional<MemberIndex> without,
+                   Fit fit = Fit::kGood) const;
   double excess(MemberIndex member) const { return tallies_[member].load - shares_.target[member]; }
   double head_excess(MemberIndex member) const {
     return tallies_[member].heads - shares_.target[member] / draft_.map.copies;

@@ -89,7 +89,9 @@ bool awaits_slower_nodes(const Draft& draft, const std::vector<Holdings>& holdin
 }
 
 Member newcomer(const Member& self) {
-  return {self.id, self.incarnation, self.boots, self.address, self.host, self.memory};
+  Member member{self.id, self.incarnation, self.boots, self.address, self.host, self.memory};
+  member.kernel = self.kernel;
+  return member;
 }
 
 // It may have come in the place of one that is down, and has room for that one's copies.
@@ -174,13 +176,10 @@ void remove_members(Draft& draft) {
   for (auto index = static_cast<MemberIndex>(holdings.size()); index-- > 0;) {
     const Member& member = draft.map.members[index];
     if (member.up || holdings[index].in_chain || draft.running(member.id) != nullptr) continue;
-    const Duration away = draft.time_in_state(member);
     if (is_written_off(draft, member) || is_candidate(member) ||
-        (!holdings[index].at_rest && away >= kMemberRetention)) {
+        (!holdings[index].at_rest && draft.time_in_state(member) >= kMemberRetention)) {
       write_off(draft, index);
       erase_member(draft, index);
-    } else if (draft.map.copies == 1 && holdings[index].at_rest && away >= kLoneCopyGrace) {
-      write_off(draft, index);
     }
   }
 }

@@ -2,9 +2,11 @@
 //
 // Invariant: each write acknowledged since the partition was whole is on `margin + 1` of its
 // holders, as a value, a tombstone or a checkpoint. So after the loss of one, the newest entry
-// among the rest is right.
+// among the rest is right. No more than `per_machine` of those are on one machine, so a machine
+// that has cost the margin that much costs it no more.
 #include "base/probe.h"
 #include "control/draft.h"
+#include "control/machines.h"
 
 namespace leasehold::control {
 namespace {
@@ -47,6 +49,7 @@ void fall_back(Partition& partition) {
 void lose(Partition& partition, std::vector<Layer>::iterator layer) {
   LH_PROBE("control.layer_lost");
   partition.dormant.erase(layer, partition.dormant.end());
+  partition.fallback.layered_in = 0;
   if (partition.fallback.merging == 0) return;
   LH_PROBE("control.merge_lost");
   partition.dormant.clear();
@@ -54,15 +57,52 @@ void lose(Partition& partition, std::vector<Layer>::iterator layer) {
   fallback.void_before = std::max(fallback.void_before, std::exchange(fallback.merging, 0));
 }
 
+bool is_paid_for(const Fallback& fallback, const Member& member) {
+  return std::ranges::count_if(fallback.lost, [&](const Machine& machine) {
+           return same_machine(machine, member);
+         }) >= fallback.per_machine;
+}
+
+// Counts the loss of a holder, and says whether the others make up for it.
+bool spend_margin(const PartitionMap& map, Fallback& fallback, const Member& gone) {
+  if (!is_paid_for(fallback, gone)) {
+    if (fallback.margin == 0) {
+      fallback.lost.clear();
+      return false;
+    }
+    --fallback.margin;
+    fallback.lost.push_back({gone.host, gone.kernel});
+  }
+  const auto may_follow = [&](const Member& other) {
+    return other.id != gone.id && is_paid_for(fallback, other);
+  };
+  if (fallback.margin == 0 && std::ranges::none_of(map.members, may_follow)) fallback.lost.clear();
+  return true;
+}
+
+// All of a whole partition is on the copies that stay, so from now on it is as safe as they are.
+void begin_anew(const PartitionMap& map, Partition& partition, size_t limit) {
+  Fallback& fallback = partition.fallback;
+  fallback.margin = map.copies - 1;
+  fallback.lost.clear();
+  fallback.layered_in = 0;
+  const auto stays = [](const Copy& copy) { return !is_joining(copy) && !copy.replaced; };
+  fallback.per_machine = std::min(fallback.per_machine, map.copies);
+  while (fallback.per_machine > limit &&
+         count_apart(map, partition.chain, fallback.per_machine - 1, stays) >= map.copies)
+    --fallback.per_machine;
+}
+
 }  // namespace
 
-void set_aside(Partition& partition, const Copy& copy) {
+void set_aside(Partition& partition, const Copy& copy, bool stand_in) {
   for (OldCopy& old : partition.fallback.old_copies) {
     if (old.member != copy.member) continue;
     old.checked = false;
     return;
   }
-  partition.fallback.old_copies.push_back({copy.member, copy.since});
+  partition.fallback.old_copies.push_back(
+      {.member = copy.member, .since = copy.since, .stand_in = stand_in});
 }
 
 bool set_aside_returned(Partition& partition) {
@@ -88,8 +128,7 @@ void write_off(Draft& draft, MemberIndex member) {
                                     [member](const Layer& each) { return holds(each, member); });
     const bool in_layer = layer != partition.dormant.end();
     if (!in_layer && std::erase_if(partition.fallback.old_copies, is_member) == 0) continue;
-    const bool covered = partition.fallback.margin > 0;
-    if (covered) --partition.fallback.margin;
+    const bool covered = spend_margin(draft.map, partition.fallback, draft.map.members[member]);
     if (!in_layer) continue;
     draft.new_term(id);
     std::erase_if(*layer, is_member);
@@ -107,13 +146,15 @@ void write_off(Draft& draft, MemberIndex member) {
 // With no margin left, old copies could not make up for a loss. But one whose node is awaited, or
 // is just back, still saves a fill.
 void release_old_copies(Draft& draft) {
+  const size_t limit = Machines(draft.map).limit();
+  // Copies come together only once the other machines have left the cluster for good.
+  const size_t least = count_up(draft.map) >= draft.map.copies ? limit : 0;
   for (Partition& partition : draft.map.partitions) {
     const std::vector<Copy>& chain = partition.chain;
-    const bool whole =
-        partition.dormant.empty() &&
-        std::count_if(chain.begin(), chain.end(), std::not_fn(is_joining)) >= draft.map.copies;
-    if (whole) partition.fallback.margin = draft.map.copies - 1;
-    if (!whole && partition.fallback.margin > 0) continue;
+    partition.fallback.per_machine = std::max<size_t>(partition.fallback.per_machine, least);
+    const bool whole = is_whole(draft.map, partition);
+    if (whole) begin_anew(draft.map, partition, limit);
+    if (!whole && partition.fallback.covers()) continue;
     std::erase_if(partition.fallback.old_copies, [&](const OldCopy& old) {
       const Member& member = draft.map.members[old.member];
       const bool expected = member.awaited() || (member.up && member.changed == draft.map.epoch);

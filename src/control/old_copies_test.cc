@@ -58,6 +58,7 @@ TEST_F(Merge, TakesEachHolderOfALayerIfOneOfThemCameAfterAnOldCopy) {
   kill({1});
   kill({2, 3, 4, 5});
   const NodeId head = leave_a_fresh_head();
+  cluster_.forget_when_layers_were_made();
   for (const NodeId id : {2, 3}) cluster_.restart(id);
   cluster_.settle();
   kill({head, 2, 3});

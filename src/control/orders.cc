@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
+#include "control/machines.h"
 #include "control/pings.h"
 
 namespace leasehold::control {
@@ -33,6 +34,15 @@ Result<> check_room(PartitionMap map, const std::vector<Order>& orders, uint64_t
   if (staying < map.copies) {
     return fail(Errc::kInvalidArgument,
                 "too few nodes would be left: {} for --copies {}; add one first", staying,
+                map.copies);
+  }
+  const Machines machines(map);
+  if (machines.places(machines.limit(), [](const Member& member) {
+        return member.up && !member.draining;
+      }) < map.copies) {
+    return fail(Errc::kInvalidArgument,
+                "too few machines would be left to keep {} copies apart; add a node on another "
+                "machine first, or stop this node and forget it",
                 map.copies);
   }
   const auto room = static_cast<uint64_t>(static_cast<double>(memory) * kRepairCeiling);
@@ -99,7 +109,11 @@ void record_order(Context& context, Order order, uint64_t kept_here, Callback<> 
   if (order.verb == Verb::kDrain) {
     return ping_all(context, [&context, order, kept_here, done](const std::vector<Pong>& pongs) {
       uint64_t kept = kept_here;
-      for (const Pong& pong : pongs) kept += pong.kept_bytes;
+      for (const Pong& pong : pongs) {
+        if (pong.kind != Pong::Kind::kRunning)
+          return done(fail(Errc::kUnavailable, "a member has not said how much it keeps"));
+        kept += pong.kept_bytes;
+      }
       record_drain(context, order, kept, done);
     });
   }

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "control/draft.h"
+#include "control/machines.h"
 
 namespace leasehold::control {
 namespace {
@@ -87,13 +88,21 @@ bool stands_out_as_slow(const Draft& draft, const Member& member) {
   return 3 * steady >= 2 * others;
 }
 
+// Whether the other members that are up are enough to take writes.
+bool leaves_enough(const PartitionMap& map, MemberIndex member) {
+  const Machines machines(map);
+  return machines.places(machines.limit(), [&](const Member& other) {
+    return other.up && other.id != map.members[member].id;
+  }) >= map.copies;
+}
+
 // Whether every key can be read and written without the member.
 bool can_be_spared(const Draft& draft, MemberIndex member) {
   const PartitionMap& map = draft.map;
   const auto serves = [&](const Copy& copy) {
     return copy.member != member && draft.is_up(copy) && copy.state == CopyState::kInSync;
   };
-  return count_up(map) - (map.members[member].up ? 1 : 0) >= map.copies &&
+  return leaves_enough(map, member) &&
          std::ranges::all_of(map.partitions, [&](const Partition& partition) {
            return !holds(partition, member) ||
                   (partition.dormant.empty() && std::ranges::any_of(partition.chain, serves));
@@ -124,7 +133,7 @@ void shun_worst(Draft& draft) {
   std::optional<MemberIndex> worst = find_cut_off(draft);
   if (!worst) worst = find_staller(draft);
   // With no node to spare, shunning one would not let writes go on.
-  if (!worst || count_up(draft.map) <= draft.map.copies) return;
+  if (!worst || !leaves_enough(draft.map, *worst)) return;
   LH_PROBE("control.shunned");
   Member& member = draft.map.members[*worst];
   draft.set_up(member, false);

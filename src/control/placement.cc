@@ -8,8 +8,9 @@ namespace {
 
 using Fit = Ledger::Fit;
 
-size_t staying(const std::vector<Copy>& chain) {
-  return std::count_if(chain.begin(), chain.end(), [](const Copy& copy) { return !copy.replaced; });
+bool enough_stay(const Draft& draft, PartitionId id) {
+  return are_enough(draft.map, draft.map.partitions[id],
+                    [](const Copy& copy) { return !copy.replaced; });
 }
 
 // A revival on a registration that has outlived its process would leave the partition waiting for
@@ -21,16 +22,19 @@ bool holders_have_answered(const Draft& draft) {
   };
   const std::vector<Partition>& partitions = draft.map.partitions;
   return std::all_of(partitions.begin(), partitions.end(), [&](const Partition& each) {
-    return !each.chain.empty() || each.dormant.empty() ||
-           std::all_of(each.dormant[0].begin(), each.dormant[0].end(), answered);
+    return !each.chain.empty() || std::ranges::all_of(each.dormant, [&](const Layer& layer) {
+      return std::ranges::all_of(layer, answered);
+    });
   });
 }
 
-// Gives the newest layer to a holder that is up: as the chain if there is none, else to restore.
+// Gives a layer to a holder that is up: as the chain if there is none, else to restore.
 // Holders may differ in the writes that were in flight, so only one is revived: the last in their
 // chain, since it has no write that the others lack.
 void wake_layer(Draft& draft, Ledger& ledger, PartitionId id) {
   Partition& partition = draft.map.partitions[id];
+  if (partition.chain.empty() && can_revive_oldest_layer(draft, partition))
+    put_oldest_layer_first(partition);
   while (!partition.dormant.empty()) {
     Layer& layer = partition.dormant.front();
     const auto holder = std::find_if(layer.rbegin(), layer.rend(),
@@ -71,23 +75,22 @@ std::optional<MemberIndex> next_recruit(const Draft& draft, Ledger& ledger, Part
   const Partition& partition = draft.map.partitions[id];
   if (partition.chain.empty()) return ledger.pick(id, fit);
   const auto old = ledger.pick_old(id, std::max(fit, Fit::kEvenIfFull));
-  if (old && partition.dormant.empty()) return old;
+  if (old && partition.dormant.empty() && !partition.fallback.find(*old)->stand_in) return old;
   const auto member = ledger.pick(id, fit);
   return member ? member : old;
 }
 
 void recruit(Draft& draft, Ledger& ledger, PartitionId id) {
-  const std::vector<Copy>& chain = draft.map.partitions[id].chain;
-  const size_t copies = draft.map.copies;
-  if (staying(chain) >= copies) return;
-  bool fresh = chain.empty();
+  if (enough_stay(draft, id)) return;
+  bool fresh = draft.map.partitions[id].chain.empty();
   if (fresh && !may_start_chain(draft, ledger, id)) return;
-  // A copy that was on its way out already has the data.
-  ledger.change(id, [](auto& each) {
-    for (Copy& copy : each) copy.replaced = false;
+  // A copy that was on its way out already has the data, but may be beside its successor.
+  ledger.change(id, [&](auto& each) {
+    for (Copy& copy : each)
+      copy.replaced &= ledger.crowds_host(id, copy.member, {}, Fit::kEvenOnSameHost);
   });
   for (const Fit fit : {Fit::kGood, Fit::kEvenIfFull, Fit::kEvenOnSameHost, Fit::kEvenIfDraining}) {
-    while (chain.size() < copies) {
+    while (!enough_stay(draft, id)) {
       const auto member = next_recruit(draft, ledger, id, fit);
       if (!member) break;
       fresh &= draft.map.partitions[id].fallback.find(*member) == nullptr;
@@ -97,7 +100,7 @@ void recruit(Draft& draft, Ledger& ledger, PartitionId id) {
 }
 
 void drop_joiner(Draft& draft, Ledger& ledger, PartitionId id, Copy joiner) {
-  set_aside(draft.map.partitions[id], joiner);
+  set_aside(draft.map.partitions[id], joiner, /*stand_in=*/true);
   ledger.change(id, [&](auto& chain) { std::erase(chain, joiner); });
   draft.new_term(id);
 }
@@ -110,18 +113,20 @@ void relieve_stand_ins(Draft& draft, Ledger& ledger, PartitionId id) {
   const auto in_sync = std::find_if(chain.begin(), chain.end(), is_joining) - chain.begin();
   if (in_sync == std::ssize(chain) || in_sync >= draft.map.copies || !partition.dormant.empty())
     return;
-  const auto oldest_data = [&](const Copy& copy) {
-    const OldCopy* old = partition.fallback.find(copy.member);
-    return old != nullptr ? old->since : copy.since;
+  const auto claim_of = [&](MemberIndex member) {
+    const OldCopy* old = partition.fallback.find(member);
+    return old != nullptr && !old->stand_in ? old : nullptr;
   };
   const bool wait_is_over = fill_is_put_off(draft.old, draft.old.partitions[id]) &&
                             !fill_is_put_off(draft.map, partition);
   for (const Copy& joiner : std::vector(chain.begin() + in_sync, chain.end())) {
-    const auto back = ledger.pick_old(id, Fit::kGood, joiner.member);
-    if (back && partition.fallback.find(*back)->since < oldest_data(joiner)) {
+    const auto picked = ledger.pick_old(id, Fit::kGood, joiner.member);
+    const OldCopy* back = picked ? claim_of(*picked) : nullptr;
+    const OldCopy* own = claim_of(joiner.member);
+    if (back != nullptr && back->since < (own != nullptr ? own->since : joiner.since)) {
       LH_PROBE("control.stand_in_relieved");
       drop_joiner(draft, ledger, id, joiner);
-    } else if (wait_is_over && !back && partition.fallback.find(joiner.member) == nullptr) {
+    } else if (wait_is_over && back == nullptr && own == nullptr) {
       const auto other = ledger.pick(id, Fit::kGood, joiner.member);
       if (!other || ledger.excess(joiner.member) - ledger.excess(*other) < 2) continue;
       drop_joiner(draft, ledger, id, joiner);

@@ -17,8 +17,8 @@ bool ready_for_first_map(const Draft& draft) {
 }
 
 // A cluster from before groups hashes whole keys, since some may happen to have braces. A process
-// that no map has listed has taken no write. So if every member has come back as one of those, and
-// has found no key that would move, there is none.
+// that no map has listed has taken no write. So if every member has been written off, or has come
+// back as one of those and found no key that would move, there is none.
 void turn_on_groups(Draft& draft) {
   const auto can_group = [&](const Member& member) {
     const Presence* node = draft.running(member.id);
@@ -36,6 +36,8 @@ Draft::Draft(const PartitionMap& current, const Situation& seen, Timers& editor_
   for (const Presence& node : situation.nodes) {
     if (node.copies != map.copies) continue;
     by_incarnation[{node.member.id, node.member.incarnation}] = &node;
+    for (const PartitionTerm& claim : node.leaving)
+      agreed.emplace(node.member.incarnation, claim.partition, claim.term);
     if (node.stopped) continue;
     const Presence*& best = newest[node.member.id];
     if (best == nullptr || node.member.boots > best->member.boots) best = &node;
@@ -84,12 +86,14 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
     return std::move(draft.map);
   }
   Draft draft(map, situation, timers);
-  turn_on_groups(draft);
   apply_reports(draft);
   mark_departures(draft);
   drop_down_copies(draft);
   remove_members(draft);
+  turn_on_groups(draft);
   admit_members(draft);
+  note_arrivals(draft);
+  retire_stand_in_chains(draft);
   release_old_copies(draft);
   place_copies(draft);
   release_old_copies(draft);

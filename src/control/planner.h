@@ -22,6 +22,12 @@ struct Situation {
     });
   }
 
+  bool has_stopped(const Member& member) const {
+    return std::any_of(nodes.begin(), nodes.end(), [&](const Presence& node) {
+      return node.stopped && node.member.incarnation == member.incarnation;
+    });
+  }
+
   std::vector<Presence> nodes;
   std::vector<Order> orders;
   Duration registered_for{0};       // How long the editor has held its present lease.

@@ -363,6 +363,67 @@ TEST(Planner, ANewNodeTakesTheCopiesOfOneThatIsAwaited) {
   EXPECT_TRUE(is_whole(cluster.map()));
 }
 
+TEST(Planner, AStandInThatMadeWayForANewNodeDoesNotTakeItsPlaceBack) {
+  IdealCluster cluster = patient_cluster(5, 2);
+  const int share = cluster.load(1);
+  cluster.kill(1);
+  cluster.settle();
+  const NodeId successor = cluster.add();
+  cluster.deaf = {successor};  // So that no fill ends.
+  cluster.settle();
+  EXPECT_NEAR(cluster.load(successor), share, 2);
+}
+
+TEST(Planner, AJoinerThatHasNotHeardOfItsCopyReplacesNone) {
+  IdealCluster cluster = cluster_of(1, 1);
+  const NodeId joiner = cluster.add();
+  cluster.step();
+  cluster.step(kSettleTime);
+  cluster.step();
+  ASSERT_GT(cluster.load(joiner), 0);
+  Situation filled{.nodes = {cluster.node(1), cluster.node(joiner)}};
+  filled.nodes[0].report = finished_work(cluster.map(), 1);
+  Timers timers;
+  EXPECT_TRUE(plan(cluster.map(), filled, timers).partitions == cluster.map().partitions);
+}
+
+// The holders of each partition, in no order.
+std::vector<std::set<NodeId>> holders_in(const PartitionMap& map) {
+  std::vector<std::set<NodeId>> holders;
+  for (const Partition& partition : map.partitions) {
+    std::set<NodeId>& ids = holders.emplace_back();
+    for (const Copy& copy : partition.chain) ids.insert(map.members[copy.member].id);
+  }
+  return holders;
+}
+
+TEST(Planner, NoDataIsSentToStandInsAfterEveryNodeHasStoppedInTurn) {
+  for (const uint8_t copies : {1, 2, 3}) {
+    IdealCluster cluster = patient_cluster(5, copies);
+    const std::vector<std::set<NodeId>> before = holders_in(cluster.map());
+    for (NodeId id = 1; id < 5; ++id) {
+      cluster.kill(id);
+      cluster.settle();
+    }
+    for (NodeId id = 1; id < 5; ++id) cluster.restart(id);
+    while (cluster.step() || dormant(cluster) > 0) {
+      const PartitionMap& map = cluster.map();
+      const auto held = [&](PartitionId id, const Copy& copy) {
+        return before[id].contains(map.members[copy.member].id);
+      };
+      for (const Member& member : map.members) {
+        const Report work = finished_work(map, member.id);
+        for (const PartitionTerm& restore : work.restored) {
+          const Partition& partition = map.partitions[restore.partition];
+          ASSERT_TRUE(held(restore.partition, partition.chain[0])) << int{copies};
+        }
+      }
+    }
+    cluster.settle();
+    EXPECT_TRUE(holders_in(cluster.map()) == before) << int{copies};
+  }
+}
+
 TEST(Planner, ANewNodeIsAdmittedOnlyOnceTwoMembersHaveHeardOfIt) {
   IdealCluster cluster = cluster_of(4);
   cluster.deaf = {2, 3, 4};
@@ -401,13 +462,16 @@ TEST(Planner, ANewcomerAtTheAddressOfALiveMemberIsKeptOut) {
   EXPECT_EQ(cluster.settle().edits, 0);
 }
 
-TEST(Planner, ALoneCopyIsLostAfterAGrace) {
+TEST(Planner, ALoneCopyIsLostOnlyWhenItsNodeIsForgotten) {
   IdealCluster cluster = cluster_of(2, 1);
   cluster.kill(1);
   cluster.settle();
+  cluster.step(2 * kMemberRetention);
+  cluster.settle();
   EXPECT_EQ(dormant(cluster), kPartitions / 2);
-  cluster.step(kLoneCopyGrace);
-  cluster.step();
+  EXPECT_EQ(cluster.map().lost_partitions, 0);
+  cluster.order(1, Verb::kForget);
+  cluster.settle();
   EXPECT_EQ(cluster.map().lost_partitions, kPartitions / 2);
   EXPECT_TRUE(is_whole(cluster.map()));
 }

@@ -3,14 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "control/draft.h"
+#include "control/machines.h"
 #include "control/pings.h"
 
 namespace leasehold::control {
 namespace {
 
 constexpr Duration kNotePeriod = 10s;
-
-bool has_new_segment(const Member& member) { return member.boots <= 1; }
 
 // Whether the cluster is doing something about a partition that is short of copies.
 bool is_under_repair(const PartitionMap& map, const Partition& partition) {
@@ -21,25 +20,36 @@ bool is_under_repair(const PartitionMap& map, const Partition& partition) {
       std::any_of(partition.dormant[0].begin(), partition.dormant[0].end(), is_up))
     return true;
   const auto joiner = std::find_if(chain.begin(), chain.end(), is_joining);
-  if (joiner == chain.end() || joiner - chain.begin() >= map.copies) return false;
+  if (joiner == chain.end() || are_enough(map, partition, std::not_fn(is_joining)) ||
+      fill_is_put_off(map, partition))
+    return false;
   // Above a layer, an old copy cannot be checked.
   return partition.dormant.empty() || !partition.fallback.unchecked(joiner->member);
 }
 
-bool has_copy_to_bring_back(const Partition& partition, MemberIndex member) {
-  const auto in_layer = [member](const Layer& layer) { return holds(layer, member); };
-  return partition.fallback.find(member) != nullptr ||
-         std::any_of(partition.dormant.begin(), partition.dormant.end(), in_layer);
+// Room may come only once a holder that is down has taken its share back.
+bool can_bring_copy_back(const PartitionMap& map, const Partition& partition, MemberIndex member) {
+  const bool has_copy = partition.fallback.find(member) != nullptr ||
+                        (!partition.dormant.empty() && holds(partition, member));
+  if (!has_copy || !partition.no_room) return has_copy;
+  for (size_t i = 0; i < map.members.size(); ++i) {
+    if (!map.members[i].up && has_data(partition, i)) return false;
+  }
+  return true;
 }
 
 }  // namespace
 
-size_t partitions_to_wait_for(const PartitionMap& map, uint16_t member) {
-  const bool waits_for_all = has_new_segment(map.members[member]);
-  return std::count_if(map.partitions.begin(), map.partitions.end(), [&](const Partition& each) {
-    if (!is_under_repair(map, each)) return false;
-    if (waits_for_all) return true;
-    return has_copy_to_bring_back(each, member) && !each.no_room && !fill_is_put_off(map, each);
+size_t partitions_to_wait_for(const PartitionMap& map, uint16_t member, bool untried) {
+  const Machines machines(map);
+  const size_t places = machines.places(
+      machines.limit(), [](const Member& each) { return each.up && !each.draining; });
+  return std::ranges::count_if(map.partitions, [&](const Partition& each) {
+    if (is_under_repair(map, each) && (untried || can_bring_copy_back(map, each, member)))
+      return true;
+    // Its copies have come together on a machine, and are being moved apart.
+    return each.fallback.per_machine > machines.limit() && is_whole(map, each) &&
+           count_apart(map, each.chain, machines.limit(), std::not_fn(is_joining)) < places;
   });
 }
 
@@ -49,12 +59,13 @@ void Readiness::update() {
   if (caught_up_ || self == nullptr || !self->up) return;
   const PartitionMap& map = *context_.map;
   const Time now = context_.now();
+  if (judged_ == 0) untried_ = self->untried;
   if (std::exchange(judged_, map.epoch) != map.epoch) {
     const auto index = static_cast<MemberIndex>(self - map.members.data());
-    waiting_for_ = partitions_to_wait_for(map, index);
+    waiting_for_ = partitions_to_wait_for(map, index, untried_);
     awaits_heads_ = awaits_first_heads(map, index);
   }
-  all_running_ |= !has_new_segment(*self) || self->changed == 1;
+  all_running_ |= !untried_;
   caught_up_ = all_running_ && waiting_for_ == 0 && !awaits_heads_;
   if (!all_running_ && pinging_.start(now)) {
     ping_all(context_, [this](const std::vector<Pong>& pongs) {

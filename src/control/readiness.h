@@ -1,9 +1,10 @@
 // Says when a node that has started has caught up, so that the next one may be restarted.
 //
-// A node on a new segment may stand for one whose data is gone, and the next may lose its data too.
-// So it waits for every repair in the cluster. A node that has kept its segment waits only for its
-// own copies. Neither waits for a node that is down, so a cluster can start one node at a time.
-// Both wait to head some chains, or a rolling restart would pile those on a few nodes.
+// A node that came with no data may stand for one whose data is gone, and the next may lose its
+// data too. So it waits for every repair in the cluster, however often it restarts meanwhile. Any
+// other waits only for its own copies. Neither waits for a node that is down, so a cluster can
+// start one node at a time. Both wait for copies that share a machine to move apart, and to head
+// some chains, or a rolling restart would pile those on a few nodes.
 #pragma once
 
 #include "control/context.h"
@@ -11,7 +12,7 @@
 namespace leasehold::control {
 
 // How many partitions that member has to wait for.
-size_t partitions_to_wait_for(const PartitionMap& map, uint16_t member);
+size_t partitions_to_wait_for(const PartitionMap& map, uint16_t member, bool untried);
 
 class Readiness {
  public:
@@ -27,6 +28,7 @@ class Readiness {
   Pacer pinging_;
   uint32_t judged_ = 0;  // The epoch that `waiting_for_` is of.
   size_t waiting_for_ = 0;
+  bool untried_ = false;  // When it came up.
   bool awaits_heads_ = false;
   bool all_running_ = false;
   bool caught_up_ = false;

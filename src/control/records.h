@@ -4,6 +4,7 @@
 //   map/log/EPOCH         Edit      a whole map, then the changes since
 //   map/seat              Member    the editor, under its lease
 //   nodes/ID-INCARNATION  Presence  a running node, under its lease
+//     ...-stopped         Presence  its farewell, until it is down and in no chain
 //   orders/ID             Order     an operator's request, until it is carried out
 //   last-drain            Order     every drain is a compare-and-swap on it
 #pragma once
@@ -32,6 +33,7 @@ class Keys {
   KeyRange nodes() const { return with_prefix(root_ + "nodes/"); }
   KeyRange incarnations(NodeId id) const { return with_prefix(root_ + "nodes/" + id_text(id)); }
   std::string node(const Member& member) const;
+  std::string farewell(const Member& member) const { return node(member) + "-stopped"; }
   KeyRange orders() const { return with_prefix(root_ + "orders/"); }
   std::string order(NodeId id) const { return root_ + "orders/" + id_text(id); }
   std::string last_drain() const { return root_ + "last-drain"; }

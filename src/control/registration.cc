@@ -20,9 +20,12 @@ void Registration::observe(const Entry& stored, Revision revision) {
   if (!stored_.empty() && !since_) since_ = context_.now();
 }
 
-Entry Registration::farewell(Presence presence) const {
+Transaction Registration::farewell(Presence presence) const {
   presence.stopped = true;
-  return {context_.keys.node(context_.self), wire::encode(presence), lease_};
+  const Member* listed = context_.listed();
+  return {.erases = {{context_.keys.node(context_.self)}},
+          .writes = {{context_.keys.farewell(context_.self), wire::encode(presence),
+                      listed != nullptr && listed->up ? 0 : lease_}}};
 }
 
 std::optional<Duration> Registration::age() const {
@@ -61,7 +64,9 @@ void Registration::keep_alive() {
 }
 
 void Registration::write(std::string value) {
-  Transaction transaction{.writes = {{context_.keys.node(context_.self), value, lease_}}};
+  // It may arrive after the farewell.
+  Transaction transaction{.guards = {{context_.keys.farewell(context_.self)}},
+                          .writes = {{context_.keys.node(context_.self), value, lease_}}};
   auto done = [this, value = std::move(value), lease = lease_](const Result<Outcome>& outcome) {
     writing_.finish(context_.now() + (outcome.ok() ? 0s : kRetryPeriod));
     if (!outcome.ok()) {

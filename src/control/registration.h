@@ -17,8 +17,9 @@ class Registration {
   void maintain(Presence presence);
   // Takes note of what a read at `revision` found under the node's key.
   void observe(const Entry& stored, Revision revision);
-  // The write that tells the editor that the node has stopped for good.
-  Entry farewell(Presence presence) const;
+  // Tells the editor that the node has stopped for good. A member's lasts until an editor has read
+  // it, however long there is none.
+  Transaction farewell(Presence presence) const;
 
   LeaseId lease() const { return lease_; }
   // How long the node has been registered under its present lease, if it is.

@@ -3,6 +3,8 @@
 #include <map>
 #include <numeric>
 
+#include "control/machines.h"
+
 namespace leasehold::control {
 namespace {
 
@@ -35,24 +37,15 @@ struct Host {
   double weight = 0;
 };
 
-size_t least_per_host(const std::map<size_t, Host>& hosts, size_t copies) {
-  for (size_t limit = 1; limit < copies; ++limit) {
-    size_t places = 0;
-    for (const auto& [number, host] : hosts) places += std::min(limit, host.members.size());
-    if (places >= copies) return limit;
-  }
-  return copies;
-}
-
 }  // namespace
 
 Shares shares_of(const PartitionMap& map) {
   Shares shares{.target = std::vector<double>(map.members.size())};
-  std::map<std::string_view, size_t> numbers;
+  const Machines machines(map);
   std::map<size_t, Host> hosts;
   for (size_t i = 0; i < map.members.size(); ++i) {
     const Member& member = map.members[i];
-    shares.host.push_back(numbers.emplace(member.host, numbers.size()).first->second);
+    shares.host.push_back(machines.number_of(i));
     if (!member.up || member.draining) continue;
     Host& host = hosts[shares.host.back()];
     const auto weight = static_cast<double>(std::max<uint64_t>(member.memory, 1));
@@ -61,7 +54,7 @@ Shares shares_of(const PartitionMap& map) {
     host.weight += weight;
     ++shares.takers;
   }
-  shares.per_host = least_per_host(hosts, map.copies);
+  shares.per_host = machines.limit();
 
   std::vector<Claim> claims;
   for (const auto& [number, host] : hosts) {

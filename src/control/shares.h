@@ -11,7 +11,7 @@ namespace leasehold::control {
 struct Shares {
   std::vector<double> target;  // For each member. 0 if it is down or draining.
   std::vector<size_t> host;    // For each member, a number for its host.
-  size_t per_host = 1;         // The most copies of one partition that a host may have.
+  size_t per_host = 1;         // The most copies of one partition that a host should have.
   size_t takers = 0;           // How many members have a target.
 };
 

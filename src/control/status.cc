@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "control/draft.h"
+#include "control/machines.h"
 
 namespace leasehold::control {
 namespace {
@@ -18,31 +19,33 @@ struct Totals {
   std::vector<uint64_t> held;
 };
 
-void add(const Status& status, const Partition& partition, Totals& totals) {
+void add(const Status& status, const Partition& partition, size_t per_machine, Totals& totals) {
   const PartitionMap& map = *status.map;
-  int in_sync = 0;
-  int answering = 0;  // Of those.
+  const auto is_up = [&](const Copy& copy) { return map.members[copy.member].up; };
+  const auto is_complete = [&](const Copy& copy) { return is_up(copy) && !is_joining(copy); };
   bool changing = !partition.dormant.empty() && map.members[partition.dormant[0][0].member].up;
   for (const Copy& copy : partition.chain) {
     ++totals.held[copy.member];
-    const Member& member = map.members[copy.member];
-    const bool complete = member.up && copy.state != CopyState::kJoining;
-    in_sync += complete ? 1 : 0;
-    answering += complete && !status.silent.contains(member.id) ? 1 : 0;
     changing |= copy.state != CopyState::kInSync;
   }
+  bool all_there = std::ranges::any_of(partition.chain, is_complete) ||
+                   (partition.chain.empty() && !partition.dormant.empty());
   for (const Layer& layer : partition.dormant) {
+    all_there &= std::ranges::any_of(layer, is_up);
     for (const Copy& copy : layer) ++totals.held[copy.member];
   }
   for (const OldCopy& old : partition.fallback.old_copies) {
     totals.held[old.member] += holds(partition.chain, old.member) ? 0 : 1;
   }
   // Until a layer is restored, no copy holds the whole partition.
-  if (!partition.dormant.empty()) in_sync = answering = 0;
-  totals.missing += std::max(0, map.copies - answering);
+  const size_t answering = count_apart(map, partition.chain, per_machine, [&](const Copy& copy) {
+    return partition.dormant.empty() && is_complete(copy) &&
+           !status.silent.contains(map.members[copy.member].id);
+  });
+  totals.missing += map.copies - std::min<size_t>(answering, map.copies);
   totals.repairing += changing ? 1 : 0;
   totals.no_room += partition.no_room ? 1 : 0;
-  totals.unavailable += in_sync == 0 ? 1 : 0;
+  totals.unavailable += all_there ? 0 : 1;
 }
 
 const char* state_of(const Member& member) {
@@ -56,11 +59,9 @@ const char* state_of(const Member& member) {
 nlohmann::json describe(const Status& status) {
   const PartitionMap& map = *status.map;
   Totals totals{.held = std::vector<uint64_t>(map.members.size())};
-  for (const Partition& partition : map.partitions) add(status, partition, totals);
-  if (map.partitions.empty()) {
-    totals.missing = uint64_t{kPartitions} * status.copies;
-    totals.unavailable = kPartitions;
-  }
+  const size_t per_machine = Machines(map).limit();
+  for (const Partition& partition : map.partitions) add(status, partition, per_machine, totals);
+  if (map.partitions.empty()) totals.missing = uint64_t{kPartitions} * status.copies;
   nlohmann::json members = nlohmann::json::array();
   for (size_t i = 0; i < map.members.size(); ++i) {
     const Member& member = map.members[i];
@@ -138,10 +139,9 @@ void log_changes(const PartitionMap& from, const PartitionMap& to) {
   size_t exposed = 0;
   for (PartitionId id = 0; id < kPartitions; ++id) {
     const Fallback& before = from.partitions[id].fallback;
-    exposed +=
-        before.margin > 0 && !before.old_copies.empty() && to.partitions[id].fallback.margin == 0
-            ? 1
-            : 0;
+    exposed += before.covers() && !before.old_copies.empty() && !to.partitions[id].fallback.covers()
+                   ? 1
+                   : 0;
   }
   if (exposed > 0) {
     spdlog::warn(

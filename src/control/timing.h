@@ -45,8 +45,6 @@ inline constexpr Duration kHandoverTimeout = 500ms;
 inline constexpr Duration kReregisterTime = 1s;
 // When no node is up, those that are back wait this long for the rest.
 inline constexpr Duration kColdStartWait = 5s;
-// With one copy, a partition is declared lost once its holder has been away this long.
-inline constexpr Duration kLoneCopyGrace = 30s;
 // A member that is down and holds nothing is dropped from the list after this long.
 inline constexpr Duration kMemberRetention = 24h;
 

@@ -92,8 +92,9 @@ class RunningNode final : public Node {
 
   std::string address() const override { return engine_->replica.self().address; }
   bool ready() const override {
-    if (!engine_->replica.serving()) return false;
-    if (!caught_up_) caught_up_ = alone() || agent_->status().at("caught_up");
+    // It stays so through a lapse, or an orchestrator would restart every lapsed node at once.
+    if (!caught_up_ && engine_->replica.serving())
+      caught_up_ = alone() || agent_->status().at("caught_up");
     return caught_up_;
   }
 

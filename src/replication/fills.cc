@@ -20,6 +20,13 @@ bool is_superseded(const Locked& at, const Operation& op, Object entry) {
   return op.kind == Kind::kRemove ? entry.version() > op.version : entry.version() >= op.version;
 }
 
+// The last layer of a merge may have more tombstones than the head has slots.
+bool removes_nothing(const Locked& at, const Pending& remove) {
+  return remove.op.kind == Kind::kRemove && at.role().layers.count == 1 &&
+         remove.op.term == at.role().term && !at.shard.find(remove.key()) &&
+         !is_page_key(remove.op.key) && !wire::PrefixMark::in(remove.op.key);
+}
+
 bool holds_already(const Locked& at, const Operation& op, const Key& key) {
   const Object entry = at.shard.find(key);
   return at.shard.readable(entry) && entry.version() == op.version;
@@ -102,6 +109,7 @@ Verdict screen_fill(const Locked& at, Pending& pending) {
   if (pending.origin == Origin::kRestore) {
     // A late frame must bring nothing that a listing has since done without.
     if (at.role().stranded()) return Status::kBusy;
+    if (removes_nothing(at, pending)) return Status::kOk;
     if (const Verdict verdict = apply_range_tombstones(at, pending)) return verdict;
   }
   if (is_superseded(at, op, at.shard.find(pending.key()))) {

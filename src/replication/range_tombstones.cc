@@ -31,6 +31,13 @@ Version remove_for(const RangeTombstone& range, const Key& key, Version version,
   return page && !PrefixMark::in(key.text) ? page->remove_for(key.text, version, if_absent) : 0;
 }
 
+// What a merge hides must not become a tombstone that shows. The range's own layer may yet bring a
+// newer value of the key.
+Version keep_hidden(const Locked& at, Version covered, Version remove) {
+  const Version shown = first_version(at.role().merging);
+  return covered < shown ? std::min(remove, shown - 1) : remove;
+}
+
 std::vector<RangeTombstone>& ranges_of(const Locked& at) {
   std::optional<std::vector<RangeTombstone>>& ranges = at.partition.repair.ranges;
   if (ranges) return *ranges;
@@ -79,7 +86,7 @@ bool clear_some(const Locked& at, RangeTombstone& range) {
                          .origin = Origin::kRestore,
                          .term = at.role().term,
                          .key = std::string(key.text),
-                         .version = version,
+                         .version = keep_hidden(at, entry.version(), version),
                          .link = at.partition.newest_link},
                   .hash = key.hash});
   }
@@ -116,7 +123,7 @@ Verdict apply_range_tombstones(const Locked& at, Pending& pending) {
     if (version == 0) continue;
     if (op.kind == Kind::kPut) LH_PROBE("chain.value_came_after_its_range");
     op.kind = Kind::kRemove;
-    op.version = version;
+    op.version = keep_hidden(at, op.version, version);
   }
   return std::nullopt;
 }

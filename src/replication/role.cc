@@ -17,7 +17,7 @@ size_t count_returned(const Partition& partition) {
 // since it was whole, each of them has every write.
 OldCopies old_copies_of(const PartitionMap& map, const Partition& partition) {
   const Fallback& fallback = partition.fallback;
-  if (fallback.margin == 0 || fallback.old_copies.empty()) return OldCopies::kNone;
+  if (!fallback.covers() || fallback.old_copies.empty()) return OldCopies::kNone;
   const size_t holders =
       fallback.old_copies.size() + partition.chain.size() - count_returned(partition);
   return holders > map.copies || fallback.margin + 1 < map.copies ? OldCopies::kBehind
@@ -44,7 +44,7 @@ void add_layers(Role& role, const PartitionMap& map, const Partition& partition,
   for (const Copy& copy : partition.chain) {
     if (layers.last_holder) layers.onward.push_back(peers[copy.member]);
   }
-  if (restorer == self && map.members[self].up && role.head) {
+  if (restorer == self && map.members[self].up && role.head && !is_giving_way(partition)) {
     role.repairs = wire::Origin::kRestore;
     role.next = role.head;
   }
@@ -62,7 +62,7 @@ void add_chain(Role& role, const PartitionMap& map, const Partition& partition, 
   role.holding = holding_of(chain[place]);
   role.duty = map.members[chain[place].member].up ? Duty::kFollower : Duty::kSuspended;
   if (role.in_chain() && place == 0 && !role.joining())
-    role.duty = partition.handover ? Duty::kHandingOver : Duty::kHead;
+    role.duty = partition.handover || is_giving_way(partition) ? Duty::kHandingOver : Duty::kHead;
   for (const Copy& other : chain) {
     if (&other == &chain[place]) continue;
     role.others.push_back(peers[other.member]);
@@ -91,10 +91,10 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers
   // A copy that is down may have left already, in a map that a client has and this node has not.
   Role role{.term = partition.term,
             .old_copies = old_copies_of(map, partition),
-            .enough_copies = all_up && chain.size() >= map.copies,
+            .enough_copies = all_up && are_enough(map, partition, [](const Copy&) { return true; }),
             .may_fall_back =
-                fallback.margin > 0 && !(fallback.old_copies.empty() && partition.dormant.empty()),
-            .records_misses = fallback.margin > 0 && (!all_up || holders_outside),
+                fallback.covers() && !(fallback.old_copies.empty() && partition.dormant.empty()),
+            .records_misses = fallback.covers() && (!all_up || holders_outside),
             .merging = fallback.merging,
             .void_before = fallback.void_before};
   if (!chain.empty() && chain[0].member != self) role.head = peers[chain[0].member];

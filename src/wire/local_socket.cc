@@ -4,22 +4,12 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
-#include <fstream>
-
 #include "base/error.h"
+#include "base/host.h"
 #include "wire/socket.h"
 
 namespace leasehold::wire {
 namespace {
-
-const std::string& boot_id() {
-  static const auto* const id = [] {
-    auto* text = new std::string;
-    std::ifstream("/proc/sys/kernel/random/boot_id") >> *text;
-    return text;
-  }();
-  return *id;
-}
 
 uint64_t own_namespace(std::string_view kind) {
   struct stat status {};

@@ -9,15 +9,43 @@ PartitionMap lone_map(Member self) {
   return map;
 }
 
+size_t count_apart(const PartitionMap& map, const std::vector<Copy>& chain, size_t per_machine,
+                   absl::FunctionRef<bool(const Copy&)> test) {
+  size_t count = 0;
+  for (auto copy = chain.begin(); copy != chain.end(); ++copy) {
+    if (!test(*copy)) continue;
+    const size_t beside = std::count_if(chain.begin(), copy, [&](const Copy& earlier) {
+      return test(earlier) && same_machine(map.members[earlier.member], map.members[copy->member]);
+    });
+    count += beside < per_machine ? 1 : 0;
+  }
+  return count;
+}
+
+bool are_enough(const PartitionMap& map, const Partition& partition,
+                absl::FunctionRef<bool(const Copy&)> test) {
+  return count_apart(map, partition.chain, partition.fallback.per_machine, test) >= map.copies;
+}
+
 bool fill_is_put_off(const PartitionMap& map, const Partition& partition) {
-  const std::vector<OldCopy>& old = partition.fallback.old_copies;
-  const auto awaited = std::count_if(old.begin(), old.end(), [&](const OldCopy& copy) {
-    return map.members[copy.member].awaited();
-  });
+  const bool layered = !partition.dormant.empty();
+  if (layered &&
+      (partition.fallback.merging == 0 || !map.members[partition.dormant[0][0].member].up))
+    return false;
+  const auto expected =
+      std::ranges::count_if(partition.fallback.old_copies, [&](const OldCopy& old) {
+        const Member& member = map.members[old.member];
+        return !old.stand_in && (member.awaited() || (layered && member.up));
+      });
   const auto in_sync =
       std::count_if(partition.chain.begin(), partition.chain.end(),
                     [](const Copy& copy) { return copy.state != CopyState::kJoining; });
-  return partition.dormant.empty() && in_sync < map.copies && in_sync + awaited >= map.copies;
+  return in_sync < map.copies && in_sync + expected >= map.copies;
+}
+
+bool is_giving_way(const Partition& partition) {
+  return !partition.dormant.empty() && !partition.chain.empty() &&
+         std::ranges::count(partition.chain, CopyState::kInSync, &Copy::state) == 0;
 }
 
 bool well_formed(const PartitionMap& map) {

@@ -10,9 +10,13 @@
 // and the rest of the chain, or a fresh one, carries on above them. Such a chain knows only the
 // keys written since; the others are unavailable until the layers are restored or declared lost.
 //
+// Once every layer has a holder back, such a chain gives way, and is merged into the oldest.
+//
 // Until a partition is whole again, nothing that leaves its chain or its layers is erased. So every
 // acknowledged write stays on `copies` of its holders, less those that have been written off.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <algorithm>
 #include <optional>
@@ -64,7 +68,7 @@ struct Member {
   // time is over. Stored in etcd, and not sent to clients.
   Duration rejoin_wait{0};
   // These two are not sent to clients either.
-  uint64_t kernel = 0;   // Stands for its machine's boot, unless it was told its host. Then 0.
+  uint64_t kernel = 0;   // Stands for its machine's boot. 0 if it was given a host name.
   bool untried = false;  // It came with no data, and every repair since has yet to end.
 
   bool awaited() const { return !up && rejoin_wait > Duration{0}; }
@@ -115,10 +119,15 @@ struct Machine {
   LH_FIELDS(m.host, m.kernel)
 };
 
+// Each is a Member or a Machine. Containers on one machine have different names, and one kernel.
+bool same_machine(const auto& a, const auto& b) {
+  return (a.kernel != 0 && a.kernel == b.kernel) || a.host == b.host;
+}
+
 // What stands in for a layer whose last holder is lost: all the other holders, merged by version.
 struct Fallback {
   // How many more holders may be lost with no loss of data. It is `copies - 1` in a whole
-  // partition.
+  // partition. One machine costs `per_machine` of it at most, however many holders it had.
   uint8_t margin = 0;
   // While the layers are being merged, the term since which the chain has had every write. Older
   // entries prove nothing.
@@ -131,6 +140,8 @@ struct Fallback {
   // The oldest layer has no version of this term or a later one. 0 if that is not known.
   Term layered_in = 0;
 
+  // Whether the other holders would make up for the loss of some holder.
+  bool covers() const { return margin > 0 || !lost.empty(); }
   const OldCopy* find(uint16_t member) const {
     const auto old = std::find_if(old_copies.begin(), old_copies.end(),
                                   [member](const OldCopy& each) { return each.member == member; });
@@ -188,9 +199,21 @@ struct PartitionMap {
             m.hashing)
 };
 
-// Whether a partition's joiners only stand in for members that are awaited. They then take new
-// writes, and are not filled with the old ones.
+// How many of the chain's copies that pass the test count towards `copies`: no more than
+// `per_machine` on one machine. Every judgement of a partition's safety is this count.
+size_t count_apart(const PartitionMap& map, const std::vector<Copy>& chain, size_t per_machine,
+                   absl::FunctionRef<bool(const Copy&)> test);
+
+// Whether the chain's copies that pass the test are enough to acknowledge a write.
+bool are_enough(const PartitionMap& map, const Partition& partition,
+                absl::FunctionRef<bool(const Copy&)> test);
+
+// Whether a partition's joiners only stand in for members that are awaited, or that can rejoin once
+// a merge has ended. They then take new writes, and are not filled with the old ones.
 bool fill_is_put_off(const PartitionMap& map, const Partition& partition);
+
+// Whether a chain is about to become a layer. It then takes no writes, and nothing is restored.
+bool is_giving_way(const Partition& partition);
 
 // The map of a node on its own: it heads every partition, in term 0.
 PartitionMap lone_map(Member self);

@@ -35,6 +35,8 @@ def _run(args: argparse.Namespace) -> int:
         sys.exit(f"--faults: not possible with --nodes {args.nodes or 1}: {', '.join(unknown)}")
     if args.copies == 3 and (args.nodes or 0) < 5:
         sys.exit("--copies 3 needs --nodes 5 or more")
+    if args.nodes_per_machine > 1 and (args.nodes or 0) <= args.copies * args.nodes_per_machine:
+        sys.exit("--nodes-per-machine needs enough --nodes for more machines than copies")
     if args.isolated:
         run.drive(args)
         return 0
@@ -59,6 +61,7 @@ def _add_run_options(add: argparse.ArgumentParser) -> None:
     option("--records", type=Path, default=Path("build/chaos"))
     option("--short", action="store_true", help="a few faults under a light load")
     option("--nodes", type=int, help="1, or 4 and up; the default is a run of 1 and a run of 4")
+    option("--nodes-per-machine", type=int, default=1, help="these share a --host")
     option("--copies", type=int, choices=(2, 3), default=2, help="3 needs 5 nodes or more")
     option("--faults", type=lambda text: text.split(","), help="only these kinds")
     option("--rounds", type=int, default=1, help="how often to inject each kind")

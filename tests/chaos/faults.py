@@ -38,6 +38,11 @@ class Injector:
     def _name(self, programs: Sequence[Program], note: str = "") -> None:
         self.fault.detail += " ".join([*(program.name for program in programs), note])
 
+    def _machines(self, nodes: Sequence[Node], count: int) -> list[Node]:
+        """Those of `nodes` that are on the first `count` machines among them."""
+        machines = list(dict.fromkeys(node.machine for node in nodes))[:count]
+        return [node for node in nodes if node.machine in machines]
+
     def _down(self, nodes: Sequence[Node], number: int = signal.SIGKILL) -> Injection:
         self._name(nodes)
         self.fault.killed += _ips(nodes)
@@ -64,7 +69,7 @@ class Injector:
         return self._pause_nodes([self._editor()])
 
     def wipe(self, count: int = 1) -> Injection:
-        nodes = self.order[:count]
+        nodes = self._machines(self.order, count)
         self.fault.erased += _ips(nodes)
         self.fault.loss = count >= self.bed.args.copies or not self.bed.etcd
         for _ in self._down(nodes):
@@ -143,7 +148,8 @@ class Injector:
             )
         time.sleep(self.rng.choice((0.05, 0.3, 1.5)) * self.rng.random())
         self.rng.shuffle(self.order)
-        lost, self.order = self.order[:spare], self.order[spare:] + self.order[:spare]
+        lost = self._machines(self.order, spare)
+        self.order = [node for node in self.order if node not in lost] + lost
         self.fault.detail += "then lost "
         self.fault.erased += _ips(lost)
         for _ in self._down(lost):
@@ -178,7 +184,7 @@ class Injector:
         """Machines are lost while an absent node's repair is put off, or is under way."""
         for _ in FAULTS[first](self):
             time.sleep(self.rng.uniform(after, after + 3.5))
-            lost = self.order[1 : self.bed.args.copies]
+            lost = self._machines(self.order[1:], self.bed.args.copies - 1)
             self.fault.detail += "then lost "
             self.fault.erased += _ips(lost)
             for _ in self._down(lost):

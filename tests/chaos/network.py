@@ -18,16 +18,16 @@ def _shell(script: str, enter: Iterable[str] = ()) -> None:
 class Host:
     def __init__(self, number: int, folder: Path) -> None:
         self.ip = f"{_SUBNET}.{number}"
-        self._link = f"host{number}"
-        namespace = folder / f"{self._link}.net"
+        self.name = f"host{number}"
+        namespace = folder / f"{self.name}.net"
         names = namespace.with_suffix(".uts")
         self.enter = ["nsenter", f"--net={namespace}", f"--uts={names}"]
         namespace.touch()
         names.touch()
         _shell(f"""
-            unshare --net={namespace} --uts={names} hostname {self._link}
-            ip link add {self._link} type veth peer name eth0 netns {namespace}
-            ip link set {self._link} master hub up""")
+            unshare --net={namespace} --uts={names} hostname {self.name}
+            ip link add {self.name} type veth peer name eth0 netns {namespace}
+            ip link set {self.name} master hub up""")
         _shell(
             f"""ip link set lo up
             ip address add {self.ip}/24 dev eth0
@@ -39,7 +39,7 @@ class Host:
 
     def cap(self, mbit: int) -> None:
         """Caps what the host receives, for good, behind a short queue."""
-        _shell(f"tc qdisc add dev {self._link} root tbf rate {mbit}mbit burst 256kb latency 20ms")
+        _shell(f"tc qdisc add dev {self.name} root tbf rate {mbit}mbit burst 256kb latency 20ms")
 
     def ignore(self, others: Iterable["Host"]) -> None:
         """Drops every packet that comes from `others`."""

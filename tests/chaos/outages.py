@@ -62,7 +62,7 @@ class Outages:
         now, hosts = time.time(), {node.host.ip for node in nodes}
         self._struck |= hosts
         rest = [node for node in self._bed.nodes if node.host.ip not in self._struck]
-        if len(rest) < self._bed.args.copies:
+        if len({node.machine for node in rest}) < self._bed.args.copies:
             self._add(Outage(now))
             yield
             return

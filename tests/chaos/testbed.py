@@ -104,6 +104,9 @@ class Node(Program):
         self.address = f"{self.host.ip}:{_PORT}"
         self.segment = bed.scratch / f"{name}.segment"
         self.evictions = bed.records / f"{name}.evictions"
+        # Named for its first node's host, whose clients then take it for their own.
+        first = number - number % bed.args.nodes_per_machine
+        self.machine = self.host.name if first == number else bed.nodes[first].machine
         self.wrapper: list[str] = []
         self.has_segment = True
 
@@ -120,7 +123,7 @@ class Node(Program):
             *("--eviction-log", self.evictions, "--threads", 2, "--fetch-threads", 2),
             *(("--repair-rate", args.repair_rate) if args.repair_rate else ()),
             *(("--rejoin-wait", args.rejoin_wait) if args.rejoin_wait else ()),
-            *(("--etcd", urls, "--copies", args.copies) if urls else ()),
+            *(("--etcd", urls, "--copies", args.copies, "--host", self.machine) if urls else ()),
         ]
 
     def wipe(self) -> None:
@@ -147,7 +150,8 @@ class Testbed:
         self.secret.touch(0o600)
         self.secret.write_text(secrets.token_hex())
         self.network = Network(scratch)
-        self.nodes = [Node(self, number) for number in range(args.nodes)]
+        self.nodes: list[Node] = []
+        self.nodes.extend(Node(self, number) for number in range(args.nodes))
         self.clocks: list[BootClock | WallClock] = []
         if fakes_clocks:
             self.clocks = [BootClock(scratch), WallClock(scratch)]

@@ -92,6 +92,22 @@ TEST_F(RollingRestart, OnSegmentsCopiesAndEvictsNothingThoughTheNodesAreNearlyFu
   expect_keys();
 }
 
+TEST_F(RollingRestart, WithOneCopyMovesOnlyWhatWasWrittenMeanwhile) {
+  durable_ = true;
+  start(3, {"--memory", "32MiB", "--copies", "1"});
+  fill(170, {});  // Of half the memory.
+  put_keys({{.keep = true}});
+  const uint64_t objects = total("objects");
+  nodes_[1]->stop();
+  for (uint64_t i = 0; i < kKeys; ++i) put(numbered("key", i), test_value(i + 1, kSize));
+  nodes_[1]->restart();
+  ASSERT_TRUE(eventually([&] { return settled() && total("objects") == objects; }));
+  EXPECT_EQ(total("evictions"), 0);
+  EXPECT_LT(total("repair_bytes"), kKeys * kSize);
+  for (uint64_t i = 0; i < kKeys; ++i)
+    ASSERT_TRUE(get(numbered("key", i)) == test_value(i + 1, kSize)) << i;
+}
+
 TEST_F(RollingRestart, ANodeThatWasKilledIsSentOnlyTheWritesThatItMissed) {
   durable_ = true;
   start(4, {"--memory", "32MiB"});

@@ -24,6 +24,8 @@ Faults::Faults(Fleet& fleet) : fleet_(fleet), world_(fleet.world), menu_{&Faults
                             &Faults::stall}) {
     if (world_.percent(35)) menu_.push_back(fault);
   }
+  if (fleet.setting.nodes_per_host > 1)
+    menu_.insert(menu_.end(), {&Faults::stop_in_turn, &Faults::drain, &Faults::lose_survivors});
   if (fleet.setting.loses_survivors) menu_.resize(2 * menu_.size(), &Faults::lose_survivors);
 }
 
@@ -65,6 +67,22 @@ Task<> Faults::restart_later(Machine& machine) {
   co_return {};
 }
 
+void Faults::lose(Machine& machine) {
+  fleet_.wipe(machine);
+  for (Machine& other : fleet_.machines) {
+    if (&other == &machine || fleet_.host_of(other) != fleet_.host_of(machine) ||
+        world_.percent(20))
+      continue;
+    fleet_.wipe(other);
+    running_.spawn(restart_later(other));
+  }
+}
+
+void Faults::stop(Machine& machine) {
+  if (machine.awake() && !fleet_.setting.lone) machine.process->controller()->stop([] {});
+  fleet_.kill(machine);
+}
+
 Task<> Faults::crash() {
   Machine& machine = any();
   fleet_.kill(machine);
@@ -99,7 +117,7 @@ Task<> Faults::lose_survivors() {
   for (int lost = 1; lost < fleet_.setting.copies; ++lost) {
     Machine& machine = any();
     if (&machine == &crashed) continue;
-    fleet_.wipe(machine);
+    lose(machine);
     restarts.spawn(restart_later(machine));
   }
   co_await restart_later(crashed);
@@ -109,20 +127,31 @@ Task<> Faults::lose_survivors() {
 
 Task<> Faults::stop_cleanly() {
   Machine& machine = any();
-  if (machine.awake() && !fleet_.setting.lone) machine.process->controller()->stop([] {});
-  fleet_.kill(machine);
+  stop(machine);
   return restart_later(machine);
+}
+
+// Those that stop last stand in for the others.
+Task<> Faults::stop_in_turn() {
+  const size_t count = fleet_.machines.size();
+  const size_t first = world_.below(count);
+  for (size_t i = 0; i < count; ++i) {
+    stop(fleet_.machines[(first + i) % count]);
+    co_await Sleep(world_, world_.up_to(1s));
+  }
+  for (Machine& machine : fleet_.machines) running_.spawn(restart_later(machine));
+  co_return {};
 }
 
 Task<> Faults::wipe() {
   Machine& machine = any();
-  fleet_.wipe(machine);
+  lose(machine);
   return restart_later(machine);
 }
 
 Task<> Faults::forget() {
   Machine& machine = any();
-  fleet_.wipe(machine);
+  lose(machine);
   co_await Sleep(world_, 2s + a_while());
   if (!machine.process) fleet_.order("forget", machine);
   co_await restart_later(machine);

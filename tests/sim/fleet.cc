@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "control/fake/map_rules.h"
+#include "control/planner.h"
 
 namespace leasehold::sim {
 namespace {
@@ -26,7 +27,8 @@ std::string describe(const PartitionMap& map) {
     for (const OldCopy& old : fallback.old_copies)
       text +=
           fmt::format(" old {}{}", map.members[old.member].address, old.checked ? " checked" : "");
-    text += fmt::format(" m{}{}]", fallback.margin, fallback.merging != 0 ? " merging" : "");
+    text += fmt::format(" m{} l{} per{}{}]", fallback.margin, fallback.lost.size(),
+                        fallback.per_machine, fallback.merging != 0 ? " merging" : "");
   }
   return text;
 }
@@ -56,11 +58,7 @@ std::ptrdiff_t members_gone(const PartitionMap& from, const PartitionMap& to) {
 }  // namespace
 
 Fleet::Fleet(World& world, const Setting& setting)
-    : world(world),
-      setting(setting),
-      network(world, setting.latency),
-      within_budget_(setting.copies > 1),
-      keys_are_safe_(within_budget_) {
+    : world(world), setting(setting), network(world, setting.latency) {
   while (machines.size() < setting.nodes) add_machine();
   expire_leases();
 }
@@ -99,6 +97,8 @@ void Fleet::wipe(Machine& machine) {
   world.trace("node {} is wiped", machine.host);
   write_off(machine);
   if (within_budget_) LH_PROBE("sim.machine_lost_within_budget");
+  if (within_budget_ && std::ssize(lost_since_whole_) >= setting.copies)
+    LH_PROBE("sim.host_lost_within_budget");
   if (setting.lone) note_loss([](PartitionId) { return true; });
   new_segment(machine);
 }
@@ -106,9 +106,9 @@ void Fleet::wipe(Machine& machine) {
 // The budget is copies - 1 machines since the cluster was last whole, and any number of other
 // faults.
 void Fleet::write_off(const Machine& machine) {
-  wiped_.insert(machine.segment->header().node_id);
+  wiped_.try_emplace(machine.segment->header().node_id, host_of(machine), world.now());
   count_losses();
-  keys_are_safe_ &= std::ssize(lost_since_whole_) < setting.copies;
+  keys_are_safe_ &= !lost_too_many();
   within_budget_ &= keys_are_safe_;
   lost_during_repair_ |= !control::is_whole(map_);
   if (within_budget_ && !control::is_whole(map_)) LH_PROBE("sim.machine_lost_during_repair");
@@ -117,12 +117,24 @@ void Fleet::write_off(const Machine& machine) {
 void Fleet::count_losses() {
   if (control::is_whole(map_)) {
     lost_since_whole_.clear();
+    enough_hosts_ = true;
     gave_up_old_copies_ = false;
   }
+  std::set<std::string> hosts;
   for (const Member& member : map_.members) {
+    if (!control::is_candidate(member)) hosts.insert(member.host);
     if (wiped_.contains(member.id)) lost_since_whole_.insert(member.id);
   }
+  enough_hosts_ &= std::ssize(hosts) >= setting.copies;
   if (gave_up_old_copies_ && !lost_since_whole_.empty()) within_budget_ = keys_are_safe_ = false;
+}
+
+// Nodes that went with their host are one loss, unless there are too few hosts to keep copies
+// apart.
+bool Fleet::lost_too_many() const {
+  std::set<std::pair<size_t, Time>> losses;
+  for (const NodeId id : lost_since_whole_) losses.insert(wiped_.at(id));
+  return (enough_hosts_ ? std::ssize(losses) : std::ssize(lost_since_whole_)) >= setting.copies;
 }
 
 // The node reads its clock just before and after. A step back that it sleeps through is a stop of
@@ -193,9 +205,7 @@ void Fleet::follow_map() {
   if (map_.epoch != 0) note_old_copies_given_up(next);
   if (next.lost_partitions > map_.lost_partitions) {
     if (within_budget_) world.violate("P7: a partition was lost within the fault budget");
-    note_loss([&](PartitionId id) {
-      return !keys_are_safe_ && (setting.copies == 1 || may_have_lost(map_, next, id));
-    });
+    note_loss([&](PartitionId id) { return !keys_are_safe_ && may_have_lost(map_, next, id); });
   }
   map_ = std::move(next);
   for (PartitionId id = 0; id < kPartitions; ++id) {
@@ -207,8 +217,8 @@ void Fleet::follow_map() {
   // A machine that was lost as it joined may be listed only now. It had no keys, so it may cost an
   // empty partition, and excuses no miss. During a repair it may have been put above the keys.
   count_losses();
-  within_budget_ &= std::ssize(lost_since_whole_) < setting.copies;
-  if (lost_during_repair_) keys_are_safe_ &= std::ssize(lost_since_whole_) < setting.copies;
+  within_budget_ &= !lost_too_many();
+  if (lost_during_repair_) keys_are_safe_ &= !lost_too_many();
 }
 
 void Fleet::note_old_copies_given_up(const PartitionMap& next) {

@@ -51,6 +51,8 @@ class Fleet {
   Process* process_at(const std::string& address) {
     return machines[std::stoul(address)].process.get();
   }
+  // Several of `machines` may stand for the nodes of one host.
+  size_t host_of(const Machine& machine) const { return machine.host / setting.nodes_per_host; }
   const PartitionMap& map() const { return map_; }
   // The incarnations in a partition's chain, in any term that it has had.
   const std::vector<uint64_t>& chain_in(PartitionId id, Term term) const {
@@ -81,6 +83,7 @@ class Fleet {
   void new_segment(Machine& machine);
   void write_off(const Machine& machine);
   void count_losses();
+  bool lost_too_many() const;
   void follow_map();
   void note_old_copies_given_up(const PartitionMap& next);
   void note_loss(const std::function<bool(PartitionId)>& lost);
@@ -88,13 +91,14 @@ class Fleet {
 
   PartitionMap map_;
   std::map<std::pair<PartitionId, Term>, std::vector<uint64_t>> chains_;
-  std::set<NodeId> wiped_;
+  std::map<NodeId, std::pair<size_t, Time>> wiped_;  // On which host, and when.
   std::set<NodeId> lost_since_whole_;
+  bool enough_hosts_ = false;  // The cluster has had `copies` of them since it was whole.
   // Since the cluster was whole. It excuses a loss only if a machine is lost too.
   bool gave_up_old_copies_ = false;
   bool lost_during_repair_ = false;
-  bool within_budget_;  // No partition may be counted lost.
-  bool keys_are_safe_;  // No key may be lost.
+  bool within_budget_ = true;  // No partition may be counted lost.
+  bool keys_are_safe_ = true;  // No key may be lost.
 };
 
 }  // namespace leasehold::sim

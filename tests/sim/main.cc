@@ -83,6 +83,7 @@ constexpr std::array kRequiredProbes{"chain.absence_passed_on",
 constexpr std::array kMergeProbes{"chain.range_came_after_its_value",
                                   "chain.value_came_after_its_range",
                                   "checkpoint.page_for_one_key"};
+constexpr std::array kHostProbes{"control.stand_ins_merged", "sim.host_lost_within_budget"};
 constexpr std::array kLargePutProbes{"session.pieces_missing", "session.put_of_pieces"};
 constexpr std::array kQueueProbes{
     "queue.item_withheld",      "queue.lease_expired",   "queue.leases_passed_on",
@@ -107,6 +108,7 @@ struct Options {
   uint64_t max_failures = 10;
   bool large_puts = false;
   bool merges = false;
+  bool hosts = false;
   bool queues = false;
   bool time_limits = false;
   bool trace = false;
@@ -117,6 +119,7 @@ Verdict run(const Options& options, uint64_t seed) {
   if (options.queues && options.time_limits) return run_timed_queue_seed(seed, options.trace);
   if (options.queues) return run_queue_seed(seed, options.trace);
   if (options.time_limits) return run_timed_seed(seed, options.trace);
+  if (options.hosts) return run_hosts_seed(seed, options.trace);
   if (options.merges) return run_merge_seed(seed, options.trace);
   return run_seed(seed, options.large_puts, options.trace);
 }
@@ -154,6 +157,7 @@ int simulate(const Options& options) {
   using Names = std::span<const char* const>;
   for (const char* name : options.queues       ? Names(kQueueProbes)
                           : options.merges     ? Names(kMergeProbes)
+                          : options.hosts      ? Names(kHostProbes)
                           : options.large_puts ? Names(kLargePutProbes)
                                                : Names(kRequiredProbes)) {
     if (!options.require_probes || probes.contains(name)) continue;
@@ -177,6 +181,7 @@ int main(int argc, char** argv) {
   app.add_flag("--large-puts", options.large_puts,
                "Have many puts reserve room, and travel in pieces");
   app.add_flag("--merges", options.merges, "Have repairs last, and most of them lose a machine");
+  app.add_flag("--hosts", options.hosts, "Run several nodes on each host, and lose them together");
   app.add_flag("--queues", options.queues, "Run a work queue, in place of calls on keys");
   app.add_flag("--time-limits", options.time_limits,
                "Time the calls through one fault or, with --queues, the deliveries");

@@ -282,6 +282,15 @@ Verdict run_seed(uint64_t seed, bool large_puts, bool tracing) {
   return Run(world, Setting(world, large_puts)).judge();
 }
 
+Verdict run_hosts_seed(uint64_t seed, bool tracing) {
+  World world(seed, tracing);
+  Setting setting(world, false);
+  setting.lone = false;
+  setting.nodes_per_host = world.one_of({2, 2, 3});
+  setting.nodes = setting.nodes_per_host * (setting.copies - 1) + 1 + world.below(3);
+  return Run(world, setting).judge();
+}
+
 // Few writes leave many values that only an old copy has.
 Verdict run_merge_seed(uint64_t seed, bool tracing) {
   World world(seed, tracing);

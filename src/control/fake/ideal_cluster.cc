@@ -29,7 +29,8 @@ Report finished_work(const PartitionMap& map, NodeId id) {
       report.filled.push_back({p, partition.term});
     }
     if (partition.handover && chain[0].member == self) report.quiet.push_back({p, partition.term});
-    if (!partition.dormant.empty() && partition.dormant[0][0].member == self) {
+    if (!partition.dormant.empty() && partition.dormant[0][0].member == self &&
+        !is_giving_way(partition)) {
       report.restored.push_back({p, partition.term});
     }
   }
@@ -74,7 +75,7 @@ Presence IdealCluster::obey(Presence node) const {
   }
   for (PartitionId p = 0; p < kPartitions; ++p) {
     for (const Copy& copy : map_.partitions[p].chain) {
-      if (copy.member != self || copy.state != CopyState::kLeaving) continue;
+      if (copy.member != self || copy.state == CopyState::kInSync) continue;
       node.leaving.push_back({p, map_.partitions[p].term});
     }
   }

@@ -29,6 +29,10 @@ class IdealCluster {
   void kill(NodeId id) { running_.erase(id); }
   void restart(NodeId id);
   void order(NodeId id, Verb verb) { orders_.push_back({id, verb}); }
+  // As in a map that an earlier release wrote. Such layers are restored into the chain above them.
+  void forget_when_layers_were_made() {
+    for (Partition& partition : map_.partitions) partition.fallback.layered_in = 0;
+  }
   Presence& node(NodeId id) { return nodes_.at(id - 1); }
 
   // Plans once and then lets `elapsed` pass. True if the map changed.

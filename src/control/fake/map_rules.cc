@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "control/draft.h"
+#include "control/machines.h"
 
 namespace leasehold::control {
 namespace {
@@ -94,10 +95,7 @@ std::map<NodeId, Term> holders_of(const PartitionMap& map, PartitionId id) {
 // A holder may lose its data only to the margin, or once enough others have all that it has.
 bool erases_too_soon(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
   const Partition& partition = to.partitions[id];
-  const auto in_sync =
-      std::count_if(partition.chain.begin(), partition.chain.end(), std::not_fn(is_joining));
-  if (partition.fallback.margin == 0 || (partition.dormant.empty() && in_sync >= to.copies))
-    return false;
+  if (!partition.fallback.covers() || is_whole(to, partition)) return false;
   const Partition& old = from.partitions[id];
   const std::map<NodeId, Term> after = holders_of(to, id);
   int erased = 0;
@@ -108,7 +106,11 @@ bool erases_too_soon(const PartitionMap& from, const PartitionMap& to, Partition
     });
     const bool kept = after.contains(holder) &&
                       (after.at(holder) == since || old.fallback.find(index) != nullptr);
-    erased += kept || left ? 0 : 1;
+    const auto had_it = [&](const Machine& lost) {
+      return same_machine(lost, from.members[index]);
+    };
+    const bool lost = !to.find(holder) && std::ranges::any_of(partition.fallback.lost, had_it);
+    erased += kept || left || lost ? 0 : 1;
   }
   return erased > std::max(0, old.fallback.margin - partition.fallback.margin);
 }
@@ -148,7 +150,11 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
     }
   }
   // A fallback may revive any holder, if no copy is left in the chain.
-  const bool fell_back = partition.fallback.margin < old.fallback.margin;
+  const bool fell_back =
+      partition.fallback.margin < old.fallback.margin ||
+      (!old.fallback.lost.empty() && std::ranges::any_of(from.members, [&](const Member& member) {
+        return !to.find(member.id);
+      }));
   if (fell_back && fault_in_arrivals(as_layers(from, id), after, partition.term) == nullptr)
     return nullptr;
   return fault_in_arrivals(before, after, partition.term);
@@ -171,8 +177,10 @@ Result<> check_step(const PartitionMap& from, const PartitionMap& to) {
 }
 
 bool is_whole(const PartitionMap& map) {
+  const size_t per_machine = Machines(map).limit();
   const auto whole = [&](const Partition& partition) {
     return partition.dormant.empty() && partition.chain.size() == map.copies &&
+           count_apart(map, partition.chain, per_machine, std::not_fn(is_joining)) == map.copies &&
            std::all_of(partition.chain.begin(), partition.chain.end(), [&](const Copy& copy) {
              return copy.state == CopyState::kInSync && map.members[copy.member].up;
            });

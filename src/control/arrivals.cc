@@ -1,0 +1,51 @@
+// What the editor notes of a member as it comes up.
+#include "control/draft.h"
+#include "control/readiness.h"
+
+namespace leasehold::control {
+namespace {
+
+// It has a new host name or kernel. If that puts it beside another holder, they were on one machine
+// all along, and their partition is not as safe as was thought.
+void note_new_neighbours(Draft& draft, MemberIndex index, const Member& before) {
+  const std::vector<Member>& members = draft.map.members;
+  for (size_t other = 0; other < members.size(); ++other) {
+    if (other == index || !same_machine(members[other], members[index]) ||
+        members[other].host == before.host)
+      continue;
+    for (Partition& partition : draft.map.partitions) {
+      if (has_data(partition, index) && has_data(partition, other))
+        partition.fallback.per_machine = draft.map.copies;
+    }
+  }
+}
+
+void note_arrival(Draft& draft, MemberIndex index) {
+  Member& member = draft.map.members[index];
+  member.untried = std::ranges::none_of(
+      draft.map.partitions, [&](const Partition& each) { return has_data(each, index); });
+  const auto listed = draft.old.find(member.id);
+  if (!listed) return;
+  const Member& before = draft.old.members[*listed];
+  member.untried |= before.untried;
+  if (before.host != member.host || before.kernel != member.kernel)
+    note_new_neighbours(draft, index, before);
+}
+
+}  // namespace
+
+void note_arrivals(Draft& draft) {
+  std::optional<bool> repaired;  // It is the same for all who wait for every repair.
+  for (size_t i = 0; i < draft.map.members.size(); ++i) {
+    Member& member = draft.map.members[i];
+    if (!member.up) continue;
+    if (member.changed == draft.map.epoch) {
+      note_arrival(draft, i);
+    } else if (member.untried && draft.membership_has_settled()) {
+      if (!repaired) repaired = partitions_to_wait_for(draft.map, i, true) == 0;
+      member.untried = !*repaired;
+    }
+  }
+}
+
+}  // namespace leasehold::control

@@ -1,0 +1,153 @@
+// Safety is counted in machines, some of which run several nodes.
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "control/draft.h"
+#include "control/fake/ideal_cluster.h"
+#include "control/fake/map_rules.h"
+#include "control/readiness.h"
+#include "control/status.h"
+
+namespace leasehold::control {
+namespace {
+
+class Safety : public testing::Test {
+ protected:
+  // Each letter names the host of a node.
+  void add(std::string_view hosts) {
+    for (const char host : hosts) cluster_.add(1, {host});
+  }
+  void form(std::string_view hosts) {
+    add(hosts);
+    cluster_.settle();
+  }
+  void kill(const std::vector<NodeId>& ids) {
+    for (const NodeId id : ids) cluster_.kill(id);
+    cluster_.settle();
+  }
+  void forget(const std::vector<NodeId>& ids) {
+    for (const NodeId id : ids) cluster_.order(id, Verb::kForget);
+    cluster_.settle();
+  }
+
+  // How many partitions would acknowledge a write that is on one machine.
+  size_t unsafe() const {
+    const PartitionMap& map = cluster_.map();
+    return std::ranges::count_if(map.partitions, [&](const Partition& partition) {
+      return are_enough(map, partition, [](const Copy&) { return true; }) &&
+             std::ranges::all_of(partition.chain, [&](const Copy& copy) {
+               return map.members[copy.member].host == map.members[partition.chain[0].member].host;
+             });
+    });
+  }
+  uint64_t figure(const char* name) const {
+    return describe({std::make_shared<PartitionMap>(cluster_.map()), 2}).at(name);
+  }
+  bool is_ready(NodeId id) const {
+    return partitions_to_wait_for(cluster_.map(), *cluster_.map().find(id),
+                                  cluster_.member(id).untried) == 0;
+  }
+
+  IdealCluster cluster_{2};
+};
+
+TEST_F(Safety, AMachineWithTwoHoldersIsOneLoss) {
+  form("XXY");
+  cluster_.full = {1, 2};  // So that no fill ends.
+  kill({1});
+  kill({3});
+  kill({2});
+  forget({1, 2});
+  cluster_.restart(3);
+  form("X");
+  EXPECT_EQ(cluster_.map().lost_partitions, 0);
+  EXPECT_TRUE(is_whole(cluster_.map()));
+}
+
+TEST_F(Safety, ASecondMachineIsASecondLoss) {
+  form("XXYZ");
+  cluster_.full = {1, 2, 3, 4};
+  kill({1});
+  kill({2, 3});
+  forget({1, 3});
+  EXPECT_GT(cluster_.map().lost_partitions, 0);
+}
+
+TEST_F(Safety, NoWriteIsTakenOnOneMachineWhileTheOtherIsDown) {
+  form("XXYY");
+  kill({3, 4});
+  EXPECT_EQ(unsafe(), 0);
+  EXPECT_EQ(figure("copies_missing"), kPartitions);
+  forget({3, 4});
+  EXPECT_EQ(unsafe(), kPartitions);
+  EXPECT_EQ(figure("copies_missing"), 0);
+}
+
+TEST_F(Safety, ACrashInAMoveWithinAMachineLeavesCopiesApart) {
+  for (int steps = 1; steps <= 4; ++steps) {
+    cluster_ = IdealCluster(2);
+    form("XXYYZZ");
+    cluster_.order(1, Verb::kDrain);
+    for (int i = 0; i < steps; ++i) cluster_.step();
+    cluster_.kill(3);
+    for (int i = 0; i < 20; ++i) {
+      cluster_.step();
+      ASSERT_EQ(unsafe(), 0) << steps;
+    }
+    cluster_.settle();
+    EXPECT_TRUE(is_whole(cluster_.map()));
+  }
+}
+
+TEST_F(Safety, CopiesOnOneMachineAreMissingAndHoldUpReadinessOnceThereIsAnother) {
+  form("XX");
+  add("Y");
+  cluster_.step();
+  EXPECT_EQ(figure("copies_missing"), kPartitions);
+  EXPECT_FALSE(is_ready(3));
+  cluster_.settle();
+  EXPECT_EQ(figure("copies_missing"), 0);
+  EXPECT_TRUE(is_ready(3));
+}
+
+TEST_F(Safety, ContainersThatShareAKernelAreOneMachine) {
+  add("ABC");
+  cluster_.node(1).member.kernel = cluster_.node(2).member.kernel = 7;
+  cluster_.settle();
+  EXPECT_EQ(cluster_.load(3), kPartitions);
+}
+
+TEST_F(Safety, TheLossOfHoldersThatTurnOutToShareAMachineIsCounted) {
+  form("XYZ");
+  kill({1, 2, 3});
+  cluster_.node(2).member.host = "X";
+  cluster_.restart(1);
+  cluster_.restart(2);
+  cluster_.settle();
+  kill({1, 2});
+  forget({1, 2});
+  EXPECT_GT(cluster_.map().lost_partitions, 0);
+}
+
+TEST_F(Safety, ANodeIsNotReadyWhileItsOldCopiesHaveNoRoom) {
+  form("XY");
+  cluster_.full = {1};
+  cluster_.restart(1);
+  cluster_.settle();
+  ASSERT_GT(figure("partitions_no_room"), 0);
+  EXPECT_FALSE(is_ready(1));
+}
+
+TEST_F(Safety, ALayerWhoseHolderIsUpIsNotUnavailable) {
+  form("WXYZ");
+  kill({1, 2});
+  ASSERT_GT(figure("partitions_unavailable"), 0);
+  cluster_.restart(1);
+  cluster_.step();
+  EXPECT_EQ(figure("partitions_unavailable"), 0);
+  EXPECT_EQ(describe({.copies = 2}).at("partitions_unavailable"), 0);
+}
+
+}  // namespace
+}  // namespace leasehold::control

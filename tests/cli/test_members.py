@@ -1,0 +1,83 @@
+"""Operators' slips and changes of plan, on nodes that are started one by one."""
+
+import os
+import re
+import signal
+import subprocess
+
+import pytest
+
+import leasehold
+
+from .conftest import PATIENCE, complaint, wait_for
+from .test_cluster import processes
+
+
+@pytest.fixture
+def join(service, serve, tmp_path):
+    """Starts a node of a new cluster, on an etcd that `up` provides."""
+    lender = service("up", "--nodes=1", "--memory=16MiB", env={"TMPDIR": str(tmp_path)})
+    (url,) = re.findall(r"address (http\S+)", lender.log)
+    flags = [f"--etcd={url}", "--name=members"]
+
+    def start(*args, **kwargs):
+        return serve(*flags, *args, memory="16MiB", **kwargs)
+
+    start.flags, start.etcd_pid = flags, processes(lender)[url]
+    return start
+
+
+def test_a_node_with_a_running_members_address_exits_with_the_reason(join):
+    member = join("--copies=1")
+    flags = ["--listen=127.0.0.1:0", "--memory=16MiB", "--copies=1", *join.flags]
+    assert "--advertise" in complaint("serve", *flags, "--advertise", member.address)
+
+
+def test_a_node_that_only_advertises_a_stopped_members_address_does_not_replace_it(join, segment):
+    member = join("--copies=1", f"--segment={segment}")
+    other = join("--copies=1")
+    member.process.terminate()
+    member.process.wait()
+    stranger = join("--copies=1", "--advertise", member.address, wait=False)
+    wait_for(lambda: "cannot reach itself" in stranger.log or "DATA LOST" in other.log)
+    wait_for(lambda: "no chain waits" in other.log)
+    join("--copies=1")  # The editor has had its turn by the time that this one is ready.
+    assert "DATA LOST" not in other.log
+
+
+def test_a_drain_that_would_leave_every_copy_on_one_machine_is_refused(join):
+    nodes = [join(f"--host={host}", wait=False) for host in "AAB"]
+    for node in nodes:
+        node.wait_until_ready()
+    assert "too few machines" in nodes[0].complaint("drain", nodes[2].address)
+    nodes[0]("drain", nodes[1].address)
+
+
+def test_drain_waits_for_a_node_that_restarts_at_another_address(join, spawn, segment):
+    flags = ("--copies=1", f"--segment={segment}")
+    node = join(*flags, "--repair-rate=64KiB")
+    keys = {f"key-{number}": bytes(1000) for number in range(4000)}
+    leasehold.Client(node.address).put_many(keys, keep=True)
+    other = join("--copies=1", wait=False)
+    wait_for(lambda: len(node.stats()) == 2)
+    address = node.stats()[1]["address"]
+    drain = spawn("drain", "--address", address, node.address, stderr=subprocess.DEVNULL)
+    wait_for(lambda: "is draining" in other.log)
+    node.process.terminate()
+    node.process.wait()
+    node = join(*flags, "--repair-rate=1MiB", wait=False)
+    assert drain.wait(PATIENCE) == 0
+    node.process.kill()
+    assert leasehold.Client(address, timeout=3).get_many(keys) == list(keys.values())
+
+
+def test_a_node_that_has_been_ready_stays_so_while_its_membership_lapses(join):
+    node, other = (join("--metrics=127.0.0.1:0", wait=False) for _ in range(2))
+    node.wait_until_ready()
+    other.process.kill()
+    os.kill(join.etcd_pid, signal.SIGSTOP)
+    try:
+        wait_for(lambda: "\nleasehold_ready 0" in node.http("/metrics")[1])
+        assert node.http("/readyz") == (200, "ready\n")
+    finally:
+        os.kill(join.etcd_pid, signal.SIGCONT)
