@@ -9,7 +9,7 @@ from leasehold._errors import Unavailable
 if TYPE_CHECKING:
     from leasehold._native import Client
 
-_PARTIAL = "the listing is partial: every copy of some older keys is down"
+_PARTIAL = "the listing is partial: copies of some older keys are down"
 
 
 class ObjectInfo(NamedTuple):

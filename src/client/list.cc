@@ -1,5 +1,6 @@
 // Listing. A cursor is a partition and a position in it.
 #include "base/error.h"
+#include "client/lookup.h"
 #include "client/survey.h"
 #include "client/vacancy.h"
 
@@ -27,6 +28,29 @@ bool are_mostly_empty(std::span<const client::Page> pages) {
          std::ssize(pages);
 }
 
+// Surveys the pages. A key that they leave out, and that some holder may yet bring, is made to
+// miss.
+Result<> fetch(client::Call& call, client::Surveyor& surveyor, std::span<client::Page> pages) {
+  LH_TRY(surveyor.fetch(pages));
+  std::vector<std::string_view> keys;
+  std::vector<client::Page*> owners;
+  for (client::Page& page : pages) {
+    if (page.error) continue;
+    for (const std::string& key : page.survey.unsettled) {
+      if (std::ranges::count(page.survey.listing.objects, key, &wire::Listed::key) > 0) continue;
+      keys.emplace_back(key);
+      owners.push_back(&page);
+    }
+  }
+  std::vector<client::Found> found(keys.size());
+  for (size_t i = 0; i < keys.size(); ++i) found[i].index = i;
+  if (!keys.empty()) client::look_up(call, keys, found, client::Want::kPresence);
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (found[i].error) owners[i]->error = found[i].error;
+  }
+  return {};
+}
+
 // Lengthens the pages side by side, until each ends with its partition, they have `wanted` objects
 // between them, or one fails.
 Result<> lengthen(client::Call& call, client::Surveyor& surveyor, std::span<client::Page> pages,
@@ -42,7 +66,7 @@ Result<> lengthen(client::Call& call, client::Surveyor& surveyor, std::span<clie
     }
     if (more.empty() || found >= wanted) return {};
     call.progressed(boot_time());
-    LH_TRY(surveyor.fetch(more));
+    LH_TRY(fetch(call, surveyor, more));
     for (client::Page& next : more) {
       if (next.error) return {};
       if (next.survey.partial) return {};  // It is listed from where its page ends, and says so.
@@ -82,14 +106,14 @@ Result<ListPage> Client::list(std::string_view prefix, uint64_t cursor, size_t l
                  "from an earlier page"};
   }
   client::Call call(*cores_->core());
-  client::Surveyor surveyor(call, prefix);
+  client::Surveyor surveyor(call, prefix, true);
   ListPage listed;
   std::optional<client::Partitions> vacant;
   for (size_t partitions = 4;;) {
     std::vector<client::Page> pages =
         pages_from(cursor, partitions, vacant.value_or(client::Partitions()));
     if (pages.empty()) return listed;
-    LH_TRY(surveyor.fetch(pages));
+    LH_TRY(fetch(call, surveyor, pages));
     LH_TRY(lengthen(call, surveyor, pages, limit - std::min(limit, listed.objects.size())));
     partitions = std::min(2 * partitions, client::kMaxPagesAtOnce);
     for (client::Page& page : pages) {
@@ -106,8 +130,10 @@ Result<ListPage> Client::list(std::string_view prefix, uint64_t cursor, size_t l
       partitions = 1;
       break;
     }
-    if (vacant || !are_mostly_empty(pages)) continue;
-    const Result<client::Partitions> found = client::vacant_partitions(call, prefix);
+    const bool held_up =
+        std::ranges::any_of(pages, [](const auto& page) { return page.error.has_value(); });
+    if (vacant || !(held_up || are_mostly_empty(pages))) continue;
+    const Result<client::Partitions> found = client::vacant_partitions(call, prefix, true);
     LH_TRY(found);
     vacant = *found;
     partitions = std::min(limit, client::kMaxPagesAtOnce);

@@ -85,7 +85,7 @@ bool Surveyor::ask(Round& round, size_t i) {
 
 bool Surveyor::emit(size_t i, uint32_t id, Stream& stream) {
   wire::append_request(stream.out.text(), id,
-                       wire::List{pages_[i].partition, pages_[i].from, prefix_});
+                       wire::List{pages_[i].partition, pages_[i].from, prefix_, lasting_});
   return true;
 }
 

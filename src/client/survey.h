@@ -23,7 +23,9 @@ struct Page {
 
 class Surveyor final : private Conversation {
  public:
-  Surveyor(Call& call, std::string_view prefix) : call_(call), prefix_(prefix) {}
+  // See wire::List for `lasting`.
+  Surveyor(Call& call, std::string_view prefix, bool lasting = false)
+      : call_(call), prefix_(prefix), lasting_(lasting) {}
 
   // A partition that cannot answer fails only its own page.
   Result<> fetch(std::span<Page> pages);
@@ -36,6 +38,7 @@ class Surveyor final : private Conversation {
 
   Call& call_;
   std::string_view prefix_;
+  bool lasting_;
   std::shared_ptr<const Routes> routes_;
   std::span<Page> pages_;
   std::vector<size_t> answered_;  // For each page, how many of its copies.

@@ -12,8 +12,8 @@ constexpr Duration kTimeout = 1s;
 // Asks the copy at one place of each chain. Its items are members.
 class Questions final : private Conversation {
  public:
-  Questions(const Routes& routes, std::string_view prefix, Partitions& vacant)
-      : routes_(routes), requests_(routes.endpoints.size(), {prefix}), vacant_(vacant) {}
+  Questions(const Routes& routes, const wire::FindVacant& request, Partitions& vacant)
+      : routes_(routes), requests_(routes.endpoints.size(), request), vacant_(vacant) {}
 
   // False if no chain that may be vacant is so long.
   bool ask(Call& call, size_t place) {
@@ -61,11 +61,12 @@ class Questions final : private Conversation {
 
 }  // namespace
 
-Result<Partitions> vacant_partitions(Call& call, std::string_view prefix) {
+Result<Partitions> vacant_partitions(Call& call, std::string_view prefix, bool lasting) {
   const auto routes = call.core().router.routes(call);
   LH_TRY(routes);
   Partitions vacant = ~Partitions();
-  for (size_t place = 0; Questions(**routes, prefix, vacant).ask(call, place);) ++place;
+  for (size_t place = 0; Questions(**routes, {prefix, {}, lasting}, vacant).ask(call, place);)
+    ++place;
   return vacant;
 }
 

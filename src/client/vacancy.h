@@ -14,6 +14,6 @@ using Partitions = std::bitset<kPartitions>;
 
 // Takes one request to each node for each place in a chain. A node that fails leaves its partitions
 // to be surveyed.
-Result<Partitions> vacant_partitions(Call& call, std::string_view prefix);
+Result<Partitions> vacant_partitions(Call& call, std::string_view prefix, bool lasting = false);
 
 }  // namespace leasehold::client

@@ -389,7 +389,7 @@ TEST_F(OneNode, AReturnedJoinerConcedesOnlyOnceItCanDropItsOldValue) {
   EXPECT_EQ(concede(first_version(3)), Status::kBusy);
 }
 
-TEST_F(OneNode, MissesRunOutOfRoomBeforeTheyCostAnOldCopy) {
+TEST_F(OneNode, MissesRunOutOfRoomBeforeTheyStopPuts) {
   adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}));
   const uint64_t limit = memory_.geometry().slots / 4;
   const Operation miss{
@@ -401,7 +401,7 @@ TEST_F(OneNode, MissesRunOutOfRoomBeforeTheyCostAnOldCopy) {
   EXPECT_EQ(misses, limit / 2);
   EXPECT_EQ(noticed_, What::kCrowded);
   remove_other_keys(limit);
-  EXPECT_TRUE(engine_.report().crowded.empty());
+  EXPECT_EQ(put_another_key(), Status::kOk);
 }
 
 TEST_F(OneNode, AMissGivesItsRoomBackWhenItsKeyIsPut) {
@@ -439,7 +439,7 @@ TEST_F(OneNode, AShardThatWasOnceFullOfKeysHasRoomForMissesAgain) {
   contains();
   next_copy_answers(Status::kOk);
   EXPECT_EQ(contains(), Status::kAbsent);
-  EXPECT_TRUE(engine_.report().crowded.empty());
+  EXPECT_EQ(put_another_key(), Status::kOk);
 }
 
 TEST_F(OneNode, ASurveyNamesAPutInFlightButDoesNotListIt) {
@@ -497,11 +497,11 @@ TEST_F(OneNode, AJoinerRefusesAValueWithATtlThatWasLongOnItsWay) {
   EXPECT_EQ(write(fill)->status, Status::kOk);
 }
 
-TEST_F(OneNode, TombstonesForAnOldCopyAreReportedLongBeforeTheyFillTheTable) {
+TEST_F(OneNode, TombstonesThatNoCheckpointDropsStopNewKeysLongBeforeTheyFillTheTable) {
   adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
   const uint64_t slots = memory_.geometry().slots;
   uint64_t removed = 0;
-  for (; engine_.report().crowded.empty() && removed < slots / 2; removed += 256)
+  for (; put_another_key() == Status::kOk && removed < slots / 2; removed += 256)
     remove_other_keys(256);
   EXPECT_NEAR(removed, static_cast<double>(slots) * 3 / 8, 256);
 }

@@ -84,15 +84,15 @@ TEST_F(Checkpoints, EachReplacesTheTombstonesMarksAndPagesBeforeIt) {
   }
 }
 
-TEST_F(Checkpoints, NoBurstOfTombstonesCostsTheOldCopiesWhilePagesCome) {
+TEST_F(Checkpoints, NoBurstOfTombstonesRefusesAPutWhilePagesCome) {
   adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}));
   remove_other_keys(2 * limit());
-  ASSERT_FALSE(engine_.report().crowded.empty());
+  ASSERT_EQ(put_another_key(), Status::kFull);
   CheckpointPage first = CheckpointPage::in(page(2, {})).value();
   first.hash &= UINT32_MAX;
   hear_page(wire::encode(first));
   pass(20ms);
-  EXPECT_TRUE(engine_.report().crowded.empty());
+  EXPECT_EQ(put_another_key(), Status::kOk);
 }
 
 TEST_F(Checkpoints, APageOfAnEarlierTermReplacesNothing) {
@@ -200,6 +200,66 @@ TEST_F(Checkpoints, AReturnedJoinerDropsItsOwnPutIfAbsentThatThePageRulesOut) {
   const Version staged = entry().version();
   hear_page(page(3, staged - 1));
   EXPECT_FALSE(entry());
+}
+
+TEST_F(Checkpoints, AFullTableTakesEveryPutOfARepairThatWaitsForOne) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  const uint64_t slots = memory_.geometry().slots;
+  for (uint64_t i = 0; i < slots; ++i) ASSERT_EQ(put_another_key(), Status::kOk);
+  adopt(with_old_copy(2, {in_sync(0), in_sync(2)}));
+  for (uint64_t i = 0; i < 8; ++i) {
+    // Puts evict until their victims' tombstones are worth a checkpoint, and then only wait.
+    for (int tries = 0; tries < 100; ++tries) put_another_key();
+    ASSERT_EQ(put_another_key(), Status::kBusy);
+    ASSERT_LT(tombstones(), slots / 7);
+    pass(20ms);
+    for (uint32_t last = 0; std::exchange(last, sent_header_.id) != sent_header_.id;)
+      next_copy_answers(Status::kOk);
+    ASSERT_EQ(tombstones(), 0);
+    uint64_t stored = 0;
+    while (put_another_key() == Status::kOk) ++stored;
+    ASSERT_GT(stored, slots / 16);
+  }
+}
+
+TEST_F(Checkpoints, ATableThatIsFullOfKeptObjectsStillHasRoomForOne) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  while (put_another_key({.keep = true}) == Status::kOk) {
+  }
+  adopt(with_old_copy(2, {in_sync(0), in_sync(2)}));
+  EXPECT_EQ(put_another_key(), Status::kFull);
+  hear(What::kCrowded, 0, 0);
+  for (uint32_t last = 0; std::exchange(last, sent_header_.id) != sent_header_.id;)
+    next_copy_answers(Status::kOk);
+  EXPECT_FALSE(survey().holders_outside);
+}
+
+TEST_F(Checkpoints, APutThatTheNextCopyHasNoSlotForYetIsTakenBackAndWaits) {
+  head_a_repair();
+  key_ = Key(text_ = next_key());
+  const auto answer = write({.id = 2});
+  next_copy_answers(Status::kCrowded);
+  EXPECT_EQ(answer->status, Status::kBusy);
+  EXPECT_FALSE(entry());
+}
+
+TEST_F(Checkpoints, AListingWaitsForOneAndNamesWhatHasGoneSince) {
+  head_a_repair();
+  survey(true, Status::kBusy);
+  ASSERT_TRUE(is_page_key(sent_.key));
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(survey(true).listing.objects.size(), 1);
+  evict();
+  EXPECT_EQ(survey(true).unsettled, std::vector<std::string>{"key"});
+  contains();
+  next_copy_answers(Status::kOk);
+  EXPECT_TRUE(survey(true).unsettled.empty());
+  EXPECT_FALSE(survey(true).partial);
+}
+
+TEST_F(Checkpoints, AListingIsPartialWhereTooFewNodesAreUpToHoldOne) {
+  adopt(with_old_copy(2, {in_sync(0)}));
+  EXPECT_TRUE(survey(true).partial);
 }
 
 }  // namespace

@@ -128,8 +128,6 @@ void Engine::add_to(control::Report& report, const Locked& at) {
   } else if ((role.repairs || role.checks()) && at.partition.repair.no_room) {
     report.no_room.push_back({id, role.term});
   }
-  if (role.missed_writes() && role.in_chain() && is_beyond_checkpoints(at))
-    report.crowded.push_back({id, role.term});
   if (role.handing_over() && at.partition.pending.empty()) {
     LH_PROBE("chain.quiet_for_handover");
     report.quiet.push_back({id, role.term});

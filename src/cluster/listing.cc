@@ -1,6 +1,8 @@
 #include "cluster/listing.h"
 
+#include "replication/chain.h"
 #include "replication/checkpoints.h"
+#include "replication/misses.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -9,6 +11,7 @@ using store::Object;
 using wire::Status;
 
 constexpr size_t kListPage = 256;
+constexpr size_t kMostScanned = 4096;  // For tombstones, in one page.
 
 void add_stored(const Locked& at, const wire::List& request, wire::Survey& survey) {
   const Role& role = at.role();
@@ -40,7 +43,43 @@ void add_pending(const Locked& at, const wire::List& request, wire::Survey& surv
   }
 }
 
-Status take_survey(const Locked& at, const wire::List& request, bool has_matches,
+// The pages of a checkpoint answer for all other keys. The client makes these miss.
+void add_unrecorded(const Locked& at, const wire::List& request, wire::Survey& survey) {
+  std::vector<Object> entries;
+  uint64_t& next = survey.listing.next;
+  uint64_t from = request.from;
+  while (from < next && entries.size() < kMostScanned)
+    from = at.shard.scan(at.id, from, kListPage, entries);
+  next = std::min(next, from);
+  for (const Object entry : entries) {
+    if (entry.state() == store::State::kLive || records_miss(at, entry)) continue;
+    const std::string_view key = entry.key();
+    if (key.starts_with(request.prefix) && !is_page_key(key) && !wire::PrefixMark::in(key))
+      survey.unsettled.emplace_back(key);
+  }
+}
+
+// For the head, when a holder outside the chain may have a key that all within it have evicted.
+Status make_lasting(const Locked& at, const wire::List& request, bool reads_keys,
+                    wire::Survey& survey) {
+  const Role& role = at.role();
+  if (!role.enough_copies) {
+    // With too few nodes to hold a record, nothing can last.
+    survey.partial = true;
+    const bool changing =
+        std::ranges::any_of(role.others, [](const auto& peer) { return peer->retired.load(); });
+    return changing ? Status::kBusy : Status::kOk;
+  }
+  if (at.partition.checkpoint.covered < kEndPosition) {
+    begin_checkpoint(at);
+    start_follow_ups(at);
+    return Status::kBusy;
+  }
+  if (reads_keys) add_unrecorded(at, request, survey);
+  return Status::kOk;
+}
+
+Status take_survey(const Locked& at, const wire::List& request, bool reads_keys,
                    wire::Survey& survey) {
   const Role& role = at.role();
   if (!role.in_chain() || !at.fresh()) return Status::kWrongNode;
@@ -52,7 +91,10 @@ Status take_survey(const Locked& at, const wire::List& request, bool has_matches
             .partial = role.incomplete()};
   // What a new joiner is still erasing will never be served.
   if (!at.partition.ready) return role.returned() ? Status::kBusy : Status::kOk;
-  if (has_matches) add_stored(at, request, survey);
+  if (reads_keys) add_stored(at, request, survey);
+  if (request.lasting)
+    return survey.holders_outside && !survey.partial ? make_lasting(at, request, reads_keys, survey)
+                                                     : Status::kOk;
   add_pending(at, request, survey);
   return Status::kOk;
 }
@@ -79,10 +121,11 @@ wire::Vacant find_vacant(Replica& replica, Context& context, const wire::FindVac
     const auto matching = context.guard.lock(shard).partitions_with(request.prefix);
     for (const auto& [id, term] : by_shard[shard]) {
       wire::Survey survey;
-      if (!matching[id / store::kShards] &&
-          take_survey(replica.lock(context, id), {id, 0, request.prefix}, false, survey) ==
-              Status::kOk &&
-          survey.term == term && survey.unsettled.empty() && !survey.holders_outside)
+      // A listing has this asked of every partition, so that their checkpoints run side by side.
+      if (take_survey(replica.lock(context, id), {id, 0, request.prefix, request.lasting}, false,
+                      survey) == Status::kOk &&
+          !matching[id / store::kShards] && survey.term == term && survey.unsettled.empty() &&
+          !survey.holders_outside)
         vacant.partitions.push_back(id);
     }
   }

@@ -113,15 +113,15 @@ TEST_F(Marks, MarksLeaveMissesAllTheirRoomAndAreNotListed) {
   EXPECT_TRUE(survey().listing.objects.empty() && survey().unsettled.empty());
   EXPECT_EQ(misses_until_refused(limit), limit / 2);
   remove_other_keys(limit);
-  EXPECT_TRUE(engine_.report().crowded.empty());
+  EXPECT_EQ(put_another_key(), Status::kOk);
 }
 
-TEST_F(Marks, MarksRunOutOfRoomBeforeTheyCostAnOldCopy) {
+TEST_F(Marks, MarksRunOutOfRoomBeforeTheyStopPuts) {
   adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}));
   const uint64_t limit = memory_.geometry().slots / 4;
   EXPECT_EQ(marks_until_refused(limit), limit / 2);
   remove_other_keys(limit * 3 / 2);
-  EXPECT_TRUE(engine_.report().crowded.empty());
+  EXPECT_EQ(put_another_key(), Status::kOk);
 }
 
 // The next repair's first tombstones must not be taken for the marks that have gone.

@@ -112,10 +112,12 @@ class OneNode : public testing::Test, public Links {
     return engine_.reads.concede(here, {key_.text, term_, up_to});
   }
 
-  wire::Survey survey() {
+  wire::Survey survey(bool lasting = false, Status expected = Status::kOk) {
     Context here = context();
     wire::Survey found;
-    EXPECT_EQ(cluster::list(engine_.replica, here, {key_.partition()}, found), Status::kOk);
+    EXPECT_EQ(cluster::list(engine_.replica, here,
+                            {.partition = key_.partition(), .lasting = lasting}, found),
+              expected);
     return found;
   }
 
@@ -125,6 +127,23 @@ class OneNode : public testing::Test, public Links {
       std::string text = std::to_string(keys_++);
       if (Key(text).partition() == key_.partition()) return text;
     }
+  }
+
+  // As a client sends it to the head, or the copy before to any other.
+  std::optional<Status> put_another_key(Retention retention = {}) {
+    const std::string text = next_key();
+    const Key usual = std::exchange(key_, Key(text));
+    const bool heads = [&] {
+      Context here = context();
+      return engine_.replica.lock(here, key_).role().is_head();
+    }();
+    const auto answer = write({.origin = heads ? Origin::kClient : Origin::kChain,
+                               .id = keys_,
+                               .retention = retention,
+                               .version = first_version(term_) + keys_});
+    if (!answer->status) next_copy_answers(Status::kOk);
+    key_ = usual;
+    return answer->status;
   }
 
   uint64_t misses_until_refused(uint64_t most) {

@@ -19,8 +19,8 @@ bool came_late(const Replica& replica, const Operation& op) {
 const char* explain(Status status) {
   switch (status) {
     case Status::kBusy:
-      return "the node's membership has lapsed, or the partition is changing or has too few copies "
-             "up";
+      return "the node's membership has lapsed, the partition is changing or has too few copies "
+             "up, or a full object table waits for a checkpoint";
     case Status::kWrongNode:
       return "the node does not head that partition now";
     case Status::kCopyFull:
@@ -78,7 +78,8 @@ std::string why_full(const store::Store& store, uint64_t size) {
   const char* rest = store.out_of_space()
                          ? "; the table of objects cannot grow, since the file system of the "
                            "node's segment (usually /dev/shm) is full"
-                         : "; the rest is wanted by puts that wait, or --max-objects is reached";
+                         : "; the rest is wanted by puts that wait, or objects and tombstones have "
+                           "reached --max-objects";
   return fmt::format("no room for {}: of {}, {} is leased, {} is kept and {} is being written{}",
                      format_size(size), format_size(store.capacity()), format_size(usage.leased),
                      format_size(usage.kept), format_size(usage.writing),

@@ -102,7 +102,6 @@ void advance(const Locked& at) {
       at.pending_for(Key(checkpoint.last_page)) != nullptr)
     return;
   checkpoint.retry_at = at.shard.now() + kRetryAfter;
-  if (!at.replica.has_room_for_page(at)) return;
   if (const auto page = next_page(at)) send_page(at, checkpoint.last_page = wire::encode(*page));
 }
 
@@ -164,9 +163,12 @@ void drop_tombstones(const Locked& at, const CheckpointPage& page, std::string_v
 }  // namespace
 
 void ask_for_checkpoint(const Locked& at, std::string_view key) {
+  if (at.role().is_head()) return begin_checkpoint(at);
+  if (may_checkpoint(at)) tell(at, at.role().head, wire::Notice{wire::Notice::What::kCrowded, key});
+}
+
+void begin_checkpoint(const Locked& at) {
   if (!may_checkpoint(at)) return;
-  if (!at.role().is_head())
-    return tell(at, at.role().head, wire::Notice{wire::Notice::What::kCrowded, key});
   Checkpoint& checkpoint = at.partition.checkpoint;
   if (checkpoint.version == 0) checkpoint.version = at.replica.next_version(at);
   advance(at);
@@ -177,9 +179,7 @@ void tend_checkpoint(const Locked& at, double load) {
   if (!may_checkpoint(at)) return;
   advance(at);
   Time& overdue_at = at.partition.checkpoint.overdue_at;
-  const uint64_t own = at.shard.tombstones(at.id);
-  if (own == 0 || own * (kPartitions / store::kShards) < at.shard.tombstones() ||
-      at.replica.tombstone_load(at) < load) {
+  if (!has_many_tombstones(at) || at.replica.tombstone_load(at) < load) {
     overdue_at = kNever;
     return;
   }
@@ -189,10 +189,14 @@ void tend_checkpoint(const Locked& at, double load) {
   ask_for_checkpoint(at, any[0].key());
 }
 
-bool is_beyond_checkpoints(const Locked& at) {
-  const Time now = at.shard.now();
-  return at.replica.crowded(at) && (!may_checkpoint(at) || now < at.extras.starved_until ||
-                                    now >= at.partition.checkpoint.overdue_at);
+bool has_many_tombstones(const Locked& at) {
+  const uint64_t own = at.shard.tombstones(at.id);
+  return own > 0 && own * (kPartitions / store::kShards) >= at.shard.tombstones();
+}
+
+bool expects_checkpoint(const Locked& at) {
+  return may_checkpoint(at) && at.role().enough_copies &&
+         at.shard.now() < at.partition.checkpoint.overdue_at;
 }
 
 // The chain may have changed since an earlier term's page set out, and lack those before it.

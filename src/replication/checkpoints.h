@@ -14,10 +14,14 @@ namespace leasehold::replication {
 
 // On any copy. `key` is one of the partition's.
 void ask_for_checkpoint(const Locked& at, std::string_view key);
+// On the head. It does nothing if one is under way.
+void begin_checkpoint(const Locked& at);
 // Asks for one if the shard's tombstones have reached that load, and goes on with the head's.
 void tend_checkpoint(const Locked& at, double load);
-// Whether the shard is crowded, and this partition's tombstones can go only with its old copies.
-bool is_beyond_checkpoints(const Locked& at);
+// Whether the partition has its share of the shard's, and so asks for one when the shard needs it.
+bool has_many_tombstones(const Locked& at);
+// False if there can be none, or the one that was asked for is not getting on.
+bool expects_checkpoint(const Locked& at);
 // Call once the page's own tombstone is stored.
 void take_page(const Locked& at, const CheckpointPage& page, std::string_view text);
 

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "replication/checkpoints.h"
 #include "replication/checks.h"
+#include "replication/crowding.h"
 
 namespace leasehold::replication {
 namespace {
@@ -11,8 +12,7 @@ using store::Object;
 
 // Above a layer, only a key that the head has an entry for can miss, so there are not many.
 bool has_room_to_record(const Locked& at, const Key& key) {
-  if (at.shard.find(key)) return true;
-  if (is_page_key(key.text)) return at.replica.has_room_for_page(at);
+  if (at.shard.find(key) || is_page_key(key.text)) return true;
   if (at.role().incomplete() || at.replica.has_room_for_miss(at)) return true;
   LH_PROBE("chain.no_room_for_a_miss");
   ask_for_checkpoint(at, key.text);
@@ -51,8 +51,12 @@ Verdict begin_miss(const Locked& at, Pending& pending) {
 Status record_miss(const Locked& at, const Pending& pending) {
   const Key key = pending.key();
   if (!at.role().joining() && at.shard.readable(at.find(key))) return Status::kOk;
-  if (!has_room_to_record(at, key) || !at.shard.remove(key, pending.op.version, 0))
+  if (!has_room_to_record(at, key)) return Status::kFull;
+  if (!at.shard.remove(key, pending.op.version, 0)) {
+    ask_for_slots(at);
+    ask_for_checkpoint(at, key.text);
     return Status::kFull;
+  }
   if (const auto page = CheckpointPage::in(key.text)) {
     take_page(at, *page, key.text);
   } else if (const Object tombstone = at.shard.find(key)) {

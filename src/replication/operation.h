@@ -96,7 +96,8 @@ inline bool took_effect(Status status) {
 }
 
 inline bool refused(Status status) {
-  return status == Status::kFull || status == Status::kCopyFull || status == Status::kExists;
+  return status == Status::kFull || status == Status::kCopyFull || status == Status::kCrowded ||
+         status == Status::kExists;
 }
 
 inline bool is_evictable(const Retention& retention) {

@@ -13,9 +13,8 @@ constexpr uint64_t kMemoryForATombstone = 1024;
 constexpr uint64_t kFewTombstones = 4096;   // In a shard.
 constexpr uint64_t kTombstonesInAPage = 8;  // By the memory that they take.
 // Shares of the record heap.
-constexpr double kHeapForRecords = 0.7;  // No miss or mark is recorded past this.
+constexpr double kHeapForRecords = 0.7;  // No miss is recorded past this.
 constexpr double kCrowdedHeap = 0.75;
-constexpr double kHeapForPages = 0.95;
 constexpr double kCatchUpCeiling = 0.98;
 constexpr Duration kLongestMembership = 5s;
 
@@ -57,7 +56,10 @@ Replica::Replica(store::Store& store, const Clock& clock, Member self,
       started_(tick_clock_.now()),
       tick_origin_(lone_origin.value_or(Duration(0)).count() >> wire::kLoneTickShift) {
   advance_ticks();
-  if (!alone_) return;
+  if (!alone_) {
+    store.keep_room_for_pages();
+    return;
+  }
   auto map = std::make_shared<PartitionMap>(lone_map(self_));
   if (store.had_grouped_keys()) map->hashing = store.state().hashing;
   adopt(map);
@@ -271,7 +273,7 @@ size_t Replica::sweep(const Locked& at) {
 }
 
 double Replica::tombstone_load(const Locked& at) const {
-  if (heap_in_use(at) >= kHeapForRecords) return 1;
+  if (heap_in_use(at) >= kHeapForRecords || at.shard.now() < at.extras.starved_until) return 1;
   return static_cast<double>(at.shard.tombstones()) /
          static_cast<double>(std::min(tombstone_limit(at) + 1, checkpoint_cost(at)));
 }
@@ -295,12 +297,8 @@ bool Replica::has_room_for_miss(const Locked& at) const {
 }
 
 bool Replica::has_room_for_mark(const Locked& at) const {
-  return at.extras.marks < tombstone_limit(at) / 2 && heap_in_use(at) < kHeapForRecords;
-}
-
-bool Replica::has_room_for_page(const Locked& at) const {
-  return at.shard.tombstones() + at.shard.pages() < spare_slots(at) / 4 * 3 &&
-         heap_in_use(at) < kHeapForPages;
+  return at.extras.marks < tombstone_limit(at) / 2 &&
+         at.shard.table().has_room(store::Need::kTombstone, wire::PrefixMark::kKeySize);
 }
 
 bool Replica::has_room_for_lone_page(const Locked& at) const {

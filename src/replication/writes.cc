@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "replication/checkpoints.h"
 #include "replication/checks.h"
+#include "replication/crowding.h"
 #include "replication/fills.h"
 #include "replication/misses.h"
 #include "replication/range_tombstones.h"
@@ -13,8 +14,6 @@ namespace leasehold::replication {
 namespace {
 
 using store::Object;
-
-constexpr Duration kStarvedTime = 1s;
 
 store::Description describe(const Operation& put, const Chunker& chunker, Time now,
                             const lease::Timing& timing) {
@@ -89,12 +88,6 @@ Verdict check_absence(const Locked& at, const Key& key) {
   return Status::kBusy;
 }
 
-// Above a layer whose holders stay down, every key that is ever put keeps a slot of the shard.
-bool would_crowd_out_others(const Locked& at, const Key& key) {
-  return at.role().stranded() && !at.shard.find(key) &&
-         at.shard.tombstones() >= at.shard.table().geometry().slots / 4 * 3;
-}
-
 Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
   Operation& op = pending.op;
   if (op.resent) {
@@ -120,16 +113,17 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
   if (op.if_absent && !at.role().joining()) {
     if (const Verdict verdict = check_absence(at, pending.key())) return verdict;
   }
-  if (pending.origin == Origin::kClient && would_crowd_out_others(at, pending.key()))
-    return Status::kFull;
+  if (const Verdict verdict = op.resent ? Verdict() : admit_key(at, pending)) return verdict;
   if (!upload.room) return without_room(at, pending);
   const lease::Timing& timing = at.replica.store().options().timing;
-  pending.object = at.shard.stage(
-      pending.key(), describe(op, upload.chunker, at.shard.now(), timing), *upload.room, op.id);
-  if (!pending.object) {
-    at.extras.starved_until = at.shard.now() + kStarvedTime;
-    return without_room(at, pending);
-  }
+  // No checkpoint passes a value that is in doubt, and some copy may lack.
+  const bool urgent = op.resent && pending.origin == Origin::kChain && at.role().missed_writes() &&
+                      !at.role().incomplete() && !is_evictable(op.retention);
+  pending.object =
+      at.shard.stage(pending.key(), describe(op, upload.chunker, at.shard.now(), timing),
+                     *upload.room, op.id, urgent);
+  if (!pending.object)
+    return ask_for_slots(at) && !op.resent ? Status::kCrowded : without_room(at, pending);
   pending.hold = Hold::kStaged;
   return std::nullopt;
 }
@@ -151,7 +145,7 @@ Verdict apply_remove(const Locked& at, Pending& pending) {
     }
   }
   if (!at.shard.remove(pending.key(), op.version, op.id)) {
-    at.extras.starved_until = at.shard.now() + kStarvedTime;
+    ask_for_slots(at);
     return Status::kBusy;
   }
   if (existed) ++at.shard.counters()[store::kRemoves];
@@ -206,7 +200,7 @@ Status answer_for_client(const Locked& at, const Pending& pending, Status status
     LH_PROBE("chain.refusal_in_doubt");
     return Status::kUnsure;
   }
-  return status;
+  return status == Status::kCrowded ? Status::kBusy : status;
 }
 
 }  // namespace

@@ -15,12 +15,15 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 // large one may evict more, or it would take every free byte, down to the dust.
 constexpr uint64_t kExtraVictims = 32;
 constexpr uint64_t kBytesPerExtraVictim = 32 * kKiB;
+constexpr uint64_t kDustShare = 16;
 
 // The shard that has the oldest object gives one more for each so many in the queue, up to a limit,
 // before all are surveyed again. Those may be younger than the oldest by one part in kLeeway.
 constexpr uint64_t kObjectsPerCredit = 1024;
 constexpr uint64_t kMaxCredit = 32;
-constexpr int32_t kLeeway = 64;
+constexpr QueueTime kLeeway = 64;
+// Each lost race is a victim that another thread has had, so none loses so many in a row.
+constexpr uint32_t kMostLostRaces = 4096;
 
 // Objects of one age often lie together, and those of one shard never do. So a large value takes
 // its victims in exact order, unless they are too small to pay for a survey each.
@@ -33,8 +36,8 @@ struct QueueSurvey {
     const auto index = static_cast<size_t>(queue);
     const uint32_t count = occupancy.objects[index].load(kRelaxed);
     if (count == 0) return;
-    const uint32_t front = occupancy.oldest[index].load(kRelaxed);
-    if (objects == 0 || is_before(front, oldest)) {
+    const QueueTime front = occupancy.oldest[index].load(kRelaxed);
+    if (objects == 0 || front < oldest) {
       shard = number;
       oldest = front;
     }
@@ -44,8 +47,8 @@ struct QueueSurvey {
 
   uint64_t objects = 0;
   uint64_t bytes = 0;
-  uint32_t shard = 0;   // Of the oldest object.
-  uint32_t oldest = 0;  // Its queue_time.
+  uint32_t shard = 0;  // Of the oldest object.
+  QueueTime oldest = 0;
 };
 
 }  // namespace
@@ -72,9 +75,9 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t pat
         return Room(arena_, std::move(extents), size);
       }
       // What is free is dust, so look again only when a good deal more has been freed.
-      for (uint64_t more = settle && may_evict ? length / (64 * kKiB) : 0; more > 0; --more) {
-        if (!evict_one(evictor)) break;
-      }
+      if (settle && may_evict && length / kGranule > max_extents(length) &&
+          arena_.free_bytes() >= length + spared.bytes)
+        evicted += evict_bytes(length / kDustShare, evictor);
     }
     if (!may_evict) return std::nullopt;
     if (!std::exchange(checked, true) && !could_fit(length, evictor.shard)) return std::nullopt;
@@ -83,6 +86,16 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t pat
     evicted += freed.value_or(0);
     may_evict = freed && evicted < patience;
   }
+}
+
+uint64_t Store::evict_bytes(uint64_t wanted, Evictor& evictor) {
+  uint64_t evicted = 0;
+  while (evicted < wanted) {
+    const std::optional<uint64_t> freed = evict_one(evictor);
+    if (!freed) break;
+    evicted += footprint(*freed);
+  }
+  return evicted;
 }
 
 bool Store::could_fit(uint64_t length, uint32_t first_shard) const {
@@ -107,27 +120,27 @@ bool Store::survey(Evictor& evictor) const {
                           options_.policy->spared_share * static_cast<double>(capacity()) &&
                       turnover_.is_young(unread.oldest);
   const bool takes_unread =
-      read.objects == 0 || (unread.objects > 0 && !spared && is_before(unread.oldest, read.oldest));
+      read.objects == 0 || (unread.objects > 0 && !spared && unread.oldest < read.oldest);
   const QueueSurvey& chosen = takes_unread ? unread : read;
-  const auto age = static_cast<int32_t>(queue_time(clock_.now()) - chosen.oldest);
+  const QueueTime age = full_queue_time(clock_.now()) - chosen.oldest;
   evictor.queue = takes_unread ? Place::kUnread : Place::kRead;
   evictor.shard = chosen.shard;
   evictor.credit = std::min(chosen.objects / kObjectsPerCredit, kMaxCredit);
-  evictor.newest = chosen.oldest + std::max(age, 0) / kLeeway;
+  evictor.newest = chosen.oldest + std::max<QueueTime>(age, 0) / kLeeway;
   return chosen.objects > 0;
 }
 
 // Gives the victim's size.
 std::optional<uint64_t> Store::evict_one(Evictor& evictor) {
-  for (uint32_t tries = 0; tries < 4 * kShards; ++tries) {
-    const uint32_t front =
+  for (uint32_t tries = 0; tries < kMostLostRaces; ++tries) {
+    const QueueTime front =
         occupancy(evictor.shard).oldest[static_cast<size_t>(evictor.queue)].load(kRelaxed);
-    if (evictor.credit > 0 && !is_before(evictor.newest, front)) {
+    if (evictor.credit > 0 && front <= evictor.newest) {
       --evictor.credit;
     } else if (!survey(evictor)) {
       break;
     }
-    if (const auto victim = Guard(*this).lock(evictor.shard).evict(evictor.queue)) {
+    if (const auto victim = Guard(*this).lock(evictor.shard).evict(evictor.queue, evictor.newest)) {
       turnover_.add(victim->size, victim->time);
       if (victim->size > 0) evictor.near = victim->offset;
       return victim->size;

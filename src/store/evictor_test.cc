@@ -1,6 +1,7 @@
 // Eviction in a store that has several regions. No value has bytes.
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
 #include <thread>
 
@@ -342,6 +343,79 @@ TEST(ThreadsThatEvict, KeepLeasedObjectsLoseNoByteAndReadOnlyReservedMemory) {
   EXPECT_GT(store.count(kEvictions), filling / 2);
   EXPECT_EQ(store->usage().writing, 0U);
   EXPECT_TRUE(store.put_size("whole", kGiB));
+}
+
+TEST_F(LargeStore, OldObjectsGoFirstAfterAnyIdleTime) {
+  put(4 * kFilling);
+  const uint64_t first = next_;
+  for (const Duration idle : {63h, 78h, 24h * 400}) {
+    store_.pass(idle);
+    put(kFilling / 16, false);
+    EXPECT_EQ(missing(first, next_), 0);
+  }
+}
+
+// Two threads may choose one victim, and the second must not take the next, whatever its age.
+TEST(Eviction, AShardGivesNoVictimThatIsYoungerThanTheOneChosen) {
+  TestStore store(kMiB);
+  const QueueTime chosen = full_queue_time(store.now());
+  store.step_clock(1s);
+  ASSERT_TRUE(store.put("young", "value"));
+  Guard guard(*store);
+  Shard& shard = guard.lock(shard_of(Key("young").partition()));
+  EXPECT_FALSE(shard.evict(Place::kUnread, chosen));
+  EXPECT_TRUE(shard.evict(Place::kUnread, full_queue_time(store.now())));
+}
+
+TEST(Eviction, NoPutBesideTheZoneOfLargeValuesEvictsFarMoreThanItsSize) {
+  TestStore store(600 * kMiB);
+  std::mt19937_64 random(1);
+  uint64_t keys = 0;
+  const auto put = [&](uint64_t size) {
+    store.step_clock(1ms);
+    const uint64_t before = store.count(kEvictedBytes);
+    EXPECT_TRUE(store.put_size(name_of(keys++), size));
+    return store.count(kEvictedBytes) - before;
+  };
+  for (int round = 0; round < 20; ++round) {
+    std::vector<uint64_t> small(store->capacity() / (64 * kKiB));
+    std::iota(small.begin(), small.end(), keys);
+    for (size_t i = 0; i < small.size(); ++i) put(64 * kKiB);
+    std::shuffle(small.begin(), small.end(), random);
+    for (const uint64_t key : small) store.touch(name_of(key));
+    for (int i = 0; i < 20; ++i) put(20 * kMiB);
+    for (int i = 0; i < 250; ++i) ASSERT_LT(put(4 * kMiB + random() % (12 * kMiB)), 100 * kMiB);
+  }
+}
+
+TEST(Eviction, AHeapOfScatteredRecordsMakesRoomForALongerOne) {
+  TestStore store(256 * kMiB);
+  store->hash_by(Hashing::kByGroup);
+  std::vector<std::string> keys;
+  for (uint64_t i = 0; store.count(kEvictions) < 100; ++i) {
+    const std::string key = "{group}" + name_of(i) + std::string(400, 'k');
+    ASSERT_TRUE(store.put(keys.emplace_back(key), "x"));
+  }
+  std::shuffle(keys.begin(), keys.end(), std::mt19937_64(1));
+  for (const std::string& key : keys) store.touch(key);
+  for (uint64_t i = 0; i < 100; ++i) {
+    const uint64_t before = store.count(kEvictions);
+    ASSERT_TRUE(store.put("{group}" + name_of(i) + std::string(1000, 'l'), "x"));
+    ASSERT_LT(store.count(kEvictions) - before, 20);
+  }
+  EXPECT_TRUE(store.put_size("{group}large", 64 * kMiB));
+}
+
+TEST(Eviction, AHeapThatIsFullOfKeptRecordsTakesOverwrites) {
+  TestStore store(kMiB);
+  store->hash_by(Hashing::kByGroup);
+  const auto key = [](uint64_t i) { return "{group}" + name_of(i) + std::string(1000, 'k'); };
+  uint64_t kept = 0;
+  while (store.put(key(kept), "", {.keep = true})) ++kept;
+  for (uint64_t i = 0; i < kept; ++i) {
+    ASSERT_TRUE(store.put(key(i), "x", {.keep = true}));
+    store.put(key(kept + i), "", {.keep = true});
+  }
 }
 
 }  // namespace

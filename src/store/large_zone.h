@@ -25,7 +25,7 @@ class LargeZone {
   Spared spared_by(uint64_t length) const {
     const size_t regions = length < kLargeValue ? size() : 0;
     const uint64_t free = arena_.free_in_last(regions);
-    return {free < slack_ + length ? regions : 0, std::min(free, slack_)};
+    return free < slack_ + length ? Spared{regions, free} : Spared{0, slack_};
   }
 
   // Where it should look first.

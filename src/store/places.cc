@@ -43,9 +43,25 @@ uint32_t Places::timer_for(Time wake) {
   const Time rings = (wake + tick_ - 1ns) / tick_ * tick_;
   const auto [timer, added] = timers_.try_emplace(rings);
   if (!added) return timer->second;
-  timer->second = new_head();
-  make_newest(timer->second, rings);
-  return newest_;
+  const uint32_t list = timer->second = new_head();
+  const uint32_t last = newest_;
+  head(list).rings = rings;
+  make_newest(list, rings);
+  if (last != 0) drop_timer_if_empty(last);
+  return list;
+}
+
+// The newest stays, since the next lease would only make it again.
+void Places::drop_timer_if_empty(uint32_t list) {
+  if (list == newest_ || head(list).links.next < kHead) return;
+  timers_.erase(head(list).rings);
+  spare_heads_.push_back(list);
+}
+
+void Places::set_queued_at(Object object, QueueTime time) {
+  if (object.id() >= wraps_.size()) wraps_.resize(table_.slots_used());
+  wraps_[object.id()] = static_cast<int16_t>(time >> 32);
+  object.slot().queued = static_cast<uint32_t>(time);
 }
 
 void Places::account(Object object, int64_t sign) {
@@ -60,7 +76,7 @@ void Places::account(Object object, int64_t sign) {
   if (own.previous < kHead) return;
   const uint32_t front = sign > 0 ? object.id() + 1 : own.next;
   if (front < kHead) {
-    occupancy_.oldest[place].store(table_.at(front - 1).slot().queued, std::memory_order_relaxed);
+    occupancy_.oldest[place].store(queued_at(table_.at(front - 1)), std::memory_order_relaxed);
   }
 }
 
@@ -76,11 +92,13 @@ void Places::move(Object object, Place place, Time wake, Time now) {
   if (slot.links.next != 0) {
     links(slot.links.previous).next = slot.links.next;
     links(slot.links.next).previous = slot.links.previous;
-    slot.links = {};
+    const uint32_t next = std::exchange(slot.links, {}).next;
+    if (next >= kHead + kQueues && next != kHead + list) drop_timer_if_empty(next - kHead);
   }
   slot.place = static_cast<uint8_t>(place);
   if (listed) {
-    slot.queued = is_queue(place) ? queue_time(now) : list;
+    slot.queued = list;
+    if (is_queue(place)) set_queued_at(object, full_queue_time(now));
     slot.links = {head(list).links.previous, kHead + list};
     links(slot.links.previous).next = object.id() + 1;
     head(list).links.previous = object.id() + 1;
@@ -90,10 +108,10 @@ void Places::move(Object object, Place place, Time wake, Time now) {
 }
 
 void Places::backdate(Object object, uint32_t age) {
-  Slot& slot = object.slot();
-  slot.queued -= age;
+  const Slot& slot = object.slot();
+  set_queued_at(object, queued_at(object) - age);
   if (slot.links.previous >= kHead)
-    occupancy_.oldest[slot.place].store(slot.queued, std::memory_order_relaxed);
+    occupancy_.oldest[slot.place].store(queued_at(object), std::memory_order_relaxed);
 }
 
 Object Places::front(Place queue) const {
@@ -105,9 +123,8 @@ Object Places::due(Time now) {
   while (!timers_.empty() && timers_.begin()->first <= now) {
     const uint32_t list = timers_.begin()->second;
     if (const uint32_t first = head(list).links.next; first < kHead) return table_.at(first - 1);
-    if (list == newest_) make_newest(0, Time(0));
-    spare_heads_.push_back(list);
-    timers_.erase(timers_.begin());
+    make_newest(0, Time(0));  // No other timer is ever empty.
+    drop_timer_if_empty(list);
   }
   return {};
 }

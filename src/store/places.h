@@ -17,18 +17,18 @@
 
 namespace leasehold::store {
 
-// Queue ages are kept in steps of 65 microseconds, and wrap after three days.
+// When an object was queued, in steps of 65 microseconds.
+using QueueTime = int64_t;
 inline constexpr int kQueueTimeShift = 16;
-constexpr uint32_t queue_time(Time now) {
-  return static_cast<uint32_t>(now.count() >> kQueueTimeShift);
-}
-constexpr bool is_before(uint32_t a, uint32_t b) { return static_cast<int32_t>(a - b) < 0; }
+constexpr QueueTime full_queue_time(Time now) { return now.count() >> kQueueTimeShift; }
+// The part of it that a slot holds, which wraps after three days.
+constexpr uint32_t queue_time(Time now) { return static_cast<uint32_t>(full_queue_time(now)); }
 
 // Written under the shard's lock, and read without it by the evictor and by statistics.
 struct alignas(kCacheLine) Occupancy {
   std::array<std::atomic<uint64_t>, kPlaces - 1> bytes{};
   std::array<std::atomic<uint32_t>, kQueues> objects{};
-  std::array<std::atomic<uint32_t>, kQueues> oldest{};  // The queue_time of each queue's front.
+  std::array<std::atomic<QueueTime>, kQueues> oldest{};  // Of each queue's front.
 };
 static_assert(sizeof(Occupancy) == kCacheLine);
 
@@ -51,8 +51,12 @@ class Places {
   }
 
   Object front(Place queue) const;
+  QueueTime queued_at(Object object) const {
+    return QueueTime{wraps_[object.id()]} << 32 | object.slot().queued;
+  }
   Object due(Time now);  // An object whose timer has rung. The caller must move it.
   uint64_t leased_bytes_waking_before(Time time) const;
+  size_t timers() const { return timers_.size(); }
   const Occupancy& occupancy() const { return occupancy_; }
 
  private:
@@ -63,6 +67,7 @@ class Places {
   struct Head {
     Links links;
     uint64_t leased_bytes = 0;
+    Time rings{0};
   };
 
   Head& head(uint32_t index) {
@@ -74,6 +79,8 @@ class Places {
   uint32_t new_head();
   void make_newest(uint32_t list, Time rings);
   uint32_t timer_for(Time wake);
+  void drop_timer_if_empty(uint32_t list);
+  void set_queued_at(Object object, QueueTime time);
   void account(Object object, int64_t sign);
 
   Occupancy occupancy_;
@@ -83,6 +90,7 @@ class Places {
   Newcomers* newcomers_;
   uint32_t newest_ = 0;  // That timer's list, or 0.
   Time newest_rings_{0};
+  std::vector<int16_t> wraps_;  // For each slot in a queue, the rest of its QueueTime.
   std::vector<Head> timer_heads_;
   std::vector<uint32_t> spare_heads_;
   absl::btree_map<Time, uint32_t> timers_;

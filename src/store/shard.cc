@@ -1,12 +1,9 @@
 #include "store/shard.h"
 
-#include "base/probe.h"
-
 namespace leasehold::store {
 namespace {
 
 constexpr int kTimersPerTurn = 256;
-constexpr int kEvictionsForASlot = 64;
 constexpr size_t kMostSorted = 8192;
 
 Time deadline_of(Object object) {
@@ -75,38 +72,11 @@ uint64_t Shard::scan(PartitionId partition, std::string_view prefix, uint64_t fr
   return next;
 }
 
-Object Shard::create(const Description& description, uint64_t size, std::span<const Extent> extents,
-                     uint64_t spare_slots) {
-  for (int evicted = 0; evicted < kEvictionsForASlot; ++evicted) {
-    const bool may_take = table_.free_slots() > spare_slots;
-    if (const Object object = may_take ? table_.create(description, size, extents) : Object{}) {
-      leases_.reset(object.slot().lease);
-      return object;
-    }
-    LH_PROBE("store.table_full");
-    if (!evict_for_slot()) break;
-  }
-  return {};
-}
-
-// The policy's choice, in objects and within this shard. Here a turnover is the read queue's wait.
-bool Shard::evict_for_slot() {
-  const Object unread = places_.front(Place::kUnread);
-  const Object read = places_.front(Place::kRead);
-  if (!unread || !read) return evict(read ? Place::kRead : Place::kUnread).has_value();
-  const auto age = [&](Object object) -> uint64_t {
-    return queue_time(now_) - object.slot().queued;
-  };
-  const bool few = places_.occupancy().objects[static_cast<size_t>(Place::kUnread)] <
-                   options_.policy->spared_share * table_.slots_used();
-  const bool spared = age(unread) <= age(read) * (few ? kYoungTurnovers : 1);
-  return evict(spared ? Place::kRead : Place::kUnread).has_value();
-}
-
-Object Shard::stage(const Key& key, const Description& description, Room& room, uint64_t id) {
-  const bool spares = table_.free_slots() <= kSlotsForOverwrites && !readable(find(key));
-  const Object object =
-      create(description, room.size(), room.extents(), spares ? kSlotsForOverwrites : 0);
+Object Shard::stage(const Key& key, const Description& description, Room& room, uint64_t id,
+                    bool urgent) {
+  const Need need =
+      urgent || find(key, (description.flags & kMirror) != 0) ? Need::kUrgent : Need::kNewKey;
+  const Object object = create(description, room.size(), room.extents(), need);
   if (!object) return {};
   room.keep();
   note_bytes(object, true);
@@ -172,7 +142,8 @@ bool Shard::remove(const Key& key, Version version, uint64_t id) {
   const bool leave_tombstone = tombstones_[index_of(key.hash, false)];
   Object entry = find(key);
   if (!entry && leave_tombstone) {
-    entry = create({.key = key.text, .version = version}, 0, {}, 0);
+    entry = create({.key = key.text, .version = version}, 0, {},
+                   is_page_key(key.text) ? Need::kUrgent : Need::kTombstone);
     if (!entry) return false;
     add_to_index(key, entry);
     count_tombstone(entry, key.hash, 1);
@@ -337,16 +308,6 @@ void Shard::set_tally(Object object, uint32_t ended, uint32_t verified, Time hol
     terms.verified = verified;
   });
   if (object.state() != State::kStaged) refile(object);
-}
-
-std::optional<Victim> Shard::evict(Place queue) {
-  ++counters_[kEvictionCandidates];
-  const Object front = places_.front(queue);
-  if (!front) return std::nullopt;
-  places_.prefetch_neighbours(front);
-  const Victim victim{start_of(front), front.size(), queue_time(now_)};
-  evict(front);
-  return victim;
 }
 
 void Shard::evict(Object victim) {

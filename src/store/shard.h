@@ -22,9 +22,6 @@ namespace leasehold::store {
 
 class Shard;
 
-// A new value needs a slot before the old one gives up its own. So no new key gets the last few.
-inline constexpr uint64_t kSlotsForOverwrites = 32;
-
 struct Options {
   lease::Timing timing;
   const Policy* policy = &kKeepUnread;
@@ -40,7 +37,7 @@ struct Options {
 struct Victim {
   uint64_t offset = 0;  // Where its bytes began.
   uint64_t size = 0;
-  uint32_t time = 0;  // Of its eviction, as a queue_time.
+  QueueTime time = 0;  // Of its eviction.
 };
 
 class Shard {
@@ -90,7 +87,8 @@ class Shard {
   bool keeps_tombstones(PartitionId partition) const { return tombstones_[partition / kShards]; }
 
   // Writes an object that no lookup finds yet, as write `id`. Null if no slot can be had.
-  Object stage(const Key& key, const Description& description, Room& room, uint64_t id);
+  Object stage(const Key& key, const Description& description, Room& room, uint64_t id,
+               bool urgent = false);
   void publish(const Key& key, Object staged);
   void abandon(const Key& key, Object staged, uint64_t id);
   // Takes away the key's value, if it has one, as write `id`. False if a tombstone found no slot.
@@ -116,8 +114,8 @@ class Shard {
   // For an object with `reads`. See Terms.
   void set_tally(Object object, uint32_t ended, uint32_t verified, Time hold_until);
 
-  // Evicts the front of a queue.
-  std::optional<Victim> evict(Place queue);
+  // Evicts the front of a queue, unless it was queued after `newest`.
+  std::optional<Victim> evict(Place queue, QueueTime newest = INT64_MAX);
   void report_eviction(std::string_view key, Version version) const;
   // Handles a bounded number of timers, and says whether more are due.
   bool expire();
@@ -131,8 +129,9 @@ class Shard {
   }
   void add_to_index(const Key& key, Object entry);
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents,
-                uint64_t spare_slots);
-  bool evict_for_slot();
+                Need need);
+  Place queue_for_slot() const;
+  bool evict_neighbours(uint64_t record);
   void index_recovered();
   void migrate_terms();
   void recover_entry(Object object);

@@ -87,11 +87,21 @@ Result<> Store::recover(unsigned threads) {
   return {};
 }
 
+// The shards take turns, and each rings its leases' timers first. What is left after a tick's time
+// waits for the next call, since the caller has other work.
 void Store::expire() {
-  for (uint32_t number = 0; number < kShards; ++number) {
-    while (Guard(*this).lock(number).expire()) {
+  const Time began = clock_.now();
+  std::bitset<kShards> due = ~std::bitset<kShards>();
+  do {
+    for (uint32_t number = 0; number < kShards; ++number) {
+      if (due[number]) due[number] = Guard(*this).lock(number).expire();
     }
-  }
+  } while (due.any() && std::chrono::abs(clock_.now() - began) < options_.tick());
+}
+
+void Store::keep_room_for_pages() {
+  for (uint32_t number = 0; number < kShards; ++number)
+    Guard(*this).lock(number).table_.keep_room_for_pages();
 }
 
 bool Store::had_grouped_keys() const {

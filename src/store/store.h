@@ -29,8 +29,8 @@ struct Evictor {
   uint64_t near = 0;  // Where it last found or made room. Threads that keep apart share less.
   Place queue = Place::kRead;
   uint32_t shard = 0;
-  uint32_t credit = 0;  // How many more victims those may give before the next survey.
-  uint32_t newest = 0;  // The latest queue_time that such a victim may have.
+  uint32_t credit = 0;   // How many more victims those may give before the next survey.
+  QueueTime newest = 0;  // The latest that a victim may have been queued.
 };
 
 class Store {
@@ -46,6 +46,7 @@ class Store {
   std::optional<Room> reserve(uint64_t size, Evictor& evictor, uint64_t patience = UINT64_MAX);
   // Handles the timers that are due. Call it every options().tick().
   void expire();
+  void keep_room_for_pages();  // See Table.
 
   PartitionId partition_of(uint64_t hash) const {
     return leasehold::partition_of(hash, state_.hashing);
@@ -74,6 +75,7 @@ class Store {
   Result<> recover(unsigned threads);
   const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
   bool could_fit(uint64_t length, uint32_t first_shard) const;
+  uint64_t evict_bytes(uint64_t wanted, Evictor& evictor);
   bool survey(Evictor& evictor) const;
   std::optional<uint64_t> evict_one(Evictor& evictor);
 

@@ -9,7 +9,14 @@ namespace leasehold::store {
 namespace {
 
 constexpr uint64_t kSlotStep = 256;
-constexpr uint64_t kHeapStep = 16 * kKiB;
+// A page lists 64 values, and a partition's last page fewer. So does one among many tombstones.
+constexpr uint64_t kSlotsPerPage = 60;
+constexpr uint64_t kLastPages = kPartitions / kShards;
+
+uint64_t heap_for_pages(const segment::Geometry& geometry) {
+  return std::min((geometry.slots / kSlotsPerPage + 2 * kLastPages) * kPageKeySize,
+                  geometry.heap_bytes / 4);
+}
 
 }  // namespace
 
@@ -20,10 +27,22 @@ Table::Table(segment::Memory& memory, uint32_t shard)
       heap_offset_(memory.geometry().heap_offset(shard)),
       arena_offset_(memory.geometry().arena_offset()),
       slots_(memory.at<Slot>(slots_offset_)),
-      heap_(memory.base() + heap_offset_) {}
+      heap_(memory.base() + heap_offset_),
+      records_(memory, shard, heap_for_pages(memory.geometry())) {}
 
-Object Table::create(const Description& description, uint64_t size,
-                     std::span<const Extent> extents) {
+// Pages that are stored have used their share of the reserve. A last page is paid for by the
+// tombstones that it replaces.
+bool Table::has_room(Need need, uint64_t record) const {
+  if (need == Need::kUrgent) return true;
+  const uint64_t for_overwrites = need == Need::kNewKey ? kSlotsForOverwrites : 0;
+  const uint64_t for_pages = keeps_room_for_pages_ ? geometry().slots / kSlotsPerPage : 0;
+  const uint64_t used = std::min(for_pages, pages_ - std::min(pages_, kLastPages));
+  return free_slots() > for_overwrites + for_pages - used &&
+         record_bytes() - pages_ * kPageKeySize + record <= records_.reserve_start();
+}
+
+Object Table::create(const Description& description, uint64_t size, std::span<const Extent> extents,
+                     Need need) {
   if (first_free_ == 0 && !grow_slots()) return {};
   const Object object = at(first_free_ - 1);
   Slot& slot = object.slot();
@@ -32,13 +51,13 @@ Object Table::create(const Description& description, uint64_t size,
   slot.size_high = static_cast<uint8_t>(size >> 32);
   slot.key_size = static_cast<uint16_t>(description.key.size());
   slot.flags = description.flags;
-  const uint64_t record_size = object.extents_at() + extents.size() * sizeof(PackedExtent);
-  const std::optional<uint64_t> record = allocate_record(record_size);
+  const std::optional<uint64_t> record =
+      records_.allocate(record_size(description, size, extents.size()), need == Need::kUrgent);
   if (!record) return {};
 
   first_free_ = slot.links.next;
   ++slots_taken_;
-  record_bytes_ += record_size;
+  if (is_page_key(description.key)) ++pages_;
   slot.record = static_cast<uint32_t>(*record / 4);
   slot.links = {};
   slot.place = static_cast<uint8_t>(Place::kNowhere);
@@ -57,14 +76,9 @@ Object Table::create(const Description& description, uint64_t size,
 void Table::destroy(Object object) {
   Slot& slot = object.slot();
   object.set_state(State::kFree);
-  const uint64_t size = object.record_size();
   --slots_taken_;
-  record_bytes_ -= size;
-  if (size / 4 < kCachedSizes && cached_records_[size / 4].size() < kCachedRecords) {
-    cached_records_[size / 4].push_back(slot.record);
-  } else {
-    heap_space_.add({uint64_t{slot.record} * 4, size});
-  }
+  if (is_page_key(object.key())) --pages_;
+  records_.free({uint64_t{slot.record} * 4, object.record_size()});
   slot.links.next = std::exchange(first_free_, object.id() + 1);
 }
 
@@ -79,43 +93,6 @@ bool Table::grow_slots() {
     slots_[id].links.next = std::exchange(first_free_, id + 1);
   }
   state_.slots_used = used + kSlotStep;
-  return true;
-}
-
-std::optional<uint64_t> Table::allocate_record(uint64_t size) {
-  if (size / 4 < kCachedSizes && !cached_records_[size / 4].empty()) {
-    const uint64_t record = cached_records_[size / 4].back();
-    cached_records_[size / 4].pop_back();
-    return record * 4;
-  }
-  // The heap never shrinks, so it must not grow for the sake of sizes that are no longer used.
-  if (heap_space_.largest().length < size) uncache_records(record_bytes_ / 4);
-  if (heap_space_.largest().length < size) {
-    const Extent more{state_.heap_used, round_up(size, kHeapStep)};
-    if (more.offset + more.length > memory_.geometry().heap_bytes ||
-        !memory_.reserve(heap_offset_ + more.offset, more.length)) {
-      return uncache_records(0) ? allocate_record(size) : std::nullopt;
-    }
-    state_.heap_used += more.length;
-    heap_space_.add(more);
-  }
-  const Extent hole = heap_space_.best_fit(size).value_or(Extent{});
-  heap_space_.remove(hole, {hole.offset, size});
-  return hole.offset;
-}
-
-// If more than `allowed` bytes are cached, frees the size that has the most, and gives true.
-bool Table::uncache_records(uint64_t allowed) {
-  const auto bytes = [&](uint64_t size) { return size * 4 * cached_records_[size].size(); };
-  uint64_t total = 0;
-  uint64_t fullest = 0;
-  for (uint64_t size = 0; size < kCachedSizes; ++size) {
-    total += bytes(size);
-    if (bytes(size) > bytes(fullest)) fullest = size;
-  }
-  if (total <= allowed) return false;
-  for (const uint64_t record : cached_records_[fullest]) heap_space_.add({record * 4, fullest * 4});
-  cached_records_[fullest].clear();
   return true;
 }
 
@@ -169,6 +146,7 @@ Result<> Table::recover() {
       object.slot().links.next = std::exchange(first_free_, id + 1);
     } else if (object.state() != State::kFree && within_bounds(object) && object.check_seal()) {
       records.emplace_back(object.slot().record, object.record_size() / 4);
+      if (is_page_key(object.key())) ++pages_;
     } else {
       return invalid_slot(id);
     }
@@ -178,11 +156,10 @@ Result<> Table::recover() {
   uint64_t end = 0;
   for (const auto& [start, length] : records) {
     if (start < end) return fail(Errc::kInvalidArgument, "two objects share a record");
-    if (start > end) heap_space_.add({end * 4, (start - end) * 4});
+    records_.recover({uint64_t{start} * 4, uint64_t{length} * 4}, end * 4);
     end = uint64_t{start} + length;
-    record_bytes_ += uint64_t{length} * 4;
   }
-  if (end * 4 < state_.heap_used) heap_space_.add({end * 4, state_.heap_used - end * 4});
+  records_.recover({state_.heap_used, 0}, end * 4);
   return {};
 }
 

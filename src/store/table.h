@@ -7,8 +7,25 @@
 #include "leasehold/result.h"
 #include "segment/memory.h"
 #include "store/node_state.h"
+#include "store/record_heap.h"
 
 namespace leasehold::store {
+
+// A new value needs a slot before the old one gives up its own. So no new key gets the last few.
+inline constexpr uint64_t kSlotsForOverwrites = 32;
+
+// How far an entry may go into a table that is nearly full.
+enum class Need : uint8_t {
+  kNewKey,
+  kTombstone,  // It may have the slots for overwrites.
+  kUrgent,     // It replaces other entries, or they cannot go without it. It may have all.
+};
+
+inline uint64_t record_size(const Description& description, uint64_t size, size_t extents) {
+  return round_up(description.key.size(), 4) +
+         ((description.flags & kHasTerms) != 0 ? sizeof(Terms) : 0) + 4 * chunk_count(size) +
+         extents * sizeof(PackedExtent);
+}
 
 class Table {
  public:
@@ -26,21 +43,22 @@ class Table {
 
   uint64_t free_slots() const { return geometry().slots - slots_taken_; }
   uint64_t heap_used() const { return state_.heap_used; }
-  uint64_t record_bytes() const { return record_bytes_; }  // Of those that are in use.
+  uint64_t record_bytes() const { return records_.taken(); }  // Of those that are in use.
+  // Only urgent entries have records beyond this.
+  uint64_t end_of_open_heap() const { return std::min(heap_used(), records_.reserve_start()); }
+
+  // In a cluster, tombstones go only once the pages of a checkpoint are stored beside them.
+  void keep_room_for_pages() { keeps_room_for_pages_ = true; }
+  // Whether an entry with a record of that size leaves what more urgent ones need.
+  bool has_room(Need need, uint64_t record) const;
 
   // Fills in a slot and its record, and leaves its state kFree. Null if the table has no room.
-  Object create(const Description& description, uint64_t size, std::span<const Extent> extents);
+  Object create(const Description& description, uint64_t size, std::span<const Extent> extents,
+                Need need = Need::kUrgent);
   void destroy(Object object);
 
  private:
-  // Records of one size are freed and made again at about the same rate, so they skip the free
-  // space.
-  static constexpr size_t kCachedSizes = 64;
-  static constexpr size_t kCachedRecords = 2048;
-
   bool grow_slots();
-  std::optional<uint64_t> allocate_record(uint64_t size);
-  bool uncache_records(uint64_t allowed);
   bool within_bounds(Object object) const;
   Result<> check_marks();
   Result<> migrate();
@@ -57,9 +75,9 @@ class Table {
   // One more than its id. Free slots are chained through `links.next`.
   uint32_t first_free_ = 0;
   uint32_t slots_taken_ = 0;
-  uint64_t record_bytes_ = 0;
-  FreeSpace heap_space_;
-  std::array<std::vector<uint32_t>, kCachedSizes> cached_records_;
+  uint64_t pages_ = 0;
+  bool keeps_room_for_pages_ = false;
+  RecordHeap records_;
 };
 
 }  // namespace leasehold::store

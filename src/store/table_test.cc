@@ -49,5 +49,24 @@ TEST(Table, DoesNotGrowToKeepRecordsOfSizesThatAreNoLongerUsed) {
   EXPECT_LE(table.heap_used(), 2 * kObjects * kLongestKey);
 }
 
+TEST(Table, SmallRecordsLeaveWholeRoomForThePagesOfACheckpoint) {
+  segment::PrivateMemory memory(segment::Geometry::for_memory(kMiB, 0));
+  Table table(memory, 0);
+  table.keep_room_for_pages();
+  const std::string page(kPageKeySize, 'p');
+  for (const size_t key_size : {8, 1000}) {
+    const std::string key(key_size, 'k');
+    std::vector<Object> objects;
+    while (table.has_room(Need::kNewKey, key_size)) {
+      const Object object = table.create({.key = key}, 0, {}, Need::kNewKey);
+      if (!object) break;
+      objects.push_back(object);
+    }
+    for (size_t pages = objects.size() / 64 + kSlotsForOverwrites; pages > 0; --pages)
+      ASSERT_TRUE(objects.emplace_back(table.create({.key = page}, 0, {})));
+    for (const Object object : objects) table.destroy(object);
+  }
+}
+
 }  // namespace
 }  // namespace leasehold::store

@@ -94,7 +94,8 @@ enum class Status : uint8_t {
   kLeaseInvalid = 11,
   kInvalid = 12,
   kUnauthorized = 13,
-  kNoCopy = 14,  // Between nodes: the old value is gone, and there was no room for the new.
+  kNoCopy = 14,   // Between nodes: the old value is gone, and there was no room for the new.
+  kCrowded = 15,  // Between nodes: no slot until a checkpoint has dropped some tombstones.
 };
 
 struct Header {
@@ -298,7 +299,8 @@ struct List {  // The reply is a Survey.
   PartitionId partition = 0;
   uint32_t from = 0;
   std::string_view prefix;
-  LH_FIELDS(m.partition, m.from, m.prefix)
+  bool lasting = false;  // No merge may bring a key that the Survey does not name.
+  LH_FIELDS(m.partition, m.from, m.prefix, m.lasting)
 };
 
 struct Listed {

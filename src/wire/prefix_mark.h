@@ -14,6 +14,7 @@ namespace leasehold::wire {
 
 struct PrefixMark {
   static constexpr std::string_view kTag{"\xff\0leasehold-mark", 16};
+  static constexpr size_t kKeySize = kTag.size() + 20;
 
   uint64_t hash = 0;  // Of the prefix, which may be as long as a key.
   uint32_t size = 0;

@@ -16,7 +16,8 @@ struct FindVacant {  // The reply is a Vacant.
 
   std::string_view prefix;
   std::vector<Asked> partitions;
-  LH_FIELDS(m.prefix, m.partitions)
+  bool lasting = false;  // As in List.
+  LH_FIELDS(m.prefix, m.partitions, m.lasting)
 };
 
 // Those of them whose Survey would be in that term, would have no key, and would need no mark.

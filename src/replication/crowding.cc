@@ -1,0 +1,62 @@
+#include "replication/crowding.h"
+
+#include "base/probe.h"
+#include "replication/checkpoints.h"
+
+namespace leasehold::replication {
+namespace {
+
+constexpr Duration kStarvedTime = 1s;
+// A victim may leave a tombstone in its slot. So a full table evicts only until there is one for so
+// many objects, which is enough to pay for a checkpoint.
+constexpr uint64_t kObjectsPerTombstone = 8;
+
+// Those of the shard that a sweep or a checkpoint is about to drop.
+uint64_t passing_tombstones(const Locked& at) {
+  uint64_t count = 0;
+  for (uint32_t id = at.shard.number(); id < kPartitions; id += store::kShards) {
+    const Locked other = at.replica.lock(at.context, id);
+    const bool swept =
+        !at.shard.keeps_tombstones(id) && other.partition.sweep_cursor != kEndPosition;
+    if (swept || (has_many_tombstones(other) && expects_checkpoint(other)))
+      count += at.shard.tombstones(id);
+  }
+  return count;
+}
+
+// Above a layer whose holders stay down, every key that is ever put keeps a slot of the shard.
+bool would_crowd_out_others(const Locked& at, const Pending& put) {
+  return put.origin == Origin::kClient && at.role().stranded() &&
+         at.shard.tombstones() >= at.shard.table().geometry().slots / 4 * 3;
+}
+
+bool is_beyond_checkpoints(const Locked& at) {
+  return at.role().missed_writes() && has_many_tombstones(at) && !expects_checkpoint(at) &&
+         at.replica.crowded(at);
+}
+
+bool has_evicted_enough(const Locked& at, const Pending& put) {
+  const uint64_t enough = at.shard.counters()[store::kObjects] / kObjectsPerTombstone;
+  return at.shard.tombstones() > enough &&
+         !at.shard.table().has_room(store::Need::kNewKey, put.op.key.size()) &&
+         passing_tombstones(at) > enough;
+}
+
+}  // namespace
+
+Verdict admit_key(const Locked& at, const Pending& put) {
+  if (at.shard.tombstones() == 0 || at.shard.find(put.key())) return std::nullopt;
+  if (would_crowd_out_others(at, put) || is_beyond_checkpoints(at)) {
+    LH_PROBE("chain.full_of_tombstones");
+    return Status::kFull;
+  }
+  return has_evicted_enough(at, put) && ask_for_slots(at) ? Verdict(Status::kCrowded)
+                                                          : std::nullopt;
+}
+
+bool ask_for_slots(const Locked& at) {
+  at.extras.starved_until = at.shard.now() + kStarvedTime;
+  return at.shard.tombstones() > 0 && passing_tombstones(at) > 0;
+}
+
+}  // namespace leasehold::replication

@@ -1,0 +1,14 @@
+// What becomes of a put when tombstones have the room in the table. They are never dropped for its
+// sake, since old copies rest on them. It waits for a checkpoint, or is refused if none is coming.
+#pragma once
+
+#include "replication/replica.h"
+
+namespace leasehold::replication {
+
+// For a put that no copy has had yet, before it evicts anything for a slot.
+Verdict admit_key(const Locked& at, const Pending& put);
+// Call when a write has found no slot. Says whether tombstones are about to give up some.
+bool ask_for_slots(const Locked& at);
+
+}  // namespace leasehold::replication

@@ -1,0 +1,94 @@
+// How a shard evicts: for the store's evictor, which wants bytes, and for its own table, which
+// wants a slot and a record.
+#include <algorithm>
+
+#include "base/probe.h"
+#include "store/shard.h"
+
+namespace leasehold::store {
+namespace {
+
+constexpr int kEvictionsForASlot = 64;
+// In times a record's size: how much is freed in the order of age, in the hope of a hole that fits,
+// and how far the search for neighbours then goes.
+constexpr uint64_t kScatteredRecords = 4;
+constexpr uint64_t kNeighbourhood = 64;
+
+}  // namespace
+
+Object Shard::create(const Description& description, uint64_t size, std::span<const Extent> extents,
+                     Need need) {
+  const uint64_t record = record_size(description, size, extents.size());
+  const uint64_t slots_at_first = table_.free_slots();
+  const uint64_t bytes_at_first = table_.record_bytes();
+  const auto create_if = [&](bool may) {
+    const Object object = may ? table_.create(description, size, extents, need) : Object{};
+    if (object) leases_.reset(object.slot().lease);
+    return object;
+  };
+  for (int evicted = 0; evicted < kEvictionsForASlot; ++evicted) {
+    // A table may lack its reserve, as an earlier release's does. Each new key then adds to it.
+    const bool may = table_.has_room(need, record) || table_.free_slots() >= slots_at_first + 2;
+    if (const Object object = create_if(may)) return object;
+    LH_PROBE("store.table_full");
+    if (may && bytes_at_first - table_.record_bytes() >= kScatteredRecords * record) break;
+    if (!evict(queue_for_slot())) return {};
+  }
+  return create_if(table_.free_slots() > slots_at_first && evict_neighbours(record));
+}
+
+// The policy's choice, in objects and within this shard. Here a turnover is the read queue's wait.
+Place Shard::queue_for_slot() const {
+  const Object unread = places_.front(Place::kUnread);
+  const Object read = places_.front(Place::kRead);
+  if (!unread || !read) return read ? Place::kRead : Place::kUnread;
+  const auto age = [&](Object object) { return full_queue_time(now_) - places_.queued_at(object); };
+  const bool few = places_.occupancy().objects[static_cast<size_t>(Place::kUnread)] <
+                   options_.policy->spared_share * table_.slots_used();
+  return age(unread) <= age(read) * (few ? kYoungTurnovers : 1) ? Place::kRead : Place::kUnread;
+}
+
+// A record is one piece, and those of the oldest objects may lie anywhere. So this frees a run of
+// them from the oldest's on. No index leads from a record to its slot, so it reads all the slots.
+bool Shard::evict_neighbours(uint64_t record) {
+  const Object oldest = places_.front(queue_for_slot());
+  if (!oldest) return false;
+  const auto start = [](Object object) { return uint64_t{object.slot().record} * 4; };
+  const uint64_t wanted = record + record / 16;  // Holes are found only to within their bin.
+  const uint64_t end = table_.end_of_open_heap();
+  const uint64_t from = start(oldest) + kNeighbourhood * wanted <= end ? start(oldest) : 0;
+  const uint64_t to = std::min(from + kNeighbourhood * wanted, end);
+  std::vector<Object> near;
+  for (uint32_t id = 0; id < table_.slots_used(); ++id) {
+    const Object object = table_.at(id);
+    if (object.state() != State::kFree && start(object) >= from && start(object) < to)
+      near.push_back(object);
+  }
+  std::ranges::sort(near, {}, start);
+  std::vector<Object> run;
+  uint64_t run_start = from;
+  for (const Object object : near) {
+    if (start(object) >= run_start + wanted) break;
+    run.push_back(object);
+    if (is_queue(object.place()) &&
+        !tombstones_[index_of(hash_key(object.key()), object.has(kMirror))])
+      continue;
+    run.clear();
+    run_start = start(object) + object.record_size();
+  }
+  if (run_start + wanted > to) return false;
+  for (const Object victim : run) evict(victim);
+  return true;
+}
+
+std::optional<Victim> Shard::evict(Place queue, QueueTime newest) {
+  ++counters_[kEvictionCandidates];
+  const Object front = places_.front(queue);
+  if (!front || places_.queued_at(front) > newest) return std::nullopt;
+  places_.prefetch_neighbours(front);
+  const Victim victim{start_of(front), front.size(), full_queue_time(now_)};
+  evict(front);
+  return victim;
+}
+
+}  // namespace leasehold::store
