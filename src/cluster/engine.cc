@@ -50,8 +50,17 @@ void Engine::adopt(std::shared_ptr<const PartitionMap> map) {
   replica.adopt(map);
 }
 
+Version Engine::last_version(PartitionId partition) {
+  store::Guard guard(replica.store());
+  guard.lock(store::shard_of(partition));
+  return replica.store().state().partitions[partition].last_version;
+}
+
 control::Report Engine::report() {
+  if (objects_of_ == 0 && replica.store().counters()[store::kObjects] > 0)
+    objects_of_ = replica.store().state().cluster;
   const Lock lock(mutex_);
+  report_.objects_of = objects_of_;
   report_.kept_bytes = replica.kept_bytes();
   report_.can_group = !replica.store().had_grouped_keys();
   return report_;

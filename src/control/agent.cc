@@ -39,11 +39,11 @@ Result<> check_options(const ClusterOptions& options) {
 class ThreadedAgent final : public Agent, private Peers {
  public:
   ThreadedAgent(const ClusterOptions& options, const Member& self, DataPlane& data,
-                PeerCall call_peer)
+                PeerCall call_peer, Storage storage)
       : call_peer_(std::move(call_peer)),
         etcd_(make_etcd_client(options, self.incarnation,
                                [this](auto task) { post(std::move(task)); })),
-        controller_(options, self, boot_clock(), *etcd_, *this, data),
+        controller_(options, self, boot_clock(), *etcd_, *this, data, std::move(storage)),
         status_(controller_.status()),
         ticker_([this, stop = stop_ticking_.get_future()] { keep_ticking(stop); }) {}
 
@@ -134,7 +134,7 @@ class ThreadedAgent final : public Agent, private Peers {
 }  // namespace
 
 Result<std::unique_ptr<Agent>> Agent::start(const ClusterOptions& options, Member self,
-                                            DataPlane& data, PeerCall call_peer) {
+                                            DataPlane& data, PeerCall call_peer, Storage storage) {
   LH_TRY(check_options(options));
   if (self.host.empty()) self.host = options.host.empty() ? host_name() : options.host;
   if (options.host.empty() && self.host == own_host_name() && !boot_id().empty())
@@ -142,8 +142,8 @@ Result<std::unique_ptr<Agent>> Agent::start(const ClusterOptions& options, Membe
   spdlog::info("joining the cluster \"{}\" as node {}", options.name, id_text(self.id));
   // OpenSSL writes to sockets without MSG_NOSIGNAL.
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
-  return std::unique_ptr<Agent>(
-      std::make_unique<ThreadedAgent>(options, self, data, std::move(call_peer)));
+  return std::unique_ptr<Agent>(std::make_unique<ThreadedAgent>(
+      options, self, data, std::move(call_peer), std::move(storage)));
 }
 
 }  // namespace leasehold::control

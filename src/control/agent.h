@@ -11,6 +11,7 @@
 
 #include "control/data_plane.h"
 #include "control/options.h"
+#include "control/storage.h"
 #include "leasehold/result.h"
 
 namespace leasehold::control {
@@ -25,7 +26,8 @@ class Agent {
   // Fails on bad options, but not because etcd is down. `data` must outlive the agent, which calls
   // it from one thread of its own, possibly before this returns.
   static Result<std::unique_ptr<Agent>> start(const ClusterOptions& options, Member self,
-                                              DataPlane& data, PeerCall call_peer);
+                                              DataPlane& data, PeerCall call_peer,
+                                              Storage storage = {});
 
   // Stops the node's service, then ends its membership, so that the others take over at once.
   virtual ~Agent() = default;

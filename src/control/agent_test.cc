@@ -97,6 +97,7 @@ class InstantDataPlane final : public DataPlane {
   }
   void serve_until(Time deadline) override { deadline_ = deadline; }
   void set_contested(bool /*contested*/) override {}
+  Version last_version(PartitionId /*partition*/) override { return 0; }
   Report report() override {
     hung_.wait(true);
     const Lock lock(mutex_);
@@ -291,6 +292,24 @@ TEST_F(AgentTest, NodesServeWithoutEtcdAndPutTheMapBackIfItReturnsEmpty) {
   start(4);
   ASSERT_TRUE(settles_on({1, 2, 3, 4}));
   EXPECT_EQ(nodes_[4]->data.map()->cluster, cluster);
+}
+
+// One URL leads to an etcd of its own, as when a member has been rebuilt wrongly.
+TEST_F(AgentTest, ANodeThatTurnsToAnEmptyEtcdFindsTheOneThatHasItsMap) {
+  start_etcd(1);
+  start_cluster();
+  const std::string stray = client_ports_[1].url();
+  etcd_.push_back(std::make_unique<Process>(
+      directory_, fmt::format("etcd --data-dir stray --listen-client-urls {0} "
+                              "--advertise-client-urls {0} --listen-peer-urls {1}",
+                              stray, peer_ports_[1].url())));
+  ASSERT_TRUE(eventually([&] { return run("etcdctl --endpoints " + stray + " get ready"); }));
+  options_.etcd.push_back(stray);
+  for (const NodeId id : {4, 1}) {  // A node's first URL follows from its incarnation.
+    stop(id);
+    start(id);
+    ASSERT_TRUE(settles_on({1, 2, 3, 4}));
+  }
 }
 
 TEST_F(AgentTest, AClusterCarriesOnWhileOneEtcdMemberIsSilent) {

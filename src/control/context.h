@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/error.h"
 #include "control/records.h"
 #include "control/timing.h"
 
@@ -37,8 +38,18 @@ struct Context {
     return waived != map->epoch && now() - handover_began >= 2 * kHandoverTimeout;
   }
 
+  // The id for a new run of edits.
+  uint64_t new_run() { return hash_bytes(wire::encode(++runs), self.incarnation) | 1; }
+
+  Result<> check_copies(const PartitionMap& of) const {
+    if (of.copies == copies) return {};
+    return fail(Errc::kInvalidArgument, "this node has --copies {}, but its cluster has {}", copies,
+                of.copies);
+  }
+
   const Member self;
   const uint8_t copies;
+  const std::string name;
   const Keys keys;
   Etcd& etcd;
   Peers& peers;
@@ -50,6 +61,7 @@ struct Context {
   // The epoch whose author has promised to call its handovers off, so that writes may go on.
   uint32_t waived = 0;
   Time handover_began = kNever;  // When the map was adopted, if it has one.
+  uint64_t runs = 0;
 };
 
 // Paces a request that is made again and again, one at a time.

@@ -26,9 +26,10 @@ Entry only(std::vector<Entry>& entries) {
 }  // namespace
 
 Controller::Controller(const ClusterOptions& options, const Member& self, const Clock& clock,
-                       Etcd& etcd, Peers& peers, DataPlane& data)
+                       Etcd& etcd, Peers& peers, DataPlane& data, Storage storage)
     : context_{self,
                static_cast<uint8_t>(options.copies),
+               options.name,
                Keys(options.name),
                etcd,
                peers,
@@ -36,6 +37,7 @@ Controller::Controller(const ClusterOptions& options, const Member& self, const 
                options.wall_clock},
       clock_(clock),
       data_(data),
+      saved_(options.name, self, std::move(storage)),
       registration_(context_, [this](const Error& error) { note_failure(error); }),
       editor_(context_, [this] { poll_soon(); }),
       freshness_(context_,
@@ -44,7 +46,17 @@ Controller::Controller(const ClusterOptions& options, const Member& self, const 
                  }),
       presence_{.member = self,
                 .copies = context_.copies,
-                .rejoin_wait = options.rejoin_wait.value_or(0s)} {}
+                .rejoin_wait = options.rejoin_wait.value_or(0s)} {
+  survives(saved_.open());
+  presence_.ancestry = saved_.ancestry();
+}
+
+bool Controller::survives(Result<> result) {
+  if (result.ok()) return true;
+  spdlog::critical("{}", result.error().message);
+  health_ = std::move(result);
+  return false;
+}
 
 void Controller::tick(Duration overslept) {
   for (auto pending = orders_.begin(); pending != orders_.end(); ++pending) submit(pending);
@@ -91,7 +103,7 @@ void Controller::poll() {
                                     keys.log_after(context_.map->epoch),
                                     {keys.seat()},
                                     {keys.node(context_.self)}}};
-  if (editor_.seated()) {
+  if (editor_.seated() || recovery_.under_way()) {
     transaction.reads.insert(transaction.reads.end(), {keys.nodes(), keys.orders()});
   }
   context_.etcd.transact(std::move(transaction),
@@ -102,11 +114,7 @@ void Controller::poll() {
                              note_failure(outcome.error());
                              return polling_.finish(sent + kRetryPeriod);
                            }
-                           if (active()) {
-                             if (Result<> sound = digest(sent, *std::move(outcome)); !sound.ok())
-                               health_ = std::move(sound);
-                             if (!health_.ok()) spdlog::critical("{}", health_.error().message);
-                           }
+                           if (active()) survives(digest(sent, *std::move(outcome)));
                            // Changes that came meanwhile wait for the next tick, which bounds the
                            // rate of polls.
                            polling_.finish(sent + kPollPeriod);
@@ -115,32 +123,48 @@ void Controller::poll() {
 
 Result<> Controller::digest(Time sent, Outcome outcome) {
   if (contacted_ && !etcd_reachable_) spdlog::info("etcd answers again");
+  const Time now = context_.now();
+  if (now - last_read_ > kEtcdSilence && now >= freshness_.serve_until() &&
+      peers_ == PeerCheck::kPassed)
+    peers_ = PeerCheck::kDue;
   contacted_ = etcd_reachable_ = true;
-  last_read_ = context_.now();
-  registration_.observe(only(outcome.reads[kSelf]), outcome.revision);
+  last_read_ = now;
+  registration_.observe(only(outcome.reads[kSelf]), sent);
 
-  Reading reading{.head = only(outcome.reads[kHead]), .seat = only(outcome.reads[kSeat])};
-  Head head;
-  if (reading.head.revision != 0 &&
-      (!wire::decode(reading.head.value, head) || head.format > kRecordFormat)) {
-    return fail(Errc::kInvalidArgument, "etcd's key {} is not in this version's format",
-                context_.keys.head());
-  }
-  LH_TRY(follow(head, outcome.reads[kLog]));
-  if (head.epoch > context_.map->epoch) return {};  // The map is being held back.
-  if (peers_ == PeerCheck::kDue) check_peers(head.format);
-  if (head.epoch < context_.map->epoch) {
-    put_map_back(reading.head);
-    return {};
-  }
-  reading.log_bytes = head.log_bytes;
-  reading.complete = outcome.reads.size() > kOrders;
+  Reading reading{.head = only(outcome.reads[kHead]),
+                  .seat = only(outcome.reads[kSeat]),
+                  .complete = outcome.reads.size() > kOrders};
   if (reading.complete) {
     reading.nodes = std::move(outcome.reads[kNodes]);
     reading.orders = std::move(outcome.reads[kOrders]);
   }
+  const std::optional<Head> head = decode_head(reading.head.value);
+  if (!head) {
+    return fail(Errc::kInvalidArgument, "etcd's key {} is not in this version's format",
+                context_.keys.head());
+  }
+  reading.log_bytes = head->log_bytes;
+  if (sent < peers_checked_) {  // It may be behind a peer's map, through no fault of etcd's.
+    polling_.hurry();
+    return {};
+  }
+  recovery_.note_objects_of(data_.report().objects_of);
+  if (recovery_.judge(*head) == Recovery::Verdict::kGood) {
+    recovery_.end();
+    LH_TRY(follow(*head, outcome.reads[kLog]));
+    if (head->epoch > context_.map->epoch) return {};  // The map is being held back.
+    if (peers_ == PeerCheck::kDue) check_peers(head->format);
+    if (peers_ != PeerCheck::kPassed) return {};
+    may_register_ = true;
+  } else {
+    LH_TRY(recover(*head, reading));
+    if (head->epoch != 0 || !recovery_.may_start_cluster()) {
+      editor_.stand_down();
+      return {};
+    }
+  }
   editor_.observe(reading);
-  if (head.epoch != 0) freshness_.read_from_etcd(sent, editor_.outsider_seated());
+  if (head->epoch != 0) freshness_.read_from_etcd(sent, editor_.outsider_seated());
   extend_service();
   watch();
   publish();
@@ -148,41 +172,59 @@ Result<> Controller::digest(Time sent, Outcome outcome) {
   return {};
 }
 
+// A node that has restarted takes up its saved map, so that an operator can name its members.
+Result<> Controller::recover(const Head& head, const Reading& reading) {
+  LH_TRY(recovery_.act(head, reading));
+  if (!recovery_.vote().cast) return {};
+  if (head.epoch == 0 && context_.map->epoch == 0 && saved_.map().epoch != 0)
+    freshness_.offer(saved_.map());
+  may_register_ |= head.epoch == 0 || recovery_.cluster() != 0;
+  presence_.report = data_.report();
+  publish();
+  return {};
+}
+
 Result<> Controller::follow(const Head& head, const std::vector<Entry>& log) {
-  const PartitionMap& held = *context_.map;
-  if (head.epoch != 0 && held.epoch != 0 && head.cluster != held.cluster) {
-    return fail(Errc::kInvalidArgument, "etcd now holds a different cluster under this name");
-  }
-  if (head.epoch <= held.epoch) return {};
-  Result<PartitionMap> map = replay(held, log);
+  if (head.epoch == context_.map->epoch) return {};
+  Result<PartitionMap> map = replay(*context_.map, log);
   LH_TRY(map);
   if (map->epoch != head.epoch) return fail(Errc::kInvalidArgument, "the map in etcd is cut short");
-  if (map->copies != context_.copies) {
-    return fail(Errc::kInvalidArgument, "this node has --copies {}, but its cluster has {}",
-                context_.copies, map->copies);
-  }
+  LH_TRY(context_.check_copies(*map));
+  map->lineage = head.lineage;
   freshness_.offer(*std::move(map));
   return {};
 }
 
-// As the editor, this node would write records that stop every node of an earlier release.
+// A node that is new, or has been out of touch, may have only its peers' word that etcd has gone
+// back. And as the editor, it would write records that stop every node of an earlier release.
 void Controller::check_peers(uint32_t record_format) {
-  peers_ = record_format == kRecordFormat ? PeerCheck::kPassed : PeerCheck::kUnderWay;
-  if (peers_ == PeerCheck::kPassed) return;
-  ping_all(context_, [this](const std::vector<Pong>& pongs) {
-    peers_ = PeerCheck::kPassed;
-    for (const Pong& pong : pongs) {
-      if (pong.error && pong.error->code == Errc::kInvalidArgument) health_ = *pong.error;
-    }
-  });
+  peers_ = PeerCheck::kUnderWay;
+  ping_all(context_,
+           [this, record_format, cluster = context_.map->cluster](const std::vector<Pong>& pongs) {
+             peers_ = PeerCheck::kPassed;
+             for (const Pong& pong : pongs) {
+               if (pong.epoch > context_.map->epoch) {
+                 recovery_.note_peers_map(cluster, pong.epoch);
+                 peers_checked_ = context_.now();
+               }
+               if (record_format != kRecordFormat && !joined_ && pong.error &&
+                   pong.error->code == Errc::kInvalidArgument)
+                 health_ = *pong.error;
+             }
+             poll_soon();
+           });
 }
 
 // Also works out what the editor is waiting to hear from this node.
 void Controller::adopt(PartitionMap map) {
-  log_changes(*context_.map, map);
-  context_.map = std::make_shared<const PartitionMap>(std::move(map));
+  if (map.lineage != saved_.map().lineage && !saved_.admits(map.lineage)) return;
+  auto next = std::make_shared<const PartitionMap>(std::move(map));
+  if (!survives(saved_.keep(next))) return;
+  log_changes(*context_.map, *next);
+  context_.map = std::move(next);
   context_.handover_began = is_handing_over(*context_.map) ? context_.now() : kNever;
   data_.adopt(context_.map);
+  note_last_versions();
 
   const PartitionMap& adopted = *context_.map;
   const Member* self = context_.listed();
@@ -209,6 +251,20 @@ void Controller::adopt(PartitionMap map) {
   }
 }
 
+// See snapshots.cc.
+void Controller::note_last_versions() {
+  presence_.last_versions.clear();
+  const PartitionMap& map = *context_.map;
+  const auto index = map.find(context_.self.id);
+  if (!index) return;
+  const bool serves = context_.listed() != nullptr && map.members[*index].up;
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    const Partition& partition = map.partitions[id];
+    if (holds(partition, *index) && !(serves && holds(partition.chain, *index)))
+      presence_.last_versions.push_back({id, data_.last_version(id)});
+  }
+}
+
 // A handover that etcd is not there to end would hold up its partition's writes for as long.
 void Controller::resume_writes() {
   if (context_.waived != context_.map->epoch ||
@@ -221,18 +277,6 @@ void Controller::resume_writes() {
   data_.adopt(std::move(map));
 }
 
-// etcd has lost its data. Once every member has vouched for this map, no newer one ever existed.
-void Controller::put_map_back(const Entry& head) {
-  note_failure(fail(Errc::kUnavailable, "it has lost the cluster's map"));
-  if (context_.map->author != context_.self.id || !freshness_.never_edited()) return;
-  if (!reseeding_.start(context_.now())) return;
-  LH_PROBE("control.map_put_back");
-  Transaction transaction = store_map(context_.keys, {}, 0, *context_.map);
-  transaction.guards = {{.key = context_.keys.head(), .revision = head.revision}};
-  context_.etcd.transact(std::move(transaction),
-                         [this](const Result<Outcome>&) { reseeding_.finish(context_.now()); });
-}
-
 void Controller::watch() {
   if (watching_all_ == editor_.seated()) return;
   watching_all_ = editor_.seated();
@@ -243,9 +287,13 @@ void Controller::watch() {
 // A node registers only once it has seen that its options suit the cluster. Keep-alives get through
 // where reads are too slow to be of use, so one that cannot serve must stop them to be replaced.
 void Controller::publish() {
-  if (peers_ != PeerCheck::kPassed ||
-      context_.now() - std::max(last_read_, freshness_.serve_until()) > kLongestLapse)
+  if (!may_register_ || !active() ||
+      context_.now() - std::max(last_read_, freshness_.serve_until()) > kLongestLapse ||
+      !survives(saved_.enlist()))
     return;
+  presence_.cluster = recovery_.cluster();
+  presence_.vote = recovery_.vote();
+  presence_.progress = saved_.progress();
   presence_.adopted = std::max(presence_.adopted, succession_.outlived());
   presence_.reconnected = freshness_.reconnected();
   presence_.refusing = detector_.refusing();
@@ -281,7 +329,7 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
   if (!active()) return done(fail(Errc::kUnavailable, "this node is stopping"));
   const nlohmann::json op = request.value("op", nlohmann::json());
   if (op == "vouch") return done(freshness_.answer(request));
-  if (op == "ping") return done(pong_text(presence_.report.kept_bytes));
+  if (op == "ping") return done(pong_text(presence_.report.kept_bytes, context_.map->epoch));
   if (op == "map") return done(freshness_.share_map());
   if (op == "placement") return done(describe_placement(*context_.map).dump());
   const Result<Order> order = parse_order(request, *context_.map);
@@ -310,6 +358,7 @@ void Controller::stop(const std::function<void()>& done) {
   stopped_ = true;
   data_.serve_until(deadline_ = Time{0});
   if (registration_.lease() == 0) return done();
+  if (saved_.save().ok()) presence_.progress = saved_.progress();
   const Transaction farewell = registration_.farewell(presence_);
   Transaction with_seat = farewell;
   editor_.resign(with_seat);
@@ -321,8 +370,8 @@ void Controller::stop(const std::function<void()>& done) {
 }
 
 Status Controller::status() const {
-  Status status{context_.map, context_.copies, editor_.seated() && etcd_reachable_, etcd_reachable_,
-                health_};
+  const bool has_etcd = etcd_reachable_ && (!recovery_.under_way() || recovery_.cluster() == 0);
+  Status status{context_.map, context_.copies, editor_.seated() && has_etcd, has_etcd, health_};
   status.caught_up = readiness_.caught_up();
   status.stalling = presence_.pace == Pace::kStalling;
   for (const auto& [peer, time] : complained_at_) status.silent.insert(peer);

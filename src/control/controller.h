@@ -11,6 +11,7 @@
 #include "control/freshness.h"
 #include "control/options.h"
 #include "control/readiness.h"
+#include "control/recovery.h"
 #include "control/registration.h"
 #include "control/status.h"
 #include "control/succession.h"
@@ -21,7 +22,7 @@ class Controller {
  public:
   // It does not use the options about reaching etcd. `clock` is the data plane's.
   Controller(const ClusterOptions& options, const Member& self, const Clock& clock, Etcd& etcd,
-             Peers& peers, DataPlane& data);
+             Peers& peers, DataPlane& data, Storage storage);
   Controller(const Controller&) = delete;
   Controller& operator=(const Controller&) = delete;
   ~Controller() = default;
@@ -48,20 +49,24 @@ class Controller {
   void poll();
   void poll_soon();
   Result<> digest(Time sent, Outcome outcome);
+  Result<> recover(const Head& head, const Reading& reading);
   Result<> follow(const Head& head, const std::vector<Entry>& log);
   void check_peers(uint32_t record_format);
   void adopt(PartitionMap map);
+  void note_last_versions();
   void resume_writes();
-  void put_map_back(const Entry& head);
   void watch();
   void publish();
   void extend_service();
   void submit(std::list<PendingOrder>::iterator pending);
   void note_failure(const Error& error);
+  bool survives(Result<> result);
 
   Context context_;
   const Clock& clock_;
   DataPlane& data_;
+  SavedState saved_;
+  Recovery recovery_{context_, saved_, [this] { poll_soon(); }};
   Registration registration_;
   Editor editor_;
   Freshness freshness_;
@@ -70,7 +75,6 @@ class Controller {
   Succession succession_{context_};
   Stalls stalls_;
   Pacer polling_;
-  Pacer reseeding_;
   Presence presence_;
   std::list<PendingOrder> orders_;
   std::map<NodeId, Time> complained_at_;
@@ -82,6 +86,8 @@ class Controller {
   uint32_t resumed_ = 0;    // The last epoch that was waived.
   bool repairing_ = false;  // Whether the map gives this node something to report on.
   PeerCheck peers_ = PeerCheck::kDue;
+  Time peers_checked_{0};
+  bool may_register_ = false;
   bool contacted_ = false;
   bool joined_ = false;
   bool etcd_reachable_ = false;

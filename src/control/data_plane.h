@@ -26,11 +26,12 @@ struct Report {
   std::vector<PartitionTerm> checked;   // This node has checked its old copy against the head.
   std::vector<PartitionTerm> crowded;   // It has no room for the tombstones that old copies need.
   bool can_group = false;  // Since it started, it has held no key that hashing by group would move.
+  uint64_t objects_of = 0;  // The cluster of which it holds, or has held, an object. Otherwise 0.
   uint64_t kept_bytes = 0;  // That cannot be evicted. It is told to peers, and not to etcd.
 
   bool operator==(const Report&) const = default;
   LH_FIELDS(m.filled, m.restored, m.no_room, m.unreachable, m.quiet, m.checked, m.crowded,
-            m.can_group)
+            m.can_group, m.objects_of)
 };
 
 class DataPlane {
@@ -49,6 +50,9 @@ class DataPlane {
   virtual void set_contested(bool contested) = 0;
 
   virtual Report report() = 0;
+
+  // The highest version that this node's copy of the partition has taken.
+  virtual Version last_version(PartitionId partition) = 0;
 };
 
 }  // namespace leasehold::control

@@ -98,17 +98,18 @@ inline bool is_quiet(const Draft& draft, PartitionId id) {
 inline Duration back_off(Duration first, uint8_t count) { return first * (1 << count) / 2; }
 inline void count_failure(uint8_t& count) { count = std::min<uint8_t>(count + 1, kMaxDoublings); }
 
-void apply_reports(Draft& draft);           // chains.cc
-void mark_departures(Draft& draft);         // members.cc
-void drop_down_copies(Draft& draft);        // chains.cc
-void remove_members(Draft& draft);          // members.cc
-void admit_members(Draft& draft);           // members.cc
-void note_arrivals(Draft& draft);           // arrivals.cc
-void retire_stand_in_chains(Draft& draft);  // stand_ins.cc
-void release_old_copies(Draft& draft);      // old_copies.cc
-void place_copies(Draft& draft);            // placement.cc
-void retire_replaced(Draft& draft);         // chains.cc
-void balance_heads(Draft& draft);           // heads.cc
+void apply_reports(Draft& draft);               // chains.cc
+void mark_departures(Draft& draft);             // members.cc
+void drop_down_copies(Draft& draft);            // chains.cc
+void remove_members(Draft& draft);              // members.cc
+void admit_members(Draft& draft);               // members.cc
+void set_aside_outdated_holders(Draft& draft);  // snapshots.cc
+void note_arrivals(Draft& draft);               // arrivals.cc
+void retire_stand_in_chains(Draft& draft);      // stand_ins.cc
+void release_old_copies(Draft& draft);          // old_copies.cc
+void place_copies(Draft& draft);                // placement.cc
+void retire_replaced(Draft& draft);             // chains.cc
+void balance_heads(Draft& draft);               // heads.cc
 
 void place_first_copies(Draft& draft);  // first_map.cc
 

@@ -90,7 +90,11 @@ void Editor::act(const Reading& reading, LeaseId lease, Duration registered_for)
   if (!reading.complete) return look_again_();
   const PartitionMap& map = *context_.map;
   const bool wrote_it = map.author == context_.self.id && context_.listed() != nullptr;
-  const Situation situation{decode_all<Presence>(reading.nodes),
+  std::vector<Presence> nodes = decode_all<Presence>(reading.nodes);
+  std::erase_if(nodes, [&](const Presence& node) {
+    return map.epoch != 0 && node.cluster != 0 && node.cluster != map.cluster;
+  });
+  const Situation situation{std::move(nodes),
                             decode_all<Order>(reading.orders),
                             registered_for,
                             !wrote_it || context_.waived == map.epoch,
@@ -139,6 +143,7 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
   }
   if (!sending_.start(now)) return;
 
+  sign(map, next, situation);
   Transaction transaction = store_map(context_.keys, map, reading.log_bytes, next);
   transaction.guards = {{.key = context_.keys.head(), .revision = reading.head.revision},
                         reading.seat};
@@ -153,6 +158,21 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
   note_attempt(map, next);
   last_edit_ = now;
   send(std::move(transaction));
+}
+
+// Adds what is worth no edit of its own. A run goes on only from its last edit, so that one which
+// is sent again, for an epoch whose first edit may have been stored, is known for another.
+void Editor::sign(const PartitionMap& map, PartitionMap& next, const Situation& situation) {
+  const bool goes_on = !map.lineage.empty() && map.lineage.back() == last_sent_;
+  last_sent_ = {goes_on ? last_sent_.id : context_.new_run(), next.epoch};
+  next.lineage = extended(map.lineage, last_sent_);
+  for (const Presence& node : situation.nodes) {
+    const auto index = next.find(node.member.id);
+    if (!index) continue;
+    Member& member = next.members[*index];
+    if (member.incarnation == node.member.incarnation)
+      member.progress = std::max(member.progress, node.progress);
+  }
 }
 
 void Editor::note_attempt(const PartitionMap& map, const PartitionMap& next) {

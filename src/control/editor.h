@@ -34,6 +34,13 @@ class Editor {
   // Acts on the same reading. Only for a node that is registered.
   void act(const Reading& reading, LeaseId lease, Duration registered_for);
 
+  // For a reading of an etcd that lacks the map. An edit in doubt stays so.
+  void stand_down() {
+    holder_.reset();
+    seat_.reset();
+    wake_ = kNever;
+  }
+
   bool seated() const { return seat_.has_value(); }
   bool outsider_seated() const { return holder_ && standing_of(*holder_) == Standing::kOutsider; }
   // Adds what it takes to give up the seat.
@@ -52,6 +59,7 @@ class Editor {
   bool should_campaign() const;
   bool may_edit(const Situation& situation);
   void edit(const Reading& reading, const Situation& situation);
+  void sign(const PartitionMap& map, PartitionMap& next, const Situation& situation);
   void note_attempt(const PartitionMap& map, const PartitionMap& next);
   void send(Transaction transaction);
 
@@ -61,6 +69,7 @@ class Editor {
   std::optional<Seat> seat_;
   Timers timers_;
   Pacer sending_;
+  EditRun last_sent_;
   Time last_edit_{0};
   Time wake_ = kNever;
 };

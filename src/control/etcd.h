@@ -52,6 +52,11 @@ struct Outcome {
   std::vector<std::vector<Entry>> reads;  // If applied, one list for each range, in key order.
 };
 
+struct Search {
+  bool found = false;
+  bool complete = false;  // Every URL answered.
+};
+
 // The errors kUnauthorized and kInvalidArgument mean that the node is set up wrongly.
 class Etcd {
  public:
@@ -61,6 +66,10 @@ class Etcd {
   // False if the lease has ended.
   virtual void keep_alive(LeaseId lease, Callback<bool> done) = 0;
   virtual void transact(Transaction transaction, Callback<Outcome> done) = 0;
+  // The URLs may not all lead to one etcd. This reads `key` at each, and turns to one whose value
+  // suits. Failing that, it turns to the first etcd that answers, so that all nodes meet there.
+  using Suits = std::function<bool(const std::string& value)>;
+  virtual void search(std::string key, Suits suits, Callback<Search> done) = 0;
   // Replaces the previous watch. It is only a hint: calls of `changed` may be lost or needless.
   virtual void watch(KeyRange range, std::function<void()> changed) = 0;
 };

@@ -13,8 +13,8 @@ namespace {
 
 namespace pb = etcdserverpb;
 
-// A poll, a report, an edit, an order and a look at leases.
-constexpr size_t kWorkers = 5 + kMaxKeepAlives;
+// A poll, a report, an edit, an order, a search and a look at leases.
+constexpr size_t kWorkers = 6 + kMaxKeepAlives;
 // Short, so that a node leaves a silent member well inside its lease.
 constexpr Duration kTimeout = 500ms;
 // After two failures in a row, the cause may be a slow disk or link rather than one member.
@@ -89,6 +89,11 @@ class EtcdClient final : public Etcd {
         },
         std::move(done));
   }
+  void search(std::string key, Suits suits, Callback<Search> done) override {
+    run([this, key = std::move(key)] { return Result<Answers>(read_everywhere(key)); },
+        Callback<Answers>([this, suits = std::move(suits), done = std::move(done)](
+                              const Result<Answers>& answers) { done(choose(*answers, suits)); }));
+  }
   void watch(KeyRange range, std::function<void()> changed) override {
     {
       const Lock lock(mutex_);
@@ -102,7 +107,12 @@ class EtcdClient final : public Etcd {
     KeyRange range;
     std::function<void()> changed;
   };
-  using Failures = std::atomic<int>;  // In a row.
+  struct Answer {
+    uint64_t etcd = 0;
+    std::string value;
+  };
+  using Answers = std::vector<std::optional<Answer>>;  // One for each URL.
+  using Failures = std::atomic<int>;                   // In a row.
 
   // A full etcd is an outage like any other: it is not this node that is set up wrongly.
   template <typename Work, typename T>
@@ -199,6 +209,36 @@ class EtcdClient final : public Etcd {
       outcome.reads.push_back(entries_in(*reply));
     }
     return outcome;
+  }
+
+  Answers read_everywhere(const std::string& key) {
+    Answers answers(endpoints_.urls());
+    pb::RangeRequest request;
+    request.set_key(key);
+    for (size_t url = 0; url < answers.size(); ++url) {
+      pb::RangeResponse reply;
+      if (!endpoints_.call_at(url, kTimeout, [&](const auto& channel, auto& context) {
+            return pb::KV::Stub(channel).Range(&context, request, &reply);
+          }))
+        continue;
+      answers[url] = {reply.header().cluster_id(), reply.kvs().empty() ? "" : reply.kvs(0).value()};
+    }
+    return answers;
+  }
+
+  // It stays with the URL in use if that will do, so that the nodes stay spread over the members.
+  Result<Search> choose(const Answers& answers, const Suits& suits) {
+    const auto is_good = [&](const auto& answer) { return answer && suits(answer->value); };
+    const auto has_answered = [](const auto& answer) { return answer.has_value(); };
+    const Search search{std::ranges::any_of(answers, is_good),
+                        std::ranges::all_of(answers, has_answered)};
+    const auto best = search.found ? std::ranges::find_if(answers, is_good)
+                                   : std::ranges::find_if(answers, has_answered);
+    if (best == answers.end()) return Error{Errc::kUnavailable, "no URL answers"};
+    const std::optional<Answer>& used = answers[endpoints_.url_in_use()];
+    if (search.found ? !is_good(used) : !used || used->etcd != (*best)->etcd)
+      endpoints_.turn_to(best - answers.begin());
+    return search;
   }
 
   // etcd grants no lease shorter than 1.5 election timeouts. So whoever reads a key ends its lease

@@ -119,11 +119,38 @@ Result<> Endpoints::call(Duration timeout, const Rpc& rpc) {
   return explain(made, !current->empty());
 }
 
+// Another etcd does not know the token in use.
+bool Endpoints::call_at(size_t url, Duration timeout, const Rpc& rpc) {
+  const Result<std::string> current = token();
+  if (!current.ok()) return false;
+  Attempt made = attempt(timeout, *current, rpc, url);
+  if (!current->empty() && may_blame_token(made.status.error_code())) {
+    std::string own;
+    if (log_in(own, url).status.ok()) made = attempt(timeout, own, rpc, url);
+  }
+  if (made.status.ok()) return true;
+  const Lock lock(mutex_);
+  if (url != turn_ % urls()) members_[url].channel.reset();
+  return false;
+}
+
+size_t Endpoints::url_in_use() {
+  const Lock lock(mutex_);
+  return turn_ % urls();
+}
+
+void Endpoints::turn_to(size_t url) {
+  const Lock lock(mutex_);
+  turn_ += urls() - turn_ % urls() + url;
+  if (stream_ != nullptr) stream_->TryCancel();
+}
+
 void Endpoints::stream(const Rpc& rpc) {
   if (const Result<std::string> current = token(); current.ok()) attempt(kNever, *current, rpc);
 }
 
-Endpoints::Attempt Endpoints::attempt(Duration timeout, const std::string& token, const Rpc& rpc) {
+Endpoints::Attempt Endpoints::attempt(Duration timeout, const std::string& token, const Rpc& rpc,
+                                      std::optional<size_t> url) {
   grpc::ClientContext context;
   if (timeout != kNever) {
     context.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
@@ -137,9 +164,9 @@ Endpoints::Attempt Endpoints::attempt(Duration timeout, const std::string& token
   {
     const Lock lock(mutex_);
     if (closed_) return {grpc::Status::CANCELLED};
-    made.turn = turn_;
-    Member& member = members_[turn_ % members_.size()];
-    if (!member.channel) member = {connect(url_of(turn_), options_), boot_time()};
+    made.turn = url.value_or(turn_);
+    Member& member = members_[made.turn % members_.size()];
+    if (!member.channel) member = {connect(url_of(made.turn), options_), boot_time()};
     channel = member.channel;
     calls_.insert(&context);
     if (timeout == kNever) stream_ = &context;
@@ -191,19 +218,26 @@ Error Endpoints::explain(const Attempt& attempt, bool logged_in) {
               printable(attempt.status.error_message().substr(0, kMaxQuotedReply)));
 }
 
-Result<std::string> Endpoints::token() {
-  const Lock lock(token_mutex_);
-  if (options_.etcd_user.empty() || !token_.empty()) return token_;
+Endpoints::Attempt Endpoints::log_in(std::string& token, std::optional<size_t> url) {
   etcdserverpb::LoginRequest request;
   request.set_name(options_.etcd_user);
   request.set_password(options_.etcd_password);
   etcdserverpb::LoginResponse reply;
-  const Attempt made = attempt(kLoginTimeout, "", [&](const Channel& channel, auto& context) {
+  const auto authenticate = [&](const Channel& channel, auto& context) {
     return etcdserverpb::Auth::Stub(channel).Authenticate(&context, request, &reply);
-  });
+  };
+  Attempt made = attempt(kLoginTimeout, "", authenticate, url);
+  token = reply.token();
+  return made;
+}
+
+Result<std::string> Endpoints::token() {
+  const Lock lock(token_mutex_);
+  if (options_.etcd_user.empty() || !token_.empty()) return token_;
+  const Attempt made = log_in(token_, std::nullopt);
   note(made);
   if (!made.status.ok()) return explain(made, false);
-  return token_ = reply.token();
+  return token_;
 }
 
 void Endpoints::forget_token(const std::string& rejected) {

@@ -24,6 +24,11 @@ class Endpoints {
 
   // kFull means that etcd has run out of space.
   Result<> call(Duration timeout, const Rpc& rpc);
+  // To that URL, whichever is in use.
+  bool call_at(size_t url, Duration timeout, const Rpc& rpc);
+  size_t urls() const { return members_.size(); }
+  size_t url_in_use();
+  void turn_to(size_t url);
   // A call with no end, but for end_stream() or a move to another member. One thread at a time.
   // `rpc` should look at what it is for only once it runs, or it may miss an end_stream().
   void stream(const Rpc& rpc);
@@ -42,9 +47,11 @@ class Endpoints {
   };
 
   const std::string& url_of(size_t turn) const { return options_.etcd[turn % members_.size()]; }
-  Attempt attempt(Duration timeout, const std::string& token, const Rpc& rpc);
+  Attempt attempt(Duration timeout, const std::string& token, const Rpc& rpc,
+                  std::optional<size_t> url = std::nullopt);
   void note(const Attempt& attempt);
   Error explain(const Attempt& attempt, bool logged_in);
+  Attempt log_in(std::string& token, std::optional<size_t> url);
   Result<std::string> token();
   void forget_token(const std::string& rejected);
 

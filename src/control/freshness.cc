@@ -17,7 +17,8 @@ using nlohmann::json;
 constexpr Duration kReconnectPeriod = 500ms;
 
 std::string view_text(const PartitionMap& map, const Member& member) {
-  return fmt::format("{:x}/{}/{:x}", map.cluster, map.epoch, member.incarnation);
+  const uint64_t run = map.lineage.empty() ? 0 : map.lineage.back().id;
+  return fmt::format("{:x}/{:x}/{}/{:x}", map.cluster, run, map.epoch, member.incarnation);
 }
 
 // Empty unless the field is in base 64.
@@ -108,7 +109,6 @@ void Freshness::gather_word() {
     LH_PROBE("control.vouched_by_all");
     if (!all) LH_PROBE("control.vouched_by_all_but_one");
     vouched_ = std::max(vouched_, std::optional(sent));
-    if (all && tally.none_edited) unedited_ = sent;
   });
 }
 
@@ -128,7 +128,7 @@ void Freshness::catch_up() {
   if (!ahead_ || !fetching_.start(context_.now())) return;
   auto done = [this](const Result<std::string>& reply) {
     fetching_.finish(context_.now());
-    Result<PartitionMap> map = replay({}, {{.value = bytes_in(reply_field(reply, "map"))}});
+    Result<PartitionMap> map = unpack_map(bytes_in(reply_field(reply, "map")));
     if (!map.ok() || map->cluster != context_.map->cluster || map->epoch <= context_.map->epoch)
       return;
     LH_PROBE("control.map_from_a_peer");
@@ -138,7 +138,7 @@ void Freshness::catch_up() {
 }
 
 std::string Freshness::share_map() const {
-  return json{{"map", absl::Base64Escape(encode_edit({}, *context_.map))}}.dump();
+  return json{{"map", absl::Base64Escape(pack_map(*context_.map))}}.dump();
 }
 
 std::string Freshness::request_for(const Member& peer) const {
@@ -164,7 +164,7 @@ void Freshness::ask_everyone(std::function<void(Tally)> done) {
   std::vector<Member> peers = context_.map->members;
   if (const Attempt* doubt = context_.doubt()) {
     peers.insert(peers.end(), doubt->admitted.begin(), doubt->admitted.end());
-    round->tally = {.all_vouched = !doubt->opens_the_seat, .none_edited = false};
+    round->tally.all_vouched = !doubt->opens_the_seat;
   }
   for (const Member& peer : peers) {
     if (!peer.up || peer.id == context_.self.id || peer.id == left_out_) continue;
@@ -174,7 +174,6 @@ void Freshness::ask_everyone(std::function<void(Tally)> done) {
                           note_epoch(peer, reply_field(reply, "epoch"));
                           if (!reply.ok()) round->tally.silent.push_back(peer.id);
                           round->tally.all_vouched &= reply_field(reply, "vouched") == true;
-                          round->tally.none_edited &= reply_field(reply, "edited") == false;
                           round->count_one();
                         });
   }
@@ -213,7 +212,6 @@ Result<std::string> Freshness::answer(const json& request) {
   if (vouched && request.value("promise", json()) == true)
     promised_until_ = context_.now() + kFenceWait;
   json reply{{"vouched", vouched},
-             {"edited", doubt != nullptr},
              {"waived", same_view && waive_handovers()},
              {"epoch", context_.map->epoch}};
   if (same_view && confirmed()) reply["age_ns"] = (context_.now() - *confirmed()).count();

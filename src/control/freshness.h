@@ -36,10 +36,6 @@ class Freshness {
   std::string share_map() const;
 
   Time serve_until() const;
-  // Whether every member has lately said that it holds this map, and has sent no edit of it.
-  bool never_edited() {
-    return unedited_ && context_.now() < *unedited_ + kFreshness && context_.doubt() == nullptr;
-  }
   // Whether this node may be serving on the word of all members but one.
   bool leaves_one_out() { return context_.now() < promised_until_; }
   uint32_t reconnected() const { return reconnected_; }
@@ -47,7 +43,6 @@ class Freshness {
  private:
   struct Tally {
     bool all_vouched = true;
-    bool none_edited = true;
     std::vector<NodeId> silent;
   };
 
@@ -72,7 +67,6 @@ class Freshness {
   std::optional<Member> ahead_;  // A peer that has a newer map.
   std::optional<Time> read_;
   std::optional<Time> vouched_;
-  std::optional<Time> unedited_;
   Time grace_end_{0};
   uint32_t reconnected_ = 0;
 };

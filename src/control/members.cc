@@ -126,7 +126,7 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
       if (!may_admit_candidate(draft, member)) return;
       stop_awaiting(draft.map);
     }
-    if (node.member.boots <= member.boots) {
+    if (!node.ancestry.continues(member)) {
       if (!outlived(node, member)) return;
       LH_PROBE("control.old_snapshot_returned");
       write_off(draft, index);

@@ -6,7 +6,9 @@ namespace leasehold::control {
 
 using nlohmann::json;
 
-std::string pong_text(uint64_t kept_bytes) { return json{{"kept_bytes", kept_bytes}}.dump(); }
+std::string pong_text(uint64_t kept_bytes, uint32_t epoch) {
+  return json{{"kept_bytes", kept_bytes}, {"epoch", epoch}}.dump();
+}
 
 void ping(Context& context, const Member& member, std::function<void(const Pong&)> done) {
   auto answered = [&context, done = std::move(done),
@@ -15,23 +17,29 @@ void ping(Context& context, const Member& member, std::function<void(const Pong&
     if (!reply.ok())
       return done({context.now() - sent < kPeerTimeout / 2 ? kRefused : kSilent, 0, reply.error()});
     const json kept = reply_field(reply, "kept_bytes");
-    if (!kept.is_number_unsigned()) return done({kSilent});  // It is too busy, or is stopping.
-    done({kRunning, kept});
+    const json epoch = reply_field(reply, "epoch");
+    // Otherwise it is too busy, or is stopping.
+    const bool running = kept.is_number_unsigned() && epoch.is_number_unsigned();
+    done(running ? Pong{kRunning, kept, std::nullopt, epoch} : Pong{kSilent});
   };
   context.peers.call(member, R"({"op": "ping"})", std::move(answered));
 }
 
-void ping_all(Context& context, const std::function<void(const std::vector<Pong>&)>& done) {
-  std::vector<Member> others = context.map->members;
-  std::erase_if(others, [&](const Member& each) { return !each.up || each.id == context.self.id; });
-  if (others.empty()) return done({});
+void ping_each(Context& context, const std::vector<Member>& members, const Pongs& done) {
+  if (members.empty()) return done({});
   const auto pongs = std::make_shared<std::vector<Pong>>();
-  for (const Member& member : others) {
-    ping(context, member, [pongs, done, expected = others.size()](const Pong& pong) {
+  for (const Member& member : members) {
+    ping(context, member, [pongs, done, expected = members.size()](const Pong& pong) {
       pongs->push_back(pong);
       if (pongs->size() == expected) done(*pongs);
     });
   }
+}
+
+void ping_all(Context& context, const Pongs& done) {
+  std::vector<Member> others = context.map->members;
+  std::erase_if(others, [&](const Member& each) { return !each.up || each.id == context.self.id; });
+  ping_each(context, others, done);
 }
 
 json reply_field(const Result<std::string>& reply, const char* name) {

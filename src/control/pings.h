@@ -16,13 +16,17 @@ struct Pong {
   Kind kind = Kind::kSilent;
   uint64_t kept_bytes = 0;
   std::optional<Error> error;
+  uint32_t epoch = 0;  // Of its map.
 };
 
-std::string pong_text(uint64_t kept_bytes);
+std::string pong_text(uint64_t kept_bytes, uint32_t epoch);
 
 void ping(Context& context, const Member& member, std::function<void(const Pong&)> done);
-// Pings each other member that is up. `done` may run before this returns.
-void ping_all(Context& context, const std::function<void(const std::vector<Pong>&)>& done);
+// `done` may run before these return.
+using Pongs = std::function<void(const std::vector<Pong>&)>;
+void ping_each(Context& context, const std::vector<Member>& members, const Pongs& done);
+// Pings each other member that is up.
+void ping_all(Context& context, const Pongs& done);
 
 // A field of a peer's reply. Null if the reply is an error or lacks it.
 nlohmann::json reply_field(const Result<std::string>& reply, const char* name);

@@ -92,6 +92,7 @@ PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& t
   remove_members(draft);
   turn_on_groups(draft);
   admit_members(draft);
+  set_aside_outdated_holders(draft);
   note_arrivals(draft);
   retire_stand_in_chains(draft);
   release_old_copies(draft);

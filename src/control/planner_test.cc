@@ -440,7 +440,7 @@ TEST(Planner, AnOldSnapshotCountsAsEmpty) {
   const size_t layers = dormant(cluster);
   for (const NodeId id : {1, 2}) {
     cluster.restart(id);
-    cluster.node(id).member.boots = cluster.member(id).boots;
+    cluster.node(id).ancestry = {};
   }
   cluster.settle();
   EXPECT_EQ(cluster.map().lost_partitions, layers);
@@ -450,6 +450,7 @@ TEST(Planner, TheLingeringRegistrationOfAnEarlierProcessIsNotTakenForAnEmptyRetu
   IdealCluster cluster = after_double_failure();
   cluster.restart(1);
   cluster.node(1).member.boots = 0;
+  cluster.node(1).ancestry = {};
   const NodeId stranger = cluster.add();
   cluster.node(stranger).member.address = cluster.member(2).address;
   cluster.deaf = {1, stranger};

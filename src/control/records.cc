@@ -40,16 +40,20 @@ struct Additions {
 
 // What format 4 adds after those, for each member and each partition of the edit.
 struct MemberNotes {
-  static MemberNotes of(const Member& member) { return {member.kernel, member.untried}; }
+  static MemberNotes of(const Member& member) {
+    return {member.kernel, member.untried, member.progress};
+  }
   bool give_to(Member& member) const {
     member.kernel = kernel;
     member.untried = untried;
+    member.progress = progress;
     return true;
   }
 
   uint64_t kernel = 0;
   bool untried = false;
-  LH_FIELDS(m.kernel, m.untried)
+  uint64_t progress = 0;
+  LH_FIELDS(m.kernel, m.untried, m.progress)
 };
 
 struct PartitionNotes {
@@ -143,6 +147,18 @@ std::string Keys::node(const Member& member) const {
   return incarnations(member.id).first + "-" + id_text(member.incarnation);
 }
 
+std::optional<Head> decode_head(std::string_view value) {
+  Head head;
+  if (value.empty()) return head;
+  wire::Decoder decoder(value);
+  decoder(head.format, head.cluster, head.epoch, head.log_bytes);
+  head.lineage = {{.last = head.epoch}};
+  if (head.format >= 4) decoder(head.lineage);
+  const bool sound =
+      decoder.finished() && head.format <= kRecordFormat && epoch_of(head.lineage) == head.epoch;
+  return sound ? std::optional(std::move(head)) : std::nullopt;
+}
+
 bool differ(const PartitionMap& a, const PartitionMap& b) {
   return a.members != b.members || a.partitions != b.partitions || a.hashing != b.hashing;
 }
@@ -178,11 +194,27 @@ Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_b
     LH_PROBE("control.whole_map_written");
     edit = encode_edit({}, to);
     log_bytes = 0;
-    transaction.erases = {{keys.log(0), keys.log(to.epoch)}};
+    transaction.erases = {keys.log_before(to.epoch)};
   }
-  const Head head{.cluster = to.cluster, .epoch = to.epoch, .log_bytes = log_bytes};
+  const Head head{
+      .cluster = to.cluster, .epoch = to.epoch, .log_bytes = log_bytes, .lineage = to.lineage};
   transaction.writes = {{keys.head(), wire::encode(head)}, {keys.log(to.epoch), std::move(edit)}};
   return transaction;
+}
+
+std::string pack_map(const PartitionMap& map) {
+  std::string packed;
+  wire::Encoder{packed}(map.lineage, encode_edit({}, map));
+  return packed;
+}
+
+Result<PartitionMap> unpack_map(std::string_view packed) {
+  Lineage lineage;
+  Entry whole;
+  wire::Decoder{packed}(lineage, whole.value);
+  Result<PartitionMap> map = replay({}, {std::move(whole)});
+  if (map.ok()) map->lineage = std::move(lineage);
+  return map;
 }
 
 Result<PartitionMap> replay(PartitionMap map, const std::vector<Entry>& log) {

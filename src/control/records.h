@@ -1,6 +1,6 @@
 // What a cluster keeps in etcd, under /leasehold/NAME/:
 //
-//   map/head              Head      the newest epoch; every edit is a compare-and-swap on it
+//   map/head              Head      the lineage; every edit is a compare-and-swap on it
 //   map/log/EPOCH         Edit      a whole map, then the changes since
 //   map/seat              Member    the editor, under its lease
 //   nodes/ID-INCARNATION  Presence  a running node, under its lease
@@ -9,11 +9,13 @@
 //   last-drain            Order     every drain is a compare-and-swap on it
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "control/data_plane.h"
 #include "control/etcd.h"
+#include "control/lineage.h"
 #include "control/stalls.h"
 
 namespace leasehold::control {
@@ -30,6 +32,7 @@ class Keys {
   std::string seat() const { return root_ + "map/seat"; }
   std::string log(uint32_t epoch) const;
   KeyRange log_after(uint32_t epoch) const;
+  KeyRange log_before(uint32_t epoch) const { return {log(0), log(epoch)}; }
   KeyRange nodes() const { return with_prefix(root_ + "nodes/"); }
   KeyRange incarnations(NodeId id) const { return with_prefix(root_ + "nodes/" + id_text(id)); }
   std::string node(const Member& member) const;
@@ -42,11 +45,50 @@ class Keys {
   std::string root_;
 };
 
+// The earlier processes whose work a segment holds. A copy of a segment lacks those that came after
+// it was taken, and the later progress of the one that was running.
+struct Ancestry {
+  struct Process {
+    uint64_t incarnation = 0;
+    uint64_t progress = 0;
+    LH_FIELDS(m.incarnation, m.progress)
+  };
+
+  // Whether the segment has all that the map knows this member to have done.
+  bool continues(const Member& member) const {
+    return member.boots <= unrecorded_boots ||
+           std::ranges::any_of(processes, [&](const Process& process) {
+             return process.incarnation == member.incarnation &&
+                    process.progress >= member.progress;
+           });
+  }
+
+  std::vector<Process> processes;
+  uint64_t unrecorded_boots = 0;  // So many came first, of releases that kept no such list.
+  LH_FIELDS(m.processes, m.unrecorded_boots)
+};
+
+// What a node says while it finds no etcd that has its cluster's map. See recovery.h.
+struct Vote {
+  bool cast = false;
+  Lineage lineage;        // Of the newest map that it has adopted, if it remembers one.
+  uint32_t floor = 0;     // It will adopt no other map of a lower epoch.
+  Term top_term = 0;      // In that map.
+  bool proposes = false;  // It is ready to put its map back.
+  LH_FIELDS(m.cast, m.lineage, m.floor, m.top_term, m.proposes)
+};
+
+struct PartitionVersion {
+  PartitionId partition = 0;
+  Version version = 0;
+  LH_FIELDS(m.partition, m.version)
+};
+
 // Each field stays true, or harmless, however late it is read.
 struct Presence {
   Member member;
   uint8_t copies = 0;
-  uint64_t cluster = 0;      // Of the map that it held when it registered.
+  uint64_t cluster = 0;      // That its map or its objects are of, or 0.
   bool stopped = false;      // It will never serve again.
   uint32_t adopted = 0;      // An epoch that it has adopted. Raised only when the editor needs it.
   uint32_t reconnected = 0;  // It has reached every peer since it was shunned in this epoch.
@@ -56,9 +98,15 @@ struct Presence {
   std::vector<uint64_t> refusing;  // Incarnations whose addresses have begun to refuse its pings.
   std::vector<NodeId> suspects;    // Members that leave its pings unanswered.
   Pace pace = Pace::kSteady;
+  Ancestry ancestry;
+  uint64_t progress = 0;  // See SavedState. Raised only along with another change.
+  // Of each copy that it holds in a layer, or that may become one, in the order of the partitions.
+  std::vector<PartitionVersion> last_versions;
+  Vote vote;
 
   LH_FIELDS(m.member, m.member.kernel, m.copies, m.cluster, m.stopped, m.adopted, m.reconnected,
-            m.leaving, m.report, m.rejoin_wait, m.refusing, m.suspects, m.pace)
+            m.leaving, m.report, m.rejoin_wait, m.refusing, m.suspects, m.pace, m.ancestry,
+            m.progress, m.last_versions, m.vote)
 };
 
 enum class Verb : uint8_t { kDrain, kUndrain, kForget };
@@ -95,8 +143,12 @@ struct Head {
   uint64_t cluster = 0;
   uint32_t epoch = 0;
   uint64_t log_bytes = 0;  // Of the changes since the last whole map.
-  LH_FIELDS(m.format, m.cluster, m.epoch, m.log_bytes)
+  Lineage lineage;
+  LH_FIELDS(m.format, m.cluster, m.epoch, m.log_bytes, m.lineage)
 };
+
+// Of any format up to this release's. An empty value is an absent head, whose epoch is 0.
+std::optional<Head> decode_head(std::string_view value);
 
 template <typename T>
 struct Changed {
@@ -127,7 +179,11 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to);
 Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_bytes,
                       const PartitionMap& to);
 
-// Applies log entries to a map.
+// A whole map with its lineage, for a peer or for the segment.
+std::string pack_map(const PartitionMap& map);
+Result<PartitionMap> unpack_map(std::string_view packed);
+
+// Applies log entries to a map. Its lineage is in the head, and is left empty.
 Result<PartitionMap> replay(PartitionMap map, const std::vector<Entry>& log);
 
 }  // namespace leasehold::control

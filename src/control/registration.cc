@@ -8,13 +8,15 @@ void Registration::maintain(Presence presence) {
   if (lease_ == 0 && granting_.start(context_.now())) grant();
   if (lease_ == 0) return;
   if (context_.now() >= next_keep_alive_ && keep_alives_ < kMaxKeepAlives) keep_alive();
-  presence.cluster = cluster_;
-  std::string value = wire::encode(presence);
-  if (value != stored_ && writing_.start(context_.now())) write(std::move(value));
+  const uint64_t progress = std::exchange(presence.progress, progress_);
+  if (wire::encode(presence) == stored_ || !writing_.start(context_.now())) return;
+  presence.progress = progress_ = progress;
+  write(wire::encode(presence));
 }
 
-void Registration::observe(const Entry& stored, Revision revision) {
-  if (revision < written_) return;
+// It goes by time, since etcd's revisions start again when it loses its data.
+void Registration::observe(const Entry& stored, Time sent) {
+  if (sent <= written_) return;
   // A write that was given up on may have landed, even after a newer one.
   stored_ = stored.lease == lease_ ? stored.value : "";
   if (!stored_.empty() && !since_) since_ = context_.now();
@@ -38,7 +40,6 @@ void Registration::grant() {
     granting_.finish(context_.now() + kRetryPeriod);
     if (!lease.ok()) return failed_(lease.error());
     lease_ = *lease;
-    cluster_ = context_.map->cluster;
   });
 }
 
@@ -59,7 +60,6 @@ void Registration::keep_alive() {
     lease_ = 0;
     since_.reset();
     stored_.clear();
-    written_ = 0;
   });
 }
 
@@ -75,7 +75,7 @@ void Registration::write(std::string value) {
     }
     if (lease != lease_) return;
     stored_ = value;
-    written_ = outcome->revision;
+    written_ = context_.now();
     if (!since_) since_ = context_.now();
   };
   context_.etcd.transact(std::move(transaction), std::move(done));

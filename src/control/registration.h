@@ -15,8 +15,8 @@ class Registration {
 
   // Keeps the lease alive, and writes `presence` if etcd does not have it yet.
   void maintain(Presence presence);
-  // Takes note of what a read at `revision` found under the node's key.
-  void observe(const Entry& stored, Revision revision);
+  // Takes note of what a read that was sent at `sent` found under the node's key.
+  void observe(const Entry& stored, Time sent);
   // Tells the editor that the node has stopped for good. A member's lasts until an editor has read
   // it, however long there is none.
   Transaction farewell(Presence presence) const;
@@ -37,10 +37,10 @@ class Registration {
   int keep_alives_ = 0;  // In flight.
   Pacer writing_;
   LeaseId lease_ = 0;
-  uint64_t cluster_ = 0;
+  uint64_t progress_ = 0;  // That was last written.
   std::optional<Time> since_;
   std::string stored_;
-  Revision written_ = 0;
+  Time written_{0};
 };
 
 }  // namespace leasehold::control

@@ -207,15 +207,26 @@ class RunningNode final : public Node {
 
     if (!options_.cluster.rejoin_wait)
       options_.cluster.rejoin_wait = options_.segment.empty() ? kShortRejoinWait : kRejoinWait;
-    auto agent =
-        control::Agent::start(options_.cluster, engine.self, *engine_,
-                              [caller = std::make_shared<PeerCaller>(worker.credentials)](
-                                  const Member& peer, std::string_view json, Duration timeout) {
-                                return caller->call(peer, json, timeout);
-                              });
+    Result<control::Storage> storage = open_storage();
+    LH_TRY(storage);
+    auto agent = control::Agent::start(
+        options_.cluster, engine.self, *engine_,
+        [caller = std::make_shared<PeerCaller>(worker.credentials)](
+            const Member& peer, std::string_view json, Duration timeout) {
+          return caller->call(peer, json, timeout);
+        },
+        *std::move(storage));
     LH_TRY(agent);
     agent_ = std::move(*agent);
     return {};
+  }
+
+  Result<control::Storage> open_storage() {
+    if (options_.segment.empty()) return control::Storage{};
+    Result<std::string> notes = segment_->notes();
+    LH_TRY(notes);
+    return control::Storage{*std::move(notes), segment_->header().boots_in_format_1,
+                            std::bind_front(&segment::Segment::replace_notes, segment_.get())};
   }
 
   Result<> open_gate(Fd socket) {

@@ -1,8 +1,8 @@
 // Where everything lies in a segment. docs/segment.md describes the format.
 //
-//   | header | node state | write logs | arena | slot tables | record heaps |
+//   | header | node state | write logs | arena | slot tables | record heaps | notes |
 //
-// The first four are reserved at start. The last two are sparse, and are reserved as they grow.
+// The first four are reserved at start. The last three are sparse, and are reserved as they grow.
 #pragma once
 
 #include <pthread.h>
@@ -19,13 +19,14 @@
 namespace leasehold::segment {
 
 inline constexpr std::array<char, 8> kMagic{'L', 'E', 'A', 'S', 'H', 'O', 'L', 'D'};
-inline constexpr uint32_t kFormat = 1;
+inline constexpr uint32_t kFormat = 2;
 inline constexpr uint32_t kShards = LEASEHOLD_SHARDS;
 inline constexpr uint64_t kSlotSize = 64;  // A slot begins with its 32-bit stamp.
 inline constexpr uint64_t kLogEntrySize = 16;
 inline constexpr uint64_t kStateOffset = 4 * kKiB;
 inline constexpr uint64_t kStateSize = 124 * kKiB;
 inline constexpr uint64_t kHugePage = 2 * kMiB;
+inline constexpr uint64_t kNotesRoom = 16 * kMiB;  // For each of their two places.
 inline constexpr uint64_t kMinMemory = 4 * kKiB;
 inline constexpr uint64_t kMaxMemory = 2048 * kGiB;
 
@@ -48,7 +49,9 @@ struct Geometry {
     return round_up(arena_end(), kHugePage) + shard * slots * kSlotSize;
   }
   uint64_t heap_offset(uint32_t shard) const { return slots_offset(kShards) + shard * heap_bytes; }
-  uint64_t total() const { return heap_offset(kShards); }
+  uint64_t total() const { return heap_offset(kShards); }  // That is mapped.
+  uint64_t notes_offset(uint32_t place) const { return total() + place * kNotesRoom; }
+  uint64_t file_size() const { return notes_offset(2); }
 
   bool in_arena(uint64_t offset, uint64_t length) const {
     return offset >= arena_offset() && offset <= arena_end() && length <= arena_end() - offset;
@@ -58,6 +61,13 @@ struct Geometry {
   }
 
   bool operator==(const Geometry&) const = default;
+};
+
+// Says where the notes are. It is replaced in one store, once the new ones are whole.
+struct alignas(8) NotesEntry {
+  uint32_t size : 31;
+  uint32_t place : 1;
+  uint32_t check;  // Their CRC-32C.
 };
 
 struct Header {
@@ -74,6 +84,9 @@ struct Header {
   alignas(64) pthread_mutex_t liveness;
   std::atomic<uint32_t> formatted;    // 0 until the first start has reserved every page.
   std::array<char, 36> machine_boot;  // The kernel's boot_id when the segment was made.
+  // Format 2 adds these.
+  uint64_t boots_in_format_1;
+  std::atomic<NotesEntry> notes;
 
   bool ever_used() const { return formatted != 0 || boots != 0; }
 };

@@ -38,16 +38,20 @@ Result<> read_header(int fd, Header& header) {
       header.magic != kMagic) {
     return fail(Errc::kInvalidArgument, "it is not a Leasehold segment");
   }
-  if (header.format != kFormat) {
-    return fail(Errc::kInvalidArgument, "it has format {}, and this version reads format {}",
+  if (header.format == 0 || header.format > kFormat) {
+    return fail(Errc::kInvalidArgument, "it has format {}, and this version reads up to format {}",
                 header.format, kFormat);
   }
   if (header.check != header_check(header)) {
     return fail(Errc::kInvalidArgument, "it is damaged: the header's checksum is wrong");
   }
-  if (header.ever_used() && static_cast<uint64_t>(status.st_size) != header.geometry.total()) {
+  // One of format 1 is as long as its successor if its migration was cut short.
+  const auto size = static_cast<uint64_t>(status.st_size);
+  const uint64_t wanted =
+      header.format == 1 ? header.geometry.total() : header.geometry.file_size();
+  if (header.ever_used() && size != wanted && size != header.geometry.file_size()) {
     return fail(Errc::kInvalidArgument, "it is damaged: it has {} bytes, and its header says {}",
-                status.st_size, header.geometry.total());
+                size, wanted);
   }
   return {};
 }

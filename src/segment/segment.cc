@@ -15,6 +15,7 @@
 #include <tuple>
 #include <vector>
 
+#include "base/checksum.h"
 #include "base/clock.h"
 #include "base/error.h"
 #include "base/limits.h"
@@ -177,18 +178,35 @@ Result<> Segment::attach() {
   if (status->st_size > 0) LH_TRY(check_existing(file_, geometry_, header));
   if (header.ever_used()) {
     fchmod(file_.get(), 0600);
-    return reserve_fixed_parts();
+    LH_TRY(reserve_fixed_parts());
+    return header.format == kFormat ? Result<>() : migrate();
   }
   Result<> formatted = format();
   if (!formatted.ok() && !path_.empty()) (void)discard(file_, path_);
   return formatted;
 }
 
-Result<> Segment::format() {
-  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < geometry_.total()) {
+Result<> Segment::set_length() {
+  const uint64_t size = geometry_.file_size();
+  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < size) {
     return fail(Errc::kFull, "it is a file of {}, and the limit on a file's size (ulimit -f) is {}",
-                format_size(geometry_.total()), format_size(limit.rlim_cur));
+                format_size(size), format_size(limit.rlim_cur));
   }
+  if (ftruncate(file_.get(), static_cast<off_t>(size)) != 0)
+    return Error{Errc::kFull, errno_text()};
+  return {};
+}
+
+// Each step may be made again, and the last is one store.
+Result<> Segment::migrate() {
+  LH_TRY(set_length());
+  Header& header = *at<Header>(0);
+  header.boots_in_format_1 = header.boots;
+  std::atomic_ref(header.format).store(kFormat);
+  return {};
+}
+
+Result<> Segment::format() {
   Header header{.magic = kMagic,
                 .format = kFormat,
                 .geometry = geometry_,
@@ -196,10 +214,10 @@ Result<> Segment::format() {
                 .machine_boot = machine_boot()};
   header.check = header_check(header);
   if (fchmod(file_.get(), 0600) != 0 || ftruncate(file_.get(), 0) != 0 ||
-      pwrite(file_.get(), &header, sizeof header, 0) != sizeof header ||
-      ftruncate(file_.get(), static_cast<off_t>(geometry_.total())) != 0) {
+      pwrite(file_.get(), &header, sizeof header, 0) != sizeof header) {
     return Error{Errc::kFull, errno_text()};
   }
+  LH_TRY(set_length());
   LH_TRY(reserve_fixed_parts());
   at<Header>(0)->formatted = 1;
   return {};
@@ -311,6 +329,38 @@ bool Segment::allocate(uint64_t offset, uint64_t length) {
     result = posix_fallocate(file_.get(), static_cast<off_t>(offset), static_cast<off_t>(length));
   } while (result == EINTR);
   return result == 0;
+}
+
+Result<std::string> Segment::notes() const {
+  const NotesEntry entry = header().notes;
+  std::string notes(std::min<uint64_t>(entry.size, kNotesRoom), '\0');
+  const auto offset = static_cast<off_t>(geometry_.notes_offset(entry.place));
+  if (std::cmp_not_equal(pread(file_.get(), notes.data(), notes.size(), offset), +entry.size) ||
+      crc32c(as_bytes(notes)) != entry.check) {
+    return refusal(path_, {Errc::kInvalidArgument,
+                           "it is damaged: its copy of the cluster's map fails its check"});
+  }
+  return notes;
+}
+
+// Room is taken ahead, so that a file system which fills up later does not keep the node from
+// following its cluster.
+Result<> Segment::replace_notes(std::string_view notes) {
+  Header& header = *at<Header>(0);
+  const NotesEntry entry{.size = static_cast<uint32_t>(notes.size()),
+                         .place = header.notes.load().place == 0 ? 1U : 0U,
+                         .check = crc32c(as_bytes(notes))};
+  if (notes.size() > kNotesRoom)
+    return refusal(path_, {Errc::kFull, "the cluster's map is too large for it"});
+  const uint64_t room = std::min(round_up(2 * notes.size() + 1, kMiB), kNotesRoom);
+  if (room > notes_room_ && allocate(geometry_.notes_offset(0), room) &&
+      allocate(geometry_.notes_offset(1), room))
+    notes_room_ = room;
+  const auto offset = static_cast<off_t>(geometry_.notes_offset(entry.place));
+  if (pwrite(file_.get(), notes.data(), notes.size(), offset) != std::ssize(notes))
+    return refusal(path_, {Errc::kFull, "its file system has no room for the cluster's map"});
+  header.notes = entry;
+  return {};
 }
 
 Result<Fd> Segment::open_read_only() const {

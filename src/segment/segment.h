@@ -29,6 +29,9 @@ class Segment final : public Memory {
   bool out_of_space() const override { return out_of_space_; }
 
   const Header& header() const { return *at<Header>(0); }
+  // Bytes that the node keeps beside its objects. A kill leaves the old ones or the new.
+  Result<std::string> notes() const;
+  Result<> replace_notes(std::string_view notes);
   // Unless sealed(), the node's own user and root can reopen this for writing.
   Result<Fd> open_read_only() const;
   bool sealed() const { return sealed_.has_value(); }
@@ -36,6 +39,8 @@ class Segment final : public Memory {
  private:
   Result<> attach();
   Result<> format();
+  Result<> migrate();
+  Result<> set_length();
   Result<> reserve_fixed_parts();
   void reserve_typical_tables();
   bool allocate(uint64_t offset, uint64_t length);
@@ -47,6 +52,7 @@ class Segment final : public Memory {
   std::optional<ReadOnlyFile> sealed_;
   Geometry geometry_;
   Mapping mapping_;
+  uint64_t notes_room_ = 0;
   std::atomic<bool> out_of_space_ = false;
   std::atomic<Time> next_complaint_{};
   std::promise<void> stopping_;

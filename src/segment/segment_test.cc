@@ -71,6 +71,29 @@ TEST_F(SegmentTest, OneOfAnotherFormatIsRefused) {
   expect_refused("format 99", geometry_);
 }
 
+// The second start is on what a kill leaves just before the migration's last step.
+TEST_F(SegmentTest, OneOfFormatOneIsMigratedThoughAKillCutThatShort) {
+  for (const uint64_t size : {geometry_.total(), geometry_.file_size()}) {
+    set_byte(offsetof(Header, format), 1);
+    std::filesystem::resize_file(path_, size);
+    const auto segment = *Segment::open(path_, geometry_);
+    EXPECT_EQ(segment->header().format, kFormat);
+    EXPECT_EQ(segment->header().boots_in_format_1, segment->header().boots - 1);
+    EXPECT_EQ(std::filesystem::file_size(path_), geometry_.file_size());
+    EXPECT_EQ(*segment->notes(), "");
+    EXPECT_EQ(byte_at(first_byte_), 'x');
+  }
+}
+
+TEST_F(SegmentTest, ItsNotesOutlastAReplacementThatIsCutShortAndDamageIsSeen) {
+  for (const char* notes : {"first", "second"})
+    ASSERT_TRUE((*Segment::open(path_, geometry_))->replace_notes(notes).ok());
+  set_byte(geometry_.notes_offset(1), '?');
+  EXPECT_EQ(*(*Segment::open(path_, geometry_))->notes(), "second");
+  set_byte(geometry_.notes_offset(0), '?');
+  EXPECT_FALSE((*Segment::open(path_, geometry_))->notes().ok());
+}
+
 TEST_F(SegmentTest, OneThatWasCutShortIsRefused) {
   std::filesystem::resize_file(path_, geometry_.arena_end());
   expect_refused("damaged", geometry_);

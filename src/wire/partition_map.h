@@ -67,9 +67,10 @@ struct Member {
   // How long it may be down before its copies are made anew elsewhere. It is set to 0 when that
   // time is over. Stored in etcd, and not sent to clients.
   Duration rejoin_wait{0};
-  // These two are not sent to clients either.
-  uint64_t kernel = 0;   // Stands for its machine's boot. 0 if it was given a host name.
-  bool untried = false;  // It came with no data, and every repair since has yet to end.
+  // These are not sent to clients either.
+  uint64_t kernel = 0;    // Stands for its machine's boot. 0 if it was given a host name.
+  bool untried = false;   // It came with no data, and every repair since has yet to end.
+  uint64_t progress = 0;  // That its process is known to have saved in its segment.
 
   bool awaited() const { return !up && rejoin_wait > Duration{0}; }
 
@@ -172,6 +173,15 @@ struct Partition {
   LH_FIELDS(m.term, m.chain, m.dormant, m.no_room, m.handover)
 };
 
+// Edits that one process made in a row. See control/lineage.h.
+struct EditRun {
+  uint64_t id = 0;
+  uint32_t last = 0;  // The epoch of its last edit.
+
+  bool operator==(const EditRun&) const = default;
+  LH_FIELDS(m.id, m.last)
+};
+
 struct PartitionMap {
   uint64_t cluster = 0;  // Chosen at random with the first map. 0 for a node on its own.
   uint32_t epoch = 0;    // Rises with each edit.
@@ -184,6 +194,7 @@ struct PartitionMap {
   Hashing hashing = Hashing::kByGroup;
   // How far into its kTermPeriod the cluster was made. Stored in etcd, and not sent to clients.
   Duration sequence_origin{0};
+  std::vector<EditRun> lineage;  // Likewise.
 
   PartitionId partition_of(uint64_t hash) const { return leasehold::partition_of(hash, hashing); }
 

@@ -1,4 +1,4 @@
-// A node fails while etcd is down.
+// etcd is down, or has lost its data.
 #include "cluster.h"
 
 namespace leasehold::support {
@@ -26,6 +26,35 @@ TEST_F(NoEtcd, PartitionsThatHaveAllTheirCopiesGoOnWhenANodeFallsSilentOrDies) {
   }
   nodes_[1]->kill();
   expect_service_without(1);
+}
+
+TEST_F(NoEtcd, ObjectsOutlastTheLossOfItsDataAndARestartOfEveryNode) {
+  durable_ = true;
+  start(3);
+  const Version before = put("key", "value", {{.keep = true}});
+  for (const auto& node : nodes_) node->kill();
+  start_empty_etcd();
+  for (const size_t node : {0, 1}) nodes_[node]->launch();
+  nodes_[2]->restart();
+  EXPECT_EQ(get("key"), "value");
+  EXPECT_GT(put("key", "new"), before);
+}
+
+TEST_F(NoEtcd, ASegmentOfAnotherClusterIsRefusedAndLeftAsItWas) {
+  durable_ = true;
+  start(1, {"--copies", "1"});
+  put("key", "value");
+  nodes_[0]->kill();
+  start_empty_etcd();
+  {
+    const NodeProcess other({"--copies", "1", "--etcd", etcd_url_});
+    must(must(Client::open(other.address())).put("key", as_bytes("other")));
+    nodes_[0]->restart();
+    EXPECT_CONTAINS(nodes_[0]->log(), "holds the objects of another cluster");
+  }
+  start_empty_etcd();
+  nodes_[0]->restart();
+  EXPECT_EQ(get("key"), "value");
 }
 
 }  // namespace

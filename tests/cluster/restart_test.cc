@@ -322,7 +322,8 @@ TEST_F(Restart, OfNodesWhoseTablesAreFullLetsEveryItemBeDone) {
   const Texts keys = numbered_texts("kept", 40'000);
   std::vector<PutItem> ballast;
   for (const std::string& key : keys) ballast.push_back({key, {}, {{.keep = true}}});
-  ASSERT_EQ(error_code(client_->put_many(ballast).back()), Errc::kFull);
+  const auto is_full = [](const auto& result) { return error_code(result) == Errc::kFull; };
+  ASSERT_GE(std::ranges::count_if(client_->put_many(ballast), is_full), 40'000 - 32 * 1024);
   restart_all();
   Batch batch = take_exactly(queue, values.size());
   EXPECT_EQ(sorted(finish(batch)), sorted(values));

@@ -196,9 +196,9 @@ void Fleet::expire_leases() {
 }
 
 void Fleet::follow_map() {
-  const auto log = etcd.read(control::Keys(control::ClusterOptions().name).log_after(map_.epoch));
-  if (log.empty()) return;
-  PartitionMap next = *control::replay(map_, log);
+  std::optional<PartitionMap> stored = etcd.map_after(map_);
+  if (!stored) return;
+  PartitionMap next = *std::move(stored);
   if (world.tracing()) world.trace("{}", describe(next));
   if (const Result<> lawful = control::check_step(map_, next); !lawful.ok())
     world.violate("map: {}", lawful.error().message);

@@ -1,6 +1,7 @@
 #include "process.h"
 
 #include "base/error.h"
+#include "control/fake/fake_storage.h"
 #include "fleet.h"
 #include "wire/dial.h"
 
@@ -211,7 +212,8 @@ Process::Process(Fleet& fleet, Machine& machine)
         control::ClusterOptions{.copies = fleet.setting.copies,
                                 .rejoin_wait = fleet.setting.rejoin_wait,
                                 .wall_clock = [] { return Duration{0}; }},
-        engine.self, machine.clock, etcd_, *this, *engine_);
+        engine.self, machine.clock, etcd_, *this, *engine_,
+        control::storage_in(machine.segment->notes));
   }
   world.after(world.up_to(20ms), life_, [this] { tick(); });
 }

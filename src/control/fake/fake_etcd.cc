@@ -1,7 +1,10 @@
 #include "control/fake/fake_etcd.h"
 
 #include "base/error.h"
+#include "control/options.h"
+#include "control/records.h"
 #include "control/timing.h"
+#include "control/votes.h"
 
 namespace leasehold::control {
 namespace {
@@ -81,6 +84,26 @@ void FakeEtcd::wipe() {
   revision_ = 1;
 }
 
+void FakeEtcd::restore(const FakeEtcd& backup) {
+  entries_ = backup.entries_;
+  leases_ = backup.leases_;
+  revision_ = backup.revision_;
+  refresh_leases();
+}
+
+std::optional<PartitionMap> FakeEtcd::map_after(const PartitionMap& held) const {
+  const Keys keys(ClusterOptions().name);
+  const std::vector<Entry> entries = read({keys.head()});
+  if (entries.empty()) return std::nullopt;
+  const Head head = decode_head(entries[0].value).value();
+  const bool was_put_back = head.epoch > held.epoch + kRecoveryGap / 2;
+  if (head.epoch <= held.epoch || !(was_put_back || includes(head.lineage, held.lineage)))
+    return std::nullopt;
+  PartitionMap map = *replay(held, read(keys.log_after(held.epoch)));
+  map.lineage = head.lineage;
+  return map;
+}
+
 void FakeEtcd::revoke_if(const std::function<bool(const Lease&)>& condition) {
   if (std::erase_if(leases_, [&](const auto& lease) { return condition(lease.second); }) == 0) {
     return;
@@ -131,6 +154,15 @@ void FakeLink::transact(Transaction transaction, Callback<Outcome> done) {
   exchange<Outcome>([transaction = std::move(transaction)](
                         FakeEtcd& server) { return server.transact(transaction); },
                     std::move(done), wiring_.timeout);
+}
+
+void FakeLink::search(std::string key, Suits suits, Callback<Search> done) {
+  transact({.reads = {{std::move(key)}}},
+           [suits = std::move(suits), done = std::move(done)](const Result<Outcome>& outcome) {
+             if (!outcome.ok()) return done(outcome.error());
+             const std::vector<Entry>& entries = outcome->reads[0];
+             done(Search{!entries.empty() && suits(entries[0].value), true});
+           });
 }
 
 void FakeLink::watch(KeyRange range, std::function<void()> changed) {

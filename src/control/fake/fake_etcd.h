@@ -24,6 +24,8 @@ class FakeEtcd {
   bool keep_alive(LeaseId lease);
   Result<Outcome> transact(const Transaction& transaction);
   std::vector<Entry> read(const KeyRange& range) const;
+  // The stored map, if it has taken the place of `held`.
+  std::optional<PartitionMap> map_after(const PartitionMap& held) const;
   // The watch lasts as long as its owner keeps it.
   void add_watch(const std::shared_ptr<Watch>& watch) { watches_.push_back(watch); }
 
@@ -35,6 +37,8 @@ class FakeEtcd {
   void revoke_leases();
   // Loses everything, as if it came back on an empty disk.
   void wipe();
+  // Goes back to what a copy of it holds. Its revisions go back too.
+  void restore(const FakeEtcd& backup);
 
   // It then refuses every write, but still reads and erases.
   void set_full(bool full) { full_ = full; }
@@ -76,6 +80,7 @@ class FakeLink final : public Etcd {
   void grant(Duration ttl, Callback<LeaseId> done) override;
   void keep_alive(LeaseId lease, Callback<bool> done) override;
   void transact(Transaction transaction, Callback<Outcome> done) override;
+  void search(std::string key, Suits suits, Callback<Search> done) override;
   void watch(KeyRange range, std::function<void()> changed) override;
 
  private:

@@ -49,7 +49,7 @@ NodeId IdealCluster::add(uint64_t memory, std::string host) {
 }
 
 void IdealCluster::restart(NodeId id) {
-  ++node(id).member.incarnation;
+  node(id).ancestry.processes.push_back({node(id).member.incarnation++});
   ++node(id).member.boots;
   running_.insert(id);
 }

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "control/draft.h"
+#include "control/fake/fake_storage.h"
 #include "control/fake/ideal_cluster.h"
 #include "control/fake/map_rules.h"
 #include "wire/dial.h"
@@ -40,7 +41,8 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
         origin_(1s * sim.draw(1000)),
         permille_(980 + static_cast<int64_t>(sim.draw(41))),
         link_(sim.etcd_, wiring()),
-        controller_(sim.options_, self_, *this, link_, *this, *this) {}
+        controller_(sim.options_, self_, *this, link_, *this, *this,
+                    storage_in(sim.machines_[place].notes)) {}
 
   Time now() const override { return origin_ + sim_.clock_.now() / 1000 * permille_; }
   void serve_until(Time deadline) override { deadline_ = deadline; }
@@ -64,8 +66,16 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
     }
   }
 
+  Version last_version(PartitionId id) override {
+    if (id >= kSample) return 0;
+    const Writes& writes = sim_.machines_[place_].segment[id].writes;
+    Version last = std::min<Version>(sim_.rounds_, writes.size() - 1);
+    while (last > 0 && !writes[last]) --last;
+    return last;
+  }
+
   Report report() override {
-    Report report;
+    Report report{.objects_of = sim_.machines_[place_].objects_of};
     if (!serving()) return report;
     report.kept_bytes = sim_.kept_bytes;
     report.quiet = work_.quiet;
@@ -221,9 +231,9 @@ SimCluster::Machine* SimCluster::partner(size_t from, const PartitionMap& map, P
 }
 
 void SimCluster::follow_stored_map() {
-  const std::vector<Entry> log = etcd_.read(Keys(options_.name).log_after(stored_.epoch));
-  if (log.empty()) return;
-  PartitionMap next = *replay(stored_, log);
+  std::optional<PartitionMap> stored = etcd_.map_after(stored_);
+  if (!stored) return;
+  PartitionMap next = *std::move(stored);
   const Result<> lawful = check_step(stored_, next);
   if (!lawful.ok() && violation_.empty()) violation_ = lawful.error().message;
   for (PartitionId id = 0; id < kSample && next.lost_partitions > stored_.lost_partitions; ++id) {
@@ -249,14 +259,18 @@ void SimCluster::write_sample() {
   LH_CHECK(rounds_ < Writes().size());
   std::bitset<kSample> written;
   for (size_t head = 0; head < machines_.size(); ++head) {
-    if (!serving(head)) continue;
+    if (!serving(head) || machines_[head].process->map().cluster != stored_.cluster) continue;
     const PartitionMap& map = machines_[head].process->map();
     for (PartitionId id = 0; id < kSample; ++id) {
       const std::vector<Copy>& chain = map.partitions[id].chain;
       if (chain.size() < map.copies || place_of(map.members[chain[0].member]) != head) continue;
       const auto ready = [&](const Copy& copy) { return partner(head, map, id, copy) != nullptr; };
       if (!std::all_of(chain.begin(), chain.end(), ready)) continue;
-      for (const Copy& copy : chain) partner(head, map, id, copy)->segment[id].writes.set(rounds_);
+      for (const Copy& copy : chain) {
+        Machine& machine = *partner(head, map, id, copy);
+        machine.segment[id].writes.set(rounds_);
+        machine.objects_of = map.cluster;
+      }
       acknowledged_[id].set(rounds_);
       written.set(id);
     }
@@ -269,6 +283,7 @@ void SimCluster::check_reads() {
     if (!serving(node)) continue;
     const Machine& machine = machines_[node];
     const PartitionMap& map = machine.process->map();
+    if (map.cluster != stored_.cluster) continue;  // It has no clients.
     for (PartitionId id = 0; id < kSample; ++id) {
       const Partition& partition = map.partitions[id];
       const bool answers =
@@ -331,6 +346,18 @@ void SimCluster::wipe(size_t node) {
   machines_[node].member = {
       .id = random_(), .address = address, .host = address, .memory = kMemory};
   machines_[node].segment = {};
+  machines_[node].notes.clear();
+  machines_[node].objects_of = 0;
+}
+
+std::function<void()> SimCluster::copy_segment(size_t node) {
+  const Machine& machine = machines_[node];
+  return [this, node, member = machine.member, segment = machine.segment, notes = machine.notes] {
+    kill(node);
+    machines_[node].member = member;
+    machines_[node].segment = segment;
+    machines_[node].notes = notes;
+  };
 }
 
 void SimCluster::pause(size_t node, Duration duration) {

@@ -26,6 +26,8 @@ class SimCluster {
   void kill(size_t node);
   void stop_cleanly(size_t node);
   void wipe(size_t node);  // Kills it and gives it a new segment.
+  // The result kills the node, and puts the copy in the place of its segment.
+  std::function<void()> copy_segment(size_t node);
   void pause(size_t node, Duration duration);
   void step_clock_back(size_t node, Duration step);
   void set_rejoin_wait(Duration wait) { options_.rejoin_wait = wait; }  // For later starts.
@@ -51,6 +53,7 @@ class SimCluster {
   FakeEtcd& etcd() { return etcd_; }
   const PartitionMap& stored_map() const { return stored_; }
   const std::string& violation() const { return violation_; }
+  void excuse_violation() { violation_.clear(); }
   bool running(size_t node) const;
   bool serving(size_t node) const;
   bool contested(size_t node) const;  // Of one that is running.
@@ -79,6 +82,8 @@ class SimCluster {
   struct Machine {
     Member member;
     std::array<Held, kSample> segment;
+    std::string notes;
+    uint64_t objects_of = 0;
     std::unique_ptr<Process> process;
     Time paused_until{0};
     bool etcd_cut = false;

@@ -1,0 +1,32 @@
+// Says which maps a map has taken the place of. Epochs alone cannot: an etcd that has gone back to
+// a backup gives them out again, to other maps.
+//
+// No editor sends two maps with the same run and epoch. So that pair names a map, and a lineage is
+// the runs that led to it, the oldest first. A run with id 0 stands for all that is too old to be
+// remembered, and for the maps of releases that kept no lineage.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "wire/partition_map.h"
+
+namespace leasehold::control {
+
+using Lineage = std::vector<EditRun>;
+
+inline uint32_t epoch_of(const Lineage& lineage) {
+  return lineage.empty() ? 0 : lineage.back().last;
+}
+
+// Whether the map of `older` is that of `newer`, or came before it.
+inline bool includes(const Lineage& newer, const Lineage& older) {
+  return older.empty() || std::ranges::any_of(newer, [&tip = older.back()](const EditRun& run) {
+           return (run.id == 0 || run.id == tip.id) && run.last >= tip.last;
+         });
+}
+
+// The lineage of the map `tip`, which follows all that these runs led to.
+Lineage extended(Lineage runs, EditRun tip);
+
+}  // namespace leasehold::control

@@ -1,0 +1,209 @@
+#include "control/recovery.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+#include "base/probe.h"
+#include "base/units.h"
+#include "control/pings.h"
+#include "wire/dial.h"
+
+namespace leasehold::control {
+namespace {
+
+constexpr Duration kSearchPeriod = 500ms;
+constexpr Duration kComplaintPeriod = 10s;
+// For the rest of its cluster, when a starting node finds an empty cluster in the place of its own.
+constexpr Duration kDisplacementWait = 2 * kColdStartWait;
+constexpr size_t kMostNamed = 8;
+
+std::string names_of(const Turnout& turnout) {
+  std::vector<std::string> names;
+  for (const auto* members : {&turnout.absent, &turnout.emptied}) {
+    for (const Member& member : *members)
+      names.push_back(fmt::format("{} at {}", id_text(member.id), printable(member.address)));
+  }
+  if (names.size() > kMostNamed) {
+    names[kMostNamed - 1] = fmt::format("{} more", names.size() - kMostNamed + 1);
+    names.resize(kMostNamed);
+  }
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
+}  // namespace
+
+void Recovery::note_peers_map(uint64_t cluster, uint32_t epoch) {
+  if (cluster == this->cluster() && epoch > heard_.epoch) heard_ = {cluster, epoch};
+}
+
+Recovery::Verdict Recovery::judge(const Head& head) const {
+  if (head.epoch == 0) return Verdict::kEmpty;
+  if (cluster() != 0 && head.cluster != cluster()) return Verdict::kForeign;
+  const bool is_behind_a_peer = head.cluster == heard_.cluster && head.epoch < heard_.epoch;
+  return saved_.admits(head.lineage) && !is_behind_a_peer ? Verdict::kGood : Verdict::kStale;
+}
+
+void Recovery::end() {
+  if (began_ && saved_.map().epoch != 0 && vote_.cast) spdlog::info("etcd has the cluster's map");
+  began_.reset();
+  searched_.reset();
+  vote_ = {};
+  timers_ = {};
+}
+
+Result<> Recovery::act(const Head& head, const Reading& reading) {
+  const Verdict verdict = judge(head);
+  if (!began_) {
+    began_ = context_.now();
+    searching_.hurry();
+  }
+  search();
+  if (verdict == Verdict::kStale) {
+    LH_PROBE("control.stale_map_erased");
+    complain(fmt::format("etcd has gone back to an older map, of epoch {}", head.epoch));
+    send({.guards = {reading.head}, .erases = {context_.keys.all()}});
+    return {};
+  }
+  vote_ = {.cast = searched_ && !searched_->found};
+  if (!vote_.cast) return {};
+  LH_TRY(check_segment(verdict));
+  const PartitionMap& map = saved_.map();
+  vote_ = {true, map.lineage, saved_.floor(), top_term(map)};
+  if (cluster() == 0 || !reading.complete) return {};
+
+  timers_.begin_round(context_.now());
+  const Situation situation{decode_all<Presence>(reading.nodes), decode_all<Order>(reading.orders)};
+  const Votes votes(map, situation);
+  if (verdict == Verdict::kForeign) {
+    const Result<bool> displaces = may_displace(head, situation, votes);
+    LH_TRY(displaces);
+    if (!*displaces) return {};
+  }
+  if (map.epoch == 0) {
+    complain("etcd has lost the cluster's map, and this node's segment has no copy of it");
+    return {};
+  }
+  const Presence* leader = votes.leader();
+  vote_.proposes = leader != nullptr && leader->member.incarnation == context_.self.incarnation &&
+                   leader->vote.lineage == map.lineage && may_do_without(votes.turnout());
+  if (vote_.proposes || votes.any_proposes()) {
+    LH_TRY(saved_.raise_floor(map.epoch + kRecoveryGap));
+    vote_.floor = saved_.floor();
+  }
+  if (vote_.proposes && votes.all_are_bound()) put_back(votes, reading.head);
+  complain("etcd has lost the cluster's map; the nodes are going to put it back");
+  return {};
+}
+
+void Recovery::search() {
+  if (!searching_.start(context_.now())) return;
+  const auto is_good = [this](const std::string& value) {
+    const std::optional<Head> head = decode_head(value);
+    return head && judge(*head) == Verdict::kGood;
+  };
+  context_.etcd.search(context_.keys.head(), is_good,
+                       [this, began = began_](const Result<Search>& search) {
+                         searching_.finish(context_.now() + kSearchPeriod);
+                         if (began != began_ || !search.ok()) return;
+                         searched_ = *search;
+                         look_again_();
+                       });
+}
+
+// A segment that holds no object may join any cluster.
+Result<> Recovery::check_segment(Verdict verdict) {
+  const bool renamed = saved_.cluster_name() != context_.name;
+  if ((renamed || verdict == Verdict::kForeign) && objects_of_ == 0 && context_.map->epoch == 0) {
+    saved_.leave_cluster();
+    look_again_();
+  } else if (renamed && verdict == Verdict::kEmpty) {
+    return fail(Errc::kInvalidArgument,
+                "cannot use the segment: it holds the objects of another cluster, named \"{}\"; "
+                "start the node as before, or wipe it",
+                printable(saved_.cluster_name()));
+  }
+  return saved_.map().epoch == 0 || verdict == Verdict::kForeign
+             ? Result<>()
+             : context_.check_copies(saved_.map());
+}
+
+// New nodes cannot tell an etcd that has lost its data from a new one, and start a cluster there.
+// It makes way, unless it has stored something. A member that holds objects never gives up.
+Result<bool> Recovery::may_displace(const Head& head, const Situation& situation,
+                                    const Votes& votes) {
+  bool seen = false;
+  for (const Presence& node : situation.nodes) {
+    seen |= node.cluster == head.cluster;
+    if (node.report.objects_of == head.cluster) rival_in_use_ = head.cluster;
+  }
+  const bool in_use = rival_in_use_ == head.cluster;
+  if ((objects_of_ == 0 || context_.map->epoch == 0) &&
+      (in_use || context_.now() - *began_ > kDisplacementWait)) {
+    if (objects_of_ == 0)
+      return fail(Errc::kInvalidArgument, "etcd now holds a different cluster under this name");
+    return fail(Errc::kInvalidArgument,
+                "cannot use the segment: it holds the objects of another cluster than the one in "
+                "etcd; start the node as before, or wipe it");
+  }
+  if (seen && !in_use && votes.any_has_objects() && saved_.cluster_name() == context_.name)
+    return timers_.age(Timers::Kind::kMembership, head.cluster) >= kReregisterTime;
+  complain(
+      "etcd holds a different cluster under this name; to keep this one, stop that one's nodes and "
+      "empty etcd");
+  return false;
+}
+
+// A member that is up may still be served by another etcd. So it is done without only if there is
+// none, and nothing answers at its address.
+bool Recovery::may_do_without(const Turnout& turnout) {
+  const Time now = context_.now();
+  std::vector<Member> up = turnout.absent;
+  std::erase_if(up, std::not_fn(std::mem_fn(&Member::up)));
+  const bool waited =
+      turnout.absent.empty() ||
+      timers_.age(Timers::Kind::kArrivals, turnout.absent.size(), up.size()) >= kColdStartWait;
+  if (turnout.suffices && !up.empty() && pinging_.start(now)) {
+    ping_each(context_, up, [this, now](const std::vector<Pong>& pongs) {
+      pinging_.finish(now + kPeerTimeout);
+      const auto answered = [](const Pong& pong) {
+        return !pong.error || pong.error->message == wire::another_is_there().message;
+      };
+      quiet_until_ = std::ranges::any_of(pongs, answered) ? Time{0} : now + 3 * kPeerTimeout;
+    });
+  }
+  if (turnout.suffices && waited && (up.empty() || (searched_->complete && now < quiet_until_)))
+    return true;
+  complain(fmt::format(
+      "etcd has lost the cluster's map. To put it back, the nodes wait to hear from {}. Start "
+      "each on its segment, or `leasehold forget` it if that is gone",
+      names_of(turnout)));
+  return false;
+}
+
+void Recovery::put_back(const Votes& votes, const Entry& head) {
+  LH_PROBE("control.map_put_back");
+  const Keys& keys = context_.keys;
+  const PartitionMap map = votes.recovered_map(context_.new_run());
+  Transaction transaction = store_map(keys, {}, 0, map);
+  transaction.guards = {{.key = keys.head(), .revision = head.revision}};
+  transaction.erases.insert(transaction.erases.end(), {keys.log_after(map.epoch), {keys.seat()}});
+  send(std::move(transaction));
+}
+
+void Recovery::send(Transaction transaction) {
+  if (!sending_.start(context_.now())) return;
+  context_.etcd.transact(std::move(transaction), [this](const Result<Outcome>& outcome) {
+    sending_.finish(context_.now() + kRetryPeriod);
+    if (outcome.ok()) return look_again_();
+    complain("cannot write to etcd: " + outcome.error().message);
+  });
+}
+
+void Recovery::complain(const std::string& text) {
+  if (context_.now() < next_complaint_) return;
+  next_complaint_ = context_.now() + kComplaintPeriod;
+  spdlog::warn("{}", text);
+}
+
+}  // namespace leasehold::control

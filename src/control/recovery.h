@@ -1,0 +1,78 @@
+// Gets the cluster's map back into an etcd that is empty, has gone back to a backup, or has been
+// taken by a new cluster that holds nothing. The nodes have it in their segments.
+//
+// 1. A node that finds an older map than its own erases it, so that every node sees the loss.
+// 2. It looks at each of its URLs, and turns to any etcd that still has the map.
+// 3. If none has, it votes: it registers with the lineage of its own map.
+// 4. Once enough members have voted (votes.h), the one with the newest map proposes.
+// 5. Each voter then promises, in its segment, to adopt no map but one that has been put back.
+// 6. Once all have promised, the proposer writes its map, above every epoch and term they know.
+//
+// So an etcd that was only out of reach finds no voter that will follow it again, and two maps do
+// not serve at once. A member that is up may fail to vote only if no such etcd is left.
+#pragma once
+
+#include "control/context.h"
+#include "control/editor.h"
+#include "control/saved_state.h"
+#include "control/votes.h"
+
+namespace leasehold::control {
+
+class Recovery {
+ public:
+  enum class Verdict : uint8_t { kGood, kEmpty, kStale, kForeign };
+
+  // `look_again` asks for a new reading soon.
+  Recovery(Context& context, SavedState& saved, std::function<void()> look_again)
+      : context_(context), saved_(saved), look_again_(std::move(look_again)) {}
+
+  void note_objects_of(uint64_t cluster) { objects_of_ = cluster; }
+  // A peer holds that map, so any reading that is sent from now on must have it.
+  void note_peers_map(uint64_t cluster, uint32_t epoch);
+  // That of the node's map or objects, or 0.
+  uint64_t cluster() const { return saved_.map().epoch != 0 ? saved_.map().cluster : objects_of_; }
+
+  Verdict judge(const Head& head) const;
+  // For a reading that is not good. An error means that this node must not take part.
+  Result<> act(const Head& head, const Reading& reading);
+  // For one that is.
+  void end();
+
+  bool under_way() const { return began_.has_value(); }
+  // Whether no etcd has a map, and this node knows of none.
+  bool may_start_cluster() const { return vote_.cast && cluster() == 0 && heard_.epoch == 0; }
+  const Vote& vote() const { return vote_; }
+
+ private:
+  struct Heard {
+    uint64_t cluster = 0;
+    uint32_t epoch = 0;
+  };
+
+  void send(Transaction transaction);
+  void search();
+  Result<> check_segment(Verdict verdict);
+  Result<bool> may_displace(const Head& head, const Situation& situation, const Votes& votes);
+  bool may_do_without(const Turnout& turnout);
+  void put_back(const Votes& votes, const Entry& head);
+  void complain(const std::string& text);
+
+  Context& context_;
+  SavedState& saved_;
+  std::function<void()> look_again_;
+  uint64_t objects_of_ = 0;
+  Heard heard_;
+  Vote vote_;
+  std::optional<Time> began_;
+  Pacer searching_;
+  std::optional<Search> searched_;  // The last search since it began.
+  Pacer sending_;
+  Pacer pinging_;
+  Time quiet_until_{0};  // No absent member has been found running, as far as is known until then.
+  Timers timers_;
+  uint64_t rival_in_use_ = 0;  // Another cluster, which has been seen to hold objects.
+  Time next_complaint_{0};
+};
+
+}  // namespace leasehold::control

@@ -1,0 +1,79 @@
+#include "control/saved_state.h"
+
+#include "base/error.h"
+
+namespace leasehold::control {
+namespace {
+
+// Besides the one that the map lists, only the last few can still come to be listed.
+constexpr size_t kMaxProcesses = 16;
+
+}  // namespace
+
+SavedState::SavedState(std::string name, Member self, Storage storage)
+    : name_(std::move(name)),
+      self_(std::move(self)),
+      storage_(std::move(storage)),
+      record_{.name = name_, .ancestry = {.unrecorded_boots = storage_.unrecorded_boots}} {}
+
+Result<> SavedState::open() {
+  const std::string found = std::exchange(storage_.found, {});
+  const Error unreadable =
+      fail(Errc::kInvalidArgument, "the segment's copy of the map is not in this version's format");
+  if (!found.empty() && !wire::decode(found, record_)) return unreadable;
+  ancestry_ = record_.ancestry;
+  if (record_.map.empty()) return {};
+  Result<PartitionMap> map = unpack_map(record_.map);
+  if (!map.ok()) return unreadable;
+  map_ = std::make_shared<const PartitionMap>(*std::move(map));
+  return {};
+}
+
+bool SavedState::is_listed(const Ancestry::Process& process) const {
+  const auto index = map_->find(self_.id);
+  return index && map_->members[*index].incarnation == process.incarnation;
+}
+
+Result<> SavedState::enlist() {
+  if (std::exchange(enlisted_, true)) return {};
+  std::vector<Ancestry::Process>& processes = record_.ancestry.processes;
+  if (processes.size() >= kMaxProcesses)
+    processes.erase(processes.begin() + (is_listed(processes[0]) ? 1 : 0));
+  processes.push_back({self_.incarnation});
+  return save();
+}
+
+Result<> SavedState::keep(std::shared_ptr<const PartitionMap> map) {
+  map_ = std::move(map);
+  record_.name = name_;
+  record_.map = pack_map(*map_);
+  Ancestry& ancestry = record_.ancestry;
+  if (std::ranges::any_of(ancestry.processes, std::bind_front(&SavedState::is_listed, this)))
+    ancestry.unrecorded_boots = 0;
+  return save();
+}
+
+Result<> SavedState::raise_floor(uint32_t epoch) {
+  if (epoch <= record_.floor) return {};
+  record_.floor = epoch;
+  return save();
+}
+
+Result<> SavedState::save() {
+  if (enlisted_) record_.ancestry.processes.back().progress = progress_ + 1;
+  LH_TRY(storage_.save(wire::encode(record_)));
+  if (enlisted_) ++progress_;
+  return {};
+}
+
+void SavedState::leave_cluster() {
+  map_ = std::make_shared<PartitionMap>();
+  record_ = {.name = name_, .ancestry = std::move(record_.ancestry)};
+}
+
+bool SavedState::admits(const Lineage& lineage) const {
+  return epoch_of(lineage) >= std::max(record_.floor, map_->epoch) &&
+         includes(lineage, map_->lineage);
+}
+
+}  // namespace leasehold::control

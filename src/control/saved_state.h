@@ -1,0 +1,58 @@
+// What a node keeps of its cluster in its segment: the newest map that it has adopted, and the
+// processes that have registered from that segment. Each is saved before anything rests on it.
+#pragma once
+
+#include <memory>
+
+#include "control/records.h"
+#include "control/storage.h"
+
+namespace leasehold::control {
+
+class SavedState {
+ public:
+  SavedState(std::string name, Member self, Storage storage);
+
+  // Reads what the last process left.
+  Result<> open();
+  // Notes this process. It must come before the process registers.
+  Result<> enlist();
+  Result<> keep(std::shared_ptr<const PartitionMap> map);
+  // Promises to adopt no further map of a lower epoch.
+  Result<> raise_floor(uint32_t epoch);
+  // Each save counts as progress, by which a copy of the segment from before it is known.
+  Result<> save();
+  // Lets go of the map, so that another cluster's may be adopted.
+  void leave_cluster();
+
+  // Whether this cluster's map with that lineage is the saved one, or may follow it.
+  bool admits(const Lineage& lineage) const;
+
+  const PartitionMap& map() const { return *map_; }                 // Of epoch 0 if there is none.
+  const std::string& cluster_name() const { return record_.name; }  // That the map was under.
+  uint32_t floor() const { return record_.floor; }
+  const Ancestry& ancestry() const { return ancestry_; }  // As it was found.
+  uint64_t progress() const { return progress_; }
+
+ private:
+  struct Record {
+    std::string name;
+    uint32_t floor = 0;
+    Ancestry ancestry;  // This process is last, once it has enlisted.
+    std::string map;
+    LH_FIELDS(m.name, m.floor, m.ancestry, m.map)
+  };
+
+  bool is_listed(const Ancestry::Process& process) const;
+
+  const std::string name_;
+  const Member self_;
+  Storage storage_;
+  Record record_;
+  Ancestry ancestry_;
+  std::shared_ptr<const PartitionMap> map_ = std::make_shared<PartitionMap>();
+  uint64_t progress_ = 0;
+  bool enlisted_ = false;
+};
+
+}  // namespace leasehold::control

@@ -1,0 +1,19 @@
+// Bytes that last as long as the node's objects do.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "leasehold/result.h"
+
+namespace leasehold::control {
+
+// The default suits a node with no segment, whose objects end with its process.
+struct Storage {
+  std::string found;              // What an earlier process saved last.
+  uint64_t unrecorded_boots = 0;  // How many processes of releases that saved nothing came before.
+  std::function<Result<>(std::string_view)> save = [](std::string_view) { return Result<>(); };
+};
+
+}  // namespace leasehold::control

@@ -1,0 +1,109 @@
+#include "control/votes.h"
+
+#include "base/check.h"
+
+namespace leasehold::control {
+namespace {
+
+constexpr Term kTermGap = 8;  // For edits that no voter has seen.
+
+}  // namespace
+
+Term top_term(const PartitionMap& map) {
+  Term top = 0;
+  for (const Partition& partition : map.partitions) top = std::max(top, partition.term);
+  return top;
+}
+
+Votes::Votes(const PartitionMap& map, const Situation& situation)
+    : map_(map), situation_(situation) {
+  for (const Presence& node : situation.nodes) {
+    if (!node.stopped && node.cluster == map.cluster && !node.vote.lineage.empty())
+      voters_.push_back(&node);
+  }
+}
+
+const Presence* Votes::leader() const {
+  const Presence* best = nullptr;
+  std::tuple<std::ptrdiff_t, uint32_t, uint64_t> best_rank;
+  for (const Presence* voter : voters_) {
+    const Lineage& lineage = voter->vote.lineage;
+    const auto support = std::ranges::count_if(
+        voters_, [&](const Presence* other) { return includes(lineage, other->vote.lineage); });
+    const std::tuple rank(support, epoch_of(lineage), voter->member.incarnation);
+    if (rank <= best_rank) continue;
+    best = voter;
+    best_rank = rank;
+  }
+  return best;
+}
+
+// A write is acknowledged by `copies` nodes, and each had saved the map of its time. So a later
+// map that took one is known to a voter, unless that many are absent or emptied. If more are, most
+// members must have voted. And if they include that many that were up, a voter must have been
+// running all along, since the voters may otherwise have been the first to stop.
+Turnout Votes::turnout() const {
+  Turnout turnout;
+  size_t members = 0;
+  bool one_ran_on = false;
+  for (const Member& member : map_.members) {
+    if (is_candidate(member) || situation_.forgets(member.id)) continue;
+    ++members;
+    bool voted = false;
+    for (const Presence* voter : voters_) {
+      voted |= voter->member.id == member.id;
+      one_ran_on |= member.up && voter->member.incarnation == member.incarnation;
+    }
+    if (voted) continue;
+    const bool emptied = std::ranges::any_of(situation_.nodes, [&](const Presence& node) {
+      return (node.member.id == member.id || node.member.address == member.address) &&
+             !node.stopped && (node.vote.cast || node.cluster != map_.cluster);
+    });
+    (emptied ? turnout.emptied : turnout.absent).push_back(member);
+  }
+  const size_t unknown = turnout.absent.size() + turnout.emptied.size();
+  const auto absent_up = std::ranges::count_if(turnout.absent, &Member::up);
+  const auto unknown_up = absent_up + std::ranges::count_if(turnout.emptied, &Member::up);
+  turnout.suffices = unknown < map_.copies || (2 * unknown < members && absent_up < map_.copies &&
+                                               (unknown_up < map_.copies || one_ran_on));
+  return turnout;
+}
+
+bool Votes::any_proposes() const {
+  return std::ranges::any_of(voters_, [](const Presence* voter) { return voter->vote.proposes; });
+}
+
+bool Votes::any_has_objects() const {
+  return std::ranges::any_of(voters_,
+                             [](const Presence* voter) { return voter->report.objects_of != 0; });
+}
+
+bool Votes::all_are_bound() const {
+  return std::ranges::all_of(voters_, [](const Presence* voter) {
+    return voter->vote.floor >= epoch_of(voter->vote.lineage) + kRecoveryGap;
+  });
+}
+
+PartitionMap Votes::recovered_map(uint64_t run) const {
+  PartitionMap map = map_;
+  Term term = 0;
+  size_t overruled = 0;
+  for (const Presence* voter : voters_) {
+    const Vote& vote = voter->vote;
+    map.epoch = std::max(map.epoch, vote.floor);
+    term = std::max(term, vote.top_term + kTermGap);
+    map.lineage.insert(map.lineage.end(), vote.lineage.begin(), vote.lineage.end());
+    overruled += includes(map_.lineage, vote.lineage) ? 0 : 1;
+  }
+  LH_CHECK(term <= kMaxTerm);
+  map.lineage = extended(std::move(map.lineage), {run, map.epoch});
+  for (Partition& partition : map.partitions) {
+    partition.term = term;
+    partition.no_room = partition.handover = false;
+  }
+  // They were enough to take writes.
+  if (overruled >= map.copies) ++map.lost_partitions;
+  return map;
+}
+
+}  // namespace leasehold::control
