@@ -32,11 +32,6 @@ void apply_reports_on_old_copies(Draft& draft, MemberIndex from, const Report& r
       draft.new_term(claim.partition);
     }
   }
-  for (const PartitionTerm& claim : report.crowded) {
-    if (!is_current(draft, claim)) continue;
-    LH_PROBE("control.old_copies_given_up");
-    draft.map.partitions[claim.partition].fallback.margin = 0;
-  }
 }
 
 void apply_report(Draft& draft, MemberIndex from, const Report& report) {

@@ -24,14 +24,13 @@ struct Report {
   std::vector<NodeId> unreachable;      // Peers that have left writes unanswered for a while.
   std::vector<PartitionTerm> quiet;     // This node heads a handover, and has no write pending.
   std::vector<PartitionTerm> checked;   // This node has checked its old copy against the head.
-  std::vector<PartitionTerm> crowded;   // It has no room for the tombstones that old copies need.
   bool can_group = false;  // Since it started, it has held no key that hashing by group would move.
   uint64_t objects_of = 0;  // The cluster of which it holds, or has held, an object. Otherwise 0.
   uint64_t kept_bytes = 0;  // That cannot be evicted. It is told to peers, and not to etcd.
 
   bool operator==(const Report&) const = default;
-  LH_FIELDS(m.filled, m.restored, m.no_room, m.unreachable, m.quiet, m.checked, m.crowded,
-            m.can_group, m.objects_of)
+  LH_FIELDS(m.filled, m.restored, m.no_room, m.unreachable, m.quiet, m.checked, m.can_group,
+            m.objects_of)
 };
 
 class DataPlane {

@@ -85,19 +85,20 @@ TEST_F(Safety, NoWriteIsTakenOnOneMachineWhileTheOtherIsDown) {
 }
 
 TEST_F(Safety, ACrashInAMoveWithinAMachineLeavesCopiesApart) {
-  for (int steps = 1; steps <= 4; ++steps) {
-    cluster_ = IdealCluster(2);
-    form("XXYYZZ");
-    cluster_.order(1, Verb::kDrain);
-    for (int i = 0; i < steps; ++i) cluster_.step();
-    cluster_.kill(3);
-    for (int i = 0; i < 20; ++i) {
-      cluster_.step();
-      ASSERT_EQ(unsafe(), 0) << steps;
-    }
-    cluster_.settle();
-    EXPECT_TRUE(is_whole(cluster_.map()));
-  }
+  form("XXYYZZ");
+  cluster_.deaf = {2};  // So that its fills do not end.
+  cluster_.order(1, Verb::kDrain);
+  cluster_.settle();
+  const PartitionMap before = cluster_.map();
+  const auto moving = std::ranges::find_if(before.partitions, [&](const Partition& each) {
+    return holds(each, *before.find(1)) && holds(each, *before.find(2));
+  });
+  ASSERT_NE(moving, before.partitions.end());
+  kill({before.members[moving->chain[moving->chain[0].replaced ? 1 : 0].member].id});
+  EXPECT_EQ(unsafe(), 0);
+  cluster_.deaf = {};
+  cluster_.settle();
+  EXPECT_TRUE(is_whole(cluster_.map()));
 }
 
 TEST_F(Safety, CopiesOnOneMachineAreMissingAndHoldUpReadinessOnceThereIsAnother) {

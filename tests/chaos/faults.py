@@ -72,6 +72,7 @@ class Injector:
         nodes = self._machines(self.order, count)
         self.fault.erased += _ips(nodes)
         self.fault.loss = count >= self.bed.args.copies or not self.bed.etcd
+        self.fault.lost = self.outages.wholly_on(nodes) if self.bed.etcd else None
         for _ in self._down(nodes):
             for node in nodes:
                 node.wipe()

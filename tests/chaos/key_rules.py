@@ -11,6 +11,7 @@ from collections.abc import Iterator, Sequence
 
 from .lease_rules import broken_lease_rules
 from .linearize import ABSENT, ANY, PRESENT, Excuse, History, Step, linearize
+from .partitions import partition_of
 from .record import Op, Violation
 from .setting import Setting
 
@@ -199,7 +200,8 @@ class KeyCheck:
             if sweep.start <= end and put.start <= sweep.end + self.blur and sweep.end < math.inf:
                 yield Excuse(sweep.start, "remove_prefix")
         for fault in self.setting.faults:
-            if fault.loss and put.start <= fault.end + self.setting.uncertainty:
+            struck = fault.loss and (fault.lost is None or partition_of(put.key) in fault.lost)
+            if struck and put.start <= fault.end + self.setting.uncertainty:
                 yield Excuse(fault.start - self.setting.uncertainty, "counted loss")
 
     def _whole_reads(self, put: Op) -> Iterator[Op]:

@@ -38,6 +38,11 @@ class Outages:
         self._fault.outages.append(outage)
         return outage
 
+    def wholly_on(self, nodes: Sequence[Program]) -> list[int]:
+        """The partitions that had `copies` copies on those nodes when the fault began."""
+        hosts, copies = {node.host.ip for node in nodes}, self._bed.args.copies
+        return [n for n, holders in enumerate(self._placement) if len(holders & hosts) >= copies]
+
     @contextmanager
     def _until_undone(self, outage: Outage) -> Iterator[None]:
         self._add(outage)

@@ -103,6 +103,7 @@ class Fault:
     silenced: list[str] = field(default_factory=list)  # Hosts that were paused, cut off or slowed.
     erased: list[str] = field(default_factory=list)  # Hosts whose segment was wiped or replaced.
     loss: bool = False  # It went beyond what P7 covers, and the loss was counted.
+    lost: list[int] | None = None  # The partitions that had every copy erased. None is all of them.
     harmless: bool = False  # It may fail no request.
     loses_messages: bool = False  # Though harmless, it may lose a grant, or delay a release.
     outages: list[Outage] | None = None  # None is one of everything, from `start` to `end`.

@@ -49,12 +49,6 @@ bool may_have_lost(const PartitionMap& from, const PartitionMap& to, PartitionId
   return !std::includes(after.begin(), after.end(), before.begin(), before.end());
 }
 
-// Each costs a partition one of its margin at most.
-std::ptrdiff_t members_gone(const PartitionMap& from, const PartitionMap& to) {
-  return std::count_if(from.members.begin(), from.members.end(),
-                       [&](const Member& member) { return !to.find(member.id); });
-}
-
 }  // namespace
 
 Fleet::Fleet(World& world, const Setting& setting)
@@ -118,7 +112,6 @@ void Fleet::count_losses() {
   if (control::is_whole(map_)) {
     lost_since_whole_.clear();
     enough_hosts_ = true;
-    gave_up_old_copies_ = false;
   }
   std::set<std::string> hosts;
   for (const Member& member : map_.members) {
@@ -126,7 +119,6 @@ void Fleet::count_losses() {
     if (wiped_.contains(member.id)) lost_since_whole_.insert(member.id);
   }
   enough_hosts_ &= std::ssize(hosts) >= setting.copies;
-  if (gave_up_old_copies_ && !lost_since_whole_.empty()) within_budget_ = keys_are_safe_ = false;
 }
 
 // Nodes that went with their host are one loss, unless there are too few hosts to keep copies
@@ -202,7 +194,6 @@ void Fleet::follow_map() {
   if (world.tracing()) world.trace("{}", describe(next));
   if (const Result<> lawful = control::check_step(map_, next); !lawful.ok())
     world.violate("map: {}", lawful.error().message);
-  if (map_.epoch != 0) note_old_copies_given_up(next);
   if (next.lost_partitions > map_.lost_partitions) {
     if (within_budget_) world.violate("P7: a partition was lost within the fault budget");
     note_loss([&](PartitionId id) { return !keys_are_safe_ && may_have_lost(map_, next, id); });
@@ -219,16 +210,6 @@ void Fleet::follow_map() {
   count_losses();
   within_budget_ &= !lost_too_many();
   if (lost_during_repair_) keys_are_safe_ &= !lost_too_many();
-}
-
-void Fleet::note_old_copies_given_up(const PartitionMap& next) {
-  for (PartitionId id = 0; id < kPartitions; ++id) {
-    // Tombstones fill only a table of long keys, and the old copies are then given up.
-    const bool given_up = next.partitions[id].fallback.margin == 0 &&
-                          map_.partitions[id].fallback.margin > members_gone(map_, next);
-    gave_up_old_copies_ |= given_up && setting.long_keys;
-  }
-  if (gave_up_old_copies_ && !lost_since_whole_.empty()) within_budget_ = keys_are_safe_ = false;
 }
 
 void Fleet::note_loss(const std::function<bool(PartitionId)>& lost) {

@@ -85,7 +85,6 @@ class Fleet {
   void count_losses();
   bool lost_too_many() const;
   void follow_map();
-  void note_old_copies_given_up(const PartitionMap& next);
   void note_loss(const std::function<bool(PartitionId)>& lost);
   void expire_leases();
 
@@ -94,8 +93,6 @@ class Fleet {
   std::map<NodeId, std::pair<size_t, Time>> wiped_;  // On which host, and when.
   std::set<NodeId> lost_since_whole_;
   bool enough_hosts_ = false;  // The cluster has had `copies` of them since it was whole.
-  // Since the cluster was whole. It excuses a loss only if a machine is lost too.
-  bool gave_up_old_copies_ = false;
   bool lost_during_repair_ = false;
   bool within_budget_ = true;  // No partition may be counted lost.
   bool keys_are_safe_ = true;  // No key may be lost.
