@@ -22,7 +22,10 @@ ARCHIVE = Path(__file__).parents[2] / "tests" / "fixtures" / "transfer-queue-295
 
 @contextlib.contextmanager
 def job_on(folder):
-    with local.node("1MiB", segment=f"{folder}/segment", max_objects=4096) as node, offline.ray_instance():
+    with (
+        local.node("1MiB", segment=f"{folder}/segment", max_objects=4096) as node,
+        offline.ray_instance(),
+    ):
         yield node
         tq.close()
 

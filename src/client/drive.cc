@@ -11,6 +11,7 @@ constexpr Duration kAdvanceAfter = 10ms;
 // How long a node may take over each step of a handshake before the call looks at the map.
 constexpr Duration kDialTimeout = 500ms;
 constexpr Duration kLeastDialTimeout = 50ms;
+constexpr Duration kStalledAfter = 200ms;
 constexpr Duration kFairTime = 200ms;
 constexpr Duration kAskOthersAfter = 200ms;
 constexpr Duration kAskOthersEvery = 160ms;  // On average.
@@ -25,6 +26,31 @@ bool is_over(const Flow& flow) {
 Duration timeout_of(const Flow& flow) {
   return is_open(flow) ? flow.silence_timeout
                        : std::clamp(flow.silence_timeout, kLeastDialTimeout, kDialTimeout);
+}
+
+bool is_due(const Flow& flow, Time now) {
+  const bool fetching = flow.role == wire::Role::kFetch;
+  return is_open(flow) && !is_over(flow) &&
+         (flow.ready || (fetching && now - flow.moved_at >= kAdvanceAfter));
+}
+
+// An interrupted call still sends what fits of these, and waits for no reply.
+bool may_be_cleaning_up(const Flow& flow) {
+  return flow.effect != rpc::Effect::kLease && !flow.exclusive();
+}
+
+// No write may leave after its call has ended, and to take one back would close the connection
+// under other tasks. So an interrupted task lets out what it has queued.
+bool is_draining(const Flow& flow, Time now) {
+  return flow.signal->task != nullptr && flow.effect == rpc::Effect::kLasting && !flow.upload &&
+         flow.role == wire::Role::kControl && flow.queued_to > flow.stream->out.sent() &&
+         now - flow.stream->connection.moved_at(flow) < kStalledAfter;
+}
+
+void attach_again(rpc::Reactor& reactor, Flow& flow, Time now) {
+  flow.stream->connection.detach(flow, now);
+  flow.failure.reset();
+  flow.endpoint->attach(reactor, flow, now);
 }
 
 void give_up(Flow& flow, Errc code, std::string_view why) {
@@ -102,16 +128,19 @@ void drive(Call& call, std::span<Flow* const> flows) {
     flow->endpoint->attach(*reactor, *flow, now);
   }
   bool abandoned = false;
-  for (Time looked_at = now;;) {
+  bool begun = false;
+  for (Time looked_at = now;; begun = true) {
     now = boot_time();
     const bool interrupted = call.interrupted(now);
     Time until = kNever;
     for (Flow* flow : flows) {
+      if (std::exchange(flow->displaced, false)) attach_again(*reactor, *flow, now);
       if (flow->stream == nullptr) continue;
-      const bool fetching = flow->role == wire::Role::kFetch;
-      if (is_open(*flow) && !is_over(*flow) &&
-          (flow->ready || (fetching && now - flow->moved_at >= kAdvanceAfter))) {
+      if (is_due(*flow, now) && (!interrupted || (!begun && may_be_cleaning_up(*flow))))
         advance(*flow, now);
+      if (interrupted && !is_over(*flow) && is_draining(*flow, looked_at)) {
+        until = std::min(until, now + 1ms);
+        continue;
       }
       if (!is_over(*flow)) {
         interrupted ? give_up(*flow, Errc::kInterrupted, "interrupted")

@@ -163,8 +163,9 @@ class Run {
                  wire::Confirm& confirm) {
     confirm.admission = call_.core().next_write_id();
     Call attempt = call_.one_attempt(wait, silence_timeout(routes, 0));
-    LH_TRY(ask(attempt, *routes.endpoints[target.head],
-               wire::Admit{task_.queue, confirm.admission, bytes(), limit.share, wait}));
+    const Question request(wire::Admit{task_.queue, confirm.admission, bytes(), limit.share, wait});
+    const Question undo(confirm);
+    LH_TRY(ask(attempt, *routes.endpoints[target.head], request, &undo));
     return {};
   }
 
@@ -229,7 +230,7 @@ class Run {
   void send(Endpoint& head, const wire::Confirm& confirm) {
     if (confirm.admission == 0 && post(head, confirm)) return;
     Call attempt = call_.one_attempt(0s, placement_.silence_timeout(0));
-    (void)ask(attempt, head, confirm);
+    clean_up(attempt, head, Question(confirm));
   }
 
   void avoid_chain(const Routes& routes, PartitionId partition, Duration time) {

@@ -13,7 +13,8 @@ constexpr uint64_t kShareOfNode = 8;
 
 // Gives false if the request is still in the node's queue, and must be sent again.
 Result<bool> ask_for_room(Call& call, Endpoint& node, const wire::Reserve& request) {
-  struct Question final : Conversation {
+  struct Asking final : Conversation {
+    explicit Asking(const wire::Reserve& asked) : request(asked), cancel(wire::Cancel{asked.id}) {}
     bool emit(size_t /*item*/, uint32_t id, Stream& stream) override {
       wire::append_request(stream.out.text(), id, request);
       return true;
@@ -24,11 +25,13 @@ Result<bool> ask_for_room(Call& call, Endpoint& node, const wire::Reserve& reque
                                                                : Result<bool>(reply.error());
     }
     void on_failure(size_t /*item*/, const Error& error, bool /*sent*/) override { answer = error; }
+    bool queues() const override { return request.wait > 0s; }
+    const Question* undo(size_t /*item*/) const override { return &cancel; }
 
     wire::Reserve request;
+    Question cancel;
     Result<bool> answer;
-  } question;
-  question.request = request;
+  } question(request);
   Round round(call, question);
   round.add(node, 0);
   round.run();
@@ -73,7 +76,7 @@ void Reservations::end(absl::FunctionRef<bool(size_t item)> stored) {
   for (const Held& each : std::exchange(held_, {})) {
     if (stored(each.put.item)) continue;
     Call brief = call_.briefly(500ms);
-    (void)ask(brief, *routes_.endpoints[each.member], wire::Cancel{each.put.id});
+    clean_up(brief, *routes_.endpoints[each.member], Question(wire::Cancel{each.put.id}));
   }
 }
 

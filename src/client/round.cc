@@ -1,6 +1,7 @@
 #include "client/round.h"
 
 #include "base/error.h"
+#include "rpc/executor.h"
 
 namespace leasehold::client {
 
@@ -20,6 +21,7 @@ void Round::add(Endpoint& endpoint, size_t item, Duration silence_timeout) {
   });
   if (exchange == exchanges_.end()) exchange = &exchanges_.emplace_back(*this, endpoint);
   exchange->route = route;
+  exchange->upload |= rpc::Task::current() != nullptr && conversation_.is_upload(item);
   exchange->silence_timeout = exchange->items.empty()
                                   ? silence_timeout
                                   : std::min(exchange->silence_timeout, silence_timeout);
@@ -40,6 +42,7 @@ void Round::run() {
   for (Exchange& exchange : exchanges_) {
     exchange.effect = conversation_.effect();
     exchange.parked = conversation_.parked();
+    exchange.queues = conversation_.queues();
     if (conversation_.follows_leases() ? exchange.endpoint->leases_by_agent()
                                        : thin && exchange.route != Route::kOwn)
       exchange.route = Route::kAgent;
@@ -66,7 +69,9 @@ std::optional<bool> Round::Exchange::advance(Time now) {
   if (emitted_ == 0 && id_ == 0) releases = stream->add_releases(true);
   round_->company_ = items.size();
   round_->now_ = now;
-  while (sending() && !failure && (connection.has_room() || (id_ != 0 && connection.is_shared()))) {
+  // Half a request could be given up only by closing the connection under other calls.
+  const bool whole = connection.is_shared() || (signal->task != nullptr && !upload);
+  while (sending() && !failure && (connection.has_room() || (id_ != 0 && whole))) {
     if (id_ == 0) id_ = connection.begin_request(*this, emitted_);
     if (!round_->conversation_.emit(items[emitted_].number, id_, *stream)) continue;
     connection.end_frames();
@@ -74,10 +79,19 @@ std::optional<bool> Round::Exchange::advance(Time now) {
     ++emitted_;
   }
   queued_to = stream->out.sent() + stream->out.size();
-  if (id_ == 0) connection.end_turn();
+  if (id_ == 0 && !upload) connection.end_turn();
   // The agent's requests leave together, at the reactor's next turn.
   if (!connection.is_shared()) connection.flush(now);
   return true;
+}
+
+void Round::Exchange::withdraw() {
+  for (size_t i = 0; i < items.size(); ++i) {
+    const Question* const undo = round_->conversation_.undo(items[i].number);
+    if (undo == nullptr || items[i].answered) continue;
+    undo->emit(stream->connection.begin_request(*this, i), *stream);
+    stream->connection.end_frames();
+  }
 }
 
 void Round::Exchange::on_reply(uint32_t number, const wire::Frame& frame, Time now) {
@@ -94,7 +108,8 @@ void Question::emit(uint32_t id, Stream& stream) const {
   stream.out.text().append(body);
 }
 
-Result<std::string> ask(Call& call, Endpoint& endpoint, const Question& question) {
+Result<std::string> ask(Call& call, Endpoint& endpoint, const Question& question,
+                        const Question* undo) {
   struct Asking final : Conversation {
     bool emit(size_t /*item*/, uint32_t id, Stream& stream) override {
       question->emit(id, stream);
@@ -109,21 +124,30 @@ Result<std::string> ask(Call& call, Endpoint& endpoint, const Question& question
     rpc::Effect effect() const override {
       using enum wire::Type;
       const wire::Type type = question->type;
-      return type == kMap || type == kPing || type == kStats ? rpc::Effect::kNone
-                                                             : rpc::Effect::kLasting;
+      if (type == kRenew) return rpc::Effect::kLease;
+      const bool harmless = type == kMap || type == kPing || type == kStats || undoing == question;
+      return harmless ? rpc::Effect::kNone : rpc::Effect::kLasting;
     }
     bool suits_agent(size_t /*item*/) const override {
       return question->type == wire::Type::kMap || question->type == wire::Type::kPing;
     }
 
+    const Question* undo(size_t /*item*/) const override { return undoing; }
+
     const Question* question = nullptr;
+    const Question* undoing = nullptr;
     Result<std::string> answer;
   } asking;
   asking.question = &question;
+  asking.undoing = undo;
   Round round(call, asking);
   round.add(endpoint, 0);
   round.run();
   return std::move(asking.answer);
+}
+
+void clean_up(Call& call, Endpoint& endpoint, const Question& request) {
+  (void)ask(call, endpoint, request, &request);
 }
 
 }  // namespace leasehold::client

@@ -14,6 +14,8 @@ inline constexpr size_t kWindow = 1024;
 inline constexpr size_t kFewestNodesForAgent = 4;
 inline constexpr size_t kMostItemsEachForAgent = 4;  // On average.
 
+struct Question;
+
 struct Reply {
   Endpoint& endpoint;
   Stream& stream;
@@ -37,6 +39,13 @@ class Conversation {
   virtual rpc::Effect effect() const { return rpc::Effect::kLasting; }
   // Whether the node waits for something before it answers.
   virtual bool parked() const { return false; }
+  // Whether it may wait, though it mostly does not.
+  virtual bool queues() const { return false; }
+  // What makes the node let go of whatever the item's request has won it, or may yet. It is sent
+  // behind that request if the call is interrupted.
+  virtual const Question* undo(size_t /*item*/) const { return nullptr; }
+  // Whether the item is too large to be queued whole.
+  virtual bool is_upload(size_t /*item*/) const { return false; }
   // Whether the item is small, and needs no connection of its own.
   virtual bool suits_agent(size_t /*item*/) const { return false; }
   // Whether it goes the way that the node's last lease came, however few its items are.
@@ -60,6 +69,7 @@ class Round {
     Exchange(Round& round, Endpoint& endpoint) : Flow(endpoint), round_(&round) {}
     std::optional<bool> advance(Time now) override;
     void on_reply(uint32_t number, const wire::Frame& frame, Time now) override;
+    void withdraw() override;
     // A put may be refused before all of its value has been sent.
     bool finished() const override {
       return answered_ == items.size() && emitted_ == answered_ && stream->out.sent() >= queued_to;
@@ -98,8 +108,11 @@ struct Question {
   std::string body;
 };
 
-// Gives the body of the kOk reply.
-Result<std::string> ask(Call& call, Endpoint& endpoint, const Question& question);
+// Gives the body of the kOk reply. `undo` is as in Conversation.
+Result<std::string> ask(Call& call, Endpoint& endpoint, const Question& question,
+                        const Question* undo = nullptr);
+// For a request that may be repeated, and must be sent even if the call is interrupted.
+void clean_up(Call& call, Endpoint& endpoint, const Question& request);
 
 template <typename Request>
 Result<std::string> ask(Call& call, Endpoint& endpoint, const Request& request) {

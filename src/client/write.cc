@@ -23,6 +23,8 @@ constexpr uint64_t kSlice = 256 * kKiB;
 
 // A larger value is worth its own packets, and is spared the agent's copies.
 constexpr uint64_t kLargestByAgent = 128 * kKiB;
+// A task queues up to this much whole, and so can share its connection.
+constexpr uint64_t kLargestShared = std::min<uint64_t>(kMiB, kReserveFirst);
 
 Bytes part_of(const PutItem& item, size_t number) {
   return number == 0 ? item.header : number == 1 ? item.data : item.rest[number - 2];
@@ -270,6 +272,8 @@ class Writes final : public Conversation {
     return !states_[i].needs_room && states_[i].size <= kLargestByAgent;
   }
 
+  bool is_upload(size_t i) const override { return states_[i].size > kLargestShared; }
+
   // The ticks are an estimate, and may be ahead. A retry then waits for the node to reach the floor
   // of the attempt before it, or its fence would not stop that one.
   void choose_floor(State& state, const Stream& stream) const {
@@ -388,6 +392,11 @@ std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<cons
   for (size_t first = 0, count = 0; first < items.size(); first += count) {
     count = window_size(items.subspan(first));
     Writes(call, kind, items.subspan(first, count), std::span(results).subspan(first, count)).run();
+    if (const Maybe<Version>& last = results[first + count - 1];
+        !last.ok() && last.error().code == Errc::kInterrupted) {
+      std::fill(results.begin() + static_cast<ptrdiff_t>(first + count), results.end(), last);
+      break;
+    }
   }
   return results;
 }

@@ -144,7 +144,10 @@ void RoomQueue::grant(uint64_t id, store::Room room, const std::shared_ptr<Outle
 void RoomQueue::cancel(uint64_t id) {
   const Lock lock(mutex_);
   reserved_.erase(id);
-  if (const auto found = answered_.find(id); found != answered_.end()) dequeue(found->second);
+  if (const auto found = std::ranges::find(queue_, id, &Request::id); found != queue_.end()) {
+    if (!found->answered) found->waiter.reply(wire::Status::kFull, 0, "the wait was cancelled");
+    dequeue(found);
+  }
   recount();
 }
 

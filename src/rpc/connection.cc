@@ -49,14 +49,18 @@ void Connection::attach(Flow& flow, Time now) {
   flow.stream = stream_to(*flow.endpoint, false);
   flow.began_at = flow.moved_at = now;
   flows_.push_back(&flow);
-  if (role_ == wire::Role::kFetch) take_turn(flow);
+  if (role_ == wire::Role::kFetch || flow.upload) take_turn(flow);
 }
 
 void Connection::detach(Flow& flow, Time now) {
-  Stream& stream = *std::exchange(flow.stream, nullptr);
+  Stream& stream = *flow.stream;
+  const bool open = stream.state == Stream::State::kOpen;
+  const bool begun = turn_ == &flow && open && !flow.finished();
+  const bool interrupted = flow.failure && flow.failure->code == Errc::kInterrupted;
+  if (interrupted && open && turn_ == nullptr) flow.withdraw();
+  flow.stream = nullptr;
   std::erase(flows_, &flow);
   --flows_with(flow.effect);
-  const bool begun = turn_ == &flow && stream.state == Stream::State::kOpen && !flow.finished();
   if (turn_ == &flow) end_turn();
   if (flow.unanswered > 0) {
     for (auto& [id, request] : requests_) {
@@ -65,12 +69,16 @@ void Connection::detach(Flow& flow, Time now) {
   }
   // Only a request with a lasting effect has bytes that are not the connection's own.
   const bool lasting = flow.effect == Effect::kLasting;
-  if (begun || (lasting && flow.queued_to > out_.sent())) {
-    close({Errc::kUnavailable, "another call gave up on the connection"}, false);
-  } else if (flow.unanswered > 0 && stream.state == Stream::State::kOpen &&
-             (lasting || (!flow.parked && worth_resetting(channel_, now - stream.silent_since)))) {
-    reset(stream);
-  }
+  if (begun || (lasting && flow.queued_to > out_.sent())) return close_under_waiters();
+  if (flow.unanswered == 0 || !open) return;
+  const bool silent =
+      stream.replies_due > 0 && worth_resetting(channel_, now - stream.silent_since);
+  if ((lasting && !interrupted) || (silent && !flow.parked)) reset(stream);
+}
+
+void Connection::close_under_waiters() {
+  for (Flow* flow : flows_) flow->displaced = flow->exclusive() && !flow->failure;
+  close({Errc::kUnavailable, "another call gave up on the connection"}, false);
 }
 
 Time Connection::moved_at(const Flow& flow) const {
@@ -111,13 +119,15 @@ bool Connection::has_room() {
 
 uint32_t Connection::begin_request(Flow& flow, uint32_t number) {
   Stream& stream = *flow.stream;
+  const bool prompt = !flow.parked && !flow.queues;
   do {
     ++last_id_;
   } while (last_id_ == 0 ||
-           !requests_.try_emplace(last_id_, Request{&flow, &stream, number, flow.effect}).second);
+           !requests_.try_emplace(last_id_, Request{&flow, &stream, number, flow.effect, prompt})
+                .second);
   ++flow.unanswered;
   if (flow.effect == Effect::kLease) ++stream.grants_due;
-  if (stream.unanswered++ == 0) stream.silent_since = flow.moved_at;
+  if (prompt && stream.replies_due++ == 0) stream.silent_since = flow.moved_at;
   begin_frames(stream, last_id_, flow.signal);
   return last_id_;
 }
@@ -168,7 +178,7 @@ bool Connection::dispatch(const wire::Frame& frame, Time now) {
   const Request request = found->second;
   requests_.erase(found);
   Stream& stream = *request.stream;
-  --stream.unanswered;
+  if (request.prompt) --stream.replies_due;
   if (request.effect == Effect::kLease) --stream.grants_due;
   stream.silent_since = now;
   if (Flow* const flow = request.flow) {
@@ -270,7 +280,7 @@ void Connection::close_stream(Stream& stream, const Error& why, bool nodes_fault
   const Stream::State was = std::exchange(stream.state, Stream::State::kClosed);
   if (was == Stream::State::kClosed) return;
   stream.endpoint->releases.send_again(stream.id);
-  stream.unanswered = stream.grants_due = 0;
+  stream.replies_due = stream.grants_due = 0;
   absl::erase_if(requests_, [&](const auto& entry) { return entry.second.stream == &stream; });
   for (Flow* flow : flows_) {
     if (flow->stream != &stream || flow->failure ||

@@ -2,6 +2,8 @@
 //
 // Invariant: once a flow is detached, the connection refers neither to it nor to its caller's
 // memory. Where that cannot be had otherwise, the connection is closed, and the other flows retry.
+// An interrupted task does not come to that unless the node has stalled. Its requests are queued
+// whole, let out, and withdrawn by message, or else it has the connection to itself.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -30,12 +32,13 @@ class Connection {
   bool has_output() const { return !closed_ && !out_.empty(); }
   bool has_rings() { return channel_.rings() != nullptr; }
   virtual bool dialling() const { return false; }
+  // Closes it if a new dial stands a better chance.
+  virtual void drop_stale_dial(Time /*now*/) {}
   // It may still have to open, unless it is null. With `only_open` it is null rather than that.
   virtual Stream* stream_to(Endpoint& endpoint, bool only_open) = 0;
 
-  // Giving up a request with a lasting effect resets the stream. A grant that was lost with it
-  // would expire unreleased, and so use up a read of its object. The two kinds therefore keep
-  // apart.
+  // A request with a lasting effect that goes unanswered resets the stream. A grant that was lost
+  // with it would hold memory until it expired. The two kinds therefore keep apart.
   bool suits(Effect effect);
   void attach(Flow& flow, Time now);
   void detach(Flow& flow, Time now);
@@ -44,7 +47,7 @@ class Connection {
   // Call now and then while a flow hears nothing.
   virtual void on_silence(Time /*since*/, Time /*now*/) {}
 
-  // A flow that is in the middle of a request, or is fetching, has the turn. No other may send.
+  // A flow that is in the middle of a request, or is exclusive, has the turn. No other may send.
   bool has_turn_free() const;
   bool turn_is_of(const Task* task) const;
   bool take_turn(Flow& flow);
@@ -100,9 +103,11 @@ class Connection {
     Stream* stream;
     uint32_t number;
     Effect effect;
+    bool prompt;
   };
 
   bool dispatch(const wire::Frame& frame, Time now);
+  void close_under_waiters();
   void lose();
   bool awaits_grants();
   size_t& flows_with(Effect effect) { return flows_with_[static_cast<size_t>(effect)]; }

@@ -64,6 +64,8 @@ Result<bool> Dial::begin_local() {
   return false;
 }
 
+bool Dial::stale(Time now) const { return now - moved_at_ > kConnectTime && hopeless(now); }
+
 bool Dial::hopeless(Time now) const {
   pollfd state{.fd = fd(), .events = POLLOUT | POLLRDHUP};
   poll(&state, 1, 0);

@@ -26,6 +26,7 @@ class Dial {
   Time moved_at() const { return moved_at_; }
   // Whether a new dial stands a better chance than going on with this one.
   bool hopeless(Time now) const;
+  bool stale(Time now) const;  // The same, for one whose errors will be seen by polling.
 
   wire::Dialed tcp;
   std::optional<Result<wire::Dialed>> local;  // Empty unless shared memory is wanted.

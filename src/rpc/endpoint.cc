@@ -25,9 +25,10 @@ Connection* Endpoint::agent_connection(Reactor& reactor, bool may_dial, Time now
 }
 
 void Endpoint::attach(Reactor& reactor, Flow& flow, Time now) {
+  Pool& own = flow.upload ? uploads_ : pool(flow.role);
   Connection* connection =
       flow.route == Route::kAgent ? agent_connection(reactor, true, now, flow.effect) : nullptr;
-  if (connection == nullptr) connection = reactor.find(pool(flow.role), true, now, flow.effect);
+  if (connection == nullptr) connection = reactor.find(own, true, now, flow.effect);
   if (connection == nullptr && flow.route == Route::kOwnIfOpen && dialled_ &&
       ++detours_ % kDetoursForARedial != 0)
     connection = agent_connection(reactor, true, now, flow.effect);
@@ -42,7 +43,7 @@ void Endpoint::attach(Reactor& reactor, Flow& flow, Time now) {
           fail(begun.error().code, "cannot connect to {}: {}", address_, begun.error().message);
       return note_failure(now);
     }
-    connection = &reactor.adopt(std::make_unique<NodeConnection>(*this, std::move(dial), now));
+    connection = &reactor.adopt(std::make_unique<NodeConnection>(*this, own, std::move(dial), now));
   }
   connection->attach(flow, now);
 }
@@ -72,12 +73,13 @@ void Endpoint::note_why_tcp(std::string why) {
 
 Duration Endpoint::tidy(Time now) {
   releases.forget(now - Duration(longest_ttl_.load()) - kGiveUpReleases);
-  return std::min(control_.tidy(now), fetch_.tidy(now));
+  return std::min({control_.tidy(now), fetch_.tidy(now), uploads_.tidy(now)});
 }
 
 void Endpoint::retire() {
   control_.clear();
   fetch_.clear();
+  uploads_.clear();
   releases.forget(kNever);
 }
 

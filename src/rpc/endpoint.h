@@ -100,6 +100,7 @@ class Endpoint {
   std::weak_ptr<const segment::Reader> segment_ ABSL_GUARDED_BY(mutex_);
   Pool control_;
   Pool fetch_;
+  Pool uploads_;
 };
 
 }  // namespace leasehold::rpc

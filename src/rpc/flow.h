@@ -21,7 +21,7 @@ struct Signal {
   void raise();
 };
 
-// What giving a request up takes.
+// What giving a request up for its node's silence takes. See also Flow::withdraw().
 enum class Effect : uint8_t {
   kLasting,  // It must not arrive late, or the node holds something for it: the stream is reset.
   kLease,    // The reply begins with a token, which is released.
@@ -47,6 +47,8 @@ class Flow {
   virtual std::optional<bool> advance(Time now) = 0;
   // It must not wait. `number` is what was given to Connection::begin_request().
   virtual void on_reply(uint32_t /*number*/, const wire::Frame& /*frame*/, Time /*now*/) {}
+  // Its call was interrupted. It may queue requests that undo the ones that have no reply yet.
+  virtual void withdraw() {}
   virtual bool finished() const = 0;
   // Whether it has more to queue.
   virtual bool sending() const = 0;
@@ -56,12 +58,16 @@ class Flow {
     signal->raise();
   }
 
+  // Giving such a flow up closes its connection, so it has that to itself.
+  bool exclusive() const { return role == wire::Role::kFetch || upload; }
+
   Endpoint* endpoint;
-  // A fetch has its connection to itself, and reads it.
-  wire::Role role = wire::Role::kControl;
+  wire::Role role = wire::Role::kControl;  // A fetch reads its connection itself.
+  bool upload = false;                     // A task's, with a value too large to queue whole.
   Effect effect = Effect::kLasting;
   Route route = Route::kOwn;
   bool parked = false;       // The node may well be silent, since it waits for something.
+  bool queues = false;       // It may be too, but is not trusted to be.
   uint64_t incarnation = 0;  // If set, only that process will do.
   Duration silence_timeout =
       kNever;  // How much silence to bear, where there is another copy to ask.
@@ -69,6 +75,7 @@ class Flow {
   Stream* stream = nullptr;  // While it is attached to a connection.
   Signal* signal = nullptr;
   std::optional<Error> failure;
+  bool displaced = false;  // It was only waiting for a connection that another flow has closed.
   bool ready = true;       // advance() may have something to do.
   uint64_t queued_to = 0;  // The place of its last byte in the connection's output.
   uint64_t releases = 0;   // A reply confirms them up to this mark. See Releases.

@@ -6,10 +6,8 @@
 
 namespace leasehold::rpc {
 
-NodeConnection::NodeConnection(Endpoint& endpoint, std::unique_ptr<Dial> dial, Time now)
-    : Connection(endpoint.pool(dial->role()), dial->role(), now),
-      dial_(std::move(dial)),
-      stream_(*this, endpoint) {
+NodeConnection::NodeConnection(Endpoint& endpoint, Pool& pool, std::unique_ptr<Dial> dial, Time now)
+    : Connection(pool, dial->role(), now), dial_(std::move(dial)), stream_(*this, endpoint) {
   begin_opening(stream_);
 }
 
@@ -80,6 +78,10 @@ Result<> NodeConnection::map_rings(Result<wire::Dialed> dialed) {
 bool NodeConnection::hopeless(Time now) const {
   return dialling() ? dial_->hopeless(now)
                     : stream_.segment && !stream_.segment->alive(stream_.incarnation);
+}
+
+void NodeConnection::drop_stale_dial(Time now) {
+  if (dialling() && dial_->stale(now)) close({Errc::kUnavailable, "no answer"}, false);
 }
 
 bool NodeConnection::still_usable(Time now) {

@@ -9,13 +9,14 @@ namespace leasehold::rpc {
 class NodeConnection final : public Connection {
  public:
   // `dial` has begun.
-  NodeConnection(Endpoint& endpoint, std::unique_ptr<Dial> dial, Time now);
+  NodeConnection(Endpoint& endpoint, Pool& pool, std::unique_ptr<Dial> dial, Time now);
   ~NodeConnection() override;
 
   // Gives it to another endpoint of the same node.
   void move_to(Endpoint& endpoint);
 
   bool dialling() const override { return dial_ != nullptr; }
+  void drop_stale_dial(Time now) override;
   Stream* stream_to(Endpoint& endpoint, bool only_open) override;
   pollfd interest() override;
   bool on_polled(int16_t events, Time now) override;

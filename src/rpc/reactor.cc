@@ -46,7 +46,9 @@ Connection* Reactor::find(Pool& pool, bool may_wait, Time now, Effect effect) {
   Connection* least_used = nullptr;
   size_t taken = 0;
   for (const std::unique_ptr<Connection>& each : connections_) {
-    if (&each->pool() != &pool || each->closed() || (each->dialling() && !may_wait)) continue;
+    if (&each->pool() != &pool) continue;
+    each->drop_stale_dial(now);
+    if (each->closed() || (each->dialling() && !may_wait)) continue;
     if (!each->suits(effect)) continue;
     if (each->has_turn_free()) return each.get();
     // A call that is made in the middle of another cannot wait for that one.

@@ -37,9 +37,9 @@ struct Stream {
   uint64_t id = 0;  // New at each opening, and unique in the process.
   uint64_t incarnation = 0;
   std::shared_ptr<const segment::Reader> segment;  // Null over TCP.
-  uint32_t unanswered = 0;
-  uint32_t grants_due = 0;  // Those of them that ask for a lease.
-  Time silent_since{0};     // If anything is unanswered.
+  uint32_t replies_due = 0;  // To the requests that the node answers without waiting.
+  uint32_t grants_due = 0;   // To those that ask for a lease.
+  Time silent_since{0};      // If any reply is due.
   // How much of the value that is being sent has been queued.
   struct Sending {
     bool begun = false;

@@ -30,6 +30,8 @@ void Witness::begin(const std::string& key, Call& call) {
 bool Witness::end(const std::string& key, const Call& call) {
   const Write write = call.kind == Call::Kind::kPut ? putting_.extract(call.value).mapped()
                                                     : removing_.extract(key).mapped();
+  if (call.kind == Call::Kind::kRemove)
+    std::erase_if(awaited_removes_, [&](const auto& each) { return each.second == key; });
   return write.doubt.remains();
 }
 
@@ -60,6 +62,8 @@ Witness::Write* Witness::write_of(const Request& request) {
 
 void Witness::sent(const Request& request) {
   const Type type = request.header.type;
+  if (type == Type::kRemove)
+    awaited_removes_[request.as<wire::Remove>().id] = request.as<wire::Remove>().key;
   if (Write* write = write_of(request)) {
     write->doubt.sent();
     check_floors(*write, request);
@@ -119,6 +123,7 @@ void Witness::heard(const Request& request, const wire::Frame& reply) {
   const Type type = request.header.type;
   const Status status = reply.header.status;
   if (status == Status::kInvalid) fleet_.world.violate("a sound request was called invalid");
+  if (type == Type::kRemove && !awaited_removes_.contains(request.as<wire::Remove>().id)) return;
   last_heard_[key_of(request)] = fleet_.world.now();
   if (removal_) removal_->clearing.heard(request, reply);
   if (Write* write = write_of(request)) {

@@ -21,7 +21,10 @@ class Witness final : public Wiretap {
   void begin_prefix(const std::string& prefix) {
     removal_ = {prefix, fleet_.world.now(), {fleet_, prefix}};
   }
-  Clearing end_prefix() { return std::exchange(removal_, std::nullopt)->clearing; }
+  Clearing end_prefix() {
+    awaited_removes_.clear();
+    return std::exchange(removal_, std::nullopt)->clearing;
+  }
 
   // An answer rests on what had been heard of its key, however long the rest of its batch took.
   Time answered_at(const std::string& key, const Call& call) const;
@@ -60,6 +63,8 @@ class Witness final : public Wiretap {
   std::map<uint64_t, Write> putting_;  // By value.
   std::map<std::string, Write, std::less<>> removing_;
   std::optional<PrefixRemoval> removal_;
+  // Their keys, by id. The reply to an interrupted one is none of a later call's business.
+  std::map<uint64_t, std::string> awaited_removes_;
   std::map<std::string, Time> last_heard_;  // Of each key.
 };
 
