@@ -27,7 +27,7 @@ class Outcomes {
   template <typename Place>
   void get(const Client& client, Keys keys, Place place, Duration wait) {
     keys_ = keys;
-    leases_ = client.get_leased(keys, std::cref(place), wait, Leases::kCounted);
+    leases_ = client.get_leased(keys, std::cref(place), wait, Leases::kCounted, HandOver::kLater);
     if (std::ranges::any_of(leases_, is_counted)) client_ = client;
   }
 

@@ -10,13 +10,19 @@ namespace nb = nanobind;
 struct HeldReads::Under {
   nb::object lease;
   client::Pin pin;
+  uint64_t read_before;  // By calls that have returned.
 };
 
 HeldReads::HeldReads() = default;
 HeldReads::HeldReads(HeldReads&& other) noexcept = default;
 
 HeldReads::~HeldReads() {
-  for (const Under& each : read_under_) nb::inst_ptr<PyLease>(each.lease)->lease().forget_read();
+  for (const Under& each : read_under_) {
+    Lease& lease = nb::inst_ptr<PyLease>(each.lease)->lease();
+    lease.forget_read();
+    if (each.read_before > 0 && lease.remaining() > Duration(0))
+      client::Internals::holding(lease).note_read(0, each.read_before);
+  }
   for (Lease& lease : leases_) lease.forget_read();
   count();
 }
@@ -35,7 +41,8 @@ void HeldReads::add_under(nb::handle lease) {
   if (!held.counted() || held.will_count() || held.remaining() == Duration(0)) return;
   keys_.push_back(holder.key());
   bytes_ += held.size();
-  read_under_.push_back({nb::borrow(lease), client::Pin(client::Internals::holding(held))});
+  client::Holding& holding = client::Internals::holding(held);
+  read_under_.push_back({nb::borrow(lease), client::Pin(holding), holding.read_up_to()});
 }
 
 // release_many() takes the leases of any client.

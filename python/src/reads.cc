@@ -2,6 +2,7 @@
 #include <nanobind/stl/optional.h>
 
 #include "arguments.h"
+#include "client/internals.h"
 #include "errors.h"
 #include "lease.h"
 #include "operation.h"
@@ -13,6 +14,16 @@ using namespace nb::literals;
 
 nb::object wrap_lease(std::optional<Lease> lease, std::string_view key) {
   return lease ? nb::cast(PyLease(*std::move(lease), key)) : nb::none();
+}
+
+// Lease::hand_over() for each, in one message to each node.
+void hand_over_leases(std::span<const Maybe<Lease>> leases) {
+  std::vector<client::Holding*> counted;
+  for (const Maybe<Lease>& lease : leases) {
+    if (lease.ok() && *lease && (*lease)->counted())
+      counted.push_back(&client::Internals::holding(**lease));
+  }
+  if (!counted.empty()) client::hand_over_all(counted[0]->core, counted);
 }
 
 Lease& to_lease(nb::handle lease) {
@@ -34,9 +45,12 @@ class TakeLease {
  public:
   TakeLease(nb::handle key, double wait) : key_(key), wait_(to_duration(wait, "wait")) {}
   void run(const Client& client, WithGil /*with_gil*/) {
-    lease_ = client.lease(key_.text(), wait_);
+    lease_ = std::move(client.lease_many(key_.alone(), wait_, HandOver::kLater)[0]);
   }
-  nb::object finish() { return wrap_lease(unwrap(std::move(lease_)), key_.text()); }
+  nb::object finish() {
+    hand_over_leases({&lease_, 1});
+    return wrap_lease(unwrap(std::move(lease_)), key_.text());
+  }
   Keys looked_up() const { return key_.alone(); }
 
  private:
@@ -50,9 +64,10 @@ class LeaseMany {
   LeaseMany(nb::handle keys, double wait, bool return_exceptions)
       : keys_(keys), wait_(to_duration(wait, "wait")), return_exceptions_(return_exceptions) {}
   void run(const Client& client, WithGil /*with_gil*/) {
-    leases_ = client.lease_many(keys_.keys(), wait_);
+    leases_ = client.lease_many(keys_.keys(), wait_, HandOver::kLater);
   }
   nb::object finish() {
+    hand_over_leases(leases_);
     std::vector<Result<nb::object>> wrapped;
     wrapped.reserve(leases_.size());
     for (Maybe<Lease>& lease : std::exchange(leases_, {})) {

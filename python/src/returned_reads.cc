@@ -31,7 +31,7 @@ struct ReadAgain {
             request.data = copies[request.index].data();
           }
         },
-        {}, Leases::kCounted);
+        {}, Leases::kCounted, HandOver::kLater);
     return true;
   }
 

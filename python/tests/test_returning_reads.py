@@ -10,11 +10,12 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 
 import pytest
 
 import leasehold
-from leasehold import aio, tensors
+from leasehold import aio, local, tensors
 from waiting import reads_left, until, until_total
 
 pytestmark = pytest.mark.timeout(60, method="thread")
@@ -111,6 +112,22 @@ def test_a_second_read_that_is_cut_off_leaves_the_first_counted(client):
         assert lease.read() == b"x"
         cut_off(leasehold.Lease.read, lease)
     assert reads_left(client) == {}
+
+
+def test_a_range_that_is_cut_off_can_be_read_again(client):
+    client.put("key", b"ab", reads=1)
+    with client.lease("key") as lease:
+        lease.read_into(bytearray(1))
+        cut_off(leasehold.Lease.read_into, lease, bytearray(1), 1)
+        lease.read_into(bytearray(1), 1)
+    assert reads_left(client) == {}
+
+
+def test_a_read_counts_though_its_hand_over_outlasts_the_lease():
+    with local.node("64MiB", lease_ttl="1s") as node, leasehold.Client(node.addresses) as client:
+        client.put("key", b"x", reads=1)
+        assert client.get_many(["key"], decode=lambda value: time.sleep(3) or value) == [b"x"]
+        assert reads_left(client) == {}
 
 
 def test_a_get_that_is_cut_off_in_the_child_of_a_thread_does_not_count(node, client):
