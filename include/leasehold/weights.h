@@ -63,7 +63,8 @@ class Writer {
   // Adds to the stream. The link idles between calls, so give each as much as there is.
   Result<> write(std::span<const Bytes> parts);
   Result<std::string> receipt() const;  // Text for commit(), once the stream is whole.
-  // For a writer that gives up on its draft. Frees what it wrote, unless that may be published.
+  // For a writer that gives up on its draft. Frees what it wrote if the draft has been freed
+  // already. Otherwise that goes with the draft, or is published with it.
   Result<> withdraw();
 
  private:

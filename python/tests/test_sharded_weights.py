@@ -284,6 +284,9 @@ def test_a_set_with_a_ttl_goes_by_itself_and_is_never_seen_in_part(client):
     publish_all(client, [half(1, 0), half(1, 1)], ttl=1.5)
     assert weights.fetch(client, "policy").step == 1
     until(lambda: weights.fetch(client, "policy") is None)
+    until_total(client, "objects", 3)  # The manifest, slot and verdict.
+    assert sum(info.size for info in client.scan("policy")) < 300
+    weights.remove(client, "policy")
     until_total(client, "objects", 0)
 
 

@@ -24,20 +24,24 @@ Maybe<Manifest> Catalog::last_manifest() {
 }
 
 Maybe<Manifest> Catalog::current(std::optional<Manifest> last) {
-  std::pair<Version, Version> seen;
+  Version previous = 0;
+  std::tuple<Version, Version, bool> seen;
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
     if (!last) return {};
-    const Result<bool> confirmed = confirm(*last);
-    if (failed_with(confirmed, Errc::kFull)) return last;  // It has no verdict, so it is whole.
+    Result<bool> confirmed = confirm(*last);
+    if (failed_with(confirmed, Errc::kFull)) confirmed = false;  // It may yet be condemned.
     LH_TRY(confirmed);
-    if (*confirmed) return last;
-    Result<Entries> entries = listed();
-    if (entries.ok()) entries = with_verdicts(*entries);
-    LH_TRY(entries);
-    // A survey takes several calls, so it counts once a second one agrees.
-    std::optional<Manifest> found = newest(*entries);
-    const std::pair now(last->version, version_of(found));
-    if (std::exchange(seen, now) == now) return found;
+    // A set that is gone has usually been replaced, and then the name says by which.
+    if (std::exchange(previous, last->version) == last->version || *confirmed) {
+      const Maybe<Manifest> found = *confirmed ? last : survey();
+      LH_TRY(found);
+      const Result<bool> ended = *found ? has_ended((*found)->set) : false;
+      LH_TRY(ended);
+      if (*confirmed && !*ended) return last;
+      // Any other answer takes several calls, so it counts once a second one agrees.
+      const std::tuple now(last->version, version_of(*found), *ended);
+      if (std::exchange(seen, now) == now) return *ended ? std::nullopt : *found;
+    }
     Maybe<Manifest> again = last_manifest();
     LH_TRY(again);
     last = *std::move(again);
@@ -51,16 +55,15 @@ Result<bool> Catalog::confirm(const Manifest& manifest, Duration wait) {
   Maybe<Record> verdict = records_.get(set.verdict());
   LH_TRY(verdict);
   if (!*verdict) {
-    if (Result<bool> there = exists(set); !there.ok() || !*there) return there;
-    PutOptions options = set.put_options(wait);
-    options.if_absent = true;
+    if (Result<bool> there = exists(manifest); !there.ok() || !*there) return there;
+    const PutOptions options{.retention = {.keep = true}, .if_absent = true, .wait = wait};
     const Maybe<Version> put = records_.put(set.verdict(), manifest.verdict(), options);
     LH_TRY(put);
     verdict = *put ? Maybe<Record>(Record{manifest.verdict()}) : records_.get(set.verdict());
     LH_TRY(verdict);
   }
   if (!*verdict || (*verdict)->value.empty()) return false;
-  if (Result<bool> there = exists(set); !there.ok() || *there) return there;
+  if (Result<bool> there = exists(manifest); !there.ok() || *there) return there;
   LH_TRY(records_.remove(set.verdict()));  // It may have been put after the set was freed.
   return false;
 }
@@ -72,26 +75,55 @@ Result<bool> Catalog::condemn(const Set& set) {
   return put->has_value();
 }
 
-// The earliest sets have no mark.
-Result<bool> Catalog::exists(const Set& set) {
-  const Maybe<Record> mark = records_.get(set.mark());
-  LH_TRY(mark);
-  if (*mark) return true;
-  const Result<Entries> entries = listed();
-  LH_TRY(entries);
-  return std::ranges::any_of(*entries, [&](const Entry& each) { return each.set.id == set.id; });
+// The earliest sets have no mark, and their slots are numbered.
+Result<bool> Catalog::exists(const Manifest& manifest) {
+  const Set& set = manifest.set;
+  for (const std::string& key : {set.mark(), set.slot()}) {
+    const Maybe<Record> record = records_.get(key);
+    LH_TRY(record);
+    if (*record) return true;
+  }
+  if (!manifest.index) return false;
+  const Result<std::vector<Set>> all = sets();
+  LH_TRY(all);
+  return std::ranges::count(*all, set.id, &Set::id) > 0;
 }
 
-Result<Catalog::Entries> Catalog::listed() {
-  const Result<std::vector<std::string>> slots = records_.list(Set::slots_of(name_));
+// True also of one that is being freed.
+Result<bool> Catalog::has_ended(const Set& set) {
+  if (set.ttl == 0s) return false;
+  const Maybe<Record> mark = records_.get(set.mark());
+  LH_TRY(mark);
+  return !*mark;
+}
+
+Maybe<Manifest> Catalog::survey() {
+  Result<Entries> entries = listed(Need::kAll);
+  if (entries.ok()) entries = with_verdicts(*entries);
+  LH_TRY(entries);
+  return newest(*entries);
+}
+
+Result<std::vector<Set>> Catalog::sets() {
+  const Result<Entries> entries = listed(Need::kAll);
+  LH_TRY(entries);
+  std::vector<Set> all;
+  for (const Entry& entry : *entries) all.push_back(entry.set);
+  return all;
+}
+
+Result<Catalog::Entries> Catalog::listed(Need need) {
+  const Result<KeyList> slots = records_.list(Set::slots_of(name_));
   LH_TRY(slots);
-  const Result<RecordList> found = records_.get_many(*slots, 0s);
+  if (slots->partial && need == Need::kAll)
+    return fail(Errc::kUnavailable, "every copy of some records of '{}' may be down", name_);
+  const Result<RecordList> found = records_.get_many(slots->keys, 0s);
   LH_TRY(found);
   Entries entries;
-  for (size_t i = 0; i < slots->size(); ++i) {
+  for (size_t i = 0; i < found->size(); ++i) {
     const std::optional<Record>& record = (*found)[i];
     if (std::optional<Set> set = record ? Set::decode(name_, record->value) : std::nullopt)
-      entries.push_back({(*slots)[i], record->version, std::move(*set)});
+      entries.push_back({slots->keys[i], record->version, std::move(*set)});
   }
   return entries;
 }
@@ -129,7 +161,7 @@ std::optional<Manifest> Catalog::newest(const Entries& entries) {
 }
 
 Result<> Catalog::collect() {
-  const Result<Entries> all = listed();
+  const Result<Entries> all = listed(Need::kThoseInReach);
   LH_TRY(all);
   const Result<RecordList> claims = get_each(*all, &Set::claim);
   LH_TRY(claims);
@@ -170,7 +202,7 @@ Result<> Catalog::free(const Entry& entry) {
 }
 
 Result<> Catalog::collect_dead(Duration limit) {
-  const Result<Entries> entries = listed();
+  const Result<Entries> entries = listed(Need::kThoseInReach);
   LH_TRY(entries);
   Result<RecordList> unchanged = get_each(*entries, &Set::claim);
   LH_TRY(unchanged);

@@ -6,7 +6,8 @@
 // confirms the set, or condemns it.
 //
 // Invariant: the current set is the confirmed one with the highest version, and it is never freed
-// while the name exists. A verdict holds only while its set exists, and goes after it.
+// while the name exists. A verdict holds only while its set exists, and goes after it. Once the
+// current set's ttl has ended there are no weights, and no older set takes its place.
 #pragma once
 
 #include "weights/records.h"
@@ -30,6 +31,9 @@ class Catalog {
   // False if the set has a verdict already.
   Result<bool> condemn(const Set& set);
 
+  // Those that have a slot. kUnavailable if some may be out of reach.
+  Result<std::vector<Set>> sets();
+
   // Frees the sets that are not current and never will be.
   Result<> collect();
   // The same, once each publisher's claim has been renewed or has run out, or after `limit`.
@@ -43,12 +47,15 @@ class Catalog {
     std::optional<Record> verdict;
   };
   using Entries = std::vector<Entry>;
+  enum class Need : uint8_t { kAll, kThoseInReach };
 
-  Result<Entries> listed();
+  Result<Entries> listed(Need need);
   Result<RecordList> get_each(const Entries& entries, std::string (Set::*key)() const);
   Result<Entries> with_verdicts(const Entries& entries);
   static std::optional<Manifest> newest(const Entries& entries);
-  Result<bool> exists(const Set& set);
+  Maybe<Manifest> survey();
+  Result<bool> exists(const Manifest& manifest);
+  Result<bool> has_ended(const Set& set);
   Result<> free(const Entry& entry);
 
   Records& records_;

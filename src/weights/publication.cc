@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "client/internals.h"
 #include "client/lookup.h"
+#include "weights/strays.h"
 
 namespace leasehold::weights {
 namespace {
@@ -34,6 +35,12 @@ std::vector<std::string> busy_hosts(std::span<const Stream> streams, uint64_t se
 
 }  // namespace
 
+Result<> free_leftovers(Records& records, const std::string& name) {
+  LH_TRY(Catalog(records, name).collect_dead(kSilence + 1s));
+  const Result<> freed = free_strays(records, name);
+  return failed_with(freed, Errc::kUnavailable) ? Result<>() : freed;  // The next call tries again.
+}
+
 Publication::Publication(std::shared_ptr<Records> records, std::string_view name)
     : records_(std::move(records)),
       core_(client::Internals::core(records_->client())),
@@ -51,21 +58,25 @@ Result<> Publication::begin(std::span<const Stream> streams, const PublishOption
   wait_ = options.wait;
   if (!Set::decode(set_.name, set_.encode()))
     return Error{Errc::kInvalidArgument, "the set would have too many shards"};
+  const std::string longest =
+      set_.shard(streams.size(), std::ranges::max(set_.sizes) / set_.shard_bytes);
+  if (spare_key(longest, kSpareKeys).size() > kMaxKeySize)
+    return Error{Errc::kInvalidArgument, "the name is too long for the keys of the set's shards"};
   const Result<Version> previous = make_way();
   LH_TRY(previous);
 
   began_ = boot_time();
   state_ = State::kWriting;
-  const PutOptions lasting = set_.put_options(wait_);
   LH_TRY(keep_alive(set_.claim(), ""));
-  LH_TRY(records_->put(set_.mark(), "", lasting));
+  LH_TRY(records_->put(set_.mark(), "",
+                       {.retention = {.keep = true, .ttl = set_.ttl}, .wait = wait_}));
   // Where every copy is down, this is what lets a key that is new be known to be missing.
   const Result<bool> removed = records_->remove(set_.verdict());
   if (failed_with(removed, Errc::kInterrupted)) return removed.error();
-  LH_TRY(records_->put(set_.slot(), set_.encode(), lasting));
+  LH_TRY(records_->put(set_.slot(), set_.encode(), {.retention = {.keep = true}, .wait = wait_}));
   std::string_view index = as_text(options.index);
   for (const std::string& key : set_.shards(streams.size())) {
-    LH_TRY(records_->put(key, index.substr(0, set_.shard_bytes), lasting));
+    LH_TRY(records_->put(key, index.substr(0, set_.shard_bytes), set_.put_options(wait_)));
     index.remove_prefix(std::min(set_.shard_bytes, index.size()));
   }
   return keep_alive(Announcement::key(set_.name, *previous),
@@ -78,7 +89,7 @@ Result<Version> Publication::make_way() {
   const Maybe<Manifest> last = catalog_.last_manifest();
   if (failed_with(last, Errc::kUnavailable)) return Version{0};
   LH_TRY(last);
-  const Result<> collected = catalog_.collect_dead(kSilence + 1s);
+  const Result<> collected = free_leftovers(*records_, set_.name);
   if (!failed_with(collected, Errc::kUnavailable)) LH_TRY(collected);
   return *last ? (*last)->version : 0;
 }
@@ -100,13 +111,12 @@ Result<Version> Publication::commit(std::span<const std::string> receipts) {
       return fail(Errc::kInvalidArgument, "stream {} of the draft lacks its receipt", stream);
   }
   state_ = State::kRefused;
-  const Duration ttl = set_.ttl > 0s ? set_.ttl - (boot_time() - began_) : 0s;
-  if (set_.ttl > 0s && ttl <= 0s) {
+  if (set_.ttl > 0s && boot_time() - began_ >= set_.ttl) {
     return fail(Errc::kInvalidArgument, "publishing took longer than the ttl of {}",
                 format_duration(set_.ttl));
   }
-  const Maybe<Version> put = records_->put(
-      set_.name, manifest.encode(), {.retention = {.keep = true, .ttl = ttl}, .wait = wait_});
+  const Maybe<Version> put =
+      records_->put(set_.name, manifest.encode(), {.retention = {.keep = true}, .wait = wait_});
   if (!failed_with(put, Errc::kFull)) state_ = State::kInDoubt;
   LH_TRY(put);
   manifest.version = put->value_or(0);
@@ -121,6 +131,10 @@ Result<bool> Publication::win_verdict(const Manifest& manifest) {
   Result<bool> confirmed = catalog_.confirm(manifest, wait_);
   if (!failed_with(confirmed, Errc::kFull)) return confirmed;
   const Result<bool> condemned = catalog_.condemn(set_);
+  if (failed_with(condemned, Errc::kFull)) {
+    return fail(Errc::kUnavailable, "'{}' is stored, and may become current once there is room: {}",
+                set_.name, condemned.error().message);
+  }
   LH_TRY(condemned);
   if (!*condemned) return catalog_.confirm(manifest);  // A reader has found room.
   state_ = State::kRefused;

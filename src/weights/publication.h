@@ -11,6 +11,9 @@ namespace leasehold::weights {
 // A publisher that is silent for this long is taken for dead by the next.
 inline constexpr Duration kSilence = 2500ms;
 
+// Frees what earlier publishers have left. It waits up to kSilence to tell the dead from the slow.
+Result<> free_leftovers(Records& records, const std::string& name);
+
 class Publication {
  public:
   Publication(std::shared_ptr<Records> records, std::string_view name);

@@ -62,15 +62,16 @@ Result<bool> Records::remove_many(std::span<const std::string> keys) {
   return any;
 }
 
-Result<std::vector<std::string>> Records::list(const std::string& prefix) {
-  std::vector<std::string> keys;
+Result<KeyList> Records::list(const std::string& prefix) {
+  KeyList listed;
   for (std::optional<uint64_t> cursor = 0; cursor;) {
     Result<ListPage> page = client_.list(prefix, *cursor);
     LH_TRY(page);
-    for (ObjectInfo& object : page->objects) keys.push_back(std::move(object.key));
+    for (ObjectInfo& object : page->objects) listed.keys.push_back(std::move(object.key));
+    listed.partial |= page->partial;
     cursor = page->next;
   }
-  return keys;
+  return listed;
 }
 
 }  // namespace leasehold::weights

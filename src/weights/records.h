@@ -11,6 +11,11 @@ struct Record {
 };
 using RecordList = std::vector<std::optional<Record>>;
 
+struct KeyList {
+  std::vector<std::string> keys;
+  bool partial = false;  // It may lack older keys, whose every copy is down.
+};
+
 class Records {
  public:
   explicit Records(Client client) : client_(std::move(client)) {}
@@ -23,8 +28,7 @@ class Records {
                              const PutOptions& options);
   // Gives whether any of them existed.
   virtual Result<bool> remove_many(std::span<const std::string> keys);
-  // It lacks older keys whose every copy is down.
-  virtual Result<std::vector<std::string>> list(const std::string& prefix);
+  virtual Result<KeyList> list(const std::string& prefix);
 
   Maybe<Record> get(const std::string& key, Duration wait = {});
   Result<bool> remove(const std::string& key) { return remove_many({&key, 1}); }

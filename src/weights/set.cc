@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::string_view kFirstFormat = R"(["leasehold.weights/1", )";
 constexpr std::string_view kFormat = R"(["leasehold.weights/2", )";
-// With a ttl, all else outlasts the manifest by this much, which is more than clocks may differ.
+// With a ttl, the shards outlast the mark by this much, which is more than clocks may differ.
 constexpr Duration kTtlMargin = 2s;
 constexpr uint64_t kMostShards = 1 << 24;
 
@@ -101,7 +101,7 @@ std::string Set::encode() const {
 }
 
 std::string Set::shard(size_t stream, uint64_t part) const {
-  return fmt::format("{}/.sets/{}/{}.{}", name, id, stream, part);
+  return fmt::format("{}{}/{}.{}", shards_of(name), id, stream, part);
 }
 
 std::vector<std::string> Set::shards(size_t stream) const {
@@ -115,6 +115,7 @@ std::vector<std::string> Set::shards_and_spares(size_t stream) const {
   for (const std::string& key : shards(stream)) {
     for (uint8_t i = 0; i <= kSpareKeys; ++i) keys.push_back(spare_key(key, i));
   }
+  std::erase_if(keys, [](const std::string& key) { return key.size() > kMaxKeySize; });
   return keys;
 }
 

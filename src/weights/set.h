@@ -1,13 +1,16 @@
 // Where a set of weights is stored, and the text of its records. No I/O.
 //
 //   NAME                          the manifest that was put last
-//   NAME/.sets/ID/STREAM.PART     a shard of one writer's stream, or of the index, which is the
-//   last NAME/.sets/ID/STREAM.PART~N   the same, instead or as well, if a node was slow to take it
-//   NAME/.slots/ID                lists a set's shards, from before they are put until they are
-//   gone NAME/.exists/ID               put once, before the slot; a set exists while it has either
+//   NAME/.sets/ID/STREAM.PART     a shard of one writer's stream; the last stream is the index
+//   NAME/.sets/ID/STREAM.PART~N   the same, instead or as well, if a node was slow to take it
+//   NAME/.slots/ID                lists a set's shards, from before they are put until they go
+//   NAME/.exists/ID               the mark, put before the slot; a set exists while it has either
 //   NAME/.verdict/ID              empty if it condemns; else the set's version and moves
 //   NAME/.writing/ID              the publisher's claim, which runs out if it dies
 //   NAME/.after/VERSION           the set that is being written to follow that version
+//
+// A set's ttl is on its mark and, a little longer, on its shards. The manifest, slot and verdict
+// have none, since they also decide the fate of other sets.
 //
 // Sets of release 0.1 have no stream for the index, which is in the manifest and the verdict, and
 // their slots are numbered.
@@ -42,8 +45,9 @@ struct Set {
   std::string verdict() const { return name + "/.verdict/" + id; }
   std::string claim() const { return name + "/.writing/" + id; }
   static std::string slots_of(const std::string& name) { return name + "/.slots/"; }
+  static std::string shards_of(const std::string& name) { return name + "/.sets/"; }
 
-  // For a put that must last as long as the set.
+  // For a shard.
   PutOptions put_options(Duration wait) const;
 
   std::string name;

@@ -73,13 +73,12 @@ Result<std::string> StreamWriter::receipt() const {
   return Receipt::encode(set_, stream_, moves_);
 }
 
-// Its shards may have been put after the set was freed.
+// While the set exists its shards are the catalog's to free, since another writer may have finished
+// this stream. Those that were put after the set was freed are not.
 Result<> StreamWriter::withdraw() {
-  if (receipt().ok()) {
-    const Maybe<Record> mark = records_.get(set_.mark());
-    LH_TRY(mark);
-    if (*mark) return {};
-  }
+  const Maybe<Record> mark = records_.get(set_.mark());
+  LH_TRY(mark);
+  if (*mark) return {};
   failed_ = true;
   LH_TRY(records_.remove_many(set_.shards_and_spares(stream_)));
   return {};

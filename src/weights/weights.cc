@@ -25,10 +25,15 @@ Result<Version> publish(const Client& client, std::string_view name, std::span<c
 
 Result<bool> remove(const Client& client, std::string_view name) {
   Records records(client);
-  Result<bool> removed = client.remove(name);
+  Catalog catalog(records, std::string(name));
+  Maybe<Manifest> last = catalog.last_manifest();  // It refuses a key that holds something else.
+  LH_TRY(last);
+  const Maybe<Manifest> current = catalog.current(*std::move(last));
+  if (!failed_with(current, Errc::kUnavailable)) LH_TRY(current);
+  const Result<bool> removed = client.remove(name);
   LH_TRY(removed);
-  LH_TRY(Catalog(records, std::string(name)).collect());
-  return removed;
+  LH_TRY(free_leftovers(records, std::string(name)));
+  return *removed && (!current.ok() || *current);
 }
 
 std::string this_host() { return host_name(); }

@@ -42,10 +42,13 @@ class Meddled final : public weights::Records {
     const Result<> going = before_({"remove", keys.front()});
     return going.ok() ? Records::remove_many(keys) : going.error();
   }
-  Result<std::vector<std::string>> list(const std::string& prefix) override {
+  Result<weights::KeyList> list(const std::string& prefix) override {
+    if (copies_down) return weights::KeyList{.partial = true};
     const Result<> going = before_({"list", prefix});
     return going.ok() ? Records::list(prefix) : going.error();
   }
+
+  bool copies_down = false;  // Those of all that it lists.
 
  private:
   Meddler before_;
@@ -67,10 +70,10 @@ class Weights : public TcpNodeTest {
     return must(weights::publish(*client_, kName, {{as_bytes(state)}}, {.shard_bytes = kShard}));
   }
 
-  Result<Version> publish(int step, const Meddler& before) const {
+  Result<Version> publish(int step, const Meddler& before, Duration ttl = 0s) const {
     const std::string state = state_of(step);
     weights::Publication draft(std::make_shared<Meddled>(*client_, before), kName);
-    Result<> going = draft.begin({{{state.size()}}}, {as_bytes("index"), 0s, 0s, kShard});
+    Result<> going = draft.begin({{{state.size()}}}, {as_bytes("index"), ttl, 0s, kShard});
     if (going.ok()) going = before({"write"});
     if (!going.ok()) return going.error();
     auto writer = must(weights::Writer::open(*client_, kName, draft.set().encode(), 0));
@@ -110,7 +113,7 @@ class Weights : public TcpNodeTest {
   }
 
   std::vector<std::string> keys(const std::string& prefix) const {
-    return must(weights::Records(*client_).list(prefix));
+    return must(weights::Records(*client_).list(prefix)).keys;
   }
 
   size_t sets() const {
@@ -263,7 +266,7 @@ TEST_F(Weights, AReaderThatWaitsOutlastsAManifestThatCannotBeRead) {
   EXPECT_TRUE(must(weights::Holder(records, kName).hold({.wait = kPatience})));
 }
 
-TEST_F(Weights, PublishingListsOnlyItsOwnSlots) {
+TEST_F(Weights, PublishingListsOnlyItsOwnSlotsAndShards) {
   std::set<std::string> prefixes;
   for (int step = 1; step <= 3; ++step) {
     must(publish(step, [&](const Step& each) {
@@ -271,7 +274,7 @@ TEST_F(Weights, PublishingListsOnlyItsOwnSlots) {
       return Result<>();
     }));
   }
-  EXPECT_EQ(prefixes, std::set{kName + "/.slots/"});
+  EXPECT_EQ(prefixes, (std::set{kName + "/.sets/", kName + "/.slots/"}));
   EXPECT_EQ(sets(), 1U);
 }
 
@@ -285,6 +288,113 @@ TEST_F(Weights, ASetWithNoRoomToBeConfirmedLeavesTheOldOne) {
   EXPECT_EQ(fetch().version, version);
   EXPECT_EQ(fetch().step, 1);
   EXPECT_EQ(sets(), 1U);
+}
+
+TEST_F(Weights, ASetWithNoRoomForAnyVerdictIsInDoubtAndUnseenUntilItHasOne) {
+  const Version version = publish(1);
+  const Meddler no_room = [&](const Step& step) -> Result<> {
+    if (step.call != "put" || !step.key.starts_with(kName + "/.verdict/")) return {};
+    return Error{Errc::kFull, "no room"};
+  };
+  EXPECT_EQ(error_code(publish(2, no_room)), Errc::kUnavailable);
+  weights::Holder holder(std::make_shared<Meddled>(*client_, no_room), kName);
+  ASSERT_TRUE(must(holder.hold({})));
+  EXPECT_EQ(holder.version(), version);
+  EXPECT_EQ(fetch().step, 2);
+}
+
+TEST_F(Weights, TheTtlOfAPublisherThatLostDoesNotEndTheWinner) {
+  constexpr Duration kTtl = 1s;
+  const Meddler overtake = [&](const Step& step) {
+    if (!step.puts_manifest()) return Result<>();
+    must(client_->put(kName + "/.verdict/" + keys(kName + "/.slots/").at(0).substr(14), {}));
+    publish(2);
+    return Result<>();
+  };
+  EXPECT_FALSE(publish(1, overtake, kTtl).ok());
+  put("timer", "", {{.ttl = kTtl}});
+  EXPECT_TRUE(eventually([&] { return !must(client_->contains("timer")); }));
+  collect();
+  EXPECT_EQ(fetch().step, 2);
+}
+
+TEST_F(Weights, AnOlderSetThatWasNotFreedDoesNotOutliveTheNewersTtl) {
+  publish(1);
+  bool committed = false;
+  const Meddler frees_nothing = [&](const Step& step) -> Result<> {
+    committed |= step.puts_manifest();
+    if (committed && step.call == "remove") return Error{Errc::kInterrupted, "dead"};
+    return {};
+  };
+  must(publish(2, frees_nothing, 2s));
+  EXPECT_TRUE(eventually([&] { return sets() == 1; }));
+  EXPECT_EQ(fetch().step, 0);
+  EXPECT_FALSE(must(weights::remove(*client_, kName)));
+  EXPECT_EQ(sets(), 0U);
+}
+
+TEST_F(Weights, AWriterThatWithdrawsLateSparesTheStreamThatAnotherFinished) {
+  const std::string state = state_of(1);
+  auto draft =
+      must(weights::Draft::begin(*client_, kName, {{{state.size()}}}, {.shard_bytes = kShard}));
+  auto first = must(weights::Writer::open(*client_, kName, draft.ticket(), 0));
+  auto second = must(weights::Writer::open(*client_, kName, draft.ticket(), 0));
+  must(first.write({{as_bytes(state).first(2 * kShard)}}));
+  must(second.write({{as_bytes(state)}}));
+  must(draft.commit({{must(second.receipt())}}));
+  must(first.withdraw());
+  EXPECT_EQ(fetch().step, 1);
+}
+
+TEST_F(Weights, ShardsThatArePutAfterTheirDraftWasFreedGoWithTheNextPublishOrRemoval) {
+  const std::string state = state_of(1);
+  for (const bool removal : {false, true}) {
+    const std::string ticket =
+        must(weights::Draft::begin(*client_, kName, {{{state.size()}}})).ticket();
+    must(must(weights::Writer::open(*client_, kName, ticket, 0)).write({{as_bytes(state)}}));
+    removal ? void(must(weights::remove(*client_, kName))) : void(publish(2));
+    EXPECT_EQ(sets(), removal ? 0U : 1U);
+  }
+}
+
+TEST_F(Weights, ASetWhoseSlotIsLostStaysWhileItIsCurrentAndIsFreedLater) {
+  publish(1);
+  must(client_->remove_prefix(kName + "/.slots/"));
+  must(publish(2, once_before("write", "", [&] { EXPECT_EQ(fetch().step, 1); })));
+  publish(3);
+  EXPECT_EQ(sets(), 1U);
+  EXPECT_EQ(keys(kName + "/.exists/").size(), 1U);
+}
+
+TEST_F(Weights, SlotsThatAreOutOfReachAreNotTakenForMissing) {
+  publish(1);
+  const std::string replaced = must(client_->get(kName)).value();
+  publish(2);
+  put(kName, replaced, {{.keep = true}});
+  const auto records = std::make_shared<Meddled>(*client_, [](const Step&) { return Result<>(); });
+  records->copies_down = true;
+  EXPECT_EQ(error_code(weights::Holder(records, kName).hold({})), Errc::kUnavailable);
+  EXPECT_EQ(fetch().step, 2);
+}
+
+TEST_F(Weights, RemovalWaitsOutADeadPublishersClaim) {
+  bool dead = false;
+  const Meddler dies = [&](const Step& step) -> Result<> {
+    dead |= step.puts_manifest();
+    return dead ? Result<>(Error{Errc::kInterrupted, "dead"}) : Result<>();
+  };
+  EXPECT_FALSE(publish(1, dies).ok());
+  EXPECT_FALSE(must(weights::remove(*client_, kName)));
+  EXPECT_EQ(sets(), 0U);
+}
+
+TEST_F(Weights, AForeignKeyIsNotRemovedAndANameWithNoRoomForSpareKeysIsRefused) {
+  put(kName, "something else");
+  EXPECT_EQ(error_code(weights::remove(*client_, kName)), Errc::kInvalidArgument);
+  EXPECT_EQ(must(client_->get(kName)), "something else");
+  EXPECT_EQ(error_code(weights::publish(*client_, std::string(996, 'n'), {{as_bytes("x")}})),
+            Errc::kInvalidArgument);
+  EXPECT_TRUE(keys("n").empty());
 }
 
 // The publisher's own clock shows no stall here, as when a request is held up on its way.
