@@ -12,6 +12,7 @@ constexpr Duration kPollEvery = 20ms;
 constexpr Duration kLongestNap = 160ms;
 constexpr Duration kCheckMapAfter = 2ms;
 constexpr Duration kAfterGivingUp = 100ms;
+constexpr Duration kLastTry = 2 * kLongestPause;
 
 }  // namespace
 
@@ -101,14 +102,23 @@ Result<> Call::pause() {
   const Duration left = remaining();
   if (left <= 0s) {
     allowance_ = std::min(allowance_, kAfterGivingUp);
-    return fail(Errc::kUnavailable, "gave up after {}: {}", format_duration(core_->options.timeout),
-                why_.empty() ? "no answer" : why_);
+    gave_up_at_ = boot_time();
+    return *(gave_up_ =
+                 fail(Errc::kUnavailable, "gave up after {}: {}",
+                      format_duration(core_->options.timeout), why_.empty() ? "no answer" : why_));
   }
   const Duration longest = std::min(kFirstPause * (1 << std::min(pauses_, 16)), kLongestPause);
   if (pauses_++ > 0)
     rpc::sleep(std::min<Duration>(longest / 2 + Duration(random()) % (longest / 2), left));
   if (boot_time() - started_ > kCheckMapAfter) core_->router.refresh(*this);
   return {};
+}
+
+const Error* Call::given_up_on(const Endpoint* node) const {
+  const bool failing =
+      gave_up_ && (node == nullptr ||
+                   (node->suspect(boot_time()) && node->failed_at() > gave_up_at_ - kLastTry));
+  return failing ? &*gave_up_ : nullptr;
 }
 
 }  // namespace leasehold::client

@@ -39,6 +39,9 @@ class Call {
   Duration nap(Time now, Time since, Duration silence_timeout) const;
   // Waits a little before the next attempt, and checks the map. Fails once there is to be none.
   Result<> pause();
+  // Why pause() has failed, if it has and `node` was failing then. Null is a node that is down. The
+  // rest of a batch is not sent there, or each of its windows would wait for that node again.
+  const Error* given_up_on(const Endpoint* node) const;
 
  private:
   Core* core_;
@@ -58,6 +61,8 @@ class Call {
   Call* parent_ = nullptr;  // Of a brief call.
   std::function<void()> when_held_up_;
   std::string why_;
+  std::optional<Error> gave_up_;
+  Time gave_up_at_{0};
 };
 
 }  // namespace leasehold::client

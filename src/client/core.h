@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "client/damaged_copies.h"
 #include "client/hedging.h"
 #include "client/janitor.h"
 #include "client/queue_claims.h"
@@ -32,6 +33,7 @@ class Core {
   Router router;
   Hedging hedging;
   ReadLog read_log;
+  DamagedCopies damaged_copies;
   Placement placement{salt};
 
  private:

@@ -1,8 +1,11 @@
 // The calls that look keys up: get, lease and contains.
 #include <absl/cleanup/cleanup.h>
 
+#include <numeric>
+
 #include "base/error.h"
 #include "client/internals.h"
+#include "client/key_wait.h"
 #include "client/lookup.h"
 #include "client/read.h"
 
@@ -19,43 +22,56 @@ constexpr Duration kSlowCaller = 100ms;  // At finding buffers. That time is not
 // A wait that is out of range fails the call. This only keeps sums with it from overflowing.
 Duration bounded(Duration wait) { return std::clamp<Duration>(wait, 0s, wire::kMaxDuration); }
 
-// Looks keys up a window at a time, and hands those that are present to `use`. That leaves in its
-// list the ones to look up again. Missing keys are waited for, and errors go into `results`.
+using Indices = absl::InlinedVector<size_t, 1>;
+
+// Hands those of the keys that are present to `use`, which leaves in its list the ones to look up
+// again. Errors go into `results`. Keys that are missing before `until` are added to `missing`.
+template <typename T, typename Use>
+void settle_window(Call& call, Keys keys, std::span<const size_t> window, Want want, Time until,
+                   std::vector<Result<T>>& results, Indices& missing, Use& use) {
+  FoundList todo(window.size());
+  for (size_t i = 0; i < todo.size(); ++i) todo[i].index = window[i];
+  Result<> going;
+  while (!todo.empty() && going.ok()) {
+    client::look_up(call, keys, todo, want);
+    const size_t unsettled = todo.size() + missing.size();
+    const bool waiting = until > call.started() && boot_time() < until;
+    for (const Found& item : todo) {
+      if (item.error) {
+        results[item.index] = *item.error;
+      } else if (!item.present && waiting) {
+        missing.push_back(item.index);
+      }
+    }
+    const auto is_not_there = [](const Found& item) { return !item.present; };
+    todo.erase(std::remove_if(todo.begin(), todo.end(), is_not_there), todo.end());
+    if (!todo.empty()) use(todo);
+    // Leases may have expired while another key took all the time.
+    if (todo.size() + missing.size() < unsettled && keys.size() > 1) call.progressed(boot_time());
+    if (!todo.empty()) going = call.pause();
+  }
+  for (const Found& item : todo) results[item.index] = going.error();
+}
+
+// Looks all the keys up, a window at a time, and then waits for those that are missing.
 template <typename T, typename Use>
 void for_each_present(Call& call, Keys keys, Want want, Duration wait,
                       std::vector<Result<T>>& results, Use use) {
   const Time until = call.started() + bounded(wait);
-  for (size_t first = 0; first < keys.size(); first += client::kWindow) {
-    FoundList todo(std::min(client::kWindow, keys.size() - first));
-    for (size_t i = 0; i < todo.size(); ++i) todo[i].index = first + i;
-    Result<> going = client::check_wait(wait);
-    while (!todo.empty() && going.ok()) {
-      client::look_up(call, keys, todo, want);
-      const size_t asked = todo.size();
-      FoundList missing;
-      const bool waiting = wait > 0s && boot_time() < until;
-      for (const Found& item : todo) {
-        if (item.error) {
-          results[item.index] = *item.error;
-        } else if (!item.present && waiting) {
-          missing.push_back(item);
-        }
-      }
-      const auto is_not_there = [](const Found& item) { return !item.present; };
-      todo.erase(std::remove_if(todo.begin(), todo.end(), is_not_there), todo.end());
-      if (!todo.empty()) use(todo);
-      // Leases may have expired while another key took all the time.
-      const bool any_settled = todo.size() + missing.size() < asked;
-      if (any_settled && keys.size() > 1) call.progressed(boot_time());
-      if (!todo.empty()) {
-        going = call.pause();
-      } else if (!missing.empty()) {
-        going = client::watch(call, keys, missing, until);
-      }
-      todo.insert(todo.end(), missing.begin(), missing.end());
+  client::KeyWait key_wait(call, keys, until);
+  Indices left(keys.size());
+  std::iota(left.begin(), left.end(), 0);
+  Result<> going = client::check_wait(wait);
+  while (!left.empty() && going.ok()) {
+    const Indices asked = std::exchange(left, {});
+    for (std::span<const size_t> rest(asked); !rest.empty();) {
+      const std::span window = rest.first(std::min(client::kWindow, rest.size()));
+      settle_window(call, keys, window, want, until, results, left, use);
+      rest = rest.subspan(window.size());
     }
-    for (const Found& item : todo) results[item.index] = going.error();
+    if (!left.empty()) going = key_wait.wait_for(left);
   }
+  for (const size_t index : left) results[index] = going.error();
 }
 
 // Points each read at the caller's memory, or fails it.

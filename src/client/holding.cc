@@ -108,10 +108,10 @@ void Holding::replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh
   if (core.options.release) due.push_back({taken ? old : fresh});
 }
 
-void Holding::count_under(std::string_view looked_up, uint64_t hash, Time now) {
+void Holding::count_under(std::string_view looked_up, Time now) {
   {
     const Lock lock(mutex_);
-    logged_ = core.read_log.note_granted(looked_up, hash, endpoint.id(), grant.version, now);
+    logged_ = core.read_log.note_granted(looked_up, key_hash, endpoint.id(), grant.version, now);
   }
   pin();
   on_its_way_ = true;
@@ -219,8 +219,10 @@ std::optional<wire::Release> Holding::release_by(const wire::TokenBytes& token) 
 }
 
 wire::Release Holding::log_read(const wire::Release& release) {
-  if (logged_ && whole_read_)
-    core.read_log.note_read(logged_, endpoint.id(), incarnation, release.reading(), boot_time());
+  if (!logged_ || !whole_read_) return release;
+  if (release.verified && release.reads_left == 0 && !std::exchange(logged_unnamed_, true))
+    core.read_log.note_unnamed_read(logged_, grant.reads_left);
+  core.read_log.note_read(logged_, endpoint.id(), incarnation, release.reading(), boot_time());
   return release;
 }
 

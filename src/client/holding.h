@@ -29,7 +29,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
 
   // For a `reads` object, as its grant comes. The client's later lookups of this key will know of
   // its read.
-  void count_under(std::string_view looked_up, uint64_t hash, Time now);
+  void count_under(std::string_view looked_up, Time now);
   // Gives the claim to send, if there is one.
   std::optional<wire::Release> hand_over();
   // Ranges that run on from the start to the end add up to one whole read.
@@ -57,6 +57,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // Set for a lease that the program holds.
   std::shared_ptr<Core> owner;
   std::atomic<bool> renewal_asked{false};  // By the janitor, which then knows it until its end.
+  uint64_t key_hash = 0;                   // Set if it came from a lookup.
   std::string key;                         // Set if the object is large enough to mirror.
 
  private:
@@ -74,6 +75,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   std::atomic<int64_t> deadline_;
   uint64_t verified_to_ ABSL_GUARDED_BY(mutex_) = 0;
   ReadLog::Entry logged_ ABSL_GUARDED_BY(mutex_);
+  bool logged_unnamed_ ABSL_GUARDED_BY(mutex_) = false;
   int pins_ ABSL_GUARDED_BY(mutex_) = 0;
   bool whole_read_ ABSL_GUARDED_BY(mutex_) = false;
   bool forgotten_ ABSL_GUARDED_BY(mutex_) = false;

@@ -1,5 +1,7 @@
 #include "client/janitor.h"
 
+#include <system_error>
+
 #include "client/holding.h"
 #include "client/report.h"
 #include "client/round.h"
@@ -10,6 +12,8 @@ namespace {
 constexpr Duration kLookEvery = 100ms;
 constexpr Duration kSoonestLook = 1ms;
 constexpr Duration kIdleLookEvery = 2s;
+// A release has no reply, so nothing else shows that its way is blocked, as by an agent that hangs.
+constexpr Duration kConfirmAfter = 1s;
 constexpr Duration kShortestChore = 500ms;
 // Giving up on a node costs the connection, and a busy node can least afford to greet all its
 // clients again.
@@ -132,9 +136,18 @@ Janitor::~Janitor() {
 
 void Janitor::wake() {
   const Lock lock(mutex_);
-  if (stopping_ || std::exchange(woken_, true)) return;
-  watching_ = true;
-  task_ ? task_->unpark() : void(task_ = executor_.start([this] { run(); }));
+  if (stopping_ || woken_) return;
+  try {
+    task_ ? task_->unpark() : void(task_ = executor_.start([this] { run(); }));
+  } catch (const std::system_error&) {
+    return;
+  }
+  woken_ = watching_ = running_ = true;
+}
+
+bool Janitor::running() {
+  if (!running_) wake();
+  return running_;
 }
 
 void Janitor::keep_renewed(Holding& holding) {
@@ -219,14 +232,15 @@ Duration Janitor::tidy() {
   const std::shared_ptr<const Routes> routes = core_.router.current();
   for (Endpoint* node : core_.router.endpoints()) {
     later = std::min(later, node->tidy(now));
-    if (!node->releases.has_unsent()) continue;
+    if (!node->releases.has_unsent() && !node->releases.has_sent_before(now - kConfirmAfter))
+      continue;
     later = std::min(later, kLookEvery);
     // Every client has releases for a node that has died, and would dial it at each look.
     const bool gone =
         routes && routes->map.cluster != 0 && !routes->lists(*node, node->incarnation());
     if ((gone && node->suspect(now)) || !releasing_.insert(node).second) continue;
     executor_.start([this, node] {
-      confirm({{node}}, kLongestChore);
+      confirm_releases(*node, boot_time() - kConfirmAfter);
       if (node->suspect(boot_time())) rpc::sleep(kLookEvery);
       releasing_.erase(node);
       if (node->releases.has_unsent()) wake();
@@ -254,6 +268,11 @@ void Janitor::watch_for_lost_nodes() {
     }
     wake();
   });
+}
+
+void Janitor::confirm_releases(Endpoint& node, Time cutoff) {
+  confirm({{&node}}, kLongestChore);
+  node.releases.send_again_from_before(cutoff);
 }
 
 void Janitor::confirm(std::span<Endpoint* const> nodes, Duration limit) {

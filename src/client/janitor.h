@@ -30,6 +30,8 @@ class Janitor {
     if (!watching_.load()) wake();
   }
   void wake();
+  // Whether it has its thread. If that could not be started, each wake() tries again, as does this.
+  bool running();
 
   void keep_renewed(Holding& holding);
   // A renewal that is under way still gives the holding its token, until forget().
@@ -44,10 +46,13 @@ class Janitor {
   // Gives how long it may be until the next look.
   Duration tidy();
   void watch_for_lost_nodes();
+  // Also sends again those from before `cutoff` that its reply did not confirm.
+  void confirm_releases(rpc::Endpoint& node, Time cutoff);
   void confirm(std::span<rpc::Endpoint* const> nodes, Duration limit);
 
   Core& core_;
   std::atomic<bool> watching_{false};
+  std::atomic<bool> running_{false};
   Mutex mutex_;
   absl::flat_hash_map<Holding*, Time> renewed_ ABSL_GUARDED_BY(mutex_);  // With when to renew each.
   absl::flat_hash_set<Holding*> asked_for_ ABSL_GUARDED_BY(mutex_);

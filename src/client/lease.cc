@@ -49,7 +49,6 @@ bool View::zero_copy() const { return state_->zero_copy; }
 void View::forget_read() const { state_->holding->forget_read(); }
 
 Result<> View::check() const {
-  if (!state_->zero_copy) return {};
   // A read of no bytes checks all but the checksums, which held when the view was made.
   LH_TRY(read_one({state_->holding.get()}));
   return {};
@@ -87,6 +86,8 @@ Result<std::string> Lease::read() const {
 
 Result<View> Lease::view() const {
   LH_TRY(holding_->check(boot_time()));
+  if (!holding_->core.janitor.running())
+    return Error{Errc::kUnavailable, "the thread that would renew a view cannot be started"};
   auto view = std::make_shared<client::ViewState>(holding_);
   map_in_place(*view);
   if (!view->zero_copy && size() > 0) {

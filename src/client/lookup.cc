@@ -13,7 +13,6 @@ using wire::Status;
 
 constexpr Duration kTimeout = 1s;
 constexpr Duration kLastTimeout = 4s;  // Every copy has failed of late, so all may just be busy.
-constexpr Duration kWatchSlice = 1s;
 constexpr uint8_t kBusyTries = 4;  // At a copy that has counted a read, before the next is asked.
 constexpr uint64_t kGolden = 0x9e3779b97f4a7c15;
 constexpr uint64_t kAlwaysInline = 4 * kKiB;
@@ -30,7 +29,16 @@ uint32_t inline_limit(size_t items) {
 constexpr uint16_t kMostGathered = 8;
 
 // Of a copy, as the one to ask. Only the last is not hedged against.
-enum Merit : uint8_t { kUnusable, kSuspect, kSlow, kSound, kAskedAnyway, kNear, kWorthAWait };
+enum Merit : uint8_t {
+  kUnusable,
+  kDamaged,
+  kSuspect,
+  kSlow,
+  kSound,
+  kAskedAnyway,
+  kNear,
+  kWorthAWait
+};
 
 class Lookups final : public Conversation {
  public:
@@ -83,6 +91,13 @@ class Lookups final : public Conversation {
       item.asked = std::countr_one(item.lacking);
       candidates = routes.map.members[partition.chain[item.asked].member].up ? 1 : 0;
     }
+    const Endpoint* node =
+        candidates > 0 ? routes.endpoints[partition.chain[item.asked].member] : nullptr;
+    if (const Error* why = call_.given_up_on(node)) {
+      item.error = *why;
+      item.done = true;
+      return;
+    }
     if (candidates == 0) {
       stuck_ = item.unanswered = true;
       item.lacking = 0;
@@ -92,13 +107,14 @@ class Lookups final : public Conversation {
     ++items_of_[member];
     round_.add(*routes.endpoints[member], i,
                candidates == 1                   ? kNever
-               : best == kSuspect                ? kLastTimeout
+               : best <= kSuspect                ? kLastTimeout
                : sound > 1 && best < kWorthAWait ? std::min(kTimeout, call_.core().hedging.after())
                                                  : kTimeout);
   }
 
   Merit merit_of(const Routes& routes, size_t member, const Found& item) const {
     const Endpoint& node = *routes.endpoints[member];
+    if (call_.core().damaged_copies.contains(item.hash, node.id())) return kDamaged;
     if (item.turn == 0 && item.counted && item.counted->node == node.id()) return kWorthAWait;
     if (node.suspect(asked_at_)) return kSuspect;
     if (item.turn == 0 && want_ == Want::kNearLease && routes.on_this_host[member])
@@ -155,9 +171,10 @@ class Lookups final : public Conversation {
       on_failure(i, {Errc::kUnavailable, "the node sent a malformed grant"}, true);
     } else {
       item.done = item.present = true;
+      if (item.holding) item.holding->key_hash = item.hash;
       if (item.holding && worth_mirroring(*item.holding)) item.holding->key = keys_[item.index];
       if (item.holding && item.holding->grant.counted)
-        item.holding->count_under(keys_[item.index], item.hash, reply.now);
+        item.holding->count_under(keys_[item.index], reply.now);
     }
     item.unanswered = false;
   }
@@ -266,42 +283,6 @@ void look_up(Call& call, Keys keys, std::span<Found> items, Want want) {
   for (Found& item : items) {
     if (!item.done) item.error = going.error();
   }
-}
-
-Result<> watch(Call& call, Keys keys, std::span<const Found> items, Time until) {
-  struct Watches final : Conversation {
-    bool emit(size_t index, uint32_t id, Stream& stream) override {
-      wire::append_request(stream.out.text(), id, wire::Watch{keys[index], wait});
-      return true;
-    }
-    void on_reply(size_t /*index*/, const Reply& reply) override {
-      failed |= reply.status != Status::kOk && reply.status != Status::kAbsent;
-    }
-    void on_failure(size_t /*index*/, const Error& /*error*/, bool /*sent*/) override {
-      failed = true;
-    }
-    rpc::Effect effect() const override { return rpc::Effect::kNone; }
-    bool parked() const override { return true; }
-
-    Keys keys;
-    Duration wait{};
-    bool failed = false;
-  } watches;
-  watches.keys = keys;
-  watches.wait = std::clamp<Duration>(until - boot_time(), 0s, kWatchSlice);
-  const Result<std::shared_ptr<const Routes>> routes = call.core().router.routes(call);
-  LH_TRY(routes);
-  Round round(call, watches);
-  for (const Found& item : items) {
-    // The head is the last to publish, so once it has the key, every copy does.
-    const std::vector<Copy>& chain =
-        (*routes)->partition((*routes)->map.partition_of(item.hash)).chain;
-    watches.failed |= chain.empty();
-    if (!chain.empty())
-      round.add(*(*routes)->endpoints[chain[0].member], item.index, watches.wait + kTimeout);
-  }
-  round.run();
-  return watches.failed ? call.pause() : Result<>();
 }
 
 }  // namespace leasehold::client

@@ -46,9 +46,6 @@ Result<> check_wait(Duration wait);
 // Settles each item as present, missing or failed.
 void look_up(Call& call, Keys keys, std::span<Found> items, Want want);
 
-// Returns when the keys may have appeared, after a while, or at `until`.
-Result<> watch(Call& call, Keys keys, std::span<const Found> items, Time until);
-
 // Null if the node's grant makes no sense.
 std::shared_ptr<Holding> hold(Call& call, const Reply& reply, Time asked_at);
 

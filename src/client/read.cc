@@ -110,6 +110,7 @@ class Source final : public Flow {
       case Verdict::kDamaged:
         break;
     }
+    holding.core.damaged_copies.note(holding.key_hash, holding.endpoint.id());
     return fail(Errc::kLeaseInvalid, "the bytes on {} do not match their checksum",
                 endpoint->address());
   }

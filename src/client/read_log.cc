@@ -7,6 +7,14 @@ namespace {
 
 constexpr Duration kRememberFor = 4s;
 constexpr size_t kMostForANode = 8192;
+constexpr size_t kMostUnnamed = 256;
+
+// By the rule in wire/readings.h.
+bool leave_no_reads(const ReadLog::Object& object) {
+  uint64_t reads = std::ranges::count_if(object.leases.reads, &wire::Reading::verified);
+  return std::ranges::any_of(
+      object.unnamed, [&](const auto& each) { return (reads += each.second) >= each.first; });
+}
 
 }  // namespace
 
@@ -26,6 +34,8 @@ ReadLog::Entry& ReadLog::newest(uint64_t hash, Time now) {
 void ReadLog::note(const Entry& entry, NodeId node, uint64_t incarnation, wire::Reading name,
                    Time now) {
   wire::add_reading(entry->leases.reads, name);
+  // This name proves the same.
+  if (leave_no_reads(*entry)) wire::add_reading(entry->leases.reads, {0, 1, true});
   entry->leases.node = node;
   noted_at_ = now;
   auto& last = by_node_[incarnation];
@@ -47,6 +57,16 @@ ReadLog::Entry ReadLog::note_granted(std::string_view key, uint64_t hash, NodeId
   if (!known || known->leases.version < version) known = entry;
   entry->leases.node = node;
   return entry;
+}
+
+// It is safe to take a read to have found more left than it did.
+void ReadLog::note_unnamed_read(const Entry& entry, uint32_t reads_left) {
+  const Lock lock(mutex_);
+  auto& unnamed = entry->unnamed;
+  ++unnamed[reads_left];
+  if (unnamed.size() <= kMostUnnamed) return;
+  const uint32_t reads = unnamed.extract(std::prev(unnamed.end(), 2)).mapped();
+  unnamed.rbegin()->second += reads;
 }
 
 void ReadLog::note_read(const Entry& entry, NodeId node, uint64_t incarnation, wire::Reading name,

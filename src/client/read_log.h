@@ -3,6 +3,7 @@
 // next lookup of the key, and when that copy goes down. Any thread may use it.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
@@ -29,9 +30,10 @@ class ReadLog {
   struct Object {
     std::string key;
     uint64_t hash = 0;
-    Counted leases;          // The log's mutex guards these three.
+    Counted leases;          // The log's mutex guards these four.
     uint64_t listed_by = 0;  // It is among the last of that process.
     Time listed_at{0};
+    absl::btree_map<uint32_t, uint32_t> unnamed;  // How many reads found so many left.
   };
   using Entry = std::shared_ptr<Object>;
 
@@ -39,6 +41,9 @@ class ReadLog {
   // A caller has had the whole value from that process of that node, and is done with it.
   void note_read(const Entry& entry, NodeId node, uint64_t incarnation, wire::Reading name,
                  Time now);
+
+  // Call once for a verified read that found too many left to have a name, before note_read().
+  void note_unnamed_read(const Entry& entry, uint32_t reads_left);
 
   // With only the reads that count. It is remembered for a few seconds, by when every copy has
   // heard.

@@ -46,6 +46,8 @@ class Conversation {
   virtual const Question* undo(size_t /*item*/) const { return nullptr; }
   // Whether the item is too large to be queued whole.
   virtual bool is_upload(size_t /*item*/) const { return false; }
+  // Whether it needs no more replies. They are dropped as they come.
+  virtual bool satisfied() const { return false; }
   // Whether the item is small, and needs no connection of its own.
   virtual bool suits_agent(size_t /*item*/) const { return false; }
   // Whether it goes the way that the node's last lease came, however few its items are.
@@ -72,6 +74,7 @@ class Round {
     void withdraw() override;
     // A put may be refused before all of its value has been sent.
     bool finished() const override {
+      if (!sending() && round_->conversation_.satisfied()) return true;
       return answered_ == items.size() && emitted_ == answered_ && stream->out.sent() >= queued_to;
     }
     bool sending() const override { return emitted_ < items.size(); }

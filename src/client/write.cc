@@ -259,6 +259,7 @@ class Writes final : public Conversation {
     State& state = states_[i];
     const PartitionId partition = routes.map.partition_of(state.hash);
     Endpoint* head = routes.head_of(partition);
+    if (const Error* why = call_.given_up_on(head)) return settle(i, *why);
     if (head == nullptr) {
       return on_failure(i, {Errc::kUnavailable, "the node that heads the key's partition is down"},
                         false);

@@ -356,6 +356,17 @@ TEST_F(ReadCounts, ALastReadElsewhereIsPassedOnToAJoinerThatHasHadItsFill) {
   EXPECT_EQ(all_hear(), (Heard{{2, {1, 1}}}));
 }
 
+TEST_F(ReadCounts, AMergeBringsTheReadsOfAValueThatTheHeadHasAlready) {
+  store_as_last_copy({.reads = 3});
+  adopt(merging(2, {in_sync(0), in_sync(1)}));
+  write({.origin = Origin::kRestore,
+         .retention = {.reads = 3},
+         .version = kVersion,
+         .tally = {2, 2}});
+  EXPECT_EQ(tally(), (Tally{2, 2}));
+  EXPECT_EQ(all_hear(), (Heard{{1, {2, 2}}}));
+}
+
 TEST_F(ReadCounts, ALeaseCountsThoughItsCopyHasMovedUnderIt) {
   store_as_last_copy({.reads = 2});
   claim(lease());

@@ -15,6 +15,7 @@ constexpr Duration kUnheardLink = 900ms;
 constexpr Duration kUnheardBulk = 2s;  // There is more to send again.
 constexpr Duration kStuckLink = 10s;   // For one that the peer's kernel still hears.
 constexpr uint64_t kMaxHintBacklog = 4 * kMiB;
+constexpr uint64_t kBacklogToPass = kMiB;    // About a millisecond of a link.
 constexpr uint64_t kFullPacket = 16 * kKiB;  // Hints wait for no more company than this.
 constexpr Duration kReleaseWait = 2ms;  // Of the 5 ms in which the peer's memory must be reusable.
 constexpr Duration kLongestIdleWait = 100ms;
@@ -31,8 +32,8 @@ Duration idle_wait(uint64_t memory) {
 // A connection from this thread to a peer. Frames queue on it while it is being dialled.
 class Links::Link final : public wire::Connection {
  public:
-  Link(Links& owner, std::shared_ptr<cluster::Peer> peer, bool bulk)
-      : Connection(wire::Channel(Fd())), owner_(owner), peer_(std::move(peer)), bulk_(bulk) {}
+  Link(Links& owner, std::shared_ptr<cluster::Peer> peer, Lane lane)
+      : Connection(wire::Channel(Fd())), owner_(owner), peer_(std::move(peer)), lane_(lane) {}
 
   void on_dialed(Result<wire::Dialed> dialed) {
     if (!dialed.ok()) {
@@ -45,7 +46,11 @@ class Links::Link final : public wire::Connection {
     owner_.loop_.add(shared_from_this());
   }
 
-  void expect_reply() { ++unanswered_; }
+  void expect_reply(uint64_t bytes) {
+    ++unanswered_;
+    unanswered_bytes_ += bytes;
+  }
+  bool is_backed_up() const { return unanswered_bytes_ > kBacklogToPass; }
 
   void flush_for(cluster::Traffic traffic) {
     using enum cluster::Traffic;
@@ -83,7 +88,9 @@ class Links::Link final : public wire::Connection {
       const std::optional<wire::Frame> frame = frames_.next(rest);
       sound = frame ? owner_.engine_.on_peer_reply(context, *peer_, frame->header, frame->body)
                     : !frames_.oversized();
-      if (frame) --unanswered_;
+      if (!frame) continue;
+      unanswered_bytes_ -= unanswered_bytes_ / std::max<int64_t>(unanswered_, 1);
+      --unanswered_;
     }
     owner_.engine_.leave(context);
     if (!sound) close();
@@ -97,7 +104,7 @@ class Links::Link final : public wire::Connection {
 
   void on_closed() override {
     owner_.engine_.link_broke(*peer_);
-    owner_.links_.erase({peer_.get(), bulk_});
+    owner_.links_.erase({peer_.get(), lane_});
   }
 
   bool congested() const override { return false; }
@@ -106,13 +113,14 @@ class Links::Link final : public wire::Connection {
 
   Links& owner_;
   std::shared_ptr<cluster::Peer> peer_;
-  bool bulk_;
+  Lane lane_;
 
   int64_t unanswered_ = 0;
-  bool in_use_ = false;   // Something may be unsent, unheard or unanswered.
-  bool replied_ = false;  // Since the last watch().
+  uint64_t unanswered_bytes_ = 0;  // As if the requests were all of one size.
+  bool in_use_ = false;            // Something may be unsent, unheard or unanswered.
+  bool replied_ = false;           // Since the last watch().
   Time moved_at_{0};
-  LinkMonitor monitor_{bulk_ ? kUnheardBulk : kUnheardLink};
+  LinkMonitor monitor_{lane_ == Lane::kBulk ? kUnheardBulk : kUnheardLink};
   wire::FrameReader frames_{wire::kMaxRequest};
 };
 
@@ -134,25 +142,30 @@ void Links::clear() {
   links_.clear();
 }
 
+Links::Lane Links::lane_for(cluster::Peer& peer, cluster::Traffic traffic) const {
+  if (traffic == cluster::Traffic::kBulk) return Lane::kBulk;
+  if (traffic != cluster::Traffic::kReleaseHint) return Lane::kLive;
+  const auto live = links_.find({&peer, Lane::kLive});
+  return live != links_.end() && live->second->is_backed_up() ? Lane::kCounts : Lane::kLive;
+}
+
 void Links::send(const std::shared_ptr<cluster::Peer>& peer, cluster::Traffic traffic,
                  std::string_view frame, std::span<const Bytes> value, std::string_view trailer) {
-  const bool bulk = traffic == cluster::Traffic::kBulk;
-  std::shared_ptr<Link>& link = links_[{peer.get(), bulk}];
+  const Lane lane = lane_for(*peer, traffic);
+  std::shared_ptr<Link>& link = links_[{peer.get(), lane}];
   if (!link) {
-    link = std::make_shared<Link>(*this, peer, bulk);
+    link = std::make_shared<Link>(*this, peer, lane);
     dialer_.dial(
         peer->member.address, wire::Role::kPeer, {peer->member.id, peer->member.incarnation},
         [link](Result<wire::Dialed> dialed) { link->on_dialed(std::move(dialed)); }, kRedialPause);
   }
   wire::OutQueue& out = link->out();
-  if (is_answered(traffic)) {
-    link->expect_reply();
-  } else if (out.held() > kMaxHintBacklog) {
-    return;
-  }
+  if (!is_answered(traffic) && out.held() > kMaxHintBacklog) return;
+  const uint64_t before = out.size();
   out.text().append(frame);
   for (const Bytes part : value) out.borrow(part, true);
   out.text().append(trailer);
+  if (is_answered(traffic)) link->expect_reply(out.size() - before);
   link->flush_for(traffic);
 }
 

@@ -27,14 +27,17 @@ class Links final : public cluster::Links {
 
  private:
   class Link;
+  // Counts of reads take a link of their own while writes are queued on the live one.
+  enum class Lane : uint8_t { kLive, kBulk, kCounts };
+
+  Lane lane_for(cluster::Peer& peer, cluster::Traffic traffic) const;
 
   cluster::Engine& engine_;
   store::Evictor& evictor_;
   wire::Loop& loop_;
   ForwardTime clock_{boot_clock()};
   Time next_watch_{0};
-  // By peer, and whether the link is for bulk traffic.
-  absl::flat_hash_map<std::pair<cluster::Peer*, bool>, std::shared_ptr<Link>> links_;
+  absl::flat_hash_map<std::pair<cluster::Peer*, Lane>, std::shared_ptr<Link>> links_;
   wire::Dialer dialer_;
 };
 

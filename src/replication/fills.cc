@@ -114,6 +114,7 @@ Verdict screen_fill(const Locked& at, Pending& pending) {
   }
   if (is_superseded(at, op, at.shard.find(pending.key()))) {
     LH_PROBE("chain.repair_superseded");
+    take_tally(at, pending.key(), op.version, op.tally);
     return Status::kOk;
   }
   if (needs_no_tombstone(at, pending) && op.kind == Kind::kRemove) return Status::kOk;

@@ -114,10 +114,14 @@ void take_counts(const Locked& at, const Key& key, const wire::Counts& counts) {
 
 void take_count_notice(const Locked& at, const Key& key, const wire::Notice& notice) {
   if (notice.what == What::kStillKept) return answer_still_kept(at, key, notice);
-  const Object object = counted_version(at, key, notice.version);
+  take_tally(at, key, notice.version, {.verified = UINT32_MAX});
+}
+
+void take_tally(const Locked& at, const Key& key, Version version, Tally total) {
+  const Object object = counted_version(at, key, version);
   if (!object) return;
-  if (const auto raised = raise_to(at, key, object, {.verified = UINT32_MAX}, Time(0)))
-    spread(at, key.text, notice.version, *raised, Time(0));
+  if (const auto raised = raise_to(at, key, object, total, Time(0)))
+    spread(at, key.text, version, *raised, Time(0));
 }
 
 // A lease that is known only by its name may have a whole TTL to run.

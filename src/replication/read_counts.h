@@ -31,6 +31,8 @@ void ask_if_still_kept(const Locked& at, store::Object object);
 // Repair's part. What a joiner was told before a fill found no object.
 void send_missed_reads(const Locked& at, store::Object filled, wire::Tally sent);
 void raise_tally(const Locked& at, const Key& key, store::Object object, wire::Tally total);
+// For a restored value that the chain has already, and that was read where it comes from.
+void take_tally(const Locked& at, const Key& key, Version version, wire::Tally total);
 // For a value of an old copy, which may be the only one to know.
 void report_reads(const Locked& at, store::Object value);
 

@@ -43,11 +43,25 @@ void Releases::confirm(uint64_t stream, uint64_t mark) {
   recount();
 }
 
-void Releases::send_again(uint64_t stream) {
+template <typename Chosen>
+void Releases::unsend(Chosen chosen) {
   const Lock lock(mutex_);
-  const auto lost = [&](const Entry& each) { return each.stream == stream; };
-  std::copy_if(sent_.begin(), sent_.end(), std::back_inserter(unsent_), lost);
-  std::erase_if(sent_, lost);
+  std::copy_if(sent_.begin(), sent_.end(), std::back_inserter(unsent_), chosen);
+  std::erase_if(sent_, chosen);
+}
+
+void Releases::send_again(uint64_t stream) {
+  unsend([&](const Entry& each) { return each.stream == stream; });
+}
+
+bool Releases::has_sent_before(Time cutoff) const {
+  if (empty()) return false;
+  const Lock lock(mutex_);
+  return std::ranges::any_of(sent_, [&](const Entry& each) { return each.added_at < cutoff; });
+}
+
+void Releases::send_again_from_before(Time cutoff) {
+  unsend([&](const Entry& each) { return each.added_at < cutoff; });
 }
 
 void Releases::forget(Time cutoff) {

@@ -24,6 +24,9 @@ class Releases {
   uint64_t send_on(uint64_t stream, bool before_request, List& due);
   void confirm(uint64_t stream, uint64_t mark);
   void send_again(uint64_t stream);
+  // These two are about those that were added before `cutoff`, and are sent but not confirmed.
+  bool has_sent_before(Time cutoff) const;
+  void send_again_from_before(Time cutoff);
   // Forgets those from before `cutoff`.
   void forget(Time cutoff);
 
@@ -38,6 +41,8 @@ class Releases {
     uint64_t mark = 0;
   };
 
+  template <typename Chosen>
+  void unsend(Chosen chosen);
   void recount() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   mutable Mutex mutex_;

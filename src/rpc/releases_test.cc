@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "rpc/endpoint.h"
+
 namespace leasehold::rpc {
 namespace {
 
@@ -57,6 +59,17 @@ TEST_F(ReleasesTest, AreForgottenWhenOld) {
   releases_.forget(3s);
   releases_.send_again(1);
   EXPECT_EQ(send_on(2), "c");
+}
+
+TEST(ReleasesOfAnEndpoint, AreKeptForAsLongAsTheirLeasesMayLast) {
+  const wire::Credentials credentials;
+  Endpoint node("127.0.0.1:1", 0, credentials, Transport::kTcp);
+  node.note_ttl(10min);
+  node.releases.add({{wire::Release{}}}, Time(1h));
+  node.tidy(Time(1h + 10min));
+  EXPECT_TRUE(node.releases.has_unsent());
+  node.tidy(Time(1h + 12min));
+  EXPECT_TRUE(node.releases.empty());
 }
 
 }  // namespace

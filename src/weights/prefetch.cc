@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/host.h"
 #include "client/helpers.h"
+#include "client/key_wait.h"
 #include "client/lookup.h"
 #include "client/swarm.h"
 #include "weights/set.h"
@@ -159,7 +160,7 @@ class Prefetch {
       }
       if (watched && writer_finished(call)) continue;
       Call brief = call.briefly(kWatch + swarm_.silence_timeout());
-      (void)watch(brief, {&key, 1}, {&found, 1}, std::min(until_, boot_time() + kWatch));
+      (void)KeyWait(brief, {&key, 1}, std::min(until_, boot_time() + kWatch)).wait_for({{0}});
     }
     return nullptr;
   }

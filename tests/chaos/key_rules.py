@@ -172,21 +172,19 @@ class KeyCheck:
             return [p for p in self.puts.values() if p not in self.version_of and not p.keep]
         if put.keep:
             self._fail("keep", f"version {eviction.version} was kept, yet evicted", put)
-        elif put.reads and self._most_leases(put) < put.reads:
+        elif put.reads and self._most_callers(put) < put.reads:
             self._fail("reads", f"version {eviction.version} was evicted with reads left", put)
         return [put]
 
-    def _most_leases(self, put: Op) -> float:
-        """A bound on the leases granted on `put`. A fault can make one call take any number."""
-        calls = [
-            op
+    def _most_callers(self, put: Op) -> int:
+        """How many calls may have given their caller `put`, or a lease on it, under any fault."""
+        return sum(
+            op.status in ("ok", "pending")
+            and op.end + self.blur >= put.start
+            and op.value in (None, put.value)
+            and op.version in (None, self.version_of[put])
             for op in self.kinds["get"] + self.kinds["range"] + self.kinds["lease"]
-            if op.end + self.blur >= put.start
-        ]
-        if all(self.setting.loses_nothing(op.start, op.end) for op in calls):
-            granted = sum(op.status not in ("miss", "cancelled") for op in calls)
-            return granted + len(self.kinds["renew"])
-        return math.inf
+        )
 
     def _excuses_of(self, put: Op) -> Iterator[Excuse]:
         end = math.inf if put.in_doubt else put.end + self.blur

@@ -133,6 +133,22 @@ TEST_F(HostAgent, IsNotMissedWhenItDiesStallsOrComesBack) {
   EXPECT_TRUE(eventually([&] { return must(client_->list("r")).objects.empty(); }));
 }
 
+TEST_F(HostAgent, AReleaseThatItHoldsUpGoesAnotherWay) {
+  start(6, {"--lease-ttl", "10m"});
+  start_agent();
+  const Client client = remote();
+  const Batch batch("shard", 20'000, 1);
+  batch.put(client);
+  for (const NodeTransport& node : must(client.transports())) ASSERT_TRUE(node.agent);
+  std::vector<Maybe<Lease>> leases = client.lease_many(batch.keys);
+  ASSERT_GT(total("leased_bytes"), 0U);
+  kill(agent_->pid(), SIGSTOP);
+  waitpid(agent_->pid(), nullptr, WUNTRACED);
+  leases.clear();
+  EXPECT_TRUE(eventually([&] { return total("leased_bytes") == 0; }));
+  kill(agent_->pid(), SIGCONT);
+}
+
 TEST_F(HostAgent, ReleasesGrantsThatComeAfterTheirClientHasGone) {
   start(6, {"--memory", "64MiB", "--lease-ttl", "1h"});
   start_agent();

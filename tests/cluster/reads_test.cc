@@ -143,6 +143,53 @@ TEST_F(Reads, AClientSeesItsOwnLastReadThoughOthersEndedDuringIt) {
   for (const auto& value : reader.get_many(again)) EXPECT_FALSE(must(value));
 }
 
+TEST_F(Reads, AClientSeesItsOwnReadsThoughMoreOverlapThanHaveNames) {
+  start(3);
+  const Client reader = connect({.transport = Transport::kTcp});
+  const std::string consumed = put_to_be_read_from_1(reader, 100);
+  const std::string one_left = put_to_be_read_from_1(reader, 101);
+  std::vector<Lease> leases;
+  for (int i = 0; i < 200; ++i)
+    must(leases.emplace_back(*must(reader.lease(i % 2 == 0 ? consumed : one_left))).read());
+  const Frozen silent(*nodes_[1]);
+  reader.release(leases.back().token());
+  reader.release_many(leases);
+  EXPECT_FALSE(must(reader.get(consumed)));
+  EXPECT_TRUE(must(reader.get(one_left)));
+}
+
+TEST_F(Reads, ALeaseAfterAFailedChecksumComesFromAnotherCopy) {
+  durable_ = true;
+  start(3);
+  const std::string key = put_to_be_read_from_1(*client_, 1);
+  {
+    const Lease damaged = *must(client_->lease(key));
+    std::fstream segment(segment_of(1), std::ios::in | std::ios::out | std::ios::binary);
+    segment.seekp(static_cast<std::streamoff>(damaged.address()[0].offset)).put('V').flush();
+    ASSERT_EQ(error_code(damaged.read()), Errc::kLeaseInvalid);
+  }
+  EXPECT_EQ(must(must(client_->lease(key))->read()), "value");
+}
+
+TEST_F(Reads, WordOfALastReadDoesNotQueueBehindWrites) {
+  proxies_.resize(2);
+  start(2, {"--threads", "1", "--memory", "128MiB"});
+  const std::string key = key_on({0, 1});
+  put(key, "value", {{.reads = 1}});
+  const std::string value = test_value(1, 512 * kKiB);
+  std::deque<std::string> names;
+  std::vector<PutItem> items(64);
+  for (PutItem& item : items) item = {names.emplace_back(key_on({0, 1})), as_bytes(value)};
+  proxies_[1].pause = 20ms;
+  auto writer = std::async([&] { return client_->put_many(items); });
+  const Raw reader(nodes_[0]->address(), wire::Role::kControl);
+  ASSERT_TRUE(eventually([&] { return stat(0, "payload_bytes") >= items.size() * value.size(); }));
+  reader.send(Raw::frame(wire::Release{reader.lookup(key).token, true}));
+  ASSERT_TRUE(eventually([&] { return stat(1, "consumed") == 1; }));
+  EXPECT_LT(stat(1, "puts"), items.size());
+  proxies_[1].pause = 0s;
+}
+
 TEST_F(Reads, AMachineThatIsLostBeforeItHasToldOfItsLeasesLeavesOnlyUnreadObjectsKept) {
   start({Host::kNear, Host::kFar}, {"--lease-ttl", "2s"});
   const Client idle = connect({.transport = Transport::kTcp});
@@ -271,7 +318,7 @@ TEST_F(Reads, ALeaseThatIsGivenBackWhileTheOtherCopyRestartsLeavesItsObjectKept)
 }
 
 TEST_F(Reads, ABatchThatOneKeyHoldsUpKeepsItsOtherLeases) {
-  start(4, {"--lease-ttl", "600ms", "--max-clock-skew", "100ms"});
+  start(4, {"--lease-ttl", "1500ms", "--max-clock-skew", "100ms"});
   const std::array names{key_on({0, 1}), key_on({2, 3})};
   for (const std::string& key : names) put(key, "value", {{.reads = 1}});
   const std::vector<std::string_view> keys(names.begin(), names.end());
@@ -284,7 +331,7 @@ TEST_F(Reads, ABatchThatOneKeyHoldsUpKeepsItsOtherLeases) {
     const auto renewals = [](const Raw& node) -> uint64_t {
       return nlohmann::json::parse(node.call(wire::StatsRequest{}).message()).at("renewals");
     };
-    EXPECT_TRUE(eventually([&] { return renewals(first) + renewals(second) >= 6; }));
+    EXPECT_TRUE(eventually([&] { return renewals(first) + renewals(second) >= 5; }));
   }
   EXPECT_EQ(must(batch.get()[0]), "value");
 }

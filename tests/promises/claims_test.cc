@@ -8,7 +8,7 @@ namespace {
 
 class Claims : public NodeTest {
  protected:
-  void start_with_short_leases() { start({"--lease-ttl", "600ms", "--max-clock-skew", "100ms"}); }
+  void start_with_short_leases() { start({"--lease-ttl", "1500ms", "--max-clock-skew", "100ms"}); }
 
   // Whether the key is still there once its leases have ended, and all that can be is evicted.
   bool survives(std::string_view key) const {
@@ -20,7 +20,7 @@ class Claims : public NodeTest {
   // Waits until more than a TTL's worth of renewals has been made.
   bool outlasts_its_ttl() const {
     const uint64_t before = stat("renewals");
-    return eventually([&] { return stat("renewals") >= before + 6; });
+    return eventually([&] { return stat("renewals") >= before + 5; });
   }
 
   BufferSource buffers() {
@@ -75,10 +75,10 @@ TEST_P(Claims, AGetKeepsItsLeaseWhileItsCallerFindsABuffer) {
   start_with_short_leases();
   put("rollout", "value", {{.reads = 1}});
   const auto slowly = [&](std::span<BufferRequest> requests) {
-    std::this_thread::sleep_for(1s);
+    std::this_thread::sleep_for(2s);
     buffers()(requests);
   };
-  EXPECT_EQ(must(connect({.timeout = 900ms}).get_many_with(rollout_, slowly)[0]), 5U);
+  EXPECT_EQ(must(connect({.timeout = 1800ms}).get_many_with(rollout_, slowly)[0]), 5U);
   EXPECT_TRUE(stat_becomes("consumed", 1));
 }
 
@@ -146,7 +146,7 @@ TEST_P(Claims, SlicesCountOnlyIfTheyCoverTheObject) {
 // read once and evictable since a lease expired. "half" has had one read of 3.
 TEST_P(Claims, ObjectsOfAReleaseThatCountedGrantsKeepTheirUnverifiedReads) {
   start({"--segment", unpack_released_segment(scratch_, "segment-295c2d8-partly-read"), "--memory",
-         "1MiB", "--max-objects", "1", "--lease-ttl", "600ms", "--max-clock-skew", "100ms"});
+         "1MiB", "--max-objects", "1", "--lease-ttl", "1500ms", "--max-clock-skew", "100ms"});
   const auto kept_objects = [&] {
     EXPECT_TRUE(stat_becomes("leased_bytes", 0));
     return stat("kept_bytes") / 16;

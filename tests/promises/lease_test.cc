@@ -232,6 +232,35 @@ TEST_P(Leases, RenewalKeepsAHiddenVersionAndReleasesTheOldToken) {
   EXPECT_EQ(stat("expired_leases"), 0U);
 }
 
+TEST_P(Leases, AViewFailsItsCheckOnceItsNodeHasDied) {
+  start();
+  put("key", "value");
+  const View view = must(lease("key").view());
+  must(view.check());
+  node_->kill();
+  EXPECT_EQ(error_code(view.check()), Errc::kLeaseInvalid);
+}
+
+TEST_P(Leases, AViewIsRenewedThoughItsClientsThreadDidNotStartAtFirst) {
+  if (kSanitized) GTEST_SKIP() << "a sanitizer sizes stacks itself";
+  start({"--lease-ttl", "1500ms", "--max-clock-skew", "100ms"});
+  put("key", "value");
+  const auto set_stack_size = [](size_t size) {
+    pthread_attr_t attributes;
+    pthread_attr_init(&attributes);
+    pthread_attr_setstacksize(&attributes, size);
+    pthread_setattr_default_np(&attributes);
+  };
+  EXPECT_TRUE(in_child_process([&] {
+    set_stack_size(size_t{1} << 60);
+    const Lease held = lease("key");
+    const bool refused = error_code(held.view()) == Errc::kUnavailable;
+    set_stack_size(8 * kMiB);
+    const View view = must(lease("key").view());
+    return refused && eventually([&] { return stat("renewals") >= 5; }) && view.check().ok();
+  }));
+}
+
 TEST_P(Leases, AViewHoldsItsBytesPastReleaseItsTtlAndItsClient) {
   start({"--lease-ttl", "600ms", "--max-clock-skew", "100ms"});
   const std::string value = test_value(1, kMost);

@@ -213,6 +213,44 @@ TEST_P(Waiting, AGetWakesWhenItsKeyAppearsAndMissesIfItNeverDoes) {
   EXPECT_EQ(reader.get(), "here");
 }
 
+TEST_P(Waiting, ABatchReadsEachKeyAsItAppears) {
+  start();
+  const std::array<std::string_view, 3> keys{"first", "second", "last"};
+  auto reader = std::async([&] { return client_->get_many(keys, kPatience); });
+  ASSERT_TRUE(stat_becomes("key_waiters", 3));
+  for (const std::string_view key : keys) {
+    const uint64_t before = stat("grants");
+    put(key, "value", {{.ttl = 900ms}});
+    ASSERT_TRUE(eventually([&] { return stat("grants") > before || !contains(key); }));
+  }
+  for (const auto& value : reader.get()) EXPECT_EQ(must(value), "value");
+}
+
+TEST_P(Waiting, ALongBatchReadsItsLastKeyWhileItWaitsForItsFirst) {
+  start();
+  std::vector<std::string> names;
+  for (uint64_t i = 0; i < 1100; ++i) put(names.emplace_back(numbered("key", i)), "value");
+  must(client_->remove(names[0]));
+  const std::vector<std::string_view> keys(names.begin(), names.end());
+  auto reader = std::async([&] { return client_->get_many(keys, kPatience); });
+  ASSERT_TRUE(stat_becomes("key_waiters", 1));
+  must(client_->remove(names.back()));
+  put(names[0], "value");
+  for (const auto& value : reader.get()) EXPECT_EQ(must(value), "value");
+}
+
+TEST_P(Waiting, ABatchWaitsForADeadNodeOnlyOnceThoughItRepeatsAKey) {
+  start({}, {.timeout = 500ms});
+  put("step", "value");
+  node_->kill();
+  const Time sent = boot_time();
+  for (const auto& result : client_->put_many(std::vector(200, PutItem{"step"})))
+    EXPECT_EQ(error_code(result), Errc::kUnavailable);
+  for (const auto& result : client_->contains_many(std::vector<std::string_view>(200'000, "step")))
+    ASSERT_EQ(error_code(result), Errc::kUnavailable);
+  EXPECT_LT(boot_time() - sent, 15s);  // A tenth of a second for each window would be 40 s.
+}
+
 TEST_P(Waiting, WaitsOutliveARestart) {
   start_durable();
   put("kept", test_value(1, kMost), {{.keep = true}});

@@ -171,7 +171,22 @@ class Run {
       for (const Time began = world_.now(); verdicts_on(Key(key)).size() > 1;) {
         patience(began, "a copy kept an object that had had all its leases");
       }
+      for (const Time began = world_.now(); outlives_its_reads(key);) {
+        patience(began, "a copy kept an object whose one read had been made");
+      }
     }
+  }
+
+  // Its reader is its witness, whichever nodes have failed since. One of several reads is witnessed
+  // only by its name, which a node forgets.
+  bool outlives_its_reads(const std::string& key) {
+    const auto& reads = fleet_.history.keys[key].whole_reads;
+    bool found = false;
+    for_each_copy(Key(key), [&](const Copy&, const store::Shard& shard, store::Object entry) {
+      found |= shard.readable(entry) && entry.counted() && entry.terms().reads == 1 &&
+               reads.contains(entry.version());
+    });
+    return found && fleet_.history.keys[key].losses.empty();
   }
 
   std::set<bool> verdicts_on(const Key& key) {
@@ -211,16 +226,17 @@ class Run {
     }
   }
 
-  // Without faults, the k-th verified read frees the object. A change of the map may lose a count.
+  // Without faults, the k-th verified read frees the object.
   void consume_one() {
     const std::string key = "consumed";
-    const uint32_t epoch = fleet_.map().epoch;
     Put put{key};
     put.options.retention.reads = 1 + world_.below(3);
     auditor_.put({&put, 1});
-    for (uint32_t i = 0; i < put.options.retention.reads; ++i) auditor_.get({&key, 1});
+    uint32_t hits = 0;
+    for (uint32_t i = 0; i < put.options.retention.reads; ++i)
+      hits += auditor_.get({&key, 1}) == Answer::kYes ? 1 : 0;
     sleep(500ms);
-    if (auditor_.get({&key, 1}) == Answer::kYes && fleet_.map().epoch == epoch)
+    if (auditor_.get({&key, 1}) == Answer::kYes && hits == put.options.retention.reads)
       world_.violate("reads: an object outlived its last read");
   }
 
