@@ -22,7 +22,7 @@ Uplink& Uplinks::to(const std::string& address, NodeId node) {
 }
 
 void Uplinks::watch() {
-  const Time now = clock_.now();
+  const Time now = boot_time();
   for (auto next = uplinks_.begin(); next != uplinks_.end();) next++->second->watch(now);
 }
 

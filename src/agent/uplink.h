@@ -94,7 +94,6 @@ class Uplinks {
 
   wire::Loop& loop_;
   std::map<Uplink::Name, std::shared_ptr<Uplink>> uplinks_;
-  ForwardTime clock_{boot_clock()};
   wire::Dialer dialer_;
 };
 

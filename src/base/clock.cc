@@ -4,23 +4,38 @@
 #include <fstream>
 
 namespace leasehold {
+namespace {
+
+Time read(clockid_t clock) {
+  timespec reading{};
+  clock_gettime(clock, &reading);
+  return std::chrono::seconds(reading.tv_sec) + Duration(reading.tv_nsec);
+}
+
+Duration namespace_offset() {
+  std::ifstream offsets("/proc/self/timens_offsets");
+  std::string name;
+  for (int64_t seconds = 0, nanoseconds = 0; offsets >> name >> seconds >> nanoseconds;) {
+    if (name == "boottime") return std::chrono::seconds(seconds) + Duration(nanoseconds);
+  }
+  return 0s;
+}
+
+constinit SteadyTime steady;
+
+}  // namespace
 
 Time boot_time() {
-  timespec reading{};
-  clock_gettime(CLOCK_BOOTTIME, &reading);
-  return std::chrono::seconds(reading.tv_sec) + Duration(reading.tv_nsec);
+  return steady.now([] { return read(CLOCK_BOOTTIME); }, [] { return read(CLOCK_MONOTONIC); });
 }
 
 const Clock& boot_clock() {
   struct BootClock final : Clock {
     Time now() const override { return boot_time(); }
-    Duration namespace_offset() const override {
-      std::ifstream offsets("/proc/self/timens_offsets");
-      std::string name;
-      for (int64_t seconds = 0, nanoseconds = 0; offsets >> name >> seconds >> nanoseconds;) {
-        if (name == "boottime") return std::chrono::seconds(seconds) + Duration(nanoseconds);
-      }
-      return 0s;
+    Duration lead() const override {
+      static const Duration of_namespace = namespace_offset();
+      const Time own = boot_time();  // First, so that a delay cannot pass for a step.
+      return of_namespace + std::max<Duration>(own - read(CLOCK_BOOTTIME), 0s);
     }
   };
   static const BootClock clock;

@@ -486,6 +486,17 @@ TEST_F(OneNode, AMergeServesNoOldValueAndKeepsTheNewest) {
   EXPECT_EQ(entry().version(), first_version(1) + 7);
 }
 
+TEST_F(OneNode, ACopyThatWasPausedPastItsMembershipRefusesAFirstAttemptWithATtl) {
+  adopt({1, {in_sync(1), in_sync(0)}});
+  Operation put{
+      .origin = Origin::kChain, .retention = {.ttl = 14s}, .sent_at = engine_.replica.ticks()};
+  engine_.serve_until(clock_.now() + 600ms);
+  clock_.advance(9s);
+  EXPECT_EQ(write(put)->status, Status::kStale);
+  engine_.serve_until(kNever);
+  EXPECT_EQ(write(put)->status, Status::kOk);
+}
+
 TEST_F(OneNode, AJoinerRefusesAValueWithATtlThatWasLongOnItsWay) {
   adopt({2, {in_sync(1), joining(0, 2)}});
   Operation fill{

@@ -98,7 +98,7 @@ class Links::Link final : public wire::Connection {
   }
 
   void on_silence(Duration silence) override {
-    const Duration still = std::min(silence, owner_.clock_.now() - moved_at_);
+    const Duration still = std::min(silence, boot_time() - moved_at_);
     if (peer_->retired || (still > kStuckLink && (unanswered_ > 0 || !out_.empty()))) close();
   }
 
@@ -127,7 +127,7 @@ class Links::Link final : public wire::Connection {
 void Links::tick() { watch(); }
 
 void Links::watch() {
-  const Time now = clock_.now();
+  const Time now = boot_time();
   if (now < next_watch_) return;
   next_watch_ = now + kTick / 2;
   std::vector<std::shared_ptr<Link>> cut;

@@ -35,7 +35,6 @@ class Links final : public cluster::Links {
   cluster::Engine& engine_;
   store::Evictor& evictor_;
   wire::Loop& loop_;
-  ForwardTime clock_{boot_clock()};
   Time next_watch_{0};
   absl::flat_hash_map<std::pair<cluster::Peer*, Lane>, std::shared_ptr<Link>> links_;
   wire::Dialer dialer_;

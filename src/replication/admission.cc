@@ -9,10 +9,13 @@ namespace {
 
 // A ttl counts from a value's arrival. That is right while its put is under way, but one that has
 // been stored before must not gain the time that it took to come. Its sender tries again with what
-// is left.
-bool came_late(const Replica& replica, const Operation& op) {
-  const bool stored_before = op.origin == Origin::kChain ? op.resent : op.origin != Origin::kClient;
-  return stored_before && op.kind == Kind::kPut && op.retention.ttl > 0s &&
+// is left. A copy whose membership has lapsed cannot tell that the put is still waiting for it.
+bool came_late(const Locked& at, const Operation& op) {
+  if (op.kind != Kind::kPut || op.retention.ttl <= 0s) return false;
+  const Replica& replica = at.replica;
+  const bool may_be_stored =
+      op.origin == Origin::kChain ? op.resent || !at.fresh() : op.origin != Origin::kClient;
+  return may_be_stored &&
          replica.time_since(op.sent_at) > replica.store().options().timing.skew / 2;
 }
 
@@ -43,7 +46,7 @@ Verdict admit(const Locked& at, const Upload& upload) {
   const Role& role = at.role();
   if (!at.partition.ready || op.term != role.term) return Status::kWrongNode;
   if (upload.repair) return role.repairs == op.origin ? Verdict() : Status::kWrongNode;
-  if (came_late(at.replica, op)) {
+  if (came_late(at, op)) {
     LH_PROBE("chain.ttl_came_late");
     return Status::kStale;
   }

@@ -90,6 +90,7 @@ Result<> Store::recover(unsigned threads) {
 // The shards take turns, and each rings its leases' timers first. What is left after a tick's time
 // waits for the next call, since the caller has other work.
 void Store::expire() {
+  clock_.note_steps();
   const Time began = clock_.now();
   std::bitset<kShards> due = ~std::bitset<kShards>();
   do {

@@ -132,14 +132,14 @@ void Loop::remove(Connection& connection) {
 void Loop::run() {
   current_loop = this;
   pthread_setname_np(pthread_self(), name_);
-  now_ = clock_.now();
+  now_ = boot_time();
   while (running_) {
     bool worked = poll_hot(false);
     if (hot_.empty() || now_ - checked_at_ >= kCheckSocketsEvery) worked |= dispatch_events(0);
     if (!worked && !must_flush() && !spinner_.spin(now_, connections_.size()))
       worked = poll_hot(true) || !hot_.empty() || sleep();
     if ((must_flush() && flush_dirty()) || worked) spinner_.worked();
-    now_ = clock_.now();
+    now_ = boot_time();
     run_timers();
     removed_.clear();
   }
@@ -168,7 +168,7 @@ bool Loop::sleep() {
 bool Loop::dispatch_events(int timeout_ms) {
   std::array<epoll_event, 64> events;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
-  if (timeout_ms != 0) now_ = clock_.now();
+  if (timeout_ms != 0) now_ = boot_time();
   checked_at_ = now_;
   // Those that have gone come first, so that nothing is handed to them that could be taken back.
   const auto gone = [](const epoll_event& event) { return (event.events & EPOLLHUP) != 0; };

@@ -124,7 +124,6 @@ class Loop {
   const Connection* reading_ = nullptr;
   Time flush_at_ = kNever;  // For dirty_.
   Time next_due_ = kNever;  // For lingering_.
-  ForwardTime clock_{boot_clock()};
   Time now_{0};
   Time checked_at_{0};  // The sockets.
   Time next_tick_{0};

@@ -22,7 +22,9 @@ target_link_libraries(simulate simulated)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS system_calls.cc)
 file(STRINGS system_calls.cc wrappers REGEX "^[a-z_]+ __wrap_")
 list(TRANSFORM wrappers REPLACE ".* __wrap_([a-z_]+).*" "LINKER:--wrap=\\1")
-target_link_options(simulate PRIVATE ${wrappers})
+set(boot_time _ZN9leasehold9boot_timeEv)
+set_property(SOURCE system_calls.cc PROPERTY COMPILE_DEFINITIONS LEASEHOLD_BOOT_TIME="${boot_time}")
+target_link_options(simulate PRIVATE ${wrappers} LINKER:--wrap=${boot_time})
 
 if(NOT LEASEHOLD_SANITIZE)
   # Their time is simulated, so they leave the cores to the tests whose time is real.

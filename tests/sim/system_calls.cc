@@ -46,20 +46,20 @@ int poll_for(std::span<pollfd> entries, Duration wait) {
 }  // namespace
 
 // NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
+// The real one keeps state for the whole process, and here each host has a clock of its own.
+Time real_boot_time() asm("__real_" LEASEHOLD_BOOT_TIME);
+Time simulated_boot_time() asm("__wrap_" LEASEHOLD_BOOT_TIME);
+Time simulated_boot_time() {
+  if (Strand::running() == nullptr) return real_boot_time();
+  return host().clock_origin + Strand::running()->read_clock();
+}
+
 extern "C" {
 
-int __real_clock_gettime(clockid_t clock, timespec* reading);
 void __real_randombytes_buf(void* bytes, size_t size);
 int __real_getaddrinfo(const char* name, const char* port, const addrinfo* hints, addrinfo** found);
 int __real_gethostname(char* name, size_t size);
 int __real_close(int fd);
-
-int __wrap_clock_gettime(clockid_t clock, timespec* reading) {
-  if (Strand::running() == nullptr) return __real_clock_gettime(clock, reading);
-  const Time now = host().clock_origin + Strand::running()->read_clock();
-  *reading = {now / 1s, (now % 1s).count()};
-  return 0;
-}
 
 int __wrap_nanosleep(const timespec* time, timespec* /*left*/) {
   return poll_for({}, duration_of(*time));

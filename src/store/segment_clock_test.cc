@@ -1,0 +1,32 @@
+#include "store/segment_clock.h"
+
+#include <gtest/gtest.h>
+
+namespace leasehold::store {
+namespace {
+
+// One process's clock on a machine whose own has stepped back by `taken_out` under it.
+struct ProcessClock final : Clock {
+  explicit ProcessClock(const Time& of_machine) : machine(of_machine) {}
+  Time now() const override { return machine + taken_out; }
+  Duration lead() const override { return taken_out; }
+
+  const Time& machine;
+  Duration taken_out{0};
+};
+
+TEST(SegmentClock, GoesOnInTheNextProcessFromTheStepsThatTheLastOneSaw) {
+  NodeState state{};
+  Time machine = 10h;
+  ProcessClock first(machine);
+  SegmentClock before(first, state);
+  machine -= 1h;
+  first.taken_out = 1h;
+  before.note_steps();
+
+  const ProcessClock second(machine);
+  EXPECT_EQ(SegmentClock(second, state).now(), before.now());
+}
+
+}  // namespace
+}  // namespace leasehold::store
