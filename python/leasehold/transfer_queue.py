@@ -4,6 +4,7 @@ Each field of each sample is one kept object, under a prefix that names the job,
 cluster. Nothing is evicted: a sample stays until TransferQueue clears it.
 """
 
+import asyncio
 import functools
 import os
 from collections.abc import Awaitable, Callable
@@ -72,8 +73,9 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         prefix = config.get("prefix", "transfer-queue")
         self._job = Job(self._client, prefix, controller_info.id, options)
         # A checkpoint is saved and loaded in two calls. These tell the second of the first.
-        self._keeping_key: str | None = None
+        self._keeping: tuple[Path, str] | None = None
         self._unpacked: tuple[Path, Namespace] | None = None
+        self._loaded_alone: Path | None = None
         super().__init__(controller_info, config)
         if (started := (controller_info.id, os.getpid())) in _started:
             _started.remove(started)
@@ -113,7 +115,11 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
 
     async def load_checkpoint(self, checkpoint_dir: str) -> None:
         copy = await aio.call(_checkpoints.unpack_copy, self._job, Path(checkpoint_dir, _COPY_FILE))
-        self._unpacked = Path(checkpoint_dir), copy
+        if self._loaded_alone == Path(checkpoint_dir):  # The controller came first.
+            self._loaded_alone = None
+            await self._move(Path(checkpoint_dir), copy, lambda: asyncio.sleep(0))
+        else:
+            self._unpacked = Path(checkpoint_dir), copy
 
     def close(self) -> None:
         """For the client of the `tq.init()` that started the job, this removes its samples."""
@@ -133,14 +139,15 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
 
     def _save_copy(self, path: Path) -> None:
         _checkpoints.save_copy(self._job.namespace(), path)
-        if key := self._keeping_key:  # This checkpoint does not need the samples to stay after all.
-            self._keeping_key = None
+        folder, key = self._keeping or (None, "")
+        if folder == path.parent:  # This checkpoint does not need the samples to stay after all.
+            self._keeping = None
             self._client.remove(key)
 
     async def _around_save(self, save: Callable[[], Awaitable[None]], versions: Path) -> None:
         await save()
         namespace = await aio.call(self._job.namespace)
-        self._keeping_key = await aio.call(namespace.keep_for_checkpoint)
+        self._keeping = versions.parent, await aio.call(namespace.keep_for_checkpoint)
         await aio.call(_checkpoints.save_versions, namespace, versions)
 
     async def _around_load(self, load: Callable[[], Awaitable[None]], versions: Path) -> None:
@@ -148,6 +155,14 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         if copy and folder != versions.parent:
             await aio.call(_checkpoints.discard, copy)
             copy = None
+        self._loaded_alone = None
+        await self._move(versions, copy, load)
+        if copy is None:
+            self._loaded_alone = versions.parent
+
+    async def _move(
+        self, versions: Path, copy: Namespace | None, load: Callable[[], Awaitable[None]]
+    ) -> None:
         move = await aio.call(_checkpoints.Load, self._job, versions, copy)
         try:
             await aio.call(move.begin)

@@ -191,3 +191,22 @@ def test_a_second_take_over_fails_a_process_that_missed_the_first(node, client, 
     with pytest.raises(leasehold.InvalidArgument, match="has taken"):
         idle.namespace()
     tq.close()
+
+
+def test_the_two_halves_of_a_checkpoint_may_be_saved_apart_and_loaded_in_either_order(
+    node, tmp_path
+):
+    restart(node)
+    tq.kv_batch_put(KEYS, "train", DATA)
+    tq.save_checkpoint(tmp_path / "full")
+    tq.save_checkpoint(tmp_path / "saved", include_storage=False)
+    tq.get_client().save_storage_checkpoint(str(tmp_path))
+    restart(node)
+    tq.load_checkpoint(tmp_path / "saved")
+    assert read(KEYS)["x"] == [1, 2]
+
+    tq.kv_clear(KEYS, "train")
+    tq.get_client().load_controller_checkpoint(str(tmp_path / "full" / "controller_state.pkl"))
+    tq.get_client().load_storage_checkpoint(str(tmp_path / "full"))
+    assert read(KEYS)["x"] == [1, 2]
+    tq.close()
