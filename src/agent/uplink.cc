@@ -32,7 +32,7 @@ void Uplink::on_dialed(Result<wire::Dialed> dialed) {
     return on_closed();
   }
   incarnation_ = dialed->welcome.incarnation;
-  channel_ = wire::Channel(std::move(dialed->socket));
+  channel_ = dialed->take_channel();
   owner_.loop_.add(shared_from_this());
 }
 

@@ -65,8 +65,9 @@ class SteadyTime {
   std::atomic<int64_t> recent_ = 0;  // A time that has been given out.
 };
 
-// Takes backward steps out of an injected clock. Clamping to the highest reading would stop time, and with it
-// expiry, for the length of the step; this carries on from where it was. Not thread-safe.
+// Takes backward steps out of an injected clock. Clamping to the highest reading would stop time,
+// and with it expiry, for the length of the step; this carries on from where it was. Not
+// thread-safe.
 class ForwardTime {
  public:
   explicit ForwardTime(const Clock& clock) : clock_(&clock) {}

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -18,6 +19,13 @@ inline const std::string& boot_id() {
     return text;
   }();
   return *id;
+}
+
+// The inode of the calling thread's namespace of that kind, such as "net".
+inline uint64_t own_namespace(const std::string& kind) {
+  struct stat status {};
+  stat(("/proc/thread-self/ns/" + kind).c_str(), &status);
+  return status.st_ino;
 }
 
 inline std::string own_host_name() {

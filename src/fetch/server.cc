@@ -16,8 +16,8 @@ constexpr bool kReadsStayInOrder = false;
 
 class Server::Connection final : public wire::Connection {
  public:
-  Connection(Server& server, Fd socket)
-      : wire::Connection(wire::Channel(std::move(socket))), server_(server) {}
+  Connection(Server& server, wire::Channel channel)
+      : wire::Connection(std::move(channel)), server_(server) {}
 
  private:
   size_t on_bytes(Bytes bytes) override {
@@ -76,12 +76,12 @@ Server::Server(std::shared_ptr<const segment::Reader> segment, unsigned threads)
   for (unsigned i = 0; i < threads; ++i) loops_.emplace_back("fetch", wire::Loop::Hooks{}).start();
 }
 
-void Server::serve(Fd socket) {
+void Server::serve(wire::Channel channel) {
   const auto idlest = std::min_element(
       loops_.begin(), loops_.end(),
       [](const auto& a, const auto& b) { return a.connections() < b.connections(); });
-  wire::outlast_cuts(socket);
-  idlest->add(std::make_shared<Connection>(*this, std::move(socket)));
+  wire::outlast_cuts(channel.socket());
+  idlest->add(std::make_shared<Connection>(*this, std::move(channel)));
 }
 
 size_t Server::connections() const {

@@ -14,7 +14,7 @@ class Server {
   Server(std::shared_ptr<const segment::Reader> segment, unsigned threads);
 
   // Takes a socket whose handshake is done.
-  void serve(Fd socket);
+  void serve(wire::Channel channel);
   size_t connections() const;
   uint64_t fetched_bytes() const { return fetched_bytes_; }
 

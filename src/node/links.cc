@@ -42,7 +42,7 @@ class Links::Link final : public wire::Connection {
           "cannot reach the peer {}: {}", peer_->member.address, dialed.error().message);
       return on_closed();
     }
-    channel_ = wire::Channel(std::move(dialed->socket));
+    channel_ = dialed->take_channel();
     owner_.loop_.add(shared_from_this());
   }
 

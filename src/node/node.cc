@@ -248,6 +248,7 @@ class RunningNode final : public Node {
                                        .segment_file = read_only_.get(),
                                        .max_connections = options_.max_connections,
                                        .connections = [this] { return connections(); },
+                                       .peers = [this] { return peers(); },
                                        .peer_allowance = [this] { return peer_allowance(); },
                                        .ticks = [this] { return engine_->replica.ticks(); },
                                        .admit = std::bind_front(&RunningNode::admit, this)});
@@ -257,7 +258,7 @@ class RunningNode final : public Node {
   }
 
   void admit(wire::Channel channel, const wire::Hello& hello) {
-    if (hello.role == wire::Role::kFetch) return fetch_->serve(channel.take_socket());
+    if (hello.role == wire::Role::kFetch) return fetch_->serve(std::move(channel));
     // Connections come in bursts of one kind, so taking turns spreads each kind evenly.
     const size_t kind = channel.rings() != nullptr ? 2 : hello.role == wire::Role::kPeer ? 1 : 0;
     workers_[next_worker_[kind]++ % threads_].serve(std::move(channel), hello);
@@ -268,6 +269,12 @@ class RunningNode final : public Node {
     if (alone()) return 0;
     const auto map = engine_->replica.published_map();
     return (map ? map->members() : 1) * 2 * (kMaxThreads + 2);
+  }
+
+  size_t peers() const {
+    size_t total = 0;
+    for (const Worker& worker : workers_) total += worker.peers();
+    return total;
   }
 
   size_t connections() const {

@@ -4,11 +4,11 @@
 
 namespace leasehold::node {
 
-Fd PeerCaller::take_idle(const Member& peer) {
+wire::Channel PeerCaller::take_idle(const Member& peer) {
   const Lock lock(mutex_);
   auto idle = idle_.extract(peer.address);
-  return idle && idle.mapped().incarnation == peer.incarnation ? std::move(idle.mapped().socket)
-                                                               : Fd();
+  return idle && idle.mapped().incarnation == peer.incarnation ? std::move(idle.mapped().channel)
+                                                               : wire::Channel(Fd());
 }
 
 // A connection that was kept may have broken since, which says nothing of the peer. Every request
@@ -17,23 +17,23 @@ Result<std::string> PeerCaller::call(const Member& peer, std::string_view json, 
   const Time deadline = boot_time() + timeout;
   std::string frame;
   wire::append_request(frame, 0, wire::Admin{json});
-  Fd socket = take_idle(peer);
+  wire::Channel channel = take_idle(peer);
   Result<std::string> body = fail(Errc::kUnavailable, "no time was left to call {}", peer.address);
-  if (socket) body = wire::call(socket, frame, deadline);
+  if (channel.socket()) body = wire::call(channel, frame, deadline);
   if (!body.ok() && boot_time() < deadline) {
     Result<wire::Dialed> dialed =
         wire::greet(wire::connect_tcp(peer.address, deadline), wire::Role::kPeer, credentials_,
                     deadline, {peer.id, peer.incarnation});
     LH_TRY(dialed);
-    socket = std::move(dialed->socket);
-    body = wire::call(socket, frame, deadline);
+    channel = dialed->take_channel();
+    body = wire::call(channel, frame, deadline);
   }
   LH_TRY(body);
   wire::Outcome outcome;
   if (!wire::decode(*body, outcome))
     return fail(Errc::kUnavailable, "{} sent a malformed reply", peer.address);
   const Lock lock(mutex_);
-  idle_[peer.address] = {peer.incarnation, std::move(socket)};
+  idle_[peer.address] = {peer.incarnation, std::move(channel)};
   return outcome.message;
 }
 

@@ -19,10 +19,10 @@ class PeerCaller {
  private:
   struct Idle {
     uint64_t incarnation = 0;
-    Fd socket;
+    wire::Channel channel{Fd()};
   };
 
-  Fd take_idle(const Member& peer);
+  wire::Channel take_idle(const Member& peer);
 
   wire::Credentials credentials_;
   Mutex mutex_;

@@ -16,6 +16,7 @@ class Worker::Client final : public wire::Connection, public cluster::Outlet {
                                       const wire::Hello& hello) {
     auto client = std::make_shared<Client>(worker, std::move(channel));
     client->from_peer_ = hello.role == wire::Role::kPeer;
+    if (client->from_peer_) ++worker.peers_;
     client->session_.emplace(
         worker.engine_, hello.role,
         cluster::Session::Ports{client->out_.text(), client,
@@ -68,6 +69,7 @@ class Worker::Client final : public wire::Connection, public cluster::Outlet {
 
   void on_closed() override {
     closed_ = true;
+    if (from_peer_) --worker_.peers_;
     session_.reset();
   }
 

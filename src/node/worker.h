@@ -26,6 +26,7 @@ class Worker {
   void dismiss_clients();
   bool clients_have_heard();
   wire::Loop& loop() { return loop_; }
+  size_t peers() const { return peers_; }  // Connections that other nodes have made to it.
 
  private:
   class Client;
@@ -36,6 +37,7 @@ class Worker {
 
   cluster::Engine& engine_;
   Options options_;
+  std::atomic<size_t> peers_ = 0;
   store::Evictor evictor_;
   wire::Loop loop_;
   Links links_;

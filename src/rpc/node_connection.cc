@@ -55,7 +55,7 @@ Result<> NodeConnection::advance_dial(Time now) {
     endpoint.note_why_tcp("the client's transport is set to tcp");
   }
   if (role_ == wire::Role::kFetch) wire::outlast_cuts(dial->tcp.socket);
-  if (!stream_.segment) channel_ = wire::Channel(std::move(dial->tcp.socket));
+  if (!stream_.segment) channel_ = dial->tcp.take_channel();
   opened(stream_, dial->tcp.welcome.incarnation, dial->tcp.welcome.ticks, now);
   return {};
 }

@@ -1,6 +1,6 @@
 // A segment's times must mean the same to every process that opens it. But each time namespace has
-// its own CLOCK_BOOTTIME, and each process takes out only the steps that it has seen. So the segment
-// records how far its time is ahead of the machine's.
+// its own CLOCK_BOOTTIME, and each process takes out only the steps that it has seen. So the
+// segment records how far its time is ahead of the machine's.
 #pragma once
 
 #include <cstdlib>

@@ -9,6 +9,7 @@
 
 #include "base/fence.h"
 #include "base/units.h"
+#include "wire/socket.h"
 
 namespace leasehold::wire {
 namespace {
@@ -16,12 +17,6 @@ namespace {
 constexpr size_t kMaxParts = 512;
 constexpr size_t kMaxFlush = 4 * kMiB;
 constexpr size_t kWorthReferring = 128 * kKiB;
-
-std::optional<size_t> transferred(ssize_t result) {
-  if (result > 0) return result;
-  if (result < 0 && (errno == EAGAIN || errno == EINTR)) return 0;
-  return std::nullopt;
-}
 
 msghdr message_of(std::span<const iovec> parts) {
   return {.msg_iov = const_cast<iovec*>(parts.data()), .msg_iovlen = parts.size()};
@@ -31,6 +26,7 @@ msghdr message_of(std::span<const iovec> parts) {
 
 std::optional<size_t> Channel::send(std::span<const iovec> parts, std::span<const bool> lasting,
                                     bool corked) {
+  if (cipher_) return cipher_->send(fd(), parts);
   if (!rings_) {
     corked_ = corked;
     // Where the kernel will not take references, or the socket has failed, a plain send tells
@@ -55,7 +51,9 @@ void Channel::uncork() {
 std::optional<Bytes> Channel::peek(MutableBytes scratch) {
   if (rings_) return rings_->peek();
   if (has_leftover()) return as_bytes(leftover_);
-  const auto size = transferred(recv(fd(), scratch.data(), scratch.size(), MSG_DONTWAIT));
+  const iovec all{scratch.data(), scratch.size()};
+  const auto size = cipher_ ? cipher_->receive(fd(), {&all, 1})
+                            : transferred(recv(fd(), scratch.data(), scratch.size(), MSG_DONTWAIT));
   if (!size) return std::nullopt;
   return scratch.first(*size);
 }
@@ -70,11 +68,15 @@ void Channel::consume(Bytes peeked, size_t size) {
 }
 
 std::optional<size_t> Channel::receive(std::span<const iovec> parts) {
+  if (cipher_) return cipher_->receive(fd(), parts);
   msghdr message = message_of(parts);
   return transferred(recvmsg(fd(), &message, MSG_DONTWAIT));
 }
 
-void Channel::trim() { rings_ ? rings_->trim() : splicer_.trim(); }
+void Channel::trim() {
+  if (cipher_) cipher_->trim();
+  rings_ ? rings_->trim() : splicer_.trim();
+}
 
 void Channel::ring_doorbell() {
   if (rings_ && rings_->take_wake_up()) ::send(fd(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);

@@ -2,10 +2,12 @@
 // wake-ups, and tells each side when the other is gone.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "wire/cipher.h"
 #include "wire/rings.h"
 #include "wire/splice.h"
 
@@ -16,6 +18,9 @@ class Channel {
  public:
   explicit Channel(Fd socket, std::optional<Rings> rings = {})
       : socket_(std::move(socket)), rings_(std::move(rings)) {}
+  // With no cipher, the bytes go as they are.
+  Channel(Fd socket, std::unique_ptr<Cipher> cipher)
+      : socket_(std::move(socket)), cipher_(std::move(cipher)) {}
 
   const Fd& socket() const { return socket_; }
   int fd() const { return socket_.get(); }
@@ -45,6 +50,7 @@ class Channel {
  private:
   Fd socket_;
   std::optional<Rings> rings_;
+  std::unique_ptr<Cipher> cipher_;
   Splicer splicer_;
   std::string leftover_;
   bool corked_ = false;

@@ -48,13 +48,13 @@ Error error_of(Status status, std::string_view body) {
   }
 }
 
-Result<bool> Arrival::receive(const Fd& socket, std::vector<Fd>& files) {
+Result<bool> Arrival::receive(absl::FunctionRef<Result<size_t>(MutableBytes)> some) {
   while (received_ < sizeof header_ + body.size()) {
     const MutableBytes rest =
         received_ < sizeof header_
             ? std::as_writable_bytes(std::span(&header_, 1)).subspan(received_)
             : std::as_writable_bytes(std::span(body)).subspan(received_ - sizeof header_);
-    const Result<size_t> received = receive_some(socket, rest, files);
+    const Result<size_t> received = some(rest);
     LH_TRY(received);
     if (*received == 0) return false;
     received_ += *received;
@@ -68,7 +68,8 @@ Result<bool> Arrival::receive(const Fd& socket, std::vector<Fd>& files) {
 }
 
 Result<bool> Handshake::advance() {
-  Result<bool> arrived = arrival_.receive(dialed.socket, dialed.files);
+  Result<bool> arrived = arrival_.receive(
+      [this](MutableBytes rest) { return receive_some(dialed.socket, rest, dialed.files); });
   if (!arrived.ok() || !*arrived) return arrived;
   if (!challenged()) {
     LH_TRY(answer_challenge());
@@ -79,6 +80,8 @@ Result<bool> Handshake::advance() {
                                               *challenge_, hello_, dialed.welcome))) {
     return Error{Errc::kUnauthorized, "the node did not prove that it holds the secret"};
   }
+  dialed.cipher =
+      cipher_for(Side::kClient, credentials_.secret, *challenge_, hello_, dialed.welcome);
   return true;
 }
 
@@ -94,7 +97,9 @@ Result<> Handshake::answer_challenge() {
 
   hello_.nonce = random_value<Nonce>();
   hello_.name = credentials_.name;
-  hello_.proof = prove(credentials_.secret, medium_of(dialed.socket), *challenge_, hello_);
+  const Medium medium = medium_of(dialed.socket);
+  if (medium == Medium::kTcp) hello_.route = route_of(dialed.socket, End::kCaller);
+  hello_.proof = prove(credentials_.secret, medium, *challenge_, hello_);
   std::string frame;
   append_request(frame, 0, hello_);
   return send_all(dialed.socket, frame, Time(0));  // It fits in an empty socket.
@@ -108,11 +113,20 @@ Result<Dialed> greet(Result<Fd> socket, Role role, const Credentials& credential
   return std::move(handshake.dialed);
 }
 
-Result<std::string> call(const Fd& socket, std::string_view frame, Time deadline) {
-  LH_TRY(send_all(socket, frame, deadline));
-  std::vector<Fd> files;
+Result<std::string> call(Channel& channel, std::string_view frame, Time deadline) {
+  const Error ended{Errc::kUnavailable, "the connection was closed"};
+  OutQueue out;
+  for (out.text() = frame; !out.empty();) {
+    if (!out.flush(channel)) return ended;
+    if (!out.empty()) LH_TRY(await(channel.socket(), POLLOUT, deadline));
+  }
+  const auto some = [&](MutableBytes rest) -> Result<size_t> {
+    const iovec part{rest.data(), rest.size()};
+    if (const std::optional<size_t> size = channel.receive({&part, 1})) return *size;
+    return ended;
+  };
   Arrival reply(Type::kReply, kMaxReply);
-  LH_TRY(finish(socket, deadline, [&] { return reply.receive(socket, files); }));
+  LH_TRY(finish(channel.socket(), deadline, [&] { return reply.receive(some); }));
   return std::move(reply.body);
 }
 

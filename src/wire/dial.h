@@ -1,6 +1,9 @@
 // The connecting end of the handshake, for clients and for peers.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include "wire/channel.h"
 #include "wire/messages.h"
 #include "wire/socket.h"
 
@@ -21,6 +24,9 @@ struct Dialed {
   Fd socket;
   Welcome welcome;
   std::vector<Fd> files;  // Over a Unix socket: the rings, then the segment.
+  std::unique_ptr<Cipher> cipher;
+
+  Channel take_channel() { return {std::move(socket), std::move(cipher)}; }  // Over TCP.
 };
 
 // One frame, read from a socket as it arrives, and never past its end.
@@ -29,7 +35,8 @@ class Arrival {
   Arrival(Type type, uint32_t max_body) : type_(type), max_body_(max_body) {}
 
   // Never blocks. True once `body` is whole. A status other than kOk is an error.
-  Result<bool> receive(const Fd& socket, std::vector<Fd>& files);
+  // `some` fills a part of a buffer with what has arrived.
+  Result<bool> receive(absl::FunctionRef<Result<size_t>(MutableBytes)> some);
 
   std::string body;
 
@@ -79,7 +86,8 @@ Error another_is_there();
 // The error that a reply other than kOk stands for.
 Error error_of(Status status, std::string_view body);
 
-// Sends one request over a socket that has nothing else in flight, and waits for the reply's body.
-Result<std::string> call(const Fd& socket, std::string_view frame, Time deadline);
+// Sends one request over a TCP channel that has nothing else in flight, and waits for the reply's
+// body.
+Result<std::string> call(Channel& channel, std::string_view frame, Time deadline);
 
 }  // namespace leasehold::wire

@@ -77,12 +77,17 @@ class Gate::Greeting final : public Connection {
       if (options.segment_file >= 0) files.push_back(options.segment_file);
     }
     Welcome welcome{{}, options.node, options.incarnation, options.ticks(), gate_.local_socket_};
+    // Anyone can hold a port and pass a handshake on. It must then learn and change nothing.
+    welcome.encrypted = !local_ && !options.secret.empty() &&
+                        hello.route != route_of(channel_.socket(), End::kListener);
     welcome.proof = prove(options.secret, medium_, challenge_, hello, welcome);
     std::string frame;
     append_frame(frame, {}, welcome);
     Fd socket = detach();
     LH_TRY(send_all(socket, frame, Time(0), files));
-    return Channel(std::move(socket), std::move(rings));
+    if (rings) return Channel(std::move(socket), std::move(rings));
+    return Channel(std::move(socket),
+                   cipher_for(Side::kNode, options.secret, challenge_, hello, welcome));
   }
 
   void refuse(Status status, std::string message) {
@@ -91,12 +96,13 @@ class Gate::Greeting final : public Connection {
     close_after_flush();
   }
 
-  void on_silence(Duration silence) override {
-    if (silence > kGreetingTime) close();
+  void on_silence(Duration /*silence*/) override {
+    if (boot_time() - accepted_at_ > kGreetingTime) close();
   }
 
   Gate& gate_;
   bool local_;
+  Time accepted_at_ = boot_time();
   Medium medium_ = medium_of(channel_.socket());
   Challenge challenge_{.nonce = random_value<Nonce>(),
                        .node = gate_.options_.node,
@@ -166,7 +172,8 @@ void Gate::accept_one(const Fd& listener, bool local) {
 
 bool Gate::begin_welcome(Role role) {
   const Lock lock(mutex_);
-  const size_t extra = role == Role::kPeer ? options_.peer_allowance() : 0;
+  const size_t allowance = options_.peer_allowance();
+  const size_t extra = role == Role::kPeer ? allowance : std::min(options_.peers(), allowance);
   if (options_.connections() + welcoming_ >= options_.max_connections + extra) return false;
   ++welcoming_;
   return true;

@@ -23,7 +23,8 @@ class Gate {
     uint64_t reply_ring = Rings::kUsualReplyBytes;
     size_t max_connections = 0;
     std::function<size_t()> connections;
-    // How many more the peers may have, so that clients cannot keep them out.
+    std::function<size_t()> peers = [] { return 0; };  // Those among the connections.
+    // How many the peers may have apart, so that neither they nor clients keep the others out.
     std::function<size_t()> peer_allowance = [] { return 0; };
     std::function<uint64_t()> ticks = [] { return 0; };
     std::function<void(Channel, const Hello&)> admit;  // One call at a time.

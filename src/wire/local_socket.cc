@@ -11,12 +11,6 @@
 namespace leasehold::wire {
 namespace {
 
-uint64_t own_namespace(std::string_view kind) {
-  struct stat status {};
-  stat(fmt::format("/proc/thread-self/ns/{}", kind).c_str(), &status);
-  return status.st_ino;
-}
-
 uid_t user_at_other_end(const Fd& socket) {
   ucred peer{.uid = static_cast<uid_t>(-1)};
   socklen_t length = sizeof peer;

@@ -137,7 +137,8 @@ struct Hello {
   Nonce nonce{};
   Proof proof{};
   std::string name;
-  LH_FIELDS(m.protocol, m.role, m.nonce, m.proof, m.name)
+  std::string route;  // As route_of() gives it to the caller. Empty on a Unix socket.
+  LH_FIELDS(m.protocol, m.role, m.nonce, m.proof, m.name, m.route)
 };
 
 struct Welcome {
@@ -146,7 +147,8 @@ struct Welcome {
   uint64_t incarnation = 0;
   uint64_t ticks = 0;  // As in an Outcome.
   LocalSocket local_socket;
-  LH_FIELDS(m.proof, m.node, m.incarnation, m.ticks, m.local_socket)
+  bool encrypted = false;  // All that follows, both ways.
+  LH_FIELDS(m.proof, m.node, m.incarnation, m.ticks, m.local_socket, m.encrypted)
 };
 
 // The body of every reply that has no other, failures included.

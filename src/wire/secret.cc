@@ -73,4 +73,15 @@ bool same_proof(const Proof& a, const Proof& b) {
   return crypto_verify_32(a.data(), b.data()) == 0;
 }
 
+std::unique_ptr<Cipher> cipher_for(Side own, std::string_view secret, const Challenge& challenge,
+                                   const Hello& hello, const Welcome& welcome) {
+  if (!welcome.encrypted) return nullptr;
+  constexpr uint8_t kKeyLabel = 2;  // A proof's text begins with a side, which is 0 or 1.
+  const auto key_of = [&](Side sender) {
+    return hmac(secret, kKeyLabel, sender, challenge, hello, welcome);
+  };
+  const Side other = own == Side::kNode ? Side::kClient : Side::kNode;
+  return std::make_unique<Cipher>(key_of(own), key_of(other));
+}
+
 }  // namespace leasehold::wire

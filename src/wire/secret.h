@@ -3,6 +3,7 @@
 #pragma once
 
 #include "leasehold/result.h"
+#include "wire/cipher.h"
 #include "wire/messages.h"
 #include "wire/rings.h"
 
@@ -27,5 +28,10 @@ Proof prove(std::string_view secret, Medium medium, const Challenge& challenge, 
 Proof prove(std::string_view secret, Medium medium, const Challenge& challenge, const Hello& hello,
             Welcome welcome);
 bool same_proof(const Proof& a, const Proof& b);
+
+// For one end of a finished handshake, or null if the welcome asks for none. Its keys are good for
+// that connection alone.
+std::unique_ptr<Cipher> cipher_for(Side own, std::string_view secret, const Challenge& challenge,
+                                   const Hello& hello, const Welcome& welcome);
 
 }  // namespace leasehold::wire

@@ -13,6 +13,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "base/host.h"
 #include "base/units.h"
 
 namespace leasehold::wire {
@@ -181,6 +182,30 @@ Result<Fd> connect_tcp(std::string_view address, Time deadline) {
     if (code == 0) return socket;
   }
   return Error{Errc::kUnavailable, errno_text(code)};
+}
+
+std::string route_of(const Fd& socket, End own) {
+  const auto end_by = [&](auto* call) {
+    sockaddr_in6 address{};  // The port is in the same place for IPv4.
+    socklen_t length = sizeof address;
+    auto* generic = reinterpret_cast<sockaddr*>(&address);
+    call(socket.get(), generic, &length);
+    const std::string ip = place_in(*generic, length).ip;
+    return HostPort{ip.substr(0, ip.find('%')), ntohs(address.sin6_port)};
+  };
+  HostPort caller = end_by(getsockname);
+  HostPort listener = end_by(getpeername);
+  if (own == End::kListener) std::swap(caller, listener);
+  std::string ends = fmt::format("{} {}", caller.text(), listener.text());
+  // Other machines and namespaces have such addresses too.
+  if (caller.host != listener.host && !is_loopback(listener.host)) return ends;
+  return fmt::format("{} {} {}", ends, boot_id(), own_namespace("net"));
+}
+
+std::optional<size_t> transferred(ssize_t result) {
+  if (result > 0) return result;
+  if (result < 0 && (errno == EAGAIN || errno == EINTR)) return 0;
+  return std::nullopt;
 }
 
 void hang_up(int socket) {

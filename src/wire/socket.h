@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -64,6 +65,14 @@ void tune_tcp(const Fd& socket);
 void outlast_cuts(const Fd& socket);
 // Has the kernel check that the other end is there: each second, or else about once a minute.
 void probe_when_idle(const Fd& socket, bool eagerly);
+
+// The two ends of a TCP connection, the caller's first. Both see the same text, unless a relay or
+// a translation of addresses lies between them.
+enum class End : uint8_t { kCaller, kListener };
+std::string route_of(const Fd& socket, End own);
+
+// What a send or a receive that does not block has moved. Nothing if the stream has ended.
+std::optional<size_t> transferred(ssize_t result);
 
 // Ends the connection and drops what is unsent, even if a forked child has it too.
 void hang_up(int socket);

@@ -218,6 +218,31 @@ TEST(Gate, GivesPeersTheirAllowanceAndNoMore) {
   for (const bool expected : {true, true, false}) EXPECT_EQ(gets_in(Role::kPeer), expected);
 }
 
+TEST(Gate, LeavesClientsTheirConnectionsWhenPeersCameFirst) {
+  wire::Listener listener = must(wire::bind_tcp(own_host() + ":0"));
+  std::atomic<size_t> all = 0;
+  std::atomic<size_t> peers = 0;
+  const auto gate = must(wire::Gate::open(std::move(listener.socket),
+                                          {.incarnation = random_value<uint64_t>(),
+                                           .max_connections = 1,
+                                           .connections = [&] { return all.load(); },
+                                           .peers = [&] { return peers.load(); },
+                                           .peer_allowance = [] { return 2; },
+                                           .admit =
+                                               [&](auto, const wire::Hello& hello) {
+                                                 ++all;
+                                                 peers += hello.role == Role::kPeer ? 1 : 0;
+                                               }}));
+  for (const Role role : {Role::kPeer, Role::kPeer, Role::kControl, Role::kControl}) {
+    const bool is_full = all == 3;
+    const size_t before = all;
+    EXPECT_EQ(
+        wire::greet(wire::connect_tcp(listener.address.text(), soon()), role, {}, soon()).ok(),
+        !is_full);
+    ASSERT_TRUE(eventually([&] { return is_full || all > before; }));
+  }
+}
+
 TEST(Gate, NeedsNeitherTcpNorASegment) {
   const std::string name = numbered("gate", random_value<uint64_t>());
   const auto gate = must(wire::Gate::open(Fd(), {.local_name = name,

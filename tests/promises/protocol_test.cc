@@ -1,10 +1,13 @@
 // The smallest client that docs/protocol.md describes, with every field spelled out as that page
 // has it and none of the project's codec. If this fails, the page or the protocol number must
 // change.
+#include <arpa/inet.h>
+#include <fmt/core.h>
 #include <sodium.h>
 
 #include <nlohmann/json.hpp>
 
+#include "base/host.h"
 #include "support/fixture.h"
 #include "support/raw.h"
 
@@ -50,8 +53,9 @@ class PageConnection {
     const std::string before = '\0' + challenge.rest;  // The medium is TCP.
     EXPECT_EQ(challenge.number(32), 3U);
     const std::string zeros(32, '\0');
+    const std::string route = route_to(address);
     const auto hello_with = [&](const std::string& proof) {
-      return pack(uint32_t{3}, role) + std::string(32, 'n') + proof + str("page");
+      return pack(uint32_t{3}, role) + std::string(32, 'n') + proof + str("page") + str(route);
     };
     const std::string hello = hello_with(hmac('\0' + before + hello_with(zeros)));
     Fields welcome = call(2, hello);
@@ -59,6 +63,17 @@ class PageConnection {
     EXPECT_EQ(proof, hmac('\1' + before + hello + zeros + welcome.rest));
     welcome.number(64);
     incarnation = welcome.bytes(8);
+  }
+
+  // The node is on loopback, by IPv4.
+  std::string route_to(const std::string& address) const {
+    sockaddr_in own{};
+    socklen_t length = sizeof own;
+    getsockname(socket_.fd(), reinterpret_cast<sockaddr*>(&own), &length);
+    std::array<char, INET_ADDRSTRLEN> ip{};
+    inet_ntop(AF_INET, &own.sin_addr, ip.data(), ip.size());
+    return fmt::format("{}:{} {} {} {}", ip.data(), ntohs(own.sin_port), address, boot_id(),
+                       own_namespace("net"));
   }
 
   void send(uint8_t type, const std::string& body, const std::string& trailer = "") const {

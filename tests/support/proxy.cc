@@ -45,6 +45,7 @@ void Proxy::relay(const std::stop_token& stop, const Fd& client, const Fd& node)
     std::this_thread::sleep_for(pause.load() * size / std::ssize(buffer));
     if (!request) std::this_thread::sleep_for(latency.load());
     if (!request && size >= 4096) std::this_thread::sleep_for(stall.exchange(0s));
+    meddle(std::span(buffer).first(size), request);
     const std::string_view bytes(buffer.data(), size);
     if (!wire::send_all(request ? node : client, bytes, boot_time() + kPatience).ok()) return;
     if (request) bytes_to_node += size;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <thread>
 
 #include "wire/socket.h"
@@ -22,6 +23,8 @@ class Proxy {
   std::atomic<bool> lose_reply{false};
   std::atomic<uint64_t> connections{0};
   std::atomic<uint64_t> bytes_to_node{0};
+  // It sees each piece that passes, and may change it. Set it before any connection comes.
+  std::function<void(std::span<char> piece, bool is_request)> meddle = [](auto, bool) {};
 
  private:
   void relay(const std::stop_token& stop, const Fd& client, const Fd& node);

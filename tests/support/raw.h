@@ -43,6 +43,7 @@ class Raw {
   // What follows the frame of a put.
   static std::string payload(std::string_view value);
 
+  int fd() const { return dialed_.socket.get(); }
   const wire::Welcome& welcome() const { return dialed_.welcome; }
 
  private:
