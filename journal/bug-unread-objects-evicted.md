@@ -11,7 +11,7 @@ could not be merged between copies.
 **Fix.** A grant counts nothing. A lease counts on its reader's word, and a tally only rises.
 
 - A client claims a lease when it gives it to a caller. The granting node alone knows of open claims, as two bits for each token and one count for each object.
-  A claim that expires adds to the tally. One under which the node restarted, stalled for a second or lost its membership adds nothing.
+  A claim that expires adds to the tally. One under which the node may have missed a release adds nothing.
 - A get claims nothing. It ends in a verified release or, in a client that never releases, in a claim that counts at once.
 - A renewal withdraws the old token's claim, and the client claims the new token once it has it.
 - A lease on a `reads` object renews itself from its grant until it is handed over.
@@ -21,7 +21,7 @@ could not be merged between copies.
 The simulator allowed an eviction after k grants. It now requires k values or leases that reached a program and were not given back.
 
 **Cost.** One more message for `lease()` on such an object, and for a read by a client that never releases. None for a get. Protocol 3 has a new field in `Release`, and a
-client that neither releases nor claims leaves objects kept. A reader that dies inside a get, or whose node fails under its lease, leaves the object for the next reader.
+client that neither releases nor claims leaves objects kept. A reader that dies inside a get, or whose node fails under its lease, [leaves the object](bug-read-objects-stay-after-a-hiccup.md) for the next reader.
 
 **What failed, or was left unbuilt.**
 

@@ -126,7 +126,14 @@ std::optional<wire::Release> Holding::hand_over() {
   if (const std::optional<wire::Release> release = arrive()) return release;
   const Lock lock(mutex_);
   if (ended_ || !check(boot_time()).ok() || std::exchange(claimed_, true)) return std::nullopt;
-  return release_of(token_, false, Claim::kOpen);
+  return take_spent().value_or(release_of(token_, false, Claim::kOpen));
+}
+
+// A client that never releases need not wait for the lease's end, which its node may not live to
+// see.
+std::optional<wire::Release> Holding::take_spent() {
+  const bool due = !core.options.release && claimed_ && whole_read_ && pins_ == 0 && !gone_;
+  return due && !std::exchange(spent_, true) ? last_claim() : std::nullopt;
 }
 
 wire::Release Holding::release_of(const wire::TokenBytes& token, bool verified, Claim claim) const {
@@ -140,12 +147,15 @@ wire::Release Holding::release_of(const wire::TokenBytes& token, bool verified, 
 
 void Holding::note_read(uint64_t offset, uint64_t size) {
   if (!grant.counted) return;
+  std::optional<wire::Release> claim;
   {
     const Lock lock(mutex_);
     if (offset <= verified_to_) verified_to_ = std::max(verified_to_, offset + size);
     if (verified_to_ < grant.size || std::exchange(whole_read_, true)) return;
+    claim = take_spent();
   }
   if (owner) core.note_verified(*this, true);
+  send(claim);
 }
 
 uint64_t Holding::read_up_to() const {
@@ -189,7 +199,7 @@ std::optional<wire::Release> Holding::drop_pin() {
   {
     const Lock lock(mutex_);
     if (--pins_ > 0) return std::nullopt;
-    release = take_release();
+    release = ended_ ? take_release() : take_spent();
   }
   core.janitor.stop_renewing(*this);
   return release;

@@ -66,6 +66,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   wire::Release log_read(const wire::Release& release) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<wire::Release> take_release() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<wire::Release> last_claim() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::optional<wire::Release> take_spent() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<wire::Release> drop_pin();
   std::optional<wire::Release> arrive();
   void send(const std::optional<wire::Release>& release);
@@ -80,6 +81,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   bool whole_read_ ABSL_GUARDED_BY(mutex_) = false;
   bool forgotten_ ABSL_GUARDED_BY(mutex_) = false;
   bool claimed_ ABSL_GUARDED_BY(mutex_) = false;
+  bool spent_ ABSL_GUARDED_BY(mutex_) = false;
   std::atomic<bool> on_its_way_{false};  // To a caller. One of the pins is then for that.
   bool ended_ ABSL_GUARDED_BY(mutex_) = false;
   bool gone_ ABSL_GUARDED_BY(mutex_) = false;  // Released, or abandoned.

@@ -159,7 +159,7 @@ TEST_F(ReadCounts, ALeaseCountsOnceThoughItIsUsedAsItsClaimLapses) {
   while (tally() == Tally{}) run_for(100ms);
   claim(lease());
   release(released, {.verified = true});
-  EXPECT_FALSE(renew(renewed));
+  claim(renew(renewed).value());
   claim(spent, Claim::kSpent);
   run_for(1min);
   EXPECT_EQ(tally(), (Tally{4, 1}));
@@ -194,7 +194,21 @@ TEST_F(ReadCounts, AClaimCountsNothingIfTheNodeStallsOrIsCutOffUnderIt) {
   engine_.serve_until(clock_.now());
   pass(100ms);
   run_for(1min);
+  claim(lease());
+  run_for(29s);
+  pass(2s);
+  run_for(1min);
   EXPECT_EQ(tally(), Tally{});
+}
+
+TEST_F(ReadCounts, AClaimCountsThoughTheNodePausesForAMomentUnderIt) {
+  store_as_last_copy({.reads = 1});
+  claim(lease());
+  engine_.serve_until(clock_.now());
+  pass(1500ms);
+  pass(100ms);
+  run_for(1min);
+  EXPECT_TRUE(evictable());
 }
 
 TEST_F(ReadCounts, AReadWhoseReleaseComesLateStillFreesItsObject) {

@@ -184,8 +184,9 @@ Status Reads::renew(Context& context, wire::TokenBytes& token, uint16_t account)
   if (!object) return Status::kLeaseInvalid;
   const Key key(object.key());
   const Locked at = replica_.lock(context, key);
-  if (object.counted() && !withdraw_claim(at, object, old->sequence)) return Status::kLeaseInvalid;
-  const std::optional<uint64_t> sequence = shard.renew(object, old->sequence);
+  const std::optional<uint64_t> sequence = object.counted()
+                                               ? renew_counted(at, object, old->sequence)
+                                               : shard.renew(object, old->sequence);
   if (!sequence) return Status::kLeaseInvalid;
   token = token_for(shard, object, *sequence);
   sign(token, account, object.size());

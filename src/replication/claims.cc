@@ -8,7 +8,10 @@ namespace {
 
 using store::Object;
 
+constexpr Duration kShortStall = 300ms;  // It may cost the node its membership,
+constexpr Duration kTimeToRejoin = 3s;   // for so long.
 constexpr Duration kStall = 1s;
+constexpr Duration kLongStall = 4s;  // Clients give their connections up after twice this.
 constexpr int kLapsesPerTick = 1024;
 
 // Every reader's own deadline has passed by then, and the other copies hear before the lease ends.
@@ -50,6 +53,21 @@ bool end_claim(const Locked& at, Version version, uint64_t token, Claim was, Tim
   return was == Claim::kSpent || (was == Claim::kOpen && !close_claim(at, version, token, expiry));
 }
 
+// What is sent to a node that stalls waits for it in its sockets. What is sent to one that is cut
+// off may be lost with its sender.
+void note_attendance(Attendance& node, Time now, bool is_member) {
+  const Duration gap = now - std::exchange(node.looked_at, now);
+  if (gap > kShortStall) node.woke_at = now;
+  if (gap > kStall) node.stalled_until = now;
+  if (gap > kLongStall || (!is_member && now - node.woke_at > kTimeToRejoin)) node.absent_at = now;
+}
+
+// Whether the node may have missed that one of them was given back.
+bool is_in_doubt(const OpenClaims& claims, const Attendance& node) {
+  return claims.since < node.absent_at ||
+         (claims.since < node.stalled_until && claims.lapse_at < node.stalled_until + kStall);
+}
+
 }  // namespace
 
 void take_claim(Replica& replica, Context& context, Object object, uint64_t token, Claim claim,
@@ -85,23 +103,25 @@ bool release_counted(Replica& replica, Context& context, Object object, uint64_t
   return at.shard.now() >= expiry;
 }
 
-bool withdraw_claim(const Locked& at, Object object, uint64_t token) {
+std::optional<uint64_t> renew_counted(const Locked& at, Object object, uint64_t token) {
   const std::optional<Claim> was = at.shard.claim_of(object, token);
-  if (!was) return false;
-  const bool over = end_claim(at, object.version(), token, *was, object.slot().lease.expiry());
-  at.shard.set_claim(token, over ? Claim::kSpent : Claim::kWithdrawn);
-  return !over;
+  if (!was) return std::nullopt;
+  const bool in_tally = end_claim(at, object.version(), token, *was, object.slot().lease.expiry());
+  at.shard.set_claim(token, in_tally ? Claim::kSpent : Claim::kWithdrawn);
+  const std::optional<uint64_t> fresh = at.shard.renew(object, token);
+  if (fresh && in_tally) at.shard.set_claim(*fresh, Claim::kSpent);
+  return fresh;
 }
 
 void lapse_claims(const Locked& any) {
   CountBooks& books = any.extras.counts;
   const Time now = any.shard.now();
-  if (now - std::exchange(books.looked_at, now) > kStall || !any.fresh()) books.absent_at = now;
+  note_attendance(books.attendance, now, any.fresh());
   for (int i = 0; i < kLapsesPerTick && !books.lapses.empty(); ++i) {
     if (books.lapses.begin()->first > now) return;
     const CountedId id = books.lapses.extract(books.lapses.begin()).value().second;
     const OpenClaims claims = std::move(books.claims.extract(id).mapped());
-    if (claims.since < books.absent_at) {
+    if (is_in_doubt(claims, books.attendance)) {
       LH_PROBE("counts.claim_in_doubt");
       continue;
     }

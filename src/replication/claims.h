@@ -17,8 +17,8 @@ void take_claim(Replica& replica, Context& context, store::Object object, uint64
 // Says whether it was the object's last lease. The object may be gone afterwards.
 bool release_counted(Replica& replica, Context& context, store::Object object, uint64_t token,
                      wire::Reading name);
-// For a renewal, whose new token its holder claims once it has it. False if the lease is over.
-bool withdraw_claim(const Locked& at, store::Object object, uint64_t token);
+// Gives the new token, which its holder claims once it has it, or nothing if the lease is over.
+std::optional<uint64_t> renew_counted(const Locked& at, store::Object object, uint64_t token);
 
 // For the timer. It covers all the partitions of the shard.
 void lapse_claims(const Locked& any);

@@ -48,6 +48,14 @@ struct OpenClaims {
   Time lapse_at{0};
 };
 
+// When the timer last ran, and last found that the node had been away.
+struct Attendance {
+  Time looked_at{0};
+  Time woke_at{0};        // From a stall, however short.
+  Time stalled_until{0};  // For a second or more.
+  Time absent_at{0};      // Cut off, or stalled for long.
+};
+
 struct CountBooks {
   Recent<CountedId, Evidence> evidence{4096};
   uint64_t numbers = 0;  // The last that a share or a telling was given.
@@ -58,8 +66,7 @@ struct CountBooks {
 
   absl::flat_hash_map<CountedId, OpenClaims> claims;
   absl::btree_set<std::pair<Time, CountedId>> lapses;
-  Time looked_at{0};
-  Time absent_at{0};  // When the node was last found to have been stalled or cut off.
+  Attendance attendance;
 };
 
 }  // namespace leasehold::replication

@@ -71,6 +71,24 @@ TEST_P(Claims, AReaderThatDiesUsesAReadOnlyIfItHadItsLease) {
   EXPECT_FALSE(survives("rollout"));
 }
 
+TEST_P(Claims, AWholeReadByAClientThatNeverReleasesOutlastsItsReaderAndItsNode) {
+  start_durable({"--lease-ttl", "1500ms", "--max-clock-skew", "100ms"});
+  put("once", "value", {{.reads = 1}});
+  put("twice", "value", {{.reads = 2}});
+  EXPECT_TRUE(in_child_process([&]() -> bool {
+    std::vector<Maybe<Lease>> held = connect({.release = false}).lease_many({{"once", "twice"}});
+    for (Maybe<Lease>& lease : held) {
+      must((*lease)->read());
+      must((*lease)->renew());
+      must((*lease)->read());
+    }
+    _exit(0);
+  }));
+  node_->restart();
+  EXPECT_FALSE(survives("once"));
+  EXPECT_TRUE(contains("twice"));
+}
+
 TEST_P(Claims, AGetKeepsItsLeaseWhileItsCallerFindsABuffer) {
   start_with_short_leases();
   put("rollout", "value", {{.reads = 1}});
