@@ -123,7 +123,7 @@ class Process:
             for array in self.arrays:
                 torch.distributed.broadcast(torch.from_numpy(array.view(np.int32)), 0)
         elif self.publishes:
-            where = {"rank": options.host, "world_size": options.publishers}
+            where = {"rank": options.host, "world_size": options.publishers, "run": options.run}
             weights.publish(self.client, name, self.state, step=step, wait=30, **where)
             self.client.put(f"{name}-{step}", b"", keep=True, ttl=PATIENCE)
         else:

@@ -90,6 +90,9 @@ struct HoldOptions {
   // Says what will be read of a set, which may never be published. It is called on the caller's
   // thread. The default is one range for each stream.
   std::function<Result<std::vector<Range>>(const Contents&)> choose;
+  // Leases all of the set while `choose` runs, so that it cannot be freed meanwhile. A reader that
+  // has been overtaken does so anyway. Readers that must get the same version should all set this.
+  bool slow_choice = false;
 };
 
 // Keeps the chosen ranges of one set readable, though the set is replaced.

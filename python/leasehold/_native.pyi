@@ -259,6 +259,7 @@ class Snapshot(_Scoped):
         newer_than: int,
         wait: float,
         choose: Callable[[list[int], bytes], Sequence[_Range] | str],
+        slow_choice: bool,
         /,
     ) -> Snapshot | None: ...
     def version(self) -> int: ...

@@ -3,7 +3,7 @@
 import math
 import operator
 import sys
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Iterable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -119,8 +119,6 @@ def _local(given: Any, shard: Shard) -> Local:
 
 
 def _shard_of(tensor: Any) -> Shard:
-    from torch.distributed.tensor._utils import compute_local_shape_and_global_offset
-
     mesh, placements = tensor.device_mesh, tensor.placements
     data = tensor.detach().to_local()
     if hasattr(data, "wait"):  # The result of a collective that may still be running.
@@ -136,13 +134,39 @@ def _shard_of(tensor: Any) -> Shard:
             raise TypeError(f"a rank's part of {placement} is not one block; redistribute it first")
     if mesh.get_coordinate() is None:
         return Shard(data.new_empty([0] * max(tensor.ndim, 1)), tensor.shape, [0] * tensor.ndim)
-    shape, offset = compute_local_shape_and_global_offset(tensor.shape, mesh, placements)
-    if math.prod(shape) > 0 and tuple(shape) != tuple(data.shape):
-        raise TypeError(f"its local shape is {[*data.shape]}, where {[*shape]} was expected")
-    return Shard(data, tensor.shape, offset if math.prod(shape) > 0 else [0] * tensor.ndim)
+    offset, shape = [0] * tensor.ndim, [*tensor.shape]
+    # A strided shard is cut from what the later placements leave, as FSDP does. PyTorch's own
+    # helper says otherwise where the sizes are uneven.
+    order: list[int] = []
+    for i, placement in reversed([*enumerate(placements)]):
+        if hasattr(placement, "dim"):
+            order.insert(len(order) if getattr(placement, "split_factor", 1) > 1 else 0, i)
+    for i in order:
+        dim = placements[i].dim
+        chunk = -(-shape[dim] // mesh.size(i))
+        start = min(chunk * mesh.get_coordinate()[i], shape[dim])
+        offset[dim] += start
+        shape[dim] = min(chunk, shape[dim] - start)
+    if shape != [*data.shape] and (math.prod(shape) > 0 or data.numel() > 0):
+        raise TypeError(f"its local shape is {[*data.shape]}, where {shape} was expected")
+    return Shard(data, tensor.shape, offset)
 
 
 def meshes(parts: dict[_tree.Path, Local]) -> list[Any]:
     """Those of the DTensors, in an order that is the same on every rank."""
-    found = (part.given.device_mesh for part in parts.values() if is_dtensor(part.given))
+    return _meshes_among(part.given for part in parts.values())
+
+
+def meshes_of_refused(value: Any) -> list[Any]:
+    """The same for a value that `split` may refuse, as far as PyTorch can look into it."""
+    if "torch.distributed.tensor" not in sys.modules:
+        return []
+    try:
+        return _meshes_among(sys.modules["torch.utils._pytree"].tree_leaves(value))
+    except RecursionError:
+        return []
+
+
+def _meshes_among(leaves: Iterable[Any]) -> list[Any]:
+    found = (leaf.device_mesh for leaf in leaves if is_dtensor(leaf))
     return [*{id(mesh): mesh for mesh in found}.values()]

@@ -161,6 +161,11 @@ def paths(layout: Layout) -> list[Path]:
     return [first[number] for number in range(len(first))]
 
 
+def numbers(layout: Layout) -> dict[Path, int]:
+    """The array that each path leads to. Several may lead to one."""
+    return {path: number for number, path in _walk(layout.outline, ())}
+
+
 def _walk(outline: Any, path: Path) -> Iterator[tuple[int, Path]]:
     if not isinstance(outline, dict):
         return

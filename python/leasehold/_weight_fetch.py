@@ -18,6 +18,17 @@ AllGather = Callable[[Any], list[Any]]
 _ATTEMPTS = 100
 
 
+@contextlib.contextmanager
+def errors_shared(all_gather: AllGather) -> Iterator[None]:
+    """An error becomes this rank's next vote, so that the others raise too."""
+    try:
+        yield
+    except Exception as error:
+        kind = type(error).__name__ if isinstance(error, Error) else "InvalidArgument"
+        all_gather([kind, str(error)])
+        raise
+
+
 class Fetch:
     def __init__(
         self, client: Client, name: str, targets: dict[Path, Local] | None, all_gather: AllGather
@@ -31,11 +42,13 @@ class Fetch:
     def run(self, newer_than: int, deadline: float) -> tuple[int, Any, Index] | None:
         """The version, the state and the index."""
         begun = False
-        for _ in range(_ATTEMPTS):
+        for attempt in range(_ATTEMPTS):
             with contextlib.ExitStack() as stack:
-                with self._errors_shared():
+                with errors_shared(self._all_gather):
                     wait = max(deadline - time.monotonic(), 0)
-                    held = Snapshot.hold(self._client, self._name, newer_than, wait, self._choose)
+                    held = Snapshot.hold(
+                        self._client, self._name, newer_than, wait, self._choose, attempt > 0
+                    )
                     if held is not None:
                         stack.enter_context(held)
                 versions = self._agree(held and held.version())
@@ -43,16 +56,16 @@ class Fetch:
                     raise Unavailable(f"the weights {self._name!r} were removed during the fetch")
                 if versions == {None}:
                     return None
+                newer_than = deadline = 0  # If one rank needs the current set, all read it.
                 if held is None or len(versions) > 1:
                     continue
                 version, reading = held.version(), self._reading
                 assert reading is not None
                 begun, state, whole = True, None, False
-                with self._errors_shared(), contextlib.suppress(LeaseInvalid):
+                with errors_shared(self._all_gather), contextlib.suppress(LeaseInvalid):
                     state, whole = reading.read(held), True
             if self._agree(whole) == {True}:
                 return version, state, reading.index
-            deadline = 0
         raise Unavailable(f"the weights {self._name!r} could not be read in {_ATTEMPTS} attempts")
 
     def _agree(self, vote: object) -> set[object]:
@@ -60,15 +73,6 @@ class Fetch:
         for kind, text in (each for each in votes if isinstance(each, list | tuple)):
             raise getattr(_errors, kind)(f"another rank's fetch failed: {text}")
         return set(votes)
-
-    @contextlib.contextmanager
-    def _errors_shared(self) -> Iterator[None]:
-        try:
-            yield
-        except Exception as error:
-            kind = type(error).__name__ if isinstance(error, Error) else "InvalidArgument"
-            self._all_gather([kind, str(error)])
-            raise
 
     def _choose(self, sizes: list[int], index: bytes) -> list[Runs] | str:
         """Touches none of the caller's arrays, since the set may never be published."""

@@ -16,7 +16,8 @@ from leasehold._errors import InvalidArgument
 from leasehold._shards import Box, Local
 from leasehold._tree import Layout, Path
 
-_SAMPLED = 256  # Elements.
+# What PyTorch's norm layers count on each rank by itself. As in DDP, the first rank's is taken.
+_STATISTICS = ("running_mean", "running_var", "num_batches_tracked")
 
 
 class Block(NamedTuple):
@@ -63,8 +64,7 @@ class Held(NamedTuple):
 
     box: Box
     first_tied: int  # The first of the rank's arrays with this memory.
-    # Of an array that is not known to be a shard. Ranks that have the same name must agree on it.
-    sample: int | None
+    may_differ: bool  # From other ranks' copies.
 
 
 class Offer(NamedTuple):
@@ -75,12 +75,14 @@ class Offer(NamedTuple):
     held: list[Held]
 
     @classmethod
-    def of(cls, host: str, layout: Layout, parts: Sequence[Local], *, sampled: bool) -> "Offer":
+    def of(cls, host: str, layout: Layout, parts: dict[Path, Local]) -> "Offer":
+        beside_dtensors = bool(_shards.meshes(parts))
         first: dict[Any, int] = {}
         held = []
-        for i, part in enumerate(parts):
-            sample = _sample(part) if sampled and part.given is part.data else None
-            held.append(Held(part.box, first.setdefault(part.identity, i), sample))
+        for i, (path, part) in enumerate(parts.items()):
+            plain = beside_dtensors and part.given is part.data
+            may_differ = plain and bool(path) and str(path[-1]).split(".")[-1] in _STATISTICS
+            held.append(Held(part.box, first.setdefault(part.identity, i), may_differ))
         return cls(host, layout, held)
 
     @classmethod
@@ -89,18 +91,36 @@ class Offer(NamedTuple):
         return cls(host, Layout.from_json(layout), [Held(_box(box), *rest) for box, *rest in held])
 
 
-def _sample(part: Local) -> int:
-    data = part.data
-    if part.spec.kind in ("numpy", "torch"):
-        flat = data.reshape(-1)
-        data = flat[:: max(len(flat) // _SAMPLED, 1)]
-    return zlib.crc32(_arrays.to_raw(data).data)
+class Orders(NamedTuple):
+    """The numbers of some of one rank's arrays."""
+
+    to_write: list[int]  # In order.
+    to_compare: list[int]
+
+
+class Written(NamedTuple):
+    receipt: str
+    checksums: list[int]  # Of the arrays to compare.
 
 
 class Placement(NamedTuple):
     stored: Index
-    streams: list[list[int]]  # For each rank, the numbers of the arrays that it writes, in order.
+    orders: list[Orders]  # For each rank.
     sizes: list[int]
+    replicas: list[tuple[Path, list[tuple[int, int]]]]  # The ranks and arrays that have one block.
+
+    def compare_replicas(self, written: Sequence[Written]) -> None:
+        checksums = [
+            dict(zip(orders.to_compare, each.checksums, strict=True))
+            for orders, each in zip(self.orders, written, strict=True)
+        ]
+        for path, ((first, array), *others) in self.replicas:
+            for rank, own in others:
+                if checksums[rank][own] != checksums[first][array]:
+                    raise InvalidArgument(
+                        f"{[*path]} differs between ranks {first} and {rank}; give each one's part "
+                        "as a Shard, or under a name of its own, or leave it out on all but one"
+                    )
 
 
 def place(offers: Sequence[Offer], step: int | None, metadata: Any) -> Placement:
@@ -111,21 +131,28 @@ def place(offers: Sequence[Offer], step: int | None, metadata: Any) -> Placement
     sizes = [0] * len(offers)
     placed: dict[tuple[int, int], Block] = {}
     blocks: list[list[Block]] = []
+    replicas = []
+    compared: list[set[int]] = [set() for _ in offers]
     for path, spec in zip(_tree.paths(layout), layout.specs, strict=True):
         owners = {rank: own[path] for rank, own in enumerate(numbers) if path in own}
         blocks.append([])
         for box, ranks in _holders(path, spec, offers, owners).items():
             copies = [(rank, offers[rank].held[owners[rank]].first_tied) for rank in ranks]
-            # A whole array comes from the first rank, since a buffer may differ between them.
-            whole = box.elements * _shards.item_size(spec) == spec.size < 1 << 20
-            chosen = min(copies, key=lambda c: (c not in placed, 0 if whole else sizes[c[0]]))
+            if all(offers[rank].held[owners[rank]].may_differ for rank in ranks):
+                del copies[1:]
+            if len(copies) > 1:
+                replicas.append((path, copies))
+                for rank, array in copies:
+                    compared[rank].add(array)
+            chosen = min(copies, key=lambda c: (c not in placed, sizes[c[0]]))
             if chosen not in placed:
                 rank, array = chosen
                 placed[chosen] = Block(rank, sizes[rank], box)
                 streams[rank].append(array)
                 sizes[rank] += box.elements * _shards.item_size(spec)
             blocks[-1].append(placed[chosen])
-    return Placement(Index(layout, blocks, step, metadata), streams, sizes)
+    orders = [Orders(own, sorted(each)) for own, each in zip(streams, compared, strict=True)]
+    return Placement(Index(layout, blocks, step, metadata), orders, sizes, replicas)
 
 
 def _holders(
@@ -133,16 +160,12 @@ def _holders(
 ) -> dict[Box, list[int]]:
     """The ranks that have each block of an array."""
     holders: dict[Box, list[int]] = {}
-    samples = set()
     for rank, array in owners.items():
         if (own := offers[rank].layout.specs[array]) != spec:
             raise InvalidArgument(f"{[*path]} is {name(spec)}, but on rank {rank} {name(own)}")
         held = offers[rank].held[array]
-        samples.add(held.sample)
         if held.box.elements > 0:
             holders.setdefault(held.box, []).append(rank)
-    if len(samples - {None}) > 1:
-        raise InvalidArgument(f"{[*path]} differs between ranks; give each one's part as a Shard")
     if fault := _fault_in_tiling(tuple(spec.shape), tuple(holders)):
         raise InvalidArgument(f"the shards of {[*path]} {fault}")
     return holders

@@ -1,14 +1,14 @@
 """Lets a trainer's ranks publish one set together, with nothing but the cluster between them.
 
-Rank 0 leads. It makes a call that no one has made before, and only ranks that answer that very
-call, at the same step, take part. So no part of a set comes from another step, or from a run that
-ended before this one began. Every key here has a ttl, and ID is new for each rank and publish.
+Rank 0 leads. It makes a call that no one has made before, and only ranks of its run that answer
+that very call, at the same step, take part. So no part of a set comes from another step or run.
+Every key here has a ttl, and ID is new for each rank and publish.
 
-    NAME/.call                    the leader's ID, until all have joined
+    NAME/.call/RUN                the leader's ID and step, until all have joined
     NAME/.ranks/ID/alive          runs out if that rank dies
-    NAME/.ranks/LEADER/RANK       a rank's ID, step and world size, and what it has
-    NAME/.ranks/ID/orders         the draft's ticket, and which of its arrays that rank is to write
-    NAME/.ranks/ID/written        its receipt, once it has written them
+    NAME/.ranks/LEADER/RANK       a rank's ID, step and world size, and its offer or refusal
+    NAME/.ranks/ID/orders         the draft's ticket, and which arrays to write and to compare
+    NAME/.ranks/ID/written        its receipt and checksums, once it has written them
     NAME/.ranks/ID/version        the set is published
 
 In the place of any of the last three may come an error, which the rank that waits for it raises.
@@ -24,7 +24,8 @@ from typing import Any, NamedTuple
 from leasehold import _errors
 from leasehold._errors import Error, InvalidArgument, Unavailable
 from leasehold._native import Client, Heartbeat, Writer
-from leasehold._weight_index import Offer
+from leasehold._weight_index import Offer, Orders, Written
+from leasehold._weight_runs import Process, Run
 
 # A rank that is silent for this long is taken for dead. It is longer than a failover takes.
 SILENCE_SECONDS = 20.0
@@ -35,6 +36,7 @@ class Seat(NamedTuple):
     """One rank's place in one publish."""
 
     name: str
+    run: Run
     step: int | None
     rank: int
     world_size: int
@@ -42,12 +44,28 @@ class Seat(NamedTuple):
     wait: float  # For room.
 
 
+class _Call(NamedTuple):
+    id: str
+    step: int
+    process: Process | None
+
+
+class _Join(NamedTuple):
+    id: str
+    step: int
+    process: Process | None
+    world_size: int
+    offer: Any  # Or a str that says why the rank has none.
+
+
 class _Rank:
     def __init__(self, client: Client, seat: Seat) -> None:
         self._client = client
         self._seat = seat
         self._id = secrets.token_hex(8)
-        self._call = f"{seat.name}/.call"
+        self._call = f"{seat.name}/.call/{seat.run.id}"
+        self._sent: dict[str, Any] = {}
+        self._sent_at = 0.0
         self._deadline = time.monotonic() + seat.timeout
 
     def _key(self, rank_id: str, topic: object) -> str:
@@ -57,6 +75,7 @@ class _Rank:
         encoded = {key: json.dumps(value).encode() for key, value in values.items()}
         ttl = self._seat.timeout + SILENCE_SECONDS
         self._client.put_many(encoded, keep=True, ttl=ttl, wait=self._seat.wait)
+        self._sent, self._sent_at = values, time.monotonic()
 
     def _put_error(self, keys: Sequence[str], error: BaseException) -> None:
         kind = type(error).__name__ if isinstance(error, Error) else "Unavailable"
@@ -74,21 +93,28 @@ class _Rank:
         return message
 
     def _await(self, key: str, sender: str, rank: int, leader: str) -> dict[str, Any]:
+        """Repeats this rank's last message, which may run out before a slow rank looks for it."""
         while (message := self._take(key, _POLL_SECONDS)) is None:
-            if self._leader() not in (None, leader):
+            if (call := self._current_call()) and call.id != leader:
                 why = "another rank 0 has begun"
-            elif not self._client.contains(self._key(sender, "alive")):
+            elif not self._is_alive(sender):
                 why = f"rank {rank} has gone"
             else:
+                if time.monotonic() > self._sent_at + SILENCE_SECONDS:
+                    self._put(self._sent)
                 continue
             if (message := self._take(key, 0)) is not None:
                 break
             raise Unavailable(f"step {self._seat.step} of {self._seat.name!r} was cut short: {why}")
         return message
 
-    def _leader(self, wait: float = 0.0) -> str | None:
-        call = self._client.get(self._call, wait=wait)
-        return None if call is None else str(json.loads(call))
+    def _current_call(self, wait: float = 0.0) -> _Call | None:
+        stored = self._client.get(self._call, wait=wait)
+        call = None if stored is None else _Call(*json.loads(stored))
+        return call if call and self._seat.run.admits(call.process) else None
+
+    def _is_alive(self, rank_id: str) -> bool:
+        return self._client.contains(self._key(rank_id, "alive"))
 
     def _missed(self, why: str) -> Unavailable:
         return Unavailable(
@@ -112,7 +138,7 @@ class Leader(_Rank):
 
     def __init__(self, client: Client, seat: Seat) -> None:
         super().__init__(client, seat)
-        self._joined: dict[int, str] = {}
+        self._joined: dict[int, _Join] = {}
         self._awaited = "orders"
 
     @contextlib.contextmanager
@@ -125,56 +151,74 @@ class Leader(_Rank):
                 raise
 
     def _keys(self, topic: str) -> list[str]:
-        return [self._key(self._joined[rank], topic) for rank in sorted(self._joined)]
+        return [self._key(self._joined[rank].id, topic) for rank in sorted(self._joined)]
 
-    def gather_offers(self) -> list[Offer]:
-        """Those of the other ranks, in order."""
+    def gather_offers(self, own: Offer | str) -> list[Offer]:
+        """Every rank's, in order. A refusal is raised once all have come to be told of it."""
+        if self._seat.world_size > 1:
+            self._call_ranks()
+        offers = []
+        for rank in range(self._seat.world_size):
+            offer = self._joined[rank].offer if rank else own
+            if isinstance(offer, str):
+                raise InvalidArgument(f"the state of rank {rank} was refused: {offer}")
+            offers.append(Offer.from_json(offer) if rank else offer)
+        return offers
+
+    def _call_ranks(self) -> None:
         seat = self._seat
         joins = {rank: self._key(self._id, rank) for rank in range(1, seat.world_size)}
-        offers: dict[int, Offer] = {}
-        if not joins:
-            return []
-        self._put({self._call: self._id})
+        self._put({self._call: _Call(self._id, seat.step or 0, seat.run.process)})
         try:
-            while absent := [rank for rank in joins if rank not in offers]:
+            while absent := [rank for rank in joins if rank not in self._joined]:
                 if time.monotonic() > self._deadline:
                     raise self._missed(f"ranks {absent} did not come within {seat.timeout:g} s")
+                alive = self._client.contains_many(self._keys("alive"))
+                if not all(alive):
+                    raise self._missed(f"rank {sorted(self._joined)[alive.index(False)]} has gone")
                 found = self._client.get_many([joins[rank] for rank in absent], wait=_POLL_SECONDS)
-                offers |= self._admit(
-                    {r: json.loads(j) for r, j in zip(absent, found, strict=True) if j}
+                self._admit(
+                    {r: _Join(*json.loads(j)) for r, j in zip(absent, found, strict=True) if j}
                 )
         finally:
             with contextlib.suppress(Unavailable):
-                mine = [self._call] if self._leader() == self._id else []
-                self._client.remove_many([*mine, *joins.values()])
-        return [offers[rank] for rank in joins]
-
-    def _admit(self, joins: dict[int, Any]) -> dict[int, Offer]:
-        seat = self._seat
-        self._joined |= {rank: join[0] for rank, join in joins.items() if join[1] == seat.step}
-        for rank, (rank_id, step, world_size, _) in joins.items():
-            if step > seat.step:
-                raise self._missed(f"rank {rank} has gone on to step {step}")
-            if step < seat.step:
-                self._client.remove(self._key(self._id, rank))
-                late = Unavailable(f"step {step} was not published: it has gone on to {seat.step}")
-                self._put_error([self._key(rank_id, "orders")], late)
-            elif world_size != seat.world_size:
-                raise InvalidArgument(
-                    f"world_size is {seat.world_size}, but {world_size} on {rank}"
+                mine = (
+                    [self._call] if (call := self._current_call()) and call.id == self._id else []
                 )
-        return {rank: Offer.from_json(joins[rank][3]) for rank in joins if rank in self._joined}
+                self._client.remove_many([*mine, *joins.values()])
+        for join in self._joined.values():
+            seat.run.note(join.process)
 
-    def send_orders(self, ticket: str, streams: list[list[int]]) -> None:
-        orders = [{"ticket": ticket, "arrays": arrays} for arrays in streams[1:]]
-        self._put(dict(zip(self._keys("orders"), orders, strict=True)))
+    def _admit(self, joins: dict[int, _Join]) -> None:
+        seat, step = self._seat, self._seat.step or 0
+        for rank in [rank for rank, join in joins.items() if not seat.run.admits(join.process)]:
+            self._turn_away(rank, joins.pop(rank), "it is of another run")
+        self._joined |= {rank: join for rank, join in joins.items() if join.step == step}
+        for rank, join in joins.items():
+            if join.step > step:
+                raise self._missed(f"rank {rank} has gone on to step {join.step}")
+            if join.step < step:
+                self._turn_away(rank, join, f"it has gone on to {step}")
+            elif join.world_size != seat.world_size:
+                raise InvalidArgument(
+                    f"world_size is {seat.world_size}, but {join.world_size} on {rank}"
+                )
+
+    def _turn_away(self, rank: int, join: _Join, why: str) -> None:
+        self._client.remove(self._key(self._id, rank))
+        error = Unavailable(f"step {join.step} was not published: {why}")
+        self._put_error([self._key(join.id, "orders")], error)
+
+    def send_orders(self, ticket: str, orders: list[Orders]) -> None:
+        messages = [{"ticket": ticket, "orders": each} for each in orders[1:]]
+        self._put(dict(zip(self._keys("orders"), messages, strict=True)))
         self._awaited = "version"
 
-    def await_written(self) -> list[str]:
-        """The other ranks' receipts, in order."""
+    def await_written(self) -> list[Written]:
+        """What the other ranks have written, in order."""
         return [
-            self._await(self._key(rank_id, "written"), rank_id, rank, self._id)["receipt"]
-            for rank, rank_id in sorted(self._joined.items())
+            Written(**self._await(self._key(join.id, "written"), join.id, rank, self._id))
+            for rank, join in sorted(self._joined.items())
         ]
 
     def send_version(self, version: int) -> None:
@@ -203,30 +247,34 @@ class Follower(_Rank):
                         self._writer.withdraw()
                 raise
 
-    def join(self, offer: Offer) -> tuple[Writer, list[int]]:
-        """Answers each call that appears, since the first may be a dead leader's."""
-        seat = self._seat
-        orders = None
-        while orders is None:
-            leader = self._leader(0 if self._led_by else _POLL_SECONDS)
-            # A leader that has taken down its call is placing the arrays.
-            placing = leader is None and self._client.contains(self._key(self._led_by, "alive"))
-            orders = self._take(self._key(self._id, "orders"), 0)
-            if orders is not None:
+    def join(self, offer: Offer | str) -> tuple[Writer, Orders]:
+        """Answers each call that appears, since the first may be for an earlier step."""
+        seat, key = self._seat, self._key(self._id, "orders")
+        join = _Join(self._id, seat.step or 0, seat.run.process, seat.world_size, offer)
+        answered: _Call | None = None
+        while True:
+            call = self._current_call(0 if answered else _POLL_SECONDS)
+            alive = answered is not None and self._is_alive(answered.id)
+            new = call if call and call.id != self._led_by and self._is_alive(call.id) else None
+            if (message := self._take(key, _POLL_SECONDS if alive and not new else 0)) is not None:
                 break
-            if leader not in (None, self._led_by):
-                self._led_by = str(leader)
-                join = [self._id, seat.step, seat.world_size, offer]
-                self._put({self._key(self._led_by, seat.rank): join})
-            elif time.monotonic() > self._deadline and not placing:
+            if new:
+                answered, self._led_by = new, new.id
+                self._put({self._key(new.id, seat.rank): join})
+            elif answered and answered.step == join.step and not alive:
+                raise self._missed("rank 0 has gone")
+            # A leader that has taken down its call is placing the arrays.
+            elif time.monotonic() > self._deadline and not (alive and call is None):
                 raise self._missed(f"not every rank came within {seat.timeout:g} s")
-            if self._led_by:
-                orders = self._take(self._key(self._id, "orders"), _POLL_SECONDS)
-        self._writer = Writer.open(self._client, seat.name, orders["ticket"], seat.rank, seat.wait)
-        return self._writer, orders["arrays"]
+            elif not alive:
+                answered, self._led_by = None, ""
+                time.sleep(_POLL_SECONDS if call else 0)
+        seat.run.note(answered and answered.process)
+        self._writer = Writer.open(self._client, seat.name, message["ticket"], seat.rank, seat.wait)
+        return self._writer, Orders(*message["orders"])
 
-    def await_version(self, receipt: str) -> int:
+    def await_version(self, written: Written) -> int:
         self._reported = True
-        self._put({self._key(self._id, "written"): {"receipt": receipt}})
+        self._put({self._key(self._id, "written"): written._asdict()})
         key = self._key(self._id, "version")
         return int(self._await(key, self._led_by, 0, self._led_by)["version"])

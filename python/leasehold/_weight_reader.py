@@ -97,7 +97,7 @@ class Reading:
     def _plan_filled(self, targets: dict[_tree.Path, Local]) -> list[int]:
         """Gives the numbers of the targets that cannot be filled in place: bytes and scalars."""
         layout = self.index.layout
-        numbers = {path: i for i, path in enumerate(_tree.paths(layout))}
+        numbers = _tree.numbers(layout)
         last_of_tied = {}
         for path, target in targets.items():
             if (number := numbers.get(path)) is None:

@@ -1,5 +1,6 @@
 """Writes one rank's arrays to its stream of a set."""
 
+import zlib
 from collections.abc import Iterable
 from typing import Any
 
@@ -9,6 +10,10 @@ from leasehold._native import Writer
 
 # Bounds the copies that wait to be put, of arrays that are strided or on a device.
 BATCH_BYTES = 512 << 20
+
+
+def checksum(array: Any) -> int:
+    return zlib.crc32(_arrays.to_raw(array).data)
 
 
 def write_stream(writer: Writer, arrays: Iterable[Any]) -> None:

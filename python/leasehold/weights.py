@@ -4,6 +4,7 @@ The ranks of a trainer each publish their own shards, and those of a sampler eac
 however differently the two are sharded.
 """
 
+import contextlib
 import json
 import operator
 import sys
@@ -11,13 +12,14 @@ import time
 from typing import Any, NamedTuple
 
 from leasehold import _shards, _targets, _tree
-from leasehold._errors import InvalidArgument
+from leasehold._errors import Error, InvalidArgument
 from leasehold._native import Client, Draft, Writer, remove_weights, this_host
 from leasehold._shards import Shard
-from leasehold._weight_fetch import AllGather, Fetch
-from leasehold._weight_index import Offer, place
+from leasehold._weight_fetch import AllGather, Fetch, errors_shared
+from leasehold._weight_index import Offer, Orders, Written, place
 from leasehold._weight_ranks import Follower, Leader, Seat
-from leasehold._weight_writer import write_stream
+from leasehold._weight_runs import identify
+from leasehold._weight_writer import checksum, write_stream
 
 __all__ = ["Shard", "Weights", "fetch", "publish", "remove"]
 
@@ -48,6 +50,7 @@ def publish(
     wait: float = 0.0,
     rank: int | None = None,
     world_size: int | None = None,
+    run: str | None = None,
     timeout: float = 120.0,
 ) -> int:
     """Makes `state` the weights called `name`, frees older sets, and gives the new version.
@@ -56,34 +59,41 @@ def publish(
     and `Shard`s. The cluster needs room for two sets, and each put waits `wait` seconds for it.
 
     Each of `world_size` ranks calls this with the same `step`, and waits up to `timeout` seconds
-    for the others to. With DTensors, the ranks are by default those of their meshes.
+    for the others to. With DTensors, the ranks are by default those of their meshes. Ranks with no
+    PyTorch process group of their own all give one `run`, which is new each time they start.
     """
-    layout, by_path = _shards.split(state)
-    parts = [*by_path.values()]
-    meshes = _shards.meshes(by_path)
     step = None if step is None else operator.index(step)
-    seat = Seat(name, step, *_rank_and_size(rank, world_size, meshes), timeout, wait)
-    if seat.world_size > 1 and step is None:
-        raise InvalidArgument("ranks that publish together need a step, so that no two are mixed")
-    if not (timeout > 0 and (ttl is None or ttl > 0)):
-        raise InvalidArgument("timeout and ttl must be more than 0 seconds")
-    outline = _outline_of(metadata)
-    offer = Offer.of(this_host(), layout, parts, sampled=seat.world_size > 1 and not meshes)
+    if not timeout > 0:
+        raise InvalidArgument("timeout must be more than 0 seconds")
+    try:
+        if not (ttl is None or ttl > 0):
+            raise InvalidArgument("ttl must be more than 0 seconds")
+        layout, parts = _shards.split(state)
+        outline = _outline_of(metadata)
+    except (InvalidArgument, TypeError) as refusal:
+        with contextlib.suppress(Error):
+            meshes = _shards.meshes_of_refused(state)
+            seat = _seat(name, run, step, rank, world_size, timeout, wait, meshes)
+            _tell_other_ranks(client, seat, str(refusal))
+        raise
+    seat = _seat(name, run, step, rank, world_size, timeout, wait, _shards.meshes(parts))
+    offer = Offer.of(this_host(), layout, parts)
+    arrays = [part.data for part in parts.values()]
 
     if seat.rank > 0:
         with Follower(client, seat).session() as follower:
-            writer, own = follower.join(offer)
-            write_stream(writer, (parts[i].data for i in own))
-            return follower.await_version(writer.receipt())
+            return follower.await_version(_write(*follower.join(offer), arrays))
     with Leader(client, seat).session() as leader:
-        offers = [offer, *leader.gather_offers()]
-        index, arrays, sizes = place(offers, step, outline)
-        streams = [(size, each.host) for size, each in zip(sizes, offers, strict=True)]
-        with Draft.begin(client, name, streams, index.encode(), ttl, wait, _SHARD_BYTES) as draft:
-            leader.send_orders(draft.ticket(), arrays)
+        offers = leader.gather_offers(offer)
+        placement = place(offers, step, outline)
+        index = placement.stored.encode()
+        streams = [(size, each.host) for size, each in zip(placement.sizes, offers, strict=True)]
+        with Draft.begin(client, name, streams, index, ttl, wait, _SHARD_BYTES) as draft:
+            leader.send_orders(draft.ticket(), placement.orders)
             writer = Writer.open(client, name, draft.ticket(), 0, wait)
-            write_stream(writer, (parts[i].data for i in arrays[0]))
-            version = draft.commit([writer.receipt(), *leader.await_written()])
+            written = [_write(writer, placement.orders[0], arrays), *leader.await_written()]
+            placement.compare_replicas(written)
+            version = draft.commit([each.receipt for each in written])
             leader.send_version(version)
     return version
 
@@ -106,11 +116,16 @@ def fetch(
     PyTorch, or a function that takes a value and gives a list of every rank's. With DTensors, the
     ranks are by default those of their meshes.
     """
-    if not wait >= 0:
-        raise InvalidArgument(f"wait must be 0 or more seconds, not {wait}")
-    deadline = time.monotonic() + wait
-    newer_than = max(operator.index(newer_than or 0), 0)
-    targets = None if into is None else _targets.split(into)
+
+    def share_refusal(vote: Any) -> list[Any]:
+        return _all_gather(group, _shards.meshes_of_refused(into))(vote)
+
+    with errors_shared(share_refusal):
+        if not wait >= 0:
+            raise InvalidArgument(f"wait must be 0 or more seconds, not {wait}")
+        deadline = time.monotonic() + wait
+        newer_than = max(operator.index(newer_than or 0), 0)
+        targets = None if into is None else _targets.split(into)
     all_gather = _all_gather(group, _shards.meshes(targets or {}))
     found = Fetch(client, name, targets, all_gather).run(newer_than, deadline)
     if found is None:
@@ -126,13 +141,44 @@ def remove(client: Client, name: str) -> None:
     remove_weights(client, name)
 
 
-def _rank_and_size(rank: int | None, world_size: int | None, meshes: list[Any]) -> tuple[int, int]:
+def _seat(
+    name: str,
+    run: str | None,
+    step: int | None,
+    rank: int | None,
+    world_size: int | None,
+    timeout: float,
+    wait: float,
+    meshes: list[Any],
+) -> Seat:
+    mesh_ranks = sorted({each for mesh in meshes for each in mesh.mesh.flatten().tolist()})
+    rank, world_size = _rank_and_size(rank, world_size, mesh_ranks)
+    if world_size > 1 and step is None:
+        raise InvalidArgument("ranks that publish together need a step, so that no two are mixed")
+    return Seat(name, identify(run, world_size, mesh_ranks), step, rank, world_size, timeout, wait)
+
+
+def _write(writer: Writer, orders: Orders, arrays: list[Any]) -> Written:
+    write_stream(writer, (arrays[i] for i in orders.to_write))
+    return Written(writer.receipt(), [checksum(arrays[i]) for i in orders.to_compare])
+
+
+def _tell_other_ranks(client: Client, seat: Seat, refusal: str) -> None:
+    if seat.rank > 0:
+        with Follower(client, seat).session() as follower:
+            follower.join(refusal)
+    else:
+        with Leader(client, seat).session() as leader:
+            leader.gather_offers(refusal)
+
+
+def _rank_and_size(rank: int | None, world_size: int | None, ranks: list[int]) -> tuple[int, int]:
     if rank is None and world_size is None:
-        ranks = sorted({rank for mesh in meshes for rank in mesh.mesh.flatten().tolist()})
-        own = sys.modules["torch"].distributed.get_rank() if meshes else None
-        if meshes and own not in ranks:
+        if not ranks:
+            return 0, 1
+        if (own := sys.modules["torch"].distributed.get_rank()) not in ranks:
             raise InvalidArgument(f"rank {own} is in none of its DTensors' meshes")
-        return (ranks.index(own), len(ranks)) if meshes else (0, 1)
+        return ranks.index(own), len(ranks)
     if rank is None or world_size is None or not 0 <= rank < world_size:
         raise InvalidArgument(
             f"rank must be from 0 to below world_size, not {rank} of {world_size}"

@@ -97,10 +97,10 @@ Result<std::vector<weights::Range>> call_choose(nb::handle choose, const weights
 }
 
 std::optional<Scoped<Snapshot>> hold(const PyClient& client, nb::handle name, Version newer_than,
-                                     double wait, nb::handle choose) {
+                                     double wait, nb::handle choose, bool slow_choice) {
   const weights::HoldOptions options{
       newer_than, to_duration(wait, "wait"),
-      [choose](const weights::Contents& set) { return call_choose(choose, set); }};
+      [choose](const weights::Contents& set) { return call_choose(choose, set); }, slow_choice};
   const Key key(name);
   std::optional<Snapshot> held =
       unwrap(client.run([&](const Client& c) { return Snapshot::hold(c, key.text(), options); }));

@@ -51,6 +51,47 @@ def fsdp_over_tensor_parallelism(client, mesh, steps):
     sampler.reshard()
 
 
+def uneven_rows_of_fsdp_over_tensor_parallelism(client, mesh, steps):
+    for rows in range(2, 14):
+        layer = torch.nn.Linear(3, rows)
+        expected = {name: each.clone() for name, each in layer.state_dict().items()}
+        parallelize_module(layer, mesh["tp"], ColwiseParallel())
+        state = fully_shard(layer, mesh=mesh["dp"]).state_dict()
+        own = {name: each.to_local().clone() for name, each in state.items()}
+        weights.publish(client, "policy", state, step=next(steps))
+        torch.testing.assert_close(dict(weights.fetch(client, "policy").state), expected)
+        for each in state.values():
+            each.to_local().fill_(-1)
+        weights.fetch(client, "policy", into=state)
+        torch.testing.assert_close({name: each.to_local() for name, each in state.items()}, own)
+
+
+def replicas_publish_side_by_side(client, mesh, steps):
+    for step in itertools.islice(steps, 5):
+        own = torch.full([2], float(mesh["dp"].get_local_rank()))
+        dist.barrier()
+        state = [DTensor.from_local(own, mesh["tp"], [Shard(0)])]
+        weights.publish(client, "policy", state, step=step, timeout=20)
+        assert len(weights.fetch(client, "policy").state[0].unique()) == 1
+    with pytest.raises(leasehold.InvalidArgument, match="run="):
+        weights.publish(client, "policy", {}, step=0, rank=dist.get_rank() % 2, world_size=2)
+    dist.barrier()
+
+
+def only_a_norms_statistics_may_differ(client, mesh, steps):
+    rank = dist.get_rank()
+    weight = distribute_tensor(torch.ones(4, 4), mesh, PLACEMENTS[1])
+    own = torch.full([3], float(rank))
+    with pytest.raises(leasehold.InvalidArgument, match=r"expert.*differs between ranks"):
+        weights.publish(client, "policy", {"w": weight, "expert": own}, step=next(steps))
+    weights.publish(client, "policy", {"w": weight, "norm.running_mean": own}, step=next(steps))
+    assert not weights.fetch(client, "policy").state["norm.running_mean"].any()
+    with pytest.raises(leasehold.InvalidArgument if rank else TypeError, match="odd"):
+        weights.publish(client, "policy", {"odd": rank or object(), "w": weight}, step=next(steps))
+    weights.publish(client, "policy", {rank: own}, step=next(steps), rank=rank, world_size=4)
+    assert len(weights.fetch(client, "policy").state) == 4
+
+
 def a_fetch_spoils_a_backward(client, mesh, steps):
     weight = distribute_tensor(torch.ones(4, 4), mesh, PLACEMENTS[1]).requires_grad_()
     loss = (weight * weight).sum()
@@ -68,6 +109,9 @@ def run(rank, addresses, rendezvous):
     client, steps = leasehold.Client(addresses), itertools.count()
     every_placement_to_every_other(client, mesh, steps)
     fsdp_over_tensor_parallelism(client, mesh, steps)
+    uneven_rows_of_fsdp_over_tensor_parallelism(client, mesh, steps)
+    replicas_publish_side_by_side(client, mesh, steps)
+    only_a_norms_statistics_may_differ(client, mesh, steps)
     a_fetch_spoils_a_backward(client, mesh, steps)
     partial = DTensor.from_local(torch.ones(2), mesh, [Partial(), Replicate()])
     with pytest.raises(TypeError, match=r"\['sum'\].*partial sum"):

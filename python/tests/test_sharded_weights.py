@@ -11,7 +11,7 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 import leasehold
-from leasehold import _weight_ranks, weights
+from leasehold import _weight_ranks, _weight_runs, weights
 from leasehold.weights import Shard
 from waiting import total, until, until_total
 
@@ -30,9 +30,9 @@ def together(*calls):
         return [job.exception() or job.result() for job in jobs]
 
 
-def publisher(client, state, rank, ranks=2, step=1, **options):
+def publisher(client, state, rank, ranks=2, step=1, run="first", **options):
     return lambda: weights.publish(
-        client, "policy", state, step=step, rank=rank, world_size=ranks, **options
+        client, "policy", state, step=step, rank=rank, world_size=ranks, run=run, **options
     )
 
 
@@ -133,10 +133,11 @@ def test_a_rank_that_is_left_alone_gives_up(client, rank):
     assert not [*client.scan("policy")]
 
 
+@pytest.mark.parametrize("run", ["first", "other"])
 @pytest.mark.parametrize("dead", [0, 1])
-def test_a_rank_of_a_killed_run_has_no_part_in_the_same_step_of_the_next(client, dead):
+def test_a_rank_of_a_killed_run_has_no_part_in_the_same_step_of_the_next(client, dead, run):
     if (pid := os.fork()) == 0:
-        publisher(client, half(99, dead), dead)()
+        publisher(client, half(99, dead), dead, run=run)()
         os._exit(1)
     until(lambda: any(client.scan("policy/.call" if dead == 0 else "policy/.ranks/")))
     os.kill(pid, 9)
@@ -146,6 +147,114 @@ def test_a_rank_of_a_killed_run_has_no_part_in_the_same_step_of_the_next(client,
         assert weights.fetch(client, "policy", wait=0.3) is None
         assert publisher(client, half(1, dead), dead)() == early.result()
     assert np.array_equal(weights.fetch(client, "policy").state["w"], MATRIX + 1)
+
+
+def test_ranks_of_two_runs_never_make_one_set(client):
+    errors = together(
+        publisher(client, half(1, 0), 0, timeout=1),
+        publisher(client, half(99, 1), 1, run="other", timeout=1),
+    )
+    assert [type(error) for error in errors] == [leasehold.Unavailable] * 2
+    assert weights.fetch(client, "policy") is None
+
+
+def test_two_runs_publish_one_step_side_by_side(client):
+    versions = together(
+        *(publisher(client, half(run, i), i, run=str(run)) for i in (0, 1) for run in (1, 2))
+    )
+    assert versions[:2] == versions[2:]
+    last = versions.index(max(versions)) + 1
+    assert np.array_equal(weights.fetch(client, "policy").state["w"], MATRIX + last)
+
+
+@pytest.mark.parametrize("run", [None, "", 7])
+def test_ranks_with_no_process_group_must_name_their_run(client, run):
+    with pytest.raises(leasehold.InvalidArgument, match="run"):
+        publisher(client, half(1, 0), 0, run=run)()
+
+
+@pytest.mark.parametrize("survivor", [0, 1])
+def test_a_survivor_stays_out_of_a_run_that_was_given_the_same_store(client, monkeypatch, survivor):
+    runs = {
+        f"{start}{rank}": _weight_runs.Run("store", _weight_runs.Process(rank, start), {})
+        for start in ("old", "new")
+        for rank in (0, 1)
+    }
+    monkeypatch.setattr(weights, "identify", lambda run, *_: runs[run])
+    version, _ = together(*(publisher(client, half(1, i), i, run=f"old{i}") for i in (0, 1)))
+    starts = ["old", "new"] if survivor == 0 else ["new", "old"]
+    errors = together(
+        *(
+            publisher(client, half(2, i), i, step=2, run=f"{starts[i]}{i}", timeout=1)
+            for i in (0, 1)
+        )
+    )
+    assert [type(error) for error in errors] == [leasehold.Unavailable] * 2
+    assert weights.fetch(client, "policy").version == version
+
+
+@pytest.mark.parametrize("dead", [0, 1])
+def test_a_rank_that_dies_while_a_third_is_awaited_is_missed(client, monkeypatch, dead):
+    monkeypatch.setattr(_weight_ranks, "SILENCE_SECONDS", 1.0)
+    if (pid := os.fork()) == 0:
+        publisher(client, {}, dead, ranks=3)()
+        os._exit(1)
+    with ThreadPoolExecutor() as pool:
+        other = pool.submit(publisher(client, {}, 1 - dead, ranks=3, timeout=30))
+        until(lambda: any(info.key.endswith("/1") for info in client.scan("policy/.ranks/")))
+        os.kill(pid, 9)
+        os.waitpid(pid, 0)
+        with pytest.raises(leasehold.Unavailable, match=f"rank {dead} has gone"):
+            other.result()
+
+
+def test_a_receipt_that_runs_out_before_rank_0_has_written_comes_again(client, monkeypatch):
+    monkeypatch.setattr(_weight_ranks, "SILENCE_SECONDS", 2.0)
+    await_written = _weight_ranks.Leader.await_written
+
+    def late(leader):
+        until(lambda: any(client.remove_many(leader._keys("written"))))
+        until(lambda: all(client.contains_many(leader._keys("written"))))
+        return await_written(leader)
+
+    monkeypatch.setattr(_weight_ranks.Leader, "await_written", late)
+    versions = publish_all(client, [half(1, 0), half(1, 1)])
+    assert versions == [weights.fetch(client, "policy").version] * 2
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+@pytest.mark.parametrize("wrong", [Shard(MATRIX, [6, 8], [1, 0]), object()])
+def test_one_ranks_refusal_is_every_ranks(client, rank, wrong):
+    states = [half(1, 0), half(1, 1), {}]
+    states[rank] = {"w": wrong}
+    errors = publish_all(client, states, timeout=20)
+    assert isinstance(errors.pop(rank), leasehold.InvalidArgument | TypeError)
+    for error in errors:
+        assert isinstance(error, leasehold.InvalidArgument) and "['w']" in str(error)
+    votes = []
+    with pytest.raises((leasehold.InvalidArgument, TypeError)):
+        weights.fetch(client, "policy", into={"w": wrong}, group=lambda v: votes.append(v) or [v])
+    assert [kind for kind, _ in votes] == ["InvalidArgument"]
+
+
+@pytest.mark.parametrize("as_shards", [False, True])
+def test_replicas_that_differ_in_one_element_are_refused(client, as_shards):
+    one, other = np.zeros((2, 64, 64))
+    other[33, 7] = 1
+    states = [{"w": one}, {"w": other}]
+    if as_shards:
+        states = [{"w": rows(each, i, 2)} for each in (one, other) for i in (0, 1)]
+    for error in publish_all(client, states):
+        assert isinstance(error, leasehold.InvalidArgument)
+        assert "['w'] differs between ranks" in str(error)
+    assert not [*client.scan("policy/.s")]
+
+
+def test_a_rank_that_has_the_current_set_reads_it_with_one_that_does_not(client):
+    version = weights.publish(client, "policy", {"w": MATRIX})
+    votes = iter([version, version, True])
+    found = weights.fetch(client, "policy", newer_than=version, group=lambda v: [v, next(votes)])
+    assert found.version == version and np.array_equal(found.state["w"], MATRIX)
 
 
 @pytest.mark.parametrize("dead", [0, 1])
@@ -267,6 +376,14 @@ def test_a_tied_target_gets_the_last_of_its_names(client):
     tied = torch.zeros(4)
     weights.fetch(client, "policy", into={"a": tied, "b": tied})
     assert tied.tolist() == [2] * 4
+
+
+def test_offsets_that_are_stored_once_fill_each_of_their_names(client):
+    offsets = torch.arange(4)
+    weights.publish(client, "policy", {name: {"offsets": offsets} for name in "ab"})
+    into = {name: {"offsets": torch.zeros_like(offsets)} for name in "ab"}
+    weights.fetch(client, "policy", into=into)
+    assert all(torch.equal(each["offsets"], offsets) for each in into.values())
 
 
 def test_a_set_carries_its_step_and_metadata(client):

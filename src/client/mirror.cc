@@ -22,7 +22,6 @@ std::optional<Home> home_for(const Call& call, const Holding& origin) {
 // Has `read` fill memory of the piece's size, and delivers that.
 template <typename Read>
 Result<> read_through(const Piece& piece, Read read) {
-  if (const std::optional<MutableBytes> buffer = piece.in_place()) return read(*buffer);
   const auto memory = std::make_unique_for_overwrite<std::byte[]>(piece.size());
   const MutableBytes bytes(memory.get(), piece.size());
   LH_TRY(read(bytes));
@@ -107,8 +106,13 @@ void fetch_absent(Call& call, std::span<Piece* const> pieces) {
       piece.result = failure->second;
       return true;
     }
-    piece.result = read_through(
-        piece, [&](MutableBytes bytes) { return read_absent(call, own, swarm, piece, bytes); });
+    const auto read = [&](MutableBytes bytes) {
+      return read_absent(call, own, swarm, piece, bytes);
+    };
+    // The mirror is filled from these bytes, and the caller may write to its buffer. Other readers
+    // would notice only in a piece that the object's checksums cover.
+    const std::optional<MutableBytes> buffer = piece.gathered() ? std::nullopt : piece.in_place();
+    piece.result = buffer ? read(*buffer) : read_through(piece, read);
     if (!piece.result.ok() && node->suspect(boot_time()))
       failed.emplace(node, piece.result.error());
     return true;

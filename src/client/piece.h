@@ -14,6 +14,7 @@ class Piece {
   Holding& origin() const { return *origin_; }
   const wire::PieceId& id() const { return id_; }
   uint64_t size() const { return gathered_ ? wanted_ : id_.to - id_.from; }
+  bool gathered() const { return gathered_; }
   // Whether that can be the grant of this piece's mirror.
   bool matches(const wire::Grant& mirror) const;
 

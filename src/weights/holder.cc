@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kPoll = 1s;
 constexpr Duration kVerdictPoll = 250ms;
 constexpr Duration kSettledPoll = 25ms;
+// Shards that a reader may not need must not hold it up for longer.
+constexpr Duration kLeaseAllLimit = 2s;
+constexpr uint8_t kMostTurns = 8;  // At the other copies of a shard.
 
 Duration left_of(Time until, Duration most) {
   return std::clamp<Duration>(until - boot_time(), 0s, most);
@@ -60,9 +63,9 @@ Result<bool> Holder::hold(const HoldOptions& options) {
       return fail(Errc::kUnavailable, "the weights '{}' have lost a shard; publish them again",
                   name_);
     }
-    Result<bool> held = plan(**manifest, options);
-    if (held.ok() && *held) held = lease_shards((*manifest)->moves);
+    Result<bool> held = plan_and_lease(**manifest, options, options.slow_choice || attempt > 0);
     if (!held.ok() || *held) return held;
+    leases_.keep_only({});
   }
   return fail(Errc::kUnavailable, "the weights '{}' changed during each of {} attempts", name_,
               kAttempts);
@@ -141,51 +144,62 @@ Result<bool> Holder::plan(const Manifest& manifest, const HoldOptions& options) 
   return true;
 }
 
-Result<bool> Holder::lease_shards(const Moves& moves) {
-  const std::vector<std::string> keys = plan_->keys(moves);
+Result<bool> Holder::plan_and_lease(const Manifest& manifest, const HoldOptions& options,
+                                    bool all_first) {
   client::Call call(*core_);
-  Result<bool> whole = true;
-  while (leases_.size() < keys.size() && whole.ok() && *whole) {
-    const auto rest = std::span(keys).subspan(leases_.size());
-    client::FoundList found(std::min(rest.size(), client::kWindow));
-    for (size_t i = 0; i < found.size(); ++i) found[i].index = i;
-    look_up(call, views_of(rest.first(found.size())), found, client::Want::kNearLease);
-    call.progressed(boot_time());
-    for (client::Found& item : found) {
-      if (item.holding) {
-        pins_.emplace_back(*leases_.emplace_back(std::move(item.holding)));
-      } else if (whole.ok()) {
-        whole = item.error ? Result<bool>(*item.error) : false;
-      }
-    }
+  if (all_first && !(plan_ && plan_->contents().id == manifest.set.id)) {
+    client::Call brief = call.briefly(kLeaseAllLimit);
+    const Result<bool> leased = leases_.add(brief, manifest.stored_keys());
+    if (failed_with(leased, Errc::kInterrupted)) return leased.error();
   }
-  if (leases_.size() < keys.size()) let_go();
-  return whole;
-}
-
-void Holder::let_go() {
-  pins_.clear();
-  std::vector<client::Holding*> holdings;
-  for (const auto& lease : leases_) holdings.push_back(lease.get());
-  if (!core_->inherited()) release_all(*core_, holdings);
-  leases_.clear();
+  if (Result<bool> planned = plan(manifest, options); !planned.ok() || !*planned) return planned;
+  keys_ = plan_->keys(manifest);
+  leases_.keep_only(keys_);
+  call.progressed(boot_time());
+  return leases_.add(call, keys_);
 }
 
 Result<> Holder::read(std::span<const MutableBytes> buffers, size_t first) const {
   const Result<std::vector<std::vector<Slice>>> slices = plan_->slices(buffers, first);
   LH_TRY(slices);
-  std::vector<client::Piece> pieces;
-  for (size_t i = 0; i < leases_.size(); ++i) {
+  std::vector<size_t> shards;
+  for (size_t i = 0; i < keys_.size(); ++i) {
     if ((*slices)[i].empty()) continue;
-    client::Holding& holding = *leases_[i];
-    LH_TRY(holding.check(boot_time()));
-    client::Piece::cut(holding, (*slices)[i], pieces);
+    LH_TRY(leases_.of(keys_[i]).check(boot_time()));
+    shards.push_back(i);
   }
+  Result<> read = read_shards(leases_, *slices, shards);
+  for (uint8_t turn = 1; turn <= kMostTurns && failed_with(read, Errc::kLeaseInvalid); ++turn) {
+    std::vector<std::string> keys;
+    keys.reserve(shards.size());
+    for (const size_t i : shards) keys.push_back(keys_[i]);
+    ShardLeases others(*core_);
+    client::Call call(*core_);
+    const Result<bool> leased = others.add(call, keys, turn);
+    if (!failed_with(leased, Errc::kUnavailable)) LH_TRY(leased);
+    if (!leased.ok() || !*leased) break;
+    read = read_shards(others, *slices, shards);
+  }
+  return read;
+}
+
+Result<> Holder::read_shards(const ShardLeases& leases, std::span<const std::vector<Slice>> slices,
+                             std::vector<size_t>& shards) const {
+  std::vector<client::Piece> pieces;
+  for (const size_t i : shards) client::Piece::cut(leases.of(keys_[i]), slices[i], pieces);
   std::erase_if(pieces, [](const client::Piece& piece) { return !piece.has_buffer(); });
   client::Call call(*core_);
   client::read_pieces(call, pieces);
-  for (const client::Piece& piece : pieces) LH_TRY(piece.result);
-  return {};
+  Result<> result;
+  absl::flat_hash_set<const client::Holding*> failed;
+  for (const client::Piece& piece : pieces) {
+    if (piece.result.ok()) continue;
+    if (!failed_with(piece.result, Errc::kLeaseInvalid)) return piece.result;
+    result = piece.result;
+    failed.insert(&piece.origin());
+  }
+  std::erase_if(shards, [&](size_t i) { return !failed.contains(&leases.of(keys_[i])); });
+  return result;
 }
 
 }  // namespace leasehold::weights

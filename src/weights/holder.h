@@ -3,9 +3,9 @@
 #pragma once
 
 #include "client/helpers.h"
-#include "client/holding.h"
 #include "weights/catalog.h"
 #include "weights/plan.h"
+#include "weights/shard_leases.h"
 
 namespace leasehold::weights {
 
@@ -14,7 +14,6 @@ class Holder {
   Holder(std::shared_ptr<Records> records, std::string_view name);
   Holder(const Holder&) = delete;
   Holder& operator=(const Holder&) = delete;
-  ~Holder() { let_go(); }
 
   // False if there is no newer set.
   Result<bool> hold(const HoldOptions& options);
@@ -31,8 +30,10 @@ class Holder {
   void start_prefetch(PrefetchOptions options);
   // These give false if the set is gone.
   Result<bool> plan(const Manifest& manifest, const HoldOptions& options);
-  Result<bool> lease_shards(const Moves& moves);
-  void let_go();
+  Result<bool> plan_and_lease(const Manifest& manifest, const HoldOptions& options, bool all_first);
+  // Leaves in `shards` those whose copies were damaged or out of reach.
+  Result<> read_shards(const ShardLeases& leases, std::span<const std::vector<Slice>> slices,
+                       std::vector<size_t>& shards) const;
 
   std::shared_ptr<Records> records_;
   std::shared_ptr<client::Core> core_;
@@ -42,8 +43,8 @@ class Holder {
   std::string settled_;   // and of the last that was announced and has had its verdict.
   std::optional<Plan> plan_;
   Version version_ = 0;
-  std::vector<std::shared_ptr<client::Holding>> leases_;  // One for each of the plan's shards.
-  std::vector<client::Pin> pins_;
+  std::vector<std::string> keys_;  // Of the plan's shards.
+  ShardLeases leases_{*core_};
   // The reader does not wait for it, since its last steps may be held up at a slow node.
   std::optional<client::Sideline> prefetch_;
 };

@@ -45,12 +45,11 @@ Result<Plan> Plan::make(const Set& set, Contents contents, std::vector<Range> ra
   return plan;
 }
 
-std::vector<std::string> Plan::keys(const Moves& moves) const {
+std::vector<std::string> Plan::keys(const Manifest& manifest) const {
   std::vector<std::string> keys;
-  for (size_t i = 0; i < shards_.size(); ++i) {
-    const auto moved = moves.find(places_[i]);
-    keys.push_back(spare_key(shards_[i].key, moved == moves.end() ? 0 : moved->second));
-  }
+  keys.reserve(places_.size());
+  for (const Moves::key_type& place : places_)
+    keys.push_back(stored_key(manifest.set, manifest.moves, place));
   return keys;
 }
 

@@ -14,7 +14,7 @@ class Plan {
   const Contents& contents() const { return contents_; }
   // In the order in which they are written. The writers of a set work side by side.
   std::span<const PrefetchItem> shards() const { return shards_; }
-  std::vector<std::string> keys(const Moves& moves) const;  // That they were stored under.
+  std::vector<std::string> keys(const Manifest& manifest) const;  // That they were stored under.
 
   // For each shard, the slices that fill those ranges, or none. A shard's other runs come along
   // with no buffers, since a mirror is found by all of its runs.

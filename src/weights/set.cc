@@ -131,6 +131,11 @@ PutOptions Set::put_options(Duration wait) const {
   return {.retention = {.keep = true, .ttl = ttl > 0s ? ttl + kTtlMargin : 0s}, .wait = wait};
 }
 
+std::string stored_key(const Set& set, const Moves& moves, Moves::key_type shard) {
+  const auto moved = moves.find(shard);
+  return spare_key(set.shard(shard.first, shard.second), moved == moves.end() ? 0 : moved->second);
+}
+
 bool Receipt::decode(std::string_view text, const Set& set, size_t stream, Moves& moves) {
   Scanner in{text};
   return in.skip(fmt::format("{} {} ", set.id, stream)) && in.moves(moves);
@@ -162,6 +167,15 @@ std::optional<Manifest> Manifest::of_verdict(const Set& set, std::string_view ve
 
 std::string Manifest::verdict() const {
   return fmt::format("[{}, {}]", version, index ? *index : text_of(moves));
+}
+
+std::vector<std::string> Manifest::stored_keys() const {
+  std::vector<std::string> keys;
+  for (size_t stream = 0; stream < set.sizes.size(); ++stream) {
+    for (uint64_t part = 0; part * set.shard_bytes < set.sizes[stream]; ++part)
+      keys.push_back(stored_key(set, moves, {stream, part}));
+  }
+  return keys;
 }
 
 std::string Announcement::key(const std::string& name, Version follows) {

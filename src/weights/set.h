@@ -61,6 +61,8 @@ struct Set {
 // keys may be stuck at a slow node, and would hold up a reader that looked there.
 using Moves = std::map<std::pair<uint64_t, uint64_t>, uint8_t>;
 
+std::string stored_key(const Set& set, const Moves& moves, Moves::key_type shard);
+
 // A writer's word that its stream is whole.
 struct Receipt {
   // Adds to `moves`. False unless it is of that stream.
@@ -75,6 +77,7 @@ struct Manifest {
   // Empty if the verdict condemns the set.
   static std::optional<Manifest> of_verdict(const Set& set, std::string_view verdict);
   std::string verdict() const;
+  std::vector<std::string> stored_keys() const;  // One for each shard.
 
   Version version = 0;
   Set set;

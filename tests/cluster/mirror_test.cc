@@ -1,4 +1,7 @@
 // Readers on the near host, whose own node is number 0, read objects that are on far nodes only.
+#include <sys/mman.h>
+
+#include <fstream>
 #include <future>
 
 #include "base/checksum.h"
@@ -189,6 +192,55 @@ TEST_F(Mirror, ReadersOfOneSliceShareAFetchOfItsBytesAlone) {
   EXPECT_TRUE(reads_right(quarter(2)));
   EXPECT_TRUE(reads_right({777, 1000, 1001, 8000}));
   EXPECT_TRUE(reads_right({kMiB - 1, 2}));
+}
+
+// All of the first reader's buffer is one piece of memory, so its bytes change as it is filled.
+TEST_F(Mirror, WhatAReaderDoesToItsOwnBufferReachesNoOther) {
+  start_with_shard(8 * kMiB);
+  constexpr uint64_t kSize = 2 * kMiB;
+  auto* buffer = static_cast<std::byte*>(
+      mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  const int file = memfd_create("buffer", MFD_CLOEXEC);
+  ASSERT_EQ(ftruncate(file, kChunkSize), 0);
+  for (uint64_t at = 0; at < kSize; at += kChunkSize)
+    ASSERT_NE(
+        mmap(buffer + at, kChunkSize, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, file, 0),
+        MAP_FAILED);
+  const Lease lease = must(client_->lease(key_)).value();
+  const SliceItem item{&lease, {{quarter(1), {buffer, kSize}}}};
+  EXPECT_TRUE(client_->read_slices({&item, 1}).ok());
+  munmap(buffer, kSize);
+  close(file);
+  EXPECT_EQ(stat(0, "mirror_bytes"), kSize);
+  EXPECT_TRUE(reads_right(quarter(1)));
+}
+
+TEST_F(Mirror, AReaderOfWeightsPassesOverEitherCopyOfAShardThatIsDamaged) {
+  durable_ = true;
+  start({Host::kNear, Host::kFar}, {"--memory", "16MiB"});
+  for (const size_t node : {0, 1}) {
+    value_ = test_value(node, kMiB);
+    must(weights::publish(*client_, "policy", {{as_bytes(value_)}}));
+    std::fstream segment(segment_of(node), std::ios::in | std::ios::out | std::ios::binary);
+    const std::string all(std::istreambuf_iterator<char>(segment), {});
+    for (size_t at = 0; at < value_.size(); at += 256 * kKiB) {
+      const size_t place = all.find(value_.substr(at, 256));
+      ASSERT_NE(place, std::string::npos);
+      segment.seekp(static_cast<std::streamoff>(place)).put(static_cast<char>(~value_[at])).flush();
+    }
+    for (const Transport transport : {Transport::kAuto, Transport::kTcp}) {
+      for (const Runs& runs : {Runs{0, kMiB}, quarter(0)}) {
+        const auto choose = [&](const weights::Contents&) {
+          return std::vector<weights::Range>{{0, runs}};
+        };
+        const auto held = must(weights::Snapshot::hold(connect({.transport = transport}), "policy",
+                                                       {.choose = choose}));
+        std::string got(runs.length * runs.count, '\0');
+        must(held.value().read({{std::as_writable_bytes(std::span(got))}}));
+        EXPECT_TRUE(got == bytes_of(runs));
+      }
+    }
+  }
 }
 
 TEST_F(Mirror, BadSlicesAndGathersAreRefused) {

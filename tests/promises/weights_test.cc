@@ -202,6 +202,23 @@ TEST_F(Weights, AReaderThatIsOvertakenAtAnyStepGetsOneWholeSet) {
   }
 }
 
+TEST_F(Weights, AReaderThatPlansMoreSlowlyThanSetsComeStillGetsOne) {
+  for (const bool slow_choice : {false, true}) {
+    int step = 1;
+    publish(step);
+    const auto choose = [&](const weights::Contents& set) {
+      publish(++step);
+      return std::vector<weights::Range>{{0, {0, set.sizes[0] - kShard}}};
+    };
+    const Snapshot held =
+        must(Snapshot::hold(*client_, kName, {.choose = choose, .slow_choice = slow_choice}))
+            .value();
+    EXPECT_EQ(step, slow_choice ? 2 : 3);
+    const std::string state = state_of(step - 1);
+    EXPECT_TRUE(state.starts_with(read(held, state.size() - kShard)));
+  }
+}
+
 TEST_F(Weights, APublisherThatOutstaysItsClaimPublishesNothing) {
   publish(1);
   const Result<Version> stalled = publish(2, [&](const Step& step) {

@@ -1,0 +1,34 @@
+// Leases on shards, by key. Each is renewed until it is dropped, and is then released.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "client/call.h"
+#include "client/holding.h"
+
+namespace leasehold::weights {
+
+class ShardLeases {
+ public:
+  explicit ShardLeases(client::Core& core) : core_(core) {}
+  ShardLeases(const ShardLeases&) = delete;
+  ShardLeases& operator=(const ShardLeases&) = delete;
+  ~ShardLeases() { keep_only({}); }
+
+  // Leases those that it lacks, and gives false if one is missing. Each `turn` starts with another
+  // copy, and 0 with this host's.
+  Result<bool> add(client::Call& call, std::span<const std::string> keys, uint8_t turn = 0);
+  void keep_only(std::span<const std::string> keys);
+  client::Holding& of(const std::string& key) const { return *held_.at(key)->holding; }
+
+ private:
+  struct Held {
+    std::shared_ptr<client::Holding> holding;
+    client::Pin pin{*holding};
+  };
+
+  client::Core& core_;
+  absl::flat_hash_map<std::string, std::unique_ptr<Held>> held_;
+};
+
+}  // namespace leasehold::weights
