@@ -23,10 +23,12 @@ std::string agent_of(const ClientOptions& options) {
 
 }  // namespace
 
-Core::Core(const std::vector<std::string>& seeds, const ClientOptions& client_options)
+Core::Core(const std::vector<std::string>& seeds, const ClientOptions& client_options,
+           uint64_t cluster)
     : options(client_options),
       salt(random_value<uint64_t>()),
-      router(seeds, {options.secret, name_of(options)}, options.transport, agent_of(options)),
+      router(seeds, {options.secret, name_of(options)}, options.transport, agent_of(options),
+             cluster),
       forks_(forks_so_far()),
       write_ids_(random_value<uint64_t>()) {}
 
@@ -79,9 +81,11 @@ const std::shared_ptr<Core>& PerProcess::core() {
   std::shared_ptr<Core>* current = current_.load(std::memory_order_acquire);
   if (current != nullptr && !(*current)->inherited()) return *current;
   // An inherited core is leaked. Its thread does not exist here, and its locks may be held.
-  auto fresh = std::make_unique<std::shared_ptr<Core>>(new Core(seeds_, options_), [](Core* core) {
-    if (!core->inherited()) delete core;
-  });
+  const uint64_t cluster = current != nullptr ? (*current)->router.cluster() : 0;
+  auto fresh =
+      std::make_unique<std::shared_ptr<Core>>(new Core(seeds_, options_, cluster), [](Core* core) {
+        if (!core->inherited()) delete core;
+      });
   return current_.compare_exchange_strong(current, fresh.get()) ? *fresh.release() : *current;
 }
 

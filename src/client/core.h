@@ -16,7 +16,8 @@ namespace leasehold::client {
 
 class Core {
  public:
-  Core(const std::vector<std::string>& seeds, const ClientOptions& client_options);
+  Core(const std::vector<std::string>& seeds, const ClientOptions& client_options,
+       uint64_t cluster = 0);
 
   bool inherited() const;
   uint64_t next_write_id();

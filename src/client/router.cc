@@ -4,7 +4,8 @@
 
 #include "base/error.h"
 #include "base/host.h"
-#include "client/round.h"
+#include "client/core.h"
+#include "client/questions.h"
 
 namespace leasehold::client {
 namespace {
@@ -18,6 +19,21 @@ constexpr Duration kRestForEachNode = 16ms;
 constexpr Duration kRefreshTime = 400ms;
 constexpr Duration kLongestRefresh = 2s;
 constexpr Duration kSeedTime = 1s;
+constexpr size_t kMostWitnesses = 8;  // Of the seeds, and as many of the members.
+constexpr int kFailuresForASeed = 3;
+
+Result<wire::MapReply> ask_for_map(Call& call, Endpoint& from, uint32_t since) {
+  const Result<std::string> body = ask(call, from, wire::MapRequest{since});
+  LH_TRY(body);
+  wire::MapReply reply;
+  if (reply.decode(*body)) return reply;
+  return fail(Errc::kUnavailable, "{} sent a malformed map", from.address());
+}
+
+void add_some(std::vector<Endpoint*>& to, const std::vector<Endpoint*>& of, uint64_t first) {
+  for (size_t i = 0; i < std::min(of.size(), kMostWitnesses); ++i)
+    to.push_back(of[(first + i) % of.size()]);
+}
 
 }  // namespace
 
@@ -36,9 +52,10 @@ bool Routes::lists(const Endpoint& endpoint, uint64_t incarnation) const {
 }
 
 Router::Router(const std::vector<std::string>& seeds, wire::Credentials credentials,
-               Transport transport, const std::string& agent)
+               Transport transport, const std::string& agent, uint64_t cluster)
     : credentials_(std::move(credentials)),
       transport_(transport),
+      cluster_(cluster),
       agent_(agent.empty() || transport == Transport::kShm
                  ? nullptr
                  : std::make_unique<rpc::AgentLink>(agent, credentials_)) {
@@ -97,38 +114,67 @@ Result<> Router::fetch_first(Call& call) {
   return result;
 }
 
-// Falling back from one lone node to another would turn every key into a miss.
-Result<> Router::check_only_lone_node(Call& call, const Endpoint& found) {
-  for (Endpoint* seed : seeds_) {
-    Call brief = call.briefly(kRefreshTime);
-    if (seed == &found || !ask(brief, *seed, wire::Ping{}).ok()) continue;
-    if (seed->answering_node() == found.answering_node()) continue;
-    return fail(Errc::kInvalidArgument,
-                "{} and {} are not in one cluster; list one of them, or start both with --etcd",
-                found.address(), seed->address());
+// An address may have passed to a node of another cluster, in which every key would be a miss. So
+// the seeds that `map` does not list are asked too, and the members of the cluster that was held.
+Result<Endpoint*> Router::confirm(Call& call, const PartitionMap& map, Endpoint& found) {
+  std::vector<Endpoint*> strangers = seeds_;
+  std::erase_if(strangers, [&](const Endpoint* seed) {
+    return seed == &found || (map.cluster != 0 && std::ranges::count(map.members, seed->address(),
+                                                                     &Member::address) > 0);
+  });
+  std::vector<Endpoint*> witnesses;
+  const std::shared_ptr<const Routes> old = current();
+  if (old && old->map.cluster != 0) add_some(witnesses, old->endpoints, call.random());
+  add_some(witnesses, strangers, call.random());
+  if (witnesses.empty()) return &found;
+
+  Call brief = call.briefly(kRefreshTime);
+  Questions pings(brief);
+  for (Endpoint* witness : witnesses) pings.add(*witness, wire::Ping{}, kRefreshTime);
+  const std::vector<Result<std::string>> answers = pings.ask();
+  const Endpoint* dissenter = nullptr;
+  for (size_t i = 0; i < witnesses.size(); ++i) {
+    Endpoint& witness = *witnesses[i];
+    if (!answers[i].ok() || map.find(witness.answering_node())) continue;
+    Call again = call.briefly(kRefreshTime);
+    const Result<wire::MapReply> other = ask_for_map(again, witness, UINT32_MAX);
+    const uint64_t cluster = other.ok() ? other->map.cluster : 0;
+    if (map.cluster != 0 && (!other.ok() || cluster == map.cluster)) continue;
+    if (cluster != 0 && cluster == cluster_) return &witness;
+    if (witness.id() == 0) dissenter = &witness;
   }
-  return {};
+  if (dissenter == nullptr || (map.cluster != 0 && map.cluster == cluster_)) return &found;
+  return fail(
+      Errc::kInvalidArgument, "{} and {} are not in one cluster; list {}", found.address(),
+      dissenter->address(),
+      map.cluster == 0 ? "one of them, or start both with --etcd" : "only one cluster's nodes");
 }
 
 Result<> Router::fetch(Call& call, Endpoint& from, bool seed) {
   const std::shared_ptr<const Routes> old = current();
-  const Routes* held = seed ? nullptr : old.get();
-  const Result<std::string> body =
-      ask(call, from, wire::MapRequest{held != nullptr ? held->map.epoch : 0});
-  LH_TRY(body);
-  const auto malformed = [&] {
-    return fail(Errc::kUnavailable, "{} sent a malformed map", from.address());
-  };
-  wire::MapReply reply;
-  if (!reply.decode(*body)) return malformed();
-  PartitionMap& map = reply.map;
-  if (old && old->map.cluster == map.cluster && map.epoch <= old->map.epoch) return {};
+  Result<wire::MapReply> reply = ask_for_map(call, from, old ? old->map.epoch : 0);
+  LH_TRY(reply);
+  if (old && old->map.cluster == reply->map.cluster)
+    return reply->map.epoch <= old->map.epoch ? Result<>() : take(*reply, old->partitions, from);
   // Only the addresses that the program gave can say that it now belongs to another cluster.
-  if (old && old->map.cluster != map.cluster && !seed) return fetch_first(call);
-  wire::HeldPartitions partitions = held != nullptr ? held->partitions : wire::HeldPartitions();
-  if (!partitions.take(reply)) return malformed();
-  if (map.cluster == 0) LH_TRY(check_only_lone_node(call, from));
-  install(std::make_shared<Routes>(Routes{std::move(map), std::move(partitions)}), from);
+  if (!seed) return fetch_first(call);
+  const Result<Endpoint*> source = confirm(call, reply->map, from);
+  LH_TRY(source);
+  if (old || *source != &from) {
+    const uint64_t cluster = *source == &from ? reply->map.cluster : cluster_.load();
+    Call brief = call.briefly(kSeedTime);
+    reply = ask_for_map(brief, **source, 0);
+    LH_TRY(reply);
+    if (reply->map.cluster != cluster)
+      return fail(Errc::kUnavailable, "{} has changed its cluster", (*source)->address());
+  }
+  return take(*reply, {}, **source);
+}
+
+Result<> Router::take(wire::MapReply& reply, wire::HeldPartitions partitions, Endpoint& from) {
+  if (!partitions.take(reply))
+    return fail(Errc::kUnavailable, "{} sent a malformed map", from.address());
+  install(std::make_shared<Routes>(Routes{std::move(reply.map), std::move(partitions)}), from);
   return {};
 }
 
@@ -151,13 +197,18 @@ void Router::install(std::shared_ptr<Routes> routes, Endpoint& from) {
     if (std::count(routes->endpoints.begin(), routes->endpoints.end(), &endpoint) == 0)
       endpoint.retire();
   }
+  cluster_ = routes->map.cluster;
   epoch_ = routes->map.epoch;
   nodes_ = routes->endpoints.size();
   has_newer_ = nullptr;
   routes_ = std::move(routes);
 }
 
-Endpoint* Router::pick_to_ask(Call& call, const Routes& routes, const Endpoint* avoid) const {
+Endpoint* Router::pick_to_ask(Call& call, const Routes& routes, const Endpoint* avoid) {
+  // Every member may have been replaced. In a large cluster, they are never all suspects at once.
+  if (const int failures = failures_;
+      failures >= kFailuresForASeed && failures % 2 != 0 && routes.map.cluster != 0)
+    return seeds_[(call.core().salt + next_seed_++) % seeds_.size()];
   const Time now = boot_time();
   std::vector<Endpoint*> candidates;
   for (size_t i = 0; i < routes.endpoints.size(); ++i) {
@@ -168,11 +219,10 @@ Endpoint* Router::pick_to_ask(Call& call, const Routes& routes, const Endpoint* 
   // A read that has passed over a slow copy must not then wait for that node's map.
   const auto slow = [now](const Endpoint* each) { return each->slow(now); };
   if (!std::ranges::all_of(candidates, slow)) std::erase_if(candidates, slow);
-  // Every member may have been replaced.
   if (candidates.empty() && routes.map.cluster != 0) {
     candidates = routes.endpoints;
-    candidates.insert(candidates.end(), seeds_.begin(), seeds_.end());
     std::erase(candidates, avoid);
+    if (candidates.empty()) candidates = seeds_;
   }
   return candidates.empty() ? nullptr : candidates[call.random() % candidates.size()];
 }
@@ -219,9 +269,10 @@ bool Router::refresh(Call& call, const Endpoint* avoid) {
   Call brief = call.briefly(limit);
   if (follow(brief, *routes, *from, newer != nullptr).ok()) {
     refresh_took_ = boot_time() - began;
-    failed_refreshes_ = 0;
+    failed_refreshes_ = failures_ = 0;
     return true;
   }
+  ++failures_;
   if (brief.remaining() <= 0s) failed_refreshes_ = std::min(failed_refreshes_ + 1, 3);
   return false;
 }

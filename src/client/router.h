@@ -31,8 +31,9 @@ struct Routes {
 
 class Router {
  public:
+  // Where the seeds lead to several clusters, it takes `cluster` if that is among them.
   Router(const std::vector<std::string>& seeds, wire::Credentials credentials, Transport transport,
-         const std::string& agent);
+         const std::string& agent, uint64_t cluster);
 
   // Null before the first map has been fetched.
   std::shared_ptr<const Routes> current() const;
@@ -43,15 +44,18 @@ class Router {
   bool refresh(Call& call, const Endpoint* avoid = nullptr);
   void note_epoch(Endpoint& from, uint32_t epoch);
 
-  size_t nodes() const { return nodes_; }  // In the current routes.
+  uint64_t cluster() const { return cluster_; }  // It takes no lock, so a forked child may ask.
+  size_t nodes() const { return nodes_; }        // In the current routes.
   std::vector<Endpoint*> endpoints() const;
   rpc::AgentLink* agent() const { return agent_.get(); }  // Null if none is wanted.
 
  private:
   Result<> fetch_first(Call& call);
-  Result<> check_only_lone_node(Call& call, const Endpoint& found);
+  // Gives the node whose map to take.
+  Result<Endpoint*> confirm(Call& call, const PartitionMap& map, Endpoint& found);
+  Result<> take(wire::MapReply& reply, wire::HeldPartitions partitions, Endpoint& from);
   Result<> fetch(Call& call, Endpoint& from, bool seed);
-  Endpoint* pick_to_ask(Call& call, const Routes& routes, const Endpoint* avoid) const;
+  Endpoint* pick_to_ask(Call& call, const Routes& routes, const Endpoint* avoid);
   Result<> follow(Call& call, const Routes& routes, Endpoint& from, bool newer);
   bool has_rested(Duration least, int times_the_last) const;
   void install(std::shared_ptr<Routes> routes, Endpoint& from);
@@ -60,13 +64,16 @@ class Router {
   const wire::Credentials credentials_;
   const Transport transport_;
   std::vector<Endpoint*> seeds_;
+  std::atomic<uint64_t> cluster_;
   std::atomic<uint32_t> epoch_{0};
   std::atomic<size_t> nodes_{0};
   std::atomic<Endpoint*> has_newer_{nullptr};
   std::atomic<bool> fetching_{false};
   std::atomic<int64_t> refreshed_at_{0};
   std::atomic<Duration> refresh_took_{0s};  // The last that was answered.
-  std::atomic<int> failed_refreshes_{0};    // Since then.
+  std::atomic<int> failed_refreshes_{0};    // Since then, of those that timed out.
+  std::atomic<int> failures_{0};            // And of any kind.
+  std::atomic<size_t> next_seed_{0};
   mutable Mutex mutex_;
   std::shared_ptr<const Routes> routes_ ABSL_GUARDED_BY(mutex_);
   std::map<std::pair<std::string, NodeId>, Endpoint> endpoints_ ABSL_GUARDED_BY(mutex_);

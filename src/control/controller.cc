@@ -191,6 +191,7 @@ Result<> Controller::follow(const Head& head, const std::vector<Entry>& log) {
   if (map->epoch != head.epoch) return fail(Errc::kInvalidArgument, "the map in etcd is cut short");
   LH_TRY(context_.check_copies(*map));
   map->lineage = head.lineage;
+  if (head.format != kRecordFormat && peers_ == PeerCheck::kPassed) peers_ = PeerCheck::kDue;
   freshness_.offer(*std::move(map));
   return {};
 }
@@ -207,7 +208,7 @@ void Controller::check_peers(uint32_t record_format) {
                  recovery_.note_peers_map(cluster, pong.epoch);
                  peers_checked_ = context_.now();
                }
-               if (record_format != kRecordFormat && !joined_ && pong.error &&
+               if (record_format != kRecordFormat && context_.listed() == nullptr && pong.error &&
                    pong.error->code == Errc::kInvalidArgument)
                  health_ = *pong.error;
              }

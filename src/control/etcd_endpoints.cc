@@ -19,6 +19,9 @@ namespace {
 using grpc::StatusCode;
 
 constexpr Duration kLoginTimeout = 2500ms;  // etcd hashes the password, slowly on purpose.
+// It goes on hashing for a login that has been given up, so each that times out doubles the limit.
+constexpr int kMostLoginDoublings = 4;
+constexpr Duration kTokenDoubt = 2s;
 // TCP tries a silent connection ever more rarely, so after a cut a new one is through sooner.
 constexpr Duration kLongestSilence = 1s;
 constexpr size_t kMaxQuotedReply = 200;
@@ -115,8 +118,28 @@ Result<> Endpoints::call(Duration timeout, const Rpc& rpc) {
   const Attempt made = attempt(timeout, *current, rpc);
   note(made);
   if (made.status.ok()) return {};
-  if (may_blame_token(made.status.error_code())) forget_token(*current);
+  if (may_blame_token(made.status.error_code()) ||
+      (!current->empty() && made.status.error_code() == StatusCode::DEADLINE_EXCEEDED &&
+       answers_only_without_token(timeout)))
+    forget_token(*current);
   return explain(made, !current->empty());
+}
+
+// A simple token names an index in the log of the etcd that gave it. One that has lost its data
+// waits to reach that index before it judges the token. A call with no token it refuses at once.
+bool Endpoints::answers_only_without_token(Duration timeout) {
+  {
+    const Lock lock(mutex_);
+    if (boot_time() - token_trusted_at_ < kTokenDoubt) return false;
+    token_trusted_at_ = boot_time();
+  }
+  const Attempt made = attempt(timeout, "", [](const Channel& channel, auto& context) {
+    etcdserverpb::RangeRequest request;
+    request.set_key("/");
+    etcdserverpb::RangeResponse reply;
+    return etcdserverpb::KV::Stub(channel).Range(&context, request, &reply);
+  });
+  return may_blame_token(made.status.error_code());
 }
 
 // Another etcd does not know the token in use.
@@ -183,7 +206,7 @@ void Endpoints::note(const Attempt& attempt) {
   Member& member = members_[attempt.turn % members_.size()];
   if (is_answer(attempt.status.error_code())) {
     answered_ = true;
-    member.heard_at = boot_time();
+    token_trusted_at_ = member.heard_at = boot_time();
     return;
   }
   if (attempt.turn != turn_) return;
@@ -226,7 +249,9 @@ Endpoints::Attempt Endpoints::log_in(std::string& token, std::optional<size_t> u
   const auto authenticate = [&](const Channel& channel, auto& context) {
     return etcdserverpb::Auth::Stub(channel).Authenticate(&context, request, &reply);
   };
-  Attempt made = attempt(kLoginTimeout, "", authenticate, url);
+  Attempt made = attempt(kLoginTimeout * (1 << late_logins_), "", authenticate, url);
+  const bool late = made.status.error_code() == StatusCode::DEADLINE_EXCEEDED;
+  late_logins_ = late ? std::min(late_logins_ + 1, kMostLoginDoublings) : 0;
   token = reply.token();
   return made;
 }

@@ -52,6 +52,7 @@ class Endpoints {
   void note(const Attempt& attempt);
   Error explain(const Attempt& attempt, bool logged_in);
   Attempt log_in(std::string& token, std::optional<size_t> url);
+  bool answers_only_without_token(Duration timeout);
   Result<std::string> token();
   void forget_token(const std::string& rejected);
 
@@ -63,6 +64,8 @@ class Endpoints {
   std::set<grpc::ClientContext*> calls_ ABSL_GUARDED_BY(mutex_);
   grpc::ClientContext* stream_ ABSL_GUARDED_BY(mutex_) = nullptr;
   bool closed_ ABSL_GUARDED_BY(mutex_) = false;
+  Time token_trusted_at_ ABSL_GUARDED_BY(mutex_){0};
+  std::atomic<int> late_logins_ = 0;  // In a row.
   Mutex token_mutex_;
   std::string token_ ABSL_GUARDED_BY(token_mutex_);
 };

@@ -2,6 +2,9 @@
 
 #include <sys/resource.h>
 
+#include <future>
+#include <thread>
+
 #include "base/error.h"
 #include "store/policy.h"
 #include "wire/secret.h"
@@ -79,6 +82,14 @@ Result<> check_open_files(unsigned threads) {
               "the limit on open files (ulimit -n) is {}; a node with {} threads needs {}, and one "
               "more for each connection",
               limit.rlim_cur, threads, needed);
+}
+
+// The libraries behind a member's thread pools hang or abort if a thread cannot start.
+void try_threads(unsigned count) {
+  std::vector<std::jthread> threads;
+  std::promise<void> finished;  // Its end lets them go, however this function ends.
+  const std::shared_future<void> end = finished.get_future();
+  while (threads.size() < count) threads.emplace_back([end] { end.wait(); });
 }
 
 Result<std::string> advertised(const NodeOptions& options, const wire::Listener& listener) {

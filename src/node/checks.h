@@ -14,6 +14,8 @@ Result<> check(const NodeOptions& options);
 // The folder for the node's socket, or nothing.
 std::string socket_dir(const NodeOptions& options);
 Result<> check_open_files(unsigned threads);
+// Throws as std::thread does, unless that many more can run at once.
+void try_threads(unsigned count);
 
 // The address to give to others, if `listener` is one that the node may serve on.
 Result<std::string> advertised(const NodeOptions& options, const wire::Listener& listener);

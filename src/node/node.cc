@@ -34,6 +34,8 @@ constexpr Duration kShortRejoinWait = 5s;
 // How long a node that is stopping waits for the writes in flight, and then for its last replies.
 constexpr Duration kLastWrites = 2s;
 constexpr Duration kLinger = 250ms;
+// Of a member: for the gate, timers, peers, etcd and gRPC, with some to spare.
+constexpr unsigned kOtherThreads = 48;
 
 bool wait_for(absl::FunctionRef<bool()> condition, Duration limit) {
   const auto deadline = std::chrono::steady_clock::now() + limit;
@@ -72,11 +74,14 @@ class RunningNode final : public Node {
     if (timers_) timers_->stop();
     for (Worker& worker : workers_) worker.stop();
     engine_.reset();
+    fetch_.reset();
+    if (segment_ && options_.segment.empty()) free_segment();
   }
 
   Result<> start() {
     LH_TRY(check(options_));
     LH_TRY(check_open_files(control_threads(options_) + fetch_threads(options_)));
+    if (!alone()) try_threads(threads_ + fetch_threads(options_) + kOtherThreads);
     Result<wire::Listener> listener = wire::bind_tcp(options_.listen);
     LH_TRY(listener);
     const Result<std::string> address = advertised(options_, *listener);
@@ -133,6 +138,27 @@ class RunningNode final : public Node {
   bool finish_writes() {
     engine_->replica.stopping = true;
     return wait_for([&] { return !engine_->replica.has_client_writes(); }, kLastWrites);
+  }
+
+  // A stalled client's mapping would otherwise keep all of an unnamed segment in RAM. What is under
+  // a lease stays until then, since a view may point into it.
+  void free_segment() {
+    std::vector<Extent> leased;
+    for (uint32_t number = 0; store_ && number < store::kShards; ++number) {
+      store::Guard guard(*store_);
+      const store::Shard& shard = guard.lock(number);
+      const store::Table& table = shard.table();
+      for (uint32_t id = 0; id < table.slots_used(); ++id) {
+        const store::Object object = table.at(id);
+        if (!object.holds_bytes() || !object.slot().lease.held(shard.now())) continue;
+        leased.push_back(
+            {table.geometry().slots_offset(number) + id * segment::kSlotSize, segment::kSlotSize});
+        for (const store::PackedExtent& extent : object.extents())
+          leased.push_back(extent.unpack(table.arena_offset()));
+      }
+    }
+    store_.reset();
+    segment_->free_all_but(std::move(leased));
   }
 
   Error foreign_segment() const {

@@ -82,8 +82,9 @@ Duration Replica::time_since(uint64_t earlier_ticks) const {
 uint64_t Replica::ticks_in(Duration time) { return time.count() >> wire::kClusterTickShift; }
 
 Version Replica::next_version(const Locked& at) {
-  Version& last = store_.state().partitions[at.id].last_version;
-  return last = newest_version(at) + 1;
+  const Version version = newest_version(at) + 1;
+  at.state().raise_last_version(version);
+  return version;
 }
 
 Version Replica::newest_version(const Locked& at) const {
@@ -123,11 +124,11 @@ void Replica::adopt(const std::shared_ptr<const PartitionMap>& map) {
   if (store_.state().cluster != map->cluster) {
     foreign_ = store_.counters()[store::kObjects] > 0;
     if (foreign_) return;
-    for (store::PartitionState& state : store_.state().partitions) state.since = 0;
+    for (store::PartitionState& state : store_.state().partitions) state.set_since(0);
     // Terms start again, so the old versions would hold the horizons far in the future.
     for (uint32_t number = 0; number < store::kShards; ++number)
       store::Guard(store_).lock(number).log().clear();
-    store_.state().cluster = map->cluster;
+    store_.state().set_keys_of(map->cluster, store_.state().hashing);
   }
   foreign_ = !store_.hash_by(map->hashing);
   if (foreign_) return;
@@ -202,19 +203,19 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   const Role& now = partition.role;
   if (now.term != was.term && (was.duty != Duty::kHead || now.term != was.term + 1))
     partition.head_since = now.term;
-  std::atomic<Term>& since = store_.state().partitions[id].since;
+  store::PartitionState& state = store_.state().partitions[id];
+  const Term since = state.since;
   const bool is_void = now.since == 0 ? since != 0 || !shard.empty(id)
                                       : since < now.base || since > std::max(now.term, now.since);
   if (listed && !partition.erasing && is_void) {
-    since = 0;
+    state.set_since(0);
     partition.erasing = true;
     partition.sweep_cursor = 0;
   }
   if (partition.erasing && shard.empty(id) && partition.pending.empty()) finish_erasing(id);
   begin_part(id);
   // A dormant layer may hold a write that never got here, and the log cannot speak for that.
-  Version& horizon = store_.state().partitions[id].horizon;
-  if (now.incomplete()) horizon = std::max(horizon, first_version(now.term));
+  if (now.incomplete()) state.raise_horizon(first_version(now.term));
 
   // A joiner needs none for the copies before it. Should they become a layer, that has
   // every write that the joiner has.
@@ -229,7 +230,7 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
 
 void Replica::finish_erasing(PartitionId id) {
   store::PartitionState& state = store_.state().partitions[id];
-  state.last_version = state.horizon = 0;
+  state.change([&] { state.last_version = state.horizon = 0; });
   partitions_[id].erasing = false;
   partitions_[id].sweep_cursor = kEndPosition;
 }
@@ -241,8 +242,8 @@ void Replica::begin_part(PartitionId id) {
   const Role& role = partition.role;
   if (state.since < role.since && !partition.erasing && partition.pending.empty()) {
     const Version joined = first_version(role.incomplete() ? role.term : role.since);
-    state.horizon = std::max(state.horizon, alone_ ? ticks() : joined);
-    state.since = role.since;
+    state.raise_horizon(alone_ ? ticks() : joined);
+    state.set_since(role.since);
   }
   partition.ready = role.since != 0 && state.since >= role.since;
 }

@@ -305,8 +305,17 @@ Segment::~Segment() {
   if (!liveness_holder_.joinable()) return;
   stopping_.set_value();
   liveness_holder_.join();
-  // A stalled client's mapping would otherwise keep all of an unnamed segment in RAM.
-  if (path_.empty()) free_pages(file_, kStateOffset, geometry_.total());
+}
+
+void Segment::free_all_but(std::vector<Extent> kept) {
+  std::ranges::sort(kept, {}, &Extent::offset);
+  kept.push_back({geometry_.file_size(), 0});
+  uint64_t start = kStateOffset;
+  for (const Extent& extent : kept) {
+    if (const uint64_t end = extent.offset / kPageSize * kPageSize; end > start)
+      free_pages(file_, start, end - start);
+    start = std::max(start, round_up(extent.offset + extent.length, kPageSize));
+  }
 }
 
 bool Segment::reserve(uint64_t offset, uint64_t length) {

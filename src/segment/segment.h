@@ -6,11 +6,13 @@
 #include <memory>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "base/clock.h"
 #include "leasehold/result.h"
 #include "segment/memory.h"
 #include "segment/read_only.h"
+#include "segment/reader.h"
 
 namespace leasehold::segment {
 
@@ -32,6 +34,8 @@ class Segment final : public Memory {
   // Bytes that the node keeps beside its objects. A kill leaves the old ones or the new.
   Result<std::string> notes() const;
   Result<> replace_notes(std::string_view notes);
+  // Frees every page that has none of those bytes, even if clients still map it.
+  void free_all_but(std::vector<Extent> kept);
   // Unless sealed(), the node's own user and root can reopen this for writing.
   Result<Fd> open_read_only() const;
   bool sealed() const { return sealed_.has_value(); }

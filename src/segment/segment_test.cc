@@ -171,6 +171,14 @@ TEST_F(SegmentTest, WipingFreesItsPagesThoughAClientStillMapsThem) {
   EXPECT_LE(static_cast<uint64_t>(status.st_blocks) * 512, kHugePage);
 }
 
+TEST_F(SegmentTest, AllItsPagesCanBeFreedButThoseThatAreWanted) {
+  (*Segment::open(path_, geometry_))->free_all_but({{first_byte_ + 16, 16}});
+  struct stat status {};
+  stat(path_.c_str(), &status);
+  EXPECT_LE(static_cast<uint64_t>(status.st_blocks) * 512, 2 * kHugePage);
+  EXPECT_EQ(byte_at(first_byte_), 'x');
+}
+
 TEST_F(SegmentTest, ExtentsThatMeetAtPageBoundariesMapAsOne) {
   set_byte(first_byte_ + 3 * kPageSize - 1, 'w');
   const auto reader = *Reader::open(Fd(open(path_.c_str(), O_RDONLY)));

@@ -5,6 +5,8 @@
 #include <atomic>
 
 #include "base/key.h"
+#include "leasehold/result.h"
+#include "store/check.h"
 #include "store/object.h"
 
 namespace leasehold::store {
@@ -24,21 +26,54 @@ struct alignas(64) ShardState {
   State intent_undone;
   std::atomic<uint32_t> table_format;  // 0 while any slot may still be in format 1.
   std::atomic<uint32_t> terms_format;  // 0 while any Terms::ended may still be a count of grants.
+  Check log_check;
 };
+static_assert(sizeof(ShardState) == 64);
 
 struct PartitionState {
+  // Every change goes through this.
+  template <typename Change>
+  void change(Change make) {
+    check.during([&] {
+      make();
+      return sum();
+    });
+  }
+  void raise_last_version(Version version) {
+    if (version > last_version) change([&] { last_version = version; });
+  }
+  void raise_horizon(Version version) {
+    if (version > horizon) change([&] { horizon = version; });
+  }
+  void set_since(uint32_t term) {
+    change([&] { since.store(term, std::memory_order_relaxed); });
+  }
+  uint32_t sum() const {
+    return Check::sum(last_version, horizon, since.load(std::memory_order_relaxed));
+  }
+
   Version last_version;
   Version horizon;              // The write log may have forgotten writes up to this version.
   std::atomic<uint32_t> since;  // The term in which this copy began, or 0 while it is void.
+  Check check;
 };
+static_assert(sizeof(PartitionState) == 24);
 
 struct NodeState {
+  // Checks what the last process left, and gives checks to a segment from before there were any.
+  Result<> verify();
+  void set_keys_of(uint64_t new_cluster, Hashing new_hashing);
+  void set_clock_offset(int64_t offset);
+
   uint64_t cluster;      // The cluster that the objects belong to, or 0.
   int64_t longest_span;  // The longest that any process has let a lease run, in nanoseconds.
   std::array<ShardState, kShards> shards;
   std::array<PartitionState, kPartitions> partitions;
   std::atomic<Hashing> hashing;  // By which its keys are in their partitions.
   int64_t clock_offset;  // See SegmentClock. In nanoseconds and odd, or 0 until it is known.
+  Check keys_check;      // Of `cluster` and `hashing`.
+  Check clock_check;
+  Check has_checks;  // Its sum is 0 until all the others are right.
 };
 static_assert(sizeof(NodeState) <= segment::kStateSize);
 

@@ -17,7 +17,7 @@ class SegmentClock final : public Clock {
     // An offset that no namespace can have now is damaged, or dates from before a reboot.
     const int64_t least = own - clock.now().count();
     if (state.clock_offset == 0 || state.clock_offset < least || state.clock_offset > kMostOffset)
-      state.clock_offset = own;
+      state.set_clock_offset(own);
     shift_ = Duration(state.clock_offset - own);
   }
 

@@ -38,6 +38,7 @@ Store::Store(segment::Memory& memory, const Clock& clock, Options options)
 
 Result<std::unique_ptr<Store>> Store::open(segment::Memory& memory, const Clock& clock,
                                            Options options, unsigned threads) {
+  LH_TRY(memory.at<NodeState>(segment::kStateOffset)->verify());
   auto store = std::make_unique<Store>(memory, clock, std::move(options));
   LH_TRY(store->recover(threads));
   return store;
@@ -113,7 +114,7 @@ bool Store::had_grouped_keys() const {
 bool Store::hash_by(Hashing hashing) {
   if (hashing == state_.hashing) return true;
   if (had_grouped_keys()) return false;
-  state_.hashing = hashing;
+  state_.set_keys_of(state_.cluster, hashing);
   return true;
 }
 

@@ -1,5 +1,7 @@
 #include "store/write_log.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/probe.h"
 
 namespace leasehold::store {
@@ -11,13 +13,29 @@ WriteLog::WriteLog(segment::Memory& memory, uint32_t shard)
                memory.geometry().log_entries) {}
 
 void WriteLog::recover(const Table& table) {
+  for (const Entry& entry : entries_) sum_ ^= sum_of(entry.tag, entry.version);
+  if (!state_.log_check.accepts(sum_ ^ Check::sum(state_.log_next))) {
+    spdlog::warn("a write log of the segment is damaged; retries of earlier writes will fail");
+    for (auto id = static_cast<uint32_t>(&state_ - node_.shards.data()); id < kPartitions;
+         id += kShards)
+      node_.partitions[id].raise_horizon(node_.partitions[id].last_version);
+    clear();
+  }
+  state_.log_check.set(sum_ ^ Check::sum(state_.log_next));
   const uint64_t intent = state_.intent;
   if (intent != 0 && intent <= table.slots_used() && state_.intent_entry < entries_.size() &&
       table.at(intent - 1).state() == state_.intent_undone) {
     LH_PROBE("log.unfinished_write");
-    entries_[state_.intent_entry].tag = 0;
+    erase(entries_[state_.intent_entry]);
   }
   end();
+}
+
+void WriteLog::erase(Entry& entry) {
+  change([&] {
+    sum_ ^= sum_of(entry.tag.load(std::memory_order_relaxed), entry.version);
+    entry.tag.store(0, std::memory_order_release);
+  });
 }
 
 void WriteLog::intend(const Entry& entry, Object object, State undone) {
@@ -27,20 +45,21 @@ void WriteLog::intend(const Entry& entry, Object object, State undone) {
 }
 
 void WriteLog::add(PartitionId partition, uint64_t id, Version version, Object object) {
-  Version& last = node_.partitions[partition].last_version;
-  last = std::max(last, version);
+  node_.partitions[partition].raise_last_version(version);
   if (id == 0) return;
   const uint64_t next = state_.log_next.load(std::memory_order_relaxed);
   Entry& entry = entries_[next % entries_.size()];
   if (const uint64_t old = entry.tag.load(std::memory_order_relaxed); old != 0) {
-    Version& horizon = node_.partitions[old % kPartitions].horizon;
-    horizon = std::max(horizon, entry.version);
-    entry.tag.store(0, std::memory_order_release);
+    node_.partitions[old % kPartitions].raise_horizon(entry.version);
+    erase(entry);
   }
-  state_.log_next.store(next + 1, std::memory_order_release);
-  if (object) intend(entry, object, object.state());
-  entry.version = version;
-  entry.tag.store(tag_of(partition, id), std::memory_order_release);
+  change([&] {
+    state_.log_next.store(next + 1, std::memory_order_release);
+    if (object) intend(entry, object, object.state());
+    entry.version = version;
+    entry.tag.store(tag_of(partition, id), std::memory_order_release);
+    sum_ ^= sum_of(tag_of(partition, id), version);
+  });
 }
 
 void WriteLog::take_back(PartitionId partition, uint64_t id, Object object) {
@@ -48,14 +67,17 @@ void WriteLog::take_back(PartitionId partition, uint64_t id, Object object) {
   if (entry == nullptr) return;
   intend(*entry, object, State::kFree);
   object.set_state(State::kFree);
-  entry->tag = 0;
+  erase(*entry);
   end();
 }
 
 void WriteLog::clear() {
-  for (Entry& entry : entries_.first(std::min<uint64_t>(state_.log_next, entries_.size())))
-    entry.tag = 0;
-  state_.log_next = 0;
+  change([&] {
+    for (Entry& entry : entries_) {
+      if (entry.tag != 0) entry.tag = 0;
+    }
+    state_.log_next = sum_ = 0;
+  });
 }
 
 Version WriteLog::find(PartitionId partition, uint64_t id) const {

@@ -13,7 +13,8 @@ class WriteLog {
  public:
   WriteLog(segment::Memory& memory, uint32_t shard);
 
-  // Undoes the entry of a write that the last process did not finish.
+  // Undoes the entry of a write that the last process did not finish. A log that fails its check
+  // is forgotten, so that no retry of an earlier write is judged by it.
   void recover(const Table& table);
 
   // Logs a write. If it changes the state of `object`, call end() once it has: a restart in between
@@ -41,11 +42,23 @@ class WriteLog {
     return id * kPartitions + partition;
   }
   Entry* search(uint64_t tag) const;
+  static uint32_t sum_of(uint64_t tag, Version version) {
+    return tag == 0 ? 0 : Check::sum(0, tag, version);
+  }
+  template <typename Change>
+  void change(Change make) {
+    state_.log_check.during([&] {
+      make();
+      return sum_ ^ Check::sum(state_.log_next.load(std::memory_order_relaxed));
+    });
+  }
+  void erase(Entry& entry);
   void intend(const Entry& entry, Object object, State undone);
 
   NodeState& node_;
   ShardState& state_;
   std::span<Entry> entries_;
+  uint32_t sum_ = 0;  // The exclusive or of those of the entries that are in use.
 };
 
 }  // namespace leasehold::store

@@ -53,6 +53,28 @@ TEST_F(Identity, ACallToAPeerOutlivesTheConnectionThatWasKeptForIt) {
   EXPECT_EQ(error_text(caller.call(peer, R"({"op": "ping"})", kPatience)), "no error");
 }
 
+TEST_F(Identity, ASeedAddressThatAnotherClusterHasTakenMovesNoClientThere) {
+  start(2);
+  put("key", "value");
+  const NodeProcess other({"--etcd", etcd_url_, "--name", "other", "--copies", "1"});
+  const std::string seeds = other.address() + "," + nodes_[0]->address();
+  EXPECT_EQ(error_code(must(Client::open(seeds)).get("key")), Errc::kInvalidArgument);
+}
+
+// A try at a silent member takes so long that the first is trusted again before the last has
+// failed.
+TEST_F(Identity, AClientTurnsToItsSeedsWhenEveryMemberItKnowsHasGone) {
+  start(8);
+  const std::string spare = own_host() + ":7400";
+  const Client client = must(Client::open(nodes_[0]->address() + "," + spare, {.timeout = 20s}));
+  must(client.contains("key"));
+  std::deque<Frozen> frozen;
+  for (const auto& node : nodes_) frozen.emplace_back(*node);
+  const NodeProcess other(
+      {"--etcd", etcd_url_, "--name", "other", "--copies", "1", "--listen", spare});
+  EXPECT_EQ(error_text(client.contains("key")), "no error");
+}
+
 // The pipe says when the node has its port, and the lock then keeps it from its segment.
 TEST_F(Identity, ANodeThatIsStillStartingHoldsItsPort) {
   const node::NodeOptions options{.listen = own_host() + ":7400",

@@ -52,6 +52,17 @@ TEST_P(Restart, P5_AnOldLeaseAndTokenMeanNothingToANewNodeWithTheSameLayout) {
   EXPECT_FALSE(fits(kMost, 100ms));
 }
 
+TEST_P(Restart, P1_AnOpenViewOutlastsACleanStopOfANodeThatHasNoSegment) {
+  start();
+  const std::string value = test_value(1, 100 * kKiB);
+  put("before", "other");
+  put("key", value);
+  const Lease held = lease("key");
+  const View view = must(held.view());
+  node_->stop();
+  EXPECT_TRUE(as_text(view.bytes()) == value);
+}
+
 TEST_P(Restart, P5_AGetCutOffAfterItsGrantRetriesByItself) {
   start_durable();
   const std::string value = test_value(1, kMiB);

@@ -1,0 +1,8 @@
+# A low limit on threads hung or aborted a member's start
+
+- **Found by** a model tester of the operator's tools.
+- **Showed** as a silent hang or an abort for most limits from 14 to 38.
+- **Cause:** the thread pools of cpp-httplib and gRPC do not unwind when a thread cannot start.
+- **Fix:** a member first starts as many threads as it will need, and refuses with the limit's name if it cannot.
+- **Test:** `thread_limit_hangs_or_aborts_start` in `tests/bugs`.
+- **Cost:** it asks for a few more threads than it uses.

@@ -1,0 +1,48 @@
+#include "store/node_state.h"
+
+#include "base/error.h"
+
+namespace leasehold::store {
+namespace {
+
+constexpr uint32_t kHasChecks = Check::sum(1);
+
+uint32_t keys_sum(const NodeState& state) {
+  return Check::sum(state.cluster, static_cast<uint64_t>(state.hashing.load()));
+}
+
+}  // namespace
+
+// Each check is set afresh, since a kill may have left it open.
+Result<> NodeState::verify() {
+  const bool checked = !has_checks.accepts(0);
+  const auto holds = [checked](Check& check, uint32_t sum) {
+    if (checked && !check.accepts(sum)) return false;
+    check.set(sum);
+    return true;
+  };
+  if (!holds(keys_check, keys_sum(*this)) || !holds(clock_check, Check::sum(clock_offset)))
+    return fail(Errc::kInvalidArgument, "its cluster, hashing or clock offset fails its check");
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (!holds(partitions[id].check, partitions[id].sum()))
+      return fail(Errc::kInvalidArgument, "the state of partition {} fails its check", id);
+  }
+  if (checked) return {};
+  for (ShardState& shard : shards) shard.log_check.suspend();
+  has_checks.set(kHasChecks);
+  return {};
+}
+
+void NodeState::set_keys_of(uint64_t new_cluster, Hashing new_hashing) {
+  keys_check.during([&] {
+    cluster = new_cluster;
+    hashing = new_hashing;
+    return keys_sum(*this);
+  });
+}
+
+void NodeState::set_clock_offset(int64_t offset) {
+  clock_check.during([&] { return Check::sum(clock_offset = offset); });
+}
+
+}  // namespace leasehold::store

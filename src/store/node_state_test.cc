@@ -1,0 +1,66 @@
+// Damage to what a segment remembers besides its objects.
+#include "store/node_state.h"
+
+#include <gtest/gtest.h>
+
+#include "store/test_store.h"
+
+namespace leasehold::store {
+namespace {
+
+class DamagedState : public testing::Test {
+ protected:
+  static constexpr uint64_t kWrite = 77;
+
+  DamagedState() {
+    state_.set_keys_of(5, Hashing::kByGroup);
+    partition_.set_since(3);
+    log_a_write();
+  }
+
+  void log_a_write() {
+    Guard guard(*store_.operator->());
+    guard.lock(0).log().add(0, kWrite, partition_.last_version + 1);
+    guard.lock(0).log().end();
+  }
+
+  static void flip(void* field, size_t bit) {
+    static_cast<char*>(field)[bit / 8] ^= static_cast<char>(1 << bit % 8);
+  }
+
+  TestStore store_{
+      std::make_unique<segment::PrivateMemory>(segment::Geometry{
+          .memory = 64 * kKiB, .slots = 64, .heap_bytes = 32 * kKiB, .log_entries = 8}),
+      {}};
+  NodeState& state_ = *store_.memory().at<NodeState>(segment::kStateOffset);
+  PartitionState& partition_ = state_.partitions[0];
+};
+
+TEST_F(DamagedState, AFlippedBitInTheClusterTheClockOrAPartitionIsRefused) {
+  const std::vector<std::pair<void*, size_t>> fields{{&state_.cluster, 8},
+                                                     {&state_.hashing, 1},
+                                                     {&state_.clock_offset, 8},
+                                                     {&partition_, sizeof partition_}};
+  for (const auto& [field, size] : fields) {
+    for (size_t bit = 0; bit < 8 * size; ++bit) {
+      flip(field, bit);
+      ASSERT_FALSE(store_.restart().ok()) << size << " " << bit;
+      flip(field, bit);
+    }
+    ASSERT_TRUE(store_.restart().ok());
+  }
+}
+
+TEST_F(DamagedState, AWriteLogWithAFlippedBitSpeaksForNoEarlierWrite) {
+  ASSERT_TRUE(store_.restart().ok());
+  ASSERT_EQ(partition_.horizon, 0);
+  for (size_t bit = 0; bit < 8 * segment::kLogEntrySize; bit += 7) {
+    flip(store_.memory().at<char>(store_.memory().geometry().log_offset(0)), bit);
+    ASSERT_TRUE(store_.restart().ok());
+    ASSERT_EQ(partition_.horizon, partition_.last_version) << bit;
+    log_a_write();
+  }
+}
+
+}  // namespace
+}  // namespace leasehold::store
