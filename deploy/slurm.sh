@@ -45,20 +45,34 @@ each=(srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none
   --ntasks="${#machines[@]}" --ntasks-per-node=1 --cpus-per-task="$SLURM_CPUS_ON_NODE")
 "${each[@]}" leasehold agent >"$work/agents.log" 2>&1 &
 services+=($!)
+# A node may take minutes to start, and says nothing if it is killed. So each has a heartbeat.
 # shellcheck disable=SC2016 # Each machine puts in its own name.
-"${each[@]}" bash -c 'exec leasehold serve --advertise "$SLURMD_NODENAME:$0" "$@"' "$port" \
+node='(while kill -0 $$ && [[ ! -e $started ]]; do
+    echo "starting $SLURMD_NODENAME"
+    sleep 1
+  done 2>/dev/null &)
+  exec leasehold serve --advertise "$SLURMD_NODENAME:$0" "$@"'
+started=$work/started "${each[@]}" bash -c "$node" "$port" \
   --listen "0.0.0.0:$port" --memory "$memory" --socket-dir none \
   --copies $((${#machines[@]} > 1 ? 2 : 1)) --etcd "$url" --etcd-ca-file "$work/cert" \
   --etcd-cert-file "$work/cert" --etcd-key-file "$work/key" >"$work/nodes.log" 2>&1 &
 services+=($!)
 
+# Whether a node has had no heartbeat while the others had about 20 each.
+one_has_died() {
+  local beats=$((20 * ${#machines[@]})) recent
+  recent=$(grep '^starting ' "$work/nodes.log" | tail -n "$beats")
+  (($(wc -l <<<"$recent") == beats && $(sort -u <<<"$recent" | wc -l) < ${#machines[@]}))
+}
+
 until (($(grep -c '^ready ' "$work/nodes.log") == ${#machines[@]})); do
-  if grep '^leasehold: ' "$work/nodes.log" >&2 || (($(jobs -pr | wc -l) < 3)); then
+  if grep '^leasehold: ' "$work/nodes.log" >&2 || (($(jobs -pr | wc -l) < 3)) || one_has_died; then
     echo "The cluster did not start. Its logs are in $work." >&2
     exit 1
   fi
   sleep 0.2
 done
+touch "$work/started"
 
 addresses=$(printf "%s:$port," "${machines[@]}")
 LEASEHOLD_ADDRESS=${addresses%,} "$@"

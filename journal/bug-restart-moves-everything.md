@@ -15,6 +15,11 @@ an old copy can rejoin. The last layer of a merge leaves no tombstone for a key 
 into such a tombstone, and the key missed until its newer value came. The simulator found that in 2 of 800 seeds. That tombstone now stays hidden
 (`Marks.AMarkFromAStandInGivesNoMissBeforeTheMergeHasEnded`).
 
+**A bug of the fix,** found by reading it. A holder with no room for the newer kept values stayed stuck, and its older keys could not be read to make
+room. After 3 s such a partition now moves to a member that has room, as in a drain (`Planner.AMergeMovesOffAHolderThatHasNoRoomForIt`,
+`RollingRestart.EveryKeyComesBackThoughANodeHasNoRoomForWhatItMissed`). That needs members with no part in it yet. In a cluster too small to have them,
+it counts in `partitions_no_room` until kept objects are removed or a node is added.
+
 **Tests.** `Planner.NoDataIsSentToStandInsAfterEveryNodeHasStoppedInTurn` and `RollingRestart.WithOneCopyMovesOnlyWhatWasWrittenMeanwhile`.
 The simulator makes such a merge about once a seed.
 

@@ -10,6 +10,7 @@
 
 #include "base/units.h"
 #include "bench/command.h"
+#include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/failure.h"
 #include "cli/signals.h"
@@ -395,7 +396,7 @@ int run(int argc, char** argv) {
   const auto named = [&](CLI::App* each) { return argc > 1 && each->get_name() == argv[1]; };
   if (app.get_subcommands(named).empty()) bench::add_command(app);
   try {
-    app.parse(argc, argv);
+    app.parse(words_for(app, {argv + 1, argv + argc}));
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::Success& request) {

@@ -1,5 +1,6 @@
 #include "cli/output.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -24,14 +25,31 @@ void write_all(int fd, Bytes bytes, std::string_view name) {
   }
 }
 
+// A path such as /dev/stdout or /dev/fd/3 names a file that is open already, perhaps to append.
+// Gives that descriptor, or -1.
+int descriptor_of(const std::filesystem::path& path, const struct stat& file) {
+  int named = -1;
+  if (!absl::SimpleAtoi(path.filename().string(), &named)) named = -1;
+  for (const int fd : {named, STDOUT_FILENO, STDERR_FILENO}) {
+    struct stat open {};
+    if (fstat(fd, &open) == 0 && open.st_dev == file.st_dev && open.st_ino == file.st_ino &&
+        (fcntl(fd, F_GETFL) & O_ACCMODE) != O_RDONLY)
+      return fd;
+  }
+  return -1;
+}
+
 }  // namespace
 
 Output::Output(const std::string& path) : path_(path) {
   struct stat old {};
   const bool exists = stat(path.c_str(), &old) == 0;
-  if (path == "-" || path == "/dev/stdout") {
-    path_ = kStandardOutput;
-    file_ = Fd(dup(STDOUT_FILENO));
+  int inherited = exists ? descriptor_of(path, old) : -1;
+  if (path == "-" || path == "/dev/stdout") inherited = STDOUT_FILENO;
+  if (inherited >= 0) {
+    is_standard_ = inherited == STDOUT_FILENO;
+    if (is_standard_) path_ = kStandardOutput;
+    file_ = Fd(dup(inherited));
   } else if (exists && !S_ISREG(old.st_mode)) {
     file_ = Fd(open(path.c_str(), O_WRONLY | O_CLOEXEC));
   } else {

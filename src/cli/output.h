@@ -18,11 +18,13 @@ class Output {
 
   void write(Bytes bytes);
   void commit();
+  bool is_standard() const { return is_standard_; }
 
  private:
   std::string path_;
   std::string partial_;  // Gets the bytes until commit(). Empty for a pipe or a device.
   Fd file_;
+  bool is_standard_ = false;
 };
 
 // Writes to standard output, unbuffered.

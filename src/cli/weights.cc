@@ -66,7 +66,7 @@ void weights_fetch(const Session& session, const WeightsArgs& args) {
       quit(Exit::kChanged, "a lease ended, and '{}' has since changed", printable(args.name));
   }
   output.commit();
-  if (args.file != "-") print(fmt::format("{}\n", version));
+  if (!output.is_standard()) print(fmt::format("{}\n", version));
 }
 
 void weights_remove(const Session& session, const WeightsArgs& args) {

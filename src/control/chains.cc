@@ -60,9 +60,7 @@ void apply_report(Draft& draft, MemberIndex from, const Report& report) {
     Partition& partition = map.partitions[claim.partition];
     partition.no_room = true;
     if (const Copy* joiner = filled_by(partition, from)) {
-      Member& receiver = map.members[joiner->member];
-      if (!receiver.full) count_failure(receiver.refusals);
-      receiver.full = true;
+      note_full(map.members[joiner->member]);
       draft.stuck.push_back(claim.partition);
     } else if (restores(partition, from) && set_aside_returned(partition)) {
       // Its room may be taken by removed values, which it cannot find until the restore ends.

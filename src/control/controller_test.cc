@@ -201,6 +201,17 @@ TEST_F(ControllerTest, ADrainIsNotAcceptedWhileAMemberHasNotSaidWhatItKeeps) {
   EXPECT_EQ(accepted, false);
 }
 
+TEST_F(ControllerTest, ADrainCountsTheCopiesOfAMemberThatIsDown) {
+  SimCluster& sim = form(5, 2, 1, 1h);
+  sim.kept_bytes = SimCluster::kMemory * 60 / 100;
+  sim.kill(4);
+  sim.run_for(5s);
+  std::optional<bool> accepted;
+  sim.order(0, "drain", 1, [&](const auto& answer) { accepted = answer.ok(); });
+  sim.run_for(1s);
+  EXPECT_EQ(accepted, false);
+}
+
 TEST_F(ControllerTest, ADrainIsRefusedIfTheKeptObjectsWouldNotFit) {
   SimCluster& sim = form(4);
   for (const uint64_t percent : {70, 65}) {

@@ -18,9 +18,10 @@ struct Draft {
 
   // Must accompany every change that the data plane acts on. Returns the new term.
   Term new_term(PartitionId id) {
-    LH_CHECK(old.partitions[id].term < kMaxTerm);
+    const Term last = std::max(old.partitions[id].term, terms_above);
+    LH_CHECK(last < kMaxTerm);
     map.partitions[id].no_room = map.partitions[id].handover = false;
-    return map.partitions[id].term = old.partitions[id].term + 1;
+    return map.partitions[id].term = last + 1;
   }
 
   void set_up(Member& member, bool up) const {
@@ -51,6 +52,7 @@ struct Draft {
   const Situation& situation;
   Timers& timers;
   PartitionMap map;
+  Term terms_above = 0;  // A floor for new terms.
   std::map<NodeId, const Presence*> newest;
   std::map<std::pair<NodeId, uint64_t>, const Presence*> by_incarnation;
   std::set<std::tuple<uint64_t, PartitionId, Term>> agreed;
@@ -97,6 +99,9 @@ inline bool is_quiet(const Draft& draft, PartitionId id) {
 // A wait that doubles with each of `count` failures.
 inline Duration back_off(Duration first, uint8_t count) { return first * (1 << count) / 2; }
 inline void count_failure(uint8_t& count) { count = std::min<uint8_t>(count + 1, kMaxDoublings); }
+inline void note_full(Member& member) {
+  if (!std::exchange(member.full, true)) count_failure(member.refusals);
+}
 
 void apply_reports(Draft& draft);               // chains.cc
 void mark_departures(Draft& draft);             // members.cc

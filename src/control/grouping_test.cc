@@ -32,6 +32,13 @@ class Grouping : public testing::Test {
 
 TEST_F(Grouping, BeginsOnceEveryMemberIsBackWithNoKeyThatWouldMove) { EXPECT_TRUE(begins()); }
 
+TEST_F(Grouping, RaisesEveryTermAboveAllEarlierOnes) {
+  const Term highest = map_.partitions[7].term += 50;
+  Timers timers;
+  const PartitionMap next = plan(map_, situation_, timers);
+  for (const Partition& each : next.partitions) ASSERT_GT(each.term, highest);
+}
+
 TEST_F(Grouping, WaitsWhileAMemberHasSuchAKey) {
   situation_.nodes[1].report.can_group = false;
   EXPECT_FALSE(begins());

@@ -21,6 +21,19 @@ void write_order(Context& context, Order order, Callback<> done, Transaction tra
   });
 }
 
+// What the members that are up would keep, were each partition to have all its copies on them.
+uint64_t once_repaired(const PartitionMap& map, uint64_t kept_bytes) {
+  size_t present = 0;
+  for (const Partition& partition : map.partitions) {
+    const size_t in_sync = std::ranges::count_if(partition.chain, [&](const Copy& copy) {
+      return map.members[copy.member].up && copy.state != CopyState::kJoining;
+    });
+    present += partition.dormant.empty() ? std::min<size_t>(in_sync, map.copies) : 0;
+  }
+  const double share = static_cast<double>(std::max<size_t>(present, 1)) / kPartitions / map.copies;
+  return static_cast<uint64_t>(static_cast<double>(kept_bytes) / share);
+}
+
 // Whether the members that would take copies, once the orders are carried out, can hold them.
 Result<> check_room(PartitionMap map, const std::vector<Order>& orders, uint64_t kept_bytes) {
   size_t staying = 0;
@@ -46,10 +59,11 @@ Result<> check_room(PartitionMap map, const std::vector<Order>& orders, uint64_t
                 map.copies);
   }
   const auto room = static_cast<uint64_t>(static_cast<double>(memory) * kRepairCeiling);
+  kept_bytes = once_repaired(map, kept_bytes);
   if (kept_bytes <= room) return {};
   return fail(Errc::kInvalidArgument,
               "the nodes that would be left have room for {} of kept objects, and the cluster "
-              "holds {}; add a node or remove objects first",
+              "needs {}; add a node or remove objects first",
               format_size(room), format_size(kept_bytes));
 }
 

@@ -156,6 +156,25 @@ void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
   if (other) ledger.append(id, *other, CopyState::kJoining);
 }
 
+// Until a merge ends, older keys cannot be read, and so may never make room for it. If the head has
+// none, the partition moves to a member that has, and the merge goes on there.
+void relieve_full_head(Draft& draft, Ledger& ledger, PartitionId id) {
+  const Partition& partition = draft.map.partitions[id];
+  if (!partition.no_room || partition.fallback.merging == 0 || partition.chain.empty() ||
+      std::ranges::any_of(partition.chain, &Copy::replaced))
+    return;
+  const MemberIndex head = partition.chain[0].member;
+  if (draft.timers.age(Timers::Kind::kNoRoom, id, partition.term) < kMergeRoomWait ||
+      !ledger.can_give(head))
+    return;
+  const auto receiver = ledger.pick(id, Fit::kGood, head);
+  if (!receiver) return;
+  LH_PROBE("control.full_head_relieved");
+  note_full(draft.map.members[head]);
+  ledger.change(id, [](auto& chain) { chain[0].replaced = true; });
+  ledger.append(id, *receiver, CopyState::kJoining);
+}
+
 }  // namespace
 
 void place_copies(Draft& draft) {
@@ -169,6 +188,7 @@ void place_copies(Draft& draft) {
   for (PartitionId id = 0; id < kPartitions; ++id) {
     relieve_stand_ins(draft, ledger, id);
     recruit(draft, ledger, id);
+    relieve_full_head(draft, ledger, id);
     awaiting |= fill_is_put_off(draft.map, draft.map.partitions[id]);
   }
   if (draft.membership_has_settled() && !awaiting) start_moves(draft, ledger);

@@ -24,8 +24,12 @@ void turn_on_groups(Draft& draft) {
     const Presence* node = draft.running(member.id);
     return node != nullptr && node->member.boots > member.boots && node->report.can_group;
   };
-  if (std::all_of(draft.map.members.begin(), draft.map.members.end(), can_group))
-    draft.map.hashing = Hashing::kByGroup;
+  if (draft.map.hashing == Hashing::kByGroup || !std::ranges::all_of(draft.map.members, can_group))
+    return;
+  draft.map.hashing = Hashing::kByGroup;
+  // A key that changes its partition may have had a version in any other.
+  draft.terms_above = std::ranges::max(draft.old.partitions, {}, &Partition::term).term;
+  for (PartitionId id = 0; id < kPartitions; ++id) draft.new_term(id);
 }
 
 }  // namespace

@@ -424,6 +424,24 @@ TEST(Planner, NoDataIsSentToStandInsAfterEveryNodeHasStoppedInTurn) {
   }
 }
 
+TEST(Planner, AMergeMovesOffAHolderThatHasNoRoomForIt) {
+  for (const uint8_t copies : {1, 2}) {
+    IdealCluster cluster = patient_cluster(8, copies);  // Each move needs a node with no part yet.
+    for (NodeId id = 1; id <= 3; ++id) cluster.kill(id);
+    cluster.settle();
+    cluster.overfull = cluster.full = {1, 2, 3};
+    for (NodeId id = 1; id <= 3; ++id) cluster.restart(id);
+    cluster.settle();
+    ASSERT_GT(dormant(cluster), 0);
+    for (int tries = 0; tries < 2; ++tries) {  // The first move may meet a joiner that is full.
+      cluster.step(kMergeRoomWait);
+      cluster.settle();
+    }
+    EXPECT_EQ(dormant(cluster), 0) << int{copies};
+    EXPECT_EQ(cluster.map().lost_partitions, 0);
+  }
+}
+
 TEST(Planner, ANewNodeIsAdmittedOnlyOnceTwoMembersHaveHeardOfIt) {
   IdealCluster cluster = cluster_of(4);
   cluster.deaf = {2, 3, 4};

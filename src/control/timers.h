@@ -20,6 +20,7 @@ class Timers {
     kAbsence,
     kComplaint,
     kFull,
+    kNoRoom,
     kHandover,
     kRest
   };

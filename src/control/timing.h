@@ -56,6 +56,8 @@ inline constexpr Duration kFirstShunWait = 2s;  // Doubles each time.
 // So that a node whose faults have all ended is back within a minute, however many they were.
 inline constexpr Duration kLongestShunWait = 32s;
 inline constexpr Duration kShunMemory = 10min;
+// A merge that has had no room for this long moves to another member.
+inline constexpr Duration kMergeRoomWait = 3s;
 inline constexpr Duration kFirstFullWait = 30s;  // Doubles each time.
 inline constexpr uint8_t kMaxDoublings = 7;
 

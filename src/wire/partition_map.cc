@@ -32,6 +32,7 @@ bool fill_is_put_off(const PartitionMap& map, const Partition& partition) {
   if (layered &&
       (partition.fallback.merging == 0 || !map.members[partition.dormant[0][0].member].up))
     return false;
+  if (layered && std::ranges::any_of(partition.chain, &Copy::replaced)) return false;
   const auto expected =
       std::ranges::count_if(partition.fallback.old_copies, [&](const OldCopy& old) {
         const Member& member = map.members[old.member];

@@ -114,13 +114,26 @@ wait
 """
 
 
+def slurm_job(folder, srun):
+    for name, text in {"srun": srun, "scontrol": "#!/bin/sh\necho m1; echo m2"}.items():
+        (folder / name).write_text(text)
+        (folder / name).chmod(0o755)
+    variables = "SLURM_JOB_ID=1 SLURM_JOB_NODELIST=m SLURMD_NODENAME=m1 SLURM_CPUS_ON_NODE=2"
+    return f"env {variables} nsenter --net=/run/netns/m1 {ROOT}/deploy/slurm.sh"
+
+
+def test_a_slurm_job_ends_if_a_machine_never_runs_its_node(isolated, tmp_path):
+    job = slurm_job(tmp_path, SRUN.replace("m1 m2", "m1"))
+    (tmp_path / "sleep").write_text("#!/bin/sh\nexec /bin/sleep 0.05")
+    (tmp_path / "sleep").chmod(0o755)
+    assert re.search(
+        "did not start.*code 1", isolated(f"{job} 16MiB true 2>&1 || echo code $?"), re.S
+    )
+
+
 def test_a_slurm_job_gets_a_cluster_and_leaves_nothing_behind(isolated, tmp_path):
-    for name, text in {"srun": SRUN, "scontrol": "#!/bin/sh\necho m1; echo m2"}.items():
-        (tmp_path / name).write_text(text)
-        (tmp_path / name).chmod(0o755)
-    job = f"nsenter --net=/run/netns/m1 {ROOT}/deploy/slurm.sh"
+    job = slurm_job(tmp_path, SRUN)
     output = isolated(f"""
-        export SLURM_JOB_ID=1 SLURM_JOB_NODELIST='m[1-2]' SLURMD_NODENAME=m1 SLURM_CPUS_ON_NODE=2
         {job} 16MiB sh -c 'leasehold put key --value x && leasehold stat && exit 7' || echo code $?
         {job} lots true 2>&1 || echo code $?
         echo left: $(ls /dev/shm) $(cat /proc/*/comm | grep -E 'leasehold|etcd') $(ls */secret)

@@ -108,6 +108,25 @@ TEST_F(RollingRestart, WithOneCopyMovesOnlyWhatWasWrittenMeanwhile) {
     ASSERT_TRUE(get(numbered("key", i)) == test_value(i + 1, kSize)) << i;
 }
 
+TEST_F(RollingRestart, EveryKeyComesBackThoughANodeHasNoRoomForWhatItMissed) {
+  durable_ = true;
+  start(3, {"--memory", "32MiB", "--copies", "1"});
+  const uint64_t size = 64 * kKiB;
+  std::vector<std::string> keys;
+  const auto add = [&](std::string key) {
+    put(key, test_value(keys.size(), size), {{.keep = true}});
+    keys.push_back(std::move(key));
+  };
+  std::vector<std::string> later(250);
+  for (std::string& key : later) key = key_headed_by(1);
+  while (keys.size() < 400) add(key_headed_by(1));
+  nodes_[1]->stop();
+  for (const std::string& key : later) add(key);
+  nodes_[1]->restart();
+  ASSERT_TRUE(eventually([&] { return cluster_stat("copies_missing") == 0; }));
+  for (size_t i = 0; i < keys.size(); ++i) ASSERT_TRUE(get(keys[i]) == test_value(i, size)) << i;
+}
+
 TEST_F(RollingRestart, ANodeThatWasKilledIsSentOnlyTheWritesThatItMissed) {
   durable_ = true;
   start(4, {"--memory", "32MiB"});

@@ -63,7 +63,10 @@ Presence IdealCluster::obey(Presence node) const {
   }
   if (!self) return node;
   const Report work = finished_work(map_, node.member.id);
-  node.report.restored = work.restored;
+  for (const PartitionTerm& restore : work.restored) {
+    const NodeId head = map_.members[map_.partitions[restore.partition].chain[0].member].id;
+    (overfull.contains(head) ? node.report.no_room : node.report.restored).push_back(restore);
+  }
   node.report.quiet = work.quiet;
   node.report.checked = work.checked;
   for (const PartitionTerm& fill : work.filled) {

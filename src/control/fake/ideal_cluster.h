@@ -48,9 +48,10 @@ class IdealCluster {
   // For each member, how many others it forwards writes to.
   std::vector<int> next_copies() const;
 
-  std::set<NodeId> full;    // These have no room for a fill.
-  std::set<NodeId> deaf;    // These stay registered, but do nothing.
-  Duration rejoin_wait{0};  // Of the nodes that are added from now on.
+  std::set<NodeId> full;      // These have no room for a fill.
+  std::set<NodeId> overfull;  // These have none for a restore.
+  std::set<NodeId> deaf;      // These stay registered, but do nothing.
+  Duration rejoin_wait{0};    // Of the nodes that are added from now on.
   bool handovers_waived = false;
 
  private:

@@ -136,7 +136,8 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
     return "a handover ended within its term";
   }
   if (partition.term == old.term) return before == after ? nullptr : "it changed within a term";
-  if (partition.term != old.term + 1) return "its term did not rise by one";
+  if (partition.term != old.term + 1 && from.hashing == to.hashing)
+    return "its term did not rise by one";
   if (old.handover &&
       std::is_permutation(before.begin(), before.end(), after.begin(), after.end())) {
     return nullptr;
