@@ -40,6 +40,10 @@ class Chunker {
   // If `copy_to` is given, the bytes are copied there in the same pass.
   void add(Bytes bytes, std::byte* copy_to = nullptr, Reuse reuse = Reuse::kLater);
   std::span<const uint32_t> checksums() const { return checksums_; }
+  // Makes every checksum wrong, so that no reader accepts the bytes.
+  void spoil() {
+    for (uint32_t& checksum : checksums_) checksum = ~checksum;
+  }
   uint32_t digest() const { return digest_of(checksums_); }
 
  private:

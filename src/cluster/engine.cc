@@ -6,6 +6,7 @@
 #include "replication/claims.h"
 #include "replication/comparisons.h"
 #include "replication/count_news.h"
+#include "replication/mending.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -169,7 +170,8 @@ bool Engine::on_peer_reply(Context& context, Peer& peer, const wire::Header& hea
     queues->on_peer_reply(context, header, outcome);
   } else {
     const Locked at = replica.lock(context, header.id % kPartitions);
-    if (!on_comparison_reply(at, header.id, header.status, outcome.message))
+    if (!on_comparison_reply(at, header.id, header.status, outcome.message) &&
+        !on_chunk_reply(at, header.id, header.status, outcome.message))
       on_reply(at, header.id, header.status, outcome.version);
   }
   return true;

@@ -1,6 +1,6 @@
 #include "cluster/mirror_handler.h"
 
-#include "cluster/value_reader.h"
+#include "replication/messages.h"
 #include "wire/runs.h"
 
 namespace leasehold::cluster {
@@ -11,7 +11,8 @@ std::string copy_range(const wire::Grant& grant, const std::byte* base, uint64_t
                        uint64_t to) {
   std::string bytes;
   bytes.reserve(to - from);
-  for (const Bytes part : slice_of(grant.extents, base, from, to)) bytes.append(as_text(part));
+  for (const Bytes part : replication::slice_of(grant.extents, base, from, to))
+    bytes.append(as_text(part));
   return bytes;
 }
 

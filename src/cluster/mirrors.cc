@@ -1,6 +1,6 @@
 #include "cluster/mirrors.h"
 
-#include "cluster/value_reader.h"
+#include "replication/messages.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -62,7 +62,7 @@ Status Mirrors::append(const Locked& at, const wire::FillMirror& request, Landin
   Bytes bytes = as_bytes(request.bytes);
   const uint64_t from = std::exchange(landing.size, landing.size + bytes.size());
   for (const Bytes part :
-       slice_of(landing.room.extents(), replica_.store().base(), from, landing.size)) {
+       replication::slice_of(landing.room.extents(), replica_.store().base(), from, landing.size)) {
     landing.chunker.add(bytes.first(part.size()), const_cast<std::byte*>(part.data()));
     bytes = bytes.subspan(part.size());
   }

@@ -5,6 +5,7 @@
 
 #include "replication/comparisons.h"
 #include "replication/count_news.h"
+#include "replication/mending.h"
 #include "replication/read_counts.h"
 #include "replication/retries.h"
 #include "replication/use_hints.h"
@@ -120,6 +121,8 @@ bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) 
       return handle<wire::StatsRequest>(context, frame);
     case Type::kAdmin:
       return handle<wire::Admin>(context, frame);
+    case Type::kReadChunk:
+      return handle<wire::ReadChunk>(context, frame);
     case Type::kCompare:
       return handle<wire::Compare>(context, frame);
     case Type::kNotice:
@@ -187,6 +190,12 @@ void Session::on(Context& context, uint32_t id, const wire::List& request) {
   const Status status = list(engine_.replica, context, request, survey);
   if (status != Status::kOk) return replies_.send_read(id, {status});
   replies_.send_body(id, survey);
+}
+
+void Session::on(Context& context, uint32_t id, const wire::ReadChunk& request) {
+  std::string bytes = read_chunk(engine_.replica.lock(context, Key(request.key)), request);
+  const Status status = bytes.empty() ? Status::kAbsent : Status::kOk;
+  reply(id, status, 0, std::move(bytes));
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Compare& request) {

@@ -247,5 +247,25 @@ TEST_F(Runs, OldAndDamagedTokensInARunReleaseNothingOfTheSlotsNextObject) {
   EXPECT_FALSE(leased());
 }
 
+TEST_F(Runs, ARetryOfAPutThatWasStoredEvictsNothing) {
+  const std::string value(600 * kKiB, 'v');
+  const auto attempt = [&](Version floor, Version first_floor) {
+    std::string frame;
+    wire::append_request(frame, 0,
+                         wire::Put{.id = 7,
+                                   .floor = floor,
+                                   .first_floor = first_floor,
+                                   .key = "key",
+                                   .size = value.size()});
+    Chunker chunker;
+    chunker.add(as_bytes(value));
+    return write(frame + value + wire::encode(chunker.digest()));
+  };
+  const Version floor = engine_.replica.ticks();
+  ASSERT_EQ(attempt(floor, 0), std::multiset{wire::Status::kOk});
+  EXPECT_EQ(attempt(floor, floor), std::multiset{wire::Status::kOk});
+  EXPECT_TRUE(store_.find("key"));
+}
+
 }  // namespace
 }  // namespace leasehold::cluster

@@ -22,17 +22,4 @@ std::optional<uint32_t> ValueReader::read(Bytes& bytes, Upload& upload, std::byt
   return wire::decode(digest_, digest) ? std::optional(digest) : std::nullopt;
 }
 
-absl::InlinedVector<Bytes, 4> slice_of(std::span<const Extent> extents, const std::byte* base,
-                                       uint64_t from, uint64_t to) {
-  absl::InlinedVector<Bytes, 4> parts;
-  uint64_t start = 0;
-  for (const Extent& extent : extents) {
-    const uint64_t first = std::max(from, start);
-    const uint64_t last = std::min(to, start + extent.length);
-    if (first < last) parts.emplace_back(base + extent.offset + first - start, last - first);
-    start += extent.length;
-  }
-  return parts;
-}
-
 }  // namespace leasehold::cluster

@@ -26,8 +26,4 @@ class ValueReader {
   std::string digest_;
 };
 
-// The part of a value's extents from `from` up to `to`.
-absl::InlinedVector<Bytes, 4> slice_of(std::span<const Extent> extents, const std::byte* base,
-                                       uint64_t from, uint64_t to);
-
 }  // namespace leasehold::cluster

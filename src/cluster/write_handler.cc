@@ -40,10 +40,24 @@ bool WriteHandler::accept(uint32_t id, Operation op, Upload& upload) {
   return true;
 }
 
-// Whether an if-absent put would stop here. It must then take no room, which might evict that key.
-bool WriteHandler::holds(Context& context, const Key& key) {
+// Whether the put would store nothing here: it is if-absent and its key is held, or it has been
+// here before. It must then take no room, which might evict that very value.
+bool WriteHandler::needs_no_room(Context& context, const Upload& upload) {
+  const Operation& op = upload.op;
+  if (op.id != 0 && !op.if_absent && !op.resent && op.first_floor == 0) return false;
+  const Key key = upload.key();
   const Locked at = engine_.replica.lock(context, key);
-  return !at.role().joining() && at.pending_for(key) == nullptr && at.shard.readable(at.find(key));
+  if (op.first_floor != 0 && engine_.replica.logged(at, op.id) != 0) return true;
+  const Pending* pending = at.pending_for(key);
+  if (op.origin != Origin::kClient) {
+    const store::Object own = pending != nullptr ? pending->object : at.shard.find(key);
+    const bool same = own && own.version() == op.version;
+    if (same && (pending != nullptr ? op.origin == Origin::kChain && pending->origin == op.origin
+                                    : at.shard.readable(own)))
+      return true;
+  }
+  return op.if_absent && !at.role().joining() && pending == nullptr &&
+         at.shard.readable(at.find(key));
 }
 
 void WriteHandler::on_operation(Context& context, uint32_t id, Operation op) {
@@ -55,7 +69,7 @@ void WriteHandler::on_operation(Context& context, uint32_t id, Operation op) {
   Upload& upload = incoming.upload;
   if (!accept(id, std::move(op), upload)) return;
 
-  const bool held = upload.op.if_absent && holds(context, upload.key());
+  const bool held = needs_no_room(context, upload);
   incoming.use = held ? Use::kPutOfHeldKey : Use::kPut;
   context.guard.unlock();
   if (held) return;
@@ -127,9 +141,9 @@ void WriteHandler::pass_on(Context& context, Incoming& incoming) {
       (!incoming.reader.has_all_bytes() && to - from < engine_.piece_size))
     return;
   Replica& replica = engine_.replica;
-  upload.in_pieces =
-      pass_on_piece(replica.lock(context, upload.key()), upload, from,
-                    slice_of(upload.room->extents(), replica.store().base(), from, to));
+  upload.in_pieces = pass_on_piece(
+      replica.lock(context, upload.key()), upload, from,
+      replication::slice_of(upload.room->extents(), replica.store().base(), from, to));
   context.guard.unlock();
   incoming.passed_on = to;
 }
@@ -149,7 +163,7 @@ void WriteHandler::receive(Context& context, Bytes& bytes) {
     upload.waiter.reply(
         Status::kInvalid, 0,
         "the value does not match its checksum; did its buffer change during the put?");
-  } else if (incoming.use == Use::kPutOfHeldKey && !holds(context, upload.key())) {
+  } else if (incoming.use == Use::kPutOfHeldKey && !needs_no_room(context, upload)) {
     upload.waiter.reply(Status::kBusy, 0, "the key changed while the value arrived");
   } else if (incoming.use != Use::kNone) {
     submit(context, std::move(upload));

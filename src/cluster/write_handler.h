@@ -38,7 +38,7 @@ class WriteHandler {
   enum class Use : uint8_t {
     kNone,  // Its request has been refused.
     kPut,
-    kPutOfHeldKey,  // It is if-absent, and has taken no room.
+    kPutOfHeldKey,  // It has taken no room.
     kPiece,
   };
   struct Incoming {
@@ -52,7 +52,7 @@ class WriteHandler {
   // If it fails, the request has been answered.
   bool accept(uint32_t id, Operation op, Upload& upload);
   std::string objection_to(const Operation& op) const;
-  bool holds(Context& context, const Key& key);
+  bool needs_no_room(Context& context, const Upload& upload);
   void submit(Context& context, Upload upload);
   void pass_on(Context& context, Incoming& incoming);
   void end_piece(Incoming& piece);

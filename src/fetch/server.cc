@@ -45,8 +45,7 @@ class Server::Connection final : public wire::Connection {
     const segment::Geometry& geometry = server_.segment_->geometry();
     uint64_t total = 0;
     for (const Extent& range : fetch.extents) {
-      const bool stamp = range.length == sizeof(uint32_t) && geometry.is_stamp(range.offset);
-      if (!stamp && !geometry.in_arena(range.offset, range.length)) {
+      if (!geometry.in_arena(range.offset, range.length) && !server_.is_stamp(range)) {
         return refuse(
             id, fmt::format("{} bytes at offset {} are out of range", range.length, range.offset));
       }
@@ -71,9 +70,17 @@ class Server::Connection final : public wire::Connection {
   wire::FrameReader frames_{wire::kMaxRequest};
 };
 
-Server::Server(std::shared_ptr<const segment::Reader> segment, unsigned threads)
-    : segment_(std::move(segment)) {
+Server::Server(std::shared_ptr<const segment::Reader> segment, SlotsUsed slots_used,
+               unsigned threads)
+    : segment_(std::move(segment)), slots_used_(std::move(slots_used)) {
   for (unsigned i = 0; i < threads; ++i) loops_.emplace_back("fetch", wire::Loop::Hooks{}).start();
+}
+
+bool Server::is_stamp(Extent range) const {
+  const segment::Geometry& geometry = segment_->geometry();
+  if (range.length != sizeof(uint32_t) || !geometry.is_stamp(range.offset)) return false;
+  const uint64_t slot = (range.offset - geometry.slots_offset(0)) / segment::kSlotSize;
+  return slot % geometry.slots < slots_used_(slot / geometry.slots);
 }
 
 void Server::serve(wire::Channel channel) {

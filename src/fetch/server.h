@@ -11,7 +11,10 @@ namespace leasehold::fetch {
 
 class Server {
  public:
-  Server(std::shared_ptr<const segment::Reader> segment, unsigned threads);
+  // How many of a shard's slots have pages. Reading any other would make the kernel find one.
+  using SlotsUsed = std::function<uint64_t(uint32_t shard)>;
+
+  Server(std::shared_ptr<const segment::Reader> segment, SlotsUsed slots_used, unsigned threads);
 
   // Takes a socket whose handshake is done.
   void serve(wire::Channel channel);
@@ -21,7 +24,10 @@ class Server {
  private:
   class Connection;
 
+  bool is_stamp(Extent range) const;
+
   std::shared_ptr<const segment::Reader> segment_;
+  SlotsUsed slots_used_;
   std::atomic<uint64_t> fetched_bytes_{0};
   std::deque<wire::Loop> loops_;
 };

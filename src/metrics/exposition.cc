@@ -75,6 +75,7 @@ constexpr Figure kCounters[] = {
     {"fetched_bytes", "Bytes read over TCP."},
     {"requests_shed", "Requests that were not served, since they could not meet their deadline."},
     {"protocol_errors", "Connections closed for a malformed message."},
+    {"damaged_values", "Values that repair found damaged, and that no other node had intact."},
     {"repair_objects", "Objects copied by repair."},
     {"repair_bytes", "Bytes copied by repair."},
 };

@@ -262,7 +262,10 @@ class RunningNode final : public Node {
     auto reader = segment::Reader::open(Fd(fcntl(read_only_.get(), F_DUPFD_CLOEXEC, 0)));
     LH_TRY(reader);
     const Member& self = engine_->replica.self();
-    fetch_.emplace(*reader, fetch_threads(options_));
+    const auto slots_used = [&state = engine_->replica.store().state()](uint32_t shard) {
+      return state.shards[shard].slots_used.load();
+    };
+    fetch_.emplace(*reader, slots_used, fetch_threads(options_));
     if (!segment_->sealed())
       spdlog::info(
           "cannot make a read-only mount here, so clients of this user could write to the segment");

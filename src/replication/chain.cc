@@ -5,6 +5,7 @@
 #include "replication/checks.h"
 #include "replication/deadlines.h"
 #include "replication/fills.h"
+#include "replication/mending.h"
 #include "replication/messages.h"
 #include "replication/misses.h"
 #include "replication/writes.h"
@@ -139,6 +140,10 @@ void pump_one(const Locked& at, Entry pending) {
   } else if (!role.next) {
     LH_PROBE("chain.became_the_end");
     settle(at, pending, pending->result);
+  } else if (pending->mend) {
+    pump_mend(at, pending);
+  } else if (op.damaged && pending->repair && is_evictable(op.retention)) {
+    settle(at, pending, Status::kInvalid);
   } else if (new_term || pending->attempt.id == 0 || pending->attempt.link != role.next->link) {
     LH_PROBE("chain.resent");
     op.resent = true;
@@ -178,8 +183,10 @@ void on_reply(const Locked& at, uint32_t id, Status status, Version version) {
   const auto pending = *found;
   if (pending->op.term != at.role().term) return;
   note_lag(at, *pending);
-  const bool damaged = status == Status::kInvalid && pending->repair;
-  if (took_effect(status) || refused(status) || damaged) {
+  if (status == Status::kInvalid && pending->hold != Hold::kNothing &&
+      !pending->attempt.of_pieces && !pending->op.damaged && begin_mend(at, pending))
+    return;
+  if (took_effect(status) || refused(status) || (status == Status::kInvalid && pending->repair)) {
     settle(at, pending, status == Status::kFull ? Status::kCopyFull : status);
     return start_follow_ups(at);
   }

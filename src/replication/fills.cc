@@ -32,12 +32,6 @@ bool holds_already(const Locked& at, const Operation& op, const Key& key) {
   return at.shard.readable(entry) && entry.version() == op.version;
 }
 
-bool is_damaged(const Locked& at, Object value) {
-  Chunker chunker;
-  for (const Bytes part : bytes_of(at, value)) chunker.add(part);
-  return chunker.digest() != digest_of(value.checksums());
-}
-
 }  // namespace
 
 // Sends the key's present state, whatever that is by now.
@@ -66,11 +60,10 @@ void finish_fill(const Locked& at, Pending& pending, Status status) {
   RepairJob& job = at.partition.repair;
   LH_CHECK(job.outstanding-- > 0);
   if (pending.object) {
-    const bool damaged = status == Status::kInvalid && is_damaged(at, pending.object);
     if (took_effect(status) && op.origin == Origin::kFill)
       send_missed_reads(at, pending.object, op.tally);
-    at.shard.pin(pending.object, false);
-    if (damaged) {
+    at.unpin(pending);
+    if (op.damaged && is_evictable(op.retention)) {
       at.shard.report_eviction(op.key, op.version);
       at.shard.remove(pending.key(), op.version, 0);
     }
@@ -119,7 +112,7 @@ Verdict screen_fill(const Locked& at, Pending& pending) {
   }
   if (needs_no_tombstone(at, pending) && op.kind == Kind::kRemove) return Status::kOk;
   if (op.origin == Origin::kFill && op.kind == Kind::kPut && !is_evictable(op.retention) &&
-      !at.replica.has_room_for_fill(op.size) && !holds_already(at, op, pending.key())) {
+      !at.replica.has_room_for_fill(at, op.size) && !holds_already(at, op, pending.key())) {
     LH_PROBE("repair.headroom_kept");
     return Status::kFull;
   }

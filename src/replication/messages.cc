@@ -32,6 +32,12 @@ void describe_value(Operation& put, Object value, Time now) {
     put.retention.ttl = std::max<Duration>(Time(int64_t{terms.deadline}) - now, 1ns);
 }
 
+uint32_t present_digest(const Locked& at, Object value) {
+  Chunker chunker;
+  for (const Bytes part : bytes_of(at, value)) chunker.add(part);
+  return chunker.digest();
+}
+
 }  // namespace
 
 uint32_t next_request_id(const Locked& at) {
@@ -73,6 +79,8 @@ Operation operation_of(const wire::CopyValue& message) {
   put.tally = message.tally;
   put.heat = message.heat;
   put.was_if_absent = message.was_if_absent;
+  put.idle = std::clamp(message.idle, Duration(0), wire::kMaxDuration);
+  put.damaged = message.damaged;
   return put;
 }
 
@@ -125,8 +133,9 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
   LH_CHECK(value);
   describe_value(op, value, at.shard.now());
   const wire::CopyValue copy{envelope,     op.id,      op.sent_at, op.size, op.retention,
-                             op.if_absent, op.exposed, op.tally,   op.heat, op.was_if_absent};
-  const uint32_t digest = digest_of(value.checksums());
+                             op.if_absent, op.exposed, op.tally,   op.heat, op.was_if_absent,
+                             op.idle,      op.damaged};
+  const uint32_t digest = op.damaged ? present_digest(at, value) : digest_of(value.checksums());
   if (in_pieces) return links.send(peer, Traffic::kBulk, frame(wire::CopyPieces{copy, digest}));
   const bool bulk =
       op.size >= (op.retention.keep ? kKeptBulkSize : kBulkSize) || op.origin != Origin::kChain;
@@ -143,15 +152,25 @@ void send_piece(const Locked& at, const Operation& put, uint64_t offset,
                         wire::encode(uint32_t{0}));
 }
 
-absl::InlinedVector<Bytes, 4> bytes_of(const Locked& at, Object object) {
+absl::InlinedVector<Bytes, 4> slice_of(std::span<const Extent> extents, const std::byte* base,
+                                       uint64_t from, uint64_t to) {
   absl::InlinedVector<Bytes, 4> parts;
-  uint64_t left = object.size();
-  for (const store::PackedExtent& packed : object.extents()) {
-    const Extent extent = packed.unpack(at.shard.table().arena_offset());
-    const std::byte* start = at.replica.store().base() + extent.offset;
-    left -= parts.emplace_back(start, std::min(extent.length, left)).size();
+  uint64_t start = 0;
+  for (const Extent& extent : extents) {
+    const uint64_t first = std::max(from, start);
+    const uint64_t last = std::min(to, start + extent.length);
+    if (first < last) parts.emplace_back(base + extent.offset + first - start, last - first);
+    start += extent.length;
   }
   return parts;
+}
+
+absl::InlinedVector<Bytes, 4> bytes_of(const Locked& at, Object object, uint64_t from,
+                                       uint64_t to) {
+  store::Extents extents;
+  for (const store::PackedExtent& packed : object.extents())
+    extents.push_back(packed.unpack(at.shard.table().arena_offset()));
+  return slice_of(extents, at.replica.store().base(), from, std::min(to, object.size()));
 }
 
 }  // namespace leasehold::replication

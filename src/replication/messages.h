@@ -37,7 +37,11 @@ void tell(const Locked& at, const std::shared_ptr<Peer>& peer, const Message& me
   if (!peer->retired) at.context.links.send(peer, traffic, frame_of(at.context, 0, message));
 }
 
-absl::InlinedVector<Bytes, 4> bytes_of(const Locked& at, store::Object object);
+// These give the part of a value from `from` up to `to`.
+absl::InlinedVector<Bytes, 4> slice_of(std::span<const Extent> extents, const std::byte* base,
+                                       uint64_t from, uint64_t to);
+absl::InlinedVector<Bytes, 4> bytes_of(const Locked& at, store::Object object, uint64_t from = 0,
+                                       uint64_t to = UINT64_MAX);
 
 inline wire::Tally tally_of(store::Object object) {
   if (!object.counted()) return {};

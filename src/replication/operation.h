@@ -38,6 +38,8 @@ struct Operation {
   bool exposed = false;
   wire::Tally tally;
   uint8_t heat = 0;
+  Duration idle{0};
+  bool damaged = false;
 };
 
 // An operation whose bytes, if it has any, have arrived.
@@ -63,6 +65,13 @@ struct Attempt {
 
 enum class Hold : uint8_t { kNothing, kStaged, kPinned };
 
+// The damaged chunk that is being asked for, and of which of that term's holders.
+struct Mend {
+  uint64_t chunk = 0;
+  Term term = 0;
+  size_t source = 0;
+};
+
 // An operation that is done here, and waits for the next node.
 struct Pending {
   Operation op;  // As the next node gets it.
@@ -78,7 +87,8 @@ struct Pending {
   store::Object object;
   Hold hold = Hold::kNothing;
   Attempt attempt;
-  uint8_t came_late = 0;  // How often the next node has refused it for the time that it took.
+  std::optional<Mend> mend;  // While this is set, the attempt is for that.
+  uint8_t came_late = 0;     // How often the next node has refused it for the time that it took.
   std::list<Upload> behind;
 
   Key key() const { return {op.key, hash}; }

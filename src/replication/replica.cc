@@ -185,7 +185,8 @@ uint64_t Replica::kept_bytes() const {
 }
 
 // A node that is taking its own share back needs as much room as the others have in use.
-bool Replica::has_room_for_fill(uint64_t size) const {
+bool Replica::has_room_for_fill(const Locked& at, uint64_t size) const {
+  if (!catching_up_ && at.shard.kept_share_of_table() >= kRepairCeiling) return false;
   const double ceiling = catching_up_ ? kCatchUpCeiling : kRepairCeiling;
   return static_cast<double>(kept_bytes() + size) <=
          ceiling * static_cast<double>(store_.capacity());

@@ -47,9 +47,15 @@ struct Locked {
   // Holds a published value for as long as it is being sent.
   void pin(Pending& pending, store::Object value) const {
     LH_CHECK(pending.hold == Hold::kNothing);
+    pending.op.idle = shard.idle_time(value);
     shard.pin(value, true);
     pending.object = value;
     pending.hold = Hold::kPinned;
+  }
+  // Being sent is no use of a value, so it gets its place in the order of eviction back.
+  void unpin(const Pending& pending) const {
+    shard.pin(pending.object, false);
+    shard.backdate(pending.object, pending.op.idle);
   }
 
   bool fresh() const { return shard.now() < extras.serve_until; }
@@ -119,7 +125,7 @@ class Replica {
   bool has_room_for_lone_page(const Locked& at) const;
   uint64_t kept_bytes() const;
   // Whether a fill may bring a value that cannot be evicted, and still leave room for puts.
-  bool has_room_for_fill(uint64_t size) const;
+  bool has_room_for_fill(const Locked& at, uint64_t size) const;
   void advance_ticks();
 
   Version next_version(const Locked& at);

@@ -78,6 +78,17 @@ void add_chain(Role& role, const PartitionMap& map, const Partition& partition, 
     role.repairs = wire::Origin::kFill;
 }
 
+void add_holders(Role& role, const Partition& partition, uint16_t self, Peers peers) {
+  const auto add = [&](const auto& copies) {
+    for (const auto& copy : copies) {
+      if (copy.member != self) role.holders.push_back(peers[copy.member]);
+    }
+  };
+  add(partition.chain);
+  for (const Layer& layer : partition.dormant) add(layer);
+  add(partition.fallback.old_copies);
+}
+
 }  // namespace
 
 Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers) {
@@ -110,6 +121,7 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers
     role.since = std::max(role.since, role.base);
     role.holding = old->checked ? Holding::kPartialCopy : Holding::kUncheckedCopy;
   }
+  if (role.next) add_holders(role, partition, self, peers);
   return role;
 }
 

@@ -68,6 +68,8 @@ struct Role {
   std::optional<wire::Origin> repairs;  // kFill or kRestore, if it must send all it has to `next`.
   std::vector<std::shared_ptr<Peer>> others;  // The rest of the chain.
   size_t filled_others = 0;                   // How many of those come before the joiners.
+  // Every other node that has some of the partition: in the chain, in a layer or in an old copy.
+  std::vector<std::shared_ptr<Peer>> holders;
 
   bool in_chain() const { return duty >= Duty::kFollower; }
   bool is_head() const { return duty >= Duty::kHead; }

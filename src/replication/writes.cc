@@ -115,6 +115,7 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
   }
   if (const Verdict verdict = op.resent ? Verdict() : admit_key(at, pending)) return verdict;
   if (!upload.room) return without_room(at, pending);
+  if (op.damaged) upload.chunker.spoil();
   const lease::Timing& timing = at.replica.store().options().timing;
   // No checkpoint passes a value that is in doubt, and some copy may lack.
   const bool urgent = op.resent && pending.origin == Origin::kChain && at.role().missed_writes() &&
@@ -168,6 +169,7 @@ void publish(const Locked& at, const Pending& pending) {
   const bool consumed = has_had_its_reads(pending.object);
   const bool is_void = at.is_void(pending.object);
   at.shard.publish(key, pending.object);
+  at.shard.backdate(pending.object, pending.op.idle);
   at.extras.watchers.wake(pending.hash);
   if (consumed || is_void) at.shard.remove(key, pending.op.version, 0);
 }
@@ -221,7 +223,7 @@ Status finish_write(const Locked& at, Pending& pending, Status status) {
   if (pending.hold != Hold::kNothing && reached_all(at, pending, status))
     pending.object.slot().unconfirmed = 0;
   if (pending.hold == Hold::kPinned) {
-    at.shard.pin(pending.object, false);
+    at.unpin(pending);
     // It is published here already, so it cannot be taken back.
     if (refused(status)) status = Status::kNoCopy;
   } else if (pending.hold == Hold::kStaged && refused(status)) {

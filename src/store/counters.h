@@ -28,6 +28,7 @@ enum Counter : uint8_t {
   kTtlExpired,
   kRepairObjects,
   kRepairBytes,
+  kDamagedValues,
   kMirrorObjects,
   kMirrorBytes,
   kExpiredLeases,  // From here on, only a snapshot has them.
@@ -57,6 +58,7 @@ inline constexpr std::array<std::string_view, kCounterCount> kCounterNames{"gran
                                                                            "ttl_expired",
                                                                            "repair_objects",
                                                                            "repair_bytes",
+                                                                           "damaged_values",
                                                                            "mirror_objects",
                                                                            "mirror_bytes",
                                                                            "expired_leases",

@@ -3,6 +3,9 @@
 //
 // Invariant: an entry lies at or after its home, with no empty entry between, and homes rise with
 // position. So a range of positions is one run of the table, and a cursor survives any resize.
+//
+// Repair and sweeps add and drop entries in order of position, so those that are there may all lie
+// in one part of the table. It therefore also grows wherever a run gets long.
 #pragma once
 
 #include <cstdint>
@@ -41,11 +44,13 @@ class Index {
 
   size_t home(uint32_t position) const { return position * entries_.size() >> 32; }
   size_t after(size_t i) const { return i + 1 == entries_.size() ? 0 : i + 1; }
-  void place(Entry entry);
-  void resize();
+  bool place(Entry entry);
+  void resize(size_t capacity);
+  void add_range(uint64_t from, uint64_t end, std::vector<uint32_t>& ids) const;
 
   std::vector<Entry> entries_;
   size_t size_ = 0;
+  size_t most_since_resize_ = 0;
 };
 
 }  // namespace leasehold::store

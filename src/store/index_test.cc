@@ -56,5 +56,38 @@ TEST(Index, AScanSeesEachLastingEntryOnceThroughResizes) {
   for (uint32_t id = 0; id < kLasting; ++id) EXPECT_EQ(std::count(seen.begin(), seen.end(), id), 1);
 }
 
+// As repair fills a partition, and a sweep then empties it.
+TEST(Index, EntriesThatComeAndGoInOrderOfPositionMakeNoLongRunAndNoLongPage) {
+  constexpr uint32_t kEntries = 100'000;
+  std::mt19937 random(3);
+  std::vector<uint32_t> positions(kEntries);
+  std::ranges::generate(positions, std::ref(random));
+  std::ranges::sort(positions);
+  Index index;
+  const auto check = [&](uint32_t first, uint32_t end) {
+    // Its cells are enough for all, so that the part which is in use is not overfull.
+    if (end - first > kEntries / 20) {
+      ASSERT_GT(index.bytes() / 8, kEntries * 3 / 4);
+    }
+    std::vector<uint32_t> ids;
+    for (uint64_t from = 0; from < kEndPosition;) {
+      const size_t before = ids.size();
+      from = index.scan(from, 1024, ids);
+      ASSERT_LT(ids.size() - before, 4096);
+    }
+    ASSERT_EQ(ids.size(), end - first);
+  };
+  for (uint32_t id = 0; id < kEntries && !HasFailure(); ++id) {
+    if (id % 6000 == 0) check(0, id);
+    index.insert(positions[id], id);
+  }
+  EXPECT_LT(index.bytes() / 8, kEntries * 3);
+  for (uint32_t id = 0; id < kEntries && !HasFailure(); ++id) {
+    if (id % 6000 == 0) check(id, kEntries);
+    index.erase(positions[id], id);
+  }
+  EXPECT_LT(index.bytes(), 1000U);
+}
+
 }  // namespace
 }  // namespace leasehold::store

@@ -70,14 +70,27 @@ void Places::account(Object object, int64_t sign) {
   const size_t place = object.slot().place;
   add(occupancy_.bytes[place], bytes);
   if (object.place() == Place::kLeased) head(object.slot().queued).leased_bytes += bytes;
-  if (!is_queue(object.place())) return;
-  add(occupancy_.objects[place], sign);
-  const Links& own = object.slot().links;
-  if (own.previous < kHead) return;
-  const uint32_t front = sign > 0 ? object.id() + 1 : own.next;
-  if (front < kHead) {
-    occupancy_.oldest[place].store(queued_at(table_.at(front - 1)), std::memory_order_relaxed);
+  if (is_queue(object.place())) add(occupancy_.objects[place], sign);
+}
+
+void Places::note_front(Place queue) {
+  if (const Object first = front(queue))
+    occupancy_.oldest[static_cast<size_t>(queue)].store(queued_at(first),
+                                                        std::memory_order_relaxed);
+}
+
+// `next_list` is the one that it is about to join, if any.
+void Places::unlink(Object object, uint32_t next_list) {
+  const Links own = std::exchange(object.slot().links, {});
+  if (own.next != 0) {
+    links(own.previous).next = own.next;
+    links(own.next).previous = own.previous;
+    if (own.next >= kHead + kQueues && own.next != kHead + next_list)
+      drop_timer_if_empty(own.next - kHead);
   }
+  if (!is_queue(object.place())) return;
+  if (own.next == 0) backdated_[object.slot().place].erase({queued_at(object), object.id()});
+  if (own.next == 0 || own.previous >= kHead) note_front(object.place());
 }
 
 void Places::move(Object object, Place place, Time wake, Time now) {
@@ -89,12 +102,7 @@ void Places::move(Object object, Place place, Time wake, Time now) {
   if (place == Place::kLeased && object.place() == place && slot.queued == list) return;
 
   account(object, -1);
-  if (slot.links.next != 0) {
-    links(slot.links.previous).next = slot.links.next;
-    links(slot.links.next).previous = slot.links.previous;
-    const uint32_t next = std::exchange(slot.links, {}).next;
-    if (next >= kHead + kQueues && next != kHead + list) drop_timer_if_empty(next - kHead);
-  }
+  unlink(object, list);
   slot.place = static_cast<uint8_t>(place);
   if (listed) {
     slot.queued = list;
@@ -103,20 +111,28 @@ void Places::move(Object object, Place place, Time wake, Time now) {
     links(slot.links.previous).next = object.id() + 1;
     head(list).links.previous = object.id() + 1;
   }
+  if (is_queue(place) && slot.links.previous >= kHead) note_front(place);
   account(object, 1);
   if (newcomers_ != nullptr) newcomers_->note_moved(object);
 }
 
-void Places::backdate(Object object, uint32_t age) {
-  const Slot& slot = object.slot();
-  set_queued_at(object, queued_at(object) - age);
-  if (slot.links.previous >= kHead)
-    occupancy_.oldest[slot.place].store(queued_at(object), std::memory_order_relaxed);
+void Places::backdate(Object object, QueueTime age) {
+  const QueueTime time = queued_at(object) - age;
+  const uint32_t previous = object.slot().links.previous;
+  if (previous < kHead && queued_at(table_.at(previous - 1)) > time) {
+    unlink(object, 0);
+    backdated_[object.slot().place].emplace(time, object.id());
+  }
+  set_queued_at(object, time);
+  note_front(object.place());
 }
 
 Object Places::front(Place queue) const {
-  const uint32_t first = queues_[static_cast<size_t>(queue)].links.next;
-  return first >= kHead ? Object{} : table_.at(first - 1);
+  const uint32_t link = queues_[static_cast<size_t>(queue)].links.next;
+  const Object first = link >= kHead ? Object{} : table_.at(link - 1);
+  const auto& backdated = backdated_[static_cast<size_t>(queue)];
+  if (backdated.empty() || (first && queued_at(first) <= backdated.begin()->first)) return first;
+  return table_.at(backdated.begin()->second);
 }
 
 Object Places::due(Time now) {

@@ -40,8 +40,8 @@ class Places {
   // Moves an object to the back of a queue, or to another place with a timer unless kNever.
   void move(Object object, Place place, Time wake, Time now);
 
-  // Makes the object at the back of a queue older, though no older than the one before it.
-  void backdate(Object object, uint32_t age);
+  // Makes the object at the back of a queue older.
+  void backdate(Object object, QueueTime age);
 
   // Starts fetching the slots that moving it will write.
   void prefetch_neighbours(Object object) const {
@@ -82,6 +82,8 @@ class Places {
   void drop_timer_if_empty(uint32_t list);
   void set_queued_at(Object object, QueueTime time);
   void account(Object object, int64_t sign);
+  void unlink(Object object, uint32_t next_list);
+  void note_front(Place queue);
 
   Occupancy occupancy_;
   std::array<Head, kQueues + 1> queues_;    // The last is that of the timer that most leases join.
@@ -91,6 +93,8 @@ class Places {
   uint32_t newest_ = 0;  // That timer's list, or 0.
   Time newest_rings_{0};
   std::vector<int16_t> wraps_;  // For each slot in a queue, the rest of its QueueTime.
+  // The rest of each queue: objects that joined it out of order, by their times.
+  std::array<absl::btree_set<std::pair<QueueTime, uint32_t>>, kQueues> backdated_;
   std::vector<Head> timer_heads_;
   std::vector<uint32_t> spare_heads_;
   absl::btree_map<Time, uint32_t> timers_;

@@ -96,6 +96,12 @@ class Shard {
   // Drops an entry without a trace.
   void erase(Object entry);
   void pin(Object object, bool pinned);
+  // How long it has been in an eviction queue. It is 0 for one that is in none.
+  Duration idle_time(Object object) const;
+  // If it has just joined a queue, it goes where it would be had it joined so long ago.
+  void backdate(Object object, Duration idle);
+  // Of the slots or the records that new keys may have: about how much no eviction would free.
+  double kept_share_of_table() const;
 
   // Gives the sequence number of the last of `count` leases in a row.
   uint64_t grant(Object object, uint32_t count = 1);

@@ -81,6 +81,22 @@ bool Shard::evict_neighbours(uint64_t record) {
   return true;
 }
 
+double Shard::kept_share_of_table() const {
+  const auto& queued = places_.occupancy().objects;
+  const uint64_t objects = counters_[kObjects];
+  const uint64_t kept = objects - std::min<uint64_t>(objects, queued[0] + queued[1]);
+  return table_.share_of(kept);
+}
+
+Duration Shard::idle_time(Object object) const {
+  if (!is_queue(object.place())) return {};
+  return Duration((full_queue_time(now_) - places_.queued_at(object)) << kQueueTimeShift);
+}
+
+void Shard::backdate(Object object, Duration idle) {
+  if (idle > 0s && is_queue(object.place())) places_.backdate(object, full_queue_time(idle));
+}
+
 std::optional<Victim> Shard::evict(Place queue, QueueTime newest) {
   ++counters_[kEvictionCandidates];
   const Object front = places_.front(queue);

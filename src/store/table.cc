@@ -41,6 +41,14 @@ bool Table::has_room(Need need, uint64_t record) const {
          record_bytes() - pages_ * kPageKeySize + record <= records_.reserve_start();
 }
 
+double Table::share_of(uint64_t entries) const {
+  const uint64_t slots = geometry().slots - geometry().slots / kSlotsPerPage - kSlotsForOverwrites;
+  const uint64_t record = record_bytes() / std::max(slots_taken_, 1U);
+  return std::max(
+      static_cast<double>(entries) / static_cast<double>(slots),
+      static_cast<double>(entries * record) / static_cast<double>(records_.reserve_start()));
+}
+
 Object Table::create(const Description& description, uint64_t size, std::span<const Extent> extents,
                      Need need) {
   if (first_free_ == 0 && !grow_slots()) return {};

@@ -52,6 +52,9 @@ class Table {
   // Whether an entry with a record of that size leaves what more urgent ones need.
   bool has_room(Need need, uint64_t record) const;
 
+  // What so many entries of the usual size take of the room for new keys.
+  double share_of(uint64_t entries) const;
+
   // Fills in a slot and its record, and leaves its state kFree. Null if the table has no room.
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents,
                 Need need = Need::kUrgent);

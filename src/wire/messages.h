@@ -69,6 +69,7 @@ enum class Type : uint8_t {
   kCounts = 32,
   kCountsHeard = 33,
   kNotice = 34,
+  kReadChunk = 35,
   // Only between a client and its host's agent. See agent_messages.h.
   kOpenStream = 96,
   kStreamOpened = 97,
@@ -77,7 +78,9 @@ enum class Type : uint8_t {
   kNameClient = 100,  // From an agent to a node.
 };
 
-constexpr bool is_for_peers(Type type) { return type >= Type::kCompare && type <= Type::kNotice; }
+constexpr bool is_for_peers(Type type) {
+  return type >= Type::kCompare && type <= Type::kReadChunk;
+}
 
 enum class Status : uint8_t {
   kOk = 0,

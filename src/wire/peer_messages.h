@@ -38,8 +38,11 @@ struct CopyValue {
   Tally tally;
   uint8_t heat = 0;
   bool was_if_absent = false;  // As it was first put. It is no condition on the receiver.
+  Duration idle{0};            // Since it was last put or read, if it is evictable.
+  bool damaged = false;        // No holder has it intact. The digest is of the bytes as they are.
   LH_FIELDS(m.envelope, m.id, m.sent_at, m.size, m.retention.keep, m.retention.reads,
-            m.retention.ttl, m.if_absent, m.exposed, m.tally, m.heat, m.was_if_absent)
+            m.retention.ttl, m.if_absent, m.exposed, m.tally, m.heat, m.was_if_absent, m.idle,
+            m.damaged)
 };
 
 // Part of a value that is still arriving at the sender, for the room that write `id` has reserved.
@@ -102,6 +105,15 @@ struct Compare {
   uint64_t to = 0;
   std::vector<uint64_t> fingerprints;
   LH_FIELDS(m.partition, m.term, m.from, m.to, m.fingerprints)
+};
+
+// From a node whose own bytes are damaged. The reply's message is that chunk of the value.
+struct ReadChunk {
+  static constexpr Type kType = Type::kReadChunk;
+  std::string_view key;
+  Version version = 0;
+  uint64_t chunk = 0;
+  LH_FIELDS(m.key, m.version, m.chunk)
 };
 
 // Tells another copy that a value is in use. It has no reply.

@@ -126,7 +126,8 @@ TEST_F(BadFrames, AFetchOutOfRangeIsRefusedAndItsConnectionCarriesOn) {
                               {start, UINT64_MAX},
                               {UINT64_MAX, 2},
                               {grant.stamp_offset, 64},
-                              {grant.stamp_offset + 4, 4}}) {
+                              {grant.stamp_offset + 4, 4},
+                              {grant.stamp_offset + 32 * kKiB, 4}}) {
     EXPECT_CONTAINS(fetcher.call(wire::Fetch{{grant.extents[0], range}}).message(), "out of range");
   }
   EXPECT_TRUE(fetcher.fetch(grant) == value_);

@@ -1,0 +1,60 @@
+// What repair does to the order of eviction and to the object table, on one scripted node.
+#include "cluster/test_node.h"
+
+namespace leasehold::cluster {
+namespace {
+
+class Repairs : public OneNode {
+ protected:
+  std::optional<Status> fill(Duration idle, Retention retention = {}) {
+    key_ = Key(keys_in_order_.emplace_back(next_key()));
+    return write({.origin = Origin::kFill,
+                  .retention = retention,
+                  .version = first_version(1) + keys_,
+                  .idle = idle})
+        ->status;
+  }
+
+  void expect_evictions(const std::vector<size_t>& order) {
+    for (const size_t i : order) {
+      key_ = Key(keys_in_order_[i]);
+      ASSERT_EQ(entry().state(), store::State::kLive);
+      store::Guard(*store_).lock(store::shard_of(key_.partition())).evict(store::Place::kUnread);
+      ASSERT_TRUE(!entry() || entry().state() != store::State::kLive) << i;
+    }
+  }
+
+  std::deque<std::string> keys_in_order_;
+};
+
+TEST_F(Repairs, AJoinerEvictsWhatItWasFilledWithInTheOrderOfLastUse) {
+  adopt({2, {in_sync(1), joining(0, 2)}});
+  for (const Duration idle : {2s, 0s, 5s, 1s, 3s}) ASSERT_EQ(fill(idle), Status::kOk);
+  expect_evictions({2, 4, 0, 3, 1});
+}
+
+TEST_F(Repairs, ASenderKeepsItsOrderAndTellsEachValuesAge) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  for (uint64_t id = 1; id <= 8; ++id, pass(1s)) {
+    key_ = Key(keys_in_order_.emplace_back(next_key()));
+    write({.id = id});
+    next_copy_answers(Status::kOk);
+  }
+  adopt(with_old_copy(2, {in_sync(0), joining(2, 2)}));
+  EXPECT_GE(sent_.idle, 1s);
+  for (int i = 0; i < 8; ++i, sent_header_.id -= kPartitions) next_copy_answers(Status::kOk);
+  expect_evictions({0, 1, 2, 3, 4, 5, 6, 7});
+}
+
+TEST_F(Repairs, AFillLeavesSlotsForNewKeys) {
+  adopt({1, {in_sync(1), in_sync(0)}});
+  adopt({2, {in_sync(1), joining(0, 2)}});
+  while (fill(0s, {.keep = true}) == Status::kOk) {
+  }
+  const uint64_t slots = memory_.geometry().slots;
+  EXPECT_GT(keys_in_order_.size(), slots * 85 / 100);
+  for (uint64_t i = 0; i < slots / 20; ++i) ASSERT_EQ(put_another_key({.keep = true}), Status::kOk);
+}
+
+}  // namespace
+}  // namespace leasehold::cluster
