@@ -11,4 +11,4 @@ of its shape was skipped when it was empty.
 **Fix.** `_shards.py` cuts by the later placements first, as FSDP does, and compares the shapes unless both
 are empty.
 
-**Test.** `uneven_rows_of_fsdp_over_tensor_parallelism`.
+**Test.** `test_uneven_rows_are_cut_as_fsdp_cuts_them`. Its first form, on a 2 x 2 mesh, passed without the fix.

@@ -38,15 +38,16 @@ def identify(run: str | None, world_size: int, mesh_ranks: list[int]) -> Run:
     """The run that the caller has named, or else that of this process's PyTorch group."""
     if run is not None and not (isinstance(run, str) and run):
         raise InvalidArgument(f"run must be a string that is not empty, not {run!r}")
+    replica = mesh_ranks if len(mesh_ranks) == world_size else []
     if run is not None or world_size == 1:
-        return Run(_digest(run), None, {})
+        return Run(_digest([run, replica]), None, {})
     dist = sys.modules.get("torch.distributed")
     if dist is not None and dist.is_available() and dist.is_initialized():
         # A group that is twice as large could hold two trainers, as it does with replicas.
         alone = world_size <= dist.get_world_size() < 2 * world_size
-        if alone or len(mesh_ranks) == world_size:
+        if alone or replica:
             group = _of_default_group(dist)
-            return group._replace(id=_digest([group.id, [] if alone else mesh_ranks]))
+            return group._replace(id=_digest([group.id, [] if alone else replica]))
     raise InvalidArgument(
         f"these {world_size} ranks have no PyTorch process group or mesh to themselves, so they "
         "need run=, a string that all of them give and that is new each time the trainer starts"

@@ -67,11 +67,13 @@ def uneven_rows_of_fsdp_over_tensor_parallelism(client, mesh, steps):
 
 
 def replicas_publish_side_by_side(client, mesh, steps):
-    for step in itertools.islice(steps, 5):
+    for step in itertools.islice(steps, 6):
         own = torch.full([2], float(mesh["dp"].get_local_rank()))
         dist.barrier()
         state = [DTensor.from_local(own, mesh["tp"], [Shard(0)])]
-        weights.publish(client, "policy", state, step=step, timeout=20)
+        weights.publish(
+            client, "policy", state, step=step, run="named" if step % 2 else None, timeout=20
+        )
         assert len(weights.fetch(client, "policy").state[0].unique()) == 1
     with pytest.raises(leasehold.InvalidArgument, match="run="):
         weights.publish(client, "policy", {}, step=0, rank=dist.get_rank() % 2, world_size=2)
@@ -101,24 +103,42 @@ def a_fetch_spoils_a_backward(client, mesh, steps):
         loss.backward()
 
 
-def run(rank, addresses, rendezvous):
-    torch.set_num_threads(1)
-    torch.manual_seed(0)
-    dist.init_process_group("gloo", rendezvous, rank=rank, world_size=4)
-    mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("dp", "tp"))
-    client, steps = leasehold.Client(addresses), itertools.count()
-    every_placement_to_every_other(client, mesh, steps)
-    fsdp_over_tensor_parallelism(client, mesh, steps)
-    uneven_rows_of_fsdp_over_tensor_parallelism(client, mesh, steps)
-    replicas_publish_side_by_side(client, mesh, steps)
-    only_a_norms_statistics_may_differ(client, mesh, steps)
-    a_fetch_spoils_a_backward(client, mesh, steps)
+def partial_sums_are_refused(client, mesh, steps):
     partial = DTensor.from_local(torch.ones(2), mesh, [Partial(), Replicate()])
     with pytest.raises(TypeError, match=r"\['sum'\].*partial sum"):
         weights.publish(client, "policy", {"sum": partial}, step=next(steps))
+
+
+def run(rank, replicas, cases, addresses, rendezvous):
+    torch.set_num_threads(1)
+    torch.manual_seed(0)
+    dist.init_process_group("gloo", rendezvous, rank=rank, world_size=2 * replicas)
+    mesh = init_device_mesh("cpu", (replicas, 2), mesh_dim_names=("dp", "tp"))
+    client, steps = leasehold.Client(addresses), itertools.count()
+    for case in cases:
+        case(client, mesh, steps)
     dist.barrier()
     dist.destroy_process_group()
 
 
+def spawn(node, folder, replicas, *cases):
+    arguments = replicas, cases, node.addresses, f"file://{folder}/rendezvous"
+    torch.multiprocessing.spawn(run, arguments, 2 * replicas)
+
+
 def test_dtensors_are_published_and_fetched_as_they_are(node, tmp_path):
-    torch.multiprocessing.spawn(run, (node.addresses, f"file://{tmp_path}/rendezvous"), 4)
+    spawn(
+        node,
+        tmp_path,
+        2,
+        every_placement_to_every_other,
+        fsdp_over_tensor_parallelism,
+        replicas_publish_side_by_side,
+        only_a_norms_statistics_may_differ,
+        a_fetch_spoils_a_backward,
+        partial_sums_are_refused,
+    )
+
+
+def test_uneven_rows_are_cut_as_fsdp_cuts_them(node, tmp_path):
+    spawn(node, tmp_path, 3, uneven_rows_of_fsdp_over_tensor_parallelism)
