@@ -15,7 +15,6 @@ constexpr uint64_t kTombstonesInAPage = 8;  // By the memory that they take.
 // Shares of the record heap.
 constexpr double kHeapForRecords = 0.7;  // No miss is recorded past this.
 constexpr double kCrowdedHeap = 0.75;
-constexpr double kCatchUpCeiling = 0.98;
 constexpr Duration kLongestMembership = 5s;
 
 uint64_t spare_slots(const Locked& at) {
@@ -184,12 +183,12 @@ uint64_t Replica::kept_bytes() const {
   return std::max(usage.kept, usage.until_removed);
 }
 
-// A node that is taking its own share back needs as much room as the others have in use.
+// A node that is taking its own share back may need all its room, as it did before.
 bool Replica::has_room_for_fill(const Locked& at, uint64_t size) const {
-  if (!catching_up_ && at.shard.kept_share_of_table() >= kRepairCeiling) return false;
-  const double ceiling = catching_up_ ? kCatchUpCeiling : kRepairCeiling;
-  return static_cast<double>(kept_bytes() + size) <=
-         ceiling * static_cast<double>(store_.capacity());
+  if (catching_up_) return true;
+  return at.shard.kept_share_of_table() < kRepairCeiling &&
+         static_cast<double>(kept_bytes() + size) <=
+             kRepairCeiling * static_cast<double>(store_.capacity());
 }
 
 // What is in flight is not touched here. The chain's pump() sends it again or settles it.

@@ -148,6 +148,18 @@ TEST_F(RollingRestart, WithNoSegmentsRefillsNodesThatAreFullOfKeptObjects) {
   expect_keys();
 }
 
+TEST_F(RollingRestart, WithNoSegmentsRefillsNodesThatHaveRefusedPuts) {
+  start(3, {"--memory", "32MiB"});
+  put_keys({{.keep = true}});
+  const std::string value = test_value(0, 16 * kKiB);
+  for (uint64_t i = 0, refused = 0; refused < 20; ++i)
+    refused += client_->put(numbered("filler", i), as_bytes(value), {{.keep = true}}).ok() ? 0 : 1;
+  // The fullest node stays over 99%, with some slack for how its memory is laid out.
+  for (uint64_t i = 0; i < 16; ++i) must(client_->remove(numbered("filler", i)));
+  restart_each();
+  expect_keys();
+}
+
 TEST_F(RollingRestart, TheRepairOfANodeThatStaysAwayLeavesRoomForPuts) {
   start(4, {"--memory", "32MiB", "--rejoin-wait=0s"});
   fill(85, {{.keep = true}});
