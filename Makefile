@@ -32,7 +32,7 @@ short_chaos := chaos-one-node chaos-cluster chaos-batches
 ifndef SIDE_BY_SIDE
 .NOTPARALLEL:
 endif
-.PHONY: all cli demo python install wheel test test-builds test-suites test-each-build test-faults \
+.PHONY: all cli demo python install wheel test test-builds test-suites test-each-build test-faults test-bugs \
         test-packages test-setup build-tests test-cpp test-python $(python_tests) test-packaging \
         build-other-pythons build-asan build-tsan asan tsan chaos chaos-short $(short_chaos) fuzz fuzz-short lint \
         lint-format lint-python lint-shell lint-cpp sim mutants format clean help
@@ -63,7 +63,7 @@ install: cli ## Install the command and the C++ library under PREFIX
 wheel: test-setup ## Build a self-contained wheel in dist/
 	tests/packaging/build-wheel.sh dist
 
-test: test-builds test-suites test-faults ## Run every check
+test: test-builds test-suites test-faults test-bugs ## Run every check
 
 # No test that waits for a cluster runs beside a compiler, and faults are injected on a calm machine.
 # In each stage, the longest goals come first.
@@ -81,6 +81,9 @@ test-each-build: build-tests
 
 test-faults: test-setup
 	+@$(side_by_side) chaos-short
+
+test-bugs: test-setup build-tests build-other-pythons ## Run the program that shows each bug that was found
+	.venv/bin/python -m tests.bugs
 
 test-packages:
 	@scripts/install-packages packages.txt $(shell find $(folders) deploy scripts -name packages.txt)

@@ -1,0 +1,30 @@
+"""The clocks of two nodes step back 30 s while the cluster idles. The third is then cut from its
+peers (it still reaches etcd). Neither complains of it, so puts to its partitions fail for as
+long as the step.
+--control: no step.
+"""
+
+import time
+
+import leasehold as lh
+from tests.bugs import rig
+
+k = rig.Cluster(3, 32, each=lambda i: {"clock": rig.Clock()})
+keys = [f"k{i}" for i in range(300)]
+k.c.put_many(dict.fromkeys(keys, b"old"))
+victim = next(node for node in k.nodes if not node.stats()["cluster"]["editor"])
+client = lh.Client(
+    ",".join(n.address for n in k.nodes if n is not victim), transport="tcp", timeout=3
+)
+client.get("k0")
+for node in k.nodes:
+    node.clock.step(0 if rig.CONTROL or node is victim else -30)
+time.sleep(1)
+rig.nft(
+    "table inet t {\nchain c {\ntype filter hook input priority 0;\n"
+    f"tcp dport {victim.port} drop\ntcp sport {victim.port} drop\n}}\n}}\n"
+)
+began = time.time()
+rig.until(lambda: client.put_many(dict.fromkeys(keys, b"new")), 50)
+took = time.time() - began
+rig.verdict(took > 8, f"puts went on {took:.1f} s after the cut")

@@ -1,0 +1,57 @@
+"""An etcd of one member."""
+
+import shutil
+import subprocess
+
+from .network import free_address
+from .outcome import until
+from .programs import folder, spawn
+
+
+class Etcd:
+    def __init__(self, *, start=True):
+        self.url, self._peer = f"http://{free_address()}", f"http://{free_address()}"
+        self.folder = folder()
+        if start:
+            self.start()
+
+    def start(self):
+        self.process = spawn(
+            "etcd",
+            f"--data-dir={self.folder}",
+            f"--listen-client-urls={self.url}",
+            f"--advertise-client-urls={self.url}",
+            f"--listen-peer-urls={self._peer}",
+            f"--initial-advertise-peer-urls={self._peer}",
+            f"--initial-cluster=default={self._peer}",
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+        )
+        until(lambda: self.ctl("get", "anything").returncode == 0, 30, "etcd's start")
+
+    def ctl(self, *words):
+        command = ["etcdctl", "--endpoints", self.url, *words]
+        return subprocess.run(command, capture_output=True, check=False)
+
+    def add_user(self):
+        """Turns authentication on, and gives the settings with which a node logs in."""
+        for words in (
+            "user add root:root-password",
+            "user grant-role root root",
+            "user add cache:cache-password",
+            "role add cache",
+            "role grant-permission cache --prefix readwrite /leasehold/default/",
+            "user grant-role cache cache",
+            "auth enable",
+        ):
+            self.ctl(*words.split()).check_returncode()
+        return {"etcd_user": "cache", "etcd_password": "cache-password"}
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    def empty(self):
+        self.kill()
+        shutil.rmtree(self.folder)
+        self.start()

@@ -1,0 +1,115 @@
+"""The product's own processes."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import leasehold
+
+from .network import free_address
+from .outcome import setup_failed
+from .programs import BINARY, folder, hear, ready, spawn
+
+
+class _Signalled:
+    @property
+    def running(self):
+        return self.process.poll() is None
+
+    def send(self, number):
+        self.process.send_signal(number)
+
+    def kill(self, how=signal.SIGKILL):
+        self.send(how)
+        return self.process.wait()
+
+    def stop(self):
+        return self.kill(signal.SIGTERM)
+
+    def pause(self):
+        self.send(signal.SIGSTOP)
+
+    def resume(self):
+        self.send(signal.SIGCONT)
+
+
+class Node(_Signalled):
+    """`settings` are the flags of `serve`, with _ for -. None leaves one out.
+
+    `group` is a group id for its process, by which nft can tell its packets.
+    """
+
+    def __init__(self, mib, *, wait=True, clock=None, group=None, **settings):
+        own = folder()
+        self.clock, self.group, self._log = clock, group, Path(own, "log")
+        self.settings = {"listen": free_address(), "memory": f"{mib}MiB"}
+        self.settings |= {"segment": f"{own}/segment", "socket_dir": "/dev/shm", **settings}
+        self.start(wait)
+
+    @property
+    def address(self):
+        return self.settings.get("advertise") or self.settings["listen"]
+
+    @property
+    def port(self):
+        return self.settings["listen"].split(":")[1]
+
+    @property
+    def host(self):
+        return self.settings["host"]
+
+    @property
+    def segment(self):
+        return self.settings["segment"]
+
+    def start(self, wait=True, **once):
+        settings = {name: each for name, each in (self.settings | once).items() if each is not None}
+        command = [*(self.clock.wrapper if self.clock else []), BINARY, "serve"]
+        command += [f"--{name.replace('_', '-')}={each}" for name, each in settings.items()]
+        with self._log.open("a") as log:
+            self.process = spawn(*command, stdout=subprocess.PIPE, stderr=log, group=self.group)
+        self._said_ready = False
+        return self.await_ready() if wait else self
+
+    def is_ready(self, seconds=40):
+        self._said_ready = self._said_ready or (hear(self.process, seconds) or "")[:5] == "ready"
+        return self._said_ready
+
+    def await_ready(self, seconds=60):
+        if not self.is_ready(seconds):
+            setup_failed(f"a node did not say ready: {self.tail()}")
+        return self
+
+    def logged(self):
+        return self._log.read_text()
+
+    def tail(self, lines=4):
+        return "\n".join(self.logged().splitlines()[-lines:])
+
+    def lose(self):
+        """The machine is lost or rebooted, and its segment goes with it."""
+        self.kill()
+        if self.segment:
+            Path(self.segment).unlink(missing_ok=True)
+
+    def client(self, **options):
+        return leasehold.Client(self.address, **options)
+
+    def stats(self):
+        with self.client(timeout=2) as client:
+            (own,) = (s for s in client.stats() if s["address"] == self.address and s.get("up"))
+        return own
+
+
+class Agent(_Signalled):
+    def __init__(self, *flags):
+        self.name = f"case{os.getpid()}"
+        self.process = spawn(BINARY, "agent", "--name", self.name, *flags, stdout=subprocess.PIPE)
+        ready(self.process)
+
+
+def up(nodes, mib):
+    """Gives the addresses of `leasehold up`."""
+    command = [BINARY, "up", f"--nodes={nodes}", f"--memory={mib}MiB"]
+    return ready(spawn(*command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL))
