@@ -9,9 +9,10 @@ traffic went on, and one machine was lost. About 1,000 of 3,000 kept keys were g
 and the pages of a checkpoint, which would have dropped the tombstones, found none either. The node then reported itself as crowded, and
 the editor gave up the old copies so that writes could go on.
 
-**Fix.** No node asks for that any more. A table keeps 1/60 of its slots for pages, and the end of its record heap, with holes of its own
+**Fix.** No node asks for that any more. A table keeps 1/60 of its slots and a few more for pages, and the end of its record heap, with holes of its own
 so that small records cannot cut it up. A put with no slot waits while a checkpoint or a sweep is about to free some, and is otherwise
-`Full`. It stops evicting once there is a tombstone for every eight objects. A later copy says `Crowded`, and the head takes the put back.
+`Full`. It stops evicting once 1/64 of the objects are tombstones. An eighth was tried first, and a model tester's
+clean restart with a full table would still have cost six objects for each put. A later copy says `Crowded`, and the head takes the put back.
 An earlier release's table may be full already: pages may then use the slots for overwrites, and each new key evicts two objects until
 the reserve is there.
 

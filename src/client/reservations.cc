@@ -1,5 +1,7 @@
 #include "client/reservations.h"
 
+#include <bit>
+
 #include "base/error.h"
 #include "client/round.h"
 
@@ -11,49 +13,113 @@ constexpr uint64_t kMostBytes = kGiB;  // Room lapses if its put is long in comi
 // What a put replaces is freed only once it is stored, so until then its room may cost evictions.
 constexpr uint64_t kShareOfNode = 8;
 
-// Gives false if the request is still in the node's queue, and must be sent again.
-Result<bool> ask_for_room(Call& call, Endpoint& node, const wire::Reserve& request) {
+using Members = Reservations::Members;
+
+// The last two mean that the request is still in the node's queue, and must be sent again.
+enum class Room : uint8_t { kThere, kNotThere, kAwaited, kBeingMade };
+
+// Asks those members side by side.
+std::vector<Result<Room>> ask_for_room(Call& call, const Routes& routes,
+                                       std::span<const uint16_t> members,
+                                       const wire::Reserve& request) {
   struct Asking final : Conversation {
     explicit Asking(const wire::Reserve& asked) : request(asked), cancel(wire::Cancel{asked.id}) {}
     bool emit(size_t /*item*/, uint32_t id, Stream& stream) override {
       wire::append_request(stream.out.text(), id, request);
       return true;
     }
-    void on_reply(size_t /*item*/, const Reply& reply) override {
-      const bool granted = reply.status == wire::Status::kOk;
-      answer = granted || reply.status == wire::Status::kStale ? Result(granted)
-                                                               : Result<bool>(reply.error());
+    void on_reply(size_t item, const Reply& reply) override {
+      if (wire::Outcome outcome;
+          reply.status == wire::Status::kStale && wire::decode(reply.body, outcome)) {
+        answers[item] = outcome.version != 0 ? Room::kBeingMade : Room::kAwaited;
+      } else if (reply.status == wire::Status::kOk || reply.status == wire::Status::kAbsent) {
+        answers[item] = reply.status == wire::Status::kOk ? Room::kThere : Room::kNotThere;
+      } else {
+        answers[item] = reply.error();
+      }
     }
-    void on_failure(size_t /*item*/, const Error& error, bool /*sent*/) override { answer = error; }
-    bool queues() const override { return request.wait > 0s; }
+    void on_failure(size_t item, const Error& error, bool /*sent*/) override {
+      answers[item] = error;
+    }
+    bool queues() const override { return request.wait > 0s && !request.only_ask; }
     const Question* undo(size_t /*item*/) const override { return &cancel; }
 
     wire::Reserve request;
     Question cancel;
-    Result<bool> answer;
+    std::vector<Result<Room>> answers;
   } question(request);
+  question.answers.resize(members.size());
   Round round(call, question);
-  round.add(node, 0);
+  for (size_t i = 0; i < members.size(); ++i) round.add(*routes.endpoints[members[i]], i);
   round.run();
-  return question.answer;
+  return std::move(question.answers);
 }
+
+Members members_of(const Routes& routes, PartitionId partition) {
+  Members members;
+  for (const Copy& copy : routes.partition(partition).chain) members.push_back(copy.member);
+  std::ranges::sort(members);
+  return members;
+}
+
+// The others follow in their usual order.
+void put_first(Members& members, uint16_t first) {
+  std::ranges::sort(members, {},
+                    [&](uint16_t member) { return std::pair(member != first, member); });
+}
+
+Duration left_until(Time until) { return std::max<Duration>(until - boot_time(), 0s); }
 
 }  // namespace
 
+// Taking room evicts, so none is taken while another copy is known to have none.
 Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
-  absl::InlinedVector<uint16_t, 4> members;
-  for (const Copy& copy : routes_.partition(put.partition).chain) members.push_back(copy.member);
-  std::sort(members.begin(), members.end());
-  const size_t first = held_.size();
-  for (size_t i = 0; i < members.size();) {
-    if (!routes_.map.members[members[i]].up)
+  Members members = members_of(routes_, put.partition);
+  for (const uint16_t member : members) {
+    if (!routes_.map.members[member].up)
       return Error{Errc::kUnavailable, "a copy of the key's partition is down"};
-    const Duration wait = std::max<Duration>(until - boot_time(), 0s);
-    const Result<bool> granted =
-        ask_for_room(call, *routes_.endpoints[members[i]], {put.id, put.size, wait});
-    LH_TRY(granted);
-    if (first + i == held_.size()) held_.push_back({put, members[i]});
-    i = *granted ? i + 1 : 0;  // Asking again renews the room that it has.
+  }
+  if (members.size() > 1) {
+    const auto answers =
+        ask_for_room(call, routes_, members, {put.id, put.size, left_until(until), true});
+    for (const Result<Room>& answer : answers) LH_TRY(answer);
+    const auto full =
+        std::ranges::find(answers, Room::kNotThere, [](const auto& answer) { return *answer; });
+    if (full != answers.end()) put_first(members, members[full - answers.begin()]);
+  }
+  return reserve_in_turn(call, put, until, members);
+}
+
+// It holds room at one copy while it waits at another for longer each time, so that it is served in
+// the end even where both have long queues.
+Result<> Reservations::reserve_in_turn(Call& call, const Put& put, Time until, Members members) {
+  uint64_t waits = 0;
+  for (size_t i = 0; i < members.size();) {
+    const uint16_t member = members[i];
+    const bool may_wait = member >= members[0];
+    const Result<Room> room = ask_for_room(
+        call, routes_, {&member, 1}, {put.id, put.size, may_wait ? left_until(until) : 0s})[0];
+    if (!room.ok() && (may_wait || room.error().code != Errc::kFull || boot_time() >= until))
+      return room.error();
+    const auto is_here = [&](const Held& each) {
+      return each.put.id == put.id && each.member == member;
+    };
+    if (room.ok() && std::ranges::none_of(held_, is_here)) held_.push_back({put, member});
+    if (room.ok() && *room == Room::kThere) {
+      ++i;
+      continue;
+    }
+    if (room.ok() && *room == Room::kBeingMade) {
+      call.progressed(boot_time());
+    } else if (!room.ok() || (i > 0 && std::has_single_bit(++waits))) {
+      give_back([&](const Held& each) { return each.put.id == put.id && !is_here(each); });
+      put_first(members, member);
+    }
+    const auto now = call.core().router.routes(call);
+    LH_TRY(now);
+    if (!std::ranges::is_permutation(members_of(**now, put.partition), members))
+      return Error{Errc::kUnavailable, "the copies of the key's partition have changed"};
+    i = 0;  // Asking again renews the room that it has.
   }
   return {};
 }
@@ -73,8 +139,16 @@ bool Reservations::add(const Put& put) {
 }
 
 void Reservations::end(absl::FunctionRef<bool(size_t item)> stored) {
+  give_back([&](const Held& each) { return !stored(each.put.item); });
+  held_.clear();
+}
+
+void Reservations::give_back(absl::FunctionRef<bool(const Held&)> chosen) {
   for (const Held& each : std::exchange(held_, {})) {
-    if (stored(each.put.item)) continue;
+    if (!chosen(each)) {
+      held_.push_back(each);
+      continue;
+    }
     Call brief = call_.briefly(500ms);
     clean_up(brief, *routes_.endpoints[each.member], Question(wire::Cancel{each.put.id}));
   }

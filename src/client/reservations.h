@@ -1,7 +1,7 @@
 // The room that one call holds on nodes, for puts that it has yet to finish.
 //
-// Invariant: a put reserves on its copies in one order for all clients, and it queues only if no
-// other put of its call holds room. So two calls cannot block each other.
+// Invariant: a put waits at a copy only while all the room that it holds is on earlier members, and
+// no other put of its call holds any. So two calls cannot block each other.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -13,6 +13,8 @@ namespace leasehold::client {
 
 class Reservations {
  public:
+  using Members = absl::InlinedVector<uint16_t, 4>;
+
   struct Put {
     size_t item = 0;
     uint64_t id = 0;
@@ -37,6 +39,8 @@ class Reservations {
   };
 
   Result<> reserve(Call& call, const Put& put, Time until);
+  Result<> reserve_in_turn(Call& call, const Put& put, Time until, Members members);
+  void give_back(absl::FunctionRef<bool(const Held&)> chosen);
 
   Call& call_;
   const Routes& routes_;

@@ -59,7 +59,9 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
     const Partition& partition = routes_->partition(page.partition);
     page.survey = {.listing = {.next = kEndPosition}, .term = partition.term};
     page.error.reset();
-    if (partition.chain.empty()) page.error = {Errc::kUnavailable, "some keys have no copy up"};
+    page.survey.partial = partition.chain.empty();
+    if (page.survey.partial && !lasting_)
+      page.error = {Errc::kUnavailable, "some keys have no copy up"};
     for (const Copy& copy : partition.chain) {
       if (!routes_->map.members[copy.member].up)
         page.error = {Errc::kUnavailable, "a copy of some keys is down"};

@@ -211,14 +211,14 @@ TEST_F(Checkpoints, AFullTableTakesEveryPutOfARepairThatWaitsForOne) {
     // Puts evict until their victims' tombstones are worth a checkpoint, and then only wait.
     for (int tries = 0; tries < 100; ++tries) put_another_key();
     ASSERT_EQ(put_another_key(), Status::kBusy);
-    ASSERT_LT(tombstones(), slots / 7);
+    ASSERT_LT(tombstones(), slots / 64);
     pass(20ms);
     for (uint32_t last = 0; std::exchange(last, sent_header_.id) != sent_header_.id;)
       next_copy_answers(Status::kOk);
     ASSERT_EQ(tombstones(), 0);
     uint64_t stored = 0;
     while (put_another_key() == Status::kOk) ++stored;
-    ASSERT_GT(stored, slots / 16);
+    ASSERT_GT(stored, slots / 256);
   }
 }
 

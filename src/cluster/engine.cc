@@ -72,6 +72,7 @@ void Engine::tick(Context& context) {
   repair_.refill(now - std::exchange(last_tick_, now));
   replica.advance_ticks();
   replica.store().expire();
+  rooms.evict_for_waiter(context.evictor);
   rooms.expire();
   reads.holders.tick(now);
   feeders.expire(replica.clock().now());

@@ -3,6 +3,11 @@
 #include "base/probe.h"
 
 namespace leasehold::cluster {
+namespace {
+
+constexpr int kRestInTrials = 20;
+
+}  // namespace
 
 OpenRoom open_room(const store::Store& store) {
   const store::Usage usage = store.usage();
@@ -32,12 +37,17 @@ void RoomClaim::update(const OpenRoom& open, Time now) {
   open_ = open;
   gain_ += change;
   claimed_ = std::min(claimed_ + std::max<int64_t>(change, 0), size_);
+  // A lease that comes and goes frees nothing, unless it is on a put that came later.
+  if (obstacle() >= static_cast<size_t>(Obstacle::kLease))
+    claimed_ = std::min<uint64_t>(claimed_, std::max(gain_, best_gain_) + let_pass_);
   if (gain_ > best_gain_) {
     best_gain_ = gain_;
     trial_ends_ = kNever;
   } else if (now >= trial_ends_) {
     LH_PROBE("room.claim_given_back");
     claimed_ = std::min<uint64_t>(claimed_, best_gain_);
+    rests_until_ = now + kRestInTrials * trial_;
+    let_pass_ = 0;
     trial_ = std::min<Duration>(2 * trial_, 1h);
     trial_ends_ = kNever;
   }
@@ -46,6 +56,7 @@ void RoomClaim::update(const OpenRoom& open, Time now) {
 bool RoomClaim::allows(uint64_t size, Obstacle becomes, Time now) {
   const size_t kind = obstacle();
   if (static_cast<size_t>(becomes) > kind) return true;
+  if (now < rests_until_) claimed_ = std::min<uint64_t>(claimed_, best_gain_);
   uint64_t claim = claimed_;
   bool shut_out = false;
   if (kind <= static_cast<size_t>(Obstacle::kReads)) {
@@ -54,13 +65,15 @@ bool RoomClaim::allows(uint64_t size, Obstacle becomes, Time now) {
     shut_out = std::min(open[0], open[1]) < size_;
     claim = shut_out ? freed : std::max(freed, claimed_);
   }
-  if (claim == 0) return true;
   // What is being written may turn out to be in the way.
   const uint64_t before_writes = open_[static_cast<size_t>(Obstacle::kLease)];
   const uint64_t writing =
       kind + 1 == kObstacles ? 0 : before_writes - std::min(before_writes, open_.back());
-  if (store::footprint(size) + writing + claim <= open_[kind]) return true;
-  if (!shut_out) trial_ends_ = std::min(trial_ends_, now + trial_);
+  if (claim == 0 || store::footprint(size) + writing + claim <= open_[kind]) {
+    let_pass_ += store::footprint(size);
+    return true;
+  }
+  if (!shut_out && now >= rests_until_) trial_ends_ = std::min(trial_ends_, now + trial_);
   return false;
 }
 

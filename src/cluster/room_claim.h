@@ -54,9 +54,12 @@ class RoomClaim {
   int64_t gain_ = 0;  // What has been freed since it came, less what has been taken.
   int64_t best_gain_ = 0;
   // Later puts that come and go also free room. If holding them back brings no new best gain, they
-  // were not what stood in the way, and they get that room again. Each such trial is longer.
+  // were not what stood in the way, and they get that room again. Each such trial is longer, and so
+  // is the rest after it.
   Duration trial_ = 100ms;
   Time trial_ends_ = kNever;
+  Time rests_until_{0};
+  uint64_t let_pass_ = 0;  // Since the last trial.
 };
 
 }  // namespace leasehold::cluster

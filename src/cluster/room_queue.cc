@@ -13,6 +13,13 @@ constexpr int kRenewalsInAHold = 4;
 constexpr uint64_t kPlenty = 16;
 constexpr uint64_t kMostEvicted = 4;  // Outside the lock, in times the size asked for.
 
+// The victims of one step: with the lock, by the request's own thread without it, and by the timer.
+constexpr uint64_t kLockedVictims = 2048;
+constexpr uint64_t kOwnVictims = 32768;
+constexpr uint64_t kTimerVictims = 32768;
+constexpr Duration kScatteredPause = 100ms;
+constexpr int kPauseInTries = 10;
+
 }  // namespace
 
 void RoomQueue::recount() {
@@ -36,16 +43,19 @@ std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id,
     serve_locked(evictor);
     if (size > 0 && !may_pass(queue_.end(), size, obstacle_of(retention))) return std::nullopt;
   }
+  if (evicting_) store_.evict_bytes(store::footprint(size), evictor);
   return store_.reserve(size, evictor);
 }
 
 void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, Waiter waiter) {
+  if (request.only_ask) return answer_question(request, waiter);
   // Evicting for a large put takes milliseconds. Where room is plentiful, no one need wait for it,
   // unless they take most of what it frees. It then joins the queue, which holds them back.
   const bool plenty =
       waiting_ == 0 && request.size < store_.usage().evictable / kPlenty && !holds(request.id);
+  store::Effort effort{.victims = kOwnVictims, .bytes = kMostEvicted * request.size};
   std::optional<store::Room> room =
-      plenty ? store_.reserve(request.size, evictor, kMostEvicted * request.size) : std::nullopt;
+      plenty ? store_.reserve(request.size, evictor, effort) : std::nullopt;
   const Lock lock(mutex_);
   if (room && !holds_locked(request.id)) grant(request.id, std::move(*room), waiter.outlet);
   if (holds_locked(request.id)) {
@@ -59,14 +69,26 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
                                                  clock_.now() + request.wait,
                                                  std::move(waiter),
                                                  {request.size, store_},
-                                                 clock_.now()});
+                                                 clock_.now(),
+                                                 ++requests_});
   recount();
   if (!try_to_serve(evictor, last)) {
-    if (request.wait > 0s && queue_.size() <= kMaxWaiting) return;
+    if ((request.wait > 0s || last->stage == Stage::kEvicting) && queue_.size() <= kMaxWaiting)
+      return;
     last->waiter.reply(wire::Status::kFull, 0, why_full(store_, request.size));
   }
   queue_.erase(last);
   recount();
+}
+
+// A put that would wait has not been refused, and so is not told kFull.
+void RoomQueue::answer_question(const wire::Reserve& request, const Waiter& waiter) {
+  const Lock lock(mutex_);
+  if (holds_locked(request.id) || (request.size <= open_room(store_).back() &&
+                                   may_pass(queue_.end(), request.size, Obstacle::kKeep)))
+    return waiter.reply(wire::Status::kOk);
+  if (request.wait > 0s) return waiter.reply(wire::Status::kAbsent);
+  waiter.reply(wire::Status::kFull, 0, why_full(store_, request.size));
 }
 
 bool RoomQueue::resume(const wire::Reserve& request, Waiter& waiter) {
@@ -82,6 +104,7 @@ bool RoomQueue::resume(const wire::Reserve& request, Waiter& waiter) {
 
 auto RoomQueue::dequeue(std::list<Request>::iterator request) -> std::list<Request>::iterator {
   if (request->answered) answered_.erase(request->id);
+  std::erase(smaller_, request);
   return queue_.erase(request);
 }
 
@@ -163,17 +186,83 @@ bool RoomQueue::may_pass(std::list<Request>::iterator end, uint64_t size, Obstac
   for (size_t asked = 0; earlier != end && asked < kClaims; ++earlier, ++asked) {
     if (!earlier->claim.allows(size, becomes, now)) return false;
   }
-  return true;
+  if (earlier == end) return true;
+  const uint64_t end_number = end == queue_.end() ? UINT64_MAX : end->number;
+  return std::ranges::all_of(smaller_, [&](auto other) {
+    return other->number < earlier->number || other->number >= end_number ||
+           other->claim.allows(size, becomes, now);
+  });
 }
 
 // A reservation does not say how long its value will stay.
 bool RoomQueue::try_to_serve(store::Evictor& evictor, std::list<Request>::iterator request) {
-  if (!may_pass(request, request->size, Obstacle::kKeep)) return false;
-  std::optional<store::Room> room = store_.reserve(request->size, evictor);
-  if (!room) return false;
-  grant(request->id, std::move(*room), request->waiter.outlet);
-  if (!request->answered) request->waiter.reply(wire::Status::kOk);
-  return true;
+  if (request->stage != Stage::kWaiting || !may_pass(request, request->size, Obstacle::kKeep))
+    return false;
+  const Time began = clock_.now();
+  store::Effort effort{.victims = kLockedVictims};
+  std::optional<store::Room> room = store_.reserve(request->size, evictor, effort);
+  return conclude(*request, std::move(room), effort, began);
+}
+
+bool RoomQueue::conclude(Request& request, std::optional<store::Room> room,
+                         const store::Effort& effort, Time began) {
+  if (room) {
+    grant(request.id, std::move(*room), request.waiter.outlet);
+    if (!request.answered) request.waiter.reply(wire::Status::kOk);
+    return true;
+  }
+  const Time now = clock_.now();
+  const bool unfinished = effort.victims == 0;
+  request.stage = unfinished        ? Stage::kEvicting
+                  : effort.met_dust ? Stage::kScattered
+                                    : Stage::kWaiting;
+  request.owed = unfinished ? effort.owed : 0;
+  request.try_at =
+      unfinished ? now : now + std::max(kScatteredPause, kPauseInTries * (now - began));
+  return false;
+}
+
+void RoomQueue::evict_for_waiter(store::Evictor& evictor) {
+  evicting_ = evicting_ && waiting_ > 0;
+  if (waiting_ == 0) return;
+  store::Effort effort{.victims = kTimerVictims};
+  uint64_t number = 0;
+  uint64_t size = 0;
+  Time began{0};
+  {
+    const Lock lock(mutex_);
+    began = clock_.now();
+    const auto request = std::ranges::find_if(queue_, [&](const Request& each) {
+      return each.stage != Stage::kWaiting && each.try_at <= began;
+    });
+    evicting_ = request != queue_.end() && request->stage == Stage::kEvicting;
+    if (request == queue_.end()) return;
+    if (!may_pass(request, request->size, Obstacle::kKeep)) {
+      request->stage = Stage::kWaiting;
+      return;
+    }
+    number = request->number;
+    size = request->size;
+    effort.owed = request->owed;
+  }
+  std::optional<store::Room> room = store_.reserve(size, evictor, effort);
+  const Lock lock(mutex_);
+  const auto request = std::ranges::find(queue_, number, &Request::number);
+  if (request == queue_.end() || !conclude(*request, std::move(room), effort, began)) return;
+  dequeue(request);
+  recount();
+  evicting_ = false;
+}
+
+void RoomQueue::choose_smaller() {
+  smaller_.clear();
+  uint64_t least = UINT64_MAX;
+  size_t place = 0;
+  for (auto request = queue_.begin(); request != queue_.end() && smaller_.size() < kClaims;
+       ++request) {
+    if (place++ >= kClaims && request->size < least) smaller_.push_back(request);
+    least = std::min(least, request->size);
+  }
 }
 
 void RoomQueue::serve_locked(store::Evictor& evictor) {
@@ -195,6 +284,16 @@ void RoomQueue::serve_locked(store::Evictor& evictor) {
       ++passed;
     }
   }
+  for (size_t i = 0; i < smaller_.size();) {
+    const auto other = smaller_[i];
+    if (other->size <= open.back() && try_to_serve(evictor, other)) {
+      dequeue(other);
+      open = open_room(store_);
+    } else {
+      other->claim.update(open, now);
+      ++i;
+    }
+  }
   recount();
 }
 
@@ -204,7 +303,8 @@ void RoomQueue::expire() {
   const Time now = clock_.now();
   for (auto request = queue_.begin(); request != queue_.end();) {
     const Duration silence = now - request->asked_at;
-    if (now >= request->deadline || request->waiter.outlet->closed() ||
+    const bool evicting = request->stage == Stage::kEvicting;
+    if ((now >= request->deadline && !evicting) || request->waiter.outlet->closed() ||
         (request->answered && silence >= hold_)) {
       if (!request->answered)
         request->waiter.reply(wire::Status::kFull, 0, why_full(store_, request->size));
@@ -213,7 +313,7 @@ void RoomQueue::expire() {
     }
     if (!request->answered && silence >= hold_ / kRenewalsInAHold) {
       LH_PROBE("room.told_to_ask_again");
-      request->waiter.reply(wire::Status::kStale, 0, "there is no room yet");
+      request->waiter.reply(wire::Status::kStale, evicting ? 1 : 0, "there is no room yet");
       request->answered = true;
       request->asked_at = now;
       answered_[request->id] = request;
@@ -226,6 +326,7 @@ void RoomQueue::expire() {
     return true;
   });
   reach_ = SIZE_MAX;
+  choose_smaller();
   recount();
 }
 

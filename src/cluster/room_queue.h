@@ -51,11 +51,20 @@ class RoomQueue {
   // Drops what is overdue, or belongs to a closed connection. The next serve() looks down the
   // whole queue.
   void expire();
+  // Takes one step for the first request that needs many victims, with no lock held. Only one
+  // thread may call it.
+  void evict_for_waiter(store::Evictor& evictor);
   size_t waiting() const { return waiting_; }
 
  private:
   static constexpr size_t kClaims = 64;  // Only so many at the front of the queue have a say.
 
+  // Only evict_for_waiter() serves the last two.
+  enum class Stage : uint8_t {
+    kWaiting,
+    kEvicting,   // It needs more victims than one step allows. Its deadline does not apply.
+    kScattered,  // The bytes are free, but in too many pieces.
+  };
   struct Request {
     uint64_t id;
     uint64_t size;
@@ -63,7 +72,11 @@ class RoomQueue {
     Waiter waiter;
     RoomClaim claim;
     Time asked_at;
+    uint64_t number = 0;    // They rise along the queue.
     bool answered = false;  // With kStale. It is then in `answered_`.
+    Stage stage = Stage::kWaiting;
+    uint64_t owed = 0;  // See store::Effort.
+    Time try_at{0};
   };
   struct Reservation {
     std::optional<Landing> landing;  // Empty while it is lent.
@@ -86,6 +99,11 @@ class RoomQueue {
   // Serves it and says so, if it fits and may pass those before it.
   bool try_to_serve(store::Evictor& evictor, std::list<Request>::iterator request)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Hands over the room if there is any, and says so. Otherwise it notes what the try has shown.
+  bool conclude(Request& request, std::optional<store::Room> room, const store::Effort& effort,
+                Time began) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void answer_question(const wire::Reserve& request, const Waiter& waiter);
+  void choose_smaller() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void serve_locked(store::Evictor& evictor) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void recount() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -95,11 +113,16 @@ class RoomQueue {
   Duration hold_;
   std::list<Request> queue_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<uint64_t, std::list<Request>::iterator> answered_ ABSL_GUARDED_BY(mutex_);
+  // Those behind the first kClaims that are smaller than all before them. They have a say too,
+  // since the others may never be served.
+  std::vector<std::list<Request>::iterator> smaller_ ABSL_GUARDED_BY(mutex_);
+  uint64_t requests_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t reach_ ABSL_GUARDED_BY(mutex_) = kClaims;  // How many the next serve() may pass over.
   absl::flat_hash_map<uint64_t, Reservation> reserved_ ABSL_GUARDED_BY(mutex_);
   // The two sizes, so that the usual case takes no lock.
   alignas(kCacheLine) std::atomic<size_t> waiting_{0};
   std::atomic<size_t> holding_{0};
+  std::atomic<bool> evicting_{false};  // For a waiter, so other puts must not live on what is free.
 };
 
 }  // namespace leasehold::cluster

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/probe.h"
 #include "cluster/test_outlet.h"
 #include "store/test_store.h"
 
@@ -171,6 +172,96 @@ TEST_F(Waiters, WhatLeasesGiveBackIsKeptForOneThoughTheyEndFarApart) {
     rooms_.serve(evictor_);
   }
   EXPECT_EQ(large->status, wire::Status::kOk);
+}
+
+TEST_F(Waiters, OneThatALeaseShutsOutLeavesPutsAloneHoweverOftenAnObjectIsRead) {
+  ASSERT_TRUE(store_.put_size("viewed", kMemory * 6 / 10) && store_.put_size("hot", kLarge));
+  store_.lease("viewed");
+  const auto hopeless = reserve(1, kMemory / 2);
+  uint64_t refused = 0;
+  constexpr uint64_t kTurns = 20'000;
+  for (uint64_t i = 0; i < kTurns; ++i) {
+    const store::TestLease lease = store_.lease("hot").value();
+    rooms_.serve(evictor_);
+    store_.release(lease);
+    rooms_.serve(evictor_);
+    clock_.advance(10ms);
+    refused += put("plain") ? 0 : 1;
+  }
+  EXPECT_LT(refused, kTurns / 10);
+}
+
+TEST_F(Waiters, OneThatKeptObjectsShutOutLeavesTheirOverwritesAlone) {
+  constexpr uint64_t kKept = kAll * 6 / 10;
+  fill(kKept, {.keep = true});
+  reserve(1, kMemory / 2);
+  for (uint64_t i = 0; i < 3 * kKept; ++i)
+    ASSERT_TRUE(put(std::to_string(i % kKept), {.keep = true})) << i;
+}
+
+TEST_F(Waiters, OneBehindManyHopelessOnesIsNotStarvedByASteadyFlow) {
+  constexpr uint64_t kFlow = kAll * 3 / 10;
+  fill(kFlow, {.reads = 1});
+  ASSERT_TRUE(store_.put_size("kept", kMemory * 6 / 10, {.keep = true}));
+  for (uint64_t id = 1; id <= 100; ++id) reserve(id, kMemory / 2);
+  const auto medium = reserve(101, kMemory / 5);
+  rooms_.expire();
+  for (uint64_t i = 0; i < kFlow && !medium->status; ++i) {
+    remove(std::to_string(i));
+    put(std::to_string(kFlow + i), {.reads = 1});
+  }
+  EXPECT_EQ(medium->status, wire::Status::kOk);
+}
+
+TEST(TinyObjects, AreEvictedForALargePutInStepsThatHoldNoLock) {
+  constexpr uint64_t kObjects = 100'000;
+  std::function<void()> at_each_eviction = [] {};
+  store::TestStore store(
+      kObjects * 16, {.before_eviction = [&](std::string_view, Version) { at_each_eviction(); }});
+  for (uint64_t i = 0; i < kObjects; ++i) ASSERT_TRUE(store.put_size(std::to_string(i), 16));
+  ManualClock clock;
+  RoomQueue rooms(*store, clock, 10s);
+  store::Evictor evictor;
+  const auto answer = std::make_shared<Answer>();
+  rooms.reserve(evictor, {1, kObjects * 15}, {answer});
+  rooms.serve(evictor);
+  ASSERT_LT(store.count(store::kEvictions), kObjects / 10);
+  at_each_eviction = [&] { rooms.holds(2); };
+  for (int ticks = 0; ticks < 10 && !answer->status; ++ticks) {
+    clock.advance(20ms);
+    rooms.evict_for_waiter(evictor);
+    rooms.expire();
+  }
+  EXPECT_EQ(answer->status, wire::Status::kOk);
+}
+
+TEST(TinyObjects, ThatLeaveTooManyHolesAreNotSearchedAgainAfterEachRequest) {
+  if (kSanitized) GTEST_SKIP() << "it takes over a million holes";
+  constexpr uint64_t kHoles = 1'100'000;
+  store::TestStore store(kHoles * 32);
+  store::Evictor evictor;
+  std::vector<std::optional<store::Room>> taken;
+  for (uint64_t i = 0; i < 2 * kHoles; ++i) taken.push_back(store->reserve(16, evictor));
+  for (uint64_t i = 0; i < 2 * kHoles; i += 2) taken[i].reset();
+  ManualClock clock;
+  RoomQueue rooms(*store, clock, 10s);
+  const auto answer = std::make_shared<Answer>();
+  rooms.reserve(evictor, {1, kHoles * 16, 1h}, {answer});
+  const uint64_t tries = probe_counts().at("arena.too_many_pieces");
+  for (int i = 0; i < 3; ++i) rooms.serve(evictor);
+  EXPECT_EQ(probe_counts().at("arena.too_many_pieces"), tries);
+  taken.clear();
+  clock.advance(1s);
+  rooms.evict_for_waiter(evictor);
+  EXPECT_EQ(answer->status, wire::Status::kOk);
+}
+
+TEST_F(Rooms, AQuestionEvictsAndHoldsNothing) {
+  const auto answer = std::make_shared<Answer>();
+  rooms_.reserve(evictor_, {1, kLarge, 1h, true}, {answer});
+  EXPECT_EQ(answer->status, wire::Status::kOk);
+  EXPECT_EQ(store_.count(store::kEvictions), 0);
+  EXPECT_FALSE(rooms_.holds(1));
 }
 
 TEST_F(Rooms, ALargePutIsNotStarvedBySmallOnesThatTakeWhatItEvicts) {

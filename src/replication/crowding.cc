@@ -1,15 +1,13 @@
 #include "replication/crowding.h"
 
 #include "base/probe.h"
+#include "replication/checkpoint_page.h"
 #include "replication/checkpoints.h"
 
 namespace leasehold::replication {
 namespace {
 
 constexpr Duration kStarvedTime = 1s;
-// A victim may leave a tombstone in its slot. So a full table evicts only until there is one for so
-// many objects, which is enough to pay for a checkpoint.
-constexpr uint64_t kObjectsPerTombstone = 8;
 
 // Those of the shard that a sweep or a checkpoint is about to drop.
 uint64_t passing_tombstones(const Locked& at) {
@@ -35,8 +33,11 @@ bool is_beyond_checkpoints(const Locked& at) {
          at.replica.crowded(at);
 }
 
+// A victim may leave a tombstone in its slot. So a full table evicts ahead, but only until the next
+// put's victims would make that one for each page of a checkpoint.
 bool has_evicted_enough(const Locked& at, const Pending& put) {
-  const uint64_t enough = at.shard.counters()[store::kObjects] / kObjectsPerTombstone;
+  const uint64_t pages = at.shard.counters()[store::kObjects] / CheckpointPage::kCapacity;
+  const uint64_t enough = pages - std::min<uint64_t>(pages, store::kEvictionsForASlot);
   return at.shard.tombstones() > enough &&
          !at.shard.table().has_room(store::Need::kNewKey, put.op.key.size()) &&
          passing_tombstones(at) > enough;

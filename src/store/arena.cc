@@ -100,6 +100,10 @@ bool Arena::gather(uint64_t length, uint64_t least, size_t regions, Extents& out
     if (largest < std::min(least, missing + page_size_) ||
         (largest == 0 && regions < regions_.size()))
       break;
+    // The holes to come are no larger, to within a bin.
+    if (largest > 0 && (largest + largest / 16) * (max_extents(length) - out.size()) < missing &&
+        length / kGranule > max_extents(length))
+      break;
     const uint64_t taken = take_pieces(roomiest(regions), missing, length >= kAlignedObject, out);
     missing -= taken;
     misses = taken > 0 ? 0 : misses + 1;

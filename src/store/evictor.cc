@@ -53,19 +53,18 @@ struct QueueSurvey {
 
 }  // namespace
 
-std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t patience) {
+std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effort) {
   if (size > capacity()) return std::nullopt;
   if (evictor.near == 0) evictor.near = bounds_.offset + evictor.random % bounds_.length;
   const uint64_t length = footprint(size);
   bool may_evict = true;
   bool checked = false;
-  uint64_t evicted = 0;
   Extents extents;
   const uint64_t most_extra = std::max(kExtraVictims, length / kBytesPerExtraVictim);
   for (uint64_t extra = 0;;) {
     const LargeZone::Spared spared = may_evict ? zone_.spared_by(length) : LargeZone::Spared{};
     const uint64_t free = std::max(arena_.free_bytes(), spared.bytes) - spared.bytes;
-    if (free >= length) {
+    if (free >= length && (effort.owed == 0 || !may_evict)) {
       const bool settle =
           !may_evict || extra++ >= most_extra || free >= length + capacity() / kSlackShare;
       if (arena_.allocate(length, settle ? Fit::kPieces : Fit::kWhole,
@@ -75,27 +74,31 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, uint64_t pat
         return Room(arena_, std::move(extents), size);
       }
       // What is free is dust, so look again only when a good deal more has been freed.
-      if (settle && may_evict && length / kGranule > max_extents(length) &&
-          arena_.free_bytes() >= length + spared.bytes)
-        evicted += evict_bytes(length / kDustShare, evictor);
+      if (settle && length / kGranule > max_extents(length) &&
+          arena_.free_bytes() >= length + spared.bytes) {
+        effort.met_dust = true;
+        effort.owed = length / kDustShare;
+      }
     }
     if (!may_evict) return std::nullopt;
     if (!std::exchange(checked, true) && !could_fit(length, evictor.shard)) return std::nullopt;
+    if (effort.victims == 0) return std::nullopt;
     const std::optional<uint64_t> freed = evict_one(evictor);
     if (length >= kManyVictims && freed >= kWorthASurvey) evictor.credit = 0;
-    evicted += freed.value_or(0);
-    may_evict = freed && evicted < patience;
+    effort.victims -= freed ? 1 : 0;
+    effort.bytes -= std::min(effort.bytes, freed.value_or(0));
+    effort.owed -= std::min(effort.owed, footprint(freed.value_or(0)));
+    may_evict = freed && effort.bytes > 0;
   }
 }
 
-uint64_t Store::evict_bytes(uint64_t wanted, Evictor& evictor) {
+void Store::evict_bytes(uint64_t wanted, Evictor& evictor) {
   uint64_t evicted = 0;
   while (evicted < wanted) {
     const std::optional<uint64_t> freed = evict_one(evictor);
     if (!freed) break;
     evicted += footprint(*freed);
   }
-  return evicted;
 }
 
 bool Store::could_fit(uint64_t length, uint32_t first_shard) const {

@@ -19,6 +19,14 @@ void Newcomers::note(Object object, Event event) {
   if (event == Event::kLeft) entries_.erase(found);
 }
 
+void Newcomers::inherit(Object old, Object next) {
+  const Lock lock(mutex_);
+  if (watches_.empty()) return;
+  const auto found = entries_.find(&old.slot());
+  const uint64_t watch = found != entries_.end() ? found->second.watch : 0;
+  entries_[&next.slot()] = {watch, {}};
+}
+
 uint64_t Newcomers::begin() {
   const Lock lock(mutex_);
   watches_[++last_] = {};

@@ -38,9 +38,13 @@ class Newcomers {
     uint64_t number_;
   };
 
-  // The object's shard is locked for these two.
+  // The object's shard is locked for these three.
   void note_live(Object object, bool live) {
     if (is_watched(object)) note(object, live ? Event::kCame : Event::kLeft);
+  }
+  // Call before either changes. An overwrite frees nothing, so the new value is as old as the last.
+  void note_replacing(Object old, Object next) {
+    if (old.state() == State::kLive && is_watched(old) && is_watched(next)) inherit(old, next);
   }
   void note_moved(Object object) {
     if (is_watched(object)) note(object, Event::kMoved);
@@ -57,6 +61,7 @@ class Newcomers {
     return watched_.load(std::memory_order_relaxed) && (object.has(kKeep) || object.counted());
   }
   void note(Object object, Event event);
+  void inherit(Object old, Object next);
   uint64_t begin();
   void end(uint64_t watch);
   Held held_since(uint64_t watch);

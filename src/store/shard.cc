@@ -124,7 +124,10 @@ void Shard::add_to_index(const Key& key, Object entry) {
 }
 
 void Shard::publish(const Key& key, Object staged) {
-  if (const Object old = find(key, staged.has(kMirror))) retire(old, key.hash, false);
+  if (const Object old = find(key, staged.has(kMirror))) {
+    options_.newcomers->note_replacing(old, staged);
+    retire(old, key.hash, false);
+  }
   staged.set_state(State::kLive);
   add_to_index(key, staged);
   note_live(staged, key.hash, true);

@@ -8,7 +8,6 @@
 namespace leasehold::store {
 namespace {
 
-constexpr int kEvictionsForASlot = 64;
 // In times a record's size: how much is freed in the order of age, in the hope of a hole that fits,
 // and how far the search for neighbours then goes.
 constexpr uint64_t kScatteredRecords = 4;

@@ -33,6 +33,14 @@ struct Evictor {
   QueueTime newest = 0;  // The latest that a victim may have been queued.
 };
 
+// Bounds a search for room, and carries it over from one call to the next.
+struct Effort {
+  uint64_t victims = UINT64_MAX;  // How many more it may evict. If that is 0, it has not finished.
+  uint64_t bytes = UINT64_MAX;  // Other threads may take what it frees, so it gives up after these.
+  uint64_t owed = 0;            // What is free is dust, and so much more must be freed first.
+  bool met_dust = false;
+};
+
 class Store {
  public:
   // Recovers whatever `memory` holds, on `threads` threads. An error means that it is damaged.
@@ -41,9 +49,14 @@ class Store {
   Store(segment::Memory& memory, const Clock& clock, Options options);
 
   // Finds room for a value, evicting only as needed, and nothing if it cannot fit. No shard may be
-  // locked by the caller. Other threads may take what it frees, so it gives up once it has evicted
-  // `patience` bytes.
-  std::optional<Room> reserve(uint64_t size, Evictor& evictor, uint64_t patience = UINT64_MAX);
+  // locked by the caller.
+  std::optional<Room> reserve(uint64_t size, Evictor& evictor, Effort& effort);
+  std::optional<Room> reserve(uint64_t size, Evictor& evictor) {
+    Effort effort;
+    return reserve(size, evictor, effort);
+  }
+  // Evicts at least that much, if there is so much.
+  void evict_bytes(uint64_t wanted, Evictor& evictor);
   // Handles the timers that are due. Call it every options().tick().
   void expire();
   void keep_room_for_pages();  // See Table.
@@ -75,7 +88,6 @@ class Store {
   Result<> recover(unsigned threads);
   const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
   bool could_fit(uint64_t length, uint32_t first_shard) const;
-  uint64_t evict_bytes(uint64_t wanted, Evictor& evictor);
   bool survey(Evictor& evictor) const;
   std::optional<uint64_t> evict_one(Evictor& evictor);
 

@@ -13,6 +13,12 @@ constexpr uint64_t kSlotStep = 256;
 constexpr uint64_t kSlotsPerPage = 60;
 constexpr uint64_t kLastPages = kPartitions / kShards;
 
+// In the smallest tables, the last pages must make do with the slots of the tombstones they
+// replace.
+uint64_t slots_for_pages(const segment::Geometry& geometry) {
+  return geometry.slots / kSlotsPerPage + std::min(kLastPages, geometry.slots / 32);
+}
+
 uint64_t heap_for_pages(const segment::Geometry& geometry) {
   return std::min((geometry.slots / kSlotsPerPage + 2 * kLastPages) * kPageKeySize,
                   geometry.heap_bytes / 4);
@@ -30,19 +36,18 @@ Table::Table(segment::Memory& memory, uint32_t shard)
       heap_(memory.base() + heap_offset_),
       records_(memory, shard, heap_for_pages(memory.geometry())) {}
 
-// Pages that are stored have used their share of the reserve. A last page is paid for by the
-// tombstones that it replaces.
+// Pages that are stored have used their share of the reserve.
 bool Table::has_room(Need need, uint64_t record) const {
   if (need == Need::kUrgent) return true;
   const uint64_t for_overwrites = need == Need::kNewKey ? kSlotsForOverwrites : 0;
-  const uint64_t for_pages = keeps_room_for_pages_ ? geometry().slots / kSlotsPerPage : 0;
-  const uint64_t used = std::min(for_pages, pages_ - std::min(pages_, kLastPages));
+  const uint64_t for_pages = keeps_room_for_pages_ ? slots_for_pages(geometry()) : 0;
+  const uint64_t used = std::min(for_pages, pages_);
   return free_slots() > for_overwrites + for_pages - used &&
          record_bytes() - pages_ * kPageKeySize + record <= records_.reserve_start();
 }
 
 double Table::share_of(uint64_t entries) const {
-  const uint64_t slots = geometry().slots - geometry().slots / kSlotsPerPage - kSlotsForOverwrites;
+  const uint64_t slots = geometry().slots - slots_for_pages(geometry()) - kSlotsForOverwrites;
   const uint64_t record = record_bytes() / std::max(slots_taken_, 1U);
   return std::max(
       static_cast<double>(entries) / static_cast<double>(slots),

@@ -14,6 +14,8 @@ namespace leasehold::store {
 // A new value needs a slot before the old one gives up its own. So no new key gets the last few.
 inline constexpr uint64_t kSlotsForOverwrites = 32;
 
+inline constexpr int kEvictionsForASlot = 64;  // The most, for one entry.
+
 // How far an entry may go into a table that is nearly full.
 enum class Need : uint8_t {
   kNewKey,

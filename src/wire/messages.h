@@ -367,7 +367,8 @@ struct Reserve {
   uint64_t id = 0;  // Of the write that will use the room.
   uint64_t size = 0;
   Duration wait{0};
-  LH_FIELDS(m.id, m.size, m.wait)
+  bool only_ask = false;  // Whether the room is there now. Nothing is evicted, held or queued.
+  LH_FIELDS(m.id, m.size, m.wait, m.only_ask)
 };
 
 struct Cancel {

@@ -150,7 +150,7 @@ TEST_F(LargePuts, ThatEitherCopyRefusesLeaveNoRoomReserved) {
   }
 }
 
-TEST_F(LargePuts, KeepTheirRoomOnOneCopyAndTheirPlaceOnTheOtherForAsLongAsTheyWait) {
+TEST_F(LargePuts, KeepTheirPlaceOnAFullCopyAndHoldNothingOnTheOtherWhileTheyWait) {
   start(2, {"--memory", "32MiB", "--stall-timeout", "500ms"});
   leave_free(kShard);
   for (const size_t fuller : {0, 1}) {
@@ -159,16 +159,45 @@ TEST_F(LargePuts, KeepTheirRoomOnOneCopyAndTheirPlaceOnTheOtherForAsLongAsTheyWa
     ASSERT_EQ(hold_room(), wire::Status::kOk);
     auto waiting = std::async([&] { put("key", test_value(0, kShard), {.wait = kPatience}); });
     ASSERT_TRUE(eventually([&] { return stat(fuller, "room_waiters") == 1; }));
-    const uint64_t held = stat(1 - fuller, "writing_bytes");  // None, if it is asked second.
     for (const Time end = boot_time() + 1s; boot_time() < end;) {
       ASSERT_EQ(hold_room(), wire::Status::kOk);
-      ASSERT_EQ(stat(1 - fuller, "writing_bytes"), held);
+      ASSERT_EQ(stat(1 - fuller, "writing_bytes"), 0U);
       ASSERT_EQ(stat(fuller, "room_waiters"), 1);
     }
     rival.call(wire::Cancel{1});
     waiting.get();
     must(client_->remove("key"));
   }
+}
+
+TEST_F(LargePuts, ThatEitherCopyRefusesEvictNothingOnTheOther) {
+  start(2, {"--memory", "32MiB", "--stall-timeout", "1h"});
+  for (const auto& fuller : nodes_) {
+    for (uint64_t i = 0; i < 30; ++i) put(numbered("plain", i), test_value(i, kMiB));
+    const Raw rival(fuller->address(), wire::Role::kControl);
+    ASSERT_EQ(rival.call(wire::Reserve{1, 30 * kMiB}).header.status, wire::Status::kOk);
+    const uint64_t evictions = total("evictions");
+    EXPECT_EQ(error_code(client_->put("large", as_bytes(test_value(0, 16 * kMiB)))), Errc::kFull);
+    EXPECT_EQ(total("evictions"), evictions);
+    rival.call(wire::Cancel{1});
+  }
+}
+
+TEST_F(LargePuts, ThatWaitAtACopyWhichLeavesTheChainGoToItsSuccessor) {
+  start(3, {"--memory", "32MiB", "--stall-timeout", "1s"});
+  const std::string key = key_on({0, 1});
+  const Raw rival(nodes_[0]->address(), wire::Role::kControl);
+  const auto hold_room = [&] { return rival.call(wire::Reserve{1, 30 * kMiB}).header.status; };
+  ASSERT_EQ(hold_room(), wire::Status::kOk);
+  auto waiting = std::async([&] { put(key, test_value(0, kShard), {.wait = 4 * kPatience}); });
+  ASSERT_TRUE(
+      eventually([&] { return hold_room() == wire::Status::kOk && stat(0, "room_waiters") == 1; }));
+  must(connect().admin(R"({"op": "drain", "node": ")" + nodes_[0]->address() + R"("})"));
+  EXPECT_TRUE(eventually([&] {
+    return hold_room() == wire::Status::kOk && waiting.wait_for(0s) == std::future_status::ready;
+  }));
+  rival.call(wire::Cancel{1});
+  waiting.get();
 }
 
 // Only what a batch has stored can be evicted for the rest, so none may wait while it holds room.

@@ -270,5 +270,20 @@ TEST_F(AcrossNodes, ClientsCannotUseUpTheConnectionsThatPeersNeed) {
   put(key, "value");
 }
 
+class Listing : public ClusterTest {};
+
+TEST_F(Listing, WithNoNodeLeftToStartAChainGivesTheRestAndIsPartial) {
+  durable_ = true;
+  start(3);
+  const std::string key = key_on({0, 2});
+  put(key, "value");
+  nodes_[0]->kill();
+  nodes_[1]->kill();
+  const ListPage page = must(client_->list(""));
+  EXPECT_TRUE(page.partial);
+  ASSERT_EQ(page.objects.size(), 1);
+  EXPECT_EQ(page.objects[0].key, key);
+}
+
 }  // namespace
 }  // namespace leasehold::support
