@@ -7,3 +7,5 @@
   A member with objects never exits for this.
 - **Tests:** `ControllerTest.AClusterThatNewNodesHaveStartedInAnEmptiedEtcdMakesWay`, `NoEtcd.ASegmentOfAnotherClusterIsRefusedAndLeftAsItWas`.
 - **Cost:** a segment of another cluster is refused only after 10 s if the cluster in etcd is empty or stopped. If both have objects, the operator has to choose.
+- **Found on the way:** the simulator, with new nodes joining while etcd was emptied again and again, had the empty cluster put its own map back ahead of the real one's. It now waits for any cluster that has objects.
+  That load leaves joins out, since the simulator keeps the history of one cluster only.

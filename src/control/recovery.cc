@@ -84,6 +84,11 @@ Result<> Recovery::act(const Head& head, const Reading& reading) {
     complain("etcd has lost the cluster's map, and this node's segment has no copy of it");
     return {};
   }
+  const auto has_objects = [](const Presence& node) { return node.report.objects_of != 0; };
+  if (!votes.any_has_objects() && std::ranges::any_of(situation.nodes, has_objects)) {
+    complain("etcd has no map, and the nodes of another cluster have objects, so they go first");
+    return {};
+  }
   const Presence* leader = votes.leader();
   vote_.proposes = leader != nullptr && leader->member.incarnation == context_.self.incarnation &&
                    leader->vote.lineage == map.lineage && may_do_without(votes.turnout());

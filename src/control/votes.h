@@ -26,7 +26,6 @@ class Votes {
   // some nodes astray, the one that most voters' maps have led to.
   const Presence* leader() const;
   Turnout turnout() const;
-  size_t size() const { return voters_.size(); }
   bool any_proposes() const;
   bool any_has_objects() const;
   // Whether every voter has promised to adopt no map but one that is put back.

@@ -27,6 +27,12 @@ Faults::Faults(Fleet& fleet) : fleet_(fleet), world_(fleet.world), menu_{&Faults
   if (fleet.setting.nodes_per_host > 1)
     menu_.insert(menu_.end(), {&Faults::stop_in_turn, &Faults::drain, &Faults::lose_survivors});
   if (fleet.setting.loses_survivors) menu_.resize(2 * menu_.size(), &Faults::lose_survivors);
+  if (!fleet.setting.loses_etcd) return;
+  // New nodes could start a cluster of their own, and no history is kept of a second one.
+  for (const Fault loss : {&Faults::join, &Faults::wipe, &Faults::forget, &Faults::crash_then_wipe,
+                           &Faults::lose_survivors})
+    std::erase(menu_, loss);
+  menu_.resize(menu_.size() * 3 / 2 + 1, &Faults::empty_etcd);
 }
 
 void Faults::run(Duration duration) {
@@ -220,6 +226,27 @@ Task<> Faults::stop_etcd() {
   --fleet_.etcd_outages;
   fleet_.etcd.refresh_leases();
   world_.trace("etcd starts");
+  co_return {};
+}
+
+// Often in the middle of an edit, and at times together with a machine.
+Task<> Faults::empty_etcd() {
+  const Action strike = [&fleet = fleet_] {
+    fleet.world.trace("etcd loses its data");
+    fleet.etcd.wipe();
+  };
+  if (world_.percent(40)) {
+    fleet_.at_next_edit.push_back(strike);
+    co_return {};
+  }
+  strike();
+  // A repair whose end no node has heard of is lost with etcd, so it has not ended.
+  const auto has_heard = [&](const Machine& machine) {
+    return machine.process->engine().replica.epoch() == fleet_.map().epoch;
+  };
+  if (fleet_.setting.copies > 1 && fleet_.whole() &&
+      std::ranges::all_of(fleet_.machines, has_heard) && world_.percent(30))
+    co_await wipe();
   co_return {};
 }
 

@@ -45,6 +45,7 @@ class Faults {
   Task<> cut_from_etcd();
   Task<> stop_etcd();
   Task<> stop_etcd_at_an_edit();
+  Task<> empty_etcd();
   Task<> revoke_leases();
   Task<> break_links();
   Task<> stall_messages();

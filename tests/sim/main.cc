@@ -83,6 +83,7 @@ constexpr std::array kMergeProbes{"chain.range_came_after_its_value",
                                   "chain.value_came_after_its_range",
                                   "checkpoint.page_for_one_key"};
 constexpr std::array kHostProbes{"control.stand_ins_merged", "sim.host_lost_within_budget"};
+constexpr std::array kEtcdProbes{"control.map_put_back"};
 constexpr std::array kLargePutProbes{"session.pieces_missing", "session.put_of_pieces"};
 constexpr std::array kQueueProbes{
     "queue.item_withheld",      "queue.lease_expired",   "queue.leases_passed_on",
@@ -108,6 +109,7 @@ struct Options {
   bool large_puts = false;
   bool merges = false;
   bool hosts = false;
+  bool etcd_losses = false;
   bool queues = false;
   bool time_limits = false;
   bool trace = false;
@@ -119,6 +121,7 @@ Verdict run(const Options& options, uint64_t seed) {
   if (options.queues) return run_queue_seed(seed, options.trace);
   if (options.time_limits) return run_timed_seed(seed, options.trace);
   if (options.hosts) return run_hosts_seed(seed, options.trace);
+  if (options.etcd_losses) return run_etcd_seed(seed, options.trace);
   if (options.merges) return run_merge_seed(seed, options.trace);
   return run_seed(seed, options.large_puts, options.trace);
 }
@@ -154,11 +157,12 @@ int simulate(const Options& options) {
   fmt::print("fingerprint {:016x}\n{} seeds, {} calls, {} answered, {} seeds failed\n",
              total.fingerprint, finished, total.calls, total.answered, failures.load());
   using Names = std::span<const char* const>;
-  for (const char* name : options.queues       ? Names(kQueueProbes)
-                          : options.merges     ? Names(kMergeProbes)
-                          : options.hosts      ? Names(kHostProbes)
-                          : options.large_puts ? Names(kLargePutProbes)
-                                               : Names(kRequiredProbes)) {
+  for (const char* name : options.queues        ? Names(kQueueProbes)
+                          : options.merges      ? Names(kMergeProbes)
+                          : options.hosts       ? Names(kHostProbes)
+                          : options.etcd_losses ? Names(kEtcdProbes)
+                          : options.large_puts  ? Names(kLargePutProbes)
+                                                : Names(kRequiredProbes)) {
     if (!options.require_probes || probes.contains(name)) continue;
     fmt::print("never reached: {}\n", name);
     ++failures;
@@ -181,6 +185,7 @@ int main(int argc, char** argv) {
                "Have many puts reserve room, and travel in pieces");
   app.add_flag("--merges", options.merges, "Have repairs last, and most of them lose a machine");
   app.add_flag("--hosts", options.hosts, "Run several nodes on each host, and lose them together");
+  app.add_flag("--etcd-losses", options.etcd_losses, "Have etcd lose its data again and again");
   app.add_flag("--queues", options.queues, "Run a work queue, in place of calls on keys");
   app.add_flag("--time-limits", options.time_limits,
                "Time the calls through one fault or, with --queues, the deliveries");

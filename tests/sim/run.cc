@@ -307,6 +307,13 @@ Verdict run_hosts_seed(uint64_t seed, bool tracing) {
   return Run(world, setting).judge();
 }
 
+Verdict run_etcd_seed(uint64_t seed, bool tracing) {
+  World world(seed, tracing);
+  Setting setting(world, false);
+  setting.loses_etcd = !setting.lone;
+  return Run(world, setting).judge();
+}
+
 // Few writes leave many values that only an old copy has.
 Verdict run_merge_seed(uint64_t seed, bool tracing) {
   World world(seed, tracing);

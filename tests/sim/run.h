@@ -18,6 +18,8 @@ Verdict run_seed(uint64_t seed, bool large_puts, bool tracing);
 Verdict run_merge_seed(uint64_t seed, bool tracing);
 // The same, but each host runs several nodes.
 Verdict run_hosts_seed(uint64_t seed, bool tracing);
+// The same, but etcd loses its data again and again.
+Verdict run_etcd_seed(uint64_t seed, bool tracing);
 // The same cluster and faults, under a work queue.
 Verdict run_queue_seed(uint64_t seed, bool tracing);
 // One node of a calm cluster fails and returns, and calls must keep to their time limits.

@@ -64,6 +64,7 @@ struct Setting {
   bool large_puts;
   size_t if_absent_percent = 12;
   size_t nodes_per_host = 1;     // Those of one host are mostly lost together.
+  bool loses_etcd = false;       // It is emptied often, and machines are lost one at a time.
   bool loses_survivors = false;  // Half of the faults are of that kind.
 };
 

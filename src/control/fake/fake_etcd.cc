@@ -96,10 +96,12 @@ std::optional<PartitionMap> FakeEtcd::map_after(const PartitionMap& held) const 
   const std::vector<Entry> entries = read({keys.head()});
   if (entries.empty()) return std::nullopt;
   const Head head = decode_head(entries[0].value).value();
-  const bool was_put_back = head.epoch > held.epoch + kRecoveryGap / 2;
-  if (head.epoch <= held.epoch || !(was_put_back || includes(head.lineage, held.lineage)))
+  const bool was_put_back =
+      head.log_bytes == 0 && head.epoch > kRecoveryGap && head.cluster == held.cluster;
+  if (head.epoch < held.epoch || head.lineage == held.lineage ||
+      !(was_put_back || includes(head.lineage, held.lineage)))
     return std::nullopt;
-  PartitionMap map = *replay(held, read(keys.log_after(held.epoch)));
+  PartitionMap map = *replay(held, read(keys.log_after(was_put_back ? 0 : held.epoch)));
   map.lineage = head.lineage;
   return map;
 }

@@ -165,8 +165,10 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
 }  // namespace
 
 Result<> check_step(const PartitionMap& from, const PartitionMap& to) {
-  // One that was put back may lack the last edits, if no node had adopted them.
-  if (well_formed(to) && to.epoch > from.epoch + kRecoveryGap / 2) return {};
+  // One that was put back lacks the last edits, or the last such map, if no node had adopted them.
+  if (well_formed(to) && to.epoch > kRecoveryGap &&
+      (to.epoch == from.epoch || to.epoch > from.epoch + kRecoveryGap / 2))
+    return {};
   if (!well_formed(to) || to.epoch != from.epoch + 1) {
     return fail(Errc::kInvalidArgument, "epoch {} is malformed", to.epoch);
   }
