@@ -15,13 +15,17 @@ class BootClock:
         source, shim = Path(__file__).with_name("boot_clock_shim.cc"), folder / "boot-clock.so"
         subprocess.run(["c++", "-std=c++20", "-shared", "-fPIC", source, "-o", shim], check=True)
         path = folder / "boot-clock"
-        path.write_bytes(bytes(8))
+        path.write_bytes(bytes(16))
         with path.open("r+b") as file:
             self._offset = memoryview(mmap.mmap(file.fileno(), 0)).cast("q")
         self.wrapper = ["env", f"LD_PRELOAD={shim}", f"BOOT_CLOCK_OFFSET={path}"]
 
     def shift(self, seconds: float) -> None:
         self._offset[0] = int(seconds * 1e9)
+
+    def was_read(self) -> bool:
+        """Whether the process has read the clock since its last shift."""
+        return self._offset[1] == self._offset[0]
 
 
 class WallClock:

@@ -16,6 +16,7 @@ from functools import partial
 
 import leasehold
 
+from .clocks import BootClock
 from .network import Host
 from .outages import Outages
 from .record import Fault, Lines
@@ -295,8 +296,12 @@ class Injector:
         for clock, step in zip(self.bed.clocks, steps, strict=True):
             clock.shift(step)
         after = self.bed.nodes[0].clock_offset()
-        if not after[0] - before[1] <= steps[0] <= after[1] - before[0]:
-            raise StuckError("the step did not reach the node's lease clock")
+        lease_clock = self.bed.clocks[0]
+        assert isinstance(lease_clock, BootClock)
+        wait_until("the step reaches the node's lease clock", lease_clock.was_read)
+        # It takes out a step back, and one forward that only repeats an earlier one.
+        if after[1] < before[0] or after[0] - before[1] > max(steps[0], 0):
+            raise StuckError("the node's time went back, or further than the step")
         yield
         for clock in self.bed.clocks:
             clock.shift(0)
