@@ -1,7 +1,5 @@
 #include "wire/channel.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -24,28 +22,19 @@ msghdr message_of(std::span<const iovec> parts) {
 
 }  // namespace
 
-std::optional<size_t> Channel::send(std::span<const iovec> parts, std::span<const bool> lasting,
-                                    bool corked) {
+std::optional<size_t> Channel::send(std::span<const iovec> parts, std::span<const bool> lasting) {
   if (cipher_) return cipher_->send(fd(), parts);
   if (!rings_) {
-    corked_ = corked;
     // Where the kernel will not take references, or the socket has failed, a plain send tells
     // which.
     const ssize_t sent = lasting.empty() ? -1 : splicer_.send(fd(), parts, lasting);
     if (sent > 0 || (!lasting.empty() && errno == EAGAIN)) return transferred(sent);
     const msghdr message = message_of(parts);
-    return transferred(
-        sendmsg(fd(), &message, MSG_DONTWAIT | MSG_NOSIGNAL | (corked ? MSG_MORE : 0)));
+    return transferred(sendmsg(fd(), &message, MSG_DONTWAIT | MSG_NOSIGNAL));
   }
   const std::optional<size_t> written = rings_->write(parts);
   ring_doorbell();
   return written;
-}
-
-// Setting the option again sends what is held.
-void Channel::uncork() {
-  const int on = 1;
-  if (std::exchange(corked_, false)) setsockopt(fd(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
 }
 
 std::optional<Bytes> Channel::peek(MutableBytes scratch) {
@@ -98,22 +87,21 @@ void OutQueue::borrow_fenced(Bytes bytes) {
   borrowed_bytes_ += bytes.size();
 }
 
-std::optional<size_t> OutQueue::flush(Channel& channel, bool corked) {
+std::optional<size_t> OutQueue::flush(Channel& channel) {
   if (empty()) {
-    if (!corked) channel.uncork();
     channel.ring_doorbell();
     return 0;
   }
   size_t total = 0;
   for (bool at_fence = true; at_fence && total < kMaxFlush;) {
-    const std::optional<size_t> sent = send_to_fence(channel, corked, at_fence);
+    const std::optional<size_t> sent = send_to_fence(channel, at_fence);
     if (!sent) return sent;
     total += *sent;
   }
   return total;
 }
 
-std::optional<size_t> OutQueue::send_to_fence(Channel& channel, bool corked, bool& at_fence) {
+std::optional<size_t> OutQueue::send_to_fence(Channel& channel, bool& at_fence) {
   at_fence = false;
   std::array<iovec, kMaxParts> parts;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   size_t count = 0;
@@ -143,7 +131,7 @@ std::optional<size_t> OutQueue::send_to_fence(Channel& channel, bool corked, boo
   if (!at_fence) add(owned_.data() + owned_at, owned_.size() - owned_at);
   const std::optional<size_t> sent =
       channel.send(std::span(parts).first(count),
-                   std::span(lasting).first(lasting_bytes >= kWorthReferring ? count : 0), corked);
+                   std::span(lasting).first(lasting_bytes >= kWorthReferring ? count : 0));
   if (sent) advance(*sent);
   at_fence &= sent == total;
   return sent;

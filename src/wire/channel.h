@@ -27,11 +27,8 @@ class Channel {
   Fd take_socket() { return std::move(socket_); }
   Rings* rings() { return rings_ ? &*rings_ : nullptr; }
 
-  // `lasting` is empty, or says which parts a socket may send by reference. The kernel holds
-  // `corked` bytes until the next send or uncork(), or for 200 ms.
-  std::optional<size_t> send(std::span<const iovec> parts, std::span<const bool> lasting = {},
-                             bool corked = false);
-  void uncork();
+  // `lasting` is empty, or says which parts a socket may send by reference.
+  std::optional<size_t> send(std::span<const iovec> parts, std::span<const bool> lasting = {});
   void note_all_received() { splicer_.note_all_received(); }
   void trim();  // Gives back the memory that only a busy stream needs.
 
@@ -53,7 +50,6 @@ class Channel {
   std::unique_ptr<Cipher> cipher_;
   Splicer splicer_;
   std::string leftover_;
-  bool corked_ = false;
 };
 
 // Bytes waiting to be sent: some owned, some borrowed from memory that outlives the send.
@@ -72,7 +68,7 @@ class OutQueue {
   uint64_t sent() const { return sent_; }  // Since it was made.
   bool empty() const { return size() == 0; }
   // Sends what the channel takes now, up to a bound.
-  std::optional<size_t> flush(Channel& channel, bool corked = false);
+  std::optional<size_t> flush(Channel& channel);
   void trim();
 
  private:
@@ -83,7 +79,7 @@ class OutQueue {
     bool fenced = false;
   };
 
-  std::optional<size_t> send_to_fence(Channel& channel, bool corked, bool& at_fence);
+  std::optional<size_t> send_to_fence(Channel& channel, bool& at_fence);
   void advance(size_t size);
 
   std::string owned_;

@@ -29,7 +29,6 @@ thread_local const Loop* current_loop = nullptr;
 
 void Connection::flush_soon() {
   if (loop_ == nullptr) return;
-  corked_ = false;
   if (!std::exchange(dirty_, true)) loop_->dirty_.push_back(shared_from_this());
   const bool may_wait = loop_->reading_ == this && !congested();
   loop_->flush_at_ = std::min(loop_->flush_at_, may_wait ? loop_->now_ + kHoldFor : Time(0));
@@ -40,12 +39,6 @@ void Connection::flush_within(Duration wait) {
   if (due_ == kNever) loop_->lingering_.push_back(shared_from_this());
   due_ = std::min(due_, loop_->now_ + wait);
   loop_->next_due_ = std::min(loop_->next_due_, due_);
-}
-
-void Connection::cork_soon() {
-  const bool corked = corked_ || !dirty_;
-  flush_soon();
-  corked_ = corked;
 }
 
 void Connection::close() {
@@ -278,9 +271,8 @@ bool Loop::flush_dirty() {
 
 bool Loop::flush(Connection& connection) {
   if (connection.loop_ == nullptr) return false;
-  const bool corked = std::exchange(connection.corked_, false);
-  const std::optional<size_t> sent = connection.out_.flush(connection.channel_, corked);
-  if (!corked && connection.due_ != kNever) {
+  const std::optional<size_t> sent = connection.out_.flush(connection.channel_);
+  if (connection.due_ != kNever) {
     connection.due_ = kNever;
     std::erase(lingering_, connection.shared_from_this());
     if (lingering_.empty()) next_due_ = kNever;

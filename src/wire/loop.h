@@ -32,9 +32,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void flush_soon();
   // Lets the output wait that long for more.
   void flush_within(Duration wait);
-  // Hands it to the kernel in this turn, which holds it until the next flush or for 200 ms. That
-  // wakes nobody, and yet it is sent even if this process dies.
-  void cork_soon();
   void close();
   void close_after_flush() { closing_ = true; }
   // Leaves the loop with the socket still open.
@@ -70,7 +67,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool hot_ = false;   // Polled on every turn, without waiting for its socket.
   Time due_ = kNever;  // It is in the loop's lingering_ unless this is kNever.
   bool dirty_ = false;
-  bool corked_ = false;  // Only cork_soon() has made it dirty.
   bool closing_ = false;
   bool answered_ = false;
   bool trimmed_ = false;
