@@ -28,9 +28,11 @@ for _ in range(2):
     time.sleep(2)
     before = cluster.settle()
 
+if cluster.view()["epoch"] != before["epoch"]:
+    rig.missed_moment("the map was being edited")
 etcd.empty()
 stuck = not rig.until(lambda: etcd.ctl("get", "/leasehold/default/map/head").stdout, 30)
-if any(n.process.poll() is not None for n in nodes) or cluster.view()["epoch"] != before["epoch"]:
-    rig.setup_failed("a node ended, or the map was being edited")
+if any(n.process.poll() is not None for n in nodes):
+    rig.setup_failed("a node ended")
 rig.say(cluster.brief(), "|", nodes[0].tail(1))
 rig.verdict(stuck, "the map was not put back in 30 s" if stuck else "the map was put back")
