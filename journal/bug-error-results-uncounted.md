@@ -8,7 +8,8 @@ was used, or if the error had been pickled.
 **Cause.** `results` counts by a second get, whose failure or miss was ignored. A pickled error kept
 the values, but not the means to count them.
 
-**Fix.** A value whose second get fails gives way to that error, and one that has gone to `None`. A
+**Fix.** A value whose second get fails gives way to that error, and one that has gone to `None`. I first
+kept a value whose key had been put again, until a second tester showed that it may have been consumed. A
 pickled error has an `Unavailable` in the place of each value that has yet to count. To count at the
 pickling would lose the values of every error whose receiver ignores `results`.
 

@@ -3,6 +3,9 @@
 See also `leasehold.tensors`, `leasehold.weights`, `leasehold.aio` and `leasehold.transfer_queue`.
 """
 
+import json as _json  # noqa: F401  The binding uses it, and must import nothing during a call.
+
+from leasehold import _imports  # noqa: F401
 from leasehold._errors import Error, Full, InvalidArgument, LeaseInvalid, Unauthorized, Unavailable
 from leasehold._listing import ObjectInfo, Page, PartialListing
 from leasehold._native import Client, Lease, View, __version__

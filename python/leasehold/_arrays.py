@@ -10,8 +10,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
+from numpy.ma import MaskedArray
 from numpy.typing import NDArray
 
+from leasehold import _imports
 from leasehold._errors import InvalidArgument
 
 Raw = NDArray[np.uint8]
@@ -48,7 +50,7 @@ def describe(array: Any) -> Spec:
         return Spec("torch", str(array.dtype).removeprefix("torch."), [*array.shape], array.nbytes)
     if not isinstance(array, np.ndarray | np.generic):
         return Spec("bytes", "", [len(array)], len(array))
-    if isinstance(array, np.ma.MaskedArray):
+    if isinstance(array, MaskedArray):
         raise TypeError("a masked array would lose its mask; store its data and mask")
     if array.dtype.metadata:
         raise TypeError("the metadata of a dtype would be lost")
@@ -170,8 +172,7 @@ def from_raw(spec: Spec, raw: Raw) -> Any:
     if spec.kind == "bytes":
         return raw.tobytes()
     if spec.kind == "torch":
-        import torch
-
+        torch = _imports.load("torch")
         dtype = getattr(torch, spec.dtype)
         if spec.size == 0:
             return torch.empty(spec.shape, dtype=dtype)

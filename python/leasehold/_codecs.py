@@ -1,14 +1,13 @@
 """The types that are stored as something plainer, and come back as themselves.
 
 A codec reduces a value to its content, which may hold arrays, and an extra, which may not. Codecs
-are named in stored values, so a name and its reduction never change. Restoring imports only the
+are named in stored values, so whatever a name has stored must restore. Restoring imports only the
 modules named here: a user's class is looked for among the modules that are already loaded.
 """
 
 import dataclasses
 import enum
 import functools
-import importlib
 import inspect
 import re
 import sys
@@ -17,6 +16,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from leasehold import _imports
 from leasehold._arrays import is_tensor
 
 _JSON_INT_BITS = 2048  # Python refuses to print or parse very long decimals.
@@ -89,9 +89,12 @@ def _restore_nested(_: Any, rows: list[Any], dtype: Any) -> Any:
     return sys.modules["torch"].nested.nested_tensor(rows, dtype=dtype)
 
 
+def _device(value: Any) -> str | None:
+    return None if value.device is None else "cpu"
+
+
 def _reduce_tensordict(value: Any) -> tuple[Any, Any]:
-    device = None if value.device is None else "cpu"
-    return dict(value.items()), [value.batch_size, device, value.names]
+    return dict(value.items()), [value.batch_size, _device(value), value.names]
 
 
 def _restore_tensordict(cls: Any, entries: dict[str, Any], extra: Any) -> Any:
@@ -99,10 +102,39 @@ def _restore_tensordict(cls: Any, entries: dict[str, Any], extra: Any) -> Any:
     return cls(entries, batch_size, device=device, names=names if any(names) else None)
 
 
-_STACK = Codec(
-    lambda value: ([*value.tensordicts], value.stack_dim),
-    lambda cls, items, dimension: cls(*items, stack_dim=dimension),
-)
+# In these two, the extra is a list only if there is more to say than its first item.
+def _reduce_non_tensor(value: Any) -> tuple[Any, Any]:
+    extra = [value.batch_size, _device(value), value.names]
+    return [value.data], extra if value.device or any(value.names) else value.batch_size
+
+
+def _restore_non_tensor(cls: Any, content: list[Any], extra: Any) -> Any:
+    extra = extra if type(extra) is list else [extra, None, []]
+    return _restore_tensordict(
+        lambda data, size, **options: cls(data, batch_size=size, **options), content[0], extra
+    )
+
+
+def _reduce_stack(value: Any) -> tuple[Any, Any]:
+    items, dimension, name = [*value.tensordicts], value.stack_dim, value._td_dim_name
+    if items:
+        return items, dimension if name is None else [dimension, name, None]
+    sizes = [size for i, size in enumerate(value.batch_size) if i != dimension]
+    return items, [dimension, name, [sizes, _device(value), value.names]]
+
+
+def _restore_stack(cls: Any, items: list[Any], extra: Any) -> Any:
+    dimension, name, empty = extra if type(extra) is list else [extra, None, None]
+    if empty is None:
+        return cls(*items, stack_dim=dimension, stack_dim_name=name)
+    batch_size, device, names = empty
+    stack = cls(stack_dim=dimension, batch_size=batch_size, device=device)
+    if any(names):
+        stack.names = names
+    return stack
+
+
+_STACK = Codec(_reduce_stack, _restore_stack)
 
 # Each is for exactly the class of that name, and not for its subclasses.
 _BY_CLASS = {
@@ -151,10 +183,7 @@ _BY_CLASS = {
         lambda cls, tensor, requires_grad: cls(tensor, requires_grad),
     ),
     "tensordict.LazyStackedTensorDict": _STACK,
-    "tensordict.NonTensorData": Codec(
-        lambda value: ([value.data], value.batch_size),
-        lambda cls, content, batch_size: cls(content[0], batch_size=batch_size),
-    ),
+    "tensordict.NonTensorData": Codec(_reduce_non_tensor, _restore_non_tensor),
     "tensordict.NonTensorStack": _STACK,
     "tensordict.TensorDict": Codec(_reduce_tensordict, _restore_tensordict),
 }
@@ -253,4 +282,4 @@ def restore(name: str, content: Any, extra: Any) -> Any:
         return _BY_FAMILY[name].restore(cls, content, extra)
     codec = _BY_CLASS[name]
     module, class_name = name.rsplit(".", 1)
-    return codec.restore(getattr(importlib.import_module(module), class_name), content, extra)
+    return codec.restore(getattr(_imports.load(module), class_name), content, extra)

@@ -38,11 +38,11 @@ class _Waker:
 _wakers: weakref.WeakValueDictionary[int, _Waker] = weakref.WeakValueDictionary()  # By loop.
 
 
-async def result_of(call: _PendingCall) -> Any:
+async def result_of(call: _PendingCall, *, waiting: bool) -> Any:
     loop = asyncio.get_running_loop()
     if (waker := _wakers.get(id(loop))) is None:
         waker = _wakers[id(loop)] = _Waker(loop)
-    call.start(waker.mailbox, id(call))
+    call.start(waker.mailbox, id(call), waiting)
     try:
         await waker.until_ended(call)
     except asyncio.CancelledError:

@@ -1,9 +1,9 @@
 """Work queues: writers put items, and takers get them without knowing their keys."""
 
-import functools
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+from leasehold._imports import load
 from leasehold._native import Client, _Batch
 
 # An item's format. The tensors module needs NumPy, so it is imported only for an item of its own.
@@ -16,9 +16,7 @@ Taken = tuple[_Batch, list[tuple[Any, int, int | None, bool]]]
 def encode(value: Any) -> tuple[Any, int]:
     if type(value) in (bytes, bytearray, memoryview):
         return value, _BYTES
-    from leasehold import tensors
-
-    return tensors.encode_parts(value), _TENSORS
+    return load("leasehold.tensors").encode_parts(value), _TENSORS
 
 
 def encode_all(values: Iterable[Any]) -> list[tuple[Any, int]]:
@@ -28,17 +26,13 @@ def encode_all(values: Iterable[Any]) -> list[tuple[Any, int]]:
 
 
 def allocate(size: int) -> Any:
-    from leasehold import _buffers
-
-    return _buffers.allocate(size)
+    return load("leasehold._buffers").allocate(size)
 
 
 def _decode(buffer: Any, item_format: int) -> Any:
     if item_format != _TENSORS:
         return buffer if item_format == _BYTES else bytes(buffer)
-    from leasehold import tensors
-
-    return tensors.decode(buffer)
+    return load("leasehold.tensors").decode(buffer)
 
 
 class BatchItems:
@@ -47,11 +41,14 @@ class BatchItems:
     def __init__(self, taken: Taken) -> None:
         self._leases, self._items = taken
         self._leases.mark_seen()
+        self._values: list[Any] | None = None
 
-    @functools.cached_property
+    @property  # Before 3.12, cached_property has a lock that a forked child may inherit held.
     def values(self) -> list[Any]:
         """What was put. Arrays are in writable memory on the CPU, and outlive the batch."""
-        return [_decode(buffer, item_format) for buffer, item_format, _, _ in self._items]
+        if self._values is None:
+            self._values = [_decode(buffer, kind) for buffer, kind, _, _ in self._items]
+        return self._values
 
     @property
     def steps(self) -> list[int | None]:

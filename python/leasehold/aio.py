@@ -80,7 +80,8 @@ def _awaitable(
     async def awaited(self: "AsyncClient", /, *args: _P.args, **kwargs: _P.kwargs) -> _T:
         if prepare is None:
             return await call(method, self.client, *args, **kwargs)
-        result: _T = await _pending.result_of(prepare(self.client, *args, **kwargs))
+        pending = prepare(self.client, *args, **kwargs)
+        result: _T = await _pending.result_of(pending, waiting=bool(kwargs.get("wait")))
         return result
 
     return functools.update_wrapper(awaited, method, updated=())

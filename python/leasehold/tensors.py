@@ -21,6 +21,7 @@ __all__ = ["decode", "encode", "encode_parts", "get", "get_many", "put", "put_ma
 _MAGIC = b"LHT1"
 _PREFIX = struct.Struct("<4sI")
 _ALIGNMENT = 64
+_JSON = json.JSONDecoder(parse_constant=float)  # Each NaN is its own object, and so its own key.
 _ZEROS = np.zeros(_ALIGNMENT, np.uint8)
 
 
@@ -65,7 +66,7 @@ def _decode(buffer: Any) -> Any:
         raise InvalidArgument("the object was not stored by leasehold.tensors")
     end = _PREFIX.size + _PREFIX.unpack_from(raw.data)[1]
     try:
-        layout = _tree.Layout.from_json(json.loads(raw[_PREFIX.size : end].tobytes()))
+        layout = _tree.Layout.from_json(_JSON.decode(raw[_PREFIX.size : end].tobytes().decode()))
         arrays = []
         for spec in layout.specs:
             start = end + _padding(end)

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "errors.h"
+#include "gil.h"
 
 namespace leasehold::python {
 namespace {
@@ -27,9 +28,10 @@ bool holds_objects(std::string_view format) {
 
 nb::object with_buffer_protocol(nb::handle target) {
   if (PyObject_CheckBuffer(target.ptr()) != 0) return nb::borrow(target);
-  const nb::module_ arrays = nb::module_::import_("leasehold._arrays");
-  if (!nb::cast<bool>(arrays.attr("is_tensor")(target))) return nb::borrow(target);
-  return arrays.attr("to_writable_raw")(target);
+  const nb::object arrays =
+      call_back(nb::module_::import_("leasehold._imports").attr("load"), "leasehold._arrays");
+  if (!nb::cast<bool>(call_back(arrays.attr("is_tensor"), target))) return nb::borrow(target);
+  return call_back(arrays.attr("to_writable_raw"), target);
 }
 
 }  // namespace
@@ -68,7 +70,9 @@ bool Buffer::open(nb::handle source) {
   if (PyObject_CheckBuffer(source.ptr()) == 0) {
     raise_type_error("expected a bytes-like object (for tensors, see leasehold.tensors)", source);
   }
-  if (PyObject_GetBuffer(source.ptr(), &export_, PyBUF_FULL_RO) != 0) throw nb::python_error();
+  if (may_run_python([&] { return PyObject_GetBuffer(source.ptr(), &export_, PyBUF_FULL_RO); }) !=
+      0)
+    throw nb::python_error();
   if (export_.format != nullptr && holds_objects(export_.format)) {
     throw nb::type_error("the array holds Python objects, not bytes");
   }
@@ -116,7 +120,7 @@ nb::tuple to_tuple(nb::handle items) {
   if (PyUnicode_Check(items.ptr()) || PyBytes_Check(items.ptr())) {
     raise_type_error("a batch call takes a list or another iterable", items);
   }
-  return nb::borrow<nb::tuple>(own(PySequence_Tuple(items.ptr())));
+  return nb::borrow<nb::tuple>(own(may_run_python([&] { return PySequence_Tuple(items.ptr()); })));
 }
 
 nb::tuple to_tuple(nb::handle items, size_t count, const char* name) {
@@ -173,7 +177,7 @@ MutableBytes contents(nb::handle bytes) {
 
 std::byte* Destination::allocate(uint64_t size, nb::handle allocator) {
   if (allocator.is_none()) return contents(object = new_bytes(size)).data();
-  object = allocator(size);
+  object = call_back(allocator, size);
   memory = Buffer::to_write(object);
   if (memory.bytes().size() != size) {
     raise({Errc::kInvalidArgument, "allocate(size) must give a buffer of exactly `size` bytes"});

@@ -54,7 +54,7 @@ nb::object json_function(const char* name) { return nb::module_::import_("json")
 nb::list stats(const PyClient& self) {
   nb::list nodes;
   for (const NodeStats& node : unwrap(self.run([](const Client& c) { return c.stats(); }))) {
-    nodes.append(json_function("loads")(node.json));
+    nodes.append(call_back(json_function("loads"), node.json));
   }
   return nodes;
 }
@@ -76,8 +76,9 @@ nb::list transports(const PyClient& self) {
 }
 
 nb::object admin(const PyClient& self, const nb::dict& request) {
-  const auto text = nb::cast<std::string>(json_function("dumps")(request));
-  return json_function("loads")(unwrap(self.run([&](const Client& c) { return c.admin(text); })));
+  const auto text = nb::cast<std::string>(call_back(json_function("dumps"), request));
+  const std::string answer = unwrap(self.run([&](const Client& c) { return c.admin(text); }));
+  return call_back(json_function("loads"), answer);
 }
 
 nb::object list(const PyClient& self, nb::handle prefix, uint64_t cursor, int64_t limit) {
@@ -89,10 +90,10 @@ nb::object list(const PyClient& self, nb::handle prefix, uint64_t cursor, int64_
   const nb::object info = listing.attr("ObjectInfo");
   nb::list objects;
   for (const ObjectInfo& object : page.objects) {
-    objects.append(
-        info(key_text(object.key), object.size, object.version, object.keep, object.reads_left));
+    objects.append(call_back(info, key_text(object.key), object.size, object.version, object.keep,
+                             object.reads_left));
   }
-  return listing.attr("make_page")(objects, page.next, page.partial);
+  return call_back(listing.attr("make_page"), objects, page.next, page.partial);
 }
 
 nb::object scan(nb::handle self, nb::handle prefix) {

@@ -13,7 +13,7 @@ namespace {
 thread_local CallScope* worker_scope = nullptr;
 
 void raise_if_interrupted() {
-  if (PyErr_CheckSignals() != 0) throw nb::python_error();
+  if (may_run_python(PyErr_CheckSignals) != 0) throw nb::python_error();
   if (worker_scope != nullptr) worker_scope->raise_if_cancelled();
 }
 

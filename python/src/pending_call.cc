@@ -63,17 +63,20 @@ PendingCall::~PendingCall() {
   }
 }
 
-void PendingCall::start(std::shared_ptr<Mailbox> mailbox, uint64_t number) {
-  task_ = engine_->executor.start([this, mailbox = std::move(mailbox), number] {
+void PendingCall::start(std::shared_ptr<Mailbox> mailbox, uint64_t number, rpc::Task::Kind kind) {
+  unwrap(engine_->executor.prepare());
+  const auto body = [this, mailbox = std::move(mailbox), number] {
     const auto wake_loop = [&] { mailbox->post(number); };
-    steps_->run(engine_->client, [&](auto callback) { return ask_loop(callback, wake_loop); });
+    if (!rpc::Task::current()->interrupted())
+      steps_->run(engine_->client, [&](auto callback) { return ask_loop(callback, wake_loop); });
     {
       const std::lock_guard lock(mutex_);
       ended_ = true;
       has_ended_.notify_all();
     }
     wake_loop();
-  });
+  };
+  task_ = engine_->executor.start(body, kind);
 }
 
 bool PendingCall::ask_loop(absl::FunctionRef<void()> callback,
@@ -126,8 +129,10 @@ void bind_pending_call(nb::module_& module) {
       .def("fileno", [](const PyMailbox& self) { return self.mailbox->fileno(); })
       .def("take", [](const PyMailbox& self) { return self.mailbox->take(); });
   nb::class_<PendingCall>(module, "_PendingCall")
-      .def("start", [](PendingCall& self, const PyMailbox& box,
-                       uint64_t number) { self.start(box.mailbox, number); })
+      .def("start",
+           [](PendingCall& self, const PyMailbox& box, uint64_t number, bool waiting) {
+             self.start(box.mailbox, number, waiting ? rpc::Task::kWaiting : rpc::Task::kBusy);
+           })
       .def("poll", &PendingCall::poll)
       .def("cancel", &PendingCall::cancel)
       .def("finish", &PendingCall::finish)

@@ -47,7 +47,7 @@ class PendingCall {
   ~PendingCall();
 
   // `number` is posted to the mailbox whenever poll() has something to do.
-  void start(std::shared_ptr<Mailbox> mailbox, uint64_t number);
+  void start(std::shared_ptr<Mailbox> mailbox, uint64_t number, rpc::Task::Kind kind);
   // Runs the callback that the task is waiting for, if any. True once the task has ended.
   bool poll();
   void cancel();

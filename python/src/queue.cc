@@ -188,7 +188,7 @@ nb::object queue(nb::handle self, nb::handle name, std::optional<int64_t> limit,
   if (limit == 0) raise({Errc::kInvalidArgument, "limit must be above 0, or None"});
   const nb::tuple described = nb::make_tuple(name, limit.value_or(0), max_deliveries);
   unwrap(QueueName(described).open(nb::cast<const PyClient&>(self).open()));
-  return nb::module_::import_("leasehold._queue").attr("Queue")(self, described);
+  return call_back(nb::module_::import_("leasehold._queue").attr("Queue"), self, described);
 }
 
 }  // namespace

@@ -58,10 +58,10 @@ void ReturnedReads::count(const nb::list& results) {
   HeldReads held;
   for (size_t i = 0; i < reads.size(); ++i) {
     Maybe<Lease>& lease = again.leases[i];
-    if (!lease.ok() || !*lease) {
-      results[reads[i].place] = lease.ok() ? nb::none() : make_exception(lease.error());
-    } else if ((*lease)->version() == reads[i].version) {
+    if (lease.ok() && *lease && (*lease)->version() == reads[i].version) {
       held.add(*client_, keys[i], **std::move(lease));
+    } else {
+      results[reads[i].place] = lease.ok() ? nb::none() : make_exception(lease.error());
     }
   }
   std::move(keep_for_next_time).Cancel();

@@ -84,7 +84,8 @@ Result<std::vector<weights::Range>> call_choose(nb::handle choose, const weights
   using Chosen = std::vector<std::tuple<size_t, int64_t, uint64_t, uint64_t, uint64_t>>;
   Result<std::vector<weights::Range>> ranges;
   const bool called = Unlocked::call_python([&] {
-    const nb::object chosen = choose(set.sizes, nb::bytes(set.index.data(), set.index.size()));
+    const nb::object chosen =
+        call_back(choose, set.sizes, nb::bytes(set.index.data(), set.index.size()));
     if (nb::isinstance<nb::str>(chosen)) {
       ranges = Error{Errc::kInvalidArgument, std::string(Key(chosen).text())};
       return;

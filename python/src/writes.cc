@@ -21,7 +21,8 @@ struct Entry {
 };
 
 std::vector<Entry> to_entries(nb::handle items) {
-  const nb::tuple pairs = to_tuple(nb::hasattr(items, "items") ? items.attr("items")() : items);
+  const nb::tuple pairs =
+      to_tuple(nb::hasattr(items, "items") ? call_back(items.attr("items")) : items);
   std::vector<Entry> entries;
   entries.reserve(pairs.size());
   for (const nb::handle item : pairs) {

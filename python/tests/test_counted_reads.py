@@ -297,7 +297,7 @@ def test_taking_old_results_counts_no_read_of_a_newer_or_partly_read_object(clie
     with pytest.raises(leasehold.InvalidArgument) as raised:
         client.get_many_into(["replaced", "long", TOO_LONG], [bytearray(1)] * 3)
     client.put("replaced", b"3", reads=1)
-    assert raised.value.results[:2] == [1, 1]
+    assert raised.value.results[:2] == [None, 1]
     assert reads_left(client) == {"replaced": 1, "long": 1}
 
 

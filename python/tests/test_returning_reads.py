@@ -304,6 +304,10 @@ def test_a_result_that_another_reader_has_had_meanwhile_is_a_miss(client):
     error = failed_batch(client)
     assert client.get("key") == b"x"
     assert error.results[0] is None
+    error = failed_batch(client)
+    assert client.get("key") == b"x"
+    client.put("key", b"newer", reads=1)
+    assert (error.results[0], reads_left(client)) == (None, {"key": 1})
 
 
 def test_a_pickled_error_carries_only_values_that_have_counted(client):

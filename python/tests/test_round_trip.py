@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 import torch
 from hypothesis import example, given
-from tensordict import TensorDict, tensorclass
+from tensordict import LazyStackedTensorDict, NonTensorData, NonTensorStack, TensorDict, tensorclass
 from torch.testing._internal.two_tensor import TwoTensor
 
 import leasehold
@@ -47,6 +47,31 @@ def test_a_layout_names_its_arrays_and_builds_without_them(value):
     layout = _tree.Layout.from_json(json.loads(json.dumps(layout)))
     assert _tree.paths(layout) == [*arrays]
     assert layout.build([None] * len(arrays))[1] == 1
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        LazyStackedTensorDict(*[TensorDict({}, [3], names=["env"])] * 2, stack_dim_name="time"),
+        LazyStackedTensorDict(batch_size=[3, 4], stack_dim=1, device="cpu", stack_dim_name="time"),
+        LazyStackedTensorDict(),
+        NonTensorStack(NonTensorData("a"), NonTensorData("b"), stack_dim_name="time"),
+        NonTensorData("text", batch_size=[2], names=["env"], device="cpu"),
+    ],
+    ids=range(5),
+)
+def test_a_tensordict_keeps_its_batch_size_names_and_device(client, value):
+    tensors.put(client, "key", value)
+    found = tensors.get(client, "key")
+    for aspect in ("__class__", "batch_size", "names", "device"):
+        assert getattr(found, aspect) == getattr(value, aspect)
+
+
+def test_keys_that_are_nan_stay_apart(client):
+    nans = [float("nan"), float("nan")]
+    tensors.put(client, "key", [dict(zip(nans, "ab", strict=True)), {*nans}])
+    mapping, members = tensors.get(client, "key")
+    assert ([*mapping.values()], len(members)) == (["a", "b"], 2)
 
 
 def test_an_int_too_long_to_print_comes_back(client):

@@ -126,6 +126,7 @@ template <typename Width>
 std::vector<Copier> copiers() {
   std::vector<Copier> usable;
 #ifdef __x86_64__
+  __builtin_cpu_init();
   if (__builtin_cpu_supports("vpclmulqdq")) {
     if (__builtin_cpu_supports("avx512f")) usable.push_back(by_512);
     if (__builtin_cpu_supports("avx2")) usable.push_back(by_256);
@@ -135,11 +136,20 @@ std::vector<Copier> copiers() {
   return usable;
 }
 
+namespace {
+
+Copier fastest_copier() {
+  static const Copier fastest = copiers().front();
+  return fastest;
+}
+const Copier kChosenAtLoad = fastest_copier();  // See forks.h.
+
+}  // namespace
+
 uint32_t copy_and_crc32c(std::byte* to, Bytes from, uint32_t crc, Reuse reuse,
                          const std::byte* next) {
   if (from.size() < kWorthwhile) return in_two_passes(to, from, crc);
-  static const Copier fastest = copiers().front();
-  return fastest(to, from, crc, reuse, next != nullptr ? next : from.data() + from.size());
+  return fastest_copier()(to, from, crc, reuse, next != nullptr ? next : from.data() + from.size());
 }
 
 }  // namespace leasehold

@@ -41,5 +41,6 @@ const Clock& boot_clock() {
   static const BootClock clock;
   return clock;
 }
+[[maybe_unused]] static const Clock& kClockMadeAtLoad = boot_clock();  // See forks.h.
 
 }  // namespace leasehold

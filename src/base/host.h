@@ -20,6 +20,7 @@ inline const std::string& boot_id() {
   }();
   return *id;
 }
+inline const std::string& kBootIdReadAtLoad = boot_id();  // See forks.h.
 
 // The inode of the calling thread's namespace of that kind, such as "net".
 inline uint64_t own_namespace(const std::string& kind) {

@@ -8,10 +8,12 @@
 namespace leasehold {
 
 // Call it before anything else of libsodium's.
-inline void start_sodium() {
+inline bool start_sodium() {
   static const bool started = sodium_init() >= 0;
   LH_CHECK(started);
+  return started;
 }
+inline const bool kSodiumStarted = start_sodium();  // See forks.h.
 
 template <typename T>
 T random_value() {

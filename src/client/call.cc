@@ -1,5 +1,7 @@
 #include "client/call.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/error.h"
 #include "rpc/executor.h"
 
@@ -80,7 +82,11 @@ bool Call::interrupted(Time now) {
   if (interrupted_ || background_ || !core_->options.interrupted) return interrupted_;
   if (std::chrono::abs(now - polled_at_) >= kPollEvery) {
     polled_at_ = now;
-    interrupted_ = core_->options.interrupted();
+    // A signal handler's calls, and a child that it forks, must not use this call's connections.
+    const absl::Cleanup resume = [own = std::exchange(rpc::this_thread.reactor, nullptr)] {
+      rpc::this_thread.reactor = own;
+    };
+    interrupted_ = core_->options.interrupted() || core_->inherited();
   }
   return interrupted_;
 }

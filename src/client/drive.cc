@@ -98,6 +98,14 @@ bool ended_too_soon(const Call& call, const Flow& flow) {
   return call.brief() && (call.deadline() - flow.began_at < kFairTime || flow.stream->segment);
 }
 
+// True if a signal handler has forked, and this is the child, back in its parent's call.
+bool left_to_parent(const Call& call, rpc::Reactor& reactor, std::span<Flow* const> flows) {
+  if (!call.core().inherited()) return false;
+  for (Flow* flow : flows) flow->failure = Error{Errc::kInterrupted, "the call is the parent's"};
+  reactor.disown();
+  return true;
+}
+
 // `now` is a time since which its connection has been read.
 void check_silence(Call& call, Flow& flow, Time now) {
   rpc::Connection& connection = flow.stream->connection;
@@ -120,6 +128,7 @@ void check_silence(Call& call, Flow& flow, Time now) {
 
 void drive(Call& call, std::span<Flow* const> flows) {
   const rpc::Reactor::Scope reactor;
+  if (left_to_parent(call, *reactor, flows)) return;
   reactor->note_nodes(call.core().router.nodes());
   rpc::Signal signal{rpc::Task::current()};
   Time now = boot_time();
@@ -134,6 +143,7 @@ void drive(Call& call, std::span<Flow* const> flows) {
     const bool interrupted = call.interrupted(now);
     Time until = kNever;
     for (Flow* flow : flows) {
+      if (left_to_parent(call, *reactor, flows)) return;
       if (std::exchange(flow->displaced, false)) attach_again(*reactor, *flow, now);
       if (flow->stream == nullptr) continue;
       if (is_due(*flow, now) && (!interrupted || (!begun && may_be_cleaning_up(*flow))))
@@ -145,6 +155,7 @@ void drive(Call& call, std::span<Flow* const> flows) {
       if (!is_over(*flow)) {
         interrupted ? give_up(*flow, Errc::kInterrupted, "interrupted")
                     : check_silence(call, *flow, looked_at);
+        if (left_to_parent(call, *reactor, flows)) return;
       }
       if (flow->moved_at - flow->began_at > kAdvanceAfter) call.bytes_moved(flow->moved_at);
       if (is_over(*flow)) {

@@ -2,9 +2,12 @@
 
 #include <condition_variable>
 
+#include "base/error.h"
+
 namespace leasehold::client {
 
 Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> step) {
+  LH_TRY(call.core().helpers.prepare());
   rpc::Task* const caller = rpc::Task::current();
   std::mutex mutex;
   std::condition_variable ended;
@@ -35,11 +38,14 @@ Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> st
   return {};
 }
 
-Sideline::Sideline(Core& core, std::function<void()> work)
-    : core_(core), task_(core.helpers.start([this, work = std::move(work)] {
-        work();
-        ended_ = true;
-      })) {}
+Sideline::Sideline(Core& core, std::function<void()> work) : core_(core) {
+  ended_ = !core.helpers.prepare().ok();
+  if (ended_) return;
+  task_ = core.helpers.start([this, work = std::move(work)] {
+    work();
+    ended_ = true;
+  });
+}
 
 Sideline::~Sideline() {
   if (core_.inherited() || ended_) return;

@@ -16,7 +16,8 @@ inline constexpr size_t kHelpers = 128;
 // which is interrupted if `call` is.
 Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> step);
 
-// A task that works beside its caller. Its end interrupts the task, and waits for it.
+// A task that works beside its caller. Its end interrupts the task, and waits for it. The caller
+// must be able to do without the work, which is left undone if no thread can be started.
 class Sideline {
  public:
   Sideline(Core& core, std::function<void()> work);

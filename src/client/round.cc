@@ -65,7 +65,9 @@ void Round::Exchange::report_failure() {
 
 std::optional<bool> Round::Exchange::advance(Time now) {
   rpc::Connection& connection = stream->connection;
-  if (!sending() || !connection.has_room() || !connection.take_turn(*this)) return false;
+  if (!sending()) return false;
+  connection.await_output(*this);
+  if (!connection.has_room() || !connection.take_turn(*this)) return false;
   if (emitted_ == 0 && id_ == 0) releases = stream->add_releases(true);
   round_->company_ = items.size();
   round_->now_ = now;

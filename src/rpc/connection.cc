@@ -60,6 +60,7 @@ void Connection::detach(Flow& flow, Time now) {
   if (interrupted && open && turn_ == nullptr) flow.withdraw();
   flow.stream = nullptr;
   std::erase(flows_, &flow);
+  if (std::exchange(flow.held_up, false)) std::erase(held_up_, &flow);
   --flows_with(flow.effect);
   if (turn_ == &flow) end_turn();
   if (flow.unanswered > 0) {
@@ -100,13 +101,20 @@ bool Connection::turn_is_of(const Task* task) const {
 
 bool Connection::take_turn(Flow& flow) {
   if (turn_ == nullptr) turn_ = &flow;
-  return turn_ == &flow;
+  if (turn_ == &flow) return true;
+  turn_is_wanted_ = true;
+  await_output(flow);
+  return false;
+}
+
+void Connection::await_output(Flow& flow) {
+  if (!std::exchange(flow.held_up, true)) held_up_.push_back(&flow);
 }
 
 void Connection::end_turn() {
   const Flow* const last = std::exchange(turn_, nullptr);
-  if (role_ == wire::Role::kControl && is_shared()) return;  // No flow waits for the turn there.
-  for (Flow* flow : flows_) {
+  if (!std::exchange(turn_is_wanted_, false)) return;
+  for (Flow* flow : held_up_) {
     if (flow == last || flow->ready || !flow->sending()) continue;
     flow->moved_at = std::max(flow->moved_at, last->moved_at);
     flow->wake();
@@ -141,10 +149,14 @@ bool Connection::flush(Time now) {
   full_ = sent == 0 && !has_rings();
   if (sent.value_or(0) == 0) return false;
   moved_at_ = now;
-  for (Flow* flow : flows_) {
+  for (Flow* flow : held_up_) {
     if (flow->queued_to > before) flow->moved_at = now;
     if (!flow->ready && (flow->sending() ? has_room() : flow->finished())) flow->wake();
   }
+  std::erase_if(held_up_, [&](Flow* flow) {
+    flow->held_up = flow->queued_to > out_.sent() || (flow->sending() && !flow->ready);
+    return !flow->held_up;
+  });
   return true;
 }
 

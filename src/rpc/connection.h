@@ -55,6 +55,8 @@ class Connection {
 
   // Whether the output has room for more.
   bool has_room();
+  // Call for a flow that has queued bytes, or wants room. It is woken as the output moves.
+  void await_output(Flow& flow);
   // Gives the id for a request of the flow's. Queue all of it, and then call end_frames().
   uint32_t begin_request(Flow& flow, uint32_t number);
   // The same, for frames that have no reply.
@@ -115,10 +117,12 @@ class Connection {
   wire::FrameReader frames_{wire::kMaxReply};
   absl::flat_hash_map<uint32_t, Request> requests_;
   std::vector<Flow*> flows_;
+  std::vector<Flow*> held_up_;  // For the turn or the output. Thousands of others may be idle.
   std::array<size_t, 3> flows_with_{};  // By effect.
   Flow* turn_ = nullptr;
   uint32_t last_id_ = 0;
   Time looked_at_{0};
+  bool turn_is_wanted_ = false;
   bool full_ = false;  // The socket took less than it was offered.
   bool receiving_ = false;
   bool closed_ = false;

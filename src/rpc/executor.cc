@@ -2,14 +2,22 @@
 
 #include <sys/eventfd.h>
 
+#include <system_error>
 #include <thread>
 
+#include "base/error.h"
 #include "rpc/reactor.h"
 
 namespace leasehold::rpc {
 namespace {
 
 constexpr size_t kSpareFibers = 64;
+// A stack is two mappings, and by default a process may have 65,530.
+constexpr size_t kMostOfAKind = 4096;         // That each executor may always have.
+constexpr size_t kMostInTheProcess = 20'480;  // Up to this, more that wait may begin.
+constexpr Duration kWhileShortOfMeans = 2ms;
+
+std::atomic<size_t> waiting_in_the_process{0};
 
 }  // namespace
 
@@ -33,17 +41,34 @@ void Executor::stop() {
   {
     const Lock lock(mutex_);
     stopping_ = true;
-    eventfd_write(bell_.get(), 1);
+    if (bell_) eventfd_write(bell_.get(), 1);
   }
   thread_.reset();
 }
 
-std::shared_ptr<Task> Executor::start(std::function<void()> body) {
-  auto task = std::make_shared<Task>(*this, std::move(body));
-  if (const Lock lock(mutex_); this_thread.executor != this && !thread_) {
-    bell_ = Fd(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-    thread_.emplace([this] { run(); });
-  }
+void Executor::start_thread() {
+  const Lock lock(mutex_);
+  if (this_thread.executor != this && !thread_) thread_.emplace([this] { run(); });
+}
+
+// While the process is out of files, the thread polls.
+bool Executor::has_bell() {
+  if (bell_) return true;
+  const Lock lock(mutex_);
+  bell_ = Fd(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  return false;  // It may have missed a ring.
+}
+
+Result<> Executor::prepare() try {
+  start_thread();
+  return {};
+} catch (const std::system_error& error) {
+  return fail(Errc::kUnavailable, "the client cannot start a thread: {}", error.what());
+}
+
+std::shared_ptr<Task> Executor::start(std::function<void()> body, Task::Kind kind) {
+  start_thread();
+  auto task = std::make_shared<Task>(*this, std::move(body), kind);
   wake(task);
   return task;
 }
@@ -51,7 +76,7 @@ std::shared_ptr<Task> Executor::start(std::function<void()> body) {
 void Executor::wake(std::shared_ptr<Task> task) {
   if (this_thread.executor == this) return enqueue(std::move(task));
   const Lock lock(mutex_);
-  if (woken_.empty()) eventfd_write(bell_.get(), 1);
+  if (woken_.empty() && bell_) eventfd_write(bell_.get(), 1);
   woken_.push_back(std::move(task));
 }
 
@@ -63,7 +88,7 @@ void Executor::enqueue(std::shared_ptr<Task> task) {
 bool Executor::take_woken() {
   const Lock lock(mutex_);
   eventfd_t ignored = 0;
-  if (!woken_.empty() || stopping_) eventfd_read(bell_.get(), &ignored);
+  if (bell_ && (!woken_.empty() || stopping_)) eventfd_read(bell_.get(), &ignored);
   for (std::shared_ptr<Task>& task : woken_) enqueue(std::move(task));
   woken_.clear();
   const Time now = boot_time();
@@ -72,41 +97,86 @@ bool Executor::take_woken() {
     if (until > now && !stopping_) break;
     enqueue(task);
   }
+  for (const auto& line : in_line_) {
+    for (size_t i = 0; stopping_ && i < line.size(); ++i) {
+      line[i]->interrupted_ = true;
+      enqueue(line[i]);
+    }
+  }
   return !stopping_ || !runnable_.empty();
 }
 
 void Executor::run() {
   this_thread.executor = this;
   const Reactor::Scope reactor;
+  has_bell();
   while (take_woken()) {
     for (size_t left = runnable_.size(); left > 0; --left) {
       const std::shared_ptr<Task> task = std::move(runnable_.front());
       runnable_.pop_front();
-      resume(*task);
+      task->queued_ = false;
+      if (!task->body_) continue;
+      // One that is interrupted will soon be done with its stack.
+      const bool its_turn = in_line_[task->kind_].empty() && has_room_for(task->kind_);
+      const bool begun = task->fiber_ || ((its_turn || task->interrupted()) && give_fiber(*task));
+      begun ? resume(*task) : get_in_line(task);
     }
+    const bool has_stacks = begin_those_in_line();
+    Time until = has_bell() && has_stacks ? kNever : boot_time() + kWhileShortOfMeans;
+    if (!parked_.empty()) until = std::min(until, parked_.begin()->first);
     has_work_ = !runnable_.empty();
     if (const Lock lock(mutex_); stopping_) has_work_ = true;
-    reactor->turn(parked_.empty() ? kNever : parked_.begin()->first, has_work_, bell_);
+    reactor->turn(until, has_work_, bell_);
     reactor->sweep();
   }
 }
 
-void Executor::resume(Task& task) {
-  task.queued_ = false;
-  if (!task.body_) return;
-  if (!task.fiber_ && spare_fibers_.empty()) {
-    task.fiber_ = std::make_unique<Fiber>([] {
+bool Executor::has_room_for(Task::Kind kind) const {
+  return begun_[kind] < kMostOfAKind ||
+         (kind == Task::kWaiting && waiting_in_the_process < kMostInTheProcess);
+}
+
+bool Executor::give_fiber(Task& task) {
+  if (spare_fibers_.empty()) {
+    task.fiber_ = Fiber::make([] {
       this_thread.task->body_();
       this_thread.task->body_ = nullptr;
     });
-  } else if (!task.fiber_) {
+  } else {
     task.fiber_ = std::move(spare_fibers_.back());
     spare_fibers_.pop_back();
   }
+  if (!task.fiber_) return false;
+  task.in_line_ = false;
+  ++begun_[task.kind_];
+  if (task.kind_ == Task::kWaiting) ++waiting_in_the_process;
+  return true;
+}
+
+void Executor::get_in_line(const std::shared_ptr<Task>& task) {
+  if (!std::exchange(task->in_line_, true)) in_line_[task->kind_].push_back(task);
+}
+
+bool Executor::begin_those_in_line() {
+  for (std::deque<std::shared_ptr<Task>>& line : in_line_) {
+    for (; !line.empty(); line.pop_front()) {
+      Task& first = *line.front();
+      if (!first.in_line_) continue;
+      if (!has_room_for(first.kind_)) break;
+      if (!give_fiber(first)) return false;
+      enqueue(line.front());
+    }
+  }
+  return true;
+}
+
+void Executor::resume(Task& task) {
   this_thread.task = &task;
   const bool finished = task.fiber_->resume();
   this_thread.task = nullptr;
   if (!finished) return;
+  --begun_[task.kind_];
+  if (task.kind_ == Task::kWaiting) --waiting_in_the_process;
   if (spare_fibers_.size() < kSpareFibers) spare_fibers_.push_back(std::move(task.fiber_));
   task.fiber_.reset();
 }

@@ -1,9 +1,13 @@
 // Runs any number of blocking calls on one thread. Each is a task with a stack of its own, and
 // gives way to the others wherever it would wait for a node. They share the thread's connections.
 //
+// Stacks are limited, so later tasks wait their turn to begin. Those that may wait for others have
+// an allowance of their own, and so cannot keep out the tasks that would end their waits.
+//
 // A task must hold no lock while it waits, and must block in no other way.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <deque>
 #include <map>
@@ -13,6 +17,7 @@
 
 #include "base/clock.h"
 #include "base/mutex.h"
+#include "leasehold/result.h"
 #include "rpc/fiber.h"
 #include "rpc/thread.h"
 
@@ -21,8 +26,10 @@ namespace leasehold::rpc {
 // Any thread may call its methods, for as long as its executor exists.
 class Task : public std::enable_shared_from_this<Task> {
  public:
-  Task(Executor& executor, std::function<void()> body)
-      : executor_(executor), body_(std::move(body)) {}
+  enum Kind : uint8_t { kBusy, kWaiting };
+
+  Task(Executor& executor, std::function<void()> body, Kind kind)
+      : executor_(executor), body_(std::move(body)), kind_(kind) {}
 
   // Null on a thread that is not running one.
   static Task* current();
@@ -40,10 +47,12 @@ class Task : public std::enable_shared_from_this<Task> {
 
   Executor& executor_;
   std::function<void()> body_;
+  const Kind kind_;
   std::atomic<bool> interrupted_{false};
   // The rest is for the executor's thread.
   std::unique_ptr<Fiber> fiber_;
   bool queued_ = false;
+  bool in_line_ = false;
 };
 
 class Executor {
@@ -54,16 +63,24 @@ class Executor {
   // Interrupts the tasks, and waits for them. No other thread may start one from then on.
   void stop();
 
-  // Any thread may call it. The first call starts the thread.
-  std::shared_ptr<Task> start(std::function<void()> body);
+  // Any thread may call these. The first to succeed starts the thread. Until then, prepare() gives
+  // kUnavailable, and start() throws std::system_error.
+  Result<> prepare();
+  std::shared_ptr<Task> start(std::function<void()> body, Task::Kind kind = Task::kBusy);
 
  private:
   friend class Task;
 
+  void start_thread();
+  bool has_bell();
   void wake(std::shared_ptr<Task> task);
   void enqueue(std::shared_ptr<Task> task);
   void run();
   bool take_woken();  // False once it is time to stop.
+  bool has_room_for(Task::Kind kind) const;
+  bool give_fiber(Task& task);
+  void get_in_line(const std::shared_ptr<Task>& task);
+  bool begin_those_in_line();  // False if no stack could be had.
   void resume(Task& task);
 
   Mutex mutex_;
@@ -75,6 +92,8 @@ class Executor {
   std::deque<std::shared_ptr<Task>> runnable_;
   std::multimap<Time, std::shared_ptr<Task>> parked_;
   std::vector<std::unique_ptr<Fiber>> spare_fibers_;
+  std::array<std::deque<std::shared_ptr<Task>>, 2> in_line_;  // By kind.
+  std::array<size_t, 2> begun_{};
   bool has_work_ = false;
 };
 

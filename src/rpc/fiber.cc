@@ -2,7 +2,6 @@
 
 #include <absl/base/config.h>
 
-#include "base/check.h"
 #include "base/units.h"
 
 #ifdef ABSL_HAVE_ADDRESS_SANITIZER
@@ -22,11 +21,15 @@ thread_local Fiber* entering = nullptr;
 
 }  // namespace
 
-Fiber::Fiber(std::function<void()> body)
-    : body_(std::move(body)),
-      stack_(map_memory(kGuard + kStack, PROT_READ | PROT_WRITE,
-                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK | MAP_NORESERVE)) {
-  LH_CHECK(stack_ && mprotect(stack_.get(), kGuard, PROT_NONE) == 0);
+std::unique_ptr<Fiber> Fiber::make(std::function<void()> body) {
+  Mapping stack = map_memory(kGuard + kStack, PROT_READ | PROT_WRITE,
+                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK | MAP_NORESERVE);
+  if (!stack || mprotect(stack.get(), kGuard, PROT_NONE) != 0) return nullptr;
+  return std::make_unique<Fiber>(std::move(body), std::move(stack));
+}
+
+Fiber::Fiber(std::function<void()> body, Mapping stack)
+    : body_(std::move(body)), stack_(std::move(stack)) {
   getcontext(&own_.context);
   own_.stack = own_.context.uc_stack.ss_sp = stack_.get() + kGuard;
   own_.stack_size = own_.context.uc_stack.ss_size = kStack;

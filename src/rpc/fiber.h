@@ -11,8 +11,10 @@ namespace leasehold::rpc {
 
 class Fiber {
  public:
-  // It runs `body` at each start. One that has finished can be started again.
-  explicit Fiber(std::function<void()> body);
+  // It runs `body` at each start. One that has finished can be started again. Null if no stack can
+  // be mapped.
+  static std::unique_ptr<Fiber> make(std::function<void()> body);
+  Fiber(std::function<void()> body, Mapping stack);
   Fiber(const Fiber&) = delete;
   Fiber& operator=(const Fiber&) = delete;
   ~Fiber();

@@ -76,6 +76,7 @@ class Flow {
   Signal* signal = nullptr;
   std::optional<Error> failure;
   bool displaced = false;  // It was only waiting for a connection that another flow has closed.
+  bool held_up = false;    // See Connection::await_output().
   bool ready = true;       // advance() may have something to do.
   uint64_t queued_to = 0;  // The place of its last byte in the connection's output.
   uint64_t releases = 0;   // A reply confirms them up to this mark. See Releases.

@@ -118,6 +118,11 @@ Time Reactor::wait(Signal& signal, Time until) {
   return looked_at_;
 }
 
+void Reactor::disown() {
+  for (std::unique_ptr<Connection>& connection : connections_) std::ignore = connection.release();
+  connections_.clear();
+}
+
 void Reactor::sweep() {
   for (std::unique_ptr<Connection>& connection : connections_) {
     if (connection->flows() == 0 && !connection->has_output())

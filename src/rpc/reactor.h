@@ -37,6 +37,8 @@ class Reactor {
   Time wait(Signal& signal, Time until);
   // Gives back the connections that no call is using. A handler of a reply must not call it.
   void sweep();
+  // For a forked child, whose connections are its parent's. They are leaked untouched.
+  void disown();
 
  private:
   absl::InlinedVector<std::unique_ptr<Connection>, 8> connections_;

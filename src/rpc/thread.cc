@@ -1,5 +1,7 @@
 #include "rpc/thread.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <csignal>
 #include <thread>
 
@@ -14,11 +16,11 @@ Thread::Thread(std::function<void()> body) : handle_(std::make_unique<Handle>())
   sigset_t before;
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &before);
+  const absl::Cleanup unblock = [&] { pthread_sigmask(SIG_SETMASK, &before, nullptr); };
   handle_->thread = std::thread([body = std::move(body)] {
     pthread_setname_np(pthread_self(), "leasehold");
     body();
   });
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
 Thread::~Thread() { handle_->thread.join(); }

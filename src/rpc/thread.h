@@ -16,7 +16,7 @@ class Task;
 // It takes no signals, which are for the program's own threads. Its destructor waits for it.
 class Thread {
  public:
-  explicit Thread(std::function<void()> body);
+  explicit Thread(std::function<void()> body);  // Throws std::system_error if it cannot start.
   ~Thread();
 
  private:

@@ -38,6 +38,7 @@ const Tag& hash_tag_of(PartitionId partition) {
   }();
   return tags[partition];
 }
+[[maybe_unused]] const Tag& kTagsFoundAtLoad = hash_tag_of(0);  // See base/forks.h.
 
 // Where braces mean nothing, a tag is found by trial. It has none, so that the key stays where it
 // is if the cluster turns groups on.

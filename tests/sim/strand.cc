@@ -52,7 +52,7 @@ void Strand::resume() {
   readings_ = 0;
   woken_ = false;
   if (!fiber_ && spare_fibers.empty()) {
-    fiber_ = std::make_unique<rpc::Fiber>([] { std::exchange(running_strand->body_, {})(); });
+    fiber_ = rpc::Fiber::make([] { std::exchange(running_strand->body_, {})(); });
   } else if (!fiber_) {
     fiber_ = std::move(spare_fibers.back());
     spare_fibers.pop_back();

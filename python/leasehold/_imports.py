@@ -1,0 +1,22 @@
+"""Imports a heavy module at its first use.
+
+A fork waits for such an import to end, since a child would inherit the module's lock held.
+"""
+
+import functools
+import importlib
+import logging  # noqa: F401  So that a fork takes its lock, which imports need, after ours.
+import os
+import threading
+from typing import Any
+
+_lock = threading.RLock()
+os.register_at_fork(
+    before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_lock.release
+)
+
+
+@functools.cache
+def load(name: str) -> Any:
+    with _lock:
+        return importlib.import_module(name)
