@@ -1,6 +1,7 @@
 #include "hand_over.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <pthread.h>
 
 #include "call_scope.h"
 #include "errors.h"
@@ -66,7 +67,8 @@ void begin_call(std::optional<Keys> looked_up) {
 bool interrupted() { return Unlocked::inside() && !Unlocked::call_python(raise_if_interrupted); }
 
 void bind_hand_over(nb::module_& module) {
-  note_main_thread();
+  follow_main_thread();
+  pthread_atfork(nullptr, nullptr, [] { worker_scope = nullptr; });  // Nothing awaits a child.
   nb::class_<Getter>(module, "_Getter", nb::dynamic_attr(), nb::is_weak_referenceable())
       .def("__call__", &Getter::call)
       .def("__get__", [](nb::handle self, const nb::args& /*owner*/) { return nb::borrow(self); })

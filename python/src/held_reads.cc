@@ -1,5 +1,7 @@
 #include "held_reads.h"
 
+#include <algorithm>
+
 #include "client/internals.h"
 #include "lease.h"
 
@@ -10,19 +12,16 @@ namespace nb = nanobind;
 struct HeldReads::Under {
   nb::object lease;
   client::Pin pin;
-  uint64_t read_before;  // By calls that have returned.
+  Extent range;
+
+  PyLease& holder() const { return *nb::inst_ptr<PyLease>(lease); }
 };
 
 HeldReads::HeldReads() = default;
 HeldReads::HeldReads(HeldReads&& other) noexcept = default;
 
 HeldReads::~HeldReads() {
-  for (const Under& each : read_under_) {
-    Lease& lease = nb::inst_ptr<PyLease>(each.lease)->lease();
-    lease.forget_read();
-    if (each.read_before > 0 && lease.remaining() > Duration(0))
-      client::Internals::holding(lease).note_read(0, each.read_before);
-  }
+  for (const Under& each : std::exchange(read_under_, {})) each.holder().end_read(std::nullopt);
   for (Lease& lease : leases_) lease.forget_read();
   count();
 }
@@ -34,15 +33,14 @@ void HeldReads::add(const Client& client, std::string_view key, Lease lease) {
   leases_.push_back(std::move(lease));
 }
 
-// A lease that has been read whole already counts whatever becomes of this read.
-void HeldReads::add_under(nb::handle lease) {
+void HeldReads::add_under(nb::handle lease, Extent range) {
   PyLease& holder = *nb::inst_ptr<PyLease>(lease);
   const Lease& held = holder.lease();
-  if (!held.counted() || held.will_count() || held.remaining() == Duration(0)) return;
+  if (!held.counted() || held.remaining() == Duration(0)) return;
   keys_.push_back(holder.key());
-  bytes_ += held.size();
-  client::Holding& holding = client::Internals::holding(held);
-  read_under_.push_back({nb::borrow(lease), client::Pin(holding), holding.read_up_to()});
+  bytes_ += std::min(range.length, held.size());
+  read_under_.push_back({nb::borrow(lease), client::Pin(client::Internals::holding(held)), range});
+  holder.begin_read();
 }
 
 // release_many() takes the leases of any client.
@@ -57,7 +55,7 @@ void HeldReads::take_over(HeldReads& other) {
 void HeldReads::count() {
   if (client_ && !leases_.empty()) client_->release_many(leases_);
   leases_.clear();
-  read_under_.clear();
+  for (const Under& each : std::exchange(read_under_, {})) each.holder().end_read(each.range);
 }
 
 }  // namespace leasehold::python

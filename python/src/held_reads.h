@@ -25,7 +25,7 @@ class HeldReads {
   // The read of a get, whose lease ends either way.
   void add(const Client& client, std::string_view key, Lease lease);
   // A read that is about to be made under a leasehold.Lease. Its release waits for the outcome.
-  void add_under(nanobind::handle lease);
+  void add_under(nanobind::handle lease, Extent range);
   void take_over(HeldReads& other);
 
   bool empty() const { return keys_.empty(); }

@@ -4,7 +4,10 @@
 #include <fmt/core.h>
 #include <nanobind/stl/string.h>
 
+#include <algorithm>
+
 #include "arguments.h"
+#include "client/internals.h"
 #include "errors.h"
 #include "gil.h"
 #include "hand_over.h"
@@ -17,13 +20,11 @@ using namespace nb::literals;
 
 // Gives convert(what read() gave). The read is forgotten unless that reaches the caller.
 template <typename Read, typename Convert>
-nb::object read_under(PyLease& self, Read read, Convert convert) {
+nb::object read_under(PyLease& self, Extent range, Read read, Convert convert) {
   begin_call(Keys());
   HeldReads held;
-  if (self.lease().counted()) held.add_under(nb::find(self));
-  auto result = Unlocked::run(read);
-  if (!result.ok()) held.count();  // It has read nothing, so what was read before it stands.
-  nb::object value = convert(unwrap(std::move(result)));
+  if (self.lease().counted()) held.add_under(nb::find(self), range);
+  nb::object value = convert(unwrap(Unlocked::run(read)));
   hand_over(std::move(held));
   return value;
 }
@@ -32,14 +33,16 @@ nb::object read(PyLease& self) {
   nb::object bytes = new_bytes(self.lease().size());
   const MutableBytes target = contents(bytes);
   return read_under(
-      self, [&] { return self.lease().read_into(target); }, [&](uint64_t) { return bytes; });
+      self, {0, target.size()}, [&] { return self.lease().read_into(target); },
+      [&](uint64_t) { return bytes; });
 }
 
 nb::object read_into(PyLease& self, nb::handle buffer, int64_t offset) {
   const Buffer target = Buffer::to_write(buffer);
   const uint64_t start = to_unsigned(offset, "offset");
   return read_under(
-      self, [&] { return self.lease().read_into(target.bytes(), start); },
+      self, {start, target.bytes().size()},
+      [&] { return self.lease().read_into(target.bytes(), start); },
       [](uint64_t size) { return nb::cast(size); });
 }
 
@@ -71,9 +74,30 @@ std::string describe(PyLease& self) {
 
 }  // namespace
 
+void PyLease::begin_read() {
+  if (open_reads_++ > 0) return;
+  delivered_ = {{0, client::Internals::holding(lease_).read_up_to()}};
+  any_dropped_ = false;
+}
+
+void PyLease::end_read(std::optional<Extent> delivered) {
+  if (delivered) delivered_.push_back(*delivered);
+  any_dropped_ |= !delivered;
+  client::Holding& holding = client::Internals::holding(lease_);
+  if (--open_reads_ > 0 || !any_dropped_ || holding.core.inherited()) return;
+  std::ranges::sort(delivered_, {}, &Extent::offset);
+  uint64_t end = 0;
+  for (const Extent& each : delivered_) {
+    if (each.offset <= end) end = std::max(end, each.offset + each.length);
+  }
+  if (end >= holding.read_up_to()) return;
+  lease_.forget_read();
+  if (end > 0) holding.note_read(0, end);
+}
+
 nb::object PyLease::view() {
   nb::object view = read_under(
-      *this, [&] { return lease_.view(); },
+      *this, {0, lease_.size()}, [&] { return lease_.view(); },
       [](View made) { return nb::cast(PyView(std::move(made))); });
   if (!entered_) return view;
   // The new view's check covers those that the caller has dropped, since they share a lease.

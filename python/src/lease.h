@@ -3,6 +3,7 @@
 
 #include <nanobind/nanobind.h>
 
+#include <optional>
 #include <vector>
 
 #include "held_reads.h"
@@ -17,6 +18,10 @@ class PyLease {
 
   Lease& lease() { return lease_; }
   KeyHash key() const { return key_; }
+  // Reads may overlap in time. Once the last has ended, the lease counts only what reached a
+  // caller.
+  void begin_read();
+  void end_read(std::optional<Extent> delivered);
   nanobind::object view();
   void enter() { entered_ = true; }
   // Checks and closes the views made inside the `with` block, and releases.
@@ -25,6 +30,9 @@ class PyLease {
  private:
   Lease lease_;
   KeyHash key_;
+  size_t open_reads_ = 0;
+  std::vector<Extent> delivered_;  // While any read is open.
+  bool any_dropped_ = false;
   bool entered_ = false;
   std::vector<nanobind::object> views_;
 };

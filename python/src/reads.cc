@@ -96,7 +96,8 @@ class ReadMany {
       items_.push_back({&to_lease(leases_[items_.size()]), target.bytes()});
     }
     if (!offsets.is_none()) set_offsets(to_tuple(offsets, items_.size(), "offsets"));
-    for (const nb::handle lease : leases_) reads_.add_under(lease);
+    for (size_t i = 0; i < items_.size(); ++i)
+      reads_.add_under(leases_[i], {items_[i].offset, items_[i].buffer.size()});
   }
 
   void run(const Client& client, WithGil /*with_gil*/) { sizes_ = client.read_many(items_); }
@@ -138,10 +139,11 @@ void release_many(const PyClient& self, nb::handle leases) {
 
 void release(const PyClient& self, nb::handle token) {
   const Buffer bytes = Buffer::to_read(token);
-  self.run([&](const Client& c) {
+  const auto release = [&](const Client& c) {
     c.release(as_text(bytes.bytes()));
     return true;
-  });
+  };
+  self.run(release, Keys());
 }
 
 }  // namespace

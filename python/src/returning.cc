@@ -25,6 +25,10 @@ unsigned long main_thread = 0;
 bool count_is_pending = false;
 Reminder* reminder = nullptr;
 
+void remind() {
+  if (reminder != nullptr) reminder->set();
+}
+
 // The interpreter runs a pending call just after the signal handlers, unless it puts both off. It
 // may then block in its next call for any length of time, and the reminder steps in.
 void count_soon() {
@@ -34,7 +38,7 @@ void count_soon() {
     return 0;
   };
   count_is_pending = count_is_pending || Py_AddPendingCall(pending, nullptr) == 0;
-  if (reminder != nullptr) reminder->set();
+  remind();
 }
 
 // Python code may run in `is_settled`, and come here again.
@@ -44,7 +48,8 @@ void settle(Predicate is_settled) {
   std::list<Returning> taken = std::exchange(returning, {});
   taken.remove_if(is_settled);
   returning.splice(returning.end(), taken);
-  if (!returning.empty()) return count_soon();
+  // Not by another pending call: under a profiler, 3.11 would run them for ever.
+  if (!returning.empty()) return remind();
   stop_watching_exceptions();
   if (reminder != nullptr) reminder->dismiss();
 }
@@ -78,8 +83,9 @@ void count_arrived_reads() {
   });
 }
 
-// Whichever thread forks is the child's main thread.
-void note_main_thread() {
+// The reminder cannot run at exit. Whichever thread forks is the child's main thread.
+void follow_main_thread() {
+  nb::module_::import_("atexit").attr("register")(nb::cpp_function(count_arrived_reads));
   main_thread = nb::cast<unsigned long>(
       nb::module_::import_("threading").attr("main_thread")().attr("ident"));
   pthread_atfork(nullptr, nullptr, [] {

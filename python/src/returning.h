@@ -12,6 +12,6 @@ namespace leasehold::python {
 void count_on_return(HeldReads reads);
 // Counts those that have arrived, without waiting for the interpreter to say so.
 void count_arrived_reads();
-void note_main_thread();
+void follow_main_thread();
 
 }  // namespace leasehold::python

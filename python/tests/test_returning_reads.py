@@ -123,6 +123,48 @@ def test_a_range_that_is_cut_off_can_be_read_again(client):
     assert reads_left(client) == {}
 
 
+def test_a_cancelled_read_leaves_another_of_the_same_lease_counted(node, client):
+    awaited = aio.AsyncClient(node.addresses)
+    client.put("key", b"x", reads=1)
+
+    async def main():
+        with await awaited.lease("key") as lease:
+            read = awaited.read_many([lease], [bytearray(1)])
+            doomed = asyncio.create_task(read)
+            await asyncio.sleep(0)
+            assert lease.read() == b"x"
+            doomed.cancel()
+            await asyncio.wait([doomed])
+
+    asyncio.run(main())
+    assert reads_left(client) == {}
+
+
+def test_a_handler_that_runs_under_a_profiler_as_a_get_returns_ends(node, client):
+    client.put("key", b"x", reads=1)
+    script = """
+import cProfile, ctypes, itertools, signal
+signal.signal(signal.SIGALRM, lambda *_: None)
+c, alarm = connect(), map(ctypes.CDLL(None)["raise"], [signal.SIGALRM])
+cProfile.Profile().runcall(lambda: list(itertools.chain(map(c.get, ["key"]), alarm)))
+"""
+    subprocess.run([sys.executable, "-c", PRELUDE + script, node.addresses], check=True, timeout=20)
+    assert reads_left(client) == {}
+
+
+def test_a_child_that_an_awaited_function_forks_counts_its_reads(client):
+    def fork():
+        if (pid := os.fork()) == 0:
+            client.get("key")
+            client.contains("other")
+            os._exit(0)
+        os.waitpid(pid, 0)
+
+    client.put("key", b"x", reads=1)
+    asyncio.run(aio.call(fork))
+    until(lambda: not client.contains("key"))
+
+
 def test_a_read_counts_though_its_hand_over_outlasts_the_lease():
     with local.node("64MiB", lease_ttl="1s") as node, leasehold.Client(node.addresses) as client:
         client.put("key", b"x", reads=1)
@@ -184,6 +226,7 @@ FIRST_READS = {
     "get_into": lambda client, key: client.get_into(key, bytearray(1000)),
     "tensors.get": tensors.get,
     "lease": read_under_a_lease,
+    "release": lambda client, key: (client.get(key), client.release(b"a token")),
 }
 
 
