@@ -139,7 +139,8 @@ bool Endpoints::answers_only_without_token(Duration timeout) {
     etcdserverpb::RangeResponse reply;
     return etcdserverpb::KV::Stub(channel).Range(&context, request, &reply);
   });
-  return may_blame_token(made.status.error_code());
+  const StatusCode code = made.status.error_code();
+  return may_blame_token(code) || code == StatusCode::PERMISSION_DENIED;
 }
 
 // Another etcd does not know the token in use.

@@ -13,12 +13,13 @@ WriteLog::WriteLog(segment::Memory& memory, uint32_t shard)
                memory.geometry().log_entries) {}
 
 void WriteLog::recover(const Table& table) {
-  for (const Entry& entry : entries_) sum_ ^= sum_of(entry.tag, entry.version);
+  for (const Entry& entry : used()) sum_ ^= sum_of(entry.tag, entry.version);
   if (!state_.log_check.accepts(sum_ ^ Check::sum(state_.log_next))) {
     spdlog::warn("a write log of the segment is damaged; retries of earlier writes will fail");
     for (auto id = static_cast<uint32_t>(&state_ - node_.shards.data()); id < kPartitions;
          id += kShards)
       node_.partitions[id].raise_horizon(node_.partitions[id].last_version);
+    state_.log_next = entries_.size();  // It may be what is damaged.
     clear();
   }
   state_.log_check.set(sum_ ^ Check::sum(state_.log_next));
@@ -73,9 +74,7 @@ void WriteLog::take_back(PartitionId partition, uint64_t id, Object object) {
 
 void WriteLog::clear() {
   change([&] {
-    for (Entry& entry : entries_) {
-      if (entry.tag != 0) entry.tag = 0;
-    }
+    for (Entry& entry : used()) entry.tag = 0;
     state_.log_next = sum_ = 0;
   });
 }

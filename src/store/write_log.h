@@ -52,6 +52,9 @@ class WriteLog {
       return sum_ ^ Check::sum(state_.log_next.load(std::memory_order_relaxed));
     });
   }
+  std::span<Entry> used() const {
+    return entries_.first(std::min<uint64_t>(state_.log_next, entries_.size()));
+  }
   void erase(Entry& entry);
   void intend(const Entry& entry, Object object, State undone);
 
