@@ -56,5 +56,18 @@ TEST_F(Repairs, AFillLeavesSlotsForNewKeys) {
   for (uint64_t i = 0; i < slots / 20; ++i) ASSERT_EQ(put_another_key({.keep = true}), Status::kOk);
 }
 
+TEST_F(Repairs, AFillOfAFullTableWaitsForACheckpointAndEvictsLittle) {
+  adopt({1, {in_sync(1), in_sync(0)}});
+  const uint64_t slots = memory_.geometry().slots;
+  for (uint64_t i = 0; i < slots; ++i) ASSERT_EQ(put_another_key(), Status::kOk);
+  adopt({.term = 3,
+         .chain = {in_sync(1), joining(0, 3)},
+         .fallback = {.margin = 1, .old_copies = {{0, 1}, {2, 2}}}});
+  for (int i = 0; i < 100; ++i) ASSERT_EQ(fill(0s, {.keep = i % 2 == 0}), Status::kBusy);
+  EXPECT_LT(store::Guard(*store_).lock(store::shard_of(key_.partition())).tombstones(), slots / 64);
+  pass(20ms);
+  EXPECT_EQ(noticed_, What::kCrowded);
+}
+
 }  // namespace
 }  // namespace leasehold::cluster

@@ -46,13 +46,22 @@ bool has_evicted_enough(const Locked& at, const Pending& put) {
 }  // namespace
 
 Verdict admit_key(const Locked& at, const Pending& put) {
-  if (at.shard.tombstones() == 0 || at.shard.find(put.key())) return std::nullopt;
-  if (would_crowd_out_others(at, put) || is_beyond_checkpoints(at)) {
+  const bool is_fill = put.origin == Origin::kFill;
+  if (at.shard.tombstones() == 0 || (put.op.resent && !is_fill) || at.shard.find(put.key()))
+    return std::nullopt;
+  if (!is_fill && (would_crowd_out_others(at, put) || is_beyond_checkpoints(at))) {
     LH_PROBE("chain.full_of_tombstones");
     return Status::kFull;
   }
-  return has_evicted_enough(at, put) && ask_for_slots(at) ? Verdict(Status::kCrowded)
-                                                          : std::nullopt;
+  return has_evicted_enough(at, put) ? wait_for_slot(at, put) : std::nullopt;
+}
+
+// A fill that was refused would have its joiner taken for full. It holds up no checkpoint, and so
+// can stay in flight.
+Verdict wait_for_slot(const Locked& at, const Pending& put) {
+  if (!ask_for_slots(at)) return std::nullopt;
+  if (put.origin == Origin::kFill) return Status::kBusy;
+  return put.op.resent ? Verdict() : Status::kCrowded;
 }
 
 bool ask_for_slots(const Locked& at) {

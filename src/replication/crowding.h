@@ -6,8 +6,10 @@
 
 namespace leasehold::replication {
 
-// For a put that no copy has had yet, before it evicts anything for a slot.
+// Call before a put evicts anything for a slot.
 Verdict admit_key(const Locked& at, const Pending& put);
+// For a put that has found none: the answer that has it sent again, if one is coming.
+Verdict wait_for_slot(const Locked& at, const Pending& put);
 // Call when a write has found no slot. Says whether tombstones are about to give up some.
 bool ask_for_slots(const Locked& at);
 

@@ -113,7 +113,7 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
   if (op.if_absent && !at.role().joining()) {
     if (const Verdict verdict = check_absence(at, pending.key())) return verdict;
   }
-  if (const Verdict verdict = op.resent ? Verdict() : admit_key(at, pending)) return verdict;
+  if (const Verdict verdict = admit_key(at, pending)) return verdict;
   if (!upload.room) return without_room(at, pending);
   if (op.damaged) upload.chunker.spoil();
   const lease::Timing& timing = at.replica.store().options().timing;
@@ -123,8 +123,10 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
   pending.object =
       at.shard.stage(pending.key(), describe(op, upload.chunker, at.shard.now(), timing),
                      *upload.room, op.id, urgent);
-  if (!pending.object)
-    return ask_for_slots(at) && !op.resent ? Status::kCrowded : without_room(at, pending);
+  if (!pending.object) {
+    const Verdict wait = wait_for_slot(at, pending);
+    return wait ? wait : without_room(at, pending);
+  }
   pending.hold = Hold::kStaged;
   return std::nullopt;
 }
