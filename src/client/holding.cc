@@ -99,7 +99,7 @@ Result<> Holding::renew(Call& call) {
 void Holding::replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh, Time asked_at,
                       rpc::Releases::List& due) {
   const Lock lock(mutex_);
-  const bool taken = !gone_ && token_ == old;
+  const bool taken = !gone_ && !read_told_ && token_ == old;
   if (taken) {
     deadline_ = (asked_at + grant.ttl).count();
     token_ = fresh;
@@ -150,7 +150,14 @@ void Holding::note_read(uint64_t offset, uint64_t size) {
   std::optional<wire::Release> claim;
   {
     const Lock lock(mutex_);
-    if (offset <= verified_to_) verified_to_ = std::max(verified_to_, offset + size);
+    if (offset <= verified_to_) {
+      verified_to_ = std::max(verified_to_, offset + size);
+    } else {
+      read_ahead_[offset] = std::max(read_ahead_[offset], offset + size);
+    }
+    for (auto next = read_ahead_.begin(); next != read_ahead_.end() && next->first <= verified_to_;
+         next = read_ahead_.erase(next))
+      verified_to_ = std::max(verified_to_, next->second);
     if (verified_to_ < grant.size || std::exchange(whole_read_, true)) return;
     claim = take_spent();
   }
@@ -174,6 +181,7 @@ void Holding::forget_read() {
   {
     const Lock lock(mutex_);
     verified_to_ = 0;
+    read_ahead_.clear();
     whole_read_ = false;
     forgotten_ = true;
   }
@@ -225,7 +233,9 @@ std::optional<wire::Release> Holding::last_claim() {
 
 std::optional<wire::Release> Holding::release_by(const wire::TokenBytes& token) {
   const Lock lock(mutex_);
-  return token == token_ ? std::optional(log_read(release_of(token_, whole_read_))) : std::nullopt;
+  if (token != token_) return std::nullopt;
+  read_told_ |= whole_read_;
+  return log_read(release_of(token_, whole_read_));
 }
 
 wire::Release Holding::log_read(const wire::Release& release) {

@@ -32,7 +32,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void count_under(std::string_view looked_up, Time now);
   // Gives the claim to send, if there is one.
   std::optional<wire::Release> hand_over();
-  // Ranges that run on from the start to the end add up to one whole read.
+  // Ranges that cover the value, in any order, add up to one whole read.
   void note_read(uint64_t offset, uint64_t size);
   uint64_t read_up_to() const;
   bool whole_read() const;
@@ -75,6 +75,8 @@ class Holding : public std::enable_shared_from_this<Holding> {
   wire::TokenBytes token_ ABSL_GUARDED_BY(mutex_);
   std::atomic<int64_t> deadline_;
   uint64_t verified_to_ ABSL_GUARDED_BY(mutex_) = 0;
+  absl::btree_map<uint64_t, uint64_t> read_ahead_ ABSL_GUARDED_BY(mutex_);  // From and to.
+  bool read_told_ ABSL_GUARDED_BY(mutex_) = false;  // Under this token, which then stays its last.
   ReadLog::Entry logged_ ABSL_GUARDED_BY(mutex_);
   bool logged_unnamed_ ABSL_GUARDED_BY(mutex_) = false;
   int pins_ ABSL_GUARDED_BY(mutex_) = 0;

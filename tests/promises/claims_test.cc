@@ -1,4 +1,5 @@
 // Which leases use up an object's `reads`: those that a caller had, and no others.
+#include "client/internals.h"
 #include "support/fixture.h"
 #include "support/raw.h"
 #include "support/released_segment.h"
@@ -136,6 +137,36 @@ TEST_P(Claims, AWaitingGetWhoseBufferSourceThrowsUsesNoRead) {
   EXPECT_THROW(client_->get_leased(keys, until_second, kPatience), std::bad_alloc);
   EXPECT_TRUE(survives("first"));
   EXPECT_TRUE(contains("second"));
+}
+
+TEST_P(Claims, AReadCountsOnceThoughItsTokenIsReleasedDuringARenewal) {
+  start();
+  put("rollout", "value", {{.reads = 2}});
+  Lease held = lease("rollout");
+  must(held.read());
+  client::Holding& holding = client::Internals::holding(held);
+  const wire::TokenBytes old = holding.token();
+  wire::TokenBytes fresh;
+  ASSERT_TRUE(
+      wire::decode(Raw(node_->address(), wire::Role::kControl).call(wire::Renew{old}).body, fresh));
+  client_->release(held.token());
+  rpc::Releases::List due;
+  holding.replace(old, fresh, boot_time(), due);
+  holding.core.release(holding.endpoint, due);
+  held.release();
+  EXPECT_TRUE(survives("rollout"));
+}
+
+TEST_P(Claims, RangesAddUpToAWholeReadInAnyOrder) {
+  start();
+  put("rollout", "abcdef", {{.reads = 1}});
+  Lease held = lease("rollout");
+  for (const uint64_t offset : {4, 0, 3, 2}) {
+    EXPECT_FALSE(held.will_count());
+    must(held.read_into(std::span(bytes_).first(2), offset));
+  }
+  held.release();
+  EXPECT_FALSE(contains("rollout"));
 }
 
 TEST_P(Claims, SlicesCountOnlyIfTheyCoverTheObject) {
