@@ -8,4 +8,6 @@
 
 **Fix.** The segment's `clock_offset`, which already carried the time namespace's offset, now follows them. The layout is unchanged.
 
+Another change gave that field a check at the same time, and merged, the two made a node refuse its own segment after any step. A model tester found that; the test now checks the state too.
+
 **Tests.** `SegmentClock.GoesOnInTheNextProcessFromTheStepsThatTheLastOneSaw`, and `tests/bugs/cases/clocks/ttl_outlives_its_end_after_steps_and_restart.py`.

@@ -26,7 +26,8 @@ class SegmentClock final : public Clock {
   // Records any step that the clock has taken out since. Only one thread calls it.
   void note_steps() {
     const int64_t offset = (clock_.lead() + shift_).count() | 1;
-    if (std::abs(offset - state_.clock_offset) > kLeastStep.count()) state_.clock_offset = offset;
+    if (std::abs(offset - state_.clock_offset) > kLeastStep.count())
+      state_.set_clock_offset(offset);
   }
 
  private:

@@ -17,12 +17,14 @@ struct ProcessClock final : Clock {
 
 TEST(SegmentClock, GoesOnInTheNextProcessFromTheStepsThatTheLastOneSaw) {
   NodeState state{};
+  ASSERT_TRUE(state.verify().ok());
   Time machine = 10h;
   ProcessClock first(machine);
   SegmentClock before(first, state);
   machine -= 1h;
   first.taken_out = 1h;
   before.note_steps();
+  EXPECT_TRUE(state.verify().ok());
 
   const ProcessClock second(machine);
   EXPECT_EQ(SegmentClock(second, state).now(), before.now());
