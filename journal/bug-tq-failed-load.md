@@ -6,6 +6,6 @@
 
 **Cause.** A flag that said "the copy is loaded" outlived the failure, so the second load skipped its own samples.
 
-**Fix.** The stored copy is remembered with its folder, and each load of the controller [uses it up or discards it](bug-tq-refused-load.md).
+**Fix.** There is no flag. The controller's load [does all the work](bug-tq-refused-load.md), with the copy that lies beside its file.
 
 **Tests.** `test_a_load_that_fails_leaves_the_job_as_it_was` in `python/tests`, and `tests/bugs/cases/transfer_queue/failed_load_spoils_the_next.py`.

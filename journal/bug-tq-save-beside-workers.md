@@ -10,4 +10,14 @@
 
 **Tests.** `test_an_index_that_is_reused_during_a_save_gives_no_other_sample` in `python/tests`, and `tests/bugs/cases/transfer_queue/checkpoint_beside_workers_swaps_samples.py`.
 
-Listing both before and after the snapshot needs no stamps, but must leave out every sample that was put during the first listing.
+A row that was unchanged from a listing before the snapshot to one after it is trusted without its id. So a save lists twice, a copy three times, and a load stores that list.
+
+**Attempts that failed.** A second model tester broke my first fix in three ways, each now with a test:
+
+| What broke | Why | Now |
+|---|---|---|
+| 50 of 300 samples of an idle job were lost by a load | Two puts of a sample can reach the controller in another order than their rows. I had taken that for rare | Unchanged rows are trusted |
+| A `BatchMeta` from before two loads read an overwritten value | A read looked only in the present generation and the recorded one | It takes the newest of all |
+| A copy restored nothing after a load without storage from the same folder | State that was carried from one half of a load to the other went stale | The controller's load finds the copy beside its file, and there is no such state |
+
+Two listings alone, with no ids, would have to leave out every sample that was put during the first.

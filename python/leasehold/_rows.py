@@ -13,17 +13,17 @@ from leasehold import _columns
 from leasehold._errors import Error, InvalidArgument, LeaseInvalid, Unavailable
 from leasehold._leased import Leased
 from leasehold._samples import Job, Namespace
-from leasehold._stamps import Recorded, Stamp, is_torn
+from leasehold._stamps import Stamp, is_torn
 
 _READ_ATTEMPTS = 8
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.001, 0.2
 
-# For each sample, what the controller has recorded of its fields.
-Records = list[dict[str, Recorded]]
+# For each sample, the put that the controller has recorded for each field.
+Records = list[dict[str, int]]
 
 
-def write(job: Job, columns: dict[str, Any], indexes: list[int], wait: float) -> Recorded:
-    """Gives what the controller is to record of each cell. `wait` bounds a contest of puts."""
+def write(job: Job, columns: dict[str, Any], indexes: list[int], wait: float) -> int:
+    """Gives the put's id, for the controller to record. `wait` bounds a contest of puts."""
     namespace = job.namespace()
     stamp = Stamp.new(map(namespace.number_of, columns))
     samples: dict[int, dict[str, Any]] = {index: {} for index in indexes}
@@ -38,7 +38,7 @@ def write(job: Job, columns: dict[str, Any], indexes: list[int], wait: float) ->
         with contextlib.suppress(Error):
             namespace.client.remove_many(itertools.chain(*samples.values()))
         raise InvalidArgument(f"a checkpoint was loaded during a put to {namespace.prefix}")
-    return Recorded(namespace.generation, stamp.put)
+    return stamp.put
 
 
 def _put_whole(namespace: Namespace, samples: list[dict[str, Any]], wait: float) -> None:
@@ -83,15 +83,9 @@ def _read_once(
     namespace: Namespace, fields: list[str], indexes: list[int], records: Records
 ) -> tuple[dict[str, Any], int | None]:
     """Gives the columns, and the index of a sample that is torn."""
-
-    def candidates(index: int, field: str, recorded: Recorded | None) -> list[str]:
-        generations = namespace.place.generations
-        if recorded:
-            generations = (namespace.generation, recorded.generation)
-        return [namespace.key(index, each, field) for each in dict.fromkeys(generations)]
-
+    generations = namespace.place.generations
     wanted = {
-        field: [candidates(i, field, r.get(field)) for i, r in zip(indexes, records, strict=True)]
+        field: [[namespace.key(index, each, field) for each in generations] for index in indexes]
         for field in fields
     }
     everything = [key for column in wanted.values() for keys in column for key in keys]
@@ -101,13 +95,15 @@ def _read_once(
 
     for at, (index, record) in enumerate(zip(indexes, records, strict=True)):
         rows = {field: (stamps[field][at], record.get(field)) for field in fields}
-        if all(recorded and recorded.put == stamp.put for stamp, recorded in rows.values()):
+        if all(recorded == stamp.put for stamp, recorded in rows.values()):
             continue
         for field, (stamp, recorded) in rows.items():
-            # Nobody has put such a row since the load, so it must be the checkpoint's own.
-            if (key := keys[field][at]) != wanted[field][at][0]:
-                if recorded and recorded.put != stamp.put:
-                    raise StorageKeyNotFoundError(f"{key} is not the row of the checkpoint")
+            key = keys[field][at]
+            if recorded not in (None, stamp.put) and not namespace.trusts(
+                key, leased.leases[key].version
+            ):
+                raise StorageKeyNotFoundError(f"{key} is not the row of the checkpoint")
+            if key != wanted[field][at][0]:
                 rows[field] = stamp._replace(fields=0), recorded  # Its job had other numbers.
         if is_torn({namespace.number_of(field): row for field, row in rows.items()}):
             return columns, index
@@ -118,7 +114,7 @@ def _newest(leased: Leased, keys: list[str]) -> str:
     for key in keys:
         if key in leased.leases:
             return key
-    raise StorageKeyNotFoundError(f"{keys[-1]} is not stored")
+    raise StorageKeyNotFoundError(f"{keys[0]} is not stored")
 
 
 def _pauses() -> Iterator[float]:

@@ -7,6 +7,7 @@ that had the samples before cannot replace any row that has been put since.
     PREFIX/JOB.home                           the job's place, once it has loaded a checkpoint
     NAMESPACE/{GROUP}/INDEX[GENERATION]/FIELD one field of one sample
     NAMESPACE/fields/N                        the name of the N-th field
+    NAMESPACE/trusted[GENERATION]             the earlier rows that are surely their samples' own
     NAMESPACE/owner                           the `home` key of the job that last moved here
     NAMESPACE/checkpointed/ID                 a checkpoint needs these samples to outlive the job
 """
@@ -47,7 +48,10 @@ class Place(NamedTuple):
 
     @classmethod
     def after(cls, prefix: str, generations: Iterable[str]) -> "Place":
-        return cls(prefix, (f"@{uuid.uuid4().hex[:8]}", *generations))
+        """Generations sort by age. Two that follow the same one differ in a random part."""
+        older = sorted(set(generations), reverse=True)
+        number = int(older[0][1:7], 16) + 1 if older and older[0] else 0
+        return cls(prefix, (f"@{number:06x}{uuid.uuid4().hex[:8]}", *older))
 
 
 class Namespace:
@@ -60,6 +64,8 @@ class Namespace:
         self.generation = place.generations[0]
         self.owner_key = f"{self.prefix}owner"
         self._checkpointed = f"{self.prefix}checkpointed"
+        self.trusted_key = f"{self.prefix}trusted{self.generation}"
+        self._trusted: dict[str, int] | None = None
         self._options = options
         # Jobs spread differently.
         self._cells = f"{self.prefix}{{{zlib.crc32(self.prefix.encode()):x}-"
@@ -77,6 +83,23 @@ class Namespace:
 
     def scan(self) -> Iterator[ObjectInfo]:
         return scan(self.client, self._cells, whole=True)
+
+    def versions(self) -> dict[str, int]:
+        """Of every row, by its key without the prefix."""
+        return {info.key.removeprefix(self.prefix): info.version for info in self.scan()}
+
+    def trusts(self, key: str, version: int) -> bool:
+        """Whether that row is its sample's own, whichever put the controller has recorded."""
+        if self.cell_of(key).generation == self.generation:
+            return True
+        if self._trusted is None:
+            self._trusted = json.loads(self.client.get(self.trusted_key) or "{}")
+        return self._trusted.get(key.removeprefix(self.prefix)) == version
+
+    def trusted_versions(self) -> dict[str, int]:
+        return {
+            name: v for name, v in self.versions().items() if self.trusts(self.prefix + name, v)
+        }
 
     def number_of(self, field: str) -> int:
         """Gives a field that is new to the job the next number."""
@@ -146,9 +169,10 @@ class Job:
             raise InvalidArgument(f"a job restarted from a checkpoint has taken {namespace.prefix}")
         return namespace
 
-    def move_to(self, place: Place) -> Namespace:
-        """This changes nothing in either place."""
+    def move_to(self, place: Place, trusted: dict[str, int]) -> Namespace:
+        """This changes no row in either place."""
         namespace = self.at(place)
+        namespace.note(namespace.trusted_key, json.dumps(trusted))
         namespace.note(self._home_key, json.dumps(place))
         return namespace
 

@@ -34,33 +34,19 @@ class Stamp(NamedTuple):
         return bool(self.fields >> (field_number % _FIELD_BITS) & 1)
 
 
-class Recorded(NamedTuple):
-    """What the controller knew of a cell when the reader asked it."""
-
-    generation: str
-    put: int
-
-    @classmethod
-    def parse(cls, text: str) -> "Recorded":
-        generation, _, put = text.partition(":")
-        return cls(generation, int(put, 16))
-
-    def __str__(self) -> str:
-        return f"{self.generation}:{self.put:x}"
-
-
-def is_torn(rows: Mapping[int, tuple[Stamp, Recorded | None]]) -> bool:
+def is_torn(rows: Mapping[int, tuple[Stamp, int | None]]) -> bool:
     """Whether one sample's rows, by field number, show only a part of some put.
 
+    Each comes with the put that the controller has recorded for it, if it has.
     A field may differ from the others because a later put wrote it alone. It is no such field if
     its own put wrote the other too, or if the controller knows it, and not yet the other.
     """
     for field, (stamp, recorded) in rows.items():
-        is_newer = recorded is not None and recorded.put != stamp.put
+        is_newer = recorded is not None and recorded != stamp.put
         for other_field, (other, other_recorded) in rows.items():
             if other.put == stamp.put or not stamp.wrote(other_field):
                 continue
-            is_other_known = other_recorded is not None and other_recorded.put == other.put
+            is_other_known = other_recorded == other.put
             if other.wrote(field) or (is_newer and is_other_known):
                 return True
     return False

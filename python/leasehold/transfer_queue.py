@@ -4,7 +4,6 @@ Each field of each sample is one kept object, under a prefix that names the job,
 cluster. Nothing is evicted: a sample stays until TransferQueue clears it.
 """
 
-import asyncio
 import functools
 import os
 from collections.abc import Awaitable, Callable
@@ -21,8 +20,7 @@ from transfer_queue.storage.managers.base import StorageManager, StorageManagerF
 from leasehold import _checkpoints, _columns, _rows, aio
 from leasehold._errors import InvalidArgument
 from leasehold._native import Client
-from leasehold._samples import Job, Namespace
-from leasehold._stamps import Recorded
+from leasehold._samples import Job
 
 __all__ = ["LeaseholdStorageManager"]
 
@@ -72,10 +70,9 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         options = {"keep": True, "wait": wait, "ttl": config.get("ttl")}
         prefix = config.get("prefix", "transfer-queue")
         self._job = Job(self._client, prefix, controller_info.id, options)
-        # A checkpoint is saved and loaded in two calls. These tell the second of the first.
-        self._keeping: tuple[Path, str] | None = None
-        self._unpacked: tuple[Path, Namespace] | None = None
-        self._loaded_alone: Path | None = None
+        # A checkpoint is saved in two calls. The first leaves its folder, the key that keeps its
+        # samples, and the rows that it trusts.
+        self._saving: tuple[Path | None, str, dict[str, int]] = None, "", {}
         super().__init__(controller_info, config)
         if (started := (controller_info.id, os.getpid())) in _started:
             _started.remove(started)
@@ -90,16 +87,14 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         if not indexes:
             return
         # A call with a `wait` takes none of the threads that clears need in order to make room.
-        schema, recorded = await aio.call(
-            self._write, data, indexes, data_parser, wait=self._patience
-        )
-        cells = dict.fromkeys(indexes, dict.fromkeys(schema, str(recorded)))
+        schema, put = await aio.call(self._write, data, indexes, data_parser, wait=self._patience)
+        cells = dict.fromkeys(indexes, dict.fromkeys(schema, f"{put:x}"))
         await self.notify_data_update(metadata.partition_ids[0], indexes, schema, cells)
 
     async def get_data(self, metadata: BatchMeta) -> TensorDict:
         fields = metadata.field_names if metadata.size else []
         records = [
-            {field: Recorded.parse(sample[field]) for field in fields if field in sample}
+            {field: int(sample[field], 16) for field in fields if field in sample}
             for sample in metadata._custom_backend_meta
         ]
         columns = await aio.call(
@@ -114,12 +109,8 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         await aio.call(self._save_copy, Path(checkpoint_dir, _COPY_FILE))
 
     async def load_checkpoint(self, checkpoint_dir: str) -> None:
-        copy = await aio.call(_checkpoints.unpack_copy, self._job, Path(checkpoint_dir, _COPY_FILE))
-        if self._loaded_alone == Path(checkpoint_dir):  # The controller came first.
-            self._loaded_alone = None
-            await self._move(Path(checkpoint_dir), copy, lambda: asyncio.sleep(0))
-        else:
-            self._unpacked = Path(checkpoint_dir), copy
+        """The samples are loaded with the controller's file beside them, so both or neither are."""
+        Path(checkpoint_dir, _COPY_FILE).stat()
 
     def close(self) -> None:
         """For the client of the `tq.init()` that started the job, this removes its samples."""
@@ -130,7 +121,7 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
 
     def _write(
         self, data: TensorDict, indexes: list[int], parser: Callable[[Any], Any] | None, wait: float
-    ) -> tuple[dict[str, Any], Recorded]:
+    ) -> tuple[dict[str, Any], int]:
         schema = _schema(data)
         columns = {field: _columns.column_of(data, field) for field in schema}
         if parser is not None:
@@ -138,32 +129,24 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         return schema, _rows.write(self._job, columns, indexes, wait)
 
     def _save_copy(self, path: Path) -> None:
-        _checkpoints.save_copy(self._job.namespace(), path)
-        folder, key = self._keeping or (None, "")
-        if folder == path.parent:  # This checkpoint does not need the samples to stay after all.
-            self._keeping = None
+        folder, key, trusted = self._saving
+        is_second_half = folder == path.parent
+        _checkpoints.save_copy(self._job.namespace(), path, trusted if is_second_half else {})
+        if is_second_half:  # This checkpoint does not need the samples to stay after all.
+            self._saving = None, "", {}
             self._client.remove(key)
 
     async def _around_save(self, save: Callable[[], Awaitable[None]], versions: Path) -> None:
-        await save()
         namespace = await aio.call(self._job.namespace)
-        self._keeping = versions.parent, await aio.call(namespace.keep_for_checkpoint)
-        await aio.call(_checkpoints.save_versions, namespace, versions)
+        trusted = await aio.call(namespace.trusted_versions)
+        await save()
+        self._saving = versions.parent, await aio.call(namespace.keep_for_checkpoint), trusted
+        await aio.call(_checkpoints.save_versions, namespace, versions, trusted)
 
     async def _around_load(self, load: Callable[[], Awaitable[None]], versions: Path) -> None:
-        (folder, copy), self._unpacked = self._unpacked or (None, None), None
-        if copy and folder != versions.parent:
-            await aio.call(_checkpoints.discard, copy)
-            copy = None
-        self._loaded_alone = None
-        await self._move(versions, copy, load)
-        if copy is None:
-            self._loaded_alone = versions.parent
-
-    async def _move(
-        self, versions: Path, copy: Namespace | None, load: Callable[[], Awaitable[None]]
-    ) -> None:
-        move = await aio.call(_checkpoints.Load, self._job, versions, copy)
+        move = await aio.call(
+            _checkpoints.Load, self._job, versions, versions.with_name(_COPY_FILE)
+        )
         try:
             await aio.call(move.begin)
             await load()

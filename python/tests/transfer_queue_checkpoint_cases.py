@@ -185,7 +185,7 @@ def test_a_second_take_over_fails_a_process_that_missed_the_first(node, client, 
     idle = _samples.Job(client, "transfer-queue", controller, {})
     tq.load_checkpoint(tmp_path / "saved")
     versions = tmp_path / "saved" / "controller_state.pkl.leasehold.json"
-    third = _checkpoints.Load(_samples.Job(client, "third", "job", {}), versions, None)
+    third = _checkpoints.Load(_samples.Job(client, "third", "job", {}), versions, tmp_path / "none")
     third.begin()
     third.finish()
     with pytest.raises(leasehold.InvalidArgument, match="has taken"):
@@ -209,4 +209,30 @@ def test_the_two_halves_of_a_checkpoint_may_be_saved_apart_and_loaded_in_either_
     tq.get_client().load_controller_checkpoint(str(tmp_path / "full" / "controller_state.pkl"))
     tq.get_client().load_storage_checkpoint(str(tmp_path / "full"))
     assert read(KEYS)["x"] == [1, 2]
+    tq.close()
+
+
+@pytest.mark.parametrize("include_storage", [True, False])
+def test_a_row_of_a_put_that_the_controller_heard_of_first_is_restored(
+    node, tmp_path, include_storage
+):
+    restart(node)
+    tq.kv_batch_put(KEYS, "train", DATA)
+    _rows.write(tq.get_client().storage_manager._job, {"x": torch.tensor([7, 8])}, [0, 1], 1)
+    for name in "first", "second":
+        tq.save_checkpoint(tmp_path / name, include_storage=include_storage)
+        tq.load_checkpoint(tmp_path / name)
+        assert tq.kv_batch_get(KEYS, "train", select_fields="x")["x"].tolist() == [7, 8]
+    tq.close()
+
+
+def test_loads_in_turn_into_one_folder_give_the_newest_values_to_old_metadata(node, tmp_path):
+    restart(node)
+    tq.kv_batch_put(KEYS, "train", DATA)
+    old = tq.get_client().kv_retrieve_meta(KEYS, "train")
+    for number, include_storage in enumerate([False, True, False, True], 10):
+        tq.save_checkpoint(tmp_path / "saved", include_storage=include_storage)
+        tq.load_checkpoint(tmp_path / "saved")
+        assert tq.get_client().get_data(old)["x"].tolist() == [1 if number == 10 else number - 1, 2]
+        tq.kv_put("a", "train", {"x": torch.tensor(number)})
     tq.close()
