@@ -21,11 +21,12 @@ its connection. That failed every call on it, and the node dropped their room an
   long wait for room would make any cancel look like a cut.
 - An interrupted call sends no more lookups, and no more windows of a batch.
 
-**Test.** `python/tests/test_cancelling.py`.
+**Test.** `python/tests/test_cancelling.py`, and the case `cancel_beside_paused_node_costs_a_place`.
 
 **Cost.** A task has at most 8 uploads of over 1 MiB under way to one node, on up to 8 more
 connections. A cancelled small put now usually takes effect, where it sometimes did not. If a node has
 taken nothing from a full connection for 200 ms, a cancel still closes it, and its other calls retry.
+Waits for room therefore have a connection of their own, and keep their places.
 
 **An attempt that failed.** I first copied a cancelled put's unsent bytes and let the call end at once.
 The simulator refused that within 60 seeds: a write then leaves after its call has ended.

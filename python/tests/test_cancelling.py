@@ -116,7 +116,7 @@ def test_puts_that_are_cancelled_on_their_way_break_no_shared_connection(node, c
         await awaited.put("doomed", value)
         waiting = awaited.put("waiting", bytes(30 * MIB), wait=100)
         waiting = await start_waiting(waiting, client, "room_waiters", 1)
-        shared = relay.accepted[0]
+        shared = relay.accepted[-1]
         for delay in range(20):
             puts = [asyncio.create_task(awaited.put("doomed", value)) for _ in range(4)]
             await asyncio.sleep(delay / 10_000)

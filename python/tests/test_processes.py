@@ -85,6 +85,30 @@ assert succeeds(fork(lambda: client.queue("work").take().values[0]))
     run(node, program)
 
 
+def test_a_child_inherits_a_nodes_memory_only_for_an_open_view(node):
+    program = """
+def has_segment():
+    links = [f"/proc/self/fd/{fd}" for fd in os.listdir("/proc/self/fd")]
+    files = [os.stat(link) for link in links if os.path.exists(link)]
+    large = {str(file.st_ino) for file in files if file.st_size >= 64 << 20}
+    mapped = {line.split()[4] for line in open("/proc/self/maps")}
+    return large | (mapped & segment)
+def without():
+    assert not has_segment()
+    assert local.get("key") == b"x" * 9000
+def with_view():
+    assert view == b"x" * 9000
+local, segment = leasehold.Client(sys.argv[1], transport="shm"), set()
+local.put("key", b"x" * 9000)
+assert (segment := has_segment())
+assert succeeds(fork(without))
+with local.lease("key").view() as view:
+    assert succeeds(fork(with_view))
+assert succeeds(fork(without))
+"""
+    run(node, program)
+
+
 @pytest.mark.parametrize(
     "call",
     [

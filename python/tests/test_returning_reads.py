@@ -166,9 +166,9 @@ def test_a_child_that_an_awaited_function_forks_counts_its_reads(client):
 
 
 def test_a_read_counts_though_its_hand_over_outlasts_the_lease():
-    with local.node("64MiB", lease_ttl="1s") as node, leasehold.Client(node.addresses) as client:
+    with local.node("64MiB", lease_ttl="2s") as node, leasehold.Client(node.addresses) as client:
         client.put("key", b"x", reads=1)
-        assert client.get_many(["key"], decode=lambda value: time.sleep(3) or value) == [b"x"]
+        assert client.get_many(["key"], decode=lambda value: time.sleep(5) or value) == [b"x"]
         assert reads_left(client) == {}
 
 

@@ -1,6 +1,7 @@
 // Leases and views as the program holds them.
 #include "base/error.h"
 #include "client/read.h"
+#include "rpc/shared_segments.h"
 
 namespace leasehold {
 
@@ -9,6 +10,7 @@ struct client::ViewState {
 
   std::shared_ptr<Holding> holding;  // It keeps the segment mapped.
   Pin pin;
+  rpc::Segment for_children;
   Mapping mapping;  // Its extents side by side, or else a private copy.
   MutableBytes bytes;
   bool zero_copy = false;
@@ -38,6 +40,7 @@ void map_in_place(client::ViewState& view) {
   }
   view.bytes = {const_cast<std::byte*>(start), holding.grant.size};
   view.zero_copy = true;
+  view.for_children = rpc::keep_across_forks(holding.segment);
 }
 
 }  // namespace

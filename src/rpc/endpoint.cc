@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "rpc/agent_link.h"
 #include "rpc/node_connection.h"
+#include "rpc/shared_segments.h"
 
 namespace leasehold::rpc {
 namespace {
@@ -25,7 +26,9 @@ Connection* Endpoint::agent_connection(Reactor& reactor, bool may_dial, Time now
 }
 
 void Endpoint::attach(Reactor& reactor, Flow& flow, Time now) {
-  Pool& own = flow.upload ? uploads_ : pool(flow.role);
+  Pool& own = flow.upload                                   ? uploads_
+              : flow.queues && flow.signal->task != nullptr ? waits_
+                                                            : pool(flow.role);
   Connection* connection =
       flow.route == Route::kAgent ? agent_connection(reactor, true, now, flow.effect) : nullptr;
   if (connection == nullptr) connection = reactor.find(own, true, now, flow.effect);
@@ -73,13 +76,14 @@ void Endpoint::note_why_tcp(std::string why) {
 
 Duration Endpoint::tidy(Time now) {
   releases.forget(now - Duration(longest_ttl_.load()) - kGiveUpReleases);
-  return std::min({control_.tidy(now), fetch_.tidy(now), uploads_.tidy(now)});
+  return std::min({control_.tidy(now), fetch_.tidy(now), uploads_.tidy(now), waits_.tidy(now)});
 }
 
 void Endpoint::retire() {
   control_.clear();
   fetch_.clear();
   uploads_.clear();
+  waits_.clear();
   releases.forget(kNever);
 }
 
@@ -105,7 +109,7 @@ Result<std::shared_ptr<const segment::Reader>> Endpoint::map_segment(Fd file,
   const Lock lock(mutex_);
   std::shared_ptr<const segment::Reader> segment = segment_.lock();
   if (segment && segment->alive(incarnation)) return segment;
-  auto opened = segment::Reader::open(std::move(file));
+  auto opened = map_client_segment(std::move(file));
   LH_TRY(opened);
   segment_ = segment = *opened;
   return segment;

@@ -101,6 +101,7 @@ class Endpoint {
   Pool control_;
   Pool fetch_;
   Pool uploads_;
+  Pool waits_;  // Tasks' places in line, which end with their connection.
 };
 
 }  // namespace leasehold::rpc

@@ -1,0 +1,35 @@
+"""A function under aio.call gets a reads=1 key, makes a put, and is then cancelled in a wait. The
+value reaches nobody, and is gone. --control leaves the put out.
+"""
+
+import asyncio
+import contextlib
+
+import leasehold
+from leasehold import aio
+from tests.bugs import rig
+
+node = rig.Node(64, segment=None)
+c = leasehold.Client(node.address)
+
+
+def pair() -> tuple[bytes | None, bytes | None]:
+    prompt = c.get("prompt")
+    if not rig.CONTROL:
+        c.put("note", b"started")
+    return prompt, c.get("reward", wait=20)
+
+
+async def main() -> None:
+    task = asyncio.create_task(aio.call(pair))
+    while c.stats()[0]["key_waiters"] == 0:
+        await asyncio.sleep(0.01)
+    task.cancel()
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
+
+
+c.put("prompt", b"x", reads=1)
+asyncio.run(main())
+lost = not c.contains("prompt")
+rig.verdict(lost, f"the cancelled function's value is {'gone' if lost else 'still there'}")
