@@ -98,6 +98,24 @@ TEST_F(ControllerTest, NodesThatStoppedFirstDoNotPutTheirMapBackWithoutTheRest) 
   EXPECT_EQ(lost(), 0);
 }
 
+// Its map lists only one other member, which has since gone on with a new one.
+TEST_F(ControllerTest, ANodeThatHasLongBeenDeadDoesNotPutItsMapBackAlone) {
+  SimCluster& sim = form(3);
+  sim.wipe(2);
+  ASSERT_TRUE(heals());
+  sim.order(0, "forget", 2);
+  sim.run_for(2s);
+  sim.kill(0);
+  sim.start(2);
+  ASSERT_TRUE(heals());
+  kill_all(sim, 3);
+  sim.etcd().wipe();
+  sim.start(0);
+  EXPECT_FALSE(sim.run_until([&] { return sim.serving(0); }, 20s));
+  start_all(sim, 3);
+  EXPECT_TRUE(heals());
+}
+
 TEST_F(ControllerTest, MembersThatAreGoneWithEtcdAreWaitedForUntilTheyAreForgotten) {
   SimCluster& sim = form(4);
   kill_all(sim, 4);

@@ -39,9 +39,10 @@ const Presence* Votes::leader() const {
 }
 
 // A write is acknowledged by `copies` nodes, and each had saved the map of its time. So a later
-// map that took one is known to a voter, unless that many are absent or emptied. If more are, most
-// members must have voted. And if they include that many that were up, a voter must have been
-// running all along, since the voters may otherwise have been the first to stop.
+// map that took one is known to a voter, unless the members that are absent or emptied are that
+// many, or have taken in new nodes. Either way, the voters were down meanwhile. That is ruled out
+// by their being most of the members, or by one that has run all along. If `copies` members that
+// were up are unknown, it takes both, since the voters may be the first of a stop in turn.
 Turnout Votes::turnout() const {
   Turnout turnout;
   size_t members = 0;
@@ -64,8 +65,10 @@ Turnout Votes::turnout() const {
   const size_t unknown = turnout.absent.size() + turnout.emptied.size();
   const auto absent_up = std::ranges::count_if(turnout.absent, &Member::up);
   const auto unknown_up = absent_up + std::ranges::count_if(turnout.emptied, &Member::up);
-  turnout.suffices = unknown < map_.copies || (2 * unknown < members && absent_up < map_.copies &&
-                                               (unknown_up < map_.copies || one_ran_on));
+  const bool most_voted = 2 * unknown < members;
+  turnout.suffices = unknown < map_.copies ? unknown == 0 || most_voted || one_ran_on
+                                           : most_voted && absent_up < map_.copies &&
+                                                 (unknown_up < map_.copies || one_ran_on);
   return turnout;
 }
 

@@ -156,6 +156,18 @@ void Fleet::order(std::string_view op, const Machine& about) {
       [](const Result<std::string>&) {});
 }
 
+// One of two members cannot know what the other did while it was down, and asks for this.
+void Fleet::forget_lost_partner() {
+  if (!setting.loses_etcd || map_.members.size() != 2) return;
+  for (const Member& member : map_.members) {
+    const Machine& via = machines[world.below(machines.size())];
+    if (!wiped_.contains(member.id) || !via.awake()) continue;
+    via.process->controller()->handle(
+        fmt::format(R"({{"op": "forget", "node": "{}"}})", control::id_text(member.id)),
+        [](const Result<std::string>&) {});
+  }
+}
+
 void Fleet::undrain_all() {
   for (const Member& member : map_.members) {
     if (member.draining) order("undrain", machines[std::stoul(member.address)]);

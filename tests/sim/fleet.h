@@ -61,6 +61,7 @@ class Fleet {
   bool whole() const;
   // An order to end a drain may have been lost.
   void undrain_all();
+  void forget_lost_partner();
 
   // For Process.
   void at_etcd(Duration delay, Action task);
