@@ -85,9 +85,10 @@ class Batch {
  private:
   friend class client::Taking;
   Batch() = default;
+  void let_go(void (*mark)(client::Claims&));
 
   std::shared_ptr<client::Core> core_;
-  std::shared_ptr<client::Claims> claims_;  // In the order of the items.
+  std::shared_ptr<client::Claims> claims_;  // By the items' numbers.
   std::vector<TakenItem> items_;
   std::vector<std::unique_ptr<std::byte[]>> memory_;  // NOLINT(modernize-avoid-c-arrays)
 };

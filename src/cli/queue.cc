@@ -24,11 +24,17 @@ void queue_put(const Session& session, const QueueArgs& args) {
 
 // The item is done only once it has been written, so a failure to write hands it back.
 void queue_take(const Session& session, const QueueArgs& args) {
+  Output output(args.output);
   Batch batch = must(open(session, args).take(1, args.take));
   if (batch.items().empty()) quit(Exit::kMiss, "'{}' has no item ready", printable(args.name));
-  Output output(args.output);
-  output.write(batch.items()[0].value());
-  output.commit();
+  try {
+    output.write(batch.items()[0].value());
+    output.commit();
+  } catch (const Failure& failure) {
+    // Only a reader that has left its pipe may have failed on the item.
+    if (failure.exit != Exit::kBrokenPipe) batch.hand_back_unread();
+    throw;
+  }
   if (args.peek) return batch.hand_back_unread();
   if (!must(batch.done()[0]))
     quit(Exit::kChanged, "the item was written, but another taker had finished it, or it had gone");

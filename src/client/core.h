@@ -7,8 +7,8 @@
 #include "client/damaged_copies.h"
 #include "client/hedging.h"
 #include "client/janitor.h"
-#include "client/queue_claims.h"
 #include "client/queue_placement.h"
+#include "client/queue_renewer.h"
 #include "client/read_log.h"
 #include "client/router.h"
 

@@ -3,6 +3,7 @@
 
 #include "base/error.h"
 #include "client/lookup.h"
+#include "client/queue_census.h"
 #include "client/queue_put.h"
 #include "client/queue_take.h"
 #include "client/write.h"
@@ -42,10 +43,13 @@ Result<QueueStats> Queue::stats() const {
     const auto routes = call.core().router.routes(call);
     LH_TRY(routes);
     Result<QueueStats> total;
-    for (const client::Inspected& node : client::inspect(call, **routes, name_, kNever)) {
+    const client::Census census = client::take_census(call, **routes, name_, kNever);
+    for (const client::Census::Node& node : census.nodes) {
       if (!node.stats.ok()) total = node.stats;
       if (total.ok()) *total += *node.stats;
     }
+    if (total.ok() && !census.whole)
+      total = Error{Errc::kUnavailable, "some partitions have no copy up, or are changing heads"};
     if (total.ok() || total.error().code != Errc::kUnavailable) return total;
     call.note(total.error());
     LH_TRY(call.pause());
@@ -70,18 +74,22 @@ Batch::~Batch() { hand_back(); }
 
 bool Batch::holds_any() const { return claims_ && !core_->inherited() && claims_->holds_any(); }
 
+void Batch::let_go(void (*mark)(Claims&)) {
+  if (!claims_ || core_->inherited()) return;
+  mark(*claims_);
+  core_->renewer.hand_back(claims_);
+}
+
 void Batch::hand_back() {
-  if (claims_ && !core_->inherited()) client::hand_back(*core_, claims_, false);
+  let_go([](Claims& claims) { claims.mark_returning(false); });
 }
 
 void Batch::hand_back_unread() {
-  if (claims_ && !core_->inherited()) client::hand_back(*core_, claims_, true);
+  let_go([](Claims& claims) { claims.mark_returning(true); });
 }
 
 void Batch::abandon() {
-  if (!claims_ || core_->inherited()) return;
-  claims_->forget(Claims::State::kHeld);
-  if (!claims_->holds_any()) core_->renewer.drop(claims_);
+  let_go([](Claims& claims) { claims.forget_held(); });
 }
 
 std::vector<Result<bool>> Batch::done() {
@@ -100,7 +108,7 @@ std::vector<Result<bool>> Batch::done(std::span<const size_t> indices) {
           fail(Errc::kInvalidArgument, "a batch of {} has no item {}", items_.size(), indices[i]);
     } else if (core_->inherited()) {
       results[i] = Error{Errc::kLeaseInvalid, "the batch belongs to the parent process"};
-    } else if (const Claims::State state = claims_->state(indices[i]);
+    } else if (const Claims::State state = claims_->state(items_[indices[i]].number);
                state == Claims::State::kHeld) {
       keys.push_back({items_[indices[i]].key});
       asked.push_back(i);
@@ -112,7 +120,7 @@ std::vector<Result<bool>> Batch::done(std::span<const size_t> indices) {
   const std::vector<Maybe<Version>> finished =
       client::write_all(*core_, client::WriteKind::kFinish, keys);
   for (size_t i = 0; i < asked.size(); ++i) {
-    if (finished[i].ok()) claims_->mark_done(indices[asked[i]]);
+    if (finished[i].ok()) claims_->mark_done(items_[indices[asked[i]]].number);
     results[asked[i]] =
         finished[i].ok() ? Result(finished[i]->has_value()) : Result<bool>(finished[i].error());
   }

@@ -1,45 +1,94 @@
 #include "client/queue_claims.h"
 
+#include <map>
+
 #include "client/questions.h"
 
 namespace leasehold::client {
 namespace {
 
-constexpr Duration kRetryAfter = 100ms;
-constexpr Duration kAbandonTimeout = 1s;
-constexpr int kAbandonAttempts = 8;
+constexpr Duration kTellAgainAfter = 100ms;
+
+// The words for one head and one queue.
+struct HoldRequest {
+  Endpoint* head;
+  wire::Hold hold;
+  std::vector<const Word*> words;
+  Duration least_ttl = kNever;
+};
+
+void add_requests(Endpoint* head, std::span<const Word> words, std::vector<HoldRequest>& requests) {
+  std::map<std::string_view, size_t> latest;
+  for (const Word& word : words) {
+    const std::string_view queue = word.claims->queue();
+    size_t& index = latest.try_emplace(queue, requests.size()).first->second;
+    if (index == requests.size() || requests[index].words.size() == wire::kMaxTake) {
+      index = requests.size();
+      requests.push_back({head, {queue}});
+    }
+    HoldRequest& request = requests[index];
+    request.hold.items.push_back(word.lease);
+    request.words.push_back(&word);
+    request.least_ttl = std::min(request.least_ttl, word.ttl);
+  }
+}
+
+std::optional<Duration> ttl_in(const Result<std::string>& answer) {
+  Duration ttl{0};
+  return answer.ok() && wire::decode(*answer, ttl) ? std::optional(ttl) : std::nullopt;
+}
 
 }  // namespace
 
-void Claims::add(const wire::Held& lease) {
-  const Lock lock(mutex_);
-  claims_.push_back({lease});
+// Rounded down, so that many leases go in one message.
+Time Claims::renewal_time(Time since, Duration ttl) {
+  const Time due = since + ttl / 3;
+  return due - due % std::max<Duration>(ttl / 8, 1ns);
 }
 
-Claims::State Claims::state(size_t index) const {
+size_t Claims::add(const wire::Held& lease, Duration ttl, Time since) {
   const Lock lock(mutex_);
-  return claims_[index].state;
+  claims_.push_back({lease, ttl, renewal_time(since, ttl)});
+  return claims_.size() - 1;
 }
 
-void Claims::mark_done(size_t index) {
+void Claims::replace(size_t number, const wire::Held& lease, Duration ttl, Time since) {
   const Lock lock(mutex_);
-  claims_[index].state = State::kDone;
+  claims_[number] = {lease, ttl, renewal_time(since, ttl)};
+}
+
+Claims::State Claims::state(size_t number) const {
+  const Lock lock(mutex_);
+  return claims_[number].state;
+}
+
+void Claims::mark_done(size_t number) {
+  const Lock lock(mutex_);
+  claims_[number].state = State::kDone;
+}
+
+void Claims::mark_returning(Claim& claim, bool unread) {
+  if (claim.state != State::kHeld) return;
+  claim.state = State::kReturning;
+  claim.lease.time = 0s;
+  claim.lease.unread = unread;
+  claim.due = Time(0);
+}
+
+void Claims::mark_returning(size_t number, bool unread) {
+  const Lock lock(mutex_);
+  mark_returning(claims_[number], unread);
 }
 
 void Claims::mark_returning(bool unread) {
   const Lock lock(mutex_);
-  for (Claim& claim : claims_) {
-    if (claim.state != State::kHeld) continue;
-    claim.state = State::kReturning;
-    claim.lease.time = 0s;
-    claim.lease.deliveries -= unread ? 1 : 0;
-  }
+  for (Claim& claim : claims_) mark_returning(claim, unread);
 }
 
-void Claims::forget(State state) {
+void Claims::forget_held() {
   const Lock lock(mutex_);
   for (Claim& claim : claims_) {
-    if (claim.state == state) claim.state = State::kReturned;
+    if (claim.state == State::kHeld) claim.state = State::kReturned;
   }
 }
 
@@ -49,147 +98,77 @@ bool Claims::holds_any() const {
                              [](const Claim& each) { return each.state < State::kReturned; });
 }
 
-bool Claims::send(Call& call, bool renew) {
-  struct Request {
-    Endpoint* head;
-    wire::Hold hold;
-    std::vector<size_t> returned;
-  };
-  const std::shared_ptr<const Routes> routes = call.core().router.current();
-  std::vector<Request> requests;
-  bool all_sent = true;
-  bool overtaken = false;  // A renewal that is on its way may arrive after this.
-  {
-    const Lock lock(mutex_);
-    overtaken = renew ? false : renewing_;
-    renewing_ |= renew;
-    for (size_t i = 0; i < claims_.size(); ++i) {
-      const Claim& claim = claims_[i];
-      if (claim.state != State::kReturning && !(renew && claim.state == State::kHeld)) continue;
-      Endpoint* head = routes->head_of(claim.lease.item.partition);
-      all_sent &= head != nullptr;
-      if (head == nullptr) continue;
-      auto request = std::ranges::find_if(requests, [&](const Request& each) {
-        return each.head == head && each.hold.items.size() < wire::kMaxTake;
-      });
-      if (request == requests.end()) request = requests.insert(request, {head, {queue_}});
-      request->hold.items.push_back(claim.lease);
-      if (claim.state == State::kReturning) request->returned.push_back(i);
+void Claims::collect(size_t number, Endpoint* head, Words& words) {
+  auto list = std::ranges::find(words, head, &Words::value_type::first);
+  if (list == words.end()) list = words.insert(list, {head, {}});
+  Claim& claim = claims_[number];
+  list->second.push_back({shared_from_this(), number, claim.lease, claim.ttl, claim.renewing});
+  claim.renewing |= claim.state == State::kHeld;
+  claim.due = kNever;
+}
+
+void Claims::collect_returns(const Routes& routes, Words& words) {
+  const Lock lock(mutex_);
+  for (size_t i = 0; i < claims_.size(); ++i) {
+    if (claims_[i].state == State::kReturning)
+      collect(i, routes.head_of(claims_[i].lease.item.partition), words);
+  }
+}
+
+Time Claims::collect_due(const Routes& routes, Time now, absl::FunctionRef<bool(Endpoint*)> busy,
+                         Words& words) {
+  const Lock lock(mutex_);
+  Time next = kNever;
+  for (size_t i = 0; i < claims_.size(); ++i) {
+    const Claim& claim = claims_[i];
+    if (claim.state >= State::kReturned) continue;
+    if (claim.due > now) {
+      next = std::min(next, claim.due);
+    } else if (Endpoint* head = routes.head_of(claim.lease.item.partition); !busy(head)) {
+      collect(i, head, words);
     }
   }
-  Questions questions(call);
-  for (const Request& request : requests)
-    questions.add(*request.head, request.hold, std::clamp<Duration>(ttl_ / 8, 100ms, 2s));
-  const std::vector<Result<std::string>> answers = questions.ask();
+  return next;
+}
 
+Time Claims::settle(const Word& word, Time sent, std::optional<Duration> ttl) {
   const Lock lock(mutex_);
-  if (renew) renewing_ = false;
-  for (size_t i = 0; i < requests.size(); ++i) {
-    all_sent &= answers[i].ok();
-    if (!answers[i].ok() || overtaken) continue;
-    for (const size_t index : requests[i].returned) claims_[index].state = State::kReturned;
-  }
-  return all_sent && std::ranges::count(claims_, State::kReturning, &Claim::state) == 0;
-}
-
-Renewer::~Renewer() {
-  {
-    const Lock lock(mutex_);
-    stopping_ = true;
-    if (!task_) return;
-  }
-  executor_.stop();
-  send_abandoned();
-  renew_due(kNever);
-}
-
-void Renewer::wake_by(Time when) {
-  if (when >= next_ || stopping_) return;
-  next_ = when;
-  task_ ? task_->unpark() : void(task_ = executor_.start([this] { run(); }));
-}
-
-void Renewer::keep(const std::shared_ptr<Claims>& claims, Time due) {
-  const Lock lock(mutex_);
-  kept_.try_emplace(claims, Kept{++batches_}).first->second.due = due;
-  wake_by(due);
-}
-
-void Renewer::drop(const std::shared_ptr<Claims>& claims) {
-  const Lock lock(mutex_);
-  kept_.erase(claims);
-}
-
-void Renewer::abandon(Endpoint& node, std::string_view queue, uint64_t claim) {
-  const Lock lock(mutex_);
-  abandoned_.push_back({&node, std::string(queue), claim});
-  wake_by(Time(0));
-}
-
-void Renewer::run() {
-  mutex_.lock();
-  while (!stopping_) {
-    if (const Time until = next_; boot_time() < until) {
-      mutex_.unlock();
-      rpc::Task::current()->park(until);
-      mutex_.lock();
-      continue;
-    }
-    next_ = kNever;
-    mutex_.unlock();
-    renew_due(boot_time());
-    send_abandoned();
-    mutex_.lock();
-    for (const auto& [claims, kept] : kept_) next_ = std::min(next_, kept.due);
-    if (!abandoned_.empty()) next_ = std::min(next_, boot_time() + kRetryAfter);
-  }
-  mutex_.unlock();
-}
-
-void Renewer::renew_due(Time by) {
-  std::map<uint64_t, std::shared_ptr<Claims>> due;
-  {
-    const Lock lock(mutex_);
-    for (auto& [claims, kept] : kept_) {
-      if (kept.due > by) continue;
-      kept.due = kNever;
-      due[kept.number] = claims;
-    }
-  }
-  for (const auto& [number, claims] : due) {
-    Call call = Call::following_the_map(core_, claims->ttl());
-    const bool sent = claims->send(call, true);
-    if (!sent && by != kNever) core_.router.refresh(call);
-    const Lock lock(mutex_);
-    const auto entry = kept_.find(claims);
-    if (entry == kept_.end()) continue;
-    Kept& kept = entry->second;
-    kept.failing_since = sent ? kNever : std::min(kept.failing_since, call.started());
-    kept.due = std::min(kept.due, sent ? call.started() + claims->ttl() / 3
-                                       : boot_time() + std::min(kRetryAfter, claims->ttl() / 8));
+  Claim& claim = claims_[word.number];
+  if (claim.lease.claim != word.lease.claim) return kNever;
+  const bool renewal = word.lease.time > 0s;
+  if (renewal) claim.renewing = false;
+  if (claim.state != (renewal ? State::kHeld : State::kReturning)) return kNever;
+  if (renewal && ttl) return claim.due = renewal_time(sent, claim.ttl = *ttl);
+  if (!renewal) {
+    claim.failing_since = std::min(claim.failing_since, sent);
     // What could not be handed back has expired by then.
-    if (!sent && call.started() - kept.failing_since > 2 * claims->ttl())
-      claims->forget(Claims::State::kReturning);
-    if (!claims->holds_any()) kept_.erase(entry);
+    if ((ttl && !word.overtakes) || sent - claim.failing_since > 2 * claim.ttl) {
+      claim.state = State::kReturned;
+      return kNever;
+    }
   }
+  return claim.due = boot_time() + std::min(kTellAgainAfter, claim.ttl / 8);
 }
 
-void Renewer::send_abandoned() {
-  std::vector<Abandoned> abandoned;
-  {
-    const Lock lock(mutex_);
-    abandoned.swap(abandoned_);
-  }
-  Call call = Call::in_background(core_, kAbandonTimeout);
+Told tell_heads(Call& call, const Words& words) {
+  std::vector<HoldRequest> requests;
+  for (const auto& [head, its_words] : words) add_requests(head, its_words, requests);
   Questions questions(call);
-  for (const Abandoned& each : abandoned)
-    questions.add(*each.node, wire::Hold{.queue = each.queue, .abandoned = each.claim}, kNever);
-  const std::vector<Result<std::string>> answers = questions.ask();
-  const Lock lock(mutex_);
-  for (size_t i = 0; i < abandoned.size(); ++i) {
-    if (!answers[i].ok() && ++abandoned[i].attempts < kAbandonAttempts)
-      abandoned_.push_back(std::move(abandoned[i]));
+  for (const HoldRequest& request : requests) {
+    if (request.head == nullptr) continue;
+    questions.add(*request.head, request.hold,
+                  std::clamp<Duration>(request.least_ttl / 4, 100ms, 2s));
   }
+  const std::vector<Result<std::string>> answers = questions.ask();
+  auto answer = answers.begin();
+  Told told;
+  for (const HoldRequest& request : requests) {
+    const std::optional<Duration> ttl = request.head != nullptr ? ttl_in(*answer++) : std::nullopt;
+    told.all_heard &= ttl.has_value();
+    for (const Word* word : request.words)
+      told.next_due = std::min(told.next_due, word->claims->settle(*word, call.started(), ttl));
+  }
+  return told;
 }
 
 }  // namespace leasehold::client

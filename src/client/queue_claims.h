@@ -3,91 +3,81 @@
 // Invariant: the last word that this process sends of an item that it hands back is that it does.
 #pragma once
 
-#include <map>
+#include <absl/functional/function_ref.h>
 
 #include "base/clock.h"
 #include "base/mutex.h"
 #include "client/router.h"
-#include "rpc/executor.h"
 #include "wire/queue_messages.h"
 
 namespace leasehold::client {
 
 class Call;
-class Core;
+class Claims;
 
-// Those of one batch.
-class Claims {
+// A renewal or a hand-back that is on its way.
+struct Word {
+  std::shared_ptr<Claims> claims;
+  size_t number;
+  wire::Held lease;
+  Duration ttl;
+  bool overtakes;  // A renewal of the same claim may arrive after it.
+};
+// By the head that each is for, which is null where none is up, in the order of their coming.
+using Words = std::vector<std::pair<Endpoint*, std::vector<Word>>>;
+
+// Those of one take, numbered as they were granted.
+class Claims : public std::enable_shared_from_this<Claims> {
  public:
   enum class State : uint8_t { kHeld, kReturning, kReturned, kDone };
 
-  Claims(std::string_view queue, Duration ttl) : queue_(queue), ttl_(ttl) {}
+  explicit Claims(std::string_view queue) : queue_(queue) {}
+  const std::string& queue() const { return queue_; }
 
-  void add(const wire::Held& lease);
-  State state(size_t index) const;
-  void mark_done(size_t index);
+  // Gives the number of a lease that began at `since` or later.
+  size_t add(const wire::Held& lease, Duration ttl, Time since);
+  // Has that number stand for a later lease on the same item.
+  void replace(size_t number, const wire::Held& lease, Duration ttl, Time since);
+  State state(size_t number) const;
+  void mark_done(size_t number);
+  void mark_returning(size_t number, bool unread);
   void mark_returning(bool unread);  // Every item that is still held.
-  void forget(State state);          // Leaves those in that state to expire.
-
-  // Hands back what is to be and, with `renew`, renews the rest. False if any is still to do.
-  bool send(Call& call, bool renew);
+  void forget_held();                // Leaves them to expire.
   bool holds_any() const;
-  Duration ttl() const { return ttl_; }
+
+  // Adds the hand-backs to `words`.
+  void collect_returns(const Routes& routes, Words& words);
+  // Adds what is due for the heads that are not `busy`. Gives when the rest is due for those.
+  Time collect_due(const Routes& routes, Time now, absl::FunctionRef<bool(Endpoint*)> busy,
+                   Words& words);
+  // Gives when the claim is next due. `ttl` is empty if the word may not have arrived.
+  Time settle(const Word& word, Time sent, std::optional<Duration> ttl);
+
+  static Time renewal_time(Time since, Duration ttl);
 
  private:
   struct Claim {
     wire::Held lease;
+    Duration ttl;
+    Time due;
     State state = State::kHeld;
+    bool renewing = false;
+    Time failing_since = kNever;  // To hand it back.
   };
+
+  static void mark_returning(Claim& claim, bool unread);
+  void collect(size_t number, Endpoint* head, Words& words) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const std::string queue_;
-  const Duration ttl_;
   mutable Mutex mutex_;
   std::vector<Claim> claims_ ABSL_GUARDED_BY(mutex_);
-  bool renewing_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
-// A background task, started by the first take that gets anything.
-class Renewer {
- public:
-  explicit Renewer(Core& core) : core_(core) {}
-  // Makes a last, brief attempt to hand things back.
-  ~Renewer();
-
-  // Renews the claims from `due` on, and hands back those that are marked, until none is left.
-  void keep(const std::shared_ptr<Claims>& claims, Time due);
-  void drop(const std::shared_ptr<Claims>& claims);
-  // Tells the node that the reply to that take will not be read.
-  void abandon(Endpoint& node, std::string_view queue, uint64_t claim);
-
- private:
-  struct Kept {
-    uint64_t number;  // They are renewed in this order.
-    Time due;
-    Time failing_since = kNever;
-  };
-  struct Abandoned {
-    Endpoint* node;
-    std::string queue;
-    uint64_t claim;
-    int attempts = 0;
-  };
-
-  void wake_by(Time when) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void run();
-  void renew_due(Time by);
-  void send_abandoned();
-
-  Core& core_;
-  Mutex mutex_;
-
-  std::map<std::shared_ptr<Claims>, Kept> kept_ ABSL_GUARDED_BY(mutex_);
-  std::vector<Abandoned> abandoned_ ABSL_GUARDED_BY(mutex_);
-  Time next_ ABSL_GUARDED_BY(mutex_) = kNever;
-  bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
-  uint64_t batches_ ABSL_GUARDED_BY(mutex_) = 0;
-  std::shared_ptr<rpc::Task> task_ ABSL_GUARDED_BY(mutex_);
-  rpc::Executor executor_;
+struct Told {
+  bool all_heard = true;
+  Time next_due = kNever;
 };
+// Sends them, side by side, and settles each.
+Told tell_heads(Call& call, const Words& words);
 
 }  // namespace leasehold::client

@@ -27,6 +27,7 @@ class Placement {
   // Avoids the chains that have both nodes, which may be the same one.
   void avoid(NodeId one, NodeId other, Duration time);
   bool avoids(NodeId node) const;
+  bool avoids_any() const { return boot_time() < avoids_until_.load(); }
 
   // How long a put of that size may go unanswered before it is made elsewhere.
   Duration silence_timeout(uint64_t bytes) const;

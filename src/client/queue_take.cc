@@ -1,7 +1,7 @@
 #include "client/queue_take.h"
 
 #include "base/error.h"
-#include "client/questions.h"
+#include "client/queue_census.h"
 #include "client/read.h"
 
 namespace leasehold::client {
@@ -11,41 +11,12 @@ using Via = wire::Take::Via;
 
 constexpr Duration kTimeout = 1s;
 constexpr Duration kSweepTimeout = 250ms;
-constexpr Duration kHandBackTime = 100ms;
 constexpr Duration kAvoidSilent = 4s;
 // After a wait this long, every node has had time to offer what it has.
 constexpr Duration kLongWait = 100ms;
 constexpr uint64_t kAlignment = 64;
 
 }  // namespace
-
-std::vector<Inspected> inspect(Call& call, const Routes& routes, std::string_view queue,
-                               Duration silence_timeout) {
-  std::vector<Inspected> nodes;
-  Questions questions(call);
-  for (const uint16_t member : call.core().placement.homes(routes, 0)) {
-    if (silence_timeout != kNever && call.core().placement.avoids(routes.map.members[member].id))
-      continue;
-    nodes.push_back({member});
-    questions.add(*routes.endpoints[member], wire::Inspect{queue}, silence_timeout);
-  }
-  const std::vector<Result<std::string>> answers = questions.ask();
-  for (size_t i = 0; i < nodes.size(); ++i) {
-    if (!answers[i].ok()) {
-      nodes[i].stats = answers[i].error();
-    } else if (!wire::decode(*answers[i], *nodes[i].stats)) {
-      nodes[i].stats = Error{Errc::kUnavailable, "the node sent a malformed reply"};
-    }
-  }
-  return nodes;
-}
-
-void hand_back(Core& core, const std::shared_ptr<Claims>& claims, bool unread) {
-  claims->mark_returning(unread);
-  Call call = Call::in_background(core, kHandBackTime);
-  if (!claims->holds_any() || claims->send(call, false)) return core.renewer.drop(claims);
-  core.renewer.keep(claims, Time(0));
-}
 
 Taking::Taking(std::shared_ptr<Core> core, std::string_view queue, uint16_t max_deliveries,
                size_t count, const TakeOptions& options)
@@ -64,7 +35,7 @@ Taking::Taking(std::shared_ptr<Core> core, std::string_view queue, uint16_t max_
 }
 
 Result<Batch> Taking::run() {
-  Result<> going;
+  Result<> going = core_.renewer.start();
   while (next_ != Next::kEnd && going.ok()) {
     const Result<std::shared_ptr<const Routes>> routes = core_.router.routes(call_);
     going = routes.ok() ? step(**routes) : routes.error();
@@ -72,7 +43,6 @@ Result<Batch> Taking::run() {
   core_.placement.end_take(take_.queue, taker_, batch_.items_.empty(), boot_time());
   if (going.ok() || (going.error().code == Errc::kUnavailable && !batch_.items_.empty()))
     return std::move(batch_);
-  batch_.hand_back_unread();
   return going.error();
 }
 
@@ -83,9 +53,11 @@ Result<> Taking::step(const Routes& routes) {
   if (next_ == Next::kSweep) sweep(routes);
   for (const wire::Lead& lead : leads) {
     const std::optional<uint16_t> member = routes.map.find(lead.node);
-    if (member && next_ == Next::kLeads && !core_.placement.avoids(lead.node))
+    // An offer shows that its node is alive.
+    if (member && next_ == Next::kLeads && (offered_ || !core_.placement.avoids(lead.node)))
       add_request(routes, *member, Via::kLead, lead.count);
   }
+  asked_at_ = now();
   Round round(call_, *this);
   for (size_t i = 0; i < requests_.size(); ++i) {
     round.add(*requests_[i].node, i,
@@ -97,9 +69,10 @@ Result<> Taking::step(const Routes& routes) {
   const bool whole_request = heard_.items.size() >= wire::kMaxTake;
   const bool alone = isolate_suspect();
   LH_TRY(read_items());
+  if (batch_.claims_) core_.renewer.hand_back(batch_.claims_);
   if (heard_.failure && heard_.failure->code != Errc::kUnavailable) return *heard_.failure;
   const bool failed = heard_.failure || (!heard_.answered && next_ != Next::kLeads);
-  next_ = alone ? Next::kEnd : decide(whole_request);
+  next_ = alone && !batch_.items_.empty() ? Next::kEnd : decide(whole_request);
   if (next_ == Next::kEnd) return {};
   if (heard_.failure) call_.note(*heard_.failure);
   if (failed || call_.remaining() <= 0s || call_.interrupted(boot_time())) return call_.pause();
@@ -113,11 +86,14 @@ Taking::Next Taking::decide(bool whole_request) {
   if (heard_.cold && !swept_) return Next::kSweep;
   if (whole_request) return next_ == Next::kSweep ? next_ : first;
   if (batch_.items_.size() >= options_.at_least) return Next::kEnd;
-  if (heard_.again) return next_ == Next::kSweep ? next_ : first;
+  if (heard_.again || heard_.passed_over) return next_ == Next::kSweep ? next_ : first;
   if (!heard_.answered && next_ != Next::kLeads) return next_;
   if (options_.set_aside) return Next::kEnd;
   if (boot_time() < call_.started() + options_.wait) return Next::kHome;
-  return options_.wait < kLongWait && !swept_ ? Next::kSweep : Next::kEnd;
+  return next_ != Next::kSweep &&
+                 (options_.wait < kLongWait ? !swept_ : core_.placement.avoids_any())
+             ? Next::kSweep
+             : Next::kEnd;
 }
 
 Time Taking::now() const { return asked_ ? boot_time() : call_.started(); }
@@ -146,26 +122,35 @@ void Taking::ask_home(const Routes& routes) {
         std::clamp<Duration>(call_.started() + options_.wait - now(), 0s, wire::kLongestPark);
 }
 
-// Asks every node what it has, and then those with the oldest items for them.
+// Asks every node what it has, and then those with the oldest items for them. One that is being
+// avoided may have recovered, so it is asked too, but comes last.
 void Taking::sweep(const Routes& routes) {
   swept_ = true;
-  std::vector<Inspected> nodes = inspect(call_, routes, take_.queue, kSweepTimeout);
-  // Any node may be the only one left that is not being avoided for a fault that has passed.
-  if (nodes.empty()) nodes = inspect(call_, routes, take_.queue, kNever);
-  std::erase_if(nodes, [&](const Inspected& node) {
-    if (node.stats.ok()) return false;
-    const NodeId id = routes.map.members[node.member].id;
-    core_.placement.avoid(id, id, kAvoidSilent);
+  Census census = take_census(call_, routes, take_.queue, kSweepTimeout);
+  const auto answered = [](const Census::Node& node) { return node.stats.ok(); };
+  if (std::ranges::none_of(census.nodes, answered))
+    census = take_census(call_, routes, take_.queue, kNever);
+  const auto id_of = [&](const Census::Node& node) { return routes.map.members[node.member].id; };
+  std::erase_if(census.nodes, [&](const Census::Node& node) {
+    if (answered(node)) return false;
+    core_.placement.avoid(id_of(node), id_of(node), kAvoidSilent);
     if (node.stats.error().code != Errc::kUnavailable) heard_.failure = node.stats.error();
     call_.note(node.stats.error());
     return true;
   });
-  heard_.answered = !nodes.empty();
-  std::ranges::stable_sort(nodes, std::greater(),
-                           [](const Inspected& node) { return node.stats->oldest; });
-  for (const Inspected& node : nodes) {
-    add_request(routes, node.member, Via::kSweep,
-                options_.set_aside ? node.stats->set_aside : node.stats->ready);
+  heard_.answered = !census.nodes.empty();
+  if (!census.whole) {
+    core_.router.refresh(call_);
+    heard_.passed_over = core_.router.current().get() != &routes;
+  }
+  std::ranges::stable_sort(census.nodes, std::greater(), [&](const Census::Node& node) {
+    return std::pair(!core_.placement.avoids(id_of(node)), node.stats->oldest);
+  });
+  for (const Census::Node& node : census.nodes) {
+    const uint64_t count = options_.set_aside ? node.stats->set_aside : node.stats->ready;
+    const size_t asked = requests_.size();
+    add_request(routes, node.member, Via::kSweep, count);
+    heard_.passed_over |= count > 0 && requests_.size() == asked;
   }
 }
 
@@ -187,28 +172,50 @@ void Taking::on_reply(size_t item, const Reply& reply) {
   heard_.cold |= delivery.cold;
   if (requests_[item].take.via == Via::kHome) offered_ = delivery.offered;
   if (!delivery.leads.empty()) heard_.leads = std::move(delivery.leads);
-  for (wire::Delivered& each : delivery.items) {
-    const std::optional<wire::ItemKey> key = wire::ItemKey::parse(each.key);
-    if (!key || each.partition >= kPartitions) continue;
-    ttl_ = delivery.ttl;
-    if (offered_) taker_.supplier = requests_[item].id;
-    // The item is kept, and the stamp shows if it is freed. So its read needs no lease or deadline.
-    each.grant.released = true;
-    each.grant.ttl = wire::kMaxDuration;
-    Leased& leased = heard_.items.emplace_back(
-        Leased{{.size = each.grant.size,
-                .step = key->step == wire::kNoStep ? std::nullopt : std::optional(key->step),
-                .format = key->format,
-                .redelivered = each.redelivered,
-                .number = found_++},
-               {{each.partition, each.grant.version},
-                requests_[item].take.claim,
-                wire::kMaxDuration,
-                each.deliveries}});
-    leased.item.key = std::move(each.key);
-    leased.holding = std::make_unique<Holding>(core_, reply.endpoint, reply.stream,
-                                               std::move(each.grant), reply.now);
+  if (delivery.items.empty()) return;
+  if (offered_) taker_.supplier = requests_[item].id;
+  if (!batch_.claims_) batch_.claims_ = std::make_shared<Claims>(take_.queue);
+  for (wire::Delivered& each : delivery.items) enter(each, requests_[item], delivery.ttl, reply);
+  core_.renewer.keep(batch_.claims_, Claims::renewal_time(asked_at_, delivery.ttl));
+}
+
+void Taking::enter(wire::Delivered& delivered, const Request& request, Duration ttl,
+                   const Reply& reply) {
+  const std::optional<wire::ItemKey> key = wire::ItemKey::parse(delivered.key);
+  if (!key || delivered.partition >= kPartitions) return;
+  const wire::Held lease{{delivered.partition, delivered.grant.version},
+                         request.take.claim,
+                         wire::kMaxDuration,
+                         delivered.deliveries};
+  Claims& claims = *batch_.claims_;
+  const auto [known, is_new] = numbers_.try_emplace(delivered.key);
+  size_t& number = known->second;
+  const bool had = !is_new && claims.state(number) == Claims::State::kHeld;
+  if (is_new) {
+    number = claims.add(lease, ttl, asked_at_);
+  } else {
+    claims.replace(number, lease, ttl, asked_at_);
   }
+  // A head that has not heard of this take's lease has given it the same item again.
+  if (had) {
+    heard_.again = true;
+    for (TakenItem& item : batch_.items_) item.redelivered |= item.number == number;
+    for (Leased& each : heard_.items) each.item.redelivered |= each.item.number == number;
+    return;
+  }
+  // The item is kept, and the stamp shows if it is freed. So its read needs no lease or deadline.
+  delivered.grant.released = true;
+  delivered.grant.ttl = wire::kMaxDuration;
+  Leased& leased = heard_.items.emplace_back(
+      Leased{{.size = delivered.grant.size,
+              .step = key->step == wire::kNoStep ? std::nullopt : std::optional(key->step),
+              .format = key->format,
+              .redelivered = delivered.redelivered,
+              .number = number},
+             !options_.set_aside && lease.deliveries > (take_.max_deliveries + 1) / 2});
+  leased.item.key = std::move(delivered.key);
+  leased.holding = std::make_unique<Holding>(core_, reply.endpoint, reply.stream,
+                                             std::move(delivered.grant), reply.now);
 }
 
 void Taking::on_failure(size_t item, const Error& error, bool sent) {
@@ -218,25 +225,19 @@ void Taking::on_failure(size_t item, const Error& error, bool sent) {
   if (!heard_.failure || heard_.failure->code == Errc::kUnavailable) heard_.failure = error;
 }
 
-void Taking::give_up(std::span<const Leased> items, bool unread) {
-  if (items.empty()) return;
-  const auto claims = std::make_shared<Claims>(take_.queue, ttl_);
-  for (const Leased& each : items) claims->add(each.lease);
-  hand_back(core_, claims, unread);
-}
-
 // An item that makes its taker fail would take the rest of its batch with it, each time. So one
-// that has had half of its deliveries comes alone. True if this has been given one.
+// that has had half of its deliveries comes alone. The others go back, since it would starve if it
+// gave way to them. True if this has been given one.
 bool Taking::isolate_suspect() {
   std::vector<Leased>& items = heard_.items;
-  const auto suspects = std::stable_partition(items.begin(), items.end(), [&](const Leased& each) {
-    return options_.set_aside || each.lease.deliveries <= (take_.max_deliveries + 1) / 2;
-  });
-  if (suspects == items.end()) return false;
-  if (batch_.items_.empty()) std::swap(items.front(), *suspects);
-  const auto rest = batch_.items_.empty() ? items.begin() + 1 : suspects;
-  give_up({rest, items.end()}, true);
-  items.erase(rest, items.end());
+  const auto suspect = std::ranges::find(items, true, &Leased::suspect);
+  if (suspect == items.end()) return false;
+  std::iter_swap(items.begin(), suspect);
+  for (; items.size() > 1; items.pop_back())
+    batch_.claims_->mark_returning(items.back().item.number, true);
+  for (const TakenItem& item : std::exchange(batch_.items_, {}))
+    batch_.claims_->mark_returning(item.number, true);
+  batch_.memory_.clear();
   return true;
 }
 
@@ -251,49 +252,38 @@ void Taking::give_buffers(std::span<TakenItem> items) {
     item.data = std::exchange(next, next + round_up(item.size, kAlignment));
 }
 
-// An item that cannot be read goes back, and that counts as a delivery, in case it is damaged.
+// An item that cannot be read goes back. That counts as a delivery only if it is damaged.
 Result<> Taking::read_items() {
   std::vector<Leased>& leased = heard_.items;
   if (leased.empty()) return {};
-  const Time leased_at = boot_time();
-  // These keep the leases through a long read, and hand them back if the caller's code throws.
-  Batch reading;
-  reading.core_ = batch_.core_;
-  reading.claims_ = std::make_shared<Claims>(take_.queue, ttl_);
-  for (Leased& each : leased) {
-    reading.claims_->add(each.lease);
-    reading.items_.push_back(std::move(each.item));
-  }
-  core_.renewer.keep(reading.claims_, leased_at + ttl_ / 3);
-  give_buffers(reading.items_);
+  std::vector<TakenItem> items;
+  items.reserve(leased.size());
+  for (Leased& each : leased) items.push_back(std::move(each.item));
+  give_buffers(items);
   std::vector<RangeRead> reads;
   for (size_t i = 0; i < leased.size(); ++i) {
-    const TakenItem& item = reading.items_[i];
-    if (item.data == nullptr && item.size > 0) {
-      reading.hand_back_unread();
+    const TakenItem& item = items[i];
+    if (item.data == nullptr && item.size > 0)
       return fail(Errc::kInvalidArgument, "no buffer was given for {}", format_size(item.size));
-    }
     reads.push_back({leased[i].holding.get(), {item.data, item.size}});
   }
   read_all(call_, reads);
+  const auto read = [](const RangeRead& each) { return each.result.ok(); };
+  if (!options_.buffers && std::ranges::none_of(reads, read)) batch_.memory_.pop_back();
 
-  if (!batch_.claims_) {
-    batch_.claims_ = std::make_shared<Claims>(take_.queue, ttl_);
-    core_.renewer.keep(batch_.claims_, leased_at + ttl_ / 3);
-  }
   for (size_t i = 0; i < leased.size(); ++i) {
     if (reads[i].result.ok()) {
-      batch_.claims_->add(leased[i].lease);
-      batch_.items_.push_back(std::move(reading.items_[i]));
-      reading.claims_->mark_done(i);
-    } else if (const Error& error = reads[i].result.error(); error.code == Errc::kInterrupted) {
+      batch_.items_.push_back(std::move(items[i]));
+      continue;
+    }
+    batch_.claims_->mark_returning(items[i].number, !reads[i].damaged);
+    heard_.again = true;
+    if (const Error& error = reads[i].result.error(); error.code == Errc::kInterrupted) {
       heard_.failure = error;
     } else if (!heard_.failure) {
       heard_.failure = Error{Errc::kUnavailable, error.message};
-      heard_.again = true;
     }
   }
-  if (heard_.failure && heard_.failure->code == Errc::kInterrupted) reading.hand_back_unread();
   return {};
 }
 

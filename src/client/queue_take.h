@@ -1,28 +1,21 @@
 // One take: it asks its home node, follows that node's leads to others, and reads what it is given.
 //
-// Invariant: whatever a node may have leased to it is in its batch, or is being handed back.
+// Invariant: whatever a node may have leased to it is being renewed or handed back, from the moment
+// when the reply comes.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include "client/holding.h"
 #include "client/round.h"
 
 namespace leasehold::client {
 
-// The figures of each member that is up and answers within `silence_timeout`, or else its error.
-struct Inspected {
-  uint16_t member;
-  Result<QueueStats> stats;
-};
-std::vector<Inspected> inspect(Call& call, const Routes& routes, std::string_view queue,
-                               Duration silence_timeout);
-
-// Does not wait long: what it cannot hand back at once is left to the background.
-void hand_back(Core& core, const std::shared_ptr<Claims>& claims, bool unread);
-
 class Taking final : private Conversation {
  public:
   Taking(std::shared_ptr<Core> core, std::string_view queue, uint16_t max_deliveries, size_t count,
          const TakeOptions& options);
+  ~Taking() override { batch_.hand_back_unread(); }  // If run() has not given it to the caller.
 
   Result<Batch> run();
 
@@ -34,7 +27,7 @@ class Taking final : private Conversation {
   };
   struct Leased {
     TakenItem item;
-    wire::Held lease;
+    bool suspect;  // It has had half of its deliveries.
     std::unique_ptr<Holding> holding;
   };
   // What the replies of one round have said.
@@ -43,6 +36,7 @@ class Taking final : private Conversation {
     std::vector<wire::Lead> leads;
     bool again = false;
     bool cold = false;
+    bool passed_over = false;  // A sweep has left some ready items unasked for.
     bool answered = false;
     std::optional<Error> failure;
   };
@@ -54,12 +48,11 @@ class Taking final : private Conversation {
   Next decide(bool whole_round);
   void add_request(const Routes& routes, uint16_t member, wire::Take::Via via, size_t count);
   void ask_home(const Routes& routes);
-  void follow_leads(const Routes& routes);
   void sweep(const Routes& routes);
+  void enter(wire::Delivered& delivered, const Request& request, Duration ttl, const Reply& reply);
   bool isolate_suspect();
   Result<> read_items();
   void give_buffers(std::span<TakenItem> items);
-  void give_up(std::span<const Leased> items, bool unread);
 
   bool emit(size_t item, uint32_t id, Stream& stream) override;
   void on_reply(size_t item, const Reply& reply) override;
@@ -77,8 +70,8 @@ class Taking final : private Conversation {
   bool swept_ = false;
   bool asked_ = false;
   bool offered_ = false;  // In its home's last answer.
-  Duration ttl_{0};
-  size_t found_ = 0;
+  Time asked_at_{0};
+  absl::flat_hash_map<std::string, size_t> numbers_;  // Of each key that it has been given.
   std::vector<Request> requests_;
   Heard heard_;
   Batch batch_;

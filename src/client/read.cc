@@ -86,6 +86,7 @@ class Source final : public Flow {
         again.push_back({part.read, part.skip, part.size});
         continue;
       }
+      part.read->damaged |= transfer_.verdict(i) == Verdict::kDamaged;
       Result<> result = outcome(transfer_.verdict(i), *part.read->holding, now);
       if (!result.ok() && (part.read->result.ok() || result.error().code == Errc::kInterrupted))
         part.read->result = std::move(result);

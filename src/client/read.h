@@ -11,6 +11,7 @@ struct RangeRead {
   uint64_t offset = 0;
   Result<> result;
   bool in_place = false;  // The buffer is a mapping of the object, and is only checked.
+  bool damaged = false;   // It failed because the bytes do not match their checksum.
 };
 
 // A read succeeds only if the node's incarnation, the stamp, the checksums and the reader's own

@@ -6,6 +6,7 @@
 namespace leasehold::queue {
 namespace {
 
+using Lease = Item::Lease;
 using State = Item::State;
 
 constexpr Duration kTimeToDrop = 200ms;
@@ -41,20 +42,42 @@ void Backlog::move(ItemId id, Item& item, State state, Time held_until) {
   if (Places* to = set_of(item)) to->insert(to->end(), place_of(id, item));
 }
 
-void Backlog::put_on_hold(ItemId id, Item& item, uint64_t claim, Time until) {
+void Backlog::set_lease(ItemId id, Item& item, uint64_t claim, Item::Lease lease) {
+  if (item.claimed()) claimed_.erase({item.claim, id});
   item.claim = claim;
-  item.unsent = false;
+  item.lease = lease;
+  if (item.claimed()) claimed_.emplace(claim, id);
+}
+
+// Its delivery is in the count for certain only if it raises that.
+void Backlog::take_up(ItemId id, Item& item, const wire::Held& held) {
+  set_lease(id, item, held.claim, Lease::kLapsed);
+  item.counted = held.deliveries > item.deliveries;
+  item.deliveries = std::max(item.deliveries, held.deliveries);
+}
+
+// A lease from a head with a longer TTL keeps its length, since its taker may not know of ours.
+void Backlog::extend(ItemId id, Item& item, Time until) {
+  if (item.lease == Lease::kLive) {
+    until = std::max(until, item.held_until);
+  } else {
+    set_lease(id, item, item.claim, Lease::kLive);
+  }
   move(id, item, State::kHeld, until);
 }
 
+void Backlog::end_lease(ItemId id, Item& item, bool unread) {
+  set_lease(id, item, item.claim, Lease::kReturned);
+  if (std::exchange(item.counted, false) && unread) --item.deliveries;
+  release(id, item);
+}
+
 void Backlog::release(ItemId id, Item& item) {
-  item.claim = 0;
+  if (item.claimed()) set_lease(id, item, item.claim, Lease::kLapsed);
   item.fate = Item::Fate::kExpired;
-  const bool worn_out = item.deliveries >= item.max_deliveries;
-  move(id, item,
-       !item.led || item.standby ? State::kIdle
-       : worn_out                ? State::kAside
-                                 : State::kReady);
+  if (!item.led || item.standby) return move(id, item, State::kIdle);
+  if (item.closed) return move(id, item, State::kHeld, kNever);
+  move(id, item, item.deliveries >= item.max_deliveries ? State::kAside : State::kReady);
 }
 
 void Backlog::set_led(Item& item, bool led) {
@@ -97,6 +120,7 @@ void Backlog::remove(ItemId id) {
   if (entry == items_.end()) return;
   Item& item = entry->second;
   move(id, item, State::kIdle);
+  set_lease(id, item, 0, Lease::kNone);
   if (item.led && !item.standby) {
     ++(item.fate == Item::Fate::kDone      ? counts_.done
        : item.fate == Item::Fate::kDropped ? counts_.dropped
@@ -120,14 +144,15 @@ Backlog::Picks Backlog::pick(const wire::Take& request, uint32_t count, Time now
     const ItemId id = from.begin()->id();
     Item& item = items_.at(id);
     if (item.step < request.min_step) {
-      put_on_hold(id, item, 0, now + kTimeToDrop);
+      move(id, item, State::kHeld, now + kTimeToDrop);
       picks.stale.push_back({id, item});
       continue;
     }
     if (!request.set_aside) item.max_deliveries = request.max_deliveries;
     if (item.deliveries < UINT16_MAX) ++item.deliveries;
-    put_on_hold(id, item, request.claim, now + lease);
-    item.unsent = true;
+    item.counted = true;
+    set_lease(id, item, request.claim, Lease::kUnsent);
+    move(id, item, State::kHeld, now + lease);
     picks.taken.push_back({id, item});
     bytes += item.size;
   }
@@ -136,41 +161,39 @@ Backlog::Picks Backlog::pick(const wire::Take& request, uint32_t count, Time now
 
 bool Backlog::commit(ItemId id, uint64_t claim, bool again) {
   Item* item = find(id);
-  if (item == nullptr || item->claim != claim) return false;
-  item->unsent = false;
+  if (item == nullptr || item->claim != claim || item->lease != Lease::kUnsent) return false;
+  item->lease = Lease::kLive;
   ++counts_.delivered;
   counts_.redelivered += again ? 1 : 0;
   return true;
 }
 
-void Backlog::withhold(ItemId id, Time until) {
+void Backlog::withhold(ItemId id, uint64_t claim, Time until) {
   Item* item = find(id);
-  if (item == nullptr || item->claim == 0) return;
-  --item->deliveries;
-  put_on_hold(id, *item, 0, until);
+  if (item == nullptr || item->claim != claim || item->lease != Lease::kUnsent) return;
+  end_lease(id, *item, true);
+  move(id, *item, State::kHeld, until);
 }
 
+// A claim that is not known is from an earlier head, or its taker has woken after another's turn.
 void Backlog::hold(const wire::Held& held, Time now) {
   Item* item = find(held.item);
-  if (item == nullptr || held.claim == 0) return;
-  const bool own = item->claim == held.claim;
-  if (!own && (item->claim != 0 || held.time <= 0s)) return;
-  // Another taker may have had it since, and this one's hand-back will not count that.
-  item->inherited |= !own;
-  item->deliveries = own ? held.deliveries : std::max(item->deliveries, held.deliveries);
-  if (held.time <= 0s) return release(held.item, *item);
-  put_on_hold(held.item, *item, held.claim, now + held.time);
+  if (item == nullptr || !item->led || held.claim == 0) return;
+  if (item->claim != held.claim) {
+    if (item->claimed()) return;
+    take_up(held.item, *item, held);
+  }
+  if (item->lease == Lease::kReturned) return;
+  held.time > 0s ? extend(held.item, *item, now + held.time)
+                 : end_lease(held.item, *item, held.unread);
 }
 
 void Backlog::abandon(uint64_t claim) {
-  std::vector<ItemId> ids;
-  for (const Place& place : held_) {
-    if (items_.at(place.id()).claim == claim) ids.push_back(place.id());
-  }
-  for (const ItemId id : ids) {
-    Item& item = items_.at(id);
-    item.deliveries -= item.deliveries > 0 ? 1 : 0;
-    release(id, item);
+  for (;;) {
+    const auto first = claimed_.lower_bound({claim, {}});
+    if (first == claimed_.end() || first->first != claim) return;
+    const ItemId id = first->second;
+    end_lease(id, items_.at(id), true);
   }
 }
 
@@ -179,32 +202,57 @@ void Backlog::expire(Time now) {
   while (!held_.empty() && held_.begin()->time <= now) {
     const ItemId id = held_.begin()->id();
     Item& item = items_.at(id);
-    if (item.claim != 0) LH_PROBE("queue.lease_expired");
+    if (item.claimed()) LH_PROBE("queue.lease_expired");
     release(id, item);
   }
 }
 
-void Backlog::lead(PartitionId partition, std::optional<Time> from) {
-  for (auto entry = items_.lower_bound({partition, 0});
-       entry != items_.end() && entry->first.partition == partition; ++entry) {
-    auto& [id, item] = *entry;
-    item.inherited = true;
+void Backlog::lead(PartitionId partition) {
+  each_in(partition, [&](ItemId id, Item& item) {
+    item.inherited = item.closed = true;
     set_led(item, true);
-    if (item.state != State::kHeld) from ? put_on_hold(id, item, 0, *from) : release(id, item);
-  }
+    if (!item.claimed()) release(id, item);
+  });
 }
 
-std::vector<wire::Held> Backlog::resign(PartitionId partition, Time now) {
-  std::vector<wire::Held> leases;
-  for (auto entry = items_.lower_bound({partition, 0});
-       entry != items_.end() && entry->first.partition == partition; ++entry) {
-    auto& [id, item] = *entry;
-    if (item.claim != 0 && !item.unsent && item.held_until > now)
-      leases.push_back({id, item.claim, item.held_until - now, item.deliveries});
+void Backlog::open(PartitionId partition) {
+  each_in(partition, [&](ItemId id, Item& item) {
+    if (std::exchange(item.closed, false) && !item.claimed()) release(id, item);
+  });
+}
+
+std::vector<wire::Passed> Backlog::resign(PartitionId partition, Time now) {
+  std::vector<wire::Passed> passed;
+  each_in(partition, [&](ItemId id, Item& item) {
+    if (item.lease == Lease::kUnsent) end_lease(id, item, true);
+    wire::Held lease{.item = id, .deliveries = item.deliveries};
+    if (item.claimed() && item.held_until > now) {
+      lease.claim = item.claim;
+      lease.time = item.held_until - now;
+    }
+    if (lease.claim != 0 || item.deliveries > 0) passed.push_back({lease, item.max_deliveries});
     set_led(item, false);
     release(id, item);
+  });
+  return passed;
+}
+
+// The taker's own word may have come first. So may that of an earlier taker, who has woken late.
+void Backlog::inherit(const wire::Passed& passed, Time now) {
+  const wire::Held& held = passed.lease;
+  Item* item = find(held.item);
+  if (item == nullptr) return;
+  item->max_deliveries = passed.max_deliveries;
+  if (held.claim == 0) {
+    item->deliveries = std::max(item->deliveries, held.deliveries);
+    if (item->state == State::kReady) release(held.item, *item);
+    return;
   }
-  return leases;
+  if (item->claim != held.claim) {
+    if (item->claimed() && item->led && !item->closed) return;
+    take_up(held.item, *item, held);
+  }
+  if (item->lease != Lease::kReturned) extend(held.item, *item, now + held.time);
 }
 
 QueueStats Backlog::stats(Time now) const {

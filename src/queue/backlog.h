@@ -1,7 +1,8 @@
 // One queue's items on one node, and who holds each. It is an index of the store, in memory only.
 //
 // Invariant: an item is in the one set that its state names, and is ready only if this node heads
-// its partition. A held item is given to no one else.
+// its partition. A held item is given to no one else. Deliveries are counted here: a taker's word
+// can raise the count, or take back its own delivery once.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -21,6 +22,13 @@ inline constexpr Duration kConfirmTime = 500ms;
 
 struct Item {
   enum class State : uint8_t { kIdle, kArriving, kReady, kHeld, kAside };
+  enum class Lease : uint8_t {
+    kNone,
+    kUnsent,  // The item has been picked for the claim, and may yet be withheld.
+    kLive,
+    kLapsed,    // Its taker may take it up again.
+    kReturned,  // For good.
+  };
   enum class Fate : uint8_t { kExpired, kDone, kDropped };  // What its removal would count as.
 
   uint32_t slot = 0;  // With the stamp, this finds its object.
@@ -28,20 +36,21 @@ struct Item {
   uint64_t size = 0;
   uint64_t step = wire::kNoStep;
   Time arrived{0};
-  bool led = false;  // This node heads its partition.
-  // It may have had deliveries that are not counted: another process has headed it, or a lease
-  // that had ended was taken up again.
-  bool inherited = false;
+  bool led = false;        // This node heads its partition.
+  bool inherited = false;  // Another process has headed it, and may have delivered it.
+  bool closed = false;     // That process may still have a lease on it. See Succession.
   bool standby = false;    // And undecided. See Standbys.
   bool confirmed = false;  // See wire::Confirm.
   State state = State::kIdle;
   Fate fate = Fate::kExpired;
   uint16_t deliveries = 0;
   uint16_t max_deliveries = UINT16_MAX;
-  uint64_t claim = 0;   // 0 while it is only withheld, and any claim may have it.
-  bool unsent = false;  // It has been picked for that claim, and may yet be withheld.
+  uint64_t claim = 0;  // The last that is known.
+  Lease lease = Lease::kNone;
+  bool counted = false;  // `deliveries` includes that claim's.
   Time held_until{0};
 
+  bool claimed() const { return lease == Lease::kUnsent || lease == Lease::kLive; }
   bool awaits_confirmation(Time now) const {
     return !confirmed && !inherited && now - arrived < kConfirmTime;
   }
@@ -71,16 +80,19 @@ class Backlog {
   // Call for a picked item before sending it. False if it is no longer this node's to give.
   bool commit(ItemId id, uint64_t claim, bool again);
   // Takes back a delivery that could not be made, and keeps the item out of reach until then.
-  void withhold(ItemId id, Time until);
+  void withhold(ItemId id, uint64_t claim, Time until);
   void hold(const wire::Held& held, Time now);
   // Hands back all that is under the claim, as if it had not been delivered.
   void abandon(uint64_t claim);
   void expire(Time now);
 
-  // This node now heads the partition. Its items are withheld until `from`.
-  void lead(PartitionId partition, std::optional<Time> from);
-  // It no longer does. Gives the leases that the next head must honour.
-  std::vector<wire::Held> resign(PartitionId partition, Time now);
+  // This node now heads the partition. Its items are withheld until open().
+  void lead(PartitionId partition);
+  void open(PartitionId partition);
+  // It no longer does. Gives what the next head must know.
+  std::vector<wire::Passed> resign(PartitionId partition, Time now);
+  // Takes in what an earlier head knew, which may come before the map.
+  void inherit(const wire::Passed& passed, Time now);
 
   bool empty() const { return items_.empty(); }
   size_t ready() const { return ready_.size(); }
@@ -102,8 +114,17 @@ class Backlog {
   Places* set_of(const Item& item);
   static Place place_of(ItemId id, const Item& item);
   void move(ItemId id, Item& item, Item::State state, Time held_until = {});
-  void put_on_hold(ItemId id, Item& item, uint64_t claim, Time until);
+  void set_lease(ItemId id, Item& item, uint64_t claim, Item::Lease lease);
+  void take_up(ItemId id, Item& item, const wire::Held& held);
+  void extend(ItemId id, Item& item, Time until);
+  void end_lease(ItemId id, Item& item, bool unread);
   void release(ItemId id, Item& item);
+  template <typename Visit>
+  void each_in(PartitionId partition, Visit visit) {
+    for (auto entry = items_.lower_bound({partition, 0});
+         entry != items_.end() && entry->first.partition == partition; ++entry)
+      visit(entry->first, entry->second);
+  }
   void set_led(Item& item, bool led);
 
   absl::btree_map<ItemId, Item> items_;
@@ -111,6 +132,7 @@ class Backlog {
   Places ready_;  // By arrival.
   Places held_;   // By the end of the lease.
   Places aside_;
+  absl::btree_set<std::pair<uint64_t, ItemId>> claimed_;
   QueueStats counts_;
 };
 

@@ -5,6 +5,35 @@
 namespace leasehold::queue {
 namespace {
 
+class OneItem : public testing::Test {
+ protected:
+  static constexpr ItemId kId{3, 1};
+
+  OneItem() { backlog_.add(kId, {.led = true, .confirmed = true}); }
+
+  // Gives the count of deliveries, or 0 if the item is not to be had.
+  uint16_t take(uint64_t claim, Time now, uint16_t max_deliveries = 10) {
+    backlog_.expire(now);
+    const Backlog::Picks picks =
+        backlog_.pick({.claim = claim, .max_deliveries = max_deliveries}, 1, now, 30s);
+    if (picks.taken.empty()) return 0;
+    EXPECT_TRUE(backlog_.commit(kId, claim, false));
+    return picks.taken[0].item.deliveries;
+  }
+  void renew(uint64_t claim, uint16_t deliveries, Time now) {
+    backlog_.hold({kId, claim, 30s, deliveries}, now);
+  }
+  void hand_back(uint64_t claim, uint16_t deliveries, Time now, bool unread = false) {
+    backlog_.hold({kId, claim, 0s, deliveries, unread}, now);
+  }
+  void lead_again() {
+    backlog_.lead(kId.partition);
+    backlog_.open(kId.partition);
+  }
+
+  Backlog backlog_;
+};
+
 // Another thread may adopt a map while a take is between picking its items and sending them.
 TEST(Backlog, PassesOnOnlyTheLeasesThatATakerIsToldOf) {
   constexpr PartitionId kPartition = 3;
@@ -16,39 +45,89 @@ TEST(Backlog, PassesOnOnlyTheLeasesThatATakerIsToldOf) {
   ASSERT_EQ(backlog.pick({.claim = kClaim, .max_deliveries = 10}, 2, 1s, 30s).taken.size(), 2U);
   EXPECT_TRUE(backlog.commit(sent, kClaim, false));
 
-  const std::vector<wire::Held> leases = backlog.resign(kPartition, 2s);
-  ASSERT_EQ(leases.size(), 1U);
-  EXPECT_EQ(leases[0].item, sent);
+  const std::vector<wire::Passed> passed = backlog.resign(kPartition, 2s);
+  ASSERT_EQ(passed.size(), 1U);
+  EXPECT_EQ(passed[0].lease.item, sent);
   EXPECT_FALSE(backlog.commit(unsent, kClaim, false));
 }
 
-TEST(Backlog, ATakerThatWakesLateCannotHideAnothersDelivery) {
-  const ItemId id{3, 1};
+// A walk over the held items for each claim would take minutes.
+TEST(Backlog, AbandonsAClaimWithoutLookingAtOthers) {
+  constexpr uint64_t kHeld = 100'000;
   Backlog backlog;
-  backlog.add(id, {.led = true, .confirmed = true});
-  const auto take = [&](uint64_t claim, Time now) {
-    return backlog.pick({.claim = claim, .max_deliveries = 10}, 1, now, 30s).taken.at(0);
-  };
-  take(7, 1s);
-  backlog.expire(40s);
-  take(8, 41s);
-  backlog.hold({id, 8, 0s, 2}, 42s);   // The second hands it back.
-  backlog.hold({id, 7, 30s, 1}, 43s);  // The first renews it,
-  backlog.hold({id, 7, 0s, 0}, 44s);   // and hands it back unread.
-  const Item third = take(9, 45s).item;
-  EXPECT_TRUE(third.deliveries > 1 || third.inherited);
+  for (uint64_t claim = 1; claim <= kHeld; ++claim) {
+    backlog.add({3, claim}, {.led = true, .confirmed = true});
+    backlog.pick({.claim = claim, .max_deliveries = 10}, 1, 1s, 30s);
+  }
+  const Time began = boot_time();
+  for (uint64_t claim = kHeld; claim < 2 * kHeld; ++claim) {
+    backlog.abandon(claim);
+    ASSERT_LT(boot_time() - began, 20s);
+  }
+  EXPECT_EQ(backlog.ready(), 1U);
 }
 
-TEST(Backlog, AHeadThatReturnsHonoursALeaseWithFewerDeliveriesThanItRemembers) {
-  const ItemId id{3, 1};
-  Backlog backlog;
-  backlog.add(id, {.led = true, .confirmed = true});
-  backlog.find(id)->deliveries = 2;
-  backlog.resign(id.partition, 1s);
-  backlog.lead(id.partition, 3s);
-  backlog.hold({id, 7, 30s, 1}, 2s);
-  backlog.expire(4s);
-  EXPECT_TRUE(backlog.pick({.claim = 8, .max_deliveries = 10}, 1, 4s, 30s).taken.empty());
+TEST_F(OneItem, ATakerThatWakesLateCannotHideAnothersDelivery) {
+  take(7, 1s);
+  ASSERT_EQ(take(8, 41s), 2);
+  hand_back(8, 2, 42s);
+  renew(7, 1, 43s);
+  hand_back(7, 1, 44s, true);
+  EXPECT_EQ(take(9, 45s), 3);
+}
+
+TEST_F(OneItem, ARenewalThatItsHandBackOvertookDoesNothing) {
+  take(7, 1s);
+  hand_back(7, 1, 2s, true);
+  renew(7, 1, 3s);
+  hand_back(7, 1, 3s, true);
+  EXPECT_EQ(take(8, 4s), 1);
+  EXPECT_FALSE(backlog_.find(kId)->inherited);
+}
+
+TEST_F(OneItem, AHeadThatReturnsHonoursALeaseWithFewerDeliveriesThanItRemembers) {
+  backlog_.find(kId)->deliveries = 2;
+  backlog_.resign(kId.partition, 1s);
+  backlog_.lead(kId.partition);
+  renew(7, 1, 2s);
+  backlog_.open(kId.partition);
+  EXPECT_EQ(take(8, 4s), 0);
+}
+
+TEST_F(OneItem, ACopyIgnoresATakersRenewal) {
+  backlog_.resign(kId.partition, 1s);
+  renew(7, 1, 2s);
+  EXPECT_EQ(backlog_.stats(2s).taken, 0U);
+  lead_again();
+  EXPECT_NE(take(8, 3s), 0);
+}
+
+TEST_F(OneItem, ALeaseThatIsPassedOnAfterItsHandBackDoesNothing) {
+  backlog_.resign(kId.partition, 1s);
+  backlog_.lead(kId.partition);
+  hand_back(7, 1, 2s);
+  backlog_.inherit({{kId, 7, 30s, 1}, 10}, 3s);
+  EXPECT_EQ(take(8, 3s), 0);
+  backlog_.open(kId.partition);
+  EXPECT_EQ(take(8, 4s), 2);
+}
+
+TEST_F(OneItem, ALeaseThatIsPassedOnIsNotShortenedByARenewal) {
+  backlog_.inherit({{kId, 7, 100s, 1}, 10}, 1s);
+  renew(7, 1, 2s);
+  EXPECT_EQ(take(8, 100s), 0);
+  EXPECT_EQ(take(8, 101s), 2);
+}
+
+TEST_F(OneItem, StaysAsideUnderItsNextHead) {
+  take(7, 1s, 1);
+  hand_back(7, 1, 2s);
+  Backlog next;
+  next.add(kId, {});
+  next.inherit(backlog_.resign(kId.partition, 3s).at(0), 3s);
+  next.lead(kId.partition);
+  next.open(kId.partition);
+  EXPECT_EQ(next.stats(4s).set_aside, 1U);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "queue/heads.h"
 
+#include "wire/queue_messages.h"
+
 namespace leasehold::queue {
 namespace {
 
@@ -14,13 +16,12 @@ Heads::Head head_in(const PartitionMap& map, const Partition& partition, const M
   return head;
 }
 
-bool still_up(const PartitionMap& map, const Heads::Head& head) {
-  const std::optional<uint16_t> member = map.find(head.node);
-  return head.up && member && map.members[*member].up &&
-         map.members[*member].incarnation == head.incarnation;
-}
-
 }  // namespace
+
+bool Heads::Head::up_in(const PartitionMap& map) const {
+  const std::optional<uint16_t> member = map.find(node);
+  return up && member && map.members[*member].up && map.members[*member].incarnation == incarnation;
+}
 
 std::vector<Heads::Change> Heads::adopt(const PartitionMap& map, const Member& self) {
   std::vector<Change> changes;
@@ -29,8 +30,9 @@ std::vector<Heads::Change> Heads::adopt(const PartitionMap& map, const Member& s
     const Head was = std::exchange(now, head_in(map, map.partitions[id], self));
     // A term that this node has not seen may have had another head.
     if (was.self && now.self && now.term <= was.term + 1) now.since = was.since;
-    if (was.self != now.self)
-      changes.push_back({id, now.self, now.self ? still_up(map, was) : now.up});
+    if (was.up == now.up && (!now.up || was.incarnation == now.incarnation)) continue;
+    changes.push_back({id, was, now});
+    if (was.self != now.self) headed_ += now.self ? wire::mark_of(id) : -wire::mark_of(id);
   }
   return changes;
 }

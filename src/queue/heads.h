@@ -14,17 +14,21 @@ class Heads {
     bool up = false;
     bool self = false;
     Term since = 0;  // If `self`: no other process has headed the partition from this term on.
+
+    bool up_in(const PartitionMap& map) const;
   };
-  struct Change {
+  struct Change {  // Of the process that serves as head, if any does.
     PartitionId partition;
-    bool gained;
-    bool handed_over;  // From or to a node that is up, and so may have leases to pass on.
+    Head was;
+    Head now;
   };
 
   std::vector<Change> adopt(const PartitionMap& map, const Member& self);
   const Head& of(PartitionId partition) const { return heads_[partition]; }
+  uint64_t headed() const { return headed_; }  // See wire::Inspection.
 
  private:
+  uint64_t headed_ = 0;
   std::vector<Head> heads_ = std::vector<Head>(kPartitions);
 };
 

@@ -1,15 +1,10 @@
 #include "queue/registry.h"
 
-#include "base/probe.h"
-
 namespace leasehold::queue {
 namespace {
 
 constexpr size_t kMostQueues = 4096;  // That requests may bring into being. Items always do.
 constexpr Duration kForgetAfter = 10min;
-// A node that still answers has a map that is at most a second old. By then it has learnt that it
-// heads a partition no longer, and has passed its leases on.
-constexpr Duration kHandoverTime = 1250ms;
 
 }  // namespace
 
@@ -36,58 +31,113 @@ void Registry::observe(const wire::ItemKey& key, ItemId id, store::Object object
   }
   const Heads::Head& head = heads_.of(id.partition);
   const Time now = queue.used_at = clock_.now();
+  const bool inherited = id.version < first_version(head.since);
   queue.backlog.add(id, {.slot = object.id(),
                          .stamp = object.slot().stamp.load(std::memory_order_relaxed),
                          .size = object.size(),
                          .step = key.step,
                          .arrived = has_map_ ? now : started_,
                          .led = head.self,
-                         .inherited = id.version < first_version(head.since),
+                         .inherited = inherited,
+                         .closed = inherited && succession_.closed(id.partition),
                          .standby = key.standby});
 }
 
-Heads Registry::adopt(const PartitionMap& map, const Member& self) {
+Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration lease_time) {
   const Lock lock(mutex_);
   const Time now = clock_.now();
   self_ = self.id;
   has_map_ = true;
+  epoch_ = map.epoch;
   peers_.clear();
   std::copy_if(map.members.begin(), map.members.end(), std::back_inserter(peers_),
                [&](const Member& each) { return each.up && each.id != self.id; });
-  const std::vector<Heads::Change> changes = heads_.adopt(map, self);
-  for (auto& [name, queue] : queues_) {
-    queue.matcher.set_peers(peers_);
-    if (queue.backlog.empty()) continue;
-    for (const auto& [partition, gained, handed_over] : changes) {
-      if (gained) {
-        queue.backlog.lead(partition,
-                           handed_over ? std::optional(now + kHandoverTime) : std::nullopt);
-        continue;
-      }
-      const std::vector<wire::Held> leases = queue.backlog.resign(partition, now);
-      if (handed_over) pass_on(name, leases, heads_.of(partition).node);
+  for (auto& [name, queue] : queues_) queue.matcher.set_peers(peers_);
+  succession_.adopt(map);
+  for (const Heads::Change& change : heads_.adopt(map, self)) {
+    if (change.was.self) resign(change, now);
+    if (change.now.self) {
+      succession_.gain(map, change, now + lease_time);
+      for (auto& [name, queue] : queues_) queue.backlog.lead(change.partition);
+    } else if (change.now.up &&
+               (change.was.self || std::ranges::count(holders_of(map, change.partition), self.id,
+                                                      &Heads::Head::node) > 0)) {
+      const Duration unsure_for =
+          std::max<Duration>(succession_.unsure_until(change.partition) - now, 0s);
+      outbox_.add(change.now.node, {change.partition, change.now.term, unsure_for}, now);
     }
   }
+  outbox_.keep_only(peers_);
+  tend_handovers(now);
   return heads_;
 }
 
-void Registry::pass_on(std::string_view name, std::span<const wire::Held> leases, NodeId to) {
-  while (!leases.empty()) {
-    LH_PROBE("queue.leases_passed_on");
-    const auto part = leases.first(std::min<size_t>(leases.size(), wire::kMaxTake));
-    leases = leases.subspan(part.size());
-    wire::append_request(due_.messages.emplace_back(Message{to}).frame, 0,
-                         wire::Hold{name, {part.begin(), part.end()}});
-    has_due_ = true;
+void Registry::resign(const Heads::Change& change, Time now) {
+  Time unpassed_until{0};
+  for (auto& [name, queue] : queues_) {
+    const std::vector<wire::Passed> passed = queue.backlog.resign(change.partition, now);
+    if (change.now.up) {
+      outbox_.add(change.now.node, name, passed, now);
+      continue;
+    }
+    for (const wire::Passed& each : passed)
+      unpassed_until = std::max(unpassed_until, now + each.lease.time);
   }
+  succession_.lose(change.partition, unpassed_until);
 }
 
-bool Registry::heads_all(std::span<const wire::Held> leases) {
-  const Lock lock(mutex_);
-  for (const wire::Held& each : leases) {
-    if (each.item.partition >= kPartitions || !heads_.of(each.item.partition).self) return false;
+void Registry::tend_handovers(Time now) {
+  for (const PartitionId partition : succession_.open(now)) {
+    for (auto& [name, queue] : queues_) queue.backlog.open(partition);
   }
-  return true;
+  outbox_.send_due(self_, epoch_, now, due_.messages);
+  if (!due_.messages.empty()) has_due_ = true;
+}
+
+uint32_t Registry::inherit(const wire::Handover& handover) {
+  const Lock lock(mutex_);
+  const Time now = clock_.now();
+  for (const auto& [name, items] : handover.queues) {
+    const auto known = queues_.find(name);
+    if (known == queues_.end()) continue;
+    for (wire::Passed passed : items) {
+      passed.lease.time = std::clamp<Duration>(passed.lease.time, 0s, wire::kMaxDuration);
+      known->second.backlog.inherit(passed, now);
+    }
+  }
+  for (const wire::Resigned& word : handover.resigned) succession_.hear(handover.node, word, now);
+  succession_.witness(handover.epoch);
+  tend_handovers(now);
+  return epoch_;
+}
+
+void Registry::on_handover_reply(uint32_t id, uint64_t epoch) {
+  const Lock lock(mutex_);
+  outbox_.on_reply(id);
+  succession_.witness(epoch);
+  tend_handovers(clock_.now());
+}
+
+bool Registry::hold(const wire::Hold& request, Duration lease_time) {
+  const Lock lock(mutex_);
+  const Time now = clock_.now();
+  if (Queue* queue = open(request.queue, false)) {
+    for (wire::Held held : request.items) {
+      held.time = std::min(held.time, lease_time);
+      queue->backlog.hold(held, now);
+    }
+    for (const uint64_t claim : request.abandoned) {
+      queue->matcher.abandon(claim);
+      queue->backlog.abandon(claim);
+    }
+    queue->used_at = now;
+    queue->matcher.dispatch(queue->supply(now), now);
+    collect_due(request.queue, *queue);
+  }
+  bool heads_all = true;
+  for (const wire::Held& each : request.items)
+    heads_all &= each.item.partition < kPartitions && heads_.of(each.item.partition).self;
+  return heads_all;
 }
 
 void Registry::collect_due(std::string_view name, Queue& queue) {
@@ -113,6 +163,9 @@ std::optional<Registry::Due> Registry::take_due() {
 void Registry::tick() {
   const Lock lock(mutex_);
   const Time now = clock_.now();
+  if (!queues_.empty() && !peers_.empty() && succession_.needs_witness())
+    due_.messages.push_back(outbox_.probe(peers_[probes_++ % peers_.size()].id));
+  tend_handovers(now);
   for (auto entry = queues_.begin(); entry != queues_.end();) {
     auto& [name, queue] = *entry;
     queue.backlog.expire(now);
@@ -132,10 +185,11 @@ std::map<std::string, QueueStats, std::less<>> Registry::stats() {
   return by_name;
 }
 
-QueueStats Registry::stats(std::string_view name) {
+wire::Inspection Registry::inspect(std::string_view name) {
   const Lock lock(mutex_);
   const auto known = queues_.find(name);
-  return known == queues_.end() ? QueueStats{} : known->second.stats(clock_.now());
+  return {known == queues_.end() ? QueueStats{} : known->second.stats(clock_.now()),
+          heads_.headed()};
 }
 
 }  // namespace leasehold::queue

@@ -5,7 +5,9 @@
 #include "queue/backlog.h"
 #include "queue/heads.h"
 #include "queue/matcher.h"
+#include "queue/outbox.h"
 #include "queue/quota.h"
+#include "queue/succession.h"
 
 namespace leasehold::queue {
 
@@ -20,10 +22,6 @@ class Registry {
     Supply supply(Time now) const { return {backlog.ready(), backlog.oldest(now)}; }
     QueueStats stats(Time now) const;
   };
-  struct Message {
-    NodeId to;
-    std::string frame;
-  };
   // What is left to do once the lock has been given up.
   struct Due {
     std::vector<Message> messages;
@@ -35,7 +33,10 @@ class Registry {
   // An item has come into the store, or is leaving it.
   void observe(const wire::ItemKey& key, ItemId id, store::Object object, bool live);
   // Gives the heads by that map.
-  Heads adopt(const PartitionMap& map, const Member& self);
+  Heads adopt(const PartitionMap& map, const Member& self, Duration lease_time);
+  // Gives the epoch of this node's map.
+  uint32_t inherit(const wire::Handover& handover);
+  void on_handover_reply(uint32_t id, uint64_t epoch);
   void tick();
 
   // Calls `work` with the queue and the time. False if the queue is new and there are too many.
@@ -48,16 +49,17 @@ class Registry {
     collect_due(name, *queue);
     return true;
   }
-  bool heads_all(std::span<const wire::Held> leases);
+  // Gives whether this node heads all of the request's items.
+  bool hold(const wire::Hold& request, Duration lease_time);
   std::optional<Due> take_due();
   std::map<std::string, QueueStats, std::less<>> stats();
-  QueueStats stats(std::string_view name);
+  wire::Inspection inspect(std::string_view name);
 
  private:
   Queue* open(std::string_view name, bool always) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void collect_due(std::string_view name, Queue& queue) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void pass_on(std::string_view name, std::span<const wire::Held> leases, NodeId to)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void resign(const Heads::Change& change, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void tend_handovers(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Mutex mutex_;
   ForwardTime clock_ ABSL_GUARDED_BY(mutex_);
@@ -65,6 +67,10 @@ class Registry {
   bool has_map_ ABSL_GUARDED_BY(mutex_) = false;  // Until then, items come from the segment.
   std::map<std::string, Queue, std::less<>> queues_ ABSL_GUARDED_BY(mutex_);
   Heads heads_ ABSL_GUARDED_BY(mutex_);
+  Succession succession_ ABSL_GUARDED_BY(mutex_);
+  Outbox outbox_ ABSL_GUARDED_BY(mutex_);
+  size_t probes_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint32_t epoch_ ABSL_GUARDED_BY(mutex_) = 0;
   NodeId self_ ABSL_GUARDED_BY(mutex_) = 0;
   std::vector<Member> peers_ ABSL_GUARDED_BY(mutex_);
   Due due_ ABSL_GUARDED_BY(mutex_);

@@ -10,6 +10,7 @@ using wire::Status;
 using Queue = Registry::Queue;
 
 constexpr Duration kWithheldFor = 50ms;
+constexpr const char* kLapsed = "the node's membership has lapsed";
 
 }  // namespace
 
@@ -30,7 +31,7 @@ void Service::attach(cluster::Engine& engine) {
 }
 
 void Service::adopt(const PartitionMap& map) {
-  standbys_.adopt(registry_.adopt(map, engine_->replica.self()));
+  standbys_.adopt(registry_.adopt(map, engine_->replica.self(), lease_time()));
 }
 
 void Service::tick(Context& context) {
@@ -46,16 +47,18 @@ void Service::follow_up(Context& context) {
       taker.request.queue = queue;
       on(context, taker.request, taker.waiter);
     }
-    for (const Registry::Message& message : due->messages) {
+    for (const Message& message : due->messages) {
       if (const auto peer = engine_->replica.peer(message.to))
-        context.links.send(peer, cluster::Traffic::kHint, message.frame);
+        context.links.send(peer, message.traffic, message.frame);
     }
   }
 }
 
-void Service::on_peer_reply(Context& /*context*/, const wire::Header& header,
-                            const wire::Outcome& /*outcome*/) {
-  standbys_.on_reply(header);
+void Service::on_peer_reply(Context& context, const wire::Header& header,
+                            const wire::Outcome& outcome) {
+  if (!Outbox::awaits(header.id)) return standbys_.on_reply(header);
+  if (header.status == Status::kOk) registry_.on_handover_reply(header.id, outcome.version);
+  follow_up(context);
 }
 
 Duration Service::lease_time() const {
@@ -69,7 +72,7 @@ bool Service::serve(Context& context, const wire::Frame& frame, wire::Role role,
     Waiter none;
     return (type == wire::Supersede::kType && handle<wire::Supersede>(context, frame, waiter)) ||
            (type == wire::QueueNotice::kType && handle<wire::QueueNotice>(context, frame, none)) ||
-           (type == wire::Hold::kType && handle<wire::Hold>(context, frame, none));
+           (type == wire::Handover::kType && handle<wire::Handover>(context, frame, waiter));
   }
   if (type == wire::Confirm::kType && frame.header.id == 0) waiter = {};
   return (type == wire::Finish::kType && handle<wire::Finish>(context, frame, waiter)) ||
@@ -105,8 +108,7 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
   if (request.count == 0 || request.count > wire::kMaxTake || request.claim == 0 ||
       request.max_deliveries == 0 || request.via > wire::Take::Via::kSweep)
     return waiter.reply(Status::kInvalid, 0, "a field of the take is out of range");
-  if (!engine_->replica.serving())
-    return waiter.reply(Status::kBusy, 0, "the node's membership has lapsed");
+  if (!engine_->replica.serving()) return waiter.reply(Status::kBusy, 0, kLapsed);
   context.guard.unlock();
   wire::Delivery delivery{.ttl = engine_->replica.store().options().timing.ttl};
   Backlog::Picks picks;
@@ -156,9 +158,9 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
       withheld.push_back(picked.id);
       continue;
     }
-    wire::Delivered& item = delivery.items.emplace_back(wire::Delivered{
-        std::string(object.key()), at.id, picked.item.deliveries,
-        picked.item.deliveries > 1 || picked.item.inherited || engine_->contested()});
+    wire::Delivered& item = delivery.items.emplace_back(
+        wire::Delivered{std::string(object.key()), at.id, picked.item.deliveries,
+                        picked.item.deliveries > 1 || picked.item.inherited});
     cluster::describe_for_reader(at.shard, object, item.grant);
   }
   for (const Backlog::Picked& stale : picks.stale) {
@@ -172,7 +174,7 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
   delivery.again = !withheld.empty() || !picks.stale.empty();
   if (picks.taken.empty()) return;
   registry_.with(request.queue, [&](Queue& queue, Time now) {
-    for (const ItemId id : withheld) queue.backlog.withhold(id, now + kWithheldFor);
+    for (const ItemId id : withheld) queue.backlog.withhold(id, request.claim, now + kWithheldFor);
     const size_t gone = std::erase_if(delivery.items, [&](const wire::Delivered& item) {
       return !queue.backlog.commit({item.partition, item.grant.version}, request.claim,
                                    item.redelivered);
@@ -182,18 +184,17 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
 }
 
 void Service::on(Context& /*context*/, const wire::Hold& request, Waiter& waiter) {
-  const bool known = with_queue(request.queue, waiter, [&](Queue& queue, Time now) {
-    for (wire::Held held : request.items) {
-      held.time = std::min(held.time, lease_time());
-      queue.backlog.hold(held, now);
-    }
-    if (request.abandoned != 0) {
-      queue.matcher.abandon(request.abandoned);
-      queue.backlog.abandon(request.abandoned);
-    }
-    queue.matcher.dispatch(queue.supply(now), now);
-  });
-  if (known) waiter.reply(registry_.heads_all(request.items) ? Status::kOk : Status::kWrongNode);
+  if (const Result<> name = wire::check_queue_name(request.queue); !name.ok())
+    return waiter.reply(Status::kInvalid, 0, name.error().message);
+  if (!registry_.hold(request, lease_time())) return waiter.reply(Status::kWrongNode);
+  // The partitions may have another head by now.
+  if (!engine_->replica.serving() && !request.items.empty())
+    return waiter.reply(Status::kBusy, 0, kLapsed);
+  waiter.reply(Status::kOk, 0, wire::encode(engine_->replica.store().options().timing.ttl));
+}
+
+void Service::on(Context& /*context*/, const wire::Handover& request, Waiter& waiter) {
+  waiter.reply(Status::kOk, registry_.inherit(request));
 }
 
 void Service::on(Context& context, const wire::Finish& request, Waiter& waiter) {
@@ -280,7 +281,8 @@ void Service::on(Context& /*context*/, const wire::Admit& request, Waiter& waite
 }
 
 void Service::on(Context& /*context*/, const wire::Inspect& request, Waiter& waiter) {
-  waiter.reply(Status::kOk, 0, wire::encode(registry_.stats(request.queue)));
+  if (!engine_->replica.serving()) return waiter.reply(Status::kBusy, 0, kLapsed);
+  waiter.reply(Status::kOk, 0, wire::encode(registry_.inspect(request.queue)));
 }
 
 void Service::on(Context& /*context*/, const wire::QueueNotice& notice, Waiter& waiter) {

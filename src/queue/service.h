@@ -37,6 +37,7 @@ class Service final : public cluster::QueueService {
   bool with_queue(std::string_view name, const Waiter& waiter, Work work);
   void on(Context& context, const wire::Take& request, Waiter& waiter);
   void on(Context& context, const wire::Hold& request, Waiter& waiter);
+  void on(Context& context, const wire::Handover& request, Waiter& waiter);
   void on(Context& context, const wire::Finish& request, Waiter& waiter);
   void on(Context& context, const wire::Confirm& request, Waiter& waiter);
   void on(Context& context, const wire::Admit& request, Waiter& waiter);

@@ -43,7 +43,7 @@ std::vector<Standbys::Step> Standbys::due_steps(const cluster::Replica& replica,
     standby.term = decider.term;
     standby.due = now + (standby.needless ? kRetryAfter : kAnswerTime);
     if (!standby.needless) {
-      standby.request = cluster::QueueService::kFirstId | sent_++;
+      standby.request = cluster::QueueService::kFirstId | 2 * sent_++;
       requests_[standby.request] = id;
     }
     steps.push_back({id, standby, decider.node});

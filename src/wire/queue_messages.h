@@ -2,6 +2,7 @@
 // has more to say carries it, encoded, as the Outcome's message.
 #pragma once
 
+#include "leasehold/queue_stats.h"
 #include "wire/item_key.h"
 #include "wire/messages.h"
 
@@ -70,19 +71,51 @@ struct Delivery {
 struct Held {
   ItemId item;
   uint64_t claim = 0;
-  Duration time{0};  // Cut to the node's lease TTL. Zero hands the item back.
-  uint16_t deliveries = 0;
-  LH_FIELDS(m.item, m.claim, m.time, m.deliveries)
+  Duration time{0};         // Cut to the node's lease TTL. Zero hands the item back.
+  uint16_t deliveries = 0;  // As it was delivered, for a head that does not know of the claim.
+  bool unread = false;      // It is handed back, and no caller has seen it.
+  LH_FIELDS(m.item, m.claim, m.time, m.deliveries, m.unread)
 };
 
-// Renews leases on items, or ends them. It does nothing to an item that is under another claim.
-// From a node that no longer heads their partition, it has no reply.
+// Renews leases on items, or ends them. It does nothing to an item that is under another claim, or
+// that the node does not head. The reply is the node's lease TTL.
 struct Hold {
   static constexpr Type kType{65};
   std::string_view queue;
   std::vector<Held> items;
-  uint64_t abandoned = 0;  // The claim of a Take whose reply will not be read, or 0.
+  std::vector<uint64_t> abandoned;  // The claims of Takes whose replies will not be read.
   LH_FIELDS(m.queue, m.items, m.abandoned)
+};
+
+// What a head knows of an item that has been delivered.
+struct Passed {
+  Held lease;  // Its claim is 0 if no one holds it.
+  uint16_t max_deliveries = 0;
+  LH_FIELDS(m.lease, m.max_deliveries)
+};
+
+struct PassedItems {
+  std::string queue;
+  std::vector<Passed> items;
+  LH_FIELDS(m.queue, m.items)
+};
+
+// The sender has passed on all that it knows of a partition, whose head the receiver is in `term`.
+struct Resigned {
+  PartitionId partition = 0;
+  Term term = 0;
+  Duration unsure_for{0};  // Leases that it cannot pass on last this long.
+  LH_FIELDS(m.partition, m.term, m.unsure_for)
+};
+
+// Between nodes. The reply's version is the epoch of the receiver's map.
+struct Handover {
+  static constexpr Type kType{72};
+  NodeId node = 0;
+  uint32_t epoch = 0;  // Of the sender's.
+  std::vector<PassedItems> queues;
+  std::vector<Resigned> resigned;
+  LH_FIELDS(m.node, m.epoch, m.queues, m.resigned)
 };
 
 // Removes an item, and is retried as a write is. Only one is ever answered kOk.
@@ -117,7 +150,18 @@ struct Admit {
   LH_FIELDS(m.queue, m.id, m.bytes, m.share, m.wait)
 };
 
-// The reply is the QueueStats of the partitions that the node heads.
+// The sum of this over some partitions tells which they are.
+inline uint64_t mark_of(PartitionId partition) {
+  return hash_bytes(as_text(std::as_bytes(std::span(&partition, 1))));
+}
+
+struct Inspection {
+  QueueStats stats;     // Of the partitions that the node heads.
+  uint64_t headed = 0;  // The sum of their marks.
+  LH_FIELDS(m.stats, m.headed)
+};
+
+// The reply is an Inspection.
 struct Inspect {
   static constexpr Type kType{69};
   std::string_view queue;

@@ -23,6 +23,13 @@ def test_items_go_in_and_come_out_once(node, tmp_path):
     queue(node, "take", "--wait", "50ms", code=MISS)
 
 
+def test_a_take_that_cannot_write_its_item_uses_no_delivery(node, tmp_path):
+    queue(node, "put", "--value", "item")
+    for path in [tmp_path / "no" / "folder", "/dev/full"] * 10:
+        queue(node, "take", path, code=LOCAL)
+    assert queue(node, "take") == b"item"
+
+
 def test_stat_and_the_metrics_show_each_queue(serve):
     node = serve("--metrics", "127.0.0.1:0")
     queue(node, "put", "--value", "item")

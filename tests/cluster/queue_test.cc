@@ -3,6 +3,9 @@
 
 #include "cluster.h"
 #include "support/queues.h"
+#include "support/raw.h"
+#include "wire/map_changes.h"
+#include "wire/queue_messages.h"
 
 namespace leasehold::support {
 namespace {
@@ -27,6 +30,25 @@ class QueueAcrossNodes : public ClusterTest {
     return nodes;
   }
 
+  // Stores items as a writer on that node's host would.
+  void put_on(size_t node, size_t count) {
+    wire::MapReply reply;
+    const PartitionMap& map = reply.map;
+    auto partition = map.partitions.end();
+    ASSERT_TRUE(eventually([&] {
+      const Raw raw(nodes_[node]->address(), wire::Role::kControl);
+      if (!reply.decode(raw.call(wire::MapRequest{}).body)) return false;
+      partition = std::ranges::find_if(map.partitions, [&](const Partition& each) {
+        return map.members[each.chain[0].member].address == nodes_[node]->address();
+      });
+      return partition != map.partitions.end();
+    }));
+    while (count-- > 0) {
+      const wire::ItemKey key{.queue = "rollouts", .id = ++items_};
+      put(key.in(partition - map.partitions.begin(), map.hashing), "item", {{.keep = true}});
+    }
+  }
+
   // Finishes items until there have been `count`, and no more can come.
   Texts drain(size_t count) const {
     const Queue queue = new_client();
@@ -39,6 +61,9 @@ class QueueAcrossNodes : public ClusterTest {
     }));
     return sorted(finished);
   }
+
+ private:
+  uint64_t items_ = 0;
 };
 
 TEST_F(QueueAcrossNodes, BringsTakersAndItemsOfAnyNodeTogether) {
@@ -116,6 +141,73 @@ TEST_F(QueueAcrossNodes, LeavesAnItemWithItsTakerWhenItsHeadIsDrained) {
   must(client_->admin(R"({"op": "drain", "node": ")" + nodes_[head]->address() + R"("})"));
   EXPECT_EQ(rival.get(), 0);
   EXPECT_EQ(finish(batch), Texts{"item"});
+}
+
+TEST_F(QueueAcrossNodes, ASilentNodeHoldsUpNoRenewalsOnOthers) {
+  start(2, {"--lease-ttl", "2s"});
+  put_on(0, 60);
+  put_on(1, 1);
+  const Queue queue = new_client();
+  std::vector<Batch> batches;
+  while (batches.size() < 61) batches.push_back(take_exactly(queue, 1));
+  const Swamped swamped(*nodes_[0]);
+  const Raw rival(nodes_[1]->address(), wire::Role::kControl);
+  for (const Time end = boot_time() + 4s; boot_time() < end; std::this_thread::sleep_for(50ms)) {
+    wire::Inspection seen;
+    ASSERT_TRUE(wire::decode(rival.call(wire::Inspect{"rollouts"}).message(), seen));
+    ASSERT_EQ(seen.stats.ready, 0);
+  }
+  for (Batch& batch : batches) batch.abandon();
+}
+
+TEST_F(QueueAcrossNodes, RenewsEachItemByItsOwnHeadsTtl) {
+  start(2);
+  add_nodes(1, {"--lease-ttl", "1s"});
+  const Queue queue = new_client();
+  put_on(0, 1);
+  auto taken = std::async(std::launch::async, [&] { return take_exactly(queue, 2); });
+  ASSERT_TRUE(eventually([&] { return stats().taken == 1; }));
+  put_on(2, 1);
+  const Batch batch = taken.get();
+  EXPECT_EQ(values_of(must(new_client().take(2, {.wait = 3s}))), Texts());
+}
+
+TEST_F(QueueAcrossNodes, AClientWithAnOldMapCountsTheItemsOfANewNode) {
+  start(2);
+  const Queue idle = new_client();
+  ASSERT_EQ(must(idle.stats()).ready, 0);
+  add_nodes(1);
+  put_on(2, 5);
+  EXPECT_EQ(must(idle.stats()).ready, 5);
+}
+
+TEST_F(QueueAcrossNodes, ATakeFindsTheItemsOfANodeThatWasSilentForAMoment) {
+  start(2);
+  for (const size_t node : {0, 1}) {
+    for (const Duration wait : {0ms, 500ms}) {
+      const Queue queue = new_client();
+      ASSERT_EQ(must(queue.stats()).ready, 0);
+      {
+        const Swamped swamped(*nodes_[node]);
+        ASSERT_EQ(values_of(must(queue.take(1))), Texts());
+      }
+      put_on(node, 1);
+      ASSERT_TRUE(eventually([&] { return stats().oldest > 0s; }));
+      Batch batch = must(queue.take(1, {.wait = wait}));
+      ASSERT_EQ(finish(batch).size(), 1);
+    }
+  }
+}
+
+TEST_F(QueueAcrossNodes, LeavesAnItemAsideWhenItsHeadIsDrained) {
+  start(3);
+  const Queue strict = new_client({.max_deliveries = 1});
+  put_on(0, 1);
+  take_exactly(strict, 1).hand_back();
+  must(client_->admin(R"({"op": "drain", "node": ")" + nodes_[0]->address() + R"("})"));
+  ASSERT_TRUE(eventually([&] { return stat(0, "objects") == 0; }));
+  EXPECT_EQ(values_of(must(strict.take(1, {.wait = 2s}))), Texts());
+  EXPECT_EQ(stats().set_aside, 1);
 }
 
 class QueueFault : public QueueAcrossNodes, public testing::WithParamInterface<size_t> {};

@@ -1,11 +1,15 @@
 // The promises of a work queue, on one node.
+#include <absl/cleanup/cleanup.h>
+#include <pthread.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <deque>
 #include <future>
 #include <thread>
 
 #include "support/queues.h"
+#include "support/raw.h"
 
 namespace leasehold::support {
 namespace {
@@ -101,6 +105,95 @@ TEST_P(WorkQueue, ALiveTakerKeepsItsItemsAndACrashedOneDoesNot) {
   EXPECT_TRUE(returned.items()[0].redelivered);
   EXPECT_EQ(peek({.wait = 2s}), Texts());
   EXPECT_EQ(finish(live), Texts{"kept"});
+}
+
+TEST_P(WorkQueue, RenewsWhatATakeGetsAfterAnItemThatItCouldNotRead) {
+  start({"--lease-ttl", "1s"});
+  put_all(queue(), {"cleared"});
+  int rounds = 0;
+  std::array<std::byte, 16> buffer{};
+  const auto buffers = [&](std::span<TakenItem> items) {
+    items[0].data = buffer.data();
+    if (++rounds == 1) must(queue().clear());
+  };
+  auto taken = std::async(std::launch::async, [&] {
+    return must(queue().take(1, {.wait = kPatience, .buffers = buffers}));
+  });
+  ASSERT_TRUE(eventually([&] { return stats().takers == 1; }));
+  std::this_thread::sleep_for(500ms);  // Past the time of the first renewal.
+  put_all(queue(), {"kept"});
+  Batch batch = taken.get();
+  EXPECT_EQ(peek({.wait = 3s}), Texts());
+  EXPECT_EQ(finish(batch), Texts{"kept"});
+}
+
+TEST_P(WorkQueue, ATakeThatWaitsThroughARestartHasEachItemOnce) {
+  start_durable();
+  put_all(queue(), {"a", "b"});
+  auto taken = std::async(std::launch::async, [&] { return take_exactly(queue(), 3); });
+  ASSERT_TRUE(eventually([&] { return stats().takers == 1; }));
+  node_->kill();
+  node_->restart();
+  ASSERT_TRUE(eventually([&] { return stats().taken > 0; }));
+  put_all(queue(), {"c"});
+  EXPECT_EQ(values_of(taken.get()), (Texts{"a", "b", "c"}));
+}
+
+TEST_P(WorkQueue, ATakeWhoseCallerHasNoBufferUsesNoDelivery) {
+  start();
+  put_all(queue(), {"a"});
+  const auto no_memory = [](std::span<TakenItem> /*items*/) { throw std::bad_alloc(); };
+  EXPECT_THROW((void)queue().take(1, {.buffers = no_memory}), std::bad_alloc);
+  EXPECT_FALSE(take_exactly(queue(), 1).items()[0].redelivered);
+}
+
+TEST_P(WorkQueue, ATakeThatCannotStartItsRenewerLeasesNothing) {
+  start({"--lease-ttl", "1s"});
+  put_all(queue(), {"a"});
+  pthread_attr_t usual;
+  pthread_attr_t vast;
+  pthread_getattr_default_np(&usual);
+  pthread_attr_init(&vast);
+  pthread_attr_setstacksize(&vast, size_t{1} << 60);
+  pthread_setattr_default_np(&vast);
+  const absl::Cleanup restore = [&] { pthread_setattr_default_np(&usual); };
+  EXPECT_EQ(error_code(queue().take(1)), Errc::kUnavailable);
+  pthread_setattr_default_np(&usual);
+  const Batch batch = take_exactly(queue(), 1);
+  EXPECT_FALSE(batch.items()[0].redelivered);
+  EXPECT_EQ(peek({.wait = 2s}), Texts());
+}
+
+TEST_P(WorkQueue, AnItemThatComesAloneDoesNotGiveWayToOthers) {
+  start();
+  const Queue strict = queue({.max_deliveries = 2});
+  put_all(strict, {"suspect", "sound"});
+  Batch failing = take_exactly(strict, 1);
+  auto taken = std::async(std::launch::async,
+                          [&] { return must(strict.take(2, {.wait = kPatience, .at_least = 2})); });
+  ASSERT_TRUE(eventually([&] { return stats().takers == 1; }));
+  failing.hand_back();
+  EXPECT_EQ(values_of(taken.get()), Texts{"suspect"});
+  EXPECT_FALSE(take_exactly(strict, 1).items()[0].redelivered);
+}
+
+using WorkQueueByTcp = TcpNodeTest;
+
+TEST_F(WorkQueueByTcp, ATakerThatCannotFetchFailsAndUsesNoDelivery) {
+  start({"--max-connections", "16"}, {.timeout = 1s});
+  const Queue queue = must(client_->queue("q", {.max_deliveries = 2}));
+  put_all(queue, {"a"});
+  std::deque<Raw> crowd;
+  while (crowd.size() < 32) {
+    try {
+      crowd.emplace_back(node_->address(), wire::Role::kControl);
+    } catch (const std::exception&) {
+      break;
+    }
+  }
+  EXPECT_EQ(error_code(queue.take(1)), Errc::kUnavailable);
+  crowd.clear();
+  EXPECT_FALSE(take_exactly(queue, 1).items()[0].redelivered);
 }
 
 TEST_P(WorkQueue, IsNeverEvictedAndMakesWritersWaitForDone) {

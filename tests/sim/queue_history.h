@@ -14,7 +14,7 @@ struct Handout {
   Time asked{0};
   Time got{0};
   Time held_until{0};  // By its taker's reckoning: to the end of its lease, or its handing back.
-  std::pair<uint64_t, uint32_t> head;  // The process that gave it, and its map's epoch.
+  uint64_t head = 0;   // The process that gave it.
   bool redelivered = false;
   bool unread = false;  // The client heard of it, and its `take` did not return it.
 };
@@ -32,7 +32,10 @@ struct ItemHistory {
 
 using QueueHistory = std::map<uint64_t, ItemHistory>;
 
+// The processes that the map has had as up, from each of these times on.
+using Memberships = std::map<Time, std::set<uint64_t>>;
+
 // Call once the queue has been drained. `keys` has the counted losses.
-void check(const QueueHistory& items, const History& keys, World& world);
+void check(const QueueHistory& items, const History& keys, const Memberships& up, World& world);
 
 }  // namespace leasehold::sim

@@ -60,7 +60,7 @@ void QueueUser::heard(const Request& request, const wire::Frame& reply) {
                           .asked = request.sent,
                           .got = world_.now(),
                           .held_until = request.sent + delivery.ttl,
-                          .head = {request.incarnation, reply.header.epoch},
+                          .head = request.incarnation,
                           .redelivered = each.redelivered,
                           .unread = true};
     delivered_.push_back(&item_under(each.key).handouts.emplace_back(handout));

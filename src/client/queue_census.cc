@@ -1,0 +1,42 @@
+#include "client/queue_census.h"
+
+#include "client/questions.h"
+
+namespace leasehold::client {
+namespace {
+
+uint64_t mark_of_all_partitions() {
+  uint64_t sum = 0;
+  for (PartitionId id = 0; id < kPartitions; ++id) sum += wire::mark_of(id);
+  return sum;
+}
+
+}  // namespace
+
+Census take_census(Call& call, const Routes& routes, std::string_view queue,
+                   Duration silence_timeout) {
+  Census census;
+  Questions questions(call);
+  for (const uint16_t member : call.core().placement.homes(routes, 0)) {
+    census.nodes.push_back({member});
+    questions.add(*routes.endpoints[member], wire::Inspect{queue}, silence_timeout);
+  }
+  const std::vector<Result<std::string>> answers = questions.ask();
+  uint64_t headed = 0;
+  for (size_t i = 0; i < answers.size(); ++i) {
+    Result<QueueStats>& stats = census.nodes[i].stats;
+    if (wire::Inspection inspection; !answers[i].ok()) {
+      stats = answers[i].error();
+    } else if (!wire::decode(*answers[i], inspection)) {
+      stats = Error{Errc::kUnavailable, "the node sent a malformed reply"};
+    } else {
+      stats = inspection.stats;
+      headed += inspection.headed;
+    }
+  }
+  static const uint64_t all = mark_of_all_partitions();
+  census.whole = headed == all;
+  return census;
+}
+
+}  // namespace leasehold::client

@@ -1,0 +1,21 @@
+// Asks every node that is up what it has of a queue.
+#pragma once
+
+#include "client/call.h"
+
+namespace leasehold::client {
+
+struct Census {
+  struct Node {
+    uint16_t member;
+    Result<QueueStats> stats;
+  };
+
+  std::vector<Node> nodes;
+  bool whole = false;  // Each partition was counted by one of them, and by only one.
+};
+
+Census take_census(Call& call, const Routes& routes, std::string_view queue,
+                   Duration silence_timeout);
+
+}  // namespace leasehold::client

@@ -1,0 +1,79 @@
+#include "queue/succession.h"
+
+#include "control/planner.h"
+
+namespace leasehold::queue {
+
+std::vector<Heads::Head> holders_of(const PartitionMap& map, PartitionId partition) {
+  std::vector<Heads::Head> holders;
+  const auto add = [&](const auto& copies) {
+    for (const auto& copy : copies) {
+      const Member& member = map.members[copy.member];
+      if (member.up) holders.push_back({member.id, member.incarnation, 0, true});
+    }
+  };
+  const Partition& its = map.partitions[partition];
+  add(its.chain);
+  add(its.fallback.old_copies);
+  for (const Layer& layer : its.dormant) add(layer);
+  return holders;
+}
+
+void Succession::adopt(const PartitionMap& map) {
+  for (auto& [partition, closed] : closed_) {
+    std::erase_if(closed.awaited, [&](const Heads::Head& each) { return !each.up_in(map); });
+    if (!control::is_large_enough_to_leave_one_out(map)) closed.epoch = 0;
+  }
+}
+
+void Succession::gain(const PartitionMap& map, const Heads::Change& change, Time leases_end) {
+  std::vector<Heads::Head> awaited =
+      change.was.up ? std::vector{change.was} : holders_of(map, change.partition);
+  std::erase_if(awaited, [&](const Heads::Head& each) {
+    return each.node == change.now.node || !each.up_in(map);
+  });
+  closed_[change.partition] = {std::move(awaited), change.was.term, leases_end,
+                               control::is_large_enough_to_leave_one_out(map) ? map.epoch : 0};
+}
+
+void Succession::lose(PartitionId partition, Time unpassed_until) {
+  unsure_until_[partition] = std::max(unsure_until(partition), unpassed_until);
+  closed_.erase(partition);
+}
+
+void Succession::hear(NodeId from, const wire::Resigned& word, Time now) {
+  if (word.partition >= kPartitions) return;
+  Term& term = words_[{word.partition, from}];
+  term = std::max(term, word.term);
+  Time& until = unsure_until_[word.partition];
+  if (word.unsure_for > 0s)
+    until = std::max(until, now + std::min<Duration>(word.unsure_for, wire::kMaxDuration));
+}
+
+Time Succession::unsure_until(PartitionId partition) const {
+  const auto closed = closed_.find(partition);
+  if (closed != closed_.end()) {
+    for (const Heads::Head& each : closed->second.awaited) {
+      const auto word = words_.find({partition, each.node});
+      if (word == words_.end() || word->second <= closed->second.after)
+        return std::max(unsure_until_[partition], closed->second.until);
+    }
+  }
+  return unsure_until_[partition];
+}
+
+bool Succession::needs_witness() const {
+  return std::ranges::any_of(closed_,
+                             [&](const auto& each) { return each.second.epoch > witnessed_; });
+}
+
+std::vector<PartitionId> Succession::open(Time now) {
+  std::vector<PartitionId> opened;
+  for (const auto& [partition, closed] : closed_) {
+    if (closed.epoch <= witnessed_ && now >= unsure_until(partition)) opened.push_back(partition);
+  }
+  for (const PartitionId partition : opened) closed_.erase(partition);
+  return opened;
+}
+
+}  // namespace leasehold::queue

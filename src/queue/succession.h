@@ -1,0 +1,59 @@
+// Says when a node may deliver the items of a partition that it has taken over.
+//
+// Invariant: it delivers none while another node may, or while a lease from a node that is up is
+// unknown here.
+//
+// An earlier head that is up says when it has passed on all of its leases. After a time with no
+// head, any holder of the partition may be that one, so each says so. Without their word the leases
+// are waited out, and their takers renew them here meanwhile.
+//
+// One that the map has as down may yet be serving, if this node alone reaches etcd and the others
+// vouch for each other. That has ended once any of them has this node's map. See
+// control/freshness.h.
+#pragma once
+
+#include <map>
+
+#include "base/clock.h"
+#include "queue/heads.h"
+#include "wire/queue_messages.h"
+
+namespace leasehold::queue {
+
+// The members that are up, and have or lately had a copy of the partition.
+std::vector<Heads::Head> holders_of(const PartitionMap& map, PartitionId partition);
+
+class Succession {
+ public:
+  // Call for each map, and then for each of its changes.
+  void adopt(const PartitionMap& map);
+  void gain(const PartitionMap& map, const Heads::Change& change, Time leases_end);
+  // `unpassed_until` is when the leases end that this node could pass on to no one.
+  void lose(PartitionId partition, Time unpassed_until);
+  // Until then, the partition may have leases that this node knows of only as such.
+  Time unsure_until(PartitionId partition) const;
+
+  void hear(NodeId from, const wire::Resigned& word, Time now);
+  // Another node has a map of that epoch.
+  void witness(uint64_t epoch) { witnessed_ = std::max(witnessed_, epoch); }
+  bool needs_witness() const;
+
+  bool closed(PartitionId partition) const { return closed_.contains(partition); }
+  // Gives the partitions that were closed until now.
+  std::vector<PartitionId> open(Time now);
+
+ private:
+  struct Closed {
+    std::vector<Heads::Head> awaited;
+    Term after;  // A word of this term or an earlier one is stale.
+    Time until;
+    uint32_t epoch;  // That another node must have, or 0.
+  };
+
+  std::map<PartitionId, Closed> closed_;
+  std::map<std::pair<PartitionId, NodeId>, Term> words_;  // One may come before its map.
+  std::vector<Time> unsure_until_ = std::vector<Time>(kPartitions);
+  uint64_t witnessed_ = 0;
+};
+
+}  // namespace leasehold::queue
