@@ -1,5 +1,9 @@
 #include "base/key.h"
 
+#include <sodium.h>
+
+#include <array>
+
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
@@ -20,6 +24,15 @@ uint64_t hash_bytes(std::string_view bytes) { return XXH3_64bits(bytes.data(), b
 
 uint64_t hash_bytes(std::string_view bytes, uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+uint64_t strong_hash(std::string_view bytes, uint64_t key) {
+  const std::array<uint64_t, 2> padded{key, 0};
+  uint64_t hash = 0;
+  crypto_shorthash_siphash24(reinterpret_cast<unsigned char*>(&hash),
+                             reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+                             reinterpret_cast<const unsigned char*>(padded.data()));
+  return hash;
 }
 
 uint64_t hash_key(std::string_view key) {

@@ -33,6 +33,8 @@ enum class Hashing : uint8_t {
 // XXH3-64, with seed 0 unless another is given.
 uint64_t hash_bytes(std::string_view bytes);
 uint64_t hash_bytes(std::string_view bytes, uint64_t seed);
+// SipHash-2-4, for a hash that stands in for its bytes. Collisions of the others are easy to make.
+uint64_t strong_hash(std::string_view bytes, uint64_t key);
 
 // A key of this size, which no client can use, is a page of a checkpoint. It begins with its hash.
 inline constexpr size_t kPageKeySize = 1048;

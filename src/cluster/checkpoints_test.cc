@@ -12,12 +12,12 @@ class Checkpoints : public OneNode {
  protected:
   // Of the whole partition. It lists the key at that version, or not at all.
   std::string page(Term term, std::optional<Version> listed) const {
-    return wire::encode(
-        CheckpointPage{.hash = key_.hash | uint64_t{UINT32_MAX} << 32,
-                       .version = first_version(term) + 1,
-                       .count = listed.has_value(),
-                       .exhaustive = 1,
-                       .values = {{{CheckpointPage::id_of(key_.text), listed.value_or(0)}}}});
+    CheckpointPage page{.hash = key_.hash | uint64_t{UINT32_MAX} << 32,
+                        .version = first_version(term) + 1,
+                        .count = listed.has_value(),
+                        .exhaustive = 1};
+    page.values[0] = {page.id_of(key_.text), listed.value_or(0)};
+    return wire::encode(page);
   }
 
   std::optional<Status> bring(const std::string& page, Kind kind, Origin origin) {
@@ -260,6 +260,43 @@ TEST_F(Checkpoints, AListingWaitsForOneAndNamesWhatHasGoneSince) {
 TEST_F(Checkpoints, AListingIsPartialWhereTooFewNodesAreUpToHoldOne) {
   adopt(with_old_copy(2, {in_sync(0)}));
   EXPECT_TRUE(survey(true).partial);
+}
+
+// XXH3 multiplies by 0 where a word of its input is that of its secret plus the seed, and so loses
+// the next word.
+std::array<std::string, 2> colliding_keys(uint64_t seed) {
+  const std::string start = wire::encode(uint64_t{0xbe4ba423396cfeb8} + seed);
+  return {start + std::string(24, 'a'), start + std::string(8, 'b') + std::string(16, 'a')};
+}
+
+TEST(Hashes, APageTellsApartKeysThatWereMadeToCollide) {
+  const auto [live, dead] = colliding_keys(1);
+  ASSERT_EQ(hash_bytes(live, 1), hash_bytes(dead, 1));
+  CheckpointPage page{.version = first_version(2), .count = 1, .exhaustive = 1};
+  page.values[0] = {page.id_of(live), kOld};
+  EXPECT_EQ(page.remove_for(live, kOld, false), 0);
+  EXPECT_NE(page.remove_for(dead, kOld + 1, false), 0);
+}
+
+TEST(Hashes, AMarkTellsApartPrefixesThatWereMadeToCollide) {
+  const auto [removed, other] = colliding_keys(0);
+  ASSERT_EQ(hash_bytes(removed), hash_bytes(other));
+  const auto mark = wire::PrefixMark::in(wire::PrefixMark::of(removed, 2).keys_in({0})[0]).value();
+  EXPECT_TRUE(mark.matches(removed + "/key"));
+  EXPECT_FALSE(mark.matches(other + "/key"));
+}
+
+TEST(Hashes, ThePagesAndMarksOfEarlierReleasesKeepTheirMeaning) {
+  std::string page = wire::encode(uint64_t{0}) + wire::encode(first_version(2)) +
+                     wire::encode(uint32_t{0}) + wire::encode(std::array<uint16_t, 2>{1, 1}) +
+                     wire::encode(hash_bytes("key", 1)) + wire::encode(kOld);
+  page.resize(kPageKeySize);
+  EXPECT_EQ(CheckpointPage::in(page).value().remove_for("key", kOld, false), 0);
+  EXPECT_NE(CheckpointPage::in(page).value().remove_for("other", kOld, false), 0);
+  const std::string mark = std::string("\xff\0leasehold-mark", 16) +
+                           wire::encode(hash_bytes("job/")) +
+                           wire::encode(std::array<uint32_t, 3>{4, 2, 0});
+  EXPECT_TRUE(wire::PrefixMark::in(mark).value().matches("job/key"));
 }
 
 }  // namespace

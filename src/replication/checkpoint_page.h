@@ -29,7 +29,8 @@ struct CheckpointPage {
   Version version = 0;  // No value has it.
   uint32_t from = 0;
   uint16_t count = 0;
-  uint16_t exhaustive = 0;  // If this is 0, it says nothing of the keys that it does not list.
+  uint8_t exhaustive = 0;  // If this is 0, it says nothing of the keys that it does not list.
+  uint8_t keyed = 1;  // It is 0 in the pages that earlier releases have left in their segments.
   std::array<Value, 64> values{};
 
   static std::optional<CheckpointPage> in(std::string_view key) {
@@ -38,7 +39,9 @@ struct CheckpointPage {
     return wire::decode(key, page) && page.count <= kCapacity ? std::optional(page) : std::nullopt;
   }
   // The keys of a page agree in many bits of their own hashes, and so need another.
-  static uint64_t id_of(std::string_view key) { return hash_bytes(key, 1); }
+  uint64_t id_of(std::string_view key) const {
+    return keyed != 0 ? strong_hash(key, version) : hash_bytes(key, 1);
+  }
 
   uint64_t to() const { return uint64_t{position_of(hash)} + 1; }
 

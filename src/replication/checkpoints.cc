@@ -14,8 +14,12 @@ constexpr size_t kMostScanned = 1024;  // For one page.
 constexpr Duration kRetryAfter = 200ms;
 constexpr Duration kPageOverdue = 3s;  // Longer than a failover.
 
-// By position.
-using Values = std::vector<std::pair<uint32_t, CheckpointPage::Value>>;
+struct Placed {
+  uint32_t position;
+  std::string_view key;
+  Version version;
+};
+using Values = std::vector<Placed>;
 
 uint64_t hash_at(PartitionId id, uint32_t position) {
   return uint64_t{position} << 32 | uint64_t{id} * (kPartitions + 1);
@@ -59,7 +63,7 @@ std::optional<uint64_t> add_published(const Locked& at, uint64_t from, Values& v
         confirm(at, key);
         return std::nullopt;
       }
-      values.push_back({position_of(key.hash), {CheckpointPage::id_of(key.text), entry.version()}});
+      values.push_back({position_of(key.hash), key.text, entry.version()});
     }
   }
   return from;
@@ -73,7 +77,7 @@ bool add_staged(const Locked& at, uint64_t from, uint64_t to, Values& values) {
     if (put.op.version < first_version(at.role().term)) return false;
     const Object entry = at.find(put.key());
     if (!entry || entry.state() != store::State::kLive)
-      values.push_back({position, {CheckpointPage::id_of(put.op.key), put.op.version}});
+      values.push_back({position, put.op.key, put.op.version});
   }
   return true;
 }
@@ -83,15 +87,15 @@ std::optional<CheckpointPage> next_page(const Locked& at) {
   Values values;
   std::optional<uint64_t> to = add_published(at, checkpoint.next, values);
   if (!to || !add_staged(at, checkpoint.next, *to, values)) return std::nullopt;
-  std::ranges::sort(values, {}, &Values::value_type::first);
-  if (values.size() > CheckpointPage::kCapacity) to = values[CheckpointPage::kCapacity].first;
+  std::ranges::sort(values, {}, &Placed::position);
+  if (values.size() > CheckpointPage::kCapacity) to = values[CheckpointPage::kCapacity].position;
   if (*to == checkpoint.next) return std::nullopt;
   CheckpointPage page{.hash = hash_at(at.id, *to - 1),
                       .version = checkpoint.version,
                       .from = static_cast<uint32_t>(checkpoint.next),
                       .exhaustive = 1};
-  for (const auto& [position, value] : values) {
-    if (position < *to) page.values[page.count++] = value;
+  for (const auto& [position, key, version] : values) {
+    if (position < *to) page.values[page.count++] = {page.id_of(key), version};
   }
   return page;
 }
@@ -227,16 +231,17 @@ bool all_absence_lasts(const Locked& at) {
 }
 
 bool voids_earlier_attempts(const Locked& at, const Key& key) {
-  const uint64_t id = CheckpointPage::id_of(key.text);
+  CheckpointPage page{.hash = hash_at(at.id, position_of(key.hash)),
+                      .version = first_version(at.role().term),
+                      .from = position_of(key.hash),
+                      .count = 1};
+  const uint64_t id = page.id_of(key.text);
   if (is_checkpointed(at, key) || at.partition.checkpoint.lone_keys.contains(id)) return true;
   const Object entry = at.find(key);
   const bool held = at.shard.readable(entry);
   if (!may_send(at) || (held && at.in_doubt(entry))) return false;
-  std::string text = wire::encode(CheckpointPage{.hash = hash_at(at.id, position_of(key.hash)),
-                                                 .version = first_version(at.role().term),
-                                                 .from = position_of(key.hash),
-                                                 .count = 1,
-                                                 .values = {{{id, held ? entry.version() : 0}}}});
+  page.values[0] = {id, held ? entry.version() : 0};
+  std::string text = wire::encode(page);
   if (!at.replica.has_room_for_lone_page(at)) {
     ask_for_checkpoint(at, key.text);
   } else if (at.pending_for(Key(text)) == nullptr) {

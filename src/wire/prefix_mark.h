@@ -13,21 +13,24 @@
 namespace leasehold::wire {
 
 struct PrefixMark {
-  static constexpr std::string_view kTag{"\xff\0leasehold-mark", 16};
+  static constexpr std::string_view kTag{"\xff\0leasehold-gone", 16};
+  // Earlier releases have left such marks in their segments. Their hash is hash_bytes().
+  static constexpr std::string_view kUnkeyedTag{"\xff\0leasehold-mark", 16};
   static constexpr size_t kKeySize = kTag.size() + 20;
 
   uint64_t hash = 0;  // Of the prefix, which may be as long as a key.
   uint32_t size = 0;
   Term term = 0;
+  bool keyed = true;
 
   static PrefixMark of(std::string_view prefix, Term term) {
-    return {hash_bytes(prefix), static_cast<uint32_t>(prefix.size()), term};
+    return {strong_hash(prefix, term), static_cast<uint32_t>(prefix.size()), term};
   }
 
   static std::optional<PrefixMark> in(std::string_view key) {
-    if (!key.starts_with(kTag)) return std::nullopt;
+    if (!key.starts_with(kTag) && !key.starts_with(kUnkeyedTag)) return std::nullopt;
     Decoder decoder(key.substr(kTag.size()));
-    PrefixMark mark;
+    PrefixMark mark{.keyed = key.starts_with(kTag)};
     uint32_t salt = 0;
     decoder(mark, salt);
     return decoder.finished() ? std::optional(mark) : std::nullopt;
@@ -45,7 +48,9 @@ struct PrefixMark {
   }
 
   bool matches(std::string_view key) const {
-    return key.size() >= size && hash_bytes(key.substr(0, size)) == hash && !in(key);
+    const std::string_view start = key.substr(0, size);
+    return key.size() >= size && (keyed ? strong_hash(start, term) : hash_bytes(start)) == hash &&
+           !in(key);
   }
   // No value has this version, and those that the mark covers have lower ones.
   Version version() const { return first_version(term); }
