@@ -349,9 +349,10 @@ TEST_F(Restart, APrefixIsRemovedFromEveryPartitionThatAnswers) {
   start(4, {"--repair-rate", "1KiB"});  // A key takes 4 s.
   std::vector<std::string> keys;
   for (int i = 0; i < 20; ++i) put(keys.emplace_back(key_on({0, 1})), "value");
-  for (const std::string& key : keys_beside(key_on({2, 3}), 16)) put(key, "value");
-  kill_holders_of(key_on({2, 3}));
-  restart(2);  // A partition does not answer while it is being restored.
+  const std::string stranded = key_on({2, 3});
+  kill_holders_of(stranded);
+  for (const std::string& key : keys_beside(stranded, 16)) put(key, "value");
+  restart(2);  // A partition does not answer while what was put meanwhile is being merged.
   EXPECT_EQ(error_code(connect({.timeout = 1s}).remove_prefix("key")), Errc::kUnavailable);
   for (const std::string& key : keys) EXPECT_EQ(get(key), std::nullopt);
 }
