@@ -14,6 +14,8 @@
 An overwrite that fails half way leaves a sample that raises, where the built-in backend keeps the old one. So does a put of one field after two crossing puts whose order the controller saw reversed.
 Field numbers are taken modulo 56, so with more fields a stale `BatchMeta` can make a read wait and raise in vain.
 
+A second model tester read half of a put through the `BatchMeta` that an earlier put had returned, which had no ids. A put now writes its id there too.
+
 **Designs that I dropped.**
 
 | Design | Why not |

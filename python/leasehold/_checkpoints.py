@@ -86,14 +86,12 @@ def save_versions(namespace: Namespace, path: Path, trusted: dict[str, int]) -> 
 class Load:
     """Moves a job to a checkpoint's samples. Nothing is removed until the controller has loaded.
 
-    The job moves first. Its controller then names rows of other generations, so whatever fails,
-    no read gives another sample.
+    The job's calls fail from `begin` until `undo` or `finish`.
     """
 
     def __init__(self, job: Job, versions_path: Path, copy_path: Path) -> None:
         self._job = job
         self._old, self._was_ours = job.look_up()
-        self._trusted_before = self._old.trusted_versions()
         self._versions: dict[str, int] | None = None
         if copy_path.exists():
             self._new, self._trusted = _unpack_copy(job, copy_path)
@@ -105,17 +103,22 @@ class Load:
             self._new = job.at(Place.after(old.prefix, generations))
 
     def begin(self) -> None:
-        self._job.move_to(self._new.place, self._trusted)
+        self._job.move_to(self._old.place._replace(is_loading=True))
 
     def undo(self) -> None:
-        """The controller may have loaded after all, so this too begins a generation."""
+        """Only for a controller that is known not to have loaded."""
+        self.discard()
+        self._job.move_to(self._old.place)
+
+    def discard(self) -> None:
         if self._versions is None:
             _discard(self._new)
-        self._job.move_to(Place.after(*self._old.place), self._trusted_before)
 
     def finish(self) -> None:
         new = self._new
+        new.note(new.trusted_key, json.dumps(self._trusted))
         self._job.take(new)
+        self._job.move_to(new.place)
         if self._was_ours and self._old.prefix != new.prefix:
             self._old.leave()
         if (versions := self._versions) is not None:

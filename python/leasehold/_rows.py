@@ -35,8 +35,10 @@ def write(job: Job, columns: dict[str, Any], indexes: list[int], wait: float) ->
     _put_whole(namespace, [*samples.values()], wait)
     now, is_ours = job.look_up()
     if not is_ours or now.place != namespace.place:
-        with contextlib.suppress(Error):
-            namespace.client.remove_many(itertools.chain(*samples.values()))
+        # A load that is under way may fail yet, and these may have replaced the job's own rows.
+        if not now.place.is_loading:
+            with contextlib.suppress(Error):
+                namespace.client.remove_many(itertools.chain(*samples.values()))
         raise InvalidArgument(f"a checkpoint was loaded during a put to {namespace.prefix}")
     return stamp.put
 

@@ -19,7 +19,7 @@ import zlib
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
-from leasehold._errors import InvalidArgument
+from leasehold._errors import InvalidArgument, Unavailable
 from leasehold._listing import ObjectInfo, scan
 from leasehold._native import Client
 
@@ -45,6 +45,7 @@ class Cell(NamedTuple):
 class Place(NamedTuple):
     prefix: str
     generations: tuple[str, ...] = ("",)  # Newest first. The job writes in that one.
+    is_loading: bool = False  # Its controller may not have the checkpoint yet, so no call may run.
 
     @classmethod
     def after(cls, prefix: str, generations: Iterable[str]) -> "Place":
@@ -165,16 +166,15 @@ class Job:
     def namespace(self) -> Namespace:
         """Any process of the job may have loaded a checkpoint since this one last asked."""
         namespace, is_ours = self.look_up()
+        if namespace.place.is_loading:
+            raise Unavailable("a checkpoint is being loaded, or its load was cut short")
         if not is_ours:
             raise InvalidArgument(f"a job restarted from a checkpoint has taken {namespace.prefix}")
         return namespace
 
-    def move_to(self, place: Place, trusted: dict[str, int]) -> Namespace:
+    def move_to(self, place: Place) -> None:
         """This changes no row in either place."""
-        namespace = self.at(place)
-        namespace.note(namespace.trusted_key, json.dumps(trusted))
-        namespace.note(self._home_key, json.dumps(place))
-        return namespace
+        self.at(place).note(self._home_key, json.dumps(place))
 
     def take(self, namespace: Namespace) -> None:
         """From now on, the calls of any other job that had it fail."""
@@ -191,8 +191,8 @@ class Job:
         while True:
             known = self._namespace
             home, owner = self._client.get_many([self._home_key, known.owner_key])
-            prefix, generations = json.loads(home) if home else known.place
-            if (place := Place(prefix, tuple(generations))) == known.place:
+            prefix, generations, is_loading = json.loads(home) if home else known.place
+            if (place := Place(prefix, tuple(generations), is_loading)) == known.place:
                 is_first = owner is None and prefix == self._first.prefix
                 return known, is_first or owner == self._home_key.encode()
             self._namespace = self.at(place)

@@ -101,12 +101,20 @@ class _Rank:
                 why = f"rank {rank} has gone"
             else:
                 if time.monotonic() > self._sent_at + SILENCE_SECONDS:
-                    self._put(self._sent)
+                    self._put_again()
                 continue
             if (message := self._take(key, 0)) is not None:
                 break
             raise Unavailable(f"step {self._seat.step} of {self._seat.name!r} was cut short: {why}")
         return message
+
+    def _put_again(self) -> None:
+        try:
+            self._put(self._sent)
+        except _errors.Full as error:  # The first may have been read, and the set be published.
+            raise Unavailable(
+                f"the outcome of step {self._seat.step} is unknown: {error}"
+            ) from error
 
     def _current_call(self, wait: float = 0.0) -> _Call | None:
         stored = self._client.get(self._call, wait=wait)
@@ -222,7 +230,9 @@ class Leader(_Rank):
         ]
 
     def send_version(self, version: int) -> None:
-        self._put({key: {"version": version} for key in self._keys("version")})
+        """The set is published whatever happens here. A rank that is not told is left in doubt."""
+        with contextlib.suppress(Error):
+            self._put({key: {"version": version} for key in self._keys("version")})
 
 
 class Follower(_Rank):

@@ -89,6 +89,8 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         # A call with a `wait` takes none of the threads that clears need in order to make room.
         schema, put = await aio.call(self._write, data, indexes, data_parser, wait=self._patience)
         cells = dict.fromkeys(indexes, dict.fromkeys(schema, f"{put:x}"))
+        for own in metadata._custom_backend_meta:  # The caller may read by it.
+            own.update(cells[indexes[0]])
         await self.notify_data_update(metadata.partition_ids[0], indexes, schema, cells)
 
     async def get_data(self, metadata: BatchMeta) -> TensorDict:
@@ -149,9 +151,15 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         )
         try:
             await aio.call(move.begin)
-            await load()
         except BaseException:
             await aio.call(move.undo)
+            raise
+        try:
+            await load()
+        except BaseException as error:
+            # TransferQueue wraps the controller's own refusal, and a lost answer, in one error.
+            was_refused = isinstance(error.__cause__, RuntimeError)
+            await aio.call(move.undo if was_refused else move.discard)
             raise
         await aio.call(move.finish)
 
