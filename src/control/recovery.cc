@@ -163,8 +163,7 @@ Result<bool> Recovery::may_displace(const Head& head, const Situation& situation
 // none, and nothing answers at its address.
 bool Recovery::may_do_without(const Turnout& turnout) {
   const Time now = context_.now();
-  std::vector<Member> up = turnout.absent;
-  std::erase_if(up, std::not_fn(std::mem_fn(&Member::up)));
+  const std::vector<Member> up = those_up(turnout.absent);
   const bool waited =
       turnout.absent.empty() ||
       timers_.age(Timers::Kind::kArrivals, turnout.absent.size(), up.size()) >= kColdStartWait;

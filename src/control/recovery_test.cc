@@ -116,6 +116,16 @@ TEST_F(ControllerTest, ANodeThatHasLongBeenDeadDoesNotPutItsMapBackAlone) {
   EXPECT_TRUE(heals());
 }
 
+TEST_F(ControllerTest, MembersThatWereDrainedAndStoppedDoNotHoldTheMapBack) {
+  SimCluster& sim = form(4);
+  for (const size_t node : {2, 3}) sim.order(0, "drain", node);
+  sim.run_for(10s);
+  for (const size_t node : {2, 3}) sim.stop_cleanly(node);
+  ASSERT_TRUE(heals());
+  sim.etcd().wipe();
+  EXPECT_TRUE(puts_map_back(sim, kColdStartWait + 2s));
+}
+
 TEST_F(ControllerTest, MembersThatAreGoneWithEtcdAreWaitedForUntilTheyAreForgotten) {
   SimCluster& sim = form(4);
   kill_all(sim, 4);

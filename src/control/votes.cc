@@ -1,5 +1,7 @@
 #include "control/votes.h"
 
+#include <set>
+
 #include "base/check.h"
 
 namespace leasehold::control {
@@ -8,6 +10,11 @@ namespace {
 constexpr Term kTermGap = 8;  // For edits that no voter has seen.
 
 }  // namespace
+
+std::vector<Member> those_up(std::vector<Member> members) {
+  std::erase_if(members, [](const Member& member) { return !member.up; });
+  return members;
+}
 
 Term top_term(const PartitionMap& map) {
   Term top = 0;
@@ -38,22 +45,34 @@ const Presence* Votes::leader() const {
   return best;
 }
 
+// Members that are gone with their machine count once, as they do for the safety of objects.
+size_t Votes::count_losses(const std::vector<Member>& members, bool are_gone) const {
+  std::set<std::string> hosts;
+  return std::ranges::count_if(members, [&](const Member& member) {
+    const auto is_there = [&](const Presence* voter) { return voter->member.host == member.host; };
+    return !are_gone || std::ranges::any_of(voters_, is_there) || hosts.insert(member.host).second;
+  });
+}
+
 // A write is acknowledged by `copies` nodes, and each had saved the map of its time. So a later
 // map that took one is known to a voter, unless the members that are absent or emptied are that
 // many, or have taken in new nodes. Either way, the voters were down meanwhile. That is ruled out
 // by their being most of the members, or by one that has run all along. If `copies` members that
-// were up are unknown, it takes both, since the voters may be the first of a stop in turn.
+// were up are unknown, it takes both, since the voters may be the first of a stop in turn. None of
+// this matters if every member that is up has run all along.
 Turnout Votes::turnout() const {
   Turnout turnout;
   size_t members = 0;
-  bool one_ran_on = false;
+  size_t up = 0;
+  size_t ran_on = 0;
   for (const Member& member : map_.members) {
     if (is_candidate(member) || situation_.forgets(member.id)) continue;
     ++members;
+    up += member.up ? 1 : 0;
     bool voted = false;
     for (const Presence* voter : voters_) {
       voted |= voter->member.id == member.id;
-      one_ran_on |= member.up && voter->member.incarnation == member.incarnation;
+      ran_on += member.up && voter->member.incarnation == member.incarnation ? 1 : 0;
     }
     if (voted) continue;
     const bool emptied = std::ranges::any_of(situation_.nodes, [&](const Presence& node) {
@@ -62,13 +81,16 @@ Turnout Votes::turnout() const {
     });
     (emptied ? turnout.emptied : turnout.absent).push_back(member);
   }
-  const size_t unknown = turnout.absent.size() + turnout.emptied.size();
-  const auto absent_up = std::ranges::count_if(turnout.absent, &Member::up);
-  const auto unknown_up = absent_up + std::ranges::count_if(turnout.emptied, &Member::up);
-  const bool most_voted = 2 * unknown < members;
-  turnout.suffices = unknown < map_.copies ? unknown == 0 || most_voted || one_ran_on
-                                           : most_voted && absent_up < map_.copies &&
-                                                 (unknown_up < map_.copies || one_ran_on);
+  const bool one_ran_on = ran_on > 0;
+  const bool most_voted = 2 * (turnout.absent.size() + turnout.emptied.size()) < members;
+  const size_t unknown =
+      count_losses(turnout.absent, one_ran_on) + count_losses(turnout.emptied, true);
+  const size_t absent_up = count_losses(those_up(turnout.absent), one_ran_on);
+  const size_t unknown_up = absent_up + count_losses(those_up(turnout.emptied), true);
+  turnout.suffices = unknown == 0 || (one_ran_on && ran_on == up) ||
+                     (unknown < map_.copies ? most_voted || one_ran_on
+                                            : most_voted && absent_up < map_.copies &&
+                                                  (unknown_up < map_.copies || one_ran_on));
   return turnout;
 }
 

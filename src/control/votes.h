@@ -34,11 +34,14 @@ class Votes {
   PartitionMap recovered_map(uint64_t run) const;
 
  private:
+  size_t count_losses(const std::vector<Member>& members, bool are_gone) const;
+
   const PartitionMap& map_;
   const Situation& situation_;
   std::vector<const Presence*> voters_;  // That remember a map of this cluster.
 };
 
+std::vector<Member> those_up(std::vector<Member> members);
 Term top_term(const PartitionMap& map);
 
 }  // namespace leasehold::control
