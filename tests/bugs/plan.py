@@ -11,7 +11,9 @@ PYTHONS = {
 FIRST = []
 
 # Open bugs that show in every run. Such a case fails the suite if it passes.
-OPEN = set()
+OPEN = {
+    "etcd/rebooted_machine_starts_a_rival_cluster",
+}
 
 # Open bugs that a run may miss.
 OPEN_AND_RACING = set()
