@@ -11,7 +11,7 @@ import pytest
 
 import leasehold
 from leasehold import aio
-from waiting import total, until_total
+from waiting import total, until, until_total
 
 MIB = 1 << 20
 
@@ -23,6 +23,7 @@ class Relay:
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
         self.accepted = []
+        self.held = {}  # A barrier for each socket whose bytes wait for it.
         host, port = node.addresses.split(":")
         threading.Thread(target=self.serve, args=[(host, int(port)), ignored], daemon=True).start()
 
@@ -35,10 +36,11 @@ class Relay:
                 for ends in [(near, far), (far, near)]:
                     threading.Thread(target=self.copy, args=ends, daemon=True).start()
 
-    @staticmethod
-    def copy(source, target):
+    def copy(self, source, target):
         with contextlib.suppress(OSError):
             while data := source.recv(MIB):
+                if barrier := self.held.get(source):
+                    barrier.wait()
                 target.sendall(data)
         with contextlib.suppress(OSError):
             target.shutdown(socket.SHUT_RDWR)
@@ -127,6 +129,29 @@ def test_puts_that_are_cancelled_on_their_way_break_no_shared_connection(node, c
         shared.send(b"")  # It raises if the relay has seen the connection end.
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("later", [b"later", None])
+def test_a_cancelled_put_does_not_land_on_a_later_write(node, client, later):
+    relay = Relay(node)
+    awaited, held = aio.AsyncClient(relay.address, transport="tcp"), threading.Barrier(2)
+
+    async def main():
+        await awaited.put("key", b"first")
+        relay.held = {relay.accepted[0]: held}
+        doomed = asyncio.create_task(awaited.put("key", b"cancelled"))
+        await asyncio.to_thread(until, lambda: held.n_waiting)
+        # A thread's call takes another connection, since the tasks have this one.
+        idle = asyncio.create_task(awaited.put("after", b"x"))
+        await asyncio.sleep(0.05)
+        await cancel(doomed)
+        awaited.client.put("key", later) if later else awaited.client.remove("key")
+        relay.held = {}
+        held.wait()
+        await idle
+
+    asyncio.run(main())
+    assert client.get("key") == later
 
 
 def test_a_cancelled_put_gives_up_its_part_of_a_limit(node, awaited, client):

@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "client/abandoned_writes.h"
 #include "client/damaged_copies.h"
 #include "client/hedging.h"
 #include "client/janitor.h"
@@ -33,6 +34,7 @@ class Core {
   const uint64_t salt;  // Spreads clients over the copies of a hot object.
   Router router;
   Hedging hedging;
+  AbandonedWrites abandoned_writes;
   ReadLog read_log;
   DamagedCopies damaged_copies;
   Placement placement{salt};

@@ -4,6 +4,7 @@
 #include "base/error.h"
 
 #include "client/lookup.h"
+#include "client/questions.h"
 #include "client/recall.h"
 #include "client/reservations.h"
 #include "wire/queue_messages.h"
@@ -23,6 +24,7 @@ constexpr uint64_t kSlice = 256 * kKiB;
 
 // A larger value is worth its own packets, and is spared the agent's copies.
 constexpr uint64_t kLargestByAgent = 128 * kKiB;
+constexpr Duration kTakenPastDeadline = 1min;  // Nodes shed a write far sooner.
 // A task queues up to this much whole, and so can share its connection.
 constexpr uint64_t kLargestShared = std::min<uint64_t>(kMiB, kReserveFirst);
 
@@ -100,6 +102,7 @@ class Writes final : public Conversation {
     for (size_t i = 0; i < items_.size() && left_ > 0; ++i) {
       if (!states_[i].done) settle(i, going.error());
     }
+    note_abandoned();
   }
 
   bool in_doubt(size_t i) const { return !results_[i].ok() && states_[i].first_floor != 0; }
@@ -136,13 +139,53 @@ class Writes final : public Conversation {
   void attempt(const Routes& routes) {
     tick_ = wire::tick_of(routes.map);
     Unsent unsent{routes, {call_, *this}, {call_, *this}, {call_, routes}};
+    const std::vector<size_t> unfenced = fence_abandoned(routes);
     for (size_t i = 0; i < items_.size(); ++i) {
-      if (states_[i].done) continue;
+      if (states_[i].done || std::ranges::binary_search(unfenced, i)) continue;
       states_[i].needs_room ? reserve_and_route(i, unsent) : route(routes, i, unsent.unreserved);
     }
     send_reserved(unsent);
     unsent.unreserved.run();
     if (!too_old_.empty()) ask_second_copies(routes);
+  }
+
+  // The queue's writes have keys of their own, and are made by brief calls or are finishes.
+  void note_abandoned() {
+    for (size_t i = 0; i < items_.size() && !call_.brief() && kind_ != WriteKind::kFinish; ++i) {
+      if (!in_doubt(i) || results_[i].error().code != Errc::kInterrupted) continue;
+      call_.core().abandoned_writes.add(states_[i].hash, states_[i].id,
+                                        call_.deadline() + kTakenPastDeadline, boot_time());
+    }
+  }
+
+  // Gives, in order, the items that may not be sent yet.
+  std::vector<size_t> fence_abandoned(const Routes& routes) {
+    AbandonedWrites& abandoned = call_.core().abandoned_writes;
+    if (abandoned.empty()) return {};
+    Questions fences(call_);
+    std::vector<std::pair<size_t, uint64_t>> asked;
+    for (size_t i = 0; i < items_.size(); ++i) {
+      const PartitionId partition = routes.map.partition_of(states_[i].hash);
+      Endpoint* const head = routes.head_of(partition);
+      if (states_[i].done || head == nullptr) continue;
+      for (const uint64_t id : abandoned.ids_of(states_[i].hash)) {
+        fences.add(*head, wire::Recall{items_[i].key, routes.partition(partition).term, id},
+                   kNever);
+        asked.emplace_back(i, id);
+      }
+    }
+    const std::vector<Result<std::string>> answers = fences.ask();
+    std::vector<size_t> unfenced;
+    for (size_t n = 0; n < asked.size(); ++n) {
+      const auto [i, id] = asked[n];
+      if (answers[n].ok()) {
+        abandoned.note_fenced(states_[i].hash, id);
+      } else if (unfenced.empty() || unfenced.back() != i) {
+        unfenced.push_back(i);
+        on_failure(i, answers[n].error(), false);
+      }
+    }
+    return unfenced;
   }
 
   void ask_second_copies(const Routes& routes) {

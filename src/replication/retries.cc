@@ -27,6 +27,14 @@ Verdict repeat(const Locked& at, Pending& pending) {
   return Status::kBusy;
 }
 
+// A write that has its version already comes before any that follows.
+Status fence_off(const Locked& at, const wire::Recall& write) {
+  if (at.role().term != write.term || !at.role().is_head()) return Status::kWrongNode;
+  if (at.replica.logged(at, write.id) == 0)
+    at.partition.fence.raise(write.id, at.replica.next_version(at), at.shard.now());
+  return Status::kOk;
+}
+
 }  // namespace
 
 Verdict give_version(const Locked& at, Pending& pending) {
@@ -71,6 +79,7 @@ void carry_forward(const Locked& at, Upload& write) {
 // In a whole partition, what is settled here is on every copy, and nothing is staged elsewhere.
 std::pair<Status, Version> recall(const Locked& at, const wire::Recall& write) {
   const Role& role = at.role();
+  if (write.first_floor == 0) return {fence_off(at, write), 0};
   if (role.term != write.term || !at.answers_reads()) return {Status::kWrongNode, 0};
   if (at.pending_for(Key(write.key)) != nullptr) return {Status::kBusy, 0};
   const bool whole = role.enough_copies && role.filled_others == role.others.size() &&
