@@ -1,0 +1,61 @@
+# Tests and promises that changed for 0.3.0
+
+A model that wrote none of these changes judged them by reading, from 295c2d8 to 715642e. It ran nothing. Rows marked
+**Looser** are weaker than their cause requires. Each gives its repair, which had not been made at 715642e.
+[Earlier changes](test-changes.md) were judged in the same way.
+
+## Tests and checkers of 0.2.0
+
+| Change | Verdict |
+|---|---|
+| Simulator, queues: two takers are excused by a failover, and no longer by any new epoch | Stricter in moves. **Looser** where one head gives both in one epoch while some other node goes down. Repair: fail on that too |
+| `check_step`: terms may jump when the hashing changes | **Looser.** They may also fall. Repair: refuse a lower term |
+| `check_step`: a second holder of a lost machine may be written off | **Looser.** `fell_back` accepts the departure of any member. Repair: require that machine, as `erases_too_soon` does |
+| A set of weights with a `ttl` leaves three keys, where it left none | **Weaker**, and the old test was right. It is the price of [a worse bug's fix](bug-weights-losers-ttl-ends-the-winner.md). Repair: keep the old assertion as an open case |
+| `check_step` passes a map that was put back | Needed, since it is no step from the last. Reads are still checked |
+| The simulator's `--etcd-losses` has no joins, loses machines only from a whole cluster, and sends `forget` in a cluster of two. One recovery test excuses the time on a backup | New excuses, in new tests only. They step around open bugs and the wait for `forget`, so those tests say nothing of them |
+| Simulator: a host is one loss; neither one copy nor old copies that were given up excuse a loss; an eviction needs k callers, and not k grants; a read object must go | Stricter. The probe for giving up went with its code |
+| Simulator: `consume_one` wants k hits, and no longer an unchanged map; the reply to a remove that has ended is credited to no later call | As strict |
+| Chaos: no fault excuses an early eviction, and a loss excuses only its own partitions | Stricter |
+| Chaos: the shim, and not uptime, shows that a clock step arrived | As strict. The step is the same, and time may no longer go back |
+| Unread objects stay kept when their lease's node restarts or is lost (two tests); a lone copy is not written off after 30 s; a waiting put holds no room on its other copy; a replaced value leaves `results` | The old tests asserted the bugs. The new ones are as exact |
+| Read counts, backlogs, tombstones and marks follow new messages and calls | As strict. Each case whose mechanism remains has a counterpart, at the same thresholds |
+| Ctrl-C at any moment calls the get with no lambda between | Narrower, with cause: on Python 3.10 the test's own lambda could drop the value. The assertion is the same |
+| New set-ups: a prefix beside a merge, full tables at a restart, a cluster made anew, old snapshots, layers of an older release | As strict. Each restores the test's premise, and its final assertions are the same |
+| Publishing also lists its own shards; protocol 3; moved fixtures; fuzzers; mutants | They follow the code |
+
+## The programs in `tests/bugs/cases`
+
+201 were compared, token by token, with the programs that first showed the bugs. Those that were written as cases have no earlier form.
+
+| Change | Verdict |
+|---|---|
+| Verdicts that said "all is well" now say "the bug showed" | Each is the exact negation, with the same limits |
+| Sizes, counts, times, threads and flags; five proxies on one class | Kept, but for the rows below. Some optional variants went, and set-ups wait for a whole cluster in one way |
+| The `py313_` and `py314_` cases run on Python 3.15 | **Looser.** Their bugs were seen on 3.13 and 3.14 only. Repair: run them on 3.14 |
+| `logins_of_sixty_nodes_swamp_etcd` counts only `Unavailable` | **Looser.** It counted every error. Repair: count every get that is not right |
+| `fetch_never_tries_the_intact_copy` reads by shared memory | **Looser.** It read by TCP. Repair: `socket_dir="none"` |
+| A case that missed its moment runs up to four times, silently | Sound in five cases, which stop before they measure. **Looser** in `put_load_drops_read_hints`, `read_hints_wait_behind_puts` and `short_pause_hides_a_nodes_items`, which discard a measurement after a failover that may be the product's fault. Repair: fail their set-up, as before, and print every retry |
+| Ranks pass `run=` | The call now requires it. Rival runs get different ones, and the verdicts are the same |
+| `refused_publish_becomes_current` lets `Unavailable` pass | As strict for `Full`, which must still occur. The fix is a truthful error: such a set may still become current |
+| `ready_while_both_copies_share_a_host` forgets the absent machine | As strict. Copies no longer come together without that |
+| `empty_etcd_never_refilled_after_an_earlier_restart` compares epochs before etcd is emptied | As strict. A refill raises the epoch on purpose |
+| Two upgrade cases start from a release's archive, and not its program | As strict |
+
+## Promises that became weaker
+
+| Now | Judgement |
+|---|---|
+| The cluster heals by itself only if fewer than `copies` machines are lost with etcd's data | A new condition. It trades waiting for safety. It does not cover a restarted survivor of two, which also waits for `forget` |
+| With as many machines as copies and one down, puts wait for it or for `forget`. So do the keys of a lone copy | The price of fixes for lost data |
+| When every copy was down, old keys are served only after the new ones are merged in | Slower, and with no room it does not end. That is a new bug, and a known issue with no case |
+| A reader that dies, and whose node then restarts or stalls, leaves its object kept. A client that never releases must claim | A new leak, chosen over the loss of unread objects. It is a known issue |
+| With `reads` over 1, a lost release allows one more read | A condition that excuses an open bug. The old text also allowed a lost release |
+| Three keys outlast the `ttl` of weights | A new leak, and not among the known issues |
+| A rank that dies before it has met the others is missed at `timeout`, and not in 20 s. Ranks with no process group need `run=` | The first narrows a promise to what the code does. The second is the price of a fix |
+| A field that workers overwrite during a TransferQueue save may be missing after a load. A load needs room beside the job's samples | The first excuses what is left of a bug: an error, where it gave wrong data. The second is the price of a fix |
+| `remove_prefix` does not count keys whose every copy is down. Reads under `aio.call` count early if it writes | They describe open bugs, and both are known issues |
+| An item has one taker unless its head is marked down. Items may be withheld for a lease TTL, and not 1.25 s, if the old head cannot pass its leases on | They replace a condition that allowed two takers after a cut |
+| Tombstones with no checkpoint refuse new keys; listings are partial with too few nodes; checkpoints take 1/60 of the table | The price of two stronger promises, on old copies and on listings |
+| Clock rates differ by under 10%, and a pause shows on one of two clocks | New assumptions. Steps back of any size are now allowed |
+| `/readyz` stays 200; a secret is changed with every node stopped; beyond 4,096 asyncio calls, a `timeout` counts from the call's turn | Narrower, by design |
