@@ -48,7 +48,7 @@ struct ClientOptions {
 struct PutOptions {
   Retention retention;
   bool if_absent = false;
-  Duration wait{0};  // How long to queue for room, first come first served.
+  Duration wait{0};  // How long to wait for room. What is freed goes to earlier waiters first.
 };
 
 struct PutItem {

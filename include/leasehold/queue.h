@@ -1,5 +1,6 @@
 // A work queue: writers put items, and takers get them without knowing their keys. Each item is
-// leased to one taker at a time, and stays until one of them says that it is done.
+// leased to one taker at a time, unless its node fails, and stays until one of them says that it is
+// done.
 #pragma once
 
 #include <functional>

@@ -13,7 +13,7 @@ using Duration = std::chrono::nanoseconds;
 using Bytes = std::span<const std::byte>;
 using MutableBytes = std::span<std::byte>;
 
-// Orders the writes of one key. A version is never used twice.
+// Orders the writes of one key. A cluster never uses a version twice.
 using Version = uint64_t;
 
 inline constexpr size_t kMaxKeySize = 1024;

@@ -1,4 +1,4 @@
-"""Publishes sets of model weights, so that a reader gets one version whole or none of it.
+"""Publishes sets of model weights, so that a fetch that returns gives one version, whole.
 
 The ranks of a trainer each publish their own shards, and those of a sampler each fetch their own,
 however differently the two are sharded.
