@@ -25,7 +25,7 @@ pytest := .venv/bin/pytest --quiet -p no:cacheprovider
 chaos := .venv/bin/python -m tests.chaos run --leasehold build/leasehold
 side_by_side := $(MAKE) --no-print-directory --jobs $(LANES) --output-sync=target SIDE_BY_SIDE=1
 # The oldest Python that the package supports, and the newest. micromamba installs them.
-other_pythons := 3.10 3.15
+other_pythons := 3.10 3.14 3.15
 python_tests := test-python-package test-transfer-queue test-commands test-other-pythons
 short_chaos := chaos-one-node chaos-cluster chaos-batches
 
@@ -116,7 +116,7 @@ build/python-%/installed: $(package_files) | test-setup
 	$(@D)/bin/pip install --quiet --config-settings build-dir=build-wheel-$* . pytest pytest-timeout
 	@touch $@
 
-test-other-pythons: build-other-pythons ## Test when reads count on the oldest and the newest Python
+test-other-pythons: build-other-pythons ## Test when reads count on the oldest and the newest Pythons
 	set -e; for version in $(other_pythons); do \
 	  build/python-$$version/bin/pytest --quiet -p no:cacheprovider \
 	    python/tests/test_aio.py python/tests/test_*_reads.py; \

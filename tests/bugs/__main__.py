@@ -81,6 +81,7 @@ def run(case, flags, lanes):
         )
         if done.returncode != Exit.MISSED_MOMENT:
             break
+        print(f"{'missed':7} {case}: {done.stdout.strip().splitlines()[-1][:160]}", flush=True)
     lanes.put(cores)
     outcome = judge(case, done.returncode, has_marks=not flags)
     last = (done.stdout.strip() or "it printed nothing").splitlines()[-1]

@@ -3,8 +3,8 @@
 # Cases whose name begins with one of these run under that interpreter.
 PYTHONS = {
     "py310": "build/python-3.10/bin/python",
-    "py313": "build/python-3.15/bin/python",
-    "py314": "build/python-3.15/bin/python",
+    "py313": "build/python-3.14/bin/python",
+    "py314": "build/python-3.14/bin/python",
 }
 
 # The longest cases, which start first.
@@ -12,6 +12,21 @@ FIRST = []
 
 # Open bugs that show in every run. Such a case fails the suite if it passes.
 OPEN = {
+    "cluster/node_cut_from_clients_is_never_replaced",
+    "cluster/remove_prefix_undercounts",
+    "cluster/repair_loses_key_whose_record_is_damaged",
+    "cluster/repair_never_ends_on_full_nodes",
+    "etcd/one_death_without_etcd_stops_three_nodes",
+    "etcd/versions_fall_after_rebuild",
+    "operator/cluster_whose_last_node_was_killed_cannot_start",
+    "python/cancelled_aio_call_that_wrote_loses_reads",
+    "python/py314_get_then_os_exit_never_counts",
+    "python/tensor_resized_during_a_call",
+    "reads/crashed_readers_lease_is_forgotten_in_a_restart",
+    "store/large_put_evicts_scattered_objects_and_is_refused",
+    "store/overwrite_refused_when_table_is_full",
+    "store/restart_with_a_full_table_evicts_64_for_each_put",
+    "weights/ttl_leaves_three_kept_keys",
     "etcd/rebooted_machine_starts_a_rival_cluster",
 }
 

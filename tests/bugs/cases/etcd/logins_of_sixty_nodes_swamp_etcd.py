@@ -45,7 +45,7 @@ while time.time() - began < (400 if "--long" in sys.argv else 30):
     views = [s["cluster"] for s in rig.until(cluster.stats, 1) or []]
     newest = max(views, key=lambda v: v["epoch"], default={"members": [], "epoch": 0})
     up, reach = sum(m["up"] for m in newest["members"]), sum(v["etcd_reachable"] for v in views)
-    errors = rig.tally(client, stored)["Unavailable"]
+    errors = len(stored) - rig.tally(client, stored)["right"]
     fewest, failed = min(fewest, up), failed + errors
     rig.say(
         f"{reach} reach etcd, {up} members are up, {newest['epoch'] - start['epoch']} edits, "

@@ -40,10 +40,11 @@ while time.time() < end and done < len(keys):
     time.sleep(GAP)
     twice += sum(v is not None for v in others[done % 4].get_many(batch))
 stop.set()
-if cluster.view()["epoch"] != epoch:
+is_bug = twice > done // 20
+if cluster.view()["epoch"] != epoch and not is_bug:
     rig.missed_moment("a failover")
 rig.verdict(
-    twice > done // 20,
+    is_bug,
     f"{twice} of {done} consumed objects were delivered again {GAP} s later; "
     f"slowest first get {slowest:.3f} s",
 )

@@ -18,7 +18,7 @@ from tests.bugs import rig
 
 
 def main():
-    cluster = rig.Cluster(3, 128)
+    cluster = rig.Cluster(3, 128, socket_dir="none")
     os.environ["LEASEHOLD_HOST"] = "h0"
     c, model, file = (
         leasehold.Client(cluster.addresses),
