@@ -12,23 +12,32 @@ FIRST = []
 
 # Open bugs that show in every run. Such a case fails the suite if it passes.
 OPEN = {
+    "clients/remove_prefix_outlasts_timeout",
     "cluster/node_cut_from_clients_is_never_replaced",
     "cluster/remove_prefix_undercounts",
     "cluster/repair_loses_key_whose_record_is_damaged",
     "cluster/repair_never_ends_on_full_nodes",
     "etcd/one_death_without_etcd_stops_three_nodes",
+    "etcd/rebooted_machine_starts_a_rival_cluster",
     "etcd/versions_fall_after_rebuild",
+    "operator/client_can_write_segment_without_user_namespaces",
     "operator/cluster_whose_last_node_was_killed_cannot_start",
+    "operator/puts_refused_counts_stored_puts",
     "python/cancelled_aio_call_that_wrote_loses_reads",
     "python/py314_get_then_os_exit_never_counts",
     "python/tensor_resized_during_a_call",
     "reads/crashed_readers_lease_is_forgotten_in_a_restart",
     "store/large_put_evicts_scattered_objects_and_is_refused",
+    "store/one_bit_in_a_slots_expiry_spoils_an_open_view",
     "store/overwrite_refused_when_table_is_full",
+    "store/release_after_a_restart_frees_nothing",
     "store/restart_with_a_full_table_evicts_64_for_each_put",
     "weights/ttl_leaves_three_kept_keys",
-    "etcd/rebooted_machine_starts_a_rival_cluster",
 }
 
 # Open bugs that a run may miss.
-OPEN_AND_RACING = set()
+OPEN_AND_RACING = {
+    "clients/idle_fetch_connections_shut_out_other_clients",
+    "clocks/ttl_gains_time_in_each_repair",
+    "cluster/put_fails_after_one_crash_if_next_copy_restarted",
+}
