@@ -7,8 +7,8 @@ other puts refused. A refused put with no `wait` had evicted there too. And a pu
 
 **Cause.** A client took real room on each copy in turn, and renewed it for as long as it waited at the next, by the map that it began with.
 
-**Fix.** It first asks all the copies whether they have room, and waits at one that has none while it holds nothing. If it must wait at a second, it gives the
-first's room back after 1, 2, 4 and so on of the node's reminders, so that it is still served where both queues are long. It never waits while it holds room
+**Fix.** It first asks all the copies whether they have room, and waits at one that has none while it holds nothing. If it must wait at a second, it
+[keeps the first's room](bug-waiting-put-lost-its-room.md), so that it is still served where both queues are long. It never waits while it holds room
 on a later member. At each reminder it looks at the map.
 
 **Tests.** `LargePuts.ThatEitherCopyRefusesEvictNothingOnTheOther`, `ThatWaitAtACopyWhichLeavesTheChainGoToItsSuccessor` and

@@ -1,7 +1,5 @@
 #include "client/reservations.h"
 
-#include <bit>
-
 #include "base/error.h"
 #include "client/round.h"
 
@@ -79,21 +77,23 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
     if (!routes_.map.members[member].up)
       return Error{Errc::kUnavailable, "a copy of the key's partition is down"};
   }
+  bool met_full = false;
   if (members.size() > 1) {
     const auto answers =
         ask_for_room(call, routes_, members, {put.id, put.size, left_until(until), true});
     for (const Result<Room>& answer : answers) LH_TRY(answer);
     const auto full =
         std::ranges::find(answers, Room::kNotThere, [](const auto& answer) { return *answer; });
-    if (full != answers.end()) put_first(members, members[full - answers.begin()]);
+    met_full = full != answers.end();
+    if (met_full) put_first(members, members[full - answers.begin()]);
   }
-  return reserve_in_turn(call, put, until, members);
+  return reserve_in_turn(call, put, until, members, met_full);
 }
 
-// It holds room at one copy while it waits at another for longer each time, so that it is served in
-// the end even where both have long queues.
-Result<> Reservations::reserve_in_turn(Call& call, const Put& put, Time until, Members members) {
-  uint64_t waits = 0;
+// Room that came at once is given back if another copy then makes it wait. Room that it has waited
+// for is kept, or it would never have both where both copies have queues.
+Result<> Reservations::reserve_in_turn(Call& call, const Put& put, Time until, Members members,
+                                       bool met_full) {
   for (size_t i = 0; i < members.size();) {
     const uint16_t member = members[i];
     const bool may_wait = member >= members[0];
@@ -111,7 +111,7 @@ Result<> Reservations::reserve_in_turn(Call& call, const Put& put, Time until, M
     }
     if (room.ok() && *room == Room::kBeingMade) {
       call.progressed(boot_time());
-    } else if (!room.ok() || (i > 0 && std::has_single_bit(++waits))) {
+    } else if (!std::exchange(met_full, true) || !room.ok()) {
       give_back([&](const Held& each) { return each.put.id == put.id && !is_here(each); });
       put_first(members, member);
     }

@@ -43,8 +43,18 @@ std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id,
     serve_locked(evictor);
     if (size > 0 && !may_pass(queue_.end(), size, obstacle_of(retention))) return std::nullopt;
   }
-  if (evicting_) store_.evict_bytes(store::footprint(size), evictor);
-  return store_.reserve(size, evictor);
+  std::optional<store::Room> room = store_.reserve(size, evictor);
+  if (room) repay(evictor, store::footprint(size));
+  return room;
+}
+
+// A victim may be far larger than the put, and then pays for later puts too.
+void RoomQueue::repay(store::Evictor& evictor, uint64_t taken) {
+  const uint64_t needed = evicting_for_;
+  if (needed == 0 || store_.free_for(needed) >= store::footprint(needed)) return;
+  const int64_t debt = debt_ += static_cast<int64_t>(taken);
+  if (debt <= 0) return;
+  debt_ -= static_cast<int64_t>(store_.evict_bytes(std::min<uint64_t>(debt, taken), evictor));
 }
 
 void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, Waiter waiter) {
@@ -223,8 +233,10 @@ bool RoomQueue::conclude(Request& request, std::optional<store::Room> room,
 }
 
 void RoomQueue::evict_for_waiter(store::Evictor& evictor) {
-  evicting_ = evicting_ && waiting_ > 0;
-  if (waiting_ == 0) return;
+  if (waiting_ == 0) {
+    evicting_for_ = 0;
+    return;
+  }
   store::Effort effort{.victims = kTimerVictims};
   uint64_t number = 0;
   uint64_t size = 0;
@@ -235,7 +247,9 @@ void RoomQueue::evict_for_waiter(store::Evictor& evictor) {
     const auto request = std::ranges::find_if(queue_, [&](const Request& each) {
       return each.stage != Stage::kWaiting && each.try_at <= began;
     });
-    evicting_ = request != queue_.end() && request->stage == Stage::kEvicting;
+    const bool evicting = request != queue_.end() && request->stage == Stage::kEvicting;
+    evicting_for_ = evicting ? request->size : 0;
+    debt_ = 0;
     if (request == queue_.end()) return;
     if (!may_pass(request, request->size, Obstacle::kKeep)) {
       request->stage = Stage::kWaiting;
@@ -251,7 +265,7 @@ void RoomQueue::evict_for_waiter(store::Evictor& evictor) {
   if (request == queue_.end() || !conclude(*request, std::move(room), effort, began)) return;
   dequeue(request);
   recount();
-  evicting_ = false;
+  evicting_for_ = 0;
 }
 
 void RoomQueue::choose_smaller() {

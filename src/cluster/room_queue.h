@@ -102,6 +102,7 @@ class RoomQueue {
   // Hands over the room if there is any, and says so. Otherwise it notes what the try has shown.
   bool conclude(Request& request, std::optional<store::Room> room, const store::Effort& effort,
                 Time began) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void repay(store::Evictor& evictor, uint64_t taken);
   void answer_question(const wire::Reserve& request, const Waiter& waiter);
   void choose_smaller() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void serve_locked(store::Evictor& evictor) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -122,7 +123,9 @@ class RoomQueue {
   // The two sizes, so that the usual case takes no lock.
   alignas(kCacheLine) std::atomic<size_t> waiting_{0};
   std::atomic<size_t> holding_{0};
-  std::atomic<bool> evicting_{false};  // For a waiter, so other puts must not live on what is free.
+  // The size that the timer evicts for, if any. Other puts must not live on what it frees.
+  std::atomic<uint64_t> evicting_for_{0};
+  std::atomic<int64_t> debt_{0};  // What they have taken in this step, less what they have evicted.
 };
 
 }  // namespace leasehold::cluster

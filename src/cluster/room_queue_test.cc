@@ -235,6 +235,52 @@ TEST(TinyObjects, AreEvictedForALargePutInStepsThatHoldNoLock) {
   EXPECT_EQ(answer->status, wire::Status::kOk);
 }
 
+// The timer has taken one step for a large put. The next victims are large, and it needs four.
+class BetweenSteps : public testing::Test {
+ protected:
+  static constexpr uint64_t kTiny = 2048 + 32768;
+  static constexpr uint64_t kLarge = 64 * kKiB;
+  static constexpr uint64_t kMemory = kTiny * 16 + 64 * kLarge;
+
+  void SetUp() override {
+    for (uint64_t i = 0; i < kTiny; ++i) ASSERT_TRUE(store_.put_size(std::to_string(i), 16));
+    store_.step_clock(1s);
+    for (uint64_t i = kTiny; i < kTiny + 64; ++i)
+      ASSERT_TRUE(store_.put_size(std::to_string(i), kLarge));
+    rooms_.reserve(evictor_, {1, kTiny * 16 + 4 * kLarge}, {answer_});
+    rooms_.evict_for_waiter(evictor_);
+    ASSERT_FALSE(answer_->status);
+    ASSERT_EQ(evicted(), 0);
+  }
+
+  uint64_t evicted() { return store_.count(store::kEvictions) - kTiny; }
+
+  store::TestStore store_{kMemory};
+  ManualClock clock_;
+  RoomQueue rooms_{*store_, clock_, 10s};
+  store::Evictor evictor_;
+  std::shared_ptr<Answer> answer_ = std::make_shared<Answer>();
+};
+
+TEST_F(BetweenSteps, PutsTogetherEvictAsMuchAsTheyTake) {
+  std::vector<store::Room> taken;
+  for (uint64_t i = 0; i < 2 * kLarge / 16; ++i)
+    taken.push_back(rooms_.take(evictor_, 0, 16).value());
+  EXPECT_EQ(evicted(), 2);
+}
+
+TEST_F(BetweenSteps, PutsThatComeAndGoEvictNothingOnceEnoughIsFree) {
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(rooms_.take(evictor_, 0, kLarge));
+  EXPECT_LE(evicted(), 5);
+  rooms_.evict_for_waiter(evictor_);
+  EXPECT_EQ(answer_->status, wire::Status::kOk);
+}
+
+TEST_F(BetweenSteps, APutThatCannotFitEvictsNothing) {
+  EXPECT_FALSE(rooms_.take(evictor_, 0, kMemory + 1));
+  EXPECT_EQ(evicted(), 0);
+}
+
 TEST(TinyObjects, ThatLeaveTooManyHolesAreNotSearchedAgainAfterEachRequest) {
   if (kSanitized) GTEST_SKIP() << "it takes over a million holes";
   constexpr uint64_t kHoles = 1'100'000;

@@ -92,13 +92,19 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effo
   }
 }
 
-void Store::evict_bytes(uint64_t wanted, Evictor& evictor) {
+uint64_t Store::evict_bytes(uint64_t wanted, Evictor& evictor) {
   uint64_t evicted = 0;
   while (evicted < wanted) {
     const std::optional<uint64_t> freed = evict_one(evictor);
     if (!freed) break;
     evicted += footprint(*freed);
   }
+  return evicted;
+}
+
+uint64_t Store::free_for(uint64_t size) const {
+  const uint64_t spared = zone_.spared_by(footprint(size)).bytes;
+  return std::max(arena_.free_bytes(), spared) - spared;
 }
 
 bool Store::could_fit(uint64_t length, uint32_t first_shard) const {

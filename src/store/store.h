@@ -55,8 +55,10 @@ class Store {
     Effort effort;
     return reserve(size, evictor, effort);
   }
-  // Evicts at least that much, if there is so much.
-  void evict_bytes(uint64_t wanted, Evictor& evictor);
+  // Evicts at least that much, if there is so much. Gives how much it was.
+  uint64_t evict_bytes(uint64_t wanted, Evictor& evictor);
+  // The free bytes that a value of that size may use.
+  uint64_t free_for(uint64_t size) const;
   // Handles the timers that are due. Call it every options().tick().
   void expire();
   void keep_room_for_pages();  // See Table.

@@ -170,6 +170,29 @@ TEST_F(LargePuts, KeepTheirPlaceOnAFullCopyAndHoldNothingOnTheOtherWhileTheyWait
   }
 }
 
+TEST_F(LargePuts, KeepTheRoomThatTheyHaveWaitedForWhileTheyWaitAtTheOtherCopy) {
+  start(2, {"--memory", "32MiB", "--stall-timeout", "2s"});
+  const std::array<Raw, 2> rivals{Raw(nodes_[0]->address(), wire::Role::kControl),
+                                  Raw(nodes_[1]->address(), wire::Role::kControl)};
+  const auto hold_room = [&](size_t node) {
+    return rivals[node].call(wire::Reserve{1, 30 * kMiB}).header.status == wire::Status::kOk;
+  };
+  ASSERT_TRUE(hold_room(0) && hold_room(1));
+  auto waiting = std::async([&] { put("key", test_value(0, kShard), {.wait = kPatience}); });
+  ASSERT_TRUE(
+      eventually([&] { return hold_room(0) && hold_room(1) && total("room_waiters") == 1; }));
+  const size_t second = stat(0, "room_waiters");
+  const size_t first = 1 - second;
+  rivals[first].call(wire::Cancel{1});
+  ASSERT_TRUE(eventually([&] { return hold_room(second) && stat(second, "room_waiters") == 1; }));
+  for (const Time end = boot_time() + 1500ms; boot_time() < end;) {
+    ASSERT_TRUE(hold_room(second));
+    ASSERT_EQ(stat(first, "writing_bytes"), kShard);
+  }
+  rivals[second].call(wire::Cancel{1});
+  waiting.get();
+}
+
 TEST_F(LargePuts, ThatEitherCopyRefusesEvictNothingOnTheOther) {
   start(2, {"--memory", "32MiB", "--stall-timeout", "1h"});
   for (const auto& fuller : nodes_) {
