@@ -17,8 +17,8 @@ into such a tombstone, and the key missed until its newer value came. The simula
 
 **A bug of the fix,** found by reading it. A holder with no room for the newer kept values stayed stuck, and its older keys could not be read to make
 room. After 3 s such a partition now moves to a member that has room, as in a drain (`Planner.AMergeMovesOffAHolderThatHasNoRoomForIt`,
-`RollingRestart.EveryKeyComesBackThoughANodeHasNoRoomForWhatItMissed`). That needs members with no part in it yet. In a cluster too small to have them,
-it counts in `partitions_no_room` until kept objects are removed or a node is added.
+`RollingRestart.EveryKeyComesBackThoughANodeHasNoRoomForWhatItMissed`). That needs members with no part in it yet. For a cluster too small to have them,
+see [the merge that had no room](bug-merge-had-no-room.md).
 
 **Tests.** `Planner.NoDataIsSentToStandInsAfterEveryNodeHasStoppedInTurn` and `RollingRestart.WithOneCopyMovesOnlyWhatWasWrittenMeanwhile`.
 The simulator makes such a merge about once a seed.

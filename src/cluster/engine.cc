@@ -62,7 +62,7 @@ control::Report Engine::report() {
     objects_of_ = replica.store().state().cluster;
   const Lock lock(mutex_);
   report_.objects_of = objects_of_;
-  report_.kept_bytes = replica.kept_bytes();
+  report_.kept_bytes = std::max(report_.kept_bytes, replica.kept_bytes());
   report_.can_group = !replica.store().had_grouped_keys();
   return report_;
 }
@@ -92,6 +92,9 @@ void Engine::tick(Context& context) {
 void Engine::tend_shard(Context& context, uint32_t shard, size_t& sweep_budget,
                         control::Report& report) {
   const Locked first = replica.lock(context, shard);
+  report.kept_bytes +=
+      static_cast<uint64_t>(first.shard.kept_share_of_table() *
+                            static_cast<double>(replica.store().capacity()) / store::kShards);
   mirrors.expire(first);
   lapse_claims(first);
   retell_news(first);

@@ -330,7 +330,7 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
   if (!active()) return done(fail(Errc::kUnavailable, "this node is stopping"));
   const nlohmann::json op = request.value("op", nlohmann::json());
   if (op == "vouch") return done(freshness_.answer(request));
-  if (op == "ping") return done(pong_text(presence_.report.kept_bytes, context_.map->epoch));
+  if (op == "ping") return done(pong_text(data_.report().kept_bytes, context_.map->epoch));
   if (op == "map") return done(freshness_.share_map());
   if (op == "placement") return done(describe_placement(*context_.map).dump());
   const Result<Order> order = parse_order(request, *context_.map);
@@ -343,7 +343,7 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
 
 void Controller::submit(std::list<PendingOrder>::iterator pending) {
   if (!pending->pacer.start(context_.now())) return;
-  record_order(context_, pending->order, presence_.report.kept_bytes,
+  record_order(context_, pending->order, data_.report().kept_bytes,
                [this, pending](const Result<>& recorded) {
                  if (!recorded.ok() && recorded.error().code == Errc::kUnavailable &&
                      context_.now() < pending->deadline) {

@@ -26,7 +26,9 @@ struct Report {
   std::vector<PartitionTerm> checked;   // This node has checked its old copy against the head.
   bool can_group = false;  // Since it started, it has held no key that hashing by group would move.
   uint64_t objects_of = 0;  // The cluster of which it holds, or has held, an object. Otherwise 0.
-  uint64_t kept_bytes = 0;  // That cannot be evicted. It is told to peers, and not to etcd.
+  // That cannot be evicted, or the share of memory that equals their share of the table, if that is
+  // more. It is told to peers, and not to etcd.
+  uint64_t kept_bytes = 0;
 
   bool operator==(const Report&) const = default;
   LH_FIELDS(m.filled, m.restored, m.no_room, m.unreachable, m.quiet, m.checked, m.can_group,

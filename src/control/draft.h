@@ -128,6 +128,10 @@ bool may_end_shunning(const Draft& draft, MemberIndex index);  // outcasts.cc
 // Whether the newer layers, and any chain above them, can be merged into the oldest.
 bool can_revive_oldest_layer(const Draft& draft, const Partition& partition);  // stand_ins.cc
 void put_oldest_layer_first(Partition& partition);                             // stand_ins.cc
+// Whether the chain is to become a layer.
+bool must_give_way(const Draft& draft, const Partition& partition);  // stand_ins.cc
+// For merges whose head has no room, and that can go to no other member.
+void turn_merges_round(Draft& draft, const std::vector<PartitionId>& stuck);  // stand_ins.cc
 
 // The rest are in old_copies.cc.
 

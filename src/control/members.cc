@@ -94,11 +94,13 @@ Member newcomer(const Member& self) {
   return member;
 }
 
-// It may have come in the place of one that is down, and has room for that one's copies.
-void stop_awaiting(PartitionMap& map) {
-  for (Member& member : map.members) {
-    if (!member.up) member.rejoin_wait = 0s;
-  }
+// A node at a new address may have come in the place of one that is down, and has room for that
+// one's copies. It has none for a second one's, which would go to the other members.
+void stop_awaiting_one(PartitionMap& map, const Member& arrival) {
+  const auto likeliest = std::ranges::max_element(map.members, {}, [&](const Member& member) {
+    return std::pair(member.awaited(), same_machine(member, arrival));
+  });
+  if (likeliest != map.members.end() && likeliest->awaited()) likeliest->rejoin_wait = 0s;
 }
 
 // All the members but one may be serving by an older map, on each other's word. Two that have seen
@@ -124,7 +126,7 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
     if (in_chain) return;
     if (is_candidate(member)) {
       if (!may_admit_candidate(draft, member)) return;
-      stop_awaiting(draft.map);
+      stop_awaiting_one(draft.map, member);
     }
     if (!node.ancestry.continues(member)) {
       if (!outlived(node, member)) return;
@@ -201,9 +203,10 @@ void admit_members(Draft& draft) {
   for (const auto& [id, node] : draft.newest) {
     if (ids.contains(id) || !addresses.insert(node->member.address).second) continue;
     Member member = newcomer(node->member);
-    const bool at_once = !witnessed || has_predecessor(draft, member);
+    const bool succeeds = has_predecessor(draft, member);
+    const bool at_once = !witnessed || succeeds;
     if (at_once) {
-      stop_awaiting(map);
+      if (!succeeds) stop_awaiting_one(map, member);
       member.rejoin_wait = node->rejoin_wait;
     } else {
       member.incarnation = member.boots = 0;

@@ -1,5 +1,6 @@
 #include "control/orders.h"
 
+#include <cmath>
 #include <map>
 #include <nlohmann/json.hpp>
 
@@ -7,6 +8,7 @@
 #include "base/units.h"
 #include "control/machines.h"
 #include "control/pings.h"
+#include "control/shares.h"
 
 namespace leasehold::control {
 namespace {
@@ -34,15 +36,24 @@ uint64_t once_repaired(const PartitionMap& map, uint64_t kept_bytes) {
   return static_cast<uint64_t>(static_cast<double>(kept_bytes) / share);
 }
 
+// How much the cluster can keep before some member's share is too much for it. Keeping copies apart
+// may give a member more than its memory's part.
+uint64_t room_for_kept(const PartitionMap& map) {
+  const Shares shares = shares_of(map);
+  double least = INFINITY;
+  for (size_t i = 0; i < map.members.size(); ++i) {
+    if (shares.target[i] > 0)
+      least = std::min(least, static_cast<double>(map.members[i].memory) / shares.target[i]);
+  }
+  return static_cast<uint64_t>(least * kPartitions * map.copies * kRepairCeiling);
+}
+
 // Whether the members that would take copies, once the orders are carried out, can hold them.
 Result<> check_room(PartitionMap map, const std::vector<Order>& orders, uint64_t kept_bytes) {
   size_t staying = 0;
-  uint64_t memory = 0;
   for (Member& member : map.members) {
     obey(member, orders);
-    if (!member.up || member.draining) continue;
-    ++staying;
-    memory += member.memory;
+    if (member.up && !member.draining) ++staying;
   }
   if (staying < map.copies) {
     return fail(Errc::kInvalidArgument,
@@ -58,12 +69,13 @@ Result<> check_room(PartitionMap map, const std::vector<Order>& orders, uint64_t
                 "machine first, or stop this node and forget it",
                 map.copies);
   }
-  const auto room = static_cast<uint64_t>(static_cast<double>(memory) * kRepairCeiling);
+  const uint64_t room = room_for_kept(map);
   kept_bytes = once_repaired(map, kept_bytes);
   if (kept_bytes <= room) return {};
   return fail(Errc::kInvalidArgument,
               "the nodes that would be left have room for {} of kept objects, and the cluster "
-              "needs {}; add a node or remove objects first",
+              "needs {}, counting small ones by their share of --max-objects; add a node or remove "
+              "objects first",
               format_size(room), format_size(kept_bytes));
 }
 

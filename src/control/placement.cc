@@ -157,22 +157,24 @@ void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
 }
 
 // Until a merge ends, older keys cannot be read, and so may never make room for it. If the head has
-// none, the partition moves to a member that has, and the merge goes on there.
-void relieve_full_head(Draft& draft, Ledger& ledger, PartitionId id) {
+// none, the partition moves to a member that has, and the merge goes on there. False if there is
+// no such member.
+bool relieve_full_head(Draft& draft, Ledger& ledger, PartitionId id) {
   const Partition& partition = draft.map.partitions[id];
   if (!partition.no_room || partition.fallback.merging == 0 || partition.chain.empty() ||
       std::ranges::any_of(partition.chain, &Copy::replaced))
-    return;
+    return true;
   const MemberIndex head = partition.chain[0].member;
   if (draft.timers.age(Timers::Kind::kNoRoom, id, partition.term) < kMergeRoomWait ||
       !ledger.can_give(head))
-    return;
+    return true;
   const auto receiver = ledger.pick(id, Fit::kGood, head);
-  if (!receiver) return;
+  if (!receiver) return false;
   LH_PROBE("control.full_head_relieved");
   note_full(draft.map.members[head]);
   ledger.change(id, [](auto& chain) { chain[0].replaced = true; });
   ledger.append(id, *receiver, CopyState::kJoining);
+  return true;
 }
 
 }  // namespace
@@ -185,12 +187,14 @@ void place_copies(Draft& draft) {
     if (may_revive || !draft.map.partitions[id].chain.empty()) wake_layer(draft, ledger, id);
   }
   bool awaiting = false;
+  std::vector<PartitionId> stuck_merges;
   for (PartitionId id = 0; id < kPartitions; ++id) {
     relieve_stand_ins(draft, ledger, id);
     recruit(draft, ledger, id);
-    relieve_full_head(draft, ledger, id);
+    if (!relieve_full_head(draft, ledger, id)) stuck_merges.push_back(id);
     awaiting |= fill_is_put_off(draft.map, draft.map.partitions[id]);
   }
+  turn_merges_round(draft, stuck_merges);
   if (draft.membership_has_settled() && !awaiting) start_moves(draft, ledger);
 }
 

@@ -442,6 +442,47 @@ TEST(Planner, AMergeMovesOffAHolderThatHasNoRoomForIt) {
   }
 }
 
+TEST(Planner, AMergeIsTurnedRoundIfItsHeadIsFullAndEveryOtherNodeHasAPartInIt) {
+  for (const auto& [nodes, copies] : {std::pair(2, 1), {4, 2}, {5, 2}, {6, 2}}) {
+    IdealCluster cluster = patient_cluster(nodes, copies);
+    for (int id = 1; id <= nodes / 2; ++id) cluster.full.insert(id);
+    cluster.overfull = cluster.full;
+    for (const NodeId id : cluster.full) cluster.kill(id);
+    cluster.settle();
+    for (const NodeId id : cluster.full) cluster.restart(id);
+    cluster.settle();
+    ASSERT_GT(dormant(cluster), 0);
+    for (int tries = 0; tries < 4 && dormant(cluster) > 0; ++tries) {
+      cluster.step(kMergeRoomWait);
+      cluster.settle();
+    }
+    EXPECT_EQ(dormant(cluster), 0) << nodes << " " << copies;
+    EXPECT_EQ(cluster.map().lost_partitions, 0);
+  }
+}
+
+TEST(Planner, ANodeThatReturnsEmptyEndsNoWaitForItsNeighbour) {
+  IdealCluster cluster = patient_cluster(6, 2);
+  cluster.kill(1);
+  cluster.kill(2);
+  cluster.settle();
+  cluster.node(cluster.add()).member.address = cluster.member(1).address;
+  cluster.settle();
+  ASSERT_FALSE(cluster.map().find(1));
+  EXPECT_TRUE(cluster.member(2).awaited());
+}
+
+TEST(Planner, ANewNodeEndsTheWaitForOneMemberAndPrefersItsOwnMachine) {
+  IdealCluster cluster = patient_cluster(6, 2);
+  cluster.kill(1);
+  cluster.kill(2);
+  cluster.settle();
+  cluster.add(cluster.member(2).memory, cluster.member(2).host);
+  cluster.settle();
+  EXPECT_TRUE(cluster.member(1).awaited());
+  EXPECT_FALSE(cluster.member(2).awaited());
+}
+
 TEST(Planner, ANewNodeIsAdmittedOnlyOnceTwoMembersHaveHeardOfIt) {
   IdealCluster cluster = cluster_of(4);
   cluster.deaf = {2, 3, 4};

@@ -1,17 +1,74 @@
 // While every copy of a partition is down, a chain above them takes the new writes. Once they are
 // back, that chain becomes a layer and is merged into the oldest, so the bulk of the data stays
 // where it is. The other way round, full nodes would evict to hold it, only to send it back.
+//
+// If the head of a merge has no room, and no other member can take its place, the merge is turned
+// round: that chain gives way too, and is merged into the layer that it was to take in.
 #include "base/probe.h"
 #include "control/draft.h"
 
 namespace leasehold::control {
+namespace {
 
-bool can_revive_oldest_layer(const Draft& draft, const Partition& partition) {
+bool layers_are_back(const Draft& draft, const Partition& partition) {
   const auto is_back = [&](const Layer& layer) {
     return std::ranges::any_of(layer, [&](const Copy& copy) { return draft.is_up(copy); });
   };
-  return !partition.dormant.empty() && partition.fallback.merging == 0 &&
-         partition.fallback.layered_in != 0 && std::ranges::all_of(partition.dormant, is_back);
+  return !partition.dormant.empty() && std::ranges::all_of(partition.dormant, is_back);
+}
+
+void begin_giving_way(Draft& draft, PartitionId id) {
+  for (Copy& copy : draft.map.partitions[id].chain) {
+    if (!is_joining(copy)) copy.state = CopyState::kLeaving;
+  }
+  draft.new_term(id);
+}
+
+// The chain of a merge has both older and newer entries than its layers. So none may be served
+// until all have been compared.
+void make_chain_a_layer(Draft& draft, PartitionId id) {
+  Partition& partition = draft.map.partitions[id];
+  Layer layer;
+  for (const Copy& copy : std::exchange(partition.chain, {})) {
+    is_joining(copy) ? set_aside(partition, copy, /*stand_in=*/true)
+                     : layer.push_back({.member = copy.member, .since = copy.since});
+  }
+  const Term term = draft.new_term(id);
+  std::vector<Layer>& dormant = partition.dormant;
+  if (partition.fallback.merging == 0) {
+    dormant.insert(dormant.begin(), std::move(layer));
+  } else {
+    LH_PROBE("control.merge_turned_round");
+    dormant.push_back(std::move(layer));
+    partition.fallback.merging = term;
+  }
+}
+
+// How many of each member's merges are being turned round, or have been and have yet to end.
+std::vector<size_t> count_turning(const PartitionMap& map) {
+  std::vector<size_t> counts(map.members.size());
+  for (const Partition& partition : map.partitions) {
+    if (partition.fallback.merging == 0 || partition.dormant.empty()) continue;
+    if (is_giving_way(partition)) {
+      ++counts[partition.chain[0].member];
+    } else if (partition.fallback.merging != partition.fallback.layered_in) {
+      ++counts[partition.dormant.back()[0].member];
+    }
+  }
+  return counts;
+}
+
+}  // namespace
+
+bool can_revive_oldest_layer(const Draft& draft, const Partition& partition) {
+  return partition.fallback.merging == 0 && partition.fallback.layered_in != 0 &&
+         layers_are_back(draft, partition);
+}
+
+bool must_give_way(const Draft& draft, const Partition& partition) {
+  return can_revive_oldest_layer(draft, partition) ||
+         (partition.fallback.merging != 0 && is_giving_way(partition) &&
+          layers_are_back(draft, partition));
 }
 
 // Only the newer layers have versions from `layered_in` on, and they are restored newest first. So
@@ -25,23 +82,35 @@ void put_oldest_layer_first(Partition& partition) {
 
 void retire_stand_in_chains(Draft& draft) {
   for (PartitionId id = 0; id < kPartitions; ++id) {
-    Partition& partition = draft.map.partitions[id];
-    std::vector<Copy>& chain = partition.chain;
-    if (chain.empty() || !can_revive_oldest_layer(draft, partition)) continue;
-    const auto joiners = std::ranges::find_if(chain, is_joining);
+    const Partition& partition = draft.map.partitions[id];
+    if (partition.chain.empty() || !must_give_way(draft, partition)) continue;
     if (!is_giving_way(partition)) {
-      for (auto copy = chain.begin(); copy != joiners; ++copy) copy->state = CopyState::kLeaving;
-      draft.new_term(id);
-    } else if (std::all_of(chain.begin(), joiners,
-                           [&](const Copy& copy) { return draft.has_agreed(id, copy); })) {
-      Layer layer;
-      for (const Copy& copy : std::exchange(chain, {})) {
-        is_joining(copy) ? set_aside(partition, copy, /*stand_in=*/true)
-                         : layer.push_back({.member = copy.member, .since = copy.since});
-      }
-      partition.dormant.insert(partition.dormant.begin(), std::move(layer));
-      draft.new_term(id);
+      begin_giving_way(draft, id);
+    } else if (std::ranges::all_of(partition.chain, [&](const Copy& copy) {
+                 return is_joining(copy) || draft.has_agreed(id, copy);
+               })) {
+      make_chain_a_layer(draft, id);
     }
+  }
+}
+
+// A few at a time, since each needs room at both ends until it is done, and then frees some for
+// the rest.
+void turn_merges_round(Draft& draft, const std::vector<PartitionId>& stuck) {
+  if (stuck.empty()) return;
+  PartitionMap& map = draft.map;
+  const size_t limit = 1 + size_t{kPartitions} * map.copies / map.members.size() / 32;
+  std::vector<size_t> turning = count_turning(map);
+  for (const PartitionId id : stuck) {
+    const Partition& partition = map.partitions[id];
+    const auto has_room = [&](const Copy& copy) { return !map.members[copy.member].full; };
+    const MemberIndex head = partition.chain[0].member;
+    if (turning[head] >= limit || !layers_are_back(draft, partition) ||
+        !std::ranges::all_of(partition.dormant[0], has_room))
+      continue;
+    ++turning[head];
+    note_full(map.members[head]);
+    begin_giving_way(draft, id);
   }
 }
 

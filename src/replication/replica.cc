@@ -224,6 +224,8 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
                       (was.guarded() && !now.guarded()) || was.void_before != now.void_before;
   if (tidies && !partition.erasing) partition.sweep_cursor = 0;
   shard.keep_tombstones(id, tombstones);
+  // No checkpoint runs during a merge.
+  shard.spare_for_slots(id, now.merging != 0);
   if (was.since != 0 || now.since != 0 || partition.sweep_cursor != kEndPosition)
     extras_[shard.number()].to_tend.set(id / store::kShards);
 }

@@ -85,6 +85,9 @@ class Shard {
   // While this is on, a key that loses its value keeps a tombstone.
   void keep_tombstones(PartitionId partition, bool on) { tombstones_[partition / kShards] = on; }
   bool keeps_tombstones(PartitionId partition) const { return tombstones_[partition / kShards]; }
+  // While this is on, none of its values is evicted for a slot, since its tombstone would stay
+  // there.
+  void spare_for_slots(PartitionId partition, bool on) { spared_[partition / kShards] = on; }
 
   // Writes an object that no lookup finds yet, as write `id`. Null if no slot can be had.
   Object stage(const Key& key, const Description& description, Room& room, uint64_t id,
@@ -172,6 +175,7 @@ class Shard {
   absl::btree_set<std::pair<Time, uint32_t>> deadlines_;       // Of the live objects with a ttl.
   std::vector<std::pair<uint32_t, uint32_t>> recovered_ages_;  // (age in its queue, slot)
   std::bitset<kOwnPartitions + 1> tombstones_;
+  std::bitset<kOwnPartitions + 1> spared_;
   std::array<uint32_t, kOwnPartitions> tombstone_counts_{};
   uint64_t all_tombstones_ = 0;
   uint64_t pages_ = 0;

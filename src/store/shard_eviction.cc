@@ -31,7 +31,13 @@ Object Shard::create(const Description& description, uint64_t size, std::span<co
     if (const Object object = create_if(may)) return object;
     LH_PROBE("store.table_full");
     if (may && bytes_at_first - table_.record_bytes() >= kScatteredRecords * record) break;
-    if (!evict(queue_for_slot())) return {};
+    const Place queue = queue_for_slot();
+    const Object oldest = places_.front(queue);
+    if (oldest && spared_.any() && spared_[index_of(hash_key(oldest.key()), oldest.has(kMirror))]) {
+      refile(oldest);
+    } else if (!evict(queue)) {
+      return {};
+    }
   }
   return create_if(table_.free_slots() > slots_at_first && evict_neighbours(record));
 }

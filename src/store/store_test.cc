@@ -210,6 +210,22 @@ TEST(Store, AFullTableEvictsForASlotAndRefusesNewKeysWhenAllAreKept) {
   for (int i = 0; i < 100; ++i) EXPECT_TRUE(store.put("kept0", "y", {.keep = true}));
 }
 
+TEST(Store, AFullTableTakesItsSlotsFromPartitionsThatAreNotSpared) {
+  TestStore store(64 * kMiB, {}, 1);
+  const auto is_spared = [](PartitionId id) { return id / kShards % 2 == 0; };
+  const uint64_t slots = store.memory().geometry().slots * kShards;
+  for (uint64_t i = 0; i < 2 * slots; ++i) ASSERT_TRUE(store.put(std::to_string(i), ""));
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    Guard guard(*store);
+    guard.lock(shard_of(id)).keep_tombstones(id, is_spared(id));
+    guard.lock(shard_of(id)).spare_for_slots(id, is_spared(id));
+  }
+  const uint64_t before = store.count(kEvictions);
+  for (uint64_t i = 0; i < slots / 8; ++i)
+    ASSERT_TRUE(store.put("kept" + std::to_string(i), "", {.keep = true}));
+  EXPECT_EQ(store.count(kEvictions) - before, slots / 8);
+}
+
 TEST(Store, APutThatCannotFitAmongSmallKeptObjectsEvictsNothing) {
   TestStore store(kMiB);
   for (uint64_t i = 0; i < kMiB / 256; ++i) {

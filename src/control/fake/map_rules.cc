@@ -136,6 +136,7 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
     return "a handover ended within its term";
   }
   if (partition.term == old.term) return before == after ? nullptr : "it changed within a term";
+  if (partition.term < old.term) return "its term fell";
   if (partition.term != old.term + 1 && from.hashing == to.hashing)
     return "its term did not rise by one";
   if (old.handover &&
@@ -154,9 +155,10 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
   // A fallback may revive any holder, if no copy is left in the chain.
   const bool fell_back =
       partition.fallback.margin < old.fallback.margin ||
-      (!old.fallback.lost.empty() && std::ranges::any_of(from.members, [&](const Member& member) {
-        return !to.find(member.id);
-      }));
+      std::ranges::any_of(from.members, [&](const Member& member) {
+        const auto had_it = [&](const Machine& lost) { return same_machine(lost, member); };
+        return !to.find(member.id) && std::ranges::any_of(old.fallback.lost, had_it);
+      });
   if (fell_back && fault_in_arrivals(as_layers(from, id), after, partition.term) == nullptr)
     return nullptr;
   return fault_in_arrivals(before, after, partition.term);

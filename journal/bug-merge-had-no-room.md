@@ -1,0 +1,23 @@
+# A merge into a returning node with no room never ended
+
+**Found by** a model tester of the cluster's fixes, for a full object table, and by a model's reading, for full memory. Two nodes had one copy, and
+tables full of plain objects. One was stopped cleanly, 20,000 kept keys were put, and it came back. It went from 252,000 objects to 13,500, was never
+ready, and 6,458 of 23,000 kept keys stayed `Unavailable`. With memory 80% full of kept objects, and two copies on four nodes, 809 of 2,662 did.
+
+**Cause.** [Merging into the returning holder](bug-restart-moves-everything.md) brought both. Its partitions keep tombstones, and have no checkpoint
+until the merge ends. So a victim freed no slot, and each new key evicted 64 more. A merge with no room could only move to a member with no part in the
+partition, and a small cluster has none.
+
+**Fix.** A table that wants a slot passes over the values of partitions that are being merged. A merge that has had no room for 3 s, and has no
+member to move to, is turned round (`src/control/stand_ins.cc`): its chain becomes the last layer, and the stand-in heads it. A node turns a 32nd of
+a share at a time, since each needs room at both ends. Each that ends frees room for the rest. The first case now keeps 428,000 objects where it kept 262,000.
+
+**Tests.** `Planner.AMergeIsTurnedRoundIfItsHeadIsFullAndEveryOtherNodeHasAPartInIt`, `Store.AFullTableTakesItsSlotsFromPartitionsThatAreNotSpared`, and the
+cases `merge_into_a_full_table_never_ends` and `returning_holder_has_no_room_for_kept_keys`. The simulator seldom has a merge without room. So it was
+also run once, for 3,000 seeds, with a planner that turns merges round at random, about 13 times a seed with `--merges`. None failed.
+
+**Cost.** While a turned merge runs, the partition's newer keys are `Unavailable` too. Values that were passed over count as just used. If no node has
+room for the partition, it still waits until kept objects are removed or a node is added.
+
+**Not built.** The head could evict its old values and leave no tombstone. But it may be one of the only two holders of a write, and a later loss
+would then bring back an old copy's value.
