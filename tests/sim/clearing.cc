@@ -32,19 +32,27 @@ Clearing::Place Clearing::place_of(const Request& request, PartitionId id, Term 
   return {before, chain.size() - before - 1};
 }
 
-// A copy is asked only if those before it have said that they have nothing.
+// A request of an earlier call may leave only now, if its connection was still being made. So it
+// counts only if it has this prefix, and the copies before it have said that they have nothing.
 void Clearing::on_vacant(const Request& request, const wire::Vacant& vacant) {
   const auto asked = request.as<wire::FindVacant>();
+  if (asked.prefix != prefix_) return;
   for (const auto& [id, term] : asked.partitions) {
-    if (std::ranges::count(vacant.partitions, id) > 0 && place_of(request, id, term).after == 0)
-      cleared_.emplace(id, fleet_->world.now());
+    if (std::ranges::count(vacant.partitions, id) == 0) continue;
+    const Place place = place_of(request, id, term);
+    std::vector<Time>& answers = vacant_at_[{id, term}];
+    if (place.before != answers.size() || (!answers.empty() && request.sent < answers.back()))
+      continue;
+    answers.push_back(fleet_->world.now());
+    if (place.after == 0) cleared_.emplace(id, answers.back());
   }
 }
 
 void Clearing::on_survey(const Request& request, const wire::Survey& survey) {
+  const auto list = request.as<wire::List>();
+  if (list.prefix != prefix_) return;
   for (const wire::Listed& object : survey.listing.objects) listed_.insert(object.key);
   listed_.insert(survey.unsettled.begin(), survey.unsettled.end());
-  const auto list = request.as<wire::List>();
   const Place place = place_of(request, list.partition, survey.term);
   auto& [walk, page, answered, answered_at] = progress_[list.partition];
   if (list.from != walk.from || walk.step == Step::kMark) return;

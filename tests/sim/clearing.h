@@ -41,6 +41,7 @@ class Clearing {
   std::string prefix_;
   Time began_;
   std::map<PartitionId, Progress> progress_;
+  std::map<std::pair<PartitionId, Term>, std::vector<Time>> vacant_at_;  // In the chain's order.
   std::map<PartitionId, Time> cleared_;
   std::set<std::string> listed_;
 };
