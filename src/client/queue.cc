@@ -38,25 +38,11 @@ Result<Batch> Queue::take(size_t count, const TakeOptions& options) const {
   return client::Taking(cores_->core(), name_, options_.max_deliveries, count, options).run();
 }
 
-Result<QueueStats> Queue::stats() const {
-  for (client::Call call(*cores_->core());;) {
-    const auto routes = call.core().router.routes(call);
-    LH_TRY(routes);
-    Result<QueueStats> total;
-    const client::Census census = client::take_census(call, **routes, name_, kNever);
-    for (const client::Census::Node& node : census.nodes) {
-      if (!node.stats.ok()) total = node.stats;
-      if (total.ok()) *total += *node.stats;
-    }
-    if (total.ok() && !census.whole)
-      total = Error{Errc::kUnavailable, "some partitions have no copy up, or are changing heads"};
-    if (total.ok() || total.error().code != Errc::kUnavailable) return total;
-    call.note(total.error());
-    LH_TRY(call.pause());
-  }
-}
+Result<QueueStats> Queue::stats() const { return client::whole_census(*cores_->core(), {name_}); }
 
+// A put that has returned may have left an attempt on its way, which only a key would stop.
 Result<> Queue::clear() const {
+  LH_TRY(client::whole_census(*cores_->core(), {.queue = name_, .shuts_out = true}));
   LH_TRY(Client(cores_).remove_prefix(wire::queue_prefix(name_)));
   return {};
 }

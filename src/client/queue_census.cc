@@ -1,5 +1,6 @@
 #include "client/queue_census.h"
 
+#include "base/error.h"
 #include "client/questions.h"
 
 namespace leasehold::client {
@@ -13,13 +14,13 @@ uint64_t mark_of_all_partitions() {
 
 }  // namespace
 
-Census take_census(Call& call, const Routes& routes, std::string_view queue,
+Census take_census(Call& call, const Routes& routes, const wire::Inspect& question,
                    Duration silence_timeout) {
   Census census;
   Questions questions(call);
   for (const uint16_t member : call.core().placement.homes(routes, 0)) {
     census.nodes.push_back({member});
-    questions.add(*routes.endpoints[member], wire::Inspect{queue}, silence_timeout);
+    questions.add(*routes.endpoints[member], question, silence_timeout);
   }
   const std::vector<Result<std::string>> answers = questions.ask();
   uint64_t headed = 0;
@@ -37,6 +38,24 @@ Census take_census(Call& call, const Routes& routes, std::string_view queue,
   static const uint64_t all = mark_of_all_partitions();
   census.whole = headed == all;
   return census;
+}
+
+Result<QueueStats> whole_census(Core& core, const wire::Inspect& question) {
+  for (Call call(core);;) {
+    const auto routes = core.router.routes(call);
+    LH_TRY(routes);
+    Result<QueueStats> total;
+    const Census census = take_census(call, **routes, question, kNever);
+    for (const Census::Node& node : census.nodes) {
+      if (!node.stats.ok()) total = node.stats;
+      if (total.ok()) *total += *node.stats;
+    }
+    if (total.ok() && !census.whole)
+      total = Error{Errc::kUnavailable, "some partitions have no copy up, or are changing heads"};
+    if (total.ok() || total.error().code != Errc::kUnavailable) return total;
+    call.note(total.error());
+    LH_TRY(call.pause());
+  }
 }
 
 }  // namespace leasehold::client

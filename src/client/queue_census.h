@@ -15,7 +15,9 @@ struct Census {
   bool whole = false;  // Each partition was counted by one of them, and by only one.
 };
 
-Census take_census(Call& call, const Routes& routes, std::string_view queue,
+Census take_census(Call& call, const Routes& routes, const wire::Inspect& question,
                    Duration silence_timeout);
+// Asks until a census is whole, and gives its sum.
+Result<QueueStats> whole_census(Core& core, const wire::Inspect& question);
 
 }  // namespace leasehold::client

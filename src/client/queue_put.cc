@@ -15,7 +15,9 @@ constexpr uint64_t kLeastShare = 16 * kMiB;
 constexpr uint64_t kRunsInAShare = 8;
 constexpr uint64_t kLongestRun = 16 * kMiB;
 constexpr size_t kFullChains = 6;  // That are tried before the cluster counts as full.
-constexpr Duration kWaitInOnePlace = 500ms;
+// A put waits in one place after each pass over them all. It loses its place in line when it
+// leaves, so each wait is twice the last, or a large item would never gather its room.
+constexpr Duration kFirstWait = 500ms;
 constexpr Duration kPingTime = 50ms;
 constexpr Duration kAvoidSilent = 4s;
 constexpr Duration kAvoidBusy = 1s;
@@ -133,10 +135,11 @@ class Run {
       return call_.pause();
     }
     const size_t members = routes.map.members.size();
-    const size_t places = std::max(std::min(members * (members - 1) / 2, kFullChains),
-                                   limit.holders * (limit.share != 0));
-    const bool last_place = refusals_ + 1 >= places;
-    const Duration wait = last_place ? std::clamp<Duration>(wait_left(), 0s, kWaitInOnePlace) : 0s;
+    const size_t places = std::max({std::min(members * (members - 1) / 2, kFullChains),
+                                    limit.holders * (limit.share != 0), size_t{1}});
+    if (refusals_ % places == 0) last_pass_ = places == 1 || wait_left() <= 0s;
+    const bool last_place = (refusals_ + 1) % places == 0;
+    const Duration wait = last_place ? std::clamp<Duration>(wait_left(), 0s, longest_wait_) : 0s;
 
     wire::Confirm confirm{task_.queue};
     Result<> stored;
@@ -151,7 +154,8 @@ class Run {
       ++refusals_;
       // The holders of a limit are not avoided for being full, since the next would not be one.
       if (limit.share == 0) avoid_chain(routes, target->partition, kAvoidFull);
-      return last_place && wait_left() <= 0s ? stored : Result<>();
+      if (last_place) longest_wait_ = std::min(2 * longest_wait_, wire::kLongestPark);
+      return last_place && last_pass_ && wait_left() <= 0s ? stored : Result<>();
     }
     if (stored.error().code != Errc::kUnavailable) return stored;
     call_.note(stored.error());
@@ -262,6 +266,8 @@ class Run {
   Placement& placement_;
   std::vector<Entry> left_;
   size_t refusals_ = 0;
+  bool last_pass_ = false;  // It sees every place as it is at the end of the wait.
+  Duration longest_wait_ = kFirstWait;
   std::set<NodeId> suspects_;
 };
 

@@ -126,10 +126,10 @@ void Taking::ask_home(const Routes& routes) {
 // avoided may have recovered, so it is asked too, but comes last.
 void Taking::sweep(const Routes& routes) {
   swept_ = true;
-  Census census = take_census(call_, routes, take_.queue, kSweepTimeout);
+  Census census = take_census(call_, routes, {take_.queue}, kSweepTimeout);
   const auto answered = [](const Census::Node& node) { return node.stats.ok(); };
   if (std::ranges::none_of(census.nodes, answered))
-    census = take_census(call_, routes, take_.queue, kNever);
+    census = take_census(call_, routes, {take_.queue}, kNever);
   const auto id_of = [&](const Census::Node& node) { return routes.map.members[node.member].id; };
   std::erase_if(census.nodes, [&](const Census::Node& node) {
     if (answered(node)) return false;
@@ -172,6 +172,9 @@ void Taking::on_reply(size_t item, const Reply& reply) {
   heard_.cold |= delivery.cold;
   if (requests_[item].take.via == Via::kHome) offered_ = delivery.offered;
   if (!delivery.leads.empty()) heard_.leads = std::move(delivery.leads);
+  if (delivery.dropped != 0 &&
+      std::exchange(dropped_[requests_[item].id], delivery.dropped) != delivery.dropped)
+    call_.progressed(reply.now);
   if (delivery.items.empty()) return;
   if (offered_) taker_.supplier = requests_[item].id;
   if (!batch_.claims_) batch_.claims_ = std::make_shared<Claims>(take_.queue);
@@ -269,7 +272,11 @@ Result<> Taking::read_items() {
   }
   read_all(call_, reads);
   const auto read = [](const RangeRead& each) { return each.result.ok(); };
-  if (!options_.buffers && std::ranges::none_of(reads, read)) batch_.memory_.pop_back();
+  if (std::ranges::any_of(reads, read)) {
+    call_.progressed(boot_time());
+  } else if (!options_.buffers) {
+    batch_.memory_.pop_back();
+  }
 
   for (size_t i = 0; i < leased.size(); ++i) {
     if (reads[i].result.ok()) {

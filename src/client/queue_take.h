@@ -71,6 +71,7 @@ class Taking final : private Conversation {
   bool asked_ = false;
   bool offered_ = false;  // In its home's last answer.
   Time asked_at_{0};
+  absl::flat_hash_map<NodeId, uint64_t> dropped_;     // As each node last said.
   absl::flat_hash_map<std::string, size_t> numbers_;  // Of each key that it has been given.
   std::vector<Request> requests_;
   Heard heard_;

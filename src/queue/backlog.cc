@@ -69,7 +69,19 @@ void Backlog::extend(ItemId id, Item& item, Time until) {
 void Backlog::end_lease(ItemId id, Item& item, bool unread) {
   set_lease(id, item, item.claim, Lease::kReturned);
   if (std::exchange(item.counted, false) && unread) --item.deliveries;
+  if (!unread) note_count(id, item);
   release(id, item);
+}
+
+// A delivery that is under way may yet be taken back.
+void Backlog::note_count(ItemId id, const Item& item) {
+  const uint16_t deliveries = item.deliveries - (item.claimed() && item.counted ? 1 : 0);
+  if (item.led && deliveries > 0)
+    new_counts_.push_back({{.item = id, .deliveries = deliveries}, item.max_deliveries});
+}
+
+void Backlog::recount(PartitionId partition) {
+  each_in(partition, [&](ItemId id, const Item& item) { note_count(id, item); });
 }
 
 void Backlog::release(ItemId id, Item& item) {
@@ -202,14 +214,18 @@ void Backlog::expire(Time now) {
   while (!held_.empty() && held_.begin()->time <= now) {
     const ItemId id = held_.begin()->id();
     Item& item = items_.at(id);
-    if (item.claimed()) LH_PROBE("queue.lease_expired");
+    const bool lapses = item.claimed();
     release(id, item);
+    if (!lapses) continue;
+    LH_PROBE("queue.lease_expired");
+    note_count(id, item);
   }
 }
 
 void Backlog::lead(PartitionId partition) {
   each_in(partition, [&](ItemId id, Item& item) {
     item.inherited = item.closed = true;
+    item.confirmed = false;  // Only a receipt can tell a done at the other head that it has lost.
     set_led(item, true);
     if (!item.claimed()) release(id, item);
   });

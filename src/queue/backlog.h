@@ -94,6 +94,10 @@ class Backlog {
   // Takes in what an earlier head knew, which may come before the map.
   void inherit(const wire::Passed& passed, Time now);
 
+  // For the other copies: the counts that have risen since the last call, or all of a partition's.
+  std::vector<wire::Passed> take_new_counts() { return std::exchange(new_counts_, {}); }
+  void recount(PartitionId partition);
+
   bool empty() const { return items_.empty(); }
   size_t ready() const { return ready_.size(); }
   uint64_t bytes() const { return counts_.bytes; }
@@ -118,6 +122,7 @@ class Backlog {
   void take_up(ItemId id, Item& item, const wire::Held& held);
   void extend(ItemId id, Item& item, Time until);
   void end_lease(ItemId id, Item& item, bool unread);
+  void note_count(ItemId id, const Item& item);
   void release(ItemId id, Item& item);
   template <typename Visit>
   void each_in(PartitionId partition, Visit visit) {
@@ -133,6 +138,7 @@ class Backlog {
   Places held_;   // By the end of the lease.
   Places aside_;
   absl::btree_set<std::pair<uint64_t, ItemId>> claimed_;
+  std::vector<wire::Passed> new_counts_;
   QueueStats counts_;
 };
 

@@ -3,7 +3,7 @@
 namespace leasehold::queue {
 namespace {
 
-constexpr size_t kMostQueues = 4096;  // That requests may bring into being. Items always do.
+constexpr size_t kMostQueues = 4096;  // With no items. Those with items have no bound.
 constexpr Duration kForgetAfter = 10min;
 
 }  // namespace
@@ -14,9 +14,24 @@ QueueStats Registry::Queue::stats(Time now) const {
   return stats;
 }
 
+// Forgets the idle queues that were used longest ago, many at once so that the search is rare.
+bool Registry::make_room() {
+  std::vector<std::pair<Time, std::string_view>> idle;
+  size_t empty = 0;
+  for (const auto& [name, queue] : queues_) {
+    empty += queue.backlog.empty() ? 1 : 0;
+    if (queue.idle()) idle.emplace_back(queue.used_at, name);
+  }
+  if (empty < kMostQueues) return true;
+  std::ranges::sort(idle);
+  idle.resize(std::min(idle.size(), kMostQueues / 4));
+  for (const auto& [used_at, name] : idle) queues_.erase(queues_.find(name));
+  return !idle.empty();
+}
+
 Registry::Queue* Registry::open(std::string_view name, bool always) {
   if (const auto known = queues_.find(name); known != queues_.end()) return &known->second;
-  if (!always && queues_.size() >= kMostQueues) return nullptr;
+  if (!always && queues_.size() >= kMostQueues && !make_room()) return nullptr;
   Queue& queue = queues_[std::string(name)];
   queue.matcher.set_peers(peers_);
   return &queue;
@@ -67,6 +82,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
       outbox_.add(change.now.node, {change.partition, change.now.term, unsure_for}, now);
     }
   }
+  follow_copies(map);
   outbox_.keep_only(peers_);
   tend_handovers(now);
   return heads_;
@@ -84,6 +100,32 @@ void Registry::resign(const Heads::Change& change, Time now) {
       unpassed_until = std::max(unpassed_until, now + each.lease.time);
   }
   succession_.lose(change.partition, unpassed_until);
+}
+
+// A copy that has joined, or has caught up, has items whose counts it lacks.
+void Registry::follow_copies(const PartitionMap& map) {
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    const Partition& partition = map.partitions[id];
+    if (!heads_.of(id).self || partition.chain.size() == 1) {
+      copies_.erase(id);
+      continue;
+    }
+    auto& [term, others] = copies_[id];
+    others.clear();
+    for (const Copy& copy : std::span(partition.chain).subspan(1)) {
+      if (map.members[copy.member].up) others.push_back(map.members[copy.member].id);
+    }
+    if (std::exchange(term, partition.term) == partition.term) continue;
+    for (auto& [name, queue] : queues_) queue.backlog.recount(id);
+  }
+}
+
+void Registry::tell_counts(std::string_view name, Queue& queue, Time now) {
+  for (const wire::Passed& count : queue.backlog.take_new_counts()) {
+    const auto copies = copies_.find(count.lease.item.partition);
+    if (copies == copies_.end()) continue;
+    for (const NodeId to : copies->second.second) outbox_.add(to, name, {&count, 1}, now);
+  }
 }
 
 void Registry::tend_handovers(Time now) {
@@ -169,13 +211,14 @@ void Registry::tick() {
   for (auto entry = queues_.begin(); entry != queues_.end();) {
     auto& [name, queue] = *entry;
     queue.backlog.expire(now);
+    tell_counts(name, queue, now);
     queue.matcher.tick(queue.supply(now), now);
     queue.quota.expire(queue.backlog.bytes(), now);
     collect_due(name, queue);
-    if (!queue.backlog.empty() || queue.matcher.takers() > 0 || !queue.quota.idle())
-      queue.used_at = now;
+    if (!queue.idle()) queue.used_at = now;
     entry = now - queue.used_at > kForgetAfter ? queues_.erase(entry) : std::next(entry);
   }
+  tend_handovers(now);
 }
 
 std::map<std::string, QueueStats, std::less<>> Registry::stats() {

@@ -21,6 +21,7 @@ class Registry {
 
     Supply supply(Time now) const { return {backlog.ready(), backlog.oldest(now)}; }
     QueueStats stats(Time now) const;
+    bool idle() const { return backlog.empty() && matcher.takers() == 0 && quota.idle(); }
   };
   // What is left to do once the lock has been given up.
   struct Due {
@@ -59,6 +60,10 @@ class Registry {
   Queue* open(std::string_view name, bool always) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void collect_due(std::string_view name, Queue& queue) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void resign(const Heads::Change& change, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void follow_copies(const PartitionMap& map) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void tell_counts(std::string_view name, Queue& queue, Time now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool make_room() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void tend_handovers(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Mutex mutex_;
@@ -67,6 +72,8 @@ class Registry {
   bool has_map_ ABSL_GUARDED_BY(mutex_) = false;  // Until then, items come from the segment.
   std::map<std::string, Queue, std::less<>> queues_ ABSL_GUARDED_BY(mutex_);
   Heads heads_ ABSL_GUARDED_BY(mutex_);
+  // The term and the other copies of each partition that this node heads.
+  std::map<PartitionId, std::pair<Term, std::vector<NodeId>>> copies_ ABSL_GUARDED_BY(mutex_);
   Succession succession_ ABSL_GUARDED_BY(mutex_);
   Outbox outbox_ ABSL_GUARDED_BY(mutex_);
   size_t probes_ ABSL_GUARDED_BY(mutex_) = 0;

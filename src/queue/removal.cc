@@ -10,10 +10,8 @@ constexpr Duration kReceiptTime = std::chrono::hours(1);
 
 // It is never evicted, since it never has that many reads. Their number says what it is for.
 Retention retention_of(const Receipt& receipt) {
-  return {
-      .reads = wire::kMaxReads -
-               (receipt.standby ? 1 + position_of(*receipt.standby) % (wire::kMaxReads / 2) : 0),
-      .ttl = kReceiptTime};
+  return {.reads = wire::kMaxReads - 1 - position_of(receipt.owner) % (wire::kMaxReads / 2),
+          .ttl = kReceiptTime};
 }
 
 }  // namespace
@@ -39,6 +37,11 @@ void submit(const cluster::Locked& at, const wire::Finish& request, std::optiona
     upload.room = std::move(receipt->room);
   }
   replication::submit(at, std::move(upload));
+}
+
+void shut_out_attempts(const cluster::Locked& at, std::string_view queue) {
+  if (!at.partition.ready || !at.role().is_head()) return;
+  at.partition.fence.raise(wire::fence_id_of(queue), at.replica.next_version(at), at.shard.now());
 }
 
 wire::Finish own_request(const cluster::Locked& at, std::string_view key) {

@@ -122,10 +122,13 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
     Matcher::Plan plan = request.set_aside ? Matcher::Plan{.here = request.count}
                                            : queue.matcher.plan(request, queue.supply(now), now);
     picks = queue.backlog.pick(request, plan.here, now, lease_time());
+    if (!picks.stale.empty()) delivery.dropped = queue.backlog.stats(now).dropped;
     delivery.leads = std::move(plan.leads);
     delivery.cold = plan.cold;
-    // A new taker that wants many does better to ask all the nodes than to wait for the first.
-    const bool sweeps = plan.cold && request.waited == 0s && request.count > 1;
+    // A cold node cannot tell whose items are the oldest. And a new taker that wants many does
+    // better to ask all the nodes than to wait for the first.
+    delivery.again = plan.cold && queue.backlog.ready() > 0;
+    const bool sweeps = delivery.again || (plan.cold && request.waited == 0s && request.count > 1);
     parked = request.wait > 0s && plan.here == 0 && delivery.leads.empty() && !sweeps;
     if (parked) queue.matcher.park(request, waiter, now);
     if (request.via == wire::Take::Via::kLead)
@@ -171,7 +174,7 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
     remove(context, own_request(at, key), Item::Fate::kDropped, {});
   }
   context.guard.unlock();
-  delivery.again = !withheld.empty() || !picks.stale.empty();
+  delivery.again |= !withheld.empty() || !picks.stale.empty();
   if (picks.taken.empty()) return;
   registry_.with(request.queue, [&](Queue& queue, Time now) {
     for (const ItemId id : withheld) queue.backlog.withhold(id, request.claim, now + kWithheldFor);
@@ -243,20 +246,28 @@ void Service::remove(Context& context, const wire::Finish& request, Item::Fate f
       write.first_floor = 0;
     if (leave == Leave::kNothing) return submit(at, write, {}, std::move(waiter));
     if (!receipt) continue;
+    receipt->owner = hash_bytes(wire::encode(request.id));
     receipt->if_absent = leave == Leave::kWhatIsThere;
+    // The log may have an attempt that reached no other copy, and that a merge has since overruled.
+    if (receipt->if_absent && !receipt->is(at.find(key))) {
+      write.id = own_request(at, key.text).id;
+      write.first_floor = 0;
+    }
     return submit(at, write, std::move(receipt), std::move(waiter));
   }
 }
 
 // A receipt that names this standby already is written again, which shows that it is on every copy.
 void Service::on(Context& context, const wire::Supersede& request, Waiter& waiter) {
-  if (!check_key(request.key).ok()) return waiter.reply(Status::kInvalid);
+  const std::optional<wire::ItemKey> item = wire::ItemKey::parse(request.key);
+  if (!item || !check_key(request.key).ok()) return waiter.reply(Status::kInvalid);
   const Key key(request.key);
   Receipt receipt = new_receipt(context);
-  receipt.standby = request.standby;
+  receipt.owner = request.standby;
   const Locked at = engine_->replica.lock(context, key);
   if (at.pending_for(key) != nullptr) return waiter.reply(Status::kBusy);
   const store::Object entry = at.find(key);
+  shut_out_attempts(at, item->queue);
   receipt.if_absent = !(at.shard.readable(entry) && receipt.is(entry));
   wire::Finish write = own_request(at, request.key);
   write.term = request.term;
@@ -280,9 +291,12 @@ void Service::on(Context& /*context*/, const wire::Admit& request, Waiter& waite
   });
 }
 
-void Service::on(Context& /*context*/, const wire::Inspect& request, Waiter& waiter) {
+void Service::on(Context& context, const wire::Inspect& request, Waiter& waiter) {
   if (!engine_->replica.serving()) return waiter.reply(Status::kBusy, 0, kLapsed);
-  waiter.reply(Status::kOk, 0, wire::encode(registry_.inspect(request.queue)));
+  const wire::Inspection inspection = registry_.inspect(request.queue);
+  for (PartitionId id = 0; request.shuts_out && id < kPartitions; ++id)
+    shut_out_attempts(engine_->replica.lock(context, id), request.queue);
+  waiter.reply(Status::kOk, 0, wire::encode(inspection));
 }
 
 void Service::on(Context& /*context*/, const wire::QueueNotice& notice, Waiter& waiter) {

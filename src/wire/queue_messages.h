@@ -65,7 +65,8 @@ struct Delivery {
   bool again = false;    // Another request may get more at once.
   bool cold = false;     // Other nodes have not been telling this one of their items.
   bool offered = false;  // The lead is to a node that has items and no taker.
-  LH_FIELDS(m.ttl, m.items, m.leads, m.again, m.cold, m.offered)
+  uint64_t dropped = 0;  // By this node so far, if it is dropping more. It shows progress.
+  LH_FIELDS(m.ttl, m.items, m.leads, m.again, m.cold, m.offered, m.dropped)
 };
 
 struct Held {
@@ -165,7 +166,8 @@ struct Inspection {
 struct Inspect {
   static constexpr Type kType{69};
   std::string_view queue;
-  LH_FIELDS(m.queue)
+  bool shuts_out = false;  // No put of an item that has been sent by now may land after it.
+  LH_FIELDS(m.queue, m.shuts_out)
 };
 
 // Between nodes, to the head of an item's key: whether that standby counts as the item. kOk says

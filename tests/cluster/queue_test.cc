@@ -1,5 +1,6 @@
 // The promises of a work queue, across nodes and through their faults.
 #include <future>
+#include <set>
 
 #include "cluster.h"
 #include "support/queues.h"
@@ -30,14 +31,32 @@ class QueueAcrossNodes : public ClusterTest {
     return nodes;
   }
 
+  QueueStats inspect(size_t node) const {
+    wire::Inspection seen;
+    const Raw raw(nodes_[node]->address(), wire::Role::kControl);
+    EXPECT_TRUE(wire::decode(raw.call(wire::Inspect{"rollouts"}).message(), seen));
+    return seen.stats;
+  }
+
+  PartitionMap map_of(size_t node) const {
+    wire::MapReply reply;
+    const Raw raw(nodes_[node]->address(), wire::Role::kControl);
+    EXPECT_TRUE(reply.decode(raw.call(wire::MapRequest{}).body));
+    return reply.map;
+  }
+
+  bool is_whole(size_t node) const {
+    return std::ranges::all_of(map_of(node).partitions, [](const Partition& each) {
+      return each.chain.size() == 2 && each.chain[1].state == CopyState::kInSync;
+    });
+  }
+
   // Stores items as a writer on that node's host would.
   void put_on(size_t node, size_t count) {
-    wire::MapReply reply;
-    const PartitionMap& map = reply.map;
+    PartitionMap map;
     auto partition = map.partitions.end();
     ASSERT_TRUE(eventually([&] {
-      const Raw raw(nodes_[node]->address(), wire::Role::kControl);
-      if (!reply.decode(raw.call(wire::MapRequest{}).body)) return false;
+      map = map_of(node);
       partition = std::ranges::find_if(map.partitions, [&](const Partition& each) {
         return map.members[each.chain[0].member].address == nodes_[node]->address();
       });
@@ -151,12 +170,8 @@ TEST_F(QueueAcrossNodes, ASilentNodeHoldsUpNoRenewalsOnOthers) {
   std::vector<Batch> batches;
   while (batches.size() < 61) batches.push_back(take_exactly(queue, 1));
   const Swamped swamped(*nodes_[0]);
-  const Raw rival(nodes_[1]->address(), wire::Role::kControl);
-  for (const Time end = boot_time() + 4s; boot_time() < end; std::this_thread::sleep_for(50ms)) {
-    wire::Inspection seen;
-    ASSERT_TRUE(wire::decode(rival.call(wire::Inspect{"rollouts"}).message(), seen));
-    ASSERT_EQ(seen.stats.ready, 0);
-  }
+  for (const Time end = boot_time() + 4s; boot_time() < end; std::this_thread::sleep_for(50ms))
+    ASSERT_EQ(inspect(1).ready, 0);
   for (Batch& batch : batches) batch.abandon();
 }
 
@@ -208,6 +223,27 @@ TEST_F(QueueAcrossNodes, LeavesAnItemAsideWhenItsHeadIsDrained) {
   ASSERT_TRUE(eventually([&] { return stat(0, "objects") == 0; }));
   EXPECT_EQ(values_of(must(strict.take(1, {.wait = 2s}))), Texts());
   EXPECT_EQ(stats().set_aside, 1);
+}
+
+TEST_F(QueueAcrossNodes, LeavesAnItemAsideThroughTwoFailovers) {
+  start(4);
+  const Queue strict = new_client({.max_deliveries = 1});
+  put_on(2, 1);
+  take_exactly(strict, 1).hand_back();
+  std::set<size_t> up{0, 1, 2, 3};
+  for (int failover = 0; failover < 2; ++failover) {
+    ASSERT_TRUE(eventually([&] {
+      return std::ranges::count_if(up, [&](size_t node) { return stat(node, "objects") > 0; }) ==
+                 2 &&
+             is_whole(*up.begin());
+    }));
+    EXPECT_EQ(values_of(must(strict.take(1, {.wait = 1s}))), Texts());
+    const size_t head = *std::ranges::find_if(up, [&](size_t node) { return inspect(node).bytes; });
+    nodes_[head]->kill();
+    up.erase(head);
+    ASSERT_TRUE(eventually([&] { return must(strict.stats()).taken == 0; }));
+    ASSERT_EQ(must(strict.stats()).set_aside, 1);
+  }
 }
 
 class QueueFault : public QueueAcrossNodes, public testing::WithParamInterface<size_t> {};

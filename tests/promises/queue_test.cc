@@ -10,6 +10,7 @@
 
 #include "support/queues.h"
 #include "support/raw.h"
+#include "wire/queue_messages.h"
 
 namespace leasehold::support {
 namespace {
@@ -178,6 +179,57 @@ TEST_P(WorkQueue, AnItemThatComesAloneDoesNotGiveWayToOthers) {
 }
 
 using WorkQueueByTcp = TcpNodeTest;
+
+// Writes that a test holds back, and sends when it likes.
+class LateWrites : public TcpNodeTest {
+ protected:
+  void SetUp() override {
+    start();
+    queue_ = must(client_->queue("q"));
+    raw_.emplace(node_->address(), wire::Role::kControl);
+  }
+  Version floor_now() const { return Raw(node_->address(), wire::Role::kControl).welcome().ticks; }
+  wire::Status put_item(Version floor) const {
+    const wire::Put put{
+        .id = 1, .floor = floor, .key = key_, .size = 1, .retention = {.keep = true}};
+    return raw_->call(put, Raw::payload("x")).header.status;
+  }
+
+  const std::string key_ = wire::ItemKey{.queue = "q"}.in(0, Hashing::kByGroup);
+  std::optional<Queue> queue_;
+  std::optional<Raw> raw_;
+};
+
+TEST_F(LateWrites, AnAttemptToPutAnItemCannotLandAfterAClear) {
+  const Version before = floor_now();
+  must(queue_->clear());
+  EXPECT_EQ(put_item(before), wire::Status::kStale);
+  put_all(*queue_, {"later"});
+  EXPECT_EQ(must(queue_->stats()).ready, 1);
+}
+
+TEST_F(LateWrites, AnAttemptThatAStandbyHasReplacedCannotLandOnceTheReceiptIsRemoved) {
+  const Version before = floor_now();
+  const Raw peer(node_->address(), wire::Role::kPeer);
+  ASSERT_EQ(peer.call(wire::Supersede{.key = key_, .standby = 7}).header.status, wire::Status::kOk);
+  ASSERT_EQ(must(client_->remove_prefix("q/")), 1);
+  EXPECT_EQ(put_item(before), wire::Status::kStale);
+}
+
+// Putting the item again stands for a merge that overrules the first removal.
+TEST_F(LateWrites, ARetryOfADoneDoesNotSucceedBesideAnothersReceipt) {
+  const Version first = floor_now();
+  ASSERT_EQ(put_item(first), wire::Status::kOk);
+  ASSERT_TRUE(eventually([&] {
+    return raw_->call(wire::Finish{.id = 7, .floor = first, .key = key_}).header.status ==
+           wire::Status::kOk;
+  }));
+  put(key_, "x", {{.keep = true}});
+  Batch batch = take_exactly(*queue_, 1);
+  ASSERT_EQ(finish(batch).size(), 1);
+  const wire::Finish retry{.id = 7, .floor = floor_now(), .first_floor = first, .key = key_};
+  EXPECT_EQ(raw_->call(retry).header.status, wire::Status::kExists);
+}
 
 TEST_F(WorkQueueByTcp, ATakerThatCannotFetchFailsAndUsesNoDelivery) {
   start({"--max-connections", "16"}, {.timeout = 1s});
