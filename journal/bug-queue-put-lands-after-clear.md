@@ -10,6 +10,6 @@
 
 **Test.** `LateWrites.AnAttempt*`.
 
-**Cost.** `clear()` asks every node once more. A put to that queue that is in flight is sent again.
+**Cost.** `clear()` asks every node once more. A put to that queue that is in flight is sent again, and so is any other write that is still on its way 10 s later.
 
 `remove_prefix` raises no fence. An attempt can still land after it if the standby had yet to ask, or if the writer retried under the item's own key.

@@ -74,9 +74,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
     if (change.now.self) {
       succession_.gain(map, change, now + lease_time);
       for (auto& [name, queue] : queues_) queue.backlog.lead(change.partition);
-    } else if (change.now.up &&
-               (change.was.self || std::ranges::count(holders_of(map, change.partition), self.id,
-                                                      &Heads::Head::node) > 0)) {
+    } else if (change.now.up && may_be_awaited(map, change, self.id)) {
       const Duration unsure_for =
           std::max<Duration>(succession_.unsure_until(change.partition) - now, 0s);
       outbox_.add(change.now.node, {change.partition, change.now.term, unsure_for}, now);

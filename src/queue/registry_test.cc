@@ -111,6 +111,19 @@ TEST_F(Handovers, ALeaseHoldsThroughATimeWithNoHead) {
   EXPECT_TRUE(take(1));
 }
 
+TEST_F(Handovers, AHeadThatHasSkippedAMapDoesNotWaitInVainForANewCopy) {
+  map_.members[0].up = false;
+  move_to(0, {1, 2});
+  move_to(1, {2});
+  ++map_.epoch;
+  ++map_.partitions[0].term;
+  map_.partitions[0].chain.push_back({2, CopyState::kJoining});
+  adopt(1);
+  adopt(2);
+  run(100ms, true);
+  EXPECT_TRUE(take(1));
+}
+
 TEST_F(Handovers, ANodeThatAloneHasTheNewMapDeliversNothingThatItTookOver) {
   map_.members[0].up = false;
   move_to(1, {1});

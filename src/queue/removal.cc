@@ -41,7 +41,10 @@ void submit(const cluster::Locked& at, const wire::Finish& request, std::optiona
 
 void shut_out_attempts(const cluster::Locked& at, std::string_view queue) {
   if (!at.partition.ready || !at.role().is_head()) return;
-  at.partition.fence.raise(wire::fence_id_of(queue), at.replica.next_version(at), at.shard.now());
+  const uint64_t id = wire::fence_id_of(queue);
+  // Only a look at the fence makes it forget, and no write may come to take one.
+  at.partition.fence.height_for(id, at.shard.now());
+  at.partition.fence.raise(id, at.replica.next_version(at), at.shard.now());
 }
 
 wire::Finish own_request(const cluster::Locked& at, std::string_view key) {

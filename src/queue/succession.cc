@@ -3,7 +3,9 @@
 #include "control/planner.h"
 
 namespace leasehold::queue {
+namespace {
 
+// The members that are up, and have or lately had a copy of the partition.
 std::vector<Heads::Head> holders_of(const PartitionMap& map, PartitionId partition) {
   std::vector<Heads::Head> holders;
   const auto add = [&](const auto& copies) {
@@ -17,6 +19,14 @@ std::vector<Heads::Head> holders_of(const PartitionMap& map, PartitionId partiti
   add(its.fallback.old_copies);
   for (const Layer& layer : its.dormant) add(layer);
   return holders;
+}
+
+}  // namespace
+
+// The new head may first hear of its place from a later map, in which any node is a holder.
+bool may_be_awaited(const PartitionMap& map, const Heads::Change& change, NodeId self) {
+  return change.was.self || !change.was.up_in(map) ||
+         std::ranges::count(holders_of(map, change.partition), self, &Heads::Head::node) > 0;
 }
 
 void Succession::adopt(const PartitionMap& map) {

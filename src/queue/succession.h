@@ -20,8 +20,8 @@
 
 namespace leasehold::queue {
 
-// The members that are up, and have or lately had a copy of the partition.
-std::vector<Heads::Head> holders_of(const PartitionMap& map, PartitionId partition);
+// Whether the new head may wait for the word of this node, which is another.
+bool may_be_awaited(const PartitionMap& map, const Heads::Change& change, NodeId self);
 
 class Succession {
  public:
