@@ -51,7 +51,8 @@ Result<QueueStats> whole_census(Core& core, const wire::Inspect& question) {
       if (total.ok()) *total += *node.stats;
     }
     if (total.ok() && !census.whole)
-      total = Error{Errc::kUnavailable, "some partitions have no copy up, or are changing heads"};
+      total = Error{Errc::kUnavailable,
+                    "some partitions have no complete copy up, or are changing heads"};
     if (total.ok() || total.error().code != Errc::kUnavailable) return total;
     call.note(total.error());
     LH_TRY(call.pause());

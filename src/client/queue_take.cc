@@ -82,6 +82,8 @@ Result<> Taking::step(const Routes& routes) {
 Taking::Next Taking::decide(bool whole_request) {
   const Next first = options_.set_aside ? Next::kSweep : Next::kHome;
   if (missing() == 0) return Next::kEnd;
+  // Its home would only send it to the same items again.
+  if (heard_.unread && batch_.items_.size() < options_.at_least) return Next::kSweep;
   if (!heard_.leads.empty()) return Next::kLeads;
   if (heard_.cold && !swept_) return Next::kSweep;
   if (whole_request) return next_ == Next::kSweep ? next_ : first;
@@ -123,7 +125,8 @@ void Taking::ask_home(const Routes& routes) {
 }
 
 // Asks every node what it has, and then those with the oldest items for them. One that is being
-// avoided may have recovered, so it is asked too, but comes last.
+// avoided may have recovered, so it is asked too, but comes late. Last come those that this
+// take could not read from.
 void Taking::sweep(const Routes& routes) {
   swept_ = true;
   Census census = take_census(call_, routes, {take_.queue}, kSweepTimeout);
@@ -144,7 +147,8 @@ void Taking::sweep(const Routes& routes) {
     heard_.passed_over = core_.router.current().get() != &routes;
   }
   std::ranges::stable_sort(census.nodes, std::greater(), [&](const Census::Node& node) {
-    return std::pair(!core_.placement.avoids(id_of(node)), node.stats->oldest);
+    return std::tuple(!unreadable_.contains(id_of(node)), !core_.placement.avoids(id_of(node)),
+                      node.stats->oldest);
   });
   for (const Census::Node& node : census.nodes) {
     const uint64_t count = options_.set_aside ? node.stats->set_aside : node.stats->ready;
@@ -215,6 +219,7 @@ void Taking::enter(wire::Delivered& delivered, const Request& request, Duration 
               .format = key->format,
               .redelivered = delivered.redelivered,
               .number = number},
+             request.id,
              !options_.set_aside && lease.deliveries > (take_.max_deliveries + 1) / 2});
   leased.item.key = std::move(delivered.key);
   leased.holding = std::make_unique<Holding>(core_, reply.endpoint, reply.stream,
@@ -284,7 +289,8 @@ Result<> Taking::read_items() {
       continue;
     }
     batch_.claims_->mark_returning(items[i].number, !reads[i].damaged);
-    heard_.again = true;
+    unreadable_.insert(leased[i].from);
+    heard_.unread = true;
     if (const Error& error = reads[i].result.error(); error.code == Errc::kInterrupted) {
       heard_.failure = error;
     } else if (!heard_.failure) {

@@ -27,6 +27,7 @@ class Taking final : private Conversation {
   };
   struct Leased {
     TakenItem item;
+    NodeId from;
     bool suspect;  // It has had half of its deliveries.
     std::unique_ptr<Holding> holding;
   };
@@ -36,6 +37,7 @@ class Taking final : private Conversation {
     std::vector<wire::Lead> leads;
     bool again = false;
     bool cold = false;
+    bool unread = false;       // Some item could not be read.
     bool passed_over = false;  // A sweep has left some ready items unasked for.
     bool answered = false;
     std::optional<Error> failure;
@@ -71,6 +73,7 @@ class Taking final : private Conversation {
   bool asked_ = false;
   bool offered_ = false;  // In its home's last answer.
   Time asked_at_{0};
+  absl::flat_hash_set<NodeId> unreadable_;            // It has failed to read an item from each.
   absl::flat_hash_map<NodeId, uint64_t> dropped_;     // As each node last said.
   absl::flat_hash_map<std::string, size_t> numbers_;  // Of each key that it has been given.
   std::vector<Request> requests_;

@@ -222,6 +222,14 @@ void Backlog::expire(Time now) {
   }
 }
 
+std::vector<PartitionId> Backlog::partitions() const {
+  std::vector<PartitionId> all;
+  for (auto entry = items_.begin(); entry != items_.end();
+       entry = items_.upper_bound({all.back(), UINT64_MAX}))
+    all.push_back(entry->first.partition);
+  return all;
+}
+
 void Backlog::lead(PartitionId partition) {
   each_in(partition, [&](ItemId id, Item& item) {
     item.inherited = item.closed = true;
@@ -265,7 +273,8 @@ void Backlog::inherit(const wire::Passed& passed, Time now) {
     return;
   }
   if (item->claim != held.claim) {
-    if (item->claimed() && item->led && !item->closed) return;
+    // A head that wakes after its failover knows nothing of what has happened here since.
+    if (item->lease != Lease::kNone && item->led && !item->closed) return;
     take_up(held.item, *item, held);
   }
   if (item->lease != Lease::kReturned) extend(held.item, *item, now + held.time);

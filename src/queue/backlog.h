@@ -86,6 +86,7 @@ class Backlog {
   void abandon(uint64_t claim);
   void expire(Time now);
 
+  std::vector<PartitionId> partitions() const;  // That it has items in.
   // This node now heads the partition. Its items are withheld until open().
   void lead(PartitionId partition);
   void open(PartitionId partition);

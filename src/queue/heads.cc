@@ -25,11 +25,13 @@ bool Heads::Head::up_in(const PartitionMap& map) const {
 
 std::vector<Heads::Change> Heads::adopt(const PartitionMap& map, const Member& self) {
   std::vector<Change> changes;
+  headed_whole_ = 0;
   for (PartitionId id = 0; id < kPartitions; ++id) {
     Head& now = heads_[id];
     const Head was = std::exchange(now, head_in(map, map.partitions[id], self));
     // A term that this node has not seen may have had another head.
     if (was.self && now.self && now.term <= was.term + 1) now.since = was.since;
+    if (now.self && map.partitions[id].dormant.empty()) headed_whole_ += wire::mark_of(id);
     if (was.up == now.up && (!now.up || was.incarnation == now.incarnation)) continue;
     changes.push_back({id, was, now});
     if (was.self != now.self) headed_ += now.self ? wire::mark_of(id) : -wire::mark_of(id);

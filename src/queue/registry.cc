@@ -67,41 +67,48 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   peers_.clear();
   std::copy_if(map.members.begin(), map.members.end(), std::back_inserter(peers_),
                [&](const Member& each) { return each.up && each.id != self.id; });
-  for (auto& [name, queue] : queues_) queue.matcher.set_peers(peers_);
   succession_.adopt(map);
-  for (const Heads::Change& change : heads_.adopt(map, self)) {
-    if (change.was.self) resign(change, now);
+  const std::vector<Heads::Change> changes = heads_.adopt(map, self);
+  const std::bitset<kPartitions> new_terms = follow_copies(map);
+  // There may be many queues and many changes, but each queue is in few partitions.
+  for (auto& [name, queue] : queues_) {
+    queue.matcher.set_peers(peers_);
+    for (const PartitionId partition : queue.backlog.partitions()) {
+      const auto change =
+          std::ranges::lower_bound(changes, partition, {}, &Heads::Change::partition);
+      if (change != changes.end() && change->partition == partition)
+        follow(*change, name, queue, now);
+      if (new_terms[partition]) queue.backlog.recount(partition);
+    }
+  }
+  for (const Heads::Change& change : changes) {
+    if (change.was.self) succession_.lose(change.partition);
     if (change.now.self) {
       succession_.gain(map, change, now + lease_time);
-      for (auto& [name, queue] : queues_) queue.backlog.lead(change.partition);
     } else if (change.now.up && may_be_awaited(map, change, self.id)) {
       const Duration unsure_for =
           std::max<Duration>(succession_.unsure_until(change.partition) - now, 0s);
       outbox_.add(change.now.node, {change.partition, change.now.term, unsure_for}, now);
     }
   }
-  follow_copies(map);
   outbox_.keep_only(peers_);
   tend_handovers(now);
   return heads_;
 }
 
-void Registry::resign(const Heads::Change& change, Time now) {
-  Time unpassed_until{0};
-  for (auto& [name, queue] : queues_) {
-    const std::vector<wire::Passed> passed = queue.backlog.resign(change.partition, now);
-    if (change.now.up) {
-      outbox_.add(change.now.node, name, passed, now);
-      continue;
-    }
-    for (const wire::Passed& each : passed)
-      unpassed_until = std::max(unpassed_until, now + each.lease.time);
-  }
-  succession_.lose(change.partition, unpassed_until);
+void Registry::follow(const Heads::Change& change, std::string_view name, Queue& queue, Time now) {
+  if (change.now.self) queue.backlog.lead(change.partition);
+  if (!change.was.self) return;
+  const std::vector<wire::Passed> passed = queue.backlog.resign(change.partition, now);
+  if (change.now.up) return outbox_.add(change.now.node, name, passed, now);
+  for (const wire::Passed& each : passed)
+    succession_.note_unpassed(change.partition, now + each.lease.time);
 }
 
-// A copy that has joined, or has caught up, has items whose counts it lacks.
-void Registry::follow_copies(const PartitionMap& map) {
+// Gives the partitions with a new term. A copy that has joined one, or has caught up, has items
+// whose counts it lacks.
+std::bitset<kPartitions> Registry::follow_copies(const PartitionMap& map) {
+  std::bitset<kPartitions> new_terms;
   for (PartitionId id = 0; id < kPartitions; ++id) {
     const Partition& partition = map.partitions[id];
     if (!heads_.of(id).self || partition.chain.size() == 1) {
@@ -113,9 +120,9 @@ void Registry::follow_copies(const PartitionMap& map) {
     for (const Copy& copy : std::span(partition.chain).subspan(1)) {
       if (map.members[copy.member].up) others.push_back(map.members[copy.member].id);
     }
-    if (std::exchange(term, partition.term) == partition.term) continue;
-    for (auto& [name, queue] : queues_) queue.backlog.recount(id);
+    new_terms[id] = std::exchange(term, partition.term) != partition.term;
   }
+  return new_terms;
 }
 
 void Registry::tell_counts(std::string_view name, Queue& queue, Time now) {
@@ -127,8 +134,12 @@ void Registry::tell_counts(std::string_view name, Queue& queue, Time now) {
 }
 
 void Registry::tend_handovers(Time now) {
-  for (const PartitionId partition : succession_.open(now)) {
-    for (auto& [name, queue] : queues_) queue.backlog.open(partition);
+  if (const std::vector<PartitionId> opened = succession_.open(now); !opened.empty()) {
+    for (auto& [name, queue] : queues_) {
+      for (const PartitionId partition : queue.backlog.partitions()) {
+        if (std::ranges::binary_search(opened, partition)) queue.backlog.open(partition);
+      }
+    }
   }
   outbox_.send_due(self_, epoch_, now, due_.messages);
   if (!due_.messages.empty()) has_due_ = true;
@@ -226,11 +237,12 @@ std::map<std::string, QueueStats, std::less<>> Registry::stats() {
   return by_name;
 }
 
-wire::Inspection Registry::inspect(std::string_view name) {
+// A head above a dormant layer takes puts, but cannot tell how many items there are.
+wire::Inspection Registry::inspect(const wire::Inspect& request) {
   const Lock lock(mutex_);
-  const auto known = queues_.find(name);
+  const auto known = queues_.find(request.queue);
   return {known == queues_.end() ? QueueStats{} : known->second.stats(clock_.now()),
-          heads_.headed()};
+          request.shuts_out ? heads_.headed() : heads_.headed_whole()};
 }
 
 }  // namespace leasehold::queue

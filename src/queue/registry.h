@@ -2,6 +2,8 @@
 // store and the map, and sends nothing itself.
 #pragma once
 
+#include <bitset>
+
 #include "queue/backlog.h"
 #include "queue/heads.h"
 #include "queue/matcher.h"
@@ -54,13 +56,15 @@ class Registry {
   bool hold(const wire::Hold& request, Duration lease_time);
   std::optional<Due> take_due();
   std::map<std::string, QueueStats, std::less<>> stats();
-  wire::Inspection inspect(std::string_view name);
+  wire::Inspection inspect(const wire::Inspect& request);
 
  private:
   Queue* open(std::string_view name, bool always) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void collect_due(std::string_view name, Queue& queue) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void resign(const Heads::Change& change, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void follow_copies(const PartitionMap& map) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void follow(const Heads::Change& change, std::string_view name, Queue& queue, Time now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::bitset<kPartitions> follow_copies(const PartitionMap& map)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void tell_counts(std::string_view name, Queue& queue, Time now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool make_room() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -293,7 +293,7 @@ void Service::on(Context& /*context*/, const wire::Admit& request, Waiter& waite
 
 void Service::on(Context& context, const wire::Inspect& request, Waiter& waiter) {
   if (!engine_->replica.serving()) return waiter.reply(Status::kBusy, 0, kLapsed);
-  const wire::Inspection inspection = registry_.inspect(request.queue);
+  const wire::Inspection inspection = registry_.inspect(request);
   for (PartitionId id = 0; request.shuts_out && id < kPartitions; ++id)
     shut_out_attempts(engine_->replica.lock(context, id), request.queue);
   waiter.reply(Status::kOk, 0, wire::encode(inspection));

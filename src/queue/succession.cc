@@ -46,9 +46,13 @@ void Succession::gain(const PartitionMap& map, const Heads::Change& change, Time
                                control::is_large_enough_to_leave_one_out(map) ? map.epoch : 0};
 }
 
-void Succession::lose(PartitionId partition, Time unpassed_until) {
-  unsure_until_[partition] = std::max(unsure_until(partition), unpassed_until);
+void Succession::lose(PartitionId partition) {
+  note_unpassed(partition, unsure_until(partition));
   closed_.erase(partition);
+}
+
+void Succession::note_unpassed(PartitionId partition, Time lease_end) {
+  unsure_until_[partition] = std::max(unsure_until_[partition], lease_end);
 }
 
 void Succession::hear(NodeId from, const wire::Resigned& word, Time now) {

@@ -28,8 +28,9 @@ class Succession {
   // Call for each map, and then for each of its changes.
   void adopt(const PartitionMap& map);
   void gain(const PartitionMap& map, const Heads::Change& change, Time leases_end);
-  // `unpassed_until` is when the leases end that this node could pass on to no one.
-  void lose(PartitionId partition, Time unpassed_until);
+  void lose(PartitionId partition);
+  // This node could pass a lease on to no one.
+  void note_unpassed(PartitionId partition, Time lease_end);
   // Until then, the partition may have leases that this node knows of only as such.
   Time unsure_until(PartitionId partition) const;
 
@@ -39,7 +40,7 @@ class Succession {
   bool needs_witness() const;
 
   bool closed(PartitionId partition) const { return closed_.contains(partition); }
-  // Gives the partitions that were closed until now.
+  // Gives the partitions that were closed until now, in order.
   std::vector<PartitionId> open(Time now);
 
  private:

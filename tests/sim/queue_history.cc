@@ -11,6 +11,7 @@ bool met_a_loss(const ItemHistory& item, const History& keys) {
 
 // Leases go with a process that is taken for dead. It may have had this one from an earlier head.
 bool met_a_failover(const Handout& earlier, const Handout& later, const Memberships& up) {
+  if (earlier.head == later.head && earlier.epoch == later.epoch) return false;
   if (up.empty()) return earlier.head != later.head;
   std::set<uint64_t> seen{earlier.head};
   auto each = up.upper_bound(earlier.asked);

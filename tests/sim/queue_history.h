@@ -15,6 +15,7 @@ struct Handout {
   Time got{0};
   Time held_until{0};  // By its taker's reckoning: to the end of its lease, or its handing back.
   uint64_t head = 0;   // The process that gave it.
+  uint32_t epoch = 0;  // Of that one's map.
   bool redelivered = false;
   bool unread = false;  // The client heard of it, and its `take` did not return it.
 };

@@ -61,6 +61,7 @@ void QueueUser::heard(const Request& request, const wire::Frame& reply) {
                           .got = world_.now(),
                           .held_until = request.sent + delivery.ttl,
                           .head = request.incarnation,
+                          .epoch = reply.header.epoch,
                           .redelivered = each.redelivered,
                           .unread = true};
     delivered_.push_back(&item_under(each.key).handouts.emplace_back(handout));
