@@ -14,3 +14,4 @@
 
 The first version awaited only the head of the map before. The stricter simulator then failed 2 of 800 seeds, in which a partition had no head between two that were both up. Every holder now gives its word after such a time.
 Reading that again showed that a head which had skipped a map could wait a whole TTL for a copy that had joined since. So after a failover every node gives its word, in one message to each new head.
+One more seed lost a lease that was passed to a stand-in, which lacked the item. Such leases are now waited out.

@@ -6,6 +6,6 @@
 
 **Cause.** A head that woke after its failover passed on the leases that it remembered, and the new head took them for any free item.
 
-**Fix.** Once it has opened the partition, the new head takes none for an item that has had a claim there.
+**Fix.** Once it has opened the partition, the new head takes none for an item that has had a claim there. The old head takes a lease that it passes on out of its own count, which would otherwise return with it.
 
 **Test.** `tests/bugs/cases/queue/woken_head_revives_ended_leases.py`.

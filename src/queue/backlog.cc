@@ -255,6 +255,11 @@ std::vector<wire::Passed> Backlog::resign(PartitionId partition, Time now) {
       lease.time = item.held_until - now;
     }
     if (lease.claim != 0 || item.deliveries > 0) passed.push_back({lease, item.max_deliveries});
+    // How that delivery ends is for the next head to count.
+    if (lease.claim != 0) {
+      end_lease(id, item, true);
+      set_lease(id, item, 0, Lease::kNone);
+    }
     set_led(item, false);
     release(id, item);
   });

@@ -12,6 +12,7 @@ Heads::Head head_in(const PartitionMap& map, const Partition& partition, const M
   head.node = member.id;
   head.incarnation = member.incarnation;
   head.up = member.up && partition.chain[0].state != CopyState::kJoining;
+  head.whole = head.up && partition.dormant.empty();
   head.self = head.up && member.id == self.id && member.incarnation == self.incarnation;
   return head;
 }
@@ -31,7 +32,7 @@ std::vector<Heads::Change> Heads::adopt(const PartitionMap& map, const Member& s
     const Head was = std::exchange(now, head_in(map, map.partitions[id], self));
     // A term that this node has not seen may have had another head.
     if (was.self && now.self && now.term <= was.term + 1) now.since = was.since;
-    if (now.self && map.partitions[id].dormant.empty()) headed_whole_ += wire::mark_of(id);
+    if (now.self && now.whole) headed_whole_ += wire::mark_of(id);
     if (was.up == now.up && (!now.up || was.incarnation == now.incarnation)) continue;
     changes.push_back({id, was, now});
     if (was.self != now.self) headed_ += now.self ? wire::mark_of(id) : -wire::mark_of(id);

@@ -13,7 +13,8 @@ class Heads {
     Term term = 0;
     bool up = false;
     bool self = false;
-    Term since = 0;  // If `self`: no other process has headed the partition from this term on.
+    bool whole = false;  // It has every item, since the partition has no dormant layer.
+    Term since = 0;      // If `self`: no other process has headed the partition from this term on.
 
     bool up_in(const PartitionMap& map) const;
   };

@@ -100,7 +100,8 @@ void Registry::follow(const Heads::Change& change, std::string_view name, Queue&
   if (change.now.self) queue.backlog.lead(change.partition);
   if (!change.was.self) return;
   const std::vector<wire::Passed> passed = queue.backlog.resign(change.partition, now);
-  if (change.now.up) return outbox_.add(change.now.node, name, passed, now);
+  if (change.now.up) outbox_.add(change.now.node, name, passed, now);
+  if (change.now.whole) return;
   for (const wire::Passed& each : passed)
     succession_.note_unpassed(change.partition, now + each.lease.time);
 }

@@ -29,7 +29,7 @@ class Succession {
   void adopt(const PartitionMap& map);
   void gain(const PartitionMap& map, const Heads::Change& change, Time leases_end);
   void lose(PartitionId partition);
-  // This node could pass a lease on to no one.
+  // This node could pass a lease on to no one, or only to a head that may lack its item.
   void note_unpassed(PartitionId partition, Time lease_end);
   // Until then, the partition may have leases that this node knows of only as such.
   Time unsure_until(PartitionId partition) const;

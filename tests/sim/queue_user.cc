@@ -56,6 +56,8 @@ void QueueUser::heard(const Request& request, const wire::Frame& reply) {
   wire::Delivery delivery;
   LH_CHECK(wire::decode(reply.body, outcome) && wire::decode(outcome.message, delivery));
   for (const wire::Delivered& each : delivery.items) {
+    world_.trace("client {}: is given {} of partition {} in epoch {}", program_.host(), each.key,
+                 each.partition, reply.header.epoch);
     const Handout handout{.key = each.key,
                           .asked = request.sent,
                           .got = world_.now(),

@@ -5,6 +5,7 @@ the registry's lock. One node of three is killed, and calls on the other two sta
 
 import sys
 import time
+from pathlib import Path
 
 import leasehold as lh
 from tests.bugs import rig
@@ -21,7 +22,9 @@ time.sleep(1)
 
 
 def cpu():
-    fields = (open(f"/proc/{node.process.pid}/stat").read().split() for node in cluster.nodes[1:])
+    fields = (
+        Path(f"/proc/{node.process.pid}/stat").read_text().split() for node in cluster.nodes[1:]
+    )
     return [(int(each[13]) + int(each[14])) / 100 for each in fields]
 
 
@@ -35,5 +38,7 @@ while (began := time.monotonic()) < end:
         rig.say(error)
     longest = max(longest, time.monotonic() - began)
     time.sleep(0.01)
-rig.say("CPU seconds:", [round(b - a, 1) for a, b in zip(before, cpu())], cluster.brief())
+rig.say(
+    "CPU seconds:", [round(b - a, 1) for a, b in zip(before, cpu(), strict=True)], cluster.brief()
+)
 rig.verdict(longest > 2, f"a plain put on the two healthy nodes took {longest:.1f} s")
