@@ -182,10 +182,7 @@ uint64_t ClusterTest::total(const std::string& name) const {
   return sum;
 }
 
-Frozen::Frozen(const NodeProcess& node) : pid_(node.pid()) {
-  kill(pid_, SIGSTOP);
-  waitpid(pid_, nullptr, WUNTRACED);
-}
+Frozen::Frozen(const NodeProcess& node) : pid_(node.pid()) { node.pause(); }
 
 Frozen::~Frozen() { kill(pid_, SIGCONT); }
 

@@ -67,7 +67,7 @@ TEST_F(Groups, OneThatHasTakenItsShardsSlotsIsRefusedByName) {
   start(2, {"--max-objects", "1"});
   const std::vector<Maybe<Version>> results =
       put_all(keys_of("many", 2000), "", {.retention = {.keep = true}});
-  EXPECT_EQ(stat(0, "objects"), 1024U - 32);  // The rest are for overwrites.
+  EXPECT_EQ(stat(0, "objects"), 1024U - 32 - 49);  // The rest are for overwrites and checkpoints.
   const auto refused = std::ranges::find_if(results, [](const auto& each) { return !each.ok(); });
   ASSERT_NE(refused, results.end());
   EXPECT_PRED_FORMAT2(testing::IsSubstring, "--max-objects", error_text(*refused));

@@ -378,10 +378,11 @@ TEST_F(Restart, OfTheOnlyHolderServesAKeyThatIsAskedForBeforeItsTurn) {
 
 TEST_F(Restart, OfBothHoldersRestoresAKeptValueIntoATableFullOfTombstones) {
   constexpr size_t kSlots = 1024;  // The fewest that a shard can have.
+  constexpr size_t kForCheckpoints = 49;
   durable_ = true;
   start(4, {"--max-objects", "1"});
   const std::string kept = key_on({2, 3});
-  const std::vector<std::string> removed = keys_beside(kept, kSlots);
+  const std::vector<std::string> removed = keys_beside(kept, kSlots - kForCheckpoints);
   for (const std::string& key : {kept, removed[0]}) put(key, "value", {{.keep = true}});
   std::string elsewhere = key_on({0, 1});
   while (store::shard_of(Key(elsewhere).partition()) != store::shard_of(Key(kept).partition()))
@@ -395,7 +396,11 @@ TEST_F(Restart, OfBothHoldersRestoresAKeptValueIntoATableFullOfTombstones) {
     if (refused == 1) must(client_->remove(elsewhere));
     EXPECT_EQ(client_->remove(key).ok(), stored);  // It leaves a tombstone either way.
   }
-  EXPECT_EQ(refused, kSlots / 4);
+  EXPECT_EQ(refused, kSlots / 4 - kForCheckpoints);
+  const std::string one_more = keys_beside(kept, removed.size() + 1).back();
+  const auto began = std::chrono::steady_clock::now();
+  EXPECT_EQ(error_code(connect({.timeout = 300ms}).remove(one_more)), Errc::kUnavailable);
+  EXPECT_GE(std::chrono::steady_clock::now() - began, 250ms);  // It waited for a slot.
   for (const size_t node : {2, 3}) restart(node);
   EXPECT_EQ(get(kept), "value");
   ASSERT_TRUE(eventually([&] { return cluster_stat("copies_missing") == 0; }));

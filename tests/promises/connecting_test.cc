@@ -61,7 +61,7 @@ TEST_P(Connecting, AClientKeepsItsPlaceWithANodeThatIsSlowToGreet) {
   start({"--listen", listen, "--advertise", proxy.address()});
   const Client client =
       must(Client::open(proxy.address(), {.transport = transport(), .timeout = 600ms}));
-  kill(node_->pid(), SIGSTOP);
+  node_->pause();
   waitpid(node_->pid(), nullptr, WUNTRACED);
   for (int call = 0; call < 2; ++call)
     EXPECT_CONTAINS(error_text(client.contains("key")), "no answer");
@@ -72,7 +72,7 @@ TEST_P(Connecting, AClientKeepsItsPlaceWithANodeThatIsSlowToGreet) {
 
 TEST_P(Connecting, ADialThatWasLeftWaitingDoesNotOutliveItsNode) {
   start({}, {.timeout = 100ms});
-  kill(node_->pid(), SIGSTOP);
+  node_->pause();
   waitpid(node_->pid(), nullptr, WUNTRACED);
   EXPECT_EQ(error_code(client_->contains("key")), Errc::kUnavailable);
   node_->restart();

@@ -13,7 +13,7 @@ TEST_P(StoppedNode, EndsALargePutAtItsTimeout) {
   start();
   const Client client = connect({.timeout = 300ms});
   must(client.put("first", as_bytes("value")));
-  kill(node_->pid(), SIGSTOP);
+  node_->pause();
   const auto stored = client.put("large", as_bytes(std::string(kMost, 'x')));
   kill(node_->pid(), SIGCONT);
   EXPECT_EQ(error_code(stored), Errc::kUnavailable);

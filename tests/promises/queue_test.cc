@@ -50,7 +50,7 @@ TEST_P(WorkQueue, GivesItemsInOrderUntilTheyAreDone) {
 TEST_P(WorkQueue, ANodeThatPausesIsSentAnItemOnceAndKeepsNothingOfIt) {
   start();
   put_all(queue(), {"before"});
-  kill(node_->pid(), SIGSTOP);
+  node_->pause();
   waitpid(node_->pid(), nullptr, WUNTRACED);
   auto writer = std::async(std::launch::async, [&] { put_all(queue(), {"during"}); });
   EXPECT_EQ(writer.wait_for(1s), std::future_status::timeout);

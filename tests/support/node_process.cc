@@ -99,6 +99,11 @@ void NodeProcess::stop() {
   EXPECT_EQ(exit_code_, 0) << log();
 }
 
+void NodeProcess::pause() const {
+  ::kill(pid_, SIGSTOP);
+  waitpid(pid_, nullptr, WUNTRACED);
+}
+
 void NodeProcess::end(int signal) {
   LH_CHECK(pid_ > 0);
   // Just after SIGCONT, the kernel may choose any thread. ThreadSanitizer puts off the handler

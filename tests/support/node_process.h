@@ -35,7 +35,8 @@ class NodeProcess {
   uint64_t heap_bytes() const;  // Resident memory other than the segment.
 
   void kill();
-  void stop();  // Cleanly.
+  void stop();         // Cleanly.
+  void pause() const;  // Returns once every thread has stopped, which SIGSTOP alone does not.
   // Starts again on the same address.
   void restart();
   // The same, but it does not wait until the node is ready.
