@@ -3,6 +3,7 @@
 A model that wrote none of these changes judged them by reading, from 295c2d8 to 715642e. It ran nothing. Rows marked
 **Looser** are weaker than their cause requires. Each gives its repair. They were made afterwards, with one difference: a run
 of the three cases that showed its bug now fails, failover or not, and one that showed none after a failover begins again, and says so.
+Changes after 715642e are at the end.
 [Earlier changes](test-changes.md) were judged in the same way.
 
 ## Tests and checkers of 0.2.0

@@ -67,6 +67,9 @@ Result<std::unique_ptr<Server>> Server::start(const std::string& address) {
                 errno_text());
   }
   server->address_ = wire::HostPort{host, static_cast<uint16_t>(port)}.text();
+  // httplib aborts if its pool cannot start, so that must not race with the node's own threads.
+  httplib::TaskQueue* const pool = http.new_task_queue();
+  http.new_task_queue = [pool] { return pool; };
   server->thread_ = std::thread([&http] { http.listen_after_bind(); });
   while (!http.is_running()) std::this_thread::yield();  // Until then, stop() would do nothing.
   return server;

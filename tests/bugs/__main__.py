@@ -14,7 +14,7 @@ from pathlib import Path
 from bench.python import offline
 
 from .exits import Exit
-from .plan import FIRST, OPEN, OPEN_AND_RACING, PYTHONS
+from .plan import ALONE, FIRST, OPEN, OPEN_AND_RACING, PYTHONS
 
 ROOT = Path(__file__).resolve().parents[2]
 CASES = Path(__file__).with_name("cases")
@@ -34,7 +34,7 @@ class Result:
 def all_cases():
     paths = CASES.glob("*/*.py")
     cases = sorted(f"{path.parent.name}/{path.stem}" for path in paths)
-    if unknown := {*OPEN, *OPEN_AND_RACING, *FIRST} - set(cases):
+    if unknown := {*OPEN, *OPEN_AND_RACING, *FIRST, *ALONE} - set(cases):
         sys.exit(f"plan.py names cases that do not exist: {sorted(unknown)}")
     return [*FIRST, *(case for case in cases if case not in FIRST)]
 
@@ -63,6 +63,13 @@ def judge(case, code, has_marks):
     if code == Exit.BUG:
         return "open" if is_open or races else "FAILED"
     return "skipped" if code == Exit.NEEDS_ROOT else "ERROR"
+
+
+def lanes_of(width):
+    cores, lanes = sorted(os.sched_getaffinity(0)), queue.Queue()
+    for first in range(0, max(len(cores) - width, 0) + 1, width):
+        lanes.put(",".join(map(str, cores[first : first + width])))
+    return lanes
 
 
 def run(case, flags, lanes):
@@ -97,11 +104,11 @@ def main():
     parser.add_argument("--verbose", action="store_true", help="show the output of every case")
     options, flags = parser.parse_known_args()
     cases = [c for c in all_cases() if not options.words or any(w in c for w in options.words)]
-    cores, lanes = sorted(os.sched_getaffinity(0)), queue.Queue()
-    for first in range(0, max(len(cores) - CORES_EACH, 0) + 1, CORES_EACH):
-        lanes.put(",".join(map(str, cores[first : first + CORES_EACH])))
+    lanes, whole = lanes_of(CORES_EACH), lanes_of(os.cpu_count())
     with ThreadPoolExecutor(lanes.qsize()) as pool:
-        results = list(pool.map(lambda case: run(case, flags, lanes), cases))
+        shared = [case for case in cases if case not in ALONE]
+        results = list(pool.map(lambda case: run(case, flags, lanes), shared))
+    results += [run(case, flags, whole) for case in cases if case in ALONE]
 
     failed = [result for result in results if result.outcome.isupper()]
     for result in results if options.verbose else failed:

@@ -8,7 +8,20 @@ PYTHONS = {
 }
 
 # The longest cases, which start first.
-FIRST = []
+FIRST = [
+    "etcd/logins_of_sixty_nodes_swamp_etcd",
+    "queue/waiting_queue_put_misses_room_on_other_nodes",
+    "reads/join_revives_consumed_objects",
+    "reads/release_is_forgotten_after_a_minute_cut",
+    "store/large_put_among_tiny_objects_stalls_node",
+    "store/repair_fills_the_object_table",
+]
+
+# Cases that need every core. They run last, one at a time.
+ALONE = [
+    "etcd/idle_client_never_finds_restarted_large_cluster",
+    "queue/takes_pass_over_older_items_in_a_large_cluster",
+]
 
 # Open bugs that show in every run. Such a case fails the suite if it passes.
 OPEN = {
@@ -26,6 +39,8 @@ OPEN = {
     "python/cancelled_aio_call_that_wrote_loses_reads",
     "python/py314_get_then_os_exit_never_counts",
     "python/tensor_resized_during_a_call",
+    "queue/item_too_large_for_its_taker_blocks_the_queue",
+    "queue/standby_outlasts_its_receipt",
     "reads/crashed_readers_lease_is_forgotten_in_a_restart",
     "store/large_put_evicts_scattered_objects_and_is_refused",
     "store/one_bit_in_a_slots_expiry_spoils_an_open_view",
@@ -40,4 +55,7 @@ OPEN_AND_RACING = {
     "clients/idle_fetch_connections_shut_out_other_clients",
     "clocks/ttl_gains_time_in_each_repair",
     "cluster/put_fails_after_one_crash_if_next_copy_restarted",
+    "cluster/restart_of_full_tables_evicts",
+    "python/child_of_signal_handler_hangs_in_parents_helpers",
+    "store/put_times_out_while_its_room_is_made",
 }

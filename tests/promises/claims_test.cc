@@ -59,6 +59,9 @@ TEST_P(Claims, AReaderThatNeverReleasesUsesOneReadHoweverOftenItRenews) {
 }
 
 TEST_P(Claims, AReaderThatDiesUsesAReadOnlyIfItHadItsLease) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "ThreadSanitizer allows no new thread after a fork";
+#endif
   start_with_short_leases();
   put("rollout", "value", {{.reads = 1}});
   EXPECT_TRUE(in_child_process([&] {
@@ -73,6 +76,9 @@ TEST_P(Claims, AReaderThatDiesUsesAReadOnlyIfItHadItsLease) {
 }
 
 TEST_P(Claims, AWholeReadByAClientThatNeverReleasesOutlastsItsReaderAndItsNode) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "ThreadSanitizer allows no new thread after a fork";
+#endif
   start_durable({"--lease-ttl", "1500ms", "--max-clock-skew", "100ms"});
   put("once", "value", {{.reads = 1}});
   put("twice", "value", {{.reads = 2}});

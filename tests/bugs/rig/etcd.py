@@ -27,7 +27,11 @@ class Etcd:
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
         )
-        until(lambda: self.ctl("get", "anything").returncode == 0, 30, "etcd's start")
+        until(self._answers, 30, "etcd's start")
+
+    def _answers(self):
+        done = self.ctl("get", "anything")
+        return done.returncode == 0 or b"user name is empty" in done.stderr
 
     def ctl(self, *words):
         command = ["etcdctl", "--endpoints", self.url, *words]
