@@ -1,7 +1,6 @@
 // Opening connections: to nodes that are slow to greet, to many nodes, and by many clients.
 #include <poll.h>
 #include <sys/socket.h>
-#include <sys/wait.h>
 
 #include <csignal>
 #include <deque>
@@ -62,7 +61,6 @@ TEST_P(Connecting, AClientKeepsItsPlaceWithANodeThatIsSlowToGreet) {
   const Client client =
       must(Client::open(proxy.address(), {.transport = transport(), .timeout = 600ms}));
   node_->pause();
-  waitpid(node_->pid(), nullptr, WUNTRACED);
   for (int call = 0; call < 2; ++call)
     EXPECT_CONTAINS(error_text(client.contains("key")), "no answer");
   kill(node_->pid(), SIGCONT);
@@ -73,7 +71,6 @@ TEST_P(Connecting, AClientKeepsItsPlaceWithANodeThatIsSlowToGreet) {
 TEST_P(Connecting, ADialThatWasLeftWaitingDoesNotOutliveItsNode) {
   start({}, {.timeout = 100ms});
   node_->pause();
-  waitpid(node_->pid(), nullptr, WUNTRACED);
   EXPECT_EQ(error_code(client_->contains("key")), Errc::kUnavailable);
   node_->restart();
   EXPECT_TRUE(eventually([&] { return client_->put("key", as_bytes("value")).ok(); }));

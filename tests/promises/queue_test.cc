@@ -1,7 +1,6 @@
 // The promises of a work queue, on one node.
 #include <absl/cleanup/cleanup.h>
 #include <pthread.h>
-#include <sys/wait.h>
 
 #include <csignal>
 #include <deque>
@@ -51,7 +50,6 @@ TEST_P(WorkQueue, ANodeThatPausesIsSentAnItemOnceAndKeepsNothingOfIt) {
   start();
   put_all(queue(), {"before"});
   node_->pause();
-  waitpid(node_->pid(), nullptr, WUNTRACED);
   auto writer = std::async(std::launch::async, [&] { put_all(queue(), {"during"}); });
   EXPECT_EQ(writer.wait_for(1s), std::future_status::timeout);
   kill(node_->pid(), SIGCONT);
