@@ -26,7 +26,6 @@ constexpr Duration kHomeAdvantage = 100ms;
 constexpr Duration kStarving = 1s;
 constexpr Duration kAdvertiseAfter = 50ms;
 constexpr Duration kAdvertiseEvery = 100ms;  // To any one peer.
-constexpr size_t kTicksInALap = 10;          // In which every peer has had an advert.
 // While a node has takers of its own, only takers that wait are sent to it for items this young.
 constexpr Duration kLeftToHome = 1s;
 constexpr Duration kLongestLead = 2s;
@@ -116,7 +115,7 @@ Matcher::Plan Matcher::plan(const wire::Take& request, Supply supply, Time now) 
   for (Peer& each : peers_) {
     if (each.supply.ready > 0 && now < each.supply_until &&
         (here == 0 || each.supply.oldest >= kAdvertiseAfter))
-      sources.emplace_back(each.supply.oldest + (now - each.supply_heard), &each);
+      sources.emplace_back(each.supply.oldest, &each);
   }
   std::sort(sources.begin(), sources.end(), std::greater());
   uint32_t left = request.count;
@@ -220,7 +219,6 @@ void Matcher::hear(const wire::QueueNotice& notice, Time now) {
     ++misses_;
   } else {
     from->supply = {notice.ready, time};
-    from->supply_heard = now;
     from->supply_until = now + std::clamp(2 * time, kAdvertiseAfter, kLongestLead);
     if (notice.kind != Kind::kOffer) return;
     on_offer(*from, notice.count);
@@ -305,15 +303,13 @@ void Matcher::dispatch(Supply supply, Time now) {
   }
 }
 
-// Only some peers at each tick, so that a backlog on every node costs few messages.
+// One peer at each tick, so that a backlog on every node does not cost the square of their number.
 void Matcher::advertise(Supply supply, Time now) {
   if (supply.oldest < kAdvertiseAfter || spare(supply, now) == 0) return;
-  size_t left = divide_up(peers_.size(), kTicksInALap);
-  for (size_t tried = 0; tried < peers_.size() && left > 0; ++tried) {
+  for (size_t tried = 0; tried < peers_.size(); ++tried) {
     Peer& to = peers_[next_advert_++ % peers_.size()];
-    if (now >= to.has_takers_until || now - to.advertised_at < kAdvertiseEvery) continue;
-    tell_supply(to, Kind::kAdvert, 0, supply, now);
-    --left;
+    if (now < to.has_takers_until && now - to.advertised_at >= kAdvertiseEvery)
+      return tell_supply(to, Kind::kAdvert, 0, supply, now);
   }
 }
 

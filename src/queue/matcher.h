@@ -88,7 +88,6 @@ class Matcher {
     Time advertised_at{0};
     // Its items, as it last said.
     Supply supply;
-    Time supply_heard{0};
     Time supply_until{0};
   };
   // Items that are kept for a taker that has been woken, or for those of a peer.

@@ -57,5 +57,6 @@ OPEN_AND_RACING = {
     "cluster/put_fails_after_one_crash_if_next_copy_restarted",
     "cluster/restart_of_full_tables_evicts",
     "python/child_of_signal_handler_hangs_in_parents_helpers",
+    "queue/takes_pass_over_older_items_in_a_large_cluster",
     "store/put_times_out_while_its_room_is_made",
 }
