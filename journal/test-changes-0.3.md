@@ -1,8 +1,7 @@
 # Tests and promises that changed for 0.3.0
 
 A model that wrote none of these changes judged them by reading, from 295c2d8 to 715642e. It ran nothing. Rows marked
-**Looser** are weaker than their cause requires. Each gives its repair. They were made afterwards, with one difference: a run
-of the three cases that showed its bug now fails, failover or not, and one that showed none after a failover begins again, and says so.
+**Looser** were weaker than their cause required. Each says whether it has been repaired since.
 Changes after 715642e are at the end.
 [Earlier changes](test-changes.md) were judged in the same way.
 
@@ -10,10 +9,10 @@ Changes after 715642e are at the end.
 
 | Change | Verdict |
 |---|---|
-| Simulator, queues: two takers are excused by a failover, and no longer by any new epoch | Stricter in moves. **Looser** where one head gives both in one epoch while some other node goes down. Repair: fail on that too |
-| `check_step`: terms may jump when the hashing changes | **Looser.** They may also fall. Repair: refuse a lower term |
-| `check_step`: a second holder of a lost machine may be written off | **Looser.** `fell_back` accepts the departure of any member. Repair: require that machine, as `erases_too_soon` does |
-| A set of weights with a `ttl` leaves three keys, where it left none | **Weaker**, and the old test was right. It is the price of [a worse bug's fix](bug-weights-losers-ttl-ends-the-winner.md). Repair: keep the old assertion as an open case |
+| Simulator, queues: two takers are excused by a failover, and no longer by any new epoch | Stricter in moves. It was **Looser** where one head gave both in one epoch while some other node went down. Repaired: that fails too |
+| `check_step`: terms may jump when the hashing changes | Was **Looser**: they could also fall. Repaired: a lower term is refused |
+| `check_step`: a second holder of a lost machine may be written off | Was **Looser**: `fell_back` accepted the departure of any member. Repaired: it requires a member of that machine |
+| A set of weights with a `ttl` leaves three keys, where it left none | **Weaker**, and the old test was right. It is the price of [a worse bug's fix](bug-weights-losers-ttl-ends-the-winner.md). The old assertion is now the open case `ttl_leaves_three_kept_keys` |
 | `check_step` passes a map that was put back | Needed, since it is no step from the last. Reads are still checked |
 | The simulator's `--etcd-losses` has no joins, loses machines only from a whole cluster, and sends `forget` in a cluster of two. One recovery test excuses the time on a backup | New excuses, in new tests only. They step around open bugs and the wait for `forget`, so those tests say nothing of them |
 | Simulator: a host is one loss; neither one copy nor old copies that were given up excuse a loss; an eviction needs k callers, and not k grants; a read object must go | Stricter. The probe for giving up went with its code |
@@ -34,10 +33,10 @@ Changes after 715642e are at the end.
 |---|---|
 | Verdicts that said "all is well" now say "the bug showed" | Each is the exact negation, with the same limits |
 | Sizes, counts, times, threads and flags; five proxies on one class | Kept, but for the rows below. Some optional variants went, and set-ups wait for a whole cluster in one way |
-| The `py313_` and `py314_` cases run on Python 3.15 | **Looser.** Their bugs were seen on 3.13 and 3.14 only. Repair: run them on 3.14 |
-| `logins_of_sixty_nodes_swamp_etcd` counts only `Unavailable` | **Looser.** It counted every error. Repair: count every get that is not right |
-| `fetch_never_tries_the_intact_copy` reads by shared memory | **Looser.** It read by TCP. Repair: `socket_dir="none"` |
-| A case that missed its moment runs up to four times, silently | Sound in five cases, which stop before they measure. **Looser** in `put_load_drops_read_hints`, `read_hints_wait_behind_puts` and `short_pause_hides_a_nodes_items`, which discard a measurement after a failover that may be the product's fault. Repair: fail their set-up, as before, and print every retry |
+| The `py313_` and `py314_` cases run on Python 3.15 | Was **Looser**: their bugs were seen on 3.13 and 3.14 only. Repaired: they run on 3.14 |
+| `logins_of_sixty_nodes_swamp_etcd` counts only `Unavailable` | Was **Looser**: it had counted every error. Repaired: it counts every get that is not right |
+| `fetch_never_tries_the_intact_copy` reads by shared memory | Was **Looser**: it had read by TCP. Repaired: it does so again |
+| A case that missed its moment runs up to four times, silently | Sound in five cases, which stop before they measure. **Looser** in `put_load_drops_read_hints`, `read_hints_wait_behind_puts` and `short_pause_hides_a_nodes_items`, which discarded a measurement after a failover that may be the product's fault. Repaired in part: see [below](#after-715642e) |
 | Ranks pass `run=` | The call now requires it. Rival runs get different ones, and the verdicts are the same |
 | `refused_publish_becomes_current` lets `Unavailable` pass | As strict for `Full`, which must still occur. The fix is a truthful error: such a set may still become current |
 | `ready_while_both_copies_share_a_host` forgets the absent machine | As strict. Copies no longer come together without that |
@@ -53,7 +52,7 @@ Changes after 715642e are at the end.
 | When every copy was down, old keys are served only after the new ones are merged in | Slower, and with no room it does not end. That is a new bug, and a known issue with no case |
 | A reader that dies, and whose node then restarts or stalls, leaves its object kept. A client that never releases must claim | A new leak, chosen over the loss of unread objects. It is a known issue |
 | With `reads` over 1, a lost release allows one more read | A condition that excuses an open bug. The old text also allowed a lost release |
-| Three keys outlast the `ttl` of weights | A new leak, and not among the known issues |
+| Three keys outlast the `ttl` of weights | A new leak. It has since become a known issue |
 | A rank that dies before it has met the others is missed at `timeout`, and not in 20 s. Ranks with no process group need `run=` | The first narrows a promise to what the code does. The second is the price of a fix |
 | A field that workers overwrite during a TransferQueue save may be missing after a load. A load needs room beside the job's samples | The first excuses what is left of a bug: an error, where it gave wrong data. The second is the price of a fix |
 | `remove_prefix` does not count keys whose every copy is down. Reads under `aio.call` count early if it writes | They describe open bugs, and both are known issues |
@@ -61,3 +60,22 @@ Changes after 715642e are at the end.
 | Tombstones with no checkpoint refuse new keys; listings are partial with too few nodes; checkpoints take 1/60 of the table | The price of two stronger promises, on old copies and on listings |
 | Clock rates differ by under 10%, and a pause shows on one of two clocks | New assumptions. Steps back of any size are now allowed |
 | `/readyz` stays 200; a secret is changed with every node stopped; beyond 4,096 asyncio calls, a `timeout` counts from the call's turn | Narrower, by design |
+
+## After 715642e
+
+A model that wrote none of these changes judged them by reading, up to 4eea4b2. It ran nothing. New tests are not listed.
+
+| Change | Verdict |
+|---|---|
+| `takes_pass_over_older_items_in_a_large_cluster` had to pass, and is now an open bug that a run may miss | **Looser.** The old test was right, and [the bug](bug-queue-order-at-sixty-nodes.md) is a known issue. But each recorded run had 30 or more bad takes, and this mark accepts either verdict. Repair: move it to `OPEN` |
+| The three cases that begin again after a failover keep a verdict that showed the bug, and the runner prints each retry | Stricter than at 715642e. Still **Looser** than at first: a failover with no other symptom fails only if all four runs have one. Repair: fail their set-up |
+| Fourteen more of the existing cases are marked `OPEN` | Each was a known issue already, and fails the suite if it passes |
+| Simulator: a reply counts towards a `remove_prefix` only if it has that prefix, and the copies before it have answered in order | [The old checker was wrong](bug-simulator-took-a-late-request-for-a-miss.md): that nothing begins with `k42` says nothing of `k`. The client asks in that order, so its own replies still count. A call that succeeds must still clear every key |
+| Simulator: one head in one epoch never excuses two takers. `check_step`: no term falls, and a fallback needs the lost machine | Stricter. They are the repairs that were asked for, as are Python 3.14, the count of failed gets and the read by TCP |
+| A full shard holds 49 fewer objects in `groups_test.cc` | As exact. The old count predates the slots for checkpoints: 1,024/60 + 32 = 49 |
+| `restart_test.cc` removes 49 fewer keys | As strict. The same 768 puts succeed, and the table ends as full. The last 49 removes only waited out their timeouts. One more remove must now wait and be `Unavailable` |
+| `NodeProcess::pause` | As strict. Four callers already waited for the stop. The test of a full ring did not, and raced with it |
+| Two `Claims` tests skip under ThreadSanitizer | Narrower, with cause: it allows no new thread after a fork. Every other build runs them |
+| `ALONE` gives two cases of 60 nodes every core | Their sizes, limits and verdicts are the same. They no longer show how 60 nodes fare on four cores |
+| The rig takes "user name is empty" to mean that etcd has started | The old wait could not end once logins were required. It is set-up only |
+| Helpers in `tests/cluster/queue_test.cc` | As strict. A reply that does not decode still fails the test, and now does so in `put_on` too |
