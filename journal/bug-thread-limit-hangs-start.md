@@ -4,5 +4,7 @@
 - **Showed** as a silent hang or an abort for most limits from 14 to 38.
 - **Cause:** the thread pools of cpp-httplib and gRPC do not unwind when a thread cannot start.
 - **Fix:** a member first starts as many threads as it will need, and refuses with the limit's name if it cannot.
+- **The first fix raced:** the metrics server made its pool on its own thread, while the node's trial held every thread. One start aborted
+  on a busy machine. The pool is now made before the trial.
 - **Test:** `thread_limit_hangs_or_aborts_start` in `tests/bugs`.
 - **Cost:** it asks for a few more threads than it uses.
