@@ -4,6 +4,7 @@ long as the step.
 --control: no step.
 """
 
+import threading
 import time
 
 import leasehold as lh
@@ -24,7 +25,21 @@ rig.nft(
     "table inet t {\nchain c {\ntype filter hook input priority 0;\n"
     f"tcp dport {victim.port} drop\ntcp sport {victim.port} drop\n}}\n}}\n"
 )
-began = time.time()
-rig.until(lambda: client.put_many(dict.fromkeys(keys, b"new")), 50)
+began, went_on = time.time(), []
+
+
+def put():
+    if rig.until(lambda: client.put_many(dict.fromkeys(keys, b"new")), 50):
+        went_on.append(time.time() - began)
+
+
+putter = threading.Thread(target=put)
+putter.start()
+peer = next(node for node in k.nodes if node is not victim)
+rig.until(lambda: f"{victim.address} is down" in peer.logged(), 50)
 took = time.time() - began
-rig.verdict(took > 8, f"puts went on {took:.1f} s after the cut")
+putter.join()
+rig.verdict(
+    took > 8 or not went_on or went_on[0] > 25,
+    f"the node was out {took:.1f} s after the cut, and puts went on after {went_on} s",
+)
