@@ -36,7 +36,7 @@ Changes after 715642e are at the end.
 | The `py313_` and `py314_` cases run on Python 3.15 | Was **Looser**: their bugs were seen on 3.13 and 3.14 only. Repaired: they run on 3.14 |
 | `logins_of_sixty_nodes_swamp_etcd` counts only `Unavailable` | Was **Looser**: it had counted every error. Repaired: it counts every get that is not right |
 | `fetch_never_tries_the_intact_copy` reads by shared memory | Was **Looser**: it had read by TCP. Repaired: it does so again |
-| A case that missed its moment runs up to four times, silently | Sound in five cases, which stop before they measure. **Looser** in `put_load_drops_read_hints`, `read_hints_wait_behind_puts` and `short_pause_hides_a_nodes_items`, which discarded a measurement after a failover that may be the product's fault. Repaired in part: see [below](#after-715642e) |
+| A case that missed its moment runs up to four times, silently | Sound in five cases, which stop before they measure. **Looser** in `put_load_drops_read_hints`, `read_hints_wait_behind_puts` and `short_pause_hides_a_nodes_items`, which discarded a measurement after a failover that may be the product's fault. Repaired: see [below](#after-715642e) |
 | Ranks pass `run=` | The call now requires it. Rival runs get different ones, and the verdicts are the same |
 | `refused_publish_becomes_current` lets `Unavailable` pass | As strict for `Full`, which must still occur. The fix is a truthful error: such a set may still become current |
 | `ready_while_both_copies_share_a_host` forgets the absent machine | As strict. Copies no longer come together without that |
@@ -67,8 +67,8 @@ A model that wrote none of these changes judged them by reading, up to 4eea4b2. 
 
 | Change | Verdict |
 |---|---|
-| `takes_pass_over_older_items_in_a_large_cluster` had to pass, and is now an open bug that a run may miss | **Looser.** The old test was right, and [the bug](bug-queue-order-at-sixty-nodes.md) is a known issue. But each recorded run had 30 or more bad takes, and this mark accepts either verdict. Repair: move it to `OPEN` |
-| The three cases that begin again after a failover keep a verdict that showed the bug, and the runner prints each retry | Stricter than at 715642e. Still **Looser** than at first: a failover with no other symptom fails only if all four runs have one. Repair: fail their set-up |
+| `takes_pass_over_older_items_in_a_large_cluster` had to pass, and is now an open bug that a run may miss | **Looser.** The old test was right, and [the bug](bug-queue-order-at-sixty-nodes.md) is a known issue. But each recorded run had 30 or more bad takes, and this mark accepts either verdict. Repair: move it to `OPEN`. Not made: its load is random, and one tester's run had only 5 |
+| The three cases that begin again after a failover keep a verdict that showed the bug, and the runner prints each retry | Stricter than at 715642e. Still **Looser** than at first: a failover with no other symptom fails only if all four runs have one. Repaired: a failover fails their set-up again |
 | Fourteen more of the existing cases are marked `OPEN` | Each was a known issue already, and fails the suite if it passes |
 | Simulator: a reply counts towards a `remove_prefix` only if it has that prefix, and the copies before it have answered in order | [The old checker was wrong](bug-simulator-took-a-late-request-for-a-miss.md): that nothing begins with `k42` says nothing of `k`. The client asks in that order, so its own replies still count. A call that succeeds must still clear every key |
 | Simulator: one head in one epoch never excuses two takers. `check_step`: no term falls, and a fallback needs the lost machine | Stricter. They are the repairs that were asked for, as are Python 3.14, the count of failed gets and the read by TCP |
@@ -79,3 +79,5 @@ A model that wrote none of these changes judged them by reading, up to 4eea4b2. 
 | `ALONE` gives two cases of 60 nodes every core | Their sizes, limits and verdicts are the same. They no longer show how 60 nodes fare on four cores |
 | The rig takes "user name is empty" to mean that etcd has started | The old wait could not end once logins were required. It is set-up only |
 | Helpers in `tests/cluster/queue_test.cc` | As strict. A reply that does not decode still fails the test, and now does so in `put_on` too |
+
+`cut_node_stays_in_after_peers_clocks_step` was later [split in two](bug-cut-node-comes-back-too-soon.md). The clock half still fails on 0.2.0.

@@ -25,6 +25,6 @@ for wait in (0, 2, 10):
     empty += 1
     rig.say(f"take(wait={wait}) was empty, with", sampler.stats()["ready"], "ready")
 took = time.monotonic() - began
-if cluster.view()["epoch"] != epoch and not empty:
-    rig.missed_moment("there was a failover")
+if cluster.view()["epoch"] != epoch:
+    rig.setup_failed("there was a failover")
 rig.verdict(empty != 0, f"{empty} empty takes; the items came after {took:.2f} s")

@@ -89,9 +89,8 @@ for i in range(400):
     cl.put(f"plain/{i}", bytes(MiB))
 gone = sum(not x for x in cluster.client().contains_many(unread))
 stats = cluster.stats()
-disturbed = cluster.view()["epoch"] != epoch or any(s["expired_leases"] for s in stats)
-if disturbed and not (gone or again):
-    rig.missed_moment("a failover, or a lease expired")
+if cluster.view()["epoch"] != epoch or any(s["expired_leases"] for s in stats):
+    rig.setup_failed("a failover, or a lease expired")
 rig.verdict(
     gone or again,
     f"{gone} of 400 unread reads=1 objects are gone, "

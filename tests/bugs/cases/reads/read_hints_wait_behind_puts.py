@@ -40,11 +40,10 @@ while time.time() < end and done < len(keys):
     time.sleep(GAP)
     twice += sum(v is not None for v in others[done % 4].get_many(batch))
 stop.set()
-is_bug = twice > done // 20
-if cluster.view()["epoch"] != epoch and not is_bug:
-    rig.missed_moment("a failover")
+if cluster.view()["epoch"] != epoch:
+    rig.setup_failed("a failover")
 rig.verdict(
-    is_bug,
+    twice > done // 20,
     f"{twice} of {done} consumed objects were delivered again {GAP} s later; "
     f"slowest first get {slowest:.3f} s",
 )
