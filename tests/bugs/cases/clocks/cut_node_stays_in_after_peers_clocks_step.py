@@ -21,6 +21,8 @@ client.get("k0")
 for node in k.nodes:
     node.clock.step(0 if rig.CONTROL or node is victim else -30)
 time.sleep(1)
+peer = next(node for node in k.nodes if node is not victim)
+seen = len(peer.logged())
 rig.nft(
     "table inet t {\nchain c {\ntype filter hook input priority 0;\n"
     f"tcp dport {victim.port} drop\ntcp sport {victim.port} drop\n}}\n}}\n"
@@ -35,11 +37,10 @@ def put():
 
 putter = threading.Thread(target=put)
 putter.start()
-peer = next(node for node in k.nodes if node is not victim)
-rig.until(lambda: f"{victim.address} is down" in peer.logged(), 50)
+rig.until(lambda: f"{victim.address} is down" in peer.logged()[seen:], 50)
 took = time.time() - began
 putter.join()
 rig.verdict(
-    took > 8 or not went_on or went_on[0] > 25,
+    took > 8 or not went_on or went_on[0] > 14,
     f"the node was out {took:.1f} s after the cut, and puts went on after {went_on} s",
 )
