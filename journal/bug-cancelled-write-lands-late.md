@@ -16,5 +16,6 @@ or removes such a key again, it has the head raise the fence that a retry would,
 
 **Cost.** One more round trip for that write, and a new meaning of `Recall`.
 
-**What remains.** Another client's write does not fence it, nor does a removal by prefix that cannot see
-the key yet. As after `Unavailable`, it may land after those.
+`remove_prefix` could not see a key whose only put was still on its way. It now ends by removing the remembered keys that have the prefix.
+
+**What remains.** Another client's write does not fence it. As after `Unavailable`, it may land after that, which is linearizable.

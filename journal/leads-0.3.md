@@ -14,7 +14,6 @@ Model testers and fixers noted these while 0.3.0 was made. None is confirmed.
 | Full tables | A remove with no slot for its tombstone waits out its `timeout` |
 | Large puts | The timer serves one at each tick. Reservations of 4 MiB or more use room that was made for a larger waiter |
 | Forks | A fork that waits for an import may run half of a new hook. `waiting_in_the_process` is not reset in the child |
-| Cancels | The fence for a cancelled write covers neither other clients' writes nor `remove_prefix` |
 | Weights | `Heartbeat` throws if its thread cannot start. `Piece::gather` does not steer the next lease from a damaged copy |
 | etcd | Most members of a long-dead map are believed if they come back first. Three members of etcd were not tried with a refill |
 | Start | With a limit of two threads, the metrics server's pool still aborts |

@@ -169,7 +169,8 @@ class Client {
   // These say whether the key existed, or how many did. A lease never blocks them.
   Result<bool> remove(std::string_view key) const;
   std::vector<Result<bool>> remove_many(Keys keys) const;
-  Result<uint64_t> remove_prefix(std::string_view prefix) const;
+  // `partial` is as in a listing. The keys that it would lack are removed too, but not counted.
+  Result<uint64_t> remove_prefix(std::string_view prefix, bool* partial = nullptr) const;
 
   // A handle to the work queue of that name. It sends nothing.
   Result<Queue> queue(std::string_view name, const QueueOptions& options = {}) const;

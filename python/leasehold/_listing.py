@@ -53,6 +53,10 @@ def make_page(objects: list[ObjectInfo], cursor: int | None, partial: bool) -> P
     return _PartialPage(objects, cursor)
 
 
+def warn_of_uncounted() -> None:
+    warnings.warn(PartialListing(f"{_PARTIAL}; they are removed, but not counted"), stacklevel=2)
+
+
 def scan(client: "Client", prefix: str | bytes, *, whole: bool = False) -> Iterator[ObjectInfo]:
     """With `whole`, a page that is partial raises `Unavailable`."""
     cursor: int | None = 0

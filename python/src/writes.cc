@@ -74,6 +74,24 @@ class PutMany {
   std::vector<Maybe<Version>> versions_;
 };
 
+class RemovePrefix {
+ public:
+  explicit RemovePrefix(nb::handle prefix) : prefix_(prefix) {}
+  void run(const Client& client, WithGil /*with_gil*/) {
+    removed_ = client.remove_prefix(prefix_.text(), &partial_);
+  }
+  nb::object finish() {
+    nb::object removed = nb::cast(unwrap(std::move(removed_)));
+    if (partial_) call_back(nb::module_::import_("leasehold._listing").attr("warn_of_uncounted"));
+    return removed;
+  }
+
+ private:
+  Key prefix_;
+  Result<uint64_t> removed_;
+  bool partial_ = false;
+};
+
 }  // namespace
 
 void bind_writes(ClientClass& client) {
@@ -93,7 +111,7 @@ void bind_writes(ClientClass& client) {
   define<OnKeys<&Client::remove_many>, handle, bool>(client, "remove_many", "keys"_a, nb::kw_only(),
                                                      "return_exceptions"_a = false,
                                                      "remove() for each key.");
-  define<OnKey<&Client::remove_prefix>, handle>(
+  define<RemovePrefix, handle>(
       client, "remove_prefix", "prefix"_a.none(),
       "Removes every key that starts with `prefix`, and gives their number.");
 }

@@ -131,13 +131,13 @@ def test_puts_that_are_cancelled_on_their_way_break_no_shared_connection(node, c
     asyncio.run(main())
 
 
-@pytest.mark.parametrize("later", [b"later", None])
+@pytest.mark.parametrize("later", ["put", "remove", "remove_prefix"])
 def test_a_cancelled_put_does_not_land_on_a_later_write(node, client, later):
     relay = Relay(node)
     awaited, held = aio.AsyncClient(relay.address, transport="tcp"), threading.Barrier(2)
 
     async def main():
-        await awaited.put("key", b"first")
+        await awaited.put("other" if later == "remove_prefix" else "key", b"first")
         relay.held = {relay.accepted[0]: held}
         doomed = asyncio.create_task(awaited.put("key", b"cancelled"))
         await asyncio.to_thread(until, lambda: held.n_waiting)
@@ -145,13 +145,13 @@ def test_a_cancelled_put_does_not_land_on_a_later_write(node, client, later):
         idle = asyncio.create_task(awaited.put("after", b"x"))
         await asyncio.sleep(0.05)
         await cancel(doomed)
-        awaited.client.put("key", later) if later else awaited.client.remove("key")
+        getattr(awaited.client, later)("key", *([b"later"] if later == "put" else []))
         relay.held = {}
         held.wait()
         await idle
 
     asyncio.run(main())
-    assert client.get("key") == later
+    assert client.get("key") == (b"later" if later == "put" else None)
 
 
 def test_a_cancelled_put_gives_up_its_part_of_a_limit(node, awaited, client):

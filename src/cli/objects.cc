@@ -91,11 +91,12 @@ void remove_keys(const Session& session, const std::vector<std::string>& keys) {
 }
 
 void remove_prefix(const Session& session, const std::string& prefix) {
+  bool partial = false;
   const uint64_t removed = [&] {
     const Progress progress(session.quiet, "removing");
-    return must(session.client.remove_prefix(prefix));
+    return must(session.client.remove_prefix(prefix, &partial));
   }();
-  print(fmt::format("removed {}\n", removed));
+  print(fmt::format("removed {}{}\n", partial ? "at least " : "", removed));
 }
 
 void list(const Session& session, const std::string& prefix, ListFormat format) {

@@ -4,9 +4,9 @@
 // one first has the key's head fence it off.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <atomic>
+#include <map>
+#include <string>
 #include <vector>
 
 #include "base/clock.h"
@@ -17,9 +17,10 @@ namespace leasehold::client {
 class AbandonedWrites {
  public:
   // No node will take it after `until`.
-  void add(uint64_t key_hash, uint64_t id, Time until, Time now);
-  std::vector<uint64_t> ids_of(uint64_t key_hash) const;
-  void note_fenced(uint64_t key_hash, uint64_t id);
+  void add(std::string_view key, uint64_t id, Time until, Time now);
+  std::vector<uint64_t> ids_of(std::string_view key) const;
+  std::vector<std::string> keys_with(std::string_view prefix) const;
+  void note_fenced(std::string_view key, uint64_t id);
   bool empty() const { return keys_ == 0; }
 
  private:
@@ -29,7 +30,7 @@ class AbandonedWrites {
   };
 
   mutable Mutex mutex_;
-  absl::flat_hash_map<uint64_t, OfKey> by_key_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, OfKey, std::less<>> by_key_ ABSL_GUARDED_BY(mutex_);
   size_t prune_at_ ABSL_GUARDED_BY(mutex_) = 0;
   std::atomic<size_t> keys_{0};
 };

@@ -23,15 +23,18 @@ bool is_over(const Flow& flow) {
   return flow.failure || (flow.stream->state != Stream::State::kOpening && flow.finished());
 }
 
+bool is_fetch(const Flow& flow) { return flow.role == wire::Role::kFetch; }
+
+// A fetch has no other node to turn to, and its failure fails a read under a live lease.
 Duration timeout_of(const Flow& flow) {
-  return is_open(flow) ? flow.silence_timeout
-                       : std::clamp(flow.silence_timeout, kLeastDialTimeout, kDialTimeout);
+  if (is_open(flow)) return flow.silence_timeout;
+  if (is_fetch(flow)) return flow.stream->connection.resolving() ? kNever : flow.silence_timeout;
+  return std::clamp(flow.silence_timeout, kLeastDialTimeout, kDialTimeout);
 }
 
 bool is_due(const Flow& flow, Time now) {
-  const bool fetching = flow.role == wire::Role::kFetch;
   return is_open(flow) && !is_over(flow) &&
-         (flow.ready || (fetching && now - flow.moved_at >= kAdvanceAfter));
+         (flow.ready || (is_fetch(flow) && now - flow.moved_at >= kAdvanceAfter));
 }
 
 // An interrupted call still sends what fits of these, and waits for no reply.
@@ -86,9 +89,9 @@ void ask_others(Call& call, Flow& flow, Time now) {
   // A node that has left still serves fetches, and with one copy no other can.
   const bool has_recourse = flow.role == wire::Role::kControl || flow.silence_timeout != kNever;
   if (routes && routes->map.cluster != 0 && has_recourse && !is_over(flow) &&
-      !routes->lists(*flow.endpoint, flow.stream->incarnation)) {
+      !routes->lists(*flow.endpoint, is_open(flow) ? flow.stream->incarnation : flow.incarnation)) {
     note_failure(flow, "it has left the cluster", now);
-    if (flow.role == wire::Role::kFetch) flow.failure->code = Errc::kLeaseInvalid;  // Not retried.
+    if (is_fetch(flow)) flow.failure->code = Errc::kLeaseInvalid;  // Not retried.
   }
 }
 
@@ -116,12 +119,14 @@ void check_silence(Call& call, Flow& flow, Time now) {
   if (flow.failure) return;
   const bool late = is_open(flow) ? call.out_of_time(now, silence, flow.moved_at - flow.began_at)
                                   : now >= std::max(call.deadline(), flow.began_at + 20ms);
+  const char* const why = connection.resolving() ? "cannot resolve its name in time" : "no answer";
   if (late && silence < timeout_of(flow) && ended_too_soon(call, flow)) {
     flow.endpoint->note_slow(now);
-    return give_up(flow, Errc::kUnavailable, "no answer");
+    return give_up(flow, Errc::kUnavailable, why);
   }
-  if (late || silence >= timeout_of(flow)) return note_failure(flow, "no answer", now);
-  if (is_open(flow) && silence >= kAskOthersAfter && !call.brief()) ask_others(call, flow, now);
+  if (late || silence >= timeout_of(flow)) return note_failure(flow, why, now);
+  if ((is_open(flow) || is_fetch(flow)) && silence >= kAskOthersAfter && !call.brief())
+    ask_others(call, flow, now);
 }
 
 }  // namespace

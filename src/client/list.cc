@@ -120,7 +120,7 @@ Result<ListPage> Client::list(std::string_view prefix, uint64_t cursor, size_t l
       if (page.error) {
         if (page.error->code != Errc::kUnavailable) return *page.error;
         call.note(*page.error);
-        LH_TRY(call.pause());
+        LH_TRY(surveyor.pause());
       } else {
         call.progressed(boot_time());
         take(page, limit, cursor, listed);

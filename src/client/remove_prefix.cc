@@ -30,12 +30,17 @@ class Removal {
       while (!due_.empty()) LH_TRY(take_pages());
       if (!to_mark_.empty()) LH_TRY(write_marks());
       if (due_.empty() && !stuck_.empty()) {
-        LH_TRY(call_.pause());
+        LH_TRY(surveyor_.pause());
         due_.swap(stuck_);
       }
     }
+    // An interrupted put of this client's may still be on its way, where no survey sees it.
+    const std::vector<std::string> abandoned = call_.core().abandoned_writes.keys_with(prefix_);
+    LH_TRY(remove({abandoned.begin(), abandoned.end()}));
     return removed_;
   }
+
+  bool partial() const { return partial_; }
 
  private:
   Result<> take_pages() {
@@ -64,9 +69,14 @@ class Removal {
     std::vector<std::string_view> keys;
     for (const client::Page& page : pages) {
       if (page.error) continue;
+      partial_ |= page.survey.partial;
       for (const wire::Listed& object : page.survey.listing.objects) keys.emplace_back(object.key);
       keys.insert(keys.end(), page.survey.unsettled.begin(), page.survey.unsettled.end());
     }
+    return remove(std::move(keys));
+  }
+
+  Result<> remove(std::vector<std::string_view> keys) {
     std::sort(keys.begin(), keys.end());
     keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
     for (const Result<bool>& existed : client_.remove_many(keys)) {
@@ -103,14 +113,18 @@ class Removal {
   std::deque<PrefixWalk> to_mark_;
   std::deque<PrefixWalk> stuck_;
   uint64_t removed_ = 0;
+  bool partial_ = false;
 };
 
 }  // namespace
 
-Result<uint64_t> Client::remove_prefix(std::string_view prefix) const {
+Result<uint64_t> Client::remove_prefix(std::string_view prefix, bool* partial) const {
   if (prefix.size() > kMaxKeySize)
     return Error{Errc::kInvalidArgument, "a prefix is at most 1024 bytes"};
-  return Removal(*this, *cores_->core(), prefix).run();
+  Removal removal(*this, *cores_->core(), prefix);
+  Result<uint64_t> removed = removal.run();
+  if (partial != nullptr) *partial = removal.partial();
+  return removed;
 }
 
 }  // namespace leasehold

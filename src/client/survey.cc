@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "client/own_reads.h"
+#include "client/vacancy.h"
 
 namespace leasehold::client {
 namespace {
@@ -77,11 +78,24 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
   return {};
 }
 
+Result<> Surveyor::pause() {
+  for (const auto& [node, why] : std::exchange(passed_over_, {})) waited_for_.insert(node);
+  return call_.pause();
+}
+
+Endpoint& Surveyor::next_copy(size_t i) const {
+  return *routes_->endpoints[routes_->partition(pages_[i].partition).chain[answered_[i]].member];
+}
+
 bool Surveyor::ask(Round& round, size_t i) {
-  if (pages_[i].error) return false;
-  const std::vector<Copy>& chain = routes_->partition(pages_[i].partition).chain;
-  if (answered_[i] == chain.size()) return false;
-  round.add(*routes_->endpoints[chain[answered_[i]].member], i);
+  Page& page = pages_[i];
+  if (page.error || answered_[i] == routes_->partition(page.partition).chain.size()) return false;
+  Endpoint& node = next_copy(i);
+  if (const auto failed = passed_over_.find(&node); failed != passed_over_.end()) {
+    page.error = failed->second;
+    return false;
+  }
+  round.add(node, i, waited_for_.contains(&node) ? kNever : first_silence_timeout(call_));
   return true;
 }
 
@@ -94,10 +108,14 @@ bool Surveyor::emit(size_t i, uint32_t id, Stream& stream) {
 void Surveyor::on_reply(size_t i, const Reply& reply) {
   wire::Survey& all = pages_[i].survey;
   wire::Survey one;
-  if (reply.status != wire::Status::kOk || !wire::decode(reply.body, one))
-    return on_failure(i, reply.error(), true);
-  if (one.term != all.term)
-    return on_failure(i, {Errc::kUnavailable, "the partition of some keys has changed"}, true);
+  if (reply.status != wire::Status::kOk || !wire::decode(reply.body, one)) {
+    pages_[i].error = reply.error();
+    return;
+  }
+  if (one.term != all.term) {
+    pages_[i].error = {Errc::kUnavailable, "the partition of some keys has changed"};
+    return;
+  }
   ++answered_[i];
   all.holders_outside |= one.holders_outside;
   all.partial |= one.partial;
@@ -107,6 +125,9 @@ void Surveyor::on_reply(size_t i, const Reply& reply) {
   std::move(one.unsettled.begin(), one.unsettled.end(), std::back_inserter(all.unsettled));
 }
 
-void Surveyor::on_failure(size_t i, const Error& error, bool /*sent*/) { pages_[i].error = error; }
+void Surveyor::on_failure(size_t i, const Error& error, bool /*sent*/) {
+  pages_[i].error = error;
+  passed_over_.emplace(&next_copy(i), error);
+}
 
 }  // namespace leasehold::client

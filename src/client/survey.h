@@ -6,6 +6,9 @@
 // that has.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include "client/round.h"
 
 namespace leasehold::client {
@@ -27,14 +30,19 @@ class Surveyor final : private Conversation {
   Surveyor(Call& call, std::string_view prefix, bool lasting = false)
       : call_(call), prefix_(prefix), lasting_(lasting) {}
 
-  // A partition that cannot answer fails only its own page.
+  // A partition that cannot answer fails only its own page. A node that falls silent is soon passed
+  // over, and its pages fail at once from then on.
   Result<> fetch(std::span<Page> pages);
+  // Pauses the call. Each node that was passed over is then asked again, and is waited for.
+  Result<> pause();
 
  private:
+  Endpoint& next_copy(size_t i) const;
   bool ask(Round& round, size_t i);
   bool emit(size_t i, uint32_t id, Stream& stream) override;
   void on_reply(size_t i, const Reply& reply) override;
   void on_failure(size_t i, const Error& error, bool sent) override;
+  rpc::Effect effect() const override { return rpc::Effect::kNone; }
 
   Call& call_;
   std::string_view prefix_;
@@ -42,6 +50,8 @@ class Surveyor final : private Conversation {
   std::shared_ptr<const Routes> routes_;
   std::span<Page> pages_;
   std::vector<size_t> answered_;  // For each page, how many of its copies.
+  absl::flat_hash_map<const Endpoint*, Error> passed_over_;
+  absl::flat_hash_set<const Endpoint*> waited_for_;
 };
 
 }  // namespace leasehold::client

@@ -7,8 +7,6 @@
 namespace leasehold::client {
 namespace {
 
-constexpr Duration kTimeout = 1s;
-
 // Asks the copy at one place of each chain. Its items are members.
 class Questions final : private Conversation {
  public:
@@ -30,7 +28,7 @@ class Questions final : private Conversation {
     bool asked = false;
     for (size_t member = 0; member < requests_.size(); ++member) {
       if (requests_[member].partitions.empty()) continue;
-      round.add(*routes_.endpoints[member], member, std::min(kTimeout, call.remaining() / 4));
+      round.add(*routes_.endpoints[member], member, first_silence_timeout(call));
       asked = true;
     }
     round.run();
@@ -60,6 +58,10 @@ class Questions final : private Conversation {
 };
 
 }  // namespace
+
+Duration first_silence_timeout(const Call& call) {
+  return std::min<Duration>(1s, call.core().options.timeout / 4);
+}
 
 Result<Partitions> vacant_partitions(Call& call, std::string_view prefix, bool lasting) {
   const auto routes = call.core().router.routes(call);

@@ -12,6 +12,9 @@ namespace leasehold::client {
 
 using Partitions = std::bitset<kPartitions>;
 
+// How long a node may be silent before a listing or a removal first goes on without it.
+Duration first_silence_timeout(const Call& call);
+
 // Takes one request to each node for each place in a chain. A node that fails leaves its partitions
 // to be surveyed.
 Result<Partitions> vacant_partitions(Call& call, std::string_view prefix, bool lasting = false);

@@ -153,7 +153,7 @@ class Writes final : public Conversation {
   void note_abandoned() {
     for (size_t i = 0; i < items_.size() && !call_.brief() && kind_ != WriteKind::kFinish; ++i) {
       if (!in_doubt(i) || results_[i].error().code != Errc::kInterrupted) continue;
-      call_.core().abandoned_writes.add(states_[i].hash, states_[i].id,
+      call_.core().abandoned_writes.add(items_[i].key, states_[i].id,
                                         call_.deadline() + kTakenPastDeadline, boot_time());
     }
   }
@@ -168,7 +168,7 @@ class Writes final : public Conversation {
       const PartitionId partition = routes.map.partition_of(states_[i].hash);
       Endpoint* const head = routes.head_of(partition);
       if (states_[i].done || head == nullptr) continue;
-      for (const uint64_t id : abandoned.ids_of(states_[i].hash)) {
+      for (const uint64_t id : abandoned.ids_of(items_[i].key)) {
         fences.add(*head, wire::Recall{items_[i].key, routes.partition(partition).term, id},
                    kNever);
         asked.emplace_back(i, id);
@@ -179,7 +179,7 @@ class Writes final : public Conversation {
     for (size_t n = 0; n < asked.size(); ++n) {
       const auto [i, id] = asked[n];
       if (answers[n].ok()) {
-        abandoned.note_fenced(states_[i].hash, id);
+        abandoned.note_fenced(items_[i].key, id);
       } else if (unfenced.empty() || unfenced.back() != i) {
         unfenced.push_back(i);
         on_failure(i, answers[n].error(), false);

@@ -257,6 +257,10 @@ bool Connection::still_usable(Time now) {
   return !closed_;
 }
 
+Duration Connection::idle_for(Time now) const {
+  return requests_.empty() && !has_output() && !dialling() ? now - moved_at_ : 0s;
+}
+
 Duration Connection::tidy(Time now) {
   const Duration idle = now - moved_at_;
   bool releasing = false;

@@ -32,6 +32,7 @@ class Connection {
   bool has_output() const { return !closed_ && !out_.empty(); }
   bool has_rings() { return channel_.rings() != nullptr; }
   virtual bool dialling() const { return false; }
+  virtual bool resolving() const { return false; }
   // Closes it if a new dial stands a better chance.
   virtual void drop_stale_dial(Time /*now*/) {}
   // It may still have to open, unless it is null. With `only_open` it is null rather than that.
@@ -76,6 +77,8 @@ class Connection {
   // For the pool.
   void rest();
   virtual bool still_usable(Time now);
+  // How long nothing has moved, if nothing is on its way either.
+  Duration idle_for(Time now) const;
   // Gives how long it may be left until the next time.
   virtual Duration tidy(Time now);
 

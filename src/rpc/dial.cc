@@ -12,15 +12,25 @@ constexpr Duration kConnectTime = 1500ms;
 // The node's kernel has the connection, so it is probably in a queue, where a new one would be
 // last.
 constexpr Duration kGreetingTime = 8s;
+// An answer that has lain unused for so long may be out of date.
+constexpr Duration kNameTime = 1min;
 
 }  // namespace
 
 Result<> Dial::begin(const std::string& address, NodeId node, Time now) {
-  Result<wire::Connector> connector = wire::Connector::to(address);
-  LH_TRY(connector);
-  answering_ = untried_ = *std::move(connector);
   wanted_ = {node};
   moved_at_ = now;
+  const Result<wire::Connector> numeric = wire::Connector::to(address, true);
+  if (numeric.ok() || numeric.error().code != Errc::kUnavailable) return connect(numeric);
+  Result<wire::Resolution> resolution = wire::Resolution::begin(address);
+  LH_TRY(resolution);
+  resolution_ = *std::move(resolution);
+  return {};
+}
+
+Result<> Dial::connect(const Result<wire::Connector>& connector) {
+  LH_TRY(connector);
+  answering_ = untried_ = *connector;
   return greet(Stage::kTcp, untried_.begin_next());
 }
 
@@ -33,6 +43,12 @@ Result<> Dial::greet(Stage stage, Result<Fd> socket) {
 
 Result<bool> Dial::advance(Time now) {
   moved_at_ = now;
+  if (resolving()) {
+    if (resolution_->result() == nullptr) return false;
+    LH_TRY(connect(*resolution_->result()));
+    resolution_.reset();
+    return false;
+  }
   Result<bool> greeted = handshake_->advance();
   if (greeted.ok() && !*greeted) return false;
   if (stage_ == Stage::kLocal) {
@@ -67,6 +83,7 @@ Result<bool> Dial::begin_local() {
 bool Dial::stale(Time now) const { return now - moved_at_ > kConnectTime && hopeless(now); }
 
 bool Dial::hopeless(Time now) const {
+  if (resolving()) return resolution_->result() != nullptr && now - moved_at_ > kNameTime;
   pollfd state{.fd = fd(), .events = POLLOUT | POLLRDHUP};
   poll(&state, 1, 0);
   if ((state.revents & ~POLLOUT) != 0) return true;

@@ -1,12 +1,13 @@
 // A connection to a node in the making: a handshake by TCP, and then, for shared memory, one over
 // the local socket that the first one described.
 //
-// Invariant: nothing but resolving the name blocks, and all progress is kept here. So one thread
-// can dial many nodes at once, and a call can stop waiting for a dial that a later one finishes.
+// Invariant: nothing blocks, and all progress is kept here. So one thread can dial many nodes at
+// once, and a call can stop waiting for a dial that a later one finishes.
 #pragma once
 
 #include "leasehold/client.h"
 #include "wire/dial.h"
+#include "wire/resolution.h"
 
 namespace leasehold::rpc {
 
@@ -21,8 +22,10 @@ class Dial {
   Result<bool> advance(Time now);
 
   wire::Role role() const { return role_; }
-  int fd() const { return handshake_->dialed.socket.get(); }
-  NodeId answering_node() const { return handshake_->answering_node(); }  // Or 0, if none yet.
+  bool resolving() const { return resolution_.has_value(); }
+  int fd() const { return resolving() ? resolution_->fd() : handshake_->dialed.socket.get(); }
+  // Or 0, if none yet.
+  NodeId answering_node() const { return handshake_ ? handshake_->answering_node() : 0; }
   Time moved_at() const { return moved_at_; }
   // Whether a new dial stands a better chance than going on with this one.
   bool hopeless(Time now) const;
@@ -34,6 +37,7 @@ class Dial {
  private:
   enum class Stage : uint8_t { kTcp, kLocal, kStillThere };
 
+  Result<> connect(const Result<wire::Connector>& connector);
   Result<> greet(Stage stage, Result<Fd> socket);
   Result<bool> begin_local();
 
@@ -41,6 +45,7 @@ class Dial {
   Transport transport_;
   const wire::Credentials& credentials_;
   wire::Identity wanted_;
+  std::optional<wire::Resolution> resolution_;
   wire::Connector answering_;  // The addresses from the one that is being tried.
   wire::Connector untried_;
   Stage stage_ = Stage::kTcp;

@@ -16,6 +16,7 @@ class NodeConnection final : public Connection {
   void move_to(Endpoint& endpoint);
 
   bool dialling() const override { return dial_ != nullptr; }
+  bool resolving() const override { return dialling() && dial_->resolving(); }
   void drop_stale_dial(Time now) override;
   Stream* stream_to(Endpoint& endpoint, bool only_open) override;
   pollfd interest() override;

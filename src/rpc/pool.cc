@@ -3,6 +3,13 @@
 #include "rpc/connection.h"
 
 namespace leasehold::rpc {
+namespace {
+
+// Each connection counts against its node's limit. One is kept, since to greet all its clients
+// again takes a node seconds.
+constexpr Duration kKeepSparesFor = 10s;
+
+}  // namespace
 
 Pool::Pool() = default;
 Pool::~Pool() = default;
@@ -32,6 +39,10 @@ Duration Pool::tidy(Time now) {
   for (const std::unique_ptr<Connection>& connection : idle_)
     later = std::min(later, connection->tidy(now));
   std::erase_if(idle_, [](const auto& connection) { return connection->closed(); });
+  const Connection* const last_used = idle_.empty() ? nullptr : idle_.back().get();
+  std::erase_if(idle_, [&](const auto& connection) {
+    return connection.get() != last_used && connection->idle_for(now) >= kKeepSparesFor;
+  });
   return later;
 }
 

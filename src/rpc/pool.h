@@ -21,7 +21,8 @@ class Pool {
   // node's work, and a crowd of clients that did so would keep each other out.
   std::unique_ptr<Connection> take(bool may_wait, Time now);
   static void give_back(std::unique_ptr<Connection> connection);
-  // Drops the dead, and has the rest do their chores. Gives how long until there may be more.
+  // Drops the dead and the spares that have long been idle, and has the rest do their chores. Gives
+  // how long until there may be more.
   Duration tidy(Time now);
   void clear();
 

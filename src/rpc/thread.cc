@@ -1,9 +1,6 @@
 #include "rpc/thread.h"
 
-#include <absl/cleanup/cleanup.h>
-
-#include <csignal>
-#include <thread>
+#include "base/library_thread.h"
 
 namespace leasehold::rpc {
 
@@ -12,15 +9,7 @@ struct Thread::Handle {
 };
 
 Thread::Thread(std::function<void()> body) : handle_(std::make_unique<Handle>()) {
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
-  const absl::Cleanup unblock = [&] { pthread_sigmask(SIG_SETMASK, &before, nullptr); };
-  handle_->thread = std::thread([body = std::move(body)] {
-    pthread_setname_np(pthread_self(), "leasehold");
-    body();
-  });
+  handle_->thread = start_library_thread(std::move(body));
 }
 
 Thread::~Thread() { handle_->thread.join(); }

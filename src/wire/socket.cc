@@ -36,10 +36,10 @@ static_assert(sizeof(Control) == CMSG_SPACE(kMaxFds * sizeof(int)));
 
 Error last_error() { return {Errc::kUnavailable, errno_text()}; }
 
-Result<Resolved> resolve(std::string_view address) {
+Result<Resolved> resolve(std::string_view address, int flags = 0) {
   const Result<HostPort> parsed = HostPort::parse(address);
   LH_TRY(parsed);
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV | flags, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   const int code =
       getaddrinfo(parsed->host.c_str(), std::to_string(parsed->port).c_str(), &hints, &found);
@@ -147,8 +147,8 @@ Result<Fd> bind_local(std::string_view name) { return local_socket(name, bind); 
 
 Result<Fd> connect_local(std::string_view name) { return local_socket(name, connect); }
 
-Result<Connector> Connector::to(std::string_view address) {
-  Result<Resolved> resolved = resolve(address);
+Result<Connector> Connector::to(std::string_view address, bool only_numeric) {
+  Result<Resolved> resolved = resolve(address, only_numeric ? AI_NUMERICHOST : 0);
   LH_TRY(resolved);
   Connector connector;
   connector.next_ = std::move(*resolved);

@@ -41,7 +41,8 @@ struct Listener {
 // The addresses that a name stands for, to be tried in turn.
 class Connector {
  public:
-  static Result<Connector> to(std::string_view address);
+  // It waits for the name server, unless `only_numeric`.
+  static Result<Connector> to(std::string_view address, bool only_numeric = false);
 
   bool exhausted() const { return next_ == nullptr; }
   // Begins to connect to the next one, and does not wait. A refusal comes as the socket's error.

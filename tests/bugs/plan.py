@@ -25,9 +25,7 @@ ALONE = [
 
 # Open bugs that show in every run. Such a case fails the suite if it passes.
 OPEN = {
-    "clients/remove_prefix_outlasts_timeout",
     "cluster/node_cut_from_clients_is_never_replaced",
-    "cluster/remove_prefix_undercounts",
     "cluster/repair_loses_key_whose_record_is_damaged",
     "cluster/repair_never_ends_on_full_nodes",
     "etcd/one_death_without_etcd_stops_three_nodes",
@@ -52,7 +50,6 @@ OPEN = {
 
 # Open bugs that a run may miss.
 OPEN_AND_RACING = {
-    "clients/idle_fetch_connections_shut_out_other_clients",
     "clocks/ttl_gains_time_in_each_repair",
     "cluster/cut_node_comes_back_before_a_client_has_noticed",
     "cluster/put_fails_after_one_crash_if_next_copy_restarted",

@@ -32,7 +32,8 @@ def test_new_work_goes_on_and_only_the_old_keys_of_the_lost_partitions_wait(
     assert page.partial
     assert 100 < len(page.objects) < 200
     assert "partial" in cluster.complaint("ls", "nothing/", code=UNAVAILABLE)
-    assert client.remove_prefix("new/") == len(new)
+    with pytest.warns(leasehold.PartialListing, match="not counted"):
+        assert client.remove_prefix("new/") == len(new)
     assert client.get_many(new) == [None] * len(new)
     for step in range(3):
         weights.publish(client, "policy", {"w": bytes([step]) * (4 << 20)})

@@ -5,7 +5,9 @@ not see out of "how many did exist", and gives no sign of that. --control crashe
 """
 
 import time
+import warnings
 
+import leasehold as lh
 from tests.bugs import rig
 
 cluster = rig.Cluster(4, 64, socket_dir="none", **rig.FEW_THREADS)
@@ -15,10 +17,16 @@ victims = cluster.nodes[: 1 if rig.CONTROL else 2]
 for node in victims:
     node.kill()
 time.sleep(2)
-count = cluster.c.remove_prefix("job/")
+with warnings.catch_warnings(record=True) as warned:
+    warnings.simplefilter("always")
+    count = cluster.c.remove_prefix("job/")
+partial = any(each.category is lh.PartialListing for each in warned)
 for node in victims:
     node.start(wait=False)
 for node in victims:
     node.await_ready()
 gone = cluster.c.contains_many(keys).count(False)
-rig.verdict(count != gone, f"remove_prefix said {count}, and removed {gone} of {len(keys)}")
+rig.verdict(
+    gone < len(keys) or count > gone or partial != (count < gone),
+    f"remove_prefix said {'at least ' * partial}{count}, and removed {gone} of {len(keys)}",
+)

@@ -1,0 +1,11 @@
+# `remove_prefix` and `list` took many times their `timeout` beside a silent node
+
+**Found by** earlier models (22.8 s for 6 s), and shown by a model tester.
+
+**Cause.** Each group of 256 partitions waited a whole `timeout` for the silent node. Its other partitions then counted as progress, which earned the next group a new one.
+
+**Fix.** A survey passes over a node after a quarter of the `timeout`, or 1 s, and does not ask it again until all else is done. Then it waits for it once.
+
+**Test.** `clients/remove_prefix_outlasts_timeout`: 3.5 s for a `timeout` of 2 s, which is one `timeout` after the last progress. It ran past 8 s before.
+
+**Cost.** A node that takes over 1 s to answer a survey is asked twice.
