@@ -328,6 +328,7 @@ class Injector:
     def client_crash(self) -> Injection:
         clients = self.rng.sample(self.bed.clients, (len(self.bed.clients) + 1) // 2)
         self._name(clients)
+        self.fault.crashed = [client.name for client in clients]
         end_all(clients)
         yield
         for client in clients:

@@ -12,7 +12,7 @@ from collections.abc import Iterator, Sequence
 from .lease_rules import broken_lease_rules
 from .linearize import ABSENT, ANY, PRESENT, Excuse, History, Step, linearize
 from .partitions import partition_of
-from .record import Op, Violation
+from .record import AUDITOR, Op, Violation
 from .setting import Setting
 
 _LOOKUPS = ("get", "range", "contains", "lease")
@@ -55,6 +55,7 @@ class KeyCheck:
             self._check_departure(put, sightings)
             if put.reads:
                 self._check_own_reads(put, sightings)
+                self._check_leak(put, sightings)
         return self
 
     def _fail(self, promise: str, message: str, op: Op) -> None:
@@ -224,6 +225,15 @@ class KeyCheck:
             due = gets[put.reads - 1] + _CONSUME_SECONDS + self.blur
             if last.start > due and self.setting.calm(put.start, due):
                 self._fail("reads", "a value outlived its last read", last)
+
+    def _check_leak(self, put: Op, sightings: list[Op]) -> None:
+        """No fault of nodes, links or agents may lose a read for good."""
+        gets = [op for op in sightings if op.kind == "get" and op.slot != AUDITOR]
+        if (
+            sightings[-1].slot == AUDITOR
+            and sum(map(self.setting.ended_cleanly, gets)) >= put.reads
+        ):
+            self._fail("reads", "a value that had all its reads stayed to the end", sightings[-1])
 
     def _check_own_reads(self, put: Op, sightings: list[Op]) -> None:
         """A client that has itself finished all of a value's reads must not find it again."""

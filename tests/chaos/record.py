@@ -21,6 +21,7 @@ from pathlib import Path
 from typing import Any
 
 Fields = dict[str, Any]
+AUDITOR = "audit"  # The slot of the client that runs last, alone, on a whole cluster.
 
 
 @dataclass(slots=True, eq=False)
@@ -66,6 +67,10 @@ class Op:
     error: str = ""
 
     @property
+    def slot(self) -> str:
+        return self.client.rpartition("-")[0]
+
+    @property
     def in_doubt(self) -> bool:
         return self.status in ("unavailable", "pending", "cancelled")
 
@@ -102,6 +107,7 @@ class Fault:
     killed: list[str] = field(default_factory=list)  # Hosts whose node process ended.
     silenced: list[str] = field(default_factory=list)  # Hosts that were paused, cut off or slowed.
     erased: list[str] = field(default_factory=list)  # Hosts whose segment was wiped or replaced.
+    crashed: list[str] = field(default_factory=list)  # The slots whose client was killed.
     loss: bool = False  # It went beyond what P7 covers, and the loss was counted.
     lost: list[int] | None = None  # The partitions that had every copy erased. None is all of them.
     harmless: bool = False  # It may fail no request.

@@ -17,7 +17,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from .faults import FAULTS, SINGLE_NODE_FAULTS, inject
-from .record import Lines, Violation
+from .record import AUDITOR, Lines, Violation
 from .testbed import Stats, StuckError, Testbed, end_all, wait_until
 
 _SHORT = (
@@ -101,7 +101,7 @@ def _inject_all(bed: Testbed, schedule: list[str]) -> Iterator[Violation]:
 def _audit_and_empty(bed: Testbed) -> Iterator[Violation]:
     end_all([*bed.clients, bed.prober], signal.SIGTERM)
     ended = time.monotonic()
-    auditor = bed.make_client("audit", bed.outside, "audit")
+    auditor = bed.make_client(AUDITOR, bed.outside, "audit")
     auditor.start()
     auditor.join()
     client = bed.nodes[0].client(timeout=10)

@@ -26,6 +26,10 @@ class Setting:
     def loses_nothing(self, start: float, end: float) -> bool:
         return all(f.harmless and not f.loses_messages for f in self.during(start, end))
 
+    def ended_cleanly(self, op: Op) -> bool:
+        """Whether the process that made the call lived to send all its releases."""
+        return not any(op.slot in f.crashed and op.start <= f.end for f in self.faults)
+
     def excuses_failure(self, op: Op) -> bool:
         for fault in self.during(op.start, op.end):
             whole = [] if fault.harmless else [Outage(fault.start, fault.end)]

@@ -428,10 +428,13 @@ def claim(writes: bool, load: Load, rng: random.Random) -> None:
 
 
 def audit(load: Load, _: random.Random) -> None:
-    """Lists and reads every cold key once, and ends."""
+    """Lists and reads every cold key once, reads whatever still has reads left, and ends."""
     keys = load.cold_keys()
     load.reader.scan(f"{load.group}/cold/", keys)
     load.reader.get(keys + load.hot_keys())
+    for left in list(load.reader.client.scan(f"{load.group}/")):
+        if left.reads_left:
+            load.reader.get([left.key])
 
 
 def _let_go(load: Load, session: Session, rng: random.Random, held: Held) -> None:
