@@ -6,8 +6,16 @@
 
 **Cause.** A batch looked again only when every watch had ended, and did not begin a window until the one before was complete.
 
-**Fix.** It looks all its keys up before it waits, and the first key to appear ends the wait. The other watches stay on their nodes for up to a second. Until they end, its rounds last 20 ms plus 0.2 ms for each missing key, or watches would pile up. A key that lives for less than one such round can still be missed, as can one that goes before its lookup arrives.
+**First fix, replaced.** The first key to appear ended the wait, and the batch then polled in rounds of 20 ms plus 0.2 ms for each missing key, lest abandoned watches pile up.
+A batch of 4,000 still missed 8 of 10 keys that lived 0.2 s.
 
-**Test.** `Waiting.ABatchReadsEachKeyAsItAppears` and `ALongBatchReadsItsLastKeyWhileItWaitsForItsFirst`.
+**Fix.** The watches stay on their connections while the call reads, so none is abandoned, and only a key whose watch has answered is looked up. The short rounds are gone.
+The caller's buffer callback now runs while the call holds connections, so it is kept from them, as a signal handler is.
 
-**Cost.** More lookups while keys trickle in: at most about 5,000 a second for each waiting batch of up to 5,000 keys.
+**What remains.** One call watches 8,192 keys, and looks for the rest once a second, since a node bounds what a client may make it hold. A key that goes before its lookup arrives is missed, as by a single `get`.
+
+**Rejected.** A lookup that waits on the node and leases at once: it needs rounds too, and has gaps between them.
+
+**Test.** `clients/large_waiting_batch_misses_brief_key`, `Waiting.ABatchReadsEachKeyAsItAppears` and `ALongBatchReadsItsLastKeyWhileItWaitsForItsFirst`.
+
+**Cost.** One more connection for each 2,048 missing keys on one node.

@@ -1,9 +1,8 @@
 #include "client/call.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/error.h"
 #include "rpc/executor.h"
+#include "rpc/thread.h"
 
 namespace leasehold::client {
 namespace {
@@ -82,10 +81,7 @@ bool Call::interrupted(Time now) {
   if (interrupted_ || background_ || !core_->options.interrupted) return interrupted_;
   if (std::chrono::abs(now - polled_at_) >= kPollEvery) {
     polled_at_ = now;
-    // A signal handler's calls, and a child that it forks, must not use this call's connections.
-    const absl::Cleanup resume = [own = std::exchange(rpc::this_thread.reactor, nullptr)] {
-      rpc::this_thread.reactor = own;
-    };
+    const rpc::CallersCode callers;
     interrupted_ = core_->options.interrupted() || core_->inherited();
   }
   return interrupted_;

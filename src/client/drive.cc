@@ -104,7 +104,10 @@ bool ended_too_soon(const Call& call, const Flow& flow) {
 // True if a signal handler has forked, and this is the child, back in its parent's call.
 bool left_to_parent(const Call& call, rpc::Reactor& reactor, std::span<Flow* const> flows) {
   if (!call.core().inherited()) return false;
-  for (Flow* flow : flows) flow->failure = Error{Errc::kInterrupted, "the call is the parent's"};
+  for (Flow* flow : flows) {
+    flow->failure = Error{Errc::kInterrupted, "the call is the parent's"};
+    flow->stream = nullptr;
+  }
   reactor.disown();
   return true;
 }
@@ -131,52 +134,87 @@ void check_silence(Call& call, Flow& flow, Time now) {
 
 }  // namespace
 
-void drive(Call& call, std::span<Flow* const> flows) {
-  const rpc::Reactor::Scope reactor;
-  if (left_to_parent(call, *reactor, flows)) return;
-  reactor->note_nodes(call.core().router.nodes());
-  rpc::Signal signal{rpc::Task::current()};
-  Time now = boot_time();
+Driver::Driver(Call& call) : call_(call), signal_{rpc::Task::current()} {}
+
+Driver::~Driver() {
+  if (left_to_parent(call_, *reactor_, flows_)) return;
+  const Time now = boot_time();
+  for (Flow* flow : flows_) {
+    if (!is_over(*flow)) give_up(*flow, Errc::kInterrupted, "its call has ended");
+    flow->stream->connection.detach(*flow, now);
+  }
+  reactor_->flush(now);
+  reactor_->sweep();
+  if (abandoned_ && !call_.brief()) call_.core().janitor.wake();
+  if (!call_.brief()) call_.core().janitor.look_later();
+}
+
+void Driver::add(std::span<Flow* const> flows) {
+  if (left_to_parent(call_, *reactor_, flows)) return;
+  reactor_->note_nodes(call_.core().router.nodes());
+  const Time now = boot_time();
+  if (flows_.empty()) looked_at_ = now;
   for (Flow* flow : flows) {
-    flow->signal = &signal;
-    flow->endpoint->attach(*reactor, *flow, now);
+    flow->signal = &signal_;
+    flow->endpoint->attach(*reactor_, *flow, now);
+    if (flow->stream != nullptr) flows_.push_back(flow);
   }
-  bool abandoned = false;
-  bool begun = false;
-  for (Time looked_at = now;; begun = true) {
-    now = boot_time();
-    const bool interrupted = call.interrupted(now);
-    Time until = kNever;
-    for (Flow* flow : flows) {
-      if (left_to_parent(call, *reactor, flows)) return;
-      if (std::exchange(flow->displaced, false)) attach_again(*reactor, *flow, now);
-      if (flow->stream == nullptr) continue;
-      if (is_due(*flow, now) && (!interrupted || (!begun && may_be_cleaning_up(*flow))))
-        advance(*flow, now);
-      if (interrupted && !is_over(*flow) && is_draining(*flow, looked_at)) {
-        until = std::min(until, now + 1ms);
-        continue;
-      }
-      if (!is_over(*flow)) {
-        interrupted ? give_up(*flow, Errc::kInterrupted, "interrupted")
-                    : check_silence(call, *flow, looked_at);
-        if (left_to_parent(call, *reactor, flows)) return;
-      }
-      if (flow->moved_at - flow->began_at > kAdvanceAfter) call.bytes_moved(flow->moved_at);
-      if (is_over(*flow)) {
-        abandoned |= flow->failure.has_value();
-        flow->stream->connection.detach(*flow, now);
-      } else {
-        until = std::min(until, now + call.nap(now, flow->moved_at, timeout_of(*flow)));
-      }
+}
+
+void Driver::run(absl::FunctionRef<bool()> enough) {
+  for (bool begun = false;; begun = true) {
+    const Time until = move_flows(begun);
+    if (until == kNever || enough()) return;
+    looked_at_ = reactor_->wait(signal_, until);
+  }
+}
+
+bool Driver::sending() const {
+  return std::ranges::any_of(flows_, [](const Flow* flow) { return flow->sending(); });
+}
+
+bool Driver::forked() {
+  if (!left_to_parent(call_, *reactor_, flows_)) return false;
+  flows_.clear();
+  return true;
+}
+
+Time Driver::move_flows(bool begun) {
+  const Time now = boot_time();
+  const bool interrupted = call_.interrupted(now);
+  Time until = kNever;
+  for (Flow* flow : flows_) {
+    if (forked()) return kNever;
+    if (std::exchange(flow->displaced, false)) attach_again(*reactor_, *flow, now);
+    if (flow->stream == nullptr) continue;
+    if (is_due(*flow, now) && (!interrupted || (!begun && may_be_cleaning_up(*flow))))
+      advance(*flow, now);
+    if (interrupted && !is_over(*flow) && is_draining(*flow, looked_at_)) {
+      until = std::min(until, now + 1ms);
+      continue;
     }
-    if (until == kNever) break;
-    looked_at = reactor->wait(signal, until);
+    if (!is_over(*flow)) {
+      interrupted ? give_up(*flow, Errc::kInterrupted, "interrupted")
+                  : check_silence(call_, *flow, looked_at_);
+      if (forked()) return kNever;
+    }
+    if (flow->moved_at - flow->began_at > kAdvanceAfter) call_.bytes_moved(flow->moved_at);
+    if (is_over(*flow)) {
+      abandoned_ |= flow->failure.has_value();
+      flow->stream->connection.detach(*flow, now);
+    } else {
+      until = std::min(until, now + call_.nap(now, flow->moved_at, timeout_of(*flow)));
+    }
   }
-  reactor->flush(now);
-  reactor->sweep();
-  if (abandoned && !call.brief()) call.core().janitor.wake();
-  if (!call.brief()) call.core().janitor.look_later();
+  const auto is_detached = [](const Flow* flow) { return flow->stream == nullptr; };
+  flows_.erase(std::remove_if(flows_.begin(), flows_.end(), is_detached), flows_.end());
+  return until;
+}
+
+void drive(Call& call, std::span<Flow* const> flows) {
+  Driver driver(call);
+  driver.add(flows);
+  driver.run([] { return false; });
 }
 
 }  // namespace leasehold::client

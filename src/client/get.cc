@@ -8,6 +8,7 @@
 #include "client/key_wait.h"
 #include "client/lookup.h"
 #include "client/read.h"
+#include "rpc/thread.h"
 
 namespace leasehold {
 namespace {
@@ -22,7 +23,7 @@ constexpr Duration kSlowCaller = 100ms;  // At finding buffers. That time is not
 // A wait that is out of range fails the call. This only keeps sums with it from overflowing.
 Duration bounded(Duration wait) { return std::clamp<Duration>(wait, 0s, wire::kMaxDuration); }
 
-using Indices = absl::InlinedVector<size_t, 1>;
+using Indices = client::KeyWait::Indices;
 
 // Hands those of the keys that are present to `use`, which leaves in its list the ones to look up
 // again. Errors go into `results`. Keys that are missing before `until` are added to `missing`.
@@ -58,20 +59,22 @@ template <typename T, typename Use>
 void for_each_present(Call& call, Keys keys, Want want, Duration wait,
                       std::vector<Result<T>>& results, Use use) {
   const Time until = call.started() + bounded(wait);
-  client::KeyWait key_wait(call, keys, until);
-  Indices left(keys.size());
-  std::iota(left.begin(), left.end(), 0);
+  std::unique_ptr<client::KeyWait> key_wait;
+  Indices due(keys.size());
+  std::iota(due.begin(), due.end(), 0);
   Result<> going = client::check_wait(wait);
-  while (!left.empty() && going.ok()) {
-    const Indices asked = std::exchange(left, {});
-    for (std::span<const size_t> rest(asked); !rest.empty();) {
+  while (!due.empty() && going.ok()) {
+    Indices missing;
+    for (std::span<const size_t> rest(due); !rest.empty();) {
       const std::span window = rest.first(std::min(client::kWindow, rest.size()));
-      settle_window(call, keys, window, want, until, results, left, use);
+      settle_window(call, keys, window, want, until, results, missing, use);
       rest = rest.subspan(window.size());
     }
-    if (!left.empty()) going = key_wait.wait_for(left);
+    if (!key_wait && missing.empty()) return;
+    if (!key_wait) key_wait = std::make_unique<client::KeyWait>(call, keys, until);
+    going = key_wait->wait(missing, due);
   }
-  for (const size_t index : left) results[index] = going.error();
+  for (const size_t index : due) results[index] = going.error();
 }
 
 // Points each read at the caller's memory, or fails it.
@@ -79,7 +82,10 @@ void place(const BufferSource& buffers, const FoundList& present,
            std::span<client::RangeRead> reads) {
   absl::InlinedVector<BufferRequest, 1> requests;
   for (const Found& item : present) requests.push_back({item.index, item.holding->grant.size});
-  buffers(requests);
+  {
+    const rpc::CallersCode callers;
+    buffers(requests);
+  }
   for (size_t i = 0; i < reads.size(); ++i) {
     reads[i].holding = present[i].holding.get();
     reads[i].offset = requests[i].offset;

@@ -30,6 +30,15 @@ void Round::add(Endpoint& endpoint, size_t item, Duration silence_timeout) {
 
 void Round::run() {
   if (exchanges_.empty()) return;
+  {
+    Driver driver(call_);
+    begin(driver);
+    driver.run([] { return false; });
+  }
+  end();
+}
+
+void Round::begin(Driver& driver) {
   size_t nodes = 0;
   size_t items = 0;
   for (const Exchange& exchange : exchanges_) {
@@ -48,7 +57,15 @@ void Round::run() {
       exchange.route = Route::kAgent;
     flows.push_back(&exchange);
   }
-  drive(call_, flows);
+  driver.add(flows);
+}
+
+bool Round::over() const {
+  return std::ranges::all_of(exchanges_,
+                             [](const Exchange& each) { return each.stream == nullptr; });
+}
+
+void Round::end() {
   for (Exchange& exchange : exchanges_) exchange.report_failure();
   exchanges_.clear();
 }
@@ -102,6 +119,7 @@ void Round::Exchange::on_reply(uint32_t number, const wire::Frame& frame, Time n
   round_->call_.core().router.note_epoch(*endpoint, frame.header.epoch);
   round_->conversation_.on_reply(items[number].number,
                                  {*endpoint, *stream, frame.header.status, frame.body, now});
+  if (parked) wake();
 }
 
 void Question::emit(uint32_t id, Stream& stream) const {

@@ -46,8 +46,6 @@ class Conversation {
   virtual const Question* undo(size_t /*item*/) const { return nullptr; }
   // Whether the item is too large to be queued whole.
   virtual bool is_upload(size_t /*item*/) const { return false; }
-  // Whether it needs no more replies. They are dropped as they come.
-  virtual bool satisfied() const { return false; }
   // Whether the item is small, and needs no connection of its own.
   virtual bool suits_agent(size_t /*item*/) const { return false; }
   // Whether it goes the way that the node's last lease came, however few its items are.
@@ -60,6 +58,10 @@ class Round {
 
   void add(Endpoint& endpoint, size_t item, Duration silence_timeout = kNever);
   void run();
+  // The same in steps, for a caller that has other work meanwhile. end() reports the failures.
+  void begin(Driver& driver);
+  bool over() const;
+  void end();
   size_t exchanges() const { return exchanges_.size(); }
   // How many items travel with the one that is being emitted.
   size_t company() const { return company_; }
@@ -74,7 +76,6 @@ class Round {
     void withdraw() override;
     // A put may be refused before all of its value has been sent.
     bool finished() const override {
-      if (!sending() && round_->conversation_.satisfied()) return true;
       return answered_ == items.size() && emitted_ == answered_ && stream->out.sent() >= queued_to;
     }
     bool sending() const override { return emitted_ < items.size(); }

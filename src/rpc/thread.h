@@ -32,4 +32,19 @@ struct ThreadState {
 };
 inline constinit thread_local ThreadState this_thread;
 
+// While a plain thread runs its caller's code in the middle of a call. The calls that such code
+// makes, and a child that it forks, must not use the connections of that call.
+class CallersCode {
+ public:
+  CallersCode() {
+    if (this_thread.task == nullptr) this_thread.reactor = nullptr;
+  }
+  CallersCode(const CallersCode&) = delete;
+  CallersCode& operator=(const CallersCode&) = delete;
+  ~CallersCode() { this_thread.reactor = own_; }
+
+ private:
+  Reactor* own_ = this_thread.reactor;
+};
+
 }  // namespace leasehold::rpc

@@ -160,7 +160,8 @@ class Prefetch {
       }
       if (watched && writer_finished(call)) continue;
       Call brief = call.briefly(kWatch + swarm_.silence_timeout());
-      (void)KeyWait(brief, {&key, 1}, std::min(until_, boot_time() + kWatch)).wait_for({{0}});
+      KeyWait::Indices due;
+      (void)KeyWait(brief, {&key, 1}, std::min(until_, boot_time() + kWatch)).wait({{0}}, due);
     }
     return nullptr;
   }
