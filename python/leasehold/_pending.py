@@ -8,13 +8,25 @@ from typing import Any
 from leasehold._native import _Mailbox, _PendingCall
 
 
+class _Wait(asyncio.Future[None]):
+    """A task hears of its cancellation a turn of the loop later. Its call must hear at once, or it
+    could land on a write that the canceller makes meanwhile."""
+
+    call: _PendingCall
+
+    def cancel(self, msg: Any = None) -> bool:
+        if not self.done():
+            self.call.cancel()
+        return super().cancel(msg)
+
+
 class _Waker:
     """Wakes the coroutines of one loop when their calls want them. The loop keeps it alive."""
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.mailbox = _Mailbox()
         self._loop = loop
-        self._waiting: dict[int, asyncio.Future[None]] = {}
+        self._waiting: dict[int, _Wait] = {}
         loop.add_reader(self.mailbox.fileno(), self._wake)
 
     async def until_ended(self, call: _PendingCall) -> None:
@@ -22,7 +34,8 @@ class _Waker:
         if ended:  # Other tasks get their turn, and can cancel this one, however quick the call.
             await asyncio.sleep(0)
         while not ended:
-            woken = self._waiting[id(call)] = self._loop.create_future()
+            woken = self._waiting[id(call)] = _Wait(loop=self._loop)
+            woken.call = call
             try:
                 await woken
             finally:

@@ -12,6 +12,7 @@
 #include "client/queue_renewer.h"
 #include "client/read_log.h"
 #include "client/router.h"
+#include "client/task_writes.h"
 
 namespace leasehold::client {
 
@@ -35,6 +36,7 @@ class Core {
   Router router;
   Hedging hedging;
   AbandonedWrites abandoned_writes;
+  TaskWrites task_writes;
   ReadLog read_log;
   DamagedCopies damaged_copies;
   Placement placement{salt};

@@ -242,7 +242,11 @@ wire::Release Holding::log_read(const wire::Release& release) {
   if (!logged_ || !whole_read_) return release;
   if (release.verified && release.reads_left == 0 && !std::exchange(logged_unnamed_, true))
     core.read_log.note_unnamed_read(logged_, grant.reads_left);
-  core.read_log.note_read(logged_, endpoint.id(), incarnation, release.reading(), boot_time());
+  // In this order, so that a later process's word is not taken for the granter's.
+  const Time confirmed_to = endpoint.releases.confirmed_to();
+  const bool is_same = endpoint.incarnation() == incarnation;
+  core.read_log.note_read(logged_, {endpoint.id(), incarnation, is_same ? confirmed_to : Time(0)},
+                          release.reading(), boot_time());
   return release;
 }
 

@@ -20,7 +20,9 @@ constexpr Duration kShortestChore = 500ms;
 constexpr Duration kLongestChore = 8s;
 // By then, the map shows whether a node was lost just after a client's last lease.
 constexpr Duration kCheckMapWhenIdleFor = 10s;
-constexpr Duration kLongestReport = 1min;
+constexpr Duration kReportAgainAfter = 2s;
+// Of a client that closes. It outlasts the failover after a kill.
+constexpr Duration kLastReport = 2s;
 
 // Rounded down, so that many leases go in one batch.
 Time renewal_time(const Holding& holding) {
@@ -40,8 +42,9 @@ std::vector<ReadLog::Entry> leases_of_lost_nodes(Core& core,
   for (size_t i = 0; i < routes->endpoints.size(); ++i) {
     Endpoint& node = *routes->endpoints[i];
     const Member& member = routes->map.members[i];
-    if (member.up && !is_silent(node))
-      sound.insert(routes->map.cluster != 0 ? member.incarnation : node.incarnation());
+    if (member.up && !is_silent(node) &&
+        (routes->map.cluster == 0 || member.incarnation == node.incarnation()))
+      sound.insert(node.incarnation());
   }
   return core.read_log.take_last_of([&](uint64_t process) { return !sound.contains(process); });
 }
@@ -128,7 +131,8 @@ Janitor::~Janitor() {
     return (node->releases.empty() && !node->slow(now)) || node->suspect(now);
   });
   confirm(nodes, kShortestChore);
-  Call call = Call::in_background(core_, kShortestChore);
+  if (!core_.read_log.last_noted()) return;
+  Call call = Call::following_the_map(core_, std::min(kLastReport, core_.options.timeout));
   report_leases(call, leases_of_lost_nodes(core_, [](Endpoint& node) {
                   return !node.releases.empty() || node.suspect(boot_time());
                 }));
@@ -250,11 +254,17 @@ Duration Janitor::tidy() {
 }
 
 void Janitor::watch_for_lost_nodes() {
-  auto objects = leases_of_lost_nodes(core_, [](Endpoint& /*node*/) { return false; });
+  auto objects = leases_of_lost_nodes(core_, [now = boot_time()](Endpoint& node) {
+    return node.suspect(now) && !node.releases.empty();
+  });
   if (!objects.empty()) {
     executor_.start([this, objects = std::move(objects)] {
-      Call call = Call::following_the_map(core_, kLongestReport);
-      report_leases(call, objects);
+      Call call = Call::following_the_map(core_, kLongestChore);
+      const std::vector<ReadLog::Entry> untold = report_leases(call, objects);
+      if (untold.empty()) return;
+      if (!rpc::Task::current()->interrupted()) rpc::sleep(kReportAgainAfter);
+      core_.read_log.put_back(untold);
+      wake();
     });
   }
   // A client that makes no more calls would never see a new map.

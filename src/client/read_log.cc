@@ -6,7 +6,11 @@ namespace leasehold::client {
 namespace {
 
 constexpr Duration kRememberFor = 4s;
-constexpr size_t kMostForANode = 8192;
+constexpr Duration kListAgainAfter = kRememberFor / 8;
+// Past this many reads from one process, it is given less time to pass one on.
+constexpr size_t kManyForANode = 8192;
+constexpr Duration kRememberManyFor = 250ms;
+constexpr size_t kMostForANode = 1 << 20;  // As many as there can be unconfirmed releases.
 constexpr size_t kMostUnnamed = 256;
 
 // By the rule in wire/readings.h.
@@ -31,20 +35,28 @@ ReadLog::Entry& ReadLog::newest(uint64_t hash, Time now) {
   return by_key_.update(hash);
 }
 
-void ReadLog::note(const Entry& entry, NodeId node, uint64_t incarnation, wire::Reading name,
-                   Time now) {
+void ReadLog::note(const Entry& entry, const Granter& granter, wire::Reading name, Time now) {
   wire::add_reading(entry->leases.reads, name);
   // This name proves the same.
   if (leave_no_reads(*entry)) wire::add_reading(entry->leases.reads, {0, 1, true});
-  entry->leases.node = node;
-  noted_at_ = now;
-  auto& last = by_node_[incarnation];
-  const bool is_listed = std::exchange(entry->listed_by, incarnation) == incarnation &&
-                         !last.empty() && now - entry->listed_at < kRememberFor / 8;
+  entry->leases.node = granter.node;
+  noted_at_ = entry->read_at = now;
+  auto& last = by_node_[granter.incarnation];
+  const bool is_listed =
+      std::exchange(entry->listed_by, granter.incarnation) == granter.incarnation &&
+      !last.empty() && last.front().first <= entry->listed_at &&
+      now - entry->listed_at < kListAgainAfter;
   if (is_listed) return;
   entry->listed_at = now;
   last.emplace_back(now, entry);
-  while (last.size() > kMostForANode || now - last.front().first > kRememberFor) last.pop_front();
+  for (; last.size() > 1; last.pop_front()) {
+    const auto& [listed_at, oldest] = last.front();
+    const Duration outlived =
+        granter.confirmed_to - std::min(oldest->read_at, listed_at + kListAgainAfter);
+    if (outlived <= (last.size() > kManyForANode ? kRememberManyFor : kRememberFor) &&
+        last.size() <= kMostForANode)
+      break;
+  }
 }
 
 ReadLog::Entry ReadLog::note_granted(std::string_view key, uint64_t hash, NodeId node,
@@ -69,15 +81,14 @@ void ReadLog::note_unnamed_read(const Entry& entry, uint32_t reads_left) {
   unnamed.rbegin()->second += reads;
 }
 
-void ReadLog::note_read(const Entry& entry, NodeId node, uint64_t incarnation, wire::Reading name,
-                        Time now) {
+void ReadLog::note_read(const Entry& entry, const Granter& granter, wire::Reading name, Time now) {
   const Lock lock(mutex_);
-  note(entry, node, incarnation, name, now);
+  note(entry, granter, name, now);
   // A long lease outlasts its key's place here, and another may have taken that since.
   Entry& known = newest(entry->hash, now);
   if (!known || known->leases.version < entry->leases.version) known = entry;
   if (known != entry && known->leases.version == entry->leases.version)
-    note(known, node, incarnation, name, now);
+    note(known, granter, name, now);
 }
 
 std::optional<Counted> ReadLog::counted(uint64_t hash, Time now) {
@@ -97,7 +108,7 @@ Counted ReadLog::leases_on(const Entry& entry) const {
 
 std::vector<ReadLog::Entry> ReadLog::take_last_of(absl::FunctionRef<bool(uint64_t)> is_lost) {
   const Lock lock(mutex_);
-  std::vector<Entry> entries;
+  std::vector<Entry> entries = std::exchange(untold_, {});
   std::erase_if(by_node_, [&](const auto& node) {
     if (!is_lost(node.first)) return false;
     absl::flat_hash_set<const Object*> seen;
@@ -109,9 +120,14 @@ std::vector<ReadLog::Entry> ReadLog::take_last_of(absl::FunctionRef<bool(uint64_
   return entries;
 }
 
+void ReadLog::put_back(std::span<const Entry> entries) {
+  const Lock lock(mutex_);
+  untold_.insert(untold_.end(), entries.begin(), entries.end());
+}
+
 std::optional<Time> ReadLog::last_noted() const {
   const Lock lock(mutex_);
-  return by_node_.empty() ? std::nullopt : std::optional(noted_at_);
+  return by_node_.empty() && untold_.empty() ? std::nullopt : std::optional(noted_at_);
 }
 
 }  // namespace leasehold::client

@@ -30,17 +30,23 @@ class ReadLog {
   struct Object {
     std::string key;
     uint64_t hash = 0;
-    Counted leases;          // The log's mutex guards these four.
+    Counted leases;          // The log's mutex guards these five.
     uint64_t listed_by = 0;  // It is among the last of that process.
     Time listed_at{0};
+    Time read_at{0};
     absl::btree_map<uint32_t, uint32_t> unnamed;  // How many reads found so many left.
   };
   using Entry = std::shared_ptr<Object>;
 
+  struct Granter {
+    NodeId node = 0;
+    uint64_t incarnation = 0;
+    Time confirmed_to{0};  // That process has every release from before this.
+  };
+
   Entry note_granted(std::string_view key, uint64_t hash, NodeId node, Version version, Time now);
-  // A caller has had the whole value from that process of that node, and is done with it.
-  void note_read(const Entry& entry, NodeId node, uint64_t incarnation, wire::Reading name,
-                 Time now);
+  // A caller has had the whole value from that process, and is done with it.
+  void note_read(const Entry& entry, const Granter& granter, wire::Reading name, Time now);
 
   // Call once for a verified read that found too many left to have a name, before note_read().
   void note_unnamed_read(const Entry& entry, uint32_t reads_left);
@@ -52,6 +58,8 @@ class ReadLog {
 
   // Gives what those processes may have been alone in knowing, once.
   std::vector<Entry> take_last_of(absl::FunctionRef<bool(uint64_t incarnation)> is_lost);
+  // For those that no copy could be told of. The next take_last_of() gives them again.
+  void put_back(std::span<const Entry> entries);
   // When the last read was noted, or nothing if no node has any left to take.
   std::optional<Time> last_noted() const;
 
@@ -60,14 +68,15 @@ class ReadLog {
 
   void age(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Entry& newest(uint64_t hash, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void note(const Entry& entry, NodeId node, uint64_t incarnation, wire::Reading name, Time now)
+  void note(const Entry& entry, const Granter& granter, wire::Reading name, Time now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::atomic<bool> has_counted_{false};
   mutable Mutex mutex_;
   Recent<uint64_t, Entry> by_key_ ABSL_GUARDED_BY(mutex_){kGeneration};
-  // Only a process's later reads push out its earlier ones, so the last of a lost one stay.
+  // A read stays until its process has confirmed the release, and has lived to pass it on.
   std::map<uint64_t, std::deque<std::pair<Time, Entry>>> by_node_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Entry> untold_ ABSL_GUARDED_BY(mutex_);
   Time aged_at_ ABSL_GUARDED_BY(mutex_){0};
   Time noted_at_ ABSL_GUARDED_BY(mutex_){0};
 };

@@ -35,6 +35,7 @@ class Removal {
       }
     }
     // An interrupted put of this client's may still be on its way, where no survey sees it.
+    call_.core().task_writes.await_interrupted(prefix_);
     const std::vector<std::string> abandoned = call_.core().abandoned_writes.keys_with(prefix_);
     LH_TRY(remove({abandoned.begin(), abandoned.end()}));
     return removed_;

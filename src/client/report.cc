@@ -27,33 +27,34 @@ struct Reports final : Conversation {
   std::span<ReadLog::Entry> objects;
 };
 
-Endpoint* copy_to_tell(const Routes& routes, uint64_t hash, Time now) {
+// The map may be out of date, so the copies take turns.
+Endpoint* copy_to_tell(const Routes& routes, uint64_t hash, size_t turn) {
+  absl::InlinedVector<Endpoint*, 4> copies;
   for (const Copy& copy : routes.partition(routes.map.partition_of(hash)).chain) {
-    Endpoint* node = routes.endpoints[copy.member];
-    if (copy.state == CopyState::kInSync && routes.map.members[copy.member].up &&
-        !node->suspect(now))
-      return node;
+    if (copy.state == CopyState::kInSync && routes.map.members[copy.member].up)
+      copies.push_back(routes.endpoints[copy.member]);
   }
-  return nullptr;
+  std::stable_partition(copies.begin(), copies.end(),
+                        [now = boot_time()](const Endpoint* node) { return !node->suspect(now); });
+  return copies.empty() ? nullptr : copies[turn % copies.size()];
 }
 
 }  // namespace
 
-void report_leases(Call& call, std::vector<ReadLog::Entry> objects) {
-  Reports reports(call.core().read_log, objects);
-  for (bool left = !objects.empty(); left; left = left && call.pause().ok()) {
+std::vector<ReadLog::Entry> report_leases(Call& call, std::vector<ReadLog::Entry> objects) {
+  for (size_t turn = 0; !objects.empty() && (turn == 0 || call.pause().ok()); ++turn) {
     const Result<std::shared_ptr<const Routes>> routes = call.core().router.routes(call);
-    if (!routes.ok()) return;
-    const Time now = boot_time();
+    if (!routes.ok()) break;
+    Reports reports(call.core().read_log, objects);
     Round round(call, reports);
     for (size_t i = 0; i < objects.size(); ++i) {
-      if (!objects[i]) continue;
-      if (Endpoint* node = copy_to_tell(**routes, objects[i]->hash, now))
+      if (Endpoint* node = copy_to_tell(**routes, objects[i]->hash, turn))
         round.add(*node, i, kSilence);
     }
     round.run();
-    left = std::ranges::any_of(objects, [](const auto& object) { return object != nullptr; });
+    std::erase(objects, nullptr);
   }
+  return objects;
 }
 
 }  // namespace leasehold::client

@@ -6,7 +6,7 @@
 
 namespace leasehold::client {
 
-// It tries until a copy of each object has answered, or the call ends.
-void report_leases(Call& call, std::vector<ReadLog::Entry> objects);
+// It tries until a copy of each object has answered, or the call ends. It gives the rest.
+std::vector<ReadLog::Entry> report_leases(Call& call, std::vector<ReadLog::Entry> objects);
 
 }  // namespace leasehold::client

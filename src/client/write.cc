@@ -433,6 +433,12 @@ std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<cons
   for (const PutItem& item : items)
     wait = std::clamp<Duration>(item.options.wait, wait, wire::kMaxDuration);
   Call call(core, wait);
+  core.task_writes.await_interrupted(items);
+  const TaskWrites::Listed listed(core.task_writes, items);
+  // A later write may have looked already. A remove is still sent, since it may be cleaning up.
+  if (kind == WriteKind::kPut && rpc::Task::current() != nullptr &&
+      call.interrupted(call.started()))
+    return {items.size(), Error{Errc::kInterrupted, "interrupted"}};
   for (size_t first = 0, count = 0; first < items.size(); first += count) {
     count = window_size(items.subspan(first));
     Writes(call, kind, items.subspan(first, count), std::span(results).subspan(first, count)).run();

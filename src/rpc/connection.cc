@@ -198,7 +198,7 @@ bool Connection::dispatch(const wire::Frame& frame, Time now) {
     flow->moved_at = now;
     // The agent may say Busy in the node's stead.
     if (flow->releases != 0 && frame.header.status != wire::Status::kBusy)
-      stream.endpoint->releases.confirm(stream.id, std::exchange(flow->releases, 0));
+      stream.endpoint->releases.confirm(stream.id, std::exchange(flow->releases, 0), now);
     flow->on_reply(request.number, frame, now);
     if (flow->finished()) flow->wake();
   } else if (request.effect == Effect::kLease && frame.header.status == wire::Status::kOk) {

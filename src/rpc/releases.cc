@@ -36,10 +36,14 @@ uint64_t Releases::send_on(uint64_t stream, bool before_request, List& due) {
   return mark;
 }
 
-void Releases::confirm(uint64_t stream, uint64_t mark) {
+void Releases::confirm(uint64_t stream, uint64_t mark, Time now) {
   const Lock lock(mutex_);
   std::erase_if(sent_,
                 [&](const Entry& each) { return each.stream == stream && each.mark <= mark; });
+  for (const auto* left : {&unsent_, &sent_}) {
+    for (const Entry& each : *left) now = std::min(now, each.added_at);
+  }
+  confirmed_to_ = now;
   recount();
 }
 

@@ -22,7 +22,9 @@ class Releases {
   // confirms. Before a request, it also adds the verified ones that went by other streams, so that
   // the request cannot overtake a read that has been counted.
   uint64_t send_on(uint64_t stream, bool before_request, List& due);
-  void confirm(uint64_t stream, uint64_t mark);
+  void confirm(uint64_t stream, uint64_t mark, Time now);
+  // The node has all that were added before this.
+  Time confirmed_to() const { return confirmed_to_; }
   void send_again(uint64_t stream);
   // These two are about those that were added before `cutoff`, and are sent but not confirmed.
   bool has_sent_before(Time cutoff) const;
@@ -50,6 +52,7 @@ class Releases {
   std::vector<Entry> sent_ ABSL_GUARDED_BY(mutex_);
   uint64_t marks_ ABSL_GUARDED_BY(mutex_) = 0;
   std::atomic<size_t> size_{0};
+  std::atomic<Time> confirmed_to_{Time(0)};
 };
 
 }  // namespace leasehold::rpc

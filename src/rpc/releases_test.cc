@@ -31,12 +31,12 @@ TEST_F(ReleasesTest, AreSentAgainUnlessALaterReplyHasConfirmedThem) {
   const uint64_t request = mark_;
   add('b');
   EXPECT_EQ(send_on(1, false), "b");
-  releases_.confirm(1, request);
-  releases_.confirm(2, UINT64_MAX);
+  releases_.confirm(1, request, Time(0));
+  releases_.confirm(2, UINT64_MAX, Time(0));
   EXPECT_FALSE(releases_.has_unsent());
   releases_.send_again(1);
   EXPECT_EQ(send_on(2), "b");
-  releases_.confirm(2, mark_);
+  releases_.confirm(2, mark_, Time(0));
   EXPECT_TRUE(releases_.empty());
 }
 
@@ -47,7 +47,7 @@ TEST_F(ReleasesTest, ARequestOnAnotherStreamDoesNotOvertakeACountedRead) {
   EXPECT_EQ(send_on(1), "");
   EXPECT_EQ(send_on(2, false), "");
   EXPECT_EQ(send_on(2), "v");
-  releases_.confirm(2, mark_);
+  releases_.confirm(2, mark_, Time(0));
   EXPECT_EQ(send_on(3), "");
 }
 

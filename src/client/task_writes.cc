@@ -1,0 +1,55 @@
+#include "client/task_writes.h"
+
+#include <algorithm>
+
+namespace leasehold::client {
+
+using rpc::Task;
+
+TaskWrites::Listed::Listed(TaskWrites& writes, std::span<const PutItem> items) : writes_(writes) {
+  if (Task::current() == nullptr || items.empty()) return;
+  items_ = items;
+  const Lock lock(writes_.mutex_);
+  for (const PutItem& item : items_) writes_.by_key_[std::string(item.key)].insert(Task::current());
+  writes_.empty_ = false;
+}
+
+TaskWrites::Listed::~Listed() {
+  if (items_.empty()) return;
+  const Lock lock(writes_.mutex_);
+  for (const PutItem& item : items_) {
+    const auto found = writes_.by_key_.find(std::string(item.key));
+    if (found == writes_.by_key_.end()) continue;
+    found->second.erase(Task::current());
+    if (found->second.empty()) writes_.by_key_.erase(found);
+  }
+  writes_.empty_ = writes_.by_key_.empty();
+}
+
+void TaskWrites::await_interrupted(std::span<const PutItem> items) const {
+  await([&](const ByKey& by_key) {
+    return std::ranges::any_of(items, [&](const PutItem& item) {
+      const auto found = by_key.find(std::string(item.key));
+      return found != by_key.end() && std::ranges::any_of(found->second, &Task::interrupted);
+    });
+  });
+}
+
+void TaskWrites::await_interrupted(std::string_view prefix) const {
+  await([&](const ByKey& by_key) {
+    return std::ranges::any_of(by_key, [&](const auto& each) {
+      return each.first.starts_with(prefix) && std::ranges::any_of(each.second, &Task::interrupted);
+    });
+  });
+}
+
+// Two interrupted tasks would wait for each other.
+void TaskWrites::await(absl::FunctionRef<bool(const ByKey&)> has_interrupted) const {
+  const Task* const own = Task::current();
+  while (!empty_ && (own == nullptr || !own->interrupted())) {
+    if (const Lock lock(mutex_); !has_interrupted(by_key_)) return;
+    rpc::sleep(1ms);
+  }
+}
+
+}  // namespace leasehold::client

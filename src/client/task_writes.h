@@ -1,0 +1,48 @@
+// The keys that a client's tasks are writing. Any thread may use it.
+//
+// A task takes a while to notice that it was interrupted, and only then are its writes among the
+// AbandonedWrites. A later write of such a key waits for that.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+
+#include "base/mutex.h"
+#include "leasehold/client.h"
+#include "rpc/executor.h"
+
+namespace leasehold::client {
+
+class TaskWrites {
+ public:
+  // Lists the items for as long as it lasts, if this is a task.
+  class Listed {
+   public:
+    Listed(TaskWrites& writes, std::span<const PutItem> items);
+    Listed(const Listed&) = delete;
+    Listed& operator=(const Listed&) = delete;
+    ~Listed();
+
+   private:
+    TaskWrites& writes_;
+    std::span<const PutItem> items_;
+  };
+
+  // These return once no interrupted task is writing those keys, or any with that prefix.
+  void await_interrupted(std::span<const PutItem> items) const;
+  void await_interrupted(std::string_view prefix) const;
+
+ private:
+  using ByKey = absl::flat_hash_map<std::string, absl::flat_hash_set<const rpc::Task*>>;
+
+  void await(absl::FunctionRef<bool(const ByKey&)> has_interrupted) const;
+
+  mutable Mutex mutex_;
+  ByKey by_key_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<bool> empty_{true};
+};
+
+}  // namespace leasehold::client
