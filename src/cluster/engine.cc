@@ -134,7 +134,7 @@ void Engine::tend(Context& context, PartitionId id, size_t& sweep_budget, contro
 void Engine::add_to(control::Report& report, const Locked& at) {
   const PartitionId id = at.id;
   const Role& role = at.role();
-  if (Repair::finished(at.partition)) {
+  if (Repair::finished(at)) {
     (role.checks()                         ? report.checked
      : role.repairs == wire::Origin::kFill ? report.filled
                                            : report.restored)

@@ -26,6 +26,15 @@ void scan_page(const Locked& at) {
   }
 }
 
+// The key of an entry that is damaged beyond mending may not have been sent. The end of the repair
+// would let the other holders drop it.
+bool leaves_out_what_others_have(const Locked& at) {
+  const Role& role = at.role();
+  return at.shard.has_damage(at.id) && std::ranges::any_of(role.holders, [&](const auto& holder) {
+           return holder != role.next && !holder->retired;
+         });
+}
+
 }  // namespace
 
 void Repair::refill(Duration elapsed) {
@@ -92,10 +101,12 @@ bool Repair::compare(const Locked& at, const std::shared_ptr<Peer>& peer) {
 //
 // So must a remove that may have kept its key from being sent. The receiver would otherwise lack
 // the key and know of no remove, and would tell a retry that there had been none.
-bool Repair::finished(Partition& partition) {
+bool Repair::finished(const Locked& at) {
+  Partition& partition = at.partition;
   RepairJob& job = partition.repair;
   if (!partition.ready || !job.is_done()) return false;
   if (partition.role.checks()) return !job.check_again;
+  if (leaves_out_what_others_have(at)) return false;
   if (!job.newest_when_done) {
     job.newest_when_done = 0;
     for (const Pending& each : partition.pending)

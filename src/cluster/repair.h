@@ -17,7 +17,7 @@ class Repair {
   void refill(Duration elapsed);
   // Sends a few keys, and says whether it would send more in this round.
   bool step(const Locked& at);
-  static bool finished(Partition& partition);
+  static bool finished(const Locked& at);
 
  private:
   bool check(const Locked& at);

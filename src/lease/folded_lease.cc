@@ -8,8 +8,19 @@
 namespace leasehold::lease {
 namespace {
 
+uint64_t check_of(Time expiry) {
+  auto bits = static_cast<uint64_t>(expiry.count());
+  for (const int shift : {32, 16, 8}) bits ^= bits >> shift;
+  return 0x100 | (bits & 0xff);
+}
+
+// A kill falls between instructions, so only the compiler has to be kept in order.
 void set_expiry(FoldedLease& lease, Time expiry) {
+  lease.check = 0;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
   lease.expiry_ns.store(expiry.count(), std::memory_order_relaxed);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  lease.check = check_of(expiry);
 }
 
 // A count that reaches its limit stays there, and its window is left to expire.
@@ -29,7 +40,10 @@ void LeaseBook::reset(FoldedLease& lease) const {
   lease.sealed = 0;
 }
 
-void LeaseBook::inherit(FoldedLease& lease, Time expiry) {
+void LeaseBook::inherit(FoldedLease& lease, Time now, Time latest) {
+  const bool damaged = lease.check != 0 && lease.check != check_of(lease.expiry());
+  const Time expiry = damaged ? latest : std::min(lease.expiry(), latest);
+  if (expiry <= now) return reset(lease);
   lease.watermark = spent_.last_issued();
   lease.count = 1;  // No token names this holder.
   lease.sealed = 0;

@@ -31,13 +31,14 @@ struct Timing {
   Duration span() const { return ttl + skew / 2 + window(); }
 };
 
-//  0         8           16      20       24
-//  | expiry  | watermark | count | sealed |
+//  0         8                      16      20       24
+//  | expiry  | watermark:55 check:9 | count | sealed |
 struct FoldedLease {
   std::atomic<int64_t> expiry_ns{0};
-  uint64_t watermark = 0;
-  uint32_t count = 0;   // Unreleased holders in the open window.
-  uint32_t sealed = 0;  // The newest sealed window, or 0.
+  uint64_t watermark : 55 = 0;
+  uint64_t check : 9 = 0;  // Of the expiry. It is 0 during a change, and in earlier releases.
+  uint32_t count = 0;      // Unreleased holders in the open window.
+  uint32_t sealed = 0;     // The newest sealed window, or 0.
 
   // Safe without the lock, as a filter. Only under the lock is the answer final.
   Time expiry() const { return Time(expiry_ns.load(std::memory_order_relaxed)); }
@@ -65,8 +66,9 @@ class LeaseBook {
 
   // Starts an object with no holders. Tokens of the slot's earlier objects are below its watermark.
   void reset(FoldedLease& lease) const;
-  // Starts an object that an earlier process leased. That is a window which can only expire.
-  void inherit(FoldedLease& lease, Time expiry);
+  // Takes over what an earlier process left, whose leases all end by `latest`. They become a window
+  // which can only expire. An expiry that fails its check is taken to be the latest.
+  void inherit(FoldedLease& lease, Time now, Time latest);
 
   // Adds `count` holders, whose tokens follow each other, and gives the last one's sequence number.
   uint64_t grant(FoldedLease& lease, Time now, uint32_t count = 1);

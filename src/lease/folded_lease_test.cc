@@ -141,7 +141,9 @@ TEST_F(FoldedLeaseTest, ACountThatWouldWrapIsLeftToExpire) {
 
 TEST_F(FoldedLeaseTest, AnInheritedExpiryCanOnlyExpire) {
   for (const Duration inherited : {10s, 100s}) {
-    book_.inherit(lease_, kStart + inherited);
+    lease_.check = 0;
+    lease_.expiry_ns = (kStart + inherited).count();
+    book_.inherit(lease_, kStart, kNever);
     EXPECT_EQ(release(grant(1s), 2s), Released::kCounted);
     EXPECT_EQ(lease_.expiry(), kStart + inherited);
     book_.expire(lease_, kStart + inherited);

@@ -16,7 +16,7 @@ constexpr size_t kMaxScanned = 4 * kPage;
 
 // A value that is not known to be on enough nodes has to be settled by its key.
 bool is_comparable(const Locked& at, Object entry) {
-  return at.shard.readable(entry) && entry.slot().unconfirmed == 0 && !at.is_void(entry);
+  return at.shard.readable(entry) && entry.confirmed() && !at.is_void(entry);
 }
 
 // Copies that have counted different reads of a value must tell each other, so they do not match.

@@ -44,7 +44,7 @@ Verdict begin_fill(const Locked& at, Pending& pending) {
     op.kind = Kind::kRemove;
     return std::nullopt;
   }
-  op.resent = entry.slot().unconfirmed != 0;
+  op.resent = !entry.confirmed();
   if (op.kind == Kind::kPut) {
     at.pin(pending, entry);
     op.size = entry.size();
@@ -92,7 +92,7 @@ Status answer_offer(const Locked& at, const Operation& offer, const Key& key) {
   if (!holds_already(at, offer, key)) return Status::kAbsent;
   const Object entry = at.shard.find(key);
   LH_PROBE("chain.old_value_kept");
-  if (!offer.resent) entry.slot().unconfirmed = 0;
+  if (!offer.resent) entry.confirm();
   if (entry.counted()) raise_tally(at, key, entry, offer.tally);
   return Status::kOk;
 }

@@ -36,7 +36,7 @@ bool may_miss(const Locked& at, const Key& key) {
 }
 
 bool records_miss(const Locked& at, Object entry) {
-  return entry && entry.version() >= first_version(at.role().term) && entry.slot().unconfirmed == 0;
+  return entry && entry.version() >= first_version(at.role().term) && entry.confirmed();
 }
 
 // Nothing is pending on the key, so a new version is above all its values and below all to come.
@@ -61,7 +61,7 @@ Status record_miss(const Locked& at, const Pending& pending) {
     take_page(at, *page, key.text);
   } else if (const Object tombstone = at.shard.find(key)) {
     LH_PROBE("chain.miss_recorded");
-    tombstone.slot().unconfirmed = 0;
+    tombstone.confirm();
   }
   return Status::kOk;
 }
@@ -69,7 +69,7 @@ Status record_miss(const Locked& at, const Pending& pending) {
 void note_removed_everywhere(const Locked& at, const Pending& remove) {
   if (!at.role().records_misses) return;
   const Object entry = at.shard.find(remove.key());
-  if (entry && entry.version() == remove.op.version) entry.slot().unconfirmed = 0;
+  if (entry && entry.version() == remove.op.version) entry.confirm();
 }
 
 }  // namespace leasehold::replication

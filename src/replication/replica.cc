@@ -263,7 +263,7 @@ size_t Replica::sweep(const Locked& at) {
       report_reads(at, entry);
       at.shard.erase(entry);
     } else if (!partition.role.guarded() && partition.role.enough_copies) {
-      entry.slot().unconfirmed = 0;
+      entry.confirm();
     }
   }
   at.extras.marks = std::min(at.extras.marks, at.shard.tombstones());

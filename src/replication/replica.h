@@ -88,7 +88,7 @@ struct Locked {
   // Whether a value must reach the whole chain before it is served. Were this node lost, the old
   // copies or a layer would otherwise take the key back in time.
   bool in_doubt(store::Object value) const {
-    return partition.role.may_fall_back && value.slot().unconfirmed != 0;
+    return partition.role.may_fall_back && !value.confirmed();
   }
 };
 

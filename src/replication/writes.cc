@@ -222,8 +222,7 @@ Verdict apply_write(const Locked& at, Upload& upload, Pending& pending) {
 
 Status finish_write(const Locked& at, Pending& pending, Status status) {
   const Operation& op = pending.op;
-  if (pending.hold != Hold::kNothing && reached_all(at, pending, status))
-    pending.object.slot().unconfirmed = 0;
+  if (pending.hold != Hold::kNothing && reached_all(at, pending, status)) pending.object.confirm();
   if (pending.hold == Hold::kPinned) {
     at.unpin(pending);
     // It is published here already, so it cannot be taken back.

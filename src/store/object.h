@@ -48,7 +48,7 @@ inline constexpr uint64_t kMaxValue = (uint64_t{1} << 40) - 1;
 //  | stamp | record | version | lease | links | size_low | queued |
 //
 //  56                    58          59                                      60     64
-//  | key_size:11 flags:5 | size_high | place:3 heat:2 pinned:1 unconfirmed:1 | seal |
+//  | key_size:11 flags:5 | size_high | place:3 heat:2 pinned:1 old_mark:1    | seal |
 struct Slot {
   std::atomic<uint32_t> stamp;  // Changes before the object's bytes are reused.
   uint32_t record;              // In units of 4 bytes, within the shard's heap.
@@ -61,16 +61,19 @@ struct Slot {
   uint16_t flags : 5;
   uint8_t size_high;
   uint8_t place : 3;
-  uint8_t heat : 2;         // How often it was leased, on any copy.
-  uint8_t pinned : 1;       // Its bytes are being sent to another node.
-  uint8_t unconfirmed : 1;  // It is not known to have reached `copies` nodes. The chain clears it.
+  uint8_t heat : 2;      // How often it was leased, on any copy.
+  uint8_t pinned : 1;    // Its bytes are being sent to another node.
+  uint8_t old_mark : 1;  // Where releases up to 0.2.0 had kUnconfirmedBit.
   std::atomic<uint32_t> seal;
 };
 static_assert(sizeof(Slot) == segment::kSlotSize && offsetof(Slot, seal) == 60);
 
-// A seal's second byte is 0x80 plus the state, and its other three are the check.
+// A seal's second byte has the state and two bits, and its other three are the check.
 inline constexpr uint32_t kCheckBits = 0xffff00ff;
 inline constexpr uint32_t kSealedBit = 0x8000;
+inline constexpr uint32_t kUnconfirmedBit = 0x4000;
+inline constexpr uint32_t kUnconfirmed =
+    0xc3960069 | kUnconfirmedBit;  // With its share of the check.
 inline constexpr uint32_t kAmending =
     0x5aa5003c;  // Stands in for the sum of what is being changed.
 
@@ -110,7 +113,9 @@ class Object {
   explicit operator bool() const { return slot_ != nullptr; }
   uint32_t id() const { return id_; }  // Within its shard.
   Slot& slot() const { return *slot_; }
-  State state() const { return static_cast<State>(seal() >> 8 & 0x7f); }
+  State state() const { return static_cast<State>(seal() >> 8 & 0x3f); }
+  // Whether it is known to have reached `copies` nodes.
+  bool confirmed() const { return (seal() & kUnconfirmedBit) == 0; }
   Place place() const { return static_cast<Place>(slot_->place); }
   Version version() const { return slot_->version; }
   uint64_t size() const { return uint64_t{slot_->size_high} << 32 | slot_->size_low; }
@@ -135,13 +140,14 @@ class Object {
   }
   uint64_t record_size() const { return extents_at() + extents().size_bytes(); }
 
-  // Leaving kFree seals the object as it then is.
+  // Leaving kFree seals the object as it then is, and as unconfirmed.
   void set_state(State next) const {
     if (next == State::kFree) return set_seal(seal_of(next));
     const State last = state();
-    set_seal(seal_of(next) ^
-             (last == State::kFree ? fixed_sum() ^ changing_sum() : seal() ^ seal_of(last)));
+    set_seal(seal_of(next) ^ (last == State::kFree ? fixed_sum() ^ changing_sum() ^ kUnconfirmed
+                                                   : seal() ^ seal_of(last)));
   }
+  void confirm() const { set_seal(seal() ^ mark()); }
   void set_version(Version version) const {
     amend([&] { slot_->version = version; });
   }
@@ -150,11 +156,16 @@ class Object {
     amend([&] { change(own_terms()); });
   }
 
-  // These two are for a restart, once the record is known to be within bounds.
+  // These three need a record that is known to be within bounds.
+  bool matches_seal() const { return seal() == (lasting_seal() ^ changing_sum()); }
+  // For a restart. It finishes what a kill has cut short, and takes in an earlier release's mark.
   bool check_seal() const {
-    const uint32_t rest = seal_of(state()) ^ fixed_sum();
+    const uint32_t rest = lasting_seal();
     if (seal() == (rest ^ kAmending)) set_seal(rest ^ changing_sum());
-    return seal() == (rest ^ changing_sum());
+    if (seal() != (rest ^ changing_sum())) return false;
+    if (slot_->old_mark != 0) set_seal(seal() ^ mark() ^ kUnconfirmed);
+    slot_->old_mark = 0;
+    return true;
   }
   uint32_t fixed_crc() const {
     const std::array<uint64_t, 2> fixed{size(), slot_->flags};
@@ -172,6 +183,8 @@ class Object {
     slot_->seal.store(seal, std::memory_order_relaxed);
     std::atomic_signal_fence(std::memory_order_seq_cst);
   }
+  uint32_t mark() const { return confirmed() ? 0 : kUnconfirmed; }
+  uint32_t lasting_seal() const { return seal_of(state()) ^ fixed_sum() ^ mark(); }
   uint32_t fixed_sum() const { return fixed_crc() & kCheckBits; }
   uint32_t changing_sum() const {
     const uint32_t crc = crc32c(std::as_bytes(std::span(&slot_->version, 1)));

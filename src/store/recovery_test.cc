@@ -148,9 +148,9 @@ std::string describe(TestStore& store, std::string_view name) {
   const Object entry = guard.lock(shard_of(key.partition())).find(key);
   if (!entry) return "absent";
   const Terms terms = entry.has(kHasTerms) ? entry.terms() : Terms{};
-  return fmt::format("{} state {} version {} keep {} terms {}", value.value_or("none"),
-                     static_cast<int>(entry.state()), entry.version(), entry.has(kKeep),
-                     printable(as_text(std::as_bytes(std::span(&terms, 1)))));
+  return fmt::format("{} state {} version {} confirmed {} keep {} terms {}", value.value_or("none"),
+                     static_cast<int>(entry.state()), entry.version(), entry.confirmed(),
+                     entry.has(kKeep), printable(as_text(std::as_bytes(std::span(&terms, 1)))));
 }
 
 // The kill falls after each instruction in turn, which random kills would take hours to do.
@@ -182,7 +182,7 @@ TEST(Recovery, AKillAtAnyInstructionIsNeverTakenForDamage) {
     ASSERT_TRUE(restarted.ok()) << restarted.error().message;
     // Nothing here confirms a write, so none may come back as if other nodes had it.
     const Object entry = Guard(*next).lock(number).find(key);
-    EXPECT_TRUE(!entry || entry.state() != State::kLive || entry.slot().unconfirmed != 0);
+    EXPECT_TRUE(!entry || entry.state() != State::kLive || !entry.confirmed());
     outcomes.insert(next.read(next.find("key")).value_or("none"));
   });
   EXPECT_EQ(outcomes, (std::set<std::string>{"none", "first", "second"}));
@@ -233,15 +233,26 @@ TEST_P(Damage, ToAnyByteOfASlotOrRecordIsRefusedOrChangesNothing) {
   ASSERT_FALSE(refused_after([] {}));
   for (const std::span<char> part : {slot_, record_, marks_}) {
     for (size_t at = 0; at < part.size(); ++at) {
-      // A lease that seems to have ended frees a buried value early, and its stamp tells the
-      // readers.
-      if (GetParam() == State::kBuried && part.data() == slot_.data() && at / 8 == 2) continue;
       for (const int bits : {1, 2, 3, 4, 8, 16, 32, 64, 128, 255, int{part[at]}}) {
         refused_after([&] { part[at] = static_cast<char>(part[at] ^ bits); });
         ASSERT_FALSE(HasFailure()) << "byte " << at << " of " << part.size() << ", bits " << bits;
       }
     }
   }
+}
+
+TEST(Recovery, AnEarlierReleasesMarkOfAnUnconfirmedWriteIsKept) {
+  TestStore store(64 * kKiB);
+  const Key key("key");
+  const auto entry = [&] { return Guard(*store).lock(shard_of(key.partition())).find(key); };
+  ASSERT_TRUE(store.put(key.text, "value"));
+  entry().confirm();
+  entry().slot().old_mark = 1;
+  ASSERT_TRUE(store.restart().ok());
+  EXPECT_FALSE(entry().confirmed());
+  entry().confirm();
+  ASSERT_TRUE(store.restart().ok());
+  EXPECT_TRUE(entry().confirmed());
 }
 
 TEST_P(Damage, ThatClearsASlotIsRefused) {

@@ -28,13 +28,22 @@ Shard::Shard(segment::Memory& memory, uint32_t number, Arena& arena, const Clock
       places_(table_, options.tick(), options.newcomers) {}
 
 Object Shard::find(const Key& key, bool mirror) const {
-  const auto id =
-      indexes_[index_of(key.hash, mirror)].find(position_of(key.hash), [&](uint32_t slot) {
-        const Object object = table_.at(slot);
-        places_.prefetch_neighbours(object);  // It is about to move, if it is the one.
-        return object.key() == key.text;
-      });
+  const size_t index = index_of(key.hash, mirror);
+  const auto id = indexes_[index].find(position_of(key.hash), [&](uint32_t slot) {
+    const Object object = table_.at(slot);
+    places_.prefetch_neighbours(object);  // It is about to move, if it is the one.
+    if (object.key() == key.text) return true;
+    mender_.check(object, index);
+    return object.key() == key.text;
+  });
   return id ? table_.at(*id) : Object{};
+}
+
+bool Shard::is_indexed(Object entry) const {
+  const uint64_t hash = hash_key(entry.key());
+  return indexes_[index_of(hash, entry.has(kMirror))]
+      .find(position_of(hash), [&](uint32_t slot) { return slot == entry.id(); })
+      .has_value();
 }
 
 bool Shard::readable(Object entry) const {
@@ -45,7 +54,8 @@ uint64_t Shard::scan(PartitionId partition, uint64_t from, size_t count,
                      std::vector<Object>& entries) const {
   std::vector<uint32_t> ids;
   const uint64_t next = indexes_[partition / kShards].scan(from, count, ids);
-  for (const uint32_t id : ids) entries.push_back(table_.at(id));
+  for (const uint32_t id : ids)
+    mender_.check(entries.emplace_back(table_.at(id)), partition / kShards);
   return next;
 }
 
@@ -181,6 +191,7 @@ void Shard::retire(Object entry, uint64_t hash, bool leave_tombstone) {
 }
 
 void Shard::retire_value(Object entry) {
+  mender_.check(entry, kOwnPartitions);
   const uint64_t hash = hash_key(entry.key());
   retire(entry, hash, tombstones_[index_of(hash, entry.has(kMirror))]);
 }

@@ -13,6 +13,7 @@
 #include "lease/token.h"
 #include "store/counters.h"
 #include "store/index.h"
+#include "store/mender.h"
 #include "store/places.h"
 #include "store/policy.h"
 #include "store/prefix_index.h"
@@ -75,6 +76,8 @@ class Shard {
   PrefixIndex::Partitions partitions_with(std::string_view prefix) const {
     return by_prefix_.partitions_with(prefix);
   }
+  // Whether a scan has met an entry that is damaged beyond mending, and is still there.
+  bool has_damage(PartitionId partition) { return mender_.has_damage(partition / kShards); }
   bool empty(PartitionId partition) const { return indexes_[partition / kShards].size() == 0; }
   // The pages of checkpoints are stored as tombstones, but counted apart.
   uint64_t tombstones() const { return all_tombstones_; }
@@ -136,6 +139,7 @@ class Shard {
   size_t index_of(uint64_t hash, bool mirror) const {
     return mirror ? kOwnPartitions : partition_of(hash) / kShards;
   }
+  bool is_indexed(Object entry) const;
   void add_to_index(const Key& key, Object entry);
   Object create(const Description& description, uint64_t size, std::span<const Extent> extents,
                 Need need);
@@ -170,6 +174,7 @@ class Shard {
   Time now_{0};
   Counters counters_{};
   std::atomic<uint64_t> until_removed_{0};
+  mutable Mender mender_{table_, counters_, [this](Object entry) { return is_indexed(entry); }};
   lease::LeaseBook leases_;
   Places places_;
   absl::btree_set<std::pair<Time, uint32_t>> deadlines_;       // Of the live objects with a ttl.

@@ -23,11 +23,7 @@ Result<> Shard::recover(Duration longest_span, std::vector<Extent>& used) {
     slot.pinned = 0;
     // After a reboot the clock starts again, and old readings would lie far in the future.
     const Time latest = now_ + longest_span;
-    if (slot.lease.held(now_) && object.holds_bytes()) {
-      leases_.inherit(slot.lease, std::min(slot.lease.expiry(), latest));
-    } else {
-      leases_.reset(slot.lease);
-    }
+    object.holds_bytes() ? leases_.inherit(slot.lease, now_, latest) : leases_.reset(slot.lease);
     if (object.has(kHasTerms) && object.terms().hold_until > latest.count())
       object.change_terms([&](Terms& terms) { terms.hold_until = latest.count(); });
     const bool indexed = object.state() != State::kHidden && !object.has(kMirror);

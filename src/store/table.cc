@@ -76,7 +76,7 @@ Object Table::create(const Description& description, uint64_t size, std::span<co
   slot.place = static_cast<uint8_t>(Place::kNowhere);
   slot.heat = std::min(description.heat, kMaxHeat);
   slot.pinned = 0;
-  slot.unconfirmed = 1;
+  slot.old_mark = 0;
   std::memcpy(object.record(), description.key.data(), description.key.size());
   if (object.has(kHasTerms)) object.own_terms() = description.terms;
   LH_CHECK(description.checksums.size() == object.checksums().size());
@@ -124,6 +124,17 @@ bool Table::within_bounds(Object object) const {
     covered += extent.length;
   }
   return end <= state_.heap_used && covered == footprint(object.size());
+}
+
+uint64_t Table::apparent_record_size(Object object) const {
+  const uint64_t start = uint64_t{object.slot().record} * 4;
+  uint64_t end = start + object.extents_at();
+  if (end > heap_used()) return 0;
+  for (uint64_t covered = 0; covered < object.size() && end + sizeof(PackedExtent) <= heap_used();
+       end += sizeof(PackedExtent)) {
+    covered += std::max(reinterpret_cast<PackedExtent*>(heap_ + end)->unpack(0).length, kGranule);
+  }
+  return end - start;
 }
 
 Error Table::invalid_slot(uint32_t id) const {

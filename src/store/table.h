@@ -39,9 +39,14 @@ class Table {
   Object at(uint32_t id) const { return {id, slots_ + id, heap_}; }
   uint32_t slots_used() const { return state_.slots_used.load(std::memory_order_relaxed); }
   uint64_t stamp_offset(uint32_t id) const { return slots_offset_ + id * sizeof(Slot); }
+  const std::byte* base() const { return memory_.base(); }
   uint64_t arena_offset() const { return arena_offset_; }
   const segment::Geometry& geometry() const { return memory_.geometry(); }
   uint64_t bytes() const { return slots_used() * sizeof(Slot) + state_.heap_used; }
+
+  // These two trust nothing in a slot that is in use, or in its record.
+  bool intact(Object object) const { return within_bounds(object) && object.matches_seal(); }
+  uint64_t apparent_record_size(Object object) const;
 
   uint64_t free_slots() const { return geometry().slots - slots_taken_; }
   uint64_t heap_used() const { return state_.heap_used; }

@@ -60,6 +60,7 @@ bool Table::migrate_slot(uint32_t id) {
     }
   }
   object.set_state(old.state);
+  object.confirm();
 
   uint64_t word = 0;
   std::memcpy(&word, reinterpret_cast<const std::byte*>(&slot) + kTailOffset, sizeof word);

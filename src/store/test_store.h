@@ -76,11 +76,13 @@ class TestStore {
                 std::string_view value = {}) {
     std::optional<Room> room = store_->reserve(size, evictor);
     if (!room) return false;
+    std::vector<uint32_t> checksums(chunk_count(size));
+    for (size_t i = 0; i * kChunkSize < value.size(); ++i)
+      checksums[i] = crc32c(as_bytes(value.substr(i * kChunkSize, kChunkSize)));
     for (const Extent& extent : room->extents()) {
       value.remove_prefix(value.copy(memory_->at<char>(extent.offset), extent.length));
     }
     const Key key(name);
-    const std::vector<uint32_t> checksums(chunk_count(size));
     const bool has_terms = retention.reads > 0 || retention.ttl > 0s;
     Guard guard(*store_);
     Shard& shard = lock(guard, key);

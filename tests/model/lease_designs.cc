@@ -42,7 +42,7 @@ class Real final : public Design {
     ++incarnation_;
     book_ = lease::LeaseBook(book_.timing(), limits_);
     book_.reset(bystander_);
-    for (lease::FoldedLease& lease : leases_) book_.inherit(lease, lease.expiry());
+    for (lease::FoldedLease& lease : leases_) book_.inherit(lease, time_.now(), kNever);
   }
 
  private:

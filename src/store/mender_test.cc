@@ -1,0 +1,73 @@
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "store/test_store.h"
+
+namespace leasehold::store {
+namespace {
+
+// A running store whose one key has a value of three chunks.
+class Mending : public testing::Test {
+ protected:
+  void SetUp() override {
+    spdlog::set_level(spdlog::level::off);
+    ASSERT_TRUE(store_.put(key_.text, value_, {.ttl = 24h}));
+    entry_ = Guard(*store_).lock(shard_).find(key_);
+    slot_ = {reinterpret_cast<char*>(&entry_.slot()), sizeof(Slot)};
+    record_ = {reinterpret_cast<char*>(entry_.record()), entry_.record_size()};
+  }
+
+  void scan() {
+    std::vector<Object> entries;
+    Guard(*store_).lock(shard_).scan(key_.partition(), 0, 8, entries);
+    ASSERT_EQ(entries.size(), 1U);
+  }
+  bool has_damage() { return Guard(*store_).lock(shard_).has_damage(key_.partition()); }
+
+  TestStore store_{256 * kKiB};
+  const Key key_{"rollout/170/observations"};
+  const uint32_t shard_ = shard_of(key_.partition());
+  const std::string value_ = test_value(1, 150 * kKiB);
+  Object entry_;
+  std::span<char> slot_;
+  std::span<char> record_;
+};
+
+TEST_F(Mending, AScanPutsRightAnyOneBitThatTheSealCovers) {
+  for (const std::span<char> part :
+       {slot_.subspan(4, 12), slot_.subspan(48, 4), slot_.subspan(56, 3), slot_.last(4), record_}) {
+    const std::string good(part.begin(), part.end());
+    for (size_t bit = 0; bit < 8 * part.size(); ++bit) {
+      part[bit / 8] = static_cast<char>(part[bit / 8] ^ 1 << bit % 8);
+      scan();
+      ASSERT_EQ(std::string(part.begin(), part.end()), good) << bit << " of " << part.size();
+    }
+  }
+  EXPECT_EQ(store_.count(kDamagedValues), 0U);
+}
+
+TEST_F(Mending, AKeyWithAFlippedBitIsStillFound) {
+  record_[2] ^= 4;
+  EXPECT_TRUE(store_.read(store_.find(key_.text)) == value_);
+}
+
+TEST_F(Mending, AKeyWithAFlippedBitCanBeEvicted) {
+  record_[2] ^= 4;
+  EXPECT_TRUE(store_.put_size("other", 200 * kKiB));
+  EXPECT_FALSE(store_.find(key_.text));
+}
+
+TEST_F(Mending, WiderDamageIsCountedOnceAndLastsUntilTheObjectGoes) {
+  entry_.checksums()[1] ^= 0x00ff00;
+  const std::string damaged(record_.begin(), record_.end());
+  scan();
+  scan();
+  EXPECT_EQ(std::string(record_.begin(), record_.end()), damaged);
+  EXPECT_EQ(store_.count(kDamagedValues), 1U);
+  EXPECT_TRUE(has_damage());
+  store_.remove(key_.text);
+  EXPECT_FALSE(has_damage());
+}
+
+}  // namespace
+}  // namespace leasehold::store
