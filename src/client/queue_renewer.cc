@@ -151,6 +151,18 @@ bool Renewer::send(Call& call, std::span<const Abandoned> abandoned) {
   return std::ranges::all_of(questions.ask(), &Result<std::string>::ok);
 }
 
+// A node that has failed may have told its copies of leases that it did not get to send.
+void Renewer::tell_the_rest(const Abandoned& abandoned) {
+  const std::shared_ptr<const Routes> routes = core_.router.current();
+  std::vector<Abandoned> rest;
+  for (const uint16_t member : core_.placement.homes(*routes, 0)) {
+    if (routes->endpoints[member] != abandoned.node)
+      rest.push_back({routes->endpoints[member], abandoned.claims});
+  }
+  Call call = Call::in_background(core_, kAbandonTimeout);
+  send(call, rest);
+}
+
 void Renewer::send_until_heard(Abandoned abandoned) {
   for (int attempt = 0; attempt < kAbandonAttempts; ++attempt) {
     Call call = Call::in_background(core_, kAbandonTimeout);
@@ -159,6 +171,7 @@ void Renewer::send_until_heard(Abandoned abandoned) {
       const Lock lock(mutex_);
       return abandoned_.push_back(std::move(abandoned));
     }
+    if (attempt == 0) tell_the_rest(abandoned);
     rpc::sleep(kAbandonAgainAfter);
   }
 }

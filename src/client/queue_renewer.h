@@ -25,7 +25,7 @@ class Renewer {
   void keep(const std::shared_ptr<Claims>& claims, Time due);
   // Sends the hand-backs that are marked. What it cannot do at once is left to the background.
   void hand_back(const std::shared_ptr<Claims>& claims);
-  // Tells the node that the reply to that take will not be read.
+  // Tells the node, or its copies, that the reply to that take will not be read.
   void abandon(Endpoint& node, std::string_view queue, uint64_t claim);
 
  private:
@@ -40,6 +40,7 @@ class Renewer {
   void renew_due();
   void renew(const Words& words);
   bool send(Call& call, std::span<const Abandoned> abandoned);
+  void tell_the_rest(const Abandoned& abandoned);
   void send_until_heard(Abandoned abandoned);
 
   Core& core_;

@@ -63,25 +63,34 @@ void Backlog::extend(ItemId id, Item& item, Time until) {
   } else {
     set_lease(id, item, item.claim, Lease::kLive);
   }
-  move(id, item, State::kHeld, until);
+  move(id, item, item.led ? State::kHeld : State::kIdle, until);
 }
 
 void Backlog::end_lease(ItemId id, Item& item, bool unread) {
+  const bool told = item.lease != Lease::kUnsent;
   set_lease(id, item, item.claim, Lease::kReturned);
   if (std::exchange(item.counted, false) && unread) --item.deliveries;
-  if (!unread) note_count(id, item);
+  if (told) tell(id, item);
   release(id, item);
 }
 
-// A delivery that is under way may yet be taken back.
-void Backlog::note_count(ItemId id, const Item& item) {
-  const uint16_t deliveries = item.deliveries - (item.claimed() && item.counted ? 1 : 0);
-  if (item.led && deliveries > 0)
-    new_counts_.push_back({{.item = id, .deliveries = deliveries}, item.max_deliveries});
+// A lease that lapses needs no word, since it lapses on the copies too.
+void Backlog::tell(ItemId id, const Item& item) {
+  if (!item.led || item.lease == Lease::kUnsent || (item.claim == 0 && item.deliveries == 0))
+    return;
+  const Time until = item.claimed() ? item.held_until : Time(0);
+  news_.push_back({{id, item.claim, until, item.deliveries},
+                   item.max_deliveries,
+                   item.lease == Lease::kReturned});
 }
 
-void Backlog::recount(PartitionId partition) {
-  each_in(partition, [&](ItemId id, const Item& item) { note_count(id, item); });
+void Backlog::retell(PartitionId partition) {
+  each_in(partition, [&](ItemId id, const Item& item) { tell(id, item); });
+}
+
+std::vector<wire::Passed> Backlog::take_news(Time now) {
+  for (wire::Passed& each : news_) each.lease.time -= std::min(each.lease.time, now);
+  return std::exchange(news_, {});
 }
 
 void Backlog::release(ItemId id, Item& item) {
@@ -175,6 +184,7 @@ bool Backlog::commit(ItemId id, uint64_t claim, bool again) {
   Item* item = find(id);
   if (item == nullptr || item->claim != claim || item->lease != Lease::kUnsent) return false;
   item->lease = Lease::kLive;
+  tell(id, *item);
   ++counts_.delivered;
   counts_.redelivered += again ? 1 : 0;
   return true;
@@ -196,8 +206,9 @@ void Backlog::hold(const wire::Held& held, Time now) {
     take_up(held.item, *item, held);
   }
   if (item->lease == Lease::kReturned) return;
-  held.time > 0s ? extend(held.item, *item, now + held.time)
-                 : end_lease(held.item, *item, held.unread);
+  if (held.time <= 0s) return end_lease(held.item, *item, held.unread);
+  extend(held.item, *item, now + held.time);
+  tell(held.item, *item);
 }
 
 void Backlog::abandon(uint64_t claim) {
@@ -214,11 +225,8 @@ void Backlog::expire(Time now) {
   while (!held_.empty() && held_.begin()->time <= now) {
     const ItemId id = held_.begin()->id();
     Item& item = items_.at(id);
-    const bool lapses = item.claimed();
+    if (item.claimed()) LH_PROBE("queue.lease_expired");
     release(id, item);
-    if (!lapses) continue;
-    LH_PROBE("queue.lease_expired");
-    note_count(id, item);
   }
 }
 
@@ -235,13 +243,15 @@ void Backlog::lead(PartitionId partition) {
     item.inherited = item.closed = true;
     item.confirmed = false;  // Only a receipt can tell a done at the other head that it has lost.
     set_led(item, true);
-    if (!item.claimed()) release(id, item);
+    item.claimed() ? move(id, item, State::kHeld, item.held_until) : release(id, item);
   });
 }
 
+// The old head may be a copy now, and has forgotten the leases that it passed on.
 void Backlog::open(PartitionId partition) {
   each_in(partition, [&](ItemId id, Item& item) {
     if (std::exchange(item.closed, false) && !item.claimed()) release(id, item);
+    tell(id, item);
   });
 }
 
@@ -255,12 +265,12 @@ std::vector<wire::Passed> Backlog::resign(PartitionId partition, Time now) {
       lease.time = item.held_until - now;
     }
     if (lease.claim != 0 || item.deliveries > 0) passed.push_back({lease, item.max_deliveries});
+    set_led(item, false);
     // How that delivery ends is for the next head to count.
     if (lease.claim != 0) {
       end_lease(id, item, true);
       set_lease(id, item, 0, Lease::kNone);
     }
-    set_led(item, false);
     release(id, item);
   });
   return passed;
@@ -277,12 +287,20 @@ void Backlog::inherit(const wire::Passed& passed, Time now) {
     if (item->state == State::kReady) release(held.item, *item);
     return;
   }
-  if (item->claim != held.claim) {
+  const bool is_new = item->claim != held.claim;
+  if (is_new) {
     // A head that wakes after its failover knows nothing of what has happened here since.
     if (item->lease != Lease::kNone && item->led && !item->closed) return;
     take_up(held.item, *item, held);
   }
-  if (item->lease != Lease::kReturned) extend(held.item, *item, now + held.time);
+  if (item->lease == Lease::kReturned) return;
+  if (passed.returned) {
+    item->deliveries =
+        std::max<uint16_t>(item->deliveries - (item->counted ? 1 : 0), held.deliveries);
+    return end_lease(held.item, *item, false);
+  }
+  extend(held.item, *item, now + held.time);
+  if (is_new) tell(held.item, *item);
 }
 
 QueueStats Backlog::stats(Time now) const {

@@ -2,7 +2,8 @@
 //
 // Invariant: an item is in the one set that its state names, and is ready only if this node heads
 // its partition. A held item is given to no one else. Deliveries are counted here: a taker's word
-// can raise the count, or take back its own delivery once.
+// can raise the count, or take back its own delivery once. The other copies are told of every
+// lease, and honour it when they take over.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -48,7 +49,7 @@ struct Item {
   uint64_t claim = 0;  // The last that is known.
   Lease lease = Lease::kNone;
   bool counted = false;  // `deliveries` includes that claim's.
-  Time held_until{0};
+  Time held_until{0};    // On a copy, an item with a lease is idle, and still has this.
 
   bool claimed() const { return lease == Lease::kUnsent || lease == Lease::kLive; }
   bool awaits_confirmation(Time now) const {
@@ -92,12 +93,13 @@ class Backlog {
   void open(PartitionId partition);
   // It no longer does. Gives what the next head must know.
   std::vector<wire::Passed> resign(PartitionId partition, Time now);
-  // Takes in what an earlier head knew, which may come before the map.
+  // Takes in the word of the head, or of an earlier one. It may come before the map.
   void inherit(const wire::Passed& passed, Time now);
 
-  // For the other copies: the counts that have risen since the last call, or all of a partition's.
-  std::vector<wire::Passed> take_new_counts() { return std::exchange(new_counts_, {}); }
-  void recount(PartitionId partition);
+  // For the other copies: the leases and counts that have changed since the last call.
+  std::vector<wire::Passed> take_news(Time now);
+  bool has_news() const { return !news_.empty(); }
+  void retell(PartitionId partition);
 
   bool empty() const { return items_.empty(); }
   size_t ready() const { return ready_.size(); }
@@ -123,7 +125,7 @@ class Backlog {
   void take_up(ItemId id, Item& item, const wire::Held& held);
   void extend(ItemId id, Item& item, Time until);
   void end_lease(ItemId id, Item& item, bool unread);
-  void note_count(ItemId id, const Item& item);
+  void tell(ItemId id, const Item& item);
   void release(ItemId id, Item& item);
   template <typename Visit>
   void each_in(PartitionId partition, Visit visit) {
@@ -139,7 +141,7 @@ class Backlog {
   Places held_;   // By the end of the lease.
   Places aside_;
   absl::btree_set<std::pair<uint64_t, ItemId>> claimed_;
-  std::vector<wire::Passed> new_counts_;
+  std::vector<wire::Passed> news_;  // Each has the end of its lease for its time.
   QueueStats counts_;
 };
 

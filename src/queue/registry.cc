@@ -69,7 +69,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
                [&](const Member& each) { return each.up && each.id != self.id; });
   succession_.adopt(map);
   const std::vector<Heads::Change> changes = heads_.adopt(map, self);
-  const std::bitset<kPartitions> new_terms = follow_copies(map);
+  const std::bitset<kPartitions> new_copies = follow_copies(map);
   // There may be many queues and many changes, but each queue is in few partitions.
   for (auto& [name, queue] : queues_) {
     queue.matcher.set_peers(peers_);
@@ -78,8 +78,9 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
           std::ranges::lower_bound(changes, partition, {}, &Heads::Change::partition);
       if (change != changes.end() && change->partition == partition)
         follow(*change, name, queue, now);
-      if (new_terms[partition]) queue.backlog.recount(partition);
+      if (new_copies[partition]) queue.backlog.retell(partition);
     }
+    tell_copies(name, queue, now);
   }
   for (const Heads::Change& change : changes) {
     if (change.was.self) succession_.lose(change.partition);
@@ -106,31 +107,30 @@ void Registry::follow(const Heads::Change& change, std::string_view name, Queue&
     succession_.note_unpassed(change.partition, now + each.lease.time);
 }
 
-// Gives the partitions with a new term. A copy that has joined one, or has caught up, has items
-// whose counts it lacks.
+// Gives the partitions whose term or copies have changed. A copy that has joined one, or has caught
+// up, has items whose leases and counts it lacks.
 std::bitset<kPartitions> Registry::follow_copies(const PartitionMap& map) {
-  std::bitset<kPartitions> new_terms;
+  std::bitset<kPartitions> changed;
   for (PartitionId id = 0; id < kPartitions; ++id) {
     const Partition& partition = map.partitions[id];
     if (!heads_.of(id).self || partition.chain.size() == 1) {
       copies_.erase(id);
       continue;
     }
-    auto& [term, others] = copies_[id];
-    others.clear();
+    std::pair<Term, std::vector<NodeId>> now{partition.term, {}};
     for (const Copy& copy : std::span(partition.chain).subspan(1)) {
-      if (map.members[copy.member].up) others.push_back(map.members[copy.member].id);
+      if (map.members[copy.member].up) now.second.push_back(map.members[copy.member].id);
     }
-    new_terms[id] = std::exchange(term, partition.term) != partition.term;
+    changed[id] = std::exchange(copies_[id], now) != now;
   }
-  return new_terms;
+  return changed;
 }
 
-void Registry::tell_counts(std::string_view name, Queue& queue, Time now) {
-  for (const wire::Passed& count : queue.backlog.take_new_counts()) {
-    const auto copies = copies_.find(count.lease.item.partition);
+void Registry::tell_copies(std::string_view name, Queue& queue, Time now) {
+  for (const wire::Passed& news : queue.backlog.take_news(now)) {
+    const auto copies = copies_.find(news.lease.item.partition);
     if (copies == copies_.end()) continue;
-    for (const NodeId to : copies->second.second) outbox_.add(to, name, {&count, 1}, now);
+    for (const NodeId to : copies->second.second) outbox_.add(to, name, {&news, 1}, now);
   }
 }
 
@@ -140,8 +140,13 @@ void Registry::tend_handovers(Time now) {
       for (const PartitionId partition : queue.backlog.partitions()) {
         if (std::ranges::binary_search(opened, partition)) queue.backlog.open(partition);
       }
+      tell_copies(name, queue, now);
     }
   }
+  send_letters(now);
+}
+
+void Registry::send_letters(Time now) {
   outbox_.send_due(self_, epoch_, now, due_.messages);
   if (!due_.messages.empty()) has_due_ = true;
 }
@@ -156,6 +161,7 @@ uint32_t Registry::inherit(const wire::Handover& handover) {
       passed.lease.time = std::clamp<Duration>(passed.lease.time, 0s, wire::kMaxDuration);
       known->second.backlog.inherit(passed, now);
     }
+    tell_copies(name, known->second, now);
   }
   for (const wire::Resigned& word : handover.resigned) succession_.hear(handover.node, word, now);
   succession_.witness(handover.epoch);
@@ -184,7 +190,7 @@ bool Registry::hold(const wire::Hold& request, Duration lease_time) {
     }
     queue->used_at = now;
     queue->matcher.dispatch(queue->supply(now), now);
-    collect_due(request.queue, *queue);
+    collect_due(request.queue, *queue, now);
   }
   bool heads_all = true;
   for (const wire::Held& each : request.items)
@@ -192,7 +198,12 @@ bool Registry::hold(const wire::Hold& request, Duration lease_time) {
   return heads_all;
 }
 
-void Registry::collect_due(std::string_view name, Queue& queue) {
+// News of a lease leaves with the reply that grants it, so a failover finds it on the next copy.
+void Registry::collect_due(std::string_view name, Queue& queue, Time now) {
+  if (queue.backlog.has_news()) {
+    tell_copies(name, queue, now);
+    send_letters(now);
+  }
   for (auto& [to, notice] : queue.matcher.take_notices()) {
     notice.queue = name;
     notice.node = self_;
@@ -221,10 +232,9 @@ void Registry::tick() {
   for (auto entry = queues_.begin(); entry != queues_.end();) {
     auto& [name, queue] = *entry;
     queue.backlog.expire(now);
-    tell_counts(name, queue, now);
     queue.matcher.tick(queue.supply(now), now);
     queue.quota.expire(queue.backlog.bytes(), now);
-    collect_due(name, queue);
+    collect_due(name, queue, now);
     if (!queue.idle()) queue.used_at = now;
     entry = now - queue.used_at > kForgetAfter ? queues_.erase(entry) : std::next(entry);
   }

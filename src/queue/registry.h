@@ -49,7 +49,7 @@ class Registry {
     Queue* queue = open(name, false);
     if (queue == nullptr) return false;
     work(*queue, queue->used_at = clock_.now());
-    collect_due(name, *queue);
+    collect_due(name, *queue, queue->used_at);
     return true;
   }
   // Gives whether this node heads all of the request's items.
@@ -60,15 +60,17 @@ class Registry {
 
  private:
   Queue* open(std::string_view name, bool always) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void collect_due(std::string_view name, Queue& queue) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void collect_due(std::string_view name, Queue& queue, Time now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void follow(const Heads::Change& change, std::string_view name, Queue& queue, Time now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::bitset<kPartitions> follow_copies(const PartitionMap& map)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void tell_counts(std::string_view name, Queue& queue, Time now)
+  void tell_copies(std::string_view name, Queue& queue, Time now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool make_room() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void tend_handovers(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void send_letters(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Mutex mutex_;
   ForwardTime clock_ ABSL_GUARDED_BY(mutex_);

@@ -24,11 +24,26 @@ class Handovers : public testing::Test {
     run(100ms, true);
   }
 
-  void move_to(uint16_t head, const std::vector<size_t>& told) {
+  void set_chain(const std::vector<uint16_t>& members, const std::vector<size_t>& told) {
     ++map_.epoch;
     ++map_.partitions[0].term;
-    map_.partitions[0].chain = {{head, CopyState::kInSync}};
+    map_.partitions[0].chain.clear();
+    for (const uint16_t member : members)
+      map_.partitions[0].chain.push_back({member, CopyState::kInSync});
     for (const size_t node : told) adopt(node);
+  }
+  void move_to(uint16_t head, const std::vector<size_t>& told) { set_chain({head}, told); }
+  // The head hears nothing of it.
+  void fail_over(uint16_t head, const std::vector<uint16_t>& chain) {
+    run(40ms, true);
+    map_.members[head].up = false;
+    std::vector<size_t> told{0, 1, 2, 3};
+    std::erase_if(told, [&](size_t node) { return !map_.members[node].up; });
+    set_chain(chain, told);
+    run(100ms, true);
+  }
+  void hold(size_t node, Duration time, bool unread = false) {
+    ASSERT_TRUE(nodes_[node].hold({"q", {{kItem, claim_, time, 1, unread}}}, kLeaseTime));
   }
   void adopt(size_t node) { nodes_[node].adopt(map_, map_.members[node], kLeaseTime); }
 
@@ -122,6 +137,47 @@ TEST_F(Handovers, AHeadThatHasSkippedAMapDoesNotWaitInVainForANewCopy) {
   adopt(2);
   run(100ms, true);
   EXPECT_TRUE(take(1));
+}
+
+TEST_F(Handovers, ALeaseHoldsWhenItsHeadIsMarkedDown) {
+  set_chain({0, 1}, {0, 1, 2, 3});
+  ASSERT_TRUE(take(0));
+  run(20s, true);
+  hold(0, kLeaseTime);
+  fail_over(0, {1});
+  run(29s, true);
+  EXPECT_FALSE(take(1));
+  run(2s, true);
+  EXPECT_TRUE(take(1));
+}
+
+TEST_F(Handovers, ALeaseHoldsOnACopyThatJoinedAfterItBegan) {
+  set_chain({0, 1}, {0, 1, 2, 3});
+  ASSERT_TRUE(take(0));
+  fail_over(0, {1, 2});
+  fail_over(1, {2});
+  EXPECT_FALSE(take(2));
+}
+
+TEST_F(Handovers, ALeaseHoldsOnAHeadThatHasBecomeTheCopy) {
+  ASSERT_TRUE(take(0));
+  set_chain({1, 0}, {1, 2, 3, 0});
+  run(100ms, true);
+  fail_over(1, {0});
+  EXPECT_FALSE(take(0));
+}
+
+TEST_F(Handovers, AnItemThatWasHandedBackUnreadIsFreeAndUncountedAfterAFailover) {
+  set_chain({0, 1}, {0, 1, 2, 3});
+  ASSERT_TRUE(take(0));
+  run(40ms, true);
+  EXPECT_EQ(nodes_[1].stats().at("q").taken, 0U);
+  hold(0, 0s, true);
+  fail_over(0, {1});
+  ASSERT_TRUE(take(1));
+  nodes_[1].with("q", [](Registry::Queue& queue, Time) {
+    EXPECT_EQ(queue.backlog.find(kItem)->deliveries, 1);
+  });
 }
 
 TEST_F(Handovers, ANodeThatAloneHasTheNewMapDeliversNothingThatItTookOver) {

@@ -7,9 +7,9 @@
 // head, any holder of the partition may be that one, so each says so. Without their word the leases
 // are waited out, and their takers renew them here meanwhile.
 //
-// One that the map has as down may yet be serving, if this node alone reaches etcd and the others
-// vouch for each other. That has ended once any of them has this node's map. See
-// control/freshness.h.
+// One that the map has as down has told its copies of its leases as it granted them. It may yet be
+// serving, if this node alone reaches etcd and the others vouch for each other. That has ended once
+// any of them has this node's map. See control/freshness.h.
 #pragma once
 
 #include <map>

@@ -90,9 +90,10 @@ struct Hold {
 
 // What a head knows of an item that has been delivered.
 struct Passed {
-  Held lease;  // Its claim is 0 if no one holds it.
+  Held lease;  // Its claim may be 0 if no one holds it.
   uint16_t max_deliveries = 0;
-  LH_FIELDS(m.lease, m.max_deliveries)
+  bool returned = false;  // That claim has been handed back, and `deliveries` is what came of it.
+  LH_FIELDS(m.lease, m.max_deliveries, m.returned)
 };
 
 struct PassedItems {
@@ -109,7 +110,8 @@ struct Resigned {
   LH_FIELDS(m.partition, m.term, m.unsure_for)
 };
 
-// Between nodes. The reply's version is the epoch of the receiver's map.
+// From a head to its copies, or to the next head. The reply's version is the epoch of the
+// receiver's map.
 struct Handover {
   static constexpr Type kType{72};
   NodeId node = 0;

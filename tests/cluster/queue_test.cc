@@ -68,6 +68,22 @@ class QueueAcrossNodes : public ClusterTest {
     }
   }
 
+  // Whether this done is the one that succeeds.
+  bool finish_by_key(const wire::Delivered& item) const {
+    wire::Status status{};
+    EXPECT_TRUE(eventually([&] {
+      const size_t up = nodes_[0]->ready() ? 0 : 1;
+      const PartitionMap map = map_of(up);
+      const Partition& partition = map.partitions[item.partition];
+      const Raw raw(map.members[partition.chain[0].member].address, wire::Role::kControl);
+      const Version floor = first_version(partition.term) + raw.welcome().ticks;
+      status = raw.call(wire::Finish{partition.term, 1, floor, 0, item.key}).header.status;
+      return status == wire::Status::kOk || status == wire::Status::kExists ||
+             status == wire::Status::kAbsent;
+    }));
+    return status == wire::Status::kOk;
+  }
+
   // Finishes items until there have been `count`, and no more can come.
   Texts drain(size_t count) const {
     const Queue queue = new_client();
@@ -131,15 +147,33 @@ TEST_F(QueueAcrossNodes, KeepsOneLimitForAllWriters) {
 }
 
 TEST_F(QueueAcrossNodes, DeliversAgainAfterAFailoverAndOneDoneSucceeds) {
-  start(3);
-  const Queue queue = new_client();
-  put_all(queue, {"item"});
-  Batch before = take_exactly(queue, 1);
-  nodes_[holders().at(0)]->kill();
+  start(3, {"--lease-ttl", "2s"});
+  put_all(new_client(), {"item"});
+  // A taker that renews nothing, and so loses its lease.
+  const size_t head = holders().at(0);
+  wire::Take take{"rollouts", wire::Take::Via::kSweep, 0, 1, 1, 1, 0, 10};
+  wire::Delivery before;
+  const Raw raw(nodes_[head]->address(), wire::Role::kControl);
+  ASSERT_TRUE(wire::decode(raw.call(take).message(), before));
+  nodes_[head]->kill();
   Batch after = take_exactly(new_client(), 1);
   EXPECT_TRUE(after.items()[0].redelivered);
-  auto other = std::async(std::launch::async, [&] { return finish(before); });
-  EXPECT_EQ(finish(after).size() + other.get().size(), 1);
+  auto other = std::async(std::launch::async, [&] { return finish_by_key(before.items.at(0)); });
+  EXPECT_EQ(finish(after).size() + (other.get() ? 1 : 0), 1);
+}
+
+TEST_F(QueueAcrossNodes, LeavesAnItemWithItsTakerWhenItsHeadIsKilled) {
+  start(3, {"--lease-ttl", "8s"});
+  const Queue queue = new_client();
+  put_all(queue, {"item"});
+  Batch batch = take_exactly(queue, 1);
+  nodes_[holders().at(0)]->kill();
+  ASSERT_TRUE(eventually([&] { return queue.stats().ok(); }));
+  EXPECT_EQ(values_of(must(new_client().take(1, {.wait = 2s}))), Texts());
+  batch.hand_back();
+  batch = take_exactly(new_client(), 1);
+  EXPECT_TRUE(batch.items()[0].redelivered);
+  EXPECT_EQ(finish(batch), Texts{"item"});
 }
 
 TEST_F(QueueAcrossNodes, LeavesAnItemWithItsTakerWhenItsHeadIsDrained) {
