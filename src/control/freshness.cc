@@ -74,16 +74,34 @@ void Freshness::tick() {
   if (late) catch_up();
   const Member* self = context_.listed();
   if (self == nullptr) return;
-  if (self->shunned && reconnected_ != self->changed && asking_.start(now)) {
-    return ask_everyone([this, epoch = self->changed](const Tally& tally) {
-      asking_.finish(context_.now() + kReconnectPeriod);
-      if (tally.silent.empty()) reconnected_ = epoch;
-    });
-  }
+  if (self->shunned && reconnected_ != self->changed && asking_.start(now))
+    return try_reconnecting(self->changed);
   if (!(late || context_.handover_is_stuck()) || !self->up) return;
   const Member* speaker = gatherer();
   if (speaker == nullptr || !asking_.start(now)) return;
   speaker == self ? gather_word() : ask_gatherer(*speaker);
+}
+
+// A cut may stop only the calls that come in. The node would then return, and hold up writes anew.
+void Freshness::try_reconnecting(uint32_t epoch) {
+  ask_everyone([this, epoch, since = context_.now() - 2 * kReconnectPeriod](const Tally& tally) {
+    asking_.finish(context_.now() + kReconnectPeriod);
+    const auto calls_back = [&](const Member& peer) {
+      const auto last = called_back_at_.find(peer.id);
+      return !peer.up || (last != called_back_at_.end() && last->second >= since);
+    };
+    if (tally.silent.empty() && std::ranges::all_of(context_.map->members, calls_back))
+      reconnected_ = epoch;
+  });
+}
+
+void Freshness::call_back(NodeId caller) {
+  const auto index = context_.map->find(caller);
+  if (!index || !context_.map->members[*index].shunned) return;
+  json request = request_for(context_.map->members[*index]);
+  request["calls_back"] = true;
+  request["promise"] = false;
+  context_.peers.call(context_.map->members[*index], request.dump(), [](const auto& /*reply*/) {});
 }
 
 // If the spokesman is the one left out, the first of the others stands in for it.
@@ -141,13 +159,12 @@ std::string Freshness::share_map() const {
   return json{{"map", absl::Base64Escape(pack_map(*context_.map))}}.dump();
 }
 
-std::string Freshness::request_for(const Member& peer) const {
+json Freshness::request_for(const Member& peer) const {
   return json{{"op", "vouch"},
               {"view", view_text(*context_.map, peer)},
               {"from", absl::Base64Escape(wire::encode(context_.self))},
               {"epoch", context_.map->epoch},
-              {"promise", left_out_ && gatherer() == context_.listed()}}
-      .dump();
+              {"promise", left_out_ && gatherer() == context_.listed()}};
 }
 
 void Freshness::ask_everyone(std::function<void(Tally)> done) {
@@ -169,7 +186,7 @@ void Freshness::ask_everyone(std::function<void(Tally)> done) {
   for (const Member& peer : peers) {
     if (!peer.up || peer.id == context_.self.id || peer.id == left_out_) continue;
     ++round->waiting;
-    context_.peers.call(peer, request_for(peer),
+    context_.peers.call(peer, request_for(peer).dump(),
                         [this, round, peer](const Result<std::string>& reply) {
                           note_epoch(peer, reply_field(reply, "epoch"));
                           if (!reply.ok()) round->tally.silent.push_back(peer.id);
@@ -196,15 +213,21 @@ void Freshness::ask_gatherer(const Member& peer) {
     LH_PROBE("control.vouched_by_spokesman");
     vouched_ = std::max(vouched_, std::optional(sent - Duration(age.get<int64_t>())));
   };
-  context_.peers.call(peer, request_for(peer), std::move(done));
+  context_.peers.call(peer, request_for(peer).dump(), std::move(done));
 }
 
 Result<std::string> Freshness::answer(const json& request) {
   const auto view = request.find("view");
   if (view == request.end()) return fail(Errc::kInvalidArgument, "a vouch request needs a view");
   const bool same_view = *view == view_text(*context_.map, context_.self);
-  if (Member from; wire::decode(bytes_in(request.value("from", json())), from))
+  if (Member from; wire::decode(bytes_in(request.value("from", json())), from)) {
     note_epoch(from, request.value("epoch", json()));
+    if (request.value("calls_back", json()) != true) {
+      call_back(from.id);
+    } else if (context_.map->find(from.id)) {
+      called_back_at_[from.id] = context_.now();
+    }
+  }
   // The spokesman would not know to ask those whom this node's edit admits.
   const Attempt* doubt = context_.doubt();
   const bool harmless = doubt == nullptr || (doubt->admitted.empty() && !doubt->opens_the_seat);

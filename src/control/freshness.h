@@ -14,6 +14,7 @@
 // node to help it.
 #pragma once
 
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 
@@ -30,7 +31,8 @@ class Freshness {
   void offer(PartitionMap map);
   // A read sent at `sent` showed the adopted map, and perhaps an outsider in the editor's seat.
   void read_from_etcd(Time sent, bool outsider_seated);
-  // Asks peers if etcd is late. A shunned node asks them too, to see whether it can reach them.
+  // Asks peers if etcd is late. A shunned node asks them too, and is called back, to see whether
+  // calls pass both ways.
   void tick();
   Result<std::string> answer(const nlohmann::json& request);
   std::string share_map() const;
@@ -47,8 +49,10 @@ class Freshness {
   };
 
   std::optional<Time> confirmed() const { return std::max(read_, vouched_); }
-  std::string request_for(const Member& peer) const;
+  nlohmann::json request_for(const Member& peer) const;
   void ask_everyone(std::function<void(Tally)> done);
+  void try_reconnecting(uint32_t epoch);
+  void call_back(NodeId caller);
   void gather_word();
   const Member* gatherer() const;
   void ask_gatherer(const Member& peer);
@@ -68,6 +72,7 @@ class Freshness {
   std::optional<Time> read_;
   std::optional<Time> vouched_;
   Time grace_end_{0};
+  std::map<NodeId, Time> called_back_at_;
   uint32_t reconnected_ = 0;
 };
 

@@ -51,7 +51,6 @@ OPEN = {
 # Open bugs that a run may miss.
 OPEN_AND_RACING = {
     "clocks/ttl_gains_time_in_each_repair",
-    "cluster/cut_node_comes_back_before_a_client_has_noticed",
     "cluster/put_fails_after_one_crash_if_next_copy_restarted",
     "cluster/restart_of_full_tables_evicts",
     "python/child_of_signal_handler_hangs_in_parents_helpers",

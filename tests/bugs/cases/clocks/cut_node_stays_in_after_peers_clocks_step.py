@@ -41,6 +41,6 @@ rig.until(lambda: f"{victim.address} is down" in peer.logged()[seen:], 50)
 took = time.time() - began
 putter.join()
 rig.verdict(
-    took > 8 or not went_on or went_on[0] > 14,
+    took > 8 or not went_on or went_on[0] > 8,
     f"the node was out {took:.1f} s after the cut, and puts went on after {went_on} s",
 )
