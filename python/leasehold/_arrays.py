@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from leasehold import _imports
 from leasehold._errors import InvalidArgument
+from leasehold._native import _TensorMemory
 
 Raw = NDArray[np.uint8]
 
@@ -109,30 +110,17 @@ def _parse_dtype(text: str) -> np.dtype[Any]:
     return descr_to_dtype(ast.literal_eval(text))
 
 
-class _TensorMemory:
-    """Shows NumPy the bytes of a contiguous tensor on the CPU, and keeps them alive.
-
-    `Tensor.numpy()` would leave the storage unresizable for good, and FSDP frees by resizing.
-    """
-
-    def __init__(self, tensor: Any) -> None:
-        self.storage = tensor.untyped_storage()  # The tensor may be given another.
-        self.__array_interface__ = {
-            "version": 3,
-            "typestr": "|u1",
-            "shape": (tensor.nbytes,),
-            "data": (tensor.data_ptr(), False),
-        }
-
-
 def to_raw(array: Any) -> Raw:
     """The elements in C order. It is a copy only if they are scattered or on a device.
 
-    Otherwise it points into the array, and a tensor's storage must not be resized while it is used.
+    Otherwise it points into the array, and a client refuses it once a tensor has been resized.
     """
     if is_tensor(array):
         _check_tensor(array)
-        return np.asarray(_TensorMemory(_dense(array))) if array.numel() > 0 else allocate(0)
+        if array.numel() == 0:
+            return allocate(0)
+        dense = _dense(array)
+        return np.asarray(_TensorMemory(dense.untyped_storage(), dense.data_ptr(), dense.nbytes))
     if isinstance(array, np.ndarray | np.generic):
         return np.ascontiguousarray(array).reshape(-1).view(np.uint8)
     return np.frombuffer(array, np.uint8)

@@ -76,6 +76,7 @@ bool Buffer::open(nb::handle source) {
   if (export_.format != nullptr && holds_objects(export_.format)) {
     throw nb::type_error("the array holds Python objects, not bytes");
   }
+  pin_ = may_run_python([&] { return pin_storage_under(source); });
   return PyBuffer_IsContiguous(&export_, 'C') != 0;
 }
 

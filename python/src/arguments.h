@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "leasehold/client.h"
+#include "tensor_memory.h"
 
 namespace leasehold::python {
 
@@ -44,9 +45,11 @@ class KeyList {
 class Buffer {
  public:
   Buffer() = default;
-  Buffer(Buffer&& other) noexcept : export_(std::exchange(other.export_, {})) {}
+  Buffer(Buffer&& other) noexcept
+      : export_(std::exchange(other.export_, {})), pin_(std::move(other.pin_)) {}
   Buffer& operator=(Buffer&& other) noexcept {
     std::swap(export_, other.export_);
+    std::swap(pin_, other.pin_);
     return *this;
   }
   ~Buffer() { PyBuffer_Release(&export_); }
@@ -64,6 +67,7 @@ class Buffer {
   bool open(nb::handle source);  // False if the memory is not contiguous.
 
   Py_buffer export_{};  // Its shape and strides may point into it, so only open() reads those.
+  std::shared_ptr<StoragePin> pin_;
 };
 
 // The caller's buffers, one for each of a batch's `count` items.

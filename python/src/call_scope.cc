@@ -17,7 +17,7 @@ constexpr uint64_t kMostHeldBytes = 16 * kMiB;
 
 }  // namespace
 
-void CallScope::begin_call(std::optional<Keys> looked_up) {
+void CallScope::begin_call(LookedUp looked_up) {
   if (state_ == State::kCancelled) raise_if_cancelled();
   if (held_.empty()) return;
   if (!looked_up) return take_reads().count();
@@ -25,7 +25,14 @@ void CallScope::begin_call(std::optional<Keys> looked_up) {
   count_oldest();
 }
 
+bool CallScope::make_room() {
+  if (held_.empty()) return false;
+  take_reads().count();
+  return true;
+}
+
 void CallScope::count_reads_of(Keys keys) {
+  if (keys.empty()) return;
   absl::flat_hash_set<KeyHash> wanted;
   for (const std::string_view key : keys) wanted.insert(hash_of(key));
   held_.remove_if([&](HeldReads& reads) {

@@ -1,8 +1,8 @@
 // A function that a worker thread runs for a coroutine, and the reads that it has made. They count
 // once the coroutine has the outcome, so that a cancellation uses none. The GIL guards it.
 //
-// Invariant: the function sees the effect of its own reads, and does not wait for memory that they
-// hold. So some count sooner: see begin_call().
+// Invariant: the function sees the effect of its own reads, and no call of its fails for want of
+// memory that they hold. So some count sooner: see begin_call() and make_room().
 #pragma once
 
 #include <list>
@@ -12,15 +12,21 @@
 
 namespace leasehold::python {
 
+// The keys on whose existence a call's answer depends.
+using LookedUp = std::optional<Keys>;
+inline constexpr LookedUp kAnyKey = std::nullopt;
+
 class CallScope {
  public:
   CallScope() = default;
   CallScope(const CallScope&) = delete;
   CallScope& operator=(const CallScope&) = delete;
 
-  // A call that only reads counts the earlier reads of its keys, and the oldest of too many. Any
-  // other counts all. The first after a cancellation raises, and later ones may clean up.
-  void begin_call(std::optional<Keys> looked_up);
+  // A call counts the earlier reads of the keys that it looks up, and the oldest of too many. The
+  // first after a cancellation raises, and later ones may clean up.
+  void begin_call(LookedUp looked_up);
+  // For a put that has been refused. Counts all, and says whether there were any.
+  bool make_room();
   void hold(HeldReads reads);
   HeldReads take_reads();
 

@@ -1,6 +1,7 @@
 #include "call_site.h"
 
 #include <frameobject.h>
+#include <opcode.h>
 
 #include <utility>
 
@@ -21,6 +22,19 @@ int instruction_of(nb::handle frame) { return nb::cast<int>(frame.attr("f_lasti"
 }  // namespace
 
 CallSite::CallSite() : frame_(running_frame()), instruction_(frame_ ? instruction_of(frame_) : 0) {}
+
+// It is so after a call with keywords, until that has been specialised for its callee.
+bool CallSite::is_seamless() const {
+#if PY_VERSION_HEX >= 0x030E0000 && PY_VERSION_HEX < 0x03100000
+  if (!frame_) return false;
+  const nb::object code = frame_.attr("f_code");
+  const auto opcode = static_cast<uint8_t>(
+      reinterpret_cast<PyCodeObject*>(code.ptr())->co_code_adaptive[instruction_]);
+  return opcode == CALL_KW || opcode == INSTRUMENTED_CALL_KW;
+#else
+  return false;
+#endif
+}
 
 bool CallSite::is_at_the_call() const { return frame_ && instruction_of(frame_) == instruction_; }
 

@@ -12,6 +12,8 @@ class CallSite {
  public:
   CallSite();  // Of the present call.
 
+  // Whether the interpreter goes from this call to the next instruction with nothing between.
+  bool is_seamless() const;
   // Whether no signal handler can drop the result any more. Any thread may ask.
   bool has_received() noexcept;
   // Whether an exception of that type, which has just reached the running frame, drops the result.

@@ -84,8 +84,8 @@ nb::object admin(const PyClient& self, const nb::dict& request) {
 nb::object list(const PyClient& self, nb::handle prefix, uint64_t cursor, int64_t limit) {
   const Key start(prefix);
   const uint64_t most = to_unsigned(limit, "limit");
-  const ListPage page =
-      unwrap(self.run([&](const Client& c) { return c.list(start.text(), cursor, most); }));
+  const ListPage page = unwrap(
+      self.run([&](const Client& c) { return c.list(start.text(), cursor, most); }, kAnyKey));
   const nb::module_ listing = nb::module_::import_("leasehold._listing");
   const nb::object info = listing.attr("ObjectInfo");
   nb::list objects;

@@ -22,7 +22,7 @@ class PyClient {
 
   // Runs call(client) without the GIL, on a copy that another thread's close() leaves alone.
   template <typename Call>
-  auto run(Call call, std::optional<Keys> looked_up = std::nullopt) const {
+  auto run(Call call, LookedUp looked_up = Keys()) const {
     begin_call(looked_up);
     const Client client = open();
     return Unlocked::run([&] { return call(client); });

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 
-#include "call_scope.h"
 #include "errors.h"
 #include "gil.h"
 #include "returning.h"
@@ -59,10 +58,12 @@ void hand_over(HeldReads reads) {
                           : count_on_return(std::move(reads));
 }
 
-void begin_call(std::optional<Keys> looked_up) {
+void begin_call(LookedUp looked_up) {
   count_arrived_reads();
   if (worker_scope != nullptr) worker_scope->begin_call(looked_up);
 }
+
+bool make_room() { return worker_scope != nullptr && worker_scope->make_room(); }
 
 bool interrupted() { return Unlocked::inside() && !Unlocked::call_python(raise_if_interrupted); }
 

@@ -1,9 +1,7 @@
 // Decides when the reads of a call count: as it returns, or once aio.call has been awaited.
 #pragma once
 
-#include <optional>
-
-#include "held_reads.h"
+#include "call_scope.h"
 
 namespace leasehold::python {
 
@@ -11,9 +9,12 @@ namespace leasehold::python {
 // come, and otherwise has the reads counted as soon as the values have arrived.
 void hand_over(HeldReads reads);
 
-// The first step of a call, so that it sees the effect of this thread's earlier reads. One that
-// only reads names the keys that it looks up. It raises if a cancellation has come.
-void begin_call(std::optional<Keys> looked_up = std::nullopt);
+// The first step of a call, so that it sees the effect of this thread's earlier reads. It raises
+// if a cancellation has come.
+void begin_call(LookedUp looked_up = Keys());
+
+// Counts the reads that this thread holds for aio.call, and says whether there were any.
+bool make_room();
 
 // For ClientOptions::interrupted: runs signal handlers, and looks for a cancellation.
 bool interrupted();

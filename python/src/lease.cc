@@ -21,7 +21,7 @@ using namespace nb::literals;
 // Gives convert(what read() gave). The read is forgotten unless that reaches the caller.
 template <typename Read, typename Convert>
 nb::object read_under(PyLease& self, Extent range, Read read, Convert convert) {
-  begin_call(Keys());
+  begin_call();
   HeldReads held;
   if (self.lease().counted()) held.add_under(nb::find(self), range);
   nb::object value = convert(unwrap(Unlocked::run(read)));

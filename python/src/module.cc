@@ -6,6 +6,7 @@
 #include "lease.h"
 #include "pending_call.h"
 #include "returned_reads.h"
+#include "tensor_memory.h"
 #include "view.h"
 
 NB_MODULE(_native, module) {
@@ -16,6 +17,7 @@ NB_MODULE(_native, module) {
   bind_hand_over(module);
   bind_returned_reads(module);
   bind_pending_call(module);
+  bind_tensor_memory(module);
   bind_view(module);
   bind_lease(module);
   ClientClass client = bind_client(module);

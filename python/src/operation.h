@@ -4,8 +4,9 @@
 //   op.run(client, gil)    calls the C++ client, without the GIL
 //   op.finish()            makes the result or raises, with the GIL
 //
-// One that reads values also has held_reads(), which gives those of its result. One that
-// changes nothing has looked_up(), for begin_call().
+// One that reads values also has held_reads(), which gives those of its result. One whose
+// answer depends on which keys exist has looked_up(), for begin_call(). One that puts has
+// was_refused() and put_again(client), for make_room().
 #pragma once
 
 #include <nanobind/stl/unique_ptr.h>
@@ -27,11 +28,10 @@ class OnKey {
   explicit OnKey(nb::handle key) : key_(key) {}
   void run(const Client& client, WithGil /*with_gil*/) { result_ = (client.*kMethod)(key_.text()); }
   nb::object finish() { return nb::cast(unwrap(std::move(result_))); }
-
- protected:
-  Key key_;
+  Keys looked_up() const { return key_.alone(); }
 
  private:
+  Key key_;
   std::invoke_result_t<decltype(kMethod), Client, std::string_view> result_;
 };
 
@@ -45,14 +45,40 @@ class OnKeys {
     results_ = (client.*kMethod)(keys_.keys());
   }
   nb::object finish() { return unwrap_batch(std::move(results_), return_exceptions_, kCast); }
-
- protected:
-  KeyList keys_;
+  Keys looked_up() const { return keys_.keys(); }
 
  private:
+  KeyList keys_;
   bool return_exceptions_;
   std::invoke_result_t<decltype(kMethod), Client, Keys> results_;
 };
+
+// How long a refused put waits for the room that its caller's reads have just given up.
+inline constexpr Duration kWaitForOwnRoom = std::chrono::milliseconds(250);
+
+inline constexpr auto kIsRefused = [](const auto& result) {
+  return !result.ok() && result.error().code == Errc::kFull;
+};
+
+// Replaces each refusal among `results` with what put(the refused items) gives for it.
+template <typename Item, typename Outcome, typename Put>
+void put_refused(const std::vector<Item>& items, std::vector<Outcome>& results, Put put) {
+  std::vector<Item> refused;
+  for (size_t i = 0; i < items.size(); ++i) {
+    if (kIsRefused(results[i])) refused.push_back(items[i]);
+  }
+  std::vector<Outcome> again = put(refused);
+  auto next = again.begin();
+  for (Outcome& result : results) {
+    if (kIsRefused(result)) result = std::move(*next++);
+  }
+}
+
+template <typename Op>
+LookedUp looked_up_by(const Op& op) {
+  if constexpr (requires { op.looked_up(); }) return op.looked_up();
+  return Keys();
+}
 
 // Handing over comes last, even after the operation's end, so that little can come between it and
 // the caller.
@@ -70,13 +96,18 @@ nb::object finish(std::optional<Op>& op) {
 template <typename Op, typename... Args>
 nb::object call(const PyClient& self, Args... arguments) {
   std::optional<Op> op(std::in_place, arguments...);
-  std::optional<Keys> looked_up;
-  if constexpr (requires { op->looked_up(); }) looked_up = op->looked_up();
   const auto run = [&](const Client& client) {
     op->run(client, Unlocked::call_python);
     return true;
   };
-  self.run(run, looked_up);
+  self.run(run, looked_up_by(*op));
+  if constexpr (requires { op->was_refused(); }) {
+    const auto put_again = [&](const Client& client) {
+      op->put_again(client);
+      return true;
+    };
+    if (op->was_refused() && make_room()) self.run(put_again);
+  }
   return finish(op);
 }
 
@@ -88,8 +119,9 @@ std::unique_ptr<PendingCall> prepare(PyClient& self, Args... arguments) {
     nb::object finish() override { return python::finish(op); }
     std::optional<Op> op;
   };
-  begin_call();
-  return std::make_unique<PendingCall>(self.engine(), std::make_unique<Steps>(arguments...));
+  auto steps = std::make_unique<Steps>(arguments...);
+  begin_call(looked_up_by(*steps->op));
+  return std::make_unique<PendingCall>(self.engine(), std::move(steps));
 }
 
 // Defines the method `name`, whose arguments are those of Op's constructor, and its twin for aio.

@@ -2,6 +2,8 @@
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/vector.h>
 
+#include <algorithm>
+
 #include "arguments.h"
 #include "errors.h"
 #include "operation.h"
@@ -61,18 +63,26 @@ class QueuePut {
     }
   }
 
-  void run(const Client& client, WithGil /*with_gil*/) {
-    const Result<Queue> queue = queue_.open(client);
-    results_ = queue.ok() ? queue->put_many(items_, options_)
-                          : std::vector<Result<>>(items_.size(), queue.error());
-  }
+  void run(const Client& client, WithGil /*with_gil*/) { results_ = put(client, items_); }
 
   nb::object finish() {
     return unwrap_batch(std::move(results_), return_exceptions_,
                         [](std::monostate /*stored*/) { return nb::none(); });
   }
 
+  bool was_refused() const { return std::ranges::any_of(results_, kIsRefused); }
+  void put_again(const Client& client) {
+    options_.wait = kWaitForOwnRoom;
+    put_refused(items_, results_, [&](const auto& refused) { return put(client, refused); });
+  }
+
  private:
+  std::vector<Result<>> put(const Client& client, std::span<const QueueItem> items) const {
+    const Result<Queue> queue = queue_.open(client);
+    return queue.ok() ? queue->put_many(items, options_)
+                      : std::vector<Result<>>(items.size(), queue.error());
+  }
+
   QueueName queue_;
   QueuePutOptions options_;
   bool return_exceptions_;

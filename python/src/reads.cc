@@ -31,16 +31,6 @@ Lease& to_lease(nb::handle lease) {
   return nb::cast<PyLease&>(lease).lease();
 }
 
-struct Contains : OnKey<&Client::contains> {
-  using OnKey::OnKey;
-  Keys looked_up() const { return key_.alone(); }
-};
-
-struct ContainsMany : OnKeys<&Client::contains_many> {
-  using OnKeys::OnKeys;
-  Keys looked_up() const { return keys_.keys(); }
-};
-
 class TakeLease {
  public:
   TakeLease(nb::handle key, double wait) : key_(key), wait_(to_duration(wait, "wait")) {}
@@ -104,7 +94,6 @@ class ReadMany {
 
   nb::object finish() { return unwrap_batch(std::move(sizes_), return_exceptions_, kCast); }
   HeldReads held_reads() { return std::move(reads_); }
-  static Keys looked_up() { return {}; }
 
  private:
   void set_offsets(const nb::tuple& starts) {
@@ -134,7 +123,7 @@ void release_many(const PyClient& self, nb::handle leases) {
     c.release_many(std::span<Lease* const>(held));
     return true;
   };
-  self.run(release, Keys());
+  self.run(release);
 }
 
 void release(const PyClient& self, nb::handle token) {
@@ -143,17 +132,18 @@ void release(const PyClient& self, nb::handle token) {
     c.release(as_text(bytes.bytes()));
     return true;
   };
-  self.run(release, Keys());
+  self.run(release);
 }
 
 }  // namespace
 
 void bind_reads(ClientClass& client) {
   using nb::handle;
-  define<Contains, handle>(client, "contains", "key"_a.none(),
-                           "Whether the key exists. Takes no lease.");
-  define<ContainsMany, handle, bool>(client, "contains_many", "keys"_a, nb::kw_only(),
-                                     "return_exceptions"_a = false, "contains() for each key.");
+  define<OnKey<&Client::contains>, handle>(client, "contains", "key"_a.none(),
+                                           "Whether the key exists. Takes no lease.");
+  define<OnKeys<&Client::contains_many>, handle, bool>(client, "contains_many", "keys"_a,
+                                                       nb::kw_only(), "return_exceptions"_a = false,
+                                                       "contains() for each key.");
   define<TakeLease, handle, double>(client, "lease", "key"_a.none(), nb::kw_only(), "wait"_a = 0.0,
                                     "A Lease, or None on a miss.");
   define<LeaseMany, handle, double, bool>(client, "lease_many", "keys"_a, nb::kw_only(),

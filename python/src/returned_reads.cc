@@ -47,12 +47,12 @@ void ReturnedReads::add(const Client& client, size_t place, std::string_view key
 
 void ReturnedReads::count(const nb::list& results) {
   if (reads_.empty()) return;
-  begin_call();
   std::vector<Read> reads = std::exchange(reads_, {});  // Another thread may come meanwhile.
   absl::Cleanup keep_for_next_time = [&] { reads_ = std::move(reads); };
   std::vector<std::string_view> keys;
   keys.reserve(reads.size());
   for (const Read& read : reads) keys.push_back(read.key);
+  begin_call(keys);
   ReadAgain again;
   Unlocked::run([&] { return again.get(*client_, keys); });
   HeldReads held;

@@ -70,7 +70,7 @@ void count_on_return(HeldReads reads) {
   if (PyErr_CheckSignals() != 0) throw nb::python_error();
   count_arrived_reads();  // A callback or a signal handler may have made calls.
   CallSite site;
-  if (!watch_exceptions(give_back_dropped)) return reads.count();
+  if (site.is_seamless() || !watch_exceptions(give_back_dropped)) return reads.count();
   returning.push_back({std::move(reads), std::move(site)});
   count_soon();
 }

@@ -1,6 +1,8 @@
 // The client's puts and removes.
 #include <nanobind/stl/optional.h>
 
+#include <algorithm>
+
 #include "arguments.h"
 #include "errors.h"
 #include "operation.h"
@@ -44,6 +46,13 @@ class Put {
   }
   nb::object finish() { return nb::cast(unwrap(std::move(version_))); }
 
+  Keys looked_up() const { return item_.options.if_absent ? entry_.key.alone() : Keys(); }
+  bool was_refused() const { return kIsRefused(version_); }
+  void put_again(const Client& client) {
+    item_.options.wait = kWaitForOwnRoom;
+    run(client, Unlocked::call_python);
+  }
+
  private:
   Entry entry_;
   PutItem item_;
@@ -56,20 +65,32 @@ class PutMany {
           std::optional<double> ttl, bool if_absent, bool return_exceptions)
       : options_(to_put_options(wait, keep, reads, ttl, if_absent)),
         entries_(to_entries(items)),
-        return_exceptions_(return_exceptions) {}
+        return_exceptions_(return_exceptions) {
+    if (!if_absent) return;
+    for (const Entry& entry : entries_) looked_up_.push_back(entry.key.text());
+  }
 
-  void run(const Client& client, WithGil /*with_gil*/) {
+  void run(const Client& client, WithGil /*with_gil*/) { versions_ = client.put_many(items()); }
+  nb::object finish() { return unwrap_batch(std::move(versions_), return_exceptions_, kCast); }
+
+  Keys looked_up() const { return looked_up_; }
+  bool was_refused() const { return std::ranges::any_of(versions_, kIsRefused); }
+  void put_again(const Client& client) {
+    options_.wait = kWaitForOwnRoom;
+    put_refused(items(), versions_, [&](const auto& refused) { return client.put_many(refused); });
+  }
+
+ private:
+  std::vector<PutItem> items() const {
     std::vector<PutItem> batch;
     batch.reserve(entries_.size());
     for (const Entry& entry : entries_) batch.push_back(entry.item(options_));
-    versions_ = client.put_many(batch);
+    return batch;
   }
 
-  nb::object finish() { return unwrap_batch(std::move(versions_), return_exceptions_, kCast); }
-
- private:
   PutOptions options_;
   std::vector<Entry> entries_;
+  std::vector<std::string_view> looked_up_;
   bool return_exceptions_;
   std::vector<Maybe<Version>> versions_;
 };
@@ -85,6 +106,7 @@ class RemovePrefix {
     if (partial_) call_back(nb::module_::import_("leasehold._listing").attr("warn_of_uncounted"));
     return removed;
   }
+  static LookedUp looked_up() { return kAnyKey; }
 
  private:
   Key prefix_;

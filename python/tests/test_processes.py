@@ -266,3 +266,23 @@ async def main():
 asyncio.run(main())
 """
     run(node, program)
+
+
+def test_a_publish_that_cannot_start_a_thread_is_unavailable(node):
+    program = """
+import ctypes, numpy
+from leasehold import weights
+libc, attributes = ctypes.CDLL(None), ctypes.create_string_buffer(256)
+c = leasehold.Client(sys.argv[1])
+weights.publish(c, "policy", [numpy.ones(9)])
+libc.pthread_attr_init(attributes)
+libc.pthread_attr_setstacksize(attributes, ctypes.c_size_t(1 << 60))
+libc.pthread_setattr_default_np(attributes)
+try:
+    weights.publish(c, "policy", [numpy.zeros(9)])
+except leasehold.Unavailable:
+    assert weights.fetch(c, "policy").state[0].all()
+else:
+    sys.exit("it was published")
+"""
+    run(node, program)

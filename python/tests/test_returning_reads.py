@@ -16,7 +16,7 @@ import pytest
 
 import leasehold
 from leasehold import aio, local, tensors
-from waiting import reads_left, until, until_total
+from waiting import reads_left, total, until, until_total
 
 pytestmark = pytest.mark.timeout(60, method="thread")
 
@@ -50,6 +50,20 @@ def connect():
     import leasehold
     return leasehold.Client(sys.argv[1])
 """
+
+
+@pytest.mark.parametrize("arguments", ["", ", wait=0", ", **{'wait': 0}"])
+@pytest.mark.parametrize("earlier_calls", [0, 100])  # The interpreter adapts to a call in time.
+def test_a_read_counts_though_its_process_ends_at_once(node, client, arguments, earlier_calls):
+    client.put_many({"key": b"x", "other": b"x"}, reads=1)
+    program = f"""
+c = connect()
+for key in ['other'] * {earlier_calls} + ['key']:
+    c.get(key{arguments})
+    if key == 'key': os._exit(0)
+"""
+    subprocess.run([sys.executable, "-c", PRELUDE + program, node.addresses], check=True)
+    until(lambda: not client.contains("key"))
 
 
 @pytest.mark.parametrize("name", PROGRAMS)
@@ -248,6 +262,66 @@ def test_a_cancelled_function_uses_none_of_its_reads(client, name):
 
     tensors.put_many(client, {"a": [1], "b": [2]}, reads=1)
     asyncio.run(main())
+
+
+OTHER_CALLS = {
+    "put": lambda c: c.put("note", b"x"),
+    "put_many": lambda c: c.put_many({"note": b"x"}, if_absent=True),
+    "remove": lambda c: c.remove("other"),
+    "queue": lambda c: (c.queue("q").put(b"x"), c.queue("q").take().done()),
+    "stats": lambda c: c.stats(),
+    "put that waits": lambda c: c.put("large", bytes(30 << 20), wait=50),
+}
+
+
+@pytest.mark.parametrize("name", OTHER_CALLS)
+def test_a_cancelled_function_uses_no_read_whatever_it_did_next(client, name):
+    def stage():
+        return client.get("key"), OTHER_CALLS[name](client), client.get("never", wait=50)
+
+    async def main():
+        task = asyncio.create_task(aio.call(stage))
+        waiters = "room_waiters" if name == "put that waits" else "key_waiters"
+        await asyncio.to_thread(until_total, client, waiters, 1)
+        task.cancel()
+        with pytest.raises(asyncio.CancelledError):
+            await task
+
+    client.put("filler", bytes(40 << 20), keep=True)
+    client.put("key", b"x", reads=1)
+    asyncio.run(main())
+    assert client.get("key") == b"x"
+
+
+WRITES = {
+    "put": lambda c, value: c.put("out", value),
+    "put_many": lambda c, value: c.put_many({"note": b"x", "out": value}, if_absent=True),
+    "queue": lambda c, value: [c.queue("q").put(value)],
+}
+
+
+@pytest.mark.parametrize("name", WRITES)
+def test_a_function_is_not_refused_the_room_that_its_own_read_holds(client, name):
+    client.put("key", bytes(12 << 20), reads=1)
+    client.put("filler", bytes(total(client, "free_bytes") - (4 << 20)), keep=True)
+    stored = asyncio.run(aio.call(lambda: WRITES[name](client, client.get("key"))))
+    assert stored if name != "put_many" else all(stored)
+    assert not client.contains("key")
+
+
+LOOKS = {
+    "if_absent": lambda c: c.put("key", b"y", if_absent=True) is None,
+    "remove": lambda c: c.remove("key"),
+    "remove_many": lambda c: c.remove_many(["key"])[0],
+    "remove_prefix": lambda c: c.remove_prefix("k"),
+    "list": lambda c: c.list().objects,
+}
+
+
+@pytest.mark.parametrize("name", LOOKS)
+def test_a_function_does_not_find_what_it_has_consumed(client, name):
+    client.put("key", b"x", reads=1)
+    assert not asyncio.run(aio.call(lambda: client.get("key") and LOOKS[name](client)))
 
 
 def test_a_function_that_goes_on_reading_frees_what_it_has_read(client):

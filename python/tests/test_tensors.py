@@ -1,9 +1,12 @@
+import concurrent.futures
+
 import numpy as np
 import pytest
 import torch
 
 import leasehold
 from leasehold import tensors
+from waiting import until_total
 
 GRID = np.arange(24.0).reshape(2, 3, 4)
 ARRAYS = [
@@ -126,3 +129,30 @@ def test_a_read_into_a_tensor_leaves_it_resizable_and_tells_autograd(client):
         client.get_into("key", weight)
     with pytest.raises(leasehold.InvalidArgument, match="contiguous"):
         client.get_into("key", torch.ones(4)[::2])
+
+
+@pytest.mark.parametrize("call", ["get_into", "put", "tensors.put"])
+def test_a_tensor_cannot_be_resized_while_a_call_uses_it(client, call):
+    tensor = torch.ones(30 << 20, dtype=torch.uint8)
+    storage, parts = tensor.untyped_storage(), tensors.encode_parts(tensor[1:])
+    calls = {
+        "get_into": lambda: client.get_into("key", tensor, wait=50),
+        "put": lambda: client.put("key", (b"", memoryview(parts[1][1:])), wait=50),
+        "tensors.put": lambda: tensors.put(client, "key", [tensor[:9], tensor[9:]], wait=50),
+    }
+    client.put("filler", bytes(40 << 20), keep=True)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        running = pool.submit(calls[call])
+        until_total(client, "key_waiters" if call == "get_into" else "room_waiters", 1)
+        tensors.put(client, "overlapping", tensor[:9])
+        try:
+            with pytest.raises(RuntimeError, match="not resizable"):
+                storage.resize_(storage.nbytes() + 1)
+        finally:
+            client.remove("filler")
+            client.put("key", b"\2")
+        running.result()
+    assert tensor[:2].tolist() == [2 if call == "get_into" else 1, 1]
+    storage.resize_(0)
+    with pytest.raises(leasehold.InvalidArgument, match="resized"):
+        client.put("key", parts)

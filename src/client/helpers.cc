@@ -31,6 +31,7 @@ Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> st
   while (!await_end()) {
     if (interrupted || !call.interrupted(boot_time())) continue;
     interrupted = true;
+    if (call.core().inherited()) break;  // A signal handler has forked, and they are the parent's.
     for (const auto& helper : helpers) helper->interrupt();
   }
   if (interrupted) return Error{Errc::kInterrupted, "interrupted"};

@@ -13,7 +13,8 @@ inline constexpr size_t kHelpers = 128;
 
 // Runs `step` over and over on each of `count` tasks, until it gives false there. Steps give way to
 // each other only where they wait for a node, so they need no lock. Each has a Call of its own,
-// which is interrupted if `call` is.
+// which is interrupted if `call` is. In a child that is forked meanwhile, it returns at once, and a
+// step may have been half way through anything.
 Result<> run_helpers(Call& call, size_t count, absl::FunctionRef<bool(Call&)> step);
 
 // A task that works beside its caller. Its end interrupts the task, and waits for it. The caller

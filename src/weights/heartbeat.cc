@@ -1,5 +1,7 @@
 #include "weights/heartbeat.h"
 
+#include <system_error>
+
 #include "base/error.h"
 #include "client/internals.h"
 #include "client/write.h"
@@ -13,10 +15,12 @@ constexpr int kBeats = 5;  // In each ttl.
 
 Result<std::unique_ptr<Heartbeat>> Heartbeat::start(Records& records, const std::string& key,
                                                     const std::string& value, Duration ttl,
-                                                    Duration wait) {
+                                                    Duration wait) try {
   LH_TRY(records.put(key, value, {.retention = {.keep = true, .ttl = ttl}, .wait = wait}));
   return std::unique_ptr<Heartbeat>(
       new Heartbeat(client::Internals::core(records.client()), key, value, ttl));
+} catch (const std::system_error& error) {
+  return fail(Errc::kUnavailable, "the client cannot start a thread: {}", error.what());
 }
 
 Heartbeat::Heartbeat(std::shared_ptr<client::Core> core, std::string key, std::string value,

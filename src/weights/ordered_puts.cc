@@ -86,7 +86,11 @@ class OrderedPuts {
 
 Result<std::vector<uint8_t>> put_in_order(Core& core, std::span<const PutItem> items) {
   Call call(core);
-  OrderedPuts puts(core, items);
+  const auto drop = [&](OrderedPuts* own) {
+    if (!core.inherited()) delete own;
+  };
+  const std::unique_ptr<OrderedPuts, decltype(drop)> owner(new OrderedPuts(core, items), drop);
+  OrderedPuts& puts = *owner;
   // A helper whose put is overtaken ends there, so they can run out.
   while (!puts.finished()) {
     LH_TRY(run_helpers(call, std::min(items.size(), kMostAtOnce),

@@ -1,0 +1,21 @@
+// The bytes of a PyTorch tensor, which has no buffer protocol to keep them in place.
+//
+// Tensor.numpy() would leave the storage unresizable for good, and FSDP frees by resizing. So it is
+// unresizable only while a call uses it. The GIL guards all of this.
+#pragma once
+
+#include <nanobind/nanobind.h>
+
+#include <memory>
+
+namespace leasehold::python {
+
+class StoragePin;
+
+// Null unless `buffer` is a NumPy array or a memoryview that points into a _TensorMemory. Raises
+// InvalidArgument if the storage has been resized since that was made.
+std::shared_ptr<StoragePin> pin_storage_under(nanobind::handle buffer);
+
+void bind_tensor_memory(nanobind::module_& module);
+
+}  // namespace leasehold::python
