@@ -36,12 +36,15 @@ void note_arrival(Draft& draft, MemberIndex index) {
 
 void note_arrivals(Draft& draft) {
   std::optional<bool> repaired;  // It is the same for all who wait for every repair.
+  const bool none_is_dying = std::ranges::all_of(draft.map.members, [&](const Member& member) {
+    return !member.up || draft.presence(member) != nullptr;
+  });
   for (size_t i = 0; i < draft.map.members.size(); ++i) {
     Member& member = draft.map.members[i];
     if (!member.up) continue;
     if (member.changed == draft.map.epoch) {
       note_arrival(draft, i);
-    } else if (member.untried && draft.membership_has_settled()) {
+    } else if (member.untried && none_is_dying && draft.membership_has_settled()) {
       if (!repaired) repaired = partitions_to_wait_for(draft.map, i, true) == 0;
       member.untried = !*repaired;
     }

@@ -37,7 +37,7 @@ Controller::Controller(const ClusterOptions& options, const Member& self, const 
                options.wall_clock},
       clock_(clock),
       data_(data),
-      saved_(options.name, self, std::move(storage)),
+      saved_(options.name, self, std::move(storage), data),
       registration_(context_, [this](const Error& error) { note_failure(error); }),
       editor_(context_, [this] { poll_soon(); }),
       freshness_(context_,
@@ -131,7 +131,9 @@ Result<> Controller::digest(Time sent, Outcome outcome) {
   last_read_ = now;
   registration_.observe(only(outcome.reads[kSelf]), sent);
 
-  Reading reading{.head = only(outcome.reads[kHead]),
+  Reading reading{.sent = sent,
+                  .etcd = outcome.etcd,
+                  .head = only(outcome.reads[kHead]),
                   .seat = only(outcome.reads[kSeat]),
                   .complete = outcome.reads.size() > kOrders};
   if (reading.complete) {
@@ -149,8 +151,8 @@ Result<> Controller::digest(Time sent, Outcome outcome) {
     return {};
   }
   recovery_.note_objects_of(data_.report().objects_of);
-  if (recovery_.judge(*head) == Recovery::Verdict::kGood) {
-    recovery_.end();
+  if (recovery_.judge(*head, outcome.etcd, sent) == Recovery::Verdict::kGood) {
+    recovery_.end(sent);
     LH_TRY(follow(*head, outcome.reads[kLog]));
     if (head->epoch > context_.map->epoch) return {};  // The map is being held back.
     if (peers_ == PeerCheck::kDue) check_peers(head->format);
@@ -200,20 +202,16 @@ Result<> Controller::follow(const Head& head, const std::vector<Entry>& log) {
 // back. And as the editor, it would write records that stop every node of an earlier release.
 void Controller::check_peers(uint32_t record_format) {
   peers_ = PeerCheck::kUnderWay;
-  ping_all(context_,
-           [this, record_format, cluster = context_.map->cluster](const std::vector<Pong>& pongs) {
-             peers_ = PeerCheck::kPassed;
-             for (const Pong& pong : pongs) {
-               if (pong.epoch > context_.map->epoch) {
-                 recovery_.note_peers_map(cluster, pong.epoch);
-                 peers_checked_ = context_.now();
-               }
-               if (record_format != kRecordFormat && context_.listed() == nullptr && pong.error &&
-                   pong.error->code == Errc::kInvalidArgument)
-                 health_ = *pong.error;
-             }
-             poll_soon();
-           });
+  ping_all(context_, [this, record_format](const std::vector<Pong>& pongs) {
+    peers_ = PeerCheck::kPassed;
+    for (const Pong& pong : pongs) {
+      if (recovery_.note_peers_map(pong.map)) peers_checked_ = context_.now();
+      if (record_format != kRecordFormat && context_.listed() == nullptr && pong.error &&
+          pong.error->code == Errc::kInvalidArgument)
+        health_ = *pong.error;
+    }
+    poll_soon();
+  });
 }
 
 // Also works out what the editor is waiting to hear from this node.
@@ -330,7 +328,7 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
   if (!active()) return done(fail(Errc::kUnavailable, "this node is stopping"));
   const nlohmann::json op = request.value("op", nlohmann::json());
   if (op == "vouch") return done(freshness_.answer(request));
-  if (op == "ping") return done(pong_text(data_.report().kept_bytes, context_.map->epoch));
+  if (op == "ping") return done(pong_text(data_.report().kept_bytes, context_.map->lineage));
   if (op == "map") return done(freshness_.share_map());
   if (op == "placement") return done(describe_placement(*context_.map).dump());
   const Result<Order> order = parse_order(request, *context_.map);

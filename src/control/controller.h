@@ -70,7 +70,8 @@ class Controller {
   Registration registration_;
   Editor editor_;
   Freshness freshness_;
-  FailureDetector detector_{context_};
+  FailureDetector detector_{context_,
+                            [this](const Pong& pong) { recovery_.note_peers_map(pong.map); }};
   Readiness readiness_{context_};
   Succession succession_{context_};
   Stalls stalls_;

@@ -144,7 +144,7 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
   if (!sending_.start(now)) return;
 
   sign(map, next, situation);
-  Transaction transaction = store_map(context_.keys, map, reading.log_bytes, next);
+  Transaction transaction = store_map(context_.keys, map, reading.log_bytes, next, reading.etcd);
   transaction.guards = {{.key = context_.keys.head(), .revision = reading.head.revision},
                         reading.seat};
   for (const Entry& order : finished) {

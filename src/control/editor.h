@@ -15,6 +15,8 @@ namespace leasehold::control {
 
 // One linearizable read of etcd. An absent key has revision 0.
 struct Reading {
+  Time sent{0};
+  uint64_t etcd = 0;  // See Outcome.
   Entry head;
   uint64_t log_bytes = 0;
   Entry seat;

@@ -172,7 +172,8 @@ class EtcdClient final : public Etcd {
     const auto reply = call(&pb::KV::Stub::Txn, request_for(transaction), failures);
     LH_TRY(reply);
     Outcome outcome{.applied = reply->succeeded() || transaction.guards.empty(),
-                    .revision = reply->header().revision()};
+                    .revision = reply->header().revision(),
+                    .etcd = reply->header().cluster_id()};
     if (!outcome.applied) return outcome;
     const size_t first = transaction.erases.size() + transaction.writes.size();
     if (std::cmp_not_equal(reply->responses_size(), first + transaction.reads.size()))
@@ -206,6 +207,7 @@ class EtcdClient final : public Etcd {
       const auto reply = call(&pb::KV::Stub::Range, request, none);
       LH_TRY(reply);
       if (outcome.revision == 0) outcome.revision = reply->header().revision();
+      outcome.etcd = reply->header().cluster_id();
       outcome.reads.push_back(entries_in(*reply));
     }
     return outcome;
@@ -228,7 +230,9 @@ class EtcdClient final : public Etcd {
 
   // It stays with the URL in use if that will do, so that the nodes stay spread over the members.
   Result<Search> choose(const Answers& answers, const Suits& suits) {
-    const auto is_good = [&](const auto& answer) { return answer && suits(answer->value); };
+    const auto is_good = [&](const auto& answer) {
+      return answer && suits(answer->value, answer->etcd);
+    };
     const auto has_answered = [](const auto& answer) { return answer.has_value(); };
     const Search search{std::ranges::any_of(answers, is_good),
                         std::ranges::all_of(answers, has_answered)};

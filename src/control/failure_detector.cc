@@ -52,6 +52,7 @@ void FailureDetector::take(const std::shared_ptr<Watch>& watch, const Pong& pong
     const Duration took = now - std::exchange(watch->asked_at, std::nullopt).value_or(now);
     watch->slowest = std::max(watch->slowest - watch->slowest / kFadingPings,
                               std::min<Duration>(took, kLeaseTtl));
+    heard_(pong);
     watch->has_answered = true;
     watch->state = State::kTrusted;
   } else if (watches_.contains(watch->member.incarnation)) {

@@ -14,7 +14,9 @@ namespace leasehold::control {
 
 class FailureDetector {
  public:
-  explicit FailureDetector(Context& context) : context_(context) {}
+  // `heard` is given each answer.
+  FailureDetector(Context& context, std::function<void(const Pong&)> heard)
+      : context_(context), heard_(std::move(heard)) {}
 
   // Call every kTick.
   void tick();
@@ -42,6 +44,7 @@ class FailureDetector {
   void challenge(const std::shared_ptr<Watch>& watch);
 
   Context& context_;
+  std::function<void(const Pong&)> heard_;
   std::map<uint64_t, std::shared_ptr<Watch>> watches_;  // By incarnation.
 };
 

@@ -19,11 +19,28 @@ inline uint32_t epoch_of(const Lineage& lineage) {
   return lineage.empty() ? 0 : lineage.back().last;
 }
 
+// All that `includes` needs of an older lineage.
+inline Lineage tip_of(const Lineage& lineage) {
+  return lineage.empty() ? Lineage{} : Lineage{lineage.back()};
+}
+
 // Whether the map of `older` is that of `newer`, or came before it.
 inline bool includes(const Lineage& newer, const Lineage& older) {
   return older.empty() || std::ranges::any_of(newer, [&tip = older.back()](const EditRun& run) {
            return (run.id == 0 || run.id == tip.id) && run.last >= tip.last;
          });
+}
+
+// A map that is put back is a run of its own, with an even id.
+inline uint64_t put_back_id(uint64_t run) { return run << 1; }
+
+// The epoch of the last map that was put back, or 0.
+inline uint32_t last_put_back(const Lineage& lineage) {
+  uint32_t epoch = 0;
+  for (const EditRun& run : lineage) {
+    if (run.id != 0 && run.id % 2 == 0) epoch = run.last;
+  }
+  return epoch;
 }
 
 // The lineage of the map `tip`, which follows all that these runs led to.

@@ -103,6 +103,19 @@ void stop_awaiting_one(PartitionMap& map, const Member& arrival) {
   if (likeliest != map.members.end() && likeliest->awaited()) likeliest->rejoin_wait = 0s;
 }
 
+// A machine that has lost its power is marked down only after a while, and its replacement may have
+// come first.
+bool has_been_replaced(const Draft& draft) {
+  int spare = 0;
+  for (const Member& member : draft.map.members) {
+    if (member.up && member.untried && draft.time_in_state(member) < kLongestLapse) ++spare;
+    if (!member.up && !member.awaited() && !is_candidate(member) &&
+        draft.time_in_state(member) < kLongestLapse)
+      --spare;
+  }
+  return spare > 0;
+}
+
 // All the members but one may be serving by an older map, on each other's word. Two that have seen
 // the candidate listed rule that out.
 bool may_admit_candidate(const Draft& draft, const Member& candidate) {
@@ -168,6 +181,7 @@ void mark_departures(Draft& draft) {
         draft.timers.age(Timers::Kind::kAbsence, member.id) <
             (suspicious ? kReregisterTime : kAbsenceWait))
       continue;
+    if (running == nullptr && has_been_replaced(draft)) member.rejoin_wait = 0s;
     draft.set_up(member, false);
   }
   shun_worst(draft);

@@ -6,8 +6,9 @@ namespace leasehold::control {
 
 using nlohmann::json;
 
-std::string pong_text(uint64_t kept_bytes, uint32_t epoch) {
-  return json{{"kept_bytes", kept_bytes}, {"epoch", epoch}}.dump();
+std::string pong_text(uint64_t kept_bytes, const Lineage& lineage) {
+  const EditRun tip = lineage.empty() ? EditRun{} : lineage.back();
+  return json{{"kept_bytes", kept_bytes}, {"epoch", tip.last}, {"run", tip.id}}.dump();
 }
 
 void ping(Context& context, const Member& member, std::function<void(const Pong&)> done) {
@@ -18,9 +19,11 @@ void ping(Context& context, const Member& member, std::function<void(const Pong&
       return done({context.now() - sent < kPeerTimeout / 2 ? kRefused : kSilent, 0, reply.error()});
     const json kept = reply_field(reply, "kept_bytes");
     const json epoch = reply_field(reply, "epoch");
+    const json run = reply_field(reply, "run");
     // Otherwise it is too busy, or is stopping.
-    const bool running = kept.is_number_unsigned() && epoch.is_number_unsigned();
-    done(running ? Pong{kRunning, kept, std::nullopt, epoch} : Pong{kSilent});
+    const bool running =
+        kept.is_number_unsigned() && epoch.is_number_unsigned() && run.is_number_unsigned();
+    done(running ? Pong{kRunning, kept, std::nullopt, {run, epoch}} : Pong{kSilent});
   };
   context.peers.call(member, R"({"op": "ping"})", std::move(answered));
 }

@@ -16,10 +16,10 @@ struct Pong {
   Kind kind = Kind::kSilent;
   uint64_t kept_bytes = 0;
   std::optional<Error> error;
-  uint32_t epoch = 0;  // Of its map.
+  EditRun map;  // The last edit of its map.
 };
 
-std::string pong_text(uint64_t kept_bytes, uint32_t epoch);
+std::string pong_text(uint64_t kept_bytes, const Lineage& lineage);
 
 void ping(Context& context, const Member& member, std::function<void(const Pong&)> done);
 // `done` may run before these return.

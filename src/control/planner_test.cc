@@ -8,6 +8,7 @@
 #include "control/fake/ideal_cluster.h"
 #include "control/fake/map_rules.h"
 #include "control/partners.h"
+#include "control/readiness.h"
 #include "control/timing.h"
 
 namespace leasehold::control {
@@ -361,6 +362,26 @@ TEST(Planner, ANewNodeTakesTheCopiesOfOneThatIsAwaited) {
   EXPECT_NEAR(cluster.load(successor), 2048, 2);
   EXPECT_LE(cluster.settle().recruits, 2);
   EXPECT_TRUE(is_whole(cluster.map()));
+}
+
+TEST(Planner, ANewNodeTakesTheCopiesOfOneThatIsMarkedDownAfterItCame) {
+  IdealCluster cluster = patient_cluster(3, 2);
+  cluster.kill(1);
+  cluster.add();
+  cluster.settle();
+  EXPECT_TRUE(is_whole(cluster.map()));
+}
+
+TEST(Planner, ANewNodeIsNotReadyWhileARepairIsPutOff) {
+  IdealCluster cluster = patient_cluster(6, 2);
+  for (const NodeId id : {1, 2}) {
+    cluster.kill(id);
+    cluster.settle();
+  }
+  const NodeId successor = cluster.add();
+  cluster.settle();
+  ASSERT_FALSE(is_whole(cluster.map()));
+  EXPECT_GT(partitions_to_wait_for(cluster.map(), cluster.map().find(successor).value(), true), 0);
 }
 
 TEST(Planner, AStandInThatMadeWayForANewNodeDoesNotTakeItsPlaceBack) {

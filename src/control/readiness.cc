@@ -11,8 +11,9 @@ namespace {
 
 constexpr Duration kNotePeriod = 10s;
 
-// Whether the cluster is doing something about a partition that is short of copies.
-bool is_under_repair(const PartitionMap& map, const Partition& partition) {
+// Whether the cluster is doing something about a partition that is short of copies, or with
+// `counts_put_off`, is going to once a member is no longer awaited.
+bool is_under_repair(const PartitionMap& map, const Partition& partition, bool counts_put_off) {
   const auto is_up = [&](const Copy& copy) { return map.members[copy.member].up; };
   const std::vector<Copy>& chain = partition.chain;
   if (!std::all_of(chain.begin(), chain.end(), is_up)) return true;
@@ -21,7 +22,7 @@ bool is_under_repair(const PartitionMap& map, const Partition& partition) {
     return true;
   const auto joiner = std::find_if(chain.begin(), chain.end(), is_joining);
   if (joiner == chain.end() || are_enough(map, partition, std::not_fn(is_joining)) ||
-      fill_is_put_off(map, partition))
+      (fill_is_put_off(map, partition) && !counts_put_off))
     return false;
   // Above a layer, an old copy cannot be checked.
   return partition.dormant.empty() || !partition.fallback.unchecked(joiner->member);
@@ -45,7 +46,7 @@ size_t partitions_to_wait_for(const PartitionMap& map, uint16_t member, bool unt
   const size_t places = machines.places(
       machines.limit(), [](const Member& each) { return each.up && !each.draining; });
   return std::ranges::count_if(map.partitions, [&](const Partition& each) {
-    if (is_under_repair(map, each) && (untried || can_bring_copy_back(map, each, member)))
+    if (is_under_repair(map, each, untried) && (untried || can_bring_copy_back(map, each, member)))
       return true;
     // Its copies have come together on a machine, and are being moved apart.
     return each.fallback.per_machine > machines.limit() && is_whole(map, each) &&

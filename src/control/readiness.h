@@ -1,10 +1,10 @@
 // Says when a node that has started has caught up, so that the next one may be restarted.
 //
 // A node that came with no data may stand for one whose data is gone, and the next may lose its
-// data too. So it waits for every repair in the cluster, however often it restarts meanwhile. Any
-// other waits only for its own copies. Neither waits for a node that is down, so a cluster can
-// start one node at a time. Both wait for copies that share a machine to move apart, and to head
-// some chains, or a rolling restart would pile those on a few nodes.
+// data too. So it waits for every repair in the cluster, one that is put off included, however
+// often it restarts meanwhile. Any other waits only for its own copies. Neither needs a node that
+// is down, so a cluster can start one node at a time. Both wait for copies that share a machine to
+// move apart, and to head some chains, or a rolling restart would pile those on a few nodes.
 #pragma once
 
 #include "control/context.h"

@@ -153,7 +153,7 @@ std::optional<Head> decode_head(std::string_view value) {
   wire::Decoder decoder(value);
   decoder(head.format, head.cluster, head.epoch, head.log_bytes);
   head.lineage = {{.last = head.epoch}};
-  if (head.format >= 4) decoder(head.lineage);
+  if (head.format >= 4) decoder(head.lineage, head.etcd);
   const bool sound =
       decoder.finished() && head.format <= kRecordFormat && epoch_of(head.lineage) == head.epoch;
   return sound ? std::optional(std::move(head)) : std::nullopt;
@@ -186,7 +186,7 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
 }
 
 Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_bytes,
-                      const PartitionMap& to) {
+                      const PartitionMap& to, uint64_t etcd) {
   Transaction transaction;
   std::string edit = encode_edit(from, to);
   log_bytes += edit.size() + kEntryOverhead;
@@ -196,8 +196,11 @@ Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_b
     log_bytes = 0;
     transaction.erases = {keys.log_before(to.epoch)};
   }
-  const Head head{
-      .cluster = to.cluster, .epoch = to.epoch, .log_bytes = log_bytes, .lineage = to.lineage};
+  const Head head{.cluster = to.cluster,
+                  .epoch = to.epoch,
+                  .log_bytes = log_bytes,
+                  .lineage = to.lineage,
+                  .etcd = etcd};
   transaction.writes = {{keys.head(), wire::encode(head)}, {keys.log(to.epoch), std::move(edit)}};
   return transaction;
 }

@@ -56,7 +56,8 @@ struct Ancestry {
 
   // Whether the segment has all that the map knows this member to have done.
   bool continues(const Member& member) const {
-    return member.boots <= unrecorded_boots ||
+    // An earlier release notes no progress. Its failed starts raise the count of a copy too.
+    return (member.boots <= unrecorded_boots && member.progress == 0) ||
            std::ranges::any_of(processes, [&](const Process& process) {
              return process.incarnation == member.incarnation &&
                     process.progress >= member.progress;
@@ -71,11 +72,15 @@ struct Ancestry {
 // What a node says while it finds no etcd that has its cluster's map. See recovery.h.
 struct Vote {
   bool cast = false;
-  Lineage lineage;        // Of the newest map that it has adopted, if it remembers one.
-  uint32_t floor = 0;     // It will adopt no other map of a lower epoch.
-  Term top_term = 0;      // In that map.
-  bool proposes = false;  // It is ready to put its map back.
-  LH_FIELDS(m.cast, m.lineage, m.floor, m.top_term, m.proposes)
+  Lineage lineage;               // Of the newest map that it has adopted, if it remembers one.
+  uint32_t floor = 0;            // It will adopt no other map of a lower epoch.
+  Term top_term = 0;             // In that map.
+  uint64_t lost_partitions = 0;  // Likewise.
+  Lineage changed;               // The last map under which its copies changed, if they ever have.
+  bool in_touch = false;         // It read its map from etcd within kVouchGrace of finding it gone.
+  bool proposes = false;         // It is ready to put its map back.
+  LH_FIELDS(m.cast, m.lineage, m.floor, m.top_term, m.lost_partitions, m.changed, m.in_touch,
+            m.proposes)
 };
 
 struct PartitionVersion {
@@ -144,7 +149,8 @@ struct Head {
   uint32_t epoch = 0;
   uint64_t log_bytes = 0;  // Of the changes since the last whole map.
   Lineage lineage;
-  LH_FIELDS(m.format, m.cluster, m.epoch, m.log_bytes, m.lineage)
+  uint64_t etcd = 0;  // The id of the etcd that it was written for, or 0 if that is not known.
+  LH_FIELDS(m.format, m.cluster, m.epoch, m.log_bytes, m.lineage, m.etcd)
 };
 
 // Of any format up to this release's. An empty value is an absent head, whose epoch is 0.
@@ -177,7 +183,7 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to);
 // The writes that take etcd from `from`, whose head counts `log_bytes`, to `to`. From a map of
 // epoch 0, or once the log is long, they replace the log with a whole map.
 Transaction store_map(const Keys& keys, const PartitionMap& from, uint64_t log_bytes,
-                      const PartitionMap& to);
+                      const PartitionMap& to, uint64_t etcd = 0);
 
 // A whole map with its lineage, for a peer or for the segment.
 std::string pack_map(const PartitionMap& map);

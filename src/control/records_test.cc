@@ -57,5 +57,11 @@ TEST(Records, AMapOfFormatOneOpensWithAMarginOnlyWhereItIsWhole) {
   EXPECT_EQ(next.partitions[1].fallback.margin, 1);
 }
 
+TEST(Records, StartsOfAnEarlierReleaseDoNotMakeUpForThoseOfThisOne) {
+  const Ancestry migrated{.unrecorded_boots = 4};
+  EXPECT_TRUE(migrated.continues({.incarnation = 1, .boots = 2}));
+  EXPECT_FALSE(migrated.continues({.incarnation = 1, .boots = 2, .progress = 1}));
+}
+
 }  // namespace
 }  // namespace leasehold::control

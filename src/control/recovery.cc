@@ -17,6 +17,7 @@ constexpr Duration kComplaintPeriod = 10s;
 // For the rest of its cluster, when a starting node finds an empty cluster in the place of its own.
 constexpr Duration kDisplacementWait = 2 * kColdStartWait;
 constexpr size_t kMostNamed = 8;
+constexpr size_t kMostHeard = 64;
 
 std::string names_of(const Turnout& turnout) {
   std::vector<std::string> names;
@@ -33,18 +34,32 @@ std::string names_of(const Turnout& turnout) {
 
 }  // namespace
 
-void Recovery::note_peers_map(uint64_t cluster, uint32_t epoch) {
-  if (cluster == this->cluster() && epoch > heard_.epoch) heard_ = {cluster, epoch};
+bool Recovery::note_peers_map(EditRun tip) {
+  const PartitionMap& map = *context_.map;
+  if (tip.last < map.epoch || includes(map.lineage, {tip})) return false;
+  if (std::ranges::count(heard_, tip, &Heard::tip) > 0) return true;
+  if (heard_.size() == kMostHeard) heard_.pop_back();
+  heard_.push_back({map.cluster, tip, context_.now()});
+  return true;
 }
 
-Recovery::Verdict Recovery::judge(const Head& head) const {
+// A head that was written for another etcd is a copy, and the original may still be in use. One of
+// a higher epoch than a peer's map need not follow from it: it may have been put back.
+Recovery::Verdict Recovery::judge(const Head& head, uint64_t etcd, Time sent) const {
   if (head.epoch == 0) return Verdict::kEmpty;
   if (cluster() != 0 && head.cluster != cluster()) return Verdict::kForeign;
-  const bool is_behind_a_peer = head.cluster == heard_.cluster && head.epoch < heard_.epoch;
-  return saved_.admits(head.lineage) && !is_behind_a_peer ? Verdict::kGood : Verdict::kStale;
+  const bool is_a_copy = head.etcd != 0 && etcd != 0 && head.etcd != etcd;
+  const bool is_behind_a_peer = std::ranges::any_of(heard_, [&](const Heard& heard) {
+    return heard.cluster == head.cluster && heard.at < sent && head.epoch <= heard.tip.last &&
+           !includes(head.lineage, {heard.tip});
+  });
+  return saved_.admits(head.lineage) && !is_a_copy && !is_behind_a_peer ? Verdict::kGood
+                                                                        : Verdict::kStale;
 }
 
-void Recovery::end() {
+void Recovery::end(Time sent) {
+  last_good_ = sent;
+  std::erase_if(heard_, [&](const Heard& heard) { return heard.tip.last < context_.map->epoch; });
   if (began_ && saved_.map().epoch != 0 && vote_.cast) spdlog::info("etcd has the cluster's map");
   began_.reset();
   searched_.reset();
@@ -53,7 +68,7 @@ void Recovery::end() {
 }
 
 Result<> Recovery::act(const Head& head, const Reading& reading) {
-  const Verdict verdict = judge(head);
+  const Verdict verdict = judge(head, reading.etcd, reading.sent);
   if (!began_) {
     began_ = context_.now();
     searching_.hurry();
@@ -61,7 +76,8 @@ Result<> Recovery::act(const Head& head, const Reading& reading) {
   search();
   if (verdict == Verdict::kStale) {
     LH_PROBE("control.stale_map_erased");
-    complain(fmt::format("etcd has gone back to an older map, of epoch {}", head.epoch));
+    complain(
+        fmt::format("etcd has gone back to a backup or an older map, of epoch {}", head.epoch));
     send({.guards = {reading.head}, .erases = {context_.keys.all()}});
     return {};
   }
@@ -69,7 +85,13 @@ Result<> Recovery::act(const Head& head, const Reading& reading) {
   if (!vote_.cast) return {};
   LH_TRY(check_segment(verdict));
   const PartitionMap& map = saved_.map();
-  vote_ = {true, map.lineage, saved_.floor(), top_term(map)};
+  vote_ = {.cast = true,
+           .lineage = map.lineage,
+           .floor = saved_.floor(),
+           .top_term = top_term(map),
+           .lost_partitions = map.lost_partitions,
+           .changed = saved_.last_change(),
+           .in_touch = last_good_ && *began_ - *last_good_ < kVouchGrace};
   if (cluster() == 0 || !reading.complete) return {};
 
   timers_.begin_round(context_.now());
@@ -90,22 +112,23 @@ Result<> Recovery::act(const Head& head, const Reading& reading) {
     return {};
   }
   const Presence* leader = votes.leader();
+  const Turnout turnout = votes.turnout();
   vote_.proposes = leader != nullptr && leader->member.incarnation == context_.self.incarnation &&
-                   leader->vote.lineage == map.lineage && may_do_without(votes.turnout());
+                   leader->vote.lineage == map.lineage && may_do_without(turnout);
   if (vote_.proposes || votes.any_proposes()) {
-    LH_TRY(saved_.raise_floor(map.epoch + kRecoveryGap));
+    LH_TRY(saved_.raise_floor(map.epoch + kRecoveryGap, !turnout.forgotten.empty()));
     vote_.floor = saved_.floor();
   }
-  if (vote_.proposes && votes.all_are_bound()) put_back(votes, reading.head);
+  if (vote_.proposes && votes.all_are_bound()) put_back(votes, reading);
   complain("etcd has lost the cluster's map; the nodes are going to put it back");
   return {};
 }
 
 void Recovery::search() {
   if (!searching_.start(context_.now())) return;
-  const auto is_good = [this](const std::string& value) {
+  const auto is_good = [this, sent = context_.now()](const std::string& value, uint64_t etcd) {
     const std::optional<Head> head = decode_head(value);
-    return head && judge(*head) == Verdict::kGood;
+    return head && judge(*head, etcd, sent) == Verdict::kGood;
   };
   context_.etcd.search(context_.keys.head(), is_good,
                        [this, began = began_](const Result<Search>& search) {
@@ -185,12 +208,12 @@ bool Recovery::may_do_without(const Turnout& turnout) {
   return false;
 }
 
-void Recovery::put_back(const Votes& votes, const Entry& head) {
+void Recovery::put_back(const Votes& votes, const Reading& reading) {
   LH_PROBE("control.map_put_back");
   const Keys& keys = context_.keys;
-  const PartitionMap map = votes.recovered_map(context_.new_run());
-  Transaction transaction = store_map(keys, {}, 0, map);
-  transaction.guards = {{.key = keys.head(), .revision = head.revision}};
+  const PartitionMap map = votes.recovered_map(put_back_id(context_.new_run()));
+  Transaction transaction = store_map(keys, {}, 0, map, reading.etcd);
+  transaction.guards = {{.key = keys.head(), .revision = reading.head.revision}};
   transaction.erases.insert(transaction.erases.end(), {keys.log_after(map.epoch), {keys.seat()}});
   send(std::move(transaction));
 }

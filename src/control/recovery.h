@@ -1,7 +1,8 @@
 // Gets the cluster's map back into an etcd that is empty, has gone back to a backup, or has been
 // taken by a new cluster that holds nothing. The nodes have it in their segments.
 //
-// 1. A node that finds an older map than its own erases it, so that every node sees the loss.
+// 1. A node that finds an older map than its own or a peer's, or one that was written for another
+//    etcd, erases it, so that every node sees the loss.
 // 2. It looks at each of its URLs, and turns to any etcd that still has the map.
 // 3. If none has, it votes: it registers with the lineage of its own map.
 // 4. Once enough members have voted (votes.h), the one with the newest map proposes.
@@ -28,26 +29,29 @@ class Recovery {
       : context_(context), saved_(saved), look_again_(std::move(look_again)) {}
 
   void note_objects_of(uint64_t cluster) { objects_of_ = cluster; }
-  // A peer holds that map, so any reading that is sent from now on must have it.
-  void note_peers_map(uint64_t cluster, uint32_t epoch);
+  // A peer holds that map, so any reading that is sent from now on must have it. Says
+  // whether this node lacks it.
+  bool note_peers_map(EditRun tip);
   // That of the node's map or objects, or 0.
   uint64_t cluster() const { return saved_.map().epoch != 0 ? saved_.map().cluster : objects_of_; }
 
-  Verdict judge(const Head& head) const;
+  // For a head from that etcd, asked for at that time.
+  Verdict judge(const Head& head, uint64_t etcd, Time sent) const;
   // For a reading that is not good. An error means that this node must not take part.
   Result<> act(const Head& head, const Reading& reading);
   // For one that is.
-  void end();
+  void end(Time sent);
 
   bool under_way() const { return began_.has_value(); }
   // Whether no etcd has a map, and this node knows of none.
-  bool may_start_cluster() const { return vote_.cast && cluster() == 0 && heard_.epoch == 0; }
+  bool may_start_cluster() const { return vote_.cast && cluster() == 0 && heard_.empty(); }
   const Vote& vote() const { return vote_; }
 
  private:
   struct Heard {
     uint64_t cluster = 0;
-    uint32_t epoch = 0;
+    EditRun tip;
+    Time at{0};
   };
 
   void send(Transaction transaction);
@@ -55,14 +59,15 @@ class Recovery {
   Result<> check_segment(Verdict verdict);
   Result<bool> may_displace(const Head& head, const Situation& situation, const Votes& votes);
   bool may_do_without(const Turnout& turnout);
-  void put_back(const Votes& votes, const Entry& head);
+  void put_back(const Votes& votes, const Reading& reading);
   void complain(const std::string& text);
 
   Context& context_;
   SavedState& saved_;
   std::function<void()> look_again_;
   uint64_t objects_of_ = 0;
-  Heard heard_;
+  std::vector<Heard> heard_;
+  std::optional<Time> last_good_;  // When the last good reading was asked for.
   Vote vote_;
   std::optional<Time> began_;
   Pacer searching_;

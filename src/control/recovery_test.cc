@@ -89,11 +89,67 @@ TEST_F(ControllerTest, NodesThatStoppedFirstDoNotPutTheirMapBackWithoutTheRest) 
   sim.etcd().wipe();
   start_all(sim, 3);
   EXPECT_FALSE(puts_map_back(sim, 20s));
-  // The last is done without, and comes with edits of its own.
+  // The last could have gone on with new nodes.
   sim.start(3);
-  EXPECT_TRUE(puts_map_back(sim, kColdStartWait + 2s));
-  sim.run_for(2s);
+  EXPECT_FALSE(puts_map_back(sim, 20s));
   sim.start(4);
+  EXPECT_TRUE(puts_map_back(sim));
+  EXPECT_TRUE(heals());
+  EXPECT_EQ(lost(), 0);
+}
+
+// The first three last saw node 4 as down. It has since returned, and taken writes with node 3.
+TEST_F(ControllerTest, MostMembersDoNotPutTheirMapBackWithoutTwoThatMayHaveGoneOn) {
+  for (const bool paused : {false, true}) {
+    SimCluster& sim = form(5);
+    sim.kill(4);
+    ASSERT_TRUE(heals());
+    for (size_t node = 0; node < 3; ++node) paused ? sim.pause(node, 12s) : sim.kill(node);
+    sim.run_for(3s);
+    sim.start(4);
+    sim.run_for(8s);
+    for (const size_t node : {3, 4}) sim.kill(node);
+    sim.etcd().wipe();
+    start_all(sim, 3);
+    EXPECT_FALSE(puts_map_back(sim, 20s));
+    start_all(sim, 5);
+    EXPECT_TRUE(heals());
+    EXPECT_EQ(lost(), 0);
+    ASSERT_EQ(sim.violation(), "");
+  }
+}
+
+TEST_F(ControllerTest, ForgottenNodesThatReturnDoNotOverruleTheRest) {
+  SimCluster& sim = form(5);
+  for (size_t node = 0; node < 5; ++node) {
+    sim.stop_cleanly(node);
+    sim.run_for(300ms);
+  }
+  sim.etcd().wipe();
+  start_all(sim, 2);
+  sim.run_for(2s);
+  for (const size_t gone : {2, 3, 4}) sim.order(0, "forget", gone);
+  ASSERT_TRUE(heals());
+  const uint64_t counted = lost();
+  sim.forget_writes();
+  start_all(sim, 5);
+  sim.run_for(3s);
+  EXPECT_TRUE(heals());
+  EXPECT_EQ(sim.stored_map().members.size(), 5);
+  EXPECT_GE(lost(), counted);
+}
+
+TEST_F(ControllerTest, AnEtcdThatHoldsAnothersHeadIsNotBelieved) {
+  SimCluster& sim = form(3);
+  const FakeEtcd backup = sim.etcd();
+  sim.kill(0);
+  ASSERT_TRUE(heals());
+  kill_all(sim, 3);
+  sim.etcd().restore(backup);
+  sim.etcd().change_id();
+  sim.start(0);
+  EXPECT_FALSE(sim.run_until([&] { return sim.serving(0); }, 20s));
+  start_all(sim, 3);
   EXPECT_TRUE(heals());
   EXPECT_EQ(lost(), 0);
 }

@@ -10,10 +10,11 @@ constexpr size_t kMaxProcesses = 16;
 
 }  // namespace
 
-SavedState::SavedState(std::string name, Member self, Storage storage)
+SavedState::SavedState(std::string name, Member self, Storage storage, DataPlane& data)
     : name_(std::move(name)),
       self_(std::move(self)),
       storage_(std::move(storage)),
+      data_(data),
       record_{.name = name_, .ancestry = {.unrecorded_boots = storage_.unrecorded_boots}} {}
 
 Result<> SavedState::open() {
@@ -43,7 +44,21 @@ Result<> SavedState::enlist() {
   return save();
 }
 
+uint64_t SavedState::sum_of_versions() const {
+  uint64_t sum = 0;
+  for (PartitionId id = 0; id < kPartitions; ++id) sum += data_.last_version(id);
+  return sum;
+}
+
+Lineage SavedState::last_change(uint64_t versions) const {
+  return versions == record_.versions ? record_.changed : tip_of(map_->lineage);
+}
+
 Result<> SavedState::keep(std::shared_ptr<const PartitionMap> map) {
+  const uint64_t versions = sum_of_versions();
+  const bool ordered = map->epoch >= record_.floor && std::exchange(record_.ordered, false);
+  record_.changed = ordered ? tip_of(map->lineage) : last_change(versions);
+  record_.versions = versions;
   map_ = std::move(map);
   record_.name = name_;
   record_.map = pack_map(*map_);
@@ -53,9 +68,10 @@ Result<> SavedState::keep(std::shared_ptr<const PartitionMap> map) {
   return save();
 }
 
-Result<> SavedState::raise_floor(uint32_t epoch) {
-  if (epoch <= record_.floor) return {};
-  record_.floor = epoch;
+Result<> SavedState::raise_floor(uint32_t epoch, bool ordered) {
+  if (epoch <= record_.floor && ordered == record_.ordered) return {};
+  record_.floor = std::max(record_.floor, epoch);
+  record_.ordered = ordered;
   return save();
 }
 

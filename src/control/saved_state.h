@@ -11,15 +11,16 @@ namespace leasehold::control {
 
 class SavedState {
  public:
-  SavedState(std::string name, Member self, Storage storage);
+  SavedState(std::string name, Member self, Storage storage, DataPlane& data);
 
   // Reads what the last process left.
   Result<> open();
   // Notes this process. It must come before the process registers.
   Result<> enlist();
   Result<> keep(std::shared_ptr<const PartitionMap> map);
-  // Promises to adopt no further map of a lower epoch.
-  Result<> raise_floor(uint32_t epoch);
+  // Promises to adopt no further map of a lower epoch. If the next map is `ordered` by an operator,
+  // it counts as one under which the copies have changed.
+  Result<> raise_floor(uint32_t epoch, bool ordered);
   // Each save counts as progress, by which a copy of the segment from before it is known.
   Result<> save();
   // Lets go of the map, so that another cluster's may be adopted.
@@ -27,6 +28,9 @@ class SavedState {
 
   // Whether this cluster's map with that lineage is the saved one, or may follow it.
   bool admits(const Lineage& lineage) const;
+
+  // The last map under which this node's copies took a write, or were filled or erased.
+  Lineage last_change() const { return last_change(sum_of_versions()); }
 
   const PartitionMap& map() const { return *map_; }                 // Of epoch 0 if there is none.
   const std::string& cluster_name() const { return record_.name; }  // That the map was under.
@@ -40,14 +44,20 @@ class SavedState {
     uint32_t floor = 0;
     Ancestry ancestry;  // This process is last, once it has enlisted.
     std::string map;
-    LH_FIELDS(m.name, m.floor, m.ancestry, m.map)
+    uint64_t versions = 0;  // Their sum when that map was saved.
+    Lineage changed;        // The last change before then.
+    bool ordered = false;
+    LH_FIELDS(m.name, m.floor, m.ancestry, m.map, m.versions, m.changed, m.ordered)
   };
 
   bool is_listed(const Ancestry::Process& process) const;
+  uint64_t sum_of_versions() const;
+  Lineage last_change(uint64_t versions) const;
 
   const std::string name_;
   const Member self_;
   Storage storage_;
+  DataPlane& data_;
   Record record_;
   Ancestry ancestry_;
   std::shared_ptr<const PartitionMap> map_ = std::make_shared<PartitionMap>();

@@ -1,8 +1,8 @@
 #include "control/votes.h"
 
-#include <set>
-
 #include "base/check.h"
+#include "control/draft.h"
+#include "control/machines.h"
 
 namespace leasehold::control {
 namespace {
@@ -32,65 +32,84 @@ Votes::Votes(const PartitionMap& map, const Situation& situation)
 
 const Presence* Votes::leader() const {
   const Presence* best = nullptr;
-  std::tuple<std::ptrdiff_t, uint32_t, uint64_t> best_rank;
+  std::tuple<bool, uint32_t, size_t, uint32_t, uint64_t> best_rank;
   for (const Presence* voter : voters_) {
     const Lineage& lineage = voter->vote.lineage;
-    const auto support = std::ranges::count_if(
-        voters_, [&](const Presence* other) { return includes(lineage, other->vote.lineage); });
-    const std::tuple rank(support, epoch_of(lineage), voter->member.incarnation);
-    if (rank <= best_rank) continue;
+    bool superseded = false;
+    bool undoes_nothing = true;
+    size_t support = 0;
+    for (const Presence* other : voters_) {
+      const Vote& vote = other->vote;
+      superseded |= epoch_of(vote.lineage) > epoch_of(lineage) && includes(vote.lineage, lineage);
+      undoes_nothing &= includes(lineage, vote.changed);
+      support += includes(lineage, vote.lineage) ? 1 : 0;
+    }
+    const std::tuple rank(undoes_nothing, last_put_back(lineage), support, epoch_of(lineage),
+                          voter->member.incarnation);
+    if (superseded || rank <= best_rank) continue;
     best = voter;
     best_rank = rank;
   }
   return best;
 }
 
-// Members that are gone with their machine count once, as they do for the safety of objects.
-size_t Votes::count_losses(const std::vector<Member>& members, bool are_gone) const {
-  std::set<std::string> hosts;
-  return std::ranges::count_if(members, [&](const Member& member) {
-    const auto is_there = [&](const Presence* voter) { return voter->member.host == member.host; };
-    return !are_gone || std::ranges::any_of(voters_, is_there) || hosts.insert(member.host).second;
-  });
+// One machine's nodes count once, unless some partition lets its copies come together.
+bool Votes::could_take_writes(const std::vector<Member>& members) const {
+  const Machines machines(map_);
+  size_t per_machine = machines.limit();
+  for (const Partition& partition : map_.partitions)
+    per_machine = std::max<size_t>(per_machine, partition.fallback.per_machine);
+  return machines.places(per_machine, [&](const Member& member) {
+    return std::ranges::count(members, member.id, &Member::id) > 0;
+  }) >= map_.copies;
 }
 
-// A write is acknowledged by `copies` nodes, and each had saved the map of its time. So a later
-// map that took one is known to a voter, unless the members that are absent or emptied are that
-// many, or have taken in new nodes. Either way, the voters were down meanwhile. That is ruled out
-// by their being most of the members, or by one that has run all along. If `copies` members that
-// were up are unknown, it takes both, since the voters may be the first of a stop in turn. None of
-// this matters if every member that is up has run all along.
+// Each node that acknowledges a write has saved the map of its time. So only the members that do
+// not vote can have gone on to take writes, and only while every voter was down or out of touch.
+// One of them is enough, since it can take in new nodes. Being down in the map proves nothing, nor
+// does being a minority. So a member that may still have its map is waited for, unless a voter has
+// been running all along and such members are too few to take writes by themselves.
+//
+// Members that are down could not have edited the map if all that are up have kept in touch.
 Turnout Votes::turnout() const {
   Turnout turnout;
-  size_t members = 0;
-  size_t up = 0;
-  size_t ran_on = 0;
-  for (const Member& member : map_.members) {
-    if (is_candidate(member) || situation_.forgets(member.id)) continue;
-    ++members;
-    up += member.up ? 1 : 0;
-    bool voted = false;
+  std::vector<Member> unknown;
+  std::vector<Member> in_use;  // Of those that did not vote, the forgotten included.
+  size_t voted = 0;
+  bool one_ran_on = false;
+  bool all_kept_in_touch = count_up(map_) > 0;
+  for (size_t index = 0; index < map_.members.size(); ++index) {
+    const Member& member = map_.members[index];
+    if (is_candidate(member)) continue;
+    bool has_voted = false;
+    bool kept_in_touch = false;
     for (const Presence* voter : voters_) {
-      voted |= voter->member.id == member.id;
-      ran_on += member.up && voter->member.incarnation == member.incarnation ? 1 : 0;
+      const bool ran_on = member.up && voter->member.incarnation == member.incarnation;
+      has_voted |= voter->member.id == member.id;
+      one_ran_on |= ran_on;
+      kept_in_touch |= ran_on && voter->vote.in_touch;
     }
-    if (voted) continue;
+    all_kept_in_touch &= kept_in_touch || !member.up;
+    voted += has_voted ? 1 : 0;
+    if (has_voted) continue;
+    const auto has_part = [index](const Partition& each) { return has_data(each, index); };
+    if (member.up || std::ranges::any_of(map_.partitions, has_part)) in_use.push_back(member);
+    if (situation_.forgets(member.id)) {
+      turnout.forgotten.push_back(member);
+      continue;
+    }
     const bool emptied = std::ranges::any_of(situation_.nodes, [&](const Presence& node) {
       return (node.member.id == member.id || node.member.address == member.address) &&
              !node.stopped && (node.vote.cast || node.cluster != map_.cluster);
     });
     (emptied ? turnout.emptied : turnout.absent).push_back(member);
+    unknown.push_back(member);
   }
-  const bool one_ran_on = ran_on > 0;
-  const bool most_voted = 2 * (turnout.absent.size() + turnout.emptied.size()) < members;
-  const size_t unknown =
-      count_losses(turnout.absent, one_ran_on) + count_losses(turnout.emptied, true);
-  const size_t absent_up = count_losses(those_up(turnout.absent), one_ran_on);
-  const size_t unknown_up = absent_up + count_losses(those_up(turnout.emptied), true);
-  turnout.suffices = unknown == 0 || (one_ran_on && ran_on == up) ||
-                     (unknown < map_.copies ? most_voted || one_ran_on
-                                            : most_voted && absent_up < map_.copies &&
-                                                  (unknown_up < map_.copies || one_ran_on));
+  const bool too_few = !could_take_writes(unknown);
+  const bool none_can_tell = turnout.absent.empty() && voted > unknown.size();
+  turnout.suffices = unknown.empty() || all_kept_in_touch || (one_ran_on && too_few) ||
+                     (none_can_tell && (one_ran_on || too_few));
+  turnout.may_hide_writes = !all_kept_in_touch && could_take_writes(in_use);
   return turnout;
 }
 
@@ -113,12 +132,16 @@ PartitionMap Votes::recovered_map(uint64_t run) const {
   PartitionMap map = map_;
   Term term = 0;
   size_t overruled = 0;
+  const Turnout members = turnout();
+  bool loses_writes = members.may_hide_writes;
   for (const Presence* voter : voters_) {
     const Vote& vote = voter->vote;
     map.epoch = std::max(map.epoch, vote.floor);
     term = std::max(term, vote.top_term + kTermGap);
     map.lineage.insert(map.lineage.end(), vote.lineage.begin(), vote.lineage.end());
+    map.lost_partitions = std::max(map.lost_partitions, vote.lost_partitions);
     overruled += includes(map_.lineage, vote.lineage) ? 0 : 1;
+    loses_writes |= !map_.find(voter->member.id) && !includes(map_.lineage, vote.changed);
   }
   LH_CHECK(term <= kMaxTerm);
   map.lineage = extended(std::move(map.lineage), {run, map.epoch});
@@ -126,8 +149,10 @@ PartitionMap Votes::recovered_map(uint64_t run) const {
     partition.term = term;
     partition.no_room = partition.handover = false;
   }
-  // They were enough to take writes.
-  if (overruled >= map.copies) ++map.lost_partitions;
+  // No segment continues these. One that comes back after all may have gone its own way.
+  for (const Member& member : members.forgotten)
+    map.members[map.find(member.id).value()].progress = UINT64_MAX;
+  if (loses_writes || overruled >= map.copies) ++map.lost_partitions;
   return map;
 }
 

@@ -10,20 +10,22 @@ namespace leasehold::control {
 // may have from a node that did not vote.
 inline constexpr uint32_t kRecoveryGap = 1024;
 
-// How a map's members have voted. Candidates and those that are being forgotten do not count.
+// How a map's members have voted. Candidates do not count.
 struct Turnout {
-  // Whether no write can have been acknowledged under a later map, that no voter knows of.
-  bool suffices = false;
+  bool suffices = false;         // For the map to be put back.
+  bool may_hide_writes = false;  // Those that did not vote were enough to take some by themselves.
   std::vector<Member> absent;
   std::vector<Member> emptied;  // They, or the nodes at their addresses, remember no map.
+  std::vector<Member> forgotten;
 };
 
 class Votes {
  public:
   Votes(const PartitionMap& map, const Situation& situation);
 
-  // The voter that is to put its map back. That is the newest map, or where an old etcd has led
-  // some nodes astray, the one that most voters' maps have led to.
+  // The voter that is to put its map back. That is the newest map. Where the nodes have gone
+  // separate ways, it is the one that undoes no change to any copy. If each would, it is the one
+  // that was put back last, and then the one that most voters' maps have led to.
   const Presence* leader() const;
   Turnout turnout() const;
   bool any_proposes() const;
@@ -34,7 +36,7 @@ class Votes {
   PartitionMap recovered_map(uint64_t run) const;
 
  private:
-  size_t count_losses(const std::vector<Member>& members, bool are_gone) const;
+  bool could_take_writes(const std::vector<Member>& members) const;
 
   const PartitionMap& map_;
   const Situation& situation_;

@@ -61,7 +61,7 @@ Result<Outcome> FakeEtcd::transact(const Transaction& transaction) {
     entries_[write.key] = {write.key, write.value, write.lease, revision_};
     notify(write.key);
   }
-  Outcome outcome{.applied = true, .revision = revision_};
+  Outcome outcome{.applied = true, .revision = revision_, .etcd = id_};
   for (const KeyRange& range : transaction.reads) outcome.reads.push_back(read(range));
   return outcome;
 }
@@ -163,7 +163,7 @@ void FakeLink::search(std::string key, Suits suits, Callback<Search> done) {
            [suits = std::move(suits), done = std::move(done)](const Result<Outcome>& outcome) {
              if (!outcome.ok()) return done(outcome.error());
              const std::vector<Entry>& entries = outcome->reads[0];
-             done(Search{!entries.empty() && suits(entries[0].value), true});
+             done(Search{!entries.empty() && suits(entries[0].value, outcome->etcd), true});
            });
 }
 

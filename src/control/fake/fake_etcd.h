@@ -40,6 +40,9 @@ class FakeEtcd {
   // Goes back to what a copy of it holds. Its revisions go back too.
   void restore(const FakeEtcd& backup);
 
+  // As when it is restored with other members.
+  void change_id() { ++id_; }
+
   // It then refuses every write, but still reads and erases.
   void set_full(bool full) { full_ = full; }
 
@@ -58,6 +61,7 @@ class FakeEtcd {
   std::map<std::string, Entry> entries_;
   std::map<LeaseId, Lease> leases_;
   std::vector<std::weak_ptr<Watch>> watches_;
+  uint64_t id_ = 1;
   Revision revision_ = 1;
   LeaseId last_lease_ = 0;
   bool full_ = false;

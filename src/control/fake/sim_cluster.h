@@ -54,6 +54,12 @@ class SimCluster {
   const PartitionMap& stored_map() const { return stored_; }
   const std::string& violation() const { return violation_; }
   void excuse_violation() { violation_.clear(); }
+  // Only later writes are then expected to be read.
+  void forget_writes() {
+    acknowledged_ = {};
+    excuse_violation();
+    run_for(100ms);
+  }
   bool running(size_t node) const;
   bool serving(size_t node) const;
   bool contested(size_t node) const;  // Of one that is running.
