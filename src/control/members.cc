@@ -127,10 +127,11 @@ bool may_admit_candidate(const Draft& draft, const Member& candidate) {
          draft.time_in_state(candidate) >= kOutsiderWait;
 }
 
-bool has_predecessor(const Draft& draft, const Member& node) {
-  return std::any_of(draft.old.members.begin(), draft.old.members.end(), [&](const Member& member) {
-    return member.address == node.address && !is_candidate(member);
-  });
+std::optional<MemberIndex> predecessor_of(const Draft& draft, const Member& node) {
+  const std::vector<Member>& members = draft.old.members;
+  const auto found = std::ranges::find(members, node.address, &Member::address);
+  if (found == members.end() || is_candidate(*found)) return std::nullopt;
+  return found - members.begin();
 }
 
 void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chain) {
@@ -217,10 +218,12 @@ void admit_members(Draft& draft) {
   for (const auto& [id, node] : draft.newest) {
     if (ids.contains(id) || !addresses.insert(node->member.address).second) continue;
     Member member = newcomer(node->member);
-    const bool succeeds = has_predecessor(draft, member);
-    const bool at_once = !witnessed || succeeds;
+    const std::optional<MemberIndex> predecessor = predecessor_of(draft, member);
+    const bool at_once = !witnessed || predecessor;
     if (at_once) {
-      if (!succeeds) stop_awaiting_one(map, member);
+      const auto inherits = [&](const Partition& each) { return has_data(each, *predecessor); };
+      if (!predecessor || std::ranges::none_of(draft.old.partitions, inherits))
+        stop_awaiting_one(map, member);
       member.rejoin_wait = node->rejoin_wait;
     } else {
       member.incarnation = member.boots = 0;

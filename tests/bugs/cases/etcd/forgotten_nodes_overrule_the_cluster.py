@@ -1,6 +1,6 @@
-"""Five nodes are stopped in turn, and etcd is emptied. The first two are started, and the others are
-forgotten, as the log asks. The two then take writes. The forgotten nodes are started again on their
-segments: they erase etcd, and put their old map back. --control: etcd keeps its data.
+"""Five nodes are stopped in turn, and etcd is emptied. The first two are started, and the others
+are forgotten, as the log asks. The two then take writes. The forgotten nodes are started again on
+their segments: they erase etcd, and put their old map back. --control: etcd keeps its data.
 """
 
 import time

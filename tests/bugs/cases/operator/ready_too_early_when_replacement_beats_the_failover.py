@@ -1,6 +1,6 @@
-"""Machines are replaced one at a time, gated on `ready`. Each is powered off, and its replacement is
-started at once, at a new address. That joins before its predecessor is marked down, so it ends no
---rejoin-wait, and says `ready` while no copy has been made. --control: it starts 3 s later.
+"""Machines are replaced one at a time, gated on `ready`. Each is powered off, and its replacement
+is started at once, at a new address. That joins before its predecessor is marked down, so it ends
+no --rejoin-wait, and says `ready` while no copy has been made. --control: it starts 3 s later.
 """
 
 import time
