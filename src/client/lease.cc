@@ -14,6 +14,8 @@ struct client::ViewState {
   Mapping mapping;  // Its extents side by side, or else a private copy.
   MutableBytes bytes;
   bool zero_copy = false;
+  const bool read_before = holding->whole_read();  // Then the lease counts whatever befalls this.
+  mutable std::atomic<bool> failed_last_check{false};
 };
 
 namespace {
@@ -53,7 +55,12 @@ void View::forget_read() const { state_->holding->forget_read(); }
 
 Result<> View::check() const {
   // A read of no bytes checks all but the checksums, which held when the view was made.
-  LH_TRY(read_one({state_->holding.get()}));
+  Holding& holding = *state_->holding;
+  const Result<uint64_t> checked = read_one({&holding});
+  // Its caller discards a view that fails, and must then find the object again.
+  if (!state_->read_before && state_->failed_last_check.exchange(!checked.ok()) == checked.ok())
+    checked.ok() ? holding.note_read(0, holding.grant.size) : holding.forget_read();
+  LH_TRY(checked);
   return {};
 }
 

@@ -213,7 +213,7 @@ Endpoint* Router::pick_to_ask(Call& call, const Routes& routes, const Endpoint* 
   std::vector<Endpoint*> candidates;
   for (size_t i = 0; i < routes.endpoints.size(); ++i) {
     Endpoint* each = routes.endpoints[i];
-    if (routes.map.members[i].up && each != avoid && !each->suspect(now))
+    if (routes.map.members[i].up && each != avoid && each != failed_last_ && !each->suspect(now))
       candidates.push_back(each);
   }
   // A read that has passed over a slow copy must not then wait for that node's map.
@@ -222,6 +222,8 @@ Endpoint* Router::pick_to_ask(Call& call, const Routes& routes, const Endpoint* 
   if (candidates.empty() && routes.map.cluster != 0) {
     candidates = routes.endpoints;
     std::erase(candidates, avoid);
+    // Heads that wait for a silent node are suspects too, and outlast it as such.
+    if (candidates.size() > 1) std::erase(candidates, failed_last_.load());
     if (candidates.empty()) candidates = seeds_;
   }
   return candidates.empty() ? nullptr : candidates[call.random() % candidates.size()];
@@ -269,12 +271,20 @@ bool Router::refresh(Call& call, const Endpoint* avoid) {
   Call brief = call.briefly(limit);
   if (follow(brief, *routes, *from, newer != nullptr).ok()) {
     refresh_took_ = boot_time() - began;
+    answered_at_ = began;
     failed_refreshes_ = failures_ = 0;
+    failed_last_ = nullptr;
     return true;
   }
   ++failures_;
+  if (routes->map.cluster != 0) failed_last_ = from;
   if (brief.remaining() <= 0s) failed_refreshes_ = std::min(failed_refreshes_ + 1, 3);
   return false;
+}
+
+Result<> Router::bring_up_to_date(Call& call) {
+  while (answered_at_.load() < call.started() && !refresh(call)) LH_TRY(call.pause());
+  return {};
 }
 
 }  // namespace leasehold::client

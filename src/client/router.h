@@ -42,6 +42,8 @@ class Router {
   Result<std::shared_ptr<const Routes>> routes(Call& call);
   // Asks some node other than `avoid` whether the map has changed. True if it answered.
   bool refresh(Call& call, const Endpoint* avoid = nullptr);
+  // Waits until some node has confirmed the map, or sent a newer one, since the call began.
+  Result<> bring_up_to_date(Call& call);
   void note_epoch(Endpoint& from, uint32_t epoch);
 
   uint64_t cluster() const { return cluster_; }  // It takes no lock, so a forked child may ask.
@@ -70,9 +72,11 @@ class Router {
   std::atomic<Endpoint*> has_newer_{nullptr};
   std::atomic<bool> fetching_{false};
   std::atomic<int64_t> refreshed_at_{0};
-  std::atomic<Duration> refresh_took_{0s};  // The last that was answered.
+  std::atomic<Time> answered_at_{Time(0)};  // When the last that was answered began,
+  std::atomic<Duration> refresh_took_{0s};  // and how long it took.
   std::atomic<int> failed_refreshes_{0};    // Since then, of those that timed out.
   std::atomic<int> failures_{0};            // And of any kind.
+  std::atomic<const Endpoint*> failed_last_{nullptr};
   std::atomic<size_t> next_seed_{0};
   mutable Mutex mutex_;
   std::shared_ptr<const Routes> routes_ ABSL_GUARDED_BY(mutex_);

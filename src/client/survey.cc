@@ -54,6 +54,14 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
   const auto routes = call_.core().router.routes(call_);
   LH_TRY(routes);
   routes_ = *routes;
+  // No node is asked about such a partition, so none would tell of a newer map.
+  const auto has_no_copy = [&](const Page& page) {
+    return routes_->partition(page.partition).chain.empty();
+  };
+  if (lasting_ && std::ranges::any_of(pages, has_no_copy)) {
+    LH_TRY(call_.core().router.bring_up_to_date(call_));
+    routes_ = call_.core().router.current();
+  }
   pages_ = pages;
   answered_.assign(pages.size(), 0);
   for (Page& page : pages) {
