@@ -19,6 +19,8 @@ constexpr uint64_t kOwnVictims = 32768;
 constexpr uint64_t kTimerVictims = 32768;
 constexpr Duration kScatteredPause = 100ms;
 constexpr int kPauseInTries = 10;
+// A client's timeout counts from the last word of progress, and may be far shorter than a hold.
+constexpr Duration kProgressInterval = 50ms;
 
 }  // namespace
 
@@ -208,14 +210,13 @@ bool RoomQueue::may_pass(std::list<Request>::iterator end, uint64_t size, Obstac
 bool RoomQueue::try_to_serve(store::Evictor& evictor, std::list<Request>::iterator request) {
   if (request->stage != Stage::kWaiting || !may_pass(request, request->size, Obstacle::kKeep))
     return false;
-  const Time began = clock_.now();
+  request->began = clock_.now();
   store::Effort effort{.victims = kLockedVictims};
   std::optional<store::Room> room = store_.reserve(request->size, evictor, effort);
-  return conclude(*request, std::move(room), effort, began);
+  return conclude(*request, std::move(room), std::move(effort));
 }
 
-bool RoomQueue::conclude(Request& request, std::optional<store::Room> room,
-                         const store::Effort& effort, Time began) {
+bool RoomQueue::conclude(Request& request, std::optional<store::Room> room, store::Effort effort) {
   if (room) {
     grant(request.id, std::move(*room), request.waiter.outlet);
     if (!request.answered) request.waiter.reply(wire::Status::kOk);
@@ -226,9 +227,8 @@ bool RoomQueue::conclude(Request& request, std::optional<store::Room> room,
   request.stage = unfinished        ? Stage::kEvicting
                   : effort.met_dust ? Stage::kScattered
                                     : Stage::kWaiting;
-  request.owed = unfinished ? effort.owed : 0;
-  request.try_at =
-      unfinished ? now : now + std::max(kScatteredPause, kPauseInTries * (now - began));
+  request.effort = unfinished ? std::move(effort) : store::Effort{};
+  request.try_at = now + std::max(kScatteredPause, kPauseInTries * (now - request.began));
   return false;
 }
 
@@ -237,15 +237,15 @@ void RoomQueue::evict_for_waiter(store::Evictor& evictor) {
     evicting_for_ = 0;
     return;
   }
-  store::Effort effort{.victims = kTimerVictims};
+  store::Effort effort;
   uint64_t number = 0;
   uint64_t size = 0;
-  Time began{0};
   {
     const Lock lock(mutex_);
-    began = clock_.now();
+    const Time now = clock_.now();
     const auto request = std::ranges::find_if(queue_, [&](const Request& each) {
-      return each.stage != Stage::kWaiting && each.try_at <= began;
+      return each.stage == Stage::kEvicting ||
+             (each.stage == Stage::kScattered && each.try_at <= now && now < each.deadline);
     });
     const bool evicting = request != queue_.end() && request->stage == Stage::kEvicting;
     evicting_for_ = evicting ? request->size : 0;
@@ -257,12 +257,14 @@ void RoomQueue::evict_for_waiter(store::Evictor& evictor) {
     }
     number = request->number;
     size = request->size;
-    effort.owed = request->owed;
+    if (!evicting) request->began = now;
+    effort = std::move(request->effort);
   }
+  effort.victims = kTimerVictims;
   std::optional<store::Room> room = store_.reserve(size, evictor, effort);
   const Lock lock(mutex_);
   const auto request = std::ranges::find(queue_, number, &Request::number);
-  if (request == queue_.end() || !conclude(*request, std::move(room), effort, began)) return;
+  if (request == queue_.end() || !conclude(*request, std::move(room), std::move(effort))) return;
   dequeue(request);
   recount();
   evicting_for_ = 0;
@@ -318,14 +320,17 @@ void RoomQueue::expire() {
   for (auto request = queue_.begin(); request != queue_.end();) {
     const Duration silence = now - request->asked_at;
     const bool evicting = request->stage == Stage::kEvicting;
-    if ((now >= request->deadline && !evicting) || request->waiter.outlet->closed() ||
-        (request->answered && silence >= hold_)) {
+    // One that was to be sent again must hear its refusal, or it would begin anew.
+    if (request->waiter.outlet->closed() ||
+        (request->answered ? silence >= hold_ : now >= request->deadline && !evicting)) {
       if (!request->answered)
         request->waiter.reply(wire::Status::kFull, 0, why_full(store_, request->size));
       request = dequeue(request);
       continue;
     }
-    if (!request->answered && silence >= hold_ / kRenewalsInAHold) {
+    const Duration renewal = hold_ / kRenewalsInAHold;
+    if (!request->answered &&
+        silence >= (evicting ? std::min(renewal, kProgressInterval) : renewal)) {
       LH_PROBE("room.told_to_ask_again");
       request->waiter.reply(wire::Status::kStale, evicting ? 1 : 0, "there is no room yet");
       request->answered = true;

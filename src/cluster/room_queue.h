@@ -63,7 +63,7 @@ class RoomQueue {
   enum class Stage : uint8_t {
     kWaiting,
     kEvicting,   // It needs more victims than one step allows. Its deadline does not apply.
-    kScattered,  // The bytes are free, but in too many pieces.
+    kScattered,  // The bytes are there, but in too many pieces.
   };
   struct Request {
     uint64_t id;
@@ -75,7 +75,8 @@ class RoomQueue {
     uint64_t number = 0;    // They rise along the queue.
     bool answered = false;  // With kStale. It is then in `answered_`.
     Stage stage = Stage::kWaiting;
-    uint64_t owed = 0;  // See store::Effort.
+    store::Effort effort;  // What its last step has left for the next.
+    Time began{0};         // When the first of those steps did.
     Time try_at{0};
   };
   struct Reservation {
@@ -100,8 +101,8 @@ class RoomQueue {
   bool try_to_serve(store::Evictor& evictor, std::list<Request>::iterator request)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Hands over the room if there is any, and says so. Otherwise it notes what the try has shown.
-  bool conclude(Request& request, std::optional<store::Room> room, const store::Effort& effort,
-                Time began) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool conclude(Request& request, std::optional<store::Room> room, store::Effort effort)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void repay(store::Evictor& evictor, uint64_t taken);
   void answer_question(const wire::Reserve& request, const Waiter& waiter);
   void choose_smaller() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -276,6 +276,12 @@ TEST_F(BetweenSteps, PutsThatComeAndGoEvictNothingOnceEnoughIsFree) {
   EXPECT_EQ(answer_->status, wire::Status::kOk);
 }
 
+TEST_F(BetweenSteps, TheClientSoonHearsOfProgress) {
+  clock_.advance(60ms);
+  rooms_.expire();
+  EXPECT_EQ(answer_->status, wire::Status::kStale);
+}
+
 TEST_F(BetweenSteps, APutThatCannotFitEvictsNothing) {
   EXPECT_FALSE(rooms_.take(evictor_, 0, kMemory + 1));
   EXPECT_EQ(evicted(), 0);
@@ -300,6 +306,57 @@ TEST(TinyObjects, ThatLeaveTooManyHolesAreNotSearchedAgainAfterEachRequest) {
   clock.advance(1s);
   rooms.evict_for_waiter(evictor);
   EXPECT_EQ(answer->status, wire::Status::kOk);
+}
+
+// Kept and plain values lie mixed, each in pieces of 16 bytes.
+class Dust : public testing::Test {
+ protected:
+  static constexpr uint64_t kValues = 272;  // Of each kind.
+  static constexpr uint64_t kValue = 64 * kKiB;
+  static constexpr uint64_t kLarge = kValues * kValue;
+
+  void SetUp() override {
+    if (kSanitized) GTEST_SKIP() << "it takes over a million holes";
+    std::vector<std::optional<store::Room>> taken;
+    for (uint64_t i = 0; i < 2 * kLarge / 16; ++i) taken.push_back(store_->reserve(16, evictor_));
+    for (const bool keep : {true, false}) {
+      for (uint64_t i = keep ? 0 : 1; i < taken.size(); i += 2) taken[i].reset();
+      for (uint64_t i = 0; i < kValues; ++i)
+        ASSERT_TRUE(store_.put_size(fmt::format("{}{}", keep, i), kValue, {.keep = keep}));
+    }
+  }
+
+  // As a client that does not wait, and is slow to ask again.
+  wire::Status reserve() {
+    for (int asked = 0; asked < 100; ++asked) {
+      const auto answer = std::make_shared<Answer>();
+      rooms_.reserve(evictor_, {1, kLarge}, {answer});
+      for (int ticks = 0; ticks < 20; ++ticks) {
+        clock_.advance(60ms);
+        rooms_.evict_for_waiter(evictor_);
+        rooms_.expire();
+      }
+      if (answer->status != wire::Status::kStale) return answer->status.value();
+    }
+    return wire::Status::kStale;
+  }
+
+  store::TestStore store_{2 * kLarge};
+  ManualClock clock_;
+  RoomQueue rooms_{*store_, clock_, 10s};
+  store::Evictor evictor_;
+};
+
+TEST_F(Dust, APutThatWouldNeedTooManyPiecesEvictsNothing) {
+  const uint64_t evicted = store_.count(store::kEvictions);
+  EXPECT_EQ(reserve(), wire::Status::kFull);
+  EXPECT_FALSE(rooms_.take(evictor_, 0, kLarge));
+  EXPECT_EQ(store_.count(store::kEvictions), evicted);
+}
+
+TEST_F(Dust, APutIsServedIfEvictingWouldJoinEnoughOfThem) {
+  for (uint64_t i = 0; i < kValues / 8; ++i) store_.remove(fmt::format("true{}", i));
+  EXPECT_EQ(reserve(), wire::Status::kOk);
 }
 
 TEST_F(Rooms, AQuestionEvictsAndHoldsNothing) {

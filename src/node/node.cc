@@ -187,7 +187,8 @@ class RunningNode final : public Node {
     }
     queues_.observe(store_options);
     auto segment = segment::Segment::open(
-        options_.segment, segment::Geometry::for_memory(options_.memory, options_.max_objects));
+        options_.segment, segment::Geometry::for_memory(options_.memory, options_.max_objects),
+        !alone());
     LH_TRY(segment);
     segment_ = std::move(*segment);
     auto store =

@@ -28,6 +28,7 @@ namespace {
 constexpr const char* kDefaultFolder = "/dev/shm";
 constexpr uint64_t kTypicalObject = 32 * kKiB;
 constexpr uint64_t kTableStep = 16 * kKiB;
+constexpr uint64_t kNotesStep = kMiB;
 constexpr uint32_t kWiped = UINT32_MAX;  // In Header::formatted, for whoever has the file open.
 constexpr int kMadviseCollapse = 25;     // MADV_COLLAPSE, which older C libraries do not name.
 
@@ -150,7 +151,8 @@ Error refusal(const std::string& path, const Error& cause) {
 
 }  // namespace
 
-Result<std::unique_ptr<Segment>> Segment::open(const std::string& path, const Geometry& geometry) {
+Result<std::unique_ptr<Segment>> Segment::open(const std::string& path, const Geometry& geometry,
+                                               bool with_notes) {
   auto segment = std::make_unique<Segment>();
   segment->path_ = path;
   segment->geometry_ = geometry;
@@ -164,14 +166,14 @@ Result<std::unique_ptr<Segment>> Segment::open(const std::string& path, const Ge
   if (auto sealed = ReadOnlyFile::open(name); sealed && same_file(sealed->file, segment->file_))
     segment->sealed_ = std::move(sealed);
   if (path.empty()) unlink(name.c_str());
-  if (const Result<> attached = segment->attach(); !attached.ok()) {
+  if (const Result<> attached = segment->attach(with_notes); !attached.ok()) {
     return refusal(path, attached.error());
   }
   segment->come_alive();
   return segment;
 }
 
-Result<> Segment::attach() {
+Result<> Segment::attach(bool with_notes) {
   const Result<struct stat> status = own_file(file_);
   LH_TRY(status);
   Header header{};
@@ -179,7 +181,7 @@ Result<> Segment::attach() {
   if (header.ever_used()) {
     fchmod(file_.get(), 0600);
     LH_TRY(reserve_fixed_parts());
-    return header.format == kFormat ? Result<>() : migrate();
+    return header.format == kFormat ? Result<>() : migrate(with_notes);
   }
   Result<> formatted = format();
   if (!formatted.ok() && !path_.empty()) (void)discard(file_, path_);
@@ -198,8 +200,15 @@ Result<> Segment::set_length() {
 }
 
 // Each step may be made again, and the last is one store.
-Result<> Segment::migrate() {
+Result<> Segment::migrate(bool with_notes) {
   LH_TRY(set_length());
+  if (with_notes && !reserve_notes(0)) {
+    std::ignore = ftruncate(file_.get(), static_cast<off_t>(geometry_.total()));
+    return fail(Errc::kFull,
+                "an upgrade needs {} more of its file system, for the cluster's map; it is "
+                "unchanged, so free that much, or start the earlier release again",
+                format_size(2 * kNotesStep));
+  }
   Header& header = *at<Header>(0);
   header.boots_in_format_1 = header.boots;
   std::atomic_ref(header.format).store(kFormat);
@@ -354,6 +363,14 @@ Result<std::string> Segment::notes() const {
 
 // Room is taken ahead, so that a file system which fills up later does not keep the node from
 // following its cluster.
+bool Segment::reserve_notes(uint64_t size) {
+  const uint64_t room = std::min(round_up(2 * size + 1, kNotesStep), kNotesRoom);
+  if (room > notes_room_ && allocate(geometry_.notes_offset(0), room) &&
+      allocate(geometry_.notes_offset(1), room))
+    notes_room_ = room;
+  return room <= notes_room_;
+}
+
 Result<> Segment::replace_notes(std::string_view notes) {
   Header& header = *at<Header>(0);
   const NotesEntry entry{.size = static_cast<uint32_t>(notes.size()),
@@ -361,10 +378,7 @@ Result<> Segment::replace_notes(std::string_view notes) {
                          .check = crc32c(as_bytes(notes))};
   if (notes.size() > kNotesRoom)
     return refusal(path_, {Errc::kFull, "the cluster's map is too large for it"});
-  const uint64_t room = std::min(round_up(2 * notes.size() + 1, kMiB), kNotesRoom);
-  if (room > notes_room_ && allocate(geometry_.notes_offset(0), room) &&
-      allocate(geometry_.notes_offset(1), room))
-    notes_room_ = room;
+  reserve_notes(notes.size());
   const auto offset = static_cast<off_t>(geometry_.notes_offset(entry.place));
   if (pwrite(file_.get(), notes.data(), notes.size(), offset) != std::ssize(notes))
     return refusal(path_, {Errc::kFull, "its file system has no room for the cluster's map"});

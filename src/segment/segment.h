@@ -19,8 +19,9 @@ namespace leasehold::segment {
 class Segment final : public Memory {
  public:
   // Opens or makes the segment at `path`, under a new incarnation. An empty path makes an unnamed
-  // one in /dev/shm.
-  static Result<std::unique_ptr<Segment>> open(const std::string& path, const Geometry& geometry);
+  // one in /dev/shm. If it is to have notes, an older one is migrated only once they have room.
+  static Result<std::unique_ptr<Segment>> open(const std::string& path, const Geometry& geometry,
+                                               bool with_notes = false);
   // Frees the pages of the segment at `path`, even if clients still map them, and unlinks it.
   static Result<> wipe(const std::string& path);
   ~Segment() override;
@@ -41,9 +42,10 @@ class Segment final : public Memory {
   bool sealed() const { return sealed_.has_value(); }
 
  private:
-  Result<> attach();
+  Result<> attach(bool with_notes);
   Result<> format();
-  Result<> migrate();
+  Result<> migrate(bool with_notes);
+  bool reserve_notes(uint64_t size);
   Result<> set_length();
   Result<> reserve_fixed_parts();
   void reserve_typical_tables();

@@ -59,7 +59,14 @@ uint64_t Arena::free_in_last(size_t count) const {
   return free;
 }
 
+uint64_t Arena::holes() const {
+  uint64_t holes = 0;
+  for (const Region& region : regions_) holes += region.holes.load(std::memory_order_relaxed);
+  return holes;
+}
+
 void Arena::note_change(Region& region, uint64_t freed) {
+  region.holes.store(region.space.holes(), std::memory_order_relaxed);
   region.free.store(region.free.load(std::memory_order_relaxed) + freed, std::memory_order_relaxed);
   const uint64_t largest = region.space.largest().length;
   if (largest != region.largest.load(std::memory_order_relaxed)) region.largest = largest;

@@ -54,6 +54,7 @@ class Arena {
   void free(Extent extent);
 
   uint64_t free_bytes() const { return free_; }
+  uint64_t holes() const;
   uint64_t capacity() const { return bounds_.length; }
   size_t regions() const { return regions_.size(); }
   uint64_t region_size() const { return region_size_; }
@@ -69,6 +70,7 @@ class Arena {
     FreeSpace space ABSL_GUARDED_BY(mutex);
     alignas(kCacheLine) std::atomic<uint64_t> largest{0};  // Hints that are read without the lock.
     std::atomic<uint64_t> free{0};
+    std::atomic<uint64_t> holes{0};
   };
 
   size_t region_of(uint64_t offset) const;

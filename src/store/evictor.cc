@@ -82,7 +82,7 @@ std::optional<Room> Store::reserve(uint64_t size, Evictor& evictor, Effort& effo
     }
     if (!may_evict) return std::nullopt;
     if (!std::exchange(checked, true) && !could_fit(length, evictor.shard)) return std::nullopt;
-    if (effort.victims == 0) return std::nullopt;
+    if (!check_pieces(length, effort) || effort.victims == 0) return std::nullopt;
     const std::optional<uint64_t> freed = evict_one(evictor);
     if (length >= kManyVictims && freed >= kWorthASurvey) evictor.credit = 0;
     effort.victims -= freed ? 1 : 0;
@@ -115,6 +115,40 @@ bool Store::could_fit(uint64_t length, uint32_t first_shard) const {
     if (evictable >= length) return true;
   }
   return evictable + arena_.free_bytes() >= length;
+}
+
+// The largest of some pieces hold at least their share of the bytes. Pieces that touch only help.
+bool Store::may_need_too_many_pieces(uint64_t length) const {
+  if (length / kGranule <= max_extents(length)) return false;
+  const Usage now = usage();
+  int64_t queued = 0;
+  for (uint32_t shard = 0; shard < kShards; ++shard)
+    queued += occupancy(shard).queued_pieces.load(kRelaxed);
+  const auto suffice = [&](uint64_t bytes, uint64_t pieces) {
+    const double share = static_cast<double>(max_extents(length)) / static_cast<double>(pieces + 1);
+    return static_cast<double>(bytes) * std::min(share, 1.0) >= static_cast<double>(length);
+  };
+  const uint64_t open = now.evictable + now.free;
+  const uint64_t most_gaps =
+      (capacity() - std::min(capacity(), open)) / kGranule + arena_.regions();
+  return open >= length && !suffice(now.evictable, queued) &&
+         !suffice(open, std::min(queued + arena_.holes(), most_gaps));
+}
+
+// False if the value would need too many pieces whatever is evicted, or that is not yet known.
+bool Store::check_pieces(uint64_t length, Effort& effort) {
+  if (effort.few_enough_pieces) return true;
+  if (!effort.holes && may_need_too_many_pieces(length))
+    effort.holes = std::make_unique<HoleSurvey>(bounds_, length);
+  const std::optional<bool> fits =
+      effort.holes ? effort.holes->would_fit(*this, effort.victims) : true;
+  if (!fits) return false;
+  effort.holes.reset();
+  effort.few_enough_pieces = *fits;
+  if (*fits) return true;
+  effort.met_dust = true;
+  effort.victims = std::max<uint64_t>(effort.victims, 1);  // It has finished.
+  return false;
 }
 
 // Points the evictor at the queue and shard of the object whose turn it is. False if there is none.

@@ -25,6 +25,7 @@ class FreeSpace {
   std::optional<Extent> best_fit(uint64_t length) const;
   // To within a bin. Empty if there are none.
   Extent largest() const;
+  size_t holes() const { return by_edge_.size() / 2; }
 
  private:
   static constexpr int kBinBits = 5;

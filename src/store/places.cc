@@ -3,6 +3,9 @@
 namespace leasehold::store {
 namespace {
 
+// A value up to this size counts as one piece, so that a release need not read its record.
+constexpr uint64_t kSeldomCut = 256;
+
 template <typename T>
 void add(std::atomic<T>& counter, int64_t delta) {
   counter.store(counter.load(std::memory_order_relaxed) + delta, std::memory_order_relaxed);
@@ -70,7 +73,10 @@ void Places::account(Object object, int64_t sign) {
   const size_t place = object.slot().place;
   add(occupancy_.bytes[place], bytes);
   if (object.place() == Place::kLeased) head(object.slot().queued).leased_bytes += bytes;
-  if (is_queue(object.place())) add(occupancy_.objects[place], sign);
+  if (!is_queue(object.place())) return;
+  add(occupancy_.objects[place], sign);
+  add(occupancy_.queued_pieces,
+      object.size() <= kSeldomCut ? sign : sign * std::ssize(object.extents()));
 }
 
 void Places::note_front(Place queue) {

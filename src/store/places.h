@@ -29,6 +29,7 @@ struct alignas(kCacheLine) Occupancy {
   std::array<std::atomic<uint64_t>, kPlaces - 1> bytes{};
   std::array<std::atomic<uint32_t>, kQueues> objects{};
   std::array<std::atomic<QueueTime>, kQueues> oldest{};  // Of each queue's front.
+  std::atomic<int64_t> queued_pieces{0};  // The extents of the objects in both queues.
 };
 static_assert(sizeof(Occupancy) == kCacheLine);
 

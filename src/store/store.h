@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "store/hole_survey.h"
 #include "store/large_zone.h"
 #include "store/segment_clock.h"
 #include "store/shard.h"
@@ -39,6 +40,8 @@ struct Effort {
   uint64_t bytes = UINT64_MAX;  // Other threads may take what it frees, so it gives up after these.
   uint64_t owed = 0;            // What is free is dust, and so much more must be freed first.
   bool met_dust = false;
+  std::unique_ptr<HoleSurvey> holes;  // While it is under way.
+  bool few_enough_pieces = false;     // Evicting is known to lead there.
 };
 
 class Store {
@@ -90,6 +93,8 @@ class Store {
   Result<> recover(unsigned threads);
   const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
   bool could_fit(uint64_t length, uint32_t first_shard) const;
+  bool may_need_too_many_pieces(uint64_t length) const;
+  bool check_pieces(uint64_t length, Effort& effort);
   bool survey(Evictor& evictor) const;
   std::optional<uint64_t> evict_one(Evictor& evictor);
 
