@@ -1,7 +1,8 @@
 """Checkpoints of a TransferQueue job: a copy of its samples, or only a list of their versions.
 
-Workers may clear a sample and reuse its index while one is saved. A row is trusted to be its
-sample's own if it did not change meanwhile. Any other needs the put id in the controller's file.
+Writes are paused from before the controller saves. A clear that has begun by then has already told
+the controller, and an index that it frees is not written. So each sample that the controller has
+as ready keeps its rows, and they are trusted to be its own whichever put it has recorded.
 """
 
 import contextlib
@@ -9,31 +10,106 @@ import json
 import os
 import uuid
 import zipfile
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TypeVar
 from urllib.parse import quote, unquote
 
-from leasehold._errors import Error, InvalidArgument
-from leasehold._listing import scan
+from leasehold._errors import Error, InvalidArgument, Unavailable
+from leasehold._listing import ObjectInfo, scan
+from leasehold._pause import Pause
 from leasehold._samples import Cell, Job, Namespace, Place
 
 _BATCH_BYTES = 64 << 20
 _TRUSTED = "trusted.json"
+_FIELDS = "fields.json"
 _T = TypeVar("_T")
 
 
-def save_copy(namespace: Namespace, path: Path, trusted: dict[str, int]) -> None:
-    """Writes a ZIP archive, with each cell's bytes under the name INDEX[GENERATION]/FIELD.bin."""
+class Save:
+    """One checkpoint. Its list of versions comes after the controller's file, and then its copy."""
+
+    def __init__(self, job: Job, folder: Path, *, wait: float) -> None:
+        self.folder = folder
+        self._namespace = job.namespace()
+        self._listed: dict[str, int] = {}
+        # It may wait for room, which only a clear would make, so the pause comes after it.
+        self._keeping_key = self._namespace.keep_for_checkpoint()
+        try:
+            self._pause = Pause(self._namespace.client, job.saving_key, wait=wait)
+        except BaseException:
+            self._let_samples_go()
+            raise
+
+    def write_versions(self, path: Path) -> None:
+        namespace, rows = self._namespace, self._namespace.rows()
+        self._check_pause()
+        versions = {row.key.removeprefix(namespace.prefix): row.version for row in rows}
+        trusted = [key.removeprefix(namespace.prefix) for key in _trusted_keys(namespace, rows)]
+        self._listed = _versions(rows)
+        with path.open("w") as file:
+            json.dump(
+                {"namespace": namespace.prefix, "versions": versions, "trusted": trusted}, file
+            )
+            file.flush()
+            os.fsync(file.fileno())
+        self._pause.linger(self.folder)
+
+    def write_copy(self, path: Path) -> None:
+        self._pause.stay()
+        rows = self._namespace.rows()
+        while True:  # Puts that were under way when the pause began may land meanwhile.
+            _write_archive(self._namespace, path, rows, _trusted_keys(self._namespace, rows))
+            copied, rows = _versions(rows), self._namespace.rows()
+            if not self._listed == copied == _versions(rows):
+                self._check_pause()
+            if _versions(rows).items() <= copied.items():
+                return
+
+    def end_pause(self) -> None:
+        self._pause.end()
+
+    def end(self) -> None:
+        """For a checkpoint that has failed, or has a copy: neither needs the samples to stay."""
+        self.end_pause()
+        self._let_samples_go()
+
+    def _let_samples_go(self) -> None:
+        with contextlib.suppress(Error):
+            self._namespace.client.remove(self._keeping_key)
+
+    def _check_pause(self) -> None:
+        if not self._pause.has_held():
+            raise Unavailable("the save was held up, and the job's writes went on; save again")
+
+
+def _trusted_keys(namespace: Namespace, rows: list[ObjectInfo]) -> list[str]:
+    return [row.key for row in rows if namespace.trusts(row.key, row.version)]
+
+
+def _versions(rows: list[ObjectInfo]) -> dict[str, int]:
+    return {row.key: row.version for row in rows}
+
+
+def save_copy_alone(namespace: Namespace, path: Path) -> None:
+    """For a controller's file that is saved at another time, so no row is trusted."""
+    _write_archive(namespace, path, namespace.rows(), [])
+
+
+def _write_archive(
+    namespace: Namespace, path: Path, rows: list[ObjectInfo], trusted: list[str]
+) -> None:
+    """A ZIP archive, with each row under the name INDEX[GENERATION]/FIELD.bin, oldest first."""
     with path.open("wb") as file:
         with zipfile.ZipFile(file, "w") as archive:
-            for keys in _batches((info.key, info.size) for info in namespace.scan()):
+            for keys in _batches((r.key, r.size) for r in sorted(rows, key=lambda r: r.version)):
                 for key, data in zip(keys, namespace.client.get_many(keys), strict=True):
                     if data is not None:  # Otherwise it has just been cleared.
                         archive.writestr(_name_of(namespace.cell_of(key)), data)
-            unchanged = trusted.items() & namespace.versions().items()
-            names = [_name_of(namespace.cell_of(namespace.prefix + key)) for key, _ in unchanged]
-            archive.writestr(_TRUSTED, json.dumps(names))
+            names = {_name_of(namespace.cell_of(key)) for key in trusted}
+            archive.writestr(_TRUSTED, json.dumps([*names.intersection(archive.namelist())]))
+            archive.writestr(_FIELDS, json.dumps(namespace.fields()))
         file.flush()
         os.fsync(file.fileno())
 
@@ -49,17 +125,19 @@ def _unpack_copy(job: Job, path: Path) -> tuple[Namespace, dict[str, int]]:
             raise InvalidArgument(f"{path} is damaged at {damaged}")
         sizes = {each.filename: each.file_size for each in archive.infolist()}
         trusted = json.loads(archive.read(_TRUSTED)) if sizes.pop(_TRUSTED, 0) else []
+        fields = json.loads(archive.read(_FIELDS)) if sizes.pop(_FIELDS, 0) else []
         cells = {name: Cell.parse(unquote(name.removesuffix(".bin"))) for name in sizes}
         generations = {cell.generation for cell in cells.values()}
         namespace = job.at(Place.after(f"{job.prefix}-{uuid.uuid4().hex[:8]}/", generations))
         keys = {name: namespace.key(*cell) for name, cell in cells.items()}
         versions: dict[str, int] = {}
         try:
-            for field in {cell.field for cell in cells.values()}:
+            for field in dict.fromkeys([*fields, *(cell.field for cell in cells.values())]):
                 namespace.number_of(field)
-            for names in _batches(sizes.items()):
-                stored = namespace.put((keys[name], archive.read(name)) for name in names)
-                versions.update(zip(names, stored, strict=True))
+            for each in _in_rounds(cells):
+                for names in _batches((name, sizes[name]) for name in each):
+                    stored = namespace.put((keys[name], archive.read(name)) for name in names)
+                    versions.update(zip(names, stored, strict=True))
         except BaseException:
             _discard(namespace)
             raise
@@ -73,14 +151,14 @@ def _discard(namespace: Namespace) -> None:
         namespace.leave()
 
 
-def save_versions(namespace: Namespace, path: Path, trusted: dict[str, int]) -> None:
-    """`trusted` is from before the controller saved."""
-    versions = namespace.versions()
-    unchanged = [key for key, _ in trusted.items() & versions.items()]
-    with path.open("w") as file:
-        json.dump({"namespace": namespace.prefix, "versions": versions, "trusted": unchanged}, file)
-        file.flush()
-        os.fsync(file.fileno())
+def _in_rounds(cells: dict[str, Cell]) -> Iterable[list[str]]:
+    """The first name of each sample, then the second, and so on. Its rows keep their order so."""
+    rounds: defaultdict[int, list[str]] = defaultdict(list)
+    seen: Counter[int] = Counter()
+    for name, cell in cells.items():
+        rounds[seen[cell.sample]].append(name)
+        seen[cell.sample] += 1
+    return rounds.values()
 
 
 class Load:

@@ -182,6 +182,12 @@ def read(
     return columns, stamps
 
 
+def read_stamps(leased: Leased, keys: Sequence[str]) -> list[Stamp]:
+    headers = [bytearray(_HEADER.size) for _ in keys]
+    leased.read(keys, headers)
+    return [_unpack(bytes(header))[1] for header in headers]
+
+
 def _assemble(raw: _arrays.Raw, rows: list[_Row | None], places: list[memoryview]) -> Any:
     if shapes := _joinable_shapes(rows):
         return _join(raw, shapes)

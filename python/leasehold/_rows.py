@@ -13,7 +13,7 @@ from leasehold import _columns
 from leasehold._errors import Error, InvalidArgument, LeaseInvalid, Unavailable
 from leasehold._leased import Leased
 from leasehold._samples import Job, Namespace
-from leasehold._stamps import Stamp, is_torn
+from leasehold._stamps import Row, Stamp, is_behind, is_torn
 
 _READ_ATTEMPTS = 8
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.001, 0.2
@@ -32,7 +32,7 @@ def write(job: Job, columns: dict[str, Any], indexes: list[int], wait: float) ->
             raise InvalidArgument(f"{field!r} has {len(rows)} rows for {len(indexes)} samples")
         for index, key, row in zip(indexes, namespace.keys(field, indexes), rows, strict=True):
             samples[index][key] = row
-    _put_whole(namespace, [*samples.values()], wait)
+    _put_whole(namespace, [*samples.values()], stamp.put, wait)
     now, is_ours = job.look_up()
     if not is_ours or now.place != namespace.place:
         # A load that is under way may fail yet, and these may have replaced the job's own rows.
@@ -43,22 +43,45 @@ def write(job: Job, columns: dict[str, Any], indexes: list[int], wait: float) ->
     return stamp.put
 
 
-def _put_whole(namespace: Namespace, samples: list[dict[str, Any]], wait: float) -> None:
-    """Two puts of one sample may each win some fields. The last to write then writes again."""
+def _put_whole(namespace: Namespace, samples: list[dict[str, Any]], put: int, wait: float) -> None:
+    """Two puts of one sample may each win some fields. The last to write then writes the rest."""
     deadline = time.monotonic() + wait
+    cells = {key: row for sample in samples for key, row in sample.items()}
+    versions = dict(zip(cells, namespace.put(cells.items()), strict=True))
+    if len(cells) == len(samples):
+        return
     for pause in _pauses():
-        cells = {key: row for sample in samples for key, row in sample.items()}
-        versions = dict(zip(cells, namespace.put(cells.items()), strict=True))
-        if len(cells) == len(samples):
-            return
-        with Leased(namespace.client, [*cells]) as leased:
-            is_own = {key: lease.version == versions[key] for key, lease in leased.leases.items()}
-        samples = [each for each in samples if {*map(is_own.get, each)} == {True, False}]
-        if not samples:
-            return
+        with contextlib.suppress(LeaseInvalid):
+            if not (lost := _lost_rows(namespace, samples, put, versions)):
+                return
+            versions.update(zip(lost, namespace.put(lost.items()), strict=True))
+            samples = [each for each in samples if any(key in lost for key in each)]
         if time.monotonic() > deadline:
             raise Unavailable(f"other puts keep replacing some fields beside {min(samples[0])}")
         time.sleep(pause)
+
+
+def _lost_rows(
+    namespace: Namespace, samples: list[dict[str, Any]], put: int, versions: dict[str, int]
+) -> dict[str, Any]:
+    """This put's rows for the keys that are behind another of its rows."""
+    with Leased(namespace.client, [*itertools.chain(*samples)]) as leased:
+        is_own = {key: lease.version == versions[key] for key, lease in leased.leases.items()}
+        shared = [each for each in samples if {*map(is_own.get, each)} == {True, False}]
+        keys = [*itertools.chain(*shared)]
+        stamps = _columns.read_stamps(leased, keys)
+    rows = {key: _row(namespace, leased, key, s) for key, s in zip(keys, stamps, strict=True)}
+    return {
+        key: sample[key]
+        for sample in shared
+        for key in sample
+        if any(is_behind(rows[key], rows[own]) for own in sample if rows[own].stamp.put == put)
+    }
+
+
+def _row(namespace: Namespace, leased: Leased, key: str, stamp: Stamp) -> Row:
+    version = leased.leases[key].version if namespace.orders_rows() else None
+    return Row(namespace.number_of(namespace.cell_of(key).field), stamp, version)
 
 
 def read(
@@ -105,9 +128,7 @@ def _read_once(
                 key, leased.leases[key].version
             ):
                 raise StorageKeyNotFoundError(f"{key} is not the row of the checkpoint")
-            if key != wanted[field][at][0]:
-                rows[field] = stamp._replace(fields=0), recorded  # Its job had other numbers.
-        if is_torn({namespace.number_of(field): row for field, row in rows.items()}):
+        if is_torn([_row(namespace, leased, keys[f][at], stamps[f][at]) for f in fields]):
             return columns, index
     return columns, None
 

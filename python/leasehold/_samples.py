@@ -5,6 +5,7 @@ generation, which reads the rows of earlier ones but writes only its own. So a l
 that had the samples before cannot replace any row that has been put since.
 
     PREFIX/JOB.home                           the job's place, once it has loaded a checkpoint
+    PREFIX/JOB.saving                         a checkpoint is being saved, so writes wait
     NAMESPACE/{GROUP}/INDEX[GENERATION]/FIELD one field of one sample
     NAMESPACE/fields/N                        the name of the N-th field
     NAMESPACE/trusted[GENERATION]             the earlier rows that are surely their samples' own
@@ -67,6 +68,7 @@ class Namespace:
         self._checkpointed = f"{self.prefix}checkpointed"
         self.trusted_key = f"{self.prefix}trusted{self.generation}"
         self._trusted: dict[str, int] | None = None
+        self._orders_rows: bool | None = None
         self._options = options
         # Jobs spread differently.
         self._cells = f"{self.prefix}{{{zlib.crc32(self.prefix.encode()):x}-"
@@ -85,9 +87,21 @@ class Namespace:
     def scan(self) -> Iterator[ObjectInfo]:
         return scan(self.client, self._cells, whole=True)
 
-    def versions(self) -> dict[str, int]:
-        """Of every row, by its key without the prefix."""
-        return {info.key.removeprefix(self.prefix): info.version for info in self.scan()}
+    def rows(self) -> list[ObjectInfo]:
+        """Those that a read would find. Another generation's may lie behind one."""
+        cells = ((self.cell_of(info.key), info) for info in self.scan())
+        newest = {
+            (cell.sample, cell.field): info
+            for cell, info in sorted(cells, key=lambda each: each[0].generation)
+            if cell.generation in self.place.generations
+        }
+        return [*newest.values()]
+
+    def orders_rows(self) -> bool:
+        """Whether a sample's versions tell which row landed first: not if groups are off."""
+        if self._orders_rows is None:
+            self._orders_rows = all(node.get("groups", True) for node in self.client.stats())
+        return self._orders_rows
 
     def trusts(self, key: str, version: int) -> bool:
         """Whether that row is its sample's own, whichever put the controller has recorded."""
@@ -97,15 +111,10 @@ class Namespace:
             self._trusted = json.loads(self.client.get(self.trusted_key) or "{}")
         return self._trusted.get(key.removeprefix(self.prefix)) == version
 
-    def trusted_versions(self) -> dict[str, int]:
-        return {
-            name: v for name, v in self.versions().items() if self.trusts(self.prefix + name, v)
-        }
-
     def number_of(self, field: str) -> int:
         """Gives a field that is new to the job the next number."""
         while field not in (fields := self._fields):
-            if field not in (fields := self._catch_up()):
+            if field not in (fields := self.fields()):
                 self.note(self._field_key(len(fields)), field, if_absent=True)
         return fields.index(field)
 
@@ -120,7 +129,7 @@ class Namespace:
 
     def clear(self, indexes: list[int]) -> None:
         """TransferQueue names only the fields that the samples share, so this tries them all."""
-        fields = self._catch_up()
+        fields = self.fields()
         for generation in reversed(self.place.generations):  # No older row may show through.
             self.client.remove_many(
                 [self.key(index, generation, field) for field in fields for index in indexes]
@@ -138,7 +147,8 @@ class Namespace:
         else:
             self.client.remove_prefix(self.prefix)
 
-    def _catch_up(self) -> tuple[str, ...]:
+    def fields(self) -> tuple[str, ...]:
+        """In the order of their numbers."""
         fields = self._fields
         while (field := self.client.get(self._field_key(len(fields)))) is not None:
             self._fields = fields = (*fields, field.decode())
@@ -157,6 +167,7 @@ class Job:
         self._client = client
         self._options = options
         self._home_key = f"{self.prefix}.home"
+        self.saving_key = f"{self.prefix}.saving"
         self._first = Place(f"{self.prefix}/")
         self._namespace = self.at(self._first)
 

@@ -6,7 +6,7 @@ So a put stamps its rows, and the controller records the same id with each cell,
 
 import secrets
 import struct
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 _FIELD_BITS = 56
@@ -34,19 +34,24 @@ class Stamp(NamedTuple):
         return bool(self.fields >> (field_number % _FIELD_BITS) & 1)
 
 
-def is_torn(rows: Mapping[int, tuple[Stamp, int | None]]) -> bool:
-    """Whether one sample's rows, by field number, show only a part of some put.
+class Row(NamedTuple):
+    field: int
+    stamp: Stamp
+    version: int | None  # None if a sample's rows are not on one node, and so have no order.
 
-    Each comes with the put that the controller has recorded for it, if it has.
-    A field may differ from the others because a later put wrote it alone. It is no such field if
-    its own put wrote the other too, or if the controller knows it, and not yet the other.
+
+def is_behind(row: Row, other: Row) -> bool:
+    """Whether the put that wrote `other` has yet to replace `row`, of the same sample.
+
+    It has no claim on a row that has landed since, whose put then counts as the later one.
     """
-    for field, (stamp, recorded) in rows.items():
-        is_newer = recorded is not None and recorded != stamp.put
-        for other_field, (other, other_recorded) in rows.items():
-            if other.put == stamp.put or not stamp.wrote(other_field):
-                continue
-            is_other_known = other_recorded == other.put
-            if other.wrote(field) or (is_newer and is_other_known):
-                return True
-    return False
+    if row.stamp.put == other.stamp.put or not other.stamp.wrote(row.field):
+        return False
+    if row.version is None or other.version is None:
+        return row.stamp.wrote(other.field)
+    return row.version < other.version
+
+
+def is_torn(rows: Sequence[Row]) -> bool:
+    """Whether one sample's rows show only a part of some put."""
+    return any(is_behind(row, other) for row in rows for other in rows)

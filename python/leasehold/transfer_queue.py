@@ -4,6 +4,7 @@ Each field of each sample is one kept object, under a prefix that names the job,
 cluster. Nothing is evicted: a sample stays until TransferQueue clears it.
 """
 
+import asyncio
 import functools
 import os
 from collections.abc import Awaitable, Callable
@@ -18,9 +19,9 @@ from transfer_queue.storage.bootstrap import StorageBootstrapProvider
 from transfer_queue.storage.managers.base import StorageManager, StorageManagerFactory
 
 from leasehold import _checkpoints, _columns, _rows, aio
-from leasehold._errors import InvalidArgument
+from leasehold._errors import Full, InvalidArgument
 from leasehold._native import Client
-from leasehold._samples import Job
+from leasehold._samples import Job, Namespace
 
 __all__ = ["LeaseholdStorageManager"]
 
@@ -28,6 +29,7 @@ _BACKEND = "Leasehold"
 _CLIENT_SETTINGS = ("addresses", "transport", "timeout", "secret_file")
 _SETTINGS = (*_CLIENT_SETTINGS, "prefix", "wait", "ttl")
 _WRITE_TIME = 10.0  # What a call allows another's put of its sample, beyond its wait for room.
+_POLL_SECONDS = 0.1
 _COPY_FILE = "leasehold_samples.zip"
 _VERSIONS_SUFFIX = ".leasehold.json"  # Beside the file of the controller's state.
 
@@ -65,14 +67,12 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
     def __init__(self, controller_info: Any, config: Any, zmq_context: Any = None) -> None:
         _check(config)
         self._client = Client(**{name: config[name] for name in _CLIENT_SETTINGS if name in config})
-        wait = config.get("wait", 60.0)
+        self._wait = wait = config.get("wait", 60.0)
         self._patience = wait + _WRITE_TIME
         options = {"keep": True, "wait": wait, "ttl": config.get("ttl")}
         prefix = config.get("prefix", "transfer-queue")
         self._job = Job(self._client, prefix, controller_info.id, options)
-        # A checkpoint is saved in two calls. The first leaves its folder, the key that keeps its
-        # samples, and the rows that it trusts.
-        self._saving: tuple[Path | None, str, dict[str, int]] = None, "", {}
+        self._saving: _checkpoints.Save | None = None  # A checkpoint is saved in two calls.
         super().__init__(controller_info, config)
         if (started := (controller_info.id, os.getpid())) in _started:
             _started.remove(started)
@@ -86,8 +86,8 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
             raise InvalidArgument(f"{data.batch_size[0]} samples were given for {len(indexes)}")
         if not indexes:
             return
-        # A call with a `wait` takes none of the threads that clears need in order to make room.
-        schema, put = await aio.call(self._write, data, indexes, data_parser, wait=self._patience)
+        schema, columns = await aio.call(_columns_of, data, data_parser)
+        put = await self._write(columns, indexes)
         cells = dict.fromkeys(indexes, dict.fromkeys(schema, f"{put:x}"))
         for own in metadata._custom_backend_meta:  # The caller may read by it.
             own.update(cells[indexes[0]])
@@ -105,10 +105,19 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         return TensorDict(columns, batch_size=metadata.size)
 
     async def clear_data(self, metadata: BatchMeta) -> None:
+        await self._await_save()
         await aio.call(lambda: self._job.namespace().clear(metadata.global_indexes))
 
     async def save_checkpoint(self, checkpoint_dir: str) -> None:
-        await aio.call(self._save_copy, Path(checkpoint_dir, _COPY_FILE))
+        path = Path(checkpoint_dir, _COPY_FILE)
+        if (saving := self._saving) is None or saving.folder != path.parent:
+            await aio.call(lambda: _checkpoints.save_copy_alone(self._job.namespace(), path))
+            return
+        self._saving = None
+        try:
+            await aio.call(saving.write_copy, path)
+        finally:
+            await aio.call(saving.end)
 
     async def load_checkpoint(self, checkpoint_dir: str) -> None:
         """The samples are loaded with the controller's file beside them, so both or neither are."""
@@ -117,33 +126,45 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
     def close(self) -> None:
         """For the client of the `tq.init()` that started the job, this removes its samples."""
         super().close()
+        if self._saving is not None:
+            self._saving.end_pause()
         if self._ends_job_in == os.getpid():
             self._ends_job_in = None
             self._job.end()
 
-    def _write(
-        self, data: TensorDict, indexes: list[int], parser: Callable[[Any], Any] | None, wait: float
-    ) -> tuple[dict[str, Any], int]:
-        schema = _schema(data)
-        columns = {field: _columns.column_of(data, field) for field in schema}
-        if parser is not None:
-            columns = _parse(parser, columns)
-        return schema, _rows.write(self._job, columns, indexes, wait)
+    async def _await_save(self) -> bool:
+        """Waits while any process saves a checkpoint, and says whether one did."""
+        before: Namespace | None = None
+        while await aio.call(self._client.contains, self._job.saving_key):
+            if before is None:
+                before = await aio.call(self._job.namespace)
+            await asyncio.sleep(_POLL_SECONDS)
+        if before and before.place != (await aio.call(self._job.namespace)).place:
+            raise InvalidArgument(f"a checkpoint was loaded during a write to {before.prefix}")
+        return before is not None
 
-    def _save_copy(self, path: Path) -> None:
-        folder, key, trusted = self._saving
-        is_second_half = folder == path.parent
-        _checkpoints.save_copy(self._job.namespace(), path, trusted if is_second_half else {})
-        if is_second_half:  # This checkpoint does not need the samples to stay after all.
-            self._saving = None, "", {}
-            self._client.remove(key)
+    async def _write(self, columns: dict[str, Any], indexes: list[int]) -> int:
+        await self._await_save()
+        while True:
+            try:
+                # A call with a `wait` takes none of the threads that clears need to make room.
+                return await aio.call(_rows.write, self._job, columns, indexes, wait=self._patience)
+            except Full:
+                if not await self._await_save():  # Otherwise the clears were held off.
+                    raise
 
     async def _around_save(self, save: Callable[[], Awaitable[None]], versions: Path) -> None:
-        namespace = await aio.call(self._job.namespace)
-        trusted = await aio.call(namespace.trusted_versions)
-        await save()
-        self._saving = versions.parent, await aio.call(namespace.keep_for_checkpoint), trusted
-        await aio.call(_checkpoints.save_versions, namespace, versions, trusted)
+        if self._saving is not None:  # Its folder may have been made anew for this one.
+            await aio.call(self._saving.end_pause)
+        self._saving = None
+        saving = await aio.call(_checkpoints.Save, self._job, versions.parent, wait=self._wait)
+        try:
+            await save()
+            await aio.call(saving.write_versions, versions)
+        except BaseException:
+            await aio.call(saving.end)
+            raise
+        self._saving = saving
 
     async def _around_load(self, load: Callable[[], Awaitable[None]], versions: Path) -> None:
         move = await aio.call(
@@ -179,6 +200,15 @@ def _wrap(
             await call()
 
     return wrapped
+
+
+def _columns_of(
+    data: TensorDict, parser: Callable[[Any], Any] | None
+) -> tuple[dict[str, Any], dict[str, Any]]:
+    """The schema, and the columns."""
+    schema = _schema(data)
+    columns = {field: _columns.column_of(data, field) for field in schema}
+    return schema, columns if parser is None else _parse(parser, columns)
 
 
 def _parse(parser: Callable[[Any], Any], columns: dict[str, Any]) -> dict[str, Any]:

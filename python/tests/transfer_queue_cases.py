@@ -22,7 +22,7 @@ import leasehold
 import leasehold.transfer_queue
 import offline
 import values
-from leasehold import _rows, _samples, local
+from leasehold import _columns, _rows, _samples, _stamps, local
 from values import form_of
 
 KEYS = ["a", "b", "c"]
@@ -324,6 +324,25 @@ def test_two_puts_that_cross_leave_one_of_them_whole(cache):
     patch.start()
     _rows.write(job, pair(1), [0], 10)
     assert _rows.read(job, ["x", "y"], [0], [{}], 0) == {"x": 1, "y": 1}
+    job.end()
+
+
+@pytest.mark.parametrize("later", ["y", "xy"])
+def test_a_put_does_not_write_again_over_one_that_began_after_it_had_landed(cache, later):
+    job, put = _samples.Job(cache, "overtaken", "job", {}), _samples.Namespace.put
+
+    def overtaken(namespace, cells):
+        patch.stop()
+        versions = put(namespace, cells)
+        stamp = _stamps.Stamp.new(map(namespace.number_of, later))
+        [key], [row] = namespace.keys("y", [0]), _columns.split(torch.tensor([2]), stamp)
+        put(namespace, [(key, row)])
+        return versions
+
+    patch = mock.patch.object(_samples.Namespace, "put", overtaken)
+    patch.start()
+    _rows.write(job, pair(1), [0], 10)
+    assert _rows.read(job, ["y"], [0], [{}], 0) == {"y": 2}
     job.end()
 
 

@@ -13,7 +13,7 @@ from tensordict import NonTensorStack, TensorDict
 import leasehold
 import leasehold.transfer_queue
 import offline
-from leasehold import _checkpoints, _rows, _samples, local
+from leasehold import _checkpoints, _pause, _rows, _samples, local
 from waiting import until
 
 KEYS = ["a", "b"]
@@ -104,24 +104,65 @@ def test_a_job_restarts_from_a_checkpoint_without_storage(node, tmp_path):
     tq.close()
 
 
+def save_while(action, folder, include_storage):
+    """The action comes just after the controller has saved, and has a second to take effect."""
+    rows, begun = _samples.Namespace.rows, []
+
+    def late(namespace):
+        if not begun and (folder.parent / f"{folder.name}.tmp" / "controller_state.pkl").exists():
+            begun.append(action())
+            ray.wait(begun, timeout=1)
+        return rows(namespace)
+
+    with mock.patch.object(_samples.Namespace, "rows", late):
+        tq.save_checkpoint(folder, include_storage=include_storage)
+    ray.get(begun[0], timeout=2)
+
+
 @pytest.mark.parametrize("include_storage", [True, False])
 def test_an_index_that_is_reused_during_a_save_gives_no_other_sample(
     node, tmp_path, include_storage
 ):
     restart(node)
     tq.kv_batch_put(KEYS, "train", DATA)
-    save_versions, worker = _checkpoints.save_versions, Worker.remote()
-
-    def late(*arguments):
-        ray.get(worker.reuse_index_of_a.remote())
-        save_versions(*arguments)
-
-    with mock.patch.object(_checkpoints, "save_versions", late):
-        tq.save_checkpoint(tmp_path / "saved", include_storage=include_storage)
+    worker = Worker.remote()
+    ray.get(worker.read.remote(["a"]))
+    save_while(worker.reuse_index_of_a.remote, tmp_path / "saved", include_storage)
+    assert read(["z"])["x"] == [9]
     tq.load_checkpoint(tmp_path / "saved")
     assert read(["b"])["x"] == [2]
-    with pytest.raises(tq.StorageKeyNotFoundError):
-        read(["a"])
+    if include_storage:
+        assert read(["a"]) == {"x": [1], "odd/{name}": ["one"]}
+    else:
+        with pytest.raises(tq.StorageKeyNotFoundError):
+            read(["a"])
+
+
+def test_a_save_that_stalls_for_longer_than_writes_wait_fails(node, tmp_path):
+    restart(node)
+    tq.kv_batch_put(KEYS, "train", DATA)
+    worker = Worker.remote()
+    ray.get(worker.read.remote(["a"]))
+    with mock.patch.object(_pause, "_TTL", 0.2), pytest.raises(Exception, match="save again"):
+        save_while(worker.reuse_index_of_a.remote, tmp_path / "saved", True)
+    assert ray.get(worker.read.remote(["z"])) == [9]
+
+
+def test_a_copy_has_the_whole_of_a_put_that_was_under_way(node, tmp_path):
+    restart(node)
+    tq.kv_batch_put(KEYS, "train", DATA)
+    job, write = tq.get_client().storage_manager._job, _checkpoints._write_archive
+
+    def beside_a_put(*arguments):
+        write(*arguments)
+        patch.stop()
+        _rows.write(job, {"x": torch.tensor([7]), "odd/{name}": ["seven"]}, [0], 1)
+
+    patch = mock.patch.object(_checkpoints, "_write_archive", beside_a_put)
+    patch.start()
+    tq.save_checkpoint(tmp_path / "saved")
+    tq.load_checkpoint(tmp_path / "saved")
+    assert read(["a"]) == {"x": [7], "odd/{name}": ["seven"]}
 
 
 def test_a_load_that_fails_leaves_the_job_as_it_was(node, client, tmp_path):
