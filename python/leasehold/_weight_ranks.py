@@ -5,6 +5,7 @@ that very call, at the same step, take part. So no part of a set comes from anot
 Every key here has a ttl, and ID is new for each rank and publish.
 
     NAME/.call/RUN                the leader's ID and step, until all have joined
+    NAME/.came/RUN/RANK           a rank's ID and step, until it leaves; it outlasts one that dies
     NAME/.ranks/ID/alive          runs out if that rank dies
     NAME/.ranks/LEADER/RANK       a rank's ID, step and world size, and its offer or refusal
     NAME/.ranks/ID/orders         the draft's ticket, and which arrays to write and to compare
@@ -16,6 +17,7 @@ In the place of any of the last three may come an error, which the rank that wai
 
 import contextlib
 import json
+import os
 import secrets
 import time
 from collections.abc import Iterator, Sequence
@@ -25,7 +27,7 @@ from leasehold import _errors
 from leasehold._errors import Error, InvalidArgument, Unavailable
 from leasehold._native import Client, Heartbeat, Writer
 from leasehold._weight_index import Offer, Orders, Written
-from leasehold._weight_runs import Process, Run
+from leasehold._weight_runs import Ages, Process, Run
 
 # A rank that is silent for this long is taken for dead. It is longer than a failover takes.
 SILENCE_SECONDS = 20.0
@@ -56,6 +58,7 @@ class _Join(NamedTuple):
     process: Process | None
     world_size: int
     offer: Any  # Or a str that says why the rank has none.
+    ages: Ages
 
 
 class _Rank:
@@ -66,7 +69,17 @@ class _Rank:
         self._call = f"{seat.name}/.call/{seat.run.id}"
         self._sent: dict[str, Any] = {}
         self._sent_at = 0.0
-        self._deadline = time.monotonic() + seat.timeout
+        self._began = time.monotonic()
+        self._deadline = self._began + seat.timeout
+        self._own_call = _Call(self._id, seat.step or 0, seat.run.process)
+        self._pid = os.getpid()
+
+    def _is_inherited(self) -> bool:
+        """A child that a signal handler has forked leaves the publish to its parent."""
+        return os.getpid() != self._pid
+
+    def _came_key(self, rank: int) -> str:
+        return f"{self._seat.name}/.came/{self._seat.run.id}/{rank}"
 
     def _key(self, rank_id: str, topic: object) -> str:
         return f"{self._seat.name}/.ranks/{rank_id}/{topic}"
@@ -124,6 +137,17 @@ class _Rank:
     def _is_alive(self, rank_id: str) -> bool:
         return self._client.contains(self._key(rank_id, "alive"))
 
+    def _check_for_dead(self, absent: list[int]) -> None:
+        """Raises if one of these ranks came to this step, and died before it was met."""
+        if time.monotonic() < self._began + SILENCE_SECONDS:
+            return
+        stored = self._client.get_many([self._came_key(rank) for rank in absent])
+        came = {r: _Call(*json.loads(each)) for r, each in zip(absent, stored, strict=True) if each}
+        for rank, call in came.items():
+            is_awaited = call.step == self._own_call.step and self._seat.run.has_met(call.process)
+            if is_awaited and not self._is_alive(call.id):
+                raise self._missed(f"rank {rank} has gone")
+
     def _missed(self, why: str) -> Unavailable:
         return Unavailable(
             f"step {self._seat.step} of {self._seat.name!r} was not published: {why}"
@@ -131,14 +155,16 @@ class _Rank:
 
     @contextlib.contextmanager
     def _alive(self) -> Iterator[None]:
-        key = self._key(self._id, "alive")
+        key, came = self._key(self._id, "alive"), self._came_key(self._seat.rank)
         heartbeat = Heartbeat.start(self._client, key, SILENCE_SECONDS, self._seat.wait)
         try:
             with heartbeat:
+                self._put({came: self._own_call})
                 yield
         finally:
-            with contextlib.suppress(Unavailable):
-                self._client.remove(key)
+            if not self._is_inherited():
+                with contextlib.suppress(Unavailable):
+                    self._client.remove_many([came, key])
 
 
 class Leader(_Rank):
@@ -155,7 +181,8 @@ class Leader(_Rank):
             try:
                 yield self
             except BaseException as error:
-                self._put_error(self._keys(self._awaited), error)
+                if not self._is_inherited():
+                    self._put_error(self._keys(self._awaited), error)
                 raise
 
     def _keys(self, topic: str) -> list[str]:
@@ -176,7 +203,7 @@ class Leader(_Rank):
     def _call_ranks(self) -> None:
         seat = self._seat
         joins = {rank: self._key(self._id, rank) for rank in range(1, seat.world_size)}
-        self._put({self._call: _Call(self._id, seat.step or 0, seat.run.process)})
+        self._put({self._call: self._own_call})
         try:
             while absent := [rank for rank in joins if rank not in self._joined]:
                 if time.monotonic() > self._deadline:
@@ -184,23 +211,32 @@ class Leader(_Rank):
                 alive = self._client.contains_many(self._keys("alive"))
                 if not all(alive):
                     raise self._missed(f"rank {sorted(self._joined)[alive.index(False)]} has gone")
+                self._check_for_dead(absent)
                 found = self._client.get_many([joins[rank] for rank in absent], wait=_POLL_SECONDS)
                 self._admit(
                     {r: _Join(*json.loads(j)) for r, j in zip(absent, found, strict=True) if j}
                 )
         finally:
-            with contextlib.suppress(Unavailable):
-                mine = (
-                    [self._call] if (call := self._current_call()) and call.id == self._id else []
-                )
-                self._client.remove_many([*mine, *joins.values()])
+            if not self._is_inherited():
+                with contextlib.suppress(Unavailable):
+                    if (call := self._current_call()) and call.id == self._id:
+                        self._client.remove(self._call)
+                    self._client.remove_many(joins.values())
         for join in self._joined.values():
             seat.run.note(join.process)
 
+    def _is_of_this_run(self, join: _Join) -> bool:
+        run = self._seat.run
+        return run.has_met(join.process) or (
+            run.admits(join.process) and run.overlaps(Ages(*join.ages))
+        )
+
     def _admit(self, joins: dict[int, _Join]) -> None:
         seat, step = self._seat, self._seat.step or 0
-        for rank in [rank for rank, join in joins.items() if not seat.run.admits(join.process)]:
-            self._turn_away(rank, joins.pop(rank), "it is of another run")
+        for rank in [rank for rank, join in joins.items() if not self._is_of_this_run(join)]:
+            self._turn_away(
+                rank, joins.pop(rank), "it is of another run, or else all ranks need run="
+            )
         self._joined |= {rank: join for rank, join in joins.items() if join.step == step}
         for rank, join in joins.items():
             if join.step > step:
@@ -213,9 +249,9 @@ class Leader(_Rank):
                 )
 
     def _turn_away(self, rank: int, join: _Join, why: str) -> None:
-        self._client.remove(self._key(self._id, rank))
         error = Unavailable(f"step {join.step} was not published: {why}")
         self._put_error([self._key(join.id, "orders")], error)
+        self._client.remove(self._key(self._id, rank))
 
     def send_orders(self, ticket: str, orders: list[Orders]) -> None:
         messages = [{"ticket": ticket, "orders": each} for each in orders[1:]]
@@ -250,7 +286,7 @@ class Follower(_Rank):
             try:
                 yield self
             except BaseException as error:
-                if self._writer is not None:
+                if self._writer is not None and not self._is_inherited():
                     if not self._reported:
                         self._put_error([self._key(self._id, "written")], error)
                     with contextlib.suppress(Unavailable):
@@ -260,24 +296,28 @@ class Follower(_Rank):
     def join(self, offer: Offer | str) -> tuple[Writer, Orders]:
         """Answers each call that appears, since the first may be for an earlier step."""
         seat, key = self._seat, self._key(self._id, "orders")
-        join = _Join(self._id, seat.step or 0, seat.run.process, seat.world_size, offer)
         answered: _Call | None = None
         while True:
+            # Its answer may have been replaced by that of a stranger, who was then turned away.
+            stands = answered and self._client.contains(self._key(answered.id, seat.rank))
             call = self._current_call(0 if answered else _POLL_SECONDS)
             alive = answered is not None and self._is_alive(answered.id)
-            new = call if call and call.id != self._led_by and self._is_alive(call.id) else None
+            is_due = call and not (stands and call.id == self._led_by) and self._is_alive(call.id)
+            new = call if is_due else None
             if (message := self._take(key, _POLL_SECONDS if alive and not new else 0)) is not None:
                 break
             if new:
                 answered, self._led_by = new, new.id
+                join = _Join(*self._own_call, seat.world_size, offer, seat.run.ages())
                 self._put({self._key(new.id, seat.rank): join})
-            elif answered and answered.step == join.step and not alive:
+            elif answered and answered.step == self._own_call.step and not alive:
                 raise self._missed("rank 0 has gone")
             # A leader that has taken down its call is placing the arrays.
             elif time.monotonic() > self._deadline and not (alive and call is None):
                 raise self._missed(f"not every rank came within {seat.timeout:g} s")
             elif not alive:
                 answered, self._led_by = None, ""
+                self._check_for_dead([0])
                 time.sleep(_POLL_SECONDS if call else 0)
         seat.run.note(answered and answered.process)
         self._writer = Writer.open(self._client, seat.name, message["ticket"], seat.rank, seat.wait)

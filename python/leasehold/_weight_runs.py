@@ -1,12 +1,40 @@
 """Tells the ranks of one run of a trainer from those of any other, which the cluster cannot do."""
 
 import hashlib
+import math
+import os
 import secrets
 import sys
+import time
 import weakref
+from pathlib import Path
 from typing import Any, NamedTuple
 
 from leasehold._errors import InvalidArgument, Unavailable
+
+_TIME_IN_TRANSIT = 1.0  # Of a message that holds `Ages`.
+
+
+def _now() -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+def _start_of_process() -> float:
+    try:
+        fields = Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()
+    except OSError:
+        return -math.inf
+    return int(fields[19]) / os.sysconf("SC_CLK_TCK")
+
+
+_STARTED = _start_of_process()  # A forked child keeps it, as it does the group.
+
+
+class Ages(NamedTuple):
+    """In seconds, so that no two clocks are compared."""
+
+    process: float
+    publisher: float  # Since its first publish began.
 
 
 class Process(NamedTuple):
@@ -22,6 +50,19 @@ class Run(NamedTuple):
     # A launcher may give a restarted run the store of the last, and so its id. But no process is
     # replaced within a run, so a rank takes no other for one that it has published with.
     met: dict[int, str]
+    first_publish: float = math.inf
+
+    def ages(self) -> Ages:
+        return Ages(_now() - _STARTED, _now() - self.first_publish)
+
+    def has_met(self, process: Process | None) -> bool:
+        """Whether it is known to be of this run. Ranks that have named their run all are."""
+        return process is None or self.met.get(process[0]) == process[1]
+
+    def overlaps(self, other: Ages) -> bool:
+        """Every rank of a run has been started by the time that any of them publishes."""
+        own = self.ages()
+        return other.publisher <= own.process and own.publisher <= other.process + _TIME_IN_TRANSIT
 
     def admits(self, process: Process | None) -> bool:
         return process is None or self.met.get(process[0], process[1]) == process[1]
@@ -64,7 +105,8 @@ def _of_default_group(dist: Any) -> Run:
             first = store.compare_set("leasehold/weights/run", "", nonce).decode()
         except RuntimeError as error:
             raise Unavailable(f"the process group's store did not answer: {error}") from error
-        _of_groups.setdefault(dist.group.WORLD, Run(first, Process(dist.get_rank(), nonce), {}))
+        run = Run(first, Process(dist.get_rank(), nonce), {}, _now())
+        _of_groups.setdefault(dist.group.WORLD, run)
     return _of_groups[dist.group.WORLD]
 
 

@@ -26,8 +26,8 @@ _POLL_SECONDS = 0.002
 async def call(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs) -> _T:
     """Awaits any function that blocks in a client, such as `lease.read` or `weights.fetch`.
 
-    It runs in a thread. Its reads count once it has been awaited, unless it goes on to write, to
-    look the same keys up again, or to read much more.
+    It runs in a thread. Its reads count once it has been awaited, unless it goes on to look the
+    same keys up again, to need their memory, or to read much more.
     """
     scope = _CallScope()
     context = contextvars.copy_context()

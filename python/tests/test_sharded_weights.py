@@ -194,6 +194,52 @@ def test_a_survivor_stays_out_of_a_run_that_was_given_the_same_store(client, mon
 
 
 @pytest.mark.parametrize("dead", [0, 1])
+def test_a_rank_that_dies_before_the_other_has_come_is_missed(client, monkeypatch, dead):
+    monkeypatch.setattr(_weight_ranks, "SILENCE_SECONDS", 1.0)
+    if (pid := os.fork()) == 0:
+        _weight_ranks.Leader._admit = _weight_ranks.Follower._take = lambda *_: os._exit(0)
+        publisher(client, {}, dead)()
+    os.waitpid(pid, 0)
+    until(lambda: not any(info.key.endswith("/alive") for info in client.scan("policy/")))
+    with pytest.raises(leasehold.Unavailable, match=f"rank {dead} has gone"):
+        publisher(client, {}, 1 - dead, timeout=10)()
+    assert publish_all(client, [half(1, 0), half(1, 1)])[0] > 0
+
+
+def test_a_rank_answers_again_if_a_stranger_took_its_place(client, monkeypatch):
+    get_many = leasehold.Client.get_many
+
+    def after_the_stranger(self, keys, **options):
+        if "/.ranks/" in keys[0]:
+            monkeypatch.undo()
+            until(lambda: client.remove(keys[0]))
+        return get_many(self, keys, **options)
+
+    monkeypatch.setattr(leasehold.Client, "get_many", after_the_stranger)
+    versions = publish_all(client, [half(1, 0), half(1, 1)], timeout=5)
+    assert versions == [weights.fetch(client, "policy").version] * 2
+
+
+def test_a_child_that_is_forked_in_a_publish_leaves_it_to_its_parent(client, monkeypatch):
+    def fork_and_write(*arguments):
+        if (pid := os.fork()) == 0:
+            raise SystemExit
+        os.waitpid(pid, 0)
+        write(*arguments)
+
+    def rank(number):
+        try:
+            return publisher(client, half(1, number), number)()
+        except SystemExit:
+            os._exit(0)
+
+    write = weights.write_stream
+    monkeypatch.setattr(weights, "write_stream", fork_and_write)
+    versions = together(lambda: rank(0), lambda: rank(1))
+    assert versions == [weights.fetch(client, "policy").version] * 2
+
+
+@pytest.mark.parametrize("dead", [0, 1])
 def test_a_rank_that_dies_while_a_third_is_awaited_is_missed(client, monkeypatch, dead):
     monkeypatch.setattr(_weight_ranks, "SILENCE_SECONDS", 1.0)
     if (pid := os.fork()) == 0:
@@ -401,7 +447,7 @@ def test_a_set_with_a_ttl_goes_by_itself_and_is_never_seen_in_part(client):
     publish_all(client, [half(1, 0), half(1, 1)], ttl=1.5)
     assert weights.fetch(client, "policy").step == 1
     until(lambda: weights.fetch(client, "policy") is None)
-    until_total(client, "objects", 3)  # The manifest, slot and verdict.
+    until_total(client, "objects", 0)
     assert sum(info.size for info in client.scan("policy")) < 300
     weights.remove(client, "policy")
     until_total(client, "objects", 0)

@@ -16,7 +16,12 @@ Version version_of(const std::optional<Manifest>& manifest) {
 Maybe<Manifest> Catalog::last_manifest() {
   const Maybe<Record> record = records_.get(name_);
   LH_TRY(record);
-  if (!*record) return {};
+  if (!*record) {
+    const Maybe<Record> kept = records_.get(keeper());
+    LH_TRY(kept);
+    if (!*kept) return {};
+    return std::optional(Manifest{.version = ~Version{0}, .set = {.name = name_, .id = "gone"}});
+  }
   std::optional<Manifest> manifest = Manifest::decode(name_, (*record)->value, (*record)->version);
   if (!manifest)
     return fail(Errc::kInvalidArgument, "the key '{}' does not hold published weights", name_);
@@ -33,6 +38,8 @@ Maybe<Manifest> Catalog::current(std::optional<Manifest> last) {
     LH_TRY(confirmed);
     // A set that is gone has usually been replaced, and then the name says by which.
     if (std::exchange(previous, last->version) == last->version || *confirmed) {
+      const Result<> kept = *confirmed ? Result<>() : keep_name_from(last->set);
+      if (failed_with(kept, Errc::kInterrupted)) return kept.error();
       const Maybe<Manifest> found = *confirmed ? last : survey();
       LH_TRY(found);
       const Result<bool> ended = *found ? has_ended((*found)->set) : false;
@@ -73,6 +80,31 @@ Result<bool> Catalog::condemn(const Set& set) {
       records_.put(set.verdict(), "", {.retention = {.keep = true}, .if_absent = true});
   LH_TRY(put);
   return put->has_value();
+}
+
+Result<> Catalog::keep_name_from(const Set& loser) {
+  if (loser.ttl > 0s)
+    LH_TRY(records_.put(keeper(), "", {.retention = {.keep = true}, .if_absent = true}));
+  return {};
+}
+
+Result<bool> Catalog::remove_name() {
+  Result<bool> removed = records_.remove(name_);
+  LH_TRY(removed);
+  const Maybe<Record> kept = records_.get(keeper());
+  if (!failed_with(kept, Errc::kUnavailable)) LH_TRY(kept);
+  return kept.ok() && *kept ? records_.remove(keeper()) : removed;
+}
+
+Result<> Catalog::pass_on_ttl(const Manifest& manifest) {
+  const Set& set = manifest.set;
+  if (set.ttl == 0s) return {};
+  const Result<std::vector<Set>> all = sets();
+  LH_TRY(all);
+  if (all->size() != 1 || all->front().id != set.id) return {};
+  LH_TRY(records_.put(set.slot(), set.encode(), set.put_options(0s)));
+  LH_TRY(records_.put(set.verdict(), manifest.verdict(), set.put_options(0s)));
+  return {};
 }
 
 // The earliest sets have no mark, and their slots are numbered.
@@ -171,7 +203,7 @@ Result<> Catalog::collect() {
   LH_TRY(in_use);
   const Result<Entries> entries = with_verdicts(*all);
   LH_TRY(entries);
-  const Maybe<Record> named = records_.get(name_);
+  const Maybe<Manifest> named = last_manifest();
   LH_TRY(named);
   absl::flat_hash_set<std::string> spared;
   for (size_t i = 0; i < all->size(); ++i) {

@@ -8,6 +8,9 @@
 // Invariant: the current set is the confirmed one with the highest version, and it is never freed
 // while the name exists. A verdict holds only while its set exists, and goes after it. Once the
 // current set's ttl has ended there are no weights, and no older set takes its place.
+//
+// The name goes with the ttl of the last manifest. If that one has lost, whoever sees so keeps the
+// name for the winner. Until then its publisher is in doubt, and it might as well have won.
 #pragma once
 
 #include "weights/records.h"
@@ -22,7 +25,8 @@ class Catalog {
  public:
   Catalog(Records& records, std::string name) : records_(records), name_(std::move(name)) {}
 
-  // The one that was put last, whatever its verdict.
+  // The one that was put last, whatever its verdict. If that has gone but the name is kept, it is
+  // one of a set that does not exist.
   Maybe<Manifest> last_manifest();
   // The set to read, given that. It is the same, unless its publisher was taken for dead.
   Maybe<Manifest> current(std::optional<Manifest> last);
@@ -30,6 +34,13 @@ class Catalog {
   Result<bool> confirm(const Manifest& manifest, Duration wait = {});
   // False if the set has a verdict already.
   Result<bool> condemn(const Set& set);
+
+  // Keeps the ttl of a manifest that has lost from ending the name.
+  Result<> keep_name_from(const Set& loser);
+  // Gives whether it existed.
+  Result<bool> remove_name();
+  // Has the slot and verdict of a confirmed set go after its ttl, if there is no other set.
+  Result<> pass_on_ttl(const Manifest& manifest);
 
   // Those that have a slot. kUnavailable if some may be out of reach.
   Result<std::vector<Set>> sets();
@@ -49,6 +60,7 @@ class Catalog {
   using Entries = std::vector<Entry>;
   enum class Need : uint8_t { kAll, kThoseInReach };
 
+  std::string keeper() const { return name_ + "/.named"; }
   Result<Entries> listed(Need need);
   Result<RecordList> get_each(const Entries& entries, std::string (Set::*key)() const);
   Result<Entries> with_verdicts(const Entries& entries);

@@ -115,22 +115,23 @@ Result<Version> Publication::commit(std::span<const std::string> receipts) {
     return fail(Errc::kInvalidArgument, "publishing took longer than the ttl of {}",
                 format_duration(set_.ttl));
   }
-  const Maybe<Version> put =
-      records_->put(set_.name, manifest.encode(), {.retention = {.keep = true}, .wait = wait_});
+  const Maybe<Version> put = records_->put(
+      set_.name, manifest.encode(), {.retention = {.keep = true, .ttl = set_.ttl}, .wait = wait_});
   if (!failed_with(put, Errc::kFull)) state_ = State::kInDoubt;
   LH_TRY(put);
   manifest.version = put->value_or(0);
   const Result<bool> won = win_verdict(manifest);
   LH_TRY(won);
   state_ = *won ? State::kPublished : State::kRefused;
-  if (*won) return manifest.version;
+  if (*won) return published_.emplace(std::move(manifest)).version;
   return fail(Errc::kUnavailable, "publishing '{}' stalled, and its shards may be gone", set_.name);
 }
 
 Result<bool> Publication::win_verdict(const Manifest& manifest) {
   Result<bool> confirmed = catalog_.confirm(manifest, wait_);
   if (!failed_with(confirmed, Errc::kFull)) return confirmed;
-  const Result<bool> condemned = catalog_.condemn(set_);
+  const Result<> kept = catalog_.keep_name_from(set_);
+  const Result<bool> condemned = kept.ok() ? catalog_.condemn(set_) : kept.error();
   if (failed_with(condemned, Errc::kFull)) {
     return fail(Errc::kUnavailable, "'{}' is stored, and may become current once there is room: {}",
                 set_.name, condemned.error().message);
@@ -153,7 +154,8 @@ Result<> Publication::tidy() {
   // Shards that were put after a stall may have no slot.
   if (state_ != State::kPublished) LH_TRY(records_->remove_many(set_.all_keys()));
   LH_TRY(records_->remove(set_.claim()));
-  return catalog_.collect();
+  LH_TRY(catalog_.collect());
+  return published_ ? catalog_.pass_on_ttl(*published_) : Result<>();
 }
 
 }  // namespace leasehold::weights

@@ -42,6 +42,7 @@ class Publication {
   Duration wait_{0};
   Time began_{0};
   State state_ = State::kUnlisted;
+  std::optional<Manifest> published_;
   std::vector<std::unique_ptr<Heartbeat>> heartbeats_;
 };
 

@@ -1,6 +1,7 @@
 // Where a set of weights is stored, and the text of its records. No I/O.
 //
 //   NAME                          the manifest that was put last
+//   NAME/.named                   keeps the name, once a manifest with a ttl has lost
 //   NAME/.sets/ID/STREAM.PART     a shard of one writer's stream; the last stream is the index
 //   NAME/.sets/ID/STREAM.PART~N   the same, instead or as well, if a node was slow to take it
 //   NAME/.slots/ID                lists a set's shards, from before they are put until they go
@@ -9,8 +10,8 @@
 //   NAME/.writing/ID              the publisher's claim, which runs out if it dies
 //   NAME/.after/VERSION           the set that is being written to follow that version
 //
-// A set's ttl is on its mark and, a little longer, on its shards. The manifest, slot and verdict
-// have none, since they also decide the fate of other sets.
+// A set's ttl is on its mark and manifest and, a little longer, on its shards. Its slot and verdict
+// decide the fate of other sets too, so they get it only once there are no others.
 //
 // Sets of release 0.1 have no stream for the index, which is in the manifest and the verdict, and
 // their slots are numbered.
@@ -47,7 +48,7 @@ struct Set {
   static std::string slots_of(const std::string& name) { return name + "/.slots/"; }
   static std::string shards_of(const std::string& name) { return name + "/.sets/"; }
 
-  // For a shard.
+  // For a shard, and whatever else must outlast the mark.
   PutOptions put_options(Duration wait) const;
 
   std::string name;

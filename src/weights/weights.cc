@@ -30,7 +30,7 @@ Result<bool> remove(const Client& client, std::string_view name) {
   LH_TRY(last);
   const Maybe<Manifest> current = catalog.current(*std::move(last));
   if (!failed_with(current, Errc::kUnavailable)) LH_TRY(current);
-  const Result<bool> removed = client.remove(name);
+  const Result<bool> removed = catalog.remove_name();
   LH_TRY(removed);
   LH_TRY(free_leftovers(records, std::string(name)));
   return *removed && (!current.ok() || *current);

@@ -335,6 +335,33 @@ TEST_F(Weights, TheTtlOfAPublisherThatLostDoesNotEndTheWinner) {
   EXPECT_EQ(fetch().step, 2);
 }
 
+TEST_F(Weights, NoKeyOutlastsTheTtl) {
+  publish(1);
+  for (const int step : {2, 3})
+    must(publish(
+        step, [](const Step&) { return Result<>(); }, 1s));
+  EXPECT_TRUE(eventually([&] { return keys(kName).empty(); }));
+}
+
+TEST_F(Weights, AReaderKeepsTheNameFromTheTtlOfALoserThatDied) {
+  std::string late;
+  const Meddler cut_off = [&](const Step& step) -> Result<> {
+    if (step.puts_manifest()) late = step.value;
+    return late.empty() ? Result<>() : Error{Errc::kUnavailable, "cut off"};
+  };
+  EXPECT_FALSE(publish(1, cut_off, 1h).ok());
+  end_claims();
+  publish(2);
+  put(kName, late, {{.keep = true, .ttl = 1h}});
+  EXPECT_EQ(fetch().step, 2);
+  must(client_->remove(kName));  // As its ttl would.
+  collect();
+  EXPECT_EQ(fetch().step, 2);
+  EXPECT_TRUE(must(weights::remove(*client_, kName)));
+  EXPECT_EQ(fetch().step, 0);
+  EXPECT_TRUE(eventually([&] { return keys(kName).empty(); }));
+}
+
 TEST_F(Weights, AnOlderSetThatWasNotFreedDoesNotOutliveTheNewersTtl) {
   publish(1);
   bool committed = false;
