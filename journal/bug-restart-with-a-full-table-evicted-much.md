@@ -13,5 +13,6 @@ It is told `Busy`, since a refusal would have its joiner taken for full.
 
 **Cost.** Such a fill goes at the pace of the checkpoints.
 
-**Not fixed.** The same run still loses about 11,700 objects. By arithmetic, 6,000 go because two nodes take all the puts, and most of the rest are
-the 1/64 that each shard evicts ahead. Evicting less would take a checkpoint of a whole partition for every few puts.
+**Not fixed.** The same run still loses about 11,700 objects. An attempt that kept slots for tombstones had each put evict exactly one object on each of the two
+nodes that were up, and still lost 10,500. Those 8,000 victims are the oldest, so most have no other copy or lose it to their tombstone. The rest
+were [on the restarted node alone](bug-restart-of-full-tables-evicts.md). The attempt cost 7,000 objects of room at all times, and was undone.

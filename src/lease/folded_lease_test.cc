@@ -139,6 +139,23 @@ TEST_F(FoldedLeaseTest, ACountThatWouldWrapIsLeftToExpire) {
   EXPECT_EQ(book_.sealed_windows(), 0U);
 }
 
+// The worst of the stated load: all 10 million grants a second are in one shard, and each of the 1%
+// that are never released seals a window of its own.
+TEST_F(FoldedLeaseTest, NoLoadWithinTheStatedLimitsEmptiesThePoolOrForgetsAToken) {
+  constexpr uint32_t kGrantsForALeak = 100;
+  constexpr Duration kBetweenLeaks = Duration(1s) / 10'000'000 * kGrantsForALeak;
+  std::vector<FoldedLease> leaked(kNextWindow / kBetweenLeaks);
+  FoldedLease busy;
+  const uint64_t first = grant(0s);
+  for (Duration at = 0s; at < kTiming.span(); at += kBetweenLeaks) {
+    book_.grant(leaked[at / kBetweenLeaks % leaked.size()], kStart + at);
+    book_.grant(busy, kStart + at, kGrantsForALeak - 1);
+  }
+  EXPECT_GT(book_.sealed_windows(), 3'000'000U);
+  EXPECT_EQ(book_.pool_overflows(), 0U);
+  EXPECT_EQ(release(first, kTiming.span() - 1ns), Released::kCounted);
+}
+
 TEST_F(FoldedLeaseTest, AnInheritedExpiryCanOnlyExpire) {
   for (const Duration inherited : {10s, 100s}) {
     lease_.check = 0;
