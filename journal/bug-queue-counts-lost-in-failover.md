@@ -12,4 +12,6 @@
 
 **Cost.** At most one message in a tick to each other copy, and none while every delivery succeeds.
 
-Counts are still in memory only, so they start again if every copy restarts.
+They then still started again if every copy restarted. Each copy now writes the count of ended deliveries into the item's record, in two
+fields that only `reads` objects had used. `WorkQueue.CountsDeliveriesThroughRestarts` shows it. That costs 28 bytes for each item,
+and an item that 0.2.0 stored with no `ttl` has no room for it until it is moved.

@@ -1,4 +1,4 @@
-# An item that is too large for its taker blocks the queue
+# An item that was too large for its taker blocked the queue
 
 **Found by** a model tester of this round's changes to the queues.
 
@@ -6,6 +6,7 @@
 
 **Cause.** A take that gets no buffer hands its items back unread.
 
-**Fix.** None yet. Counting it as a delivery would also count a take that is interrupted there, so the binding must first tell the two apart.
+**Fix.** The item that the taker has no memory for counts a delivery, and the rest of its batch do not. The binding tells that from an interruption by `MemoryError`.
+A C++ take that cannot allocate gives an error, and no longer throws.
 
-**Test.** `tests/bugs/cases/queue/item_too_large_for_its_taker_blocks_the_queue.py`.
+**Test.** `WorkQueue.AnItemThatItsTakerHasNoMemoryForIsSetAside`, and `tests/bugs/cases/queue/item_too_large_for_its_taker_blocks_the_queue.py`.

@@ -1,15 +1,15 @@
-# An acknowledged put landed again after `clear()`
+# An acknowledged put landed again after its queue was removed
 
 **Found by** a model tester of the work queues.
 
-**How it showed.** One put gave two successful `done` calls, when its first attempt was held up until after a `clear()`.
+**How it showed.** One put gave two successful `done` calls, when its first attempt was held up until after a `clear()` or a `remove_prefix`.
 
-**Cause.** Only the receipt stopped a late attempt, and `clear()` removes receipts.
+**Cause.** Only the receipt stopped a late attempt, and there is none if the standby is removed before it has asked.
 
-**Fix.** A partition's fence can shut out the puts of one queue that have been sent so far. A standby's question raises it in its item's partition, and `clear()` raises it in all.
+**Fix.** A node that is asked for a prefix's keys in order to remove them first shuts out the puts of items under it that have been sent so far.
 
-**Test.** `LateWrites.AnAttempt*`.
+**Test.** `LateWrites.AnAttempt*`, `PrefixFence.*`, and the case `queue/acknowledged_put_lands_again_after_clear`.
 
-**Cost.** `clear()` asks every node once more. A put to that queue that is in flight is sent again, and so is any other write that is still on its way 10 s later.
+**Cost.** A put to such a queue that is in flight is sent again. The fence takes about 1 MB at most.
 
-`remove_prefix` raises no fence. An attempt can still land after it if the standby had yet to ask, or if the writer retried under the item's own key.
+The first fix raised a fence in each partition, from `clear()` alone. `remove_prefix` had none, and 1,300 calls took a node's heap from 10 to 60 MB.

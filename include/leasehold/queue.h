@@ -49,6 +49,9 @@ struct TakenItem {
   // It has been delivered before, or may have been by a node that has failed or is cut off.
   bool redelivered = false;
   size_t number = 0;  // How many items the take had found before it. Some of those may be left out.
+  // For `buffers` to set if it has no memory for this one. The take fails, and the item has had a
+  // delivery, so that it is set aside in the end.
+  bool too_large = false;
 
   Bytes value() const { return {data, size}; }
 };

@@ -6,6 +6,7 @@ take its pages back.
 """
 
 import contextlib
+import errno
 import mmap
 import weakref
 
@@ -43,7 +44,12 @@ def _new_block(size: int) -> mmap.mmap:
     for other in [*_spare]:
         while dropped < size and _take_spare(other) is not None:
             dropped += other
-    block = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    try:
+        block = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    except OSError as error:
+        if error.errno != errno.ENOMEM:
+            raise
+        raise MemoryError(f"cannot map {size} bytes for an item") from error
     _advise(block, mmap.MADV_HUGEPAGE)
     return block
 

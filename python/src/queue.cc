@@ -108,8 +108,7 @@ class QueueTake {
       with_gil([&] {
         for (TakenItem& item : items) {
           values_.resize(std::max(values_.size(), item.number + 1));
-          item.data =
-              values_[item.number].allocate(item.size, item.format == 0 ? nb::none() : allocate_);
+          give_buffer(item);
         }
       });
     };
@@ -129,6 +128,16 @@ class QueueTake {
   }
 
  private:
+  void give_buffer(TakenItem& item) {
+    try {
+      item.data =
+          values_[item.number].allocate(item.size, item.format == 0 ? nb::none() : allocate_);
+    } catch (const nb::python_error& error) {
+      item.too_large = error.matches(PyExc_MemoryError);
+      throw;
+    }
+  }
+
   QueueName queue_;
   size_t count_;
   TakeOptions options_;

@@ -7,6 +7,7 @@
 namespace leasehold::client {
 namespace {
 
+constexpr Duration kLongWait = 2s;  // A silent node has left the map by then.
 constexpr Duration kFirstPause = 50us;
 constexpr Duration kLongestPause = 80ms;
 constexpr Duration kPollEvery = 20ms;
@@ -49,6 +50,7 @@ Call Call::one_attempt(Duration wait, Duration silence_timeout) {
   silence_timeout = std::min(silence_timeout, core_->options.timeout);
   Call call = in_background(*core_, wait + silence_timeout);
   call.silence_timeout_ = silence_timeout;
+  call.waits_ = wait > kLongWait;
   call.parent_ = this;
   return call;
 }

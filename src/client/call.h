@@ -21,6 +21,8 @@ class Call {
   void held_up();
 
   Core& core() const { return *core_; }
+  // The call that follows the map while this one waits, if any does.
+  Call* map_follower() { return !brief_ ? this : waits_ ? parent_ : nullptr; }
   bool brief() const { return brief_; }
   Duration remaining() const { return deadline_ - boot_time(); }
   Time deadline() const { return deadline_; }
@@ -57,6 +59,7 @@ class Call {
   int pauses_ = 0;
   bool brief_ = false;
   bool background_ = false;
+  bool waits_ = false;  // It is one attempt, with a long wait.
   bool interrupted_ = false;
   Call* parent_ = nullptr;  // Of a brief call.
   std::function<void()> when_held_up_;

@@ -128,8 +128,8 @@ void check_silence(Call& call, Flow& flow, Time now) {
     return give_up(flow, Errc::kUnavailable, why);
   }
   if (late || silence >= timeout_of(flow)) return note_failure(flow, why, now);
-  if ((is_open(flow) || is_fetch(flow)) && silence >= kAskOthersAfter && !call.brief())
-    ask_others(call, flow, now);
+  if ((is_open(flow) || is_fetch(flow)) && silence >= kAskOthersAfter && call.map_follower())
+    ask_others(*call.map_follower(), flow, now);
 }
 
 }  // namespace

@@ -40,9 +40,7 @@ Result<Batch> Queue::take(size_t count, const TakeOptions& options) const {
 
 Result<QueueStats> Queue::stats() const { return client::whole_census(*cores_->core(), {name_}); }
 
-// A put that has returned may have left an attempt on its way, which only a key would stop.
 Result<> Queue::clear() const {
-  LH_TRY(client::whole_census(*cores_->core(), {.queue = name_, .shuts_out = true}));
   LH_TRY(Client(cores_).remove_prefix(wire::queue_prefix(name_)));
   return {};
 }

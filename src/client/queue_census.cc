@@ -4,15 +4,6 @@
 #include "client/questions.h"
 
 namespace leasehold::client {
-namespace {
-
-uint64_t mark_of_all_partitions() {
-  uint64_t sum = 0;
-  for (PartitionId id = 0; id < kPartitions; ++id) sum += wire::mark_of(id);
-  return sum;
-}
-
-}  // namespace
 
 Census take_census(Call& call, const Routes& routes, const wire::Inspect& question,
                    Duration silence_timeout) {
@@ -35,7 +26,7 @@ Census take_census(Call& call, const Routes& routes, const wire::Inspect& questi
       headed += inspection.headed;
     }
   }
-  static const uint64_t all = mark_of_all_partitions();
+  static const uint64_t all = wire::mark_of_all_partitions();
   census.whole = headed == all;
   return census;
 }

@@ -61,8 +61,10 @@ Placement::Members Placement::homes_within_limit(const Routes& routes, std::stri
                                                  size_t holders, uint64_t turn) const {
   Members members = members_up(routes.map);
   const uint64_t name = hash_bytes(queue);
-  std::ranges::sort(members, {},
-                    [&](uint16_t member) { return mix(name, routes.map.members[member].id); });
+  std::ranges::sort(members, {}, [&](uint16_t index) {
+    const Member& member = routes.map.members[index];
+    return std::pair(!may_hold_a_share(member), mix(name, member.id));
+  });
   prefer(routes, std::span(members).first(std::min(holders, members.size())), turn);
   return members;
 }

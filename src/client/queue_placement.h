@@ -9,6 +9,8 @@
 
 namespace leasehold::client {
 
+inline bool may_hold_a_share(const Member& member) { return member.up && !member.draining; }
+
 class Placement {
  public:
   using Members = absl::InlinedVector<uint16_t, 64>;

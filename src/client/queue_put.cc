@@ -46,7 +46,7 @@ struct Limit {
   Limit(uint64_t limit, const PartitionMap& map)
       : holders(std::clamp<uint64_t>(
             limit / kLeastShare, 1,
-            std::max<size_t>(std::ranges::count(map.members, true, &Member::up), 1))),
+            std::max<size_t>(std::ranges::count_if(map.members, may_hold_a_share), 1))),
         share(limit / holders) {}
 
   size_t holders;
@@ -97,6 +97,10 @@ class Run {
 
   Duration wait_left() const { return call_.started() + task_.options.wait - boot_time(); }
   bool in_doubt() const { return std::ranges::any_of(left_, &Entry::in_doubt); }
+  // An earlier attempt may then have been delivered and done, and its receipt be about to go.
+  bool doubt_is_too_old() const {
+    return in_doubt() && boot_time() - doubt_since_ > wire::kLongestDoubt;
+  }
   uint64_t bytes() const {
     uint64_t total = 0;
     for (const Entry& entry : left_) total += size_of(*entry.item);
@@ -138,6 +142,7 @@ class Run {
     const size_t places = std::max({std::min(members * (members - 1) / 2, kFullChains),
                                     limit.holders * (limit.share != 0), size_t{1}});
     if (refusals_ % places == 0) last_pass_ = places == 1 || wait_left() <= 0s;
+    if (places == 1) longest_wait_ = wire::kMaxDuration;
     const bool last_place = (refusals_ + 1) % places == 0;
     const Duration wait = last_place ? std::clamp<Duration>(wait_left(), 0s, longest_wait_) : 0s;
 
@@ -154,10 +159,10 @@ class Run {
       ++refusals_;
       // The holders of a limit are not avoided for being full, since the next would not be one.
       if (limit.share == 0) avoid_chain(routes, target->partition, kAvoidFull);
-      if (last_place) longest_wait_ = std::min(2 * longest_wait_, wire::kLongestPark);
+      if (last_place) longest_wait_ = std::min(2 * longest_wait_, wire::kMaxDuration);
       return last_place && last_pass_ && wait_left() <= 0s ? stored : Result<>();
     }
-    if (stored.error().code != Errc::kUnavailable) return stored;
+    if (stored.error().code != Errc::kUnavailable || doubt_is_too_old()) return stored;
     call_.note(stored.error());
     if (target->sound) avoid_the_silent(routes, target->partition);
     return call_.pause();
@@ -199,6 +204,9 @@ class Run {
           put_of(*entry.item, keys.emplace_back(key_for(entry, routes, target)), options));
     const uint64_t size = bytes();
     Call attempt = call_.one_attempt(wait, silence_timeout(routes, size));
+    if (!in_doubt()) doubt_since_ = attempt.started();
+    if (doubt_is_too_old())
+      return Error{Errc::kUnavailable, "a put met a fault, and no other node has had room for it"};
     std::vector<Attempted> attempts = put_once(attempt, puts, !in_doubt());
 
     Result<> trouble;
@@ -265,6 +273,7 @@ class Run {
   Call& call_;
   Placement& placement_;
   std::vector<Entry> left_;
+  Time doubt_since_{0};
   size_t refusals_ = 0;
   bool last_pass_ = false;  // It sees every place as it is at the end of the wait.
   Duration longest_wait_ = kFirstWait;

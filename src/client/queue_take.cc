@@ -253,9 +253,11 @@ void Taking::give_buffers(std::span<TakenItem> items) {
   if (options_.buffers) return options_.buffers(items);
   uint64_t total = 0;
   for (const TakenItem& item : items) total += round_up(item.size, kAlignment);
-  // NOLINTNEXTLINE(modernize-avoid-c-arrays)
-  std::byte* next =
-      batch_.memory_.emplace_back(std::make_unique_for_overwrite<std::byte[]>(total)).get();
+  std::byte* next = batch_.memory_.emplace_back(new (std::nothrow) std::byte[total]).get();
+  if (next == nullptr) {
+    std::ranges::max_element(items, {}, &TakenItem::size)->too_large = true;
+    return;
+  }
   for (TakenItem& item : items)
     item.data = std::exchange(next, next + round_up(item.size, kAlignment));
 }
@@ -268,6 +270,11 @@ Result<> Taking::read_items() {
   items.reserve(leased.size());
   for (Leased& each : leased) items.push_back(std::move(each.item));
   give_buffers(items);
+  if (const auto item = std::ranges::find_if(items, &TakenItem::too_large); item != items.end()) {
+    batch_.claims_->mark_returning(item->number, false);
+    return fail(Errc::kInvalidArgument, "there is no memory for an item of {}",
+                format_size(item->size));
+  }
   std::vector<RangeRead> reads;
   for (size_t i = 0; i < leased.size(); ++i) {
     const TakenItem& item = items[i];

@@ -1,5 +1,6 @@
 #include "cluster/listing.h"
 
+#include "cluster/queue_service.h"
 #include "replication/chain.h"
 #include "replication/checkpoints.h"
 #include "replication/misses.h"
@@ -19,7 +20,7 @@ void add_stored(const Locked& at, const wire::List& request, wire::Survey& surve
   survey.listing.next = at.shard.scan(at.id, request.prefix, request.from, kListPage, entries);
   for (const Object entry : entries) {
     if (entry.state() != store::State::kLive || !entry.key().starts_with(request.prefix) ||
-        at.is_void(entry))
+        at.is_void(entry) || is_receipt(entry))
       continue;
     // A ttl that has just ended here may not have on an old copy.
     if (!at.shard.readable(entry) ||

@@ -3,8 +3,15 @@
 
 #include "cluster/types.h"
 #include "wire/frame_reader.h"
+#include "wire/item_key.h"
 
 namespace leasehold::cluster {
+
+// What stands under the key of an item that is done. Clients neither list nor remove it.
+inline bool is_receipt(store::Object object) {
+  return object.has(store::kKeep) && object.counted() && object.size() == 0 &&
+         wire::ItemKey::parse(object.key());
+}
 
 class QueueService {
  public:
@@ -19,6 +26,10 @@ class QueueService {
   // False if the frame is malformed, or is not for a connection of that role.
   virtual bool serve(Context& context, const wire::Frame& frame, wire::Role role,
                      Waiter waiter) = 0;
+  // Sees each write before the chain does. False if it has answered it.
+  virtual bool screen(const Locked& at, Upload& write) = 0;
+  // A client is about to look for the keys with that prefix, to remove them.
+  virtual void shut_out(std::string_view prefix) = 0;
   virtual void on_peer_reply(Context& context, const wire::Header& header,
                              const wire::Outcome& outcome) = 0;
 };

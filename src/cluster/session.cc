@@ -186,6 +186,8 @@ void Session::on(Context& context, uint32_t id, const wire::Watch& request) {
 }
 
 void Session::on(Context& context, uint32_t id, const wire::List& request) {
+  if (!request.lasting && request.from == 0 && engine_.queues != nullptr)
+    engine_.queues->shut_out(request.prefix);
   wire::Survey survey;
   const Status status = list(engine_.replica, context, request, survey);
   if (status != Status::kOk) return replies_.send_read(id, {status});
@@ -205,6 +207,7 @@ void Session::on(Context& context, uint32_t id, const wire::Compare& request) {
 }
 
 void Session::on(Context& context, uint32_t id, const wire::FindVacant& request) {
+  if (!request.lasting && engine_.queues != nullptr) engine_.queues->shut_out(request.prefix);
   replies_.send_body(id, find_vacant(engine_.replica, context, request));
 }
 

@@ -83,7 +83,8 @@ void WriteHandler::on_operation(Context& context, uint32_t id, Operation op) {
 void WriteHandler::submit(Context& context, Upload upload) {
   const Locked at = engine_.replica.lock(context, upload.key());
   replication::carry_forward(at, upload);
-  replication::submit(at, std::move(upload));
+  if (engine_.queues == nullptr || engine_.queues->screen(at, upload))
+    replication::submit(at, std::move(upload));
   engine_.leave(context);  // Or what it takes would hide what is freed next from puts that wait.
 }
 

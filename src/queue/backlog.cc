@@ -74,7 +74,11 @@ void Backlog::end_lease(ItemId id, Item& item, bool unread) {
   release(id, item);
 }
 
-// A lease that lapses needs no word, since it lapses on the copies too.
+void Backlog::save(ItemId id, Item& item) {
+  if (std::exchange(item.saved, item.ended_deliveries()) != item.ended_deliveries())
+    unsaved_.push_back(id);
+}
+
 void Backlog::tell(ItemId id, const Item& item) {
   if (!item.led || item.lease == Lease::kUnsent || (item.claim == 0 && item.deliveries == 0))
     return;
@@ -95,6 +99,7 @@ std::vector<wire::Passed> Backlog::take_news(Time now) {
 
 void Backlog::release(ItemId id, Item& item) {
   if (item.claimed()) set_lease(id, item, item.claim, Lease::kLapsed);
+  save(id, item);
   item.fate = Item::Fate::kExpired;
   if (!item.led || item.standby) return move(id, item, State::kIdle);
   if (item.closed) return move(id, item, State::kHeld, kNever);
@@ -225,8 +230,11 @@ void Backlog::expire(Time now) {
   while (!held_.empty() && held_.begin()->time <= now) {
     const ItemId id = held_.begin()->id();
     Item& item = items_.at(id);
-    if (item.claimed()) LH_PROBE("queue.lease_expired");
+    const bool lapses = item.claimed();
     release(id, item);
+    if (!lapses) continue;
+    LH_PROBE("queue.lease_expired");
+    tell(id, item);
   }
 }
 
@@ -285,7 +293,7 @@ void Backlog::inherit(const wire::Passed& passed, Time now) {
   if (held.claim == 0) {
     item->deliveries = std::max(item->deliveries, held.deliveries);
     if (item->state == State::kReady) release(held.item, *item);
-    return;
+    return save(held.item, *item);
   }
   const bool is_new = item->claim != held.claim;
   if (is_new) {
@@ -299,7 +307,9 @@ void Backlog::inherit(const wire::Passed& passed, Time now) {
         std::max<uint16_t>(item->deliveries - (item->counted ? 1 : 0), held.deliveries);
     return end_lease(held.item, *item, false);
   }
+  if (held.time <= 0s && !item->led) return release(held.item, *item);
   extend(held.item, *item, now + held.time);
+  save(held.item, *item);
   if (is_new) tell(held.item, *item);
 }
 

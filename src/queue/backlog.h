@@ -48,10 +48,13 @@ struct Item {
   uint16_t max_deliveries = UINT16_MAX;
   uint64_t claim = 0;  // The last that is known.
   Lease lease = Lease::kNone;
+  uint16_t saved = 0;    // The count of deliveries that is in the store.
   bool counted = false;  // `deliveries` includes that claim's.
   Time held_until{0};    // On a copy, an item with a lease is idle, and still has this.
 
   bool claimed() const { return lease == Lease::kUnsent || lease == Lease::kLive; }
+  // A delivery that is under way may yet be taken back.
+  uint16_t ended_deliveries() const { return deliveries - (claimed() && counted ? 1 : 0); }
   bool awaits_confirmation(Time now) const {
     return !confirmed && !inherited && now - arrived < kConfirmTime;
   }
@@ -100,6 +103,8 @@ class Backlog {
   std::vector<wire::Passed> take_news(Time now);
   bool has_news() const { return !news_.empty(); }
   void retell(PartitionId partition);
+  // For the store: the items whose `saved` has changed since the last call.
+  std::vector<ItemId> take_unsaved() { return std::exchange(unsaved_, {}); }
 
   bool empty() const { return items_.empty(); }
   size_t ready() const { return ready_.size(); }
@@ -126,6 +131,7 @@ class Backlog {
   void extend(ItemId id, Item& item, Time until);
   void end_lease(ItemId id, Item& item, bool unread);
   void tell(ItemId id, const Item& item);
+  void save(ItemId id, Item& item);
   void release(ItemId id, Item& item);
   template <typename Visit>
   void each_in(PartitionId partition, Visit visit) {
@@ -142,6 +148,7 @@ class Backlog {
   Places aside_;
   absl::btree_set<std::pair<uint64_t, ItemId>> claimed_;
   std::vector<wire::Passed> news_;  // Each has the end of its lease for its time.
+  std::vector<ItemId> unsaved_;
   QueueStats counts_;
 };
 

@@ -1,5 +1,7 @@
 #include "queue/heads.h"
 
+#include <set>
+
 #include "wire/queue_messages.h"
 
 namespace leasehold::queue {
@@ -35,9 +37,16 @@ std::vector<Heads::Change> Heads::adopt(const PartitionMap& map, const Member& s
     if (now.self && now.whole) headed_whole_ += wire::mark_of(id);
     if (was.up == now.up && (!now.up || was.incarnation == now.incarnation)) continue;
     changes.push_back({id, was, now});
-    if (was.self != now.self) headed_ += now.self ? wire::mark_of(id) : -wire::mark_of(id);
   }
   return changes;
+}
+
+std::vector<NodeId> Heads::nodes() const {
+  std::set<NodeId> nodes;
+  for (const Head& head : heads_) {
+    if (head.up) nodes.insert(head.node);
+  }
+  return {nodes.begin(), nodes.end()};
 }
 
 }  // namespace leasehold::queue

@@ -26,12 +26,12 @@ class Heads {
 
   std::vector<Change> adopt(const PartitionMap& map, const Member& self);
   const Head& of(PartitionId partition) const { return heads_[partition]; }
-  uint64_t headed() const { return headed_; }              // See wire::Inspection.
-  uint64_t headed_whole() const { return headed_whole_; }  // Of those with no dormant layer.
+  std::vector<NodeId> nodes() const;  // That serve as heads.
+  // The sum of the marks of this node's partitions that have no dormant layer.
+  uint64_t headed_whole() const { return headed_whole_; }
 
  private:
   uint64_t headed_whole_ = 0;
-  uint64_t headed_ = 0;
   std::vector<Head> heads_ = std::vector<Head>(kPartitions);
 };
 

@@ -19,7 +19,7 @@ struct Message {
 
 class Outbox {
  public:
-  // Its requests have odd ids, and those of Standbys even ones.
+  // Its requests have odd ids, and those of Standbys and Receipts even ones.
   static bool awaits(uint32_t id) { return id % 2 == 1; }
 
   void add(NodeId to, std::string_view queue, std::span<const wire::Passed> items, Time now);

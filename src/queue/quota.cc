@@ -19,7 +19,7 @@ void Quota::refuse(const Request& request, uint64_t stored) {
 }
 
 void Quota::ask(const wire::Admit& request, cluster::Waiter waiter, uint64_t stored, Time now) {
-  const Duration wait = std::clamp<Duration>(request.wait, 0s, wire::kLongestPark);
+  const Duration wait = std::clamp<Duration>(request.wait, 0s, wire::kMaxDuration);
   waiting_.push_back({request.id, std::min(request.bytes, store::kMaxValue), request.share,
                       now + wait, std::move(waiter)});
   serve(stored, now);

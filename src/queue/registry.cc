@@ -6,6 +6,22 @@ namespace {
 constexpr size_t kMostQueues = 4096;  // With no items. Those with items have no bound.
 constexpr Duration kForgetAfter = 10min;
 
+// An item has no reads to count, so those two of its terms are its deliveries and their limit. One
+// that was stored by 0.2.0 may have no terms.
+void load_count(store::Object object, Item& item) {
+  if (!object.has(store::kHasTerms) || object.terms().verified == 0) return;
+  item.deliveries = item.saved = object.terms().verified;
+  item.max_deliveries = object.terms().ended;
+}
+
+void save_count(store::Object object, const Item& item) {
+  if (!object || !object.has(store::kHasTerms)) return;
+  object.change_terms([&](store::Terms& terms) {
+    terms.verified = item.saved;
+    terms.ended = item.max_deliveries;
+  });
+}
+
 }  // namespace
 
 QueueStats Registry::Queue::stats(Time now) const {
@@ -47,15 +63,24 @@ void Registry::observe(const wire::ItemKey& key, ItemId id, store::Object object
   const Heads::Head& head = heads_.of(id.partition);
   const Time now = queue.used_at = clock_.now();
   const bool inherited = id.version < first_version(head.since);
-  queue.backlog.add(id, {.slot = object.id(),
-                         .stamp = object.slot().stamp.load(std::memory_order_relaxed),
-                         .size = object.size(),
-                         .step = key.step,
-                         .arrived = has_map_ ? now : started_,
-                         .led = head.self,
-                         .inherited = inherited,
-                         .closed = inherited && succession_.closed(id.partition),
-                         .standby = key.standby});
+  Item item{.slot = object.id(),
+            .stamp = object.slot().stamp.load(std::memory_order_relaxed),
+            .size = object.size(),
+            .step = key.step,
+            .arrived = has_map_ ? now : started_,
+            .led = head.self,
+            .inherited = inherited,
+            .closed = inherited && succession_.closed(id.partition),
+            .standby = key.standby};
+  load_count(object, item);
+  queue.backlog.add(id, item);
+}
+
+void Registry::save(std::string_view queue, ItemId id, const store::Shard& shard) {
+  const Lock lock(mutex_);
+  const auto known = queues_.find(queue);
+  if (const Item* item = known == queues_.end() ? nullptr : known->second.backlog.find(id))
+    save_count(shard.holder_of(item->slot, item->stamp), *item);
 }
 
 Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration lease_time) {
@@ -161,7 +186,7 @@ uint32_t Registry::inherit(const wire::Handover& handover) {
       passed.lease.time = std::clamp<Duration>(passed.lease.time, 0s, wire::kMaxDuration);
       known->second.backlog.inherit(passed, now);
     }
-    tell_copies(name, known->second, now);
+    collect_due(name, known->second, now);
   }
   for (const wire::Resigned& word : handover.resigned) succession_.hear(handover.node, word, now);
   succession_.witness(handover.epoch);
@@ -203,6 +228,10 @@ void Registry::collect_due(std::string_view name, Queue& queue, Time now) {
   if (queue.backlog.has_news()) {
     tell_copies(name, queue, now);
     send_letters(now);
+  }
+  for (const ItemId id : queue.backlog.take_unsaved()) {
+    due_.unsaved.emplace_back(name, id);
+    has_due_ = true;
   }
   for (auto& [to, notice] : queue.matcher.take_notices()) {
     notice.queue = name;
@@ -253,7 +282,7 @@ wire::Inspection Registry::inspect(const wire::Inspect& request) {
   const Lock lock(mutex_);
   const auto known = queues_.find(request.queue);
   return {known == queues_.end() ? QueueStats{} : known->second.stats(clock_.now()),
-          request.shuts_out ? heads_.headed() : heads_.headed_whole()};
+          heads_.headed_whole()};
 }
 
 }  // namespace leasehold::queue

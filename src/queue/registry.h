@@ -28,13 +28,17 @@ class Registry {
   // What is left to do once the lock has been given up.
   struct Due {
     std::vector<Message> messages;
-    std::vector<std::pair<std::string, Matcher::Resumed>> takers;  // Each with its queue.
+    // Each of these is with its queue.
+    std::vector<std::pair<std::string, Matcher::Resumed>> takers;
+    std::vector<std::pair<std::string, ItemId>> unsaved;
   };
 
   explicit Registry(const Clock& clock) : clock_(clock), started_(clock.now()) {}
 
   // An item has come into the store, or is leaving it.
   void observe(const wire::ItemKey& key, ItemId id, store::Object object, bool live);
+  // Writes the item's count of deliveries to the store.
+  void save(std::string_view queue, ItemId id, const store::Shard& shard);
   // Gives the heads by that map.
   Heads adopt(const PartitionMap& map, const Member& self, Duration lease_time);
   // Gives the epoch of this node's map.

@@ -1,17 +1,16 @@
 #include "queue/removal.h"
 
 #include "base/probe.h"
+#include "cluster/queue_service.h"
 #include "replication/chain.h"
 
 namespace leasehold::queue {
 namespace {
 
-constexpr Duration kReceiptTime = std::chrono::hours(1);
-
-// It is never evicted, since it never has that many reads. Their number says what it is for.
+// It never has that many reads. Their number says what it is for.
 Retention retention_of(const Receipt& receipt) {
-  return {.reads = wire::kMaxReads - 1 - position_of(receipt.owner) % (wire::kMaxReads / 2),
-          .ttl = kReceiptTime};
+  return {.keep = true,
+          .reads = wire::kMaxReads - 1 - position_of(receipt.owner) % (wire::kMaxReads / 2)};
 }
 
 }  // namespace
@@ -39,12 +38,18 @@ void submit(const cluster::Locked& at, const wire::Finish& request, std::optiona
   replication::submit(at, std::move(upload));
 }
 
-void shut_out_attempts(const cluster::Locked& at, std::string_view queue) {
-  if (!at.partition.ready || !at.role().is_head()) return;
-  const uint64_t id = wire::fence_id_of(queue);
-  // Only a look at the fence makes it forget, and no write may come to take one.
-  at.partition.fence.height_for(id, at.shard.now());
-  at.partition.fence.raise(id, at.replica.next_version(at), at.shard.now());
+// As a put if absent, it is answered once the receipt is known to be on every copy.
+bool spare_receipt(const cluster::Locked& at, cluster::Upload& remove) {
+  if (at.pending_for(remove.key()) != nullptr) {
+    remove.waiter.reply(wire::Status::kBusy, 0, "a write of the item is not settled yet");
+    return false;
+  }
+  const store::Object entry = at.find(remove.key());
+  if (at.shard.readable(entry) && cluster::is_receipt(entry)) {
+    remove.op.kind = cluster::Kind::kPut;
+    remove.op.if_absent = true;
+  }
+  return true;
 }
 
 wire::Finish own_request(const cluster::Locked& at, std::string_view key) {

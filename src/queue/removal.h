@@ -2,7 +2,7 @@
 //
 // Invariant: every attempt to put an item is conditional on its key being absent. Until the writer
 // has confirmed that no attempt is left, the key therefore stays: the item is replaced by an empty
-// receipt, which lasts for an hour. Whoever may remove it sooner first shuts those attempts out.
+// receipt, which only Receipts removes.
 #pragma once
 
 #include "cluster/types.h"
@@ -10,8 +10,8 @@
 
 namespace leasehold::queue {
 
-// An object under an item's key is the item if it is kept, and otherwise a receipt.
-inline bool is_item(store::Object object) { return object.has(store::kKeep); }
+// An object under an item's key is the item, or else a receipt.
+inline bool is_item(store::Object object) { return object.has(store::kKeep) && !object.counted(); }
 
 struct Receipt {
   // What it is for: the hash of the key of the standby that has taken the item's place, or of the
@@ -28,9 +28,8 @@ struct Receipt {
 void submit(const cluster::Locked& at, const wire::Finish& request, std::optional<Receipt> receipt,
             cluster::Waiter waiter);
 
-// Refuses the puts of that queue's items to this partition that have been sent by now. A writer
-// that still waits for one sends it again.
-void shut_out_attempts(const cluster::Locked& at, std::string_view queue);
+// Has a client's remove leave a receipt where it is, and find nothing. False if it has answered it.
+bool spare_receipt(const cluster::Locked& at, cluster::Upload& remove);
 
 // For a write that the head makes by itself.
 wire::Finish own_request(const cluster::Locked& at, std::string_view key);

@@ -19,6 +19,8 @@ void Service::observe(store::Options& options) {
     const std::optional<wire::ItemKey> key = wire::ItemKey::parse(object.key());
     if (!key) return;
     const ItemId id{shard.partition_of(hash_key(object.key())), object.version()};
+    if (cluster::is_receipt(object)) receipts_.observe(id, object, live);
+    if (!is_item(object)) return;
     registry_.observe(*key, id, object, live);
     if (key->standby) standbys_.observe(id, object, live);
   };
@@ -31,7 +33,9 @@ void Service::attach(cluster::Engine& engine) {
 }
 
 void Service::adopt(const PartitionMap& map) {
-  standbys_.adopt(registry_.adopt(map, engine_->replica.self(), lease_time()));
+  const Heads heads = registry_.adopt(map, engine_->replica.self(), lease_time());
+  standbys_.adopt(heads);
+  receipts_.adopt(heads);
 }
 
 void Service::tick(Context& context) {
@@ -39,10 +43,35 @@ void Service::tick(Context& context) {
   registry_.tick();
   follow_up(context);
   standbys_.tick(*engine_, context, clock_.now());
+  receipts_.tick(*engine_, context);
+}
+
+// The ticks stand still while the process does, and a client's estimate of them does not.
+void Service::shut_out(std::string_view prefix) {
+  const cluster::Replica& replica = engine_->replica;
+  const uint64_t ticks = replica.ticks();
+  fence_.raise(prefix, ticks + cluster::Replica::ticks_in(replica.time_since(ticks)));
+}
+
+bool Service::screen(const Locked& at, cluster::Upload& write) {
+  cluster::Operation& op = write.op;
+  if (op.origin != cluster::Origin::kClient || !wire::ItemKey::parse(op.key) ||
+      !at.partition.ready || !at.role().is_head() || op.term != at.role().term)
+    return true;
+  if (op.kind == cluster::Kind::kRemove) return spare_receipt(at, write);
+  const Version first = first_version(op.term);
+  const std::optional<uint64_t> height =
+      fence_.refuses(op.key, op.floor - std::min(op.floor, first));
+  if (!height) return true;
+  at.state().raise_last_version(first + *height);
+  write.waiter.reply(Status::kStale, first + *height);
+  return false;
 }
 
 void Service::follow_up(Context& context) {
   while (std::optional<Registry::Due> due = registry_.take_due()) {
+    for (const auto& [queue, id] : due->unsaved)
+      registry_.save(queue, id, engine_->replica.lock(context, id.partition).shard);
     for (auto& [queue, taker] : due->takers) {
       taker.request.queue = queue;
       on(context, taker.request, taker.waiter);
@@ -56,6 +85,8 @@ void Service::follow_up(Context& context) {
 
 void Service::on_peer_reply(Context& context, const wire::Header& header,
                             const wire::Outcome& outcome) {
+  if (Receipts::awaits(header.id))
+    return receipts_.on_reply(header.id, header.status == Status::kOk ? outcome.version : 0);
   if (!Outbox::awaits(header.id)) return standbys_.on_reply(header);
   if (header.status == Status::kOk) registry_.on_handover_reply(header.id, outcome.version);
   follow_up(context);
@@ -71,6 +102,7 @@ bool Service::serve(Context& context, const wire::Frame& frame, wire::Role role,
   if (role == wire::Role::kPeer) {
     Waiter none;
     return (type == wire::Supersede::kType && handle<wire::Supersede>(context, frame, waiter)) ||
+           (type == wire::Decided::kType && handle<wire::Decided>(context, frame, waiter)) ||
            (type == wire::QueueNotice::kType && handle<wire::QueueNotice>(context, frame, none)) ||
            (type == wire::Handover::kType && handle<wire::Handover>(context, frame, waiter));
   }
@@ -259,15 +291,14 @@ void Service::remove(Context& context, const wire::Finish& request, Item::Fate f
 
 // A receipt that names this standby already is written again, which shows that it is on every copy.
 void Service::on(Context& context, const wire::Supersede& request, Waiter& waiter) {
-  const std::optional<wire::ItemKey> item = wire::ItemKey::parse(request.key);
-  if (!item || !check_key(request.key).ok()) return waiter.reply(Status::kInvalid);
+  if (!wire::ItemKey::parse(request.key) || !check_key(request.key).ok())
+    return waiter.reply(Status::kInvalid);
   const Key key(request.key);
   Receipt receipt = new_receipt(context);
   receipt.owner = request.standby;
   const Locked at = engine_->replica.lock(context, key);
   if (at.pending_for(key) != nullptr) return waiter.reply(Status::kBusy);
   const store::Object entry = at.find(key);
-  shut_out_attempts(at, item->queue);
   receipt.if_absent = !(at.shard.readable(entry) && receipt.is(entry));
   wire::Finish write = own_request(at, request.key);
   write.term = request.term;
@@ -291,12 +322,13 @@ void Service::on(Context& /*context*/, const wire::Admit& request, Waiter& waite
   });
 }
 
-void Service::on(Context& context, const wire::Inspect& request, Waiter& waiter) {
+void Service::on(Context& /*context*/, const wire::Inspect& request, Waiter& waiter) {
   if (!engine_->replica.serving()) return waiter.reply(Status::kBusy, 0, kLapsed);
-  const wire::Inspection inspection = registry_.inspect(request);
-  for (PartitionId id = 0; request.shuts_out && id < kPartitions; ++id)
-    shut_out_attempts(engine_->replica.lock(context, id), request.queue);
-  waiter.reply(Status::kOk, 0, wire::encode(inspection));
+  waiter.reply(Status::kOk, 0, wire::encode(registry_.inspect(request)));
+}
+
+void Service::on(Context& context, const wire::Decided& /*request*/, Waiter& waiter) {
+  waiter.reply(Status::kOk, standbys_.decided(engine_->replica, context));
 }
 
 void Service::on(Context& /*context*/, const wire::QueueNotice& notice, Waiter& waiter) {

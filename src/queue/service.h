@@ -5,14 +5,16 @@
 // items are ready, who holds the others, and who waits.
 #pragma once
 
+#include "queue/prefix_fence.h"
+#include "queue/receipts.h"
 #include "queue/removal.h"
-#include "queue/standbys.h"
 
 namespace leasehold::queue {
 
 class Service final : public cluster::QueueService {
  public:
-  explicit Service(const Clock& clock) : registry_(clock), clock_(clock) {}
+  explicit Service(const Clock& clock)
+      : registry_(clock), receipts_(clock, standbys_), clock_(clock) {}
 
   // Call these two in this order, on either side of opening the store.
   void observe(store::Options& options);
@@ -22,6 +24,8 @@ class Service final : public cluster::QueueService {
   void tick(cluster::Context& context) override;
   bool serve(cluster::Context& context, const wire::Frame& frame, wire::Role role,
              cluster::Waiter waiter) override;
+  bool screen(const cluster::Locked& at, cluster::Upload& write) override;
+  void shut_out(std::string_view prefix) override;
   void on_peer_reply(cluster::Context& context, const wire::Header& header,
                      const wire::Outcome& outcome) override;
 
@@ -43,6 +47,7 @@ class Service final : public cluster::QueueService {
   void on(Context& context, const wire::Admit& request, Waiter& waiter);
   void on(Context& context, const wire::Inspect& request, Waiter& waiter);
   void on(Context& context, const wire::Supersede& request, Waiter& waiter);
+  void on(Context& context, const wire::Decided& request, Waiter& waiter);
   void on(Context& context, const wire::QueueNotice& notice, Waiter& waiter);
 
   void deliver(Context& context, const wire::Take& request, const Backlog::Picks& picks,
@@ -58,6 +63,8 @@ class Service final : public cluster::QueueService {
 
   Registry registry_;
   Standbys standbys_{registry_};
+  Receipts receipts_;
+  PrefixFence fence_;
   ForwardTime clock_;  // Only tick() reads it.
   cluster::Engine* engine_ = nullptr;
 };

@@ -43,7 +43,7 @@ std::vector<Standbys::Step> Standbys::due_steps(const cluster::Replica& replica,
     standby.term = decider.term;
     standby.due = now + (standby.needless ? kRetryAfter : kAnswerTime);
     if (!standby.needless) {
-      standby.request = cluster::QueueService::kFirstId | 2 * sent_++;
+      standby.request = cluster::QueueService::kFirstId | 4 * sent_++;
       requests_[standby.request] = id;
     }
     steps.push_back({id, standby, decider.node});
@@ -88,6 +88,27 @@ void Standbys::on_reply(const wire::Header& header) {
   standby.needless = header.status == Status::kExists;
   if (standby.needless) LH_PROBE("queue.standby_not_needed");
   standby.due = now_ + (standby.needless ? 0s : kRetryAfter);
+}
+
+uint64_t Standbys::decided_in_store() {
+  const Lock lock(mutex_);
+  for (const auto& [id, standby] : standbys_) {
+    if (heads_.of(id.partition).self) return 0;
+  }
+  return heads_.headed_whole();
+}
+
+// One that is still being stored, or that only the head has removed, counts too.
+uint64_t Standbys::decided(cluster::Replica& replica, cluster::Context& context) {
+  const auto of_a_standby = [](const cluster::Pending& write) {
+    const std::optional<wire::ItemKey> key = wire::ItemKey::parse(write.op.key);
+    return key && key->standby;
+  };
+  const uint64_t before = decided_in_store();
+  for (PartitionId id = 0; before != 0 && id < kPartitions; ++id) {
+    if (std::ranges::any_of(replica.lock(context, id).partition.pending, of_a_standby)) return 0;
+  }
+  return replica.serving() && decided_in_store() == before ? before : 0;
 }
 
 }  // namespace leasehold::queue

@@ -22,6 +22,8 @@ class Standbys {
   void adopt(const Heads& heads);
   void tick(cluster::Engine& engine, cluster::Context& context, Time now);
   void on_reply(const wire::Header& header);
+  // See wire::Decided.
+  uint64_t decided(cluster::Replica& replica, cluster::Context& context);
 
  private:
   struct Standby {
@@ -37,6 +39,7 @@ class Standbys {
     NodeId decider;
   };
 
+  uint64_t decided_in_store();
   std::vector<Step> due_steps(const cluster::Replica& replica, Time now);
 
   Registry& registry_;

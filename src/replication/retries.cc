@@ -2,7 +2,6 @@
 
 #include "base/probe.h"
 #include "replication/checks.h"
-#include "wire/item_key.h"
 
 namespace leasehold::replication {
 namespace {
@@ -36,14 +35,6 @@ Status fence_off(const Locked& at, const wire::Recall& write) {
   return Status::kOk;
 }
 
-Version fence_for(const Locked& at, const Operation& op) {
-  Fence& fence = at.partition.fence;
-  const Version own = fence.height_for(op.id, at.shard.now());
-  const auto item = op.retention.keep ? wire::ItemKey::parse(op.key) : std::nullopt;
-  if (!item) return own;
-  return std::max(own, fence.height_for(wire::fence_id_of(item->queue), at.shard.now()));
-}
-
 }  // namespace
 
 Verdict give_version(const Locked& at, Pending& pending) {
@@ -51,7 +42,7 @@ Verdict give_version(const Locked& at, Pending& pending) {
   Replica& replica = at.replica;
   op.resent = false;
   // A floor from this node's future came from an earlier process, and would pass any fence.
-  const Version fence = fence_for(at, op);
+  const Version fence = at.partition.fence.height_for(op.id, at.shard.now());
   if (op.floor < fence || op.floor > replica.newest_version(at)) {
     op.version = fence;
     return Status::kStale;

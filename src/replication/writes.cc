@@ -9,6 +9,7 @@
 #include "replication/range_tombstones.h"
 #include "replication/read_counts.h"
 #include "replication/retries.h"
+#include "wire/item_key.h"
 
 namespace leasehold::replication {
 namespace {
@@ -18,7 +19,9 @@ using store::Object;
 store::Description describe(const Operation& put, const Chunker& chunker, Time now,
                             const lease::Timing& timing) {
   const Retention& retention = put.retention;
-  const bool has_terms = retention.reads > 0 || retention.ttl > 0s;
+  // A queue's item keeps its count of deliveries in them.
+  const bool has_terms = retention.reads > 0 || retention.ttl > 0s ||
+                         (retention.keep && wire::ItemKey::parse(put.key));
   return {.key = put.key,
           .version = put.version,
           .flags = static_cast<uint8_t>(
@@ -176,13 +179,17 @@ void publish(const Locked& at, const Pending& pending) {
   if (consumed || is_void) at.shard.remove(key, pending.op.version, 0);
 }
 
+bool cannot_lapse(Object value) {
+  return value.has(store::kKeep) && !value.counted() &&
+         (!value.has(store::kHasTerms) || value.terms().deadline == 0);
+}
+
 // Whether no earlier attempt at an if-absent put can still take effect. No head has staged one
 // beside a value that it could not have evicted, and a merge prefers a value of this term.
 bool shuts_out_earlier_attempts(const Locked& at, const Key& key) {
   const Object entry = at.find(key);
   if (at.shard.readable(entry) && !at.in_doubt(entry) &&
-      ((entry.has(store::kKeep) && !entry.has(store::kHasTerms)) ||
-       entry.version() >= first_version(at.role().term)))
+      (cannot_lapse(entry) || entry.version() >= first_version(at.role().term)))
     return true;
   return voids_earlier_attempts(at, key);
 }

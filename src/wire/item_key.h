@@ -22,9 +22,6 @@ Result<> check_queue_name(std::string_view name);
 // What all of a queue's keys begin with.
 std::string queue_prefix(std::string_view name);
 
-// A partition's fence knows all the puts of a queue's items by this id.
-inline uint64_t fence_id_of(std::string_view queue) { return hash_bytes(queue); }
-
 struct ItemKey {
   std::string_view queue;
   uint64_t step = kNoStep;

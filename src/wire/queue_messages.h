@@ -10,6 +10,8 @@ namespace leasehold::wire {
 
 inline constexpr uint32_t kMaxTake = 1024;  // Items in one request of any kind.
 inline constexpr Duration kLongestPark = std::chrono::seconds(10);
+// A writer makes no attempt at an item this long after one that may have landed.
+inline constexpr Duration kLongestDoubt = std::chrono::minutes(5);
 
 // Names an item on every copy of its partition.
 struct ItemId {
@@ -158,6 +160,12 @@ inline uint64_t mark_of(PartitionId partition) {
   return hash_bytes(as_text(std::as_bytes(std::span(&partition, 1))));
 }
 
+inline uint64_t mark_of_all_partitions() {
+  uint64_t sum = 0;
+  for (PartitionId id = 0; id < kPartitions; ++id) sum += mark_of(id);
+  return sum;
+}
+
 struct Inspection {
   QueueStats stats;     // Of the partitions that the node heads.
   uint64_t headed = 0;  // The sum of their marks.
@@ -168,8 +176,7 @@ struct Inspection {
 struct Inspect {
   static constexpr Type kType{69};
   std::string_view queue;
-  bool shuts_out = false;  // No put of an item that has been sent by now may land after it.
-  LH_FIELDS(m.queue, m.shuts_out)
+  LH_FIELDS(m.queue)
 };
 
 // Between nodes, to the head of an item's key: whether that standby counts as the item. kOk says
@@ -181,6 +188,10 @@ struct Supersede {
   uint64_t standby = 0;  // The hash of its key.
   LH_FIELDS(m.term, m.key, m.standby)
 };
+
+// Between nodes. If the receiver heads no undecided standby, the reply's version is the sum of the
+// marks of the partitions that it heads. Otherwise it is 0.
+using Decided = Bare<Type{73}>;
 
 // Between nodes, with no reply.
 struct QueueNotice {

@@ -138,6 +138,28 @@ TEST_P(WorkQueue, ATakeThatWaitsThroughARestartHasEachItemOnce) {
   EXPECT_EQ(values_of(taken.get()), (Texts{"a", "b", "c"}));
 }
 
+TEST_P(WorkQueue, CountsDeliveriesThroughRestarts) {
+  start_durable();
+  const Queue strict = queue({.max_deliveries = 2});
+  put_all(strict, {"a"});
+  for (int delivery = 0; delivery < 2; ++delivery) {
+    take_exactly(strict, 1).hand_back();
+    node_->kill();
+    node_->restart();
+  }
+  EXPECT_EQ(values_of(must(strict.take(1, {.wait = 200ms}))), Texts());
+  EXPECT_EQ(stats().set_aside, 1);
+}
+
+TEST_P(WorkQueue, AnItemThatItsTakerHasNoMemoryForIsSetAside) {
+  start();
+  const Queue strict = queue({.max_deliveries = 1});
+  put_all(strict, {"too large", "small"});
+  const auto buffers = [](std::span<TakenItem> items) { items[0].too_large = true; };
+  EXPECT_EQ(error_code(strict.take(1, {.buffers = buffers})), Errc::kInvalidArgument);
+  EXPECT_EQ(values_of(take_exactly(strict, 1)), Texts{"small"});
+}
+
 TEST_P(WorkQueue, ATakeWhoseCallerHasNoBufferUsesNoDelivery) {
   start();
   put_all(queue(), {"a"});
@@ -192,6 +214,10 @@ class LateWrites : public TcpNodeTest {
         .id = 1, .floor = floor, .key = key_, .size = 1, .retention = {.keep = true}};
     return raw_->call(put, Raw::payload("x")).header.status;
   }
+  wire::Status ask_about(std::string_view standby) const {
+    const Raw peer(node_->address(), wire::Role::kPeer);
+    return peer.call(wire::Supersede{.key = key_, .standby = hash_key(standby)}).header.status;
+  }
 
   const std::string key_ = wire::ItemKey{.queue = "q"}.in(0, Hashing::kByGroup);
   std::optional<Queue> queue_;
@@ -206,12 +232,20 @@ TEST_F(LateWrites, AnAttemptToPutAnItemCannotLandAfterAClear) {
   EXPECT_EQ(must(queue_->stats()).ready, 1);
 }
 
-TEST_F(LateWrites, AnAttemptThatAStandbyHasReplacedCannotLandOnceTheReceiptIsRemoved) {
+TEST_F(LateWrites, AnAttemptToPutAnItemCannotLandAfterItsJobIsRemoved) {
   const Version before = floor_now();
-  const Raw peer(node_->address(), wire::Role::kPeer);
-  ASSERT_EQ(peer.call(wire::Supersede{.key = key_, .standby = 7}).header.status, wire::Status::kOk);
-  ASSERT_EQ(must(client_->remove_prefix("q/")), 1);
+  must(client_->remove_prefix("q"));
   EXPECT_EQ(put_item(before), wire::Status::kStale);
+}
+
+TEST_F(LateWrites, NoRemoveTakesTheReceiptThatNamesAStandby) {
+  const Version before = floor_now();
+  ASSERT_EQ(ask_about("first"), wire::Status::kOk);
+  EXPECT_EQ(must(client_->remove_prefix("q/")), 0);
+  EXPECT_FALSE(must(client_->remove(key_)));
+  EXPECT_TRUE(must(client_->list("q/")).objects.empty());
+  EXPECT_EQ(put_item(before), wire::Status::kStale);
+  EXPECT_EQ(ask_about("second"), wire::Status::kExists);
 }
 
 // Putting the item again stands for a merge that overrules the first removal.
@@ -244,6 +278,20 @@ TEST_F(WorkQueueByTcp, ATakerThatCannotFetchFailsAndUsesNoDelivery) {
   EXPECT_EQ(error_code(queue.take(1)), Errc::kUnavailable);
   crowd.clear();
   EXPECT_FALSE(take_exactly(queue, 1).items()[0].redelivered);
+}
+
+TEST_F(WorkQueueByTcp, ALargePutKeepsItsPlaceHoweverLongItsRoomTakes) {
+  start();
+  const Queue queue = must(client_->queue("q", {.limit = 4 * kKiB}));
+  const std::string large(4 * kKiB, 'x');
+  put_all(queue, {"first"});
+  auto writer = std::async(std::launch::async,
+                           [&] { return queue.put({as_bytes(large)}, {.wait = kPatience}); });
+  std::this_thread::sleep_for(300ms);
+  const Duration longer_than_a_park = wire::kLongestPark + 1s;
+  EXPECT_EQ(error_code(queue.put({as_bytes("small")}, {.wait = longer_than_a_park})), Errc::kFull);
+  must(queue.clear());
+  must(writer.get());
 }
 
 TEST_P(WorkQueue, IsNeverEvictedAndMakesWritersWaitForDone) {
