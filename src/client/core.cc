@@ -45,7 +45,33 @@ void Core::release(Endpoint& endpoint, std::span<const wire::Release> releases) 
   send_releases({{&endpoint}});
 }
 
-void Core::send_releases(std::span<Endpoint* const> endpoints) {
+void Core::tell_other_copies(const ReadLog::Object& object, Version version, wire::Reading read,
+                             const Endpoint& granter) {
+  const std::shared_ptr<const Routes> routes = router.current();
+  if (!routes || routes->map.cluster == 0) return;
+  const Time now = boot_time();
+  for (const Copy& copy : routes->partition(routes->map.partition_of(object.hash)).chain) {
+    Endpoint* const node = routes->endpoints[copy.member];
+    if (node == &granter || copy.state == CopyState::kJoining ||
+        !routes->map.members[copy.member].up || node->suspect(now))
+      continue;
+    std::string frame;
+    wire::append_request(frame, 0, wire::Report{object.key, version, {read}});
+    node->releases.add_report(std::move(frame), now);
+    const Lock lock(told_mutex_);
+    if (std::ranges::count(told_, node) == 0) told_.push_back(node);
+    has_told_ = true;
+  }
+}
+
+void Core::send_releases(std::span<Endpoint* const> granters) {
+  absl::InlinedVector<Endpoint*, 8> endpoints(granters.begin(), granters.end());
+  if (has_told_.load(std::memory_order_relaxed)) {
+    const Lock lock(told_mutex_);
+    endpoints.insert(endpoints.end(), told_.begin(), told_.end());
+    told_.clear();
+    has_told_ = false;
+  }
   const Time now = boot_time();
   {
     const rpc::Reactor::Scope reactor;

@@ -25,7 +25,11 @@ class Core {
   uint64_t next_write_id();
   // These never wait. Those that are for one agent leave together.
   void release(Endpoint& endpoint, std::span<const wire::Release> releases);
-  void send_releases(std::span<Endpoint* const> endpoints);
+  void send_releases(std::span<Endpoint* const> granters);
+  // Names a read to the copies that did not serve it, in case the one that did cannot tell them.
+  // That leaves with the next releases.
+  void tell_other_copies(const ReadLog::Object& object, Version version, wire::Reading read,
+                         const Endpoint& granter);
 
   // Leases of `reads=` objects that have been read in full. Releasing one by its token is a read.
   void note_verified(Holding& holding, bool verified);
@@ -46,6 +50,9 @@ class Core {
   std::atomic<uint64_t> write_ids_;
   Mutex mutex_;
   absl::flat_hash_set<Holding*> verified_ ABSL_GUARDED_BY(mutex_);
+  Mutex told_mutex_;
+  std::vector<Endpoint*> told_ ABSL_GUARDED_BY(told_mutex_);  // Of reports that have yet to leave.
+  std::atomic<bool> has_told_{false};
 
  public:
   // Last, so that they stop first.

@@ -138,9 +138,9 @@ std::optional<wire::Release> Holding::take_spent() {
 
 wire::Release Holding::release_of(const wire::TokenBytes& token, bool verified, Claim claim) const {
   wire::Release release{.token = token, .verified = verified, .claim = claim};
-  if (grant.counted && grant.reads_left <= wire::kMaxNamedReads) {
+  if (grant.counted) {
     release.id = static_cast<uint32_t>(hash_bytes({grant.token.data(), grant.token.size()}));
-    release.reads_left = static_cast<uint8_t>(grant.reads_left);
+    release.reads_left = grant.reads_left;
   }
   return release;
 }
@@ -240,8 +240,11 @@ std::optional<wire::Release> Holding::release_by(const wire::TokenBytes& token) 
 
 wire::Release Holding::log_read(const wire::Release& release) {
   if (!logged_ || !whole_read_) return release;
-  if (release.verified && release.reads_left == 0 && !std::exchange(logged_unnamed_, true))
-    core.read_log.note_unnamed_read(logged_, grant.reads_left);
+  if (release.verified && !std::exchange(logged_verified_, true)) {
+    if (grant.reads_left > wire::kMaxNamedReads)
+      core.read_log.note_early_read(logged_, grant.reads_left);
+    core.tell_other_copies(*logged_, grant.version, release.reading(), endpoint);
+  }
   // In this order, so that a later process's word is not taken for the granter's.
   const Time confirmed_to = endpoint.releases.confirmed_to();
   const bool is_same = endpoint.incarnation() == incarnation;

@@ -78,7 +78,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   absl::btree_map<uint64_t, uint64_t> read_ahead_ ABSL_GUARDED_BY(mutex_);  // From and to.
   bool read_told_ ABSL_GUARDED_BY(mutex_) = false;  // Under this token, which then stays its last.
   ReadLog::Entry logged_ ABSL_GUARDED_BY(mutex_);
-  bool logged_unnamed_ ABSL_GUARDED_BY(mutex_) = false;
+  bool logged_verified_ ABSL_GUARDED_BY(mutex_) = false;
   int pins_ ABSL_GUARDED_BY(mutex_) = 0;
   bool whole_read_ ABSL_GUARDED_BY(mutex_) = false;
   bool forgotten_ ABSL_GUARDED_BY(mutex_) = false;

@@ -11,13 +11,15 @@ constexpr Duration kListAgainAfter = kRememberFor / 8;
 constexpr size_t kManyForANode = 8192;
 constexpr Duration kRememberManyFor = 250ms;
 constexpr size_t kMostForANode = 1 << 20;  // As many as there can be unconfirmed releases.
-constexpr size_t kMostUnnamed = 256;
+constexpr size_t kMostEarly = 256;
 
 // By the rule in wire/readings.h.
 bool leave_no_reads(const ReadLog::Object& object) {
-  uint64_t reads = std::ranges::count_if(object.leases.reads, &wire::Reading::verified);
+  uint64_t reads = std::ranges::count_if(object.leases.reads, [](const wire::Reading& each) {
+    return each.verified && each.reads_left <= wire::kMaxNamedReads;
+  });
   return std::ranges::any_of(
-      object.unnamed, [&](const auto& each) { return (reads += each.second) >= each.first; });
+      object.early, [&](const auto& each) { return (reads += each.second) >= each.first; });
 }
 
 }  // namespace
@@ -72,13 +74,13 @@ ReadLog::Entry ReadLog::note_granted(std::string_view key, uint64_t hash, NodeId
 }
 
 // It is safe to take a read to have found more left than it did.
-void ReadLog::note_unnamed_read(const Entry& entry, uint32_t reads_left) {
+void ReadLog::note_early_read(const Entry& entry, uint32_t reads_left) {
   const Lock lock(mutex_);
-  auto& unnamed = entry->unnamed;
-  ++unnamed[reads_left];
-  if (unnamed.size() <= kMostUnnamed) return;
-  const uint32_t reads = unnamed.extract(std::prev(unnamed.end(), 2)).mapped();
-  unnamed.rbegin()->second += reads;
+  auto& early = entry->early;
+  ++early[reads_left];
+  if (early.size() <= kMostEarly) return;
+  const uint32_t reads = early.extract(std::prev(early.end(), 2)).mapped();
+  early.rbegin()->second += reads;
 }
 
 void ReadLog::note_read(const Entry& entry, const Granter& granter, wire::Reading name, Time now) {

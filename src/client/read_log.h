@@ -34,7 +34,7 @@ class ReadLog {
     uint64_t listed_by = 0;  // It is among the last of that process.
     Time listed_at{0};
     Time read_at{0};
-    absl::btree_map<uint32_t, uint32_t> unnamed;  // How many reads found so many left.
+    absl::btree_map<uint32_t, uint32_t> early;  // How many reads found so many left.
   };
   using Entry = std::shared_ptr<Object>;
 
@@ -48,8 +48,9 @@ class ReadLog {
   // A caller has had the whole value from that process, and is done with it.
   void note_read(const Entry& entry, const Granter& granter, wire::Reading name, Time now);
 
-  // Call once for a verified read that found too many left to have a name, before note_read().
-  void note_unnamed_read(const Entry& entry, uint32_t reads_left);
+  // Call once for a verified read that found over kMaxNamedReads left, before note_read(). Its
+  // name may be forgotten before the last read.
+  void note_early_read(const Entry& entry, uint32_t reads_left);
 
   // With only the reads that count. It is remembered for a few seconds, by when every copy has
   // heard.

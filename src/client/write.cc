@@ -8,6 +8,7 @@
 #include "client/recall.h"
 #include "client/reservations.h"
 #include "wire/queue_messages.h"
+#include "wire/recent_writes.h"
 
 namespace leasehold::client {
 namespace {
@@ -61,6 +62,7 @@ struct State {
   Version floor = 0;
   Version least_floor = 0;  // That a node has asked for, in this term.
   Version first_floor = 0;
+  Term first_term = 0;
   // The floor of the last attempt that may still arrive, and the process that it was sent to.
   Version doubtful_floor = 0;
   uint64_t incarnation = 0;
@@ -193,7 +195,8 @@ class Writes final : public Conversation {
     std::vector<wire::Recall> writes;
     writes.reserve(doubts.size());
     for (const auto& [i, error] : doubts)
-      writes.push_back({items_[i].key, states_[i].term, states_[i].id, states_[i].first_floor});
+      writes.push_back({items_[i].key, states_[i].term, states_[i].id,
+                        std::max(states_[i].first_floor, first_version(states_[i].first_term))});
     const std::vector<Recollection> answers = recall(call_, routes, writes);
     for (size_t n = 0; n < doubts.size(); ++n) {
       const auto& [i, error] = doubts[n];
@@ -334,9 +337,9 @@ class Writes final : public Conversation {
     if (!sending.begun) choose_floor(state, stream);
     const uint64_t deadline = stream.deadline_in_ticks(call_.deadline(), boot_time(), tick_);
     if (kind_ == WriteKind::kRemove) {
-      wire::append_request(
-          stream.out.text(), id,
-          wire::Remove{state.term, state.id, state.floor, state.first_floor, item.key, deadline});
+      wire::append_request(stream.out.text(), id,
+                           wire::Remove{state.term, state.id, state.floor, state.first_floor,
+                                        item.key, deadline, state.first_term});
     } else if (kind_ == WriteKind::kFinish) {
       wire::append_request(
           stream.out.text(), id,
@@ -347,7 +350,7 @@ class Writes final : public Conversation {
       wire::append_request(
           stream.out.text(), id,
           wire::Put{state.term, state.id, state.floor, state.first_floor, item.key, state.size,
-                    item.options.retention, item.options.if_absent, deadline});
+                    item.options.retention, item.options.if_absent, deadline, state.first_term});
     }
     if (sending.bytes < state.size) stream.add_value(next_slice(item, sending));
     if (sending.bytes < state.size) return false;
@@ -384,11 +387,22 @@ class Writes final : public Conversation {
         return;
       case Status::kTooOld:
         if (state.first_floor == 0 || kind_ == WriteKind::kFinish) return settle(i, reply.error());
+        if (is_newer_than_it_seemed(state, outcome)) return;
         return too_old_.push_back({i, reply.error()});
       default:
         on_failure(i, reply.error(), reply.status == Status::kUnsure);
         state.unanswered = false;
     }
+  }
+
+  // Its floors come from the client's map, which may have been long out of date.
+  bool is_newer_than_it_seemed(State& state, const wire::Outcome& too_old) const {
+    const auto recent = wire::RecentWrites::decode(too_old.version);
+    if (recent.term <= state.first_term || first_version(recent.term) <= state.first_floor ||
+        !recent.covers(boot_time() - call_.started()))
+      return false;
+    state.first_term = recent.term;
+    return true;
   }
 
   void on_failure(size_t i, const Error& error, bool sent) override {

@@ -3,6 +3,7 @@
 #include "../../tests/support/sanitized.h"
 #include "cluster/test_node.h"
 #include "replication/retries.h"
+#include "wire/recent_writes.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -208,6 +209,7 @@ TEST_F(OneNode, AValueOnItsWayToAJoinerIsNotAbsentThoughItsTtlHasEnded) {
   write({.retention = {.ttl = 1s}});
   next_copy_answers(Status::kOk);
   adopt({2, {in_sync(0), joining(2, 2)}});
+  while (sent_header_.type == wire::Type::kPing) peer_tells_the_time();
   ASSERT_EQ(sent_.origin, Origin::kFill);
   pass(2s);
   EXPECT_EQ(contains(), Status::kBusy);
@@ -488,8 +490,7 @@ TEST_F(OneNode, AMergeServesNoOldValueAndKeepsTheNewest) {
 
 TEST_F(OneNode, ACopyThatWasPausedPastItsMembershipRefusesAFirstAttemptWithATtl) {
   adopt({1, {in_sync(1), in_sync(0)}});
-  Operation put{
-      .origin = Origin::kChain, .retention = {.ttl = 14s}, .sent_at = engine_.replica.ticks()};
+  const Operation put{.origin = Origin::kChain, .retention = {.ttl = 14s}};
   engine_.serve_until(clock_.now() + 600ms);
   clock_.advance(9s);
   EXPECT_EQ(write(put)->status, Status::kStale);
@@ -497,15 +498,42 @@ TEST_F(OneNode, ACopyThatWasPausedPastItsMembershipRefusesAFirstAttemptWithATtl)
   EXPECT_EQ(write(put)->status, Status::kOk);
 }
 
-TEST_F(OneNode, AJoinerRefusesAValueWithATtlThatWasLongOnItsWay) {
+TEST_F(OneNode, ATtlGainsNothingFromTheTimeThatItsFillIsOnItsWay) {
   adopt({2, {in_sync(1), joining(0, 2)}});
-  Operation fill{
-      .origin = Origin::kFill, .retention = {.ttl = 1s}, .sent_at = engine_.replica.ticks()};
-  clock_.advance(1s);  // With no tick, as if the process had been stopped.
+  Operation fill{.origin = Origin::kFill, .retention = {.ttl = 3s}};
   EXPECT_EQ(write(fill)->status, Status::kStale);
-  pass(20ms);
-  fill.sent_at = engine_.replica.ticks();
+  fill.ttl_ends = engine_.replica.uptime() + 3s;
+  const Time ends = clock_.now() + 3s;
+  clock_.advance(1s);  // With no tick, as if the process had been stopped.
   EXPECT_EQ(write(fill)->status, Status::kOk);
+  EXPECT_EQ(terms().deadline, ends.count());
+}
+
+TEST_F(OneNode, AFillGivesTheEndOfATtlByTheQuickestReadingOfItsReceiversClock) {
+  adopt({1, {in_sync(1), in_sync(0)}});
+  write({.origin = Origin::kChain, .retention = {.ttl = 1min}, .version = first_version(1) + 7});
+  const Time ends = engine_.replica.uptime() + 1min;
+  adopt({2, {in_sync(0), joining(2, 2)}});
+  clock_.advance(5s);
+  for (const Duration on_its_way : {300ms, 5ms, 200ms}) {
+    clock_.advance(on_its_way);
+    peer_tells_the_time(1h);
+  }
+  ASSERT_EQ(sent_header_.type, wire::Type::kCopyValue);
+  EXPECT_EQ(sent_.ttl_ends, ends + 1h + 5ms);
+}
+
+TEST_F(OneNode, AHeadThatCannotJudgeARetrySaysForHowLongItHasHadEveryWrite) {
+  adopt({4, {in_sync(1), joining(0, 4)}});
+  adopt({5, {in_sync(1), in_sync(0, 4)}});
+  pass(10s);
+  adopt({6, {in_sync(0, 4), joining(2, 6)}});
+  const auto answer = write({.first_floor = first_version(1)});
+  ASSERT_EQ(answer->status, Status::kTooOld);
+  const auto recent = wire::RecentWrites::decode(answer->version);
+  EXPECT_EQ(recent.term, 4U);
+  EXPECT_TRUE(recent.covers(8s));
+  EXPECT_FALSE(recent.covers(9500ms));
 }
 
 TEST_F(OneNode, TombstonesThatNoCheckpointDropsStopNewKeysLongBeforeTheyFillTheTable) {

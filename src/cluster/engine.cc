@@ -1,11 +1,14 @@
 #include "cluster/engine.h"
 
 #include "base/probe.h"
+#include "replication/absence.h"
 #include "replication/chain.h"
 #include "replication/checkpoints.h"
 #include "replication/claims.h"
 #include "replication/comparisons.h"
 #include "replication/count_news.h"
+#include "replication/early_reads.h"
+#include "replication/last_reads.h"
 #include "replication/mending.h"
 
 namespace leasehold::cluster {
@@ -97,7 +100,10 @@ void Engine::tend_shard(Context& context, uint32_t shard, size_t& sweep_budget,
                             static_cast<double>(replica.store().capacity()) / store::kShards);
   mirrors.expire(first);
   lapse_claims(first);
+  note_presence(first);
+  retell_early_reads(first);
   retell_news(first);
+  record_last_reads(first);
   first.extras.watchers.expire(first.shard.now());
   const auto wanted = std::exchange(first.extras.to_tend, {});
   if (wanted.none() || replica.alone()) return;
@@ -161,16 +167,16 @@ void Engine::add_to(control::Report& report, const Locked& at) {
 bool Engine::on_peer_reply(Context& context, Peer& peer, const wire::Header& header,
                            std::string_view body) {
   wire::Outcome outcome;
-  if (header.type != wire::Type::kReply || header.id < kPartitions || !wire::decode(body, outcome))
+  if (header.type != wire::Type::kReply || header.id == 0 || !wire::decode(body, outcome))
     return false;
   const Time now = replica.clock().now();
-  if (std::chrono::abs(now - Time(peer.heard_at.load())) > 10ms ||
-      header.status == wire::Status::kStale) {
+  if (std::chrono::abs(now - Time(peer.heard_at.load())) > 10ms) {
     peer.heard_at = now.count();
     peer.out_of_reach = false;
-    peer.ticks = outcome.ticks;
   }
-  if (header.id >= QueueService::kFirstId && queues != nullptr) {
+  if (replication::PeerClock::is_question(header.id)) {
+    peer.clock.take_answer(header.id, replica.uptime(), Time(outcome.version));
+  } else if (header.id >= QueueService::kFirstId && queues != nullptr) {
     queues->on_peer_reply(context, header, outcome);
   } else {
     const Locked at = replica.lock(context, header.id % kPartitions);

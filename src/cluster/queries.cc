@@ -97,6 +97,7 @@ size_t shed_tombstones(const Locked& at) {
 void take_notice(const Locked& at, const Key& key, const Notice& notice) {
   switch (notice.what) {
     case What::kStillKept:
+    case What::kKept:
     case What::kGone:
       return take_count_notice(at, key, notice);
     case What::kWanted:

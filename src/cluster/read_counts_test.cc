@@ -276,7 +276,7 @@ TEST_F(ReadCounts, ReportedReadsThatWereNeverReleasedMakeAnObjectEvictableAndDoN
   store_as_last_copy({.reads = 2});
   report({{7, 2, false}});
   report({{7, 2, false}});
-  pass(1min);
+  run_for(1min);
   EXPECT_FALSE(evictable());
   release(lease(), {8, 2, true});
   EXPECT_EQ(all_hear(), (Heard{{1, {2, 1}}}));
@@ -407,6 +407,98 @@ TEST_F(ReadCounts, AnObjectWhoseLeaseWasNeverHeardOfBecomesEvictableOnceAnotherC
 TEST_F(ReadCounts, AKeptObjectWhoseLastReadWasNeverHeardOfIsAskedAbout) {
   store_as_last_copy({.keep = true, .reads = 1});
   wait_for_audit();
+}
+
+TEST_F(ReadCounts, ACopyThatHasBeenPausedAsksTheOtherBeforeItServesAnObject) {
+  store_as_last_copy({.reads = 1});
+  clock_.advance(200ms);
+  EXPECT_EQ(contains(), Status::kBusy);
+  const uint64_t first = notice_number_;
+  hear(What::kKept, kVersion, term_, first);
+  EXPECT_EQ(contains(), Status::kOk);
+  clock_.advance(200ms);
+  EXPECT_EQ(contains(), Status::kBusy);
+  hear(What::kKept, kVersion, term_, first);
+  EXPECT_EQ(contains(), Status::kBusy);
+  hear(What::kGone, kVersion, term_);
+  EXPECT_EQ(contains(), Status::kAbsent);
+}
+
+TEST_F(ReadCounts, ACopyThatWasMarkedDownWaitsOnlyForCopiesThatAreUpAndNotForEver) {
+  store_as_last_copy({.reads = 1});
+  adopt({1, {in_sync(1), in_sync(0)}}, 0);
+  adopt({1, {in_sync(1), in_sync(0)}});
+  EXPECT_EQ(contains(), Status::kBusy);
+  adopt({1, {in_sync(1), in_sync(0)}}, 1);
+  EXPECT_EQ(contains(), Status::kOk);
+  adopt({1, {in_sync(1), in_sync(0)}});
+  run_for(1500ms);
+  EXPECT_EQ(contains(), Status::kOk);
+}
+
+TEST_F(ReadCounts, AHeadThatHasBeenPausedDoesNotSayThatAConsumedKeyExists) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  write({.retention = {.reads = 1}});
+  next_copy_answers(Status::kOk);
+  clock_.advance(200ms);
+  EXPECT_EQ(write({.id = 2, .if_absent = true})->status, Status::kBusy);
+}
+
+TEST_F(ReadCounts, ALastReadIsRecordedOnAStandInThatHasNotBeenFilled) {
+  store_as_last_copy({.reads = 1});
+  auto map = map_with(with_old_copy(2, {in_sync(0), joining(2, 2)}), 1);
+  map->members[1].rejoin_wait = 1min;
+  engine_.adopt(map);
+  read();
+  pass(20ms);
+  EXPECT_EQ(sent_.kind, Kind::kRecordMiss);
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(contains(), Status::kAbsent);
+}
+
+TEST_F(ReadCounts, AReadThatIsReportedBeforeItsValueIsRestoredCounts) {
+  adopt(merging(2, {in_sync(0), in_sync(1)}));
+  report({{7, 1, true}});
+  write({.origin = Origin::kRestore, .retention = {.reads = 1}, .version = kVersion});
+  next_copy_answers(Status::kOk);
+  EXPECT_FALSE(entry().holds_bytes());
+}
+
+TEST_F(ReadCounts, AStandInTellsTheChainOfReportedReadsBeforeItsRestoreEnds) {
+  adopt({.term = 2, .chain = {in_sync(0, 2), in_sync(3, 2)}, .dormant = {{in_sync(1)}}}, 1);
+  report({{7, 1, true}});
+  EXPECT_EQ(all_hear(), (Heard{{3, wire::kAllReads}}));
+  adopt(
+      {.term = 3, .chain = {in_sync(1)}, .dormant = {{in_sync(0, 2)}}, .fallback = {.merging = 2}});
+  EXPECT_TRUE(engine_.report().restored.empty());
+  EXPECT_EQ(all_hear(), (Heard{{1, wire::kAllReads}}));
+  pass(20ms);
+  EXPECT_EQ(engine_.report().restored.size(), 1U);
+}
+
+TEST_F(ReadCounts, AReadThatIsKnownOnlyByItsNameIsStoredAndCountsOnce) {
+  store_as_last_copy({.reads = 1000});
+  const lease::Token token = lease();
+  report({{7, 1000, true}});
+  EXPECT_EQ(replication::reads_left(entry()), 999U);
+  EXPECT_EQ(all_hear(), (Heard{{1, {.named = 1}}}));
+  release(token, {7, 1000, true});
+  EXPECT_EQ(tally(), (Tally{1, 1}));
+}
+
+// As after a fill or a restart, which leave no names.
+TEST_F(ReadCounts, AStoredReadWhoseReleaseWasLostCountsTowardsTheLast) {
+  adopt({2, {in_sync(1), joining(0, 2)}});
+  write({.origin = Origin::kFill,
+         .retention = {.reads = 3},
+         .version = kVersion,
+         .tally = {.named = 1}});
+  adopt({3, {in_sync(1), in_sync(0, 2)}});
+  for (const uint32_t id : {7, 8}) {
+    const uint32_t left = replication::reads_left(entry());
+    release(lease(), {id, left, true});
+  }
+  EXPECT_EQ(contains(), Status::kAbsent);
 }
 
 }  // namespace

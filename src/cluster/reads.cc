@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "cluster/queries.h"
+#include "replication/absence.h"
 #include "replication/chain.h"
 #include "replication/checks.h"
 #include "replication/claims.h"
@@ -46,6 +47,7 @@ Status find_settled(const Locked& at, const Key& key, bool missed_elsewhere, Obj
     confirm(at, key);
     return Status::kBusy;
   }
+  if (may_be_consumed(at, object)) return Status::kBusy;
   if (!missed_elsewhere || !object.counted()) return Status::kOk;
   // Either the other copy has served its last read, or it has been put since.
   LH_PROBE("reads.copies_disagree");
@@ -203,9 +205,8 @@ Answer Reads::contains(Context& context, const wire::Contains& request) {
 Status Reads::report(Context& context, const wire::Report& request) {
   const Key key(request.key);
   const Locked at = replica_.lock(context, key);
-  if (!at.answers_reads()) return Status::kWrongNode;
   take_readings(at, key, request.version, request.leases);
-  return Status::kOk;
+  return at.answers_reads() ? Status::kOk : Status::kWrongNode;
 }
 
 Status Reads::concede(Context& context, const wire::Concede& request) {

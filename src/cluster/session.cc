@@ -142,7 +142,7 @@ bool Session::dispatch(Context& context, const wire::Frame& frame, Bytes& rest) 
 }
 
 void Session::on(Context& /*context*/, uint32_t id, const wire::Ping& /*request*/) {
-  reply(id, Status::kOk);
+  reply(id, Status::kOk, replies_.to_peer() ? engine_.replica.uptime().count() : 0);
 }
 
 void Session::on(Context& /*context*/, uint32_t id, const wire::MapRequest& request) {
@@ -164,8 +164,11 @@ void Session::on(Context& context, uint32_t id, const wire::Contains& request) {
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Report& request) {
-  if (replies_.accept_key(id, request.key))
+  if (id == 0) {
+    if (check_key(request.key).ok()) engine_.reads.report(context, request);
+  } else if (replies_.accept_key(id, request.key)) {
     replies_.send_read(id, {engine_.reads.report(context, request)});
+  }
 }
 
 void Session::on(Context& context, uint32_t id, const wire::Concede& request) {

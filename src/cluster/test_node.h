@@ -47,7 +47,10 @@ class OneNode : public testing::Test, public Links {
     };
     using enum wire::Type;
     using replication::operation_of;
-    if (header.type == kNotice) noticed_ = decode(wire::Notice{}).what;
+    if (header.type == kNotice) {
+      noticed_ = decode(wire::Notice{}).what;
+      notice_number_ = decode(wire::Notice{}).number;
+    }
     if (header.type == kCounts) told_.emplace_back(peer->member.id, decode(wire::Counts{}));
     if (header.type == kCountsHeard) acknowledged_ = decode(wire::CountsHeard{}).number;
     if (header.type == kCopyValue) sent_ = operation_of(decode(wire::CopyValue{}));
@@ -67,7 +70,9 @@ class OneNode : public testing::Test, public Links {
 
   void adopt(const leasehold::Partition& partition, std::optional<uint16_t> down = {}) {
     term_ = partition.term;
-    engine_.adopt(map_with(partition, down));
+    const std::shared_ptr<PartitionMap> map = map_with(partition, down);
+    map->epoch = engine_.replica.epoch() + 1;
+    engine_.adopt(map);
     engine_.serve_until(kNever);
     pass(20ms);
     pass(20ms);
@@ -96,15 +101,27 @@ class OneNode : public testing::Test, public Links {
     on_reply(engine_.replica.lock(here, key_), sent_header_.id, status, 0);
   }
 
+  // The last thing sent was a question for the peer's clock, which is that far ahead.
+  void peer_tells_the_time(Duration lead = 0s) {
+    ASSERT_EQ(sent_header_.type, wire::Type::kPing);
+    const wire::Outcome answer{static_cast<Version>((engine_.replica.uptime() + lead).count())};
+    {
+      Context here = context();
+      engine_.on_peer_reply(here, *sent_to_, {.id = sent_header_.id}, wire::encode(answer));
+    }
+    pass(20ms);
+  }
+
   Reads::Answer look_for(const wire::Search& search) {
     Context here = context();
     return engine_.reads.contains(here, {key_.text, search});
   }
   Status contains() { return look_for({}).status; }
 
-  void hear(What what, Version version, Term term) {
+  void hear(What what, Version version, Term term, uint64_t number = 0) {
     Context here = context();
-    take_notice(engine_.replica.lock(here, key_), key_, {what, key_.text, version, term});
+    take_notice(engine_.replica.lock(here, key_), key_,
+                {what, key_.text, version, term, 1, number});
   }
 
   Status concede(Version up_to) {
@@ -189,6 +206,7 @@ class OneNode : public testing::Test, public Links {
   wire::Header sent_header_;
   Operation sent_;
   std::optional<What> noticed_;
+  uint64_t notice_number_ = 0;
   std::vector<std::pair<NodeId, wire::Counts>> told_;  // Their keys are not kept.
   uint64_t acknowledged_ = 0;
   uint64_t keys_ = 0;

@@ -6,13 +6,14 @@
 namespace leasehold::cluster {
 
 struct Answer final : Outlet {
-  void reply(uint32_t /*id*/, wire::Status given, Version /*version*/,
-             std::string /*message*/) override {
+  void reply(uint32_t /*id*/, wire::Status given, Version with, std::string /*message*/) override {
     status = given;
+    version = with;
   }
   bool closed() const override { return false; }
 
   std::optional<wire::Status> status;
+  Version version = 0;
 };
 
 }  // namespace leasehold::cluster

@@ -3,20 +3,21 @@
 #include <fmt/core.h>
 
 #include "base/probe.h"
+#include "wire/recent_writes.h"
 
 namespace leasehold::replication {
 namespace {
 
-// A ttl counts from a value's arrival. That is right while its put is under way, but one that has
-// been stored before must not gain the time that it took to come. Its sender tries again with what
-// is left. A copy whose membership has lapsed cannot tell that the put is still waiting for it.
-bool came_late(const Locked& at, const Operation& op) {
-  if (op.kind != Kind::kPut || op.retention.ttl <= 0s) return false;
-  const Replica& replica = at.replica;
-  const bool may_be_stored =
-      op.origin == Origin::kChain ? op.resent || !at.fresh() : op.origin != Origin::kClient;
-  return may_be_stored &&
-         replica.time_since(op.sent_at) > replica.store().options().timing.skew / 2;
+// A ttl may count from a value's arrival only while its put is under way. A copy whose membership
+// has lapsed cannot tell that the put is still waiting for it.
+bool needs_end_of_ttl(const Locked& at, const Operation& op) {
+  return op.kind == Kind::kPut && op.retention.ttl > 0s && op.ttl_ends == Time(0) &&
+         (may_have_been_stored(op) || (op.origin == Origin::kChain && !at.fresh()));
+}
+
+wire::RecentWrites recent_writes(const Locked& at) {
+  const Time from = std::min(at.partition.followed_from, at.shard.now());
+  return {at.role().since, at.shard.now() - from};
 }
 
 const char* explain(Status status) {
@@ -46,7 +47,7 @@ Verdict admit(const Locked& at, const Upload& upload) {
   const Role& role = at.role();
   if (!at.partition.ready || op.term != role.term) return Status::kWrongNode;
   if (upload.repair) return role.repairs == op.origin ? Verdict() : Status::kWrongNode;
-  if (came_late(at, op)) {
+  if (needs_end_of_ttl(at, op)) {
     LH_PROBE("chain.ttl_came_late");
     return Status::kStale;
   }
@@ -72,7 +73,7 @@ Verdict admit(const Locked& at, const Upload& upload) {
 }
 
 void answer(const Locked& at, const Waiter& waiter, const Operation& op, Status status) {
-  waiter.reply(status, op.version,
+  waiter.reply(status, status == Status::kTooOld ? recent_writes(at).encode() : op.version,
                status == Status::kFull ? why_full(at.replica.store(), op.size) : explain(status));
 }
 

@@ -16,7 +16,6 @@ namespace {
 using Entry = PendingIndex::Entry;
 
 constexpr size_t kMaxPending = 4096;  // For each partition, and behind each key.
-constexpr uint8_t kMaxLate = 16;
 
 Verdict apply(const Locked& at, Upload& upload, Pending& pending) {
   if (pending.repair) return begin_fill(at, pending);
@@ -47,20 +46,16 @@ void finish(const Locked& at, Pending& pending, Status status) {
   answer(at, pending.waiter, pending.op, status);
 }
 
-// A value that keeps coming late is allowed more time for its bytes, and in the end any time, so
-// that no link is too slow for it.
 void send_on(const Locked& at, Entry pending, bool in_pieces = false) {
-  const std::shared_ptr<Peer>& next = at.role().next;
-  const Duration transfer(pending->op.size * (1 + pending->came_late));  // At 1 GB/s, at first.
-  pending->op.sent_at =
-      pending->came_late < kMaxLate ? next->ticks + Replica::ticks_in(transfer) : UINT64_MAX;
   at.extras.pending.forget_attempt(pending);
-  send(at, next, pending->op, pending->attempt, pending->object, in_pieces);
+  send(at, at.role().next, pending->op, pending->attempt, pending->object, in_pieces);
   at.extras.pending.note_attempt(pending);
 }
 
 void start(const Locked& at, Upload upload) {
   const Origin origin = upload.op.origin;
+  if (Duration& ttl = upload.op.retention.ttl; ttl > 0s && upload.op.ttl_ends > Time(0))
+    ttl = std::clamp<Duration>(upload.op.ttl_ends - at.replica.uptime(), 1ns, ttl);
   Pending pending{.op = std::move(upload.op),
                   .hash = upload.hash,
                   .waiter = std::move(upload.waiter),
@@ -190,7 +185,6 @@ void on_reply(const Locked& at, uint32_t id, Status status, Version version) {
     settle(at, pending, status == Status::kFull ? Status::kCopyFull : status);
     return start_follow_ups(at);
   }
-  if (status == Status::kStale && pending->came_late < kMaxLate) ++pending->came_late;
   // The next copy has not seen a put whose pieces it lacks, so the whole value is no resend.
   const bool unseen = status == Status::kInvalid && pending->attempt.of_pieces;
   at.extras.pending.forget_attempt(pending);

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "replication/messages.h"
+#include "replication/read_counts.h"
 
 namespace leasehold::replication {
 namespace {
@@ -61,9 +62,11 @@ bool on_comparison_reply(const Locked& at, uint32_t id, Status status, std::stri
   if (status != Status::kOk || matches.size() != job.comparison->values.size()) return true;
   for (size_t i = 0; i < matches.size(); ++i) {
     const auto [value, version] = job.comparison->values[i];
+    const bool is_there = value.state() == store::State::kLive && value.version() == version;
     if (matches[i] == '1') {
       LH_PROBE("repair.value_matched");
-    } else if (value.state() == store::State::kLive && value.version() == version) {
+      if (is_there && value.counted()) send_missed_reads(at, value, tally_of(value));
+    } else if (is_there) {
       job.keys.emplace_back(value.key());
     }
   }

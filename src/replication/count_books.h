@@ -5,8 +5,11 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <deque>
+
 #include "base/clock.h"
 #include "base/recent.h"
+#include "store/shard.h"
 #include "wire/peer_messages.h"
 
 namespace leasehold::replication {
@@ -39,6 +42,29 @@ struct News {
   absl::InlinedVector<NodeId, 2> heard_by;
 };
 
+// What has been heard of a value that is not here yet.
+struct EarlyReads {
+  std::string key;
+  wire::Tally total;
+  wire::Readings names;
+  Time hold_until{0};
+  Term told_in = 0;
+};
+
+// Whether the other copies still keep an object.
+struct Question {
+  uint64_t number = 0;
+  absl::InlinedVector<NodeId, 2> kept_by;
+};
+
+struct Absence {
+  Time seen_at{0};
+  bool is_member = false;
+  Time doubt_until{0};
+  std::array<Version, kPartitions / store::kShards> had_up_to{};  // When it came back.
+  absl::flat_hash_map<CountedId, Question> questions;
+};
+
 // The leases on one object whose Claim is kOpen.
 struct OpenClaims {
   CountedObject object;
@@ -58,11 +84,16 @@ struct Attendance {
 
 struct CountBooks {
   Recent<CountedId, Evidence> evidence{4096};
-  uint64_t numbers = 0;  // The last that a share or a telling was given.
+  uint64_t numbers = 0;  // The last that a share, a telling or a question was given.
 
   absl::btree_map<CountedId, News> news;
   Time retold_at{0};
   uint32_t retold_in = 0;  // That epoch of the map.
+
+  absl::btree_map<CountedId, EarlyReads> early;
+  uint32_t early_told_in = 0;  // Likewise.
+  std::deque<std::string> unrecorded;
+  Absence absence;
 
   absl::flat_hash_map<CountedId, OpenClaims> claims;
   absl::btree_set<std::pair<Time, CountedId>> lapses;

@@ -1,6 +1,7 @@
 #include "replication/count_news.h"
 
 #include "base/probe.h"
+#include "replication/last_reads.h"
 #include "replication/messages.h"
 
 namespace leasehold::replication {
@@ -34,9 +35,11 @@ bool tell_news(const Locked& at, Version version, News& news) {
   if (std::exchange(news.term, role.term) != role.term) {
     news.heard_by.clear();
     news.number = 0;
+    make_last_read_last(at, news.key, version);
   }
   if (is_told(role, news)) return true;
-  const Pending* pending = at.pending_for(Key(news.key));
+  const Key key(news.key);
+  const Pending* pending = at.pending_for(key);
   if (pending != nullptr && pending->op.version == version) {
     LH_PROBE("counts.read_during_a_fill");
     news.number = 0;
@@ -50,6 +53,7 @@ bool tell_news(const Locked& at, Version version, News& news) {
                       .sender = at.replica.self().id,
                       .number = news.number,
                       .pass_on = role.duty == Duty::kNone,
+                      .gone = at.is_settled(key) && !at.find_version(key, version),
                       .total = news.total,
                       .hold = std::max(news.hold_until - news.told_at, Duration(0))};
   if (counts.pass_on) LH_PROBE("counts.read_sent_to_the_head");
@@ -73,6 +77,7 @@ void spread(const Locked& at, std::string_view key, Version version, wire::Tally
   News& news = entry->second;
   news = {std::string(key), wire::higher(news.total, total), std::max(news.hold_until, hold_until),
           at.role().term};
+  make_last_read_last(at, news.key, version);
   if (is_new && source != nullptr && source->term == news.term && source->total == total)
     news.heard_by.push_back(source->sender);
   if (tell_news(at, version, news) || (is_new && all.size() > kMostNews)) all.erase(entry);
@@ -82,9 +87,7 @@ void acknowledge(const Locked& at, const wire::Counts& counts) {
   const Role& role = at.role();
   if (counts.number == 0 || counts.term != role.term || !role.in_chain() || !at.partition.ready)
     return;
-  const auto known = std::ranges::find(role.others, counts.sender,
-                                       [](const auto& peer) { return peer->member.id; });
-  if (const auto peer = known != role.others.end() ? *known : at.replica.peer(counts.sender)) {
+  if (const auto peer = peer_of(at, counts.sender)) {
     tell(at, peer, wire::CountsHeard{at.id, counts.version, at.replica.self().id, counts.number},
          Traffic::kIdleHint);
   }

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <memory>
 
+#include "replication/peer_clock.h"
 #include "store/store.h"
 #include "wire/messages.h"
 
@@ -23,8 +24,8 @@ struct Peer {
   // A link has broken, or seems cut, and nothing has been seen to arrive since. Links may set and
   // clear this by what they know of the network.
   std::atomic<bool> out_of_reach{false};
-  std::atomic<uint64_t> ticks{0};  // Its own, in a recent reply.
-  std::atomic<int64_t> lag{0};     // How long it took over a recent write, if that was long.
+  PeerClock clock;
+  std::atomic<int64_t> lag{0};  // How long it took over a recent write, if that was long.
   std::atomic<int64_t> lag_holds_until{0};
 };
 

@@ -1,5 +1,7 @@
 #include "replication/messages.h"
 
+#include "base/probe.h"
+
 namespace leasehold::replication {
 namespace {
 
@@ -19,6 +21,10 @@ Operation opened(Kind kind, const wire::Envelope& envelope) {
           .resent = envelope.resent};
 }
 
+Version first_floor_of(const auto& write) {
+  return write.first_floor == 0 ? 0 : std::max(write.first_floor, first_version(write.first_term));
+}
+
 void describe_value(Operation& put, Object value, Time now) {
   put.size = value.size();
   put.retention = {.keep = value.has(store::kKeep)};
@@ -30,6 +36,25 @@ void describe_value(Operation& put, Object value, Time now) {
   put.retention.reads = terms.reads;
   if (terms.deadline != 0)
     put.retention.ttl = std::max<Duration>(Time(int64_t{terms.deadline}) - now, 1ns);
+}
+
+// False until the peer's clock has been read.
+bool date_ttl(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& put,
+              Attempt& attempt) {
+  put.ttl_ends = Time(0);
+  if (put.retention.ttl == 0s || !may_have_been_stored(put)) return true;
+  const Time now = at.replica.uptime();
+  const bool is_old = put.version < first_version(put.term);
+  Time& put_by = is_old ? at.partition.repair.put_by : attempt.put_by;
+  if (put_by == Time(0)) put_by = now;
+  if (const std::optional<Duration> lead = peer->clock.lead(put_by)) {
+    put.ttl_ends = std::max(now + *lead + put.retention.ttl, Time(1));
+    return true;
+  }
+  LH_PROBE("chain.waited_for_a_clock");
+  if (const uint32_t id = peer->clock.ask(now, peer->link))
+    at.context.links.send(peer, Traffic::kLive, frame_of(at.context, id, wire::Ping{}));
+  return false;
 }
 
 uint32_t present_digest(const Locked& at, Object value) {
@@ -50,7 +75,7 @@ Operation operation_of(const wire::Put& message) {
   return {.term = message.term,
           .id = message.id,
           .floor = message.floor,
-          .first_floor = message.first_floor,
+          .first_floor = first_floor_of(message),
           .key = std::string(message.key),
           .size = message.size,
           .retention = message.retention,
@@ -63,7 +88,7 @@ Operation operation_of(const wire::Remove& message) {
           .term = message.term,
           .id = message.id,
           .floor = message.floor,
-          .first_floor = message.first_floor,
+          .first_floor = first_floor_of(message),
           .key = std::string(message.key),
           .deadline = message.deadline};
 }
@@ -71,7 +96,7 @@ Operation operation_of(const wire::Remove& message) {
 Operation operation_of(const wire::CopyValue& message) {
   Operation put = opened(Kind::kPut, message.envelope);
   put.id = message.id;
-  put.sent_at = message.sent_at;
+  put.ttl_ends = message.ttl_ends;
   put.size = message.size;
   put.retention = message.retention;
   put.if_absent = message.if_absent;
@@ -132,8 +157,12 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
   }
   LH_CHECK(value);
   describe_value(op, value, at.shard.now());
-  const wire::CopyValue copy{envelope,     op.id,      op.sent_at, op.size, op.retention,
-                             op.if_absent, op.exposed, op.tally,   op.heat, op.was_if_absent,
+  if (!date_ttl(at, peer, op, attempt)) {
+    attempt.id = 0;
+    return;
+  }
+  const wire::CopyValue copy{envelope,     op.id,      op.ttl_ends, op.size, op.retention,
+                             op.if_absent, op.exposed, op.tally,    op.heat, op.was_if_absent,
                              op.idle,      op.damaged};
   const uint32_t digest = op.damaged ? present_digest(at, value) : digest_of(value.checksums());
   if (in_pieces) return links.send(peer, Traffic::kBulk, frame(wire::CopyPieces{copy, digest}));
@@ -150,6 +179,13 @@ void send_piece(const Locked& at, const Operation& put, uint64_t offset,
   at.context.links.send(at.role().next, Traffic::kBulk,
                         frame_of(at.context, next_request_id(at), piece), bytes,
                         wire::encode(uint32_t{0}));
+}
+
+std::shared_ptr<Peer> peer_of(const Locked& at, NodeId node) {
+  for (const auto& peer : at.role().others) {
+    if (peer->member.id == node) return peer;
+  }
+  return at.replica.peer(node);
 }
 
 absl::InlinedVector<Bytes, 4> slice_of(std::span<const Extent> extents, const std::byte* base,

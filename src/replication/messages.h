@@ -16,6 +16,7 @@ Operation operation_of(const wire::CheckValue& message);
 // An id names its partition, so that the reply finds its way back.
 uint32_t next_request_id(const Locked& at);
 // Sends `op` in the present term, as a new attempt. A put takes its terms and bytes from `value`.
+// The attempt has no id if it has to be made again.
 void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, Attempt& attempt,
           store::Object value = {}, bool in_pieces = false);
 // Its reply matches no attempt. If it is lost or refused, the reply to the put says so.
@@ -37,6 +38,9 @@ void tell(const Locked& at, const std::shared_ptr<Peer>& peer, const Message& me
   if (!peer->retired) at.context.links.send(peer, traffic, frame_of(at.context, 0, message));
 }
 
+// Null if that node is neither in the chain nor up.
+std::shared_ptr<Peer> peer_of(const Locked& at, NodeId node);
+
 // These give the part of a value from `from` up to `to`.
 absl::InlinedVector<Bytes, 4> slice_of(std::span<const Extent> extents, const std::byte* base,
                                        uint64_t from, uint64_t to);
@@ -45,7 +49,8 @@ absl::InlinedVector<Bytes, 4> bytes_of(const Locked& at, store::Object object, u
 
 inline wire::Tally tally_of(store::Object object) {
   if (!object.counted()) return {};
-  return {object.terms().ended, object.terms().verified};
+  const store::Terms& terms = object.terms();
+  return {terms.ended, terms.verified, terms.unadded == 0 ? 0U : terms.verified + terms.unadded};
 }
 
 }  // namespace leasehold::replication

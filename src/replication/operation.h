@@ -33,7 +33,7 @@ struct Operation {
   uint64_t deadline = 0;
   Version version = 0;
   uint64_t link = 0;
-  uint64_t sent_at = 0;
+  Time ttl_ends{0};
   bool resent = false;
   bool exposed = false;
   wire::Tally tally;
@@ -60,7 +60,8 @@ struct Attempt {
   uint32_t id = 0;  // 0 while none is in flight.
   uint64_t link = 0;
   bool of_pieces = false;
-  Time since{0};  // When the peer last had nothing of this left to answer, or 0.
+  Time since{0};   // When the peer last had nothing of this left to answer, or 0.
+  Time put_by{0};  // An uptime by which its value had been put, or 0. See PeerClock::lead().
 };
 
 enum class Hold : uint8_t { kNothing, kStaged, kPinned };
@@ -88,7 +89,6 @@ struct Pending {
   Hold hold = Hold::kNothing;
   Attempt attempt;
   std::optional<Mend> mend;  // While this is set, the attempt is for that.
-  uint8_t came_late = 0;     // How often the next node has refused it for the time that it took.
   std::list<Upload> behind;
 
   Key key() const { return {op.key, hash}; }
@@ -108,6 +108,11 @@ inline bool took_effect(Status status) {
 inline bool refused(Status status) {
   return status == Status::kFull || status == Status::kCopyFull || status == Status::kCrowded ||
          status == Status::kExists;
+}
+
+// Otherwise its put is still under way.
+inline bool may_have_been_stored(const Operation& put) {
+  return put.origin == Origin::kChain ? put.resent : put.origin != Origin::kClient;
 }
 
 inline bool is_evictable(const Retention& retention) {

@@ -53,6 +53,7 @@ struct Comparison {
 
 // It lasts for one term.
 struct RepairJob {
+  Time put_by{0};  // As in an Attempt, for all the values of earlier terms.
   uint64_t cursor = 0;
   std::vector<std::string> keys;    // Found by the cursor, or to be sent again.
   std::vector<std::string> wanted;  // The receiver has said that it lacks these.
@@ -82,6 +83,8 @@ struct Partition {
   uint64_t sweep_cursor =
       kEndPosition;     // Of erasing, or else of clearing out tombstones and marks.
   Term head_since = 0;  // This process has been the head in that term and in each one since.
+  // From then on, no head has admitted a write in a term before this copy's `since`.
+  Time followed_from = kNever;
   Fence fence;
   uint64_t newest_link = 0;  // Of the copy before this one, or of the restorer.
   uint32_t attempts = 0;

@@ -1,7 +1,9 @@
 #include "replication/read_counts.h"
 
 #include "base/probe.h"
+#include "replication/absence.h"
 #include "replication/count_news.h"
+#include "replication/early_reads.h"
 #include "replication/messages.h"
 
 namespace leasehold::replication {
@@ -10,8 +12,6 @@ namespace {
 using store::Object;
 using wire::Tally;
 using What = wire::Notice::What;
-
-Time hold_of(Object object) { return Time(int64_t{object.terms().hold_until}); }
 
 void notify_others(const Locked& at, What what, std::string_view key, Version version) {
   for (const auto& peer : at.role().others)
@@ -29,9 +29,10 @@ Evidence& evidence_on(const Locked& at, Version version, uint32_t reads, Evidenc
 }
 
 Tally proved_by(const Evidence& evidence, uint32_t reads) {
-  if (!wire::leave_no_reads(evidence.names)) return wire::sum_of(evidence.shares);
-  if (wire::leave_no_reads(wire::verified_among(evidence.names))) return {reads, reads};
-  return wire::higher(wire::sum_of(evidence.shares), {.ended = reads});
+  const uint32_t left = wire::most_reads_left(wire::verified_among(evidence.names));
+  return wire::higher(wire::sum_of(evidence.shares),
+                      {.ended = wire::leave_no_reads(evidence.names) ? reads : 0,
+                       .named = reads - std::min(left, reads)});
 }
 
 // Gives the tally if it has risen. The object may be gone then. One that is staged goes when it is
@@ -40,11 +41,13 @@ std::optional<Tally> raise_to(const Locked& at, const Key& key, Object object, T
                               Time hold_until) {
   const uint32_t reads = object.terms().reads;
   total = wire::higher(total, tally_of(object));
-  total = {std::min(std::max(total.ended, total.verified), reads), std::min(total.verified, reads)};
+  if (total.known_reads() >= reads) total = {reads, reads};
+  total.ended = std::clamp(total.ended, total.verified, reads);
+  if (total.named != 0) total.named = std::min(total.named, total.verified + store::kMostUnadded);
   if (total == tally_of(object)) return std::nullopt;
   const Version version = object.version();
   const bool staged = object.state() == store::State::kStaged;
-  at.shard.set_tally(object, total.ended, total.verified, hold_until);
+  at.shard.set_tally(object, total.ended, total.verified, total.known_reads(), hold_until);
   if (total.verified == reads) {
     ++at.shard.counters()[store::kConsumed];
     at.extras.counts.evidence.erase({at.id, version});
@@ -54,17 +57,37 @@ std::optional<Tally> raise_to(const Locked& at, const Key& key, Object object, T
 }
 
 void spread_tally(const Locked& at, Object object) {
-  spread(at, object.key(), object.version(), tally_of(object), hold_of(object));
+  spread(at, object.key(), object.version(), tally_of(object), object.terms().hold_until());
 }
 
 void answer_still_kept(const Locked& at, const Key& key, const wire::Notice& question) {
-  if (question.term != at.role().term || !at.is_settled(key)) return;
-  const Object entry = at.shard.find(key);
-  if (!at.shard.readable(entry)) {
-    notify_others(at, What::kGone, key.text, question.version);
-  } else if (entry.version() == question.version) {
-    report_reads(at, entry);
+  const Object object = counted_version(at, key, question.version);
+  if (!object) {
+    if (question.term == at.role().term && at.is_settled(key) &&
+        !at.shard.readable(at.shard.find(key)))
+      notify_others(at, What::kGone, key.text, question.version);
+    return;
   }
+  report_reads(at, object);
+  // It follows the tally.
+  if (const auto asker = question.number != 0 ? peer_of(at, question.sender) : nullptr) {
+    tell(at, asker,
+         wire::Notice{What::kKept, key.text, question.version, at.role().term, at.replica.self().id,
+                      question.number},
+         Traffic::kReleaseHint);
+  }
+}
+
+// Gives the tally if it has risen.
+std::optional<Tally> take_evidence(const Locked& at, const Key& key, Object object,
+                                   const wire::Counts& counts, Time hold_until) {
+  const uint32_t reads = object.terms().reads;
+  Evidence scratch;
+  Evidence& evidence = evidence_on(at, object.version(), reads, scratch);
+  for (const wire::Share& share : counts.shares) wire::add_share(evidence.shares, share);
+  for (const wire::Reading& name : counts.names) wire::add_reading(evidence.names, name);
+  return raise_to(at, key, object, wire::higher(counts.total, proved_by(evidence, reads)),
+                  hold_until);
 }
 
 }  // namespace
@@ -100,13 +123,9 @@ void take_counts(const Locked& at, const Key& key, const wire::Counts& counts) {
       at.shard.now() + std::clamp<Duration>(counts.hold, 0s, wire::kMaxDuration);
   std::optional<Tally> raised;
   if (const Object object = counted_version(at, key, counts.version)) {
-    const uint32_t reads = object.terms().reads;
-    Evidence scratch;
-    Evidence& evidence = evidence_on(at, counts.version, reads, scratch);
-    for (const wire::Share& share : counts.shares) wire::add_share(evidence.shares, share);
-    for (const wire::Reading& name : counts.names) wire::add_reading(evidence.names, name);
-    const Tally total = wire::higher(counts.total, proved_by(evidence, reads));
-    raised = raise_to(at, key, object, total, hold_until);
+    raised = take_evidence(at, key, object, counts, hold_until);
+  } else {
+    keep_early_reads(at, key, counts.version, counts.total, counts.names, hold_until, &counts);
   }
   if (raised || (counts.pass_on && at.role().in_chain()))
     spread(at, key.text, counts.version, raised.value_or(counts.total), hold_until, &counts);
@@ -114,7 +133,17 @@ void take_counts(const Locked& at, const Key& key, const wire::Counts& counts) {
 
 void take_count_notice(const Locked& at, const Key& key, const wire::Notice& notice) {
   if (notice.what == What::kStillKept) return answer_still_kept(at, key, notice);
-  take_tally(at, key, notice.version, {.verified = UINT32_MAX});
+  if (notice.what == What::kKept) return take_kept(at, notice);
+  take_tally(at, key, notice.version, wire::kAllReads);
+}
+
+void count_early_reads(const Locked& at, const Key& key, Version version) {
+  const std::optional<EarlyReads> early = take_early_reads(at, version);
+  const Object object = early ? counted_version(at, key, version) : Object{};
+  if (!object) return;
+  const wire::Counts counts{.total = early->total, .names = early->names};
+  if (const auto raised = take_evidence(at, key, object, counts, early->hold_until))
+    spread(at, key.text, version, *raised, early->hold_until);
 }
 
 void take_tally(const Locked& at, const Key& key, Version version, Tally total) {
@@ -127,17 +156,17 @@ void take_tally(const Locked& at, const Key& key, Version version, Tally total) 
 // A lease that is known only by its name may have a whole TTL to run.
 void take_readings(const Locked& at, const Key& key, Version version,
                    const wire::Readings& leases) {
+  const Time hold_until = wire::verified_among(leases).size() < leases.size()
+                              ? at.shard.now() + at.replica.store().options().timing.span()
+                              : Time(0);
   const Object object = counted_version(at, key, version);
-  if (!object) return;
+  if (!object) return keep_early_reads(at, key, version, {}, leases, hold_until);
   const uint32_t reads = object.terms().reads;
   Evidence scratch;
   Evidence& evidence = evidence_on(at, version, reads, scratch);
   const wire::Readings known = evidence.names;
   for (const wire::Reading& name : leases) wire::add_reading(evidence.names, name);
   if (evidence.names == known) return;
-  const Time hold_until = wire::verified_among(leases).size() < leases.size()
-                              ? at.shard.now() + at.replica.store().options().timing.span()
-                              : Time(0);
   const Tally before = tally_of(object);
   const auto raised = raise_to(at, key, object, proved_by(evidence, reads), hold_until);
   if (raised && raised->verified == reads) LH_PROBE("counts.told_by_the_reader");

@@ -2,7 +2,7 @@
 // what it serves itself, and then tells the others, so no read waits for another node. Reads also
 // have names (see wire/readings.h), which their readers tell to any copy that they ask. So a reader
 // sees its own reads at once, and outlives the copy that it read from as their witness. Names never
-// add to a count. They only prove that no reads are left.
+// add to a count. They only prove how few reads are left.
 //
 // Invariant: a tally only rises, and is never too high (see wire/tally.h). So it is final that an
 // object is evictable, or has had its last read. Each copy in sync has had any value that one of
@@ -21,7 +21,7 @@ void count_reads(const Locked& at, const CountedObject& object, wire::Tally chan
                  wire::Reading name, Time hold_until = Time(0));
 
 void take_counts(const Locked& at, const Key& key, const wire::Counts& counts);
-// For kStillKept and kGone.
+// For kStillKept, kKept and kGone.
 void take_count_notice(const Locked& at, const Key& key, const wire::Notice& notice);
 // The reader's own word, which may come before that of the copy that it read from.
 void take_readings(const Locked& at, const Key& key, Version version, const wire::Readings& leases);
@@ -31,13 +31,16 @@ void ask_if_still_kept(const Locked& at, store::Object object);
 // Repair's part. What a joiner was told before a fill found no object.
 void send_missed_reads(const Locked& at, store::Object filled, wire::Tally sent);
 void raise_tally(const Locked& at, const Key& key, store::Object object, wire::Tally total);
+// For a value that has just been published here.
+void count_early_reads(const Locked& at, const Key& key, Version version);
 // For a restored value that the chain has already, and that was read where it comes from.
 void take_tally(const Locked& at, const Key& key, Version version, wire::Tally total);
 // For a value of an old copy, which may be the only one to know.
 void report_reads(const Locked& at, store::Object value);
 
 inline uint32_t reads_left(store::Object object) {
-  return object.terms().reads - std::min(object.terms().verified, object.terms().reads);
+  const store::Terms& terms = object.terms();
+  return terms.reads - std::min<uint32_t>(terms.verified + terms.unadded, terms.reads);
 }
 
 inline bool has_had_its_reads(store::Object object) {

@@ -1,6 +1,7 @@
 #include "replication/replica.h"
 
 #include "base/probe.h"
+#include "control/timing.h"
 #include "replication/read_counts.h"
 
 namespace leasehold::replication {
@@ -42,6 +43,15 @@ double heap_share(const Locked& at, uint64_t bytes) {
 
 double heap_in_use(const Locked& at) { return heap_share(at, at.shard.table().record_bytes()); }
 
+// A head that has filled this copy has seen it join. Any other may go by an older map until its
+// membership lapses.
+Time followed_from(const Role& was, const Role& role, Time before, Time now) {
+  if (role.holding < Holding::kWholeCopy) return kNever;
+  if (was.since != role.since) return now + control::kFenceWait;
+  return std::min(before,
+                  was.joining() && was.filled_others == 1 ? now : now + control::kFenceWait);
+}
+
 }  // namespace
 
 Replica::Replica(store::Store& store, const Clock& clock, Member self,
@@ -65,9 +75,13 @@ Replica::Replica(store::Store& store, const Clock& clock, Member self,
   serve_until(kNever);
 }
 
+Time Replica::uptime() {
+  const Lock lock(clock_mutex_);
+  return tick_clock_.now() - started_ + 1ns;
+}
+
 void Replica::advance_ticks() {
-  const Duration uptime = tick_clock_.now() - started_;
-  ticks_ = 1 + (uptime.count() >> (alone_ ? wire::kLoneTickShift : wire::kClusterTickShift));
+  ticks_ = 1 + (uptime().count() >> (alone_ ? wire::kLoneTickShift : wire::kClusterTickShift));
   ticked_at_ = clock_.now().count();
 }
 
@@ -203,6 +217,7 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   const Role& now = partition.role;
   if (now.term != was.term && (was.duty != Duty::kHead || now.term != was.term + 1))
     partition.head_since = now.term;
+  partition.followed_from = followed_from(was, now, partition.followed_from, shard.now());
   store::PartitionState& state = store_.state().partitions[id];
   const Term since = state.since;
   const bool is_void = now.since == 0 ? since != 0 || !shard.empty(id)

@@ -142,6 +142,8 @@ class Replica {
   uint64_t ticks() const {
     return tick_origin_.load(std::memory_order_relaxed) + ticks_.load(std::memory_order_relaxed);
   }
+  // It is above 0, and exact, which ticks() is not.
+  Time uptime();
   // For a node in a cluster, how long ago it had those ticks.
   Duration time_since(uint64_t earlier_ticks) const;
   static uint64_t ticks_in(Duration time);
@@ -177,7 +179,8 @@ class Replica {
   std::vector<Partition> partitions_;
   std::array<ShardExtras, store::kShards> extras_;
 
-  ForwardTime tick_clock_;
+  Mutex clock_mutex_;
+  ForwardTime tick_clock_ ABSL_GUARDED_BY(clock_mutex_);
   Time started_;
   alignas(64) std::atomic<uint64_t> tick_origin_{0};
   std::atomic<uint64_t> ticks_{0};

@@ -1,6 +1,7 @@
 #include "replication/writes.h"
 
 #include "base/probe.h"
+#include "replication/absence.h"
 #include "replication/checkpoints.h"
 #include "replication/checks.h"
 #include "replication/crowding.h"
@@ -16,6 +17,18 @@ namespace {
 
 using store::Object;
 
+store::Terms terms_of(const Operation& put, Time now, const lease::Timing& timing) {
+  const wire::Tally& tally = put.tally;
+  store::Terms terms{
+      .reads = put.retention.reads,
+      .verified = tally.verified,
+      .ended = tally.ended,
+      .deadline = put.retention.ttl > 0s ? (now + put.retention.ttl).count() : 0,
+      .unadded = std::min(tally.known_reads() - tally.verified, store::kMostUnadded)};
+  if (tally.ended > tally.verified) terms.set_hold_until(now + timing.span());
+  return terms;
+}
+
 store::Description describe(const Operation& put, const Chunker& chunker, Time now,
                             const lease::Timing& timing) {
   const Retention& retention = put.retention;
@@ -28,12 +41,7 @@ store::Description describe(const Operation& put, const Chunker& chunker, Time n
               (retention.keep ? store::kKeep : 0) | (has_terms ? store::kHasTerms : 0) |
               (put.if_absent || put.was_if_absent ? store::kIfAbsent : 0)),
           .heat = put.heat,
-          .terms = {.reads = retention.reads,
-                    .verified = put.tally.verified,
-                    .ended = put.tally.ended,
-                    .deadline = retention.ttl > 0s ? (now + retention.ttl).count() : 0,
-                    .hold_until =
-                        put.tally.ended > put.tally.verified ? (now + timing.span()).count() : 0},
+          .terms = terms_of(put, now, timing),
           .checksums = chunker.checksums()};
 }
 
@@ -86,6 +94,7 @@ Verdict check_absence(const Locked& at, const Key& key) {
   const Object entry = at.find(key);
   if (!entry && role.incomplete() && role.is_head()) return Status::kUnknown;
   if (!at.shard.readable(entry)) return std::nullopt;
+  if (role.is_head() && may_be_consumed(at, entry)) return Status::kBusy;
   if (!role.is_head() || !at.in_doubt(entry)) return Status::kExists;
   confirm(at, key);
   return Status::kBusy;
@@ -177,6 +186,7 @@ void publish(const Locked& at, const Pending& pending) {
   at.shard.backdate(pending.object, pending.op.idle);
   at.extras.watchers.wake(pending.hash);
   if (consumed || is_void) at.shard.remove(key, pending.op.version, 0);
+  count_early_reads(at, key, pending.op.version);
 }
 
 bool cannot_lapse(Object value) {

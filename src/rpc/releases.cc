@@ -7,7 +7,9 @@ constexpr size_t kMostRemembered = 1 << 20;  // Of each kind. Expiry ends the le
 
 }  // namespace
 
-void Releases::recount() { size_.store(unsent_.size() + sent_.size(), std::memory_order_relaxed); }
+void Releases::recount() {
+  size_.store(unsent_.size() + sent_.size() + reports_.size(), std::memory_order_relaxed);
+}
 
 void Releases::add(std::span<const wire::Release> releases, Time now) {
   const Lock lock(mutex_);
@@ -34,6 +36,28 @@ uint64_t Releases::send_on(uint64_t stream, bool before_request, List& due) {
   unsent_.clear();
   recount();
   return mark;
+}
+
+void Releases::add_report(std::string frame, Time now) {
+  const Lock lock(mutex_);
+  if (reports_.empty()) first_report_at_ = now;
+  if (reports_.size() < kMostRemembered) reports_.push_back(std::move(frame));
+  recount();
+}
+
+std::vector<std::string> Releases::take_reports() {
+  if (empty()) return {};
+  const Lock lock(mutex_);
+  std::vector<std::string> reports = std::exchange(reports_, {});
+  recount();
+  return reports;
+}
+
+void Releases::forget_reports(Time cutoff) {
+  if (empty()) return;
+  const Lock lock(mutex_);
+  if (first_report_at_ < cutoff) reports_.clear();
+  recount();
 }
 
 void Releases::confirm(uint64_t stream, uint64_t mark, Time now) {
@@ -80,7 +104,7 @@ void Releases::forget(Time cutoff) {
 bool Releases::has_unsent() const {
   if (empty()) return false;
   const Lock lock(mutex_);
-  return !unsent_.empty();
+  return !unsent_.empty() || !reports_.empty();
 }
 
 }  // namespace leasehold::rpc

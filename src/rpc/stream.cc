@@ -39,10 +39,14 @@ void Stream::add_value(Bytes bytes) {
 uint64_t Stream::add_releases(bool before_request) {
   Releases::List due;
   const uint64_t mark = endpoint->releases.send_on(id, before_request, due);
-  for (size_t first = 0; first < due.size(); first += kReleasesInARun) {
+  const std::vector<std::string> reports = endpoint->releases.take_reports();
+  const size_t frames = due.size() + reports.size();
+  for (size_t first = 0; first < frames; first += kReleasesInARun) {
     connection.begin_frames(*this);
-    for (size_t i = first; i < std::min(due.size(), first + kReleasesInARun); ++i)
-      wire::append_request(out.text(), 0, due[i]);
+    for (size_t i = first; i < std::min(frames, first + kReleasesInARun); ++i) {
+      i < due.size() ? wire::append_request(out.text(), 0, due[i])
+                     : void(out.text().append(reports[i - due.size()]));
+    }
     connection.end_frames();
   }
   return mark;

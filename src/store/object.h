@@ -87,10 +87,17 @@ constexpr uint32_t seal_of(State state) {
 struct [[gnu::packed, gnu::aligned(4)]] Terms {
   uint32_t reads = 0;
   uint32_t verified = 0;
-  uint32_t ended = 0;      // For these two, see wire::Tally.
-  int64_t deadline = 0;    // When the ttl ends, or 0.
-  int64_t hold_until = 0;  // When the leases in `ended` that were never released will have expired.
+  uint32_t ended = 0;         // For these two, see wire::Tally.
+  int64_t deadline = 0;       // When the ttl ends, or 0.
+  uint64_t unadded : 16 = 0;  // Verified reads that are known of, beyond `verified`.
+  uint64_t hold : 48 = 0;
+
+  // When the leases in `ended` that were never released will have expired.
+  Time hold_until() const { return Time(uint64_t{hold} << 16); }
+  void set_hold_until(Time time) { hold = std::max(time, Time(0)).count() >> 16; }
 };
+static_assert(sizeof(Terms) == 28);
+inline constexpr uint32_t kMostUnadded = UINT16_MAX;
 
 // An extent in 8 bytes: a 37-bit offset within the arena and a 27-bit length, both in granules.
 struct [[gnu::packed, gnu::aligned(4)]] PackedExtent {

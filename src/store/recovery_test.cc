@@ -166,7 +166,7 @@ TEST(Recovery, AKillAtAnyInstructionIsNeverTakenForDamage) {
     {
       Guard guard(*store);
       Shard& shard = guard.lock(number);
-      shard.set_tally(shard.find(key), 2, 1, shard.now());
+      shard.set_tally(shard.find(key), 2, 1, 1, shard.now());
       shard.keep_tombstones(key.partition(), true);
     }
     store.put("key", "second");

@@ -229,7 +229,7 @@ void Shard::file_live(Object object) {
   if (object.counted() && !kept) {
     const Terms& terms = object.terms();
     const bool spent = terms.ended >= terms.reads;
-    const Time hold_until(int64_t{terms.hold_until});
+    const Time hold_until = terms.hold_until();
     kept = !spent || now_ < hold_until;
     if (spent) wake = hold_until;
   }
@@ -315,10 +315,12 @@ void Shard::note_remote_lease(Object object) {
   if (object.state() != State::kStaged) refile(object);
 }
 
-void Shard::set_tally(Object object, uint32_t ended, uint32_t verified, Time hold_until) {
+void Shard::set_tally(Object object, uint32_t ended, uint32_t verified, uint32_t known,
+                      Time hold_until) {
   object.change_terms([&](Terms& terms) {
-    terms.hold_until = std::max(int64_t{terms.hold_until}, int64_t{hold_until.count()});
+    terms.set_hold_until(std::max(terms.hold_until(), hold_until));
     terms.ended = ended;
+    terms.unadded = known - verified;
     terms.verified = verified;
   });
   if (object.state() != State::kStaged) refile(object);

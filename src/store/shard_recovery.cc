@@ -24,8 +24,8 @@ Result<> Shard::recover(Duration longest_span, std::vector<Extent>& used) {
     // After a reboot the clock starts again, and old readings would lie far in the future.
     const Time latest = now_ + longest_span;
     object.holds_bytes() ? leases_.inherit(slot.lease, now_, latest) : leases_.reset(slot.lease);
-    if (object.has(kHasTerms) && object.terms().hold_until > latest.count())
-      object.change_terms([&](Terms& terms) { terms.hold_until = latest.count(); });
+    if (object.has(kHasTerms) && object.terms().hold_until() > latest)
+      object.change_terms([&](Terms& terms) { terms.set_hold_until(latest); });
     const bool indexed = object.state() != State::kHidden && !object.has(kMirror);
     if (indexed && shard_of(partition_of(hash_key(object.key()))) != number_) {
       return fail(Errc::kInvalidArgument, "the key '{}' is in the wrong table",
@@ -52,6 +52,7 @@ void Shard::migrate_terms() {
     object.change_terms([&](Terms& terms) {
       const bool spent = static_cast<int32_t>(terms.ended) >= int64_t{terms.reads};
       terms.ended = spent && is_queue(object.place()) ? terms.reads : terms.verified;
+      terms.unadded = 0;  // These were the lowest bits of `hold`.
     });
   }
   terms_format_ = 1;

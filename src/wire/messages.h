@@ -240,14 +240,15 @@ struct Release {  // It has no reply.
   TokenBytes token{};
   bool verified = false;  // The whole value was read under this lease, and passed its check.
   uint32_t id = 0;        // For these two, see Reading.
-  uint8_t reads_left = 0;
+  uint32_t reads_left = 0;
   Claim claim = Claim::kNone;  // With any other, the lease stays in force.
   LH_FIELDS(m.token, m.verified, m.id, m.reads_left, m.claim)
 
   Reading reading() const { return {id, reads_left, verified}; }
 };
 
-// To any copy in sync, of reads that a node which has gone down may never have told it of.
+// To any copy in sync, of reads that their own node may never tell it of. With a Header::id of 0,
+// it has no reply.
 struct Report {
   static constexpr Type kType = Type::kReport;
   std::string_view key;
@@ -347,8 +348,9 @@ struct Put {
   Retention retention;
   bool if_absent = false;
   uint64_t deadline = 0;  // As in a Lookup.
+  Term first_term = 0;    // No attempt took effect in an earlier one. See RecentWrites.
   LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.size, m.retention.keep,
-            m.retention.reads, m.retention.ttl, m.if_absent, m.deadline)
+            m.retention.reads, m.retention.ttl, m.if_absent, m.deadline, m.first_term)
 };
 
 struct Remove {  // Its fields are a Put's.
@@ -359,7 +361,8 @@ struct Remove {  // Its fields are a Put's.
   Version first_floor = 0;
   std::string_view key;
   uint64_t deadline = 0;
-  LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.deadline)
+  Term first_term = 0;
+  LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.deadline, m.first_term)
 };
 
 struct Reserve {

@@ -1,6 +1,7 @@
 // The messages that only nodes send, to each other. docs/protocol.md explains them.
 #pragma once
 
+#include "base/clock.h"
 #include "wire/messages.h"
 #include "wire/tally.h"
 
@@ -29,8 +30,8 @@ struct Envelope {
 struct CopyValue {
   static constexpr Type kType = Type::kCopyValue;
   Envelope envelope;
-  uint64_t id = 0;       // Of the client's write, or 0.
-  uint64_t sent_at = 0;  // In the receiver's ticks, so that a ttl gains no time on the way.
+  uint64_t id = 0;   // Of the client's write, or 0.
+  Time ttl_ends{0};  // In the receiver's uptime, or 0 for a ttl that counts from the arrival.
   uint64_t size = 0;
   Retention retention;
   bool if_absent = false;
@@ -40,7 +41,7 @@ struct CopyValue {
   bool was_if_absent = false;  // As it was first put. It is no condition on the receiver.
   Duration idle{0};            // Since it was last put or read, if it is evictable.
   bool damaged = false;        // No holder has it intact. The digest is of the bytes as they are.
-  LH_FIELDS(m.envelope, m.id, m.sent_at, m.size, m.retention.keep, m.retention.reads,
+  LH_FIELDS(m.envelope, m.id, m.ttl_ends, m.size, m.retention.keep, m.retention.reads,
             m.retention.ttl, m.if_absent, m.exposed, m.tally, m.heat, m.was_if_absent, m.idle,
             m.damaged)
 };
@@ -133,12 +134,13 @@ struct Counts {
   NodeId sender = 0;
   uint64_t number = 0;   // Unless it is 0, a copy in that term sends it back in a CountsHeard.
   bool pass_on = false;  // From a node that has left the chain, to the head.
+  bool gone = false;     // The sender is in sync, and no longer has the value.
   Tally total;
   Duration hold{0};  // Until the last of those leases ends.
   Shares shares;
   Readings names;
-  LH_FIELDS(m.key, m.version, m.term, m.sender, m.number, m.pass_on, m.total, m.hold, m.shares,
-            m.names)
+  LH_FIELDS(m.key, m.version, m.term, m.sender, m.number, m.pass_on, m.gone, m.total, m.hold,
+            m.shares, m.names)
 };
 
 // It is no reply, so that it can wait to share a packet.
@@ -161,12 +163,15 @@ struct Notice {
     kForget,     // To each holder of a layer in turn.
     kForgotten,  // From the last of them to the chain.
     kCrowded,    // To the head: the sender needs a checkpoint of this key's partition.
+    kKept,       // To the sender of a kStillKept with this number: it is kept here too.
   };
   What what{};
   std::string_view key;
   Version version = 0;
   Term term = 0;
-  LH_FIELDS(m.what, m.key, m.version, m.term)
+  NodeId sender = 0;
+  uint64_t number = 0;  // For a question that wants an answer either way.
+  LH_FIELDS(m.what, m.key, m.version, m.term, m.sender, m.number)
 };
 
 }  // namespace leasehold::wire

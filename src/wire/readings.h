@@ -2,25 +2,24 @@
 // anyone, any number of times, and forgetting one is safe.
 //
 // Invariant: of any set of leases, none was among the reads that had been counted when the first of
-// them was granted. So n leases that each found at most n reads left leave none.
+// them was granted. So n leases that each found at most m reads left leave at most m - n.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <array>
 
 #include "wire/codec.h"
 
 namespace leasehold::wire {
 
-// Only the last reads of an object need names.
+// So many reads may overlap, and still be told apart by their names.
 inline constexpr uint32_t kMaxNamedReads = 64;
 
 struct Reading {
-  uint32_t id = 0;         // Chosen by the holder. Renewals keep it.
-  uint8_t reads_left = 0;  // As its grant said. It is 0 for a lease that has no name.
-  bool verified = false;   // Its read counts. Otherwise its lease will never be released.
+  uint32_t id = 0;          // Chosen by the holder. Renewals keep it.
+  uint32_t reads_left = 0;  // As its grant said. It is 0 for a lease that has no name.
+  bool verified = false;    // Its read counts. Otherwise its lease will never be released.
   LH_FIELDS(m.id, m.reads_left, m.verified)
 
   bool operator==(const Reading&) const = default;
@@ -28,7 +27,7 @@ struct Reading {
 using Readings = absl::InlinedVector<Reading, 2>;
 
 inline void add_reading(Readings& all, Reading one) {
-  if (one.reads_left == 0 || one.reads_left > kMaxNamedReads) return;
+  if (one.reads_left == 0) return;
   if (Reading* known = std::ranges::find(all, one.id, &Reading::id); known != all.end()) {
     known->verified |= one.verified;
     return;
@@ -44,14 +43,16 @@ inline Readings verified_among(const Readings& all) {
 }
 
 // `all` is what add_reading() has gathered.
-inline bool leave_no_reads(const Readings& all) {
-  std::array<uint8_t, kMaxNamedReads + 1> found{};
-  for (const Reading& each : all) ++found[each.reads_left];
-  for (size_t left = 1, leases = 0; left <= std::min<size_t>(all.size(), kMaxNamedReads); ++left) {
-    leases += found[left];
-    if (leases >= left) return true;
-  }
-  return false;
+inline uint32_t most_reads_left(const Readings& all) {
+  absl::InlinedVector<uint32_t, 8> found;
+  for (const Reading& each : all) found.push_back(each.reads_left);
+  std::ranges::sort(found);
+  uint32_t most = UINT32_MAX;
+  uint32_t leases = 0;
+  for (const uint32_t left : found) most = std::min(most, left - std::min(left, ++leases));
+  return most;
 }
+
+inline bool leave_no_reads(const Readings& all) { return most_reads_left(all) == 0; }
 
 }  // namespace leasehold::wire

@@ -18,14 +18,23 @@ namespace leasehold::wire {
 struct Tally {
   uint32_t ended = 0;  // The verified reads, and the leases that a caller had and never released.
   uint32_t verified = 0;
-  LH_FIELDS(m.ended, m.verified)
+  // The verified reads that names prove, if that is more than `verified`, and else 0. Nothing is
+  // added to it, since their releases may be yet to come.
+  uint32_t named = 0;
+  LH_FIELDS(m.ended, m.verified, m.named)
 
   bool operator==(const Tally&) const = default;
   Tally operator+(Tally more) const { return {ended + more.ended, verified + more.verified}; }
+  uint32_t known_reads() const { return std::max(verified, named); }
 };
 
+// Whatever the object's `reads`, it has had them.
+inline constexpr Tally kAllReads{UINT32_MAX, UINT32_MAX};
+
 inline Tally higher(Tally a, Tally b) {
-  return {std::max(a.ended, b.ended), std::max(a.verified, b.verified)};
+  const uint32_t verified = std::max(a.verified, b.verified);
+  const uint32_t named = std::max(a.named, b.named);
+  return {std::max(a.ended, b.ended), verified, named > verified ? named : 0};
 }
 
 // What one process has counted itself, since it knew of no more than `before`.

@@ -137,7 +137,6 @@ void Fleet::step_clock(Machine& machine, Duration step) {
   machine.process->run_timers();
   machine.clock.origin += step;
   machine.clock.went_back |= step < 0s;
-  history.clock_went_back |= step < 0s;
   if (step > 0s) {
     machine.leases->clock_jumped(step);
     history.clock_jumps += step;

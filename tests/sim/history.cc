@@ -25,6 +25,11 @@ Time nth(const Times& times, Version version, size_t count) {
   return each == end ? kNever : each->second;
 }
 
+size_t noted_by(const Times& times, Version version, Time limit) {
+  const auto [first, end] = times.equal_range(version);
+  return std::count_if(first, end, [&](const auto& each) { return each.second <= limit; });
+}
+
 // A call, with the time from which the value that it put may be missing.
 struct Step : Call {
   Time gone_from = kNever;
@@ -207,7 +212,7 @@ class KeyCheck {
       stored = std::min(stored, get.ended);
       last_read = std::max(last_read, get.began);
     }
-    if (!history_.clock_went_back && last_read - stored > put.retention.ttl + kTiming.skew)
+    if (last_read - stored > put.retention.ttl + kTiming.skew)
       world_.violate("ttl: {} was read at {:.6f}: {}", name_, World::seconds(last_read),
                      put.text());
   }
@@ -236,7 +241,7 @@ class KeyCheck {
       put.gone_from =
           std::min(put.gone_from, nth(key_.verified_reads, put.version, retention.reads));
     for (uint32_t n = 1; nth(key_.named_reads, put.version, n) != kNever; ++n) {
-      if (nth(key_.named_reads, put.version, n) < nth(key_.whole_reads, put.version, n))
+      if (noted_by(key_.whole_reads, put.version, nth(key_.named_reads, put.version, n)) < n)
         world_.violate("reads: a read of {} was named before it was made: {}", name_, put.text());
     }
     const auto loss = std::lower_bound(key_.losses.begin(), key_.losses.end(), put.began);

@@ -54,8 +54,7 @@ struct KeyHistory {
 struct History {
   std::map<std::string, KeyHistory, std::less<>> keys;
   bool never_full = false;
-  Duration clock_jumps{0};       // The sum of all forward steps, by which a ttl may end early.
-  bool clock_went_back = false;  // A restart after that lengthens a ttl.
+  Duration clock_jumps{0};  // The sum of all forward steps, by which a ttl may end early.
 };
 
 // Reports the first broken promise to `world`.

@@ -173,19 +173,18 @@ class Run {
         patience(began, "a copy kept an object that had had all its leases");
       }
       for (const Time began = world_.now(); outlives_its_reads(key);) {
-        patience(began, "a copy kept an object whose one read had been made");
+        patience(began, "a copy kept an object whose reads had all been made");
       }
     }
   }
 
-  // Its reader is its witness, whichever nodes have failed since. One of several reads is witnessed
-  // only by its name, which a node forgets.
+  // Its readers are its witnesses, whichever nodes have failed since.
   bool outlives_its_reads(const std::string& key) {
     const auto& reads = fleet_.history.keys[key].whole_reads;
     bool found = false;
     for_each_copy(Key(key), [&](const Copy&, const store::Shard& shard, store::Object entry) {
-      found |= shard.readable(entry) && entry.counted() && entry.terms().reads == 1 &&
-               reads.contains(entry.version());
+      found |= shard.readable(entry) && entry.counted() &&
+               reads.count(entry.version()) >= entry.terms().reads;
     });
     return found && fleet_.history.keys[key].losses.empty();
   }

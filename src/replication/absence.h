@@ -1,0 +1,17 @@
+// A node that has been paused, or was no member, may have word of a last read still waiting for it.
+//
+// Invariant: for a while after that, a copy serves a `reads` object that it had before only once
+// each other copy in sync has said, since, that it keeps that object too.
+#pragma once
+
+#include "replication/replica.h"
+
+namespace leasehold::replication {
+
+// For the timer. It covers all the partitions of the shard.
+void note_presence(const Locked& any);
+// If it is true, the other copies have been asked.
+bool may_be_consumed(const Locked& at, store::Object object);
+void take_kept(const Locked& at, const wire::Notice& answer);
+
+}  // namespace leasehold::replication

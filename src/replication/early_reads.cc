@@ -1,0 +1,76 @@
+#include "replication/early_reads.h"
+
+#include "base/probe.h"
+#include "replication/count_news.h"
+
+namespace leasehold::replication {
+namespace {
+
+constexpr size_t kMostEarly = 32768;  // For each shard.
+
+// A joiner is otherwise filled by a copy that knows.
+bool may_be_restored(const Role& role) {
+  return role.incomplete() || (role.joining() && role.records_misses);
+}
+
+void tell_early_reads(const Locked& at, Version version, EarlyReads& early,
+                      const wire::Counts* source = nullptr) {
+  early.told_in = at.role().term;
+  for (const wire::Reading& name : early.names)
+    wire::add_reading(at.extras.counts.evidence.update({at.id, version}).names, name);
+  spread(at, early.key, version, early.total, early.hold_until, source);
+}
+
+template <typename Book>
+auto entries_of(const Book& book, PartitionId id) {
+  return std::ranges::subrange(book.lower_bound({id, 0}), book.upper_bound({id, UINT64_MAX}));
+}
+
+}  // namespace
+
+void keep_early_reads(const Locked& at, const Key& key, Version version, const wire::Tally& total,
+                      const wire::Readings& names, Time hold_until, const wire::Counts* source) {
+  auto& all = at.extras.counts.early;
+  const CountedId id(at.id, version);
+  const store::Object entry = at.shard.find(key);
+  if (!may_be_restored(at.role()) || (entry && entry.version() >= version)) return;
+  if (source != nullptr && source->gone && !at.role().incomplete()) return void(all.erase(id));
+  if (all.size() >= kMostEarly && !all.contains(id)) return;
+  LH_PROBE("counts.told_before_the_value");
+  EarlyReads& early = all.try_emplace(id, std::string(key.text)).first->second;
+  const EarlyReads before = early;
+  early.total = wire::higher(early.total, total);
+  early.hold_until = std::max(early.hold_until, hold_until);
+  for (const wire::Reading& name : names) wire::add_reading(early.names, name);
+  if (wire::leave_no_reads(wire::verified_among(early.names))) early.total = wire::kAllReads;
+  if (early.total == wire::kAllReads) early.names.clear();
+  if (early.total != before.total || (source == nullptr && early.names != before.names))
+    tell_early_reads(at, version, early, source);
+}
+
+std::optional<EarlyReads> take_early_reads(const Locked& at, Version version) {
+  auto node = at.extras.counts.early.extract({at.id, version});
+  return node ? std::optional(std::move(node.mapped())) : std::nullopt;
+}
+
+bool has_untold_reads(const Locked& at) {
+  const CountBooks& books = at.extras.counts;
+  return !entries_of(books.news, at.id).empty() ||
+         std::ranges::any_of(entries_of(books.early, at.id), [&](const auto& each) {
+           return each.second.told_in != at.role().term;
+         });
+}
+
+void retell_early_reads(const Locked& any) {
+  CountBooks& books = any.extras.counts;
+  const uint32_t epoch = any.replica.epoch();
+  if (std::exchange(books.early_told_in, epoch) == epoch) return;
+  for (auto entry = books.early.begin(); entry != books.early.end();) {
+    auto& [id, early] = *entry;
+    const Locked at = any.replica.lock(any.context, id.first);
+    if (early.told_in != at.role().term) tell_early_reads(at, id.second, early);
+    entry = may_be_restored(at.role()) ? std::next(entry) : books.early.erase(entry);
+  }
+}
+
+}  // namespace leasehold::replication
