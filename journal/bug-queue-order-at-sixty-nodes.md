@@ -4,10 +4,16 @@
 
 **How it showed.** About 1% of takes broke the bound on order, by up to half a second.
 
-**Likely cause.** A node tells one peer at each tick, so a lap of 59 takes 1.18 s, and an advert's age stands still.
+**Cause.** A node told one peer at each tick, so a lap of 59 took 1.18 s, and an advert's age stood still. A node that a taker was sent to
+also gave it whatever it had, though its old items had gone.
 
-**Open. One attempt failed.** A lap of ten ticks at any size, with adverts that age, made it ten times worse: 694 of 4,206 and 731 of 4,101
-takes, against 30 of 3,866 without it and 60 of 3,855 on 0.2.0, each on 16 cores. The median wait rose from 1.0 s to 2.7 s. It was taken
-out. The two halves were not tried apart.
+**Fix.** A lap takes at most 16 ticks, and an advert ages, so a home has an upper bound on every node's oldest item. A lead says how old
+that item must be, judged by the next best node. If it is younger, the taker asks its home again.
 
-**Test.** `tests/bugs/cases/queue/takes_pass_over_older_items_in_a_large_cluster.py`, which is expected to fail. It needs more than four cores.
+**Test.** `SixtyNodes.NoTakePassesOverAMuchOlderItem` runs 60 matchers: 85 to 121 of about 3,500 takes broke the bound before, and none after.
+The case `queue/takes_pass_over_older_items_in_a_large_cluster` needs more than four cores.
+
+**Cost.** A node with a backlog sends four adverts in a tick at 60 nodes, not one. A lead that is out of date costs two more round trips.
+
+**A failed attempt** had only the quick lap and the ageing, and was ten times worse: 694 of 4,206 takes, against 30 of 3,866. The likely reason is that
+every home then sent its takers to one node, and all but the first got its young items.

@@ -55,7 +55,7 @@ Result<> Taking::step(const Routes& routes) {
     const std::optional<uint16_t> member = routes.map.find(lead.node);
     // An offer shows that its node is alive.
     if (member && next_ == Next::kLeads && (offered_ || !core_.placement.avoids(lead.node)))
-      add_request(routes, *member, Via::kLead, lead.count);
+      add_request(routes, *member, Via::kLead, lead.count, lead.least_age);
   }
   asked_at_ = now();
   Round round(call_, *this);
@@ -100,11 +100,13 @@ Taking::Next Taking::decide(bool whole_request) {
 
 Time Taking::now() const { return asked_ ? boot_time() : call_.started(); }
 
-void Taking::add_request(const Routes& routes, uint16_t member, Via via, size_t count) {
+void Taking::add_request(const Routes& routes, uint16_t member, Via via, size_t count,
+                         Duration least_age) {
   size_t room = missing();
   for (const Request& earlier : requests_) room -= earlier.take.count;
   wire::Take take = take_;
   take.via = via;
+  take.least_age = least_age;
   take.waited = now() - taker_.waiting_since;
   take.claim = core_.next_write_id();
   take.count = std::min({count, room, size_t{wire::kMaxTake}});

@@ -48,7 +48,8 @@ class Taking final : private Conversation {
   Time now() const;  // For the first request, it is when the call began.
   Result<> step(const Routes& routes);
   Next decide(bool whole_round);
-  void add_request(const Routes& routes, uint16_t member, wire::Take::Via via, size_t count);
+  void add_request(const Routes& routes, uint16_t member, wire::Take::Via via, size_t count,
+                   Duration least_age = {});
   void ask_home(const Routes& routes);
   void sweep(const Routes& routes);
   void enter(wire::Delivered& delivered, const Request& request, Duration ttl, const Reply& reply);

@@ -28,6 +28,9 @@ constexpr Duration kAdvertiseAfter = 50ms;
 constexpr Duration kAdvertiseEvery = 100ms;  // To any one peer.
 // While a node has takers of its own, only takers that wait are sent to it for items this young.
 constexpr Duration kLeftToHome = 1s;
+constexpr size_t kTicksInALap = 16;  // Of adverts. With kLeftToHome, it bounds the order.
+// A lead is good while its node's items are not much younger than this and the next best node's.
+constexpr Duration kLeadAdvantage = 500ms;
 constexpr Duration kLongestLead = 2s;
 constexpr size_t kAbandonedClaims = 256;
 
@@ -97,13 +100,15 @@ Matcher::Plan Matcher::plan(const wire::Take& request, Supply supply, Time now) 
   if (request.via == Via::kHome) withdraw_offers(supply, request.count);
   // Where more has been promised than there is, the first to come has it.
   const size_t claim = request.via == Via::kSweep ? supply.ready : std::min(promised, supply.ready);
-  const uint32_t here = capped(std::max(claim, unpromised(supply)));
+  const bool outdated = supply.oldest < request.least_age;
+  const uint32_t here = outdated ? 0 : capped(std::max(claim, unpromised(supply)));
   if (here > 0) misses_ = 0;
   // It will wait again, but its home would not say so until the next refresh.
   if (Peer* home = peer(request.home);
       home != nullptr && request.via == Via::kLead && here == 0 && request.waited > kStarving)
     note_want(*home, request.count, request.waited, now);
-  if (request.via != Via::kHome) return {.here = std::min(here, request.count)};
+  if (request.via != Via::kHome)
+    return {.here = std::min(here, request.count), .outdated = outdated};
 
   // Only the first is told, or a crowd that starts together would each ask every node.
   Plan plan{.cold = now >= has_takers_until_ && !peers_.empty()};
@@ -115,12 +120,15 @@ Matcher::Plan Matcher::plan(const wire::Take& request, Supply supply, Time now) 
   for (Peer& each : peers_) {
     if (each.supply.ready > 0 && now < each.supply_until &&
         (here == 0 || each.supply.oldest >= kAdvertiseAfter))
-      sources.emplace_back(each.supply.oldest, &each);
+      sources.emplace_back(each.supply.oldest + (now - each.supply_at), &each);
   }
   std::sort(sources.begin(), sources.end(), std::greater());
   uint32_t left = request.count;
   for (const auto& [age, source] : sources) {
-    if (left == 0) break;
+    if (left == 0) {
+      for (wire::Lead& lead : plan.leads) lead.least_age = (age - kLeadAdvantage) * 4 / 5;
+      break;
+    }
     const uint32_t count = std::min(left, source == nullptr ? here : capped(source->supply.ready));
     left -= count;
     if (source == nullptr) {
@@ -219,6 +227,7 @@ void Matcher::hear(const wire::QueueNotice& notice, Time now) {
     ++misses_;
   } else {
     from->supply = {notice.ready, time};
+    from->supply_at = now;
     from->supply_until = now + std::clamp(2 * time, kAdvertiseAfter, kLongestLead);
     if (notice.kind != Kind::kOffer) return;
     on_offer(*from, notice.count);
@@ -303,13 +312,15 @@ void Matcher::dispatch(Supply supply, Time now) {
   }
 }
 
-// One peer at each tick, so that a backlog on every node does not cost the square of their number.
+// A few peers at each tick, so that they do not all send their takers at once.
 void Matcher::advertise(Supply supply, Time now) {
   if (supply.oldest < kAdvertiseAfter || spare(supply, now) == 0) return;
-  for (size_t tried = 0; tried < peers_.size(); ++tried) {
+  size_t left = peers_.size() / kTicksInALap + 1;
+  for (size_t tried = 0; tried < peers_.size() && left > 0; ++tried) {
     Peer& to = peers_[next_advert_++ % peers_.size()];
-    if (now < to.has_takers_until && now - to.advertised_at >= kAdvertiseEvery)
-      return tell_supply(to, Kind::kAdvert, 0, supply, now);
+    if (now >= to.has_takers_until || now - to.advertised_at < kAdvertiseEvery) continue;
+    tell_supply(to, Kind::kAdvert, 0, supply, now);
+    --left;
   }
 }
 

@@ -38,6 +38,7 @@ class Matcher {
     uint32_t here = 0;
     std::vector<wire::Lead> leads;
     bool cold = false;
+    bool outdated = false;  // The lead that it came by.
   };
 
   // A taker that is to be served now, as if it had just asked.
@@ -88,6 +89,7 @@ class Matcher {
     Time advertised_at{0};
     // Its items, as it last said.
     Supply supply;
+    Time supply_at{0};
     Time supply_until{0};
   };
   // Items that are kept for a taker that has been woken, or for those of a peer.

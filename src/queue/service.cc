@@ -161,6 +161,7 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
     // better to ask all the nodes than to wait for the first.
     delivery.again = plan.cold && queue.backlog.ready() > 0;
     const bool sweeps = delivery.again || (plan.cold && request.waited == 0s && request.count > 1);
+    delivery.again |= plan.outdated;
     parked = request.wait > 0s && plan.here == 0 && delivery.leads.empty() && !sweeps;
     if (parked) queue.matcher.park(request, waiter, now);
     if (request.via == wire::Take::Via::kLead)

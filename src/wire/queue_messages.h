@@ -40,9 +40,10 @@ struct Take {
   uint16_t max_deliveries = 0;
   bool set_aside = false;  // It wants the items that have been set aside, and no others.
   Duration wait{0};
-  Duration waited{0};  // So far. Takers are served in order of this.
+  Duration waited{0};     // So far. Takers are served in order of this.
+  Duration least_age{0};  // As its Lead says.
   LH_FIELDS(m.queue, m.via, m.home, m.taker, m.claim, m.count, m.min_step, m.max_deliveries,
-            m.set_aside, m.wait, m.waited)
+            m.set_aside, m.wait, m.waited, m.least_age)
 };
 
 struct Delivered {
@@ -57,7 +58,9 @@ struct Delivered {
 struct Lead {
   NodeId node = 0;
   uint32_t count = 0;  // How many items to ask it for.
-  LH_FIELDS(m.node, m.count)
+  // If its oldest is younger, the lead is out of date, and the taker should ask its home again.
+  Duration least_age{0};
+  LH_FIELDS(m.node, m.count, m.least_age)
 };
 
 struct Delivery {
