@@ -1,11 +1,15 @@
-# Overwrites are refused while readers hold old versions in a full table
+# Overwrites were refused while readers held old versions in a full table
 
 **Found by** a model tester.
 
-**How it showed.** 1,000 of 2,000 overwrites were `Full`.
+**How it showed.** Kept objects filled the table, and readers held overwritten versions of some keys. Overwrites of all the other keys were then `Full`.
+In a cluster those versions also took the slots for tombstones and checkpoints, so a remove of an absent key could wait out its `timeout`.
 
-**Cause.** Leased versions need slots, and a shard keeps only 32 for them.
+**Cause.** Every overwrite could take the last slot, on the ground that the old value gives one back. A leased value does not, until it is released.
 
-**Open.** No fixed reserve bounds them, and nothing else was tried.
+**Fix.** An overwrite of a leased value leaves four slots of each shard, and the room for checkpoints. It evicts for a slot, or waits for a checkpoint, as a new key does.
 
-**Test.** `store/overwrite_refused_when_table_is_full` in `tests/bugs`, which is expected to fail.
+**Cost.** A shard that is full of kept objects holds 28 leased old versions, in place of 32 or, in a cluster, 1/60 of its slots. Further overwrites of leased keys
+are `Full`: the table has `--max-objects` entries. A lease that begins while an overwrite is in flight can still take one of the four.
+
+**Tests.** `Store.ReadersOfOldVersionsLeaveAFullTableRoom...`, and the case `store/overwrite_refused_when_table_is_full`.

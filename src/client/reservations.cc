@@ -10,6 +10,7 @@ constexpr size_t kMostPuts = 8;
 constexpr uint64_t kMostBytes = kGiB;  // Room lapses if its put is long in coming.
 // What a put replaces is freed only once it is stored, so until then its room may cost evictions.
 constexpr uint64_t kShareOfNode = 8;
+constexpr Time kOnlyTry{0};  // The end of the wait of a put that will have its own turn otherwise.
 
 using Members = Reservations::Members;
 
@@ -79,8 +80,8 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
   }
   bool met_full = false;
   if (members.size() > 1) {
-    const auto answers =
-        ask_for_room(call, routes_, members, {put.id, put.size, left_until(until), true});
+    const auto answers = ask_for_room(
+        call, routes_, members, {put.id, put.size, left_until(until), true, until == kOnlyTry});
     for (const Result<Room>& answer : answers) LH_TRY(answer);
     const auto full =
         std::ranges::find(answers, Room::kNotThere, [](const auto& answer) { return *answer; });
@@ -97,8 +98,12 @@ Result<> Reservations::reserve_in_turn(Call& call, const Put& put, Time until, M
   for (size_t i = 0; i < members.size();) {
     const uint16_t member = members[i];
     const bool may_wait = member >= members[0];
-    const Result<Room> room = ask_for_room(
-        call, routes_, {&member, 1}, {put.id, put.size, may_wait ? left_until(until) : 0s})[0];
+    const wire::Reserve request{
+        .id = put.id,
+        .size = put.size,
+        .wait = may_wait ? left_until(until) : 0s,
+        .tentative = until == kOnlyTry || (!may_wait && boot_time() < until)};
+    const Result<Room> room = ask_for_room(call, routes_, {&member, 1}, request)[0];
     if (!room.ok() && (may_wait || room.error().code != Errc::kFull || boot_time() >= until))
       return room.error();
     const auto is_here = [&](const Held& each) {
@@ -135,7 +140,7 @@ bool Reservations::add(const Put& put) {
     if (there > routes_.map.members[copy.member].memory / kShareOfNode) return false;
   }
   Call brief = call_.briefly(1s);
-  return reserve(brief, put, Time(0)).ok();
+  return reserve(brief, put, kOnlyTry).ok();
 }
 
 void Reservations::end(absl::FunctionRef<bool(size_t item)> stored) {

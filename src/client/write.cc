@@ -122,6 +122,10 @@ class Writes final : public Conversation {
 
   Time wait_ends(size_t i) const { return call_.started() + items_[i].options.wait; }
 
+  bool may_be_crowded_out(size_t i) const {
+    return crowded_out_ != nullptr && !states_[i].needs_room;
+  }
+
   void settle(size_t i, Maybe<Version> result) {
     results_[i] = std::move(result);
     states_[i].done = true;
@@ -347,10 +351,12 @@ class Writes final : public Conversation {
     }
     if (kind_ != WriteKind::kPut) return true;
     if (!std::exchange(sending.begun, true)) {
-      wire::append_request(
-          stream.out.text(), id,
-          wire::Put{state.term, state.id, state.floor, state.first_floor, item.key, state.size,
-                    item.options.retention, item.options.if_absent, deadline, state.first_term});
+      const bool tentative =
+          may_be_crowded_out(i) || (item.options.wait > 0s && boot_time() < wait_ends(i));
+      wire::append_request(stream.out.text(), id,
+                           wire::Put{state.term, state.id, state.floor, state.first_floor, item.key,
+                                     state.size, item.options.retention, item.options.if_absent,
+                                     deadline, state.first_term, tentative});
     }
     if (sending.bytes < state.size) stream.add_value(next_slice(item, sending));
     if (sending.bytes < state.size) return false;
@@ -378,7 +384,7 @@ class Writes final : public Conversation {
         // A receipt needs one of the few slots that overwrites share, and those soon come back.
         if (kind_ == WriteKind::kFinish)
           return on_failure(i, {Errc::kUnavailable, reply.error().message}, false);
-        if (crowded_out_ != nullptr && !state.needs_room) return crowded_out_->push_back(i);
+        if (may_be_crowded_out(i)) return crowded_out_->push_back(i);
         if (reply.now >= wait_ends(i)) return settle(i, reply.error());
         stuck_ |= std::exchange(state.needs_room, true);
         return;

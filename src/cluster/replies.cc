@@ -9,7 +9,8 @@ constexpr int64_t kMaxDeferred = 4096;
 }  // namespace
 
 void Replies::send(uint32_t id, Status status, Version version, std::string message) {
-  if (!to_peer() && (status == Status::kFull || status == Status::kCopyFull))
+  const bool tentative = !tentative_.empty() && tentative_.erase(id) > 0;
+  if (!to_peer() && !tentative && (status == Status::kFull || status == Status::kCopyFull))
     ++engine_.puts_refused;
   wire::append_frame(out_, {.status = status, .id = id, .epoch = engine_.replica.epoch()},
                      wire::Outcome{version, engine_.replica.ticks(), std::move(message)});

@@ -1,6 +1,8 @@
 // The way back to one client or peer.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "cluster/engine.h"
 
 namespace leasehold::cluster {
@@ -18,6 +20,9 @@ class Replies {
   // For a read that has no body to give.
   void send_read(uint32_t id, Reads::Answer answer);
 
+  // If that request is told that there is no room, no put has been refused.
+  void note_tentative(uint32_t id) { tentative_.insert(id); }
+
   // If these fail, the request has been answered.
   bool accept_key(uint32_t id, std::string_view key);
   std::optional<Waiter> defer(uint32_t id);
@@ -32,6 +37,7 @@ class Replies {
   wire::Role role_;
   std::string& out_;
   std::weak_ptr<Outlet> outlet_;
+  absl::flat_hash_set<uint32_t> tentative_;  // Until they are answered.
 };
 
 }  // namespace leasehold::cluster

@@ -61,6 +61,9 @@ template <typename Request>
 bool Session::handle_write(Context& context, const wire::Frame& frame) {
   Request request;
   if (!wire::decode(frame.body, request)) return false;
+  if constexpr (requires { request.tentative; }) {
+    if (request.tentative) replies_.note_tentative(frame.header.id);
+  }
   writes_.on(context, frame.header.id, request);
   return true;
 }

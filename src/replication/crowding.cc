@@ -35,11 +35,10 @@ bool is_beyond_checkpoints(const Locked& at) {
 
 // A victim may leave a tombstone in its slot. So a full table evicts ahead, but only until the next
 // put's victims would make that one for each page of a checkpoint.
-bool has_evicted_enough(const Locked& at, const Pending& put) {
+bool has_evicted_enough(const Locked& at, const Pending& put, store::Need need) {
   const uint64_t pages = at.shard.counters()[store::kObjects] / CheckpointPage::kCapacity;
   const uint64_t enough = pages - std::min<uint64_t>(pages, store::kEvictionsForASlot);
-  return at.shard.tombstones() > enough &&
-         !at.shard.table().has_room(store::Need::kNewKey, put.op.key.size()) &&
+  return at.shard.tombstones() > enough && !at.shard.table().has_room(need, put.op.key.size()) &&
          passing_tombstones(at) > enough;
 }
 
@@ -47,13 +46,14 @@ bool has_evicted_enough(const Locked& at, const Pending& put) {
 
 Verdict admit_key(const Locked& at, const Pending& put) {
   const bool is_fill = put.origin == Origin::kFill;
-  if (at.shard.tombstones() == 0 || (put.op.resent && !is_fill) || at.shard.find(put.key()))
-    return std::nullopt;
-  if (!is_fill && (would_crowd_out_others(at, put) || is_beyond_checkpoints(at))) {
+  if (at.shard.tombstones() == 0 || (put.op.resent && !is_fill)) return std::nullopt;
+  const store::Need need = store::need_beside(at.shard.find(put.key()), at.shard.now());
+  if (need == store::Need::kNewKey && !is_fill &&
+      (would_crowd_out_others(at, put) || is_beyond_checkpoints(at))) {
     LH_PROBE("chain.full_of_tombstones");
     return Status::kFull;
   }
-  return has_evicted_enough(at, put) ? wait_for_slot(at, put) : std::nullopt;
+  return has_evicted_enough(at, put, need) ? wait_for_slot(at, put) : std::nullopt;
 }
 
 // A fill that was refused would have its joiner taken for full. It holds up no checkpoint, and so

@@ -20,7 +20,8 @@ class Mender {
   Mender(const Table& table, Counters& counters, std::function<bool(Object)> is_indexed)
       : table_(table), counters_(counters), is_indexed_(std::move(is_indexed)) {}
 
-  // Call before relying on an entry that was not found by its key. `index` is the one that has it.
+  // Call before relying on an entry for more than a reader checks. `index` is the one that keeps
+  // it.
   void check(Object entry, size_t index) {
     if (!table_.intact(entry) && !beyond_mending_.contains(entry.id())) mend(entry, index);
   }

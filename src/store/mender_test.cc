@@ -57,6 +57,15 @@ TEST_F(Mending, AKeyWithAFlippedBitCanBeEvicted) {
   EXPECT_FALSE(store_.find(key_.text));
 }
 
+TEST_F(Mending, ARemoveFreesTheBytesThatTheValueHadBeforeABitFlipped) {
+  entry_.extents()[0].bits ^= uint64_t{1} << 37;
+  store_.remove(key_.text);
+  Evictor evictor;
+  const std::optional<Room> all = store_->reserve(store_->capacity(), evictor);
+  ASSERT_TRUE(all);
+  EXPECT_EQ(all->extents().size(), 1U);
+}
+
 TEST_F(Mending, WiderDamageIsCountedOnceAndLastsUntilTheObjectGoes) {
   entry_.checksums()[1] ^= 0x00ff00;
   const std::string damaged(record_.begin(), record_.end());

@@ -67,6 +67,7 @@ uint64_t Shard::scan(PartitionId partition, std::string_view prefix, uint64_t fr
   if (!ids) return scan(partition, from, count, entries);
   std::vector<std::pair<uint32_t, uint32_t>> matches;  // (position, slot)
   for (const uint32_t id : *ids) {
+    mender_.check(table_.at(id), own);
     const uint32_t position = position_of(hash_bytes(table_.at(id).key()));
     if (position >= from) matches.emplace_back(position, id);
   }
@@ -85,7 +86,7 @@ uint64_t Shard::scan(PartitionId partition, std::string_view prefix, uint64_t fr
 Object Shard::stage(const Key& key, const Description& description, Room& room, uint64_t id,
                     bool urgent) {
   const Need need =
-      urgent || find(key, (description.flags & kMirror) != 0) ? Need::kUrgent : Need::kNewKey;
+      urgent ? Need::kUrgent : need_beside(find(key, (description.flags & kMirror) != 0), now_);
   const Object object = create(description, room.size(), room.extents(), need);
   if (!object) return {};
   room.keep();
@@ -135,6 +136,7 @@ void Shard::add_to_index(const Key& key, Object entry) {
 
 void Shard::publish(const Key& key, Object staged) {
   if (const Object old = find(key, staged.has(kMirror))) {
+    mender_.check(old, kOwnPartitions);
     options_.newcomers->note_replacing(old, staged);
     retire(old, key.hash, false);
   }
@@ -154,6 +156,7 @@ void Shard::abandon(const Key& key, Object staged, uint64_t id) {
 bool Shard::remove(const Key& key, Version version, uint64_t id) {
   const bool leave_tombstone = tombstones_[index_of(key.hash, false)];
   Object entry = find(key);
+  if (entry) mender_.check(entry, index_of(key.hash, false));
   if (!entry && leave_tombstone) {
     entry = create({.key = key.text, .version = version}, 0, {},
                    is_page_key(key.text) ? Need::kUrgent : Need::kTombstone);

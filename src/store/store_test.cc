@@ -210,6 +210,25 @@ TEST(Store, AFullTableEvictsForASlotAndRefusesNewKeysWhenAllAreKept) {
   for (int i = 0; i < 100; ++i) EXPECT_TRUE(store.put("kept0", "y", {.keep = true}));
 }
 
+TEST(Store, ReadersOfOldVersionsLeaveAFullTableRoomForOtherOverwritesAndForTombstones) {
+  for (const bool in_cluster : {false, true}) {
+    TestStore store(64 * kMiB, {}, 1);
+    if (in_cluster) store->keep_room_for_pages();
+    std::vector<std::string> keys;
+    for (uint64_t i = 0; i < 2 * store.memory().geometry().slots * kShards; ++i) {
+      if (store.put(std::to_string(i), "x", {.keep = true})) keys.push_back(std::to_string(i));
+    }
+    for (size_t i = 0; i < keys.size() / 2; ++i) {
+      store.lease(keys[i]);
+      store.put(keys[i], "y", {.keep = true});
+    }
+    EXPECT_TRUE(store.put(keys.back(), "y", {.keep = true}));
+    const Key absent("absent");
+    Guard(*store).lock(shard_of(absent.partition())).keep_tombstones(absent.partition(), true);
+    EXPECT_TRUE(store.remove(absent.text));
+  }
+}
+
 TEST(Store, AFullTableTakesItsSlotsFromPartitionsThatAreNotSpared) {
   TestStore store(64 * kMiB, {}, 1);
   const auto is_spared = [](PartitionId id) { return id / kShards % 2 == 0; };

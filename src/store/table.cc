@@ -9,6 +9,7 @@ namespace leasehold::store {
 namespace {
 
 constexpr uint64_t kSlotStep = 256;
+constexpr uint64_t kSlotsThatComeBack = 4;  // Of those for overwrites. Readers never hold these.
 // A page lists 64 values, and a partition's last page fewer. So does one among many tombstones.
 constexpr uint64_t kSlotsPerPage = 60;
 constexpr uint64_t kLastPages = kPartitions / kShards;
@@ -39,11 +40,14 @@ Table::Table(segment::Memory& memory, uint32_t shard)
 // Pages that are stored have used their share of the reserve.
 bool Table::has_room(Need need, uint64_t record) const {
   if (need == Need::kUrgent) return true;
-  const uint64_t for_overwrites = need == Need::kNewKey ? kSlotsForOverwrites : 0;
+  const uint64_t for_overwrites = need == Need::kNewKey          ? kSlotsForOverwrites
+                                  : need == Need::kBesideReaders ? kSlotsThatComeBack
+                                                                 : 0;
+  const uint64_t of_reserve = need == Need::kBesideReaders ? kSlotsForOverwrites * kPageKeySize : 0;
   const uint64_t for_pages = keeps_room_for_pages_ ? slots_for_pages(geometry()) : 0;
   const uint64_t used = std::min(for_pages, pages_);
   return free_slots() > for_overwrites + for_pages - used &&
-         record_bytes() - pages_ * kPageKeySize + record <= records_.reserve_start();
+         record_bytes() - pages_ * kPageKeySize + record <= records_.reserve_start() + of_reserve;
 }
 
 double Table::share_of(uint64_t entries) const {
@@ -65,7 +69,8 @@ Object Table::create(const Description& description, uint64_t size, std::span<co
   slot.key_size = static_cast<uint16_t>(description.key.size());
   slot.flags = description.flags;
   const std::optional<uint64_t> record =
-      records_.allocate(record_size(description, size, extents.size()), need == Need::kUrgent);
+      records_.allocate(record_size(description, size, extents.size()),
+                        need == Need::kUrgent || need == Need::kBesideReaders);
   if (!record) return {};
 
   first_free_ = slot.links.next;

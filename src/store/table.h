@@ -19,9 +19,16 @@ inline constexpr int kEvictionsForASlot = 64;  // The most, for one entry.
 // How far an entry may go into a table that is nearly full.
 enum class Need : uint8_t {
   kNewKey,
-  kTombstone,  // It may have the slots for overwrites.
-  kUrgent,     // It replaces other entries, or they cannot go without it. It may have all.
+  kBesideReaders,  // The value that it replaces is leased, and so may keep its slot for long.
+  kTombstone,      // It may have the slots for overwrites.
+  kUrgent,         // It replaces other entries, or they cannot go without it. It may have all.
 };
+
+// `old` is the key's entry, if it has one.
+inline Need need_beside(Object old, Time now) {
+  if (!old) return Need::kNewKey;
+  return old.slot().lease.held(now) ? Need::kBesideReaders : Need::kUrgent;
+}
 
 inline uint64_t record_size(const Description& description, uint64_t size, size_t extents) {
   return round_up(description.key.size(), 4) +

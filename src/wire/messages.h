@@ -347,10 +347,11 @@ struct Put {
   uint64_t size = 0;
   Retention retention;
   bool if_absent = false;
-  uint64_t deadline = 0;  // As in a Lookup.
-  Term first_term = 0;    // No attempt took effect in an earlier one. See RecentWrites.
+  uint64_t deadline = 0;   // As in a Lookup.
+  Term first_term = 0;     // No attempt took effect in an earlier one. See RecentWrites.
+  bool tentative = false;  // If there is no room it will ask again, so that is no refusal yet.
   LH_FIELDS(m.term, m.id, m.floor, m.first_floor, m.key, m.size, m.retention.keep,
-            m.retention.reads, m.retention.ttl, m.if_absent, m.deadline, m.first_term)
+            m.retention.reads, m.retention.ttl, m.if_absent, m.deadline, m.first_term, m.tentative)
 };
 
 struct Remove {  // Its fields are a Put's.
@@ -370,8 +371,9 @@ struct Reserve {
   uint64_t id = 0;  // Of the write that will use the room.
   uint64_t size = 0;
   Duration wait{0};
-  bool only_ask = false;  // Whether the room is there now. Nothing is evicted, held or queued.
-  LH_FIELDS(m.id, m.size, m.wait, m.only_ask)
+  bool only_ask = false;   // Whether the room is there now. Nothing is evicted, held or queued.
+  bool tentative = false;  // As in a Put.
+  LH_FIELDS(m.id, m.size, m.wait, m.only_ask, m.tentative)
 };
 
 struct Cancel {

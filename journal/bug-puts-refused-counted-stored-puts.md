@@ -1,0 +1,14 @@
+# `puts_refused` counted puts that were then stored
+
+**Found by** a model tester of the operator's tools.
+
+**How it showed.** A small put with a `wait` was stored, and the statistic, on which an alert rests, rose by one.
+
+**Cause.** A node counted every `Full` that it sent. A client also gets one for an attempt that it will follow up: the first of a put that may wait,
+one that its own batch has crowded out, and a reservation that only tries to join a group, or may not wait at that copy yet.
+
+**Fix.** `Put` and `Reserve` say whether they are such an attempt, and a `Full` for one is not counted.
+
+**Cost.** One byte in each. A put whose wait ends while such an attempt is in flight is refused, and not counted.
+
+**Test.** The case `operator/puts_refused_counts_stored_puts`.
