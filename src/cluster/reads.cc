@@ -47,7 +47,7 @@ Status find_settled(const Locked& at, const Key& key, bool missed_elsewhere, Obj
     confirm(at, key);
     return Status::kBusy;
   }
-  if (may_be_consumed(at, object)) return Status::kBusy;
+  if (const replication::Verdict doubt = doubt_about(at, object)) return *doubt;
   if (!missed_elsewhere || !object.counted()) return Status::kOk;
   // Either the other copy has served its last read, or it has been put since.
   LH_PROBE("reads.copies_disagree");

@@ -62,7 +62,7 @@ struct Absence {
   bool is_member = false;
   Time doubt_until{0};
   std::array<Version, kPartitions / store::kShards> had_up_to{};  // When it came back.
-  absl::flat_hash_map<CountedId, Question> questions;
+  Recent<CountedId, Question> questions{4096};
 };
 
 // The leases on one object whose Claim is kOpen.

@@ -51,6 +51,7 @@ Verdict begin_fill(const Locked& at, Pending& pending) {
   } else {
     pending.result = Status::kAbsent;  // So that the joiner's answer stands.
     op.tally = tally_of(entry);
+    op.retention.reads = entry.counted() ? entry.terms().reads : 0;
   }
   return std::nullopt;
 }
@@ -89,7 +90,9 @@ void finish_fill(const Locked& at, Pending& pending, Status status) {
 
 // A joiner that holds the value already needs only the reads that it has missed.
 Status answer_offer(const Locked& at, const Operation& offer, const Key& key) {
-  if (!holds_already(at, offer, key)) return Status::kAbsent;
+  if (!holds_already(at, offer, key))
+    return offer.retention.reads > 0 && retell_last_read(at, key, offer.version) ? Status::kOk
+                                                                                 : Status::kAbsent;
   const Object entry = at.shard.find(key);
   LH_PROBE("chain.old_value_kept");
   if (!offer.resent) entry.confirm();

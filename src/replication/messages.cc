@@ -121,6 +121,7 @@ Operation operation_of(const wire::RecordMiss& message) {
 
 Operation operation_of(const wire::OfferValue& message) {
   Operation offer = opened(Kind::kOffer, message.envelope);
+  offer.retention.reads = message.reads;
   offer.tally = message.tally;
   return offer;
 }
@@ -149,7 +150,8 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
     case Kind::kRecordMiss:
       return links.send(peer, Traffic::kLive, frame(wire::RecordMiss{envelope}));
     case Kind::kOffer:
-      return links.send(peer, Traffic::kLive, frame(wire::OfferValue{envelope, op.tally}));
+      return links.send(peer, Traffic::kLive,
+                        frame(wire::OfferValue{envelope, op.tally, op.retention.reads}));
     case Kind::kCheck:
       return links.send(peer, Traffic::kLive, frame(wire::CheckValue{envelope}));
     case Kind::kPut:

@@ -85,6 +85,8 @@ struct Partition {
   Term head_since = 0;  // This process has been the head in that term and in each one since.
   // From then on, no head has admitted a write in a term before this copy's `since`.
   Time followed_from = kNever;
+  Version inherited = 0;     // The newest that an earlier process left here.
+  bool vouched_for = false;  // This process has joined a chain, or has been in a whole one.
   Fence fence;
   uint64_t newest_link = 0;  // Of the copy before this one, or of the restorer.
   uint32_t attempts = 0;

@@ -51,7 +51,7 @@ std::optional<Tally> raise_to(const Locked& at, const Key& key, Object object, T
   if (total.verified == reads) {
     ++at.shard.counters()[store::kConsumed];
     at.extras.counts.evidence.erase({at.id, version});
-    if (!staged) at.shard.remove(key, version, 0);
+    if (!staged) at.shard.remove(key, version, /*id=*/version);
   }
   return total;
 }
@@ -62,13 +62,16 @@ void spread_tally(const Locked& at, Object object) {
 
 void answer_still_kept(const Locked& at, const Key& key, const wire::Notice& question) {
   const Object object = counted_version(at, key, question.version);
-  if (!object) {
+  if (object) {
+    report_reads(at, object);
+  } else if (at.role().holding >= Holding::kWholeCopy) {
     if (question.term == at.role().term && at.is_settled(key) &&
         !at.shard.readable(at.shard.find(key)))
       notify_others(at, What::kGone, key.text, question.version);
     return;
+  } else if (retell_last_read(at, key, question.version)) {
+    return;
   }
-  report_reads(at, object);
   // It follows the tally.
   if (const auto asker = question.number != 0 ? peer_of(at, question.sender) : nullptr) {
     tell(at, asker,
@@ -184,6 +187,14 @@ void send_missed_reads(const Locked& at, Object filled, Tally sent) {
 
 void raise_tally(const Locked& at, const Key& key, Object object, Tally total) {
   raise_to(at, key, object, total, Time(0));
+}
+
+bool retell_last_read(const Locked& at, const Key& key, Version version) {
+  if (version > at.partition.inherited || at.shard.log().find(at.id, version) != version)
+    return false;
+  LH_PROBE("counts.last_read_found_in_the_log");
+  spread(at, key.text, version, wire::kAllReads, Time(0));
+  return true;
 }
 
 void report_reads(const Locked& at, Object value) {

@@ -35,6 +35,9 @@ void raise_tally(const Locked& at, const Key& key, store::Object object, wire::T
 void count_early_reads(const Locked& at, const Key& key, Version version);
 // For a restored value that the chain has already, and that was read where it comes from.
 void take_tally(const Locked& at, const Key& key, Version version, wire::Tally total);
+// For a version that an old copy lacks. The write log has each last read, under its version as the
+// id, since the process that counted it may have died before any copy heard.
+bool retell_last_read(const Locked& at, const Key& key, Version version);
 // For a value of an old copy, which may be the only one to know.
 void report_reads(const Locked& at, store::Object value);
 

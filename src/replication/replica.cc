@@ -67,6 +67,8 @@ Replica::Replica(store::Store& store, const Clock& clock, Member self,
   advance_ticks();
   if (!alone_) {
     store.keep_room_for_pages();
+    for (PartitionId id = 0; id < kPartitions; ++id)
+      partitions_[id].inherited = store.state().partitions[id].last_version;
     return;
   }
   auto map = std::make_shared<PartitionMap>(lone_map(self_));
@@ -217,6 +219,8 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   const Role& now = partition.role;
   if (now.term != was.term && (was.duty != Duty::kHead || now.term != was.term + 1))
     partition.head_since = now.term;
+  partition.vouched_for |=
+      now.joining() || (now.reads() && now.enough_copies && !now.may_fall_back);
   partition.followed_from = followed_from(was, now, partition.followed_from, shard.now());
   store::PartitionState& state = store_.state().partitions[id];
   const Term since = state.since;

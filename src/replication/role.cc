@@ -121,6 +121,11 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers
     role.since = std::max(role.since, role.base);
     role.holding = old->checked ? Holding::kPartialCopy : Holding::kUncheckedCopy;
   }
+  for (const OldCopy& old : fallback.old_copies) {
+    const Member& holder = map.members[old.member];
+    if (role.reads() && !old.stand_in && (holder.up || holder.awaited()))
+      role.past_servers.push_back(peers[old.member]);
+  }
   if (role.next) add_holders(role, partition, self, peers);
   return role;
 }

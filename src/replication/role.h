@@ -70,6 +70,8 @@ struct Role {
   size_t filled_others = 0;                   // How many of those come before the joiners.
   // Every other node that has some of the partition: in the chain, in a layer or in an old copy.
   std::vector<std::shared_ptr<Peer>> holders;
+  // The holders of old copies that may have served reads, and that are up or awaited.
+  std::vector<std::shared_ptr<Peer>> past_servers;
 
   bool in_chain() const { return duty >= Duty::kFollower; }
   bool is_head() const { return duty >= Duty::kHead; }

@@ -94,8 +94,8 @@ Verdict check_absence(const Locked& at, const Key& key) {
   const Object entry = at.find(key);
   if (!entry && role.incomplete() && role.is_head()) return Status::kUnknown;
   if (!at.shard.readable(entry)) return std::nullopt;
-  if (role.is_head() && may_be_consumed(at, entry)) return Status::kBusy;
-  if (!role.is_head() || !at.in_doubt(entry)) return Status::kExists;
+  if (!role.is_head()) return Status::kExists;
+  if (!at.in_doubt(entry)) return doubt_about(at, entry).value_or(Status::kExists);
   confirm(at, key);
   return Status::kBusy;
 }

@@ -86,7 +86,8 @@ struct OfferValue {
   static constexpr Type kType = Type::kOfferValue;
   Envelope envelope;
   Tally tally;
-  LH_FIELDS(m.envelope, m.tally)
+  uint32_t reads = 0;
+  LH_FIELDS(m.envelope, m.tally, m.reads)
 };
 
 // From an old copy that holds this version. The head answers with its own, or 0.
