@@ -1,0 +1,18 @@
+# Two crashes within a failover revived consumed objects
+
+**Found by** a model tester of the core.
+
+**How it showed.** One copy was killed, a consumer read 200 objects at the other and closed, and that was killed 0.1 s later. The first came back first, and all 200 were delivered again.
+
+**Cause.** Word of a last read was only in memory until it was heard. Either holder of a layer may be revived, and it then refilled the one that knew.
+
+**Fix.** The write log has each last read, under the object's version. An old copy that is offered such a value says that it is gone. Until its partition is whole, a
+copy that was revived from its segment asks the old copies before it serves a `reads` object from before its start.
+
+**Test.** `reads/two_crashes_revive_consumed_objects`.
+
+**Cost.** Those objects are `Unavailable` while such an old copy is down, for up to its `--rejoin-wait`. A consumed object takes two entries of the write log, where it took one.
+
+**Not built.** A tombstone that stays until the word is heard would hold a slot after every read, and need sweeping after a restart.
+
+**What remains.** If the copy that served the read stays away past its `--rejoin-wait`, and its reader has gone too, nothing knows of the read.
