@@ -21,9 +21,10 @@ void tell_early_reads(const Locked& at, Version version, EarlyReads& early,
   spread(at, early.key, version, early.total, early.hold_until, source);
 }
 
-template <typename Book>
-auto entries_of(const Book& book, PartitionId id) {
-  return std::ranges::subrange(book.lower_bound({id, 0}), book.upper_bound({id, UINT64_MAX}));
+template <typename Book, typename Test>
+bool any_in(const Book& book, PartitionId id, Test test) {
+  return std::any_of(book.lower_bound({id, 0}), book.upper_bound({id, UINT64_MAX}),
+                     [&](const auto& entry) { return test(entry.second); });
 }
 
 }  // namespace
@@ -55,10 +56,9 @@ std::optional<EarlyReads> take_early_reads(const Locked& at, Version version) {
 
 bool has_untold_reads(const Locked& at) {
   const CountBooks& books = at.extras.counts;
-  return !entries_of(books.news, at.id).empty() ||
-         std::ranges::any_of(entries_of(books.early, at.id), [&](const auto& each) {
-           return each.second.told_in != at.role().term;
-         });
+  return any_in(books.news, at.id, [](const News&) { return true; }) ||
+         any_in(books.early, at.id,
+                [&](const EarlyReads& early) { return early.told_in != at.role().term; });
 }
 
 void retell_early_reads(const Locked& any) {
