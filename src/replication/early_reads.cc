@@ -38,7 +38,7 @@ void keep_early_reads(const Locked& at, const Key& key, Version version, const w
   if (source != nullptr && source->gone && !at.role().incomplete()) return void(all.erase(id));
   if (all.size() >= kMostEarly && !all.contains(id)) return;
   LH_PROBE("counts.told_before_the_value");
-  EarlyReads& early = all.try_emplace(id, std::string(key.text)).first->second;
+  EarlyReads& early = all.try_emplace(id, EarlyReads{std::string(key.text)}).first->second;
   const EarlyReads before = early;
   early.total = wire::higher(early.total, total);
   early.hold_until = std::max(early.hold_until, hold_until);
