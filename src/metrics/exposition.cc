@@ -44,6 +44,7 @@ constexpr Figure kGauges[] = {
     {"room_waiters", "Puts queued for room."},
     {"key_waiters", "Gets waiting for a key."},
     {"queue_items", "Items of work queues in the partitions that this node heads."},
+    {"queue_receipts", "Objects that only stand under the key of a queue item that is done."},
     {"connections", "Open connections."},
     {"lease_ttl_seconds", "How long an unreleased lease lasts."},
     {"max_clock_skew_seconds", "The configured bound on clock skew."},

@@ -107,7 +107,9 @@ nlohmann::json queue_statistics(queue::Service& service) {
     listed.push_back({{"name", printable(name)}, {"oldest_seconds", seconds(stats.oldest)}});
     for (const auto& [field, count] : QueueStats::counts()) listed.back()[field] = stats.*count;
   }
-  return {{"queue_items", total}, {"queues", std::move(listed)}};
+  return {{"queue_items", total},
+          {"queue_receipts", service.receipts()},
+          {"queues", std::move(listed)}};
 }
 
 }  // namespace leasehold::node

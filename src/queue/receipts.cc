@@ -24,6 +24,11 @@ void Receipts::adopt(const Heads& heads) {
   heads_ = heads;
 }
 
+size_t Receipts::size() {
+  const Lock lock(mutex_);
+  return entries_.size();
+}
+
 Receipts::Due Receipts::look_at_some() {
   const Lock lock(mutex_);
   const Time now = clock_.now();

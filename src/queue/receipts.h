@@ -21,6 +21,7 @@ class Receipts {
   void adopt(const Heads& heads);
   void tick(cluster::Engine& engine, cluster::Context& context);
   void on_reply(uint32_t id, uint64_t decided);
+  size_t size();
 
  private:
   struct Entry {

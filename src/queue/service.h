@@ -30,6 +30,7 @@ class Service final : public cluster::QueueService {
                      const wire::Outcome& outcome) override;
 
   std::map<std::string, QueueStats, std::less<>> stats() { return registry_.stats(); }
+  size_t receipts() { return receipts_.size(); }
 
  private:
   using Context = cluster::Context;

@@ -117,7 +117,7 @@ def _audit_and_empty(bed: Testbed) -> Iterator[Violation]:
         if stats.get("evictable_bytes", 0) < size:
             return False
         allowed = {
-            "objects": mirrors,
+            "objects": mirrors + stats.get("queue_receipts", 0),  # No remove takes those.
             "payload_bytes": size,
             **dict.fromkeys(("leased_bytes", "kept_bytes", "writing_bytes"), 0),
         }
