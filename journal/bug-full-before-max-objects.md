@@ -1,0 +1,13 @@
+# Puts were `Full` at 85% of `--max-objects`
+
+**Found by** a model tester, once, after a repair. It also saw five partitions with no room after a restart.
+
+**How it showed.** It needs no fault. Four nodes with `--max-objects 65536` refused 27% of new kept keys at 83% of their slots, and as many after a kill and a restart.
+
+**Cause.** Each shard has a fixed 1/32 of the table. Placement balances a node's partitions, and not each shard's: those nodes had from 53 to 75 in a shard.
+Small tables also keep 6% for overwrites and checkpoints. The partitions with no room were not seen again; a shard that is past repair's 90% would explain them.
+
+**Not changed.** The put is refused with its true cause, and nothing is lost. The default table has a slot for each 64 B, up to 2^28, which is 17 times what a node of
+15 million objects needs. The manual now says to leave room.
+
+**Test.** None.
