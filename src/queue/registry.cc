@@ -111,7 +111,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
     if (change.was.self) succession_.lose(change.partition);
     if (change.now.self) {
       succession_.gain(map, change, now + lease_time);
-    } else if (change.now.up && may_be_awaited(map, change, self.id)) {
+    } else if (change.now.up) {
       const Duration unsure_for =
           std::max<Duration>(succession_.unsure_until(change.partition) - now, 0s);
       outbox_.add(change.now.node, {change.partition, change.now.term, unsure_for}, now);

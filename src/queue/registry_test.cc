@@ -139,6 +139,23 @@ TEST_F(Handovers, AHeadThatHasSkippedAMapDoesNotWaitInVainForANewCopy) {
   EXPECT_TRUE(take(1));
 }
 
+TEST_F(Handovers, AHeadThatHasSkippedAMapAwaitsTheHeadInBetween) {
+  move_to(1, {0, 1});
+  run(100ms, true);
+  ASSERT_TRUE(take(1));
+  set_chain({2, 1, 0}, {0, 2, 3});
+  run(5s, true);
+  EXPECT_FALSE(take(2));
+}
+
+TEST_F(Handovers, AHeadThatHasSkippedAMapDoesNotWaitInVainForAHeadThatHasLeft) {
+  move_to(1, {0, 1});
+  run(100ms, true);
+  set_chain({2, 1}, {0, 1, 2, 3});
+  run(100ms, true);
+  EXPECT_TRUE(take(2));
+}
+
 TEST_F(Handovers, ALeaseHoldsWhenItsHeadIsMarkedDown) {
   set_chain({0, 1}, {0, 1, 2, 3});
   ASSERT_TRUE(take(0));

@@ -23,12 +23,6 @@ std::vector<Heads::Head> holders_of(const PartitionMap& map, PartitionId partiti
 
 }  // namespace
 
-// The new head may first hear of its place from a later map, in which any node is a holder.
-bool may_be_awaited(const PartitionMap& map, const Heads::Change& change, NodeId self) {
-  return change.was.self || !change.was.up_in(map) ||
-         std::ranges::count(holders_of(map, change.partition), self, &Heads::Head::node) > 0;
-}
-
 void Succession::adopt(const PartitionMap& map) {
   for (auto& [partition, closed] : closed_) {
     std::erase_if(closed.awaited, [&](const Heads::Head& each) { return !each.up_in(map); });
@@ -37,8 +31,10 @@ void Succession::adopt(const PartitionMap& map) {
 }
 
 void Succession::gain(const PartitionMap& map, const Heads::Change& change, Time leases_end) {
-  std::vector<Heads::Head> awaited =
-      change.was.up ? std::vector{change.was} : holders_of(map, change.partition);
+  std::vector<Heads::Head> awaited;
+  if (!change.was.up || change.now.term > change.was.term + 1)
+    awaited = holders_of(map, change.partition);
+  awaited.push_back(change.was);
   std::erase_if(awaited, [&](const Heads::Head& each) {
     return each.node == change.now.node || !each.up_in(map);
   });

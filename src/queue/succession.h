@@ -4,8 +4,9 @@
 // unknown here.
 //
 // An earlier head that is up says when it has passed on all of its leases. After a time with no
-// head, any holder of the partition may be that one, so each says so. Without their word the leases
-// are waited out, and their takers renew them here meanwhile.
+// head, or a term that this node has not seen, any holder of the partition may be that one. So
+// every node says so, at each change of head. Without their word the leases are waited out, and
+// their takers renew them here meanwhile.
 //
 // One that the map has as down has told its copies of its leases as it granted them. It may yet be
 // serving, if this node alone reaches etcd and the others vouch for each other. That has ended once
@@ -19,9 +20,6 @@
 #include "wire/queue_messages.h"
 
 namespace leasehold::queue {
-
-// Whether the new head may wait for the word of this node, which is another.
-bool may_be_awaited(const PartitionMap& map, const Heads::Change& change, NodeId self);
 
 class Succession {
  public:
