@@ -9,9 +9,11 @@
 **Fix.** Receipts have no `ttl`. Once one is 10 minutes old, its head asks every head whether it has an undecided standby, and removes it
 if the answers cover all partitions. A writer gives up 5 minutes after an attempt that may have landed.
 
-**Test.** The cases `queue/standby_outlasts_its_receipt` and `queue/receipts_stay_until_no_standby_needs_them`. No test reaches the writer's 5 minutes.
+**Test.** The cases `queue/standby_outlasts_its_receipt`, `queue/waiting_writer_outlasts_its_receipt` and `queue/receipts_stay_until_no_standby_needs_them`.
 
 **Cost.** About 40 bytes of heap for a receipt, and a question to each node every 5 s while old ones wait. They stay for as long as some partition has no complete
 copy up, and their age starts again at a restart. Receipts that 0.2.0 stored keep their hour.
+
+A writer that is frozen for over 5 minutes between that check and sending its standby is not covered.
 
 A standby that knows its age cannot help: to deliver it may repeat the item, and to drop it may lose it.

@@ -97,9 +97,9 @@ class Run {
 
   Duration wait_left() const { return call_.started() + task_.options.wait - boot_time(); }
   bool in_doubt() const { return std::ranges::any_of(left_, &Entry::in_doubt); }
-  // An earlier attempt may then have been delivered and done, and its receipt be about to go.
-  bool doubt_is_too_old() const {
-    return in_doubt() && boot_time() - doubt_since_ > wire::kLongestDoubt;
+  // After that, an earlier attempt may have been done, and its receipt be about to go.
+  Duration doubt_left() const {
+    return in_doubt() ? doubt_since_ + wire::kLongestDoubt - boot_time() : wire::kMaxDuration;
   }
   uint64_t bytes() const {
     uint64_t total = 0;
@@ -144,7 +144,9 @@ class Run {
     if (refusals_ % places == 0) last_pass_ = places == 1 || wait_left() <= 0s;
     if (places == 1) longest_wait_ = wire::kMaxDuration;
     const bool last_place = (refusals_ + 1) % places == 0;
-    const Duration wait = last_place ? std::clamp<Duration>(wait_left(), 0s, longest_wait_) : 0s;
+    const Duration wait =
+        last_place ? std::clamp<Duration>(std::min(wait_left(), doubt_left()), 0s, longest_wait_)
+                   : 0s;
 
     wire::Confirm confirm{task_.queue};
     Result<> stored;
@@ -162,7 +164,7 @@ class Run {
       if (last_place) longest_wait_ = std::min(2 * longest_wait_, wire::kMaxDuration);
       return last_place && last_pass_ && wait_left() <= 0s ? stored : Result<>();
     }
-    if (stored.error().code != Errc::kUnavailable || doubt_is_too_old()) return stored;
+    if (stored.error().code != Errc::kUnavailable || doubt_left() <= 0s) return stored;
     call_.note(stored.error());
     if (target->sound) avoid_the_silent(routes, target->partition);
     return call_.pause();
@@ -205,7 +207,7 @@ class Run {
     const uint64_t size = bytes();
     Call attempt = call_.one_attempt(wait, silence_timeout(routes, size));
     if (!in_doubt()) doubt_since_ = attempt.started();
-    if (doubt_is_too_old())
+    if (doubt_left() <= 0s)
       return Error{Errc::kUnavailable, "a put met a fault, and no other node has had room for it"};
     std::vector<Attempted> attempts = put_once(attempt, puts, !in_doubt());
 
