@@ -9,7 +9,7 @@
 **Fix.** The write log has each last read, under the object's version. An old copy that is offered such a value says that it is gone. Until its partition is whole, a
 copy that was revived from its segment asks the old copies before it serves a `reads` object from before its start.
 
-**Test.** `reads/two_crashes_revive_consumed_objects`.
+**Tests.** `ReadCounts.TheNextProcessTellsOfALastReadThatNoCopyHadHeardOf` and `reads/two_crashes_revive_consumed_objects`.
 
 **Cost.** Those objects are `Unavailable` while such an old copy is down, for up to its `--rejoin-wait`. A consumed object takes two entries of the write log, where it took one.
 

@@ -501,5 +501,20 @@ TEST_F(ReadCounts, AStoredReadWhoseReleaseWasLostCountsTowardsTheLast) {
   EXPECT_EQ(contains(), Status::kAbsent);
 }
 
+TEST_F(ReadCounts, TheNextProcessTellsOfALastReadThatNoCopyHadHeardOf) {
+  store_as_last_copy({.reads = 1});
+  read();
+  told_.clear();
+  Replica next(*store_, clock_, {}, std::nullopt);
+  next.adopt(map_with({.term = 2,
+                       .chain = {in_sync(1), joining(0, 2)},
+                       .fallback = {.margin = 1, .old_copies = {{0, 1}}}}));
+  Context here = context();
+  EXPECT_FALSE(retell_last_read(next.lock(here, key_), key_, kVersion - 1));
+  EXPECT_TRUE(retell_last_read(next.lock(here, key_), key_, kVersion));
+  ASSERT_EQ(told_.size(), 1U);
+  EXPECT_EQ(told_[0].second.total, wire::kAllReads);
+}
+
 }  // namespace
 }  // namespace leasehold::cluster

@@ -16,6 +16,7 @@ bool needs_end_of_ttl(const Locked& at, const Operation& op) {
 }
 
 wire::RecentWrites recent_writes(const Locked& at) {
+  if (at.replica.alone()) return {};
   const Time from = std::min(at.partition.followed_from, at.shard.now());
   return {at.role().since, at.shard.now() - from};
 }

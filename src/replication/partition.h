@@ -87,6 +87,7 @@ struct Partition {
   Time followed_from = kNever;
   Version inherited = 0;     // The newest that an earlier process left here.
   bool vouched_for = false;  // This process has joined a chain, or has been in a whole one.
+  std::optional<std::vector<Version>> last_reads;  // From the write log, while it is an old copy.
   Fence fence;
   uint64_t newest_link = 0;  // Of the copy before this one, or of the restorer.
   uint32_t attempts = 0;

@@ -190,8 +190,10 @@ void raise_tally(const Locked& at, const Key& key, Object object, Tally total) {
 }
 
 bool retell_last_read(const Locked& at, const Key& key, Version version) {
-  if (version > at.partition.inherited || at.shard.log().find(at.id, version) != version)
-    return false;
+  if (version > at.partition.inherited) return false;
+  auto& last_reads = at.partition.last_reads;
+  if (!last_reads) last_reads = at.shard.log().own_ids(at.id);
+  if (!std::ranges::binary_search(*last_reads, version)) return false;
   LH_PROBE("counts.last_read_found_in_the_log");
   spread(at, key.text, version, wire::kAllReads, Time(0));
   return true;

@@ -221,6 +221,7 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
     partition.head_since = now.term;
   partition.vouched_for |=
       now.joining() || (now.reads() && now.enough_copies && !now.may_fall_back);
+  if (now.reads() || now.since == 0) partition.last_reads.reset();
   partition.followed_from = followed_from(was, now, partition.followed_from, shard.now());
   store::PartitionState& state = store_.state().partitions[id];
   const Term since = state.since;

@@ -84,6 +84,16 @@ Version WriteLog::find(PartitionId partition, uint64_t id) const {
   return entry == nullptr ? 0 : entry->version;
 }
 
+std::vector<Version> WriteLog::own_ids(PartitionId partition) const {
+  std::vector<Version> versions;
+  for (const Entry& entry : used()) {
+    if (entry.tag.load(std::memory_order_relaxed) == tag_of(partition, entry.version))
+      versions.push_back(entry.version);
+  }
+  std::ranges::sort(versions);
+  return versions;
+}
+
 // Newest first, since that is where a match usually is.
 WriteLog::Entry* WriteLog::search(uint64_t tag) const {
   const uint64_t written = state_.log_next.load(std::memory_order_relaxed);

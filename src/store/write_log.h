@@ -29,6 +29,8 @@ class WriteLog {
 
   // The version of that write, or 0.
   Version find(PartitionId partition, uint64_t id) const;
+  // The versions that were logged with themselves as the id, in rising order.
+  std::vector<Version> own_ids(PartitionId partition) const;
 
  private:
   // The partition takes the place of the identity's low bits.
