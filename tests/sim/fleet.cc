@@ -76,7 +76,8 @@ void Fleet::new_segment(Machine& machine) {
 void Fleet::start(Machine& machine) {
   if (machine.process) return;
   world.trace("node {} starts", machine.host);
-  machine.leases->restarted(machine.clock.went_back);
+  machine.leases->restarted();
+  machine.clock.steps_back = 0s;
   machine.process = std::make_unique<Process>(*this, machine);
 }
 
@@ -136,7 +137,7 @@ void Fleet::step_clock(Machine& machine, Duration step) {
   world.trace("node {} has its clock stepped by {:.3f}", machine.host, World::seconds(step));
   machine.process->run_timers();
   machine.clock.origin += step;
-  machine.clock.went_back |= step < 0s;
+  machine.clock.steps_back -= std::min<Duration>(step, 0s);
   if (step > 0s) {
     machine.leases->clock_jumped(step);
     history.clock_jumps += step;

@@ -18,11 +18,13 @@ struct MachineClock final : Clock {
         permille(1000 - kDriftPermille +
                  static_cast<int64_t>(world.below(2 * kDriftPermille + 1))) {}
   Time now() const override { return origin + world.now() / 1000 * permille; }
+  // The store takes them out, where a real node's clock would have.
+  Duration lead() const override { return steps_back; }
 
   World& world;
   Time origin;
   int64_t permille;
-  bool went_back = false;
+  Duration steps_back{0};  // That the present process has seen.
 };
 
 struct Machine {

@@ -42,13 +42,9 @@ void LeaseOracle::released(const wire::TokenBytes& token) {
   }
 }
 
-// The new process cannot know how far its clock is behind the readings that the old one stored.
-void LeaseOracle::restarted(bool clock_went_back) {
+void LeaseOracle::restarted() {
   for (auto& [place, holders] : objects_) {
-    for (Holder& each : holders) {
-      each.inherited = true;
-      if (clock_went_back) each.must_end = holder(each.token).must_end;
-    }
+    for (Holder& each : holders) each.inherited = true;
   }
 }
 

@@ -23,7 +23,7 @@ class LeaseOracle {
   void granted(const wire::Grant& grant);
   void renewed(const wire::TokenBytes& old, const wire::TokenBytes& token);
   void released(const wire::TokenBytes& token);
-  void restarted(bool clock_went_back);
+  void restarted();
   void clock_jumped(Duration forward);
   // Only just after the node's timers have run may it be expected to have noticed an expiry.
   void check(bool timers_have_run);
