@@ -10,7 +10,7 @@
 The refusals of late values, and their limit of 16, are gone.
 
 **Tests.** `OneNode.ATtlGainsNothingFromTheTimeThatItsFillIsOnItsWay`, `AFillGivesTheEndOfATtlByTheQuickestReading…` and `clocks/ttl_gains_time_in_each_repair`.
-The simulator no longer excuses a late `ttl` after a clock has stepped back.
+The simulator no longer excuses a late `ttl` or lease after a clock has stepped back. Its clocks now tell the segment of such steps, as real ones do.
 
 **Cost.** The first value with a `ttl` in a partition's repair, and one that is sent again, waits for a reading: a tick, or 0.1 s if no ping takes under 2 ms.
 
