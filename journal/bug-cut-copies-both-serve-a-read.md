@@ -11,7 +11,8 @@
 **Test.** `reads/cut_copies_both_serve_a_read`.
 
 **Cost.** One more small message from the client for each read and other copy, and that copy then tells the first. A client may dial a node for this, in the
-background. The rate was not measured.
+background. On a busy shared machine, three alternating runs of one TCP client gave 91 to 145 µs for a get, against 104 to 124 before,
+and 8 to 19 µs a key in batches of 100, against 9 to 11. It was not measured on 60 nodes.
 
 **Not built.** A copy could serve only on word from the others that is a few milliseconds old. That is a round trip in most gets, and stops reads whenever a peer is silent.
 
