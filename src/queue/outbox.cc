@@ -5,10 +5,24 @@
 namespace leasehold::queue {
 namespace {
 
-constexpr Duration kResendAfter = 500ms;
+// A letter is lost if a link breaks, or its node is not yet a peer. Takes may be waiting behind it.
+constexpr Duration kFirstResend = 40ms;
+constexpr Duration kLongestResend = 500ms;
+// Only a stuck write makes a failover, so takes go on while a copy is out of reach.
+constexpr Duration kReplyWaits = 400ms;
 constexpr size_t kEntriesForAName = 8;  // A queue's name may take the room of this many.
 
 }  // namespace
+
+void Outbox::Reply::send() {
+  std::exchange(waiter, {}).reply(wire::Status::kOk, 0, std::exchange(body, {}));
+}
+
+void Outbox::Letter::close() {
+  for (const std::shared_ptr<Reply>& reply : replies) {
+    if (--reply->awaited == 0) reply->send();
+  }
+}
 
 Outbox::Letter& Outbox::letter_with_room(NodeId to) {
   std::deque<Letter>& letters = letters_[to];
@@ -39,9 +53,27 @@ void Outbox::add(NodeId to, const wire::Resigned& word, Time now) {
 }
 
 void Outbox::keep_only(std::span<const Member> up) {
-  std::erase_if(letters_, [&](const auto& each) {
-    return std::ranges::count(up, each.first, &Member::id) == 0;
-  });
+  for (auto entry = letters_.begin(); entry != letters_.end();) {
+    if (std::ranges::count(up, entry->first, &Member::id) > 0) {
+      ++entry;
+      continue;
+    }
+    for (Letter& letter : entry->second) letter.close();
+    entry = letters_.erase(entry);
+  }
+}
+
+void Outbox::reply_after(std::span<const NodeId> nodes, cluster::Waiter waiter, std::string body,
+                         Time now) {
+  const auto reply =
+      std::make_shared<Reply>(Reply{std::move(waiter), std::move(body), now + kReplyWaits});
+  for (const NodeId node : nodes) {
+    const auto letters = letters_.find(node);
+    if (letters == letters_.end()) continue;
+    letters->second.back().replies.push_back(reply);
+    ++reply->awaited;
+  }
+  reply->awaited > 0 ? replies_.push_back(reply) : reply->send();
 }
 
 Message Outbox::message(NodeId to, uint32_t id, const wire::Handover& handover) {
@@ -51,11 +83,15 @@ Message Outbox::message(NodeId to, uint32_t id, const wire::Handover& handover) 
 }
 
 void Outbox::send_due(NodeId self, uint32_t epoch, Time now, std::vector<Message>& out) {
+  for (; !replies_.empty() && (replies_.front()->awaited == 0 || now >= replies_.front()->deadline);
+       replies_.pop_front())
+    replies_.front()->send();
   for (auto& [to, letters] : letters_) {
     Letter& letter = letters.front();
     if (now < letter.due) continue;
     if (letter.id == 0) letter.id = next_id();
-    letter.due = now + kResendAfter;
+    letter.patience = std::clamp(2 * letter.patience, kFirstResend, kLongestResend);
+    letter.due = now + letter.patience;
     wire::Handover handover = letter.handover;
     handover.node = self;
     handover.epoch = epoch;
@@ -72,6 +108,7 @@ void Outbox::on_reply(uint32_t id) {
   const auto answered = std::ranges::find_if(
       letters_, [&](const auto& each) { return each.second.front().id == id; });
   if (answered == letters_.end()) return;
+  answered->second.front().close();
   answered->second.pop_front();
   if (answered->second.empty()) letters_.erase(answered);
 }

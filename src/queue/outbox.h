@@ -25,6 +25,9 @@ class Outbox {
   void add(NodeId to, std::string_view queue, std::span<const wire::Passed> items, Time now);
   void add(NodeId to, const wire::Resigned& word, Time now);
   void keep_only(std::span<const Member> up);
+  // Sends the reply once those nodes have heard all that they have been told so far, or are late.
+  void reply_after(std::span<const NodeId> nodes, cluster::Waiter waiter, std::string body,
+                   Time now);
 
   void send_due(NodeId self, uint32_t epoch, Time now, std::vector<Message>& out);
   void on_reply(uint32_t id);
@@ -32,11 +35,23 @@ class Outbox {
   Message probe(NodeId to) { return message(to, next_id(), {}); }
 
  private:
+  struct Reply {
+    cluster::Waiter waiter;  // Empty once it has been sent.
+    std::string body;
+    Time deadline;
+    size_t awaited = 0;
+
+    void send();
+  };
   struct Letter {
     wire::Handover handover;  // Its times are counted from zero, and from the present when sent.
     size_t entries = 0;
     uint32_t id = 0;  // Once it has been sent.
     Time due{0};
+    Duration patience{0};
+    std::vector<std::shared_ptr<Reply>> replies;  // That await its answer.
+
+    void close();
   };
 
   Letter& letter_with_room(NodeId to);
@@ -44,6 +59,7 @@ class Outbox {
   static Message message(NodeId to, uint32_t id, const wire::Handover& handover);
 
   std::map<NodeId, std::deque<Letter>> letters_;  // None of these is empty.
+  std::deque<std::shared_ptr<Reply>> replies_;    // By deadline.
   uint32_t sent_ = 0;
 };
 

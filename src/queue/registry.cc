@@ -201,6 +201,18 @@ void Registry::on_handover_reply(uint32_t id, uint64_t epoch) {
   tend_handovers(clock_.now());
 }
 
+void Registry::send(const wire::Delivery& delivery, cluster::Waiter waiter) {
+  std::string body = wire::encode(delivery);
+  if (delivery.items.empty()) return waiter.reply(wire::Status::kOk, 0, std::move(body));
+  const Lock lock(mutex_);
+  std::vector<NodeId> nodes;
+  for (const wire::Delivered& item : delivery.items) {
+    if (const auto copies = copies_.find(item.partition); copies != copies_.end())
+      nodes.insert(nodes.end(), copies->second.second.begin(), copies->second.second.end());
+  }
+  outbox_.reply_after(nodes, std::move(waiter), std::move(body), clock_.now());
+}
+
 bool Registry::hold(const wire::Hold& request, Duration lease_time) {
   const Lock lock(mutex_);
   const Time now = clock_.now();
@@ -223,7 +235,6 @@ bool Registry::hold(const wire::Hold& request, Duration lease_time) {
   return heads_all;
 }
 
-// News of a lease leaves with the reply that grants it, so a failover finds it on the next copy.
 void Registry::collect_due(std::string_view name, Queue& queue, Time now) {
   if (queue.backlog.has_news()) {
     tell_copies(name, queue, now);

@@ -56,6 +56,8 @@ class Registry {
     collect_due(name, *queue, queue->used_at);
     return true;
   }
+  // Sends it once the copies know of its leases, so that they hold if this node then fails.
+  void send(const wire::Delivery& delivery, cluster::Waiter waiter);
   // Gives whether this node heads all of the request's items.
   bool hold(const wire::Hold& request, Duration lease_time);
   std::optional<Due> take_due();

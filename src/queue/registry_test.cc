@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/test_outlet.h"
+
 namespace leasehold::queue {
 namespace {
 
@@ -166,6 +168,30 @@ TEST_F(Handovers, ALeaseHoldsWhenItsHeadIsMarkedDown) {
   EXPECT_FALSE(take(1));
   run(2s, true);
   EXPECT_TRUE(take(1));
+}
+
+TEST_F(Handovers, ATakerHearsOfItsLeaseOnlyAfterTheCopyUnlessThatIsOutOfReach) {
+  set_chain({0, 1}, {0, 1, 2, 3});
+  for (const bool linked : {true, false}) {
+    ASSERT_TRUE(take(0));
+    const auto answer = std::make_shared<cluster::Answer>();
+    nodes_[0].send({.items = {{.partition = kItem.partition}}}, {answer});
+    EXPECT_FALSE(answer->status);
+    run(100ms, linked);
+    EXPECT_EQ(answer->status.has_value(), linked);
+    run(400ms, linked);
+    EXPECT_EQ(answer->status, wire::Status::kOk);
+    hold(0, 0s);
+  }
+}
+
+TEST_F(Handovers, ALostLetterHoldsUpNoLeaseForAsLongAsATakeWaits) {
+  set_chain({0, 1}, {0, 1, 2, 3});
+  ASSERT_TRUE(take(0));
+  run(20ms, false);
+  run(100ms, true);
+  fail_over(0, {1});
+  EXPECT_FALSE(take(1));
 }
 
 TEST_F(Handovers, ALeaseHoldsOnACopyThatJoinedAfterItBegan) {

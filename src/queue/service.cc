@@ -170,7 +170,7 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
   });
   if (!known || parked) return;
   deliver(context, request, picks, delivery);
-  waiter.reply(Status::kOk, 0, wire::encode(delivery));
+  registry_.send(delivery, std::move(waiter));
 }
 
 // The item's object, if a lookup of its key would be given it now.
