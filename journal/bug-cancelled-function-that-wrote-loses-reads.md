@@ -1,12 +1,21 @@
-# A cancelled function that has written loses its earlier reads
+# A cancelled function that had written lost its earlier reads
 
 **Found by** a model that fixed the plain case.
 
-**How it showed.** Under `aio.call`, reads count at the function's first write, or past 1,024 values or 16 MiB. A later cancel loses those
-values.
+**How it showed.** Under `aio.call`, a function got a `reads=1` key, made a put, and was cancelled. The value reached nobody.
 
-**Cause.** Reads that were held across writes, and without bound, would make a get-then-put stage wait for its own memory.
+**Cause.** Any call but a read counted all earlier reads, so that a stage that gets and then puts would not wait for its own memory.
 
-**Open.** No design has been found that avoids both.
+**Fix.** A call counts only the reads of keys on which its answer depends. A put waits with the reads held. Only if it is then
+refused do they count, and it is tried again for 0.25 s.
 
-**Test.** `python/cancelled_aio_call_that_wrote_loses_reads` in `tests/bugs`, which is expected to fail.
+**Tests.** `test_a_cancelled_function_uses_no_read_whatever_it_did_next`, `test_a_stage_that_is_cancelled_as_it_waits_for_room_leaves_its_large_input`
+and `python/cancelled_aio_call_that_wrote_loses_reads`. `test_a_function_is_not_refused_the_room_that_its_own_read_holds` guards the fix.
+
+**Cost.** A put that needs the very room of its function's reads takes its whole `wait`. `weights.publish` is not tried again, and is `Full`.
+A loop of gets and puts that is cancelled leaves up to 1,024 inputs for the next reader, though it has put their results.
+
+**Open.** A function that looks up more keys with over 1,024 values or 16 MiB uncounted still counts the oldest, and a later cancel loses them:
+`python/cancelled_aio_call_that_read_much_loses_reads`. No rule can close this. A function that reads more than the cluster holds can
+finish only if earlier values are freed, and it may be cancelled just before it does. A larger bound moves the edge, and lets each
+endless consumer hold that much. Putting values back at a cancel would bring back what was consumed.

@@ -9,8 +9,8 @@ the first value reached nobody: 10 of 10.
 
 **Fix.** `CallScope` holds all of a function's reads until it is awaited, and gives them back at a
 cancellation. To hold them without bound would stall a function that consumes for ever, and hide from
-a function its own reads. So they count sooner if it looks the key up again, makes a call that is not
-a read, or holds over 1,024 values or 16 MiB.
+a function its own reads. So they count sooner if it looks the key up again,
+[is refused room](bug-cancelled-function-that-wrote-loses-reads.md), or holds over 1,024 values or 16 MiB.
 
 **Test.** `test_a_cancelled_function_uses_none_of_its_reads`, and
 `test_a_function_that_goes_on_reading_frees_what_it_has_read` for the bound.

@@ -6,12 +6,12 @@
 
 **Cause.** Each field is an object, put and leased by itself.
 
-**Fix.** A put stamps each row with a random id and the fields that it wrote, in bytes of the header that were always zero. The controller records the id with each cell. A read whose rows differ from that record looks for a put that is only partly there, and waits for it. A put of several fields compares versions afterwards, and writes a sample again if it won only some of them.
+**Fix.** A put stamps each row with a random id and the fields that it wrote, in bytes of the header that were always zero. The controller records the id with each cell. A read whose rows differ from that record looks for a put that is only partly there, and waits for it. A put of several fields compares versions afterwards, and [writes again](bug-tq-put-undoes-a-later-put.md) those that it lost to an earlier put.
 
 **Tests.** `test_a_read_does_not_mix_the_fields_of_two_puts`, `test_two_puts_that_cross_leave_one_of_them_whole` in `python/tests`, and `tests/bugs/cases/transfer_queue/overwrite_tears_a_sample.py`.
 
 **Cost.** A put of several fields makes one more round of lookups, every put one more small get, and the controller holds about 17 bytes for each cell. This was not timed.
-An overwrite that fails half way leaves a sample that raises, where the built-in backend keeps the old one. So does a put of one field after two crossing puts whose order the controller saw reversed.
+An overwrite that fails half way leaves a sample that raises, where the built-in backend keeps the old one.
 Field numbers are taken modulo 56, so with more fields a stale `BatchMeta` can make a read wait and raise in vain.
 
 A second model tester read half of a put through the `BatchMeta` that an earlier put had returned, which had no ids. A put now writes its id there too.

@@ -8,14 +8,13 @@ It failed, as documented. After 12 s there were no weights.
 **Cause.** Its late manifest went over the name with its own ttl, and a missing name means that there are no
 weights.
 
-**Fix.** The manifest, slot and verdict have no ttl. The set ends when its mark does. The slot and verdict
-must stay too, or an older set that was never freed would be current again.
+**Fix.** The set ends when its mark does, and [a key keeps the name](bug-weights-ttl-leaves-keys.md) from a loser's ttl. The slot
+and verdict must outlast any older set, or one that was never freed would be current again.
 
 **Test.** `Weights.TheTtlOfAPublisherThatLostDoesNotEndTheWinner`.
 `Weights.AnOlderSetThatWasNotFreedDoesNotOutliveTheNewersTtl` guards the fix.
 
-**Cost.** Three keys, with under 300 bytes of values for a set of two ranks, outlast a ttl until the next
-`publish` or `remove` of that name. A fetch of a set with a ttl makes one more lookup. The format is
+**Cost.** A fetch of a set with a ttl makes one more lookup. The format is
 unchanged.
 
 **Not chosen.** Reading the verdict before the manifest's put only narrows the window. Listing the slots

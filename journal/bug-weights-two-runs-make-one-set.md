@@ -19,9 +19,9 @@ restarted run the old store, so a rank never takes another process for one that 
 `test_a_rank_that_dies_while_a_third_is_awaited_is_missed` and `replicas_publish_side_by_side`.
 
 **Cost.** Programs that give `rank` and `world_size` without a process group of their own must add `run`.
-Replicas that each publish need room for a set each. One case is left: a process that survives its launcher's
-restart, shares the new run's store, has never completed a meeting, and has not met a rank 0 that then died.
+Replicas that each publish need room for a set each. Ranks that have never met
+are told apart [by their ages](bug-weights-survivor-of-first-publish.md).
 
 **Not chosen.** The launcher's variables: the restart count differs between machines, and the run's id is
-often the same. A broadcast would close the last case, but it hangs or corrupts the group if a rank misses its
+often the same. A broadcast would tell those apart too, but it hangs or corrupts the group if a rank misses its
 first step, or if `publish` runs in a thread beside training.

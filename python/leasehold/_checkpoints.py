@@ -42,6 +42,10 @@ class Save:
             self._let_samples_go()
             raise
 
+    def begin(self) -> None:
+        """Until now the pause would have run out, in case the caller was cancelled."""
+        self._pause.stay()
+
     def write_versions(self, path: Path) -> None:
         namespace, rows = self._namespace, self._namespace.rows()
         self._check_pause()

@@ -23,18 +23,18 @@ def _now() -> float:
 
 
 class Pause:
-    """It begins once any other saver's has ended. `wait` is for room."""
+    """It begins once any other saver's has ended, and soon ends unless it is told to `stay`."""
 
     def __init__(self, client: Client, key: str, *, wait: float) -> None:
         self._client = client
         self._key = key
         self._lock = threading.Lock()
-        self._ends_at = math.inf
         self._folder: Path | None = None
         self._keeper = threading.Thread(target=self._keep, name="leasehold", daemon=True)
         while client.put(key, b"", keep=True, ttl=_TTL, wait=wait, if_absent=True) is None:
             time.sleep(_POLL_SECONDS)
         self._renewed_at = _now()
+        self._ends_at = self._renewed_at + _TTL
         client.put(key, b"", keep=True, ttl=_TTL)  # The first may have waited for long.
         self._keeper.start()
 

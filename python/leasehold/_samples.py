@@ -100,7 +100,8 @@ class Namespace:
     def orders_rows(self) -> bool:
         """Whether a sample's versions tell which row landed first: not if groups are off."""
         if self._orders_rows is None:
-            self._orders_rows = all(node.get("groups", True) for node in self.client.stats())
+            views = [node["cluster"] for node in self.client.stats() if "cluster" in node]
+            self._orders_rows = all(view.get("groups", True) for view in views)
         return self._orders_rows
 
     def trusts(self, key: str, version: int) -> bool:

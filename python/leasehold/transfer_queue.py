@@ -159,6 +159,7 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         self._saving = None
         saving = await aio.call(_checkpoints.Save, self._job, versions.parent, wait=self._wait)
         try:
+            saving.begin()
             await save()
             await aio.call(saving.write_versions, versions)
         except BaseException:

@@ -21,6 +21,7 @@ void CallScope::begin_call(LookedUp looked_up) {
   if (state_ == State::kCancelled) raise_if_cancelled();
   if (held_.empty()) return;
   if (!looked_up) return take_reads().count();
+  if (looked_up->empty()) return;
   count_reads_of(*looked_up);
   count_oldest();
 }
@@ -32,7 +33,6 @@ bool CallScope::make_room() {
 }
 
 void CallScope::count_reads_of(Keys keys) {
-  if (keys.empty()) return;
   absl::flat_hash_set<KeyHash> wanted;
   for (const std::string_view key : keys) wanted.insert(hash_of(key));
   held_.remove_if([&](HeldReads& reads) {

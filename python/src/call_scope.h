@@ -22,7 +22,7 @@ class CallScope {
   CallScope(const CallScope&) = delete;
   CallScope& operator=(const CallScope&) = delete;
 
-  // A call counts the earlier reads of the keys that it looks up, and the oldest of too many. The
+  // A call that looks keys up counts their earlier reads, and the oldest of too many. The
   // first after a cancellation raises, and later ones may clean up.
   void begin_call(LookedUp looked_up);
   // For a put that has been refused. Counts all, and says whether there were any.

@@ -286,3 +286,17 @@ else:
     sys.exit("it was published")
 """
     run(node, program)
+
+
+def test_a_fork_that_waits_for_an_import_releases_no_lock_of_others(node):
+    program = """
+from leasehold import _imports
+failures = []
+sys.unraisablehook = failures.append
+threading.Thread(target=_imports.load, args=["torch"]).start()
+while "torch" not in sys.modules:
+    time.sleep(0.001)
+assert succeeds(fork(lambda: None))
+assert not failures, failures[0].exc_value
+"""
+    run(node, program)

@@ -293,6 +293,21 @@ def test_a_cancelled_function_uses_no_read_whatever_it_did_next(client, name):
     assert client.get("key") == b"x"
 
 
+def test_a_stage_that_is_cancelled_as_it_waits_for_room_leaves_its_large_input(client):
+    async def main():
+        stage = aio.call(lambda: client.put("out", client.get("key") * 2, wait=50))
+        task = asyncio.create_task(stage)
+        await asyncio.to_thread(until_total, client, "room_waiters", 1)
+        task.cancel()
+        with pytest.raises(asyncio.CancelledError):
+            await task
+
+    client.put("filler", bytes(30 << 20), keep=True)
+    client.put("key", bytes(20 << 20), reads=1)
+    asyncio.run(main())
+    assert reads_left(client)["key"] == 1
+
+
 WRITES = {
     "put": lambda c, value: c.put("out", value),
     "put_many": lambda c, value: c.put_many({"note": b"x", "out": value}, if_absent=True),

@@ -346,6 +346,16 @@ def test_a_put_does_not_write_again_over_one_that_began_after_it_had_landed(cach
     job.end()
 
 
+@pytest.mark.parametrize("groups", [True, False])
+def test_versions_order_a_samples_rows_only_if_groups_are_on(groups):
+    client = types.SimpleNamespace(stats=lambda: [{"up": False}, {"cluster": {"groups": groups}}])
+    assert _samples.Namespace(client, _samples.Place("job/"), {}).orders_rows() == groups
+    whole, one = _stamps.Stamp.new([0, 1]), _stamps.Stamp.new([1])
+    assert not _stamps.is_torn([_stamps.Row(0, whole, None), _stamps.Row(1, one, None)])
+    other = _stamps.Stamp.new([0, 1])
+    assert _stamps.is_torn([_stamps.Row(0, whole, None), _stamps.Row(1, other, None)])
+
+
 def test_puts_that_wait_for_room_do_not_hold_up_the_clears_that_make_it(cache):
     async def relay(number):
         await tq.async_kv_put(f"{number}", "full", {"x": torch.zeros(2 << 20, dtype=torch.uint8)})
