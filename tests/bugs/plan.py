@@ -26,34 +26,27 @@ ALONE = [
 # Open bugs that show in every run. Such a case fails the suite if it passes.
 OPEN = {
     "cluster/node_cut_from_clients_is_never_replaced",
-    "cluster/repair_loses_key_whose_record_is_damaged",
     "cluster/repair_never_ends_on_full_nodes",
     "etcd/one_death_without_etcd_stops_three_nodes",
     "etcd/rebooted_machine_starts_a_rival_cluster",
+    "etcd/replaced_members_keep_etcd_unfilled_after_one_restart",
     "etcd/versions_fall_after_rebuild",
     "operator/client_can_write_segment_without_user_namespaces",
     "operator/cluster_whose_last_node_was_killed_cannot_start",
-    "operator/puts_refused_counts_stored_puts",
-    "python/cancelled_aio_call_that_wrote_loses_reads",
-    "python/py314_get_then_os_exit_never_counts",
-    "python/tensor_resized_during_a_call",
-    "queue/item_too_large_for_its_taker_blocks_the_queue",
-    "queue/standby_outlasts_its_receipt",
+    "python/cancelled_aio_call_that_read_much_loses_reads",
+    "queue/finished_queue_is_full_of_receipts",
     "reads/crashed_readers_lease_is_forgotten_in_a_restart",
-    "store/large_put_evicts_scattered_objects_and_is_refused",
-    "store/one_bit_in_a_slots_expiry_spoils_an_open_view",
-    "store/overwrite_refused_when_table_is_full",
     "store/release_after_a_restart_frees_nothing",
     "store/restart_with_a_full_table_evicts_64_for_each_put",
-    "weights/ttl_leaves_three_kept_keys",
+    "weights/survivor_that_never_published_joins_next",
 }
 
 # Open bugs that a run may miss.
 OPEN_AND_RACING = {
-    "clocks/ttl_gains_time_in_each_repair",
-    "cluster/put_fails_after_one_crash_if_next_copy_restarted",
     "cluster/restart_of_full_tables_evicts",
-    "python/child_of_signal_handler_hangs_in_parents_helpers",
+    "cluster/rolling_restart_of_full_nodes_drops_plain_objects",
+    "etcd/rebooted_machine_on_a_backup_keeps_etcd_unfilled",
+    "operator/drain_waits_for_ever_for_an_order_that_etcd_lost",
     "queue/takes_pass_over_older_items_in_a_large_cluster",
-    "store/put_times_out_while_its_room_is_made",
+    "queue/thousands_of_waiting_takes_are_served_slowly",
 }

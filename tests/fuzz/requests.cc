@@ -109,11 +109,12 @@ class Run {
                                   0,
                                   below(4),
                                   below(2) == 1,
+                                  below(2) == 1,
                                   tally(),
                                   time(),
                                   {{below(2), below(2), tally(), tally()}}}) +
                frame(wire::CountsHeard{Key(key()).partition(), version_, 0, below(4)}) +
-               frame(wire::Notice{static_cast<wire::Notice::What>(below(6)), key(), version_, 1}) +
+               frame(wire::Notice{static_cast<wire::Notice::What>(below(7)), key(), version_, 1}) +
                frame(wire::Concede{key(), 0, version_}) +
                frame(wire::Recall{key(), 0, below(4), version_});
       default:
@@ -159,7 +160,7 @@ class Run {
                                   name,
                                   version_ + below(3) - 1,
                                   below(2) == 1};
-    const wire::CopyValue copy{envelope, below(4), 0, size(), retention()};
+    const wire::CopyValue copy{envelope, below(4), time(), size(), retention()};
     switch (below(7)) {
       case 0:
         return frame(copy) + value(copy.size);
