@@ -81,3 +81,15 @@ A model that wrote none of these changes judged them by reading, up to 4eea4b2. 
 | Helpers in `tests/cluster/queue_test.cc` | As strict. A reply that does not decode still fails the test, and now does so in `put_on` too |
 
 `cut_node_stays_in_after_peers_clocks_step` was later [split in two](bug-cut-node-comes-back-too-soon.md). The clock half still fails on 0.2.0.
+
+## Later changes
+
+Another model read these, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| The chaos run's last check | **Weaker.** Receipts now outlast `remove_prefix`, so the old check was wrong, but any number of them is excused. `queue/receipts_stay_until_no_standby_needs_them` covers their end after one crash only. Not mended |
+| `cluster/remove_prefix_undercounts` | An exact count was impossible. Its replacement was weaker, since a count of 0 passed. As advised, it now wants the number of reachable keys |
+| The simulator's "named before it was made" | As strict. It had assumed that reads are recorded in the order of time |
+| `DeliversAgainAfterAFailoverAndOneDoneSucceeds`, `chain_test`, `read_counts_test`, TransferQueue's checkpoint cases | As strict |
+| `LateWrites`, the control and store recovery tests, `votes_test`, `test_sharded_weights`, `test_replacement`, `test_cancelling`, the clock case of a cut node, the simulator's excuses and the chaos checker's rules | Stricter |

@@ -17,6 +17,8 @@ victims = cluster.nodes[: 1 if rig.CONTROL else 2]
 for node in victims:
     node.kill()
 time.sleep(2)
+with warnings.catch_warnings(record=True):
+    reachable = len(list(cluster.c.scan("job/")))
 with warnings.catch_warnings(record=True) as warned:
     warnings.simplefilter("always")
     count = cluster.c.remove_prefix("job/")
@@ -27,6 +29,6 @@ for node in victims:
     node.await_ready()
 gone = cluster.c.contains_many(keys).count(False)
 rig.verdict(
-    gone < len(keys) or count > gone or partial != (count < gone),
+    gone < len(keys) or count != reachable or partial != (count < gone),
     f"remove_prefix said {'at least ' * partial}{count}, and removed {gone} of {len(keys)}",
 )
