@@ -13,6 +13,10 @@ copy that was revived from its segment asks the old copies before it serves a `r
 
 **Cost.** Those objects are `Unavailable` while such an old copy is down, for up to its `--rejoin-wait`. A consumed object takes two entries of the write log, where it took one.
 
+**A regression of this fix.** After an upgrade with one node still down, `reads` objects waited for a copy whose log, being an earlier release's, could not have answered.
+`test_a_cluster_that_was_killed_under_load_keeps_what_it_acknowledged` showed it. The first process after an upgrade now asks nobody. So it misses a last read that the other copy
+served under this release, if that copy started first and has crashed again.
+
 **Not built.** A tombstone that stays until the word is heard would hold a slot after every read, and need sweeping after a restart.
 
 **What remains.** If the copy that served the read stays away past its `--rejoin-wait`, and its reader has gone too, nothing knows of the read.

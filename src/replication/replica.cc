@@ -67,6 +67,8 @@ Replica::Replica(store::Store& store, const Clock& clock, Member self,
   advance_ticks();
   if (!alone_) {
     store.keep_room_for_pages();
+    // Earlier releases logged no last reads, so no old copy could tell of one.
+    if (store.follows_an_upgrade()) return;
     for (PartitionId id = 0; id < kPartitions; ++id)
       partitions_[id].inherited = store.state().partitions[id].last_version;
     return;

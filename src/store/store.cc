@@ -106,6 +106,11 @@ void Store::keep_room_for_pages() {
     Guard(*this).lock(number).table_.keep_room_for_pages();
 }
 
+bool Store::follows_an_upgrade() const {
+  const segment::Header& header = *memory_.at<segment::Header>(0);
+  return header.boots_in_format_1 != 0 && header.boots == header.boots_in_format_1 + 1;
+}
+
 bool Store::had_grouped_keys() const {
   return std::any_of(shards_.begin(), shards_.end(),
                      [](const auto& shard) { return shard->had_grouped_key_.load(); });

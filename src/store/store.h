@@ -71,6 +71,8 @@ class Store {
   }
   // Whether it has held a key, since it was opened, whose partition depends on the Hashing.
   bool had_grouped_keys() const;
+  // Whether the last process on this segment was of an earlier release.
+  bool follows_an_upgrade() const;
   // Changes the Hashing, before the store is served from. False if that might lose a key.
   bool hash_by(Hashing hashing);
 
