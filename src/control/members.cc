@@ -107,10 +107,13 @@ void stop_awaiting_one(PartitionMap& map, const Member& arrival) {
 // come first.
 bool has_been_replaced(const Draft& draft) {
   int spare = 0;
-  for (const Member& member : draft.map.members) {
-    if (member.up && member.untried && draft.time_in_state(member) < kLongestLapse) ++spare;
-    if (!member.up && !member.awaited() && !is_candidate(member) &&
-        draft.time_in_state(member) < kLongestLapse)
+  for (size_t index = 0; index < draft.map.members.size(); ++index) {
+    const Member& member = draft.map.members[index];
+    if (draft.time_in_state(member) >= kLongestLapse) continue;
+    if (member.up && member.untried) ++spare;
+    // Once its copies have been made, the node that took them is no longer untried.
+    const auto has_part = [index](const Partition& each) { return has_data(each, index); };
+    if (!member.up && !member.awaited() && std::ranges::any_of(draft.map.partitions, has_part))
       --spare;
   }
   return spare > 0;
