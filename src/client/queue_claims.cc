@@ -9,28 +9,49 @@ namespace {
 
 constexpr Duration kTellAgainAfter = 100ms;
 
-// The words for one head and one queue.
+// The words for one node and one queue.
 struct HoldRequest {
-  Endpoint* head;
+  Endpoint* node;
   wire::Hold hold;
   std::vector<const Word*> words;
   Duration least_ttl = kNever;
 };
 
-void add_requests(Endpoint* head, std::span<const Word> words, std::vector<HoldRequest>& requests) {
+void add_requests(Endpoint* node, std::span<const Word> words, std::vector<HoldRequest>& requests) {
   std::map<std::string_view, size_t> latest;
   for (const Word& word : words) {
     const std::string_view queue = word.claims->queue();
     size_t& index = latest.try_emplace(queue, requests.size()).first->second;
     if (index == requests.size() || requests[index].words.size() == wire::kMaxTake) {
       index = requests.size();
-      requests.push_back({head, {queue}});
+      requests.push_back({node, {queue}});
     }
     HoldRequest& request = requests[index];
     request.hold.items.push_back(word.lease);
     request.words.push_back(&word);
     request.least_ttl = std::min(request.least_ttl, word.ttl);
   }
+}
+
+std::vector<Word>& list_for(Endpoint* node, Words& words) {
+  const auto list = std::ranges::find(words, node, &Words::value_type::first);
+  return (list != words.end() ? *list : words.emplace_back(node, std::vector<Word>())).second;
+}
+
+// A copy honours the leases of a head that has failed, and by then their taker may have left.
+Words hand_backs_for_copies(const Routes& routes, const Words& words) {
+  Words for_copies;
+  for (const auto& [head, its_words] : words) {
+    for (const Word& word : its_words) {
+      if (word.lease.time > 0s) continue;
+      for (const Copy& copy : routes.partition(word.lease.item.partition).chain) {
+        Endpoint* node = routes.endpoints[copy.member];
+        if (node != head && routes.map.members[copy.member].up)
+          list_for(node, for_copies).push_back(word);
+      }
+    }
+  }
+  return for_copies;
 }
 
 std::optional<Duration> ttl_in(const Result<std::string>& answer) {
@@ -99,10 +120,9 @@ bool Claims::holds_any() const {
 }
 
 void Claims::collect(size_t number, Endpoint* head, Words& words) {
-  auto list = std::ranges::find(words, head, &Words::value_type::first);
-  if (list == words.end()) list = words.insert(list, {head, {}});
   Claim& claim = claims_[number];
-  list->second.push_back({shared_from_this(), number, claim.lease, claim.ttl, claim.renewing});
+  list_for(head, words)
+      .push_back({shared_from_this(), number, claim.lease, claim.ttl, claim.renewing});
   claim.renewing |= claim.state == State::kHeld;
   claim.due = kNever;
 }
@@ -153,17 +173,20 @@ Time Claims::settle(const Word& word, Time sent, std::optional<Duration> ttl) {
 Told tell_heads(Call& call, const Words& words) {
   std::vector<HoldRequest> requests;
   for (const auto& [head, its_words] : words) add_requests(head, its_words, requests);
+  const size_t to_heads = requests.size();
+  const Words for_copies = hand_backs_for_copies(*call.core().router.current(), words);
+  for (const auto& [copy, its_words] : for_copies) add_requests(copy, its_words, requests);
   Questions questions(call);
   for (const HoldRequest& request : requests) {
-    if (request.head == nullptr) continue;
-    questions.add(*request.head, request.hold,
+    if (request.node == nullptr) continue;
+    questions.add(*request.node, request.hold,
                   std::clamp<Duration>(request.least_ttl / 4, 100ms, 2s));
   }
   const std::vector<Result<std::string>> answers = questions.ask();
   auto answer = answers.begin();
   Told told;
-  for (const HoldRequest& request : requests) {
-    const std::optional<Duration> ttl = request.head != nullptr ? ttl_in(*answer++) : std::nullopt;
+  for (const HoldRequest& request : std::span(requests).first(to_heads)) {
+    const std::optional<Duration> ttl = request.node != nullptr ? ttl_in(*answer++) : std::nullopt;
     told.all_heard &= ttl.has_value();
     for (const Word* word : request.words)
       told.next_due = std::min(told.next_due, word->claims->settle(*word, call.started(), ttl));

@@ -77,7 +77,7 @@ struct Told {
   bool all_heard = true;
   Time next_due = kNever;
 };
-// Sends them, side by side, and settles each.
+// Sends them, side by side, and settles each. The other copies are told of the hand-backs too.
 Told tell_heads(Call& call, const Words& words);
 
 }  // namespace leasehold::client

@@ -26,8 +26,7 @@ Renewer::~Renewer() {
     const Lock lock(mutex_);
     abandoned.swap(abandoned_);
   }
-  Call last_word = Call::in_background(core_, kAbandonTimeout);
-  send(last_word, abandoned);
+  send(for_the_rest(send(abandoned)));
   Words words;
   for (const std::shared_ptr<Claims>& claims : kept())
     claims->collect_returns(*core_.router.current(), words);
@@ -137,41 +136,52 @@ void Renewer::renew(const Words& words) {
   if (!told.all_heard) core_.router.refresh(call);
 }
 
-bool Renewer::send(Call& call, std::span<const Abandoned> abandoned) {
+std::vector<Renewer::Abandoned> Renewer::send(std::span<const Abandoned> abandoned) {
+  Call call = Call::in_background(core_, kAbandonTimeout);
   Questions questions(call);
+  std::vector<Abandoned> parts;
   for (const auto& [node, by_queue] : abandoned) {
     for (const auto& [queue, claims] : by_queue) {
       for (std::span<const uint64_t> left = claims; !left.empty();) {
-        const auto part = left.first(std::min<size_t>(left.size(), wire::kMaxTake));
-        left = left.subspan(part.size());
-        questions.add(*node, wire::Hold{queue, {}, {part.begin(), part.end()}}, kNever);
+        const auto first = left.first(std::min<size_t>(left.size(), wire::kMaxTake));
+        left = left.subspan(first.size());
+        const std::vector<uint64_t> part(first.begin(), first.end());
+        questions.add(*node, wire::Hold{queue, {}, part}, kNever);
+        parts.push_back({node, {{queue, part}}});
       }
     }
   }
-  return std::ranges::all_of(questions.ask(), &Result<std::string>::ok);
+  std::vector<Abandoned> unheard;
+  const std::vector<Result<std::string>> answers = questions.ask();
+  for (size_t i = 0; i < answers.size(); ++i) {
+    if (!answers[i].ok()) unheard.push_back(std::move(parts[i]));
+  }
+  return unheard;
 }
 
 // A node that has failed may have told its copies of leases that it did not get to send.
-void Renewer::tell_the_rest(const Abandoned& abandoned) {
-  const std::shared_ptr<const Routes> routes = core_.router.current();
+std::vector<Renewer::Abandoned> Renewer::for_the_rest(std::span<const Abandoned> unheard) {
   std::vector<Abandoned> rest;
-  for (const uint16_t member : core_.placement.homes(*routes, 0)) {
-    if (routes->endpoints[member] != abandoned.node)
-      rest.push_back({routes->endpoints[member], abandoned.claims});
+  for (const Abandoned& each : unheard) {
+    const std::shared_ptr<const Routes> routes = core_.router.current();
+    for (const uint16_t member : core_.placement.homes(*routes, 0)) {
+      if (routes->endpoints[member] != each.node)
+        rest.push_back({routes->endpoints[member], each.claims});
+    }
   }
-  Call call = Call::in_background(core_, kAbandonTimeout);
-  send(call, rest);
+  return rest;
 }
 
 void Renewer::send_until_heard(Abandoned abandoned) {
+  std::vector<Abandoned> rest;
   for (int attempt = 0; attempt < kAbandonAttempts; ++attempt) {
-    Call call = Call::in_background(core_, kAbandonTimeout);
-    if (send(call, {&abandoned, 1})) return;
+    const std::vector<Abandoned> unheard = send({&abandoned, 1});
+    if (unheard.empty()) return;
     if (rpc::Task::current()->interrupted()) {
       const Lock lock(mutex_);
       return abandoned_.push_back(std::move(abandoned));
     }
-    if (attempt == 0) tell_the_rest(abandoned);
+    rest = send(attempt == 0 ? for_the_rest(unheard) : rest);
     rpc::sleep(kAbandonAgainAfter);
   }
 }

@@ -39,8 +39,9 @@ class Renewer {
   std::vector<std::shared_ptr<Claims>> kept();
   void renew_due();
   void renew(const Words& words);
-  bool send(Call& call, std::span<const Abandoned> abandoned);
-  void tell_the_rest(const Abandoned& abandoned);
+  // Gives those that were not heard.
+  std::vector<Abandoned> send(std::span<const Abandoned> abandoned);
+  std::vector<Abandoned> for_the_rest(std::span<const Abandoned> unheard);
   void send_until_heard(Abandoned abandoned);
 
   Core& core_;

@@ -203,9 +203,10 @@ void Backlog::withhold(ItemId id, uint64_t claim, Time until) {
 }
 
 // A claim that is not known is from an earlier head, or its taker has woken after another's turn.
+// Only the head can lengthen a lease, but its taker can end it anywhere.
 void Backlog::hold(const wire::Held& held, Time now) {
   Item* item = find(held.item);
-  if (item == nullptr || !item->led || held.claim == 0) return;
+  if (item == nullptr || held.claim == 0 || (!item->led && held.time > 0s)) return;
   if (item->claim != held.claim) {
     if (item->claimed()) return;
     take_up(held.item, *item, held);

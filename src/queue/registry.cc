@@ -182,11 +182,18 @@ uint32_t Registry::inherit(const wire::Handover& handover) {
   for (const auto& [name, items] : handover.queues) {
     const auto known = queues_.find(name);
     if (known == queues_.end()) continue;
+    Queue& queue = known->second;
+    absl::btree_set<uint64_t> claims;
     for (wire::Passed passed : items) {
       passed.lease.time = std::clamp<Duration>(passed.lease.time, 0s, wire::kMaxDuration);
-      known->second.backlog.inherit(passed, now);
+      queue.backlog.inherit(passed, now);
+      claims.insert(passed.lease.claim);
     }
-    collect_due(name, known->second, now);
+    // A taker that has given up may have said so before the head's letter came.
+    for (const uint64_t claim : claims) {
+      if (queue.matcher.abandoned(claim)) queue.backlog.abandon(claim);
+    }
+    collect_due(name, queue, now);
   }
   for (const wire::Resigned& word : handover.resigned) succession_.hear(handover.node, word, now);
   succession_.witness(handover.epoch);

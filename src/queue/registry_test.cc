@@ -223,6 +223,24 @@ TEST_F(Handovers, AnItemThatWasHandedBackUnreadIsFreeAndUncountedAfterAFailover)
   });
 }
 
+TEST_F(Handovers, ACopyTakesATakersWordThatItHandsBackButNotThatItRenews) {
+  set_chain({0, 1}, {0, 1, 2, 3});
+  ASSERT_TRUE(take(0));
+  run(40ms, true);
+  nodes_[1].hold({"q", {{kItem, claim_, 0s, 1}}}, kLeaseTime);
+  nodes_[1].hold({"q", {{kItem, claim_ + 100, kLeaseTime, 1}}}, kLeaseTime);
+  fail_over(0, {1});
+  EXPECT_TRUE(take(1));
+}
+
+TEST_F(Handovers, ACopyEndsALeaseThatWasAbandonedBeforeItHeardOfIt) {
+  set_chain({0, 1}, {0, 1, 2, 3});
+  ASSERT_TRUE(take(0));
+  nodes_[1].hold({"q", {}, {claim_}}, kLeaseTime);
+  fail_over(0, {1});
+  EXPECT_TRUE(take(1));
+}
+
 TEST_F(Handovers, ANodeThatAloneHasTheNewMapDeliversNothingThatItTookOver) {
   map_.members[0].up = false;
   move_to(1, {1});

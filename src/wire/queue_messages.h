@@ -83,8 +83,8 @@ struct Held {
   LH_FIELDS(m.item, m.claim, m.time, m.deliveries, m.unread)
 };
 
-// Renews leases on items, or ends them. It does nothing to an item that is under another claim, or
-// that the node does not head. The reply is the node's lease TTL.
+// Renews leases on items that the node heads, or ends them on any copy. It does nothing to an item
+// that is under another claim. The reply is the node's lease TTL.
 struct Hold {
   static constexpr Type kType{65};
   std::string_view queue;

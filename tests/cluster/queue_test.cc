@@ -176,6 +176,37 @@ TEST_F(QueueAcrossNodes, LeavesAnItemWithItsTakerWhenItsHeadIsKilled) {
   EXPECT_EQ(finish(batch), Texts{"item"});
 }
 
+TEST_F(QueueAcrossNodes, FreesAnItemThatIsHandedBackToADeadHeadByATakerThatThenLeaves) {
+  start(3, {"--lease-ttl", "10m"});
+  put_on(2, 1);
+  {
+    const Batch batch = take_exactly(new_client(), 1);
+    nodes_[2]->kill();
+  }
+  Batch batch = take_exactly(new_client(), 1);
+  EXPECT_EQ(finish(batch), Texts{"item"});
+}
+
+TEST_F(QueueAcrossNodes, FreesAnItemWhoseHeadWentSilentOnATakerThatThenLeaves) {
+  const auto delivered = std::make_shared<std::atomic<bool>>(false);
+  proxies_.emplace_back().meddle = [this, delivered](std::span<char> piece, bool is_request) {
+    const std::string_view text(piece.data(), piece.size());
+    if (is_request || text.find("/~queue/") == std::string_view::npos || delivered->exchange(true))
+      return;
+    nodes_[0]->pause();
+    std::ranges::fill(piece, 0);
+  };
+  start(3, {"--lease-ttl", "10m"});
+  put_on(0, 1);
+  ASSERT_TRUE(eventually([&] {
+    std::ignore = new_client().take(1);
+    return delivered->load();
+  }));
+  nodes_[0]->kill();
+  Batch batch = take_exactly(new_client(), 1);
+  EXPECT_EQ(finish(batch), Texts{"item"});
+}
+
 TEST_F(QueueAcrossNodes, LeavesAnItemWithItsTakerWhenItsHeadIsDrained) {
   start(3, {"--lease-ttl", "2s"});
   const Queue queue = new_client();
