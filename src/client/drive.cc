@@ -37,6 +37,13 @@ bool is_due(const Flow& flow, Time now) {
          (flow.ready || (is_fetch(flow) && now - flow.moved_at >= kAdvanceAfter));
 }
 
+// Thousands of fetches may be in line for a connection. Each is woken when its turn comes.
+Duration nap_for(const Call& call, const Flow& flow, Time now) {
+  const bool in_line = is_fetch(flow) && is_open(flow) && flow.held_up && flow.sending();
+  return in_line ? call.nap(now, flow.began_at, kNever)
+                 : call.nap(now, flow.moved_at, timeout_of(flow));
+}
+
 // An interrupted call still sends what fits of these, and waits for no reply.
 bool may_be_cleaning_up(const Flow& flow) {
   return flow.effect != rpc::Effect::kLease && !flow.exclusive();
@@ -203,7 +210,7 @@ Time Driver::move_flows(bool begun) {
       abandoned_ |= flow->failure.has_value();
       flow->stream->connection.detach(*flow, now);
     } else {
-      until = std::min(until, now + call_.nap(now, flow->moved_at, timeout_of(*flow)));
+      until = std::min(until, now + nap_for(call_, *flow, now));
     }
   }
   const auto is_detached = [](const Flow* flow) { return flow->stream == nullptr; };

@@ -63,6 +63,12 @@ void Connection::detach(Flow& flow, Time now) {
   if (std::exchange(flow.held_up, false)) std::erase(held_up_, &flow);
   --flows_with(flow.effect);
   if (turn_ == &flow) end_turn();
+  // A fetch keeps the turn until it is over, so only the first in line can go on. One that gives up
+  // before it has taken the turn passes it on here too.
+  if (role_ == wire::Role::kFetch && turn_ == nullptr && !held_up_.empty()) {
+    moved_at_ = std::max(moved_at_, flow.moved_at);
+    held_up_.front()->wake();
+  }
   if (flow.unanswered > 0) {
     for (auto& [id, request] : requests_) {
       if (request.flow == &flow) request.flow = nullptr;
@@ -113,7 +119,7 @@ void Connection::await_output(Flow& flow) {
 
 void Connection::end_turn() {
   const Flow* const last = std::exchange(turn_, nullptr);
-  if (!std::exchange(turn_is_wanted_, false)) return;
+  if (!std::exchange(turn_is_wanted_, false) || role_ == wire::Role::kFetch) return;
   for (Flow* flow : held_up_) {
     if (flow == last || flow->ready || !flow->sending()) continue;
     flow->moved_at = std::max(flow->moved_at, last->moved_at);

@@ -37,11 +37,12 @@ class Paired final : public Connection {
   Stream stream_;
 };
 
-struct Waiting final : Flow {
+struct Waiting : Flow {
   Waiting(Endpoint& endpoint, Signal& its) : Flow(endpoint) { signal = &its; }
   std::optional<bool> advance(Time /*now*/) override { return false; }
   bool finished() const override { return false; }
-  bool sending() const override { return false; }
+  bool sending() const override { return has_more; }
+  bool has_more = false;
 };
 
 class Connections : public testing::Test {
@@ -67,6 +68,31 @@ TEST_F(Connections, AFetchIsNotPolledAgainUntilItsCallHasLooked) {
   EXPECT_FALSE(readable());
   flow_.ready = false;
   EXPECT_TRUE(readable());
+}
+
+TEST_F(Connections, TheEndOfAFetchWakesOnlyTheNextWhichPassesItOnIfItGivesUp) {
+  struct Finished final : Waiting {
+    using Waiting::Waiting;
+    bool finished() const override { return true; }
+  } first(endpoint_, signal_);
+  Paired connection(endpoint_, wire::Role::kFetch);
+  connection.attach(first, kNow);
+  std::vector<Waiting> line;
+  line.reserve(3);
+  while (line.size() < 3) {
+    Waiting& flow = line.emplace_back(endpoint_, signal_);
+    flow.has_more = true;
+    flow.ready = false;
+    connection.attach(flow, kNow);
+  }
+  first.moved_at = kNow + 5s;
+  connection.detach(first, kNow + 5s);
+  EXPECT_TRUE(line[0].ready);
+  EXPECT_FALSE(line[1].ready);
+  EXPECT_EQ(connection.moved_at(line[2]), kNow + 5s);
+  connection.detach(line[0], kNow + 5s);
+  EXPECT_TRUE(line[1].ready);
+  EXPECT_FALSE(line[2].ready);
 }
 
 TEST_F(Connections, ALateGrantsReleaseDoesNotStayBehindAFullSocket) {
