@@ -7,6 +7,5 @@ Earlier models noted these, and model testers showed those that have a test. No 
 | Repair never ends on full nodes | It stops where kept objects take 90% of a node, and readiness waits for it | `cluster/repair_never_ends_on_full_nodes` |
 | The last node was killed, and the others wait 5.5 minutes | It may be serving on its own word, without etcd | `operator/cluster_whose_last_node_was_killed_cannot_start` |
 | Without etcd, one death stops a cluster of three | A member is left out of vouching only among four or more | `etcd/one_death_without_etcd_stops_three_nodes` |
-| A node that only clients cannot reach stays | Only peers complain. Clients could too, if the editor acted only on a node that hears no remote client | `cluster/node_cut_from_clients_is_never_replaced` |
 | etcd is lost in an edit, and puts stall | Nobody knows whether the edit was stored | None |
 | Healing takes up to 27 s | Perhaps the 30 s for which a full node is passed over | None |

@@ -16,6 +16,7 @@ constexpr Duration kFairTime = 200ms;
 constexpr Duration kAskOthersAfter = 200ms;
 constexpr Duration kAskOthersEvery = 160ms;  // On average.
 constexpr Duration kAskOthersWhileParked = 2s;
+constexpr Duration kDoubtReachAfter = 1s;
 
 bool is_open(const Flow& flow) { return flow.stream->state == Stream::State::kOpen; }
 
@@ -89,6 +90,10 @@ void advance(Flow& flow, Time now) {
 void ask_others(Call& call, Flow& flow, Time now) {
   call.held_up();
   Router& router = call.core().router;
+  if (!flow.parked && now - flow.moved_at >= kDoubtReachAfter) {
+    flow.endpoint->note_silence();
+    call.core().janitor.look_later();
+  }
   const Duration every = flow.parked ? kAskOthersWhileParked : kAskOthersEvery;
   if (Duration(call.random()) % every < call.nap(now, flow.moved_at, kNever))
     router.refresh(call, flow.endpoint);

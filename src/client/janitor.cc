@@ -5,6 +5,7 @@
 #include "client/holding.h"
 #include "client/report.h"
 #include "client/round.h"
+#include "client/unreached.h"
 
 namespace leasehold::client {
 namespace {
@@ -183,6 +184,7 @@ void Janitor::run() {
     mutex_.unlock();
     renew_due();
     watch_for_lost_nodes();
+    watch_for_cuts();
     const Duration later = tidy();
     quiet_looks = later != kNever ? 0 : std::min(quiet_looks + 1, 2);
     const Duration usual = quiet_looks < 2 ? kLookEvery : kIdleLookEvery;
@@ -278,6 +280,23 @@ void Janitor::watch_for_lost_nodes() {
     }
     wake();
   });
+}
+
+// With one copy, no other node can take a member's place.
+void Janitor::watch_for_cuts() {
+  const std::shared_ptr<const Routes> routes = core_.router.current();
+  if (!routes || routes->map.copies < 2) return;
+  const Time now = boot_time();
+  for (size_t i = 0; i < routes->endpoints.size(); ++i) {
+    Endpoint* const node = routes->endpoints[i];
+    if (!(node->take_silence() || node->suspect(now)) || !routes->map.members[i].up ||
+        !watched_.insert(node).second)
+      continue;
+    executor_.start([this, node] {
+      watch_unreached(core_, *node);
+      watched_.erase(node);
+    });
+  }
 }
 
 void Janitor::confirm_releases(Endpoint& node, Time cutoff) {

@@ -1,6 +1,6 @@
 // A client's work in the background. It renews the leases of open views and long reads, sends the
-// releases that could not leave at once, reports the last leases of nodes that go down, trims idle
-// rings, and lets go of dead nodes' segments.
+// releases that could not leave at once, reports the last leases of nodes that go down, complains
+// of those that it alone cannot reach, trims idle rings, and lets go of dead nodes' segments.
 //
 // Invariant: it touches a Holding only under its own mutex, and never waits while it holds that.
 // Each node's chores are tasks of their own, so a silent node delays no other's.
@@ -46,6 +46,7 @@ class Janitor {
   // Gives how long it may be until the next look.
   Duration tidy();
   void watch_for_lost_nodes();
+  void watch_for_cuts();
   // Also sends again those from before `cutoff` that its reply did not confirm.
   void confirm_releases(rpc::Endpoint& node, Time cutoff);
   void confirm(std::span<rpc::Endpoint* const> nodes, Duration limit);
@@ -63,6 +64,7 @@ class Janitor {
   // The nodes with such a chore under way. Only the tasks use these.
   absl::flat_hash_set<rpc::Endpoint*> renewing_;
   absl::flat_hash_set<rpc::Endpoint*> releasing_;
+  absl::flat_hash_set<rpc::Endpoint*> watched_;
   Time map_checked_for_{0};  // That lease of the read log.
   rpc::Executor executor_;
 };

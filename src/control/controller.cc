@@ -68,7 +68,7 @@ void Controller::tick(Duration overslept) {
   poll();
   freshness_.tick();
   detector_.tick();
-  readiness_.update();
+  readiness_.update(!reach_.unreached());
   if (Result<> alone = succession_.tick(); !alone.ok()) health_ = std::move(alone);
   note_pace(overslept);
   resume_writes();
@@ -297,6 +297,7 @@ void Controller::publish() {
   presence_.reconnected = freshness_.reconnected();
   presence_.refusing = detector_.refusing();
   presence_.suspects = detector_.suspects();
+  presence_.unreached = reach_.unreached();
   registration_.maintain(presence_);
   joined_ |= registration_.age().has_value();
 }
@@ -329,6 +330,7 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
   const nlohmann::json op = request.value("op", nlohmann::json());
   if (op == "vouch") return done(freshness_.answer(request));
   if (op == "ping") return done(pong_text(data_.report().kept_bytes, context_.map->lineage));
+  if (op == "unreached") return done(reach_.take_complaint(request));
   if (op == "map") return done(freshness_.share_map());
   if (op == "placement") return done(describe_placement(*context_.map).dump());
   const Result<Order> order = parse_order(request, *context_.map);

@@ -10,6 +10,7 @@
 #include "control/failure_detector.h"
 #include "control/freshness.h"
 #include "control/options.h"
+#include "control/reach.h"
 #include "control/readiness.h"
 #include "control/recovery.h"
 #include "control/registration.h"
@@ -74,6 +75,7 @@ class Controller {
                             [this](const Pong& pong) { recovery_.note_peers_map(pong.map); }};
   Readiness readiness_{context_};
   Succession succession_{context_};
+  Reach reach_{context_};
   Stalls stalls_;
   Pacer polling_;
   Presence presence_;

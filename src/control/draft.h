@@ -121,7 +121,9 @@ void place_first_copies(Draft& draft);  // first_map.cc
 // Whether the member heads no chain and is about to be given some, or is being given them.
 bool awaits_first_heads(const PartitionMap& map, MemberIndex member);  // heads.cc
 
-void shun_worst(Draft& draft);  // outcasts.cc
+// How many members may be left out for stalling at one time, and how many for clients' complaints.
+size_t most_outcasts(const PartitionMap& map);  // outcasts.cc
+void shun_worst(Draft& draft);                  // outcasts.cc
 // For a shunned member whose process is registered.
 bool may_end_shunning(const Draft& draft, MemberIndex index);  // outcasts.cc
 

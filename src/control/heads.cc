@@ -1,6 +1,7 @@
 // Evens out who heads the chains, without moving data. New copies join at the end, so a member that
 // has joined or restarted would otherwise head none. A handover holds up a partition's writes for
 // two edits, so it waits until all else is done, and is used only on a marked difference.
+// A member that clients cannot reach is made to head none.
 #include "base/probe.h"
 #include "control/alike.h"
 
@@ -10,6 +11,7 @@ namespace {
 constexpr size_t kMaxHandovers =
     256;  // Most batches of puts meet even a few, so few rounds are best.
 constexpr double kTolerance = 0.15;  // As a fraction of a member's fair number of heads.
+constexpr double kUnreachedRatio = 2 * kPartitions;  // Outweighs any other.
 
 class HeadCounts {
  public:
@@ -20,6 +22,8 @@ class HeadCounts {
       for (const Copy& copy : partition.chain) fair_[copy.member] += 1.0 / map.copies;
     }
   }
+
+  void spare(MemberIndex member) { spared_.insert(member); }
 
   // By how much the head would still be ahead of the best other copy, had they changed places.
   double gap(const std::vector<Copy>& chain) const {
@@ -47,11 +51,12 @@ class HeadCounts {
   }
 
   double ratio(MemberIndex member, int extra) const {
-    return (heads_[member] + extra) / fair_[member];
+    return spared_.contains(member) ? kUnreachedRatio : (heads_[member] + extra) / fair_[member];
   }
 
   std::vector<int> heads_;
   std::vector<double> fair_;
+  std::set<MemberIndex> spared_;
 };
 
 bool is_at_rest(const PartitionMap& map, const Partition& partition) {
@@ -106,6 +111,13 @@ bool awaits_first_heads(const PartitionMap& map, MemberIndex member) {
 
 void balance_heads(Draft& draft) {
   HeadCounts counts(draft.map);
+  size_t left = most_outcasts(draft.map);
+  for (size_t i = 0; i < draft.map.members.size() && left > 0; ++i) {
+    const Presence* node = draft.presence(draft.map.members[i]);
+    if (node == nullptr || !node->unreached || !draft.map.members[i].up) continue;
+    counts.spare(i);
+    --left;
+  }
   bool at_rest = draft.membership_has_settled();
   for (PartitionId id = 0; id < kPartitions; ++id) {
     const Partition& partition = draft.map.partitions[id];

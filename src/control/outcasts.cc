@@ -9,7 +9,7 @@
 namespace leasehold::control {
 namespace {
 
-constexpr size_t kMembersForEachStaller = 20;  // That may be out at one time. One always may.
+constexpr size_t kMembersForEachOutcast = 20;
 
 // What the members say of one, and it of them.
 struct Score {
@@ -118,7 +118,7 @@ std::optional<MemberIndex> find_staller(const Draft& draft) {
   const size_t out = std::ranges::count_if(members, [&](const Member& member) {
     return member.shunned && draft.presence(member) != nullptr;
   });
-  if (out >= std::max<size_t>(members.size() / kMembersForEachStaller, 1)) return std::nullopt;
+  if (out >= most_outcasts(draft.map)) return std::nullopt;
   for (size_t i = 0; i < members.size(); ++i) {
     if (!members[i].up || !is_better_left_out(draft, i)) continue;
     LH_PROBE("control.staller_found");
@@ -128,6 +128,10 @@ std::optional<MemberIndex> find_staller(const Draft& draft) {
 }
 
 }  // namespace
+
+size_t most_outcasts(const PartitionMap& map) {
+  return std::max<size_t>(map.members.size() / kMembersForEachOutcast, 1);
+}
 
 void shun_worst(Draft& draft) {
   std::optional<MemberIndex> worst = find_cut_off(draft);

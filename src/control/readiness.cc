@@ -55,7 +55,7 @@ size_t partitions_to_wait_for(const PartitionMap& map, uint16_t member, bool unt
 }
 
 // The node that this one stands for may have had another address, and may still be listed as up.
-void Readiness::update() {
+void Readiness::update(bool want_heads) {
   const Member* self = context_.listed();
   if (caught_up_ || self == nullptr || !self->up) return;
   const PartitionMap& map = *context_.map;
@@ -67,7 +67,7 @@ void Readiness::update() {
     awaits_heads_ = awaits_first_heads(map, index);
   }
   all_running_ |= !untried_;
-  caught_up_ = all_running_ && waiting_for_ == 0 && !awaits_heads_;
+  caught_up_ = all_running_ && waiting_for_ == 0 && !(want_heads && awaits_heads_);
   if (!all_running_ && pinging_.start(now)) {
     ping_all(context_, [this](const std::vector<Pong>& pongs) {
       pinging_.finish(context_.now() + kPingPeriod);

@@ -18,8 +18,8 @@ class Readiness {
  public:
   explicit Readiness(Context& context) : context_(context) {}
 
-  // Call every kTick, and with each new map.
-  void update();
+  // Call every kTick. A node that clients cannot reach does not `want_heads`.
+  void update(bool want_heads);
   // Once true, it stays so.
   bool caught_up() const { return caught_up_; }
 

@@ -103,6 +103,7 @@ struct Presence {
   std::vector<uint64_t> refusing;  // Incarnations whose addresses have begun to refuse its pings.
   std::vector<NodeId> suspects;    // Members that leave its pings unanswered.
   Pace pace = Pace::kSteady;
+  bool unreached = false;  // By some client. See reach.h.
   Ancestry ancestry;
   uint64_t progress = 0;  // See SavedState. Raised only along with another change.
   // Of each copy that it holds in a layer, or that may become one, in the order of the partitions.
@@ -110,8 +111,8 @@ struct Presence {
   Vote vote;
 
   LH_FIELDS(m.member, m.member.kernel, m.copies, m.cluster, m.stopped, m.adopted, m.reconnected,
-            m.leaving, m.report, m.rejoin_wait, m.refusing, m.suspects, m.pace, m.ancestry,
-            m.progress, m.last_versions, m.vote)
+            m.leaving, m.report, m.rejoin_wait, m.refusing, m.suspects, m.pace, m.unreached,
+            m.ancestry, m.progress, m.last_versions, m.vote)
 };
 
 enum class Verb : uint8_t { kDrain, kUndrain, kForget };

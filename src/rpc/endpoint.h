@@ -49,6 +49,10 @@ class Endpoint {
     return std::chrono::abs(now - Time(slow_at_.load(std::memory_order_relaxed))) < 1s;
   }
 
+  // A request has had no answer for long, and is still waiting.
+  void note_silence() { silent_ = true; }
+  bool take_silence() { return silent_.exchange(false); }
+
   // A release is worth sending for as long as its lease may last.
   void note_ttl(Duration ttl) {
     if (ttl.count() > longest_ttl_.load(std::memory_order_relaxed)) longest_ttl_ = ttl.count();
@@ -92,6 +96,7 @@ class Endpoint {
   std::atomic<AgentLink*> agent_{nullptr};
   std::atomic<size_t> place_{0};
   std::atomic<bool> last_by_agent_{false};
+  std::atomic<bool> silent_{false};
   std::atomic<bool> dialled_{false};
   std::atomic<uint32_t> detours_{0};  // Requests that found no connection open since then.
 

@@ -25,7 +25,6 @@ ALONE = [
 
 # Open bugs that show in every run. Such a case fails the suite if it passes.
 OPEN = {
-    "cluster/node_cut_from_clients_is_never_replaced",
     "cluster/repair_never_ends_on_full_nodes",
     "etcd/one_death_without_etcd_stops_three_nodes",
     "etcd/rebooted_machine_starts_a_rival_cluster",

@@ -131,9 +131,9 @@ class Process::Accepted final : public cluster::Outlet,
         socket_(std::move(socket)) {}
 
   void open(wire::Role role) {
-    session_.emplace(
-        *process_.engine_, role,
-        cluster::Session::Ports{out_, weak_from_this(), [] { return false; }, nullptr});
+    session_.emplace(*process_.engine_, role,
+                     cluster::Session::Ports{out_, weak_from_this(), [] { return false; },
+                                             std::bind_front(&Accepted::delegate, this)});
     socket_->in->listen({[this](std::string_view bytes) { on_bytes(bytes); }, [this] { close(); }});
   }
 
@@ -163,6 +163,16 @@ class Process::Accepted final : public cluster::Outlet,
     LH_CHECK(!session_->broken());
     if (whole_frame) process_.fleet_.overhear(process_.machine_, bytes, out_);
     socket_->out->send(std::exchange(out_, {}));
+  }
+
+  // Simulated clients ask for no statistics.
+  void delegate(wire::Type type, const std::string& json, const cluster::Waiter& waiter) {
+    LH_CHECK(type == wire::Type::kAdmin);
+    world_.after(world_.up_to(50us), process_.life_, [&process = process_, json, waiter] {
+      process.controller_->handle(json, [waiter](const Result<std::string>& answer) {
+        waiter.reply(answer.ok() ? wire::Status::kOk : wire::Status::kBusy, 0, {});
+      });
+    });
   }
 
   Process& process_;

@@ -392,6 +392,12 @@ void SimCluster::order(size_t via, const std::string& op, size_t about,
   machines_[via].process->controller().handle(request.dump(), std::move(done));
 }
 
+void SimCluster::complain(size_t via, size_t about) {
+  const nlohmann::json request{{"op", "unreached"},
+                               {"process", machines_[about].member.incarnation}};
+  machines_[via].process->controller().handle(request.dump(), [](const auto&) {});
+}
+
 bool SimCluster::running(size_t node) const { return machines_[node].process != nullptr; }
 
 bool SimCluster::serving(size_t node) const {
@@ -399,6 +405,13 @@ bool SimCluster::serving(size_t node) const {
 }
 
 bool SimCluster::contested(size_t node) const { return machines_[node].process->contested(); }
+
+size_t SimCluster::heads(size_t node) const {
+  const auto index = stored_.find(machines_[node].member.id);
+  return std::ranges::count_if(stored_.partitions, [&](const Partition& each) {
+    return !each.chain.empty() && each.chain[0].member == index;
+  });
+}
 
 bool SimCluster::listed_up(size_t node) const {
   const auto index = stored_.find(machines_[node].member.id);

@@ -45,6 +45,7 @@ class SimCluster {
   void order(
       size_t via, const std::string& op, size_t about,
       Callback<std::string> done = [](const auto&) {});
+  void complain(size_t via, size_t about);  // As a client that cannot reach it.
 
   // Runs `task` at the instant of the next edit, before anyone hears of it.
   void on_next_edit(std::function<void()> task) { on_next_edit_ = std::move(task); }
@@ -64,6 +65,7 @@ class SimCluster {
   bool serving(size_t node) const;
   bool contested(size_t node) const;  // Of one that is running.
   bool listed_up(size_t node) const;
+  size_t heads(size_t node) const;  // How many chains it is the head of.
   std::optional<size_t> editor() const;
   Status status(size_t node) const;  // Of one that is running.
   // Whether any head admits no writes, for a handover.
