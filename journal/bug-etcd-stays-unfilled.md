@@ -2,12 +2,24 @@
 
 **Found by** a model tester of the operator's tools, in three ways: containers of one rebooted machine, a rebooted machine that starts first on a backup, and long-replaced members after one restart.
 
-**How it shows.** Every key is `Unavailable` until the members return or are forgotten.
+**Showed** as every key being `Unavailable` until the members returned or were forgotten. Once the vote had been [made stricter](bug-old-map-is-put-back.md), the first two ways healed, but the second counted a loss though every key was there.
 
-**Cause.** The vote cannot rule out that the missing members took writes. It was then [made stricter](bug-old-map-is-put-back.md), which widened this.
+**Causes.** Members that are down were done without only if *every* member that is up had run all along. And any `copies` voters whose map was overruled counted as a loss, even if they had stored nothing under it.
 
-That change did mend the first two ways, but the second now counts a loss though every key is there.
+**Fix.** It is enough that every member that is up votes, on its own segment, and that one of them has kept in touch: a member that is down edits the map only if one of those admits it, or after 5.5 minutes without them.
+An overruled map counts as a loss only if some voter's copies changed under it.
 
-**Open.** No fix was tried for that, or for the third. Members that hold nothing may be safe to leave out.
+**Tests.** `Votes.MembersThatAreDownAreDoneWithout...`, `Votes.AMapThatIsOverruledCountsAsALoss...`, and the cases `etcd/replaced_members_keep_etcd_unfilled_after_one_restart` and `etcd/rebooted_machine_on_a_backup_keeps_etcd_unfilled`.
 
-**Tests.** `etcd/containers_of_one_machine_keep_etcd_unfilled` passes. `etcd/rebooted_machine_on_a_backup_keeps_etcd_unfilled` and `etcd/replaced_members_keep_etcd_unfilled_after_one_restart` are expected to fail.
+**Wrong guess:** that members which hold nothing may always be left out. `MostMembersDoNotPutTheirMapBackWithoutTwoThatMayHaveGoneOn` has one that comes back and takes the last writes.
+
+## What no fix can heal
+
+Each row has two histories that leave the voters with the same segments, the same memory and the same empty etcd. No machine is lost in the second, or only one, so P6 and P7 forbid the old map there. The nodes must then wait in both, and `forget` tells them which it was.
+
+| The voters see | It may be that | Or that |
+|---|---|---|
+| All have restarted, and a member is absent | It was lost, or had been replaced | It ran on or came back while they were down, took writes with a new node, and is slow to start |
+| One member that is up is absent, and so is one that is down | The first was lost with etcd, and the second long ago | While the voters were cut off, the second came back and took writes with the first. It is slow to start |
+
+`etcd/absent_member_keeps_etcd_unfilled_after_a_restart_of_all` shows the first, and is expected to fail.

@@ -19,6 +19,7 @@ using nlohmann::json;
 
 constexpr const char* kClearScreen = "\033[H\033[2J";
 constexpr Duration kDrainPoll = 200ms;
+constexpr int kPollsForAnOrder = 10;
 
 size_t nodes_that_fit() {
   constexpr int kFixedLines = 18;
@@ -37,6 +38,11 @@ json find_member(const json& cluster, const std::string& node) {
     if (named && (found.is_null() || member.at("up") == true)) found = member;
   }
   return found;
+}
+
+Result<std::string> send_order(const Session& session, const std::string& op,
+                               const std::string& node) {
+  return session.client.admin(json{{"op", op}, {"node", printable(node)}}.dump());
 }
 
 }  // namespace
@@ -77,12 +83,13 @@ void top(const Session& session, Duration interval, unsigned frames) {
 }
 
 void change_member(const Session& session, const std::string& op, const std::string& node) {
-  must(session.client.admin(json{{"op", op}, {"node", printable(node)}}.dump()));
+  must(send_order(session, op, node));
 }
 
 void wait_until_drained(const Session& session, const std::string& node) {
   Progress progress(session.quiet, "draining");
   bool seen_draining = false;
+  int polls = 0;
   std::string name = node;  // Its id, once that is known, since a restart may change its address.
   do {
     const json cluster = newest_cluster(fetch_stats(session.client));
@@ -94,6 +101,11 @@ void wait_until_drained(const Session& session, const std::string& node) {
     const bool draining = member.at("draining").get<bool>();
     if (seen_draining && !draining) quit(Exit::kInterrupted, "the drain was undone");
     seen_draining = draining;
+    // etcd may have lost the order before the map had it.
+    if (!draining && ++polls % kPollsForAnOrder == 0) {
+      const Result<std::string> sent = send_order(session, "drain", name);
+      if (!sent.ok() && sent.error().code != Errc::kUnavailable) quit(sent.error());
+    }
     const auto left = member.at("partitions").get<uint64_t>();
     if (draining && left == 0) return;
     const auto no_room = cluster.at("partitions_no_room").get<uint64_t>();

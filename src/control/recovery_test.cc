@@ -180,6 +180,11 @@ TEST_F(ControllerTest, MembersThatWereDrainedAndStoppedDoNotHoldTheMapBack) {
   ASSERT_TRUE(heals());
   sim.etcd().wipe();
   EXPECT_TRUE(puts_map_back(sim, kColdStartWait + 2s));
+  ASSERT_TRUE(heals());
+  sim.etcd().wipe();
+  sim.kill(0);
+  sim.start(0);
+  EXPECT_TRUE(puts_map_back(sim, kColdStartWait + 2s));
 }
 
 TEST_F(ControllerTest, MembersThatAreGoneWithEtcdAreWaitedForUntilTheyAreForgotten) {

@@ -70,26 +70,30 @@ bool Votes::could_take_writes(const std::vector<Member>& members) const {
 // does being a minority. So a member that may still have its map is waited for, unless a voter has
 // been running all along and such members are too few to take writes by themselves.
 //
-// Members that are down could not have edited the map if all that are up have kept in touch.
+// A member that is down edits the map only if one that is up admits it, or if none of those has
+// been in touch for kOutsiderWait. So it has not, if all of those vote and one has kept in touch.
 Turnout Votes::turnout() const {
   Turnout turnout;
   std::vector<Member> unknown;
   std::vector<Member> in_use;  // Of those that did not vote, the forgotten included.
   size_t voted = 0;
   bool one_ran_on = false;
-  bool all_kept_in_touch = count_up(map_) > 0;
+  bool one_kept_in_touch = false;
+  bool all_up_voted = true;
   for (size_t index = 0; index < map_.members.size(); ++index) {
     const Member& member = map_.members[index];
     if (is_candidate(member)) continue;
     bool has_voted = false;
-    bool kept_in_touch = false;
+    bool remembers_all = false;
     for (const Presence* voter : voters_) {
+      if (voter->member.id != member.id) continue;
       const bool ran_on = member.up && voter->member.incarnation == member.incarnation;
-      has_voted |= voter->member.id == member.id;
+      has_voted = true;
+      remembers_all |= ran_on || voter->ancestry.continues(member);
       one_ran_on |= ran_on;
-      kept_in_touch |= ran_on && voter->vote.in_touch;
+      one_kept_in_touch |= ran_on && voter->vote.in_touch;
     }
-    all_kept_in_touch &= kept_in_touch || !member.up;
+    all_up_voted &= remembers_all || !member.up;
     voted += has_voted ? 1 : 0;
     if (has_voted) continue;
     const auto has_part = [index](const Partition& each) { return has_data(each, index); };
@@ -107,9 +111,10 @@ Turnout Votes::turnout() const {
   }
   const bool too_few = !could_take_writes(unknown);
   const bool none_can_tell = turnout.absent.empty() && voted > unknown.size();
-  turnout.suffices = unknown.empty() || all_kept_in_touch || (one_ran_on && too_few) ||
+  const bool none_went_on = all_up_voted && one_kept_in_touch;
+  turnout.suffices = unknown.empty() || none_went_on || (one_ran_on && too_few) ||
                      (none_can_tell && (one_ran_on || too_few));
-  turnout.may_hide_writes = !all_kept_in_touch && could_take_writes(in_use);
+  turnout.may_hide_writes = !none_went_on && could_take_writes(in_use);
   return turnout;
 }
 
@@ -132,6 +137,7 @@ PartitionMap Votes::recovered_map(uint64_t run) const {
   PartitionMap map = map_;
   Term term = 0;
   size_t overruled = 0;
+  bool undoes_a_change = false;
   const Turnout members = turnout();
   bool loses_writes = members.may_hide_writes;
   for (const Presence* voter : voters_) {
@@ -141,7 +147,9 @@ PartitionMap Votes::recovered_map(uint64_t run) const {
     map.lineage.insert(map.lineage.end(), vote.lineage.begin(), vote.lineage.end());
     map.lost_partitions = std::max(map.lost_partitions, vote.lost_partitions);
     overruled += includes(map_.lineage, vote.lineage) ? 0 : 1;
-    loses_writes |= !map_.find(voter->member.id) && !includes(map_.lineage, vote.changed);
+    if (includes(map_.lineage, vote.changed)) continue;
+    undoes_a_change = true;
+    loses_writes |= !map_.find(voter->member.id);
   }
   LH_CHECK(term <= kMaxTerm);
   map.lineage = extended(std::move(map.lineage), {run, map.epoch});
@@ -152,7 +160,7 @@ PartitionMap Votes::recovered_map(uint64_t run) const {
   // No segment continues these. One that comes back after all may have gone its own way.
   for (const Member& member : members.forgotten)
     map.members[map.find(member.id).value()].progress = UINT64_MAX;
-  if (loses_writes || overruled >= map.copies) ++map.lost_partitions;
+  if (loses_writes || (undoes_a_change && overruled >= map.copies)) ++map.lost_partitions;
   return map;
 }
 

@@ -5,8 +5,9 @@
 namespace leasehold::control {
 namespace {
 
-// A letter for each member's host, and one for its part: it Ran on, Started again, came back Empty,
-// is Absent, or is Forgotten. All are listed as up.
+// A letter for each member's host, and one for its part: it Ran on, ran on in Touch with etcd,
+// Started again, did so on an Old copy of its segment, came back Empty, is Absent, or is Forgotten.
+// All are listed as up, but for one that is absent and Down.
 Turnout turnout(std::string_view hosts, std::string_view parts, uint8_t per_machine = 1) {
   PartitionMap map{.cluster = 1,
                    .epoch = 1,
@@ -19,11 +20,12 @@ Turnout turnout(std::string_view hosts, std::string_view parts, uint8_t per_mach
                                                             .incarnation = i + 1,
                                                             .address = std::to_string(i),
                                                             .host = std::string(1, hosts[i]),
-                                                            .up = true}),
-                  .vote = {.cast = true}};
+                                                            .up = parts[i] != 'D'}),
+                  .vote = {.cast = true, .in_touch = parts[i] == 'T'}};
+    if (parts[i] == 'O') map.members.back().progress = 1;
     if (parts[i] == 'F') situation.orders.push_back({i + 1, Verb::kForget});
-    if (parts[i] == 'A' || parts[i] == 'F') continue;
-    if (parts[i] != 'R') node.member.incarnation += 100;
+    if (parts[i] == 'A' || parts[i] == 'F' || parts[i] == 'D') continue;
+    if (parts[i] != 'R' && parts[i] != 'T') node.member.incarnation += 100;
     if (parts[i] == 'E') {
       node.member.id += 100;
     } else {
@@ -61,6 +63,15 @@ TEST(Votes, AMachineThatIsAbsentAfterARestartOfTheRestIsWaitedFor) {
   EXPECT_FALSE(suffices("abc", "ASS"));
 }
 
+TEST(Votes, MembersThatAreDownAreDoneWithoutIfAllOthersVoteAndOneHasKeptInTouch) {
+  EXPECT_TRUE(suffices("abcdef", "TSSDDD"));
+  EXPECT_FALSE(turnout("abcdef", "TSSDDD").may_hide_writes);
+  EXPECT_FALSE(suffices("abcdef", "RSSDDD"));
+  EXPECT_FALSE(suffices("abcdef", "SSSDDD"));
+  EXPECT_FALSE(suffices("abcdef", "TSODDD"));
+  EXPECT_FALSE(suffices("abcdef", "TTADDD"));
+}
+
 TEST(Votes, AMachineWhoseNodesCouldTakeWritesByThemselvesIsNotDoneWithoutInSilence) {
   EXPECT_FALSE(turnout("aabb", "EERR", 2).suffices);
   EXPECT_TRUE(turnout("aabb", "FFRR", 2).may_hide_writes);
@@ -71,6 +82,25 @@ TEST(Votes, AMapUnderWhichCopiesChangedOutweighsMoreVotesForOneUnderWhichNoneDid
   const Vote idle{.lineage = {{1, 10}, {put_back_id(3), 1034}}, .changed = {{1, 10}}};
   Vote busy{.lineage = {{1, 10}, {5, 20}}, .changed = {{5, 20}}};
   EXPECT_EQ(leader({idle, idle, idle, busy}), 3);
+}
+
+TEST(Votes, AMapThatIsOverruledCountsAsALossOnlyIfCopiesChangedUnderIt) {
+  const PartitionMap map{.cluster = 1,
+                         .epoch = 20,
+                         .copies = 2,
+                         .members = {{.id = 1}, {.id = 2}, {.id = 3}},
+                         .lineage = {{1, 20}}};
+  const auto lost = [&](const Lineage& changed) {
+    const Vote astray{.lineage = {{1, 10}, {5, 12}}, .changed = changed};
+    const Situation situation{
+        {{.member = {.id = 1}, .cluster = 1, .vote = {.lineage = map.lineage}},
+         {.member = {.id = 2}, .cluster = 1, .vote = astray},
+         {.member = {.id = 3}, .cluster = 1, .vote = astray}}};
+    return Votes(map, situation).recovered_map(2).lost_partitions;
+  };
+  EXPECT_EQ(lost({}), 0);
+  EXPECT_EQ(lost({{1, 10}}), 0);
+  EXPECT_EQ(lost({{5, 11}}), 1);
 }
 
 TEST(Votes, WhereCopiesChangedUnderBothTheMapThatWasPutBackStands) {

@@ -59,3 +59,21 @@ class Etcd:
         self.kill()
         shutil.rmtree(self.folder)
         self.start()
+
+    def back_up(self):
+        """Gives a function that starts it again with what it has now."""
+        backup = f"{folder()}/backup"
+        self.ctl("snapshot", "save", backup).check_returncode()
+
+        def restore():
+            self.kill()
+            shutil.rmtree(self.folder)
+            self.ctl(
+                *("snapshot", "restore", backup),
+                f"--data-dir={self.folder}",
+                f"--initial-cluster=default={self._peer}",
+                f"--initial-advertise-peer-urls={self._peer}",
+            ).check_returncode()
+            self.start()
+
+        return restore

@@ -3,32 +3,22 @@ The rebooted machine starts 8 s before the others. Its new nodes vote with the b
 it no longer counts once, and the map is never put back. --control: it starts last.
 """
 
-import shutil
-import subprocess
 import time
 
 from tests.bugs import rig
 
 k = rig.Cluster(6, 32, hosts="aabbcc", **rig.LEAN)
 expected = rig.keep_all(k.c, [f"k{i}" for i in range(500)], 200)
-backup, etcd = f"{rig.folder()}/backup", k.etcd
-etcd.ctl("snapshot", "save", backup).check_returncode()
+restore = k.etcd.back_up()
 k.nodes[-1].stop()
 k.nodes[-1].start()
 k.settle()
-etcd.kill()
+k.etcd.kill()
 for node in k.nodes:
     node.kill()
 for node in k.nodes[:2]:
     node.lose()
-shutil.rmtree(etcd.folder)
-restore = ["etcdctl", "snapshot", "restore", backup, f"--data-dir={etcd.folder}"]
-restore += [
-    f"--initial-cluster=default={etcd._peer}",
-    f"--initial-advertise-peer-urls={etcd._peer}",
-]
-subprocess.run(restore, capture_output=True, check=True)
-etcd.start()
+restore()
 first, rest = (k.nodes[2:], k.nodes[:2]) if rig.CONTROL else (k.nodes[:2], k.nodes[2:])
 for node in first:
     node.start(wait=False)
