@@ -5,19 +5,23 @@ import contextlib
 import weakref
 from typing import Any
 
-from leasehold._native import _Mailbox, _PendingCall
+from leasehold._native import _CallScope, _Mailbox, _PendingCall
 
 
-class _Wait(asyncio.Future[None]):
+class Wait(asyncio.Future[None]):
     """A task hears of its cancellation a turn of the loop later. Its call must hear at once, or it
     could land on a write that the canceller makes meanwhile."""
 
-    call: _PendingCall
+    call: _PendingCall | _CallScope
 
     def cancel(self, msg: Any = None) -> bool:
         if not self.done():
             self.call.cancel()
         return super().cancel(msg)
+
+    def wake(self) -> None:
+        if not self.done():
+            self.set_result(None)
 
 
 class _Waker:
@@ -26,7 +30,7 @@ class _Waker:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.mailbox = _Mailbox()
         self._loop = loop
-        self._waiting: dict[int, _Wait] = {}
+        self._waiting: dict[int, Wait] = {}
         loop.add_reader(self.mailbox.fileno(), self._wake)
 
     async def until_ended(self, call: _PendingCall) -> None:
@@ -34,7 +38,7 @@ class _Waker:
         if ended:  # Other tasks get their turn, and can cancel this one, however quick the call.
             await asyncio.sleep(0)
         while not ended:
-            woken = self._waiting[id(call)] = _Wait(loop=self._loop)
+            woken = self._waiting[id(call)] = Wait(loop=self._loop)
             woken.call = call
             try:
                 await woken
@@ -44,8 +48,8 @@ class _Waker:
 
     def _wake(self) -> None:
         for number in self.mailbox.take():
-            if (woken := self._waiting.get(number)) and not woken.done():
-                woken.set_result(None)
+            if woken := self._waiting.get(number):
+                woken.wake()
 
 
 _wakers: weakref.WeakValueDictionary[int, _Waker] = weakref.WeakValueDictionary()  # By loop.

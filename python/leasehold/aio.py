@@ -32,7 +32,8 @@ async def call(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwarg
     scope = _CallScope()
     context = contextvars.copy_context()
     loop = asyncio.get_running_loop()
-    done = asyncio.Event()
+    done = _pending.Wait(loop=loop)
+    done.call = scope
     # The outcome stays out of futures: a traceback keeps those, and would keep a lease too.
     results: list[_T] = []
     errors: list[BaseException] = []
@@ -45,12 +46,12 @@ async def call(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwarg
 
     def wake() -> None:
         with contextlib.suppress(RuntimeError):  # The loop has been closed.
-            loop.call_soon_threadsafe(done.set)
+            loop.call_soon_threadsafe(done.wake)
 
     job = _workers.Job(work, wake)
     try:
         _workers.submit(job, waiting=bool(kwargs.get("wait")))
-        await done.wait()
+        await done
     except asyncio.CancelledError:
         scope.cancel()
         job.withdraw()

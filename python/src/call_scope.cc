@@ -18,7 +18,7 @@ constexpr uint64_t kMostHeldBytes = 16 * kMiB;
 }  // namespace
 
 void CallScope::begin_call(LookedUp looked_up) {
-  if (state_ == State::kCancelled) raise_if_cancelled();
+  if (!told_of_it_) raise_if_cancelled();
   if (held_.empty()) return;
   if (!looked_up) return take_reads().count();
   if (looked_up->empty()) return;
@@ -68,13 +68,13 @@ HeldReads CallScope::take_reads() {
 }
 
 void CallScope::cancel() {
-  if (state_ == State::kRunning) state_ = State::kCancelled;
+  cancelled_ = true;
   take_reads();
 }
 
 void CallScope::raise_if_cancelled() {
-  if (state_ == State::kRunning) return;
-  state_ = State::kToldOfIt;
+  if (!cancelled_) return;
+  told_of_it_ = true;
   PyErr_SetNone(nb::module_::import_("concurrent.futures").attr("CancelledError").ptr());
   throw nb::python_error();
 }

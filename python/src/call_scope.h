@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "held_reads.h"
+#include "rpc/thread.h"
 
 namespace leasehold::python {
 
@@ -32,15 +33,16 @@ class CallScope {
 
   void cancel();  // Gives the reads back.
   void raise_if_cancelled();
+  // For a call that is beginning. It is null for one that cleans up after a cancellation.
+  const rpc::Cancelled* cancellation() const { return told_of_it_ ? nullptr : &cancelled_; }
 
  private:
-  enum class State : uint8_t { kRunning, kCancelled, kToldOfIt };
-
   void count_reads_of(Keys keys);
   void count_oldest();
 
   std::list<HeldReads> held_;
-  State state_ = State::kRunning;
+  rpc::Cancelled cancelled_{false};
+  bool told_of_it_ = false;
 };
 
 }  // namespace leasehold::python

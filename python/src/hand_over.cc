@@ -65,6 +65,10 @@ void begin_call(LookedUp looked_up) {
 
 bool make_room() { return worker_scope != nullptr && worker_scope->make_room(); }
 
+Cancellable::Cancellable() {
+  rpc::this_thread.cancelled = worker_scope != nullptr ? worker_scope->cancellation() : nullptr;
+}
+
 bool interrupted() { return Unlocked::inside() && !Unlocked::call_python(raise_if_interrupted); }
 
 void bind_hand_over(nb::module_& module) {

@@ -16,6 +16,19 @@ void begin_call(LookedUp looked_up = Keys());
 // Counts the reads that this thread holds for aio.call, and says whether there were any.
 bool make_room();
 
+// While it lasts, the client hears at once if the aio.call that this thread works for is cancelled.
+// Its later writes then cannot be overtaken by those of this thread's call.
+class Cancellable {
+ public:
+  Cancellable();
+  Cancellable(const Cancellable&) = delete;
+  Cancellable& operator=(const Cancellable&) = delete;
+  ~Cancellable() { rpc::this_thread.cancelled = outer_; }
+
+ private:
+  const rpc::Cancelled* outer_ = rpc::this_thread.cancelled;
+};
+
 // For ClientOptions::interrupted: runs signal handlers, and looks for a cancellation.
 bool interrupted();
 

@@ -154,6 +154,32 @@ def test_a_cancelled_put_does_not_land_on_a_later_write(node, client, later):
     assert client.get("key") == (b"later" if later == "put" else None)
 
 
+WRITES = {
+    "put": lambda c: aio.call(c.client.put, "key", b"cancelled"),
+    "remove": lambda c: aio.call(c.client.remove, "key"),
+    "remove_prefix": lambda c: aio.call(c.client.remove_prefix, "k"),
+    "awaited remove": lambda c: c.remove("key"),
+    "awaited remove_prefix": lambda c: c.remove_prefix("k"),
+}
+
+
+@pytest.mark.parametrize("name", WRITES)
+def test_no_write_lands_on_a_put_that_follows_its_cancel_at_once(awaited, name):
+    async def main():
+        for turn in range(100):
+            await awaited.put("key", b"first")
+            doomed = asyncio.create_task(WRITES[name](awaited))
+            await asyncio.sleep(0)
+            for _ in range(turn % 10):
+                awaited.client.contains("key")
+            doomed.cancel()
+            awaited.client.put("key", b"later")
+            await asyncio.wait([doomed])
+            assert await awaited.get("key") == b"later"
+
+    asyncio.run(main())
+
+
 def test_a_cancelled_put_gives_up_its_part_of_a_limit(node, awaited, client):
     async def main():
         queue = awaited.queue("work", limit=MIB)

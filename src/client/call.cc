@@ -81,7 +81,7 @@ bool Call::interrupted(Time now) {
   if (parent_ != nullptr) return parent_->interrupted(now);
   if (const rpc::Task* task = rpc::Task::current()) return task->interrupted();
   if (interrupted_ || background_ || !core_->options.interrupted) return interrupted_;
-  if (std::chrono::abs(now - polled_at_) >= kPollEvery) {
+  if (std::chrono::abs(now - polled_at_) >= kPollEvery || rpc::is_cancelled()) {
     polled_at_ = now;
     const rpc::CallersCode callers;
     interrupted_ = core_->options.interrupted() || core_->inherited();

@@ -4,13 +4,11 @@
 
 namespace leasehold::client {
 
-using rpc::Task;
-
 TaskWrites::Listed::Listed(TaskWrites& writes, std::span<const PutItem> items) : writes_(writes) {
-  if (Task::current() == nullptr || items.empty()) return;
+  if (writer_ == nullptr || items.empty()) return;
   items_ = items;
   const Lock lock(writes_.mutex_);
-  for (const PutItem& item : items_) writes_.by_key_[std::string(item.key)].insert(Task::current());
+  for (const PutItem& item : items_) writes_.by_key_[std::string(item.key)].insert(writer_);
   writes_.empty_ = false;
 }
 
@@ -20,7 +18,7 @@ TaskWrites::Listed::~Listed() {
   for (const PutItem& item : items_) {
     const auto found = writes_.by_key_.find(std::string(item.key));
     if (found == writes_.by_key_.end()) continue;
-    found->second.erase(Task::current());
+    found->second.erase(writer_);
     if (found->second.empty()) writes_.by_key_.erase(found);
   }
   writes_.empty_ = writes_.by_key_.empty();
@@ -30,7 +28,7 @@ void TaskWrites::await_interrupted(std::span<const PutItem> items) const {
   await([&](const ByKey& by_key) {
     return std::ranges::any_of(items, [&](const PutItem& item) {
       const auto found = by_key.find(std::string(item.key));
-      return found != by_key.end() && std::ranges::any_of(found->second, &Task::interrupted);
+      return found != by_key.end() && std::ranges::any_of(found->second, rpc::is_cancelled);
     });
   });
 }
@@ -38,15 +36,14 @@ void TaskWrites::await_interrupted(std::span<const PutItem> items) const {
 void TaskWrites::await_interrupted(std::string_view prefix) const {
   await([&](const ByKey& by_key) {
     return std::ranges::any_of(by_key, [&](const auto& each) {
-      return each.first.starts_with(prefix) && std::ranges::any_of(each.second, &Task::interrupted);
+      return each.first.starts_with(prefix) && std::ranges::any_of(each.second, rpc::is_cancelled);
     });
   });
 }
 
-// Two interrupted tasks would wait for each other.
+// Two interrupted calls would wait for each other.
 void TaskWrites::await(absl::FunctionRef<bool(const ByKey&)> has_interrupted) const {
-  const Task* const own = Task::current();
-  while (!empty_ && (own == nullptr || !own->interrupted())) {
+  while (!empty_ && !rpc::is_cancelled()) {
     if (const Lock lock(mutex_); !has_interrupted(by_key_)) return;
     rpc::sleep(1ms);
   }

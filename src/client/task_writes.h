@@ -1,6 +1,7 @@
-// The keys that a client's tasks are writing. Any thread may use it.
+// The keys that a client's tasks, and other callers that can be cancelled, are writing. Any thread
+// may use it.
 //
-// A task takes a while to notice that it was interrupted, and only then are its writes among the
+// A call takes a while to notice that it was interrupted, and only then are its writes among the
 // AbandonedWrites. A later write of such a key waits for that.
 #pragma once
 
@@ -18,7 +19,7 @@ namespace leasehold::client {
 
 class TaskWrites {
  public:
-  // Lists the items for as long as it lasts, if this is a task.
+  // Lists the items for as long as it lasts, if this caller can be cancelled.
   class Listed {
    public:
     Listed(TaskWrites& writes, std::span<const PutItem> items);
@@ -28,15 +29,16 @@ class TaskWrites {
 
    private:
     TaskWrites& writes_;
+    const rpc::Cancelled* writer_ = rpc::this_thread.cancelled;
     std::span<const PutItem> items_;
   };
 
-  // These return once no interrupted task is writing those keys, or any with that prefix.
+  // These return once no interrupted call is writing those keys, or any with that prefix.
   void await_interrupted(std::span<const PutItem> items) const;
   void await_interrupted(std::string_view prefix) const;
 
  private:
-  using ByKey = absl::flat_hash_map<std::string, absl::flat_hash_set<const rpc::Task*>>;
+  using ByKey = absl::flat_hash_map<std::string, absl::flat_hash_set<const rpc::Cancelled*>>;
 
   void await(absl::FunctionRef<bool(const ByKey&)> has_interrupted) const;
 

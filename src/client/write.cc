@@ -455,9 +455,11 @@ std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<cons
   Call call(core, wait);
   core.task_writes.await_interrupted(items);
   const TaskWrites::Listed listed(core.task_writes, items);
-  // A later write may have looked already. A remove is still sent, since it may be cleaning up.
-  if (kind == WriteKind::kPut && rpc::Task::current() != nullptr &&
-      call.interrupted(call.started()))
+  // A later write may have looked already. A finish, or a helper's remove, cleans up keys that no
+  // such write has.
+  const bool cleans_up = kind == WriteKind::kFinish ||
+                         (kind == WriteKind::kRemove && rpc::this_thread.executor == &core.helpers);
+  if (!cleans_up && rpc::is_cancelled() && call.interrupted(call.started()))
     return {items.size(), Error{Errc::kInterrupted, "interrupted"}};
   for (size_t first = 0, count = 0; first < items.size(); first += count) {
     count = window_size(items.subspan(first));

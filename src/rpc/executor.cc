@@ -172,8 +172,10 @@ bool Executor::begin_those_in_line() {
 
 void Executor::resume(Task& task) {
   this_thread.task = &task;
+  this_thread.cancelled = &task.interrupted_;
   const bool finished = task.fiber_->resume();
   this_thread.task = nullptr;
+  this_thread.cancelled = nullptr;
   if (!finished) return;
   --begun_[task.kind_];
   if (task.kind_ == Task::kWaiting) --waiting_in_the_process;

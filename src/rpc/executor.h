@@ -48,7 +48,7 @@ class Task : public std::enable_shared_from_this<Task> {
   Executor& executor_;
   std::function<void()> body_;
   const Kind kind_;
-  std::atomic<bool> interrupted_{false};
+  Cancelled interrupted_{false};
   // The rest is for the executor's thread.
   std::unique_ptr<Fiber> fiber_;
   bool queued_ = false;

@@ -2,6 +2,7 @@
 // where a thread is a fiber, so the client must start none and keep nothing for one in another way.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 
@@ -24,13 +25,22 @@ class Thread {
   std::unique_ptr<Handle> handle_;
 };
 
+// Any thread may raise it, to end the calls of one caller.
+using Cancelled = std::atomic<bool>;
+
 struct ThreadState {
   Task* task = nullptr;
+  // That of the task, or of a plain thread's present call. It is null if there is none.
+  const Cancelled* cancelled = nullptr;
   const Executor* executor = nullptr;
   Reactor* reactor = nullptr;
   wire::Spinner spinner;
 };
 inline constinit thread_local ThreadState this_thread;
+
+inline bool is_cancelled(const Cancelled* flag = this_thread.cancelled) {
+  return flag != nullptr && *flag;
+}
 
 // While a plain thread runs its caller's code in the middle of a call. The calls that such code
 // makes, and a child that it forks, must not use the connections of that call.
