@@ -1,23 +1,29 @@
-# A restart drops plain objects that their other copy had evicted (open)
+# A restart dropped plain objects that their other copy had evicted
 
 **Found by** a model tester of the cluster's fixes. Seven nodes had tables full of small plain objects. Five were stopped for two seconds, with no call, and 6% to 10% of
-the keys were gone. Since [fills wait for a checkpoint](bug-repair-filled-the-table.md) and merges spare their values, it is about 1.5%. Release 295c2d8 lost 41%.
+the keys were gone. Once [fills waited for a checkpoint](bug-repair-filled-the-table.md) and merges spared their values, it was about 1.5%. Release 295c2d8 lost 41%.
 Another model tester showed it where memory is full and the table is not: a rolling restart of five idle nodes lost 1.3% to 1.8%, and a second one none.
 
-**Cause.** Copies evict on their own, so the oldest objects of a full node are on one copy only. A returning copy asks the head about each of its values, and drops
-those that the head lacks, since they may have been removed. The first guess, that fills evict them, is the smaller part.
+**Cause.** Copies evict on their own, so the oldest objects of a full node are on one copy only. A returning copy dropped each value that the head lacked, since it
+might have been removed. It was also sent the values that it had evicted, and evicted others for them.
 
-**No full fix.** While the node is away, such a key misses, and a listing or a checkpoint leaves it out. P6 then forbids its return. Only a key that
-nobody asked about, in a partition that had no checkpoint, could be kept. P4 has ended for all of them, at the first eviction.
+**Fix.** Each copy knows whether its record of a partition is unbroken: it has been whole since before any old copy left, and has an entry for each key that has been
+written or has missed since. That is a byte in the segment, which is cleared while a write is in flight. One function sees every operation end, and breaks the record
+if the operation left no entry, for whatever reason. See `replication/continuity.h`.
 
-**Attempts, both undone.**
+- A head whose record is unbroken tells the returning copy that it has only evicted the key. The copy then keeps a plain, confirmed value.
+- A returning copy that is 15/16 full declines a plain value from before it left, which it must have evicted.
+
+**Tests.** `Continuity.*` in `src/cluster`, and the cases `restart_of_full_tables_evicts` and `rolling_restart_of_full_nodes_drops_plain_objects`, which now lose nothing.
+
+**Cost.** Two stores of a byte for each write on each copy. An offer has one more field.
+
+**What no fix can save.** While the node is away, such a key misses, and a listing or a checkpoint leaves it out. P6 then forbids its return, and P4 has ended for it, at the
+first eviction. A broken record drops more than that: all such values of its partition. They are the next that would be evicted.
+
+**Failed attempts.**
 
 | Change | Result |
 |---|---|
-| The head lets a joiner keep a plain, confirmed value if it has no tombstone, mark or page, and has been in the chain since the put | With the next row, 49 of 21,127 keys missed in place of 342, and 1,200 simulated seeds passed. But by reading it can bring a removed key back: a restore leaves no tombstone for a key that the head has evicted (`removes_nothing`), and the other returning holder would then keep it |
+| The head vouches for a value if it has no tombstone, mark or page, and has been in the chain since the put | 1,200 simulated seeds passed. But a restore leaves no tombstone for a key that the head has evicted (`removes_nothing`), so a removed key could come back. So could one whose remove was in flight when both copies crashed: its retry is found in the log, and is not sent on |
 | Evictable values stay out of the last 1/32 of a table, so that a victim's tombstone costs no further victim | Each put evicted exactly one object on each copy. But every node then always held 3% fewer, to save 1.5% in a repair |
-
-**Left to try.** The first attempt alone, for a head that has never been above a layer since the put. That needs a term in each partition's stored state, and
-would save the keys that nobody asks for while one node restarts.
-
-**Test.** The case `restart_of_full_tables_evicts`, which is expected to fail.

@@ -13,6 +13,8 @@ It is told `Busy`, since a refusal would have its joiner taken for full.
 
 **Cost.** Such a fill goes at the pace of the checkpoints.
 
-**Not fixed.** The same run still loses about 11,700 objects. An attempt that kept slots for tombstones had each put evict exactly one object on each of the two
-nodes that were up, and still lost 10,500. Those 8,000 victims are the oldest, so most have no other copy or lose it to their tombstone. The rest
-were [on the restarted node alone](bug-restart-of-full-tables-evicts.md). The attempt cost 7,000 objects of room at all times, and was undone.
+**Second fix.** The same run still lost about 11,700 objects, since a victim's tombstone also cost the restarted node its copy. A head whose
+[record is unbroken](bug-restart-of-full-tables-evicts.md) now leaves no tombstone for a plain value that every old copy has had. No merge needs one: a miss of that
+key is recorded when it happens. The run loses about 5,600, and the case `store/restart_with_a_full_table_evicts_64_for_each_put` passes.
+
+**Failed attempt.** Keeping slots for tombstones still lost 10,500, and cost 7,000 objects of room at all times.

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "replication/admission.h"
 #include "replication/checks.h"
+#include "replication/continuity.h"
 #include "replication/deadlines.h"
 #include "replication/fills.h"
 #include "replication/mending.h"
@@ -34,10 +35,14 @@ Verdict apply(const Locked& at, Upload& upload, Pending& pending) {
 }
 
 void finish(const Locked& at, Pending& pending, Status status) {
-  if (pending.repair) return finish_fill(at, pending, status);
+  if (pending.repair) {
+    finish_fill(at, pending, status);
+    return end_operation(at, pending, status);
+  }
   if (pending.op.kind == Kind::kRecordMiss && took_effect(status))
     status = record_miss(at, pending);
-  status = finish_write(at, pending, status);
+  const Status outcome = std::exchange(status, finish_write(at, pending, status));
+  end_operation(at, pending, outcome);
   // A node that is a map behind would take this for the word of its own chain, which may be longer.
   if (pending.origin != Origin::kClient && pending.asked_in != at.role().term) {
     LH_PROBE("chain.outlasted_its_term");
@@ -63,6 +68,7 @@ void start(const Locked& at, Upload upload) {
                   .origin = origin,
                   .began = at.role().term,
                   .repair = upload.repair};
+  begin_operation(at);
   if (const Verdict verdict = apply(at, upload, pending)) return finish(at, pending, *verdict);
   if (!at.role().next || (origin == Origin::kFill && !pending.repair))
     return finish(at, pending, pending.result);

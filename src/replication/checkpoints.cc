@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "replication/checks.h"
+#include "replication/continuity.h"
 #include "replication/messages.h"
 
 namespace leasehold::replication {
@@ -36,6 +37,7 @@ bool may_send(const Locked& at) {
 }
 
 void send_page(const Locked& at, std::string text) {
+  break_continuity(at);
   const uint64_t hash = hash_key(text);
   at.follow_up({.op = {.kind = Kind::kRecordMiss,
                        .origin = Origin::kRestore,

@@ -1,6 +1,7 @@
 #include "replication/checks.h"
 
 #include "base/probe.h"
+#include "replication/continuity.h"
 #include "replication/messages.h"
 #include "replication/misses.h"
 #include "replication/read_counts.h"
@@ -43,7 +44,9 @@ void on_check_reply(const Locked& at, uint32_t id, Status status, Version held) 
   const Object entry = at.shard.find(key);
   if (!at.shard.readable(entry) || entry.version() != asked.version || entry.version() == held)
     return;
-  if (status == Status::kOk) {
+  if (status == Status::kAbsent && may_outlast_the_heads(at, entry)) {
+    LH_PROBE("chain.sole_value_kept");
+  } else if (status == Status::kOk || status == Status::kAbsent) {
     LH_PROBE("chain.old_value_dropped");
     at.shard.remove(key, entry.version(), 0);
   } else {
@@ -71,6 +74,7 @@ Verdict answer_check(const Locked& at, Pending& pending) {
   const bool held = at.shard.readable(entry);
   const Version theirs = std::exchange(op.version, held ? entry.version() : 0);
   if (!held && theirs == 0) return begin_miss(at, pending);
+  if (was_only_evicted(at, pending.key())) return Status::kAbsent;
   if (!held || (entry.version() >= theirs && !at.in_doubt(entry))) return Status::kOk;
   LH_PROBE("chain.value_confirmed");
   op.kind = Kind::kPut;

@@ -1,6 +1,7 @@
 #include "replication/fills.h"
 
 #include "base/probe.h"
+#include "replication/continuity.h"
 #include "replication/messages.h"
 #include "replication/range_tombstones.h"
 #include "replication/read_counts.h"
@@ -51,6 +52,7 @@ Verdict begin_fill(const Locked& at, Pending& pending) {
   } else {
     pending.result = Status::kAbsent;  // So that the joiner's answer stands.
     op.tally = tally_of(entry);
+    op.may_be_declined = predates_old_copies(at, entry);
     op.retention.reads = entry.counted() ? entry.terms().reads : 0;
   }
   return std::nullopt;
@@ -90,6 +92,12 @@ void finish_fill(const Locked& at, Pending& pending, Status status) {
 
 // A joiner that holds the value already needs only the reads that it has missed.
 Status answer_offer(const Locked& at, const Operation& offer, const Key& key) {
+  if (offer.may_be_declined && !at.shard.readable(at.shard.find(key)) &&
+      has_evicted_before(at, offer.version)) {
+    LH_PROBE("repair.evicted_value_declined");
+    at.shard.report_eviction(key.text, offer.version);
+    return Status::kOk;
+  }
   if (!holds_already(at, offer, key))
     return offer.retention.reads > 0 && retell_last_read(at, key, offer.version) ? Status::kOk
                                                                                  : Status::kAbsent;

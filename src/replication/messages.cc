@@ -123,6 +123,7 @@ Operation operation_of(const wire::OfferValue& message) {
   Operation offer = opened(Kind::kOffer, message.envelope);
   offer.retention.reads = message.reads;
   offer.tally = message.tally;
+  offer.may_be_declined = message.may_be_declined;
   return offer;
 }
 
@@ -150,8 +151,9 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
     case Kind::kRecordMiss:
       return links.send(peer, Traffic::kLive, frame(wire::RecordMiss{envelope}));
     case Kind::kOffer:
-      return links.send(peer, Traffic::kLive,
-                        frame(wire::OfferValue{envelope, op.tally, op.retention.reads}));
+      return links.send(
+          peer, Traffic::kLive,
+          frame(wire::OfferValue{envelope, op.tally, op.retention.reads, op.may_be_declined}));
     case Kind::kCheck:
       return links.send(peer, Traffic::kLive, frame(wire::CheckValue{envelope}));
     case Kind::kPut:

@@ -40,6 +40,7 @@ struct Operation {
   uint8_t heat = 0;
   Duration idle{0};
   bool damaged = false;
+  bool may_be_declined = false;
 };
 
 // An operation whose bytes, if it has any, have arrived.

@@ -76,6 +76,14 @@ struct RepairJob {
   }
 };
 
+// See continuity.h.
+struct Continuity {
+  bool unbroken = false;
+  bool was_intact = false;           // In this process, so that the next field is exact.
+  Version missed_from = UINT64_MAX;  // The first put that an old copy may lack.
+  Version had_up_to = 0;  // When this copy became an old one, if it was whole until then.
+};
+
 struct Partition {
   Role role;
   bool ready = false;  // It has a part, and holds nothing that is void or pending from before it.
@@ -88,6 +96,7 @@ struct Partition {
   Version inherited = 0;     // The newest that an earlier process left here.
   bool vouched_for = false;  // This process has joined a chain, or has been in a whole one.
   std::optional<std::vector<Version>> last_reads;  // From the write log, while it is an old copy.
+  Continuity continuity;
   Fence fence;
   uint64_t newest_link = 0;  // Of the copy before this one, or of the restorer.
   uint32_t attempts = 0;

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "control/timing.h"
+#include "replication/continuity.h"
 #include "replication/read_counts.h"
 
 namespace leasehold::replication {
@@ -69,8 +70,10 @@ Replica::Replica(store::Store& store, const Clock& clock, Member self,
     store.keep_room_for_pages();
     // Earlier releases logged no last reads, so no old copy could tell of one.
     if (store.follows_an_upgrade()) return;
-    for (PartitionId id = 0; id < kPartitions; ++id)
+    for (PartitionId id = 0; id < kPartitions; ++id) {
       partitions_[id].inherited = store.state().partitions[id].last_version;
+      partitions_[id].continuity.unbroken = store.state().is_unbroken(id);
+    }
     return;
   }
   auto map = std::make_shared<PartitionMap>(lone_map(self_));
@@ -246,6 +249,7 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
                       (was.guarded() && !now.guarded()) || was.void_before != now.void_before;
   if (tidies && !partition.erasing) partition.sweep_cursor = 0;
   shard.keep_tombstones(id, tombstones);
+  if (listed && !alone_) review_continuity(shard, store_.state(), id, partition);
   // No checkpoint runs during a merge.
   shard.spare_for_slots(id, now.merging != 0);
   if (was.since != 0 || now.since != 0 || partition.sweep_cursor != kEndPosition)
@@ -283,6 +287,7 @@ size_t Replica::sweep(const Locked& at) {
   for (const store::Object entry : entries) {
     if (partition.erasing || entry.state() != store::State::kLive || at.is_void(entry)) {
       report_reads(at, entry);
+      break_continuity(at);
       at.shard.erase(entry);
     } else if (!partition.role.guarded() && partition.role.enough_copies) {
       entry.confirm();

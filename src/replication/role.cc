@@ -99,12 +99,13 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers
                                   [&](const Copy& copy) { return map.members[copy.member].up; });
   const bool holders_outside =
       !partition.dormant.empty() || count_returned(partition) < fallback.old_copies.size();
+  const bool has_past_holders = !fallback.old_copies.empty() || !partition.dormant.empty();
   // A copy that is down may have left already, in a map that a client has and this node has not.
   Role role{.term = partition.term,
             .old_copies = old_copies_of(map, partition),
             .enough_copies = all_up && are_enough(map, partition, [](const Copy&) { return true; }),
-            .may_fall_back =
-                fallback.covers() && !(fallback.old_copies.empty() && partition.dormant.empty()),
+            .has_past_holders = has_past_holders,
+            .may_fall_back = fallback.covers() && has_past_holders,
             .records_misses = fallback.covers() && (!all_up || holders_outside),
             .merging = fallback.merging,
             .void_before = fallback.void_before};

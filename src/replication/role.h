@@ -53,8 +53,9 @@ struct Role {
   Holding holding = Holding::kNothing;
   Duty duty = Duty::kNone;
   OldCopies old_copies = OldCopies::kNone;
-  bool enough_copies = false;  // The chain is long enough, and all of it is up.
-  bool may_fall_back = false;  // Old copies or a layer would stand in, were the chain lost.
+  bool enough_copies = false;     // The chain is long enough, and all of it is up.
+  bool has_past_holders = false;  // There are old copies or layers.
+  bool may_fall_back = false;     // They would stand in, were the chain lost.
   // A holder that no miss can ask may have to stand in for this chain. See misses.h.
   bool records_misses = false;
   Layers layers;

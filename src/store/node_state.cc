@@ -6,6 +6,7 @@ namespace leasehold::store {
 namespace {
 
 constexpr uint32_t kHasChecks = Check::sum(1);
+constexpr uint8_t kUnbroken = 0xa5;  // No flipped bit makes it of 0.
 
 uint32_t keys_sum(const NodeState& state) {
   return Check::sum(state.cluster, static_cast<uint64_t>(state.hashing.load()));
@@ -43,6 +44,17 @@ void NodeState::set_keys_of(uint64_t new_cluster, Hashing new_hashing) {
 
 void NodeState::set_clock_offset(int64_t offset) {
   clock_check.during([&] { return Check::sum(clock_offset = offset); });
+}
+
+bool NodeState::is_unbroken(PartitionId id) const {
+  return unbroken[shard_of(id)][id / kShards] == kUnbroken;
+}
+
+// A kill falls between instructions, so only the compiler has to be kept in order.
+void NodeState::set_unbroken(PartitionId id, bool is) {
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  unbroken[shard_of(id)][id / kShards].store(is ? kUnbroken : 0, std::memory_order_relaxed);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
 }
 
 }  // namespace leasehold::store

@@ -64,6 +64,8 @@ struct NodeState {
   Result<> verify();
   void set_keys_of(uint64_t new_cluster, Hashing new_hashing);
   void set_clock_offset(int64_t offset);
+  bool is_unbroken(PartitionId id) const;
+  void set_unbroken(PartitionId id, bool is);
 
   uint64_t cluster;      // The cluster that the objects belong to, or 0.
   int64_t longest_span;  // The longest that any process has let a lease run, in nanoseconds.
@@ -74,6 +76,8 @@ struct NodeState {
   Check keys_check;      // Of `cluster` and `hashing`.
   Check clock_check;
   Check has_checks;  // Its sum is 0 until all the others are right.
+  // By shard, and then by partition. See replication/continuity.h.
+  alignas(64) std::array<std::array<std::atomic<uint8_t>, kPartitions / kShards>, kShards> unbroken;
 };
 static_assert(sizeof(NodeState) <= segment::kStateSize);
 

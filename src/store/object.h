@@ -128,6 +128,7 @@ class Object {
   uint64_t size() const { return uint64_t{slot_->size_high} << 32 | slot_->size_low; }
   bool has(uint8_t flag) const { return (slot_->flags & flag) != 0; }
   bool counted() const { return has(kHasTerms) && terms().reads > 0; }
+  bool is_plain() const { return !has(kKeep) && !counted(); }
   bool holds_bytes() const { return state() != State::kFree && state() != State::kTombstone; }
 
   std::byte* record(uint32_t at) const { return heap_ + uint64_t{at} * 4; }

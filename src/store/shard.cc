@@ -193,10 +193,17 @@ void Shard::retire(Object entry, uint64_t hash, bool leave_tombstone) {
   }
 }
 
+// For one that is evicted, or whose ttl has ended.
+bool Shard::leaves_tombstone(Object value, uint64_t hash) const {
+  const size_t index = index_of(hash, value.has(kMirror));
+  return tombstones_[index] && !(value.version() < traceless_below_[index] && value.is_plain() &&
+                                 value.confirmed() && readable(value));
+}
+
 void Shard::retire_value(Object entry) {
   mender_.check(entry, kOwnPartitions);
   const uint64_t hash = hash_key(entry.key());
-  retire(entry, hash, tombstones_[index_of(hash, entry.has(kMirror))]);
+  retire(entry, hash, leaves_tombstone(entry, hash));
 }
 
 void Shard::pin(Object object, bool pinned) {

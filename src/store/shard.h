@@ -88,6 +88,10 @@ class Shard {
   // While this is on, a key that loses its value keeps a tombstone.
   void keep_tombstones(PartitionId partition, bool on) { tombstones_[partition / kShards] = on; }
   bool keeps_tombstones(PartitionId partition) const { return tombstones_[partition / kShards]; }
+  // Even so, a plain, confirmed value below that version leaves none when it is evicted.
+  void evict_without_trace(PartitionId partition, Version below) {
+    traceless_below_[partition / kShards] = below;
+  }
   // While this is on, none of its values is evicted for a slot, since its tombstone would stay
   // there.
   void spare_for_slots(PartitionId partition, bool on) { spared_[partition / kShards] = on; }
@@ -152,6 +156,7 @@ class Shard {
   void note_bytes(Object object, bool held);
   void note_live(Object object, uint64_t hash, bool live);
   void count_tombstone(Object tombstone, uint64_t hash, int change);
+  bool leaves_tombstone(Object value, uint64_t hash) const;
   void retire_value(Object entry);
   void refile(Object object);
   void file_live(Object object);
@@ -180,6 +185,7 @@ class Shard {
   absl::btree_set<std::pair<Time, uint32_t>> deadlines_;       // Of the live objects with a ttl.
   std::vector<std::pair<uint32_t, uint32_t>> recovered_ages_;  // (age in its queue, slot)
   std::bitset<kOwnPartitions + 1> tombstones_;
+  std::array<Version, kOwnPartitions + 1> traceless_below_{};
   std::bitset<kOwnPartitions + 1> spared_;
   std::array<uint32_t, kOwnPartitions> tombstone_counts_{};
   uint64_t all_tombstones_ = 0;

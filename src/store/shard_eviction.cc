@@ -75,9 +75,7 @@ bool Shard::evict_neighbours(uint64_t record) {
   for (const Object object : near) {
     if (start(object) >= run_start + wanted) break;
     run.push_back(object);
-    if (is_queue(object.place()) &&
-        !tombstones_[index_of(hash_key(object.key()), object.has(kMirror))])
-      continue;
+    if (is_queue(object.place()) && !leaves_tombstone(object, hash_key(object.key()))) continue;
     run.clear();
     run_start = start(object) + object.record_size();
   }

@@ -87,10 +87,12 @@ struct OfferValue {
   Envelope envelope;
   Tally tally;
   uint32_t reads = 0;
-  LH_FIELDS(m.envelope, m.tally, m.reads)
+  bool may_be_declined = false;  // It is evictable, and from before the joiner left.
+  LH_FIELDS(m.envelope, m.tally, m.reads, m.may_be_declined)
 };
 
-// From an old copy that holds this version. The head answers with its own, or 0.
+// From an old copy that holds this version. The head answers with its own, or 0, and with
+// kAbsent if it has only evicted the key.
 struct CheckValue {
   static constexpr Type kType = Type::kCheckValue;
   Envelope envelope;

@@ -1,0 +1,189 @@
+// Values that only one copy has, on one scripted node.
+#include "cluster/test_node.h"
+
+namespace leasehold::cluster {
+namespace {
+
+constexpr Version kOld = first_version(1) + 10;
+
+class Continuity : public OneNode {
+ protected:
+  void store_as_head(Retention retention = {}) {
+    write({.id = ++ids_, .retention = retention});
+    next_copy_answers(Status::kOk);
+    version_ = entry().version();
+  }
+  void remove_as_head() { write({.kind = Kind::kRemove, .id = ++ids_}); }
+  void evict() {
+    ASSERT_TRUE(store::Guard(*store_).lock(store::shard_of(id())).evict(store::Place::kUnread));
+  }
+
+  void evict_what_the_other_copy_has() {
+    adopt({1, {in_sync(0), in_sync(1)}});
+    store_as_head();
+    evict();
+  }
+  void other_copy_leaves() { adopt(with_old_copy(term_ + 1, {in_sync(0), joining(2, term_ + 1)})); }
+  // Whether the old copy is told that it may keep its value.
+  bool vouches() {
+    const auto answer =
+        write({.kind = Kind::kCheck, .origin = Origin::kRestore, .version = version_});
+    EXPECT_TRUE(answer->status == Status::kOk || answer->status == Status::kAbsent);
+    return answer->status == Status::kAbsent;
+  }
+
+  // The node has been the second copy, and is back with its data.
+  void rejoin() {
+    adopt({.term = term_ + 1,
+           .chain = {in_sync(1), joining(0, term_ + 1)},
+           .fallback = {.margin = 1, .old_copies = {{0, 1}, {2, 2}}}});
+  }
+  bool keeps(Retention retention, Status heads_word) {
+    adopt({1, {in_sync(1), in_sync(0)}});
+    write({.origin = Origin::kChain, .retention = retention, .version = kOld});
+    rejoin();
+    {
+      Context here = context();
+      engine_.on_peer_reply(here, *sent_to_, {.id = sent_header_.id},
+                            wire::encode(wire::Outcome{.message = "0"}));
+    }
+    pass(20ms);
+    EXPECT_EQ(sent_header_.type, wire::Type::kCheckValue);
+    next_copy_answers(heads_word);
+    return entry().state() == store::State::kLive;
+  }
+  bool declines(Version version, bool may = true) {
+    const auto answer = write({.kind = Kind::kOffer,
+                               .origin = Origin::kFill,
+                               .version = version,
+                               .may_be_declined = may});
+    return answer->status == Status::kOk;
+  }
+
+  PartitionId id() const { return key_.partition(); }
+
+  Version version_ = 0;
+  uint64_t ids_ = 0;
+};
+
+TEST_F(Continuity, TheHeadVouchesForAKeyThatItOnlyEvictedUntilThatMisses) {
+  evict_what_the_other_copy_has();
+  other_copy_leaves();
+  EXPECT_EQ(put_another_key(), Status::kOk);
+  EXPECT_TRUE(vouches());
+  EXPECT_EQ(contains(), Status::kBusy);
+  next_copy_answers(Status::kOk);
+  EXPECT_FALSE(vouches());
+}
+
+TEST_F(Continuity, NotForOneThatWasRemoved) {
+  evict_what_the_other_copy_has();
+  other_copy_leaves();
+  remove_as_head();
+  next_copy_answers(Status::kOk);
+  EXPECT_FALSE(vouches());
+}
+
+TEST_F(Continuity, NotIfARemoveEndedWithNoNextCopy) {
+  evict_what_the_other_copy_has();
+  remove_as_head();
+  adopt(with_old_copy(2, {in_sync(0)}));
+  other_copy_leaves();
+  EXPECT_FALSE(vouches());
+}
+
+TEST_F(Continuity, NotAfterACheckpoint) {
+  evict_what_the_other_copy_has();
+  other_copy_leaves();
+  hear(What::kCrowded, 0, 0);
+  next_copy_answers(Status::kOk);
+  EXPECT_FALSE(vouches());
+}
+
+TEST_F(Continuity, NotAfterAPrefixWasRemoved) {
+  evict_what_the_other_copy_has();
+  other_copy_leaves();
+  const std::string mark = wire::PrefixMark::of("k", 2).keys_in({id()})[id()];
+  const Key usual = std::exchange(key_, Key(mark));
+  remove_as_head();
+  next_copy_answers(Status::kOk);
+  key_ = usual;
+  EXPECT_FALSE(vouches());
+}
+
+TEST_F(Continuity, NotAfterATimeWithNoTombstones) {
+  evict_what_the_other_copy_has();
+  adopt({.term = 2, .chain = {in_sync(0), joining(2, 2)}, .fallback = {.old_copies = {{1, 1}}}});
+  other_copy_leaves();
+  EXPECT_FALSE(vouches());
+}
+
+TEST_F(Continuity, NotIfItWasFilledSinceTheOldCopyLeft) {
+  adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}));
+  adopt(with_old_copy(3, {in_sync(0, 2), joining(3, 3)}));
+  version_ = kOld;
+  EXPECT_FALSE(vouches());
+}
+
+TEST_F(Continuity, AMergeBreaksItOnlyIfARemoveLeavesNoTombstone) {
+  evict_what_the_other_copy_has();
+  leasehold::Partition merge = merging(3, {in_sync(0)});
+  merge.fallback.margin = 1;
+  adopt(merge);
+  EXPECT_TRUE(store_->state().is_unbroken(id()));
+  write({.kind = Kind::kRemove, .origin = Origin::kRestore, .version = first_version(2)});
+  other_copy_leaves();
+  EXPECT_FALSE(vouches());
+}
+
+TEST_F(Continuity, ARestartInheritsItUnlessAWriteWasInFlight) {
+  evict_what_the_other_copy_has();
+  EXPECT_TRUE(store_->state().is_unbroken(id()));
+  remove_as_head();
+  EXPECT_FALSE(store_->state().is_unbroken(id()));
+  next_copy_answers(Status::kOk);
+  EXPECT_TRUE(store_->state().is_unbroken(id()));
+}
+
+TEST_F(Continuity, AnEvictionLeavesATombstoneOnlyForAValueThatAnOldCopyMissed) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  store_as_head();
+  other_copy_leaves();
+  next_copy_answers(Status::kOk);
+  evict();
+  EXPECT_FALSE(entry());
+  store_as_head();
+  evict();
+  EXPECT_TRUE(entry());
+}
+
+TEST_F(Continuity, AValueThatWasInFlightCountsAsMissed) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  write({});
+  other_copy_leaves();
+  next_copy_answers(Status::kOk);
+  evict();
+  EXPECT_TRUE(entry());
+}
+
+TEST_F(Continuity, AnOldCopyKeepsAPlainValueOnTheHeadsWord) {
+  EXPECT_TRUE(keeps({}, Status::kAbsent));
+}
+TEST_F(Continuity, AndNotWithoutIt) { EXPECT_FALSE(keeps({}, Status::kOk)); }
+TEST_F(Continuity, NorOneWithReads) { EXPECT_FALSE(keeps({.reads = 1}, Status::kAbsent)); }
+
+TEST_F(Continuity, AFullNodeIsNotSentWhatItHasEvicted) {
+  adopt({1, {in_sync(1), in_sync(0)}});
+  write({.origin = Origin::kChain, .version = kOld});
+  evict();
+  rejoin();
+  EXPECT_FALSE(declines(kOld));
+  const std::optional<store::Room> all = store_->reserve(store_->capacity() / 32 * 31, evictor_);
+  ASSERT_TRUE(all);
+  EXPECT_TRUE(declines(kOld));
+  EXPECT_FALSE(declines(kOld, false));
+  EXPECT_FALSE(declines(kOld + 1));
+}
+
+}  // namespace
+}  // namespace leasehold::cluster

@@ -1,0 +1,35 @@
+// Copies evict apart, so a value may be on one copy only. If that copy leaves and returns, the
+// head's lack of the key does not say whether it was evicted, or has since been removed or seen to
+// be missing. A copy can tell for as long as its record is unbroken.
+//
+// Invariant: a copy whose record is unbroken has been whole since a time when there was no old copy
+// and no layer. It has an entry for each key that has been written or has missed since. So where it
+// has none, any value that an old copy knows to be confirmed is still the key's.
+#pragma once
+
+#include "replication/replica.h"
+
+namespace leasehold::replication {
+
+// Call whenever the node is given a role by a map that lists it.
+void review_continuity(store::Shard& shard, store::NodeState& state, PartitionId id,
+                       Partition& partition);
+// For whatever leaves a key's past without an entry of its own.
+void break_continuity(const Locked& at);
+
+// Call the first before an operation changes anything, and the second once it has finished. An
+// operation that a crash cuts short may have reached no other copy, and have left no entry here.
+void begin_operation(const Locked& at);
+void end_operation(const Locked& at, const Pending& operation, Status status);
+
+// Whether the head lacks the key only by an eviction that changed nothing for its readers.
+bool was_only_evicted(const Locked& at, const Key& key);
+// Whether an old copy's value may stay if so.
+bool may_outlast_the_heads(const Locked& at, store::Object value);
+
+// A fill would have a full node evict for a value that it has evicted before. The first is the
+// sender's side, and the second the receiver's.
+bool predates_old_copies(const Locked& at, store::Object value);
+bool has_evicted_before(const Locked& at, Version version);
+
+}  // namespace leasehold::replication
