@@ -1,4 +1,4 @@
-// Members that clients cannot reach, in a simulated cluster.
+// Members that clients or peers cannot reach, in a simulated cluster.
 #include "control/fake/controller_test.h"
 
 namespace leasehold::control {
@@ -43,6 +43,20 @@ TEST_F(ControllerTest, ANodeThatClientsCannotReachCatchesUpAfterARestart) {
         return sim.status(2).caught_up;
       },
       5s));
+}
+
+TEST_F(ControllerTest, ANodeWhoseCutsAreFarApartComesBackAtOnceFromEach) {
+  SimCluster& sim = form(4);
+  const size_t victim = follower();
+  for (int cuts = 0; cuts < 5; ++cuts) {
+    for (size_t peer = 0; peer < 4; ++peer) {
+      if (peer != victim) sim.cut(victim, peer);
+    }
+    ASSERT_TRUE(sim.run_until([&] { return !sim.listed_up(victim); }));
+    sim.heal();
+    ASSERT_TRUE(heals(4s)) << cuts;
+    sim.run_for(35s);
+  }
 }
 
 }  // namespace

@@ -55,7 +55,8 @@ inline constexpr Duration kComplaintEcho = 1s;
 inline constexpr Duration kFirstShunWait = 2s;  // Doubles each time.
 // So that a node whose faults have all ended is back within a minute, however many they were.
 inline constexpr Duration kLongestShunWait = 32s;
-inline constexpr Duration kShunMemory = 10min;
+// No wait could spare the cluster faults that are further apart than the longest.
+inline constexpr Duration kShunMemory = kLongestShunWait;
 // A merge that has had no room for this long moves to another member.
 inline constexpr Duration kMergeRoomWait = 3s;
 inline constexpr Duration kFirstFullWait = 30s;  // Doubles each time.
