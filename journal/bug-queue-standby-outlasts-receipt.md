@@ -14,6 +14,6 @@ if the answers cover all partitions. A writer gives up 5 minutes after an attemp
 **Cost.** About 40 bytes of heap for a receipt, and a question to each node every 5 s while old ones wait. They stay for as long as some partition has no complete
 copy up, and their age starts again at a restart. Receipts that 0.2.0 stored keep their hour.
 
-A writer that is frozen for over 5 minutes between that check and sending its standby is not covered.
+That left out [a writer that is frozen](bug-queue-frozen-writer.md) between that check and sending its attempt.
 
 A standby that knows its age cannot help: to deliver it may repeat the item, and to drop it may lose it.

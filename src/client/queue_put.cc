@@ -209,7 +209,8 @@ class Run {
     if (!in_doubt()) doubt_since_ = attempt.started();
     if (doubt_left() <= 0s)
       return Error{Errc::kUnavailable, "a put met a fault, and no other node has had room for it"};
-    std::vector<Attempted> attempts = put_once(attempt, puts, !in_doubt());
+    std::vector<Attempted> attempts = put_once(
+        attempt, puts, !in_doubt(), in_doubt() ? doubt_since_ + wire::kLongestDoubt : kNever);
 
     Result<> trouble;
     std::vector<Entry> left;

@@ -26,6 +26,8 @@ constexpr uint64_t kSlice = 256 * kKiB;
 // A larger value is worth its own packets, and is spared the agent's copies.
 constexpr uint64_t kLargestByAgent = 128 * kKiB;
 constexpr Duration kTakenPastDeadline = 1min;  // Nodes shed a write far sooner.
+// However long its call may take, a write that is on its way for longer is shed, and sent again.
+constexpr Duration kLongestFlight = wire::kLongestDoubt / 2;
 // A task queues up to this much whole, and so can share its connection.
 constexpr uint64_t kLargestShared = std::min<uint64_t>(kMiB, kReserveFirst);
 
@@ -74,10 +76,11 @@ struct State {
 class Writes final : public Conversation {
  public:
   Writes(Call& call, WriteKind kind, std::span<const PutItem> items,
-         std::span<Maybe<Version>> results, bool keys_are_new = false)
+         std::span<Maybe<Version>> results, bool keys_are_new = false, Time send_by = kNever)
       : call_(call),
         kind_(kind),
         keys_are_new_(keys_are_new),
+        send_by_(send_by),
         items_(items),
         results_(results),
         states_(items.size()),
@@ -334,12 +337,21 @@ class Writes final : public Conversation {
                             state.least_floor, state.doubtful_floor});
   }
 
+  // It rests on one reading of the clock. A pause before that shows here, and one after it at the
+  // node.
+  uint64_t deadline_on(const Stream& stream) const {
+    const Time now = boot_time();
+    // That is before the last ticks that the node has told of. Zero would mean no deadline.
+    if (now > send_by_) return std::max<uint64_t>(stream.ticks(Time(0), tick_), 2) - 1;
+    return stream.deadline_in_ticks(std::min(call_.deadline(), now + kLongestFlight), now, tick_);
+  }
+
   bool emit(size_t i, uint32_t id, Stream& stream) override {
     const PutItem& item = items_[i];
     Stream::Sending& sending = stream.sending;
     State& state = states_[i];
     if (!sending.begun) choose_floor(state, stream);
-    const uint64_t deadline = stream.deadline_in_ticks(call_.deadline(), boot_time(), tick_);
+    const uint64_t deadline = deadline_on(stream);
     if (kind_ == WriteKind::kRemove) {
       wire::append_request(stream.out.text(), id,
                            wire::Remove{state.term, state.id, state.floor, state.first_floor,
@@ -425,6 +437,7 @@ class Writes final : public Conversation {
   Call& call_;
   WriteKind kind_;
   bool keys_are_new_;
+  Time send_by_;
   std::span<const PutItem> items_;
   std::span<Maybe<Version>> results_;
   absl::InlinedVector<State, 1> states_;
@@ -473,9 +486,10 @@ std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<cons
   return results;
 }
 
-std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items, bool keys_are_new) {
+std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items, bool keys_are_new,
+                                Time send_by) {
   std::vector<Maybe<Version>> results(items.size());
-  Writes writes(call, WriteKind::kPut, items, results, keys_are_new);
+  Writes writes(call, WriteKind::kPut, items, results, keys_are_new, send_by);
   writes.run();
   std::vector<Attempted> attempts;
   attempts.reserve(items.size());

@@ -17,7 +17,9 @@ struct Attempted {
   bool in_doubt = false;  // It failed, and may have happened.
 };
 // Puts at most kWindow distinct keys, within the caller's call. Keys that are new are not looked
-// for first, since during a repair each miss takes a tombstone on every copy.
-std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items, bool keys_are_new);
+// for first, since during a repair each miss takes a tombstone on every copy. What leaves after
+// `send_by` is refused, wherever the caller was held up.
+std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items, bool keys_are_new,
+                                Time send_by = kNever);
 
 }  // namespace leasehold::client
