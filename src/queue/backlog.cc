@@ -256,7 +256,7 @@ void Backlog::lead(PartitionId partition) {
   });
 }
 
-// The old head may be a copy now, and has forgotten the leases that it passed on.
+// The old head may be a copy now, and may not know how the leases that it passed on have ended.
 void Backlog::open(PartitionId partition) {
   each_in(partition, [&](ItemId id, Item& item) {
     if (std::exchange(item.closed, false) && !item.claimed()) release(id, item);
@@ -275,12 +275,8 @@ std::vector<wire::Passed> Backlog::resign(PartitionId partition, Time now) {
     }
     if (lease.claim != 0 || item.deliveries > 0) passed.push_back({lease, item.max_deliveries});
     set_led(item, false);
-    // How that delivery ends is for the next head to count.
-    if (lease.claim != 0) {
-      end_lease(id, item, true);
-      set_lease(id, item, 0, Lease::kNone);
-    }
-    release(id, item);
+    // It keeps a lease as any copy does, since the next head may fail before it has heard of it.
+    lease.claim != 0 ? move(id, item, State::kIdle, item.held_until) : release(id, item);
   });
   return passed;
 }

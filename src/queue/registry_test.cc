@@ -210,6 +210,30 @@ TEST_F(Handovers, ALeaseHoldsOnAHeadThatHasBecomeTheCopy) {
   EXPECT_FALSE(take(0));
 }
 
+TEST_F(Handovers, ALeaseHoldsOnAHeadWhoseSuccessorFailsAtOnce) {
+  set_chain({0, 1}, {0, 1, 2, 3});
+  ASSERT_TRUE(take(0));
+  set_chain({1, 0}, {0, 2, 3});
+  fail_over(1, {0});
+  run(29s, true);
+  EXPECT_FALSE(take(0));
+  run(2s, true);
+  EXPECT_TRUE(take(0));
+}
+
+TEST_F(Handovers, AHeadThatHasBecomeTheCopyHearsHowItsLeaseEnded) {
+  set_chain({0, 1}, {0, 1, 2, 3});
+  ASSERT_TRUE(take(0));
+  set_chain({1, 0}, {0, 1, 2, 3});
+  run(100ms, true);
+  hold(1, 0s, true);
+  fail_over(1, {0});
+  ASSERT_TRUE(take(0));
+  nodes_[0].with("q", [](Registry::Queue& queue, Time) {
+    EXPECT_EQ(queue.backlog.find(kItem)->deliveries, 1);
+  });
+}
+
 TEST_F(Handovers, AnItemThatWasHandedBackUnreadIsFreeAndUncountedAfterAFailover) {
   set_chain({0, 1}, {0, 1, 2, 3});
   ASSERT_TRUE(take(0));
