@@ -401,7 +401,8 @@ class Writes final : public Conversation {
         stuck_ |= std::exchange(state.needs_room, true);
         return;
       case Status::kStale:
-        stuck_ |= std::exchange(state.least_floor, outcome.version) != 0;
+        stuck_ |= state.least_floor != 0 && !is_chasing_a_fence(state, outcome, reply.now);
+        state.least_floor = outcome.version;
         return;
       case Status::kTooOld:
         if (state.first_floor == 0 || kind_ == WriteKind::kFinish) return settle(i, reply.error());
@@ -411,6 +412,13 @@ class Writes final : public Conversation {
         on_failure(i, reply.error(), reply.status == Status::kUnsure);
         state.unanswered = false;
     }
+  }
+
+  // A prefix's removal raises its fence again and again. The node is well, so there is no need to
+  // wait for it, or to turn to another.
+  bool is_chasing_a_fence(const State& state, const wire::Outcome& stale, Time now) const {
+    return stale.version > state.least_floor &&
+           now - call_.started() < call_.core().options.timeout;
   }
 
   // Its floors come from the client's map, which may have been long out of date.

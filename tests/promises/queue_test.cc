@@ -7,6 +7,8 @@
 #include <future>
 #include <thread>
 
+#include "base/mutex.h"
+#include "support/proxy.h"
 #include "support/queues.h"
 #include "support/raw.h"
 #include "wire/queue_messages.h"
@@ -278,6 +280,30 @@ TEST_F(WorkQueueByTcp, ATakerThatCannotFetchFailsAndUsesNoDelivery) {
   EXPECT_EQ(error_code(queue.take(1)), Errc::kUnavailable);
   crowd.clear();
   EXPECT_FALSE(take_exactly(queue, 1).items()[0].redelivered);
+}
+
+// A writer that gave up would choose a new key, and in a cluster a node that has no share of the
+// limit.
+TEST_F(WorkQueueByTcp, APutKeepsItsPlaceWhileARemovalShutsItOutAgainAndAgain) {
+  const std::string listen = must(wire::bind_tcp(own_host() + ":0")).address.text();
+  const std::string some_key = wire::ItemKey{.queue = "q"}.in(0, Hashing::kByGroup);
+  Mutex mutex;
+  Texts attempts;
+  Proxy proxy;
+  proxy.meddle = [&](std::span<char> piece, bool is_request) {
+    const std::string_view text(piece.data(), piece.size());
+    const size_t key_at = text.find(wire::queue_prefix("q"));
+    if (!is_request || key_at == std::string_view::npos) return;
+    const Lock lock(mutex);
+    attempts.emplace_back(text.substr(key_at, some_key.size()));
+    if (attempts.size() < 5) Raw(listen, wire::Role::kControl).call(wire::List{.prefix = "q/"});
+  };
+  proxy.forward_to(listen);
+  start({"--listen", listen, "--advertise", proxy.address()});
+  const Client writer = must(Client::open(proxy.address(), {.transport = Transport::kTcp}));
+  put_all(must(writer.queue("q")), {"item"});
+  const Lock lock(mutex);
+  EXPECT_EQ(attempts, Texts(5, attempts.at(0)));
 }
 
 TEST_F(WorkQueueByTcp, ALargePutKeepsItsPlaceHoweverLongItsRoomTakes) {
