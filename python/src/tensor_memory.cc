@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <bit>
+#include <optional>
 #include <string_view>
 
 #include "errors.h"
@@ -64,44 +66,106 @@ nb::object owner_of(nb::handle buffer) {
   }
 }
 
-// Shared memory is known by its owner, and would be taken for private while it is pinned.
-bool can_be_pinned(nb::handle storage) {
-  return nb::hasattr(storage, "_swap_data_ptr_") && is_resizable(storage) &&
-         !nb::cast<bool>(storage.attr("is_shared")());
+nb::handle imported(const char* module) {
+  return PyDict_GetItemString(PyImport_GetModuleDict(), module);
 }
+
+// It neither owns its bytes nor can be resized.
+nb::object storage_over(nb::handle storage) {
+  const Extent extent = extent_of(storage);
+  return imported("torch._C")
+      .attr("_construct_storage_from_data_pointer")(extent.offset, storage.attr("device"),
+                                                    extent.length);
+}
+
+uint8_t* fields_of(nb::handle storage) {
+  return std::bit_cast<uint8_t*>(nb::cast<uintptr_t>(storage.attr("_cdata")));
+}
+
+// PyTorch has no call that makes a storage resizable again. Which byte of a c10::StorageImpl says
+// so is found by trial, on two storages that nobody else has.
+std::optional<size_t> find_resizable_flag() {
+  constexpr size_t kFirstFields = 64;
+  const nb::object type = imported("torch").attr("UntypedStorage");
+  const nb::object resizable = type.attr("__new__")(type, 1);
+  const nb::object fixed = storage_over(resizable);
+  for (size_t i = 0; i < kFirstFields; ++i) {
+    uint8_t& field = fields_of(fixed)[i];
+    if (field != 0 || fields_of(resizable)[i] != 1) continue;
+    field = 1;
+    const bool found = is_resizable(fixed);
+    field = 0;
+    if (found) return i;
+  }
+  return std::nullopt;
+}
+
+// Null if it is not known.
+uint8_t* resizable_flag_of(nb::handle storage) {
+  static std::optional<size_t> place;
+  if (!place) place = find_resizable_flag();
+  return place ? fields_of(storage) + *place : nullptr;
+}
+
+// By storage, the locks that PyTorch enters before it moves one to shared memory.
+nb::object sharing_locks() {
+  return nb::getattr(imported("torch.storage"), "_share_memory_map", nb::dict());
+}
+
+// Stands among those locks.
+struct BeforeSharing {
+  PyObject* storage;
+};
 
 }  // namespace
 
-// The storage changes places with one that points at the same bytes, but neither owns them nor can
-// be resized.
+// PyTorch reads a storage without the GIL, so a pin changes one flag of it and nothing else.
 class StoragePin {
  public:
   StoragePin(nb::handle storage, Extent extent)
       : storage_(nb::borrow(storage)),
         extent_(extent),
-        owner_(nb::borrow(PyDict_GetItemString(PyImport_GetModuleDict(), "torch._C"))
-                   .attr("_construct_storage_from_data_pointer")(
-                       extent.offset, storage.attr("device"), extent.length)) {
-    storage_.attr("_swap_data_ptr_")(owner_);
+        id_(storage.attr("_cdata")),
+        resizable_(is_resizable(storage) ? resizable_flag_of(storage) : nullptr) {
+    if (!nb::cast<bool>(storage.attr("is_shared")())) {
+      const nb::object lock = nb::cast(BeforeSharing{storage.ptr()});
+      locks_ = sharing_locks();
+      if (!locks_.attr("setdefault")(id_, lock).is(lock)) keep_bytes();  // It is being moved.
+    }
+    if (resizable_ != nullptr) *resizable_ = 0;
   }
   StoragePin(const StoragePin&) = delete;
   StoragePin& operator=(const StoragePin&) = delete;
 
-  // share_memory_() may have given the storage other bytes meanwhile.
   ~StoragePin() {
     const nb::error_scope being_raised;
     try {
-      if (lies_at(storage_, extent_) && !is_resizable(storage_))
-        storage_.attr("_swap_data_ptr_")(owner_);
+      if (owner_ && lies_at(storage_, extent_)) storage_.attr("_swap_data_ptr_")(owner_);
+      if (locks_ && nb::isinstance<BeforeSharing>(locks_.attr("get")(id_))) nb::del(locks_[id_]);
     } catch (const std::exception&) {
-      owner_.release();  // The storage still points into it.
+      owner_.release();  // The storage may still point into it.
     }
+    if (resizable_ != nullptr) *resizable_ = 1;
     pins.erase(storage_.ptr());
+  }
+
+  // A move to shared memory would free them, resizable or not. So the storage changes places with
+  // one that only points at them.
+  void keep_bytes() {
+    if (owner_ || !lies_at(storage_, extent_)) return;
+    if (!nb::hasattr(storage_, "_swap_data_ptr_"))
+      throw std::runtime_error("a tensor cannot move to shared memory while a call uses it");
+    nb::object other = storage_over(storage_);
+    storage_.attr("_swap_data_ptr_")(other);
+    owner_ = std::move(other);
   }
 
  private:
   nb::object storage_;
   Extent extent_;
+  nb::object id_;
+  uint8_t* resizable_;  // Null if it was not resizable.
+  nb::object locks_;
   nb::object owner_;
 };
 
@@ -113,7 +177,6 @@ std::shared_ptr<StoragePin> pin_storage_under(nb::handle buffer) {
   if (!lies_at(memory.storage, memory.whole)) raise_resized();
   if (const auto found = pins.find(memory.storage.ptr()); found != pins.end())
     return found->second.lock();
-  if (!can_be_pinned(memory.storage)) return nullptr;
   auto pin = std::make_shared<StoragePin>(memory.storage, memory.whole);
   pins[memory.storage.ptr()] = pin;
   return pin;
@@ -123,6 +186,13 @@ void bind_tensor_memory(nb::module_& module) {
   nb::class_<TensorMemory>(module, "_TensorMemory")
       .def(nb::init<nb::handle, uint64_t, uint64_t>())
       .def_prop_ro("__array_interface__", &TensorMemory::array_interface);
+  nb::class_<BeforeSharing>(module, "_BeforeSharing")
+      .def("__enter__",
+           [](const BeforeSharing& self) {
+             if (const auto pin = pins.find(self.storage); pin != pins.end())
+               pin->second.lock()->keep_bytes();
+           })
+      .def("__exit__", [](const BeforeSharing& /*self*/, const nb::args& /*raised*/) {});
 }
 
 }  // namespace leasehold::python

@@ -1,4 +1,5 @@
 import concurrent.futures
+import contextlib
 
 import numpy as np
 import pytest
@@ -131,9 +132,12 @@ def test_a_read_into_a_tensor_leaves_it_resizable_and_tells_autograd(client):
         client.get_into("key", torch.ones(4)[::2])
 
 
+@pytest.mark.parametrize("shared", [False, True])
 @pytest.mark.parametrize("call", ["get_into", "put", "tensors.put"])
-def test_a_tensor_cannot_be_resized_while_a_call_uses_it(client, call):
+def test_a_tensor_cannot_be_resized_while_a_call_uses_it(client, call, shared):
     tensor = torch.ones(30 << 20, dtype=torch.uint8)
+    if shared:
+        tensor.share_memory_()
     storage, parts = tensor.untyped_storage(), tensors.encode_parts(tensor[1:])
     calls = {
         "get_into": lambda: client.get_into("key", tensor, wait=50),
@@ -147,7 +151,8 @@ def test_a_tensor_cannot_be_resized_while_a_call_uses_it(client, call):
         tensors.put(client, "overlapping", tensor[:9])
         try:
             with pytest.raises(RuntimeError, match="not resizable"):
-                storage.resize_(storage.nbytes() + 1)
+                storage.resize_(0 if shared else storage.nbytes() + 1)
+            assert storage.is_shared() == shared
         finally:
             client.remove("filler")
             client.put("key", b"\2")
@@ -156,3 +161,36 @@ def test_a_tensor_cannot_be_resized_while_a_call_uses_it(client, call):
     storage.resize_(0)
     with pytest.raises(leasehold.InvalidArgument, match="resized"):
         client.put("key", parts)
+
+
+def test_a_put_outlasts_its_tensors_move_to_shared_memory(client):
+    tensor = torch.ones(40 << 20, dtype=torch.uint8)
+    client.put("filler", bytes(40 << 20), keep=True)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        running = pool.submit(tensors.put, client, "key", tensor, wait=50)
+        until_total(client, "room_waiters", 1)
+        can_move = hasattr(torch.UntypedStorage, "_swap_data_ptr_")
+        try:
+            with contextlib.nullcontext() if can_move else pytest.raises(RuntimeError):
+                tensor.share_memory_()
+        finally:
+            client.remove("filler")
+        running.result()
+    assert torch.equal(tensors.get(client, "key"), tensor)
+    assert tensor.share_memory_().is_shared()
+    assert tensor.all()
+
+
+def test_a_put_leaves_its_tensor_the_owner_of_its_memory(client):
+    """Other threads read a storage without the GIL, and would see it change places."""
+    tensor = torch.ones(30 << 20, dtype=torch.uint8)
+    client.put("filler", bytes(40 << 20), keep=True)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        running = pool.submit(tensors.put, client, "key", tensor, wait=50)
+        until_total(client, "room_waiters", 1)
+        try:
+            clone = tensor._lazy_clone()  # It raises for a storage that only points at its bytes.
+        finally:
+            client.remove("filler")
+        running.result()
+    assert torch.equal(tensors.get(client, "key"), clone)
