@@ -8,6 +8,7 @@ as ready keeps its rows, and they are trusted to be its own whichever put it has
 import contextlib
 import json
 import os
+import time
 import uuid
 import zipfile
 from collections import Counter, defaultdict
@@ -16,14 +17,18 @@ from pathlib import Path
 from typing import TypeVar
 from urllib.parse import quote, unquote
 
+from leasehold import _columns
 from leasehold._errors import Error, InvalidArgument, Unavailable
 from leasehold._listing import ObjectInfo, scan
 from leasehold._pause import Pause
 from leasehold._samples import Cell, Job, Namespace, Place
+from leasehold._stamps import Stamp, is_torn
 
 _BATCH_BYTES = 64 << 20
 _TRUSTED = "trusted.json"
-_FIELDS = "fields.json"
+_FIELD_SETS = "field-sets.json"
+_LANDING_TIME = 5.0  # For the rest of a put that was under way when the pause began.
+_POLL_SECONDS = 0.1
 _T = TypeVar("_T")
 
 
@@ -62,14 +67,29 @@ class Save:
 
     def write_copy(self, path: Path) -> None:
         self._pause.stay()
-        rows = self._namespace.rows()
+        namespace, rows = self._namespace, self._namespace.rows()
         while True:  # Puts that were under way when the pause began may land meanwhile.
-            _write_archive(self._namespace, path, rows, _trusted_keys(self._namespace, rows))
-            copied, rows = _versions(rows), self._namespace.rows()
+            stamps = _write_archive(namespace, path, rows, _trusted_keys(namespace, rows))
+            copied, rows = _versions(rows), namespace.rows()
             if not self._listed == copied == _versions(rows):
                 self._check_pause()
-            if _versions(rows).items() <= copied.items():
+            if not _versions(rows).items() <= copied.items():
+                continue
+            if (torn := _torn_sample(namespace, stamps, copied)) is None:
                 return
+            rows = self._rows_once_changed(copied, torn)
+
+    def _rows_once_changed(self, versions: dict[str, int], torn: int) -> list[ObjectInfo]:
+        """A put that waits for room cannot land, since the pause holds off the clears."""
+        deadline = time.monotonic() + _LANDING_TIME
+        while _versions(rows := self._namespace.rows()) == versions:
+            if time.monotonic() > deadline:
+                raise Unavailable(
+                    f"a put has replaced only some fields of sample {torn}; save again once it "
+                    "has ended, or put the sample again if it has failed"
+                )
+            time.sleep(_POLL_SECONDS)
+        return rows
 
     def end_pause(self) -> None:
         self._pause.end()
@@ -96,6 +116,18 @@ def _versions(rows: list[ObjectInfo]) -> dict[str, int]:
     return {row.key: row.version for row in rows}
 
 
+def _torn_sample(
+    namespace: Namespace, stamps: dict[str, Stamp], versions: dict[str, int]
+) -> int | None:
+    samples: defaultdict[int, list[str]] = defaultdict(list)
+    for key in stamps:
+        samples[namespace.cell_of(key).sample].append(key)
+    for sample, keys in samples.items():
+        if is_torn([namespace.row(key, stamps[key], versions[key]) for key in keys]):
+            return sample
+    return None
+
+
 def save_copy_alone(namespace: Namespace, path: Path) -> None:
     """For a controller's file that is saved at another time, so no row is trusted."""
     _write_archive(namespace, path, namespace.rows(), [])
@@ -103,19 +135,22 @@ def save_copy_alone(namespace: Namespace, path: Path) -> None:
 
 def _write_archive(
     namespace: Namespace, path: Path, rows: list[ObjectInfo], trusted: list[str]
-) -> None:
+) -> dict[str, Stamp]:
     """A ZIP archive, with each row under the name INDEX[GENERATION]/FIELD.bin, oldest first."""
+    stamps = {}
     with path.open("wb") as file:
         with zipfile.ZipFile(file, "w") as archive:
             for keys in _batches((r.key, r.size) for r in sorted(rows, key=lambda r: r.version)):
                 for key, data in zip(keys, namespace.client.get_many(keys), strict=True):
                     if data is not None:  # Otherwise it has just been cleared.
                         archive.writestr(_name_of(namespace.cell_of(key)), data)
+                        stamps[key] = _columns.stamp_of(data)
             names = {_name_of(namespace.cell_of(key)) for key in trusted}
             archive.writestr(_TRUSTED, json.dumps([*names.intersection(archive.namelist())]))
-            archive.writestr(_FIELDS, json.dumps(namespace.fields()))
+            archive.writestr(_FIELD_SETS, json.dumps(namespace.field_sets.all()))
         file.flush()
         os.fsync(file.fileno())
+    return stamps
 
 
 def _name_of(cell: Cell) -> str:
@@ -129,15 +164,17 @@ def _unpack_copy(job: Job, path: Path) -> tuple[Namespace, dict[str, int]]:
             raise InvalidArgument(f"{path} is damaged at {damaged}")
         sizes = {each.filename: each.file_size for each in archive.infolist()}
         trusted = json.loads(archive.read(_TRUSTED)) if sizes.pop(_TRUSTED, 0) else []
-        fields = json.loads(archive.read(_FIELDS)) if sizes.pop(_FIELDS, 0) else []
+        field_sets = json.loads(archive.read(_FIELD_SETS)) if sizes.pop(_FIELD_SETS, 0) else []
         cells = {name: Cell.parse(unquote(name.removesuffix(".bin"))) for name in sizes}
         generations = {cell.generation for cell in cells.values()}
         namespace = job.at(Place.after(f"{job.prefix}-{uuid.uuid4().hex[:8]}/", generations))
         keys = {name: namespace.key(*cell) for name, cell in cells.items()}
         versions: dict[str, int] = {}
         try:
-            for field in dict.fromkeys([*fields, *(cell.field for cell in cells.values())]):
-                namespace.number_of(field)
+            for field in dict.fromkeys(cell.field for cell in cells.values()):
+                namespace.fields.number_of(field)
+            for field_set in field_sets:
+                namespace.field_sets.number_of(field_set)
             for each in _in_rounds(cells):
                 for names in _batches((name, sizes[name]) for name in each):
                     stored = namespace.put((keys[name], archive.read(name)) for name in names)

@@ -185,7 +185,11 @@ def read(
 def read_stamps(leased: Leased, keys: Sequence[str]) -> list[Stamp]:
     headers = [bytearray(_HEADER.size) for _ in keys]
     leased.read(keys, headers)
-    return [_unpack(bytes(header))[1] for header in headers]
+    return [*map(stamp_of, headers)]
+
+
+def stamp_of(row: bytes | bytearray) -> Stamp:
+    return _unpack(bytes(row[: _HEADER.size]))[1]
 
 
 def _assemble(raw: _arrays.Raw, rows: list[_Row | None], places: list[memoryview]) -> Any:

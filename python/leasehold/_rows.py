@@ -13,7 +13,7 @@ from leasehold import _columns
 from leasehold._errors import Error, InvalidArgument, LeaseInvalid, Unavailable
 from leasehold._leased import Leased
 from leasehold._samples import Job, Namespace
-from leasehold._stamps import Row, Stamp, is_behind, is_torn
+from leasehold._stamps import is_behind, is_torn
 
 _READ_ATTEMPTS = 8
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.001, 0.2
@@ -25,7 +25,7 @@ Records = list[dict[str, int]]
 def write(job: Job, columns: dict[str, Any], indexes: list[int], wait: float) -> int:
     """Gives the put's id, for the controller to record. `wait` bounds a contest of puts."""
     namespace = job.namespace()
-    stamp = Stamp.new(map(namespace.number_of, columns))
+    stamp = namespace.new_stamp(columns)
     samples: dict[int, dict[str, Any]] = {index: {} for index in indexes}
     for field, column in columns.items():
         if len(rows := _columns.split(column, stamp)) != len(indexes):
@@ -70,18 +70,16 @@ def _lost_rows(
         shared = [each for each in samples if {*map(is_own.get, each)} == {True, False}]
         keys = [*itertools.chain(*shared)]
         stamps = _columns.read_stamps(leased, keys)
-    rows = {key: _row(namespace, leased, key, s) for key, s in zip(keys, stamps, strict=True)}
+    rows = {
+        key: namespace.row(key, stamp, leased.leases[key].version)
+        for key, stamp in zip(keys, stamps, strict=True)
+    }
     return {
         key: sample[key]
         for sample in shared
         for key in sample
-        if any(is_behind(rows[key], rows[own]) for own in sample if rows[own].stamp.put == put)
+        if any(is_behind(rows[key], rows[own]) for own in sample if rows[own].put == put)
     }
-
-
-def _row(namespace: Namespace, leased: Leased, key: str, stamp: Stamp) -> Row:
-    version = leased.leases[key].version if namespace.orders_rows() else None
-    return Row(namespace.number_of(namespace.cell_of(key).field), stamp, version)
 
 
 def read(
@@ -128,7 +126,8 @@ def _read_once(
                 key, leased.leases[key].version
             ):
                 raise StorageKeyNotFoundError(f"{key} is not the row of the checkpoint")
-        if is_torn([_row(namespace, leased, keys[f][at], stamps[f][at]) for f in fields]):
+        found = [(keys[field][at], stamps[field][at]) for field in fields]
+        if is_torn([namespace.row(key, s, leased.leases[key].version) for key, s in found]):
             return columns, index
     return columns, None
 

@@ -8,21 +8,26 @@ that had the samples before cannot replace any row that has been put since.
     PREFIX/JOB.saving                         a checkpoint is being saved, so writes wait
     NAMESPACE/{GROUP}/INDEX[GENERATION]/FIELD one field of one sample
     NAMESPACE/fields/N                        the name of the N-th field
+    NAMESPACE/field-sets/N                    the N-th set of fields that some put wrote together
     NAMESPACE/trusted[GENERATION]             the earlier rows that are surely their samples' own
     NAMESPACE/owner                           the `home` key of the job that last moved here
     NAMESPACE/checkpointed/ID                 a checkpoint needs these samples to outlive the job
 """
 
+import functools
 import json
 import logging
+import secrets
 import uuid
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import Any, NamedTuple
 
 from leasehold._errors import InvalidArgument, Unavailable
 from leasehold._listing import ObjectInfo, scan
 from leasehold._native import Client
+from leasehold._numbering import Numbering
+from leasehold._stamps import Row, Stamp
 
 # Neighbouring samples are mostly put and read together. Larger groups would save more messages,
 # but leave a small batch of large samples to few nodes. See journal/transfer-queue.md.
@@ -72,8 +77,9 @@ class Namespace:
         self._options = options
         # Jobs spread differently.
         self._cells = f"{self.prefix}{{{zlib.crc32(self.prefix.encode()):x}-"
-        # No lock guards it: a put may wait for room here, which only a clear would make.
-        self._fields: tuple[str, ...] = ()
+        add = functools.partial(self.note, if_absent=True)
+        self.fields = Numbering(client, f"{self.prefix}fields/", add)
+        self.field_sets = Numbering(client, f"{self.prefix}field-sets/", add)
 
     def key(self, index: int, generation: str, field: str) -> str:
         return f"{self._cells}{index // _GROUP}}}/{index}{generation}/{field}"
@@ -112,15 +118,22 @@ class Namespace:
             self._trusted = json.loads(self.client.get(self.trusted_key) or "{}")
         return self._trusted.get(key.removeprefix(self.prefix)) == version
 
-    def number_of(self, field: str) -> int:
-        """Gives a field that is new to the job the next number."""
-        while field not in (fields := self._fields):
-            if field not in (fields := self.fields()):
-                self.note(self._field_key(len(fields)), field, if_absent=True)
-        return fields.index(field)
+    def new_stamp(self, fields: Collection[str]) -> Stamp:
+        """For a put. It gives each field its number, without which no clear would find it."""
+        for field in fields:
+            self.fields.number_of(field)
+        number = self.field_sets.number_of(json.dumps(sorted(fields)))
+        return Stamp(secrets.randbits(63), number + 1)
+
+    def row(self, key: str, stamp: Stamp, version: int) -> Row:
+        text = self.field_sets.text_of(stamp.field_set - 1) if stamp.field_set else "[]"
+        if text is None:
+            raise Unavailable(f"the record of the fields that were put with {key} is gone")
+        order = version if self.orders_rows() else None
+        return Row(self.cell_of(key).field, stamp.put, frozenset(json.loads(text)), order)
 
     def put(self, cells: Iterable[tuple[str, Any]]) -> list[Any]:
-        """Gives the versions. Each field must have its number, or no clear would find it."""
+        """Gives the versions."""
         return self.client.put_many(cells, **self._options)
 
     def note(self, key: str, text: str, *, if_absent: bool = False) -> None:
@@ -130,7 +143,7 @@ class Namespace:
 
     def clear(self, indexes: list[int]) -> None:
         """TransferQueue names only the fields that the samples share, so this tries them all."""
-        fields = self.fields()
+        fields = self.fields.all()
         for generation in reversed(self.place.generations):  # No older row may show through.
             self.client.remove_many(
                 [self.key(index, generation, field) for field in fields for index in indexes]
@@ -147,16 +160,6 @@ class Namespace:
             _log.warning("The samples under %s stay, as a checkpoint refers to them", self.prefix)
         else:
             self.client.remove_prefix(self.prefix)
-
-    def fields(self) -> tuple[str, ...]:
-        """In the order of their numbers."""
-        fields = self._fields
-        while (field := self.client.get(self._field_key(len(fields)))) is not None:
-            self._fields = fields = (*fields, field.decode())
-        return fields
-
-    def _field_key(self, number: int) -> str:
-        return f"{self.prefix}fields/{number}"
 
 
 class Job:

@@ -4,39 +4,34 @@ Each field of a sample is an object, and TransferQueue gives a cleared sample's 
 So a put stamps its rows, and the controller records the same id with each cell, in one step.
 """
 
-import secrets
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
-_FIELD_BITS = 56
-_STAMP = struct.Struct(f"<Q{_FIELD_BITS // 8}s")
+_SET_BYTES = 7
+_STAMP = struct.Struct(f"<Q{_SET_BYTES}s")
 SIZE = _STAMP.size
 
 
 class Stamp(NamedTuple):
-    put: int
-    fields: int  # A bit for each field that the put wrote.
+    """The rows of releases up to 0.2.0 have zeros."""
 
-    @classmethod
-    def new(cls, field_numbers: Iterable[int]) -> "Stamp":
-        return cls(secrets.randbits(63), sum({1 << (n % _FIELD_BITS) for n in field_numbers}))
+    put: int
+    field_set: int  # The job's number for the set of fields that the put wrote.
 
     @classmethod
     def unpack(cls, data: bytes) -> "Stamp":
-        put, fields = _STAMP.unpack(data)
-        return cls(put, int.from_bytes(fields, "little"))
+        put, field_set = _STAMP.unpack(data)
+        return cls(put, int.from_bytes(field_set, "little"))
 
     def pack(self) -> bytes:
-        return _STAMP.pack(self.put, self.fields.to_bytes(_FIELD_BITS // 8, "little"))
-
-    def wrote(self, field_number: int) -> bool:
-        return bool(self.fields >> (field_number % _FIELD_BITS) & 1)
+        return _STAMP.pack(self.put, self.field_set.to_bytes(_SET_BYTES, "little"))
 
 
 class Row(NamedTuple):
-    field: int
-    stamp: Stamp
+    field: str
+    put: int
+    wrote: frozenset[str]  # The fields of that put.
     version: int | None  # None if a sample's rows are not on one node, and so have no order.
 
 
@@ -45,10 +40,10 @@ def is_behind(row: Row, other: Row) -> bool:
 
     It has no claim on a row that has landed since, whose put then counts as the later one.
     """
-    if row.stamp.put == other.stamp.put or not other.stamp.wrote(row.field):
+    if row.put == other.put or row.field not in other.wrote:
         return False
     if row.version is None or other.version is None:
-        return row.stamp.wrote(other.field)
+        return other.field in row.wrote
     return row.version < other.version
 
 

@@ -334,7 +334,7 @@ def test_a_put_does_not_write_again_over_one_that_began_after_it_had_landed(cach
     def overtaken(namespace, cells):
         patch.stop()
         versions = put(namespace, cells)
-        stamp = _stamps.Stamp.new(map(namespace.number_of, later))
+        stamp = namespace.new_stamp(later)
         [key], [row] = namespace.keys("y", [0]), _columns.split(torch.tensor([2]), stamp)
         put(namespace, [(key, row)])
         return versions
@@ -350,10 +350,17 @@ def test_a_put_does_not_write_again_over_one_that_began_after_it_had_landed(cach
 def test_versions_order_a_samples_rows_only_if_groups_are_on(groups):
     client = types.SimpleNamespace(stats=lambda: [{"up": False}, {"cluster": {"groups": groups}}])
     assert _samples.Namespace(client, _samples.Place("job/"), {}).orders_rows() == groups
-    whole, one = _stamps.Stamp.new([0, 1]), _stamps.Stamp.new([1])
-    assert not _stamps.is_torn([_stamps.Row(0, whole, None), _stamps.Row(1, one, None)])
-    other = _stamps.Stamp.new([0, 1])
-    assert _stamps.is_torn([_stamps.Row(0, whole, None), _stamps.Row(1, other, None)])
+    first = _stamps.Row("x", 1, frozenset("xy"), None)
+    assert not _stamps.is_torn([first, _stamps.Row("y", 2, frozenset("y"), None)])
+    assert _stamps.is_torn([first, _stamps.Row("y", 2, frozenset("xy"), None)])
+
+
+def test_a_sample_is_whole_however_many_fields_its_job_has(cache):
+    job, fields = _samples.Job(cache, "wide", "job", {}), [f"f{i}" for i in range(130)]
+    for field in fields:
+        _rows.write(job, {field: torch.tensor([1])}, [0], 10)
+    assert _rows.read(job, fields, [0], [{}], 0) == dict.fromkeys(fields, 1)
+    job.end()
 
 
 def test_puts_that_wait_for_room_do_not_hold_up_the_clears_that_make_it(cache):

@@ -1,6 +1,7 @@
 """Run by test_transfer_queue.py. Each start of a job takes seconds, so a case tries much."""
 
 import os
+import threading
 from unittest import mock
 
 import pytest
@@ -13,7 +14,7 @@ from tensordict import NonTensorStack, TensorDict
 import leasehold
 import leasehold.transfer_queue
 import offline
-from leasehold import _checkpoints, _pause, _rows, _samples, local
+from leasehold import _checkpoints, _columns, _pause, _rows, _samples, local
 from waiting import until
 
 KEYS = ["a", "b"]
@@ -154,13 +155,38 @@ def test_a_copy_has_the_whole_of_a_put_that_was_under_way(node, tmp_path):
     job, write = tq.get_client().storage_manager._job, _checkpoints._write_archive
 
     def beside_a_put(*arguments):
-        write(*arguments)
+        stamps = write(*arguments)
         patch.stop()
         _rows.write(job, {"x": torch.tensor([7]), "odd/{name}": ["seven"]}, [0], 1)
+        return stamps
 
     patch = mock.patch.object(_checkpoints, "_write_archive", beside_a_put)
     patch.start()
     tq.save_checkpoint(tmp_path / "saved")
+    tq.load_checkpoint(tmp_path / "saved")
+    assert read(["a"]) == {"x": [7], "odd/{name}": ["seven"]}
+
+
+def test_a_copy_never_has_half_of_an_overwrite(node, tmp_path):
+    restart(node)
+    tq.kv_batch_put(KEYS, "train", DATA)
+    namespace = tq.get_client().storage_manager._job.namespace()
+    stamp = namespace.new_stamp(["x", "odd/{name}"])
+
+    def land(field, column):
+        namespace.put(zip(namespace.keys(field, [0]), _columns.split(column, stamp), strict=True))
+
+    land("x", torch.tensor([7]))
+    brief = mock.patch.object(_checkpoints, "_LANDING_TIME", 0.2)
+    with brief, pytest.raises(Exception, match="only some fields of sample 0"):
+        tq.save_checkpoint(tmp_path / "saved")
+    assert not (tmp_path / "saved").exists()
+
+    rest = threading.Timer(1, land, ["odd/{name}", ["seven"]])
+    rest.start()
+    with mock.patch.object(_checkpoints, "_LANDING_TIME", 60):
+        tq.save_checkpoint(tmp_path / "saved")
+    rest.join()
     tq.load_checkpoint(tmp_path / "saved")
     assert read(["a"]) == {"x": [7], "odd/{name}": ["seven"]}
 

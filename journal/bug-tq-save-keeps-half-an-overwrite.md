@@ -1,0 +1,15 @@
+# A checkpoint kept half of an overwrite
+
+**Found by** a model tester.
+
+**How it showed.** On a full node, an overwrite's small field landed and its large one waited for room. A save succeeded
+meanwhile, and so did the put afterwards. After the load, the sample could never be read.
+
+**Cause.** The save took two equal listings to mean that no put was under way. Its own pause held off the clears that the put needed.
+
+**Fix.** The save checks the stamps of the rows that it has copied. If a sample is torn, it waits 5 s for the rest to land,
+and then fails and names the sample. Nothing tells a waiting put from one that has failed, and the old value is gone in both cases.
+
+**Cost.** A save can fail on a full cluster, and must be made again. A torn sample that is never put again or cleared fails every save.
+
+**Test.** `test_a_copy_never_has_half_of_an_overwrite`.
