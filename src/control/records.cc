@@ -114,8 +114,13 @@ bool decode_edit(std::string_view entry, Edit& edit) {
   edit.scalars.hashing = more.hashing;
   edit.scalars.sequence_origin = more.sequence_origin;
   for (size_t i = 0; i < members; ++i) edit.members[i].value.rejoin_wait = more.rejoin_waits[i];
-  for (size_t i = 0; i < partitions; ++i)
-    edit.partitions[i].value.fallback = std::move(fallbacks[i]);
+  for (size_t i = 0; i < partitions; ++i) {
+    Partition& partition = edit.partitions[i].value;
+    partition.fallback = std::move(fallbacks[i]);
+    // For formats up to 3, which have no notes. Each layer was made along with a new term.
+    if (!partition.dormant.empty() && partition.fallback.merging == 0)
+      partition.fallback.layered_in = partition.term;
+  }
   return decoder.finished() ||
          (decode_notes<MemberNotes>(decoder, edit.members) &&
           decode_notes<PartitionNotes>(decoder, edit.partitions) && decoder.finished());

@@ -57,6 +57,23 @@ TEST(Records, AMapOfFormatOneOpensWithAMarginOnlyWhereItIsWhole) {
   EXPECT_EQ(next.partitions[1].fallback.margin, 1);
 }
 
+TEST(Records, AStandInChainOfAnEarlierReleaseIsMergedIntoTheLayerBelowIt) {
+  IdealCluster cluster = cluster_of(4);
+  Edit edit{.scalars = {.cluster = 1, .epoch = 9, .copies = 2}, .member_count = 4};
+  for (uint16_t i = 0; i < 4; ++i) edit.members.push_back({i, cluster.member(i + 1)});
+  const Partition stood_in_for{.term = 7,
+                               .chain = {{.member = 0, .since = 6}, {.member = 1, .since = 6}},
+                               .dormant = {{{.member = 2, .since = 1}, {.member = 3, .since = 1}}}};
+  for (uint16_t id = 0; id < kPartitions; ++id) edit.partitions.push_back({id, stood_in_for});
+
+  const Result<PartitionMap> old = replay({}, {{"log", wire::encode(edit)}});
+  ASSERT_TRUE(old.ok());
+  Timers timers;
+  const Situation seen{
+      .nodes = {cluster.node(1), cluster.node(2), cluster.node(3), cluster.node(4)}};
+  EXPECT_TRUE(is_giving_way(plan(*old, seen, timers).partitions[0]));
+}
+
 TEST(Records, StartsOfAnEarlierReleaseDoNotMakeUpForThoseOfThisOne) {
   const Ancestry migrated{.unrecorded_boots = 4};
   EXPECT_TRUE(migrated.continues({.incarnation = 1, .boots = 2}));

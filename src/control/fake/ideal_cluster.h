@@ -29,7 +29,7 @@ class IdealCluster {
   void kill(NodeId id) { running_.erase(id); }
   void restart(NodeId id);
   void order(NodeId id, Verb verb) { orders_.push_back({id, verb}); }
-  // As in a map that an earlier release wrote. Such layers are restored into the chain above them.
+  // As when an older layer has been lost. Such layers are restored into the chain above them.
   void forget_when_layers_were_made() {
     for (Partition& partition : map_.partitions) partition.fallback.layered_in = 0;
   }
