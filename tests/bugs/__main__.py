@@ -20,7 +20,7 @@ ROOT = Path(__file__).resolve().parents[2]
 CASES = Path(__file__).with_name("cases")
 CORES_EACH, SECONDS_EACH = 4, 400
 # How often a case may begin again because its trigger missed its moment. No verdict is retried.
-ATTEMPTS = 4
+ATTEMPTS = 10
 PREPARE = 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm && "$@"'
 
 

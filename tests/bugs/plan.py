@@ -26,10 +26,13 @@ ALONE = [
 # Open bugs that show in every run. Such a case fails the suite if it passes.
 OPEN = {
     "cluster/repair_never_ends_on_full_nodes",
+    "cluster/segment_snapshot_is_believed_with_no_other_holder",
+    "etcd/absent_member_keeps_etcd_unfilled_after_a_restart_of_all",
+    "etcd/node_alone_on_a_backup_gives_old_answers",
     "etcd/one_death_without_etcd_stops_three_nodes",
     "etcd/rebooted_machine_starts_a_rival_cluster",
-    "etcd/replaced_members_keep_etcd_unfilled_after_one_restart",
     "etcd/versions_fall_after_rebuild",
+    "etcd/writes_of_a_machine_lost_with_etcd_are_not_counted",
     "operator/client_can_write_segment_without_user_namespaces",
     "operator/cluster_whose_last_node_was_killed_cannot_start",
     "python/cancelled_aio_call_that_read_much_loses_reads",
@@ -44,8 +47,6 @@ OPEN = {
 OPEN_AND_RACING = {
     "cluster/restart_of_full_tables_evicts",
     "cluster/rolling_restart_of_full_nodes_drops_plain_objects",
-    "etcd/rebooted_machine_on_a_backup_keeps_etcd_unfilled",
-    "operator/drain_waits_for_ever_for_an_order_that_etcd_lost",
     "queue/takes_pass_over_older_items_in_a_large_cluster",
     "queue/thousands_of_waiting_takes_are_served_slowly",
 }
