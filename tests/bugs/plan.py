@@ -39,14 +39,11 @@ OPEN = {
     "queue/finished_queue_is_full_of_receipts",
     "reads/crashed_readers_lease_is_forgotten_in_a_restart",
     "store/release_after_a_restart_frees_nothing",
-    "store/restart_with_a_full_table_evicts_64_for_each_put",
     "weights/survivor_that_never_published_joins_next",
 }
 
 # Open bugs that a run may miss.
 OPEN_AND_RACING = {
-    "cluster/restart_of_full_tables_evicts",
-    "cluster/rolling_restart_of_full_nodes_drops_plain_objects",
     "queue/takes_pass_over_older_items_in_a_large_cluster",
     "queue/thousands_of_waiting_takes_are_served_slowly",
 }
