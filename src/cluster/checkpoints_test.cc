@@ -202,10 +202,21 @@ TEST_F(Checkpoints, AReturnedJoinerDropsItsOwnPutIfAbsentThatThePageRulesOut) {
   EXPECT_FALSE(entry());
 }
 
+TEST_F(Checkpoints, AFullTableNeedsNoneWhileItEvictsWhatTheOldCopyHas) {
+  adopt({1, {in_sync(0), in_sync(1)}});
+  const uint64_t slots = memory_.geometry().slots;
+  for (uint64_t i = 0; i < slots; ++i) ASSERT_EQ(put_another_key(), Status::kOk);
+  adopt(with_old_copy(2, {in_sync(0), in_sync(2)}));
+  for (uint64_t i = 0; i < slots / 2; ++i) ASSERT_EQ(put_another_key(), Status::kOk);
+  EXPECT_EQ(tombstones(), 0);
+}
+
 TEST_F(Checkpoints, AFullTableTakesEveryPutOfARepairThatWaitsForOne) {
   adopt({1, {in_sync(0), in_sync(1)}});
   const uint64_t slots = memory_.geometry().slots;
   for (uint64_t i = 0; i < slots; ++i) ASSERT_EQ(put_another_key(), Status::kOk);
+  // After a time with no margin, every victim leaves a tombstone.
+  adopt({.term = 2, .chain = {in_sync(0), in_sync(2)}, .fallback = {.old_copies = {{1, 1}}}});
   adopt(with_old_copy(2, {in_sync(0), in_sync(2)}));
   for (uint64_t i = 0; i < 8; ++i) {
     // Puts evict until their victims' tombstones are worth a checkpoint, and then only wait.

@@ -501,6 +501,50 @@ TEST_F(ReadCounts, AStoredReadWhoseReleaseWasLostCountsTowardsTheLast) {
   EXPECT_EQ(contains(), Status::kAbsent);
 }
 
+// It was cut off, and never saw the maps that listed it as down.
+class BackFromACut : public ReadCounts {
+ protected:
+  BackFromACut() {
+    store_as_last_copy({.reads = 1});
+    pass(2s);
+    adopt({2, {in_sync(1), in_sync(0)}});
+  }
+
+  void adopt_with_other_copy(bool up, uint32_t came_up) {
+    const auto map = map_with(up ? leasehold::Partition{++term_, {in_sync(1), in_sync(0)}}
+                                 : with_old_copy(++term_, {in_sync(0), joining(2, 3)}),
+                              up ? std::nullopt : std::optional<uint16_t>(1));
+    map->epoch = engine_.replica.epoch() + 1;
+    map->members[0].changed = came_up;
+    map->members[1].rejoin_wait = 1min;
+    engine_.adopt(map);
+    engine_.serve_until(kNever);
+  }
+};
+
+TEST_F(BackFromACut, ACopyWaitsForTheWordOfOneThatOutlivedIt) {
+  adopt_with_other_copy(false, 3);
+  EXPECT_EQ(contains(), Status::kUnknown);
+}
+
+TEST_F(BackFromACut, ItDoesSoTooIfTheOtherFailsJustAfterItsReturn) {
+  adopt_with_other_copy(true, 3);
+  adopt_with_other_copy(false, 3);
+  EXPECT_EQ(contains(), Status::kUnknown);
+}
+
+TEST_F(BackFromACut, ButNotOnceItHasHadTimeToHear) {
+  adopt_with_other_copy(true, 3);
+  pass(2s);
+  adopt_with_other_copy(false, 3);
+  EXPECT_EQ(contains(), Status::kOk);
+}
+
+TEST_F(BackFromACut, NorIfItWasNeverListedAsDown) {
+  adopt_with_other_copy(false, 0);
+  EXPECT_EQ(contains(), Status::kOk);
+}
+
 TEST_F(ReadCounts, TheNextProcessTellsOfALastReadThatNoCopyHadHeardOf) {
   store_as_last_copy({.reads = 1});
   read();

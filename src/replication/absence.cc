@@ -45,6 +45,19 @@ void note_presence(const Locked& any) {
   if (paused || !was_member || !absence.is_member) come_back(any);
 }
 
+// A node may miss the maps that list it as down.
+void note_time_down(Partition& partition, const Role& was, Version newest, Time now) {
+  const Role& role = partition.role;
+  if (was.up_since && was.up_since != role.up_since) {
+    partition.inherited = newest;
+    partition.vouched_for = false;
+    partition.catches_up_by = kNever;
+  }
+  if (role.up_since) partition.catches_up_by = std::min(partition.catches_up_by, now + kDoubtFor);
+  const bool was_whole = was.reads() && was.enough_copies && !was.may_fall_back;
+  partition.vouched_for |= role.joining() || (was_whole && now >= partition.catches_up_by);
+}
+
 Verdict doubt_about(const Locked& at, store::Object object) {
   if (!object.counted() || at.replica.alone()) return std::nullopt;
   const Peers witnesses = witnesses_of(at, object.version());

@@ -93,8 +93,9 @@ struct Partition {
   Term head_since = 0;  // This process has been the head in that term and in each one since.
   // From then on, no head has admitted a write in a term before this copy's `since`.
   Time followed_from = kNever;
-  Version inherited = 0;     // The newest that an earlier process left here.
-  bool vouched_for = false;  // This process has joined a chain, or has been in a whole one.
+  Version inherited = 0;     // The newest that was here when the node was last down.
+  bool vouched_for = false;  // It has since joined a chain, or has been in a whole one
+  Time catches_up_by{0};     // until then, when it had heard of the reads that it missed.
   std::optional<std::vector<Version>> last_reads;  // From the write log, while it is an old copy.
   Continuity continuity;
   Fence fence;

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "control/timing.h"
+#include "replication/absence.h"
 #include "replication/continuity.h"
 #include "replication/read_counts.h"
 
@@ -224,8 +225,7 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   const Role& now = partition.role;
   if (now.term != was.term && (was.duty != Duty::kHead || now.term != was.term + 1))
     partition.head_since = now.term;
-  partition.vouched_for |=
-      now.joining() || (now.reads() && now.enough_copies && !now.may_fall_back);
+  note_time_down(partition, was, store_.state().partitions[id].last_version, shard.now());
   if (now.reads() || now.since == 0) partition.last_reads.reset();
   partition.followed_from = followed_from(was, now, partition.followed_from, shard.now());
   store::PartitionState& state = store_.state().partitions[id];

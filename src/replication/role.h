@@ -50,6 +50,7 @@ struct Role {
   Term term = 0;
   Term since = 0;  // 0 if it holds nothing.
   Term base = 0;   // It keeps data from this term on. Below `since` only if it has `returned`.
+  std::optional<uint32_t> up_since;  // The epoch in which the node came up, unless it is down.
   Holding holding = Holding::kNothing;
   Duty duty = Duty::kNone;
   OldCopies old_copies = OldCopies::kNone;

@@ -26,7 +26,14 @@ std::array<std::span<std::byte>, 4> sealed_parts(Object entry, uint64_t record_s
 
 }  // namespace
 
-void Mender::mend(Object entry, size_t index) {
+std::string_view Mender::take_damaged(Object entry, std::optional<size_t> index) {
+  if (!beyond_mending_.contains(entry.id()) && mend(entry)) return entry.key();
+  std::optional<size_t>& known = beyond_mending_[entry.id()];
+  if (index) known = index;
+  return table_.apparent_record_size(entry) > 0 ? entry.key() : std::string_view();
+}
+
+bool Mender::mend(Object entry) {
   const uint64_t record_size = table_.apparent_record_size(entry);
   uint64_t tries = std::max<uint64_t>(kMostBytesSummed / (record_size + 1), 8 * sizeof(Slot));
   std::vector<Bit> cures;
@@ -51,14 +58,14 @@ void Mender::mend(Object entry, size_t index) {
     cures[0].flip();
     spdlog::warn("a bit of the record of '{}' had flipped in memory, and is mended",
                  printable(entry.key()));
-    return;
+    return true;
   }
-  beyond_mending_[entry.id()] = index;
   ++counters_[kDamagedValues];
   spdlog::error(
       "the record of the object at offset {} is damaged beyond mending. It is LOST unless another "
       "node has it, and repair does not end while one may: stop this node, and wipe its segment",
       table_.stamp_offset(entry.id()));
+  return false;
 }
 
 bool Mender::matches_bytes(Object entry) const {

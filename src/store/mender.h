@@ -8,6 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
+#include <optional>
 
 #include "store/counters.h"
 #include "store/table.h"
@@ -20,22 +21,24 @@ class Mender {
   Mender(const Table& table, Counters& counters, std::function<bool(Object)> is_indexed)
       : table_(table), counters_(counters), is_indexed_(std::move(is_indexed)) {}
 
-  // Call before relying on an entry for more than a reader checks. `index` is the one that keeps
-  // it.
-  void check(Object entry, size_t index) {
-    if (!table_.intact(entry) && !beyond_mending_.contains(entry.id())) mend(entry, index);
+  // Call before reading an entry that has lain in memory. `index` is the one that keeps it. Gives
+  // its key, or an empty one if there is no telling where that lies.
+  std::string_view check(Object entry, std::optional<size_t> index = {}) {
+    return table_.intact(entry) ? entry.key() : take_damaged(entry, index);
   }
   // Whether that index still has an entry that could not be mended.
   bool has_damage(size_t index);
 
  private:
-  void mend(Object entry, size_t index);
+  std::string_view take_damaged(Object entry, std::optional<size_t> index);
+  bool mend(Object entry);
   bool matches_bytes(Object entry) const;
 
   const Table& table_;
   Counters& counters_;
   std::function<bool(Object)> is_indexed_;
-  absl::flat_hash_map<uint32_t, size_t> beyond_mending_;  // The index of each such slot.
+  // The index of each such slot, once that is known.
+  absl::flat_hash_map<uint32_t, std::optional<size_t>> beyond_mending_;
 };
 
 }  // namespace leasehold::store

@@ -46,6 +46,24 @@ TEST_F(Mending, AScanPutsRightAnyOneBitThatTheSealCovers) {
   EXPECT_EQ(store_.count(kDamagedValues), 0U);
 }
 
+TEST_F(Mending, ALookupAReleaseAndAPrefixActOnNoFlippedBit) {
+  const uint32_t stamp = entry_.slot().stamp;
+  const std::vector<std::function<bool(Shard&)>> uses{
+      [&](Shard& shard) { return shard.readable(shard.find(key_)); },
+      [&](Shard& shard) { return shard.readable(shard.holder_of(entry_.id(), stamp)); },
+      [&](Shard& shard) { return shard.partitions_with(key_.text).any(); }};
+  for (const std::span<char> part : {slot_.subspan(4, 12), slot_.last(4), record_}) {
+    const std::string good(part.begin(), part.end());
+    for (size_t bit = 0; bit < 8 * part.size(); ++bit) {
+      for (const auto& use : uses) {
+        part[bit / 8] = static_cast<char>(part[bit / 8] ^ 1 << bit % 8);
+        ASSERT_TRUE(use(Guard(*store_).lock(shard_))) << bit << " of " << part.size();
+        ASSERT_EQ(std::string(part.begin(), part.end()), good) << bit << " of " << part.size();
+      }
+    }
+  }
+}
+
 TEST_F(Mending, AKeyWithAFlippedBitIsStillFound) {
   record_[2] ^= 4;
   EXPECT_TRUE(store_.read(store_.find(key_.text)) == value_);

@@ -128,6 +128,8 @@ class Object {
   uint64_t size() const { return uint64_t{slot_->size_high} << 32 | slot_->size_low; }
   bool has(uint8_t flag) const { return (slot_->flags & flag) != 0; }
   bool counted() const { return has(kHasTerms) && terms().reads > 0; }
+  // Unlike the state, it is not true of an object with a flipped bit.
+  bool is_vacant() const { return seal() == seal_of(State::kFree); }
   bool is_plain() const { return !has(kKeep) && !counted(); }
   bool holds_bytes() const { return state() != State::kFree && state() != State::kTombstone; }
 

@@ -16,7 +16,8 @@ void for_each_bit(uint64_t bits, Visit visit) {
 
 }  // namespace
 
-PrefixIndex::PrefixIndex(const Table& table) : table_(table), buckets_(1) {
+PrefixIndex::PrefixIndex(const Table& table, Mender& mender)
+    : table_(table), mender_(mender), buckets_(1) {
   ranges_.emplace(Bound(""), 0);
 }
 
@@ -45,10 +46,9 @@ void PrefixIndex::move(uint32_t from, int entry, uint32_t to) {
 
 void PrefixIndex::split(uint32_t bucket) {
   std::array<std::pair<std::string_view, int>, kEntries> keys;
-  for (int entry = 0; entry < std::ssize(keys); ++entry) {
+  for (const uint32_t id : buckets_[bucket].ids) prefetch_to_read(table_.at(id).record());
+  for (int entry = 0; entry < std::ssize(keys); ++entry)
     keys[entry] = {key_of(buckets_[bucket].ids[entry]), entry};
-    prefetch_to_read(keys[entry].first.data());
-  }
   const auto by_key = [](const auto& a, const auto& b) { return a.first < b.first; };
   auto* const middle = keys.begin() + kEntries / 2;
   std::nth_element(keys.begin(), middle, keys.end(), by_key);

@@ -16,7 +16,7 @@
 #include <bitset>
 #include <vector>
 
-#include "store/table.h"
+#include "store/mender.h"
 
 namespace leasehold::store {
 
@@ -27,7 +27,7 @@ class PrefixIndex {
  public:
   using Partitions = std::bitset<kOwnPartitions>;
 
-  explicit PrefixIndex(const Table& table);
+  PrefixIndex(const Table& table, Mender& mender);
 
   // No two objects may have the same key.
   void insert(Object object, size_t partition);
@@ -74,13 +74,14 @@ class PrefixIndex {
   Ranges::const_iterator range_of(std::string_view key) const {
     return std::prev(ranges_.upper_bound(key));
   }
-  std::string_view key_of(uint32_t id) const { return table_.at(id).key(); }
+  std::string_view key_of(uint32_t id) const { return mender_.check(table_.at(id)); }
   void add(uint32_t bucket, uint32_t id, uint8_t partition);
   void move(uint32_t from, int entry, uint32_t to);
   void split(uint32_t bucket);
   bool merge_with_previous(Ranges::const_iterator range);
 
   const Table& table_;
+  Mender& mender_;
   uint32_t skipped_ = 0;  // Slots below this are left out.
   Ranges ranges_;
   std::vector<Bucket> buckets_;

@@ -90,12 +90,15 @@ TEST(PrefixIndex, StaysUnder24BytesAnObjectWhileKeysComeAndGo) {
   for (const bool in_order : {true, false}) {
     segment::PrivateMemory memory(segment::Geometry::for_memory(kGiB, 0));
     Table table(memory, 0);
-    PrefixIndex index(table);
+    Counters counters{};
+    Mender mender(table, counters, {});
+    PrefixIndex index(table, mender);
     std::mt19937_64 random(1);
     std::vector<Object> live;
     for (uint64_t i = 0; i < uint64_t{10} * kLive; ++i) {
       const std::string key = fmt::format("rollout/{:016x}", in_order ? i : random());
-      index.insert(live.emplace_back(table.create({.key = key}, 0, {})), 0);
+      live.emplace_back(table.create({.key = key}, 0, {})).set_state(State::kLive);
+      index.insert(live.back(), 0);
       if (live.size() <= kLive) continue;
       std::swap(live[random() % live.size()], live.back());
       index.erase(live.back());

@@ -32,9 +32,7 @@ Object Shard::find(const Key& key, bool mirror) const {
   const auto id = indexes_[index].find(position_of(key.hash), [&](uint32_t slot) {
     const Object object = table_.at(slot);
     places_.prefetch_neighbours(object);  // It is about to move, if it is the one.
-    if (object.key() == key.text) return true;
-    mender_.check(object, index);
-    return object.key() == key.text;
+    return mender_.check(object, index) == key.text;
   });
   return id ? table_.at(*id) : Object{};
 }
@@ -67,8 +65,7 @@ uint64_t Shard::scan(PartitionId partition, std::string_view prefix, uint64_t fr
   if (!ids) return scan(partition, from, count, entries);
   std::vector<std::pair<uint32_t, uint32_t>> matches;  // (position, slot)
   for (const uint32_t id : *ids) {
-    mender_.check(table_.at(id), own);
-    const uint32_t position = position_of(hash_bytes(table_.at(id).key()));
+    const uint32_t position = position_of(hash_bytes(mender_.check(table_.at(id), own)));
     if (position >= from) matches.emplace_back(position, id);
   }
   uint64_t next = kEndPosition;
@@ -135,8 +132,8 @@ void Shard::add_to_index(const Key& key, Object entry) {
 }
 
 void Shard::publish(const Key& key, Object staged) {
+  mender_.check(staged);
   if (const Object old = find(key, staged.has(kMirror))) {
-    mender_.check(old, kOwnPartitions);
     options_.newcomers->note_replacing(old, staged);
     retire(old, key.hash, false);
   }
@@ -147,6 +144,7 @@ void Shard::publish(const Key& key, Object staged) {
 }
 
 void Shard::abandon(const Key& key, Object staged, uint64_t id) {
+  mender_.check(staged);
   log_.take_back(partition_of(key.hash), id, staged);
   staged.set_state(State::kFree);
   free_bytes(staged);
@@ -156,7 +154,6 @@ void Shard::abandon(const Key& key, Object staged, uint64_t id) {
 bool Shard::remove(const Key& key, Version version, uint64_t id) {
   const bool leave_tombstone = tombstones_[index_of(key.hash, false)];
   Object entry = find(key);
-  if (entry) mender_.check(entry, index_of(key.hash, false));
   if (!entry && leave_tombstone) {
     entry = create({.key = key.text, .version = version}, 0, {},
                    is_page_key(key.text) ? Need::kUrgent : Need::kTombstone);
@@ -201,12 +198,12 @@ bool Shard::leaves_tombstone(Object value, uint64_t hash) const {
 }
 
 void Shard::retire_value(Object entry) {
-  mender_.check(entry, kOwnPartitions);
   const uint64_t hash = hash_key(entry.key());
   retire(entry, hash, leaves_tombstone(entry, hash));
 }
 
 void Shard::pin(Object object, bool pinned) {
+  mender_.check(object);
   object.slot().pinned = pinned ? 1 : 0;
   refile(object);
 }
@@ -274,9 +271,10 @@ uint64_t Shard::grant(Object object, uint32_t count) {
 Object Shard::holder_of(uint32_t id, uint32_t generation) const {
   if (id >= table_.slots_used()) return {};
   const Object object = table_.at(id);
-  return object.holds_bytes() && object.slot().stamp.load(std::memory_order_relaxed) == generation
-             ? object
-             : Object{};
+  if (object.slot().stamp.load(std::memory_order_relaxed) != generation || object.is_vacant())
+    return {};
+  mender_.check(object);
+  return object.holds_bytes() ? object : Object{};
 }
 
 lease::Released Shard::drop_holder(Object object, uint64_t sequence) {
@@ -360,6 +358,7 @@ bool Shard::expire() {
       index_recovered();
       return false;
     }
+    mender_.check(object);
     refile(object);
   }
   return true;

@@ -191,7 +191,7 @@ class Shard {
   uint64_t all_tombstones_ = 0;
   uint64_t pages_ = 0;
   std::array<Index, kOwnPartitions + 1> indexes_;  // The last is for mirrors.
-  PrefixIndex by_prefix_{table_};
+  PrefixIndex by_prefix_{table_, mender_};
 };
 
 }  // namespace leasehold::store

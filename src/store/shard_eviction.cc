@@ -33,6 +33,7 @@ Object Shard::create(const Description& description, uint64_t size, std::span<co
     if (may && bytes_at_first - table_.record_bytes() >= kScatteredRecords * record) break;
     const Place queue = queue_for_slot();
     const Object oldest = places_.front(queue);
+    if (oldest && spared_.any()) mender_.check(oldest);
     if (oldest && spared_.any() && spared_[index_of(hash_key(oldest.key()), oldest.has(kMirror))]) {
       refile(oldest);
     } else if (!evict(queue)) {
@@ -66,8 +67,9 @@ bool Shard::evict_neighbours(uint64_t record) {
   std::vector<Object> near;
   for (uint32_t id = 0; id < table_.slots_used(); ++id) {
     const Object object = table_.at(id);
-    if (object.state() != State::kFree && start(object) >= from && start(object) < to)
-      near.push_back(object);
+    if (object.is_vacant() || start(object) < from || start(object) >= to) continue;
+    mender_.check(object);
+    if (start(object) >= from && start(object) < to) near.push_back(object);
   }
   std::ranges::sort(near, {}, start);
   std::vector<Object> run;
@@ -105,6 +107,7 @@ std::optional<Victim> Shard::evict(Place queue, QueueTime newest) {
   const Object front = places_.front(queue);
   if (!front || places_.queued_at(front) > newest) return std::nullopt;
   places_.prefetch_neighbours(front);
+  mender_.check(front);
   const Victim victim{start_of(front), front.size(), full_queue_time(now_)};
   evict(front);
   return victim;

@@ -77,6 +77,7 @@ void Shard::index_recovered() {
     const std::optional<uint32_t> id = by_prefix_.next_skipped();
     if (!id) return;
     const Object object = table_.at(*id);
+    if (!object.is_vacant()) mender_.check(object);
     if (object.state() == State::kLive && !object.has(kMirror))
       by_prefix_.insert(object, index_of(hash_key(object.key()), false));
   }
