@@ -72,7 +72,9 @@ control::Report Engine::report() {
 
 void Engine::tick(Context& context) {
   const Time now = tick_clock_.now();
-  repair_.refill(now - std::exchange(last_tick_, now));
+  const Duration elapsed = now - std::exchange(last_tick_, now);
+  repair_.refill(elapsed);
+  rooms.set_repair_wants(replica.repair_room().wanted(elapsed));
   replica.advance_ticks();
   replica.store().expire();
   rooms.evict_for_waiter(context.evictor);

@@ -30,7 +30,7 @@ void RoomQueue::recount() {
 }
 
 std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id, uint64_t size,
-                                           const Retention& retention) {
+                                           const Retention& retention, bool repairs) {
   if (holding_ > 0) {
     const Lock lock(mutex_);
     std::optional<Landing> landing =
@@ -40,14 +40,32 @@ std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id,
     if (landing) return std::move(landing->room);
   }
   // Outside the lock, `waiting_` also counts a request that is about to be served.
-  if (waiting_ > 0) {
+  const bool shared = repair_wants_ > 0;
+  if (waiting_ > 0 || shared) {
     const Lock lock(mutex_);
     serve_locked(evictor);
-    if (size > 0 && !may_pass(queue_.end(), size, obstacle_of(retention))) return std::nullopt;
+    const uint64_t more = size - (repairs ? std::min(size, set_aside_) : 0);
+    if (more > 0 && !may_pass(queue_.end(), more, obstacle_of(retention))) return std::nullopt;
   }
   std::optional<store::Room> room = store_.reserve(size, evictor);
   if (room) repay(evictor, store::footprint(size));
+  if (room && shared) {
+    const Lock lock(mutex_);
+    note_taken(size, repairs);
+  }
   return room;
+}
+
+void RoomQueue::set_repair_wants(uint64_t bytes) {
+  if (repair_wants_.exchange(bytes) == bytes) return;
+  const Lock lock(mutex_);
+  set_aside_ = std::min(set_aside_, bytes);
+}
+
+void RoomQueue::note_taken(uint64_t size, bool repairs) {
+  const uint64_t bytes = store::footprint(size);
+  set_aside_ = repairs ? set_aside_ - std::min(set_aside_, bytes)
+                       : std::min<uint64_t>(set_aside_ + bytes, repair_wants_);
 }
 
 // A victim may be far larger than the put, and then pays for later puts too.
@@ -63,8 +81,8 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
   if (request.only_ask) return answer_question(request, waiter);
   // Evicting for a large put takes milliseconds. Where room is plentiful, no one need wait for it,
   // unless they take most of what it frees. It then joins the queue, which holds them back.
-  const bool plenty =
-      waiting_ == 0 && request.size < store_.usage().evictable / kPlenty && !holds(request.id);
+  const bool plenty = waiting_ == 0 && repair_wants_ == 0 &&
+                      request.size < store_.usage().evictable / kPlenty && !holds(request.id);
   store::Effort effort{.victims = kOwnVictims, .bytes = kMostEvicted * request.size};
   std::optional<store::Room> room =
       plenty ? store_.reserve(request.size, evictor, effort) : std::nullopt;
@@ -193,6 +211,10 @@ void RoomQueue::serve(store::Evictor& evictor) {
 }
 
 bool RoomQueue::may_pass(std::list<Request>::iterator end, uint64_t size, Obstacle becomes) {
+  if (repair_wants_ > 0) {
+    size += set_aside_;
+    if (store::footprint(size) > open_room(store_).back()) return false;
+  }
   const Time now = clock_.now();
   auto earlier = queue_.begin();
   for (size_t asked = 0; earlier != end && asked < kClaims; ++earlier, ++asked) {
@@ -218,6 +240,7 @@ bool RoomQueue::try_to_serve(store::Evictor& evictor, std::list<Request>::iterat
 
 bool RoomQueue::conclude(Request& request, std::optional<store::Room> room, store::Effort effort) {
   if (room) {
+    note_taken(request.size, false);
     grant(request.id, std::move(*room), request.waiter.outlet);
     if (!request.answered) request.waiter.reply(wire::Status::kOk);
     return true;

@@ -1,5 +1,6 @@
 // Gives out room. Puts that wait are served in order, and any put may pass them if it leaves what
-// they have claimed. No shard may be locked by the caller.
+// they have claimed. Repair does not wait here, so what it wants is set aside: a byte for each that
+// puts take. No shard may be locked by the caller.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -31,9 +32,12 @@ class RoomQueue {
   RoomQueue(store::Store& store, const Clock& clock, Duration hold)
       : store_(store), clock_(clock), hold_(hold) {}
 
-  // The room reserved for write `id`, or else new room.
+  // The room reserved for write `id`, or else new room. One that `repairs` may use what is set
+  // aside.
   std::optional<store::Room> take(store::Evictor& evictor, uint64_t id, uint64_t size,
-                                  const Retention& retention = {});
+                                  const Retention& retention = {}, bool repairs = false);
+  // No more than this is set aside.
+  void set_repair_wants(uint64_t bytes);
   void reserve(store::Evictor& evictor, const wire::Reserve& request, Waiter waiter);
   void cancel(uint64_t id);
   bool holds(uint64_t id);
@@ -94,7 +98,9 @@ class RoomQueue {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void grant(uint64_t id, store::Room room, const std::shared_ptr<Outlet>& outlet)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // Whether the claims of those that wait before `end` leave room for a put.
+  void note_taken(uint64_t size, bool repairs) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Whether what is set aside, and the claims of those that wait before `end`, leave room for a
+  // put.
   bool may_pass(std::list<Request>::iterator end, uint64_t size, Obstacle becomes)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Serves it and says so, if it fits and may pass those before it.
@@ -121,9 +127,11 @@ class RoomQueue {
   uint64_t requests_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t reach_ ABSL_GUARDED_BY(mutex_) = kClaims;  // How many the next serve() may pass over.
   absl::flat_hash_map<uint64_t, Reservation> reserved_ ABSL_GUARDED_BY(mutex_);
+  uint64_t set_aside_ ABSL_GUARDED_BY(mutex_) = 0;
   // The two sizes, so that the usual case takes no lock.
   alignas(kCacheLine) std::atomic<size_t> waiting_{0};
   std::atomic<size_t> holding_{0};
+  std::atomic<uint64_t> repair_wants_{0};
   // The size that the timer evicts for, if any. Other puts must not live on what it frees.
   std::atomic<uint64_t> evicting_for_{0};
   std::atomic<int64_t> debt_{0};  // What they have taken in this step, less what they have evicted.

@@ -79,6 +79,29 @@ TEST_F(Waiters, OneThatNothingMakesRoomForHoldsUpNobody) {
   EXPECT_FALSE(hopeless->status);
 }
 
+TEST_F(Waiters, ShareWhatIsFreedWithARepairThatWantsRoom) {
+  fill(kAll, {.reads = 1});
+  rooms_.set_repair_wants(kLarge);
+  std::vector<std::shared_ptr<Answer>> answers;
+  for (uint64_t id = 1; id <= 100; ++id) answers.push_back(reserve(id, kSmall));
+  const auto served = [&] {
+    return std::ranges::count_if(answers,
+                                 [](const auto& each) { return each->status.has_value(); });
+  };
+  for (int i = 0; i < 60; ++i) remove(std::to_string(i));
+  EXPECT_EQ(served(), 30);
+  EXPECT_FALSE(put("new"));
+  for (int i = 60; i < 80; ++i) remove(std::to_string(i));
+  EXPECT_EQ(served(), 48);
+  const std::optional<store::Room> copy = rooms_.take(evictor_, 0, kLarge, {.keep = true}, true);
+  EXPECT_TRUE(copy);
+
+  for (int i = 80; i < 90; ++i) remove(std::to_string(i));
+  rooms_.set_repair_wants(0);
+  rooms_.serve(evictor_);
+  EXPECT_EQ(served(), 58);
+}
+
 TEST_F(Waiters, OneThatAsksAgainKeepsItsPlaceAndOneThatDoesNotLosesIt) {
   fill(kAll, {.keep = true});
   for (const uint64_t id : {1, 2, 3}) reserve(id, kSmall);

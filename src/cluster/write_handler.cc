@@ -77,7 +77,8 @@ void WriteHandler::on_operation(Context& context, uint32_t id, Operation op) {
   upload.in_pieces = upload.op.origin == Origin::kClient && upload.op.size > engine_.piece_size &&
                      engine_.rooms.holds(upload.op.id);
   upload.room =
-      engine_.rooms.take(context.evictor, upload.op.id, upload.op.size, upload.op.retention);
+      engine_.rooms.take(context.evictor, upload.op.id, upload.op.size, upload.op.retention,
+                         replication::may_have_been_stored(upload.op));
 }
 
 void WriteHandler::submit(Context& context, Upload upload) {

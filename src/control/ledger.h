@@ -42,7 +42,8 @@ class Ledger {
   double head_excess(MemberIndex member) const {
     return tallies_[member].heads - shares_.target[member] / draft_.map.copies;
   }
-  bool can_receive(MemberIndex member) const { return tallies_[member].incoming < move_limit_; }
+  int incoming(MemberIndex member) const { return tallies_[member].incoming; }
+  bool can_receive(MemberIndex member) const { return incoming(member) < move_limit_; }
   // One that holds several shares, because most of the cluster came after it, sheds them faster.
   bool can_give(MemberIndex member) const {
     const double surplus = takes_copies(member) ? excess(member) - shares_.target[member] : 0;

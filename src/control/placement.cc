@@ -149,8 +149,14 @@ void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
   const bool returned = partition.fallback.find(joiner) != nullptr;
   auto other = optional ? std::nullopt
                         : ledger.pick_old(id, returned ? Fit::kGood : Fit::kEvenIfFull, joiner);
-  if (!optional && !other) other = ledger.pick(id, Fit::kGood, joiner);
-  if (!optional && !other) return;
+  if (!optional && !other) {
+    other = ledger.pick(id, Fit::kGood, joiner);
+    // If every member is full, each makes room at its own pace. The last to say so must not be left
+    // with all of the repair.
+    if (!other || (ledger.incoming(*other) >= ledger.incoming(joiner) &&
+                   ledger.excess(*other) >= ledger.excess(joiner)))
+      return;
+  }
   LH_PROBE("control.full_joiner_dropped");
   drop_joiner(draft, ledger, id, full);
   if (other) ledger.append(id, *other, CopyState::kJoining);

@@ -589,6 +589,23 @@ TEST(Planner, RepairAvoidsAFullNodeOrSaysThatItIsStuck) {
   EXPECT_TRUE(is_whole(cluster.map()));
 }
 
+// A full node makes room for repair only as fast as its own objects are read.
+TEST(Planner, RepairStaysSpreadOverNodesThatAreAllFull) {
+  IdealCluster cluster = cluster_of(20);
+  cluster.kill(1);
+  while (cluster.load(1) > 0) cluster.step();
+  for (NodeId id = 2; id <= 20; ++id) {  // They say so one by one.
+    cluster.full.insert(id);
+    cluster.deaf.insert(id);
+  }
+  const int share = kPartitions * 2 / 19;
+  for (NodeId id = 2; id <= 40; ++id) {
+    cluster.deaf.erase(id);
+    cluster.step(2s);
+    ASSERT_LE(std::ranges::max(cluster.loads()), share + 10) << id;
+  }
+}
+
 TEST(Planner, RandomHistoriesEndWholeAndEvenWithNothingLost) {
   for (uint64_t seed = 1; seed <= 12; ++seed) {
     SCOPED_TRACE(seed);

@@ -148,6 +148,13 @@ void log_changes(const PartitionMap& from, const PartitionMap& to) {
         "epoch {}: {} partitions have no old copies to fall back on until they are repaired",
         to.epoch, exposed);
   }
+  const auto stuck = std::ranges::count_if(to.partitions, &Partition::no_room);
+  if (stuck > 0 && std::ranges::none_of(from.partitions, &Partition::no_room)) {
+    spdlog::warn(
+        "epoch {}: repair has no room for {} partitions, and new nodes are not ready until it has; "
+        "if this lasts, add a node or remove kept objects",
+        to.epoch, stuck);
+  }
   if (to.lost_partitions > from.lost_partitions) {
     spdlog::error(
         "epoch {}: DATA LOST: every copy of {} partitions is gone; their old keys now miss",

@@ -205,12 +205,11 @@ uint64_t Replica::kept_bytes() const {
   return std::max(usage.kept, usage.until_removed);
 }
 
-// A node that is taking its own share back may need all its room, as it did before.
-bool Replica::has_room_for_fill(const Locked& at, uint64_t size) const {
+bool Replica::has_room_for_fill(const Locked& at, uint64_t size) {
   if (catching_up_) return true;
   return at.shard.kept_share_of_table() < kRepairCeiling &&
-         static_cast<double>(kept_bytes() + size) <=
-             kRepairCeiling * static_cast<double>(store_.capacity());
+         (kept_bytes() + size + headroom() <= store_.capacity() ||
+          repair_room_.beyond(headroom()) > 0);
 }
 
 // What is in flight is not touched here. The chain's pump() sends it again or settles it.

@@ -8,6 +8,7 @@
 #include "replication/count_books.h"
 #include "replication/partition.h"
 #include "replication/pending_index.h"
+#include "replication/repair_room.h"
 #include "replication/watchers.h"
 #include "wire/map_changes.h"
 
@@ -125,7 +126,14 @@ class Replica {
   bool has_room_for_lone_page(const Locked& at) const;
   uint64_t kept_bytes() const;
   // Whether a fill may bring a value that cannot be evicted, and still leave room for puts.
-  bool has_room_for_fill(const Locked& at, uint64_t size) const;
+  bool has_room_for_fill(const Locked& at, uint64_t size);
+  // What a fill must leave to puts. A node that is taking its own share back may need all its room,
+  // as it did before.
+  uint64_t headroom() const {
+    const auto memory = static_cast<double>(store_.capacity());
+    return catching_up_ ? 0 : static_cast<uint64_t>((1 - kRepairCeiling) * memory);
+  }
+  RepairRoom& repair_room() { return repair_room_; }
   void advance_ticks();
 
   Version next_version(const Locked& at);
@@ -178,6 +186,7 @@ class Replica {
   bool alone_;
   std::vector<Partition> partitions_;
   std::array<ShardExtras, store::kShards> extras_;
+  RepairRoom repair_room_{store_};
 
   Mutex clock_mutex_;
   ForwardTime tick_clock_ ABSL_GUARDED_BY(clock_mutex_);

@@ -126,7 +126,11 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
     if (const Verdict verdict = check_absence(at, pending.key())) return verdict;
   }
   if (const Verdict verdict = admit_key(at, pending)) return verdict;
-  if (!upload.room) return without_room(at, pending);
+  if (!upload.room) {
+    if (may_have_been_stored(op) && !is_evictable(op.retention))
+      at.replica.repair_room().ask(op.size, op.origin == Origin::kFill ? at.replica.headroom() : 0);
+    return without_room(at, pending);
+  }
   if (op.damaged) upload.chunker.spoil();
   const lease::Timing& timing = at.replica.store().options().timing;
   // No checkpoint passes a value that is in doubt, and some copy may lack.
@@ -182,6 +186,7 @@ void publish(const Locked& at, const Pending& pending) {
   // The last copy serves a value before the others have published it.
   const bool consumed = has_had_its_reads(pending.object);
   const bool is_void = at.is_void(pending.object);
+  if (pending.origin == Origin::kFill) at.replica.store().newcomers().note_copy(pending.object);
   at.shard.publish(key, pending.object);
   at.shard.backdate(pending.object, pending.op.idle);
   at.extras.watchers.wake(pending.hash);

@@ -9,7 +9,8 @@ void Newcomers::note(Object object, Event event) {
   const auto found = entries_.find(&object.slot());
   if (found == entries_.end()) return;
   const uint64_t bytes = event == Event::kLeft ? 0 : footprint(object.size());
-  const Held held{object.counted() ? 0 : bytes, object.place() == Place::kKept ? bytes : 0};
+  const Held held{object.counted() ? 0 : bytes, object.place() == Place::kKept ? bytes : 0,
+                  object.has(kHasTerms) ? bytes : 0};
   Held change = held;
   change.add(std::exchange(found->second.held, held), -1);
   if (const auto next = watches_.upper_bound(found->second.watch); next != watches_.begin()) {
@@ -22,7 +23,7 @@ void Newcomers::note(Object object, Event event) {
 void Newcomers::inherit(Object old, Object next) {
   const Lock lock(mutex_);
   if (watches_.empty()) return;
-  const auto found = entries_.find(&old.slot());
+  const auto found = old ? entries_.find(&old.slot()) : entries_.end();
   const uint64_t watch = found != entries_.end() ? found->second.watch : 0;
   entries_[&next.slot()] = {watch, {}};
 }

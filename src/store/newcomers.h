@@ -16,10 +16,12 @@ class Newcomers {
   struct Held {
     uint64_t until_removed = 0;
     uint64_t kept = 0;
+    uint64_t passing = 0;  // They go by themselves: they have `reads` or a `ttl`, or are items.
 
     void add(const Held& other, int sign) {
       until_removed += sign * other.until_removed;
       kept += sign * other.kept;
+      passing += sign * other.passing;
     }
   };
 
@@ -38,13 +40,17 @@ class Newcomers {
     uint64_t number_;
   };
 
-  // The object's shard is locked for these three.
+  // The object's shard is locked for these four.
   void note_live(Object object, bool live) {
     if (is_watched(object)) note(object, live ? Event::kCame : Event::kLeft);
   }
   // Call before either changes. An overwrite frees nothing, so the new value is as old as the last.
   void note_replacing(Object old, Object next) {
     if (old.state() == State::kLive && is_watched(old) && is_watched(next)) inherit(old, next);
+  }
+  // Call before it is live. It is another copy of an object that came earlier.
+  void note_copy(Object object) {
+    if (is_watched(object)) inherit({}, object);
   }
   void note_moved(Object object) {
     if (is_watched(object)) note(object, Event::kMoved);

@@ -1,0 +1,37 @@
+# On full nodes, repair never ended
+
+**Found by** earlier models, as a repair that stops at 90%. A model then ran it in the main job's shape, which was worse than the note.
+
+**How it showed.** Kept objects took 30% of six nodes. Writers with `wait=` filled the rest with `reads=1` objects or queue items, and a slower reader
+freed them. One node was lost. After 50 s, 874 partitions still had one copy, though their copies would have taken 6% of the others. With an empty
+replacement 20 stayed so, and it was never ready.
+
+**Cause.** There were three.
+
+- The 90% counted rollouts, and writers that wait keep a node at 100%.
+- Room that was freed went to those writers at once. Repair tries once a second.
+- A copy that had no room moved to any member that had not yet said that it was full. So the last one to say so was left with most of the repair.
+
+**Fix.** Once a repair is short of room, objects that are put from then on and go by themselves count as spare (`replication/repair_room.h`). Repair still leaves
+a tenth spare. For each byte that puts take, one is set aside for it (`cluster/room_queue.h`). That holds for a merge too, and for a write in doubt that a joiner has no room for.
+A stuck copy moves only to a member that has fewer coming, or is emptier. The first run is now whole in 10 s, and one of 30 nodes in 25 s. Nodes log that repair has no room.
+
+**Tests.** The case `cluster/repair_never_ends_on_full_nodes`, `RepairRooms.*`, `Waiters.ShareWhatIsFreedWithARepairThatWantsRoom` and `Planner.RepairStaysSpreadOverNodesThatAreAllFull`.
+
+**Cost.** On a full node puts get half of what is freed until its repair ends, and each put there takes a lock. Repair goes at the readers' pace, and starts once a tenth of the node has turned over.
+
+**Not built.**
+
+| Design | Why not |
+|---|---|
+| No ceiling for repair | Where the copies do not fit, every put is `Full` for good |
+| Hold puts until the node is below 90% | A job that writes a whole step before it reads any would never go on |
+| Leave all rollouts out of the 90% | A backlog that nobody reads would let repair take the other jobs' last room |
+
+`keep` objects that the job itself removes cannot be told from those that stay, so they still stop repair at 90%. So does a backlog that fills the object table.
+
+## Where the copies cannot fit
+
+The case first asked that a new node be `ready` though a quarter of the partitions had one copy, and no room for a second. No fix for that exists. `ready` lets a rollout
+take the next node, which may come back empty too, as after a reboot. Those partitions are then lost, and the guarantees promise that such a rollout loses nothing.
+That set-up is now `cluster/small_replacement_waits_for_room`. The node serves, every key reads, its log gives the cause, and it is ready once there is room.
