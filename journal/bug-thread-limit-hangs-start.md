@@ -6,5 +6,6 @@
 - **Fix:** a member first starts as many threads as it will need, and refuses with the limit's name if it cannot.
 - **The first fix raced:** the metrics server made its pool on its own thread, while the node's trial held every thread. One start aborted
   on a busy machine. The pool is now made before the trial.
+- **With a limit of 2 to 4** that pool itself still hung or aborted. The metrics server now has a pool of its own, which unwinds.
 - **Test:** `thread_limit_hangs_or_aborts_start` in `tests/bugs`.
 - **Cost:** it asks for a few more threads than it uses.

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "metrics/exposition.h"
+#include "metrics/pool.h"
 #include "wire/socket.h"
 
 namespace leasehold::metrics {
@@ -24,7 +25,6 @@ void answer(httplib::Response& response, bool good, const std::string& text) {
 }  // namespace
 
 Server::Server() : http_(std::make_unique<httplib::Server>()) {
-  http_->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
   http_->set_keep_alive_max_count(1).set_keep_alive_timeout(kPatienceSeconds);
   http_->set_read_timeout(kPatienceSeconds).set_payload_max_length(0);
   // The library's default, SO_REUSEPORT, would let two nodes answer on one port by turns.
@@ -53,7 +53,7 @@ Server::Server() : http_(std::make_unique<httplib::Server>()) {
   });
 }
 
-Result<std::unique_ptr<Server>> Server::start(const std::string& address) {
+Result<std::unique_ptr<Server>> Server::start(const std::string& address) try {
   const Result<wire::HostPort> parsed = wire::HostPort::parse(address);
   if (!parsed.ok()) return fail(parsed.error().code, "metrics: {}", parsed.error().message);
   const std::string& host = parsed->host;
@@ -67,12 +67,17 @@ Result<std::unique_ptr<Server>> Server::start(const std::string& address) {
                 errno_text());
   }
   server->address_ = wire::HostPort{host, static_cast<uint16_t>(port)}.text();
-  // httplib aborts if its pool cannot start, so that must not race with the node's own threads.
-  httplib::TaskQueue* const pool = http.new_task_queue();
-  http.new_task_queue = [pool] { return pool; };
+  auto pool = std::make_unique<Pool>(kThreads);
+  http.new_task_queue = [taken = pool.get()] { return taken; };
   server->thread_ = std::thread([&http] { http.listen_after_bind(); });
+  std::ignore = pool.release();                          // That thread deletes it.
   while (!http.is_running()) std::this_thread::yield();  // Until then, stop() would do nothing.
   return server;
+} catch (const std::system_error& error) {
+  return fail(Errc::kInvalidArgument,
+              "metrics: cannot start a thread: {}; raise the limit on processes (ulimit -u, or a "
+              "container's pids.max)",
+              error.what());
 }
 
 Server::~Server() {

@@ -14,7 +14,7 @@ from tests.bugs import rig
 
 rig.needs_root()
 etcd, started = rig.Etcd(), {}
-for limit in range(14, 40, 2):
+for limit in [*range(1, 7), *range(14, 40, 2)]:
 
     def lower(limit=limit):
         resource.setrlimit(resource.RLIMIT_NPROC, (limit + 1000 * rig.CONTROL,) * 2)
