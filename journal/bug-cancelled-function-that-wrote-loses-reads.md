@@ -15,7 +15,4 @@ and `python/cancelled_aio_call_that_wrote_loses_reads`. `test_a_function_is_not_
 **Cost.** A put that needs the very room of its function's reads takes its whole `wait`. `weights.publish` is not tried again, and is `Full`.
 A loop of gets and puts that is cancelled leaves up to 1,024 inputs for the next reader, though it has put their results.
 
-**Open.** A function that looks up more keys with over 1,024 values or 16 MiB uncounted still counts the oldest, and a later cancel loses them:
-`python/cancelled_aio_call_that_read_much_loses_reads`. No rule can close this. A function that reads more than the cluster holds can
-finish only if earlier values are freed, and it may be cancelled just before it does. A larger bound moves the edge, and lets each
-endless consumer hold that much. Putting values back at a cancel would bring back what was consumed.
+A function that reads much is [another matter](bug-cancelled-function-that-read-much.md).

@@ -11,7 +11,7 @@ import functools
 from collections.abc import Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
-from leasehold import _pending, _workers
+from leasehold import _pending, _room_watch, _workers
 from leasehold._aio_queue import AsyncBatch, AsyncQueue
 from leasehold._native import Client, _CallScope
 
@@ -27,9 +27,9 @@ async def call(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwarg
     """Awaits any function that blocks in a client, such as `lease.read` or `weights.fetch`.
 
     It runs in a thread. Its reads count once it has been awaited, unless it goes on to look the
-    same keys up again, to need their memory, or to read much more.
+    same keys up again, or to read much more and let go of them, or their memory is needed.
     """
-    scope = _CallScope()
+    scope = _CallScope(_room_watch.start)
     context = contextvars.copy_context()
     loop = asyncio.get_running_loop()
     done = _pending.Wait(loop=loop)

@@ -1,9 +1,12 @@
 // A function that a worker thread runs for a coroutine, and the reads that it has made. They count
 // once the coroutine has the outcome, so that a cancellation uses none. The GIL guards it.
 //
-// Invariant: the function sees the effect of its own reads, and no call of its fails for want of
-// memory that they hold. So some count sooner: see begin_call() and make_room().
+// Invariant: the function sees the effect of its own reads, and does not wait for ever for memory
+// that they hold. So some count sooner: see begin_call(), make_room() and stop_sparing().
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <list>
 #include <optional>
@@ -19,17 +22,26 @@ inline constexpr LookedUp kAnyKey = std::nullopt;
 
 class CallScope {
  public:
-  CallScope() = default;
+  // watch(scope, client) is to call stop_sparing() if the nodes need the room.
+  explicit CallScope(nanobind::object watch) : watch_(std::move(watch)) {}
   CallScope(const CallScope&) = delete;
   CallScope& operator=(const CallScope&) = delete;
 
-  // A call that looks keys up counts their earlier reads, and the oldest of too many. The
-  // first after a cancellation raises, and later ones may clean up.
+  // A call that looks keys up counts their earlier reads, and the oldest of too many. It spares
+  // those whose values the function still has. The first call after a cancellation raises, and
+  // later ones may clean up.
   void begin_call(LookedUp looked_up);
   // For a put that has been refused. Counts all, and says whether there were any.
   bool make_room();
   void hold(HeldReads reads);
   HeldReads take_reads();
+
+  // Null unless it spares reads, and nobody is watching. The caller must then call it.
+  nanobind::handle begin_watch();
+  // How many calls have read. If no read is spared it gives nothing, and the watch has ended.
+  std::optional<uint64_t> progress();
+  void end_watch() { watched_ = false; }
+  void stop_sparing();
 
   void cancel();  // Gives the reads back.
   void raise_if_cancelled();
@@ -39,8 +51,17 @@ class CallScope {
  private:
   void count_reads_of(Keys keys);
   void count_oldest();
+  void count_if(absl::FunctionRef<bool(const HeldReads&)> is_due);
 
-  std::list<HeldReads> held_;
+  std::list<HeldReads> held_;  // The newest are first.
+  absl::flat_hash_map<KeyHash, size_t> held_keys_;
+  uint64_t calls_ = 0;
+  uint64_t calls_at_lookup_ = 0;
+  uint64_t look_again_at_ = 0;  // In calls. A look takes as long as there are reads.
+  nanobind::object watch_;
+  bool may_spare_ = true;
+  bool spares_ = false;
+  bool watched_ = false;
   rpc::Cancelled cancelled_{false};
   bool told_of_it_ = false;
 };

@@ -24,6 +24,7 @@ class PyClient {
   template <typename Call>
   auto run(Call call, LookedUp looked_up = Keys()) const {
     begin_call(looked_up);
+    watch_room(*this);
     const Client client = open();
     return Unlocked::run([&] { return call(client); });
   }

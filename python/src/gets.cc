@@ -16,13 +16,18 @@ using namespace nb::literals;
 
 constexpr size_t kSmallValue = 8192;
 
+// Only such a value can later show whether the caller still has it.
+bool is_unshared(nb::handle object) { return Py_REFCNT(object.ptr()) == 1; }
+
 // What became of each key of a get. The reads that would count are given back unless it is taken.
 class Outcomes {
  public:
   Outcomes() = default;
   Outcomes(const Outcomes&) = delete;
   Outcomes& operator=(const Outcomes&) = delete;
-  ~Outcomes() { held_reads(); }
+  ~Outcomes() {
+    held_reads([](HeldReads& /*reads*/, size_t /*i*/) {});
+  }
 
   template <typename Place>
   void get(const Client& client, Keys keys, Place place, Duration wait) {
@@ -59,11 +64,15 @@ class Outcomes {
     return results.list();
   }
 
-  HeldReads held_reads() {
+  // `note_place(reads, i)` says where the value of key i is.
+  template <typename NotePlace>
+  HeldReads held_reads(NotePlace note_place) {
     HeldReads held;
     if (const std::optional<Client> client = std::exchange(client_, std::nullopt)) {
       for (size_t i = 0; i < leases_.size(); ++i) {
-        if (is_counted(leases_[i])) held.add(*client, keys_[i], **std::move(leases_[i]));
+        if (!is_counted(leases_[i])) continue;
+        held.add(*client, keys_[i], **std::move(leases_[i]));
+        note_place(held, i);
       }
     }
     return held;
@@ -100,7 +109,7 @@ class Get {
       if (request.size <= small_.size()) {
         request.data = small_.data();
       } else {
-        with_gil([&] { request.data = contents(large_ = new_bytes(request.size)).data(); });
+        with_gil([&] { request.data = contents(value_ = new_bytes(request.size)).data(); });
       }
     };
     outcomes_.get(client, key_.alone(), place, wait_);
@@ -108,17 +117,21 @@ class Get {
 
   nb::object finish() {
     return outcomes_.take_one([&](uint64_t size) -> nb::object {
-      return size <= small_.size() ? nb::bytes(small_.data(), size) : std::move(large_);
+      nb::object value = size <= small_.size() ? nb::bytes(small_.data(), size) : std::move(value_);
+      value_ = is_unshared(value) ? value : nb::object();
+      return value;
     });
   }
 
-  HeldReads held_reads() { return outcomes_.held_reads(); }
+  HeldReads held_reads() {
+    return outcomes_.held_reads([&](HeldReads& reads, size_t /*i*/) { reads.note_object(value_); });
+  }
   Keys looked_up() const { return key_.alone(); }
 
  private:
   Key key_;
   Duration wait_;
-  nb::object large_;
+  nb::object value_;
   Outcomes outcomes_;
   std::array<std::byte, kSmallValue> small_;
 };
@@ -132,7 +145,8 @@ class GetMany {
         allocate_(nb::borrow(allocate)),
         decode_(nb::borrow(decode)),
         return_exceptions_(return_exceptions),
-        values_(keys_.size()) {}
+        values_(keys_.size()),
+        buffers_(keys_.size()) {}
 
   void run(const Client& client, WithGil with_gil) {
     const auto place = [&](std::span<BufferRequest> requests) {
@@ -147,12 +161,25 @@ class GetMany {
 
   nb::object finish() {
     return outcomes_.take_all(return_exceptions_, [&](size_t i, uint64_t /*size*/) {
-      values_[i].memory = {};
-      return decoded(std::move(values_[i].object));
+      nb::object& object = values_[i].object;
+      const Bytes memory = std::exchange(values_[i].memory, {}).bytes();
+      if (!is_unshared(object)) {
+        buffers_[i] = memory;
+        return decoded(std::move(object));
+      }
+      nb::object value = decoded(object);
+      // Nothing points into it, so only what it was decoded to can be in use.
+      if (is_unshared(object)) object = is_unshared(value) ? value : nb::object();
+      return value;
     });
   }
 
-  HeldReads held_reads() { return outcomes_.held_reads(); }
+  HeldReads held_reads() {
+    return outcomes_.held_reads([&](HeldReads& reads, size_t i) {
+      reads.note_object(values_[i].object);
+      reads.note_buffer(buffers_[i]);
+    });
+  }
   Keys looked_up() const { return keys_.keys(); }
 
  private:
@@ -172,6 +199,7 @@ class GetMany {
   nb::object decode_;
   bool return_exceptions_;
   std::vector<Destination> values_;
+  std::vector<Bytes> buffers_;  // Those that allocate_ gave, and still has.
   Outcomes outcomes_;
 };
 
@@ -196,7 +224,10 @@ class GetInto {
     });
   }
 
-  HeldReads held_reads() { return outcomes_.held_reads(); }
+  HeldReads held_reads() {
+    return outcomes_.held_reads(
+        [&](HeldReads& reads, size_t /*i*/) { reads.note_buffer(target_.bytes()); });
+  }
   Keys looked_up() const { return key_.alone(); }
 
  private:
@@ -231,7 +262,10 @@ class GetManyInto {
     });
   }
 
-  HeldReads held_reads() { return outcomes_.held_reads(); }
+  HeldReads held_reads() {
+    return outcomes_.held_reads(
+        [&](HeldReads& reads, size_t i) { reads.note_buffer(targets_[i].bytes()); });
+  }
   Keys looked_up() const { return keys_.keys(); }
 
  private:

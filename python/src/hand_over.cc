@@ -1,8 +1,10 @@
 #include "hand_over.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <nanobind/stl/optional.h>
 #include <pthread.h>
 
+#include "client.h"
 #include "errors.h"
 #include "gil.h"
 #include "returning.h"
@@ -63,6 +65,12 @@ void begin_call(LookedUp looked_up) {
   if (worker_scope != nullptr) worker_scope->begin_call(looked_up);
 }
 
+void watch_room(const PyClient& client) {
+  if (worker_scope == nullptr) return;
+  if (const nb::handle watch = worker_scope->begin_watch())
+    call_back(watch, nb::find(*worker_scope), nb::find(client));
+}
+
 bool make_room() { return worker_scope != nullptr && worker_scope->make_room(); }
 
 Cancellable::Cancellable() {
@@ -81,8 +89,11 @@ void bind_hand_over(nb::module_& module) {
   module.def("_getter", [](nb::handle function) { return make_getter(function, true); })
       .def("_batch_getter", [](nb::handle function) { return make_getter(function, false); });
   nb::class_<CallScope>(module, "_CallScope")
-      .def(nb::init<>())
+      .def(nb::init<nb::object>())
       .def("run", run_in)
+      .def("progress", &CallScope::progress)
+      .def("end_watch", &CallScope::end_watch)
+      .def("stop_sparing", &CallScope::stop_sparing)
       .def("cancel", &CallScope::cancel)
       .def("count", [](CallScope& self) { self.take_reads().count(); })
       .def("finish", finish_scope);

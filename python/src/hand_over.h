@@ -5,6 +5,8 @@
 
 namespace leasehold::python {
 
+class PyClient;
+
 // The last step of a call that returns values. It raises instead if Ctrl-C or a cancellation has
 // come, and otherwise has the reads counted as soon as the values have arrived.
 void hand_over(HeldReads reads);
@@ -12,6 +14,10 @@ void hand_over(HeldReads reads);
 // The first step of a call, so that it sees the effect of this thread's earlier reads. It raises
 // if a cancellation has come.
 void begin_call(LookedUp looked_up = Keys());
+
+// After begin_call(): has this client's nodes watched, if the thread's aio.call holds much of
+// theirs.
+void watch_room(const PyClient& client);
 
 // Counts the reads that this thread holds for aio.call, and says whether there were any.
 bool make_room();

@@ -29,7 +29,7 @@ HeldReads::~HeldReads() {
 void HeldReads::add(const Client& client, std::string_view key, Lease lease) {
   if (!client_) client_ = client;
   keys_.push_back(hash_of(key));
-  bytes_ += lease.size();
+  bytes_ += last_size_ = lease.size();
   leases_.push_back(std::move(lease));
 }
 
@@ -38,9 +38,22 @@ void HeldReads::add_under(nb::handle lease, Extent range) {
   const Lease& held = holder.lease();
   if (!held.counted() || held.remaining() == Duration(0)) return;
   keys_.push_back(holder.key());
-  bytes_ += std::min(range.length, held.size());
+  bytes_ += last_size_ = std::min(range.length, held.size());
   read_under_.push_back({nb::borrow(lease), client::Pin(client::Internals::holding(held)), range});
   holder.begin_read();
+}
+
+void HeldReads::note_object(nb::handle value) {
+  if (!empty() && value) objects_.push_back(nb::borrow(value));
+}
+
+void HeldReads::note_buffer(Bytes buffer) {
+  const uint64_t size = std::min<uint64_t>(buffer.size(), std::exchange(last_size_, 0));
+  if (size > 0) buffers_.push_back(buffer.first(size));
+}
+
+bool HeldReads::has_object_in_use() const {
+  return std::ranges::any_of(objects_, [](nb::handle each) { return Py_REFCNT(each.ptr()) > 1; });
 }
 
 // release_many() takes the leases of any client.

@@ -20,11 +20,13 @@ using namespace nb::literals;
 
 // Gives convert(what read() gave). The read is forgotten unless that reaches the caller.
 template <typename Read, typename Convert>
-nb::object read_under(PyLease& self, Extent range, Read read, Convert convert) {
+nb::object read_under(PyLease& self, Extent range, Read read, Convert convert, Bytes buffer = {}) {
   begin_call();
   HeldReads held;
   if (self.lease().counted()) held.add_under(nb::find(self), range);
   nb::object value = convert(unwrap(Unlocked::run(read)));
+  if (PyBytes_Check(value.ptr()) && nb::len(value) > 0) held.note_object(value);
+  held.note_buffer(buffer);
   hand_over(std::move(held));
   return value;
 }
@@ -43,7 +45,7 @@ nb::object read_into(PyLease& self, nb::handle buffer, int64_t offset) {
   return read_under(
       self, {start, target.bytes().size()},
       [&] { return self.lease().read_into(target.bytes(), start); },
-      [](uint64_t size) { return nb::cast(size); });
+      [](uint64_t size) { return nb::cast(size); }, target.bytes());
 }
 
 void renew(PyLease& self) {

@@ -86,8 +86,10 @@ class ReadMany {
       items_.push_back({&to_lease(leases_[items_.size()]), target.bytes()});
     }
     if (!offsets.is_none()) set_offsets(to_tuple(offsets, items_.size(), "offsets"));
-    for (size_t i = 0; i < items_.size(); ++i)
+    for (size_t i = 0; i < items_.size(); ++i) {
       reads_.add_under(leases_[i], {items_[i].offset, items_[i].buffer.size()});
+      reads_.note_buffer(items_[i].buffer);
+    }
   }
 
   void run(const Client& client, WithGil /*with_gil*/) { sizes_ = client.read_many(items_); }

@@ -339,6 +339,55 @@ def test_a_function_does_not_find_what_it_has_consumed(client, name):
     assert not asyncio.run(aio.call(lambda: client.get("key") and LOOKS[name](client)))
 
 
+def read_into_one_buffer(client, keys):
+    rest = memoryview(bytearray(32 << 20))
+    for key in keys:
+        rest = rest[client.get_into(key, rest) :]
+    return rest
+
+
+GATHERS = {
+    "get": lambda c, keys: [c.get(key) for key in keys],
+    "get_many": lambda c, keys: c.get_many(keys),
+    "decode": lambda c, keys: c.get_many(keys, decode=bytearray),
+    "get_into": read_into_one_buffer,
+    "tensors.get": lambda c, keys: [tensors.get(c, key) for key in keys],
+    "lease": lambda c, keys: [read_under_a_lease(c, key) for key in keys],
+}
+
+
+def cancel_as_it_waits(client, function):
+    async def main():
+        task = asyncio.create_task(aio.call(lambda: (function(), client.get("never", wait=50))))
+        await asyncio.to_thread(until_total, client, "key_waiters", 1)
+        task.cancel()
+        with pytest.raises(asyncio.CancelledError):
+            await task
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize(("count", "size"), [(1500, 10), (3, 9 << 20)])
+@pytest.mark.parametrize("name", GATHERS)
+def test_a_cancelled_function_uses_no_read_of_a_value_that_it_still_has(client, name, count, size):
+    keys = [str(i) for i in range(count)]
+    tensors.put_many(client, dict.fromkeys(keys, bytes(size)), reads=1)
+    cancel_as_it_waits(client, lambda: GATHERS[name](client, keys))
+    assert reads_left(client) == dict.fromkeys(keys, 1)
+
+
+@pytest.mark.parametrize("name", ["get", "get_into", "tensors.get", "lease"])
+def test_a_function_that_lets_go_of_its_values_holds_few_reads(client, name):
+    def consume():
+        for key in keys:
+            client.get_into(key, buffer) if name == "get_into" else FIRST_READS[name](client, key)
+
+    keys, buffer = [str(i) for i in range(3000)], bytearray(1000)
+    tensors.put_many(client, dict.fromkeys(keys, b"value"), reads=1)
+    cancel_as_it_waits(client, consume)
+    assert reads_left(client) == dict.fromkeys(keys[-1024:], 1)
+
+
 def test_a_function_that_goes_on_reading_frees_what_it_has_read(client):
     keys, value = [str(i) for i in range(200)], bytes(1 << 20)
 
