@@ -19,14 +19,9 @@ Result<> KeyWait::wait(std::span<const size_t> missing, Indices& due) {
   if (const Time now = boot_time(); now >= watches_end_)
     watches_end_ = std::min(until_, now + kLongestWatch);
   Result<> going;
-  while (going.ok() && (may_watch_more() || (due_.empty() && !watched_.empty()))) {
-    if (may_watch_more()) going = watch_more();
-    driver_.run([&] {
-      return !due_.empty() || may_watch_more() || std::ranges::any_of(rounds_, &Round::over);
-    });
-    end_rounds();
-  }
-  if (going.ok() && std::exchange(failed_, false)) going = call_.pause();
+  do {
+    going = watch();
+  } while (going.ok() && due_.empty() && !unwatched_.empty() && boot_time() < watches_end_);
   if (!going.ok()) {
     due_.insert(due_.end(), watched_.begin(), watched_.end());
     watched_.clear();
@@ -36,6 +31,20 @@ Result<> KeyWait::wait(std::span<const size_t> missing, Indices& due) {
     unwatched_.clear();
   }
   due = std::exchange(due_, {});
+  return going;
+}
+
+// After a failure it pauses instead, and so may end with no key due.
+Result<> KeyWait::watch() {
+  Result<> going;
+  while (going.ok() && (may_watch_more() || (due_.empty() && !watched_.empty()))) {
+    if (may_watch_more()) going = watch_more();
+    driver_.run([&] {
+      return !due_.empty() || may_watch_more() || std::ranges::any_of(rounds_, &Round::over);
+    });
+    end_rounds();
+  }
+  if (going.ok() && std::exchange(failed_, false)) going = call_.pause();
   return going;
 }
 

@@ -25,6 +25,7 @@ class KeyWait final : private Conversation {
   Result<> wait(std::span<const size_t> missing, Indices& due);
 
  private:
+  Result<> watch();
   bool may_watch_more() const;
   Result<> watch_more();
   void end_rounds();
