@@ -17,4 +17,4 @@ overwritten values wherever a job had still been running. That was weighed, and 
 **Cost.** One more step. An operator who skips it is as exposed as under 0.2.0.
 
 **Test.** None in the suite, since it needs a build of 0.2.0. The tester's script lost every key in 3 runs of 3, and none
-in 6 runs with etcd stopped first. `tests/cli/test_upgrade.py` opens stored clusters whose map no stop had changed.
+in 6 runs with etcd stopped first.
