@@ -25,7 +25,6 @@ ALONE = [
 
 # Open bugs that show in every run. Such a case fails the suite if it passes.
 OPEN = {
-    "cluster/repair_never_ends_on_full_nodes",
     "cluster/segment_snapshot_is_believed_with_no_other_holder",
     "etcd/absent_member_keeps_etcd_unfilled_after_a_restart_of_all",
     "etcd/node_alone_on_a_backup_gives_old_answers",
@@ -35,9 +34,10 @@ OPEN = {
     "etcd/writes_of_a_machine_lost_with_etcd_are_not_counted",
     "operator/client_can_write_segment_without_user_namespaces",
     "operator/cluster_whose_last_node_was_killed_cannot_start",
-    "python/cancelled_aio_call_that_read_much_loses_reads",
+    "python/cancelled_aio_call_that_converted_much_loses_reads",
     "queue/finished_queue_is_full_of_receipts",
     "reads/crashed_readers_lease_is_forgotten_in_a_restart",
+    "reads/read_known_only_to_a_lost_machine_is_delivered_again",
     "store/release_after_a_restart_frees_nothing",
     "weights/survivor_that_never_published_joins_next",
 }
@@ -45,5 +45,4 @@ OPEN = {
 # Open bugs that a run may miss.
 OPEN_AND_RACING = {
     "queue/takes_pass_over_older_items_in_a_large_cluster",
-    "queue/thousands_of_waiting_takes_are_served_slowly",
 }
