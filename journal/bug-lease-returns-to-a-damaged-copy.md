@@ -8,6 +8,8 @@
 
 **Fix.** The client remembers where a key has failed its checksum, and asks that copy last.
 
-**Test.** `Reads.ALeaseAfterAFailedChecksumComesFromAnotherCopy`.
+A gather, which the node checks itself, was left out at first, so `read_slices` kept going back to such a copy.
+
+**Tests.** `Reads.ALeaseAfterAFailedChecksumComesFromAnotherCopy` and `Mirror.ALeaseAfterAGatherOfDamagedBytesComesFromAnotherCopy`.
 
 **Cost.** None.

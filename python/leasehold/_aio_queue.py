@@ -20,10 +20,14 @@ class AsyncBatch(_queue.BatchItems):
         self, indices: Iterable[int] | None = None, *, return_exceptions: bool = False
     ) -> list[Any]:
         chosen = self._chosen(indices)
+        if self._client.client._is_closed():  # Its thread has gone with it.
+            return await self._client._in_thread(self._leases.done, chosen, return_exceptions)
         return await self._client._queue_done(self._leases, chosen, return_exceptions)
 
     async def hand_back(self) -> None:
-        if self._leases.holds_any():
+        if self._client.client._is_closed():
+            self._leases.hand_back()
+        elif self._leases.holds_any():
             await self._client._queue_hand_back(self._leases)
 
     async def __aenter__(self) -> "AsyncBatch":

@@ -81,15 +81,11 @@ class BatchItems:
 class Batch(BatchItems):
     """What a take gives. Leaving `with`, or dropping it, hands back the items that are not done."""
 
-    def __init__(self, client: Client, taken: Taken) -> None:
-        super().__init__(taken)
-        self._client = client
-
     def done(
         self, indices: Iterable[int] | None = None, *, return_exceptions: bool = False
     ) -> list[Any]:
         """Frees the items, or those at `indices`. For each item, only one call ever gives True."""
-        return self._client._queue_done(self._leases, self._chosen(indices), return_exceptions)
+        return self._leases.done(self._chosen(indices), return_exceptions)
 
     def hand_back(self) -> None:
         """Lets other takers have the items that are not done."""
@@ -142,7 +138,7 @@ class Queue:
         taken = self.client._queue_take(
             self._described, count, wait, at_least, min_step, set_aside, allocate
         )
-        return Batch(self.client, taken)
+        return Batch(taken)
 
     def stats(self) -> dict[str, Any]:
         """The queue's figures, over all nodes."""

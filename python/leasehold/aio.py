@@ -123,6 +123,9 @@ class AsyncClient:
     _queue_stats = _awaitable(Client._queue_stats)
     _queue_clear = _awaitable(Client._queue_clear)
 
+    async def _in_thread(self, function: Callable[..., _T], *args: Any) -> _T:
+        return await call(function, *args)
+
     def queue(self, name: str | bytes, **options: Any) -> AsyncQueue:
         """`Client.queue`, with its options."""
         return AsyncQueue(self, self.client.queue(name, **options))

@@ -137,6 +137,7 @@ ClientClass bind_client(nb::module_& module) {
            "One Page of the objects whose keys start with `prefix`, in no particular order.")
       .def("scan", scan, "prefix"_a = "", "Iterates over the objects of every page of list().")
       .def("close", &PyClient::close, "Disconnects, once running calls and leases have ended.")
+      .def("_is_closed", &PyClient::is_closed)
       .def("__enter__", [](nb::handle self) { return nb::borrow(self); })
       .def("__exit__", [](PyClient& self, const nb::args& /*raised*/) { self.close(); })
       .def("__reduce__",

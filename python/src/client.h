@@ -32,6 +32,7 @@ class PyClient {
   const Client& open() const;        // Raises InvalidArgument once closed.
   std::shared_ptr<Engine> engine();  // For awaited calls.
   void close();
+  bool is_closed() const { return !client_; }
   // The constructor's arguments, from which another process makes a client of its own.
   const nanobind::tuple& arguments() const { return arguments_; }
 

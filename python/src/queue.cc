@@ -223,6 +223,12 @@ void bind_queue(nb::module_& module, ClientClass& client) {
              return i < self.batch.items().size() ? key_text(self.batch.items()[i].key)
                                                   : nb::none();
            })
+      .def("done",
+           [](PyBatch& self, const std::vector<size_t>& indices, bool return_exceptions) {
+             begin_call();
+             return unwrap_batch(Unlocked::run([&] { return self.batch.done(indices); }),
+                                 return_exceptions, kCast);
+           })
       .def("hand_back", [](PyBatch& self) {
         Unlocked::run([&] {
           self.batch.hand_back();

@@ -145,3 +145,22 @@ def test_a_take_that_is_cancelled_at_any_moment_loses_nothing(node):
                 await batch.done()
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("awaited", [False, True])
+def test_a_batch_can_be_finished_after_its_client_is_closed(node, client, awaited):
+    async def take_close_and_finish():
+        async with aio.AsyncClient(node.addresses) as taker:
+            batch = await taker.queue("q").take(2, wait=10, at_least=2)
+        async with batch:
+            return await batch.done([0])
+
+    client.queue("q").put_many([b"x", b"x"])
+    if awaited:
+        assert asyncio.run(take_close_and_finish()) == [True]
+    else:
+        with leasehold.Client(node.addresses) as taker:
+            batch = taker.queue("q").take(2, wait=10, at_least=2)
+        with batch:
+            assert batch.done([0]) == [True]
+    assert client.queue("q").take(2, wait=10).done() == [True]

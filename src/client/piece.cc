@@ -101,6 +101,9 @@ Result<> Piece::gather(Call& call, MutableBytes bytes) const {
     return fail(Errc::kLeaseInvalid, "the lease's node is gone or out of reach: {}",
                 body.error().message);
   }
+  // Under a live lease, the node says so only of bytes that do not match their checksum.
+  if (!body.ok() && body.error().code == Errc::kLeaseInvalid && origin_->check(boot_time()).ok())
+    call.core().damaged_copies.note(origin_->key_hash, origin_->endpoint.id());
   LH_TRY(body);
   wire::Gathered reply;
   if (!wire::decode(*body, reply) || reply.bytes.size() != bytes.size() ||

@@ -215,19 +215,42 @@ TEST_F(Mirror, WhatAReaderDoesToItsOwnBufferReachesNoOther) {
   EXPECT_TRUE(reads_right(quarter(1)));
 }
 
+void damage(const std::string& path, const std::string& value) {
+  std::fstream segment(path, std::ios::in | std::ios::out | std::ios::binary);
+  const std::string all(std::istreambuf_iterator<char>(segment), {});
+  for (size_t at = 0; at < value.size(); at += 256 * kKiB) {
+    const size_t place = all.find(value.substr(at, 256));
+    ASSERT_NE(place, std::string::npos);
+    segment.seekp(static_cast<std::streamoff>(place)).put(static_cast<char>(~value[at])).flush();
+  }
+}
+
+TEST_F(Mirror, ALeaseAfterAGatherOfDamagedBytesComesFromAnotherCopy) {
+  durable_ = true;
+  start({Host::kFar, Host::kFar}, {"--memory", "16MiB"});
+  value_ = test_value(0, kMiB);
+  must(client_->put("key", as_bytes(value_)));
+  const Client reader = connect({.transport = Transport::kTcp});
+  const Runs runs = quarter(0);
+  std::string got(runs.length * runs.count, '\0');
+  const auto read = [&](const Lease& lease) {
+    const SliceItem item{&lease, {{runs, std::as_writable_bytes(std::span(got))}}};
+    return reader.read_slices({&item, 1});
+  };
+  const Lease first = must(reader.lease("key")).value();
+  damage(segment_of(first.node() == nodes_[0]->address() ? 0 : 1), value_);
+  EXPECT_EQ(error_code(read(first)), Errc::kLeaseInvalid);
+  must(read(must(reader.lease("key")).value()));
+  EXPECT_TRUE(got == bytes_of(runs));
+}
+
 TEST_F(Mirror, AReaderOfWeightsPassesOverEitherCopyOfAShardThatIsDamaged) {
   durable_ = true;
   start({Host::kNear, Host::kFar}, {"--memory", "16MiB"});
   for (const size_t node : {0, 1}) {
     value_ = test_value(node, kMiB);
     must(weights::publish(*client_, "policy", {{as_bytes(value_)}}));
-    std::fstream segment(segment_of(node), std::ios::in | std::ios::out | std::ios::binary);
-    const std::string all(std::istreambuf_iterator<char>(segment), {});
-    for (size_t at = 0; at < value_.size(); at += 256 * kKiB) {
-      const size_t place = all.find(value_.substr(at, 256));
-      ASSERT_NE(place, std::string::npos);
-      segment.seekp(static_cast<std::streamoff>(place)).put(static_cast<char>(~value_[at])).flush();
-    }
+    damage(segment_of(node), value_);
     for (const Transport transport : {Transport::kAuto, Transport::kTcp}) {
       for (const Runs& runs : {Runs{0, kMiB}, quarter(0)}) {
         const auto choose = [&](const weights::Contents&) {
