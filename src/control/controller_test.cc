@@ -163,6 +163,20 @@ TEST_F(ControllerTest, AClusterThatHasStoppedCanStartOneNodeAtATime) {
   EXPECT_EQ(lost(), 0);
 }
 
+TEST_F(ControllerTest, AMachineThatHasRebootedDoesNotHoldUpAStartOfOneNodeAtATime) {
+  for (size_t rebooted = 0; rebooted < 5; ++rebooted) {
+    SimCluster& sim = form(5, 2, 1, 1h);
+    for (size_t node = 0; node < 5; ++node) sim.kill(node);
+    sim.wipe(rebooted);
+    for (size_t node = 0; node < 5; ++node) {
+      sim.start(node);
+      ASSERT_TRUE(sim.run_until([&] { return sim.status(node).caught_up; }, 10s)) << rebooted;
+    }
+    ASSERT_TRUE(heals());
+    ASSERT_EQ(lost(), 0);
+  }
+}
+
 TEST_F(ControllerTest, AClusterThatWasStoppedInTurnStartsInTheSameOrder) {
   SimCluster& sim = form(4, 2, 1, 1h);
   for (size_t node = 0; node < 4; ++node) {

@@ -82,7 +82,8 @@ void erase_member(Draft& draft, MemberIndex index) {
 bool awaits_slower_nodes(const Draft& draft, const std::vector<Holdings>& holdings) {
   if (count_up(draft.map) > 0 || draft.situation.registered_for >= kColdStartWait) return false;
   for (size_t i = 0; i < holdings.size(); ++i) {
-    const bool absent = draft.running(draft.map.members[i].id) == nullptr;
+    const Member& member = draft.map.members[i];
+    const bool absent = draft.running(member.id) == nullptr && !is_written_off(draft, member);
     if (holdings[i].in_chain || (holdings[i].at_rest && absent)) return true;
   }
   return false;
@@ -191,8 +192,11 @@ void mark_departures(Draft& draft) {
   shun_worst(draft);
 }
 
+// A successor is known for one only in the edit that removes its predecessor, so that edit must be
+// able to admit it.
 void remove_members(Draft& draft) {
   const std::vector<Holdings> holdings = holdings_of(draft.map);
+  if (awaits_slower_nodes(draft, holdings)) return;
   for (auto index = static_cast<MemberIndex>(holdings.size()); index-- > 0;) {
     const Member& member = draft.map.members[index];
     if (member.up || holdings[index].in_chain || draft.running(member.id) != nullptr) continue;

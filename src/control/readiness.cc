@@ -41,12 +41,13 @@ bool can_bring_copy_back(const PartitionMap& map, const Partition& partition, Me
 
 }  // namespace
 
-size_t partitions_to_wait_for(const PartitionMap& map, uint16_t member, bool untried) {
+size_t partitions_to_wait_for(const PartitionMap& map, uint16_t member, bool untried, bool heir) {
   const Machines machines(map);
   const size_t places = machines.places(
       machines.limit(), [](const Member& each) { return each.up && !each.draining; });
   return std::ranges::count_if(map.partitions, [&](const Partition& each) {
-    if (is_under_repair(map, each, untried) && (untried || can_bring_copy_back(map, each, member)))
+    if (is_under_repair(map, each, untried && !heir) &&
+        (untried || can_bring_copy_back(map, each, member)))
       return true;
     // Its copies have come together on a machine, and are being moved apart.
     return each.fallback.per_machine > machines.limit() && is_whole(map, each) &&
@@ -54,16 +55,26 @@ size_t partitions_to_wait_for(const PartitionMap& map, uint16_t member, bool unt
   });
 }
 
+void Readiness::note_predecessor() {
+  const PartitionMap& map = *context_.map;
+  const auto member = std::ranges::find(map.members, context_.self.address, &Member::address);
+  if (heir_ || member == map.members.end() || member->id == context_.self.id) return;
+  heir_ = std::ranges::any_of(map.partitions, [&](const Partition& each) {
+    return has_data(each, member - map.members.begin());
+  });
+}
+
 // The node that this one stands for may have had another address, and may still be listed as up.
 void Readiness::update(bool want_heads) {
   const Member* self = context_.listed();
+  if (self == nullptr) note_predecessor();
   if (caught_up_ || self == nullptr || !self->up) return;
   const PartitionMap& map = *context_.map;
   const Time now = context_.now();
   if (judged_ == 0) untried_ = self->untried;
   if (std::exchange(judged_, map.epoch) != map.epoch) {
     const auto index = static_cast<MemberIndex>(self - map.members.data());
-    waiting_for_ = partitions_to_wait_for(map, index, untried_);
+    waiting_for_ = partitions_to_wait_for(map, index, untried_, heir_);
     awaits_heads_ = awaits_first_heads(map, index);
   }
   all_running_ |= !untried_;

@@ -1,18 +1,20 @@
 // Says when a node that has started has caught up, so that the next one may be restarted.
 //
 // A node that came with no data may stand for one whose data is gone, and the next may lose its
-// data too. So it waits for every repair in the cluster, one that is put off included, however
-// often it restarts meanwhile. Any other waits only for its own copies. Neither needs a node that
-// is down, so a cluster can start one node at a time. Both wait for copies that share a machine to
-// move apart, and to head some chains, or a rolling restart would pile those on a few nodes.
+// data too. So it waits for every repair in the cluster, however often it restarts meanwhile. That
+// includes one that is put off, unless its address shows whom it stands for. Any other waits only
+// for its own copies. Neither needs a node that is down, so a cluster can start one node at a time.
+// Both wait for copies that share a machine to move apart, and to head some chains, or a rolling
+// restart would pile those on a few nodes.
 #pragma once
 
 #include "control/context.h"
 
 namespace leasehold::control {
 
-// How many partitions that member has to wait for.
-size_t partitions_to_wait_for(const PartitionMap& map, uint16_t member, bool untried);
+// How many partitions that member has to wait for. An `heir` came in the place of a known member.
+size_t partitions_to_wait_for(const PartitionMap& map, uint16_t member, bool untried,
+                              bool heir = false);
 
 class Readiness {
  public:
@@ -24,11 +26,14 @@ class Readiness {
   bool caught_up() const { return caught_up_; }
 
  private:
+  void note_predecessor();
+
   Context& context_;
   Pacer pinging_;
   uint32_t judged_ = 0;  // The epoch that `waiting_for_` is of.
   size_t waiting_for_ = 0;
   bool untried_ = false;  // When it came up.
+  bool heir_ = false;     // Its address was that of another member, which had copies.
   bool awaits_heads_ = false;
   bool all_running_ = false;
   bool caught_up_ = false;
