@@ -7,7 +7,7 @@
 **Causes.** Members that are down were done without only if *every* member that is up had run all along. And any `copies` voters whose map was overruled counted as a loss, even if they had stored nothing under it.
 
 **Fix.** It is enough that every member that is up votes, on its own segment, and that one of them has kept in touch: a member that is down edits the map only if one of those admits it, or after 5.5 minutes without them.
-An overruled map counts as a loss only if some voter's copies changed under it.
+An overruled map counts as a loss only if some voter's copies changed under it. That also covers a large machine that was cut off with an etcd of its own, and returns to a refilled cluster.
 
 **Tests.** `Votes.MembersThatAreDownAreDoneWithout...`, `Votes.AMapThatIsOverruledCountsAsALoss...`, and the cases `etcd/replaced_members_keep_etcd_unfilled_after_one_restart` and `etcd/rebooted_machine_on_a_backup_keeps_etcd_unfilled`.
 

@@ -8,7 +8,6 @@ Model testers and fixers noted these while 0.3.0 was made. None is confirmed.
 | Full tables | Seen once: five partitions with no room 20 s after a restart |
 | Large puts | The timer serves one at each tick. Reservations of 4 MiB or more use room that was made for a larger waiter |
 | Weights | `Piece::gather` does not steer the next lease from a damaged copy |
-| etcd | A cloned segment may displace its live member. A large machine that is cut off may outvote a refilled cluster. Its overruled nodes may raise a false `DATA LOST` |
 | Start | With a limit of two threads, the metrics server's pool still aborts |
 | Queues | `Batch.done()` raised once after `close()`, while the batch kept renewing. `expired` showed 1 twice, with no `ttl` |
 | Reads | A release after expiry may never count if the copy has moved |

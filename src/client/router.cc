@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <set>
+
 #include "base/error.h"
 #include "base/host.h"
 #include "client/core.h"
@@ -33,6 +35,31 @@ Result<wire::MapReply> ask_for_map(Call& call, Endpoint& from, uint32_t since) {
 void add_some(std::vector<Endpoint*>& to, const std::vector<Endpoint*>& of, uint64_t first) {
   for (size_t i = 0; i < std::min(of.size(), kMostWitnesses); ++i)
     to.push_back(of[(first + i) % of.size()]);
+}
+
+bool has_a_place_in(const PartitionMap& map, const Member& member) {
+  return std::ranges::any_of(map.members, [&](const Member& other) {
+    return other.host == member.host || other.address == member.address;
+  });
+}
+
+// Nodes that have lost their segments together with etcd start a cluster of their own, if the rest
+// are down. Every key would miss there, and it makes way when the rest return.
+bool is_remnant(const PartitionMap& found, const Routes& known) {
+  const std::vector<Member>& members = known.map.members;
+  if (found.cluster == 0 || known.map.cluster == 0 ||
+      !std::ranges::all_of(found.members, std::bind_front(has_a_place_in, std::cref(known.map))))
+    return false;
+  std::set<size_t> holders;
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    for (const Copy& copy : known.partition(id).chain) holders.insert(copy.member);
+    for (const Layer& layer : known.partition(id).dormant) {
+      for (const Copy& copy : layer) holders.insert(copy.member);
+    }
+  }
+  const size_t away = std::ranges::count_if(
+      holders, [&](size_t holder) { return !has_a_place_in(found, members[holder]); });
+  return away > 0 && 2 * away >= holders.size();
 }
 
 }  // namespace
@@ -160,6 +187,10 @@ Result<> Router::fetch(Call& call, Endpoint& from, bool seed) {
   if (!seed) return fetch_first(call);
   const Result<Endpoint*> source = confirm(call, reply->map, from);
   LH_TRY(source);
+  if (old && *source == &from && is_remnant(reply->map, *old)) {
+    met_a_remnant_ = true;
+    return fail(Errc::kUnavailable, "{} has started a new cluster", from.address());
+  }
   if (old || *source != &from) {
     const uint64_t cluster = *source == &from ? reply->map.cluster : cluster_.load();
     Call brief = call.briefly(kSeedTime);
@@ -274,6 +305,7 @@ bool Router::refresh(Call& call, const Endpoint* avoid) {
     answered_at_ = began;
     failed_refreshes_ = failures_ = 0;
     failed_last_ = nullptr;
+    met_a_remnant_ = false;
     return true;
   }
   ++failures_;

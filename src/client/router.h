@@ -48,6 +48,8 @@ class Router {
 
   uint64_t cluster() const { return cluster_; }  // It takes no lock, so a forked child may ask.
   size_t nodes() const { return nodes_; }        // In the current routes.
+  // Whether the only cluster that answers is a new one, on a few of this one's machines.
+  bool met_a_remnant() const { return met_a_remnant_; }
   std::vector<Endpoint*> endpoints() const;
   rpc::AgentLink* agent() const { return agent_.get(); }  // Null if none is wanted.
 
@@ -71,6 +73,7 @@ class Router {
   std::atomic<size_t> nodes_{0};
   std::atomic<Endpoint*> has_newer_{nullptr};
   std::atomic<bool> fetching_{false};
+  std::atomic<bool> met_a_remnant_{false};
   std::atomic<int64_t> refreshed_at_{0};
   std::atomic<Time> answered_at_{Time(0)};  // When the last that was answered began,
   std::atomic<Duration> refresh_took_{0s};  // and how long it took.

@@ -182,6 +182,7 @@ Result<> Controller::recover(const Head& head, const Reading& reading) {
     freshness_.offer(saved_.map());
   may_register_ |= head.epoch == 0 || recovery_.cluster() != 0;
   presence_.report = data_.report();
+  extend_service();
   publish();
   return {};
 }
@@ -286,7 +287,7 @@ void Controller::watch() {
 // A node registers only once it has seen that its options suit the cluster. Keep-alives get through
 // where reads are too slow to be of use, so one that cannot serve must stop them to be replaced.
 void Controller::publish() {
-  if (!may_register_ || !active() ||
+  if (!may_register_ || !active() || succession_.may_be_a_clone() ||
       context_.now() - std::max(last_read_, freshness_.serve_until()) > kLongestLapse ||
       !survives(saved_.enlist()))
     return;
@@ -308,8 +309,8 @@ void Controller::extend_service() {
   const Time reading = clock_.now();
   const Duration left = freshness_.serve_until() - context_.now();
   const Member* self = context_.listed();
-  const Time deadline =
-      active() && self != nullptr && self->up && left > 0s ? reading + left : Time{0};
+  const bool may_serve = active() && !recovery_.yields() && self != nullptr && self->up;
+  const Time deadline = may_serve && left > 0s ? reading + left : Time{0};
   if (std::chrono::abs(deadline - deadline_) < 1ms) return;
   deadline_ = deadline;
   data_.serve_until(deadline);

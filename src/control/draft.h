@@ -74,6 +74,11 @@ inline bool has_data(const Partition& partition, MemberIndex member) {
   return holds(partition, member) || partition.fallback.find(member) != nullptr;
 }
 
+inline bool is_in_use(const PartitionMap& map, MemberIndex member) {
+  const auto has_part = [member](const Partition& each) { return has_data(each, member); };
+  return map.members[member].up || std::ranges::any_of(map.partitions, has_part);
+}
+
 inline size_t count_up(const PartitionMap& map) {
   return std::ranges::count_if(map.members, &Member::up);
 }

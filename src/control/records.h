@@ -79,8 +79,11 @@ struct Vote {
   Lineage changed;               // The last map under which its copies changed, if they ever have.
   bool in_touch = false;         // It read its map from etcd within kVouchGrace of finding it gone.
   bool proposes = false;         // It is ready to put its map back.
+  uint64_t displaces = 0;        // A cluster that is to make way. See remnant.h.
+  bool strands_objects = false;  // One that it has told to make way had some.
+  bool yields = false;           // Its own cluster is to make way, so it does not serve.
   LH_FIELDS(m.cast, m.lineage, m.floor, m.top_term, m.lost_partitions, m.changed, m.in_touch,
-            m.proposes)
+            m.proposes, m.displaces, m.strands_objects, m.yields)
 };
 
 struct PartitionVersion {

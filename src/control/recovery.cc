@@ -65,6 +65,7 @@ void Recovery::end(Time sent) {
   searched_.reset();
   vote_ = {};
   timers_ = {};
+  strands_objects_ = yields_ = false;
 }
 
 Result<> Recovery::act(const Head& head, const Reading& reading) {
@@ -91,14 +92,22 @@ Result<> Recovery::act(const Head& head, const Reading& reading) {
            .top_term = top_term(map),
            .lost_partitions = map.lost_partitions,
            .changed = saved_.last_change(),
-           .in_touch = last_good_ && *began_ - *last_good_ < kVouchGrace};
+           .in_touch = last_good_ && *began_ - *last_good_ < kVouchGrace,
+           .strands_objects = strands_objects_};
   if (cluster() == 0 || !reading.complete) return {};
 
   timers_.begin_round(context_.now());
   const Situation situation{decode_all<Presence>(reading.nodes), decode_all<Order>(reading.orders)};
+  LH_TRY(make_way(verdict, situation));
+  if (yields_) return {};
   const Votes votes(map, situation);
+  const bool has_claim =
+      (objects_of_ != 0 || votes.any_has_objects()) && saved_.cluster_name() == context_.name;
+  const std::optional<Remnant> remnant = has_claim ? find_remnant(map, situation) : std::nullopt;
+  if (remnant && remnant->outvoted && !displace(*remnant, head, reading)) return {};
   if (verdict == Verdict::kForeign) {
-    const Result<bool> displaces = may_displace(head, situation, votes);
+    const Result<bool> displaces =
+        may_displace(head, situation, votes, remnant && remnant->cluster == head.cluster);
     LH_TRY(displaces);
     if (!*displaces) return {};
   }
@@ -156,17 +165,44 @@ Result<> Recovery::check_segment(Verdict verdict) {
              : context_.check_copies(saved_.map());
 }
 
+// It stays registered until the other map is back, so that no member is awaited at its address.
+Result<> Recovery::make_way(Verdict verdict, const Situation& situation) {
+  const auto displaces_it = [&](const Presence& node) {
+    return !node.stopped && node.vote.displaces == cluster();
+  };
+  vote_.yields = yields_ = std::ranges::any_of(situation.nodes, displaces_it) ||
+                           (yields_ && verdict == Verdict::kForeign);
+  if (!yields_) return {};
+  if (verdict != Verdict::kForeign) {
+    complain("this node's cluster was started in the place of a larger one, which is back");
+    return {};
+  }
+  return fail(Errc::kInvalidArgument, "this node's cluster has made way for a larger one; {}",
+              objects_of_ == 0 ? "start it again" : "wipe its segment, and start it again");
+}
+
+// Says whether it is out of the way. Its nodes read the votes once they find its map gone.
+bool Recovery::displace(const Remnant& remnant, const Head& head, const Reading& reading) {
+  vote_.displaces = remnant.cluster;
+  vote_.strands_objects = strands_objects_ |= remnant.has_objects;
+  if (head.epoch == 0 || head.cluster != remnant.cluster) return remnant.has_yielded;
+  complain("a few nodes have started a cluster in the place of this one; it is going to make way");
+  send({.guards = {reading.head}, .erases = {context_.keys.map()}});
+  return false;
+}
+
 // New nodes cannot tell an etcd that has lost its data from a new one, and start a cluster there.
-// It makes way, unless it has stored something. A member that holds objects never gives up.
+// It makes way, unless it has stored something. A member that holds objects never gives up, nor
+// does a starting node that may yet outvote a remnant.
 Result<bool> Recovery::may_displace(const Head& head, const Situation& situation,
-                                    const Votes& votes) {
+                                    const Votes& votes, bool is_remnant) {
   bool seen = false;
   for (const Presence& node : situation.nodes) {
     seen |= node.cluster == head.cluster;
     if (node.report.objects_of == head.cluster) rival_in_use_ = head.cluster;
   }
   const bool in_use = rival_in_use_ == head.cluster;
-  if ((objects_of_ == 0 || context_.map->epoch == 0) &&
+  if (!is_remnant && (objects_of_ == 0 || context_.map->epoch == 0) &&
       (in_use || context_.now() - *began_ > kDisplacementWait)) {
     if (objects_of_ == 0)
       return fail(Errc::kInvalidArgument, "etcd now holds a different cluster under this name");
@@ -176,9 +212,9 @@ Result<bool> Recovery::may_displace(const Head& head, const Situation& situation
   }
   if (seen && !in_use && votes.any_has_objects() && saved_.cluster_name() == context_.name)
     return timers_.age(Timers::Kind::kMembership, head.cluster) >= kReregisterTime;
-  complain(
-      "etcd holds a different cluster under this name; to keep this one, stop that one's nodes and "
-      "empty etcd");
+  complain(fmt::format(
+      "etcd holds a different cluster under this name; to keep this one, {}",
+      is_remnant ? "start most of its members" : "stop that one's nodes and empty etcd"));
   return false;
 }
 

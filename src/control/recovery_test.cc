@@ -272,6 +272,58 @@ TEST_F(ControllerTest, AClusterThatNewNodesHaveStartedInAnEmptiedEtcdMakesWay) {
   EXPECT_EQ(lost(), 0);
 }
 
+// Every node is down, and the first two come back empty, to an empty etcd.
+void start_remnant(SimCluster& sim, size_t nodes) {
+  kill_all(sim, nodes);
+  sim.etcd().wipe();
+  for (const size_t node : {0, 1}) sim.wipe(node);
+  start_all(sim, 2);
+  ASSERT_TRUE(sim.run_until([&] { return sim.serving(0) && sim.serving(1); }));
+  for (const size_t node : {0, 1}) sim.give_objects(node);
+  sim.run_for(1s);
+}
+
+TEST_F(ControllerTest, ARemnantThatHasStoredObjectsMakesWayOnceMostMembersAreBack) {
+  SimCluster& sim = form(5);
+  start_remnant(sim, 5);
+  start_all(sim, 4);
+  EXPECT_FALSE(sim.run_until([&] { return !sim.serving(0) || !sim.status(2).health.ok(); }, 15s));
+  sim.start(4);
+  ASSERT_TRUE(sim.run_until([&] { return !sim.serving(0) && !sim.serving(1); }, 2s));
+  EXPECT_FALSE(sim.run_until([&] { return sim.serving(0) || sim.serving(2); }, 10s));
+  // They were on two machines, so they may have had the last writes.
+  for (const size_t gone : {0, 1}) sim.order(2, "forget", gone);
+  ASSERT_TRUE(puts_map_back(sim));
+  for (const size_t node : {0, 1}) {
+    ASSERT_TRUE(sim.run_until([&] { return !sim.status(node).health.ok(); }, 2s));
+    sim.wipe(node);
+    sim.start(node);
+  }
+  EXPECT_TRUE(heals());
+  EXPECT_GT(lost(), 0);
+}
+
+TEST_F(ControllerTest, AClusterThatHasStoredObjectsDoesNotMakeWayForHalfOfTheOldOne) {
+  SimCluster& sim = form(4);
+  start_remnant(sim, 4);
+  start_all(sim, 4);
+  EXPECT_FALSE(sim.run_until([&] { return !sim.serving(0) || !sim.serving(1); }, 5s));
+  EXPECT_FALSE(sim.status(2).health.ok());
+}
+
+TEST_F(ControllerTest, ACloneOfASegmentDoesNotDisplaceItsRunningMember) {
+  SimCluster& sim = form(3);
+  sim.kill(2);
+  ASSERT_TRUE(heals());
+  sim.clone(0, 2);
+  EXPECT_TRUE(writes_go_on_for(3s));
+  EXPECT_FALSE(sim.status(2).health.ok());
+  // It is a move if the first has stopped.
+  sim.kill(0);
+  sim.clone(0, 2);
+  EXPECT_TRUE(sim.run_until([&] { return sim.serving(2); }, 5s));
+}
+
 TEST_F(ControllerTest, AnOldCopyOfASegmentCountsAsEmptyHoweverOftenItIsStarted) {
   SimCluster& sim = form(2, 1);
   sim.kill(0);

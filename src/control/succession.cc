@@ -9,7 +9,8 @@
 namespace leasehold::control {
 
 Result<> Succession::tick() {
-  if (has_address_ || context_.listed() != nullptr) return {};
+  if (!looked_for_original_) look_for_original();
+  if (has_address_ || context_.listed() != nullptr) return health_;
   const std::vector<Member>& members = context_.map->members;
   const auto predecessor = std::ranges::find(members, context_.self.address, &Member::address);
   if (predecessor == members.end() || !asking_.start(context_.now())) return health_;
@@ -18,6 +19,26 @@ Result<> Succession::tick() {
     if (!has_address_) ask(member);
   });
   return health_;
+}
+
+const Member* Succession::original() const {
+  const auto index = context_.map->find(context_.self.id);
+  if (!index || context_.map->members[*index].address == context_.self.address) return nullptr;
+  return &context_.map->members[*index];
+}
+
+void Succession::look_for_original() {
+  const Member* member = original();
+  looked_for_original_ = context_.listed() != nullptr;
+  if (member == nullptr || !looking_.start(context_.now())) return;
+  ping(context_, *member, [this, address = member->address](const Pong& pong) {
+    looked_for_original_ = pong.kind != Pong::Kind::kRunning;
+    if (looked_for_original_) return;
+    health_ = fail(Errc::kInvalidArgument,
+                   "cannot use the segment: it is a copy of that of node {}, which is running at "
+                   "{}; wipe it",
+                   id_text(context_.self.id), printable(address));
+  });
 }
 
 void Succession::ask(const Member& predecessor) {

@@ -96,8 +96,7 @@ Turnout Votes::turnout() const {
     all_up_voted &= remembers_all || !member.up;
     voted += has_voted ? 1 : 0;
     if (has_voted) continue;
-    const auto has_part = [index](const Partition& each) { return has_data(each, index); };
-    if (member.up || std::ranges::any_of(map_.partitions, has_part)) in_use.push_back(member);
+    if (is_in_use(map_, index)) in_use.push_back(member);
     if (situation_.forgets(member.id)) {
       turnout.forgotten.push_back(member);
       continue;
@@ -146,10 +145,14 @@ PartitionMap Votes::recovered_map(uint64_t run) const {
     term = std::max(term, vote.top_term + kTermGap);
     map.lineage.insert(map.lineage.end(), vote.lineage.begin(), vote.lineage.end());
     map.lost_partitions = std::max(map.lost_partitions, vote.lost_partitions);
+    loses_writes |= vote.strands_objects;
     overruled += includes(map_.lineage, vote.lineage) ? 0 : 1;
     if (includes(map_.lineage, vote.changed)) continue;
     undoes_a_change = true;
     loses_writes |= !map_.find(voter->member.id);
+  }
+  for (const Presence& node : situation_.nodes) {
+    if (node.vote.yields) term = std::max(term, node.vote.top_term + kTermGap);
   }
   LH_CHECK(term <= kMaxTerm);
   map.lineage = extended(std::move(map.lineage), {run, map.epoch});

@@ -40,6 +40,23 @@ TEST_F(NoEtcd, ObjectsOutlastTheLossOfItsDataAndARestartOfEveryNode) {
   EXPECT_GT(put("key", "new"), before);
 }
 
+TEST_F(NoEtcd, AClientFollowsANewClusterOnlyOnceMostOfTheOldMachinesAreInIt) {
+  start({Host::kNear, Host::kNear, Host::kFar, Host::kFar});
+  const Client hasty = connect({.timeout = 2s});
+  put("key", "value");
+  ASSERT_TRUE(hasty.contains("key").ok());
+  for (const auto& node : nodes_) node->kill();
+  start_empty_etcd();
+  nodes_[0]->launch();
+  nodes_[1]->restart();
+  const Result<bool> found = hasty.contains("key");
+  ASSERT_FALSE(found.ok());
+  EXPECT_EQ(found.error().code, Errc::kUnavailable);
+  EXPECT_CONTAINS(found.error().message, "make a new client");
+  nodes_[2]->restart();
+  EXPECT_FALSE(must(client_->contains("key")));
+}
+
 TEST_F(NoEtcd, ASegmentOfAnotherClusterIsRefusedAndLeftAsItWas) {
   durable_ = true;
   start(1, {"--copies", "1"});

@@ -360,6 +360,21 @@ std::function<void()> SimCluster::copy_segment(size_t node) {
   };
 }
 
+void SimCluster::clone(size_t node, size_t to) {
+  wipe(to);
+  const Machine& original = machines_[node];
+  Machine& machine = machines_[to];
+  machine.member.id = original.member.id;
+  machine.member.boots = original.member.boots;
+  machine.segment = original.segment;
+  machine.notes = original.notes;
+  start(to);
+}
+
+void SimCluster::give_objects(size_t node) {
+  machines_[node].objects_of = machines_[node].process->map().cluster;
+}
+
 void SimCluster::pause(size_t node, Duration duration) {
   machines_[node].paused_until = clock_.now() + duration;
 }
