@@ -75,6 +75,13 @@ Result<> Recovery::act(const Head& head, const Reading& reading) {
     searching_.hurry();
   }
   search();
+  // Were it to erase that map, it could not tell etcd from a new one.
+  if (verdict == Verdict::kStale && saved_.map().epoch == 0) {
+    complain(
+        "etcd has been restored from a snapshot; start a node that has its segment, or empty etcd "
+        "if none is left");
+    return {};
+  }
   if (verdict == Verdict::kStale) {
     LH_PROBE("control.stale_map_erased");
     complain(

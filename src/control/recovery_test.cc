@@ -154,6 +154,20 @@ TEST_F(ControllerTest, AnEtcdThatHoldsAnothersHeadIsNotBelieved) {
   EXPECT_EQ(lost(), 0);
 }
 
+TEST_F(ControllerTest, EmptyNodesLeaveAnEtcdThatHoldsAnothersHeadAsItIs) {
+  SimCluster& sim = form(5);
+  kill_all(sim, 5);
+  sim.etcd().change_id();
+  for (const size_t node : {0, 1}) sim.wipe(node);
+  start_all(sim, 2);
+  EXPECT_FALSE(sim.run_until([&] { return sim.serving(0); }, 20s));
+  start_all(sim, 5);
+  sim.run_for(2s);
+  for (const size_t gone : {0, 1}) sim.order(2, "forget", gone);
+  EXPECT_TRUE(puts_map_back(sim));
+  EXPECT_TRUE(heals());
+}
+
 // Its map lists only one other member, which has since gone on with a new one.
 TEST_F(ControllerTest, ANodeThatHasLongBeenDeadDoesNotPutItsMapBackAlone) {
   SimCluster& sim = form(3);
