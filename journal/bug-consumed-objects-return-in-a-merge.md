@@ -19,4 +19,4 @@ does not end before the head has heard.
 **Not built.** The stand-in could write a tombstone at the consumed version. But the lease may have been on a version that was since overwritten, and
 above a layer any tombstone says that the key is absent. That would lose the newer value.
 
-**What remains.** Early word is in memory, on every copy of the chain, for up to a million objects a node. It is lost if they all crash too before the old copies return.
+That word [outlasts a restart](bug-stand-ins-forget-reads-in-a-restart.md).

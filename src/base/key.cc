@@ -36,8 +36,8 @@ uint64_t strong_hash(std::string_view bytes, uint64_t key) {
 }
 
 uint64_t hash_key(std::string_view key) {
-  if (uint64_t own = 0; is_page_key(key)) {
-    std::memcpy(&own, key.data(), sizeof own);
+  if (uint64_t own = 0; is_page_key(key) || is_note_key(key)) {
+    std::memcpy(&own, key.data() + (is_page_key(key) ? 0 : kNoteTag.size()), sizeof own);
     return own;
   }
   constexpr uint64_t kGroupBits = uint64_t{kPartitions - 1} * kPartitions;

@@ -41,6 +41,12 @@ inline constexpr size_t kPageKeySize = 1048;
 static_assert(kPageKeySize > kMaxKeySize);
 constexpr bool is_page_key(std::string_view key) { return key.size() == kPageKeySize; }
 
+// A key that begins with this is a node's note on another key, whose hash comes next.
+inline constexpr std::string_view kNoteTag{"\xff\0leasehold-note", 16};
+constexpr bool is_note_key(std::string_view key) {
+  return key.size() >= kNoteTag.size() + sizeof(uint64_t) && key.starts_with(kNoteTag);
+}
+
 // The key's hash_bytes(), with a second partition in the middle, so that it serves either Hashing:
 //
 //  63         32 31    24 23                  12 11                     0

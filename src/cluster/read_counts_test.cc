@@ -3,6 +3,7 @@
 
 #include "cluster/test_node.h"
 #include "replication/count_news.h"
+#include "replication/early_reads.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -474,6 +475,21 @@ TEST_F(ReadCounts, AStandInTellsTheChainOfReportedReadsBeforeItsRestoreEnds) {
   EXPECT_EQ(all_hear(), (Heard{{1, wire::kAllReads}}));
   pass(20ms);
   EXPECT_EQ(engine_.report().restored.size(), 1U);
+}
+
+TEST_F(ReadCounts, TheNextProcessOfAStandInKnowsOfReportedReads) {
+  adopt({.term = 2, .chain = {in_sync(0, 2), in_sync(3, 2)}, .dormant = {{in_sync(1)}}}, 1);
+  const auto recovered = [&] {
+    Replica next(*store_, clock_, {}, std::nullopt);
+    Context here = context();
+    return take_early_reads(next.lock(here, key_), kVersion).value_or(replication::EarlyReads{});
+  };
+  report({{7, 2, true}});
+  EXPECT_EQ(recovered().names, (wire::Readings{{7, 2, true}}));
+  report({{8, 2, true}});
+  EXPECT_EQ(recovered().total, wire::kAllReads);
+  EXPECT_EQ(recovered().key, key_.text);
+  EXPECT_EQ(contains(), Status::kUnknown);
 }
 
 TEST_F(ReadCounts, AReadThatIsKnownOnlyByItsNameIsStoredAndCountsOnce) {

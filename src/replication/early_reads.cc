@@ -2,11 +2,13 @@
 
 #include "base/probe.h"
 #include "replication/count_news.h"
+#include "replication/read_notes.h"
 
 namespace leasehold::replication {
 namespace {
 
 constexpr size_t kMostEarly = 32768;  // For each shard.
+constexpr wire::Reading kLastRead{0, 1, true};
 
 // A joiner is otherwise filled by a copy that knows.
 bool may_be_restored(const Role& role) {
@@ -19,6 +21,12 @@ void tell_early_reads(const Locked& at, Version version, EarlyReads& early,
   for (const wire::Reading& name : early.names)
     wire::add_reading(at.extras.counts.evidence.update({at.id, version}).names, name);
   spread(at, early.key, version, early.total, early.hold_until, source);
+}
+
+void add_names(EarlyReads& early, std::span<const wire::Reading> names) {
+  for (const wire::Reading& name : names) wire::add_reading(early.names, name);
+  if (wire::leave_no_reads(wire::verified_among(early.names))) early.total = wire::kAllReads;
+  if (early.total == wire::kAllReads) early.names.clear();
 }
 
 template <typename Book, typename Test>
@@ -42,11 +50,22 @@ void keep_early_reads(const Locked& at, const Key& key, Version version, const w
   const EarlyReads before = early;
   early.total = wire::higher(early.total, total);
   early.hold_until = std::max(early.hold_until, hold_until);
-  for (const wire::Reading& name : names) wire::add_reading(early.names, name);
-  if (wire::leave_no_reads(wire::verified_among(early.names))) early.total = wire::kAllReads;
-  if (early.total == wire::kAllReads) early.names.clear();
+  add_names(early, names);
+  if (early.total == wire::kAllReads && before.total != wire::kAllReads)
+    write_read_note(at, key, version, kLastRead);
+  for (const wire::Reading& name : wire::verified_among(early.names)) {
+    if (std::ranges::count(before.names, name) == 0) write_read_note(at, key, version, name);
+  }
   if (early.total != before.total || (source == nullptr && early.names != before.names))
     tell_early_reads(at, version, early, source);
+}
+
+void recover_early_reads(const store::Shard& shard, CountBooks& books) {
+  recover_read_notes(shard, [&](const Key& key, Version version, wire::Reading name) {
+    const CountedId id(shard.partition_of(key.hash), version);
+    add_names(books.early.try_emplace(id, EarlyReads{std::string(key.text)}).first->second,
+              {&name, 1});
+  });
 }
 
 std::optional<EarlyReads> take_early_reads(const Locked& at, Version version) {
@@ -69,7 +88,8 @@ void retell_early_reads(const Locked& any) {
     auto& [id, early] = *entry;
     const Locked at = any.replica.lock(any.context, id.first);
     if (early.told_in != at.role().term) tell_early_reads(at, id.second, early);
-    entry = may_be_restored(at.role()) ? std::next(entry) : books.early.erase(entry);
+    const bool has_no_map = at.role().term == 0;
+    entry = has_no_map || may_be_restored(at.role()) ? std::next(entry) : books.early.erase(entry);
   }
 }
 

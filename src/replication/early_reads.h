@@ -13,6 +13,8 @@ namespace leasehold::replication {
 void keep_early_reads(const Locked& at, const Key& key, Version version, const wire::Tally& total,
                       const wire::Readings& names, Time hold_until,
                       const wire::Counts* source = nullptr);
+// For a process that starts. See read_notes.h.
+void recover_early_reads(const store::Shard& shard, CountBooks& books);
 std::optional<EarlyReads> take_early_reads(const Locked& at, Version version);
 // Whether the head may still lack some of what this node knows of the partition's reads.
 bool has_untold_reads(const Locked& at);

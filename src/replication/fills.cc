@@ -39,6 +39,7 @@ bool holds_already(const Locked& at, const Operation& op, const Key& key) {
 Verdict begin_fill(const Locked& at, Pending& pending) {
   const Object entry = at.shard.find(pending.key());
   if (!entry || at.role().voids(entry.version())) return Status::kOk;
+  if (entry.state() == store::State::kTombstone && is_note_key(entry.key())) return Status::kOk;
   Operation& op = pending.op;
   op.version = entry.version();
   if (!at.shard.readable(entry) || at.is_void(entry)) {

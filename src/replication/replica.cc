@@ -4,6 +4,7 @@
 #include "control/timing.h"
 #include "replication/absence.h"
 #include "replication/continuity.h"
+#include "replication/early_reads.h"
 #include "replication/read_counts.h"
 
 namespace leasehold::replication {
@@ -69,6 +70,8 @@ Replica::Replica(store::Store& store, const Clock& clock, Member self,
   advance_ticks();
   if (!alone_) {
     store.keep_room_for_pages();
+    for (uint32_t number = 0; number < store::kShards; ++number)
+      recover_early_reads(store::Guard(store).lock(number), extras_[number].counts);
     // Earlier releases logged no last reads, so no old copy could tell of one.
     if (store.follows_an_upgrade()) return;
     for (PartitionId id = 0; id < kPartitions; ++id) {
