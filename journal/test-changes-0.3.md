@@ -88,7 +88,8 @@ Another model read these, and ran nothing.
 
 | Test | Verdict |
 |---|---|
-| The chaos run's last check | **Weaker.** Receipts now outlast `remove_prefix`, so the old check was wrong, but any number of them is excused. `queue/receipts_stay_until_no_standby_needs_them` covers their end after one crash only. Not mended |
+| The chaos run's last check | **Weaker.** Receipts now outlast `remove_prefix`, so the old check was wrong, but any number of them is excused. `queue/receipts_stay_until_no_standby_needs_them` covers their end after one crash only. Since mended: a run with queues ends by ageing the nodes' clocks, and then no receipt may be left |
+| Two takers after a failover, in the simulator and the chaos checker | Stricter. They are excused only where no copy need have known of the lease. With copies that ignore leases, 10 of 149 seeds now fail |
 | `cluster/remove_prefix_undercounts` | An exact count was impossible. Its replacement was weaker, since a count of 0 passed. As advised, it now wants the number of reachable keys |
 | The simulator's "named before it was made" | As strict. It had assumed that reads are recorded in the order of time |
 | `DeliversAgainAfterAFailoverAndOneDoneSucceeds`, `chain_test`, `read_counts_test`, TransferQueue's checkpoint cases | As strict |

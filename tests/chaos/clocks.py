@@ -3,6 +3,7 @@
 import mmap
 import subprocess
 import sysconfig
+from collections.abc import Sequence
 from pathlib import Path
 
 _FAKETIME = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}/faketime/libfaketimeMT.so.1"
@@ -18,7 +19,8 @@ class BootClock:
         path.write_bytes(bytes(16))
         with path.open("r+b") as file:
             self._offset = memoryview(mmap.mmap(file.fileno(), 0)).cast("q")
-        self.wrapper = ["env", f"LD_PRELOAD={shim}", f"BOOT_CLOCK_OFFSET={path}"]
+        self.library, self.settings = str(shim), [f"BOOT_CLOCK_OFFSET={path}"]
+        self.wrapper = wrapper_of([self])
 
     def shift(self, seconds: float) -> None:
         self._offset[0] = int(seconds * 1e9)
@@ -34,8 +36,9 @@ class WallClock:
     def __init__(self, folder: Path) -> None:
         self._path = folder / "wall-clock"
         self.shift(0)
-        self.wrapper = [
-            *("env", f"LD_PRELOAD={_FAKETIME}", f"FAKETIME_TIMESTAMP_FILE={self._path}"),
+        self.library = _FAKETIME
+        self.settings = [
+            f"FAKETIME_TIMESTAMP_FILE={self._path}",
             *("FAKETIME_CACHE_DURATION=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1"),
         ]
 
@@ -43,3 +46,9 @@ class WallClock:
         fresh = self._path.with_suffix(".next")
         fresh.write_text(f"{seconds:+.3f}\n")
         fresh.replace(self._path)
+
+
+def wrapper_of(clocks: Sequence[BootClock | WallClock]) -> list[str]:
+    """What goes in front of the command of a process that has those clocks."""
+    preload = "LD_PRELOAD=" + " ".join(clock.library for clock in clocks)
+    return ["env", preload, *(s for clock in clocks for s in clock.settings)] if clocks else []

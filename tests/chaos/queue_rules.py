@@ -19,6 +19,17 @@ def _complaints_of_calls(ops: Sequence[Op], setting: Setting) -> Iterator[str]:
             yield f"a call failed with no fault to blame: {op.error}"
 
 
+def _lease_must_hold(take: Op, until: float, setting: Setting) -> bool:
+    """A fault may stop renewals. A lease that was granted before it outlasts the loss of a node."""
+    faults = [fault for fault in setting.during(take.asked, until) if not fault.harmless]
+    return not faults or (
+        until + setting.uncertainty < take.asked + setting.lease_ttl
+        and setting.calm(take.asked, take.start)
+        and len(faults) == 1
+        and not faults[0].loses_leases
+    )
+
+
 def _complaints_of_takes(takes: list[Op], ends: list[Op], setting: Setting) -> Iterator[str]:
     """A taker has its item from the take's record until it begins to finish or hand back."""
     let_go = {(op.client, op.asked): op.start for op in ends}
@@ -28,8 +39,11 @@ def _complaints_of_takes(takes: list[Op], ends: list[Op], setting: Setting) -> I
         if earlier.start + setting.uncertainty < later.asked and not later.redelivered:
             yield "it was delivered again, and did not say so"
         until = min(let_go.get((op.client, op.asked), 0) for op in (earlier, later))
-        since = min(earlier.asked, later.asked)
-        if later.start + setting.uncertainty < until and setting.calm(since, later.start):
+        # Either may have been granted first.
+        granted_first = [earlier] if earlier.start < later.asked else [earlier, later]
+        if later.start + setting.uncertainty < until and all(
+            _lease_must_hold(take, later.start, setting) for take in granted_first
+        ):
             yield "it had two takers at once"
 
 

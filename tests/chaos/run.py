@@ -30,6 +30,8 @@ _FULL = 0.8
 _SLOWEST_FILL = 4 << 20  # Bytes a second.
 _FILLER_SIZE = 24 << 10
 _LARGEST_MIRROR = 1 << 20
+_RECEIPT_SECONDS = 601
+_AGE_AGAIN_SECONDS = 15
 _AGENT_BYTES = 100_000  # Far more than its handshakes.
 
 
@@ -109,7 +111,7 @@ def _audit_and_empty(bed: Testbed) -> Iterator[Violation]:
     if left := list(client.scan()):
         yield Violation("P6", f"remove_prefix left {len(left)} keys, such as {left[:3]}")
 
-    def empty(stats: Stats) -> bool:
+    def empty(stats: Stats, receipts: int) -> bool:
         """A mirror is a cache that nobody tells of a removal. It goes when it is evicted."""
         mirrors, size = stats.get("mirror_objects", 0), stats.get("mirror_bytes", 0)
         if not mirrors <= size <= mirrors * _LARGEST_MIRROR or (mirrors and not bed.etcd):
@@ -117,15 +119,34 @@ def _audit_and_empty(bed: Testbed) -> Iterator[Violation]:
         if stats.get("evictable_bytes", 0) < size:
             return False
         allowed = {
-            "objects": mirrors + stats.get("queue_receipts", 0),  # No remove takes those.
+            "objects": mirrors + receipts,
             "payload_bytes": size,
             **dict.fromkeys(("leased_bytes", "kept_bytes", "writing_bytes"), 0),
         }
         return all(stats.get(name) == most for name, most in allowed.items())
 
-    limit, count = bed.args.lease_ttl + bed.args.skew, len(bed.nodes)
-    wait_until("all memory to be free (P3)", lambda: sum(map(empty, bed.stats())) == count, limit)
+    def all_empty(but_for_receipts: bool) -> bool:
+        return len(bed.nodes) == sum(
+            empty(stats, stats.get("queue_receipts", 0) if but_for_receipts else 0)
+            for stats in bed.stats()
+        )
+
+    limit = bed.args.lease_ttl + bed.args.skew
+    wait_until("all memory to be free (P3)", lambda: all_empty(True), limit)
     print(f"All memory was free {time.monotonic() - ended:.1f} s after the load ended.")
+
+    # No remove takes a queue's receipts. They must go with age, which starts again if they move.
+    aging = time.monotonic()
+
+    def receipts_are_gone() -> bool:
+        if all_empty(False):
+            return True
+        for clock in bed.boot_clocks:
+            clock.shift(_RECEIPT_SECONDS * (1 + (time.monotonic() - aging) // _AGE_AGAIN_SECONDS))
+        return False
+
+    wait_until("the queues' receipts to go", receipts_are_gone)
+    print(f"No receipt was left {time.monotonic() - aging:.1f} s later.")
 
 
 def drive(args: argparse.Namespace) -> None:

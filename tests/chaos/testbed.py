@@ -16,7 +16,7 @@ from typing import Any
 
 import leasehold
 
-from .clocks import BootClock, WallClock
+from .clocks import BootClock, WallClock, wrapper_of
 from .network import Host, Network
 
 _PORT = 7400
@@ -155,8 +155,9 @@ class Testbed:
         self.clocks: list[BootClock | WallClock] = []
         if fakes_clocks:
             self.clocks = [BootClock(scratch), WallClock(scratch)]
-        for node, clock in zip(self.nodes, self.clocks, strict=False):
-            node.wrapper = clock.wrapper
+        # With queues, every node has one of these, so that the run can end with old receipts.
+        self.boot_clocks: list[BootClock] = []
+        self._give_clocks()
         self.etcd = self._make_etcd(3) if args.nodes > 1 else []
         self.outside = self.network.add_host()  # It has clients only.
         for host in self.network.hosts if args.link_mbit else ():
@@ -179,6 +180,17 @@ class Testbed:
         self.last_stats: list[Stats] = []
         self._markers: list[subprocess.Popen[bytes]] = []
         self._observers = [node.client(timeout=0.5) for node in self.nodes]
+
+    def _give_clocks(self) -> None:
+        self.boot_clocks = [clock for clock in self.clocks if isinstance(clock, BootClock)]
+        spare = []
+        if "queue" in self.args.roles.split(","):
+            (folder := self.scratch / "spare-clock").mkdir()
+            spare = [BootClock(folder)]
+        for number, node in enumerate(self.nodes):
+            own = self.clocks[number : number + 1]
+            node.wrapper = wrapper_of(own if own and own == self.boot_clocks else [*spare, *own])
+        self.boot_clocks += spare
 
     def _make_etcd(self, count: int) -> list[Program]:
         hosts = {f"etcd{number}": self.network.add_host() for number in range(count)}

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "history.h"
+#include "wire/partition_map.h"
 
 namespace leasehold::sim {
 
@@ -16,6 +17,8 @@ struct Handout {
   Time held_until{0};  // By its taker's reckoning: to the end of its lease, or its handing back.
   uint64_t head = 0;   // The process that gave it.
   uint32_t epoch = 0;  // Of that one's map.
+  uint32_t epoch_when_asked = 0;
+  PartitionId partition = 0;
   bool redelivered = false;
   bool unread = false;  // The client heard of it, and its `take` did not return it.
 };
@@ -33,10 +36,10 @@ struct ItemHistory {
 
 using QueueHistory = std::map<uint64_t, ItemHistory>;
 
-// The processes that the map has had as up, from each of these times on.
-using Memberships = std::map<Time, std::set<uint64_t>>;
+// Each map, by when it came.
+using Maps = std::multimap<Time, PartitionMap>;
 
 // Call once the queue has been drained. `keys` has the counted losses.
-void check(const QueueHistory& items, const History& keys, const Memberships& up, World& world);
+void check(const QueueHistory& items, const History& keys, const Maps& maps, World& world);
 
 }  // namespace leasehold::sim
