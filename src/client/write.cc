@@ -409,6 +409,11 @@ class Writes final : public Conversation {
         if (is_newer_than_it_seemed(state, outcome)) return;
         return too_old_.push_back({i, reply.error()});
       default:
+        // If no other attempt is in doubt, the write has that version or none. A head may have
+        // given it in a later term than the floor's, which the next head's log may not reach back
+        // to.
+        if (reply.status == Status::kUnsure && state.first_floor == 0)
+          state.first_term = static_cast<Term>(outcome.version >> kTermShift);
         on_failure(i, reply.error(), reply.status == Status::kUnsure);
         state.unanswered = false;
     }

@@ -133,7 +133,7 @@ void pump_one(const Locked& at, Entry pending) {
   if (!pending->repair && role.duty == Duty::kSuspended && at.partition.ready) {
     // The chain may resume as it is, and then the next copy still needs this.
     if (pending->waiter.outlet) LH_PROBE("chain.suspended_with_a_write");
-    answer(at, std::exchange(pending->waiter, {}), {}, Status::kUnsure);
+    answer(at, std::exchange(pending->waiter, {}), op, Status::kUnsure);
   } else if (pending->repair ? new_term || !role.repairs
                              : !role.in_chain() || !at.partition.ready) {
     // A write stays, since a later copy may have served it. Its sender finds out by retrying.

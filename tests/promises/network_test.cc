@@ -64,6 +64,31 @@ TEST_F(Network, AWriteWhoseReplyIsLostTakesEffectOnce) {
   EXPECT_FALSE(proxy_.lose_reply);
 }
 
+// The proxy answers as a head does that has carried the put into a later term, and is leaving.
+TEST_F(Network, ARetryAsksAboutNoTermBeforeThatOfAnUnsureWrite) {
+  constexpr Term kLaterTerm = 7;
+  const auto first_terms = std::make_shared<std::array<std::atomic<Term>, 2>>();
+  const auto puts = std::make_shared<std::atomic<size_t>>(0);
+  proxy_.meddle = [first_terms, puts](std::span<char> piece, bool is_request) {
+    wire::Header header;
+    wire::Decoder decoder(std::string_view(piece.data(), piece.size()));
+    decoder(header);
+    if (is_request && header.type == wire::Type::kPut) {
+      wire::Put put;
+      decoder(put);
+      first_terms->at((*puts)++) = put.first_term;
+    } else if (!is_request && *puts == 1 && header.status == wire::Status::kOk) {
+      header.status = wire::Status::kUnsure;
+      std::ranges::copy(wire::encode(header) + wire::encode(first_version(kLaterTerm) + 1),
+                        piece.begin());
+    }
+  };
+  start_behind_proxy();
+  put("key", "value");
+  EXPECT_EQ(first_terms->at(1), kLaterTerm);
+  EXPECT_EQ(stat("puts"), 1U);
+}
+
 TEST_F(Network, AReadThatFailsOnTheWayDoesNotUseUpItsObject) {
   start_behind_proxy();
   for (const size_t size : {100, 1'000'000}) {
