@@ -27,9 +27,9 @@ ALONE = [
 OPEN = {
     "cluster/segment_snapshot_is_believed_with_no_other_holder",
     "etcd/absent_member_keeps_etcd_unfilled_after_a_restart_of_all",
+    "etcd/new_client_of_a_rival_cluster_misses_kept_keys",
     "etcd/node_alone_on_a_backup_gives_old_answers",
     "etcd/one_death_without_etcd_stops_three_nodes",
-    "etcd/rebooted_machine_starts_a_rival_cluster",
     "etcd/versions_fall_after_rebuild",
     "etcd/writes_of_a_machine_lost_with_etcd_are_not_counted",
     "operator/client_can_write_segment_without_user_namespaces",
