@@ -14,3 +14,6 @@ their news again.
 **Cost.** If a node is marked down while its partner is away, their `reads` objects are `Unavailable` until that is back, or its `--rejoin-wait` is over.
 
 **Not chosen.** Asking after any lapse of membership. A slow etcd and one crash would then stop those reads for a minute.
+
+**The same with three copies**, which that tester also found. The revived copy waited for the absent one, but a copy that it had filled did not, and served 200 of 200. Now every
+copy asks about a value from before the map's `layered_in`. The tests are `ReadCounts.ACopyThatWasFilledFromARevivedOne...` and `reads/third_copy_rejoins_and_serves_consumed_objects`.

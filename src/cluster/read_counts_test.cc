@@ -561,6 +561,22 @@ TEST_F(BackFromACut, NorIfItWasNeverListedAsDown) {
   EXPECT_EQ(contains(), Status::kOk);
 }
 
+TEST_F(ReadCounts, ACopyThatWasFilledFromARevivedOneWaitsForTheOldCopiesToo) {
+  const auto adopt_as = [&](Term term, Copy self) {
+    const auto map = map_with({.term = term_ = term,
+                               .chain = {in_sync(2), self},
+                               .fallback = {.margin = 1, .old_copies = {{1, 1}}, .layered_in = 2}},
+                              1);
+    map->members[1].rejoin_wait = 1min;
+    engine_.adopt(map);
+    engine_.serve_until(kNever);
+  };
+  adopt_as(3, joining(0, 3));
+  write({.origin = Origin::kFill, .retention = {.reads = 1}, .version = kVersion});
+  adopt_as(4, in_sync(0, 3));
+  EXPECT_EQ(contains(), Status::kUnknown);
+}
+
 TEST_F(ReadCounts, TheNextProcessTellsOfALastReadThatNoCopyHadHeardOf) {
   store_as_last_copy({.reads = 1});
   read();

@@ -19,10 +19,18 @@ void come_back(const Locked& any) {
 
 using Peers = absl::InlinedVector<std::shared_ptr<Peer>, 2>;
 
+// A copy that was filled from a revived one knows no more than that does. Earlier releases logged
+// no last reads, so no old copy could tell of one.
+bool may_have_been_outlived(const Locked& at, Version version) {
+  return (version <= at.partition.inherited && !at.partition.vouched_for) ||
+         (version < first_version(at.role().layered_in) &&
+          !at.replica.store().follows_an_upgrade());
+}
+
 Peers witnesses_of(const Locked& at, Version version) {
   const Role& role = at.role();
   Peers peers;
-  if (version <= at.partition.inherited && !at.partition.vouched_for)
+  if (may_have_been_outlived(at, version))
     peers.assign(role.past_servers.begin(), role.past_servers.end());
   note_presence(at);
   const Absence& absence = at.extras.counts.absence;

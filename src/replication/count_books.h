@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "base/recent.h"
+#include "replication/evidence.h"
 #include "store/shard.h"
 #include "wire/peer_messages.h"
 
@@ -22,13 +23,6 @@ struct CountedObject {
   Version version = 0;
   uint32_t reads = 0;
   wire::Tally tally;
-};
-
-// What the tally of a partly read object rests on.
-struct Evidence {
-  wire::Shares shares;
-  uint64_t own_share = 0;  // The number of the one that this process adds to, or 0.
-  wire::Readings names;
 };
 
 // A tally that some copy is not yet known to have.

@@ -59,7 +59,7 @@ bool tell_news(const Locked& at, Version version, News& news) {
   if (counts.pass_on) LH_PROBE("counts.read_sent_to_the_head");
   if (const Evidence* evidence = books.evidence.find({at.id, version})) {
     counts.shares = evidence->shares;
-    counts.names = evidence->names;
+    counts.names = evidence->names();
   }
   for (const auto& peer : audience_of(role)) {
     if (!has_heard(news, *peer)) tell(at, peer, counts, Traffic::kReleaseHint);

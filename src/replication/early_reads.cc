@@ -19,7 +19,7 @@ void tell_early_reads(const Locked& at, Version version, EarlyReads& early,
                       const wire::Counts* source = nullptr) {
   early.told_in = at.role().term;
   for (const wire::Reading& name : early.names)
-    wire::add_reading(at.extras.counts.evidence.update({at.id, version}).names, name);
+    at.extras.counts.evidence.update({at.id, version}).add_name(name);
   spread(at, early.key, version, early.total, early.hold_until, source);
 }
 

@@ -28,13 +28,6 @@ Evidence& evidence_on(const Locked& at, Version version, uint32_t reads, Evidenc
   return reads > 1 ? at.extras.counts.evidence.update({at.id, version}) : scratch;
 }
 
-Tally proved_by(const Evidence& evidence, uint32_t reads) {
-  const uint32_t left = wire::most_reads_left(wire::verified_among(evidence.names));
-  return wire::higher(wire::sum_of(evidence.shares),
-                      {.ended = wire::leave_no_reads(evidence.names) ? reads : 0,
-                       .named = reads - std::min(left, reads)});
-}
-
 // Gives the tally if it has risen. The object may be gone then. One that is staged goes when it is
 // published.
 std::optional<Tally> raise_to(const Locked& at, const Key& key, Object object, Tally total,
@@ -88,9 +81,8 @@ std::optional<Tally> take_evidence(const Locked& at, const Key& key, Object obje
   Evidence scratch;
   Evidence& evidence = evidence_on(at, object.version(), reads, scratch);
   for (const wire::Share& share : counts.shares) wire::add_share(evidence.shares, share);
-  for (const wire::Reading& name : counts.names) wire::add_reading(evidence.names, name);
-  return raise_to(at, key, object, wire::higher(counts.total, proved_by(evidence, reads)),
-                  hold_until);
+  for (const wire::Reading& name : counts.names) evidence.add_name(name);
+  return raise_to(at, key, object, wire::higher(counts.total, evidence.proves(reads)), hold_until);
 }
 
 }  // namespace
@@ -114,8 +106,8 @@ void count_reads(const Locked& at, const CountedObject& object, Tally change, wi
     evidence.own_share = ++at.extras.counts.numbers;
     wire::add_share(evidence.shares, {self, evidence.own_share, before, change});
   }
-  wire::add_reading(evidence.names, name);
-  const Tally total = wire::higher(before + change, proved_by(evidence, object.reads));
+  evidence.add_name(name);
+  const Tally total = wire::higher(before + change, evidence.proves(object.reads));
   const std::optional<Tally> raised = held ? raise_to(at, key, held, total, hold_until) : total;
   if (raised) spread(at, object.key, object.version, *raised, hold_until);
 }
@@ -167,11 +159,11 @@ void take_readings(const Locked& at, const Key& key, Version version,
   const uint32_t reads = object.terms().reads;
   Evidence scratch;
   Evidence& evidence = evidence_on(at, version, reads, scratch);
-  const wire::Readings known = evidence.names;
-  for (const wire::Reading& name : leases) wire::add_reading(evidence.names, name);
-  if (evidence.names == known) return;
+  const wire::Readings known = evidence.names();
+  for (const wire::Reading& name : leases) evidence.add_name(name);
+  if (evidence.names() == known) return;
   const Tally before = tally_of(object);
-  const auto raised = raise_to(at, key, object, proved_by(evidence, reads), hold_until);
+  const auto raised = raise_to(at, key, object, evidence.proves(reads), hold_until);
   if (raised && raised->verified == reads) LH_PROBE("counts.told_by_the_reader");
   spread(at, key.text, version, raised.value_or(before), hold_until);
 }

@@ -108,7 +108,8 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers
             .may_fall_back = fallback.covers() && has_past_holders,
             .records_misses = fallback.covers() && (!all_up || holders_outside),
             .merging = fallback.merging,
-            .void_before = fallback.void_before};
+            .void_before = fallback.void_before,
+            .layered_in = fallback.layered_in};
   if (map.members[self].up) role.up_since = map.members[self].changed;
   if (!chain.empty() && chain[0].member != self) role.head = peers[chain[0].member];
   if (!partition.dormant.empty()) add_layers(role, map, partition, self, peers);

@@ -60,8 +60,9 @@ struct Role {
   // A holder that no miss can ask may have to stand in for this chain. See misses.h.
   bool records_misses = false;
   Layers layers;
-  Term merging = 0;  // For these two, see Fallback.
+  Term merging = 0;  // For these three, see Fallback.
   Term void_before = 0;
+  Term layered_in = 0;
 
   std::shared_ptr<Peer> head;
   std::shared_ptr<Peer> next;

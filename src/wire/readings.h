@@ -15,6 +15,7 @@ namespace leasehold::wire {
 
 // So many reads may overlap, and still be told apart by their names.
 inline constexpr uint32_t kMaxNamedReads = 64;
+inline constexpr size_t kMostNames = 2 * kMaxNamedReads;  // In one list.
 
 struct Reading {
   uint32_t id = 0;          // Chosen by the holder. Renewals keep it.
@@ -32,7 +33,7 @@ inline void add_reading(Readings& all, Reading one) {
     known->verified |= one.verified;
     return;
   }
-  if (all.size() == 2 * kMaxNamedReads) all.erase(all.begin());
+  if (all.size() == kMostNames) all.erase(all.begin());
   all.push_back(one);
 }
 
