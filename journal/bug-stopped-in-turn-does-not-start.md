@@ -11,4 +11,4 @@ That race had made one clean stop in the controller's tests as slow as a crash.
 
 **Test.** `ControllerTest.AClusterThatWasStoppedInTurnStartsInTheSameOrder`.
 
-**Cost.** One key in etcd for each stopped member, until the next edits. If the last node was killed, the wait remains until it starts or is forgotten.
+**Cost.** One key in etcd for each stopped member, until the next edits. [A last node that was killed](bug-last-node-was-killed.md) was a bug of its own.

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/error.h"
+#include "control/planner.h"
 #include "control/records.h"
 #include "control/timing.h"
 
@@ -86,11 +87,15 @@ class Pacer {
   Time next_{0};
 };
 
-// The member that vouches for a map on behalf of all: its author, if that is up. A map without one
-// cannot be vouched for.
-inline const Member* spokesman(const PartitionMap& map) {
+inline const Member* author_if_up(const PartitionMap& map) {
   const auto index = map.find(map.author);
   return index && map.members[*index].up ? &map.members[*index] : nullptr;
+}
+
+// The member that vouches for a map on behalf of all. A map without one cannot be vouched for. The
+// last few of a cluster have none, or the rest could not start without them.
+inline const Member* spokesman(const PartitionMap& map) {
+  return is_outnumbered(map) ? nullptr : author_if_up(map);
 }
 
 }  // namespace leasehold::control

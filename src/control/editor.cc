@@ -38,7 +38,8 @@ bool is_spent(const Entry& entry, const PartitionMap& map) {
 
 Editor::Standing Editor::standing_of(const Member& node) const {
   const PartitionMap& map = *context_.map;
-  Standing standing = spokesman(map) == nullptr ? Standing::kSuccessor : Standing::kOutsider;
+  const bool is_open = (map.find(node.id) ? spokesman(map) : author_if_up(map)) == nullptr;
+  Standing standing = is_open ? Standing::kSuccessor : Standing::kOutsider;
   for (const Member& member : map.members) {
     if (!member.up) continue;
     if (member.id == node.id && member.incarnation == node.incarnation) return Standing::kMember;

@@ -3,7 +3,8 @@
 //
 // Vouching (freshness.h) needs the next edit to come from a member whose word would be missed: one
 // that is up, or a later process at its id or address. Anyone else is an outsider. Members take the
-// seat from an outsider, which edits only once all vouching must have ended.
+// seat from an outsider, which edits only once all vouching must have ended. Nobody vouches for a
+// map that has no spokesman, so a member that is down need not wait to edit it.
 #pragma once
 
 #include <optional>

@@ -76,6 +76,21 @@ bool Draft::membership_has_settled() const {
   return timers.age(Timers::Kind::kMembership, changed) >= kSettleTime && changed != map.epoch;
 }
 
+bool is_outnumbered(const PartitionMap& map) {
+  const size_t up = count_up(map);
+  if (2 * up >= map.members.size()) return false;
+  std::vector<bool> away(map.members.size());
+  const auto note = [&](const auto& copies) {
+    for (const auto& copy : copies) away[copy.member] = !map.members[copy.member].up;
+  };
+  for (const Partition& partition : map.partitions) {
+    note(partition.chain);
+    std::ranges::for_each(partition.dormant, note);
+    note(partition.fallback.old_copies);
+  }
+  return std::cmp_less(up, std::count(away.begin(), away.end(), true));
+}
+
 PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& timers) {
   if (map.partitions.empty()) {
     PartitionMap blank = map;

@@ -46,6 +46,9 @@ inline bool is_large_enough_to_leave_one_out(const PartitionMap& map) {
   return map.copies > 1 && static_cast<size_t>(admitted) >= kFewestToLeaveOneOut;
 }
 
+// Whether fewer members are up than are down and hold data, as when most of a cluster has stopped.
+bool is_outnumbered(const PartitionMap& map);
+
 // The successor of `map`, which must have been read before the timers' round began. It may differ
 // in its epoch alone. To start a cluster, pass a map with only `cluster` and `copies` set.
 PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& timers);

@@ -72,6 +72,7 @@ bool Votes::could_take_writes(const std::vector<Member>& members) const {
 //
 // A member that is down edits the map only if one that is up admits it, or if none of those has
 // been in touch for kOutsiderWait. So it has not, if all of those vote and one has kept in touch.
+// But it may edit at once if they are outnumbered.
 Turnout Votes::turnout() const {
   Turnout turnout;
   std::vector<Member> unknown;
@@ -110,7 +111,7 @@ Turnout Votes::turnout() const {
   }
   const bool too_few = !could_take_writes(unknown);
   const bool none_can_tell = turnout.absent.empty() && voted > unknown.size();
-  const bool none_went_on = all_up_voted && one_kept_in_touch;
+  const bool none_went_on = all_up_voted && one_kept_in_touch && !is_outnumbered(map_);
   turnout.suffices = unknown.empty() || none_went_on || (one_ran_on && too_few) ||
                      (none_can_tell && (one_ran_on || too_few));
   turnout.may_hide_writes = !none_went_on && could_take_writes(in_use);
