@@ -15,6 +15,9 @@ A buffer into a storage that was resized before the call is refused.
 found that the swap shows a size of 0 for an instant, to PyTorch's operations in other threads, which hold no GIL: once in some 100,000 puts, a thread
 that only made views of the tensor raised. The tester's program now makes 175,000 puts without that.
 
+**The second** let PyTorch go on with the move, which then took no lock of its own. A put that began in the middle of it did not know, and crashed
+(`python/share_memory_beside_puts_frees_their_bytes`, by another model tester). The stand-in for the lock now makes the move itself, under PyTorch's lock and the pin.
+
 **Tests.** `test_a_tensor_cannot_be_resized_while_a_call_uses_it`, `test_a_put_leaves_its_tensor_the_owner_of_its_memory`,
 `test_a_put_outlasts_its_tensors_move_to_shared_memory` and `python/tensor_resized_during_a_call`. The first three were also run once on PyTorch 2.5.
 

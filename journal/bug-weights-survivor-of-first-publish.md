@@ -14,6 +14,15 @@ was publishing before the other had started. A rank answers again if a stranger'
 **Cost.** A group whose ranks can start after another has reached `publish`, which takes a backend that connects lazily and no earlier
 collective, must pass `run`. If the survivor is rank 0, the new rank that answers it raises.
 
-**Open.** A survivor that first reaches `publish` after the new run has started is still admitted: `weights/survivor_that_never_published_joins_next`.
-In the store and in the cluster it looks exactly like a rank of the new run that was started early. Only a collective could tell them apart,
-and that hangs or corrupts the group if `publish` runs beside training.
+**Open, and no fix exists** short of requiring `run`. A survivor that first reaches `publish` after the new run has started is still admitted:
+`weights/survivor_that_never_published_joins_next`. Take two histories. In one, rank 1 survives, and a new rank 1 starts but is slow to reach `publish`.
+In the other, rank 1 was merely started early, and is the only one. The new rank 1 has run nothing of Leasehold that knows of its group, so rank 0 and
+the old rank 1 see the same in both, in the store and in the cluster. The first must be refused and the second admitted.
+
+| Way out | Why not |
+|---|---|
+| A collective at the first `publish` | It hangs or corrupts the group if `publish` runs beside training, or a rank misses a step |
+| A bound on how far apart the ranks' processes started | Pods and hosts start minutes apart, and would be refused for good. A quick restart still passes |
+| Note each rank in the store when it makes a `Client` | Ranks that make theirs late, as in the case, leave no note. Every client would call PyTorch's store |
+| Wrap `init_process_group` at import | It changes PyTorch for the whole program, and misses a group that was made before the import |
+| Always require `run` | It breaks every program that publishes a `state_dict` of DTensors, and moves the same choice to its caller |

@@ -94,6 +94,17 @@ Each row is one run, with no pause, and has the changes of the rows above it. Th
 
 The first row began 5 s late on some machine. With 3,000 clients the third cluster's closed loop relayed 968, but its readers fell 9 s behind and found 11,846 objects evicted.
 
+## On one machine again, for 0.3.0
+
+A model tried to make the failed calls show. Clients in a closed loop put and read `reads=1` values by TCP, and every process shared three saturated cores.
+
+| Nodes | Calls at once | Restarts | Values | Slowest call | Failed or wrong |
+|---|--:|--:|--:|--:|--:|
+| 12, full | 128 | 24 in 81 s | 690,000 | 1.1 s | 0 |
+| 24, full, of which three ran 60% of the time | 160 | 24 in 134 s | 641,000 | 1.8 s | 0 |
+
+With 40 nodes on those cores each restart took 12 to 61 s, and the run was cut off before its clients reported. So the failures have no case, and nothing shows that they are gone on 60 machines.
+
 ## What is left
 
 - **The backlog.** Nodes use 10% to 20% more CPU during restarts, at about 20 edits for each, and the slowest machines have none to spare. Fewer edits are the next thing to try.

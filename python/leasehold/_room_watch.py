@@ -1,7 +1,7 @@
 """Watches the nodes while a function under `aio.call` holds many reads that have yet to count.
 
-They may fill a node, and so keep out the very key that the function waits for. Only then do they
-count early.
+They may fill a node, and so keep out the very key that the function waits for. So they count
+early if it gets nothing while a node has no room for a put.
 """
 
 import contextlib
@@ -14,7 +14,7 @@ from leasehold._errors import Error
 from leasehold._native import Client, _CallScope
 
 _FIRST_PAUSE = 0.1
-_LONGEST_PAUSE = 2.0
+_LONGEST_PAUSE = 1.0
 
 _Stats = dict[str, Any]
 
@@ -38,7 +38,7 @@ def _watch(scope: _CallScope, client: "weakref.ref[Client]") -> None:
             seen, pause, before = progress, _FIRST_PAUSE, {}
         elif not (nodes := _stats(client())):
             return scope.end_watch()
-        elif any(_is_stuck(before[at], node) for at, node in nodes.items() if at in before):
+        elif any(_turns_puts_away(node, before.get(at, node)) for at, node in nodes.items()):
             scope.stop_sparing()
         else:
             pause, before = min(2 * pause, _LONGEST_PAUSE), nodes
@@ -52,9 +52,5 @@ def _stats(client: Client | None) -> dict[str, _Stats]:
     return {}
 
 
-def _is_stuck(before: _Stats, node: _Stats) -> bool:
-    """Puts wait on any full node. But on this one none gets in, or readers hold most of it."""
-    waiting = before["room_waiters"] and node["room_waiters"]
-    turns_puts_away = waiting or node["puts_refused"] > before["puts_refused"]
-    held = node["puts"] == before["puts"] or 2 * node["leased_bytes"] > node["memory_bytes"]
-    return bool(turns_puts_away and held)
+def _turns_puts_away(node: _Stats, before: _Stats) -> bool:
+    return bool(node["room_waiters"] or node["puts_refused"] > before["puts_refused"])

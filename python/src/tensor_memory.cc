@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "errors.h"
+#include "gil.h"
 #include "leasehold/types.h"
 
 namespace leasehold::python {
@@ -114,7 +115,9 @@ nb::object sharing_locks() {
 
 // Stands among those locks.
 struct BeforeSharing {
-  PyObject* storage;
+  void enter() const;
+
+  nb::object storage;
 };
 
 }  // namespace
@@ -128,7 +131,7 @@ class StoragePin {
         id_(storage.attr("_cdata")),
         resizable_(is_resizable(storage) ? resizable_flag_of(storage) : nullptr) {
     if (!nb::cast<bool>(storage.attr("is_shared")())) {
-      const nb::object lock = nb::cast(BeforeSharing{storage.ptr()});
+      const nb::object lock = nb::cast(BeforeSharing{storage_});
       locks_ = sharing_locks();
       if (!locks_.attr("setdefault")(id_, lock).is(lock)) keep_bytes();  // It is being moved.
     }
@@ -141,12 +144,16 @@ class StoragePin {
     const nb::error_scope being_raised;
     try {
       if (owner_ && lies_at(storage_, extent_)) storage_.attr("_swap_data_ptr_")(owner_);
-      if (locks_ && nb::isinstance<BeforeSharing>(locks_.attr("get")(id_))) nb::del(locks_[id_]);
+      leave_locks();
     } catch (const std::exception&) {
       owner_.release();  // The storage may still point into it.
     }
     if (resizable_ != nullptr) *resizable_ = 1;
     pins.erase(storage_.ptr());
+  }
+
+  void leave_locks() {
+    if (locks_ && nb::isinstance<BeforeSharing>(locks_.attr("get")(id_))) nb::del(locks_[id_]);
   }
 
   // A move to shared memory would free them, resizable or not. So the storage changes places with
@@ -169,6 +176,18 @@ class StoragePin {
   nb::object owner_;
 };
 
+// It makes the move itself. PyTorch would go on with no lock of its own among those, and a later
+// pin could not see that the storage is being moved.
+void BeforeSharing::enter() const {
+  const auto found = pins.find(storage.ptr());
+  const std::shared_ptr<StoragePin> pin = found != pins.end() ? found->second.lock() : nullptr;
+  if (pin) {
+    pin->keep_bytes();
+    pin->leave_locks();
+  }
+  call_back(storage.attr("share_memory_"));
+}
+
 std::shared_ptr<StoragePin> pin_storage_under(nb::handle buffer) {
   if (PyBytes_CheckExact(buffer.ptr())) return nullptr;
   const nb::object owner = owner_of(buffer);
@@ -187,11 +206,7 @@ void bind_tensor_memory(nb::module_& module) {
       .def(nb::init<nb::handle, uint64_t, uint64_t>())
       .def_prop_ro("__array_interface__", &TensorMemory::array_interface);
   nb::class_<BeforeSharing>(module, "_BeforeSharing")
-      .def("__enter__",
-           [](const BeforeSharing& self) {
-             if (const auto pin = pins.find(self.storage); pin != pins.end())
-               pin->second.lock()->keep_bytes();
-           })
+      .def("__enter__", &BeforeSharing::enter)
       .def("__exit__", [](const BeforeSharing& /*self*/, const nb::args& /*raised*/) {});
 }
 
