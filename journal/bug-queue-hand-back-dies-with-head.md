@@ -9,8 +9,8 @@ does with those that it cannot read. It tried again in the background, and that 
 two such gaps: a closing client told only the silent node, and a copy ignored a word that came before the head's letter.
 
 **Fix.** A hand-back goes to every copy, and a copy accepts it. A closing client tells the other nodes of the takes that their node has not heard it abandon.
-A copy checks each lease that it is told of against the abandoned claims.
+A copy checks each lease that it is told of against the abandoned claims. An old head that has passed such a lease on answers `WrongNode`, so that the taker tells the others.
 
-**Test.** `QueueAcrossNodes.FreesAnItem*`, `Handovers.ACopyTakesATakersWord*` and `Handovers.ACopyEndsALease*`.
+**Test.** `QueueAcrossNodes.FreesAnItem*`, `Handovers.ACopyTakesATakersWord*`, `Handovers.ACopyEndsALease*` and `Handovers.AnOldHeadSendsOn*`.
 
 **Cost.** A hand-back sends a message to each copy, beside the one to the head, and takes 0.1 s while one is silent.

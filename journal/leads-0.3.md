@@ -4,7 +4,6 @@ Model testers and fixers noted these while 0.3.0 was made. None is confirmed.
 
 | Where | Lead |
 |---|---|
-| Queues | `abandon` goes to the old head after a move. |
 | Full tables | Seen once: five partitions with no room 20 s after a restart |
 | Large puts | The timer serves one at each tick. Reservations of 4 MiB or more use room that was made for a larger waiter |
 | Weights | `Piece::gather` does not steer the next lease from a damaged copy |

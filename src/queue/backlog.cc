@@ -217,11 +217,12 @@ void Backlog::hold(const wire::Held& held, Time now) {
   tell(held.item, *item);
 }
 
-void Backlog::abandon(uint64_t claim) {
-  for (;;) {
+bool Backlog::abandon(uint64_t claim) {
+  for (bool led = true;;) {
     const auto first = claimed_.lower_bound({claim, {}});
-    if (first == claimed_.end() || first->first != claim) return;
+    if (first == claimed_.end() || first->first != claim) return led;
     const ItemId id = first->second;
+    led &= items_.at(id).led;
     end_lease(id, items_.at(id), true);
   }
 }

@@ -86,8 +86,9 @@ class Backlog {
   // Takes back a delivery that could not be made, and keeps the item out of reach until then.
   void withhold(ItemId id, uint64_t claim, Time until);
   void hold(const wire::Held& held, Time now);
-  // Hands back all that is under the claim, as if it had not been delivered.
-  void abandon(uint64_t claim);
+  // Hands back all that is under the claim, as if it had not been delivered. False if another node
+  // heads some of it.
+  bool abandon(uint64_t claim);
   void expire(Time now);
 
   std::vector<PartitionId> partitions() const;  // That it has items in.

@@ -82,18 +82,22 @@ Message Outbox::message(NodeId to, uint32_t id, const wire::Handover& handover) 
   return message;
 }
 
-void Outbox::send_due(NodeId self, uint32_t epoch, Time now, std::vector<Message>& out) {
+void Outbox::send_due(const Member& self, uint32_t epoch, Time now, std::vector<Message>& out) {
   for (; !replies_.empty() && (replies_.front()->awaited == 0 || now >= replies_.front()->deadline);
        replies_.pop_front())
     replies_.front()->send();
   for (auto& [to, letters] : letters_) {
     Letter& letter = letters.front();
     if (now < letter.due) continue;
-    if (letter.id == 0) letter.id = next_id();
+    if (letter.id == 0) {
+      letter.id = next_id();
+      letter.handover.number = sent_;
+    }
     letter.patience = std::clamp(2 * letter.patience, kFirstResend, kLongestResend);
     letter.due = now + letter.patience;
     wire::Handover handover = letter.handover;
-    handover.node = self;
+    handover.node = self.id;
+    handover.incarnation = self.incarnation;
     handover.epoch = epoch;
     for (wire::PassedItems& queue : handover.queues) {
       for (wire::Passed& item : queue.items) item.lease.time -= std::min(item.lease.time, now);

@@ -29,7 +29,7 @@ class Outbox {
   void reply_after(std::span<const NodeId> nodes, cluster::Waiter waiter, std::string body,
                    Time now);
 
-  void send_due(NodeId self, uint32_t epoch, Time now, std::vector<Message>& out);
+  void send_due(const Member& self, uint32_t epoch, Time now, std::vector<Message>& out);
   void on_reply(uint32_t id);
   // One that says nothing, for the sake of its reply.
   Message probe(NodeId to) { return message(to, next_id(), {}); }
@@ -55,12 +55,14 @@ class Outbox {
   };
 
   Letter& letter_with_room(NodeId to);
-  uint32_t next_id() { return cluster::QueueService::kFirstId | (2 * sent_++ + 1); }
+  uint32_t next_id() {
+    return cluster::QueueService::kFirstId | static_cast<uint32_t>(2 * sent_++ + 1);
+  }
   static Message message(NodeId to, uint32_t id, const wire::Handover& handover);
 
   std::map<NodeId, std::deque<Letter>> letters_;  // None of these is empty.
   std::deque<std::shared_ptr<Reply>> replies_;    // By deadline.
-  uint32_t sent_ = 0;
+  uint64_t sent_ = 0;
 };
 
 }  // namespace leasehold::queue

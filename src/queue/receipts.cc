@@ -16,7 +16,7 @@ void Receipts::observe(ItemId id, store::Object object, bool live) {
   const Lock lock(mutex_);
   if (!live) return void(entries_.erase(id));
   entries_[id] = {object.id(), object.slot().stamp.load(std::memory_order_relaxed),
-                  clock_.now() + kLeastAge};
+                  clock_.now() + kLeastAge, wire::group_of_item(object.key())};
 }
 
 void Receipts::adopt(const Heads& heads) {
@@ -38,13 +38,15 @@ Receipts::Due Receipts::look_at_some() {
   for (size_t seen = 0; seen < kEntriesInATick && next != entries_.end(); ++seen, ++next) {
     const auto& [id, entry] = *next;
     if (entry.spent_at > now || !heads_.of(id.partition).self) continue;
-    if (entry.spent_at <= all_decided_at_) due.needless.emplace_back(id.partition, entry);
-    unsure |= entry.spent_at > all_decided_at_;
+    if (entry.spent_at <= complete_.asked_at && !complete_.undecided.contains(entry.group)) {
+      due.needless.emplace_back(id.partition, entry);
+    } else {
+      unsure = true;
+    }
   }
   cursor_ = next == entries_.end() ? ItemId{} : next->first;
-  if (!unsure || now < asked_at_ + kAskEvery) return due;
-  asked_at_ = now;
-  decided_ = 0;
+  if (!unsure || now < latest_.asked_at + kAskEvery) return due;
+  latest_ = {now};
   due.request = request_ = cluster::QueueService::kFirstId | (request_ + 4) | 2;
   due.to_ask = heads_.nodes();
   return due;
@@ -61,7 +63,7 @@ void Receipts::tick(cluster::Engine& engine, cluster::Context& context) {
   }
   for (const NodeId node : due.to_ask) {
     if (node == engine.replica.self().id) {
-      on_reply(due.request, standbys_.decided(engine.replica, context));
+      on_reply(due.request, standbys_.census(engine.replica, context));
     } else if (const std::shared_ptr<cluster::Peer> peer = engine.replica.peer(node)) {
       std::string frame;
       wire::append_request(frame, due.request, wire::Decided{});
@@ -70,10 +72,11 @@ void Receipts::tick(cluster::Engine& engine, cluster::Context& context) {
   }
 }
 
-void Receipts::on_reply(uint32_t id, uint64_t decided) {
+void Receipts::on_reply(uint32_t id, const Standbys::Census& census) {
   const Lock lock(mutex_);
-  if (id == request_ && (decided_ += decided) == wire::mark_of_all_partitions())
-    all_decided_at_ = asked_at_;
+  if (id != request_) return;
+  latest_.undecided.insert(census.undecided.begin(), census.undecided.end());
+  if ((latest_.headed += census.headed) == wire::mark_of_all_partitions()) complete_ = latest_;
 }
 
 }  // namespace leasehold::queue

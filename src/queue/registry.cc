@@ -86,7 +86,10 @@ void Registry::save(std::string_view queue, ItemId id, const store::Shard& shard
 Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration lease_time) {
   const Lock lock(mutex_);
   const Time now = clock_.now();
-  self_ = self.id;
+  self_ = self;
+  std::erase_if(last_letters_, [&](const auto& each) {
+    return std::ranges::count(map.members, each.first, &Member::incarnation) == 0;
+  });
   has_map_ = true;
   epoch_ = map.epoch;
   peers_.clear();
@@ -178,6 +181,9 @@ void Registry::send_letters(Time now) {
 
 uint32_t Registry::inherit(const wire::Handover& handover) {
   const Lock lock(mutex_);
+  uint64_t& last = last_letters_[handover.incarnation];
+  if (handover.number < last) return epoch_;
+  last = handover.number;
   const Time now = clock_.now();
   for (const auto& [name, items] : handover.queues) {
     const auto known = queues_.find(name);
@@ -223,6 +229,7 @@ void Registry::send(const wire::Delivery& delivery, cluster::Waiter waiter) {
 bool Registry::hold(const wire::Hold& request, Duration lease_time) {
   const Lock lock(mutex_);
   const Time now = clock_.now();
+  bool heads_all = true;
   if (Queue* queue = open(request.queue, false)) {
     for (wire::Held held : request.items) {
       held.time = std::min(held.time, lease_time);
@@ -230,13 +237,12 @@ bool Registry::hold(const wire::Hold& request, Duration lease_time) {
     }
     for (const uint64_t claim : request.abandoned) {
       queue->matcher.abandon(claim);
-      queue->backlog.abandon(claim);
+      heads_all &= queue->backlog.abandon(claim);
     }
     queue->used_at = now;
     queue->matcher.dispatch(queue->supply(now), now);
     collect_due(request.queue, *queue, now);
   }
-  bool heads_all = true;
   for (const wire::Held& each : request.items)
     heads_all &= each.item.partition < kPartitions && heads_.of(each.item.partition).self;
   return heads_all;
@@ -253,7 +259,7 @@ void Registry::collect_due(std::string_view name, Queue& queue, Time now) {
   }
   for (auto& [to, notice] : queue.matcher.take_notices()) {
     notice.queue = name;
-    notice.node = self_;
+    notice.node = self_.id;
     wire::append_request(due_.messages.emplace_back(Message{to}).frame, 0, notice);
     has_due_ = true;
   }

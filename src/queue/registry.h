@@ -58,7 +58,7 @@ class Registry {
   }
   // Sends it once the copies know of its leases, so that they hold if this node then fails.
   void send(const wire::Delivery& delivery, cluster::Waiter waiter);
-  // Gives whether this node heads all of the request's items.
+  // Gives whether this node heads all of the request's items, and all that are under its claims.
   bool hold(const wire::Hold& request, Duration lease_time);
   std::optional<Due> take_due();
   std::map<std::string, QueueStats, std::less<>> stats();
@@ -90,7 +90,9 @@ class Registry {
   Outbox outbox_ ABSL_GUARDED_BY(mutex_);
   size_t probes_ ABSL_GUARDED_BY(mutex_) = 0;
   uint32_t epoch_ ABSL_GUARDED_BY(mutex_) = 0;
-  NodeId self_ ABSL_GUARDED_BY(mutex_) = 0;
+  Member self_ ABSL_GUARDED_BY(mutex_);
+  std::map<uint64_t, uint64_t> last_letters_
+      ABSL_GUARDED_BY(mutex_);  // By their senders' incarnations.
   std::vector<Member> peers_ ABSL_GUARDED_BY(mutex_);
   Due due_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> has_due_{false};

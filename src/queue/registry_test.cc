@@ -265,6 +265,30 @@ TEST_F(Handovers, ACopyEndsALeaseThatWasAbandonedBeforeItHeardOfIt) {
   EXPECT_TRUE(take(1));
 }
 
+// Each thread has its own links, so a letter that is sent again can overtake its first sending.
+TEST_F(Handovers, ALetterThatComesLateDoesNotUndoTheNext) {
+  set_chain({0, 1}, {0, 1, 2, 3});
+  ASSERT_TRUE(take(0));
+  run(100ms, true);
+  hold(0, 0s);
+  const std::vector<Message> late = nodes_[0].take_due().value_or(Registry::Due{}).messages;
+  ASSERT_FALSE(late.empty());
+  ASSERT_TRUE(take(0));
+  run(200ms, true);
+  for (const Message& message : late) deliver(nodes_[0], message);
+  fail_over(0, {1});
+  EXPECT_FALSE(take(1));
+}
+
+TEST_F(Handovers, AnOldHeadSendsOnATakerThatAbandonsALeaseWhichItHasPassedOn) {
+  ASSERT_TRUE(take(0));
+  set_chain({1, 0}, {0, 1, 2, 3});
+  run(100ms, true);
+  EXPECT_FALSE(nodes_[0].hold({"q", {}, {claim_}}, kLeaseTime));
+  EXPECT_TRUE(nodes_[1].hold({"q", {}, {claim_}}, kLeaseTime));
+  EXPECT_TRUE(take(1));
+}
+
 TEST_F(Handovers, ANodeThatAloneHasTheNewMapDeliversNothingThatItTookOver) {
   map_.members[0].up = false;
   move_to(1, {1});

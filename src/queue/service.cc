@@ -85,8 +85,12 @@ void Service::follow_up(Context& context) {
 
 void Service::on_peer_reply(Context& context, const wire::Header& header,
                             const wire::Outcome& outcome) {
-  if (Receipts::awaits(header.id))
-    return receipts_.on_reply(header.id, header.status == Status::kOk ? outcome.version : 0);
+  if (Receipts::awaits(header.id)) {
+    Standbys::Census census{outcome.version};
+    if (header.status == Status::kOk && wire::decode(outcome.message, census.undecided))
+      receipts_.on_reply(header.id, census);
+    return;
+  }
   if (!Outbox::awaits(header.id)) return standbys_.on_reply(header);
   if (header.status == Status::kOk) registry_.on_handover_reply(header.id, outcome.version);
   follow_up(context);
@@ -329,7 +333,8 @@ void Service::on(Context& /*context*/, const wire::Inspect& request, Waiter& wai
 }
 
 void Service::on(Context& context, const wire::Decided& /*request*/, Waiter& waiter) {
-  waiter.reply(Status::kOk, standbys_.decided(engine_->replica, context));
+  const Standbys::Census census = standbys_.census(engine_->replica, context);
+  waiter.reply(Status::kOk, census.headed, wire::encode(census.undecided));
 }
 
 void Service::on(Context& /*context*/, const wire::QueueNotice& notice, Waiter& waiter) {

@@ -12,6 +12,10 @@ constexpr Duration kAnswerTime = 1s;
 constexpr Duration kRetryAfter = 50ms;
 constexpr size_t kStepsInATick = 1024;
 
+wire::ItemGroup group_of(std::string_view standby) {
+  return wire::group_of_item(wire::item_key_of(standby));
+}
+
 }  // namespace
 
 void Standbys::observe(ItemId id, store::Object object, bool live) {
@@ -90,25 +94,30 @@ void Standbys::on_reply(const wire::Header& header) {
   standby.due = now_ + (standby.needless ? 0s : kRetryAfter);
 }
 
-uint64_t Standbys::decided_in_store() {
+// Gives the sum of the marks of the partitions that it has looked in.
+uint64_t Standbys::add_those_in_store(std::vector<wire::ItemGroup>& undecided) {
   const Lock lock(mutex_);
   for (const auto& [id, standby] : standbys_) {
-    if (heads_.of(id.partition).self) return 0;
+    if (heads_.of(id.partition).self) undecided.push_back(group_of(standby.key));
   }
   return heads_.headed_whole();
 }
 
 // One that is still being stored, or that only the head has removed, counts too.
-uint64_t Standbys::decided(cluster::Replica& replica, cluster::Context& context) {
-  const auto of_a_standby = [](const cluster::Pending& write) {
-    const std::optional<wire::ItemKey> key = wire::ItemKey::parse(write.op.key);
-    return key && key->standby;
-  };
-  const uint64_t before = decided_in_store();
-  for (PartitionId id = 0; before != 0 && id < kPartitions; ++id) {
-    if (std::ranges::any_of(replica.lock(context, id).partition.pending, of_a_standby)) return 0;
+Standbys::Census Standbys::census(cluster::Replica& replica, cluster::Context& context) {
+  std::vector<wire::ItemGroup> undecided;
+  const uint64_t headed = add_those_in_store(undecided);
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    const cluster::Locked at = replica.lock(context, id);
+    for (const cluster::Pending& write : at.partition.pending) {
+      const std::optional<wire::ItemKey> key = wire::ItemKey::parse(write.op.key);
+      if (key && key->standby) undecided.push_back(group_of(write.op.key));
+    }
   }
-  return replica.serving() && decided_in_store() == before ? before : 0;
+  if (!replica.serving() || add_those_in_store(undecided) != headed) return {};
+  std::ranges::sort(undecided);
+  undecided.erase(std::unique(undecided.begin(), undecided.end()), undecided.end());
+  return {headed, std::move(undecided)};
 }
 
 }  // namespace leasehold::queue

@@ -22,8 +22,12 @@ class Standbys {
   void adopt(const Heads& heads);
   void tick(cluster::Engine& engine, cluster::Context& context, Time now);
   void on_reply(const wire::Header& header);
-  // See wire::Decided.
-  uint64_t decided(cluster::Replica& replica, cluster::Context& context);
+
+  struct Census {  // See wire::Decided.
+    uint64_t headed = 0;
+    std::vector<wire::ItemGroup> undecided;
+  };
+  Census census(cluster::Replica& replica, cluster::Context& context);
 
  private:
   struct Standby {
@@ -39,7 +43,7 @@ class Standbys {
     NodeId decider;
   };
 
-  uint64_t decided_in_store();
+  uint64_t add_those_in_store(std::vector<wire::ItemGroup>& undecided);
   std::vector<Step> due_steps(const cluster::Replica& replica, Time now);
 
   Registry& registry_;

@@ -120,10 +120,13 @@ struct Resigned {
 struct Handover {
   static constexpr Type kType{72};
   NodeId node = 0;
+  uint64_t incarnation = 0;
+  uint64_t number =
+      0;  // It rises with each that this process sends. One that comes after a later one is void.
   uint32_t epoch = 0;  // Of the sender's.
   std::vector<PassedItems> queues;
   std::vector<Resigned> resigned;
-  LH_FIELDS(m.node, m.epoch, m.queues, m.resigned)
+  LH_FIELDS(m.node, m.incarnation, m.number, m.epoch, m.queues, m.resigned)
 };
 
 // Removes an item, and is retried as a write is. Only one is ever answered kOk.
@@ -192,9 +195,13 @@ struct Supersede {
   LH_FIELDS(m.term, m.key, m.standby)
 };
 
-// Between nodes. If the receiver heads no undecided standby, the reply's version is the sum of the
-// marks of the partitions that it heads. Otherwise it is 0.
+// Between nodes. The reply's version is the sum of the marks of the partitions that the receiver
+// heads, or 0 if it cannot say. Its message lists the groups of the undecided standbys in those.
 using Decided = Bare<Type{73}>;
+
+// An item's key shares its group with few others, and there are few enough groups to list.
+using ItemGroup = uint16_t;
+inline ItemGroup group_of_item(std::string_view key) { return hash_bytes(key) % 16384; }
 
 // Between nodes, with no reply.
 struct QueueNotice {
