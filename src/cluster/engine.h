@@ -41,10 +41,8 @@ class Engine final : public control::DataPlane {
 
   void adopt(std::shared_ptr<const PartitionMap> map) override;
   void serve_until(Time deadline) override { replica.serve_until(deadline); }
-  void set_contested(bool contested) override { contested_ = contested; }
   control::Report report() override;
   Version last_version(PartitionId partition) override;
-  bool contested() const { return contested_; }
 
   // Call every store::Options::tick().
   void tick(Context& context);
@@ -82,7 +80,6 @@ class Engine final : public control::DataPlane {
   Audit audit_;
   ForwardTime tick_clock_;
   Time last_tick_;
-  std::atomic<bool> contested_{false};
   std::atomic<uint64_t> objects_of_{0};
   Mutex mutex_;
   control::Report report_ ABSL_GUARDED_BY(mutex_);

@@ -96,7 +96,6 @@ class InstantDataPlane final : public DataPlane {
     map_ = std::move(map);
   }
   void serve_until(Time deadline) override { deadline_ = deadline; }
-  void set_contested(bool /*contested*/) override {}
   Version last_version(PartitionId /*partition*/) override { return 0; }
   Report report() override {
     hung_.wait(true);

@@ -305,7 +305,6 @@ void Controller::publish() {
 
 // Worked out afresh from the data plane's clock each time, in case that clock has stepped back.
 void Controller::extend_service() {
-  data_.set_contested(freshness_.leaves_one_out());
   const Time reading = clock_.now();
   const Duration left = freshness_.serve_until() - context_.now();
   const Member* self = context_.listed();

@@ -392,14 +392,12 @@ TEST_F(ControllerTest, AMemberThatIsLeftOutTakesNoWritesWhileTheRestServe) {
   }
 }
 
-// The member that is left out may then be giving out the same items of a queue.
-TEST_F(ControllerTest, ANodeThatServesThoughItIsMarkedDownKnowsThatItIsContested) {
+TEST_F(ControllerTest, NodesThatOnlyTheEditorHasMarkedDownGoOnServing) {
   SimCluster& sim = form(4);
   const size_t loner = follower(0);
   const size_t other = follower(1);
   sim.set_etcd_down(true);
   sim.run_for(2s);
-  EXPECT_FALSE(sim.contested(other));
   for (size_t node = 0; node < nodes_; ++node) {
     if (node == loner) continue;
     sim.cut_from_etcd(node, true);
@@ -410,11 +408,8 @@ TEST_F(ControllerTest, ANodeThatServesThoughItIsMarkedDownKnowsThatItIsContested
   sim.run_for(8s);
   ASSERT_TRUE(sim.serving(other));
   ASSERT_FALSE(sim.listed_up(other));
-  EXPECT_FALSE(sim.run_until([&] { return sim.serving(other) && !sim.contested(other); }, 5s));
   sim.heal();
   EXPECT_TRUE(heals());
-  sim.run_for(kFenceWait);
-  EXPECT_FALSE(sim.contested(other));
 }
 
 TEST_F(ControllerTest, AnEditorThatMissedTheOutcomeOfItsEditDoesNotVouch) {

@@ -47,9 +47,6 @@ class DataPlane {
   // The node answers clients only while its clock reads less than `deadline`.
   virtual void serve_until(Time deadline) = 0;
 
-  // While this is set, a member that is cut off may be answering reads for the same partitions.
-  virtual void set_contested(bool contested) = 0;
-
   virtual Report report() = 0;
 
   // The highest version that this node's copy of the partition has taken.

@@ -38,8 +38,6 @@ class Freshness {
   std::string share_map() const;
 
   Time serve_until() const;
-  // Whether this node may be serving on the word of all members but one.
-  bool leaves_one_out() { return context_.now() < promised_until_; }
   uint32_t reconnected() const { return reconnected_; }
 
  private:

@@ -46,7 +46,6 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
 
   Time now() const override { return origin_ + sim_.clock_.now() / 1000 * permille_; }
   void serve_until(Time deadline) override { deadline_ = deadline; }
-  void set_contested(bool contested) override { contested_ = contested; }
 
   void adopt(std::shared_ptr<const PartitionMap> map) override {
     map_ = std::move(map);
@@ -113,7 +112,6 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
 
   void step_clock_back(Duration step) { origin_ -= step; }
   bool serving() const { return now() < deadline_; }
-  bool contested() const { return contested_; }
   const PartitionMap& map() const { return *map_; }
   Controller& controller() { return controller_; }
   bool holding_writes() const { return !work_.quiet.empty(); }
@@ -145,7 +143,6 @@ class SimCluster::Process final : public DataPlane, public Peers, public Clock {
 
   SimCluster& sim_;
   size_t place_;
-  bool contested_ = false;
   Member self_;
   Time origin_;
   int64_t permille_;
@@ -418,8 +415,6 @@ bool SimCluster::running(size_t node) const { return machines_[node].process != 
 bool SimCluster::serving(size_t node) const {
   return running(node) && machines_[node].process->serving();
 }
-
-bool SimCluster::contested(size_t node) const { return machines_[node].process->contested(); }
 
 size_t SimCluster::heads(size_t node) const {
   const auto index = stored_.find(machines_[node].member.id);

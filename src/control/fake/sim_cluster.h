@@ -66,7 +66,6 @@ class SimCluster {
   }
   bool running(size_t node) const;
   bool serving(size_t node) const;
-  bool contested(size_t node) const;  // Of one that is running.
   bool listed_up(size_t node) const;
   size_t heads(size_t node) const;  // How many chains it is the head of.
   std::optional<size_t> editor() const;
