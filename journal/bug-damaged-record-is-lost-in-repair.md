@@ -22,3 +22,6 @@ the record: that cannot mend extents, or a lone copy.
 **Cost.** One CRC of a record for each eviction and each scanned entry. A search holds its shard for up to about 50 ms.
 
 **Tests.** `Mending.*` in `src/store`, `Repairs.ARecordBeyondMending...`, and the case `cluster/repair_loses_key_whose_record_is_damaged`.
+
+**Open.** Wider damage holds its partition's repair for ever, as `cluster/key_damaged_in_several_bits_stalls_repair` shows. No fix has been tried. A whole one would have the node
+report that copy as lost, so that the editor fills the partition from the other holders, and have the shard give up the entry's slot and bytes without freeing them.

@@ -14,7 +14,11 @@ are too small. A request that was told to ask again now stays in the queue to he
 
 **Cost.** A survey reads every slot, 262,144 at each tick, and takes 8 bytes for each piece that must stay. A value within 1/32 of the limit is refused.
 
-**Not covered.** The question that a put first asks every copy counts only bytes. If only its second copy is this scattered, the first has evicted.
+**On a second copy.** The question that a put first asks every copy counted only bytes. So on two real nodes, of which the second was this scattered, the first
+evicted 41,280 objects for a put that was refused. The answer now says whether the counts leave a doubt, and the client reserves at such a copy first. That run then evicts none.
+It takes over a minute, and is not among the cases.
+
+**Not covered.** If the counts leave a doubt on both copies, and only the second fails its survey, the first has evicted. To survey each before either evicts would double the wait of every such put.
 A shard may also lack room for the record of a value in very many pieces, if long keys fill its heap.
 
 **Tests.** `Dust.*` in `src/cluster`, and the case `store/large_put_evicts_scattered_objects_and_is_refused`.

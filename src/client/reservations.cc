@@ -15,7 +15,7 @@ constexpr Time kOnlyTry{0};  // The end of the wait of a put that will have its 
 using Members = Reservations::Members;
 
 // The last two mean that the request is still in the node's queue, and must be sent again.
-enum class Room : uint8_t { kThere, kNotThere, kAwaited, kBeingMade };
+enum class Room : uint8_t { kThere, kScattered, kNotThere, kAwaited, kBeingMade };
 
 // Asks those members side by side.
 std::vector<Result<Room>> ask_for_room(Call& call, const Routes& routes,
@@ -28,9 +28,12 @@ std::vector<Result<Room>> ask_for_room(Call& call, const Routes& routes,
       return true;
     }
     void on_reply(size_t item, const Reply& reply) override {
-      if (wire::Outcome outcome;
-          reply.status == wire::Status::kStale && wire::decode(reply.body, outcome)) {
+      wire::Outcome outcome;
+      const bool decoded = wire::decode(reply.body, outcome);
+      if (reply.status == wire::Status::kStale && decoded) {
         answers[item] = outcome.version != 0 ? Room::kBeingMade : Room::kAwaited;
+      } else if (reply.status == wire::Status::kOk && request.only_ask && outcome.version != 0) {
+        answers[item] = Room::kScattered;
       } else if (reply.status == wire::Status::kOk || reply.status == wire::Status::kAbsent) {
         answers[item] = reply.status == wire::Status::kOk ? Room::kThere : Room::kNotThere;
       } else {
@@ -71,7 +74,7 @@ Duration left_until(Time until) { return std::max<Duration>(until - boot_time(),
 
 }  // namespace
 
-// Taking room evicts, so none is taken while another copy is known to have none.
+// Taking room evicts, so none is taken while another copy is known to have none, or may not.
 Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
   Members members = members_of(routes_, put.partition);
   for (const uint16_t member : members) {
@@ -83,10 +86,10 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
     const auto answers = ask_for_room(
         call, routes_, members, {put.id, put.size, left_until(until), true, until == kOnlyTry});
     for (const Result<Room>& answer : answers) LH_TRY(answer);
-    const auto full =
-        std::ranges::find(answers, Room::kNotThere, [](const auto& answer) { return *answer; });
-    met_full = full != answers.end();
-    if (met_full) put_first(members, members[full - answers.begin()]);
+    const auto worst =
+        std::ranges::max_element(answers, {}, [](const auto& answer) { return *answer; });
+    met_full = **worst == Room::kNotThere;
+    put_first(members, members[worst - answers.begin()]);
   }
   return reserve_in_turn(call, put, until, members, met_full);
 }

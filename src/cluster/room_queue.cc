@@ -114,9 +114,12 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
 // A put that would wait has not been refused, and so is not told kFull.
 void RoomQueue::answer_question(const wire::Reserve& request, const Waiter& waiter) {
   const Lock lock(mutex_);
-  if (holds_locked(request.id) || (request.size <= open_room(store_).back() &&
-                                   may_pass(queue_.end(), request.size, Obstacle::kKeep)))
-    return waiter.reply(wire::Status::kOk);
+  if (holds_locked(request.id)) return waiter.reply(wire::Status::kOk);
+  if (request.size <= open_room(store_).back() &&
+      may_pass(queue_.end(), request.size, Obstacle::kKeep)) {
+    const bool scattered = store_.may_need_too_many_pieces(store::footprint(request.size));
+    return waiter.reply(wire::Status::kOk, scattered ? 1 : 0);
+  }
   if (request.wait > 0s) return waiter.reply(wire::Status::kAbsent);
   waiter.reply(wire::Status::kFull, 0, why_full(store_, request.size));
 }

@@ -377,6 +377,15 @@ TEST_F(Dust, APutThatWouldNeedTooManyPiecesEvictsNothing) {
   EXPECT_EQ(store_.count(store::kEvictions), evicted);
 }
 
+TEST_F(Dust, AQuestionIsToldThatTheRoomMayBeTooScattered) {
+  for (const uint64_t size : {kLarge, kValue}) {
+    const auto answer = std::make_shared<Answer>();
+    rooms_.reserve(evictor_, {.id = 1, .size = size, .only_ask = true}, {answer});
+    EXPECT_EQ(answer->status, wire::Status::kOk);
+    EXPECT_EQ(answer->version, size == kLarge ? 1 : 0);
+  }
+}
+
 TEST_F(Dust, APutIsServedIfEvictingWouldJoinEnoughOfThem) {
   for (uint64_t i = 0; i < kValues / 8; ++i) store_.remove(fmt::format("true{}", i));
   EXPECT_EQ(reserve(), wire::Status::kOk);

@@ -62,6 +62,8 @@ class Store {
   uint64_t evict_bytes(uint64_t wanted, Evictor& evictor);
   // The free bytes that a value of that size may use.
   uint64_t free_for(uint64_t size) const;
+  // Whether only a survey of its holes can tell that a value of that footprint fits.
+  bool may_need_too_many_pieces(uint64_t length) const;
   // Handles the timers that are due. Call it every options().tick().
   void expire();
   void keep_room_for_pages();  // See Table.
@@ -95,7 +97,6 @@ class Store {
   Result<> recover(unsigned threads);
   const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
   bool could_fit(uint64_t length, uint32_t first_shard) const;
-  bool may_need_too_many_pieces(uint64_t length) const;
   bool check_pieces(uint64_t length, Effort& effort);
   bool survey(Evictor& evictor) const;
   std::optional<uint64_t> evict_one(Evictor& evictor);
