@@ -19,7 +19,10 @@ chains, and the usual handover does the rest. Ten seconds after the last complai
   wait for them, and never be ready.
 
 **Cost.** Two pings a second from each client to a node that it cannot reach. That node's partners head its chains. At
-most one node in 20 is treated so, and handovers wait for any repair. Listings still ask every copy, and are partial
-during the cut.
+most one node in 20 is treated so, and handovers wait for any repair.
+
+**Open.** A miss and a listing need the word of every copy, since each evicts by itself. A model tester showed that they
+still fail during the cut: `cluster/misses_fail_while_a_node_is_cut_from_clients`. To mend that, the node must leave its
+chains, or another must ask it for the client. Neither was built.
 
 **Tests.** `cluster/node_cut_from_clients_is_never_replaced`, and `src/control/reach_test.cc`.

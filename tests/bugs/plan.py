@@ -25,6 +25,7 @@ ALONE = [
 
 # Open bugs that show in every run. Such a case fails the suite if it passes.
 OPEN = {
+    "cluster/misses_fail_while_a_node_is_cut_from_clients",
     "cluster/segment_snapshot_is_believed_with_no_other_holder",
     "etcd/absent_member_keeps_etcd_unfilled_after_a_restart_of_all",
     "etcd/new_client_of_a_rival_cluster_misses_kept_keys",
