@@ -21,8 +21,12 @@ chains, and the usual handover does the rest. Ten seconds after the last complai
 **Cost.** Two pings a second from each client to a node that it cannot reach. That node's partners head its chains. At
 most one node in 20 is treated so, and handovers wait for any repair.
 
-**Open.** A miss and a listing need the word of every copy, since each evicts by itself. A model tester showed that they
+**Open.** A miss and a listing need the word of every copy, since each evicts by itself. So does a put that reserves
+room, because it is large or must wait. A model tester showed that they
 still fail during the cut: `cluster/misses_fail_while_a_node_is_cut_from_clients`. To mend that, the node must leave its
-chains, or another must ask it for the client. Neither was built.
+chains, or another must ask it for the client. Neither was built. The first would be safe only for a node that hears no client at all.
+
+**Wrong guess.** That clients need only the head to write. The tester also showed that a put on an open connection
+went on waiting for the old head. It now turns to the new one: `cluster/put_waits_for_a_cut_node_that_has_handed_over`.
 
 **Tests.** `cluster/node_cut_from_clients_is_never_replaced`, and `src/control/reach_test.cc`.

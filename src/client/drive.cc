@@ -104,6 +104,10 @@ void ask_others(Call& call, Flow& flow, Time now) {
       !routes->lists(*flow.endpoint, is_open(flow) ? flow.stream->incarnation : flow.incarnation)) {
     note_failure(flow, "it has left the cluster", now);
     if (is_fetch(flow)) flow.failure->code = Errc::kLeaseInvalid;  // Not retried.
+  } else if (flow.effect == rpc::Effect::kLasting && !flow.parked && !is_over(flow) &&
+             now - flow.moved_at >= kDoubtReachAfter &&
+             flow.endpoint->stopped_heading_since(flow.began_at)) {
+    note_failure(flow, "it has handed over its chains", now);
   }
 }
 

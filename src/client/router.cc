@@ -62,6 +62,16 @@ bool is_remnant(const PartitionMap& found, const Routes& known) {
   return away > 0 && 2 * away >= holders.size();
 }
 
+void note_heads(const Routes& routes) {
+  std::vector<bool> heads(routes.endpoints.size());
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    const std::vector<Copy>& chain = routes.partition(id).chain;
+    if (!chain.empty()) heads[chain[0].member] = true;
+  }
+  const Time now = boot_time();
+  for (size_t i = 0; i < heads.size(); ++i) routes.endpoints[i]->note_heading(heads[i], now);
+}
+
 }  // namespace
 
 Endpoint* Routes::head_of(PartitionId id) const {
@@ -224,6 +234,7 @@ void Router::install(std::shared_ptr<Routes> routes, Endpoint& from) {
     routes->endpoints.back()->use_agent(routes->on_this_host.back() ? nullptr : agent_.get(),
                                         routes->endpoints.size() - 1);
   }
+  note_heads(*routes);
   for (auto& [name, endpoint] : endpoints_) {
     if (std::count(routes->endpoints.begin(), routes->endpoints.end(), &endpoint) == 0)
       endpoint.retire();

@@ -1,6 +1,6 @@
 // Clients' complaints that they cannot reach a member. Any node takes one, and passes it on to that
-// member, which then asks to head no chains: clients need only the head to write, and any copy to
-// read. It keeps its copies, so a false complaint costs no safety.
+// member, which then asks to head no chains: clients need only the head for a small put, and any
+// copy to read a stored key. It keeps its copies, so a false complaint costs no safety.
 #pragma once
 
 #include <map>

@@ -53,6 +53,12 @@ class Endpoint {
   void note_silence() { silent_ = true; }
   bool take_silence() { return silent_.exchange(false); }
 
+  void note_heading(bool heads, Time now) {
+    if (heads_.exchange(heads) && !heads) stopped_heading_at_ = now;
+  }
+  // Whether it has given up the last chain that it headed, since that time.
+  bool stopped_heading_since(Time time) const { return stopped_heading_at_.load() > time; }
+
   // A release is worth sending for as long as its lease may last.
   void note_ttl(Duration ttl) {
     if (ttl.count() > longest_ttl_.load(std::memory_order_relaxed)) longest_ttl_ = ttl.count();
@@ -97,6 +103,8 @@ class Endpoint {
   std::atomic<size_t> place_{0};
   std::atomic<bool> last_by_agent_{false};
   std::atomic<bool> silent_{false};
+  std::atomic<bool> heads_{false};
+  std::atomic<Time> stopped_heading_at_{Time::min()};
   std::atomic<bool> dialled_{false};
   std::atomic<uint32_t> detours_{0};  // Requests that found no connection open since then.
 
