@@ -34,8 +34,8 @@ OPEN = {
     "etcd/versions_fall_after_rebuild",
     "etcd/writes_of_a_machine_lost_with_etcd_are_not_counted",
     "operator/client_can_write_segment_without_user_namespaces",
-    "operator/cluster_whose_last_node_was_killed_cannot_start",
     "python/cancelled_aio_call_that_converted_much_loses_reads",
+    "python/pickled_client_holds_its_secret",
     "queue/finished_queue_is_full_of_receipts",
     "reads/crashed_readers_lease_is_forgotten_in_a_restart",
     "reads/read_known_only_to_a_lost_machine_is_delivered_again",
@@ -45,5 +45,8 @@ OPEN = {
 
 # Open bugs that a run may miss.
 OPEN_AND_RACING = {
+    "clients/batch_of_over_8192_misses_a_brief_key",
+    "clients/late_silence_runs_over_the_timeout",
+    "clients/put_that_timed_out_between_copies_is_stored",
     "queue/takes_pass_over_older_items_in_a_large_cluster",
 }
