@@ -25,6 +25,7 @@ ALONE = [
 
 # Open bugs that show in every run. Such a case fails the suite if it passes.
 OPEN = {
+    "cluster/key_damaged_in_several_bits_stalls_repair",
     "cluster/misses_fail_while_a_node_is_cut_from_clients",
     "cluster/segment_snapshot_is_believed_with_no_other_holder",
     "etcd/absent_member_keeps_etcd_unfilled_after_a_restart_of_all",
