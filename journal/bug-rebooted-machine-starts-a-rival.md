@@ -8,7 +8,8 @@
 - **Tests:** `NoEtcd.AClientFollowsANewClusterOnlyOnceMostOfTheOldMachinesAreInIt`, `ControllerTest.ARemnantThatHasStoredObjectsMakesWayOnceMostMembersAreBack`, and the cases
   `etcd/rebooted_machine_starts_a_rival_cluster` and `etcd/rival_cluster_with_objects_keeps_the_real_one_out`.
 - **Cost:** a cluster that is meant to be rebuilt on half of its machines or fewer needs new clients. And it makes way if most of the old nodes are later started on segments that were not wiped.
-- **Wrong guess:** that the rival's nodes should exit at once. The members that had their addresses would then be absent, and be waited for.
+- **Wrong guesses:** that a client should count the nodes that hold copies in its last map. A model tester stopped the nodes in turn, which leaves few
+  (`etcd/running_client_follows_a_rival_after_a_stop_in_turn`). It counts the machines of all members but those that were drained and stopped. And that the rival's nodes should exit at once. The members that had their addresses would then be absent, and be waited for.
 
 ## What no fix can mend
 

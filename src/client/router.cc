@@ -45,21 +45,19 @@ bool has_a_place_in(const PartitionMap& map, const Member& member) {
 
 // Nodes that have lost their segments together with etcd start a cluster of their own, if the rest
 // are down. Every key would miss there, and it makes way when the rest return.
-bool is_remnant(const PartitionMap& found, const Routes& known) {
-  const std::vector<Member>& members = known.map.members;
-  if (found.cluster == 0 || known.map.cluster == 0 ||
-      !std::ranges::all_of(found.members, std::bind_front(has_a_place_in, std::cref(known.map))))
+// A member that is down counts though it holds nothing: it may only have been the first to stop.
+bool is_remnant(const PartitionMap& found, const PartitionMap& known) {
+  if (found.cluster == 0 || known.cluster == 0 ||
+      !std::ranges::all_of(found.members, std::bind_front(has_a_place_in, std::cref(known))))
     return false;
-  std::set<size_t> holders;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
-    for (const Copy& copy : known.partition(id).chain) holders.insert(copy.member);
-    for (const Layer& layer : known.partition(id).dormant) {
-      for (const Copy& copy : layer) holders.insert(copy.member);
-    }
+  std::set<std::string_view> machines;
+  std::set<std::string_view> back;
+  for (const Member& member : known.members) {
+    if (member.draining && !member.up) continue;
+    machines.insert(member.host);
+    if (has_a_place_in(found, member)) back.insert(member.host);
   }
-  const size_t away = std::ranges::count_if(
-      holders, [&](size_t holder) { return !has_a_place_in(found, members[holder]); });
-  return away > 0 && 2 * away >= holders.size();
+  return back.size() < machines.size() && 2 * back.size() <= machines.size();
 }
 
 void note_heads(const Routes& routes) {
@@ -197,7 +195,7 @@ Result<> Router::fetch(Call& call, Endpoint& from, bool seed) {
   if (!seed) return fetch_first(call);
   const Result<Endpoint*> source = confirm(call, reply->map, from);
   LH_TRY(source);
-  if (old && *source == &from && is_remnant(reply->map, *old)) {
+  if (old && *source == &from && is_remnant(reply->map, old->map)) {
     met_a_remnant_ = true;
     return fail(Errc::kUnavailable, "{} has started a new cluster", from.address());
   }
