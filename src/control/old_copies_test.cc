@@ -1,6 +1,7 @@
 // Which holders a merge reads.
 #include <gtest/gtest.h>
 
+#include "control/draft.h"
 #include "control/fake/ideal_cluster.h"
 
 namespace leasehold::control {
@@ -69,6 +70,30 @@ TEST_F(Merge, TakesEachHolderOfALayerIfOneOfThemCameAfterAnOldCopy) {
   const std::set<NodeId> merged = merge_into(head);
   ASSERT_TRUE(merged.contains(1));
   EXPECT_TRUE(merged.contains(2) && merged.contains(3));
+}
+
+// The others may hold next to nothing, and so have no room for all of it.
+TEST_F(Merge, WithNoChainBeginsOnTheHolderThatCameFirst) {
+  cluster_ = IdealCluster(2);
+  cluster_.rejoin_wait = 1h;
+  for (int i = 0; i < 4; ++i) cluster_.add();
+  cluster_.settle();
+  const PartitionMap before = cluster_.map();
+  for (NodeId id = 1; id <= 4; ++id) kill({id});
+  cluster_.order(4, Verb::kForget);
+  for (NodeId id = 1; id <= 3; ++id) cluster_.restart(id);
+  size_t merges = 0;
+  for (int step = 0; step < 200; ++step, cluster_.step()) {
+    for (PartitionId id = 0; id < kPartitions; ++id) {
+      const Partition& now = cluster_.map().partitions[id];
+      if (now.fallback.merging == 0 || now.chain.empty()) continue;
+      ++merges;
+      ASSERT_TRUE(holds(before.partitions[id].chain, *before.find(id_of(now.chain[0])))) << id;
+      ASSERT_TRUE(fill_is_put_off(cluster_.map(), now)) << id;
+    }
+  }
+  EXPECT_GT(merges, 0);
+  EXPECT_EQ(cluster_.map().lost_partitions, 0);
 }
 
 TEST_F(Merge, NeedsOnlyOneHolderOfALayerThatCameBeforeAllTheRest) {

@@ -28,6 +28,24 @@ bool holders_have_answered(const Draft& draft) {
   });
 }
 
+// The holder that came first is likely to have most, and the others to have no room for it. In that
+// order, no entry can be served before the merge ends.
+void begin_merge_on_first_holder(Draft& draft, PartitionId id) {
+  Partition& partition = draft.map.partitions[id];
+  const auto up_since = [&](const Layer& layer) {
+    Term since = kMaxTerm;
+    for (const Copy& holder : layer) {
+      if (draft.is_up(holder)) since = std::min(since, holder.since);
+    }
+    return since;
+  };
+  const auto first = std::ranges::min_element(partition.dormant, {}, up_since);
+  if (first == partition.dormant.begin() || up_since(partition.dormant[0]) == kMaxTerm) return;
+  LH_PROBE("control.merge_began_on_first_holder");
+  std::rotate(partition.dormant.begin(), first, first + 1);
+  partition.fallback.merging = draft.new_term(id);
+}
+
 // Gives a layer to a holder that is up: as the chain if there is none, else to restore.
 // Holders may differ in the writes that were in flight, so only one is revived: the last in their
 // chain, since it has no write that the others lack.
@@ -35,6 +53,10 @@ void wake_layer(Draft& draft, Ledger& ledger, PartitionId id) {
   Partition& partition = draft.map.partitions[id];
   if (partition.chain.empty() && can_revive_oldest_layer(draft, partition))
     put_oldest_layer_first(partition);
+  // One that has just been turned round begins where it must.
+  if (partition.chain.empty() && partition.fallback.merging != 0 &&
+      draft.old.partitions[id].chain.empty())
+    begin_merge_on_first_holder(draft, id);
   while (!partition.dormant.empty()) {
     Layer& layer = partition.dormant.front();
     const auto holder = std::find_if(layer.rbegin(), layer.rend(),

@@ -33,11 +33,18 @@ bool fill_is_put_off(const PartitionMap& map, const Partition& partition) {
       (partition.fallback.merging == 0 || !map.members[partition.dormant[0][0].member].up))
     return false;
   if (layered && std::ranges::any_of(partition.chain, &Copy::replaced)) return false;
-  const auto expected =
-      std::ranges::count_if(partition.fallback.old_copies, [&](const OldCopy& old) {
-        const Member& member = map.members[old.member];
-        return !old.stand_in && (member.awaited() || (layered && member.up));
+  auto expected = std::ranges::count_if(partition.fallback.old_copies, [&](const OldCopy& old) {
+    const Member& member = map.members[old.member];
+    return !old.stand_in && (member.awaited() || (layered && member.up));
+  });
+  // After a loss, old copies are layers. If the head came first, they lack less than a joiner does.
+  if (partition.fallback.merging != partition.fallback.layered_in && !partition.chain.empty()) {
+    for (const Layer& layer : partition.dormant) {
+      expected += std::ranges::count_if(layer, [&](const Copy& holder) {
+        return map.members[holder.member].up && holder.since >= partition.chain[0].since;
       });
+    }
+  }
   const auto in_sync =
       std::count_if(partition.chain.begin(), partition.chain.end(),
                     [](const Copy& copy) { return copy.state != CopyState::kJoining; });
