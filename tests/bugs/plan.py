@@ -26,7 +26,9 @@ ALONE = [
 # Open bugs that show in every run. Such a case fails the suite if it passes.
 OPEN = {
     "cluster/key_damaged_in_several_bits_stalls_repair",
+    "cluster/merge_that_fits_on_no_node_never_ends",
     "cluster/misses_fail_while_a_node_is_cut_from_clients",
+    "cluster/new_keys_above_absent_holders_end_as_full",
     "cluster/segment_snapshot_is_believed_with_no_other_holder",
     "etcd/absent_member_keeps_etcd_unfilled_after_a_restart_of_all",
     "etcd/new_client_of_a_rival_cluster_misses_kept_keys",
@@ -49,5 +51,7 @@ OPEN_AND_RACING = {
     "clients/batch_of_over_8192_misses_a_brief_key",
     "clients/late_silence_runs_over_the_timeout",
     "clients/put_that_timed_out_between_copies_is_stored",
+    "cluster/stop_in_turn_and_one_reboot_evicts",
+    "etcd/etcd_lost_in_a_handover_stalls_puts",
     "queue/takes_pass_over_older_items_in_a_large_cluster",
 }
