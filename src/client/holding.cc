@@ -219,9 +219,13 @@ void Holding::send(const std::optional<wire::Release>& release) {
 
 std::optional<wire::Release> Holding::take_release() {
   if (!ended_ || pins_ > 0 || std::exchange(gone_, true)) return std::nullopt;
-  deadline_ = 0;
+  const Time deadline(deadline_.exchange(0));
   if (grant.released) return std::nullopt;
-  return core.options.release ? log_read(release_of(token_, whole_read_)) : last_claim();
+  const std::optional<wire::Release> release =
+      core.options.release ? log_read(release_of(token_, whole_read_)) : last_claim();
+  // Only a lease holds the object on its node, which may since have handed it on.
+  if (logged_ && whole_read_ && boot_time() >= deadline) core.read_log.put_back({&logged_, 1});
+  return release;
 }
 
 // For a lease that ends with no release.

@@ -59,7 +59,7 @@ class ReadLog {
 
   // Gives what those processes may have been alone in knowing, once.
   std::vector<Entry> take_last_of(absl::FunctionRef<bool(uint64_t incarnation)> is_lost);
-  // For those that no copy could be told of. The next take_last_of() gives them again.
+  // For those that no copy may have heard of. The next take_last_of() gives them.
   void put_back(std::span<const Entry> entries);
   // When the last read was noted, or nothing if no node has any left to take.
   std::optional<Time> last_noted() const;
