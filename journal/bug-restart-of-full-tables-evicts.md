@@ -14,7 +14,10 @@ if the operation left no entry, for whatever reason. See `replication/continuity
 - A head whose record is unbroken tells the returning copy that it has only evicted the key. The copy then keeps a plain, confirmed value.
 - A returning copy that is 15/16 full declines a plain value from before it left, which it must have evicted.
 
-**Tests.** `Continuity.*` in `src/cluster`, and the cases `restart_of_full_tables_evicts` and `rolling_restart_of_full_nodes_drops_plain_objects`, which now lose nothing.
+**Tests.** `Continuity.*` in `src/cluster`, and the cases `restart_of_full_tables_evicts` and `rolling_restart_of_full_nodes_drops_plain_objects`.
+
+**Still open.** In one run of seven, on starved cores, the first case lost 38 of 21,803 keys. There 61 partitions had changed nodes, and full nodes had evicted for them.
+Why they moved is not known. The other runs moved none and lost nothing.
 
 **Cost.** Two stores of a byte for each write on each copy. An offer has one more field.
 
