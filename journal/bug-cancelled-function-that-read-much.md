@@ -14,6 +14,8 @@ has no room. So while one with spared reads gets nothing, a thread asks the node
 starved a function's producer with it: small puts still got in, and kept objects were most of the memory (`python/aio_call_that_keeps_its_values_starves_its_producer`).
 Nothing tells the client whose put is waiting, so where puts wait for room a cancellation still loses the oldest reads.
 
+The same tester found that fresh slices of one array, from `allocate`, were taken for dropped. Memory that its object does not own is now followed as a buffer is.
+
 **Tests.** `test_a_cancelled_function_uses_no_read_of_a_value_that_it_still_has` and `python/cancelled_aio_call_that_read_much_loses_reads`.
 `test_a_function_that_lets_go_of_its_values_holds_few_reads` and `test_a_function_that_goes_on_reading_frees_what_it_has_read` guard the fix.
 

@@ -19,6 +19,12 @@ constexpr size_t kSmallValue = 8192;
 // Only such a value can later show whether the caller still has it.
 bool is_unshared(nb::handle object) { return Py_REFCNT(object.ptr()) == 1; }
 
+bool owns_its_memory(nb::handle buffer) {
+  return PyBytes_Check(buffer.ptr()) || PyByteArray_Check(buffer.ptr()) ||
+         (std::string_view(Py_TYPE(buffer.ptr())->tp_name) == "numpy.ndarray" &&
+          buffer.attr("base").is_none());
+}
+
 // What became of each key of a get. The reads that would count are given back unless it is taken.
 class Outcomes {
  public:
@@ -163,7 +169,7 @@ class GetMany {
     return outcomes_.take_all(return_exceptions_, [&](size_t i, uint64_t /*size*/) {
       nb::object& object = values_[i].object;
       const Bytes memory = std::exchange(values_[i].memory, {}).bytes();
-      if (!is_unshared(object)) {
+      if (!is_unshared(object) || !owns_its_memory(object)) {
         buffers_[i] = memory;
         return decoded(std::move(object));
       }
@@ -199,7 +205,7 @@ class GetMany {
   nb::object decode_;
   bool return_exceptions_;
   std::vector<Destination> values_;
-  std::vector<Bytes> buffers_;  // Those that allocate_ gave, and still has.
+  std::vector<Bytes> buffers_;  // Those that allocate_ gave, and may still have.
   Outcomes outcomes_;
 };
 

@@ -346,7 +346,18 @@ def read_into_one_buffer(client, keys):
     return rest
 
 
+def read_into_slices(client, keys):
+    def allocate(size):
+        ends.append(ends[-1] + size)
+        return whole[ends[-2] : ends[-1]]
+
+    whole, ends = memoryview(bytearray(32 << 20)), [0]
+    client.get_many(keys, allocate=allocate)
+    return whole
+
+
 GATHERS = {
+    "allocate": read_into_slices,
     "get": lambda c, keys: [c.get(key) for key in keys],
     "get_many": lambda c, keys: c.get_many(keys),
     "decode": lambda c, keys: c.get_many(keys, decode=bytearray),
