@@ -13,12 +13,16 @@ replacement 20 stayed so, and it was never ready.
 - A copy that had no room moved to any member that had not yet said that it was full. So the last one to say so was left with most of the repair.
 
 **Fix.** Once a repair is short of room, objects that are put from then on and go by themselves count as spare (`replication/repair_room.h`). Repair still leaves
-a tenth spare. For each byte that puts take, one is set aside for it (`cluster/room_queue.h`). That holds for a merge too, and for a write in doubt that a joiner has no room for.
+a tenth spare. For each byte that goes to a put that had to wait, one is set aside for it (`cluster/room_queue.h`), and past 90% it may use nothing else. That holds for a merge too, and for a write in doubt that a joiner has no room for.
 A stuck copy moves only to a member that has fewer coming, or is emptier. The first run is now whole in 10 s, and one of 30 nodes in 25 s. Nodes log that repair has no room.
 
 **Tests.** The case `cluster/repair_never_ends_on_full_nodes`, `RepairRooms.*`, `Waiters.ShareWhatIsFreedWithARepairThatWantsRoom` and `Planner.RepairStaysSpreadOverNodesThatAreAllFull`.
 
 **Cost.** On a full node puts get half of what is freed until its repair ends, and each put there takes a lock. Repair goes at the readers' pace, and starts once a tenth of the node has turned over.
+
+**A bug of the fix,** found by a model tester. At first repair could also take room that was merely free. A job with a fixed window of objects, such as a queue at its `limit`, never gives any up, so the nodes
+ended at 100% and the job stopped. Only a writer that has to wait shows that the backlog would shrink. It must count on all its copies (`held_up` in a `Reserve`): counted only where it waited, the other nodes' repair
+crawled. The tests are the two cases `cluster/repair_takes_*`, and `Waiters.NothingIsSetAsideForRepairWhileNoPutHasToWait`.
 
 **Not built.**
 
@@ -28,7 +32,7 @@ A stuck copy moves only to a member that has fewer coming, or is emptier. The fi
 | Hold puts until the node is below 90% | A job that writes a whole step before it reads any would never go on |
 | Leave all rollouts out of the 90% | A backlog that nobody reads would let repair take the other jobs' last room |
 
-`keep` objects that the job itself removes cannot be told from those that stay, so they still stop repair at 90%. So does a backlog that fills the object table.
+`keep` objects that the job itself removes cannot be told from those that stay, so they still stop repair at 90%. So does a backlog that fills the object table, or whose writers retry without `wait=`.
 
 ## Where the copies cannot fit
 

@@ -105,7 +105,8 @@ Result<> Reservations::reserve_in_turn(Call& call, const Put& put, Time until, M
         .id = put.id,
         .size = put.size,
         .wait = may_wait ? left_until(until) : 0s,
-        .tentative = until == kOnlyTry || (!may_wait && boot_time() < until)};
+        .tentative = until == kOnlyTry || (!may_wait && boot_time() < until),
+        .held_up = met_full};
     const Result<Room> room = ask_for_room(call, routes_, {&member, 1}, request)[0];
     if (!room.ok() && (may_wait || room.error().code != Errc::kFull || boot_time() >= until))
       return room.error();

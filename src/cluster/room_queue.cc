@@ -30,7 +30,7 @@ void RoomQueue::recount() {
 }
 
 std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id, uint64_t size,
-                                           const Retention& retention, bool repairs) {
+                                           const Retention& retention, bool* was_set_aside) {
   if (holding_ > 0) {
     const Lock lock(mutex_);
     std::optional<Landing> landing =
@@ -44,14 +44,15 @@ std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id,
   if (waiting_ > 0 || shared) {
     const Lock lock(mutex_);
     serve_locked(evictor);
-    const uint64_t more = size - (repairs ? std::min(size, set_aside_) : 0);
+    const uint64_t more = size - (was_set_aside != nullptr ? std::min(size, set_aside_) : 0);
     if (more > 0 && !may_pass(queue_.end(), more, obstacle_of(retention))) return std::nullopt;
   }
   std::optional<store::Room> room = store_.reserve(size, evictor);
   if (room) repay(evictor, store::footprint(size));
-  if (room && shared) {
+  if (room && shared && was_set_aside != nullptr) {
     const Lock lock(mutex_);
-    note_taken(size, repairs);
+    *was_set_aside = set_aside_ >= store::footprint(size);
+    if (*was_set_aside) set_aside_ -= store::footprint(size);
   }
   return room;
 }
@@ -60,12 +61,6 @@ void RoomQueue::set_repair_wants(uint64_t bytes) {
   if (repair_wants_.exchange(bytes) == bytes) return;
   const Lock lock(mutex_);
   set_aside_ = std::min(set_aside_, bytes);
-}
-
-void RoomQueue::note_taken(uint64_t size, bool repairs) {
-  const uint64_t bytes = store::footprint(size);
-  set_aside_ = repairs ? set_aside_ - std::min(set_aside_, bytes)
-                       : std::min<uint64_t>(set_aside_ + bytes, repair_wants_);
 }
 
 // A victim may be far larger than the put, and then pays for later puts too.
@@ -101,8 +96,10 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
                                                  {request.size, store_},
                                                  clock_.now(),
                                                  ++requests_});
+  last->held_up = request.held_up;
   recount();
   if (!try_to_serve(evictor, last)) {
+    last->held_up |= last->stage == Stage::kWaiting;
     if ((request.wait > 0s || last->stage == Stage::kEvicting) && queue_.size() <= kMaxWaiting)
       return;
     last->waiter.reply(wire::Status::kFull, 0, why_full(store_, request.size));
@@ -243,7 +240,8 @@ bool RoomQueue::try_to_serve(store::Evictor& evictor, std::list<Request>::iterat
 
 bool RoomQueue::conclude(Request& request, std::optional<store::Room> room, store::Effort effort) {
   if (room) {
-    note_taken(request.size, false);
+    if (request.held_up)
+      set_aside_ = std::min<uint64_t>(set_aside_ + store::footprint(request.size), repair_wants_);
     grant(request.id, std::move(*room), request.waiter.outlet);
     if (!request.answered) request.waiter.reply(wire::Status::kOk);
     return true;

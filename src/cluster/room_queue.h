@@ -1,6 +1,6 @@
 // Gives out room. Puts that wait are served in order, and any put may pass them if it leaves what
 // they have claimed. Repair does not wait here, so what it wants is set aside: a byte for each that
-// puts take. No shard may be locked by the caller.
+// goes to a put that had to wait. No shard may be locked by the caller.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -32,10 +32,10 @@ class RoomQueue {
   RoomQueue(store::Store& store, const Clock& clock, Duration hold)
       : store_(store), clock_(clock), hold_(hold) {}
 
-  // The room reserved for write `id`, or else new room. One that `repairs` may use what is set
-  // aside.
+  // The room reserved for write `id`, or else new room. A repair passes `was_set_aside`. It may use
+  // what is set aside, and is told whether that covered it.
   std::optional<store::Room> take(store::Evictor& evictor, uint64_t id, uint64_t size,
-                                  const Retention& retention = {}, bool repairs = false);
+                                  const Retention& retention = {}, bool* was_set_aside = nullptr);
   // No more than this is set aside.
   void set_repair_wants(uint64_t bytes);
   void reserve(store::Evictor& evictor, const wire::Reserve& request, Waiter waiter);
@@ -82,6 +82,7 @@ class RoomQueue {
     store::Effort effort;  // What its last step has left for the next.
     Time began{0};         // When the first of those steps did.
     Time try_at{0};
+    bool held_up = false;  // It has found no room, here or on another copy.
   };
   struct Reservation {
     std::optional<Landing> landing;  // Empty while it is lent.
@@ -98,7 +99,6 @@ class RoomQueue {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void grant(uint64_t id, store::Room room, const std::shared_ptr<Outlet>& outlet)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void note_taken(uint64_t size, bool repairs) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Whether what is set aside, and the claims of those that wait before `end`, leave room for a
   // put.
   bool may_pass(std::list<Request>::iterator end, uint64_t size, Obstacle becomes)

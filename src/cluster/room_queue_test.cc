@@ -93,13 +93,28 @@ TEST_F(Waiters, ShareWhatIsFreedWithARepairThatWantsRoom) {
   EXPECT_FALSE(put("new"));
   for (int i = 60; i < 80; ++i) remove(std::to_string(i));
   EXPECT_EQ(served(), 48);
-  const std::optional<store::Room> copy = rooms_.take(evictor_, 0, kLarge, {.keep = true}, true);
-  EXPECT_TRUE(copy);
+  bool was_set_aside = false;
+  const auto copy = rooms_.take(evictor_, 0, kLarge, {.keep = true}, &was_set_aside);
+  EXPECT_TRUE(copy && was_set_aside);
 
   for (int i = 80; i < 90; ++i) remove(std::to_string(i));
   rooms_.set_repair_wants(0);
   rooms_.serve(evictor_);
   EXPECT_EQ(served(), 58);
+}
+
+TEST_F(Waiters, NothingIsSetAsideForRepairWhileNoPutHasToWait) {
+  fill(kAll - 4, {.keep = true});
+  rooms_.set_repair_wants(kLarge);
+  for (uint64_t i = 0; i < 100; ++i) {
+    ASSERT_EQ(reserve(1, kSmall)->status, wire::Status::kOk);
+    rooms_.cancel(1);
+    ASSERT_TRUE(put("new" + std::to_string(i), {.keep = true}));
+    remove(std::to_string(i));
+  }
+  bool was_set_aside = false;
+  EXPECT_TRUE(rooms_.take(evictor_, 0, kSmall, {.keep = true}, &was_set_aside));
+  EXPECT_FALSE(was_set_aside);
 }
 
 TEST_F(Waiters, OneThatAsksAgainKeepsItsPlaceAndOneThatDoesNotLosesIt) {

@@ -76,9 +76,10 @@ void WriteHandler::on_operation(Context& context, uint32_t id, Operation op) {
   // A client that has reserved room here has done so on every copy.
   upload.in_pieces = upload.op.origin == Origin::kClient && upload.op.size > engine_.piece_size &&
                      engine_.rooms.holds(upload.op.id);
-  upload.room =
-      engine_.rooms.take(context.evictor, upload.op.id, upload.op.size, upload.op.retention,
-                         replication::may_have_been_stored(upload.op));
+  Operation& put = upload.op;
+  upload.room = engine_.rooms.take(
+      context.evictor, put.id, put.size, put.retention,
+      replication::may_have_been_stored(put) ? &put.room_was_set_aside : nullptr);
 }
 
 void WriteHandler::submit(Context& context, Upload upload) {

@@ -124,7 +124,7 @@ Verdict screen_fill(const Locked& at, Pending& pending) {
   }
   if (needs_no_tombstone(at, pending) && op.kind == Kind::kRemove) return Status::kOk;
   if (op.origin == Origin::kFill && op.kind == Kind::kPut && !is_evictable(op.retention) &&
-      !at.replica.has_room_for_fill(at, op.size) && !holds_already(at, op, pending.key())) {
+      !at.replica.has_room_for_fill(at, op) && !holds_already(at, op, pending.key())) {
     LH_PROBE("repair.headroom_kept");
     return Status::kFull;
   }

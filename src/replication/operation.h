@@ -40,6 +40,7 @@ struct Operation {
   uint8_t heat = 0;
   Duration idle{0};
   bool damaged = false;
+  bool room_was_set_aside = false;  // For repair, on this node. It is not sent.
   bool may_be_declined = false;
 };
 

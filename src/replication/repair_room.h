@@ -3,7 +3,7 @@
 // are few of them, it would wait for as long as the job runs.
 //
 // So once a repair is short of room, such objects that are put from then on count as spare room.
-// Repair may use what is freed, until only the puts' headroom is spare.
+// Repair may share what is freed with those writers, until only the puts' headroom is spare.
 #pragma once
 
 #include "store/store.h"

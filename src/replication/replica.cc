@@ -208,11 +208,15 @@ uint64_t Replica::kept_bytes() const {
   return std::max(usage.kept, usage.until_removed);
 }
 
-bool Replica::has_room_for_fill(const Locked& at, uint64_t size) {
+// Past the ceiling, room that is merely free is what puts go on in. Repair may have only what
+// waiting writers would have taken.
+bool Replica::has_room_for_fill(const Locked& at, const Operation& fill) {
   if (catching_up_) return true;
-  return at.shard.kept_share_of_table() < kRepairCeiling &&
-         (kept_bytes() + size + headroom() <= store_.capacity() ||
-          repair_room_.beyond(headroom()) > 0);
+  if (at.shard.kept_share_of_table() >= kRepairCeiling) return false;
+  if (kept_bytes() + fill.size + headroom() <= store_.capacity()) return true;
+  if (fill.room_was_set_aside && repair_room_.beyond(headroom()) > 0) return true;
+  repair_room_.ask(fill.size, headroom());
+  return false;
 }
 
 // What is in flight is not touched here. The chain's pump() sends it again or settles it.

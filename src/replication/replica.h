@@ -126,7 +126,7 @@ class Replica {
   bool has_room_for_lone_page(const Locked& at) const;
   uint64_t kept_bytes() const;
   // Whether a fill may bring a value that cannot be evicted, and still leave room for puts.
-  bool has_room_for_fill(const Locked& at, uint64_t size);
+  bool has_room_for_fill(const Locked& at, const Operation& fill);
   // What a fill must leave to puts. A node that is taking its own share back may need all its room,
   // as it did before.
   uint64_t headroom() const {
