@@ -21,3 +21,7 @@ room for the partition, it still waits until kept objects are removed or a node 
 
 **Not built.** The head could evict its old values and leave no tombstone. But it may be one of the only two holders of a write, and a later loss
 would then bring back an old copy's value.
+
+**Still open** where the old and new kept objects of a partition fit on no node: `cluster/merge_that_fits_on_no_node_never_ends` is expected to fail. A merge now gets
+[a share of the room that readers free](bug-repair-starved-by-writers.md), which does not help there. Nothing else was tried. The head would have to keep, for each value that it has no room for,
+a note of its version and its holder, and send readers there. Reads, read counts and the loss of that holder would all have to know of such notes.

@@ -18,3 +18,13 @@ With no put, 21% of the objects were evicted on four nodes, and 25% on ten.
 **Failed attempt.** Sorting the layers when the loss is counted changed little by itself, and made a partition wait for a first holder that was down.
 
 **Not built.** A mark on a layer's holder that it only stood in. If the rebooted machine comes back so late that fresh chains have started, the data is still merged into those.
+
+## With kept objects
+
+Another model tester filled the nodes with kept objects. A merge into a fresh chain then has no room, and up to a tenth of the keys were `Unavailable` for about 50 s, until it had been turned round. None was lost.
+If the nodes are started one at a time, the empty one is not ready while such a repair is stuck and a later node is down. Neither has a case of its own.
+
+| Design, not built | Why not yet |
+|---|---|
+| Once every layer is back, a chain that came later than a layer's holder gives way, as it does when nothing was lost | It needs a note in the map, or it would undo a merge that was turned for room. And a second loss would then take the newer puts too |
+| An empty node does not wait for a stuck repair while a holder is down | A rollout would then go on past partitions that have one copy |
