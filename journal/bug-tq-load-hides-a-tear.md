@@ -6,7 +6,7 @@
 
 **Cause.** A load numbered the fields anew, so rows from before it were not checked.
 
-**Fix.** A copy holds the fields' numbers, and each sample's rows are restored in the order of their versions. All rows are checked alike.
+**Fix.** A copy holds the sets of fields that were put together, and each sample's rows are restored in the order of their versions. All rows are checked alike.
 
 **Test.** `transfer_queue/load_makes_a_torn_sample_readable`.
 

@@ -22,11 +22,12 @@ from leasehold._errors import Error, InvalidArgument, Unavailable
 from leasehold._listing import ObjectInfo, scan
 from leasehold._pause import Pause
 from leasehold._samples import Cell, Job, Namespace, Place
-from leasehold._stamps import Stamp, is_torn
+from leasehold._stamps import Row, Stamp, is_torn
 
 _BATCH_BYTES = 64 << 20
 _TRUSTED = "trusted.json"
 _FIELD_SETS = "field-sets.json"
+_FAILED_PUTS = "failed-puts.json"
 _LANDING_TIME = 5.0  # For the rest of a put that was under way when the pause began.
 _POLL_SECONDS = 0.1
 _T = TypeVar("_T")
@@ -86,7 +87,7 @@ class Save:
             if time.monotonic() > deadline:
                 raise Unavailable(
                     f"a put has replaced only some fields of sample {torn}; save again once it "
-                    "has ended, or put the sample again if it has failed"
+                    "has ended, or put the sample again if its writer has died"
                 )
             time.sleep(_POLL_SECONDS)
         return rows
@@ -119,13 +120,14 @@ def _versions(rows: list[ObjectInfo]) -> dict[str, int]:
 def _torn_sample(
     namespace: Namespace, stamps: dict[str, Stamp], versions: dict[str, int]
 ) -> int | None:
-    samples: defaultdict[int, list[str]] = defaultdict(list)
-    for key in stamps:
-        samples[namespace.cell_of(key).sample].append(key)
-    for sample, keys in samples.items():
-        if is_torn([namespace.row(key, stamps[key], versions[key]) for key in keys]):
-            return sample
-    return None
+    """One that a put may yet complete. What a failed put has left is saved as it is."""
+    failed = {int(put, 16) for put in namespace.failed_puts.all()}
+    samples: defaultdict[int, list[Row]] = defaultdict(list)
+    for key, stamp in stamps.items():
+        row = namespace.row(key, stamp, versions[key])
+        claim = row._replace(wrote=frozenset()) if stamp.put in failed else row
+        samples[namespace.cell_of(key).sample].append(claim)
+    return next((sample for sample, rows in samples.items() if is_torn(rows)), None)
 
 
 def save_copy_alone(namespace: Namespace, path: Path) -> None:
@@ -148,6 +150,7 @@ def _write_archive(
             names = {_name_of(namespace.cell_of(key)) for key in trusted}
             archive.writestr(_TRUSTED, json.dumps([*names.intersection(archive.namelist())]))
             archive.writestr(_FIELD_SETS, json.dumps(namespace.field_sets.all()))
+            archive.writestr(_FAILED_PUTS, json.dumps(namespace.failed_puts.all()))
         file.flush()
         os.fsync(file.fileno())
     return stamps
@@ -165,6 +168,7 @@ def _unpack_copy(job: Job, path: Path) -> tuple[Namespace, dict[str, int]]:
         sizes = {each.filename: each.file_size for each in archive.infolist()}
         trusted = json.loads(archive.read(_TRUSTED)) if sizes.pop(_TRUSTED, 0) else []
         field_sets = json.loads(archive.read(_FIELD_SETS)) if sizes.pop(_FIELD_SETS, 0) else []
+        failed_puts = json.loads(archive.read(_FAILED_PUTS)) if sizes.pop(_FAILED_PUTS, 0) else []
         cells = {name: Cell.parse(unquote(name.removesuffix(".bin"))) for name in sizes}
         generations = {cell.generation for cell in cells.values()}
         namespace = job.at(Place.after(f"{job.prefix}-{uuid.uuid4().hex[:8]}/", generations))
@@ -175,6 +179,8 @@ def _unpack_copy(job: Job, path: Path) -> tuple[Namespace, dict[str, int]]:
                 namespace.fields.number_of(field)
             for field_set in field_sets:
                 namespace.field_sets.number_of(field_set)
+            for put in failed_puts:
+                namespace.failed_puts.number_of(put)
             for each in _in_rounds(cells):
                 for names in _batches((name, sizes[name]) for name in each):
                     stored = namespace.put((keys[name], archive.read(name)) for name in names)

@@ -22,8 +22,17 @@ _FIRST_PAUSE, _LONGEST_PAUSE = 0.001, 0.2
 Records = list[dict[str, int]]
 
 
-def write(job: Job, columns: dict[str, Any], indexes: list[int], wait: float) -> int:
-    """Gives the put's id, for the controller to record. `wait` bounds a contest of puts."""
+def write(
+    job: Job,
+    columns: dict[str, Any],
+    indexes: list[int],
+    wait: float,
+    begun: list[int] | None = None,
+) -> int:
+    """Gives the put's id, for the controller to record. `wait` bounds a contest of puts.
+
+    The id is added to `begun` before any row is written.
+    """
     namespace = job.namespace()
     stamp = namespace.new_stamp(columns)
     samples: dict[int, dict[str, Any]] = {index: {} for index in indexes}
@@ -32,6 +41,8 @@ def write(job: Job, columns: dict[str, Any], indexes: list[int], wait: float) ->
             raise InvalidArgument(f"{field!r} has {len(rows)} rows for {len(indexes)} samples")
         for index, key, row in zip(indexes, namespace.keys(field, indexes), rows, strict=True):
             samples[index][key] = row
+    if begun is not None:
+        begun.append(stamp.put)
     _put_whole(namespace, [*samples.values()], stamp.put, wait)
     now, is_ours = job.look_up()
     if not is_ours or now.place != namespace.place:
@@ -41,6 +52,13 @@ def write(job: Job, columns: dict[str, Any], indexes: list[int], wait: float) ->
                 namespace.client.remove_many(itertools.chain(*samples.values()))
         raise InvalidArgument(f"a checkpoint was loaded during a put to {namespace.prefix}")
     return stamp.put
+
+
+def note_failure(job: Job, puts: list[int]) -> None:
+    """Tells later saves not to wait for the rest of these puts. If it cannot, they are refused."""
+    with contextlib.suppress(Error):
+        for put in puts:
+            job.namespace().failed_puts.number_of(f"{put:x}")
 
 
 def _put_whole(namespace: Namespace, samples: list[dict[str, Any]], put: int, wait: float) -> None:

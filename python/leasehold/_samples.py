@@ -9,6 +9,7 @@ that had the samples before cannot replace any row that has been put since.
     NAMESPACE/{GROUP}/INDEX[GENERATION]/FIELD one field of one sample
     NAMESPACE/fields/N                        the name of the N-th field
     NAMESPACE/field-sets/N                    the N-th set of fields that some put wrote together
+    NAMESPACE/failed-puts/N                   the id of a put of several fields that has raised
     NAMESPACE/trusted[GENERATION]             the earlier rows that are surely their samples' own
     NAMESPACE/owner                           the `home` key of the job that last moved here
     NAMESPACE/checkpointed/ID                 a checkpoint needs these samples to outlive the job
@@ -80,6 +81,8 @@ class Namespace:
         add = functools.partial(self.note, if_absent=True)
         self.fields = Numbering(client, f"{self.prefix}fields/", add)
         self.field_sets = Numbering(client, f"{self.prefix}field-sets/", add)
+        at_once = functools.partial(add, wait=0)
+        self.failed_puts = Numbering(client, f"{self.prefix}failed-puts/", at_once)
 
     def key(self, index: int, generation: str, field: str) -> str:
         return f"{self._cells}{index // _GROUP}}}/{index}{generation}/{field}"
@@ -136,9 +139,9 @@ class Namespace:
         """Gives the versions."""
         return self.client.put_many(cells, **self._options)
 
-    def note(self, key: str, text: str, *, if_absent: bool = False) -> None:
+    def note(self, key: str, text: str, **changes: Any) -> None:
         """Stores a record that outlasts the samples' `ttl`."""
-        options: dict[str, Any] = {**self._options, "ttl": None, "if_absent": if_absent}
+        options: dict[str, Any] = {**self._options, "ttl": None, **changes}
         self.client.put(key, text.encode(), **options)
 
     def clear(self, indexes: list[int]) -> None:

@@ -19,7 +19,7 @@ from transfer_queue.storage.bootstrap import StorageBootstrapProvider
 from transfer_queue.storage.managers.base import StorageManager, StorageManagerFactory
 
 from leasehold import _checkpoints, _columns, _rows, aio
-from leasehold._errors import Full, InvalidArgument
+from leasehold._errors import Error, Full, InvalidArgument
 from leasehold._native import Client
 from leasehold._samples import Job, Namespace
 
@@ -87,7 +87,13 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         if not indexes:
             return
         schema, columns = await aio.call(_columns_of, data, data_parser)
-        put = await self._write(columns, indexes)
+        begun: list[int] = []
+        try:
+            put = await self._write(columns, indexes, begun)
+        except Error:
+            if len(columns) > 1:
+                await aio.call(_rows.note_failure, self._job, begun)
+            raise
         cells = dict.fromkeys(indexes, dict.fromkeys(schema, f"{put:x}"))
         for own in metadata._custom_backend_meta:  # The caller may read by it.
             own.update(cells[indexes[0]])
@@ -143,12 +149,14 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
             raise InvalidArgument(f"a checkpoint was loaded during a write to {before.prefix}")
         return before is not None
 
-    async def _write(self, columns: dict[str, Any], indexes: list[int]) -> int:
+    async def _write(self, columns: dict[str, Any], indexes: list[int], begun: list[int]) -> int:
         await self._await_save()
         while True:
             try:
                 # A call with a `wait` takes none of the threads that clears need to make room.
-                return await aio.call(_rows.write, self._job, columns, indexes, wait=self._patience)
+                return await aio.call(
+                    _rows.write, self._job, columns, indexes, wait=self._patience, begun=begun
+                )
             except Full:
                 if not await self._await_save():  # Otherwise the clears were held off.
                     raise
