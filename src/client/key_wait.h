@@ -4,7 +4,7 @@
 // Invariant: each key that it was given is in one place: watched, waiting for a watch, or due.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/btree_set.h>
 
 #include <list>
 
@@ -42,7 +42,7 @@ class KeyWait final : private Conversation {
   Time until_;
   Time watches_end_{0};  // All at once, so that their keys are looked up together.
   std::vector<size_t> unwatched_;
-  absl::flat_hash_set<size_t> watched_;
+  absl::btree_set<size_t> watched_;  // In order, so that a simulation replays.
   Indices due_;
   bool failed_ = false;
   std::list<Round> rounds_;

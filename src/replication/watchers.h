@@ -1,7 +1,7 @@
 // Requests that wait for a key of one shard to appear. A wake-up is only a hint to look again.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
 #include "replication/environment.h"
 
@@ -29,7 +29,6 @@ class Watchers {
     for (const auto& [hash, watchers] : by_hash_) {
       if (chosen(hash)) hashes.push_back(hash);
     }
-    std::sort(hashes.begin(), hashes.end());  // So that a simulation replays.
     for (const uint64_t hash : hashes) wake(hash);
   }
 
@@ -46,7 +45,7 @@ class Watchers {
         }
         return now >= watcher.deadline;
       });
-      key->second.empty() ? by_hash_.erase(key++) : void(++key);
+      key = key->second.empty() ? by_hash_.erase(key) : std::next(key);
     }
   }
 
@@ -58,7 +57,8 @@ class Watchers {
     Time deadline;
   };
 
-  absl::flat_hash_map<uint64_t, std::vector<Watcher>> by_hash_;
+  // In order, so that a simulation replays.
+  absl::btree_map<uint64_t, std::vector<Watcher>> by_hash_;
   Time soonest_ = kNever;
   size_t size_ = 0;
 };
