@@ -10,3 +10,9 @@ Model testers and fixers noted these while 0.3.0 was made. None is confirmed.
 | Calls | Under overlapping faults, single calls took 13.5 s of 11 s, and one put failed after a reset. One near-full run had not healed after 45 s |
 | Merges | With 40 to 120 long keys, 7 of 1,118 simulated seeds could not remove a key. The one that was traced had a merge that never ended |
 | Queues | The simulator still excuses a queue that stalls behind a repair with no room (`sim.queue_stalled`). About 3,000 seeds did not reach that |
+| Queues | `delivered` showed 10,900 for 1,200 real deliveries, beside cancelled takes |
+| Reads | Three consumed objects returned once after kills in turn and a restore of etcd. 28 aimed runs did not repeat it. Tagged batches of over 32,768 reads may overflow the buffers of counts |
+| Rebuilds | A client counts dead, replaced machines for 24 hours, and so may refuse a cluster that was rebuilt on purpose. Removes that a rival acknowledged count no loss |
+| Drains | The repeated order could override a quick `--undo` |
+| TransferQueue | A save may hold half of an overwrite that also adds a field |
+| Tests | At a load of 187, six tests of `across_nodes` failed once. Starvation is the guess |

@@ -94,3 +94,54 @@ Another model read these, and ran nothing.
 | The simulator's "named before it was made" | As strict. It had assumed that reads are recorded in the order of time |
 | `DeliversAgainAfterAFailoverAndOneDoneSucceeds`, `chain_test`, `read_counts_test`, TransferQueue's checkpoint cases | As strict |
 | `LateWrites`, the control and store recovery tests, `votes_test`, `test_sharded_weights`, `test_replacement`, `test_cancelling`, the clock case of a cut node, the simulator's excuses and the chaos checker's rules | Stricter |
+
+## From c80089d to 1b5bf18
+
+A model that wrote none of these changes judged them by reading. It ran nothing.
+
+| Test | Change | Verdict | Reason |
+|---|---|---|---|
+| `cluster/restart_of_full_tables_evicts` | Its mark came off with the fix, and went back after one run of seven failed | **Weaker** than after the fix, and as it was before | The failure is a known issue, and had moved partitions. But the mark accepts any loss, so the fixed bug could return here unseen. Repair: a loss with no partition moved must fail |
+| The runner of `tests/bugs` | A case that misses its moment has 10 attempts, and not 4 | **Weaker** | No verdict is retried, and one case needs it: `drain` picks a node at random. But in others the product can cause the miss ("the put did not land", "the restart took too long"). Such a fault in half of the runs was caught 6% of the time, and now 0.1%. Repair: 10 for that case only |
+| `cluster/small_replacement_waits_for_room` | It has the old set-up of the next row, and wants the node not to be ready | Sound, but its control is **Weaker** | The old verdict was wrong: `ready` with lone copies breaks the promise on rolling restarts. But the old control showed a node of equal size ready at 80% full, and this one first removes half of the keys. Repair: remove nothing under `--control` |
+| `cluster/repair_never_ends_on_full_nodes` | Rewritten for writers that starve repair, and no longer marked | Stricter | It must pass, and checks every kept key. Its author saw it fail before the fix. It ignores a timeout of its wait for `partitions_no_room`, and does not check that puts go on |
+| `Checkpoints.AFullTableTakesEveryPutOfARepairThatWaitsForOne` | It first passes through a map with no margin | As strict | It failed because victims no longer leave tombstones. The step restores its premise, which it still asserts. A new test has the old set-up, and allows no put to wait |
+| `cluster/remove_prefix_undercounts` | The count must equal a listing's | Stricter | A count of 0 passed. It does trust the listing |
+| `ProtocolPage` | It sends `first_term`, `tentative` and a 32-bit `reads_left` | As strict | Those are the page's fields. The assertions are the same |
+| The fuzzer of requests (7a7711c) | One more flag, notice and time | Stricter | Its inputs are wider. It never sets the later `may_be_declined` |
+| The controller's test of a contested node | Three assertions went with the mark | As strict | Nothing had read the mark since 5c9a78f. Those on serving and healing remain |
+| `cancelled_aio_call_that_read_much_loses_reads`, `large_waiting_batch_misses_brief_key`, `rebooted_machine_on_a_backup_keeps_etcd_unfilled` | Their code moved to helpers | As strict, or stricter | The numbers and verdicts are the same. The first and last must now pass. What is left of the first bug has its own open case |
+| TransferQueue's cases | They follow the new stamps | As strict | The same whole and torn samples are asserted |
+| Two takers, in the chaos checker and the simulator | Fewer excuses | Stricter | What failed before still fails. The simulator's nodes now also take clients' complaints |
+| The end of a chaos run | Clocks are aged, and no receipt may be left | Stricter | The old check comes first, with its limit. It allows about 40 minutes of age, and not 10. The step of the wall clock still passes the shim |
+| Mutants, `PrefixIndex`, `votes_test`, `mirror_test`, `connection_test`, the control fakes | They follow the code | As strict | No limit or assertion changed |
+| `MembersThatWereDrainedAndStopped…`, `Waiters.ShareWhatIsFreed…`, resized tensors, thread limits, required probes | More steps or variants | Stricter | The old ones remain |
+
+Every new case has a verdict. These marks accept more than their known issue describes:
+
+| Case | Also accepted | Repair |
+|---|---|---|
+| `absent_member_keeps_etcd_unfilled_after_a_restart_of_all`, `merge_that_fits_on_no_node_never_ends`, `misses_fail_while_a_node_is_cut_from_clients`, `etcd_lost_in_a_handover_stalls_puts` | Any error, and in the first three a wrong answer | Fail on anything but `Unavailable` |
+| `stop_in_turn_and_one_reboot_evicts` | Wrong bytes, or a loss of any size | Accept only misses, up to a bound |
+| `key_damaged_in_several_bits_stalls_repair` | The loss of the key, which is not read while the drain is stuck | Read it first |
+| `late_silence_runs_over_the_timeout` | Any overrun | Fail well beyond a sixteenth |
+| That case, `batch_of_over_8192_misses_a_brief_key` and `put_that_timed_out_between_copies_is_stored` | Either verdict, though each showed in 9 runs of 9 | Move them to `OPEN` if they keep showing |
+
+### Promises that are weaker than at 295c2d8
+
+| Promise | Now |
+|---|---|
+| Clocks | Rates differ by under 10%, and a pause shows on one of two clocks |
+| `service`, after the loss of etcd's data | Fewer than `copies` machines are lost, and most remain. The rest may have to wait for a member that stays away (new since the last check) |
+| `service`, rolling restarts | A plain object that one copy has evicted may go from the other (new) |
+| `reads` | A pause of under 0.1 s may delay what others see. Objects are `Unavailable` while only some copies are back, now after any time down, and not only a crash |
+| One taker | It now covers failovers. But a new head must have been in reach at the grant, and not have restarted since. Reach at the change had been enough |
+| Too few copies | Calls fail with fewer than `copies` machines, and not nodes |
+| `waits` | Beyond 8,192 missing keys, a batch looks once a second |
+| Overwrites | They are `Full` in a table of kept objects once readers hold 28 old versions in a shard |
+| Repair | It stops at 90%, and a new node is not ready (new on this page; `cluster.md` had the 90%). Objects that cannot be evicted now count against slots too |
+| Serving without etcd | Not while most holders are down. `cluster.md` and the changelog say so, and the guarantees do not |
+| All | The page defers to the known issues. One of those delivers a consumed object again after one machine's loss, against P6 and `reads` |
+
+**Repaired since, as advised, and not checked again:** the three weaker rows. Six marked cases now fail on any kind of answer but the known one.
+**Not repaired:** the marks of `key_damaged_in_several_bits_stalls_repair` and `late_silence_runs_over_the_timeout`, and a bound on evictions in `stop_in_turn_and_one_reboot_evicts`.

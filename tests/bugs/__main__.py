@@ -14,13 +14,13 @@ from pathlib import Path
 from bench.python import offline
 
 from .exits import Exit
-from .plan import ALONE, FIRST, OPEN, OPEN_AND_RACING, PYTHONS
+from .plan import ALONE, FIRST, MORE_ATTEMPTS, OPEN, OPEN_AND_RACING, PYTHONS
 
 ROOT = Path(__file__).resolve().parents[2]
 CASES = Path(__file__).with_name("cases")
 CORES_EACH, SECONDS_EACH = 4, 400
 # How often a case may begin again because its trigger missed its moment. No verdict is retried.
-ATTEMPTS = 10
+ATTEMPTS = 4
 PREPARE = 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm && "$@"'
 
 
@@ -74,7 +74,7 @@ def lanes_of(width):
 
 def run(case, flags, lanes):
     cores, began = lanes.get(), time.monotonic()
-    for _ in range(ATTEMPTS):
+    for _ in range(MORE_ATTEMPTS.get(case, ATTEMPTS)):
         done = subprocess.run(
             command_for(case, flags, cores),
             cwd=ROOT,

@@ -9,3 +9,4 @@ class Exit(IntEnum):
     SETUP_FAILED = 11
     MISSED_MOMENT = 12
     NEEDS_ROOT = 13
+    WORSE_THAN_KNOWN = 14

@@ -23,6 +23,9 @@ ALONE = [
     "queue/takes_pass_over_older_items_in_a_large_cluster",
 ]
 
+# Cases that miss their moment by chance. `drain` asks a node that it picks at random.
+MORE_ATTEMPTS = {"operator/drain_waits_for_ever_for_an_order_that_etcd_lost": 10}
+
 # Open bugs that show in every run. Such a case fails the suite if it passes.
 OPEN = {
     "cluster/key_damaged_in_several_bits_stalls_repair",
@@ -53,6 +56,7 @@ OPEN_AND_RACING = {
     "clients/batch_of_over_8192_misses_a_brief_key",
     "clients/late_silence_runs_over_the_timeout",
     "clients/put_that_timed_out_between_copies_is_stored",
+    "cluster/reboot_of_the_last_machine_up_strands_kept_keys",
     "cluster/restart_of_full_tables_evicts",
     "cluster/stop_in_turn_and_one_reboot_evicts",
     "etcd/etcd_lost_in_a_handover_stalls_puts",

@@ -5,7 +5,16 @@ from .cluster import FEW_THREADS, LEAN, Cluster
 from .etcd import Etcd
 from .network import Proxy, free_address, nft
 from .nodes import Agent, Node, up
-from .outcome import CONTROL, missed_moment, needs_root, say, setup_failed, until, verdict
+from .outcome import (
+    CONTROL,
+    allow_only,
+    missed_moment,
+    needs_root,
+    say,
+    setup_failed,
+    until,
+    verdict,
+)
 from .programs import (
     BINARY,
     compile_program,
@@ -36,6 +45,7 @@ __all__ = [
     "Node",
     "Proxy",
     "Remote",
+    "allow_only",
     "churn",
     "compile_program",
     "fill",

@@ -29,6 +29,12 @@ def verdict(bug, figure):
     _end(Exit.BUG if bug else Exit.PASSED, figure)
 
 
+def allow_only(counts, *kinds):
+    """Fails the case whatever its mark, if the bug has done more than it is known to."""
+    if set(counts) - set(kinds):
+        _end(Exit.WORSE_THAN_KNOWN, f"only {kinds} are known, and it gave {dict(counts)}")
+
+
 def setup_failed(why):
     _end(Exit.SETUP_FAILED, f"set-up failed: {why}")
 

@@ -15,4 +15,5 @@ for node in cluster.nodes[2:]:
     node.start(wait=False)
 cluster.settles(40 if rig.CONTROL else 10)
 counts = rig.tally(cluster.client(timeout=3), stored)
+rig.allow_only(counts, "right", "Unavailable")
 rig.verdict(counts["right"] < len(stored), f"kept keys: {dict(counts)}; {cluster.brief()}")

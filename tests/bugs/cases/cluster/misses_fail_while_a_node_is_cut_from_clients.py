@@ -19,4 +19,5 @@ client, keys = cluster.client(transport="tcp", timeout=2), [f"k{i}" for i in ran
 if not rig.until(lambda: rig.fill(client, keys, b"value") == 0, 60):
     rig.setup_failed("puts did not go on")
 counts = rig.tally(client, dict.fromkeys(f"never put/{i}" for i in range(100)))
+rig.allow_only(counts, "right", "Unavailable")
 rig.verdict(counts["right"] < 100, f"gets of 100 missing keys gave {dict(counts)}")

@@ -21,7 +21,8 @@ if not rig.CONTROL:
         wrong.append("it is ready while copies are missing")
 if (counts := rig.tally(cluster.c, stored))["right"] < len(stored):
     wrong.append(f"the keys read as {dict(counts)}")
-cluster.c.remove_prefix("a")
+if not rig.CONTROL:
+    cluster.c.remove_prefix("a")
 if not node.is_ready(20):
     wrong.append("it is not ready, though there is room")
 rig.verdict(bool(wrong), f"{wrong}: {cluster.brief()}")

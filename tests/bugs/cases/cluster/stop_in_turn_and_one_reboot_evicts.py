@@ -21,4 +21,5 @@ for node in cluster.nodes:
     node.start(wait=False)
 cluster.settle()
 counts = rig.tally(cluster.client(), stored)
+rig.allow_only(counts, "right", "missing")
 rig.verdict(counts["right"] < len(stored), f"{dict(counts)}")

@@ -17,4 +17,5 @@ if rig.CONTROL:
     rig.until(lambda: k.cli("forget", gone.address).returncode == 0, 10, "the order to forget")
 k.nodes[0].is_ready(30 if rig.CONTROL else 10)
 reads = rig.tally(k.client(timeout=10 if rig.CONTROL else 1), expected)
+rig.allow_only(reads, "right", "Unavailable")
 rig.verdict(reads["right"] < len(expected), f"kept keys: {dict(reads)}")
