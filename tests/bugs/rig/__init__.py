@@ -1,5 +1,6 @@
 """What the cases share. A case runs in namespaces of its own, which clean up after it."""
 
+from ...processes import pause
 from .clocks import Clock, Remote
 from .cluster import FEW_THREADS, LEAN, Cluster
 from .etcd import Etcd
@@ -57,6 +58,7 @@ __all__ = [
     "needs_root",
     "nft",
     "padded",
+    "pause",
     "python",
     "ready",
     "role",

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import leasehold
 
+from ...processes import pause
 from .network import free_address
 from .outcome import setup_failed
 from .programs import BINARY, folder, hear, ready, spawn
@@ -28,7 +29,7 @@ class _Signalled:
         return self.kill(signal.SIGTERM)
 
     def pause(self):
-        self.send(signal.SIGSTOP)
+        pause(self.process.pid)
 
     def resume(self):
         self.send(signal.SIGCONT)

@@ -39,7 +39,7 @@ elif how == "pause":
     time.sleep(1.1)
     cluster.nodes[0].resume()
 elif how == "etcd":
-    cluster.etcd.process.send_signal(signal.SIGSTOP)
+    rig.pause(cluster.etcd.process.pid)
     time.sleep(4)
     cluster.etcd.process.send_signal(signal.SIGCONT)
 if not (cluster.settles()):

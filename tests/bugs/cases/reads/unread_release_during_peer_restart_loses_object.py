@@ -7,7 +7,6 @@ ever reads the objects. After a few TTLs, plain puts turn the memory over.
 node for 3 s instead.
 """
 
-import signal
 import sys
 import time
 
@@ -35,10 +34,11 @@ def give_back():
 if rig.CONTROL:
     give_back()
 pause = "--pause" in sys.argv
-restarted.process.send_signal(
-    signal.SIGSTOP if pause else signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM
-)
-time.sleep(3) if pause else restarted.process.wait()
+if pause:
+    restarted.pause()
+    time.sleep(3)
+else:
+    restarted.kill() if "--kill" in sys.argv else restarted.stop()
 if not rig.CONTROL:
     give_back()
 restarted.resume() if pause else restarted.start()
