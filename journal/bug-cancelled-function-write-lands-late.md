@@ -13,7 +13,6 @@ none begins once it is raised. Only the end of a queue item, and the removal of 
 
 **Tests.** `test_no_write_lands_on_a_put_that_follows_its_cancel_at_once`, and `clients/cancelled_aio_call_write_lands_on_a_later_put`.
 
-**What remains.** A function that runs an event loop of its own, and awaits an `AsyncClient`'s put there, has a task that nobody has cancelled. That put
-goes on, and raced with a later one in 145 of 1,703 tries. No fix was tried: `python/put_in_a_cancelled_functions_own_loop_goes_on`.
+A function with an event loop of its own needed [another fix](bug-cancel-misses-an-inner-loop.md).
 
 **Cost.** A write that follows such a cancel waits for the thread to notice it, which takes up to 160 ms if that is blocked.

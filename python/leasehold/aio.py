@@ -30,6 +30,7 @@ async def call(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwarg
     same keys up again, or to read much more and let go of them, or their memory is needed.
     """
     scope = _CallScope(_room_watch.start)
+    scope.begin()
     context = contextvars.copy_context()
     loop = asyncio.get_running_loop()
     done = _pending.Wait(loop=loop)

@@ -131,14 +131,25 @@ HeldReads CallScope::take_reads() {
   return all;
 }
 
+void CallScope::adopt(InnerCall& call, std::function<void()> stop) {
+  if (told_of_it_) return;
+  raise_if_cancelled();
+  call.join(inner_calls_, std::move(stop));
+}
+
 void CallScope::cancel() {
   cancelled_ = true;
+  InnerCall::stop_all(*inner_calls_);
   take_reads();
 }
 
 void CallScope::raise_if_cancelled() {
   if (!cancelled_) return;
   told_of_it_ = true;
+  raise_cancelled();
+}
+
+void raise_cancelled() {
   PyErr_SetNone(nb::module_::import_("concurrent.futures").attr("CancelledError").ptr());
   throw nb::python_error();
 }

@@ -12,6 +12,7 @@
 #include <optional>
 
 #include "held_reads.h"
+#include "inner_call.h"
 #include "rpc/thread.h"
 
 namespace leasehold::python {
@@ -43,6 +44,10 @@ class CallScope {
   void end_watch() { watched_ = false; }
   void stop_sparing();
 
+  // Has cancel() run `stop`, unless the call cleans up after a cancellation.
+  void adopt(InnerCall& call, std::function<void()> stop);
+  InnerCall& as_inner_call() { return as_inner_call_; }
+
   void cancel();  // Gives the reads back.
   void raise_if_cancelled();
   // For a call that is beginning. It is null for one that cleans up after a cancellation.
@@ -64,6 +69,10 @@ class CallScope {
   bool watched_ = false;
   rpc::Cancelled cancelled_{false};
   bool told_of_it_ = false;
+  std::shared_ptr<InnerCall::Group> inner_calls_ = std::make_shared<InnerCall::Group>();
+  InnerCall as_inner_call_;
 };
+
+[[noreturn]] void raise_cancelled();
 
 }  // namespace leasehold::python

@@ -29,6 +29,7 @@ nb::object run_in(CallScope& scope, nb::handle function) {
 // It takes the result out of its list itself, so that no instruction lies between the two steps.
 nb::object finish_scope(CallScope& scope, const nb::list& results) {
   nb::object result = results.attr("pop")();
+  raise_if_stopped(scope.as_inner_call());
   hand_over(scope.take_reads());
   return result;
 }
@@ -73,6 +74,16 @@ void watch_room(const PyClient& client) {
 
 bool make_room() { return worker_scope != nullptr && worker_scope->make_room(); }
 
+void stop_with_outer_call(InnerCall& call, std::function<void()> stop) {
+  if (worker_scope != nullptr) worker_scope->adopt(call, std::move(stop));
+}
+
+void raise_if_stopped(const InnerCall& call) {
+  if (!call.stopped()) return;
+  if (worker_scope != nullptr) worker_scope->raise_if_cancelled();
+  raise_cancelled();
+}
+
 Cancellable::Cancellable() {
   rpc::this_thread.cancelled = worker_scope != nullptr ? worker_scope->cancellation() : nullptr;
 }
@@ -90,12 +101,20 @@ void bind_hand_over(nb::module_& module) {
       .def("_batch_getter", [](nb::handle function) { return make_getter(function, false); });
   nb::class_<CallScope>(module, "_CallScope")
       .def(nb::init<nb::object>())
+      .def("begin",
+           [](CallScope& self) {
+             stop_with_outer_call(self.as_inner_call(), [&self] { self.cancel(); });
+           })
       .def("run", run_in)
       .def("progress", &CallScope::progress)
       .def("end_watch", &CallScope::end_watch)
       .def("stop_sparing", &CallScope::stop_sparing)
       .def("cancel", &CallScope::cancel)
-      .def("count", [](CallScope& self) { self.take_reads().count(); })
+      .def("count",
+           [](CallScope& self) {
+             raise_if_stopped(self.as_inner_call());
+             self.take_reads().count();
+           })
       .def("finish", finish_scope);
 }
 

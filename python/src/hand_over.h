@@ -22,6 +22,12 @@ void watch_room(const PyClient& client);
 // Counts the reads that this thread holds for aio.call, and says whether there were any.
 bool make_room();
 
+// For an awaited call that is beginning. If this thread works for an aio.call, its cancellation
+// runs `stop`, or raises here if it has come.
+void stop_with_outer_call(InnerCall& call, std::function<void()> stop);
+// For one that has ended.
+void raise_if_stopped(const InnerCall& call);
+
 // While it lasts, the client hears at once if the aio.call that this thread works for is cancelled.
 // Its later writes then cannot be overtaken by those of this thread's call.
 class Cancellable {

@@ -5,6 +5,7 @@
 
 #include "base/fd.h"
 #include "errors.h"
+#include "hand_over.h"
 
 namespace leasehold::python {
 
@@ -65,6 +66,10 @@ PendingCall::~PendingCall() {
 
 void PendingCall::start(std::shared_ptr<Mailbox> mailbox, uint64_t number, rpc::Task::Kind kind) {
   unwrap(engine_->executor.prepare());
+  // Not cancel(): the loop's thread may be in a callback, for which the task must go on waiting.
+  stop_with_outer_call(as_inner_call_, [this] {
+    if (task_) task_->interrupt();
+  });
   const auto body = [this, mailbox = std::move(mailbox), number] {
     const auto wake_loop = [&] { mailbox->post(number); };
     if (!rpc::Task::current()->interrupted())
@@ -119,6 +124,7 @@ void PendingCall::cancel() {
 
 nb::object PendingCall::finish() {
   const std::unique_ptr<Steps> steps = std::move(steps_);
+  raise_if_stopped(as_inner_call_);
   if (raised_) std::rethrow_exception(std::exchange(raised_, nullptr));
   return steps->finish();
 }

@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "base/forks.h"
+#include "inner_call.h"
 #include "leasehold/client.h"
 #include "rpc/executor.h"
 
@@ -62,6 +63,7 @@ class PendingCall {
   std::unique_ptr<Steps> steps_;
   std::shared_ptr<rpc::Task> task_;
   std::exception_ptr raised_;  // By a callback.
+  InnerCall as_inner_call_;
 
   std::mutex mutex_;
   std::condition_variable has_ended_;

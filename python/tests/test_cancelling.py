@@ -1,6 +1,7 @@
 """Cancelling one of an AsyncClient's calls touches no other."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 import os
 import random
@@ -158,6 +159,7 @@ WRITES = {
     "put": lambda c: aio.call(c.client.put, "key", b"cancelled"),
     "remove": lambda c: aio.call(c.client.remove, "key"),
     "remove_prefix": lambda c: aio.call(c.client.remove_prefix, "k"),
+    "put in its own loop": lambda c: aio.call(lambda: asyncio.run(c.put("key", b"cancelled"))),
     "awaited remove": lambda c: c.remove("key"),
     "awaited remove_prefix": lambda c: c.remove_prefix("k"),
 }
@@ -178,6 +180,33 @@ def test_no_write_lands_on_a_put_that_follows_its_cancel_at_once(awaited, name):
             assert await awaited.get("key") == b"later"
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("nested", [False, True])
+def test_a_cancel_stops_what_the_function_awaits_in_its_own_loop(awaited, client, nested):
+    client.put("filler", bytes(total(client, "free_bytes") - MIB // 2), keep=True)
+    client.put("scratch", b"x")
+
+    async def put_and_clean_up():
+        try:
+            if nested:
+                await aio.call(awaited.client.put, "key", bytes(MIB), wait=20)
+            else:
+                await awaited.put("key", bytes(MIB), wait=20)
+        except concurrent.futures.CancelledError:
+            await awaited.remove("scratch")
+            raise
+
+    async def main():
+        function = aio.call(lambda: asyncio.run(put_and_clean_up()))
+        doomed = await start_waiting(function, client, "room_waiters", 1)
+        doomed.cancel()
+        await awaited.put("key", b"later")
+        await awaited.remove("filler")
+        await asyncio.wait([doomed])
+
+    asyncio.run(main())
+    assert client.get_many(["key", "scratch"]) == [b"later", None]
 
 
 def test_a_cancelled_put_gives_up_its_part_of_a_limit(node, awaited, client):

@@ -42,7 +42,6 @@ OPEN = {
     "operator/client_can_write_segment_without_user_namespaces",
     "python/cancelled_aio_call_that_converted_much_loses_reads",
     "python/pickled_client_holds_its_secret",
-    "python/put_in_a_cancelled_functions_own_loop_goes_on",
     "queue/finished_queue_is_full_of_receipts",
     "reads/crashed_readers_lease_is_forgotten_in_a_restart",
     "reads/read_known_only_to_a_lost_machine_is_delivered_again",
