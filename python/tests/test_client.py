@@ -13,7 +13,7 @@ import pytest
 
 import leasehold
 from leasehold import local
-from waiting import kill, until, until_total
+from waiting import kill, once_available, until, until_total
 
 MIB = 1 << 20
 
@@ -92,7 +92,7 @@ def test_a_failed_item_raises_and_carries_the_other_results(client):
 
 def test_a_dead_node_is_an_error_and_never_a_miss(node):
     client = leasehold.Client(node.addresses, timeout=0.1)
-    client.put("key", b"x")
+    once_available(lambda: client.put("key", b"x"))
     kill(node)
     for call in [client.get, client.lease, client.contains, lambda key: client.get_many([key])]:
         with pytest.raises(leasehold.Unavailable):

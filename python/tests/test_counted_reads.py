@@ -127,13 +127,12 @@ def test_gets_with_no_python_between_them_see_each_others_effect(client):
     assert [*map(client.get, ["key", "key"])] == [b"x", None]
 
 
-@contextlib.contextmanager
-def ctrl_c_after(seconds):
+def ctrl_c_after(seconds, function, *arguments, **options):
     previous = signal.signal(signal.SIGALRM, signal.default_int_handler)
     try:
         with pytest.raises(KeyboardInterrupt):
             signal.setitimer(signal.ITIMER_REAL, seconds)
-            yield
+            function(*arguments, **options)
     finally:
         signal.signal(signal.SIGALRM, previous)
 
@@ -141,18 +140,16 @@ def ctrl_c_after(seconds):
 @pytest.mark.timeout(60, method="thread")
 def test_ctrl_c_in_a_batch_gives_back_what_it_had_read(any_client):
     any_client.put("early", b"x", reads=1)
-    with ctrl_c_after(0.1):
-        any_client.get_many(["early", "late"], wait=200)
+    ctrl_c_after(0.1, any_client.get_many, ["early", "late"], wait=200)
     assert reads_left(any_client) == {"early": 1}
 
 
 @pytest.mark.timeout(60, method="thread")
 def test_ctrl_c_during_a_copy_does_not_count_the_read(client):
     client.put("key", bytes(48 << 20), reads=1)
-    with ctrl_c_after(0.001):
-        client.get("key")
-    with client.lease("key") as lease, ctrl_c_after(0.001):
-        lease.read()
+    ctrl_c_after(0.001, client.get, "key")
+    with client.lease("key") as lease:
+        ctrl_c_after(0.001, lease.read)
     assert reads_left(client) == {"key": 1}
 
 

@@ -16,7 +16,7 @@ import pytest
 
 import leasehold
 from leasehold import aio, local, tensors
-from waiting import reads_left, total, until, until_total
+from waiting import once_available, reads_left, total, until, until_total
 
 pytestmark = pytest.mark.timeout(60, method="thread")
 
@@ -483,7 +483,7 @@ def failed_batch(client):
 
 def test_a_result_that_cannot_be_counted_gives_way_to_the_error(node):
     with leasehold.Client(node.addresses, timeout=0.5) as client:
-        error = failed_batch(client)
+        error = once_available(lambda: failed_batch(client))
         os.kill(node.pids[0], signal.SIGSTOP)
         try:
             os.waitid(os.P_PID, node.pids[0], os.WSTOPPED | os.WNOWAIT)

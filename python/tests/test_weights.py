@@ -11,6 +11,8 @@ import torch
 
 import leasehold
 from leasehold import _arrays, _weight_reader, _weight_writer, local, weights
+from tests.ports import unassigned_port
+from tests.processes import pause
 from waiting import total, until, until_total
 
 
@@ -160,7 +162,7 @@ def test_a_fetch_whose_leases_cannot_be_renewed_starts_again():
 
         def freeze_the_node_once(vote):
             if not votes:
-                os.kill(node.pids[0], signal.SIGSTOP)
+                pause(node.pids[0])
                 time.sleep(2.1)  # A renewal that was on its way runs out too.
                 os.kill(node.pids[0], signal.SIGCONT)
             votes.append(vote)
@@ -205,7 +207,7 @@ def test_a_fetch_survives_the_death_of_a_node_that_it_leased_from(monkeypatch):
 
 def test_a_publisher_goes_round_a_node_that_hangs(monkeypatch):
     def write_stream(*arguments):
-        os.kill(cluster.pids[0], signal.SIGSTOP)
+        pause(cluster.pids[0])
         resume = threading.Timer(1.2, os.kill, (cluster.pids[0], signal.SIGCONT))
         resume.start()
         _weight_writer.write_stream(*arguments)
@@ -279,11 +281,12 @@ def test_a_sampler_gets_the_new_weights_though_their_version_is_lower(client):
 
 
 def test_a_sampler_follows_a_cluster_that_is_rebuilt_at_the_same_addresses():
-    with local.cluster(1, "16MiB", copies=1) as first:
+    port = unassigned_port()
+    with local.cluster(1, "16MiB", copies=1, port=port) as first:
         sampler = leasehold.Client(first.addresses)
         until(lambda: sampler.stats()[0]["uptime_seconds"] >= 3)
         version = weights.publish(sampler, "policy", state_of(1))
-    with local.cluster(1, "16MiB", copies=1, port=first.addresses.split(":")[1]) as second:
+    with local.cluster(1, "16MiB", copies=1, port=port) as second:
         weights.publish(leasehold.Client(second.addresses), "policy", state_of(2))
         found = weights.fetch(sampler, "policy", newer_than=version, wait=5)
         assert steps_in(found.state) == {2}

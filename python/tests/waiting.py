@@ -4,12 +4,25 @@ import os
 import signal
 import time
 
+import leasehold
+
 
 def until(condition, seconds=20):
     deadline = time.monotonic() + seconds
     while not condition():
         assert time.monotonic() < deadline, "the condition never held"
         time.sleep(0.002)
+
+
+def once_available(set_up, seconds=20):
+    """For a client whose `timeout` is too short for a busy machine."""
+    deadline = time.monotonic() + seconds
+    while True:
+        try:
+            return set_up()
+        except leasehold.Unavailable:
+            if time.monotonic() > deadline:
+                raise
 
 
 def total(client, name):

@@ -7,7 +7,6 @@ Each release has its archives in tests/fixtures. Never write one anew. To add a 
 
 import base64
 import json
-import socket
 import subprocess
 import sys
 import tempfile
@@ -17,6 +16,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+from ..ports import unassigned_port
 from .conftest import PROGRAM, Service, environment, wait_for
 
 NODES = ("node0", "node1", "node2")
@@ -27,9 +27,7 @@ RETAINED = {"counted": ["--reads=3"], "timed": ["--keep", "--ttl=350000h"], "evi
 
 
 def free_url() -> str:
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return f"http://127.0.0.1:{probe.getsockname()[1]}"
+    return f"http://127.0.0.1:{unassigned_port()}"
 
 
 def call_etcd(url: str, method: str, request: dict[str, str]) -> dict | None:

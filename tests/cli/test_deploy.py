@@ -90,7 +90,7 @@ def test_a_pod_reaches_the_daemonsets_node_on_its_machine_by_shared_memory(isola
         {container(job, 1, 3)}
         {container(job, 1, 3, mounts=False)}
         {container(job, 1, 3, ["put", "key", "--value", "survived"])}
-        kill -KILL $first
+        kill -KILL $first; wait $first || true
         {first} > again & ready again
         {container(job, 1, 3, ["get", "key"])}
         echo " beside $(ls /run/m1 | grep -c leasehold) socket"

@@ -12,7 +12,7 @@ import subprocess
 import sys
 import termios
 from collections import Counter
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -37,6 +37,16 @@ def samples(service):
 def dashboard_queries():
     panels = json.loads((ROOT / "deploy/dashboard.json").read_text())["panels"]
     return [target["expr"] for panel in panels for target in panel["targets"]]
+
+
+def shown_on(terminal):
+    """All that was written, once the other end is closed. One read may give only a part."""
+    shown = b""
+    with suppress(OSError):
+        while part := os.read(terminal, 4096):
+            shown += part
+    os.close(terminal)
+    return shown
 
 
 @pytest.fixture
@@ -95,6 +105,8 @@ def test_a_crashed_client_is_named_until_its_leases_end(service, by_agent):
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
         assert holder.stdout.readline()
         assert (len(list(files.iterdir())) > idle + 2) == by_agent
+        # A slow lookup is sent to the other copy too, and the spare lease is released afterwards.
+        wait_for(lambda: holders() == {("crashes", True): 8 * MIB})
         holder.kill()
     leases = tidy.lease_many(["small"] * 50)
     stranger = leasehold.Client(cluster.address)
@@ -133,9 +145,8 @@ def test_top_keeps_a_troubled_node_on_a_small_screen(service):
     ours, theirs = os.openpty()
     fcntl.ioctl(theirs, termios.TIOCSWINSZ, struct.pack("4H", 24, 120, 0, 0))
     subprocess.run([PROGRAM, "top", "-a", cluster.address, "--count=1"], stdout=theirs, check=True)
-    lines = os.read(ours, 4096).decode().splitlines()
-    os.close(ours)
     os.close(theirs)
+    lines = shown_on(ours).decode().splitlines()
     assert lines[1].startswith(fullest)
     assert re.match(r"all 5 +5 up +1 +80 MiB", lines[4])
 

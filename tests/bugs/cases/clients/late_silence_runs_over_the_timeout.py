@@ -4,7 +4,6 @@ The call's node has no second copy to write to, and refuses it again and again. 
 that node running.
 """
 
-import contextlib
 import threading
 import time
 
@@ -12,6 +11,7 @@ import leasehold
 from tests.bugs import rig
 
 TIMEOUT = 8
+KNOWN = TIMEOUT / 16 + 0.5  # The half second is for a busy machine.
 
 cluster = rig.Cluster(2, 32, **rig.LEAN)
 cluster.nodes[1].stop()
@@ -20,7 +20,11 @@ client.stats()
 if not rig.CONTROL:
     threading.Timer(TIMEOUT - 0.2, cluster.nodes[0].pause).start()
 began = time.monotonic()
-with contextlib.suppress(leasehold.Unavailable):
+try:
     client.put("key", b"value")
+    outcome = "stored"
+except leasehold.Unavailable:
+    outcome = "Unavailable"
 over = time.monotonic() - began - TIMEOUT
+rig.allow_only({outcome if over < KNOWN else "over by more than a sixteenth": over}, "Unavailable")
 rig.verdict(over > 0.2, f"the call ran over by {over:.2f} s")

@@ -11,8 +11,7 @@ queue = cluster.client_on(0).queue("job/rollouts", max_deliveries=1)
 for _ in range(20):
     queue.put(b"poison")
 queue.take(20, at_least=20, wait=2).hand_back()
-if queue.stats()["set_aside"] != 20:
-    rig.setup_failed("the items were not set aside")
+rig.until(lambda: queue.stats()["set_aside"] == 20, 10, "setting the items aside")
 if not rig.CONTROL and cluster.cli("drain", cluster.nodes[0].address).returncode:
     rig.setup_failed("the drain failed")
 time.sleep(2)

@@ -22,7 +22,10 @@ first = fill()
 if not rig.CONTROL:
     node.kill()
     node.start()
-while batch := queue.take(512, wait=0.2):
-    batch.done()
+left = first
+while left > 0:
+    if not (batch := queue.take(512, wait=30)):
+        rig.setup_failed(f"{left} items were not delivered")
+    left -= sum(batch.done())
 second = fill()
 rig.verdict(second < first / 2, f"a queue that held {first} items took {second} once it was empty")

@@ -35,7 +35,7 @@ class Writer(Remote):
     def _on_reply(self, _):
         self._replies += self._sent
         if self._replies == 1 + self._refused + 2:
-            os.kill(self.pid, signal.SIGSTOP)
+            rig.pause(self.pid)
             self.frozen.set()
         return not 0 < self._replies <= 1 + self._refused
 

@@ -22,7 +22,7 @@ queue.put(b"poison")
 first = rig.python(TAKER, node.address, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 if first.stdout.readline() != "1\n":
     rig.setup_failed("the first take failed")
-first.send_signal(signal.SIGSTOP)
+rig.pause(first.pid)
 deliveries = 1
 for _ in range(2):
     with queue.take(wait=5) as batch:

@@ -26,5 +26,5 @@ for wait in (0, 2, 10):
     rig.say(f"take(wait={wait}) was empty, with", sampler.stats()["ready"], "ready")
 took = time.monotonic() - began
 if cluster.view()["epoch"] != epoch:
-    rig.setup_failed("there was a failover")
+    rig.missed_moment("the pause lasted until a failover")
 rig.verdict(empty != 0, f"{empty} empty takes; the items came after {took:.2f} s")

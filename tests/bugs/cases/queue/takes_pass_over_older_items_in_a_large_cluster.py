@@ -26,7 +26,7 @@ start = now() + 2
 
 def writer(c, log):
     q = c.queue("q")
-    time.sleep(start - now())
+    time.sleep(max(start - now(), 0))
     rate = RATE * TAKERS * BATCH / STEP / WRITERS
     while now() < start + RUN:
         time.sleep(random.expovariate(rate))
@@ -37,7 +37,7 @@ def writer(c, log):
 
 def taker(c, log):
     q = c.queue("q")
-    time.sleep(start - now() + random.random() * STEP)
+    time.sleep(max(start - now(), 0) + random.random() * STEP)
     while now() < start + RUN + 4:
         t = now()
         b = q.take(BATCH, wait=2)

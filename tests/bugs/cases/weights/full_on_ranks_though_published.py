@@ -22,7 +22,8 @@ def rank_main(rank):
     for line in sys.stdin:
         address, step = line.split()
         state = {"w": weights.Shard(np.full(8, int(step)), (8 * RANKS,), (8 * rank,))}
-        seat = {"step": int(step), "rank": rank, "world_size": RANKS, "timeout": 0.5, "run": "r"}
+        seat = {"step": int(step), "rank": rank, "world_size": RANKS, "run": "r"}
+        seat["timeout"] = 30 if step == "1" else 0.5  # Step 1 is the set-up.
         try:
             weights.publish(leasehold.Client(address), "policy", state, **seat)
             rig.say("ok")

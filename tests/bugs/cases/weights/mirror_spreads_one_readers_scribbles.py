@@ -103,12 +103,13 @@ def main():
     )
     rig.ready(a), rig.ready(b)
     time.sleep(3)  # For the partitions to spread.
-    wrong = []
+    wrong, mirrored = [], False
     for step in range(ROUNDS):
         weights.publish(c, "policy", {"w": published(step)}, step=step)
         rig.tell(a), int(rig.hear(a, 30))
         rig.tell(b), wrong.append(int(rig.hear(b, 30)))
-    if not any(each["mirror_objects"] for each in c.stats()):
+        mirrored |= any(each["mirror_objects"] for each in c.stats())
+    if not mirrored:
         raise RuntimeError("nothing was mirrored")
     rig.say("B's wrong elements in each round:", wrong)
     return (

@@ -48,7 +48,10 @@ def main():
         time.sleep(0.002)
     if not rig.CONTROL:
         ranks[0].send_signal(signal.SIGINT)
-        if (answer := rig.hear(ranks[0], 30)) != "KeyboardInterrupt":
+        answer = rig.hear(ranks[0], 30)
+        if answer and answer.startswith("published"):
+            rig.missed_moment("rank 0 had published")
+        if answer != "KeyboardInterrupt":
             raise RuntimeError(f"rank 0: {answer}")
     time.sleep(0.1)
     if rig.hear(ranks[1], 0):

@@ -42,7 +42,7 @@ def main():
     )
     if c.get("policy/.after/0", wait=20) is None:
         raise RuntimeError("A did not begin")
-    a.send_signal(signal.SIGSTOP)
+    rig.pause(a.pid)
     began = time.monotonic()
     if c.contains("policy"):
         rig.missed_moment("A was paused too late")
