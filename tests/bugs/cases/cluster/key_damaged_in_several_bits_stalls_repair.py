@@ -37,6 +37,7 @@ def is_stuck():
 
 rig.until(lambda: drain.poll() is not None or is_stuck(), 60)
 rig.until(lambda: drain.poll() is not None, 5)
-rig.verdict(
-    drain.poll() != 0 or k.c.get(KEY) != b"value", f"the drain gave {drain.poll()}: {k.brief()}"
-)
+end = "stuck" if drain.poll() is None and rig.until(is_stuck, 10) else f"exit {drain.poll()}"
+reads = rig.tally(k.client(), {KEY: b"value"})
+rig.allow_only(reads | {end: 1}, "stuck", "exit 0", "right")
+rig.verdict(end == "stuck", f"the drain: {end}; {k.brief()}")

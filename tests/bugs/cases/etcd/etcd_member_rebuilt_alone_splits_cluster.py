@@ -46,7 +46,7 @@ def etcdctl(url, *words):
 
 
 members = [member(i, range(3)) for i in range(3)]
-rig.until(lambda: etcdctl(urls[1], "get", "x").returncode == 0, 20, "etcd's start")
+rig.until(lambda: all(etcdctl(url, "get", "x").returncode == 0 for url in urls), 30, "etcd's start")
 # A follower goes, so that there is no election.
 lost = next(
     i for i in range(3) if etcdctl(urls[i], "endpoint", "status").stdout.split(", ")[4] == "false"

@@ -45,6 +45,7 @@ extra = rig.Node(
     metrics=rig.free_address(),
     **rig.LEAN,
 )
+rig.until(lambda: exported([extra]) >= 0, 60, "the start of its metrics")
 time.sleep(3)
 first = exported([*nodes, extra])
 rig.say("(a)", first, "| the cluster:", cluster.brief())

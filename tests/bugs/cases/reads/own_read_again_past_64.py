@@ -12,7 +12,7 @@ leases = [cl.lease("k") for _ in range(K)]
 for lease in leases:
     lease.read()
 if len({each.node for each in leases}) != 1:
-    rig.setup_failed("the leases are on two nodes")
+    rig.missed_moment("a slow lookup turned to the other copy")
 node = next(n for n in cluster.nodes if n.address == leases[0].node)
 node.pause()
 cl.release_many(leases)

@@ -19,7 +19,7 @@ def consumer(addresses, tag):
     os.environ["LEASEHOLD_HOST"] = "h0"
     client = leasehold.Client(addresses)
     leases = client.lease_many(keys_of(tag))
-    rig.say("ready")
+    rig.say("ready", *{lease.node for lease in leases})
     sys.stdin.readline()
     read = sum(lease.read() == b"rollout" for lease in leases)
     client.release_many(leases)
@@ -32,7 +32,8 @@ def main():
     port, tag = cluster.nodes[0].port, cluster.tags()(0, 1)
     cluster.c.put_many(dict.fromkeys(keys_of(tag), b"rollout"), reads=1)
     first = rig.role("consumer", cluster.addresses, tag, group=7000)
-    rig.ready(first)
+    if rig.ready(first) != cluster.nodes[0].address:
+        rig.missed_moment("a slow lookup turned to the other machine")
     second = cluster.client_on(1, transport="tcp", timeout=20)
     if not rig.CONTROL:
         rig.nft(

@@ -26,8 +26,8 @@ def leased():
 
 
 leases = c.lease_many(keys)
-if leased() != 16:
-    rig.setup_failed(f"{leased()} MiB is leased")
+# A slow lookup also turns to the other copy, and one of the two grants is then given back.
+rig.until(lambda: leased() == 16, 20, "one lease for each object")
 agent.kill() if rig.CONTROL else agent.pause()
 time.sleep(0.05)
 c.release_many(leases)

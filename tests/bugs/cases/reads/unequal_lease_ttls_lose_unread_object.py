@@ -21,7 +21,7 @@ keys = [f"rollout/{i}" for i in range(100)]
 first.put_many(dict.fromkeys(keys, bytes(10000)), reads=1)
 leases = first.lease_many(keys)
 if any(lease.node != nodes[0].address for lease in leases):
-    rig.setup_failed("a lease came from the second node")
+    rig.missed_moment("a slow lookup turned to the second node")
 time.sleep(4)
 for i in range(100):
     first.put(f"other/{i}", bytes(MiB))
