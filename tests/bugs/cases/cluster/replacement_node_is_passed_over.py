@@ -16,7 +16,8 @@ from tests.bugs.rig import MiB
 
 MOVES = "--new-address" in sys.argv and not rig.CONTROL
 copies = 2 if rig.CONTROL or MOVES else 3
-cluster = rig.Cluster(5, 64, copies=str(copies), segment=None, **rig.FEW_THREADS)
+# The default wait is 5 s. A start that took longer would rightly have its copies made elsewhere.
+cluster = rig.Cluster(5, 64, copies=str(copies), segment=None, rejoin_wait="75s", **rig.FEW_THREADS)
 keys = [f"k{i}" for i in range(int(5 * 64 * MiB * 0.88 / copies / 4000))]
 c = cluster.client()
 c.put_many({k: bytes(4000) for k in keys})

@@ -24,7 +24,7 @@ k.add(wait=False) if added else k.nodes[4].start(wait=False)
 last = k.nodes[len(first) :]
 time.sleep(1)
 expected = dict.fromkeys(keys, b"new")
-k.client().put_many(expected, keep=True)
+k.client(timeout=60).put_many(expected, keep=True)  # It waits for that start.
 for node in last:
     node.stop()
 k.etcd.empty()
