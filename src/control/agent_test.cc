@@ -71,11 +71,14 @@ class Process {
   Process& operator=(const Process&) = delete;
   ~Process() {
     if (pid_ <= 0) return;
-    send(SIGKILL);
+    kill(pid_, SIGKILL);
     succeeds();
   }
 
-  void send(int signal) const { kill(pid_, signal); }
+  void pause() const {
+    kill(pid_, SIGSTOP);
+    waitpid(pid_, nullptr, WUNTRACED);
+  }
   bool succeeds() {
     int status = 1;
     waitpid(std::exchange(pid_, 0), &status, 0);
@@ -314,7 +317,7 @@ TEST_F(AgentTest, ANodeThatTurnsToAnEmptyEtcdFindsTheOneThatHasItsMap) {
 TEST_F(AgentTest, AClusterCarriesOnWhileOneEtcdMemberIsSilent) {
   start_etcd(3);
   start_cluster();
-  etcd_[0]->send(SIGSTOP);
+  etcd_[0]->pause();
   stop(3);
   start(4);
   EXPECT_TRUE(settles_on({1, 2, 4}));

@@ -16,6 +16,7 @@ from typing import Any
 
 import leasehold
 
+from ..processes import pause
 from .clocks import BootClock, WallClock, wrapper_of
 from .network import Host, Network
 
@@ -76,7 +77,10 @@ class Program:
 
     def signal(self, number: int) -> None:
         assert self._process
-        self._process.send_signal(number)
+        if number == signal.SIGSTOP and self._process.poll() is None:
+            pause(self.pid)
+        else:
+            self._process.send_signal(number)
 
     def check(self) -> None:
         if self._process and self._process.poll() is not None:

@@ -123,7 +123,7 @@ TEST_F(HostAgent, IsNotMissedWhenItDiesStallsOrComesBack) {
     const size_t idle = agents_files();
     ASSERT_TRUE(eventually([&] { return agents_files() >= idle + 4; }));
     ASSERT_TRUE(more_rounds());
-    kill(agent_->pid(), signal);
+    signal == SIGSTOP ? pause_child(agent_->pid()) : void(kill(agent_->pid(), signal));
     ASSERT_TRUE(more_rounds());
     kill(agent_->pid(), SIGCONT);  // It now passes on puts that have been retried and consumed.
     ASSERT_TRUE(more_rounds());
@@ -142,8 +142,7 @@ TEST_F(HostAgent, AReleaseThatItHoldsUpGoesAnotherWay) {
   for (const NodeTransport& node : must(client.transports())) ASSERT_TRUE(node.agent);
   std::vector<Maybe<Lease>> leases = client.lease_many(batch.keys);
   ASSERT_GT(total("leased_bytes"), 0U);
-  kill(agent_->pid(), SIGSTOP);
-  waitpid(agent_->pid(), nullptr, WUNTRACED);
+  pause_child(agent_->pid());
   leases.clear();
   EXPECT_TRUE(eventually([&] { return total("leased_bytes") == 0; }));
   kill(agent_->pid(), SIGCONT);
@@ -259,7 +258,7 @@ TEST_F(HostAgent, AStalledClientHoldsUpNoOther) {
   }
   for (int round = 0; round < 10; ++round) {
     std::this_thread::sleep_for(5ms);
-    kill(child, SIGSTOP);
+    pause_child(child);
     relay(remote(), numbered("round", round));
     kill(child, SIGCONT);
   }

@@ -2,6 +2,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "client/internals.h"
 #include "cluster.h"
 #include "store/arena.h"
 #include "support/raw.h"
@@ -25,8 +26,9 @@ class Reads : public ClusterTest {
               const std::function<void()>& meanwhile) const {
     std::vector<std::jthread> all;
     for (size_t thread = 0; thread < threads; ++thread) {
-      all.emplace_back([&, thread](const std::stop_token& stop) {
-        const Client client = connect(options);
+      const Client client = connect(options);
+      must(client.contains("any"));  // It has a map now, and can do without its seed.
+      all.emplace_back([&, thread, client](const std::stop_token& stop) {
         for (uint64_t turn = 0; !stop.stop_requested(); ++turn) step(client, thread, turn);
       });
     }
@@ -48,17 +50,35 @@ class Reads : public ClusterTest {
     return key;
   }
 
+  static bool avoids_a_node(const Client& client) {
+    return std::ranges::any_of(
+        client::Internals::core(client)->router.endpoints(),
+        [now = boot_time()](const auto* node) { return node->slow(now) || node->suspect(now); });
+  }
+
   // A new `reads` object, on nodes 0 and 1, that `client` reads from node 1.
   std::string put_to_be_read_from_1(const Client& client, uint32_t reads) {
     for (size_t turn = reads;; ++turn) {
       std::string key = turn % 2 == 0 ? key_on({0, 1}) : key_on({1, 0});
       put(key, "value");
-      if (must(client.lease(key))->node() == nodes_[1]->address()) {
+      EXPECT_TRUE(eventually([&] { return !avoids_a_node(client); }));
+      if (must(client.lease(key))->node() == nodes_[1]->address() && !avoids_a_node(client)) {
         put(key, "value", {{.reads = reads}});
         return key;
       }
       must(client_->remove(key));
     }
+  }
+
+  // After a slow reply or a stall, a client turns to the other copy for a moment.
+  Lease lease_from_1(const Client& client, std::string_view key) const {
+    std::optional<Lease> lease;
+    EXPECT_TRUE(eventually([&] {
+      if (lease) lease->release_unread();
+      lease = must(client.lease(key));
+      return lease.value().node() == nodes_[1]->address();
+    }));
+    return *std::move(lease);
   }
 
   void expect_no_leak_through_restarts(void (NodeProcess::*end)());
@@ -163,7 +183,7 @@ TEST_F(Reads, ALeaseAfterAFailedChecksumComesFromAnotherCopy) {
   start(3);
   const std::string key = put_to_be_read_from_1(*client_, 1);
   {
-    const Lease damaged = *must(client_->lease(key));
+    const Lease damaged = lease_from_1(*client_, key);
     std::fstream segment(segment_of(1), std::ios::in | std::ios::out | std::ios::binary);
     segment.seekp(static_cast<std::streamoff>(damaged.address()[0].offset)).put('V').flush();
     ASSERT_EQ(error_code(damaged.read()), Errc::kLeaseInvalid);
@@ -218,7 +238,7 @@ TEST_F(Reads, AMachineThatIsLostBeforeItHasToldOfItsLeasesLeavesOnlyUnreadObject
   const Blackhole cut(must(wire::HostPort::parse(nodes_[0]->address())).port, Blackhole::kTo);
   for (size_t i = 0; i < keys.size(); ++i) {
     const auto& [client, use] = readers[i / 2];
-    for (size_t read = 0; read < 1 + i % 2; ++read) use(*must(client->lease(keys[i])));
+    for (size_t read = 0; read < 1 + i % 2; ++read) use(lease_from_1(*client, keys[i]));
   }
   ASSERT_TRUE(must(idle.lease(given_back)) && must(idle.get(half_read)));
   nodes_[1]->kill();
@@ -396,7 +416,8 @@ void Reads::expect_no_leak_through_restarts(void (NodeProcess::*end)()) {
     const std::vector<std::string> names = keys_of(batch);
     const std::vector<std::string_view> keys(names.begin(), names.end());
     for (uint32_t i = 0; i < reads_of(batch); ++i) {
-      for (const auto& value : client.get_many(keys)) EXPECT_TRUE(value.ok() && *value);
+      for (const auto& value : client.get_many(keys))
+        EXPECT_TRUE(value.ok() && *value) << batch << " " << i << " " << error_text(value);
     }
   };
   while (written < kBatches) write(*client_);

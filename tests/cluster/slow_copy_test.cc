@@ -17,6 +17,7 @@ TEST_F(SlowCopy, IsPassedOverAndItsLateGrantsAreReleased) {
     for (Maybe<Lease>& lease : client.lease_many(keys)) EXPECT_TRUE(must(std::move(lease)));
   };
   for (int i = 0; i < 200; ++i) lease_all();
+  std::this_thread::sleep_for(1100ms);  // For it to forget a node that was slow.
   const uint64_t granted = stat(1, "grants");
   auto connections = connections_to(nodes_[1]->address());
   for (const std::string& peers : connections_to(nodes_[1]->address(), &*nodes_[0]))

@@ -48,6 +48,11 @@ std::string own_host() {
   return fmt::format("127.{}.{}.{}", 64 + (pid >> 16), pid >> 8 & 255, pid & 255);
 }
 
+void pause_child(pid_t child) {
+  kill(child, SIGSTOP);
+  waitpid(child, nullptr, WUNTRACED);
+}
+
 NodeProcess::NodeProcess(Arguments flags, Arguments wrapper)
     : flags_(std::move(flags)), wrapper_(std::move(wrapper)) {
   restart();
@@ -97,11 +102,6 @@ void NodeProcess::kill() {
 void NodeProcess::stop() {
   end(SIGTERM);
   EXPECT_EQ(exit_code_, 0) << log();
-}
-
-void NodeProcess::pause() const {
-  ::kill(pid_, SIGSTOP);
-  waitpid(pid_, nullptr, WUNTRACED);
 }
 
 void NodeProcess::end(int signal) {

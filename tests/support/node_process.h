@@ -18,6 +18,9 @@ inline constexpr Duration kLongestStart = 120s;
 // A loopback host that is this process's alone, so that no other program takes a dead node's port.
 std::string own_host();
 
+// Returns once every thread has stopped, which SIGSTOP alone does not.
+void pause_child(pid_t child);
+
 class NodeProcess {
  public:
   // `wrapper` is a command that execs its arguments. The node may refuse to start: see ready().
@@ -35,8 +38,8 @@ class NodeProcess {
   uint64_t heap_bytes() const;  // Resident memory other than the segment.
 
   void kill();
-  void stop();         // Cleanly.
-  void pause() const;  // Returns once every thread has stopped, which SIGSTOP alone does not.
+  void stop();  // Cleanly.
+  void pause() const { pause_child(pid_); }
   // Starts again on the same address.
   void restart();
   // The same, but it does not wait until the node is ready.

@@ -45,10 +45,22 @@ std::optional<Reply> Raw::reply() const {
   return reply;
 }
 
+Reply Raw::insist_on(const std::string& frame) const {
+  Reply last;
+  eventually([&] {
+    send(frame);
+    last = reply().value();
+    return last.header.status != wire::Status::kBusy &&
+           last.header.status != wire::Status::kWrongNode;
+  });
+  return last;
+}
+
 wire::Grant Raw::lookup(std::string_view key) const {
-  const Reply reply = call(wire::Lookup{.key = key});
+  const Reply reply = insist(wire::Lookup{.key = key});
   wire::Grant grant;
-  EXPECT_TRUE(reply.header.status == wire::Status::kOk && wire::decode(reply.body, grant));
+  EXPECT_TRUE(reply.header.status == wire::Status::kOk && wire::decode(reply.body, grant))
+      << key << " got status " << static_cast<int>(reply.header.status);
   grant.value = {};
   return grant;
 }

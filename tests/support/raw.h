@@ -30,6 +30,13 @@ class Raw {
     send(frame(request).append(trailer));
     return reply().value();
   }
+  // Asks again, as a client would, while the node says that it has done nothing. A member says so
+  // after any stall: of `reads` objects until it has heard from its peers, and of all without a
+  // map.
+  template <typename Request>
+  Reply insist(const Request& request) const {
+    return insist_on(frame(request));
+  }
   wire::Grant lookup(std::string_view key) const;
   // Reads a granted object's bytes, on a fetch connection.
   std::string fetch(const wire::Grant& grant) const;
@@ -47,6 +54,8 @@ class Raw {
   const wire::Welcome& welcome() const { return dialed_.welcome; }
 
  private:
+  Reply insist_on(const std::string& frame) const;
+
   wire::Dialed dialed_;
 };
 
