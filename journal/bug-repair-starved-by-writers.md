@@ -24,6 +24,8 @@ A stuck copy moves only to a member that has fewer coming, or is emptier. The fi
 ended at 100% and the job stopped. Only a writer that has to wait shows that the backlog would shrink. It must count on all its copies (`held_up` in a `Reserve`): counted only where it waited, the other nodes' repair
 crawled. The tests are the two cases `cluster/repair_takes_*`, and `Waiters.NothingIsSetAsideForRepairWhileNoPutHasToWait`.
 
+Objects with a long `ttl` [no longer count](bug-repair-took-a-window-for-spare-room.md) as going by themselves.
+
 **Not built.**
 
 | Design | Why not |

@@ -1,6 +1,7 @@
 #include "replication/repair_room.h"
 
 #include "base/probe.h"
+#include "wire/item_key.h"
 
 namespace leasehold::replication {
 namespace {
@@ -8,8 +9,20 @@ namespace {
 constexpr Duration kWantTime = 3s;  // A sender tries again each second.
 constexpr Duration kWatchTime = 1min;
 constexpr uint64_t kTriesForAll = 20;  // One try may have this share of the memory, or one value.
+constexpr Duration kShortTtl = 1min;
+
+// A long ttl is a precaution. The job removes such objects itself, perhaps only after its next put.
+bool goes_by_itself(store::Object object, Time now) {
+  if (!object.has(store::kHasTerms)) return false;
+  if (object.counted() || wire::ItemKey::parse(object.key())) return true;
+  return Time(int64_t{object.terms().deadline}) <= now + kShortTtl;
+}
 
 }  // namespace
+
+RepairRoom::RepairRoom(store::Store& store) : store_(store) {
+  store.newcomers().judge_by(goes_by_itself);
+}
 
 uint64_t RepairRoom::beyond(uint64_t headroom) {
   const Lock lock(mutex_);

@@ -1,6 +1,6 @@
 // Shares a full node between repair and puts. Writers that wait keep a node full of objects that go
-// by themselves: those with `reads` or a `ttl`, and queues' items. Were repair to wait until there
-// are few of them, it would wait for as long as the job runs.
+// by themselves: those with `reads` or a short `ttl`, and queues' items. Were repair to wait until
+// there are few of them, it would wait for as long as the job runs.
 //
 // So once a repair is short of room, such objects that are put from then on count as spare room.
 // Repair may share what is freed with those writers, until only the puts' headroom is spare.
@@ -12,7 +12,7 @@ namespace leasehold::replication {
 
 class RepairRoom {
  public:
-  explicit RepairRoom(store::Store& store) : store_(store) {}
+  explicit RepairRoom(store::Store& store);
 
   // For a repair that is short of room. How much more it may take, and leave `headroom` spare.
   uint64_t beyond(uint64_t headroom);

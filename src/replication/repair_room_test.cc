@@ -38,7 +38,11 @@ TEST_F(RepairRooms, OnlyLaterObjectsThatGoByThemselvesAreSpareRoom) {
   turn_over(100, {.reads = 1});
   EXPECT_EQ(room_.beyond(kHeadroom), 0U);
   turn_over(10, {.keep = true, .ttl = 1h});
+  EXPECT_EQ(room_.beyond(kHeadroom), 0U);
+  turn_over(10, {.keep = true, .ttl = 1min});
   EXPECT_EQ(room_.beyond(kHeadroom), 10 * kSize);
+  turn_over(10, {.reads = 1, .ttl = 1h});
+  EXPECT_EQ(room_.beyond(kHeadroom), 20 * kSize);
 }
 
 TEST_F(RepairRooms, NothingIsWantedForAValueThatCannotFitOrIsNoLongerSent) {

@@ -2,15 +2,16 @@
 
 namespace leasehold::store {
 
-void Newcomers::note(Object object, Event event) {
+void Newcomers::note(Object object, Event event, bool passing) {
   const Lock lock(mutex_);
   if (watches_.empty()) return;
-  if (event == Event::kCame) entries_.try_emplace(&object.slot(), Entry{last_, {}});
+  if (event == Event::kCame)
+    entries_.try_emplace(&object.slot(), Entry{last_, {}}).first->second.passing = passing;
   const auto found = entries_.find(&object.slot());
   if (found == entries_.end()) return;
   const uint64_t bytes = event == Event::kLeft ? 0 : footprint(object.size());
   const Held held{object.counted() ? 0 : bytes, object.place() == Place::kKept ? bytes : 0,
-                  object.has(kHasTerms) ? bytes : 0};
+                  found->second.passing ? bytes : 0};
   Held change = held;
   change.add(std::exchange(found->second.held, held), -1);
   if (const auto next = watches_.upper_bound(found->second.watch); next != watches_.begin()) {

@@ -5,6 +5,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "base/clock.h"
 #include "base/prefetch.h"
 #include "store/object.h"
 
@@ -16,7 +17,7 @@ class Newcomers {
   struct Held {
     uint64_t until_removed = 0;
     uint64_t kept = 0;
-    uint64_t passing = 0;  // They go by themselves: they have `reads` or a `ttl`, or are items.
+    uint64_t passing = 0;  // They go by themselves, as judge_by() tells.
 
     void add(const Held& other, int sign) {
       until_removed += sign * other.until_removed;
@@ -40,9 +41,16 @@ class Newcomers {
     uint64_t number_;
   };
 
+  // Says whether an object that comes at that time is passing. Until it is set, none is.
+  using Judge = bool (*)(Object, Time);
+  void judge_by(Judge judge) { judge_ = judge; }
+
   // The object's shard is locked for these four.
-  void note_live(Object object, bool live) {
-    if (is_watched(object)) note(object, live ? Event::kCame : Event::kLeft);
+  void note_live(Object object, bool live, ForwardTime& clock) {
+    if (!is_watched(object)) return;
+    const Judge judge = judge_;
+    note(object, live ? Event::kCame : Event::kLeft,
+         live && judge != nullptr && judge(object, clock.now()));
   }
   // Call before either changes. An overwrite frees nothing, so the new value is as old as the last.
   void note_replacing(Object old, Object next) {
@@ -61,18 +69,20 @@ class Newcomers {
   struct Entry {
     uint64_t watch = 0;  // The last that had begun when it came.
     Held held;
+    bool passing = false;
   };
 
   bool is_watched(Object object) const {
     return watched_.load(std::memory_order_relaxed) && (object.has(kKeep) || object.counted());
   }
-  void note(Object object, Event event);
+  void note(Object object, Event event, bool passing = false);
   void inherit(Object old, Object next);
   uint64_t begin();
   void end(uint64_t watch);
   Held held_since(uint64_t watch);
 
   alignas(kCacheLine) std::atomic<bool> watched_{false};
+  std::atomic<Judge> judge_{nullptr};
   alignas(kCacheLine) Mutex mutex_;
   uint64_t last_ ABSL_GUARDED_BY(mutex_) = 0;
   // For each watch, what came between it and the next.

@@ -109,7 +109,7 @@ void Shard::note_live(Object object, uint64_t hash, bool live) {
     const uint64_t bytes = footprint(object.size());
     until_removed_.store(until_removed() + (live ? bytes : -bytes), std::memory_order_relaxed);
   }
-  options_.newcomers->note_live(object, live);
+  options_.newcomers->note_live(object, live, clock_);
   if (object.has(kKeep) && !object.has(kMirror) && options_.on_kept)
     options_.on_kept(*this, object, live);
   if (deadline_of(object) == kNever) return;
