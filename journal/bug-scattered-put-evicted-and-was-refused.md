@@ -19,6 +19,7 @@ evicted 41,280 objects for a put that was refused. The answer now says whether t
 It takes over a minute, and is not among the cases.
 
 **Not covered.** If the counts leave a doubt on both copies, and only the second fails its survey, the first has evicted. To survey each before either evicts would double the wait of every such put.
+That is from reading. Four layouts of 2.4 million objects on two real nodes were tried, and none showed it, so it has no case.
 A shard may also lack room for the record of a value in very many pieces, if long keys fill its heap.
 
 **Tests.** `Dust.*` in `src/cluster`, and the case `store/large_put_evicts_scattered_objects_and_is_refused`.

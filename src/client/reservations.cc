@@ -81,14 +81,14 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
     if (!routes_.map.members[member].up)
       return Error{Errc::kUnavailable, "a copy of the key's partition is down"};
   }
-  bool met_full = false;
+  std::optional<Time> met_full;
   if (members.size() > 1) {
     const auto answers = ask_for_room(
         call, routes_, members, {put.id, put.size, left_until(until), true, until == kOnlyTry});
     for (const Result<Room>& answer : answers) LH_TRY(answer);
     const auto worst =
         std::ranges::max_element(answers, {}, [](const auto& answer) { return *answer; });
-    met_full = **worst == Room::kNotThere;
+    if (**worst == Room::kNotThere) met_full = boot_time();
     put_first(members, members[worst - answers.begin()]);
   }
   return reserve_in_turn(call, put, until, members, met_full);
@@ -97,7 +97,7 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
 // Room that came at once is given back if another copy then makes it wait. Room that it has waited
 // for is kept, or it would never have both where both copies have queues.
 Result<> Reservations::reserve_in_turn(Call& call, const Put& put, Time until, Members members,
-                                       bool met_full) {
+                                       std::optional<Time> met_full) {
   for (size_t i = 0; i < members.size();) {
     const uint16_t member = members[i];
     const bool may_wait = member >= members[0];
@@ -106,7 +106,7 @@ Result<> Reservations::reserve_in_turn(Call& call, const Put& put, Time until, M
         .size = put.size,
         .wait = may_wait ? left_until(until) : 0s,
         .tentative = until == kOnlyTry || (!may_wait && boot_time() < until),
-        .held_up = met_full};
+        .held_up = met_full ? std::max<Duration>(boot_time() - *met_full, 1ns) : 0s};
     const Result<Room> room = ask_for_room(call, routes_, {&member, 1}, request)[0];
     if (!room.ok() && (may_wait || room.error().code != Errc::kFull || boot_time() >= until))
       return room.error();
@@ -120,7 +120,8 @@ Result<> Reservations::reserve_in_turn(Call& call, const Put& put, Time until, M
     }
     if (room.ok() && *room == Room::kBeingMade) {
       call.progressed(boot_time());
-    } else if (!std::exchange(met_full, true) || !room.ok()) {
+    } else if (!met_full || !room.ok()) {
+      if (!met_full) met_full = boot_time();
       give_back([&](const Held& each) { return each.put.id == put.id && !is_here(each); });
       put_first(members, member);
     }

@@ -39,7 +39,8 @@ class Reservations {
   };
 
   Result<> reserve(Call& call, const Put& put, Time until);
-  Result<> reserve_in_turn(Call& call, const Put& put, Time until, Members members, bool met_full);
+  Result<> reserve_in_turn(Call& call, const Put& put, Time until, Members members,
+                           std::optional<Time> met_full);
   void give_back(absl::FunctionRef<bool(const Held&)> chosen);
 
   Call& call_;

@@ -21,6 +21,9 @@ constexpr Duration kScatteredPause = 100ms;
 constexpr int kPauseInTries = 10;
 // A client's timeout counts from the last word of progress, and may be far shorter than a hold.
 constexpr Duration kProgressInterval = 50ms;
+// A trainer frees a whole batch at once, and only the first few puts into that room have waited.
+constexpr Duration kShortestSharing = 1ms;
+constexpr Duration kLongestSharing = 1min;
 
 }  // namespace
 
@@ -49,12 +52,20 @@ std::optional<store::Room> RoomQueue::take(store::Evictor& evictor, uint64_t id,
   }
   std::optional<store::Room> room = store_.reserve(size, evictor);
   if (room) repay(evictor, store::footprint(size));
-  if (room && shared && was_set_aside != nullptr) {
-    const Lock lock(mutex_);
+  if (!room || !shared) return room;
+  const Lock lock(mutex_);
+  if (was_set_aside != nullptr) {
     *was_set_aside = set_aside_ >= store::footprint(size);
     if (*was_set_aside) set_aside_ -= store::footprint(size);
+  } else {
+    share_with_repair(size);
   }
   return room;
+}
+
+void RoomQueue::share_with_repair(uint64_t size) {
+  if (clock_.now() < share_until_)
+    set_aside_ = std::min<uint64_t>(set_aside_ + store::footprint(size), repair_wants_);
 }
 
 void RoomQueue::set_repair_wants(uint64_t bytes) {
@@ -96,10 +107,12 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
                                                  {request.size, store_},
                                                  clock_.now(),
                                                  ++requests_});
-  last->held_up = request.held_up;
+  if (request.held_up > 0s)
+    last->held_up_since = last->asked_at - std::min(request.held_up, kLongestSharing);
   recount();
   if (!try_to_serve(evictor, last)) {
-    last->held_up |= last->stage == Stage::kWaiting;
+    if (last->stage == Stage::kWaiting)
+      last->held_up_since = std::min(last->held_up_since, last->asked_at);
     if ((request.wait > 0s || last->stage == Stage::kEvicting) && queue_.size() <= kMaxWaiting)
       return;
     last->waiter.reply(wire::Status::kFull, 0, why_full(store_, request.size));
@@ -239,14 +252,18 @@ bool RoomQueue::try_to_serve(store::Evictor& evictor, std::list<Request>::iterat
 }
 
 bool RoomQueue::conclude(Request& request, std::optional<store::Room> room, store::Effort effort) {
+  const Time now = clock_.now();
   if (room) {
-    if (request.held_up)
-      set_aside_ = std::min<uint64_t>(set_aside_ + store::footprint(request.size), repair_wants_);
+    if (request.held_up_since != kNever) {
+      const Duration waited =
+          std::clamp(now - request.held_up_since, kShortestSharing, kLongestSharing);
+      share_until_ = std::max(share_until_, now + waited);
+    }
+    share_with_repair(request.size);
     grant(request.id, std::move(*room), request.waiter.outlet);
     if (!request.answered) request.waiter.reply(wire::Status::kOk);
     return true;
   }
-  const Time now = clock_.now();
   const bool unfinished = effort.victims == 0;
   request.stage = unfinished        ? Stage::kEvicting
                   : effort.met_dust ? Stage::kScattered

@@ -1,6 +1,7 @@
 // Gives out room. Puts that wait are served in order, and any put may pass them if it leaves what
 // they have claimed. Repair does not wait here, so what it wants is set aside: a byte for each that
-// goes to a put that had to wait. No shard may be locked by the caller.
+// goes to a put that had to wait, and to any put for as long again as that one waited. No shard may
+// be locked by the caller.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -82,7 +83,7 @@ class RoomQueue {
     store::Effort effort;  // What its last step has left for the next.
     Time began{0};         // When the first of those steps did.
     Time try_at{0};
-    bool held_up = false;  // It has found no room, here or on another copy.
+    Time held_up_since = kNever;  // When it found no room, here or on another copy.
   };
   struct Reservation {
     std::optional<Landing> landing;  // Empty while it is lent.
@@ -109,6 +110,7 @@ class RoomQueue {
   // Hands over the room if there is any, and says so. Otherwise it notes what the try has shown.
   bool conclude(Request& request, std::optional<store::Room> room, store::Effort effort)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void share_with_repair(uint64_t size) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void repay(store::Evictor& evictor, uint64_t taken);
   void answer_question(const wire::Reserve& request, const Waiter& waiter);
   void choose_smaller() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -128,6 +130,7 @@ class RoomQueue {
   size_t reach_ ABSL_GUARDED_BY(mutex_) = kClaims;  // How many the next serve() may pass over.
   absl::flat_hash_map<uint64_t, Reservation> reserved_ ABSL_GUARDED_BY(mutex_);
   uint64_t set_aside_ ABSL_GUARDED_BY(mutex_) = 0;
+  Time share_until_ ABSL_GUARDED_BY(mutex_){0};
   // The two sizes, so that the usual case takes no lock.
   alignas(kCacheLine) std::atomic<size_t> waiting_{0};
   std::atomic<size_t> holding_{0};

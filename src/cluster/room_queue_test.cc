@@ -103,6 +103,25 @@ TEST_F(Waiters, ShareWhatIsFreedWithARepairThatWantsRoom) {
   EXPECT_EQ(served(), 58);
 }
 
+TEST_F(Waiters, PutsShareWithARepairForAsLongAsOneOfThemHadToWait) {
+  fill(kAll, {.reads = 1});
+  rooms_.set_repair_wants(kMemory);
+  const auto waiter = reserve(1, kSmall);
+  clock_.advance(2s);
+  int removed = 0;
+  int stored = 0;
+  const auto free_a_batch_and_refill = [&] {
+    for (int i = 0; i < 100; ++i) remove(std::to_string(removed++));
+    while (put("new" + std::to_string(stored), {.reads = 1})) ++stored;
+  };
+  free_a_batch_and_refill();
+  EXPECT_EQ(waiter->status, wire::Status::kOk);
+  EXPECT_EQ(stored, 49);
+  clock_.advance(2s);
+  free_a_batch_and_refill();
+  EXPECT_EQ(stored, 149);
+}
+
 TEST_F(Waiters, NothingIsSetAsideForRepairWhileNoPutHasToWait) {
   fill(kAll - 4, {.keep = true});
   rooms_.set_repair_wants(kLarge);

@@ -373,7 +373,7 @@ struct Reserve {
   Duration wait{0};
   bool only_ask = false;   // Whether the room is there now. Nothing is evicted, held or queued.
   bool tentative = false;  // As in a Put.
-  bool held_up = false;    // It has found no room on some copy.
+  Duration held_up{0};     // How long ago it first found no room on some copy, or 0.
   LH_FIELDS(m.id, m.size, m.wait, m.only_ask, m.tentative, m.held_up)
 };
 

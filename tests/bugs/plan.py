@@ -45,6 +45,7 @@ OPEN = {
     "queue/finished_queue_is_full_of_receipts",
     "reads/crashed_readers_lease_is_forgotten_in_a_restart",
     "reads/read_known_only_to_a_lost_machine_is_delivered_again",
+    "store/flipped_link_crashes_the_node",
     "store/readers_of_old_versions_stop_overwrites_in_a_full_table",
     "store/release_after_a_restart_frees_nothing",
     "weights/survivor_that_never_published_joins_next",
