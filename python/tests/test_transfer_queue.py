@@ -9,12 +9,30 @@ import pytest
 
 import offline
 
+# The cases of checkpoints take minutes, so they run in two halves.
+HALF = "save or copy or take_over"
 
-@pytest.mark.parametrize("name", ["cases", "checkpoint_cases", "release_cases"])
-def test_the_backend_passes_its_cases_with_the_real_package(name):
+
+@pytest.fixture(autouse=True)
+def actors_at_the_usual_priority(monkeypatch):
+    """Ray lowers theirs, and they then starve beside other suites."""
+    monkeypatch.setenv("RAY_worker_niceness", "0")
+
+
+@pytest.mark.parametrize(
+    ("name", "chosen"),
+    [
+        ("cases", ""),
+        ("checkpoint_cases", HALF),
+        ("checkpoint_cases", f"not ({HALF})"),
+        ("release_cases", ""),
+    ],
+)
+def test_the_backend_passes_its_cases_with_the_real_package(name, chosen):
     """Ray listens on every address, so the cases run in a network namespace of their own."""
     cases = Path(__file__).with_name(f"transfer_queue_{name}.py")
-    subprocess.run(offline.isolated([sys.executable, "-m", "pytest", "-q", str(cases)]), check=True)
+    command = [sys.executable, "-m", "pytest", "-q", "-k", chosen, str(cases)]
+    subprocess.run(offline.isolated(command), check=True)
 
 
 @pytest.mark.parametrize(
