@@ -171,7 +171,10 @@ class GetMany {
       const Bytes memory = std::exchange(values_[i].memory, {}).bytes();
       if (!is_unshared(object) || !owns_its_memory(object)) {
         buffers_[i] = memory;
-        return decoded(std::move(object));
+        if (decode_.is_none()) return std::move(object);
+        nb::object value = decoded(std::move(object));
+        object = is_unshared(value) ? value : nb::object();  // It may be a copy.
+        return value;
       }
       nb::object value = decoded(object);
       // Nothing points into it, so only what it was decoded to can be in use.
