@@ -8,12 +8,11 @@ meanwhile, and so did the put afterwards. After the load, the sample could never
 **Cause.** The save took two equal listings to mean that no put was under way. Its own pause held off the clears that the put needed.
 
 **Fix.** The save checks the stamps of the rows that it has copied. If a sample is torn, it waits 5 s for the rest to land,
-and then fails and names the sample. A put that raises leaves a note of its id, and what it has left is saved as it is.
+and then fails and names the sample. What a put that [has ended](bug-tq-notes-of-failed-puts.md) has left is saved as it is.
 
 **Failed attempt.** At first any torn sample failed the save, so one refused overwrite stopped every later checkpoint.
 The case `transfer_queue/load_makes_a_torn_sample_readable` caught that.
 
-**Cost.** A save can fail on a full cluster, and must be made again. A sample whose writer died half way, or had no
-room for its note, fails every save until it is put again or cleared.
+**Cost.** A save can fail on a full cluster, and must be made again.
 
 **Test.** `test_a_copy_never_has_half_of_an_overwrite`.

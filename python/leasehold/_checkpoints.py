@@ -18,7 +18,7 @@ from typing import TypeVar
 from urllib.parse import quote, unquote
 
 from leasehold import _columns
-from leasehold._errors import Error, InvalidArgument, Unavailable
+from leasehold._errors import Error, Full, InvalidArgument, Unavailable
 from leasehold._listing import ObjectInfo, scan
 from leasehold._pause import Pause
 from leasehold._samples import Cell, Job, Namespace, Place
@@ -27,7 +27,6 @@ from leasehold._stamps import Row, Stamp, is_torn
 _BATCH_BYTES = 64 << 20
 _TRUSTED = "trusted.json"
 _FIELD_SETS = "field-sets.json"
-_FAILED_PUTS = "failed-puts.json"
 _LANDING_TIME = 5.0  # For the rest of a put that was under way when the pause began.
 _POLL_SECONDS = 0.1
 _T = TypeVar("_T")
@@ -38,6 +37,7 @@ class Save:
 
     def __init__(self, job: Job, folder: Path, *, wait: float) -> None:
         self.folder = folder
+        self._job = job
         self._namespace = job.namespace()
         self._listed: dict[str, int] = {}
         # It may wait for room, which only a clear would make, so the pause comes after it.
@@ -71,23 +71,29 @@ class Save:
         namespace, rows = self._namespace, self._namespace.rows()
         while True:  # Puts that were under way when the pause began may land meanwhile.
             stamps = _write_archive(namespace, path, rows, _trusted_keys(namespace, rows))
+            under_way = self._job.announced()  # Any other put shows whole in the next listing.
             copied, rows = _versions(rows), namespace.rows()
             if not self._listed == copied == _versions(rows):
                 self._check_pause()
             if not _versions(rows).items() <= copied.items():
                 continue
-            if (torn := _torn_sample(namespace, stamps, copied)) is None:
+            if (torn := _torn_sample(namespace, stamps, copied, under_way)) is None:
                 return
-            rows = self._rows_once_changed(copied, torn)
+            puts = under_way & {stamp.put for stamp in stamps.values()}
+            rows = self._rows_once_changed(copied, puts, torn)
 
-    def _rows_once_changed(self, versions: dict[str, int], torn: int) -> list[ObjectInfo]:
+    def _rows_once_changed(
+        self, versions: dict[str, int], puts: set[int], torn: int
+    ) -> list[ObjectInfo]:
         """A put that waits for room cannot land, since the pause holds off the clears."""
         deadline = time.monotonic() + _LANDING_TIME
         while _versions(rows := self._namespace.rows()) == versions:
+            if not puts <= self._job.announced():
+                break
             if time.monotonic() > deadline:
                 raise Unavailable(
                     f"a put has replaced only some fields of sample {torn}; save again once it "
-                    "has ended, or put the sample again if its writer has died"
+                    "has ended"
                 )
             time.sleep(_POLL_SECONDS)
         return rows
@@ -118,14 +124,13 @@ def _versions(rows: list[ObjectInfo]) -> dict[str, int]:
 
 
 def _torn_sample(
-    namespace: Namespace, stamps: dict[str, Stamp], versions: dict[str, int]
+    namespace: Namespace, stamps: dict[str, Stamp], versions: dict[str, int], under_way: set[int]
 ) -> int | None:
     """One that a put may yet complete. What a failed put has left is saved as it is."""
-    failed = {int(put, 16) for put in namespace.failed_puts.all()}
     samples: defaultdict[int, list[Row]] = defaultdict(list)
     for key, stamp in stamps.items():
         row = namespace.row(key, stamp, versions[key])
-        claim = row._replace(wrote=frozenset()) if stamp.put in failed else row
+        claim = row if stamp.put in under_way else row._replace(wrote=frozenset())
         samples[namespace.cell_of(key).sample].append(claim)
     return next((sample for sample, rows in samples.items() if is_torn(rows)), None)
 
@@ -150,7 +155,6 @@ def _write_archive(
             names = {_name_of(namespace.cell_of(key)) for key in trusted}
             archive.writestr(_TRUSTED, json.dumps([*names.intersection(archive.namelist())]))
             archive.writestr(_FIELD_SETS, json.dumps(namespace.field_sets.all()))
-            archive.writestr(_FAILED_PUTS, json.dumps(namespace.failed_puts.all()))
         file.flush()
         os.fsync(file.fileno())
     return stamps
@@ -168,7 +172,6 @@ def _unpack_copy(job: Job, path: Path) -> tuple[Namespace, dict[str, int]]:
         sizes = {each.filename: each.file_size for each in archive.infolist()}
         trusted = json.loads(archive.read(_TRUSTED)) if sizes.pop(_TRUSTED, 0) else []
         field_sets = json.loads(archive.read(_FIELD_SETS)) if sizes.pop(_FIELD_SETS, 0) else []
-        failed_puts = json.loads(archive.read(_FAILED_PUTS)) if sizes.pop(_FAILED_PUTS, 0) else []
         cells = {name: Cell.parse(unquote(name.removesuffix(".bin"))) for name in sizes}
         generations = {cell.generation for cell in cells.values()}
         namespace = job.at(Place.after(f"{job.prefix}-{uuid.uuid4().hex[:8]}/", generations))
@@ -179,8 +182,6 @@ def _unpack_copy(job: Job, path: Path) -> tuple[Namespace, dict[str, int]]:
                 namespace.fields.number_of(field)
             for field_set in field_sets:
                 namespace.field_sets.number_of(field_set)
-            for put in failed_puts:
-                namespace.failed_puts.number_of(put)
             for each in _in_rounds(cells):
                 for names in _batches((name, sizes[name]) for name in each):
                     stored = namespace.put((keys[name], archive.read(name)) for name in names)
@@ -219,13 +220,18 @@ class Load:
         self._old, self._was_ours = job.look_up()
         self._versions: dict[str, int] | None = None
         if copy_path.exists():
-            self._new, self._trusted = _unpack_copy(job, copy_path)
+            self._new, trusted = _unpack_copy(job, copy_path)
         else:
             saved = json.loads(versions_path.read_text())
             self._versions, old = saved["versions"], job.at(Place(saved["namespace"]))
-            self._trusted = {key: saved["versions"][key] for key in saved.get("trusted", [])}
+            trusted = {key: saved["versions"][key] for key in saved.get("trusted", [])}
             generations = {old.cell_of(old.prefix + key).generation for key in saved["versions"]}
             self._new = job.at(Place.after(old.prefix, generations))
+        try:
+            self._new.note(self._new.trusted_key, json.dumps(trusted))
+        except BaseException:
+            self.discard()
+            raise
 
     def begin(self) -> None:
         self._job.move_to(self._old.place._replace(is_loading=True))
@@ -238,12 +244,18 @@ class Load:
     def discard(self) -> None:
         if self._versions is None:
             _discard(self._new)
+        else:
+            with contextlib.suppress(Error):
+                self._new.client.remove(self._new.trusted_key)
 
     def finish(self) -> None:
         new = self._new
-        new.note(new.trusted_key, json.dumps(self._trusted))
-        self._job.take(new)
-        self._job.move_to(new.place)
+        try:
+            self._job.take(new)
+            self._job.move_to(new.place)
+        except Full:  # The job has not moved, and the next load needs the copy's room.
+            self.discard()
+            raise
         if self._was_ours and self._old.prefix != new.prefix:
             self._old.leave()
         if (versions := self._versions) is not None:

@@ -23,26 +23,17 @@ Records = list[dict[str, int]]
 
 
 def write(
-    job: Job,
-    columns: dict[str, Any],
-    indexes: list[int],
-    wait: float,
-    begun: list[int] | None = None,
+    job: Job, columns: dict[str, Any], indexes: list[int], wait: float, put: int | None = None
 ) -> int:
-    """Gives the put's id, for the controller to record. `wait` bounds a contest of puts.
-
-    The id is added to `begun` before any row is written.
-    """
+    """Gives the put's id, for the controller to record. `wait` bounds a contest of puts."""
     namespace = job.namespace()
-    stamp = namespace.new_stamp(columns)
+    stamp = namespace.new_stamp(columns, put)
     samples: dict[int, dict[str, Any]] = {index: {} for index in indexes}
     for field, column in columns.items():
         if len(rows := _columns.split(column, stamp)) != len(indexes):
             raise InvalidArgument(f"{field!r} has {len(rows)} rows for {len(indexes)} samples")
         for index, key, row in zip(indexes, namespace.keys(field, indexes), rows, strict=True):
             samples[index][key] = row
-    if begun is not None:
-        begun.append(stamp.put)
     _put_whole(namespace, [*samples.values()], stamp.put, wait)
     now, is_ours = job.look_up()
     if not is_ours or now.place != namespace.place:
@@ -52,13 +43,6 @@ def write(
                 namespace.client.remove_many(itertools.chain(*samples.values()))
         raise InvalidArgument(f"a checkpoint was loaded during a put to {namespace.prefix}")
     return stamp.put
-
-
-def note_failure(job: Job, puts: list[int]) -> None:
-    """Tells later saves not to wait for the rest of these puts. If it cannot, they are refused."""
-    with contextlib.suppress(Error):
-        for put in puts:
-            job.namespace().failed_puts.number_of(f"{put:x}")
 
 
 def _put_whole(namespace: Namespace, samples: list[dict[str, Any]], put: int, wait: float) -> None:

@@ -6,29 +6,29 @@ that had the samples before cannot replace any row that has been put since.
 
     PREFIX/JOB.home                           the job's place, once it has loaded a checkpoint
     PREFIX/JOB.saving                         a checkpoint is being saved, so writes wait
+    PREFIX/JOB.putting/ID                     a put of several fields is under way
     NAMESPACE/{GROUP}/INDEX[GENERATION]/FIELD one field of one sample
     NAMESPACE/fields/N                        the name of the N-th field
     NAMESPACE/field-sets/N                    the N-th set of fields that some put wrote together
-    NAMESPACE/failed-puts/N                   the id of a put of several fields that has raised
     NAMESPACE/trusted[GENERATION]             the earlier rows that are surely their samples' own
     NAMESPACE/owner                           the `home` key of the job that last moved here
     NAMESPACE/checkpointed/ID                 a checkpoint needs these samples to outlive the job
 """
 
+import contextlib
 import functools
 import json
 import logging
-import secrets
 import uuid
 import zlib
 from collections.abc import Collection, Iterable, Iterator
 from typing import Any, NamedTuple
 
-from leasehold._errors import InvalidArgument, Unavailable
+from leasehold._errors import Error, InvalidArgument, Unavailable
 from leasehold._listing import ObjectInfo, scan
 from leasehold._native import Client
 from leasehold._numbering import Numbering
-from leasehold._stamps import Row, Stamp
+from leasehold._stamps import Row, Stamp, new_put_id
 
 # Neighbouring samples are mostly put and read together. Larger groups would save more messages,
 # but leave a small batch of large samples to few nodes. See journal/transfer-queue.md.
@@ -81,8 +81,6 @@ class Namespace:
         add = functools.partial(self.note, if_absent=True)
         self.fields = Numbering(client, f"{self.prefix}fields/", add)
         self.field_sets = Numbering(client, f"{self.prefix}field-sets/", add)
-        at_once = functools.partial(add, wait=0)
-        self.failed_puts = Numbering(client, f"{self.prefix}failed-puts/", at_once)
 
     def key(self, index: int, generation: str, field: str) -> str:
         return f"{self._cells}{index // _GROUP}}}/{index}{generation}/{field}"
@@ -121,12 +119,12 @@ class Namespace:
             self._trusted = json.loads(self.client.get(self.trusted_key) or "{}")
         return self._trusted.get(key.removeprefix(self.prefix)) == version
 
-    def new_stamp(self, fields: Collection[str]) -> Stamp:
+    def new_stamp(self, fields: Collection[str], put: int | None = None) -> Stamp:
         """For a put. It gives each field its number, without which no clear would find it."""
         for field in fields:
             self.fields.number_of(field)
         number = self.field_sets.number_of(json.dumps(sorted(fields)))
-        return Stamp(secrets.randbits(63), number + 1)
+        return Stamp(new_put_id() if put is None else put, number + 1)
 
     def row(self, key: str, stamp: Stamp, version: int) -> Row:
         text = self.field_sets.text_of(stamp.field_set - 1) if stamp.field_set else "[]"
@@ -175,6 +173,7 @@ class Job:
         self._options = options
         self._home_key = f"{self.prefix}.home"
         self.saving_key = f"{self.prefix}.saving"
+        self._putting = f"{self.prefix}.putting/"
         self._first = Place(f"{self.prefix}/")
         self._namespace = self.at(self._first)
 
@@ -189,6 +188,19 @@ class Job:
         if not is_ours:
             raise InvalidArgument(f"a job restarted from a checkpoint has taken {namespace.prefix}")
         return namespace
+
+    def announce(self, put: int, seconds: float) -> None:
+        """Has saves wait for the rest of a put, for that long if its writer dies."""
+        self._namespace.note(f"{self._putting}{put:x}", "", ttl=seconds)
+
+    def withdraw(self, put: int) -> None:
+        """It needs no room, so it works for a put that was refused."""
+        with contextlib.suppress(Error):
+            self._client.remove(f"{self._putting}{put:x}")
+
+    def announced(self) -> set[int]:
+        keys = (info.key for info in scan(self._client, self._putting, whole=True))
+        return {int(key.removeprefix(self._putting), 16) for key in keys}
 
     def move_to(self, place: Place) -> None:
         """This changes no row in either place."""

@@ -4,6 +4,7 @@ Each field of a sample is an object, and TransferQueue gives a cleared sample's 
 So a put stamps its rows, and the controller records the same id with each cell, in one step.
 """
 
+import secrets
 import struct
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -11,6 +12,10 @@ from typing import NamedTuple
 _SET_BYTES = 7
 _STAMP = struct.Struct(f"<Q{_SET_BYTES}s")
 SIZE = _STAMP.size
+
+
+def new_put_id() -> int:
+    return secrets.randbits(63)
 
 
 class Stamp(NamedTuple):

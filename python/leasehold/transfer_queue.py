@@ -19,9 +19,10 @@ from transfer_queue.storage.bootstrap import StorageBootstrapProvider
 from transfer_queue.storage.managers.base import StorageManager, StorageManagerFactory
 
 from leasehold import _checkpoints, _columns, _rows, aio
-from leasehold._errors import Error, Full, InvalidArgument
+from leasehold._errors import Full, InvalidArgument
 from leasehold._native import Client
 from leasehold._samples import Job, Namespace
+from leasehold._stamps import new_put_id
 
 __all__ = ["LeaseholdStorageManager"]
 
@@ -29,6 +30,7 @@ _BACKEND = "Leasehold"
 _CLIENT_SETTINGS = ("addresses", "transport", "timeout", "secret_file")
 _SETTINGS = (*_CLIENT_SETTINGS, "prefix", "wait", "ttl")
 _WRITE_TIME = 10.0  # What a call allows another's put of its sample, beyond its wait for room.
+_LONGEST_PUT = 3600.0
 _POLL_SECONDS = 0.1
 _COPY_FILE = "leasehold_samples.zip"
 _VERSIONS_SUFFIX = ".leasehold.json"  # Beside the file of the controller's state.
@@ -87,13 +89,13 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         if not indexes:
             return
         schema, columns = await aio.call(_columns_of, data, data_parser)
-        begun: list[int] = []
+        put = new_put_id()
+        await self._await_save()
         try:
-            put = await self._write(columns, indexes, begun)
-        except Error:
+            await self._write(columns, indexes, put)
+        finally:
             if len(columns) > 1:
-                await aio.call(_rows.note_failure, self._job, begun)
-            raise
+                await aio.call(self._job.withdraw, put)
         cells = dict.fromkeys(indexes, dict.fromkeys(schema, f"{put:x}"))
         for own in metadata._custom_backend_meta:  # The caller may read by it.
             own.update(cells[indexes[0]])
@@ -149,14 +151,16 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
             raise InvalidArgument(f"a checkpoint was loaded during a write to {before.prefix}")
         return before is not None
 
-    async def _write(self, columns: dict[str, Any], indexes: list[int], begun: list[int]) -> int:
-        await self._await_save()
+    async def _write(self, columns: dict[str, Any], indexes: list[int], put: int) -> None:
+        def attempt(wait: float) -> None:
+            if len(columns) > 1:
+                self._job.announce(put, min(2 * wait, _LONGEST_PUT))
+            _rows.write(self._job, columns, indexes, wait, put)
+
         while True:
             try:
                 # A call with a `wait` takes none of the threads that clears need to make room.
-                return await aio.call(
-                    _rows.write, self._job, columns, indexes, wait=self._patience, begun=begun
-                )
+                return await aio.call(attempt, wait=self._patience)
             except Full:
                 if not await self._await_save():  # Otherwise the clears were held off.
                     raise

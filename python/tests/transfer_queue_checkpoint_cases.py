@@ -170,8 +170,10 @@ def test_a_copy_has_the_whole_of_a_put_that_was_under_way(node, tmp_path):
 def test_a_copy_never_has_half_of_an_overwrite(node, tmp_path):
     restart(node)
     tq.kv_batch_put(KEYS, "train", DATA)
-    namespace = tq.get_client().storage_manager._job.namespace()
+    job = tq.get_client().storage_manager._job
+    namespace = job.namespace()
     stamp = namespace.new_stamp(["x", "odd/{name}"])
+    job.announce(stamp.put, 600)
 
     def land(field, column):
         namespace.put(zip(namespace.keys(field, [0]), _columns.split(column, stamp), strict=True))
@@ -187,6 +189,7 @@ def test_a_copy_never_has_half_of_an_overwrite(node, tmp_path):
     with mock.patch.object(_checkpoints, "_LANDING_TIME", 60):
         tq.save_checkpoint(tmp_path / "saved")
     rest.join()
+    job.withdraw(stamp.put)
     tq.load_checkpoint(tmp_path / "saved")
     assert read(["a"]) == {"x": [7], "odd/{name}": ["seven"]}
 

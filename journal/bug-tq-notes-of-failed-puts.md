@@ -1,0 +1,15 @@
+# TransferQueue's notes of failed puts leaked, or were never written
+
+**Found by** a model tester of the connectors, in [the fix for torn checkpoints](bug-tq-save-keeps-half-an-overwrite.md).
+
+**How it showed.** An overwrite that was cancelled, or refused on a node with no room for its note, failed every later save. And each refused put of several
+fields left a kept key that checkpoints carried on: after 20,000 of them, an empty checkpoint took 23 s to load.
+
+**Cause.** A put wrote its note as it failed, which is when it has no room and no time. Nothing ever removed one.
+
+**Fix.** The note is turned round. A put of several fields writes an empty key before its rows, and removes it however it ends, which needs no room. A save waits only
+for puts that have such a key. The key has a `ttl`, so a writer that dies no longer fails saves for good either.
+
+**Tests.** `transfer_queue/overwrite_that_raised_fails_every_later_save` and `transfer_queue/refused_puts_leave_kept_keys_for_ever`.
+
+**Cost.** One more put and one remove for each call that puts several fields, whatever its number of samples.
