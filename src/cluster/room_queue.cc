@@ -151,6 +151,11 @@ auto RoomQueue::dequeue(std::list<Request>::iterator request) -> std::list<Reque
   return queue_.erase(request);
 }
 
+size_t RoomQueue::without_room() {
+  const Lock lock(mutex_);
+  return queue_.size() - std::ranges::count(queue_, Stage::kEvicting, &Request::stage);
+}
+
 bool RoomQueue::holds(uint64_t id) {
   const Lock lock(mutex_);
   return holds_locked(id);

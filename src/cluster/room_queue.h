@@ -60,6 +60,8 @@ class RoomQueue {
   // thread may call it.
   void evict_for_waiter(store::Evictor& evictor);
   size_t waiting() const { return waiting_; }
+  // Leaves out those whose room is only being evicted.
+  size_t without_room();
 
  private:
   static constexpr size_t kClaims = 64;  // Only so many at the front of the queue have a say.

@@ -333,6 +333,11 @@ TEST_F(BetweenSteps, PutsThatComeAndGoEvictNothingOnceEnoughIsFree) {
   EXPECT_EQ(answer_->status, wire::Status::kOk);
 }
 
+TEST_F(BetweenSteps, APutThatIsOnlyEvictingIsNotWithoutRoom) {
+  EXPECT_EQ(rooms_.waiting(), 1U);
+  EXPECT_EQ(rooms_.without_room(), 0U);
+}
+
 TEST_F(BetweenSteps, TheClientSoonHearsOfProgress) {
   clock_.advance(60ms);
   rooms_.expire();

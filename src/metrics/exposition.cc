@@ -41,7 +41,7 @@ constexpr Figure kGauges[] = {
     {"mirror_objects", "The part of objects that are mirrors of other hosts' objects."},
     {"mirror_bytes", "The part of payload that is mirrors."},
     {"sealed_windows", "Lease windows that take no more grants and still have holders."},
-    {"room_waiters", "Puts queued for room."},
+    {"room_waiters", "Puts that wait for room."},
     {"key_waiters", "Gets waiting for a key."},
     {"queue_items", "Items of work queues in the partitions that this node heads."},
     {"queue_receipts", "Objects that only stand under the key of a queue item that is done."},

@@ -72,7 +72,7 @@ nlohmann::json engine_statistics(cluster::Engine& engine, int segment_file) {
       {"writing_bytes", usage.writing},
       {"resident_bytes", resident_bytes(segment_file)},
       {"cpu_seconds", cpu_seconds()},
-      {"room_waiters", engine.rooms.waiting()},
+      {"room_waiters", engine.rooms.without_room()},
       {"key_waiters", engine.replica.watchers()},
       {"lease_ttl_seconds", seconds(store.options().timing.ttl)},
       {"max_clock_skew_seconds", seconds(store.options().timing.skew)},
