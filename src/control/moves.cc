@@ -43,12 +43,36 @@ void move_misplaced(Draft& draft, Ledger& ledger) {
   }
 }
 
+// Whether a partition that is short of copies is being filled on the member, or is going to be
+// since its joiner is full. On full nodes, a move for balance would take the room that this needs.
+bool is_needed_for_repair(const Draft& draft, const Ledger& ledger, PartitionId id,
+                          MemberIndex member) {
+  return std::ranges::any_of(draft.map.partitions[id].chain, [&](const Copy& copy) {
+    return is_joining(copy) &&
+           (copy.member == member || (draft.map.members[copy.member].full &&
+                                      ledger.fits(id, member, Ledger::Fit::kGood, copy.member)));
+  });
+}
+
+std::vector<PartitionId> short_of_copies(const PartitionMap& map) {
+  std::vector<PartitionId> ids;
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (!are_enough(map, map.partitions[id], std::not_fn(is_joining))) ids.push_back(id);
+  }
+  return ids;
+}
+
 class Balancer {
  public:
   Balancer(Draft& draft, Ledger& ledger) : draft_(draft), ledger_(ledger) {
     for (size_t i = 0; i < draft.map.members.size(); ++i) {
       if (!ledger.takes_copies(i)) continue;
       (ledger.excess(i) < 0 ? receivers_ : donors_).push_back(i);
+    }
+    for (const PartitionId id : short_of_copies(draft.map)) {
+      std::erase_if(receivers_, [&](MemberIndex member) {
+        return is_needed_for_repair(draft, ledger, id, member);
+      });
     }
   }
 

@@ -191,7 +191,8 @@ void Replica::wake_watchers_of_lost_partitions() {
 void Replica::note_catching_up(const PartitionMap& map, uint16_t self) {
   const Member& member = map.members[self];
   if (std::exchange(came_up_, member.changed) != member.changed) catching_up_ = true;
-  if (!catching_up_ || !member.up) return;
+  // The editor may hand a new node its copies in several lots.
+  if (!catching_up_ || !member.up || member.untried) return;
   bool in_sync = false;
   for (const leasehold::Partition& partition : map.partitions) {
     for (const Copy& copy : partition.chain) {
