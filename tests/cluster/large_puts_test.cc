@@ -151,7 +151,7 @@ TEST_F(LargePuts, ThatEitherCopyRefusesLeaveNoRoomReserved) {
 }
 
 TEST_F(LargePuts, KeepTheirPlaceOnAFullCopyAndHoldNothingOnTheOtherWhileTheyWait) {
-  start(2, {"--memory", "32MiB", "--stall-timeout", "500ms"});
+  start(2, {"--memory", "32MiB", "--stall-timeout", "2s"});
   leave_free(kShard);
   for (const size_t fuller : {0, 1}) {
     const Raw rival(nodes_[fuller]->address(), wire::Role::kControl);
@@ -159,7 +159,7 @@ TEST_F(LargePuts, KeepTheirPlaceOnAFullCopyAndHoldNothingOnTheOtherWhileTheyWait
     ASSERT_EQ(hold_room(), wire::Status::kOk);
     auto waiting = std::async([&] { put("key", test_value(0, kShard), {.wait = kPatience}); });
     ASSERT_TRUE(eventually([&] { return stat(fuller, "room_waiters") == 1; }));
-    for (const Time end = boot_time() + 1s; boot_time() < end;) {
+    for (const Time end = boot_time() + 4s; boot_time() < end;) {
       ASSERT_EQ(hold_room(), wire::Status::kOk);
       ASSERT_EQ(stat(1 - fuller, "writing_bytes"), 0U);
       ASSERT_EQ(stat(fuller, "room_waiters"), 1);

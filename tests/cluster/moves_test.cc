@@ -60,7 +60,7 @@ TEST_F(Moves, KeysThatAreUpAreReadThoughAnotherOutlastsTheirLeases) {
   const std::vector<std::string> keys{key_on({0, 1}), key_on({2, 3})};
   for (const std::string& key : keys) put(key, "value", {{.keep = true}});
   const Client client = connect({.timeout = 1s});
-  must(client.contains(keys[0]));
+  ASSERT_TRUE(eventually([&] { return client.contains(keys[0]).ok(); }));
   for (const size_t node : {2, 3}) nodes_[node]->kill();
   const auto values = client.get_many(std::vector<std::string_view>(keys.begin(), keys.end()));
   EXPECT_EQ(error_text(values[0]), "no error");

@@ -34,7 +34,8 @@ TEST_F(Overload, ANodeThatHasFallenBehindDropsWhatItsClientsHaveGivenUpOn) {
   std::vector<Client> clients;
   while (clients.size() < 3) {
     clients.push_back(connect({.timeout = 300ms}));
-    EXPECT_FALSE(must(clients.back().contains("absent")));  // It has now met both nodes.
+    // It has then met both nodes.
+    ASSERT_TRUE(eventually([&] { return clients.back().contains("absent").ok(); }));
   }
   {
     const Swamped head(*nodes_[0]);

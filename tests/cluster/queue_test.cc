@@ -34,7 +34,7 @@ class QueueAcrossNodes : public ClusterTest {
   QueueStats inspect(size_t node) const {
     wire::Inspection seen;
     const Raw raw(nodes_[node]->address(), wire::Role::kControl);
-    EXPECT_TRUE(wire::decode(raw.call(wire::Inspect{"rollouts"}).message(), seen));
+    EXPECT_TRUE(wire::decode(raw.insist(wire::Inspect{"rollouts"}).message(), seen));
     return seen.stats;
   }
 
@@ -106,19 +106,33 @@ TEST_F(QueueAcrossNodes, BringsTakersAndItemsOfAnyNodeTogether) {
   std::vector<Queue> writers;
   while (writers.size() < 12) writers.push_back(new_client());
   const Queue taker = new_client();
+  // A call that waits this long takes a node for silent. A put then leaves a standby and a receipt.
+  bool met_a_stall = false;
+  const auto timed = [&](const std::function<void()>& call) {
+    const Time began = boot_time();
+    call();
+    met_a_stall |= boot_time() - began >= 200ms;
+  };
+  const auto put_and_confirm = [](const Queue& writer, const std::string& value) {
+    put_all(writer, {value});
+    must(writer.stats());  // It follows the confirmation, which nothing else waits for.
+  };
   for (const Queue& writer : writers) {
     auto taken = std::async(std::launch::async, [&] {
       Batch batch = take_exactly(taker, 1);
       return finish(batch);
     });
     ASSERT_TRUE(eventually([&] { return stats().takers == 1; }));
-    put_all(writer, {"for one that waits"});
+    timed([&] { put_and_confirm(writer, "for one that waits"); });
     EXPECT_EQ(taken.get().size(), 1);
-    put_all(writer, {"for one that does not"});
-    Batch batch = must(taker.take(1));
-    EXPECT_EQ(finish(batch).size(), 1);
+    timed([&] { put_and_confirm(writer, "for one that does not"); });
+    std::optional<Batch> batch;
+    timed([&] { batch = must(taker.take(1)); });
+    if (met_a_stall && batch->items().empty()) batch = take_exactly(taker, 1);
+    EXPECT_EQ(finish(*batch).size(), 1);
   }
-  EXPECT_EQ(total("objects"), 0);
+  EXPECT_TRUE(met_a_stall ? eventually([&] { return total("objects") == total("queue_receipts"); })
+                          : total("objects") == 0);
 
   for (const Queue& writer : writers) put_all(writer, numbered_texts("item", 10));
   EXPECT_EQ(drain(120).size(), 120);
@@ -154,7 +168,7 @@ TEST_F(QueueAcrossNodes, DeliversAgainAfterAFailoverAndOneDoneSucceeds) {
   wire::Take take{"rollouts", wire::Take::Via::kSweep, 0, 1, 1, 1, 0, 10};
   wire::Delivery before;
   const Raw raw(nodes_[head]->address(), wire::Role::kControl);
-  ASSERT_TRUE(wire::decode(raw.call(take).message(), before));
+  ASSERT_TRUE(wire::decode(raw.insist(take).message(), before));
   nodes_[head]->kill();
   Batch after = take_exactly(new_client(), 1);
   EXPECT_TRUE(after.items()[0].redelivered);

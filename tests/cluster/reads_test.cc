@@ -70,17 +70,6 @@ class Reads : public ClusterTest {
     }
   }
 
-  // After a slow reply or a stall, a client turns to the other copy for a moment.
-  Lease lease_from_1(const Client& client, std::string_view key) const {
-    std::optional<Lease> lease;
-    EXPECT_TRUE(eventually([&] {
-      if (lease) lease->release_unread();
-      lease = must(client.lease(key));
-      return lease.value().node() == nodes_[1]->address();
-    }));
-    return *std::move(lease);
-  }
-
   void expect_no_leak_through_restarts(void (NodeProcess::*end)());
 };
 
@@ -183,8 +172,9 @@ TEST_F(Reads, ALeaseAfterAFailedChecksumComesFromAnotherCopy) {
   start(3);
   const std::string key = put_to_be_read_from_1(*client_, 1);
   {
-    const Lease damaged = lease_from_1(*client_, key);
-    std::fstream segment(segment_of(1), std::ios::in | std::ios::out | std::ios::binary);
+    const Lease damaged = *must(client_->lease(key));
+    std::fstream segment(segment_of(damaged.node() == nodes_[1]->address() ? 1 : 0),
+                         std::ios::in | std::ios::out | std::ios::binary);
     segment.seekp(static_cast<std::streamoff>(damaged.address()[0].offset)).put('V').flush();
     ASSERT_EQ(error_code(damaged.read()), Errc::kLeaseInvalid);
   }
@@ -230,16 +220,32 @@ TEST_F(Reads, AMachineThatIsLostBeforeItHasToldOfItsLeasesLeavesOnlyUnreadObject
       {&careless, [](Lease lease) { must(lease.read()); }},
       {&*leaving, [&](Lease lease) { must(released_late.emplace_back(std::move(lease)).read()); }}};
   std::vector<std::string> keys(2 * readers.size());
-  for (size_t i = 0; i < keys.size(); ++i)
-    keys[i] = put_to_be_read_from_1(*readers[i / 2].first, 1 + i % 2);
-  const std::string given_back = put_to_be_read_from_1(idle, 1);
-  const std::string half_read = put_to_be_read_from_1(idle, 2);
+  std::string given_back;
+  std::string half_read;
+  std::optional<Blackhole> cut;
+  // After a stall, node 0 grants some of the leases, and so knows of them.
+  const auto only_node_1_has_granted = [&] {
+    cut.reset();
+    held.clear();
+    released_late.clear();
+    must(client_->remove_prefix("key"));
+    for (size_t i = 0; i < keys.size(); ++i)
+      keys[i] = put_to_be_read_from_1(*readers[i / 2].first, 1 + i % 2);
+    given_back = put_to_be_read_from_1(idle, 1);
+    half_read = put_to_be_read_from_1(idle, 2);
 
-  const Blackhole cut(must(wire::HostPort::parse(nodes_[0]->address())).port, Blackhole::kTo);
-  for (size_t i = 0; i < keys.size(); ++i) {
-    const auto& [client, use] = readers[i / 2];
-    for (size_t read = 0; read < 1 + i % 2; ++read) use(lease_from_1(*client, keys[i]));
-  }
+    cut.emplace(must(wire::HostPort::parse(nodes_[0]->address())).port, Blackhole::kTo);
+    for (size_t i = 0; i < keys.size(); ++i) {
+      const auto& [client, use] = readers[i / 2];
+      for (size_t read = 0; read < 1 + i % 2; ++read) {
+        Lease lease = *must(client->lease(keys[i]));
+        if (lease.node() != nodes_[1]->address()) return false;
+        use(std::move(lease));
+      }
+    }
+    return true;
+  };
+  ASSERT_TRUE(eventually(only_node_1_has_granted));
   ASSERT_TRUE(must(idle.lease(given_back)) && must(idle.get(half_read)));
   nodes_[1]->kill();
   released_late.clear();

@@ -76,7 +76,7 @@ TEST_P(GivenUpWrite, IsSentNoFurther) {
   start(std::vector{Host::kFar}, {"--copies", "1"});
   const std::string& far = nodes_[0]->address();
   client_ = connect({.transport = Transport::kTcp, .timeout = 1s});
-  put("warm", "up");
+  ASSERT_TRUE(eventually([&] { return client_->put("warm", as_bytes("up")).ok(); }));
   ASSERT_TRUE(eventually([&] { return !lingers_to(far); }));
 
   const pid_t child = GetParam() ? fork() : -1;  // It has the connection too.

@@ -39,7 +39,6 @@ class Streams : public ClusterTest {
   }
 
   uint64_t fetched() const { return stat(node_, "fetched_bytes"); }
-  size_t connections() const { return connections_to(nodes_[node_]->address()).size(); }
 
   size_t node_ = 0;
   std::string key_;
@@ -47,11 +46,23 @@ class Streams : public ClusterTest {
 };
 
 TEST_F(Streams, OnlyALargeReadOpensASecondConnectionAndNoneAThird) {
-  start_with_shard();
+  // A read that is held up opens another kind too, to ask for the map.
+  const auto for_fetches = std::make_shared<std::atomic<size_t>>(0);
+  proxies_.emplace_back().meddle = [for_fetches](std::span<char> piece, bool is_request) {
+    wire::Header header;
+    wire::Hello hello;
+    wire::Decoder decoder(std::string_view(piece.data(), piece.size()));
+    decoder(header);
+    if (!is_request || header.type != wire::Type::kHello) return;
+    decoder(hello);
+    if (hello.role == wire::Role::kFetch) ++*for_fetches;
+  };
+  start_with_shard({Host::kNear});
+  client_ = connect({.transport = Transport::kTcp});
   const Lease held = lease();
-  const size_t before = connections();
+  EXPECT_EQ(*for_fetches, 0);
   EXPECT_TRUE(reads_range(held, 0, 2 * kMiB - 1));
-  EXPECT_EQ(connections(), before + 1);
+  EXPECT_EQ(*for_fetches, 1);
 
   std::vector<std::string> copies(5, std::string(kShard, '\0'));
   std::vector<ReadItem> batch;
@@ -60,7 +71,7 @@ TEST_F(Streams, OnlyALargeReadOpensASecondConnectionAndNoneAThird) {
     batch.push_back({&held, std::as_writable_bytes(std::span(copy))});
   for (const auto& size : client_->read_many(batch)) EXPECT_EQ(must(size), kShard);
   for (const std::string& copy : copies) EXPECT_TRUE(copy == value_);
-  EXPECT_EQ(connections(), before + 2);
+  EXPECT_EQ(*for_fetches, 2);
 }
 
 TEST_F(Streams, EachHalfHasItsOwnStampAndNoChunkComesTwice) {

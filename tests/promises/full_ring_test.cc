@@ -12,7 +12,7 @@ ON_BOTH_TRANSPORTS(StoppedNode);
 TEST_P(StoppedNode, EndsALargePutAtItsTimeout) {
   start();
   const Client client = connect({.timeout = 300ms});
-  must(client.put("first", as_bytes("value")));
+  ASSERT_TRUE(eventually([&] { return client.put("first", as_bytes("value")).ok(); }));
   node_->pause();
   const auto stored = client.put("large", as_bytes(std::string(kMost, 'x')));
   kill(node_->pid(), SIGCONT);

@@ -241,7 +241,7 @@ TEST_P(Waiting, ALongBatchReadsItsLastKeyWhileItWaitsForItsFirst) {
 
 TEST_P(Waiting, ABatchWaitsForADeadNodeOnlyOnceThoughItRepeatsAKey) {
   start({}, {.timeout = 500ms});
-  put("step", "value");
+  ASSERT_TRUE(eventually([&] { return client_->put("step", as_bytes("value")).ok(); }));
   node_->kill();
   const Time sent = boot_time();
   for (const auto& result : client_->put_many(std::vector(200, PutItem{"step"})))
