@@ -19,8 +19,9 @@ namespace {
 using grpc::StatusCode;
 
 constexpr Duration kLoginTimeout = 2500ms;  // etcd hashes the password, slowly on purpose.
-// It goes on hashing for a login that has been given up, so each that times out doubles the limit.
-constexpr int kMostLoginDoublings = 4;
+// It goes on hashing for a login that has been given up, so each that times out quadruples the
+// limit.
+constexpr int kMostLateLogins = 2;
 constexpr Duration kTokenDoubt = 2s;
 // TCP tries a silent connection ever more rarely, so after a cut a new one is through sooner.
 constexpr Duration kLongestSilence = 1s;
@@ -250,9 +251,9 @@ Endpoints::Attempt Endpoints::log_in(std::string& token, std::optional<size_t> u
   const auto authenticate = [&](const Channel& channel, auto& context) {
     return etcdserverpb::Auth::Stub(channel).Authenticate(&context, request, &reply);
   };
-  Attempt made = attempt(kLoginTimeout * (1 << late_logins_), "", authenticate, url);
+  Attempt made = attempt(kLoginTimeout * (1 << 2 * late_logins_), "", authenticate, url);
   const bool late = made.status.error_code() == StatusCode::DEADLINE_EXCEEDED;
-  late_logins_ = late ? std::min(late_logins_ + 1, kMostLoginDoublings) : 0;
+  late_logins_ = late ? std::min(late_logins_ + 1, kMostLateLogins) : 0;
   token = reply.token();
   return made;
 }
