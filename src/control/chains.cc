@@ -42,6 +42,7 @@ void apply_report(Draft& draft, MemberIndex from, const Report& report) {
     Copy* joiner = filled_by(map.partitions[claim.partition], from);
     if (joiner != nullptr && draft.has_agreed(claim.partition, *joiner)) {
       joiner->state = CopyState::kInSync;
+      joiner->sparse = std::prev(joiner)->sparse;
       std::erase_if(map.partitions[claim.partition].fallback.old_copies,
                     [joiner](const OldCopy& old) { return old.member == joiner->member; });
       Member& receiver = map.members[joiner->member];
@@ -107,7 +108,7 @@ void drop_from(Draft& draft, PartitionId id) {
     if (goes_on || is_joining(copy)) {
       set_aside(partition, copy, is_joining(copy) && put_off);
     } else {
-      stopped.push_back({.member = copy.member, .since = copy.since});
+      stopped.push_back(at_rest(copy));
     }
     return true;
   });
@@ -116,7 +117,10 @@ void drop_from(Draft& draft, PartitionId id) {
     if (partition.dormant.empty()) partition.fallback.layered_in = draft.new_term(id);
     partition.dormant.insert(partition.dormant.begin(), std::move(stopped));
     set_aside_returned(partition);  // What they hold may be out of date, so none can be the head.
-    if (!chain.empty()) chain.front().state = CopyState::kInSync;
+    if (!chain.empty()) {
+      chain.front().state = CopyState::kInSync;
+      chain.front().sparse = true;
+    }
   }
   draft.new_term(id);
 }

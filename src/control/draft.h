@@ -85,6 +85,11 @@ inline size_t count_up(const PartitionMap& map) {
 
 inline bool is_joining(const Copy& copy) { return copy.state == CopyState::kJoining; }
 
+// A copy of the chain, as the holder of a layer.
+inline Copy at_rest(const Copy& copy) {
+  return {.member = copy.member, .since = copy.since, .sparse = copy.sparse};
+}
+
 // Whether enough copies have all of the partition.
 inline bool is_whole(const PartitionMap& map, const Partition& partition) {
   return partition.dormant.empty() && are_enough(map, partition, std::not_fn(is_joining));

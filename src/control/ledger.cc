@@ -11,6 +11,23 @@ int move_limit(const PartitionMap& map, const Shares& shares) {
   return std::max(4, static_cast<int>(mean / 8));
 }
 
+// Who will have the partition once its layers are gone.
+std::vector<MemberIndex> lasting_holders(const PartitionMap& map, const Partition& partition) {
+  const bool layered = !partition.dormant.empty();
+  std::vector<MemberIndex> holders;
+  const auto add = [&](bool joining) {
+    for (const Copy& copy : partition.chain) {
+      if (!copy.replaced && !copy.sparse && is_joining(copy) == joining)
+        holders.push_back(copy.member);
+    }
+  };
+  add(false);
+  if (layered) std::ranges::copy(expected_back(map, partition), std::back_inserter(holders));
+  add(true);
+  if (layered && holders.size() > map.copies) holders.resize(map.copies);
+  return holders;
+}
+
 }  // namespace
 
 Ledger::Ledger(Draft& draft)
@@ -19,12 +36,14 @@ Ledger::Ledger(Draft& draft)
       tallies_(draft.map.members.size()),
       move_limit_(move_limit(draft.map, shares_)),
       random_(draft.map.cluster + draft.map.epoch) {
-  for (const Partition& partition : draft.map.partitions) count(partition.chain, 1);
+  for (const Partition& partition : draft.map.partitions) count(partition, 1);
 }
 
-void Ledger::count(const std::vector<Copy>& chain, int sign) {
+void Ledger::count(const Partition& partition, int sign) {
+  for (const MemberIndex member : lasting_holders(draft_.map, partition))
+    tallies_[member].lasting += sign;
   bool head = true;
-  for (const Copy& copy : chain) {
+  for (const Copy& copy : partition.chain) {
     Tally& tally = tallies_[copy.member];
     (copy.replaced ? tally.outgoing : tally.load) += sign;
     if (is_joining(copy)) tally.incoming += sign;
@@ -33,14 +52,18 @@ void Ledger::count(const std::vector<Copy>& chain, int sign) {
 }
 
 void Ledger::change(PartitionId id, absl::FunctionRef<void(std::vector<Copy>&)> edit) {
-  std::vector<Copy>& chain = draft_.map.partitions[id].chain;
-  count(chain, -1);
-  edit(chain);
-  count(chain, 1);
+  Partition& partition = draft_.map.partitions[id];
+  count(partition, -1);
+  edit(partition.chain);
+  count(partition, 1);
 }
 
 void Ledger::append(PartitionId id, MemberIndex member, CopyState state) {
-  change(id, [&](auto& chain) { chain.push_back({member, state, draft_.new_term(id)}); });
+  const bool sparse = state != CopyState::kJoining && !draft_.map.partitions[id].dormant.empty();
+  change(id, [&](auto& chain) {
+    chain.push_back(
+        {.member = member, .state = state, .since = draft_.new_term(id), .sparse = sparse});
+  });
 }
 
 bool Ledger::crowds_host(PartitionId id, MemberIndex member, std::optional<MemberIndex> without,
@@ -73,7 +96,7 @@ std::optional<MemberIndex> Ledger::pick_old(PartitionId id, Fit fit,
                                             std::optional<MemberIndex> donor) const {
   const Partition& partition = draft_.map.partitions[id];
   if (!partition.dormant.empty() && draft_.is_up(partition.dormant[0][0])) return std::nullopt;
-  const auto rank = [](const OldCopy& old) { return std::pair(old.stand_in, old.since); };
+  const auto rank = [](const OldCopy& old) { return std::pair(!old.has_claim(), old.since); };
   const OldCopy* oldest = nullptr;
   for (const OldCopy& old : partition.fallback.old_copies) {
     if ((oldest == nullptr || rank(old) < rank(*oldest)) && suits(id, old.member, fit, donor))
@@ -86,11 +109,15 @@ std::optional<MemberIndex> Ledger::pick(PartitionId id, Fit fit, std::optional<M
   std::optional<MemberIndex> emptiest;
   float least = 0;  // A float, so that equal shares tie.
   size_t ties = 0;
+  const Partition& partition = draft_.map.partitions[id];
+  const bool stands_in = partition.chain.empty() || partition.chain[0].sparse ||
+                         fill_is_put_off(draft_.map, partition);
+  const auto load = stands_in ? &Tally::load : &Tally::lasting;
   for (size_t i = 0; i < tallies_.size(); ++i) {
     const auto member = static_cast<MemberIndex>(i);
     if (!fits(id, member, fit, donor)) continue;
     const auto fullness =
-        static_cast<float>((tallies_[i].load + 1) / std::max(shares_.target[i], 1e-3));
+        static_cast<float>((tallies_[i].*load + 1) / std::max(shares_.target[i], 1e-3));
     if (emptiest && fullness > least) continue;
     ties = emptiest && fullness == least ? ties + 1 : 1;
     least = fullness;

@@ -1,5 +1,6 @@
 // Counts what each member will hold once the moves in flight are done, and chooses where copies go.
-// Every change to a chain during placement passes through `change`, which keeps the counts true.
+// Every change to a partition during placement passes through `change`, which keeps the counts
+// true.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -23,7 +24,8 @@ class Ledger {
   // Whether `member` could take a new copy of the partition, in place of `donor`'s if that is
   // given.
   bool fits(PartitionId id, MemberIndex member, Fit fit, std::optional<MemberIndex> donor) const;
-  // The member that fits and is emptiest for its share. Ties are drawn by lot.
+  // The member that fits and is emptiest for its share. Ties are drawn by lot. A copy that is to be
+  // filled goes by what members will hold in the end, and one that stands in by their chains.
   std::optional<MemberIndex> pick(PartitionId id, Fit fit, std::optional<MemberIndex> donor = {});
 
   // A member that fits but for its old copy, with which it could return to the chain. None
@@ -39,6 +41,9 @@ class Ledger {
   bool crowds_host(PartitionId id, MemberIndex member, std::optional<MemberIndex> without,
                    Fit fit = Fit::kGood) const;
   double excess(MemberIndex member) const { return tallies_[member].load - shares_.target[member]; }
+  double lasting_excess(MemberIndex member) const {
+    return tallies_[member].lasting - shares_.target[member];
+  }
   double head_excess(MemberIndex member) const {
     return tallies_[member].heads - shares_.target[member] / draft_.map.copies;
   }
@@ -55,12 +60,13 @@ class Ledger {
  private:
   struct Tally {
     int load = 0;
+    int lasting = 0;  // What `load` will be once the layers are gone.
     int heads = 0;
     int incoming = 0;
     int outgoing = 0;
   };
 
-  void count(const std::vector<Copy>& chain, int sign);
+  void count(const Partition& partition, int sign);
   bool suits(PartitionId id, MemberIndex member, Fit fit, std::optional<MemberIndex> donor) const;
 
   Draft& draft_;

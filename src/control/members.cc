@@ -104,6 +104,18 @@ void stop_awaiting_one(PartitionMap& map, const Member& arrival) {
   if (likeliest != map.members.end() && likeliest->awaited()) likeliest->rejoin_wait = 0s;
 }
 
+// Members that went down together come back one after another. So each return starts the wait
+// again for those that have been down about as long. A node that keeps restarting, or a rollout,
+// does not put off the repair of one that died well before.
+void await_companions(Draft& draft, const Member& returned, Duration wait) {
+  const Duration absence = draft.time_in_state(returned);
+  for (Member& member : draft.map.members) {
+    const Duration waited = draft.time_in_state(member);
+    if (!member.awaited() || waited > 2 * absence) continue;
+    member.rejoin_wait = std::max(member.rejoin_wait, waited + std::min(wait, member.rejoin_wait));
+  }
+}
+
 // A machine that has lost its power is marked down only after a while, and its replacement may have
 // come first.
 bool has_been_replaced(const Draft& draft) {
@@ -151,6 +163,7 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
       LH_PROBE("control.old_snapshot_returned");
       write_off(draft, index);
     }
+    if (member.awaited()) await_companions(draft, member, node.rejoin_wait);
     const bool draining = member.draining;
     member = newcomer(node.member);
     member.draining = draining;

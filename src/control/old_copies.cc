@@ -36,11 +36,16 @@ void fall_back(Partition& partition) {
   LH_PROBE("control.fell_back");
   set_aside_returned(partition);
   for (const OldCopy& old : std::exchange(partition.fallback.old_copies, {})) {
-    partition.dormant.push_back({{.member = old.member, .since = old.since}});
+    partition.dormant.push_back(
+        {{.member = old.member, .since = old.since, .sparse = !old.has_claim()}});
   }
   partition.dormant = split_unlike(partition.dormant);
   Term& merging = partition.fallback.merging;
-  merging = std::max(merging, partition.chain.empty() ? partition.term : partition.chain[0].since);
+  // A merge that took the newest layer first may now bring a key's versions in any order.
+  const bool has_only_own_writes =
+      !partition.chain.empty() &&
+      (merging != partition.fallback.layered_in || partition.chain[0].since >= merging);
+  merging = has_only_own_writes ? std::max(merging, partition.chain[0].since) : partition.term;
   if (partition.dormant.empty()) merging = 0;
 }
 
@@ -102,7 +107,7 @@ void set_aside(Partition& partition, const Copy& copy, bool stand_in) {
     return;
   }
   partition.fallback.old_copies.push_back(
-      {.member = copy.member, .since = copy.since, .stand_in = stand_in});
+      {.member = copy.member, .since = copy.since, .stand_in = stand_in, .sparse = copy.sparse});
 }
 
 bool set_aside_returned(Partition& partition) {
@@ -116,6 +121,7 @@ void retire_layer(Partition& partition) {
   for (const Copy& holder : partition.dormant.front()) {
     if (!holds(partition.chain, holder.member)) set_aside(partition, holder);
   }
+  for (Copy& copy : partition.chain) copy.sparse &= partition.dormant[0][0].sparse;
   partition.dormant.erase(partition.dormant.begin());
   if (partition.dormant.empty()) partition.fallback.merging = 0;
 }
@@ -143,21 +149,25 @@ void write_off(Draft& draft, MemberIndex member) {
   }
 }
 
-// With no margin left, old copies could not make up for a loss. But one whose node is awaited, or
-// is just back, still saves a fill.
+// With no margin left, old copies could not make up for a loss. But one whose node is awaited, is
+// just back, or only waits for the layers to go, still saves a fill.
 void release_old_copies(Draft& draft) {
   const size_t limit = Machines(draft.map).limit();
   // Copies come together only once the other machines have left the cluster for good.
   const size_t least = count_up(draft.map) >= draft.map.copies ? limit : 0;
-  for (Partition& partition : draft.map.partitions) {
-    const std::vector<Copy>& chain = partition.chain;
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    Partition& partition = draft.map.partitions[id];
+    std::vector<Copy>& chain = partition.chain;
+    for (Copy& copy : chain) copy.sparse &= !partition.dormant.empty();
     partition.fallback.per_machine = std::max<size_t>(partition.fallback.per_machine, least);
     const bool whole = is_whole(draft.map, partition);
     if (whole) begin_anew(draft.map, partition, limit);
     if (!whole && partition.fallback.covers()) continue;
+    const bool layered = !partition.dormant.empty() || !draft.old.partitions[id].dormant.empty();
     std::erase_if(partition.fallback.old_copies, [&](const OldCopy& old) {
       const Member& member = draft.map.members[old.member];
-      const bool expected = member.awaited() || (member.up && member.changed == draft.map.epoch);
+      const bool can_rejoin = member.changed == draft.map.epoch || (layered && old.has_claim());
+      const bool expected = member.awaited() || (member.up && can_rejoin);
       return !holds(chain, old.member) && (whole || !expected);
     });
   }

@@ -3,6 +3,7 @@
 
 #include "control/draft.h"
 #include "control/fake/ideal_cluster.h"
+#include "control/fake/map_rules.h"
 
 namespace leasehold::control {
 namespace {
@@ -50,6 +51,39 @@ class Merge : public testing::Test {
     return merged;
   }
 
+  void stop_in_turn(NodeId nodes) {
+    cluster_ = IdealCluster(2);
+    cluster_.rejoin_wait = 1h;
+    for (NodeId id = 1; id <= nodes; ++id) cluster_.add();
+    cluster_.settle();
+    before_ = cluster_.map();
+    for (NodeId id = 1; id <= nodes; ++id) kill({id});
+  }
+
+  // Settles, and counts the times that a partition's older data goes to a member that did not have
+  // it before the stop, and is not `heir`.
+  int count_strays(NodeId heir) {
+    std::set<std::pair<PartitionId, NodeId>> strays;
+    for (int still = 0; still < 15; still = cluster_.step() ? 0 : still + 1) {
+      const PartitionMap& map = cluster_.map();
+      for (PartitionId id = 0; id < kPartitions; ++id) {
+        const auto had_it = [&](const Copy& copy) {
+          const auto index = before_.find(id_of(copy));
+          return id_of(copy) == heir || (index && holds(before_.partitions[id].chain, *index));
+        };
+        const Partition& now = map.partitions[id];
+        if (now.chain.empty() || is_giving_way(now)) continue;
+        const bool restores = !now.dormant.empty() && had_it(now.dormant[0][0]) &&
+                              map.members[now.dormant[0][0].member].up;
+        if (restores && !had_it(now.chain[0])) strays.emplace(id, id_of(now.chain[0]));
+        if (had_it(now.chain[0]) && !had_it(now.chain.back()) && !fill_is_put_off(map, now))
+          strays.emplace(id, id_of(now.chain.back()));
+      }
+    }
+    return std::ssize(strays);
+  }
+
+  PartitionMap before_;
   IdealCluster cluster_ = cluster_of(4, 4);
 };
 
@@ -74,12 +108,7 @@ TEST_F(Merge, TakesEachHolderOfALayerIfOneOfThemCameAfterAnOldCopy) {
 
 // The others may hold next to nothing, and so have no room for all of it.
 TEST_F(Merge, WithNoChainBeginsOnTheHolderThatCameFirst) {
-  cluster_ = IdealCluster(2);
-  cluster_.rejoin_wait = 1h;
-  for (int i = 0; i < 4; ++i) cluster_.add();
-  cluster_.settle();
-  const PartitionMap before = cluster_.map();
-  for (NodeId id = 1; id <= 4; ++id) kill({id});
+  stop_in_turn(4);
   cluster_.order(4, Verb::kForget);
   for (NodeId id = 1; id <= 3; ++id) cluster_.restart(id);
   size_t merges = 0;
@@ -88,12 +117,74 @@ TEST_F(Merge, WithNoChainBeginsOnTheHolderThatCameFirst) {
       const Partition& now = cluster_.map().partitions[id];
       if (now.fallback.merging == 0 || now.chain.empty()) continue;
       ++merges;
-      ASSERT_TRUE(holds(before.partitions[id].chain, *before.find(id_of(now.chain[0])))) << id;
-      ASSERT_TRUE(fill_is_put_off(cluster_.map(), now)) << id;
+      const std::vector<Copy>& first = before_.partitions[id].chain;
+      ASSERT_TRUE(holds(first, *before_.find(id_of(now.chain[0])))) << id;
+      ASSERT_EQ(fill_is_put_off(cluster_.map(), now), !holds(first, *before_.find(4))) << id;
     }
   }
   EXPECT_GT(merges, 0);
   EXPECT_EQ(cluster_.map().lost_partitions, 0);
+}
+
+// Full nodes would evict for a copy that only passes through. A share is rounded, so one partition
+// or two may go elsewhere.
+TEST_F(Merge, FillsOnlyTheRebootedMachineAfterAStopInTurn) {
+  constexpr NodeId kNodes = 7;
+  stop_in_turn(kNodes);
+  const IdealCluster stopped = cluster_;
+  for (const NodeId lost : {NodeId{3}, kNodes}) {
+    for (const bool late : {false, true}) {
+      SCOPED_TRACE(testing::Message() << "node " << lost << (late ? ", late" : ""));
+      cluster_ = stopped;
+      for (NodeId id = 1; id <= kNodes; ++id) {
+        if (id != lost) cluster_.restart(id);
+      }
+      if (late) {
+        EXPECT_EQ(count_strays(0), 0);
+      }
+      EXPECT_LE(count_strays(cluster_.replace(lost)), 2);
+      EXPECT_TRUE(is_whole(cluster_.map()));
+      EXPECT_EQ(cluster_.map().lost_partitions, 0);
+    }
+  }
+}
+
+TEST_F(Merge, SendsNoOlderDataToAStandInWhileALayerIsDown) {
+  stop_in_turn(7);
+  for (NodeId id = 1; id <= 5; ++id) cluster_.restart(id);
+  EXPECT_EQ(count_strays(0), 0);
+  const NodeId heir = cluster_.replace(7);
+  EXPECT_LE(count_strays(heir), 2);
+  cluster_.restart(6);
+  EXPECT_LE(count_strays(heir), 2);
+  EXPECT_TRUE(is_whole(cluster_.map()));
+  EXPECT_EQ(cluster_.map().lost_partitions, 0);
+}
+
+// The old copies that stand in for it are not in the order of their versions.
+TEST_F(Merge, ServesNothingThatItBringsOnceTheNewestLayerIsLost) {
+  stop_in_turn(7);
+  for (NodeId id = 1; id <= 7; ++id) cluster_.restart(id);
+  cluster_.overfull = {1, 2, 3, 4, 5, 6};
+  const auto merges_into_oldest = [](const Partition& each) {
+    return each.fallback.merging != 0 && each.fallback.old_copies.size() > 1;
+  };
+  for (int steps = 0; std::ranges::none_of(cluster_.map().partitions, merges_into_oldest);
+       ++steps) {
+    ASSERT_LT(steps, 20);
+    cluster_.step();
+  }
+  const PartitionMap merging = cluster_.map();
+  cluster_.replace(7);
+  for (int steps = 0; cluster_.map().find(7); ++steps) {
+    ASSERT_LT(steps, 20);
+    cluster_.step();
+  }
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    const Partition& was = merging.partitions[id];
+    if (!merges_into_oldest(was)) continue;
+    ASSERT_GT(cluster_.map().partitions[id].fallback.merging, was.term) << id;
+  }
 }
 
 TEST_F(Merge, NeedsOnlyOneHolderOfALayerThatCameBeforeAllTheRest) {

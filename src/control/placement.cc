@@ -28,8 +28,8 @@ bool holders_have_answered(const Draft& draft) {
   });
 }
 
-// The holder that came first is likely to have most, and the others to have no room for it. In that
-// order, no entry can be served before the merge ends.
+// The holder that came first, and not to stand in, is likely to have most, and the others to have
+// no room for it. In that order, no entry can be served before the merge ends.
 void begin_merge_on_first_holder(Draft& draft, PartitionId id) {
   Partition& partition = draft.map.partitions[id];
   const auto up_since = [&](const Layer& layer) {
@@ -39,7 +39,9 @@ void begin_merge_on_first_holder(Draft& draft, PartitionId id) {
     }
     return since;
   };
-  const auto first = std::ranges::min_element(partition.dormant, {}, up_since);
+  const auto first = std::ranges::min_element(partition.dormant, {}, [&](const Layer& layer) {
+    return std::tuple(up_since(layer) == kMaxTerm, layer[0].sparse, up_since(layer));
+  });
   if (first == partition.dormant.begin() || up_since(partition.dormant[0]) == kMaxTerm) return;
   LH_PROBE("control.merge_began_on_first_holder");
   std::rotate(partition.dormant.begin(), first, first + 1);
@@ -55,7 +57,7 @@ void wake_layer(Draft& draft, Ledger& ledger, PartitionId id) {
     put_oldest_layer_first(partition);
   // One that has just been turned round begins where it must.
   if (partition.chain.empty() && partition.fallback.merging != 0 &&
-      draft.old.partitions[id].chain.empty())
+      (draft.old.partitions[id].chain.empty() || partition.dormant[0][0].sparse))
     begin_merge_on_first_holder(draft, id);
   while (!partition.dormant.empty()) {
     Layer& layer = partition.dormant.front();
@@ -65,8 +67,10 @@ void wake_layer(Draft& draft, Ledger& ledger, PartitionId id) {
     draft.new_term(id);
     if (!partition.chain.empty()) return std::iter_swap(layer.begin(), holder);
     LH_PROBE("control.layer_revived");
-    ledger.change(id, [&](auto& chain) { chain = {*holder}; });
-    retire_layer(partition);
+    ledger.change(id, [&](auto& chain) {
+      chain = {*holder};
+      retire_layer(partition);
+    });
   }
 }
 
@@ -97,7 +101,7 @@ std::optional<MemberIndex> next_recruit(const Draft& draft, Ledger& ledger, Part
   const Partition& partition = draft.map.partitions[id];
   if (partition.chain.empty()) return ledger.pick(id, fit);
   const auto old = ledger.pick_old(id, std::max(fit, Fit::kEvenIfFull));
-  if (old && partition.dormant.empty() && !partition.fallback.find(*old)->stand_in) return old;
+  if (old && partition.dormant.empty() && partition.fallback.find(*old)->has_claim()) return old;
   const auto member = ledger.pick(id, fit);
   return member ? member : old;
 }
@@ -122,8 +126,10 @@ void recruit(Draft& draft, Ledger& ledger, PartitionId id) {
 }
 
 void drop_joiner(Draft& draft, Ledger& ledger, PartitionId id, Copy joiner) {
-  set_aside(draft.map.partitions[id], joiner, /*stand_in=*/true);
-  ledger.change(id, [&](auto& chain) { std::erase(chain, joiner); });
+  ledger.change(id, [&](auto& chain) {
+    set_aside(draft.map.partitions[id], joiner, /*stand_in=*/true);
+    std::erase(chain, joiner);
+  });
   draft.new_term(id);
 }
 
@@ -133,16 +139,16 @@ void relieve_stand_ins(Draft& draft, Ledger& ledger, PartitionId id) {
   const Partition& partition = draft.map.partitions[id];
   const std::vector<Copy>& chain = partition.chain;
   const auto in_sync = std::find_if(chain.begin(), chain.end(), is_joining) - chain.begin();
-  if (in_sync == std::ssize(chain) || in_sync >= draft.map.copies || !partition.dormant.empty())
-    return;
+  if (in_sync == std::ssize(chain) || in_sync >= draft.map.copies || chain[0].sparse) return;
   const auto claim_of = [&](MemberIndex member) {
     const OldCopy* old = partition.fallback.find(member);
-    return old != nullptr && !old->stand_in ? old : nullptr;
+    return old != nullptr && old->has_claim() ? old : nullptr;
   };
   const bool wait_is_over = fill_is_put_off(draft.old, draft.old.partitions[id]) &&
                             !fill_is_put_off(draft.map, partition);
   for (const Copy& joiner : std::vector(chain.begin() + in_sync, chain.end())) {
-    const auto picked = ledger.pick_old(id, Fit::kGood, joiner.member);
+    const auto picked =
+        partition.dormant.empty() ? ledger.pick_old(id, Fit::kGood, joiner.member) : std::nullopt;
     const OldCopy* back = picked ? claim_of(*picked) : nullptr;
     const OldCopy* own = claim_of(joiner.member);
     if (back != nullptr && back->since < (own != nullptr ? own->since : joiner.since)) {
@@ -150,7 +156,8 @@ void relieve_stand_ins(Draft& draft, Ledger& ledger, PartitionId id) {
       drop_joiner(draft, ledger, id, joiner);
     } else if (wait_is_over && back == nullptr && own == nullptr) {
       const auto other = ledger.pick(id, Fit::kGood, joiner.member);
-      if (!other || ledger.excess(joiner.member) - ledger.excess(*other) < 2) continue;
+      if (!other || ledger.lasting_excess(joiner.member) - ledger.lasting_excess(*other) < 2)
+        continue;
       drop_joiner(draft, ledger, id, joiner);
       ledger.append(id, *other, CopyState::kJoining);
     }

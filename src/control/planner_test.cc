@@ -321,6 +321,37 @@ IdealCluster patient_cluster(int nodes, uint8_t copies) {
   return cluster;
 }
 
+TEST(Planner, AClusterThatStartsOneNodeAtATimeIsAwaitedFromEachReturn) {
+  IdealCluster cluster = patient_cluster(6, 2);
+  const PartitionMap before = cluster.map();
+  for (NodeId id = 1; id <= 6; ++id) cluster.kill(id);
+  for (NodeId id = 1; id <= 5; ++id) {
+    cluster.restart(id);
+    cluster.settle();
+    cluster.step(45s);
+    cluster.settle();
+    ASSERT_TRUE(cluster.member(6).awaited()) << id;
+  }
+  cluster.restart(6);
+  cluster.settle();
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    for (const Copy& copy : before.partitions[id].chain)
+      ASSERT_TRUE(holds(cluster.map().partitions[id].chain, copy.member)) << id;
+  }
+}
+
+TEST(Planner, ANodeThatKeepsRestartingDoesNotKeepADeadOneAwaited) {
+  IdealCluster cluster = patient_cluster(4, 2);
+  cluster.kill(1);
+  for (int restarts = 0; restarts < 6; ++restarts) {
+    cluster.kill(2);
+    for (int i = 0; i < 4; ++i) cluster.step(3s);
+    cluster.restart(2);
+    for (int i = 0; i < 4; ++i) cluster.step(1s);
+  }
+  EXPECT_FALSE(cluster.member(1).awaited());
+}
+
 TEST(Planner, NodesThatAreBackWithinTheirWaitTakeTheirCopiesBackAndNoOtherIsFilled) {
   for (const uint8_t copies : {2, 3}) {
     IdealCluster cluster = patient_cluster(6, copies);

@@ -56,29 +56,43 @@ struct MemberNotes {
   LH_FIELDS(m.kernel, m.untried, m.progress)
 };
 
+// Visits the notes that its copies have.
+void for_each_flag(auto& partition, auto visit) {
+  for (auto& copy : partition.chain) visit(copy.sparse);
+  for (auto& layer : partition.dormant) {
+    for (auto& holder : layer) visit(holder.sparse);
+  }
+  for (auto& old : partition.fallback.old_copies) {
+    visit(old.stand_in);
+    visit(old.sparse);
+  }
+}
+
 struct PartitionNotes {
   static PartitionNotes of(const Partition& partition) {
     const Fallback& fallback = partition.fallback;
     PartitionNotes notes{fallback.per_machine, fallback.lost, fallback.layered_in};
-    for (const OldCopy& old : fallback.old_copies) notes.stand_ins.push_back(old.stand_in ? 1 : 0);
+    for_each_flag(partition, [&](bool flag) { notes.flags.push_back(flag ? 1 : 0); });
     return notes;
   }
   bool give_to(Partition& partition) const {
     Fallback& fallback = partition.fallback;
-    if (stand_ins.size() != fallback.old_copies.size()) return false;
     fallback.per_machine = per_machine;
     fallback.lost = lost;
     fallback.layered_in = layered_in;
-    for (size_t i = 0; i < stand_ins.size(); ++i)
-      fallback.old_copies[i].stand_in = stand_ins[i] != 0;
-    return true;
+    size_t count = 0;
+    for_each_flag(partition, [&](bool& flag) {
+      flag = count < flags.size() && flags[count] != 0;
+      ++count;
+    });
+    return count == flags.size();
   }
 
   uint8_t per_machine = 0;
   std::vector<Machine> lost;
   Term layered_in = 0;
-  std::vector<uint8_t> stand_ins;
-  LH_FIELDS(m.per_machine, m.lost, m.layered_in, m.stand_ins)
+  std::vector<uint8_t> flags;
+  LH_FIELDS(m.per_machine, m.lost, m.layered_in, m.flags)
 };
 
 template <typename Notes, typename T>

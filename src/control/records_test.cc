@@ -26,10 +26,11 @@ TEST(Records, TheEditorsNotesAreStored) {
   PartitionMap map = cluster_of(3).map();
   map.members[1].kernel = 7;
   map.members[2].untried = true;
-  map.partitions[5].fallback = {.old_copies = {{.member = 1}, {.member = 2, .stand_in = true}},
-                                .per_machine = 1,
-                                .lost = {{"host", 9}},
-                                .layered_in = 3};
+  map.partitions[5].fallback = {
+      .old_copies = {{.member = 1, .sparse = true}, {.member = 2, .stand_in = true}},
+      .per_machine = 1,
+      .lost = {{"host", 9}},
+      .layered_in = 3};
   EXPECT_EQ(*replay({}, {{"log", encode_edit({}, map)}}), map);
 }
 

@@ -2,6 +2,8 @@
 // back, that chain becomes a layer and is merged into the oldest, so the bulk of the data stays
 // where it is. The other way round, full nodes would evict to hold it, only to send it back.
 //
+// After a loss, the same holds of a chain that is above a merge, and has none of the older data.
+//
 // If the head of a merge has no room, and no other member can take its place, the merge is turned
 // round: that chain gives way too, and is merged into the layer that it was to take in.
 #include "base/probe.h"
@@ -10,11 +12,33 @@
 namespace leasehold::control {
 namespace {
 
+bool is_back(const Draft& draft, const Layer& layer) {
+  return std::ranges::any_of(layer, [&](const Copy& copy) { return draft.is_up(copy); });
+}
+
 bool layers_are_back(const Draft& draft, const Partition& partition) {
-  const auto is_back = [&](const Layer& layer) {
-    return std::ranges::any_of(layer, [&](const Copy& copy) { return draft.is_up(copy); });
-  };
-  return !partition.dormant.empty() && std::ranges::all_of(partition.dormant, is_back);
+  return !partition.dormant.empty() &&
+         std::ranges::all_of(partition.dormant,
+                             [&](const Layer& layer) { return is_back(draft, layer); });
+}
+
+bool merges_into_a_stand_in(const Partition& partition) {
+  return partition.fallback.merging != 0 && !partition.chain.empty() && partition.chain[0].sparse &&
+         std::ranges::any_of(partition.dormant,
+                             [](const Layer& layer) { return !layer[0].sparse; });
+}
+
+// The merge cannot end without the layer that is down, so it waits there, and not after it has sent
+// the older data to a chain that is going to give way.
+void put_absent_layer_first(Draft& draft, PartitionId id) {
+  Partition& partition = draft.map.partitions[id];
+  std::vector<Layer>& dormant = partition.dormant;
+  const auto absent =
+      std::ranges::find_if(dormant, [&](const Layer& layer) { return !is_back(draft, layer); });
+  if (absent == dormant.begin() || dormant[0][0].sparse) return;
+  std::rotate(dormant.begin(), absent, absent + 1);
+  partition.fallback.merging = std::max(partition.fallback.merging, partition.chain[0].since);
+  draft.new_term(id);
 }
 
 void begin_giving_way(Draft& draft, PartitionId id) {
@@ -31,7 +55,7 @@ void make_chain_a_layer(Draft& draft, PartitionId id) {
   Layer layer;
   for (const Copy& copy : std::exchange(partition.chain, {})) {
     is_joining(copy) ? set_aside(partition, copy, /*stand_in=*/true)
-                     : layer.push_back({.member = copy.member, .since = copy.since});
+                     : layer.push_back(at_rest(copy));
   }
   const Term term = draft.new_term(id);
   std::vector<Layer>& dormant = partition.dormant;
@@ -67,7 +91,8 @@ bool can_revive_oldest_layer(const Draft& draft, const Partition& partition) {
 
 bool must_give_way(const Draft& draft, const Partition& partition) {
   return can_revive_oldest_layer(draft, partition) ||
-         (partition.fallback.merging != 0 && is_giving_way(partition) &&
+         (partition.fallback.merging != 0 &&
+          (is_giving_way(partition) || merges_into_a_stand_in(partition)) &&
           layers_are_back(draft, partition));
 }
 
@@ -83,8 +108,10 @@ void put_oldest_layer_first(Partition& partition) {
 void retire_stand_in_chains(Draft& draft) {
   for (PartitionId id = 0; id < kPartitions; ++id) {
     const Partition& partition = draft.map.partitions[id];
-    if (partition.chain.empty() || !must_give_way(draft, partition)) continue;
-    if (!is_giving_way(partition)) {
+    if (partition.chain.empty()) continue;
+    if (!must_give_way(draft, partition)) {
+      if (merges_into_a_stand_in(partition)) put_absent_layer_first(draft, id);
+    } else if (!is_giving_way(partition)) {
       begin_giving_way(draft, id);
     } else if (std::ranges::all_of(partition.chain, [&](const Copy& copy) {
                  return is_joining(copy) || draft.has_agreed(id, copy);
@@ -102,7 +129,7 @@ void turn_merges_round(Draft& draft, const std::vector<PartitionId>& stuck) {
   const size_t limit = 1 + size_t{kPartitions} * map.copies / map.members.size() / 32;
   std::vector<size_t> turning = count_turning(map);
   for (const PartitionId id : stuck) {
-    const Partition& partition = map.partitions[id];
+    Partition& partition = map.partitions[id];
     const auto has_room = [&](const Copy& copy) { return !map.members[copy.member].full; };
     const MemberIndex head = partition.chain[0].member;
     if (turning[head] >= limit || !layers_are_back(draft, partition) ||
@@ -110,6 +137,7 @@ void turn_merges_round(Draft& draft, const std::vector<PartitionId>& stuck) {
       continue;
     ++turning[head];
     note_full(map.members[head]);
+    for (Copy& holder : partition.dormant[0]) holder.sparse = false;  // It is to have all.
     begin_giving_way(draft, id);
   }
 }

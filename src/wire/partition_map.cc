@@ -27,28 +27,35 @@ bool are_enough(const PartitionMap& map, const Partition& partition,
   return count_apart(map, partition.chain, partition.fallback.per_machine, test) >= map.copies;
 }
 
-bool fill_is_put_off(const PartitionMap& map, const Partition& partition) {
-  const bool layered = !partition.dormant.empty();
-  if (layered &&
-      (partition.fallback.merging == 0 || !map.members[partition.dormant[0][0].member].up))
-    return false;
-  if (layered && std::ranges::any_of(partition.chain, &Copy::replaced)) return false;
-  auto expected = std::ranges::count_if(partition.fallback.old_copies, [&](const OldCopy& old) {
-    const Member& member = map.members[old.member];
-    return !old.stand_in && (member.awaited() || (layered && member.up));
-  });
-  // After a loss, old copies are layers. If the head came first, they lack less than a joiner does.
-  if (partition.fallback.merging != partition.fallback.layered_in && !partition.chain.empty()) {
-    for (const Layer& layer : partition.dormant) {
-      expected += std::ranges::count_if(layer, [&](const Copy& holder) {
-        return map.members[holder.member].up && holder.since >= partition.chain[0].since;
-      });
+std::vector<uint16_t> expected_back(const PartitionMap& map, const Partition& partition) {
+  std::vector<uint16_t> expected;
+  const auto note = [&](uint16_t index) {
+    const Member& member = map.members[index];
+    if (member.awaited() || (member.up && !partition.dormant.empty())) expected.push_back(index);
+  };
+  for (const OldCopy& old : partition.fallback.old_copies) {
+    if (old.has_claim()) note(old.member);
+  }
+  for (const Layer& layer : partition.dormant) {
+    for (const Copy& holder : layer) {
+      if (!holder.sparse) note(holder.member);
     }
   }
-  const auto in_sync =
-      std::count_if(partition.chain.begin(), partition.chain.end(),
-                    [](const Copy& copy) { return copy.state != CopyState::kJoining; });
-  return in_sync < map.copies && in_sync + expected >= map.copies;
+  return expected;
+}
+
+bool fill_is_put_off(const PartitionMap& map, const Partition& partition) {
+  const std::vector<Copy>& chain = partition.chain;
+  const size_t in_sync =
+      chain.size() - std::ranges::count(chain, CopyState::kJoining, &Copy::state);
+  if (in_sync >= map.copies) return false;
+  if (!partition.dormant.empty()) {
+    const Member& restorer = map.members[partition.dormant[0][0].member];
+    if (partition.fallback.merging == 0 || !(restorer.up || restorer.awaited()) ||
+        std::ranges::any_of(chain, &Copy::replaced))
+      return false;
+  }
+  return in_sync + expected_back(map, partition).size() >= map.copies;
 }
 
 bool is_giving_way(const Partition& partition) {

@@ -90,6 +90,9 @@ struct Copy {
   CopyState state = CopyState::kInSync;
   Term since = 0;         // The term in which it joined, never 0. Only an OldCopy has older data.
   bool replaced = false;  // Will leave once a newer copy is in sync. Only the editor reads this.
+  // It is in sync above a layer, or was, and lacks the older data. This bears only on where data
+  // goes. Stored in etcd, and not sent to clients.
+  bool sparse = false;
 
   bool operator==(const Copy&) const = default;
   LH_FIELDS(m.member, m.state, m.since, m.replaced)
@@ -102,10 +105,13 @@ using Layer = std::vector<Copy>;
 // reads. The member may also be in the chain again, as a joiner that keeps this data.
 struct OldCopy {
   uint16_t member = 0;
-  Term since = 0;        // Data from before this term is void.
-  bool checked = false;  // It is a joiner, and has dropped each old value that the head lacks.
-  // It only took writes in another's place, so it has no better claim than an empty node.
-  bool stand_in = false;
+  Term since = 0;         // Data from before this term is void.
+  bool checked = false;   // It is a joiner, and has dropped each old value that the head lacks.
+  bool stand_in = false;  // It only took writes in another's place, and answered no reads.
+  bool sparse = false;    // See Copy.
+
+  // Whether it is a better place for the partition than an empty node.
+  bool has_claim() const { return !stand_in && !sparse; }
 
   bool operator==(const OldCopy&) const = default;
   LH_FIELDS(m.member, m.since, m.checked)
@@ -219,8 +225,12 @@ size_t count_apart(const PartitionMap& map, const std::vector<Copy>& chain, size
 bool are_enough(const PartitionMap& map, const Partition& partition,
                 absl::FunctionRef<bool(const Copy&)> test);
 
-// Whether a partition's joiners only stand in for members that are awaited, or that can rejoin once
-// a merge has ended. They then take new writes, and are not filled with the old ones.
+// The members outside the chain that have a partition's older data, and are awaited, or can rejoin
+// once a merge has ended.
+std::vector<uint16_t> expected_back(const PartitionMap& map, const Partition& partition);
+
+// Whether a partition's joiners only stand in for those. They then take new writes, and are not
+// filled with the old ones.
 bool fill_is_put_off(const PartitionMap& map, const Partition& partition);
 
 // Whether a chain is about to become a layer. It then takes no writes, and nothing is restored.

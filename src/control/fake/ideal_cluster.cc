@@ -54,6 +54,13 @@ void IdealCluster::restart(NodeId id) {
   running_.insert(id);
 }
 
+NodeId IdealCluster::replace(NodeId id) {
+  kill(id);
+  const NodeId heir = add(node(id).member.memory, node(id).member.host);
+  node(heir).member.address = node(id).member.address;
+  return heir;
+}
+
 Presence IdealCluster::obey(Presence node) const {
   const auto self = map_.find(node.member.id);
   if (deaf.contains(node.member.id)) return node;

@@ -28,6 +28,8 @@ class IdealCluster {
   NodeId add(uint64_t memory = 1, std::string host = "");
   void kill(NodeId id) { running_.erase(id); }
   void restart(NodeId id);
+  // A new node, at that one's address.
+  NodeId replace(NodeId id);
   void order(NodeId id, Verb verb) { orders_.push_back({id, verb}); }
   // As when an older layer has been lost. Such layers are restored into the chain above them.
   void forget_when_layers_were_made() {
