@@ -201,7 +201,11 @@ void SimCluster::call_peer(size_t from, const Member& member, std::string json,
   if (cuts_.contains({from, to})) return;
   if (!running(to) && !cuts_.contains({to, from}))
     return reply(1us * draw(2000), fail(Errc::kUnavailable, "refused"));
-  schedule_at_node(to, machines_[to].member.incarnation, 1us * draw(2000),
+  const Duration travel = 1us * draw(2000);
+  schedule(travel, [this, from, to, reply] {
+    if (!running(to) && !cuts_.contains({to, from})) reply(0s, fail(Errc::kUnavailable, "reset"));
+  });
+  schedule_at_node(to, machines_[to].member.incarnation, travel,
                    [this, from, to, reply, wanted = member.incarnation, json = std::move(json)] {
                      if (machines_[to].member.incarnation != wanted && !cuts_.contains({to, from}))
                        return reply(1us * draw(2000), wire::another_is_there());
