@@ -13,6 +13,9 @@ Model testers and fixers noted these while 0.3.0 was made. None is confirmed.
 | Queues | `delivered` showed 10,900 for 1,200 real deliveries, beside cancelled takes |
 | Reads | Three consumed objects returned once after kills in turn and a restore of etcd. 28 aimed runs did not repeat it. Tagged batches of over 32,768 reads may overflow the buffers of counts |
 | Rebuilds | A client counts dead, replaced machines for 24 hours, and so may refuse a cluster that was rebuilt on purpose. Removes that a rival acknowledged count no loss |
+| Simulator | 9 of 8,000 seeds of `--etcd-losses` do not become whole, and none gives a wrong answer. Three of the four that were traced have two nodes, of which one is new and has no map, and wait for a `forget` that the simulator does not send. The fourth stopped failing with an unrelated change |
+| Upgrade | Two upgrades of 60 nodes on four starved cores left keys `Unavailable`, one of them for over 40 s. On eight cores none did |
+| TransferQueue | A put that raised `Unavailable` might land on a reused index, if a proxy holds it |
 | Drains | The repeated order could override a quick `--undo` |
 | TransferQueue | A save may hold half of an overwrite that also adds a field |
 | Tests | At a load of 187, six tests of `across_nodes` failed once. Starvation is the guess |

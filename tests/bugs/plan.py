@@ -56,9 +56,7 @@ OPEN_AND_RACING = {
     "clients/batch_of_over_8192_misses_a_brief_key",
     "clients/late_silence_runs_over_the_timeout",
     "clients/put_that_timed_out_between_copies_is_stored",
-    "cluster/reboot_of_the_last_machine_up_strands_kept_keys",
     "cluster/restart_of_full_tables_evicts",
-    "cluster/stop_in_turn_and_one_reboot_evicts",
     "etcd/etcd_lost_in_a_handover_stalls_puts",
     "queue/takes_pass_over_older_items_in_a_large_cluster",
 }
