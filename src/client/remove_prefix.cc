@@ -96,13 +96,23 @@ class Removal {
     std::vector<std::string_view> keys;
     for (const PrefixWalk& walk : to_mark_) keys.emplace_back(marks[walk.partition]);
     for (const Result<bool>& written : client_.remove_many(keys)) {
-      if (!written.ok() && written.error().code != Errc::kFull) return written.error();
-      if (!written.ok())
-        call_.note({Errc::kUnavailable, "a repair has no room to record a prefix"});
+      if (!written.ok()) LH_TRY(note_unmarked(written.error()));
       to_mark_.front().tried_mark(written.ok());
       (written.ok() ? due_ : stuck_).push_back(to_mark_.front());
       to_mark_.pop_front();
     }
+    return {};
+  }
+
+  // Fails unless the mark is to be tried again. One that is in doubt does no harm if it is
+  // repeated.
+  Result<> note_unmarked(const Error& why) {
+    if (why.code == Errc::kFull) {
+      call_.note({Errc::kUnavailable, "a repair has no room to record a prefix"});
+      return {};
+    }
+    if (why.code != Errc::kUnavailable || call_.remaining() <= 0s) return why;
+    call_.note(why);
     return {};
   }
 

@@ -11,6 +11,16 @@ from .conftest import UNAVAILABLE, wait_for
 from .test_cluster import kill_node
 
 
+def has_settled(client, count):
+    """While partitions move, a write to one whose old copies are down may end in doubt."""
+    views = [node["cluster"] for node in client.stats() if node["up"]]
+    if len(views) != count or len({view["epoch"] for view in views}) != 1:
+        return False
+    shares = [member["partitions"] for member in views[0]["members"] if member["up"]]
+    is_even = len(shares) == count and max(shares) < 1.03 * min(shares)
+    return is_even and views[0]["partitions_repairing"] == 0
+
+
 def test_new_work_goes_on_and_only_the_old_keys_of_the_lost_partitions_wait(
     service, serve, tmp_path
 ):
@@ -22,7 +32,7 @@ def test_new_work_goes_on_and_only_the_old_keys_of_the_lost_partitions_wait(
     (etcd,) = re.findall(r"address (http\S+)", cluster.log)
     for _ in range(2):
         serve(f"--etcd={etcd}", memory="16MiB")
-    wait_for(lambda: sum(node["up"] for node in client.stats()) == 5)
+    wait_for(lambda: has_settled(client, 5))
 
     new = {f"new/{number}": b"new" for number in range(200)}
     client.put_many(new)
