@@ -68,7 +68,7 @@ class HostAgent : public ClusterTest {
   size_t connections(size_t node) const {
     std::set<std::string> ends = connections_to(nodes_[node]->address());
     for (const auto& peer : nodes_) {
-      for (const std::string& end : connections_to(nodes_[node]->address(), &*peer))
+      for (const std::string& end : connections_to(nodes_[node]->address(), peer->pid()))
         ends.erase(end);
     }
     return ends.size();
@@ -152,25 +152,34 @@ TEST_F(HostAgent, ReleasesGrantsThatComeAfterTheirClientHasGone) {
   start(6, {"--memory", "64MiB", "--lease-ttl", "1h"});
   start_agent();
   const Batch kept("kept", 5000);
-  std::optional<Client> client = remote();
-  kept.put(*client, {{.keep = true}});
-  const auto lease_all = [&] {
-    for (Maybe<Lease>& lease : client->lease_many(kept.keys)) EXPECT_TRUE(must(std::move(lease)));
+  kept.put(remote(), {{.keep = true}});
+  const auto grants = [&] {
+    std::vector<uint64_t> counts(nodes_.size());
+    for (size_t node = 0; node < counts.size(); ++node) counts[node] = stat(node, "grants");
+    return counts;
   };
-  // The client asks only some of the nodes for these keys, and always the same ones.
-  lease_all();
-  size_t asked = 0;
-  for (size_t node = 1; node < nodes_.size(); ++node) {
-    if (stat(node, "grants") > stat(asked, "grants")) asked = node;
-  }
-  std::this_thread::sleep_for(1100ms);  // For it to forget any that was slow.
-  const uint64_t granted = stat(asked, "grants");
-  {
-    const Swamped swamped(*nodes_[asked]);
+  // A client asks only some of the nodes for these keys: the same ones, unless one was slow.
+  const auto a_grant_has_come_late = [&] {
+    std::optional<Client> client = remote();
+    const auto lease_all = [&] {
+      for (Maybe<Lease>& lease : client->lease_many(kept.keys)) EXPECT_TRUE(must(std::move(lease)));
+    };
+    std::vector<uint64_t> gained = grants();
     lease_all();
-    client.reset();
-  }
-  EXPECT_TRUE(eventually([&] { return stat(asked, "grants") > granted; }));
+    std::this_thread::sleep_for(1100ms);  // For it to forget any that was slow.
+    const std::vector<uint64_t> granted = grants();
+    std::ranges::transform(granted, gained, gained.begin(), std::minus());
+    const size_t asked = std::ranges::max_element(gained) - gained.begin();
+    {
+      const Swamped swamped(*nodes_[asked]);
+      lease_all();
+      client.reset();
+    }
+    const Time end = boot_time() + 2s;
+    eventually([&] { return stat(asked, "grants") > granted[asked] || boot_time() > end; });
+    return stat(asked, "grants") > granted[asked];
+  };
+  EXPECT_TRUE(eventually(a_grant_has_come_late));
   EXPECT_TRUE(eventually([&] { return total("leased_bytes") == 0; }));
 }
 

@@ -75,7 +75,7 @@ bool lingers_to(const std::string& address) {
   return std::system(command.c_str()) == 0;
 }
 
-std::map<std::string, uint64_t> bytes_sent_to(const std::string& address, const NodeProcess* from) {
+std::map<std::string, uint64_t> bytes_sent_to(const std::string& address, pid_t from) {
   const Scratch scratch;
   run_on(Host::kNear,
          fmt::format("ss -HtnpiO state established dst {} >{}", address, scratch.path("list")));
@@ -83,8 +83,7 @@ std::map<std::string, uint64_t> bytes_sent_to(const std::string& address, const 
   std::map<std::string, uint64_t> ends;
   for (std::string unread, unsent, near, rest;
        std::getline(lines >> unread >> unsent >> near, rest);) {
-    if (from != nullptr && rest.find(fmt::format("pid={},", from->pid())) == std::string::npos)
-      continue;
+    if (from != 0 && rest.find(fmt::format("pid={},", from)) == std::string::npos) continue;
     constexpr std::string_view kField = "bytes_sent:";  // It is left out until there are any.
     const size_t field = rest.find(kField);
     ends[near] = field == std::string::npos ? 0 : std::stoull(rest.substr(field + kField.size()));
@@ -92,7 +91,7 @@ std::map<std::string, uint64_t> bytes_sent_to(const std::string& address, const 
   return ends;
 }
 
-std::set<std::string> connections_to(const std::string& address, const NodeProcess* from) {
+std::set<std::string> connections_to(const std::string& address, pid_t from) {
   std::set<std::string> ends;
   for (const auto& [end, bytes] : bytes_sent_to(address, from)) ends.insert(end);
   return ends;

@@ -40,9 +40,9 @@ class Blackhole {
 bool sends_unheard_to(const std::string& address);
 // Whether one that has been closed is still trying to send.
 bool lingers_to(const std::string& address);
-// The near ends of the connections from the near host to that address: all, or one node's.
-std::set<std::string> connections_to(const std::string& address, const NodeProcess* from = nullptr);
+// The near ends of the connections from the near host to that address: all, or one process's.
+std::set<std::string> connections_to(const std::string& address, pid_t from = 0);
 // The same, with how much each has sent.
-std::map<std::string, uint64_t> bytes_sent_to(const std::string& address, const NodeProcess* from);
+std::map<std::string, uint64_t> bytes_sent_to(const std::string& address, pid_t from);
 
 }  // namespace leasehold::support

@@ -390,9 +390,9 @@ TEST_F(Mirror, ShardsGoToTheNextCopyByAnotherLinkThanSmallWrites) {
   start(2, {"--threads", "1"});
   key_ = key_on({0, 1});
   const auto link_for = [&](uint64_t size) {
-    auto sent = bytes_sent_to(nodes_[1]->address(), &*nodes_[0]);
+    auto sent = bytes_sent_to(nodes_[1]->address(), nodes_[0]->pid());
     put(key_, test_value(1, size), {{.keep = true}});
-    for (const auto& [end, bytes] : bytes_sent_to(nodes_[1]->address(), &*nodes_[0])) {
+    for (const auto& [end, bytes] : bytes_sent_to(nodes_[1]->address(), nodes_[0]->pid())) {
       if (bytes - sent[end] >= size) return end;
     }
     return std::string();

@@ -20,7 +20,7 @@ class Overload : public ClusterTest {
   }
   // Any of a node's threads may take a write, so ask once the write is on its way.
   std::set<std::string> links_between(size_t from, size_t to) const {
-    return connections_to(nodes_[to]->address(), &*nodes_[from]);
+    return connections_to(nodes_[to]->address(), nodes_[from]->pid());
   }
   void slow_down(Duration latency) {
     for (Proxy& proxy : proxies_) proxy.latency = latency;
@@ -67,9 +67,9 @@ TEST_F(Overload, ABusyCopyKeepsItsLinksAndItsPlace) {
   // Each head has one thread, so the connection that carries this write is the one that all will.
   std::set<std::string> links;
   for (const size_t head : {0, 2}) {
-    auto before = bytes_sent_to(nodes_[1]->address(), &*nodes_[head]);
+    auto before = bytes_sent_to(nodes_[1]->address(), nodes_[head]->pid());
     put(key_on({head, 1}), value);
-    for (const auto& [end, bytes] : bytes_sent_to(nodes_[1]->address(), &*nodes_[head])) {
+    for (const auto& [end, bytes] : bytes_sent_to(nodes_[1]->address(), nodes_[head]->pid())) {
       if (bytes - before[end] >= value.size()) links.insert(end);
     }
   }
@@ -78,9 +78,8 @@ TEST_F(Overload, ABusyCopyKeepsItsLinksAndItsPlace) {
   // may.
   ASSERT_TRUE(eventually([&] { return from_peers().size() > links.size(); }));
   client_ = connect();
-  const std::set<std::string> all = connections_to(nodes_[1]->address());
   const std::set<std::string> peers = from_peers();
-  std::ranges::set_difference(all, peers, std::inserter(links, links.end()));
+  links.merge(connections_to(nodes_[1]->address(), getpid()));
   const std::string small = key_on({2, 1});
 
   std::optional<Swamped> swamped(*nodes_[1]);

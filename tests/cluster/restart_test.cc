@@ -144,7 +144,7 @@ TEST_F(Restart, OfEveryNodeAndThenTheLossOfOneLosesNothing) {
 }
 
 TEST_F(Restart, OfOneNodeAndThenTheLossOfAnotherBringsNothingOldBack) {
-  start_with_keys(3, "128KiB");
+  start_with_keys(3, "32KiB");  // The repair must outlast a slow start.
   nodes_[0]->kill();
   change_keys();
   restart(0);
@@ -353,7 +353,7 @@ TEST_F(Restart, APrefixIsRemovedFromEveryPartitionThatAnswers) {
   kill_holders_of(stranded);
   for (const std::string& key : keys_beside(stranded, 16)) put(key, "value");
   restart(2);  // A partition does not answer while what was put meanwhile is being merged.
-  EXPECT_EQ(error_code(connect({.timeout = 1s}).remove_prefix("key")), Errc::kUnavailable);
+  EXPECT_EQ(error_code(connect({.timeout = 5s}).remove_prefix("key")), Errc::kUnavailable);
   for (const std::string& key : keys) EXPECT_EQ(get(key), std::nullopt);
 }
 

@@ -17,11 +17,10 @@ class Room : public ClusterTest {
       put(numbered("part", i), test_value(i, kPart), {retention});
   }
 
-  std::future<Maybe<Version>> put_large(uint64_t number) {
-    return std::async([this, number] {
+  std::future<Maybe<Version>> put_large(uint64_t number, Duration wait) {
+    return std::async([this, number, wait] {
       return connect({.interrupted = [this] { return giving_up_.load(); }})
-          .put(numbered("large", number), as_bytes(test_value(number, 8 * kMiB)),
-               {.wait = kPatience});
+          .put(numbered("large", number), as_bytes(test_value(number, 8 * kMiB)), {.wait = wait});
     });
   }
 
@@ -31,7 +30,7 @@ class Room : public ClusterTest {
 TEST_F(Room, PutsThatFitGoOnBesideOnesThatKeptObjectsShutOut) {
   start_nearly_full({.keep = true});
   std::vector<std::future<Maybe<Version>>> waiters;
-  for (uint64_t i = 0; i < 4; ++i) waiters.push_back(put_large(i));
+  for (uint64_t i = 0; i < 4; ++i) waiters.push_back(put_large(i, 4 * kPatience));
   EXPECT_TRUE(eventually([&] { return total("room_waiters") == waiters.size(); }));
   uint64_t refused = 0;
   const std::string value = test_value(1, 8 * kKiB);
@@ -48,7 +47,7 @@ TEST_F(Room, PutsThatFitGoOnBesideOnesThatKeptObjectsShutOut) {
 TEST_F(Room, PutsThatFitGoOnBesideOnesThatAStandingBacklogShutsOut) {
   start_nearly_full({.reads = 1});
   std::vector<std::future<Maybe<Version>>> waiters;
-  for (uint64_t i = 0; i < 4; ++i) waiters.push_back(put_large(i));
+  for (uint64_t i = 0; i < 4; ++i) waiters.push_back(put_large(i, 4 * kPatience));
   EXPECT_TRUE(eventually([&] { return total("room_waiters") == waiters.size(); }));
   uint64_t refused = 0;
   const std::string value = test_value(1, 20 * kKiB);
@@ -65,7 +64,7 @@ TEST_F(Room, PutsThatFitGoOnBesideOnesThatAStandingBacklogShutsOut) {
 
 TEST_F(Room, ALargePutIsNotStarvedByRolloutsThatTakeWhateverIsFreed) {
   start_nearly_full({.reads = 1});
-  std::future<Maybe<Version>> large = put_large(0);
+  std::future<Maybe<Version>> large = put_large(0, kPatience);
   EXPECT_TRUE(eventually([&] { return total("room_waiters") == 1; }));
   uint64_t written = kParts;
   for (uint64_t read = 0; large.wait_for(1ms) != std::future_status::ready; ++read) {

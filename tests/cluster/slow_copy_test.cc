@@ -19,9 +19,7 @@ TEST_F(SlowCopy, IsPassedOverAndItsLateGrantsAreReleased) {
   for (int i = 0; i < 200; ++i) lease_all();
   std::this_thread::sleep_for(1100ms);  // For it to forget a node that was slow.
   const uint64_t granted = stat(1, "grants");
-  auto connections = connections_to(nodes_[1]->address());
-  for (const std::string& peers : connections_to(nodes_[1]->address(), &*nodes_[0]))
-    connections.erase(peers);
+  const auto connections = connections_to(nodes_[1]->address(), getpid());
   ASSERT_FALSE(connections.empty());
   {
     const Swamped swamped(*nodes_[1]);
