@@ -74,7 +74,11 @@ class Node(_Signalled):
         return self.await_ready() if wait else self
 
     def is_ready(self, seconds=40):
-        self._said_ready = self._said_ready or (hear(self.process, seconds) or "")[:5] == "ready"
+        if not self._said_ready:
+            line = hear(self.process, seconds)
+            self._said_ready = (line or "").startswith("ready")
+            if line == "":  # Its output closes before it has an exit code.
+                self.process.wait(60)
         return self._said_ready
 
     def await_ready(self, seconds=60):

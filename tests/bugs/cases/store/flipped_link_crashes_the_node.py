@@ -20,5 +20,5 @@ with open(node.segment, "r+b") as file:
     file.write(b"" if rig.CONTROL else b"\x40")
 with contextlib.suppress(lh.Unavailable):
     c.remove("value")
-rig.until(lambda: not node.running, 2)
+rig.until(lambda: not node.running, 2 if rig.CONTROL else 20)
 rig.verdict(not node.running, f"the node {'runs' if node.running else 'has crashed'}")

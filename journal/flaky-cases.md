@@ -1,0 +1,16 @@
+# Cases that failed by chance
+
+A model developer read the cases of `cluster`, `etcd`, `operator`, `reads` and `store` in `tests/bugs`, and ran them ten at a time on four cores.
+For noise, a quarter of their threads were bound to one core now and then, and a real-time spinner took that core for 5 to 100 ms.
+A spinner alone does little, since the kernel moves the other threads away, which it cannot do when a hypervisor takes the core.
+
+| Seen as | Cause | Change |
+|---|---|---|
+| "The paused node answered" | `SIGSTOP` goes to one thread, and the rest run until that one gets a core. With noise, 125 of 300 puts were answered | A pause waits for every thread. None of 150 was answered |
+| An open bug did not show | Probably a lookup that took 10 ms and turned to the other copy, whose local socket the cut does not cover | Cases that need a lease from one node begin again if it is from another |
+| "No restart", from a node that had rightly refused its segment | A process's output closes before it has an exit code | The rig waits for the exit |
+| Three cases that start a node | [Busy cores held up a start](bug-busy-cores-held-up-a-start.md) | That is fixed, and they no longer count on a quick one |
+| Sixty nodes logged in at the case's last look | [Too many rounds of logins](bug-logins-swamp-etcd.md) | The product needs fewer |
+
+Left as they are, with their margins: `store/mass_ttl_expiry_delays_lease_expiry` has 0.4 s, and `store/new_unread_object_evicted_first` would fail if
+one writer stood still for 40,000 puts of the others, which is half a second at best. `reads/copy_serves_consumed_objects_as_it_wakes` gives releases 0.12 s.
