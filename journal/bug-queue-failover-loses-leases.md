@@ -14,10 +14,10 @@ that the taker never heard of. Without that, 50 of 50 such items waited for the 
 **Test.** `Handovers.ALeaseHolds*`, `QueueAcrossNodes.LeavesAnItemWithItsTakerWhenItsHeadIsKilled`, and the cases
 `queue/head_that_is_marked_down_loses_its_leases` and `queue/take_whose_reply_dies_with_its_head_hides_items`.
 
-**Cost.** One message and its answer to each copy that a take touches, which the take waits for: one more round trip, or 0.4 s while a copy is silent. The items of a taker that dies with their
+**Cost.** One message and its answer to each copy that a take touches, which the take waits for. The items of a taker that dies with their
 head now return at the TTL, not at the failover.
 
 At first a take did not wait. The test that kills the head straight after a take then failed about one run in four under load.
 
 Two designs were rejected. Waiting out a TTL at each failover would stall a part of every backlog for 30 s at each step of a rolling restart.
-Having a take wait for the copies with no limit would starve the items behind a cut between two nodes, since only a stuck write makes a failover.
+Having a take wait for the copies with no limit would starve the items behind a cut between two nodes, since only a stuck write made a failover. That was [mended later](bug-queue-leases-lost-in-restarts-and-cuts.md).

@@ -181,6 +181,12 @@ void Taking::on_reply(size_t item, const Reply& reply) {
   if (delivery.dropped != 0 &&
       std::exchange(dropped_[requests_[item].id], delivery.dropped) != delivery.dropped)
     call_.progressed(reply.now);
+  for (const NodeId copy : delivery.misinformed) {
+    const std::shared_ptr<const Routes> routes = core_.router.current();
+    const std::optional<uint16_t> member = routes->map.find(copy);
+    if (member && routes->map.members[*member].up)
+      core_.renewer.abandon(*routes->endpoints[*member], take_.queue, requests_[item].take.claim);
+  }
   if (delivery.items.empty()) return;
   if (offered_) taker_.supplier = requests_[item].id;
   if (!batch_.claims_) batch_.claims_ = std::make_shared<Claims>(take_.queue);

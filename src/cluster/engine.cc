@@ -22,12 +22,11 @@ constexpr Duration kPatience = 1200ms;
 constexpr Duration kBusyPatience = 5s;
 constexpr uint64_t kSlowestBytesPerMs = 20'000;
 
-// Silent means no answer to this write or any other, for longer than its bytes could take.
-bool silent(const Peer& peer, const Pending& pending, Time now, Time raw_now) {
+// Silent means no answer to this request or any other, for longer than its bytes could take.
+bool silent(const Peer& peer, Duration waited, uint64_t size, Time raw_now) {
   const Duration limit = (peer.out_of_reach ? kPatience : kBusyPatience) +
-                         std::chrono::milliseconds(pending.op.size / kSlowestBytesPerMs);
-  return !peer.retired && pending.attempt.since != Time(0) && now - pending.attempt.since > limit &&
-         raw_now - Time(peer.heard_at.load()) > limit;
+                         std::chrono::milliseconds(size / kSlowestBytesPerMs);
+  return !peer.retired && waited > limit && raw_now - Time(peer.heard_at.load()) > limit;
 }
 
 bool is_idle(const Partition& partition) {
@@ -88,10 +87,21 @@ void Engine::tick(Context& context) {
   for (uint32_t shard = 0; shard < store::kShards; ++shard)
     tend_shard(context, shard, sweep_budget, report);
   if (!replica.alone()) audit_.step(context);
-  if (queues != nullptr) queues->tick(context);
+  if (queues != nullptr) tend_queues(context, report);
   leave(context);
   const Lock lock(mutex_);
   report_ = std::move(report);
+}
+
+// A take that is stuck makes a failover, as a write does.
+void Engine::tend_queues(Context& context, control::Report& report) {
+  queues->tick(context);
+  for (const auto& [node, waited] : queues->awaited()) {
+    const std::shared_ptr<Peer> peer = replica.peer(node);
+    if (peer && std::ranges::count(report.unreachable, node) == 0 &&
+        silent(*peer, waited, 0, replica.clock().now()))
+      report.unreachable.push_back(node);
+  }
 }
 
 void Engine::tend_shard(Context& context, uint32_t shard, size_t& sweep_budget,
@@ -160,7 +170,8 @@ void Engine::add_to(control::Report& report, const Locked& at) {
   const Time raw_now = replica.clock().now();
   if (std::any_of(
           at.partition.pending.begin(), at.partition.pending.end(), [&](const Pending& each) {
-            return each.op.term == role.term && silent(*role.next, each, at.shard.now(), raw_now);
+            return each.op.term == role.term && each.attempt.since != Time(0) &&
+                   silent(*role.next, at.shard.now() - each.attempt.since, each.op.size, raw_now);
           })) {
     report.unreachable.push_back(role.next->member.id);
   }

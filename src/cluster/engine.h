@@ -71,6 +71,7 @@ class Engine final : public control::DataPlane {
   std::atomic<uint64_t> gathered_bytes{0};
 
  private:
+  void tend_queues(Context& context, control::Report& report);
   void tend_shard(Context& context, uint32_t shard, size_t& sweep_budget, control::Report& report);
   void tend(Context& context, PartitionId id, size_t& sweep_budget, control::Report& report);
   void add_to(control::Report& report, const Locked& at);

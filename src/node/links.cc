@@ -144,7 +144,8 @@ void Links::clear() {
 
 Links::Lane Links::lane_for(cluster::Peer& peer, cluster::Traffic traffic) const {
   if (traffic == cluster::Traffic::kBulk) return Lane::kBulk;
-  if (traffic != cluster::Traffic::kReleaseHint) return Lane::kLive;
+  if (traffic != cluster::Traffic::kReleaseHint && traffic != cluster::Traffic::kUrgent)
+    return Lane::kLive;
   const auto live = links_.find({&peer, Lane::kLive});
   return live != links_.end() && live->second->is_backed_up() ? Lane::kCounts : Lane::kLive;
 }

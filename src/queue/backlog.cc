@@ -10,6 +10,7 @@ using Lease = Item::Lease;
 using State = Item::State;
 
 constexpr Duration kTimeToDrop = 200ms;
+constexpr Duration kLookAgainAfter = 100ms;
 // A reply lists a checksum for each 64 KiB, so this bounds it.
 constexpr uint64_t kMostBytesInATake = 16 * kGiB;
 
@@ -47,6 +48,7 @@ void Backlog::set_lease(ItemId id, Item& item, uint64_t claim, Item::Lease lease
   item.claim = claim;
   item.lease = lease;
   if (item.claimed()) claimed_.emplace(claim, id);
+  item.marked |= item.claimed();
 }
 
 // Its delivery is in the count for certain only if it raises that.
@@ -75,17 +77,22 @@ void Backlog::end_lease(ItemId id, Item& item, bool unread) {
 }
 
 void Backlog::save(ItemId id, Item& item) {
-  if (std::exchange(item.saved, item.ended_deliveries()) != item.ended_deliveries())
-    unsaved_.push_back(id);
+  const bool recounted =
+      std::exchange(item.saved, item.ended_deliveries()) != item.ended_deliveries();
+  const bool freed = !item.claimed() && std::exchange(item.marked, false);
+  if (recounted || freed) unsaved_.push_back(id);
 }
 
+// Until an item is open, a copy may know better.
 void Backlog::tell(ItemId id, const Item& item) {
-  if (!item.led || item.lease == Lease::kUnsent || (item.claim == 0 && item.deliveries == 0))
+  if (!item.led || item.closed || item.lease == Lease::kUnsent ||
+      (item.claim == 0 && item.deliveries == 0))
     return;
   const Time until = item.claimed() ? item.held_until : Time(0);
   news_.push_back({{id, item.claim, until, item.deliveries},
                    item.max_deliveries,
-                   item.lease == Lease::kReturned});
+                   item.lease == Lease::kReturned,
+                   item.lease == Lease::kLapsed});
 }
 
 void Backlog::retell(PartitionId partition) {
@@ -102,7 +109,7 @@ void Backlog::release(ItemId id, Item& item) {
   save(id, item);
   item.fate = Item::Fate::kExpired;
   if (!item.led || item.standby) return move(id, item, State::kIdle);
-  if (item.closed) return move(id, item, State::kHeld, kNever);
+  if (item.closed || item.stalled) return move(id, item, State::kHeld, kNever);
   move(id, item, item.deliveries >= item.max_deliveries ? State::kAside : State::kReady);
 }
 
@@ -122,6 +129,7 @@ void Backlog::promote(ItemId standby) {
 void Backlog::add(ItemId id, const Item& item) {
   const auto [entry, added] = items_.try_emplace(id, item);
   if (!added) return;
+  if (item.claimed()) return void(claimed_.emplace(item.claim, id));  // From before a restart.
   set_led(entry->second, std::exchange(entry->second.led, false));
   const bool arriving = item.led && !item.standby && item.awaits_confirmation(item.arrived);
   arriving ? move(id, entry->second, State::kArriving) : release(id, entry->second);
@@ -208,7 +216,7 @@ void Backlog::hold(const wire::Held& held, Time now) {
   Item* item = find(held.item);
   if (item == nullptr || held.claim == 0 || (!item->led && held.time > 0s)) return;
   if (item->claim != held.claim) {
-    if (item->claimed()) return;
+    if (item->claimed() && !(item->closed && held.deliveries > item->deliveries)) return;
     take_up(held.item, *item, held);
   }
   if (item->lease == Lease::kReturned) return;
@@ -233,6 +241,11 @@ void Backlog::expire(Time now) {
     const ItemId id = held_.begin()->id();
     Item& item = items_.at(id);
     const bool lapses = item.claimed();
+    // The old head has yet to say whether it was renewed there.
+    if (lapses && item.closed) {
+      move(id, item, State::kHeld, now + kLookAgainAfter);
+      continue;
+    }
     release(id, item);
     if (!lapses) continue;
     LH_PROBE("queue.lease_expired");
@@ -248,12 +261,13 @@ std::vector<PartitionId> Backlog::partitions() const {
   return all;
 }
 
-void Backlog::lead(PartitionId partition) {
+void Backlog::lead(PartitionId partition, Time renewed_until, bool stale) {
   each_in(partition, [&](ItemId id, Item& item) {
     item.inherited = item.closed = true;
     item.confirmed = false;  // Only a receipt can tell a done at the other head that it has lost.
     set_led(item, true);
-    item.claimed() ? move(id, item, State::kHeld, item.held_until) : release(id, item);
+    if (stale || !item.claimed()) return release(id, item);
+    move(id, item, State::kHeld, std::max(item.held_until, renewed_until));
   });
 }
 
@@ -265,16 +279,28 @@ void Backlog::open(PartitionId partition) {
   });
 }
 
-std::vector<wire::Passed> Backlog::resign(PartitionId partition, Time now) {
+void Backlog::set_stalled(PartitionId partition, bool stalled) {
+  each_in(partition, [&](ItemId id, Item& item) {
+    item.stalled = stalled;
+    const bool free = item.state == State::kReady || item.state == State::kAside ||
+                      (item.state == State::kHeld && item.held_until == kNever);
+    if (free) release(id, item);
+  });
+}
+
+std::vector<wire::Passed> Backlog::resign(PartitionId partition, Time now, Term term) {
   std::vector<wire::Passed> passed;
   each_in(partition, [&](ItemId id, Item& item) {
     if (item.lease == Lease::kUnsent) end_lease(id, item, true);
     wire::Held lease{.item = id, .deliveries = item.deliveries};
-    if (item.claimed() && item.held_until > now) {
+    if (item.claimed() && (item.held_until > now || item.closed)) {
       lease.claim = item.claim;
-      lease.time = item.held_until - now;
+      lease.time = item.held_until - std::min(item.held_until, now);
     }
-    if (lease.claim != 0 || item.deliveries > 0) passed.push_back({lease, item.max_deliveries});
+    // One that never opened the item has nothing to add to what its last head said.
+    if (!std::exchange(item.closed, false)) item.term = term;
+    if (lease.claim != 0 || item.deliveries > 0)
+      passed.push_back({.lease = lease, .max_deliveries = item.max_deliveries, .term = item.term});
     set_led(item, false);
     // It keeps a lease as any copy does, since the next head may fail before it has heard of it.
     lease.claim != 0 ? move(id, item, State::kIdle, item.held_until) : release(id, item);
@@ -294,18 +320,19 @@ void Backlog::inherit(const wire::Passed& passed, Time now) {
     return save(held.item, *item);
   }
   const bool is_new = item->claim != held.claim;
-  if (is_new) {
-    // A head that wakes after its failover knows nothing of what has happened here since.
-    if (item->lease != Lease::kNone && item->led && !item->closed) return;
-    take_up(held.item, *item, held);
-  }
+  // A head that wakes after its failover knows nothing of what has happened since.
+  if (passed.term < item->term ||
+      (is_new && item->lease != Lease::kNone && item->led && !item->closed))
+    return;
+  item->term = passed.term;
+  if (is_new) take_up(held.item, *item, held);
   if (item->lease == Lease::kReturned) return;
   if (passed.returned) {
     item->deliveries =
         std::max<uint16_t>(item->deliveries - (item->counted ? 1 : 0), held.deliveries);
     return end_lease(held.item, *item, false);
   }
-  if (held.time <= 0s && !item->led) return release(held.item, *item);
+  if (passed.lapsed && !item->led) return release(held.item, *item);
   extend(held.item, *item, now + held.time);
   save(held.item, *item);
   if (is_new) tell(held.item, *item);

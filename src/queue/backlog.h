@@ -40,6 +40,7 @@ struct Item {
   bool led = false;        // This node heads its partition.
   bool inherited = false;  // Another process has headed it, and may have delivered it.
   bool closed = false;     // That process may still have a lease on it. See Succession.
+  bool stalled = false;    // A copy would not hear of its lease. See Copies.
   bool standby = false;    // And undecided. See Standbys.
   bool confirmed = false;  // See wire::Confirm.
   State state = State::kIdle;
@@ -49,6 +50,8 @@ struct Item {
   uint64_t claim = 0;  // The last that is known.
   Lease lease = Lease::kNone;
   uint16_t saved = 0;    // The count of deliveries that is in the store.
+  bool marked = false;   // The store may have it as under a claim.
+  Term term = 0;         // Of the last head whose word on it this node has.
   bool counted = false;  // `deliveries` includes that claim's.
   Time held_until{0};    // On a copy, an item with a lease is idle, and still has this.
 
@@ -92,11 +95,13 @@ class Backlog {
   void expire(Time now);
 
   std::vector<PartitionId> partitions() const;  // That it has items in.
-  // This node now heads the partition. Its items are withheld until open().
-  void lead(PartitionId partition);
+  // This node now heads the partition. Its items are withheld until open(). The leases that it
+  // knows of may have been renewed until then. If `stale`, they may have given way to others.
+  void lead(PartitionId partition, Time renewed_until = {}, bool stale = false);
   void open(PartitionId partition);
-  // It no longer does. Gives what the next head must know.
-  std::vector<wire::Passed> resign(PartitionId partition, Time now);
+  void set_stalled(PartitionId partition, bool stalled);
+  // It no longer does, after that term. Gives what the next head must know.
+  std::vector<wire::Passed> resign(PartitionId partition, Time now, Term term = 0);
   // Takes in the word of the head, or of an earlier one. It may come before the map.
   void inherit(const wire::Passed& passed, Time now);
 
@@ -104,7 +109,8 @@ class Backlog {
   std::vector<wire::Passed> take_news(Time now);
   bool has_news() const { return !news_.empty(); }
   void retell(PartitionId partition);
-  // For the store: the items whose `saved` has changed since the last call.
+  // For the store: the items whose `saved` has changed, or whose claim has ended, since the last
+  // call.
   std::vector<ItemId> take_unsaved() { return std::exchange(unsaved_, {}); }
 
   bool empty() const { return items_.empty(); }

@@ -14,6 +14,7 @@ Heads::Head head_in(const PartitionMap& map, const Partition& partition, const M
   head.node = member.id;
   head.incarnation = member.incarnation;
   head.up = member.up && partition.chain[0].state != CopyState::kJoining;
+  head.up_since = member.changed;
   head.whole = head.up && partition.dormant.empty();
   head.self = head.up && member.id == self.id && member.incarnation == self.incarnation;
   return head;
@@ -35,8 +36,12 @@ std::vector<Heads::Change> Heads::adopt(const PartitionMap& map, const Member& s
     // A term that this node has not seen may have had another head.
     if (was.self && now.self && now.term <= was.term + 1) now.since = was.since;
     if (now.self && now.whole) headed_whole_ += wire::mark_of(id);
-    if (was.up == now.up && (!now.up || was.incarnation == now.incarnation)) continue;
-    changes.push_back({id, was, now});
+    // One that has been down meanwhile may have had a successor.
+    if (was.up == now.up &&
+        (!now.up || (was.incarnation == now.incarnation && was.up_since == now.up_since)))
+      continue;
+    const bool planned = was.up_in(map) && was.node != now.node && now.term <= was.term + 1;
+    changes.push_back({id, was, now, planned});
   }
   return changes;
 }

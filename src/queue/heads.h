@@ -15,6 +15,7 @@ class Heads {
     bool self = false;
     bool whole = false;  // It has every item, since the partition has no dormant layer.
     Term since = 0;      // If `self`: no other process has headed the partition from this term on.
+    uint32_t up_since = 0;  // The epoch in which its node came up.
 
     bool up_in(const PartitionMap& map) const;
   };
@@ -22,6 +23,7 @@ class Heads {
     PartitionId partition;
     Head was;
     Head now;
+    bool planned;  // `was` is up and was the last head, so it will pass on its leases as they are.
   };
 
   std::vector<Change> adopt(const PartitionMap& map, const Member& self);

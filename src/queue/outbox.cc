@@ -8,25 +8,16 @@ namespace {
 // A letter is lost if a link breaks, or its node is not yet a peer. Takes may be waiting behind it.
 constexpr Duration kFirstResend = 40ms;
 constexpr Duration kLongestResend = 500ms;
-// Only a stuck write makes a failover, so takes go on while a copy is out of reach.
-constexpr Duration kReplyWaits = 400ms;
+// A taker gives a node a little over 1 s.
+constexpr Duration kLateAfter = 900ms;
 constexpr size_t kEntriesForAName = 8;  // A queue's name may take the room of this many.
 
 }  // namespace
 
-void Outbox::Reply::send() {
-  std::exchange(waiter, {}).reply(wire::Status::kOk, 0, std::exchange(body, {}));
-}
-
-void Outbox::Letter::close() {
-  for (const std::shared_ptr<Reply>& reply : replies) {
-    if (--reply->awaited == 0) reply->send();
-  }
-}
-
-Outbox::Letter& Outbox::letter_with_room(NodeId to) {
+Outbox::Letter& Outbox::letter_with_room(NodeId to, bool for_a_word) {
   std::deque<Letter>& letters = letters_[to];
-  if (letters.empty() || letters.back().id != 0 || letters.back().entries >= wire::kMaxTake)
+  if (letters.empty() || letters.back().id != 0 || letters.back().entries >= wire::kMaxTake ||
+      (for_a_word && !letters.back().handover.queues.empty()))
     letters.emplace_back();
   return letters.back();
 }
@@ -47,8 +38,14 @@ void Outbox::add(NodeId to, std::string_view queue, std::span<const wire::Passed
 }
 
 void Outbox::add(NodeId to, const wire::Resigned& word, Time now) {
-  Letter& letter = letter_with_room(to);
+  Letter& letter = letter_with_room(to, true);
   letter.handover.resigned.emplace_back(word).unsure_for += now;
+  ++letter.entries;
+}
+
+void Outbox::add(NodeId to, const wire::Briefed& word) {
+  Letter& letter = letter_with_room(to, true);
+  letter.handover.briefed.push_back(word);
   ++letter.entries;
 }
 
@@ -58,34 +55,67 @@ void Outbox::keep_only(std::span<const Member> up) {
       ++entry;
       continue;
     }
-    for (Letter& letter : entry->second) letter.close();
+    for (const Letter& letter : entry->second) {
+      for (const std::shared_ptr<Held>& held : letter.held) settle(*held, settled_.unheard);
+    }
     entry = letters_.erase(entry);
   }
 }
 
-void Outbox::reply_after(std::span<const NodeId> nodes, cluster::Waiter waiter, std::string body,
-                         Time now) {
-  const auto reply =
-      std::make_shared<Reply>(Reply{std::move(waiter), std::move(body), now + kReplyWaits});
-  for (const NodeId node : nodes) {
+void Outbox::settle(Held& held, std::vector<Handout>& as) {
+  if (held.handout) as.push_back(std::move(*held.handout));
+  held.handout.reset();
+}
+
+void Outbox::hold_back(Handout handout, Time now) {
+  const auto held = std::make_shared<Held>(Held{std::move(handout), now});
+  for (const NodeId node : held->handout->copies) {
     const auto letters = letters_.find(node);
     if (letters == letters_.end()) continue;
-    letters->second.back().replies.push_back(reply);
-    ++reply->awaited;
+    letters->second.back().held.push_back(held);
+    ++held->awaited;
   }
-  reply->awaited > 0 ? replies_.push_back(reply) : reply->send();
+  held->awaited > 0 ? held_.push_back(held) : settle(*held, settled_.heard);
+}
+
+void Outbox::give_up_if(absl::FunctionRef<bool(const Handout&)> test) {
+  for (const std::shared_ptr<Held>& held : held_) {
+    if (held->handout && test(*held->handout)) settle(*held, settled_.unheard);
+  }
+}
+
+Outbox::Settled Outbox::take_settled(Time now) {
+  for (; !held_.empty() && (!held_.front()->handout || now - held_.front()->since >= kLateAfter);
+       held_.pop_front())
+    settle(*held_.front(), settled_.unheard);
+  return std::exchange(settled_, {});
+}
+
+std::vector<std::pair<NodeId, Duration>> Outbox::awaited(Time now) const {
+  std::vector<std::pair<NodeId, Duration>> nodes;
+  for (const auto& [to, letters] : letters_) {
+    const auto first =
+        std::ranges::find_if(letters, [](const Letter& each) { return !each.held.empty(); });
+    if (first != letters.end()) nodes.emplace_back(to, now - first->held[0]->since);
+  }
+  return nodes;
+}
+
+std::vector<NodeId> Outbox::late(Time now) const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, waited] : awaited(now)) {
+    if (waited >= kLateAfter) nodes.push_back(node);
+  }
+  return nodes;
 }
 
 Message Outbox::message(NodeId to, uint32_t id, const wire::Handover& handover) {
-  Message message{.to = to, .traffic = cluster::Traffic::kLive};
+  Message message{.to = to, .traffic = cluster::Traffic::kUrgent};
   wire::append_request(message.frame, id, handover);
   return message;
 }
 
-void Outbox::send_due(const Member& self, uint32_t epoch, Time now, std::vector<Message>& out) {
-  for (; !replies_.empty() && (replies_.front()->awaited == 0 || now >= replies_.front()->deadline);
-       replies_.pop_front())
-    replies_.front()->send();
+void Outbox::send_due(const wire::Handover& heading, Time now, std::vector<Message>& out) {
   for (auto& [to, letters] : letters_) {
     Letter& letter = letters.front();
     if (now < letter.due) continue;
@@ -96,9 +126,10 @@ void Outbox::send_due(const Member& self, uint32_t epoch, Time now, std::vector<
     letter.patience = std::clamp(2 * letter.patience, kFirstResend, kLongestResend);
     letter.due = now + letter.patience;
     wire::Handover handover = letter.handover;
-    handover.node = self.id;
-    handover.incarnation = self.incarnation;
-    handover.epoch = epoch;
+    handover.node = heading.node;
+    handover.incarnation = heading.incarnation;
+    handover.epoch = heading.epoch;
+    handover.lease_time = heading.lease_time;
     for (wire::PassedItems& queue : handover.queues) {
       for (wire::Passed& item : queue.items) item.lease.time -= std::min(item.lease.time, now);
     }
@@ -112,7 +143,9 @@ void Outbox::on_reply(uint32_t id) {
   const auto answered = std::ranges::find_if(
       letters_, [&](const auto& each) { return each.second.front().id == id; });
   if (answered == letters_.end()) return;
-  answered->second.front().close();
+  for (const std::shared_ptr<Held>& held : answered->second.front().held) {
+    if (--held->awaited == 0) settle(*held, settled_.heard);
+  }
   answered->second.pop_front();
   if (answered->second.empty()) letters_.erase(answered);
 }

@@ -1,26 +1,13 @@
 #include "queue/registry.h"
 
+#include "base/probe.h"
+#include "queue/item_record.h"
+
 namespace leasehold::queue {
 namespace {
 
 constexpr size_t kMostQueues = 4096;  // With no items. Those with items have no bound.
 constexpr Duration kForgetAfter = 10min;
-
-// An item has no reads to count, so those two of its terms are its deliveries and their limit. One
-// that was stored by 0.2.0 may have no terms.
-void load_count(store::Object object, Item& item) {
-  if (!object.has(store::kHasTerms) || object.terms().verified == 0) return;
-  item.deliveries = item.saved = object.terms().verified;
-  item.max_deliveries = object.terms().ended;
-}
-
-void save_count(store::Object object, const Item& item) {
-  if (!object || !object.has(store::kHasTerms)) return;
-  object.change_terms([&](store::Terms& terms) {
-    terms.verified = item.saved;
-    terms.ended = item.max_deliveries;
-  });
-}
 
 }  // namespace
 
@@ -53,6 +40,15 @@ Registry::Queue* Registry::open(std::string_view name, bool always) {
   return &queue;
 }
 
+void Registry::attach(Briefings::Flags flags, Duration longest_lease, bool upgraded) {
+  const Lock lock(mutex_);
+  briefings_.emplace(flags);
+  inherited_until_ = started_ + longest_lease;
+  for (PartitionId id = 0; id < kPartitions && !upgraded; ++id) {
+    if (unrecorded_[id]) briefings_->forget(id);
+  }
+}
+
 void Registry::observe(const wire::ItemKey& key, ItemId id, store::Object object, bool live) {
   const Lock lock(mutex_);
   Queue& queue = *open(key.queue, true);
@@ -71,8 +67,10 @@ void Registry::observe(const wire::ItemKey& key, ItemId id, store::Object object
             .led = head.self,
             .inherited = inherited,
             .closed = inherited && succession_.closed(id.partition),
+            .stalled = copies_.stalled(id.partition),
             .standby = key.standby};
-  load_count(object, item);
+  if (!briefings_)
+    has_record(object) ? load_record(object, item) : void(unrecorded_.set(id.partition));
   queue.backlog.add(id, item);
 }
 
@@ -80,7 +78,7 @@ void Registry::save(std::string_view queue, ItemId id, const store::Shard& shard
   const Lock lock(mutex_);
   const auto known = queues_.find(queue);
   if (const Item* item = known == queues_.end() ? nullptr : known->second.backlog.find(id))
-    save_count(shard.holder_of(item->slot, item->stamp), *item);
+    save_record(shard.holder_of(item->slot, item->stamp), *item);
 }
 
 Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration lease_time) {
@@ -95,9 +93,21 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   peers_.clear();
   std::copy_if(map.members.begin(), map.members.end(), std::back_inserter(peers_),
                [&](const Member& each) { return each.up && each.id != self.id; });
+  lease_time_ = lease_time;
+  succession_.note_lease_time(self.id, lease_time);
+  const Time leases_end = std::max(now + succession_.longest_lease(), inherited_until_);
   succession_.adopt(map);
+  briefings_->adopt(map, self.id);
   const std::vector<Heads::Change> changes = heads_.adopt(map, self);
-  const std::bitset<kPartitions> new_copies = follow_copies(map);
+  PartitionSet lost;
+  for (const Heads::Change& change : changes) lost[change.partition] = change.was.self;
+  // The copies must hear of that while they are still this node's to tell.
+  outbox_.give_up_if([&](const Handout& handout) {
+    return std::ranges::any_of(handout.delivery.items,
+                               [&](const wire::Delivered& item) { return lost[item.partition]; });
+  });
+  settle_handouts(now);
+  const PartitionSet new_copies = copies_.adopt(map, heads_);
   // There may be many queues and many changes, but each queue is in few partitions.
   for (auto& [name, queue] : queues_) {
     queue.matcher.set_peers(peers_);
@@ -105,7 +115,7 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
       const auto change =
           std::ranges::lower_bound(changes, partition, {}, &Heads::Change::partition);
       if (change != changes.end() && change->partition == partition)
-        follow(*change, name, queue, now);
+        follow(*change, name, queue, leases_end, now);
       if (new_copies[partition]) queue.backlog.retell(partition);
     }
     tell_copies(name, queue, now);
@@ -113,56 +123,70 @@ Heads Registry::adopt(const PartitionMap& map, const Member& self, Duration leas
   for (const Heads::Change& change : changes) {
     if (change.was.self) succession_.lose(change.partition);
     if (change.now.self) {
-      succession_.gain(map, change, now + lease_time);
+      succession_.gain(map, change, leases_end, briefings_->knows(change.partition));
     } else if (change.now.up) {
       const Duration unsure_for =
           std::max<Duration>(succession_.unsure_until(change.partition) - now, 0s);
       outbox_.add(change.now.node, {change.partition, change.now.term, unsure_for}, now);
     }
   }
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (new_copies[id] && !succession_.closed(id)) brief_copies(id);
+  }
   outbox_.keep_only(peers_);
   tend_handovers(now);
   return heads_;
 }
 
-void Registry::follow(const Heads::Change& change, std::string_view name, Queue& queue, Time now) {
-  if (change.now.self) queue.backlog.lead(change.partition);
-  if (!change.was.self) return;
-  const std::vector<wire::Passed> passed = queue.backlog.resign(change.partition, now);
-  if (change.now.up) outbox_.add(change.now.node, name, passed, now);
-  if (change.now.whole) return;
-  for (const wire::Passed& each : passed)
-    succession_.note_unpassed(change.partition, now + each.lease.time);
-}
-
-// Gives the partitions whose term or copies have changed. A copy that has joined one, or has caught
-// up, has items whose leases and counts it lacks.
-std::bitset<kPartitions> Registry::follow_copies(const PartitionMap& map) {
-  std::bitset<kPartitions> changed;
-  for (PartitionId id = 0; id < kPartitions; ++id) {
-    const Partition& partition = map.partitions[id];
-    if (!heads_.of(id).self || partition.chain.size() == 1) {
-      copies_.erase(id);
-      continue;
+void Registry::follow(const Heads::Change& change, std::string_view name, Queue& queue,
+                      Time leases_end, Time now) {
+  if (change.was.self) {
+    const std::vector<wire::Passed> passed =
+        queue.backlog.resign(change.partition, now, change.was.term);
+    if (change.now.up && !change.now.self) outbox_.add(change.now.node, name, passed, now);
+    for (const wire::Passed& each : passed) {
+      if (!change.now.whole) succession_.note_unpassed(change.partition, now + each.lease.time);
     }
-    std::pair<Term, std::vector<NodeId>> now{partition.term, {}};
-    for (const Copy& copy : std::span(partition.chain).subspan(1)) {
-      if (map.members[copy.member].up) now.second.push_back(map.members[copy.member].id);
-    }
-    changed[id] = std::exchange(copies_[id], now) != now;
   }
-  return changed;
+  if (change.now.self) {
+    queue.backlog.lead(change.partition, change.planned ? Time(0) : leases_end,
+                       !change.planned && !briefings_->knows(change.partition));
+  }
 }
 
 void Registry::tell_copies(std::string_view name, Queue& queue, Time now) {
-  for (const wire::Passed& news : queue.backlog.take_news(now)) {
-    const auto copies = copies_.find(news.lease.item.partition);
-    if (copies == copies_.end()) continue;
-    for (const NodeId to : copies->second.second) outbox_.add(to, name, {&news, 1}, now);
+  for (wire::Passed& news : queue.backlog.take_news(now)) {
+    const PartitionId partition = news.lease.item.partition;
+    news.term = heads_.of(partition).term;
+    for (const Copies::Other& copy : copies_.of(partition)) {
+      if (copy.up) outbox_.add(copy.node, name, {&news, 1}, now);
+    }
+  }
+}
+
+// Call for an open partition, once its copies have been told of all its items.
+void Registry::brief_copies(PartitionId partition) {
+  const Heads::Head& head = heads_.of(partition);
+  if (!head.whole) return;
+  briefings_->hear(partition, head.term);
+  for (const Copies::Other& copy : copies_.of(partition)) {
+    if (copy.up && copy.in_sync) outbox_.add(copy.node, wire::Briefed{partition, head.term});
+  }
+}
+
+void Registry::tend_stalls(Time now) {
+  const PartitionSet changed = copies_.note_late(outbox_.late(now));
+  if (changed.none()) return;
+  for (auto& [name, queue] : queues_) {
+    for (const PartitionId partition : queue.backlog.partitions()) {
+      if (changed[partition]) queue.backlog.set_stalled(partition, copies_.stalled(partition));
+    }
   }
 }
 
 void Registry::tend_handovers(Time now) {
+  tend_stalls(now);
+  settle_handouts(now);
   if (const std::vector<PartitionId> opened = succession_.open(now); !opened.empty()) {
     for (auto& [name, queue] : queues_) {
       for (const PartitionId partition : queue.backlog.partitions()) {
@@ -170,12 +194,17 @@ void Registry::tend_handovers(Time now) {
       }
       tell_copies(name, queue, now);
     }
+    for (const PartitionId partition : opened) brief_copies(partition);
   }
   send_letters(now);
 }
 
 void Registry::send_letters(Time now) {
-  outbox_.send_due(self_, epoch_, now, due_.messages);
+  outbox_.send_due({.node = self_.id,
+                    .incarnation = self_.incarnation,
+                    .epoch = epoch_,
+                    .lease_time = lease_time_},
+                   now, due_.messages);
   if (!due_.messages.empty()) has_due_ = true;
 }
 
@@ -202,6 +231,9 @@ uint32_t Registry::inherit(const wire::Handover& handover) {
     collect_due(name, queue, now);
   }
   for (const wire::Resigned& word : handover.resigned) succession_.hear(handover.node, word, now);
+  for (const wire::Briefed& word : handover.briefed) briefings_->hear(word.partition, word.term);
+  if (handover.lease_time > 0s)
+    succession_.note_lease_time(handover.node, std::min(handover.lease_time, wire::kMaxDuration));
   succession_.witness(handover.epoch);
   tend_handovers(now);
   return epoch_;
@@ -214,16 +246,49 @@ void Registry::on_handover_reply(uint32_t id, uint64_t epoch) {
   tend_handovers(clock_.now());
 }
 
-void Registry::send(const wire::Delivery& delivery, cluster::Waiter waiter) {
-  std::string body = wire::encode(delivery);
-  if (delivery.items.empty()) return waiter.reply(wire::Status::kOk, 0, std::move(body));
+void Registry::send(Handout handout) {
   const Lock lock(mutex_);
-  std::vector<NodeId> nodes;
-  for (const wire::Delivered& item : delivery.items) {
-    if (const auto copies = copies_.find(item.partition); copies != copies_.end())
-      nodes.insert(nodes.end(), copies->second.second.begin(), copies->second.second.end());
+  const Time now = clock_.now();
+  std::vector<NodeId>& nodes = handout.copies;
+  bool tellable = true;
+  for (const wire::Delivered& item : handout.delivery.items) {
+    tellable &= heads_.of(item.partition).self && !copies_.stalled(item.partition);
+    for (const Copies::Other& copy : copies_.of(item.partition)) {
+      if (copy.in_sync && std::ranges::count(nodes, copy.node) == 0) nodes.push_back(copy.node);
+    }
   }
-  outbox_.reply_after(nodes, std::move(waiter), std::move(body), clock_.now());
+  if (!tellable) take_back(handout, now);
+  outbox_.hold_back(std::move(handout), now);
+  settle_handouts(now);
+}
+
+void Registry::recall(Handout& handout) {
+  const Lock lock(mutex_);
+  take_back(handout, clock_.now());
+}
+
+void Registry::take_back(Handout& handout, Time now) {
+  LH_PROBE("queue.handout_recalled");
+  handout.delivery.items.clear();
+  handout.delivery.again = true;
+  handout.delivery.misinformed = std::exchange(handout.copies, {});
+  const auto known = queues_.find(handout.queue);
+  if (known == queues_.end()) return;
+  known->second.backlog.abandon(handout.claim);
+  collect_due(handout.queue, known->second, now);
+}
+
+void Registry::settle_handouts(Time now) {
+  Outbox::Settled settled = outbox_.take_settled(now);
+  for (Handout& handout : settled.unheard) take_back(handout, now);
+  for (std::vector<Handout>* list : {&settled.heard, &settled.unheard})
+    std::ranges::move(*list, std::back_inserter(due_.handouts));
+  if (!due_.handouts.empty()) has_due_ = true;
+}
+
+std::vector<std::pair<NodeId, Duration>> Registry::awaited() {
+  const Lock lock(mutex_);
+  return outbox_.awaited(clock_.now());
 }
 
 bool Registry::hold(const wire::Hold& request, Duration lease_time) {

@@ -2,10 +2,9 @@
 // store and the map, and sends nothing itself.
 #pragma once
 
-#include <bitset>
-
 #include "queue/backlog.h"
-#include "queue/heads.h"
+#include "queue/briefings.h"
+#include "queue/copies.h"
 #include "queue/matcher.h"
 #include "queue/outbox.h"
 #include "queue/quota.h"
@@ -28,6 +27,7 @@ class Registry {
   // What is left to do once the lock has been given up.
   struct Due {
     std::vector<Message> messages;
+    std::vector<Handout> handouts;
     // Each of these is with its queue.
     std::vector<std::pair<std::string, Matcher::Resumed>> takers;
     std::vector<std::pair<std::string, ItemId>> unsaved;
@@ -35,9 +35,12 @@ class Registry {
 
   explicit Registry(const Clock& clock) : clock_(clock), started_(clock.now()) {}
 
+  // Call once the store is open. An earlier process's leases last no longer than `longest_lease`.
+  // Where it was of an earlier release, their takers can no longer be heard.
+  void attach(Briefings::Flags flags, Duration longest_lease, bool upgraded);
   // An item has come into the store, or is leaving it.
   void observe(const wire::ItemKey& key, ItemId id, store::Object object, bool live);
-  // Writes the item's count of deliveries to the store.
+  // Writes the item's count of deliveries, and its claim, to the store.
   void save(std::string_view queue, ItemId id, const store::Shard& shard);
   // Gives the heads by that map.
   Heads adopt(const PartitionMap& map, const Member& self, Duration lease_time);
@@ -56,8 +59,12 @@ class Registry {
     collect_due(name, *queue, queue->used_at);
     return true;
   }
-  // Sends it once the copies know of its leases, so that they hold if this node then fails.
-  void send(const wire::Delivery& delivery, cluster::Waiter waiter);
+  // It is due once the copies know of its leases, so that they hold if this node then fails. If
+  // one is late, it is due without its items.
+  void send(Handout handout);
+  // Takes its items back, as if they had not been picked.
+  void recall(Handout& handout);
+  std::vector<std::pair<NodeId, Duration>> awaited();
   // Gives whether this node heads all of the request's items, and all that are under its claims.
   bool hold(const wire::Hold& request, Duration lease_time);
   std::optional<Due> take_due();
@@ -68,10 +75,12 @@ class Registry {
   Queue* open(std::string_view name, bool always) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void collect_due(std::string_view name, Queue& queue, Time now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void follow(const Heads::Change& change, std::string_view name, Queue& queue, Time now)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  std::bitset<kPartitions> follow_copies(const PartitionMap& map)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void take_back(Handout& handout, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void settle_handouts(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void follow(const Heads::Change& change, std::string_view name, Queue& queue, Time leases_end,
+              Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void brief_copies(PartitionId partition) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void tend_stalls(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void tell_copies(std::string_view name, Queue& queue, Time now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool make_room() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -84,8 +93,11 @@ class Registry {
   bool has_map_ ABSL_GUARDED_BY(mutex_) = false;  // Until then, items come from the segment.
   std::map<std::string, Queue, std::less<>> queues_ ABSL_GUARDED_BY(mutex_);
   Heads heads_ ABSL_GUARDED_BY(mutex_);
-  // The term and the other copies of each partition that this node heads.
-  std::map<PartitionId, std::pair<Term, std::vector<NodeId>>> copies_ ABSL_GUARDED_BY(mutex_);
+  Copies copies_ ABSL_GUARDED_BY(mutex_);
+  PartitionSet unrecorded_ ABSL_GUARDED_BY(mutex_);  // They had items with no record at the start.
+  std::optional<Briefings> briefings_ ABSL_GUARDED_BY(mutex_);
+  Time inherited_until_ ABSL_GUARDED_BY(mutex_){0};
+  Duration lease_time_ ABSL_GUARDED_BY(mutex_){0};
   Succession succession_ ABSL_GUARDED_BY(mutex_);
   Outbox outbox_ ABSL_GUARDED_BY(mutex_);
   size_t probes_ ABSL_GUARDED_BY(mutex_) = 0;

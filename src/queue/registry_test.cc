@@ -3,8 +3,6 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/test_outlet.h"
-
 namespace leasehold::queue {
 namespace {
 
@@ -19,11 +17,32 @@ class Handovers : public testing::Test {
     map_.partitions.resize(kPartitions);
     for (NodeId id = 1; id <= 4; ++id) {
       map_.members.push_back({.id = id, .incarnation = id, .up = true});
-      nodes_.emplace_back(clock_).with(
-          "q", [](Registry::Queue& queue, Time) { queue.backlog.add(kItem, {}); });
+      nodes_.emplace_back(clock_);
+      start(id - 1, {});
     }
+    map_.partitions[0].fallback.margin = 1;
     move_to(0, {0, 1, 2, 3});
     run(100ms, true);
+  }
+
+  void start(size_t node, const Item& recorded) {
+    std::destroy_at(&nodes_[node]);
+    std::construct_at(&nodes_[node], clock_);
+    nodes_[node].with("q",
+                      [&](Registry::Queue& queue, Time) { queue.backlog.add(kItem, recorded); });
+    nodes_[node].attach(flags_[node], kLeaseTime, false);
+  }
+  // Its segment has the item as free.
+  void restart(size_t node) {
+    start(node, {});
+    map_.members[node].incarnation += 10;
+    map_.members[node].changed = map_.epoch + 1;
+    map_.members[node].up = true;
+  }
+  void join(uint16_t head, uint16_t joiner, const std::vector<size_t>& told) {
+    set_chain({head, joiner}, {});
+    map_.partitions[0].chain[1].state = CopyState::kJoining;
+    for (const size_t node : told) adopt(node);
   }
 
   void set_chain(const std::vector<uint16_t>& members, const std::vector<size_t>& told) {
@@ -49,12 +68,15 @@ class Handovers : public testing::Test {
   }
   void adopt(size_t node) { nodes_[node].adopt(map_, map_.members[node], kLeaseTime); }
 
-  void run(Duration time, bool linked) {
+  // Nothing that the `silent` one sends arrives.
+  void run(Duration time, bool linked, std::optional<size_t> silent = {}) {
     for (const Time end = clock_.now() + time; clock_.now() < end; clock_.advance(20ms)) {
       for (Registry& node : nodes_) {
         node.tick();
-        for (const Message& message : node.take_due().value_or(Registry::Due{}).messages) {
-          if (linked) deliver(node, message);
+        const Registry::Due due = node.take_due().value_or(Registry::Due{});
+        for (const Handout& handout : due.handouts) handed_ = handout.delivery.items.size();
+        for (const Message& message : due.messages) {
+          if (linked && !(silent && &node == &nodes_[*silent])) deliver(node, message);
         }
       }
     }
@@ -79,10 +101,17 @@ class Handovers : public testing::Test {
     return taken;
   }
 
+  void send(size_t node) {
+    handed_.reset();
+    nodes_[node].send({"q", claim_, {.items = {{.partition = kItem.partition}}}});
+  }
+
   ManualClock clock_;
   PartitionMap map_;
   std::deque<Registry> nodes_;
+  std::array<std::array<std::atomic<uint8_t>, kPartitions>, 4> flags_{};
   uint64_t claim_ = 0;
+  std::optional<size_t> handed_;  // The items in the last reply to a take.
 };
 
 TEST_F(Handovers, ALeaseHoldsHoweverLongItTakesToPassOn) {
@@ -129,8 +158,10 @@ TEST_F(Handovers, ALeaseHoldsThroughATimeWithNoHead) {
 }
 
 TEST_F(Handovers, AHeadThatHasSkippedAMapDoesNotWaitInVainForANewCopy) {
+  set_chain({0, 1}, {0, 1, 2, 3});
+  run(100ms, true);
   map_.members[0].up = false;
-  move_to(0, {1, 2});
+  set_chain({0, 1}, {1, 2});
   move_to(1, {2});
   ++map_.epoch;
   ++map_.partitions[0].term;
@@ -151,7 +182,9 @@ TEST_F(Handovers, AHeadThatHasSkippedAMapAwaitsTheHeadInBetween) {
 }
 
 TEST_F(Handovers, AHeadThatHasSkippedAMapDoesNotWaitInVainForAHeadThatHasLeft) {
-  move_to(1, {0, 1});
+  set_chain({0, 2}, {0, 1, 2, 3});
+  run(100ms, true);
+  set_chain({1, 2}, {0, 1});
   run(100ms, true);
   set_chain({2, 1}, {0, 1, 2, 3});
   run(100ms, true);
@@ -170,19 +203,125 @@ TEST_F(Handovers, ALeaseHoldsWhenItsHeadIsMarkedDown) {
   EXPECT_TRUE(take(1));
 }
 
-TEST_F(Handovers, ATakerHearsOfItsLeaseOnlyAfterTheCopyUnlessThatIsOutOfReach) {
+TEST_F(Handovers, ATakerHearsOfItsLeaseOnlyAfterTheCopy) {
   set_chain({0, 1}, {0, 1, 2, 3});
-  for (const bool linked : {true, false}) {
+  ASSERT_TRUE(take(0));
+  send(0);
+  run(100ms, false);
+  EXPECT_EQ(handed_, std::nullopt);
+  run(200ms, true);
+  EXPECT_EQ(handed_, 1U);
+}
+
+TEST_F(Handovers, NothingIsGivenOutWhileTheCopyIsOutOfReach) {
+  set_chain({0, 1}, {0, 1, 2, 3});
+  ASSERT_TRUE(take(0));
+  send(0);
+  run(2s, false);
+  EXPECT_EQ(handed_, 0U);
+  EXPECT_FALSE(take(0));
+  EXPECT_EQ(nodes_[0].awaited(), (std::vector<std::pair<NodeId, Duration>>{{2, 2s}}));
+  run(1s, true);
+  EXPECT_TRUE(nodes_[0].awaited().empty());
+  EXPECT_TRUE(take(0));
+}
+
+TEST_F(Handovers, NothingIsGivenOutWhileACopyThatIsDownIsInTheChain) {
+  set_chain({0, 1}, {0, 1, 2, 3});
+  ASSERT_TRUE(take(0));
+  send(0);
+  map_.members[1].up = false;
+  adopt(0);
+  run(20ms, false);
+  EXPECT_EQ(handed_, 0U);
+  EXPECT_FALSE(take(0));
+  move_to(0, {0});
+  EXPECT_TRUE(take(0));
+}
+
+TEST_F(Handovers, ALeaseHoldsWhoseRenewalsTheCopyNeverHeardOf) {
+  set_chain({0, 1}, {0, 1, 2, 3});
+  ASSERT_TRUE(take(0));
+  run(100ms, true);
+  run(25s, false);
+  hold(0, kLeaseTime);
+  map_.members[0].up = false;
+  set_chain({1}, {1, 2, 3});
+  run(29s, true, 0);
+  EXPECT_FALSE(take(1));
+  run(2s, true, 0);
+  EXPECT_TRUE(take(1));
+}
+
+TEST_F(Handovers, ACopyThatWasNeverBriefedWaitsOutTheLeasesThoughItRestarts) {
+  ASSERT_TRUE(take(0));
+  join(0, 1, {0, 1, 2, 3});
+  set_chain({0, 1}, {1});
+  map_.members[0].up = false;
+  restart(1);
+  set_chain({1}, {1, 2, 3});
+  run(29s, true, 0);
+  EXPECT_FALSE(take(1));
+  run(2s, true, 0);
+  EXPECT_TRUE(take(1));
+}
+
+TEST_F(Handovers, ACopyThatWasBriefedWaitsForNothingThoughItRestarts) {
+  join(0, 1, {0, 1, 2, 3});
+  set_chain({0, 1}, {0, 1, 2, 3});
+  run(100ms, true);
+  restart(1);
+  fail_over(0, {1});
+  EXPECT_TRUE(take(1));
+}
+
+// It sees no map from when it is dropped until it is all that is left.
+TEST_F(Handovers, AnOldCopyThatStandsInForALostHeadWaitsOutTheLeases) {
+  for (const bool was_head : {false, true}) {
+    map_.members[0].up = true;
+    map_.partitions[0].fallback.margin = 1;
+    was_head ? set_chain({1, 0}, {0, 1, 2, 3}) : set_chain({0, 1}, {0, 1, 2, 3});
+    run(1min, true);
+    map_.members[1].up = false;
+    move_to(0, {0, 2, 3});
+    run(1min, true, 1);
     ASSERT_TRUE(take(0));
-    const auto answer = std::make_shared<cluster::Answer>();
-    nodes_[0].send({.items = {{.partition = kItem.partition}}}, {answer});
-    EXPECT_FALSE(answer->status);
-    run(100ms, linked);
-    EXPECT_EQ(answer->status.has_value(), linked);
-    run(400ms, linked);
-    EXPECT_EQ(answer->status, wire::Status::kOk);
-    hold(0, 0s);
+    map_.members[1].up = true;
+    map_.members[1].changed = map_.epoch + 1;
+    map_.partitions[0].fallback.margin = 0;
+    fail_over(0, {1});
+    EXPECT_FALSE(take(1));
+    run(31s, true);
+    EXPECT_TRUE(take(1));
   }
+}
+
+TEST_F(Handovers, AHeadThatWaitsLeasesOutTakesTheRenewalOfOneThatItNeverKnew) {
+  join(0, 1, {0, 1, 2, 3});
+  ASSERT_TRUE(take(0));
+  run(100ms, true);
+  set_chain({0, 1}, {1});
+  map_.members[0].up = false;
+  set_chain({1}, {1, 2, 3});
+  run(10s, true, 0);
+  ++claim_;
+  hold(1, kLeaseTime);
+  run(29s, true, 0);
+  EXPECT_FALSE(take(1));
+}
+
+TEST_F(Handovers, TheLetterOfAHeadThatWakesLateDoesNotUndoALaterLease) {
+  set_chain({0, 1, 2}, {0, 1, 2, 3});
+  run(100ms, true);
+  ASSERT_TRUE(take(0));
+  hold(0, 0s);
+  map_.members[0].up = false;
+  set_chain({1, 2}, {1, 2, 3});
+  run(100ms, true, 0);
+  ASSERT_TRUE(take(1));
+  run(2s, true);
+  fail_over(1, {2});
+  EXPECT_FALSE(take(2));
 }
 
 TEST_F(Handovers, ALostLetterHoldsUpNoLeaseForAsLongAsATakeWaits) {

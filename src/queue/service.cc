@@ -1,6 +1,7 @@
 #include "queue/service.h"
 
 #include "base/probe.h"
+#include "queue/item_record.h"
 
 namespace leasehold::queue {
 namespace {
@@ -29,6 +30,9 @@ void Service::observe(store::Options& options) {
 void Service::attach(cluster::Engine& engine) {
   engine_ = &engine;
   engine.queues = this;
+  store::Store& store = engine.replica.store();
+  registry_.attach(store.state().unbriefed, Duration(store.state().longest_span),
+                   store.follows_an_upgrade());
   if (engine.replica.alone()) adopt(lone_map(engine.replica.self()));
 }
 
@@ -68,10 +72,21 @@ bool Service::screen(const Locked& at, cluster::Upload& write) {
   return false;
 }
 
+void Service::save(Context& context, std::string_view queue, ItemId id) {
+  if (id.partition < kPartitions)
+    registry_.save(queue, id, engine_->replica.lock(context, id.partition).shard);
+}
+
+// A copy that has taken over answers a letter too, and may have given the items to another taker.
+void Service::answer(Handout& handout) {
+  if (!handout.delivery.items.empty() && !engine_->replica.serving()) registry_.recall(handout);
+  handout.waiter.reply(Status::kOk, 0, wire::encode(handout.delivery));
+}
+
 void Service::follow_up(Context& context) {
   while (std::optional<Registry::Due> due = registry_.take_due()) {
-    for (const auto& [queue, id] : due->unsaved)
-      registry_.save(queue, id, engine_->replica.lock(context, id.partition).shard);
+    for (const auto& [queue, id] : due->unsaved) save(context, queue, id);
+    for (Handout& handout : due->handouts) answer(handout);
     for (auto& [queue, taker] : due->takers) {
       taker.request.queue = queue;
       on(context, taker.request, taker.waiter);
@@ -174,7 +189,9 @@ void Service::on(Context& context, const wire::Take& request, Waiter& waiter) {
   });
   if (!known || parked) return;
   deliver(context, request, picks, delivery);
-  registry_.send(delivery, std::move(waiter));
+  Handout handout{std::string(request.queue), request.claim, std::move(delivery),
+                  std::move(waiter)};
+  handout.delivery.items.empty() ? answer(handout) : registry_.send(std::move(handout));
 }
 
 // The item's object, if a lookup of its key would be given it now.
@@ -198,6 +215,7 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
       withheld.push_back(picked.id);
       continue;
     }
+    save_record(object, picked.item);
     wire::Delivered& item = delivery.items.emplace_back(
         wire::Delivered{std::string(object.key()), at.id, picked.item.deliveries,
                         picked.item.deliveries > 1 || picked.item.inherited});
@@ -223,18 +241,25 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
   });
 }
 
-void Service::on(Context& /*context*/, const wire::Hold& request, Waiter& waiter) {
+void Service::on(Context& context, const wire::Hold& request, Waiter& waiter) {
   if (const Result<> name = wire::check_queue_name(request.queue); !name.ok())
     return waiter.reply(Status::kInvalid, 0, name.error().message);
-  if (!registry_.hold(request, lease_time())) return waiter.reply(Status::kWrongNode);
+  const bool heads_all = registry_.hold(request, lease_time());
+  for (const wire::Held& held : request.items) save(context, request.queue, held.item);
+  if (!heads_all) return waiter.reply(Status::kWrongNode);
   // The partitions may have another head by now.
   if (!engine_->replica.serving() && !request.items.empty())
     return waiter.reply(Status::kBusy, 0, kLapsed);
   waiter.reply(Status::kOk, 0, wire::encode(engine_->replica.store().options().timing.ttl));
 }
 
-void Service::on(Context& /*context*/, const wire::Handover& request, Waiter& waiter) {
-  waiter.reply(Status::kOk, registry_.inherit(request));
+// The sender counts on its leases outlasting this process.
+void Service::on(Context& context, const wire::Handover& request, Waiter& waiter) {
+  const uint32_t epoch = registry_.inherit(request);
+  for (const auto& [queue, items] : request.queues) {
+    for (const wire::Passed& passed : items) save(context, queue, passed.lease.item);
+  }
+  waiter.reply(Status::kOk, epoch);
 }
 
 void Service::on(Context& context, const wire::Finish& request, Waiter& waiter) {

@@ -26,6 +26,7 @@ class Service final : public cluster::QueueService {
              cluster::Waiter waiter) override;
   bool screen(const cluster::Locked& at, cluster::Upload& write) override;
   void shut_out(std::string_view prefix) override;
+  std::vector<std::pair<NodeId, Duration>> awaited() override { return registry_.awaited(); }
   void on_peer_reply(cluster::Context& context, const wire::Header& header,
                      const wire::Outcome& outcome) override;
 
@@ -58,6 +59,8 @@ class Service final : public cluster::QueueService {
   enum class Leave : uint8_t { kNothing, kReceipt, kWhatIsThere };
   std::optional<Leave> what_to_leave(const cluster::Locked& at, const Key& key, Item::Fate fate);
   Receipt new_receipt(Context& context);
+  void save(Context& context, std::string_view queue, ItemId id);
+  void answer(Handout& handout);
   void follow_up(Context& context);
   // Half of the skew bound covers the clocks, and the rest is left for noticing.
   Duration lease_time() const;

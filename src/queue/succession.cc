@@ -1,6 +1,7 @@
 #include "queue/succession.h"
 
 #include "control/planner.h"
+#include "control/timing.h"
 
 namespace leasehold::queue {
 namespace {
@@ -25,12 +26,25 @@ std::vector<Heads::Head> holders_of(const PartitionMap& map, PartitionId partiti
 
 void Succession::adopt(const PartitionMap& map) {
   for (auto& [partition, closed] : closed_) {
-    std::erase_if(closed.awaited, [&](const Heads::Head& each) { return !each.up_in(map); });
+    const Time unsure = unsure_until(partition);
+    const auto is_down = [&](const Heads::Head& each) { return !each.up_in(map); };
+    // Only its word would have said which leases it had renewed.
+    if (std::erase_if(closed.awaited, is_down) > 0 && closed.planned)
+      note_unpassed(partition, unsure);
     if (!control::is_large_enough_to_leave_one_out(map)) closed.epoch = 0;
   }
+  std::erase_if(lease_times_, [&](const auto& each) { return !map.find(each.first); });
 }
 
-void Succession::gain(const PartitionMap& map, const Heads::Change& change, Time leases_end) {
+Duration Succession::longest_lease() const {
+  Duration longest{0};
+  for (const auto& [node, time] : lease_times_) longest = std::max(longest, time);
+  return longest;
+}
+
+void Succession::gain(const PartitionMap& map, const Heads::Change& change, Time leases_end,
+                      bool briefed) {
+  if (!briefed && !change.planned) note_unpassed(change.partition, leases_end);
   std::vector<Heads::Head> awaited;
   if (!change.was.up || change.now.term > change.was.term + 1)
     awaited = holders_of(map, change.partition);
@@ -38,7 +52,9 @@ void Succession::gain(const PartitionMap& map, const Heads::Change& change, Time
   std::erase_if(awaited, [&](const Heads::Head& each) {
     return each.node == change.now.node || !each.up_in(map);
   });
-  closed_[change.partition] = {std::move(awaited), change.was.term, leases_end,
+  // One that is up may go by an older map until its membership lapses.
+  closed_[change.partition] = {std::move(awaited), change.planned, change.was.term,
+                               leases_end + control::kFenceWait,
                                control::is_large_enough_to_leave_one_out(map) ? map.epoch : 0};
 }
 

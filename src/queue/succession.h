@@ -1,14 +1,15 @@
 // Says when a node may deliver the items of a partition that it has taken over.
 //
-// Invariant: it delivers none while another node may, or while a lease from a node that is up is
-// unknown here.
+// Invariant: it delivers none while another node may, or while one may be out that it does not know
+// of.
 //
 // An earlier head that is up says when it has passed on all of its leases. After a time with no
 // head, or a term that this node has not seen, any holder of the partition may be that one. So
 // every node says so, at each change of head. Without their word the leases are waited out, and
 // their takers renew them here meanwhile.
 //
-// One that the map has as down has told its copies of its leases as it granted them. It may yet be
+// One that the map has as down has told its copies of its leases as it granted them. Where this
+// node may have missed that, they are waited out too. See Briefings. The old head may yet be
 // serving, if this node alone reaches etcd and the others vouch for each other. That has ended once
 // any of them has this node's map. See control/freshness.h.
 #pragma once
@@ -25,12 +26,16 @@ class Succession {
  public:
   // Call for each map, and then for each of its changes.
   void adopt(const PartitionMap& map);
-  void gain(const PartitionMap& map, const Heads::Change& change, Time leases_end);
+  void gain(const PartitionMap& map, const Heads::Change& change, Time leases_end, bool briefed);
   void lose(PartitionId partition);
   // This node could pass a lease on to no one, or only to a head that may lack its item.
   void note_unpassed(PartitionId partition, Time lease_end);
   // Until then, the partition may have leases that this node knows of only as such.
   Time unsure_until(PartitionId partition) const;
+
+  // That node's leases last so long. It may be this one.
+  void note_lease_time(NodeId node, Duration time) { lease_times_[node] = time; }
+  Duration longest_lease() const;
 
   void hear(NodeId from, const wire::Resigned& word, Time now);
   // Another node has a map of that epoch.
@@ -44,6 +49,7 @@ class Succession {
  private:
   struct Closed {
     std::vector<Heads::Head> awaited;
+    bool planned;
     Term after;  // A word of this term or an earlier one is stale.
     Time until;
     uint32_t epoch;  // That another node must have, or 0.
@@ -52,6 +58,7 @@ class Succession {
   std::map<PartitionId, Closed> closed_;
   std::map<std::pair<PartitionId, NodeId>, Term> words_;  // One may come before its map.
   std::vector<Time> unsure_until_ = std::vector<Time>(kPartitions);
+  std::map<NodeId, Duration> lease_times_;
   uint64_t witnessed_ = 0;
 };
 

@@ -31,7 +31,8 @@ struct Peer {
 
 enum class Traffic : uint8_t {
   kLive,
-  kBulk,  // Must not hold up live traffic.
+  kBulk,    // Must not hold up live traffic.
+  kUrgent,  // Need not keep its order with live traffic, and must not wait behind it.
   // The rest have no reply, and may be dropped.
   kHint,         // A reader may be waiting for it.
   kReleaseHint,  // It frees memory, so it may wait only briefly to share a packet.

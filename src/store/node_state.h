@@ -78,6 +78,7 @@ struct NodeState {
   Check has_checks;  // Its sum is 0 until all the others are right.
   // By shard, and then by partition. See replication/continuity.h.
   alignas(64) std::array<std::array<std::atomic<uint8_t>, kPartitions / kShards>, kShards> unbroken;
+  std::array<std::atomic<uint8_t>, kPartitions> unbriefed;  // See queue/briefings.h.
 };
 static_assert(sizeof(NodeState) <= segment::kStateSize);
 

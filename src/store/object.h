@@ -95,6 +95,12 @@ struct [[gnu::packed, gnu::aligned(4)]] Terms {
   // When the leases in `ended` that were never released will have expired.
   Time hold_until() const { return Time(uint64_t{hold} << 16); }
   void set_hold_until(Time time) { hold = std::max(time, Time(0)).count() >> 16; }
+  // A queue's item has no reads, and keeps this in place of those last two.
+  uint64_t claim() const { return uint64_t{hold} << 16 | unadded; }
+  void set_claim(uint64_t claim) {
+    hold = claim >> 16;
+    unadded = claim & UINT16_MAX;
+  }
 };
 static_assert(sizeof(Terms) == 28);
 inline constexpr uint32_t kMostUnadded = UINT16_MAX;

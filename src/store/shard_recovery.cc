@@ -24,7 +24,7 @@ Result<> Shard::recover(Duration longest_span, std::vector<Extent>& used) {
     // After a reboot the clock starts again, and old readings would lie far in the future.
     const Time latest = now_ + longest_span;
     object.holds_bytes() ? leases_.inherit(slot.lease, now_, latest) : leases_.reset(slot.lease);
-    if (object.has(kHasTerms) && object.terms().hold_until() > latest)
+    if (object.counted() && object.terms().hold_until() > latest)
       object.change_terms([&](Terms& terms) { terms.set_hold_until(latest); });
     const bool indexed = object.state() != State::kHidden && !object.has(kMirror);
     if (indexed && shard_of(partition_of(hash_key(object.key()))) != number_) {

@@ -71,7 +71,10 @@ struct Delivery {
   bool cold = false;     // Other nodes have not been telling this one of their items.
   bool offered = false;  // The lead is to a node that has items and no taker.
   uint64_t dropped = 0;  // By this node so far, if it is dropping more. It shows progress.
-  LH_FIELDS(m.ttl, m.items, m.leads, m.again, m.cold, m.offered, m.dropped)
+  // Items were leased and then taken back. These copies may have heard only of the first, so the
+  // taker abandons its claim there.
+  std::vector<NodeId> misinformed;
+  LH_FIELDS(m.ttl, m.items, m.leads, m.again, m.cold, m.offered, m.dropped, m.misinformed)
 };
 
 struct Held {
@@ -98,7 +101,9 @@ struct Passed {
   Held lease;  // Its claim may be 0 if no one holds it.
   uint16_t max_deliveries = 0;
   bool returned = false;  // That claim has been handed back, and `deliveries` is what came of it.
-  LH_FIELDS(m.lease, m.max_deliveries, m.returned)
+  bool lapsed = false;    // It was not renewed. One whose time has only run out on the way may be.
+  Term term = 0;          // In which the sender headed the partition.
+  LH_FIELDS(m.lease, m.max_deliveries, m.returned, m.lapsed, m.term)
 };
 
 struct PassedItems {
@@ -115,6 +120,13 @@ struct Resigned {
   LH_FIELDS(m.partition, m.term, m.unsure_for)
 };
 
+// The sender heads the partition in `term`, and has told the receiver of every lease there.
+struct Briefed {
+  PartitionId partition = 0;
+  Term term = 0;
+  LH_FIELDS(m.partition, m.term)
+};
+
 // From a head to its copies, or to the next head. The reply's version is the epoch of the
 // receiver's map.
 struct Handover {
@@ -123,10 +135,13 @@ struct Handover {
   uint64_t incarnation = 0;
   uint64_t number =
       0;  // It rises with each that this process sends. One that comes after a later one is void.
-  uint32_t epoch = 0;  // Of the sender's.
+  uint32_t epoch = 0;      // Of the sender's.
+  Duration lease_time{0};  // How long the sender's leases last.
   std::vector<PassedItems> queues;
+  // These two speak of the items in earlier letters, which the receiver has marked by now.
   std::vector<Resigned> resigned;
-  LH_FIELDS(m.node, m.incarnation, m.number, m.epoch, m.queues, m.resigned)
+  std::vector<Briefed> briefed;
+  LH_FIELDS(m.node, m.incarnation, m.number, m.epoch, m.lease_time, m.queues, m.resigned, m.briefed)
 };
 
 // Removes an item, and is retried as a write is. Only one is ever answered kOk.

@@ -426,7 +426,5 @@ def inject(bed: Testbed, kind: str, rng: random.Random, log: Lines) -> Fault:
         bed.wait_until_whole()
         fault.healed = time.time()
     finally:
-        struck = {*fault.killed, *fault.silenced}
-        fault.loses_leases = len(struck) > 1 or (bool(fault.killed) and not bed.etcd)
         log.add(asdict(fault))
     return fault

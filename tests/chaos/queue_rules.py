@@ -20,13 +20,10 @@ def _complaints_of_calls(ops: Sequence[Op], setting: Setting) -> Iterator[str]:
 
 
 def _lease_must_hold(take: Op, until: float, setting: Setting) -> bool:
-    """A fault may stop renewals. A lease that was granted before it outlasts the loss of a node."""
-    faults = [fault for fault in setting.during(take.asked, until) if not fault.harmless]
-    return not faults or (
-        until + setting.uncertainty < take.asked + setting.lease_ttl
-        and setting.calm(take.asked, take.start)
-        and len(faults) == 1
-        and not faults[0].loses_leases
+    """A fault may stop renewals, but the lease as it was granted outlasts any."""
+    return (
+        setting.calm(take.asked, until)
+        or until + setting.uncertainty < take.asked + setting.lease_ttl
     )
 
 

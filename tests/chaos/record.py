@@ -112,7 +112,6 @@ class Fault:
     lost: list[int] | None = None  # The partitions that had every copy erased. None is all of them.
     harmless: bool = False  # It may fail no request.
     loses_messages: bool = False  # Though harmless, it may lose a grant, or delay a release.
-    loses_leases: bool = False  # It may have taken every node that knew of a lease on an item.
     outages: list[Outage] | None = None  # None is one of everything, from `start` to `end`.
 
     def __post_init__(self) -> None:

@@ -23,7 +23,7 @@ def end(at, taken_at, client="a", status="ok", kind="done"):
 KILL = Fault("kill", 2, 3, 4, 5)
 LOSS = Fault("wipe-two", 2, 3, 4, 5, loss=True)
 LATER_KILL = Fault("kill", 3, 3, 4, 5)
-KILL_TWO = Fault("kill-two", 3, 3, 4, 5, loses_leases=True)
+KILL_TWO = Fault("kill-two", 3, 3, 4, 5)
 TWICE = [put(), take(2), take(4, "b", again=True)]
 RETURNED = [put(), take(2), end(3, 2, kind="hand_back")]
 
@@ -37,12 +37,12 @@ HISTORIES = [
     ([put(step=0)], [], None),
     ([put(step=0), take(2), end(3, 2)], [], "stale"),
     ([put("full"), take(2), end(3, 2)], [], "refused"),
-    ([*TWICE, end(5, 2), end(5, 4, "b", "miss")], [KILL], None),
+    ([*TWICE, end(5, 2), end(5, 4, "b", "miss")], [KILL], "two takers"),
     ([*TWICE, end(5, 2), end(5, 4, "b", "miss")], [], "two takers"),
     ([*TWICE, end(5, 2), end(5, 4, "b", "miss")], [LATER_KILL], "two takers"),
-    ([*TWICE, end(5, 2), end(5, 4, "b", "miss")], [KILL_TWO], None),
+    ([*TWICE, end(5, 2), end(5, 4, "b", "miss")], [KILL_TWO], "two takers"),
     ([put(), take(2), take(5, "b", True), end(6, 2), end(6, 5, "b", "miss")], [LATER_KILL], None),
-    ([*TWICE, end(5, 2), end(5, 4, "b")], [KILL], "more than one"),
+    ([put(), take(2), take(5, "b", True), end(6, 2), end(6, 5, "b")], [KILL], "more than one"),
     ([*TWICE, end(3, 2), end(5, 4, "b", "miss")], [KILL], "after it was done"),
     ([*RETURNED, take(4, again=True), end(5, 4)], [], None),
     ([*RETURNED, take(4), end(5, 4)], [KILL], "did not say so"),

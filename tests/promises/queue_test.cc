@@ -419,14 +419,28 @@ TEST_P(WorkQueue, OutlivesItsNodeAndOnlyOneDoneSucceeds) {
   put_all(queue(), {values.begin(), values.begin() + 10});
   std::this_thread::sleep_for(100ms);  // A restart keeps the order only to a tick of the node's.
   put_all(queue(), {values.begin() + 10, values.end()});
-  Batch before = must(queue().take(10));
+  Batch before = take_exactly(queue(), 5);
+  // This taker will lose its lease, and finish its item all the same.
+  constexpr uint64_t kClaim = 7;
+  const wire::Take take{"job/rollouts", wire::Take::Via::kSweep, 0, 1, kClaim, 1, 0, 10};
+  wire::Delivery lost;
+  ASSERT_TRUE(wire::decode(Raw(node_->address(), wire::Role::kControl).call(take).message(), lost));
   node_->kill();
   node_->restart();
-  Batch after = take_exactly(queue(), 20);
-  EXPECT_EQ(values_of(after), values);
+  Batch rest = take_exactly(queue(), 14);
+  EXPECT_EQ(values_of(rest), Texts(values.begin() + 6, values.end()));
+  EXPECT_EQ(peek({.wait = 200ms}), Texts());
+
+  const Raw raw(node_->address(), wire::Role::kControl);
+  raw.call(wire::Hold{take.queue, {}, {kClaim}});
+  Batch after = take_exactly(queue(), 1);
+  EXPECT_EQ(values_of(after), Texts{values[5]});
   EXPECT_TRUE(after.items()[0].redelivered);
-  EXPECT_EQ(finish(before), Texts(values.begin(), values.begin() + 10));
-  EXPECT_EQ(finish(after), Texts(values.begin() + 10, values.end()));
+  const wire::Finish done{0, 1, raw.welcome().ticks, 0, lost.items.at(0).key};
+  EXPECT_EQ(raw.call(done).header.status, wire::Status::kOk);
+  EXPECT_EQ(finish(after), Texts());
+  EXPECT_EQ(finish(before), Texts(values.begin(), values.begin() + 5));
+  EXPECT_EQ(finish(rest), values_of(rest));
   EXPECT_EQ(stat("payload_bytes"), 0);
 }
 

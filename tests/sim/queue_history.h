@@ -6,7 +6,6 @@
 #include <set>
 
 #include "history.h"
-#include "wire/partition_map.h"
 
 namespace leasehold::sim {
 
@@ -15,10 +14,6 @@ struct Handout {
   Time asked{0};
   Time got{0};
   Time held_until{0};  // By its taker's reckoning: to the end of its lease, or its handing back.
-  uint64_t head = 0;   // The process that gave it.
-  uint32_t epoch = 0;  // Of that one's map.
-  uint32_t epoch_when_asked = 0;
-  PartitionId partition = 0;
   bool redelivered = false;
   bool unread = false;  // The client heard of it, and its `take` did not return it.
 };
@@ -36,10 +31,7 @@ struct ItemHistory {
 
 using QueueHistory = std::map<uint64_t, ItemHistory>;
 
-// Each map, by when it came.
-using Maps = std::multimap<Time, PartitionMap>;
-
 // Call once the queue has been drained. `keys` has the counted losses.
-void check(const QueueHistory& items, const History& keys, const Maps& maps, World& world);
+void check(const QueueHistory& items, const History& keys, World& world);
 
 }  // namespace leasehold::sim

@@ -21,7 +21,6 @@ class QueueRun {
         faults_(fleet_),
         auditor_(fleet_, history_, kFirstClientHost - 1, true) {
     world.trace("{}", setting_.text());
-    note_next_map();
     for (int i = 0; users_.size() < setting_.clients; ++i)
       programs_.push_back(
           &users_.emplace_back(fleet_, history_, kFirstClientHost + i, false).program());
@@ -31,7 +30,7 @@ class QueueRun {
     auditor_.program().start_plot([this] { unfold(); });
     world_.run(done_);
     for (auto& [value, item] : history_) std::ranges::stable_sort(item.handouts, {}, &Handout::got);
-    check(history_, fleet_.history, maps_, world_);
+    check(history_, fleet_.history, world_);
     Verdict verdict{world_.violation(), world_.fingerprint(), history_.size()};
     for (const auto& [value, item] : history_)
       verdict.answered += item.put == Call::Answer::kYes ? 1 : 0;
@@ -43,13 +42,6 @@ class QueueRun {
     Setting setting(world, false);
     setting.long_keys = false;
     return setting;
-  }
-
-  void note_next_map() {
-    fleet_.at_next_edit.emplace_back([this] {
-      maps_.emplace(world_.now(), fleet_.map());
-      note_next_map();
-    });
   }
 
   void unfold() {
@@ -127,7 +119,6 @@ class QueueRun {
   Fleet fleet_;
   Faults faults_;
   QueueHistory history_;
-  Maps maps_;
   QueueUser auditor_;
   std::deque<QueueUser> users_;
   std::vector<Program*> programs_;

@@ -42,12 +42,7 @@ void QueueUser::sent(const Request& request) {
   } else if (request.header.type == wire::Finish::kType) {
     doubt_of<wire::Finish>(finishes_, request).sent();
   } else if (request.header.type == wire::Take::kType) {
-    const auto take = request.as<wire::Take>();
-    if (take.via == wire::Take::Via::kLead) LH_PROBE("sim.lead_followed");
-    for (const Machine& machine : fleet_.machines) {
-      if (machine.process && machine.process->self().incarnation == request.incarnation)
-        epochs_[take.claim] = machine.process->engine().replica.epoch();
-    }
+    if (request.as<wire::Take>().via == wire::Take::Via::kLead) LH_PROBE("sim.lead_followed");
   }
 }
 
@@ -67,10 +62,6 @@ void QueueUser::heard(const Request& request, const wire::Frame& reply) {
                           .asked = request.sent,
                           .got = world_.now(),
                           .held_until = request.sent + delivery.ttl,
-                          .head = request.incarnation,
-                          .epoch = reply.header.epoch,
-                          .epoch_when_asked = epochs_[request.as<wire::Take>().claim],
-                          .partition = each.partition,
                           .redelivered = each.redelivered,
                           .unread = true};
     delivered_.push_back(&item_under(each.key).handouts.emplace_back(handout));

@@ -36,8 +36,7 @@ class QueueUser final : private Wiretap {
   uint64_t values_ = 0;
   Writes puts_;
   Writes finishes_;
-  std::vector<Handout*> delivered_;      // To the present take.
-  std::map<uint64_t, uint32_t> epochs_;  // By claim: that of its node when the take was sent.
+  std::vector<Handout*> delivered_;  // To the present take.
 };
 
 }  // namespace leasehold::sim

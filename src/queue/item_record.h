@@ -1,0 +1,37 @@
+// What the segment keeps of an item beside its value. An item has no reads to count, so its terms
+// hold its deliveries, their limit and the claim that it is under. One that was stored by 0.2.0 may
+// have no terms.
+#pragma once
+
+#include "queue/backlog.h"
+#include "store/object.h"
+
+namespace leasehold::queue {
+
+inline bool has_record(store::Object object) { return object && object.has(store::kHasTerms); }
+
+// When its lease ends is not kept, since that may have been renewed anywhere.
+inline void load_record(store::Object object, Item& item) {
+  if (!has_record(object)) return;
+  const store::Terms& terms = object.terms();
+  if (terms.verified == 0 && terms.claim() == 0) return;
+  item.deliveries = item.saved = terms.verified;
+  item.max_deliveries = terms.ended;
+  if (terms.claim() == 0) return;
+  item.claim = terms.claim();
+  item.lease = Item::Lease::kLive;
+  item.marked = true;
+  item.counted = item.deliveries < UINT16_MAX;
+  item.deliveries += item.counted ? 1 : 0;
+}
+
+inline void save_record(store::Object object, const Item& item) {
+  if (!has_record(object)) return;
+  object.change_terms([&](store::Terms& terms) {
+    terms.verified = item.saved;
+    terms.ended = item.max_deliveries;
+    terms.set_claim(item.claimed() ? item.claim : 0);
+  });
+}
+
+}  // namespace leasehold::queue
