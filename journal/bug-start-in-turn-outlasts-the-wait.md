@@ -12,3 +12,11 @@ With no fault and no put, 13% of the objects were evicted on 60 nodes, and up to
 **Cost.** Where several nodes go down together and one never returns, its repair starts one wait after the last return. A gap of more than `--rejoin-wait` between two starts still begins a repair.
 
 **Tests.** `Planner.AClusterThatStartsOneNodeAtATimeIsAwaitedFromEachReturn` and `Planner.ANodeThatKeepsRestartingDoesNotKeepADeadOneAwaited`.
+
+## A node that was not ready until the next had started
+
+**Found by** the same tester. Eight nodes, 85% full of kept objects, were stopped in turn beside a job that overwrote some. In 8 starts of 10, a node was not ready for 30 s or more.
+
+**Cause.** Writes for the nodes that were down filled their stand-ins. A node waited for a partition with no room unless one of that partition's own holders was down.
+
+**Fix.** It does not wait for such a partition while any member is awaited. **Test.** `Safety.ANodeDoesNotWaitForRoomWhileAMemberIsAwaited`.

@@ -360,6 +360,10 @@ void Controller::stop(const std::function<void()>& done) {
   data_.serve_until(deadline_ = Time{0});
   if (registration_.lease() == 0) return done();
   if (saved_.save().ok()) presence_.progress = saved_.progress();
+  presence_.last_versions.clear();
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (const Version last = data_.last_version(id)) presence_.last_versions.push_back({id, last});
+  }
   const Transaction farewell = registration_.farewell(presence_);
   Transaction with_seat = farewell;
   editor_.resign(with_seat);

@@ -137,6 +137,9 @@ void shun_worst(Draft& draft);                  // outcasts.cc
 // For a shunned member whose process is registered.
 bool may_end_shunning(const Draft& draft, MemberIndex index);  // outcasts.cc
 
+// Whether a member that is in no chain only stood in, and its farewell shows that it took nothing.
+bool stood_in_unused(const PartitionMap& map, PartitionId id, MemberIndex member,
+                     const Presence& node);  // stand_ins.cc
 // Whether the newer layers, and any chain above them, can be merged into the oldest.
 bool can_revive_oldest_layer(const Draft& draft, const Partition& partition);  // stand_ins.cc
 void put_oldest_layer_first(Partition& partition);                             // stand_ins.cc

@@ -29,9 +29,11 @@ bool is_spent(const Entry& entry, const PartitionMap& map) {
   if (entry.lease != 0 || !wire::decode(entry.value, node)) return false;
   const auto index = map.find(node.member.id);
   if (!index || map.members[*index].incarnation != node.member.incarnation) return true;
-  return !map.members[*index].up &&
-         std::ranges::none_of(map.partitions,
-                              [&](const Partition& each) { return holds(each.chain, *index); });
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (holds(map.partitions[id].chain, *index) || stood_in_unused(map, id, *index, node))
+      return false;
+  }
+  return !map.members[*index].up;
 }
 
 }  // namespace

@@ -59,7 +59,9 @@ void Ledger::change(PartitionId id, absl::FunctionRef<void(std::vector<Copy>&)> 
 }
 
 void Ledger::append(PartitionId id, MemberIndex member, CopyState state) {
-  const bool sparse = state != CopyState::kJoining && !draft_.map.partitions[id].dormant.empty();
+  const Partition& partition = draft_.map.partitions[id];
+  const bool sparse =
+      !partition.dormant.empty() && (partition.chain.empty() || partition.chain[0].sparse);
   change(id, [&](auto& chain) {
     chain.push_back(
         {.member = member, .state = state, .since = draft_.new_term(id), .sparse = sparse});

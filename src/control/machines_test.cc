@@ -140,6 +140,18 @@ TEST_F(Safety, ANodeIsNotReadyWhileItsOldCopiesHaveNoRoom) {
   EXPECT_FALSE(is_ready(1));
 }
 
+TEST_F(Safety, ANodeDoesNotWaitForRoomWhileAMemberIsAwaited) {
+  form("XY");
+  cluster_.full = {1};
+  cluster_.restart(1);
+  cluster_.settle();
+  PartitionMap map = cluster_.map();
+  map.members.push_back({.id = 3, .host = "Z"});
+  EXPECT_GT(partitions_to_wait_for(map, *map.find(1), false), 0);
+  map.members.back().rejoin_wait = 1min;
+  EXPECT_EQ(partitions_to_wait_for(map, *map.find(1), false), 0);
+}
+
 TEST_F(Safety, ALayerWhoseHolderIsUpIsNotUnavailable) {
   form("WXYZ");
   kill({1, 2});

@@ -3,7 +3,7 @@
 // Invariant: each write acknowledged since the partition was whole is on `margin + 1` of its
 // holders, as a value, a tombstone or a checkpoint. So after the loss of one, the newest entry
 // among the rest is right. No more than `per_machine` of those are on one machine, so a machine
-// that has cost the margin that much costs it no more.
+// that has cost the margin that much costs it no more. A stand-in that took nothing costs none.
 #include "base/probe.h"
 #include "control/draft.h"
 #include "control/machines.h"
@@ -128,18 +128,24 @@ void retire_layer(Partition& partition) {
 
 void write_off(Draft& draft, MemberIndex member) {
   const auto is_member = [member](const auto& copy) { return copy.member == member; };
+  const Member& gone = draft.map.members[member];
+  const Presence* farewell = draft.running(gone.id) == nullptr ? draft.presence(gone) : nullptr;
   for (PartitionId id = 0; id < kPartitions; ++id) {
     Partition& partition = draft.map.partitions[id];
+    const bool unused = farewell != nullptr && stood_in_unused(draft.map, id, member, *farewell);
     const auto layer = std::find_if(partition.dormant.begin(), partition.dormant.end(),
                                     [member](const Layer& each) { return holds(each, member); });
     const bool in_layer = layer != partition.dormant.end();
     if (!in_layer && std::erase_if(partition.fallback.old_copies, is_member) == 0) continue;
-    const bool covered = spend_margin(draft.map, partition.fallback, draft.map.members[member]);
+    const bool covered = unused || spend_margin(draft.map, partition.fallback, gone);
     if (!in_layer) continue;
     draft.new_term(id);
     std::erase_if(*layer, is_member);
     if (!layer->empty()) continue;
-    if (covered) {
+    if (unused && !partition.fallback.covers()) {
+      partition.dormant.erase(layer);
+      if (partition.dormant.empty()) partition.fallback.merging = 0;
+    } else if (covered) {
       partition.dormant.erase(layer);
       fall_back(partition);
     } else {

@@ -51,13 +51,26 @@ class Merge : public testing::Test {
     return merged;
   }
 
-  void stop_in_turn(NodeId nodes) {
+  // Stops the nodes in turn, and loses the last two. Their farewells list `written`.
+  void lose_the_last_two(const std::vector<PartitionVersion>& written) {
+    stop_in_turn(5, 3);
+    for (const NodeId id : {4, 5}) {
+      cluster_.node(id).stopped = true;
+      cluster_.node(id).last_versions = written;
+      cluster_.deaf.insert(id);
+      cluster_.settle();
+    }
+    for (const NodeId id : {1, 2, 3}) cluster_.restart(id);
+    forget({4, 5});
+  }
+
+  void stop_in_turn(NodeId nodes, NodeId last = UINT64_MAX) {
     cluster_ = IdealCluster(2);
     cluster_.rejoin_wait = 1h;
     for (NodeId id = 1; id <= nodes; ++id) cluster_.add();
     cluster_.settle();
     before_ = cluster_.map();
-    for (NodeId id = 1; id <= nodes; ++id) kill({id});
+    for (NodeId id = 1; id <= std::min(nodes, last); ++id) kill({id});
   }
 
   // Settles, and counts the times that a partition's older data goes to a member that did not have
@@ -185,6 +198,19 @@ TEST_F(Merge, ServesNothingThatItBringsOnceTheNewestLayerIsLost) {
     if (!merges_into_oldest(was)) continue;
     ASSERT_GT(cluster_.map().partitions[id].fallback.merging, was.term) << id;
   }
+}
+
+TEST_F(Merge, TheLossOfStandInsCostsOnlyThePartitionsThatTheyTookAWriteFor) {
+  std::vector<PartitionVersion> written;
+  for (PartitionId id = 0; id < kPartitions; id += 2) written.push_back({id, 1});
+  lose_the_last_two(written);
+  size_t lost = written.size();
+  for (PartitionId id = 1; id < kPartitions; id += 2) {
+    const std::vector<Copy>& chain = before_.partitions[id].chain;
+    lost += holds(chain, *before_.find(4)) && holds(chain, *before_.find(5)) ? 1 : 0;
+  }
+  EXPECT_EQ(cluster_.map().lost_partitions, lost);
+  EXPECT_TRUE(is_whole(cluster_.map()));
 }
 
 TEST_F(Merge, NeedsOnlyOneHolderOfALayerThatCameBeforeAllTheRest) {

@@ -75,5 +75,23 @@ TEST_F(ControllerTest, TheLastNodesPutNoMapBackOverTheWritesOfThoseThatReturned)
   EXPECT_EQ(lost(), 0);
 }
 
+TEST_F(ControllerTest, TheLastTwoToStopTakeOnlyWhatTheyHeldWithThem) {
+  SimCluster& sim = form(5, 2, 1, 1h);
+  const PartitionMap before = sim.stored_map();
+  stop_the_first(sim, 5);
+  for (const size_t node : {3, 4}) sim.wipe(node);
+  for (size_t node = 0; node < 5; ++node) sim.start(node);
+  EXPECT_TRUE(heals());
+  // The simulation writes to the first partitions only.
+  constexpr PartitionId kWritten = 24;
+  const auto on_last_two = [&](const Copy& copy) {
+    return before.members[copy.member].address >= "3";
+  };
+  const auto only_there = std::count_if(
+      before.partitions.begin() + kWritten, before.partitions.end(),
+      [&](const Partition& each) { return std::ranges::all_of(each.chain, on_last_two); });
+  EXPECT_EQ(lost(), kWritten + only_there);
+}
+
 }  // namespace
 }  // namespace leasehold::control

@@ -28,13 +28,14 @@ bool is_under_repair(const PartitionMap& map, const Partition& partition, bool c
   return partition.dormant.empty() || !partition.fallback.unchecked(joiner->member);
 }
 
-// Room may come only once a holder that is down has taken its share back.
+// Room may come only once a holder that is down has taken its share back, or one that is awaited
+// has relieved its stand-ins.
 bool can_bring_copy_back(const PartitionMap& map, const Partition& partition, MemberIndex member) {
   const bool has_copy = partition.fallback.find(member) != nullptr ||
                         (!partition.dormant.empty() && holds(partition, member));
   if (!has_copy || !partition.no_room) return has_copy;
   for (size_t i = 0; i < map.members.size(); ++i) {
-    if (!map.members[i].up && has_data(partition, i)) return false;
+    if (map.members[i].awaited() || (!map.members[i].up && has_data(partition, i))) return false;
   }
   return true;
 }

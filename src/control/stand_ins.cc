@@ -84,6 +84,19 @@ std::vector<size_t> count_turning(const PartitionMap& map) {
 
 }  // namespace
 
+bool stood_in_unused(const PartitionMap& map, PartitionId id, MemberIndex member,
+                     const Presence& node) {
+  const Partition& partition = map.partitions[id];
+  const auto is_sparse = [&](const Layer& layer) {
+    return holds(layer, member) && layer[0].sparse;
+  };
+  const OldCopy* old = partition.fallback.find(member);
+  const bool stood_in =
+      old != nullptr ? !old->has_claim() : std::ranges::any_of(partition.dormant, is_sparse);
+  return stood_in && node.stopped &&
+         !std::ranges::binary_search(node.last_versions, id, {}, &PartitionVersion::partition);
+}
+
 bool can_revive_oldest_layer(const Draft& draft, const Partition& partition) {
   return partition.fallback.merging == 0 && partition.fallback.layered_in != 0 &&
          layers_are_back(draft, partition);

@@ -93,6 +93,22 @@ std::map<NodeId, Term> holders_of(const PartitionMap& map, PartitionId id) {
   return holders;
 }
 
+// One that only stood in may have left word that it took nothing, which no map shows.
+bool is_a_stand_in_that_has_gone(const PartitionMap& from, const PartitionMap& to, PartitionId id,
+                                 NodeId holder) {
+  if (to.find(holder)) return false;
+  const Partition& partition = from.partitions[id];
+  const auto index = *from.find(holder);
+  const auto stands_in = [&](const Copy& copy) {
+    return copy.member == index && (copy.sparse || is_joining(copy));
+  };
+  const OldCopy* old = partition.fallback.find(index);
+  return (old != nullptr && !old->has_claim()) || std::ranges::any_of(partition.chain, stands_in) ||
+         std::ranges::any_of(partition.dormant, [&](const Layer& layer) {
+           return std::ranges::any_of(layer, stands_in);
+         });
+}
+
 // A holder may lose its data only to the margin, or once enough others have all that it has.
 bool erases_too_soon(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
   const Partition& partition = to.partitions[id];
@@ -111,7 +127,7 @@ bool erases_too_soon(const PartitionMap& from, const PartitionMap& to, Partition
       return same_machine(lost, from.members[index]);
     };
     const bool lost = !to.find(holder) && std::ranges::any_of(partition.fallback.lost, had_it);
-    erased += kept || left || lost ? 0 : 1;
+    erased += kept || left || lost || is_a_stand_in_that_has_gone(from, to, id, holder) ? 0 : 1;
   }
   return erased > std::max(0, old.fallback.margin - partition.fallback.margin);
 }
@@ -157,7 +173,8 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
       partition.fallback.margin < old.fallback.margin ||
       std::ranges::any_of(from.members, [&](const Member& member) {
         const auto had_it = [&](const Machine& lost) { return same_machine(lost, member); };
-        return !to.find(member.id) && std::ranges::any_of(old.fallback.lost, had_it);
+        return (!to.find(member.id) && std::ranges::any_of(old.fallback.lost, had_it)) ||
+               is_a_stand_in_that_has_gone(from, to, id, member.id);
       });
   if (fell_back && fault_in_arrivals(as_layers(from, id), after, partition.term) == nullptr)
     return nullptr;
