@@ -13,3 +13,7 @@ So an emptied etcd is not refilled by those few alone, since the others may have
 
 **What no fix can end.** If at least half of the holders were killed, the rest still wait for one of those, for `forget`, or for 5.5 minutes. They cannot tell that from a cut behind which that half goes on.
 A refused connection is no proof, since a firewall refuses too.
+
+**Nor can a fix keep the last few serving without etcd, and keep this one.** Let two of three nodes be down, and the third lose etcd. It cannot tell an outage from a cut behind which the two have started again.
+If it serves and they take writes at once, it gives old values. So either it stops, or they wait 5.5 minutes, which is the bug above. The first needs two faults, and ends when etcd is back.
+`src/control/outsiders_test.cc` checks which side serves.

@@ -25,3 +25,6 @@ would then bring back an old copy's value.
 **Still open** where the old and new kept objects of a partition fit on no node: `cluster/merge_that_fits_on_no_node_never_ends` is expected to fail. A merge now gets
 [a share of the room that readers free](bug-repair-starved-by-writers.md), which does not help there. Nothing else was tried. The head would have to keep, for each value that it has no room for,
 a note of its version and its holder, and send readers there. Reads, read counts and the loss of that holder would all have to know of such notes.
+
+No placement can end that case. A copy of a partition lies on one node, and there its kept values take 19 MiB on nodes of 16 MiB. The newer puts could not have been refused either, since nobody who is up
+knows the size of the older ones, and the design has such a partition take puts. So only a partition that spans nodes would do, and that was not attempted.
