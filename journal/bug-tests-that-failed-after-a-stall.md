@@ -13,7 +13,7 @@ In each of these the system was right, and the test had assumed more than is pro
 | `QueueAcrossNodes.BringsTakersAndItems…` | A done that overtakes the writer's confirmation leaves a receipt, and so does a put that takes 0.2 s | It waits for the confirmation, and allows receipts only after a call that took so long |
 | `Streams.OnlyALargeReadOpens…` | A read that is held up for 0.2 s opens a connection to ask for the map | It counts those for fetches |
 | `LargePuts.KeepTheirPlaceOnAFullCopy…` | Its rival's room lapsed in a stall of 0.5 s | The timeout and the wait are both four times as long |
-| `HostAgent.ReleasesGrantsThatComeAfter…` | The node that it stopped had been asked only because another was slow | It begins again until a grant has come late |
+| `HostAgent.ReleasesGrantsThatComeAfter…` | When another node was slow, the one that it stopped was not asked, or was asked directly | It begins again until a grant has come late through the agent |
 | `SlowCopy.IsPassedOver…`, `Overload.ABusyCopyKeeps…` | They took all connections less the peers' for the client's, and a peer's closed between the two listings | They list their own |
 | `Restart.OfOneNodeAndThenTheLossOfAnother…` | The repair that it must interrupt took 2 s, and a start may too | It takes 8 s |
 | `Restart.APrefixIsRemovedFromEveryPartition…` | A new client had 1 s for 4,096 partitions | It has 5 s. The one that does not answer takes a minute |

@@ -18,4 +18,4 @@ Model testers and fixers noted these while 0.3.0 was made. None is confirmed.
 | TransferQueue | A put that raised `Unavailable` might land on a reused index, if a proxy holds it |
 | Drains | The repeated order could override a quick `--undo` |
 | TransferQueue | A save may hold half of an overwrite that also adds a field |
-| Tests | At a load of 187, six tests of `across_nodes` failed once. Starvation is the guess |
+| Repair | Among nodes that are over 90% full of kept objects, a second node that is out for seconds during a repair left 287 partitions with no room. Seen once, on starved cores |

@@ -170,11 +170,19 @@ TEST_F(HostAgent, ReleasesGrantsThatComeAfterTheirClientHasGone) {
     const std::vector<uint64_t> granted = grants();
     std::ranges::transform(granted, gained, gained.begin(), std::minus());
     const size_t asked = std::ranges::max_element(gained) - gained.begin();
-    {
-      const Swamped swamped(*nodes_[asked]);
-      lease_all();
-      client.reset();
+    const auto sent_directly = [&] { return bytes_sent_to(nodes_[asked]->address(), getpid()); };
+    const auto sent = sent_directly();
+    std::optional<Swamped> swamped(*nodes_[asked]);
+    lease_all();
+    // If another node was slow too, its keys came here by a way that the agent knows nothing of.
+    if (sent_directly() != sent) {
+      swamped.reset();
+      must(client->stats());
+      EXPECT_TRUE(eventually([&] { return total("leased_bytes") == 0; }));
+      return false;
     }
+    client.reset();
+    swamped.reset();
     const Time end = boot_time() + 2s;
     eventually([&] { return stat(asked, "grants") > granted[asked] || boot_time() > end; });
     return stat(asked, "grants") > granted[asked];
