@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "control/pings.h"
+#include "control/planner.h"
 
 namespace leasehold::control {
 
@@ -16,7 +17,11 @@ Result<> Succession::tick() {
   if (predecessor == members.end() || !asking_.start(context_.now())) return health_;
   ping(context_, context_.self, [this, member = *predecessor](const Pong& pong) {
     has_address_ = pong.kind == Pong::Kind::kRunning;
-    if (!has_address_) ask(member);
+    if (has_address_) return;
+    // Until it is admitted, its own entry stands for any process with its id, and so for this one.
+    if (member.id == context_.self.id && is_candidate(member))
+      return asking_.finish(context_.now() + kPingPeriod);
+    ask(member);
   });
   return health_;
 }
