@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/units.h"
+#include "gil.h"
 
 namespace leasehold::python {
 namespace {
@@ -36,10 +37,21 @@ class Overwritten {
   std::map<const std::byte*, const std::byte*> end_by_start_;
 };
 
+nb::object current_task() {
+  const nb::module_ asyncio = nb::module_::import_("asyncio");
+  const nb::object loop = call_back(asyncio.attr("_get_running_loop"));
+  return loop.is_none() ? loop : call_back(asyncio.attr("current_task"));
+}
+
 }  // namespace
 
 void CallScope::begin_call(LookedUp looked_up) {
-  if (!told_of_it_) raise_if_cancelled();
+  if (!is_cleaning_up()) raise_if_cancelled();
+  count_before(looked_up);
+}
+
+void CallScope::count_before(LookedUp looked_up) {
+  if (outer_) outer().count_before(looked_up);
   if (held_.empty()) return;
   if (!looked_up) return take_reads().count();
   if (looked_up->empty()) return;
@@ -49,7 +61,8 @@ void CallScope::begin_call(LookedUp looked_up) {
 }
 
 bool CallScope::make_room() {
-  if (held_.empty()) return false;
+  const bool outer_had_any = outer_ && outer().make_room();
+  if (held_.empty()) return outer_had_any;
   take_reads().count();
   return true;
 }
@@ -131,8 +144,20 @@ HeldReads CallScope::take_reads() {
   return all;
 }
 
+void CallScope::begin_under(CallScope& outer) {
+  outer.adopt(as_inner_call_, [this] { cancel(); });
+  outer_ = nb::find(outer);
+}
+
+// A task cannot know that another has been told. What comes after its event loop can.
+bool CallScope::is_cleaning_up() const {
+  if (told_.empty()) return false;
+  const nb::object task = current_task();
+  return task.is_none() || told_.contains(task) || told_.contains(nb::none());
+}
+
 void CallScope::adopt(InnerCall& call, std::function<void()> stop) {
-  if (told_of_it_) return;
+  if (is_cleaning_up()) return;
   raise_if_cancelled();
   call.join(inner_calls_, std::move(stop));
 }
@@ -145,7 +170,7 @@ void CallScope::cancel() {
 
 void CallScope::raise_if_cancelled() {
   if (!cancelled_) return;
-  told_of_it_ = true;
+  told_.add(current_task());
   raise_cancelled();
 }
 

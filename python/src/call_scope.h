@@ -29,8 +29,8 @@ class CallScope {
   CallScope& operator=(const CallScope&) = delete;
 
   // A call that looks keys up counts their earlier reads, and the oldest of too many. It spares
-  // those whose values the function still has. The first call after a cancellation raises, and
-  // later ones may clean up.
+  // those whose values the function still has. The first call of each task after a cancellation
+  // raises, and later ones may clean up.
   void begin_call(LookedUp looked_up);
   // For a put that has been refused. Counts all, and says whether there were any.
   bool make_room();
@@ -44,16 +44,24 @@ class CallScope {
   void end_watch() { watched_ = false; }
   void stop_sparing();
 
+  // It runs for a function under `outer`, which holds the reads that were made before it.
+  void begin_under(CallScope& outer);
   // Has cancel() run `stop`, unless the call cleans up after a cancellation.
   void adopt(InnerCall& call, std::function<void()> stop);
   InnerCall& as_inner_call() { return as_inner_call_; }
 
+  // The function has ended. A task's traceback may hold this scope, in a cycle that Python misses.
+  void forget_tasks() { told_.clear(); }
+
   void cancel();  // Gives the reads back.
   void raise_if_cancelled();
   // For a call that is beginning. It is null for one that cleans up after a cancellation.
-  const rpc::Cancelled* cancellation() const { return told_of_it_ ? nullptr : &cancelled_; }
+  const rpc::Cancelled* cancellation() const { return is_cleaning_up() ? nullptr : &cancelled_; }
 
  private:
+  bool is_cleaning_up() const;
+  void count_before(LookedUp looked_up);
+  CallScope& outer() const { return *nanobind::inst_ptr<CallScope>(outer_); }
   void count_reads_of(Keys keys);
   void count_oldest();
   void count_if(absl::FunctionRef<bool(const HeldReads&)> is_due);
@@ -68,7 +76,8 @@ class CallScope {
   bool spares_ = false;
   bool watched_ = false;
   rpc::Cancelled cancelled_{false};
-  bool told_of_it_ = false;
+  nanobind::set told_;  // The asyncio tasks that have heard of it. None stands for the thread.
+  nanobind::object outer_;
   std::shared_ptr<InnerCall::Group> inner_calls_ = std::make_shared<InnerCall::Group>();
   InnerCall as_inner_call_;
 };

@@ -23,6 +23,7 @@ nb::object run_in(CallScope& scope, nb::handle function) {
   const absl::Cleanup leave = [outer = std::exchange(worker_scope, &scope)] {
     worker_scope = outer;
   };
+  const absl::Cleanup forget = [&] { scope.forget_tasks(); };
   return call_back(function);
 }
 
@@ -103,7 +104,7 @@ void bind_hand_over(nb::module_& module) {
       .def(nb::init<nb::object>())
       .def("begin",
            [](CallScope& self) {
-             stop_with_outer_call(self.as_inner_call(), [&self] { self.cancel(); });
+             if (worker_scope != nullptr) self.begin_under(*worker_scope);
            })
       .def("run", run_in)
       .def("progress", &CallScope::progress)

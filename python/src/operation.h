@@ -93,6 +93,19 @@ nb::object finish(std::optional<Op>& op) {
   return result;
 }
 
+// The reads that this thread holds for aio.call may be what has kept a put out.
+template <typename Op>
+void try_again_in_own_room(const PyClient& self, Op& op) {
+  if constexpr (requires { op.was_refused(); }) {
+    if (!op.was_refused() || !make_room()) return;
+    const Cancellable cancellable;
+    self.run([&](const Client& client) {
+      op.put_again(client);
+      return true;
+    });
+  }
+}
+
 template <typename Op, typename... Args>
 nb::object call(const PyClient& self, Args... arguments) {
   std::optional<Op> op(std::in_place, arguments...);
@@ -102,25 +115,24 @@ nb::object call(const PyClient& self, Args... arguments) {
     return true;
   };
   self.run(run, looked_up_by(*op));
-  if constexpr (requires { op->was_refused(); }) {
-    const auto put_again = [&](const Client& client) {
-      op->put_again(client);
-      return true;
-    };
-    if (op->was_refused() && make_room()) self.run(put_again);
-  }
+  try_again_in_own_room(self, *op);
   return finish(op);
 }
 
 template <typename Op, typename... Args>
 std::unique_ptr<PendingCall> prepare(PyClient& self, Args... arguments) {
   struct Steps final : PendingCall::Steps {
-    explicit Steps(Args... arguments) : op(std::in_place, arguments...) {}
+    explicit Steps(PyClient& self, Args... arguments)
+        : owner(nb::find(self)), op(std::in_place, arguments...) {}
     void run(const Client& client, WithGil with_gil) override { op->run(client, with_gil); }
-    nb::object finish() override { return python::finish(op); }
+    nb::object finish() override {
+      try_again_in_own_room(*nb::inst_ptr<PyClient>(owner), *op);
+      return python::finish(op);
+    }
+    nb::object owner;
     std::optional<Op> op;
   };
-  auto steps = std::make_unique<Steps>(arguments...);
+  auto steps = std::make_unique<Steps>(self, arguments...);
   begin_call(looked_up_by(*steps->op));
   return std::make_unique<PendingCall>(self.engine(), std::move(steps));
 }
