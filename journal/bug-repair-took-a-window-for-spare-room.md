@@ -13,3 +13,8 @@ The window frees nothing until a put succeeds.
 **Tests.** `RepairRooms.OnlyLaterObjectsThatGoByThemselvesAreSpareRoom`, which had asserted that an hour's `ttl` counts. The tester's program on real nodes then made 2,700 to 3,400 steps in 6 s, where it had made under 10. It judges a rate, and so is not among the cases.
 
 **Cost.** `keep` objects with a longer `ttl` now stop repair at 90% of a node, as those with none do. A window whose `ttl` is under a minute can still be slowed to the pace of that `ttl`.
+
+**Still open.** Another model tester made the window a queue: take an episode, put its next turn, and then say `done`. Those items count as spare, and the job stops in the same way, in 3 of 3 runs:
+`cluster/repair_stops_a_job_whose_episodes_wait_in_a_queue`. So judging by kind has failed for this input, and a node cannot see that an item's `done` waits for a put.
+To count no items would bring back the repair that never ends on a queue's backlog. To stop once a wait ends in `Full` is too late, since a copy that has been made is not given up.
+It needs copies that do not fit at all: 84% on four nodes here, and over 98% on sixty.

@@ -13,3 +13,7 @@ for puts that have such a key. The key has a `ttl`, so a writer that dies no lon
 **Tests.** `transfer_queue/overwrite_that_raised_fails_every_later_save` and `transfer_queue/refused_puts_leave_kept_keys_for_ever`.
 
 **Cost.** One more put and one remove for each call that puts several fields, whatever its number of samples.
+
+**A bug of the fix, which is open.** Another model tester found that the announcement is a new key, so an overwrite of several fields is `Full` where kept objects fill the table:
+`transfer_queue/overwrite_is_full_when_the_table_is`. To go on without it would let a save keep half of that put, unnoticed. The refusal was kept: it is clear, it stores nothing,
+and such a job can put no new sample either.

@@ -48,6 +48,8 @@ OPEN = {
     "store/flipped_link_crashes_the_node",
     "store/readers_of_old_versions_stop_overwrites_in_a_full_table",
     "store/release_after_a_restart_frees_nothing",
+    "transfer_queue/load_refused_for_its_owner_key_stops_the_job",
+    "transfer_queue/overwrite_is_full_when_the_table_is",
     "weights/survivor_that_never_published_joins_next",
 }
 
@@ -56,7 +58,9 @@ OPEN_AND_RACING = {
     "clients/batch_of_over_8192_misses_a_brief_key",
     "clients/late_silence_runs_over_the_timeout",
     "clients/put_that_timed_out_between_copies_is_stored",
+    "cluster/repair_stops_a_job_whose_episodes_wait_in_a_queue",
     "cluster/restart_of_full_tables_evicts",
     "etcd/etcd_lost_in_a_handover_stalls_puts",
     "queue/takes_pass_over_older_items_in_a_large_cluster",
+    "transfer_queue/put_across_a_load_spoils_a_restored_sample",
 }
