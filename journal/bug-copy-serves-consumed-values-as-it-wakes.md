@@ -16,4 +16,6 @@ the other copies in sync. It serves the object once each has said that it keeps 
 **Wrong guesses.** Three versions of the case passed on the old code. A lookup that is sent during the pause moves to the other copy after 10 ms, and a copy
 that is told of that miss asks anyway. Only a lookup that comes just as the node wakes shows the bug.
 
-**What remains.** A pause of under 0.1 s is not noticed, so a read may be seen that much late.
+**What remains.** A pause of under 0.1 s is not noticed, so a read may be seen that much late. Nor is a delay on the link between the copies.
+`reads/copy_serves_consumed_objects_after_a_very_short_pause` shows it, and is expected to fail. No threshold closes this, since a copy cannot know of word that is still on its way.
+It would take a question to the other copies before every read of a `reads` object, which has not been tried.

@@ -11,7 +11,9 @@ copy that was revived from its segment asks the old copies before it serves a `r
 
 **Tests.** `ReadCounts.TheNextProcessTellsOfALastReadThatNoCopyHadHeardOf` and `reads/two_crashes_revive_consumed_objects`.
 
-**Cost.** Those objects are `Unavailable` while such an old copy is down, for up to its `--rejoin-wait`. A consumed object takes two entries of the write log, where it took one.
+**Cost.** Those objects are `Unavailable` while such an old copy is down, for up to its `--rejoin-wait`. `reads/unread_objects_wait_for_every_crashed_copy` shows it, and is expected to fail.
+While a copy serves reads without first telling the others, the one that is back cannot tell an unread object from one that was consumed at the other. So it must wait, or risk a second delivery.
+A consumed object takes two entries of the write log, where it took one.
 
 **A regression of this fix.** After an upgrade with one node still down, `reads` objects waited for a copy whose log, being an earlier release's, could not have answered.
 `test_a_cluster_that_was_killed_under_load_keeps_what_it_acknowledged` showed it. The first process after an upgrade now asks nobody. So it misses a last read that the other copy
