@@ -3,7 +3,6 @@ consumer reads and releases them. Nothing outside can hear of that, so another c
 from their other copy. --control leaves out the cut.
 """
 
-import os
 import sys
 import time
 
@@ -15,11 +14,21 @@ def keys_of(tag):
     return [f"rollout/{tag}/{i}" for i in range(200)]
 
 
-def consumer(addresses, tag):
-    os.environ["LEASEHOLD_HOST"] = "h0"
-    client = leasehold.Client(addresses)
+def leases_from(address, tag):
+    """A new client and its leases, if it chose that copy. A local socket would pass the cut."""
+    client = leasehold.Client(address, transport="tcp")
     leases = client.lease_many(keys_of(tag))
-    rig.say("ready", *{lease.node for lease in leases})
+    if all(lease.node == address for lease in leases):
+        return client, leases
+    for lease in leases:
+        lease.release_unread()
+    client.close()
+    return None
+
+
+def consumer(address, tag):
+    client, leases = rig.until(lambda: leases_from(address, tag), 30, "leases from its own node")
+    rig.say("ready")
     sys.stdin.readline()
     read = sum(lease.read() == b"rollout" for lease in leases)
     client.release_many(leases)
@@ -31,16 +40,16 @@ def main():
     cluster = rig.Cluster(4, 16, each=lambda i: {"group": 7000 + i}, **rig.FEW_THREADS)
     port, tag = cluster.nodes[0].port, cluster.tags()(0, 1)
     cluster.c.put_many(dict.fromkeys(keys_of(tag), b"rollout"), reads=1)
-    first = rig.role("consumer", cluster.addresses, tag, group=7000)
-    if rig.ready(first) != cluster.nodes[0].address:
-        rig.missed_moment("a slow lookup turned to the other machine")
+    first = rig.role("consumer", cluster.nodes[0].address, tag, group=7000)
+    rig.ready(first)
     second = cluster.client_on(1, transport="tcp", timeout=20)
     if not rig.CONTROL:
+        # A closed socket still sends what it holds, and has no group. So the policy is to drop.
         rig.nft(
-            f"""table ip cut {{ chain out {{ type filter hook output priority 0;
+            f"""table ip cut {{ chain out {{ type filter hook output priority 0; policy drop;
             tcp sport {port} accept
-            meta skgid 7000 tcp dport != {port} drop
-            meta skgid != 7000 tcp dport {port} drop
+            meta skgid 7000 tcp dport {port} accept
+            meta skgid != 7000 tcp dport != {port} accept
             }}; }}"""
         )
     rig.tell(first)
