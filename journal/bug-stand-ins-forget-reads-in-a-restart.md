@@ -12,6 +12,10 @@
 
 **Cost.** A slot for each such read, until the partition is whole. A node that starts with tombstones reads its slots once more.
 
-**Not covered.** The word stays in memory alone for a key of over 970 bytes, or once tombstones take half of their room.
+**Long keys.** A note was at first no longer than a client's key, so reads of keys of over 970 bytes had none. A note is never sent, so it may be longer. It is padded if it would have
+a page's size, and no range tombstone covers it, since that would send a remove of its key down the chain. The test is `LongestKeys`.
+
+**Open.** The word stays in memory alone once tombstones take half of their room: `reads/stand_ins_short_of_room_forget_reads`. A drafted patch dropped that bound, and was not kept.
+Notes go only when the partition is whole, so they could take the slots that its restore needs, and it would never end. A fix needs notes that take no slots, or that make way for a restore.
 
 **Not chosen.** The client could report again until a complete copy had heard. That needs it to stay, and to be quicker than the next consumer.

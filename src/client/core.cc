@@ -64,6 +64,15 @@ void Core::tell_other_copies(const ReadLog::Object& object, Version version, wir
   }
 }
 
+bool Core::is_alone(const Endpoint& granter, uint64_t hash) const {
+  const std::shared_ptr<const Routes> routes = router.current();
+  if (!routes || routes->map.copies < 2) return false;
+  return std::ranges::none_of(
+      routes->partition(routes->map.partition_of(hash)).chain, [&](const Copy& copy) {
+        return routes->endpoints[copy.member] != &granter && routes->map.members[copy.member].up;
+      });
+}
+
 void Core::send_releases(std::span<Endpoint* const> granters) {
   absl::InlinedVector<Endpoint*, 8> endpoints(granters.begin(), granters.end());
   if (has_told_.load(std::memory_order_relaxed)) {

@@ -30,6 +30,8 @@ class Core {
   // That leaves with the next releases.
   void tell_other_copies(const ReadLog::Object& object, Version version, wire::Reading read,
                          const Endpoint& granter);
+  // Whether the cluster keeps other copies, and has none of that key's up, nor a stand-in.
+  bool is_alone(const Endpoint& granter, uint64_t hash) const;
 
   // Leases of `reads=` objects that have been read in full. Releasing one by its token is a read.
   void note_verified(Holding& holding, bool verified);

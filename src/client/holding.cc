@@ -252,7 +252,9 @@ wire::Release Holding::log_read(const wire::Release& release) {
   // In this order, so that a later process's word is not taken for the granter's.
   const Time confirmed_to = endpoint.releases.confirmed_to();
   const bool is_same = endpoint.incarnation() == incarnation;
-  core.read_log.note_read(logged_, {endpoint.id(), incarnation, is_same ? confirmed_to : Time(0)},
+  core.read_log.note_read(logged_,
+                          {endpoint.id(), incarnation, is_same ? confirmed_to : Time(0),
+                           core.is_alone(endpoint, logged_->hash)},
                           release.reading(), boot_time());
   return release;
 }

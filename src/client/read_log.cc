@@ -43,7 +43,8 @@ void ReadLog::note(const Entry& entry, const Granter& granter, wire::Reading nam
   if (leave_no_reads(*entry)) wire::add_reading(entry->leases.reads, {0, 1, true});
   entry->leases.node = granter.node;
   noted_at_ = entry->read_at = now;
-  auto& last = by_node_[granter.incarnation];
+  auto& [last, could_tell_from] = by_node_[granter.incarnation];
+  could_tell_from = granter.is_alone ? kNever : std::min(could_tell_from, now);
   const bool is_listed =
       std::exchange(entry->listed_by, granter.incarnation) == granter.incarnation &&
       !last.empty() && last.front().first <= entry->listed_at &&
@@ -53,8 +54,8 @@ void ReadLog::note(const Entry& entry, const Granter& granter, wire::Reading nam
   last.emplace_back(now, entry);
   for (; last.size() > 1; last.pop_front()) {
     const auto& [listed_at, oldest] = last.front();
-    const Duration outlived =
-        granter.confirmed_to - std::min(oldest->read_at, listed_at + kListAgainAfter);
+    const Time read_at = std::min(oldest->read_at, listed_at + kListAgainAfter);
+    const Duration outlived = granter.confirmed_to - std::max(read_at, could_tell_from);
     if (outlived <= (last.size() > kManyForANode ? kRememberManyFor : kRememberFor) &&
         last.size() <= kMostForANode)
       break;
@@ -114,7 +115,7 @@ std::vector<ReadLog::Entry> ReadLog::take_last_of(absl::FunctionRef<bool(uint64_
   std::erase_if(by_node_, [&](const auto& node) {
     if (!is_lost(node.first)) return false;
     absl::flat_hash_set<const Object*> seen;
-    for (const auto& [time, entry] : node.second) {
+    for (const auto& [time, entry] : node.second.reads) {
       if (!entry->leases.reads.empty() && seen.insert(entry.get()).second) entries.push_back(entry);
     }
     return true;

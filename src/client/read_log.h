@@ -41,7 +41,8 @@ class ReadLog {
   struct Granter {
     NodeId node = 0;
     uint64_t incarnation = 0;
-    Time confirmed_to{0};  // That process has every release from before this.
+    Time confirmed_to{0};   // That process has every release from before this.
+    bool is_alone = false;  // No other copy is up for it to tell.
   };
 
   Entry note_granted(std::string_view key, uint64_t hash, NodeId node, Version version, Time now);
@@ -67,6 +68,12 @@ class ReadLog {
  private:
   static constexpr size_t kGeneration = 1 << 16;
 
+  // What was last read from one process.
+  struct Last {
+    std::deque<std::pair<Time, Entry>> reads;
+    Time could_tell_from{0};  // kNever while it is alone.
+  };
+
   void age(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Entry& newest(uint64_t hash, Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void note(const Entry& entry, const Granter& granter, wire::Reading name, Time now)
@@ -76,7 +83,7 @@ class ReadLog {
   mutable Mutex mutex_;
   Recent<uint64_t, Entry> by_key_ ABSL_GUARDED_BY(mutex_){kGeneration};
   // A read stays until its process has confirmed the release, and has lived to pass it on.
-  std::map<uint64_t, std::deque<std::pair<Time, Entry>>> by_node_ ABSL_GUARDED_BY(mutex_);
+  std::map<uint64_t, Last> by_node_ ABSL_GUARDED_BY(mutex_);
   std::vector<Entry> untold_ ABSL_GUARDED_BY(mutex_);
   Time aged_at_ ABSL_GUARDED_BY(mutex_){0};
   Time noted_at_ ABSL_GUARDED_BY(mutex_){0};

@@ -80,6 +80,13 @@ class ReadCounts : public OneNode {
     return heard;
   }
 
+  // What the node's next process would know of the value's reads.
+  replication::EarlyReads recovered() {
+    Replica next(*store_, clock_, {}, std::nullopt);
+    Context here = context();
+    return take_early_reads(next.lock(here, key_), kVersion).value_or(replication::EarlyReads{});
+  }
+
   // With no stall.
   void run_for(Duration time) {
     for (; time > 0s; time -= 100ms) {
@@ -479,17 +486,45 @@ TEST_F(ReadCounts, AStandInTellsTheChainOfReportedReadsBeforeItsRestoreEnds) {
 
 TEST_F(ReadCounts, TheNextProcessOfAStandInKnowsOfReportedReads) {
   adopt({.term = 2, .chain = {in_sync(0, 2), in_sync(3, 2)}, .dormant = {{in_sync(1)}}}, 1);
-  const auto recovered = [&] {
-    Replica next(*store_, clock_, {}, std::nullopt);
-    Context here = context();
-    return take_early_reads(next.lock(here, key_), kVersion).value_or(replication::EarlyReads{});
-  };
   report({{7, 2, true}});
   EXPECT_EQ(recovered().names, (wire::Readings{{7, 2, true}}));
   report({{8, 2, true}});
   EXPECT_EQ(recovered().total, wire::kAllReads);
   EXPECT_EQ(recovered().key, key_.text);
   EXPECT_EQ(contains(), Status::kUnknown);
+}
+
+// The note of one of these would be the size of a page.
+class LongestKeys : public ReadCounts, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(, LongestKeys, testing::Range(kMaxKeySize - 64, kMaxKeySize + 1));
+
+TEST_P(LongestKeys, TheNextProcessOfAStandInKnowsOfTheirReads) {
+  const std::string text(GetParam(), 'k');
+  key_ = Key(text);
+  adopt({.term = 2, .chain = {in_sync(0, 2), in_sync(3, 2)}, .dormant = {{in_sync(1)}}}, 1);
+  report({{7, 1, true}});
+  EXPECT_EQ(recovered().key, text);
+}
+
+TEST_F(ReadCounts, TheNextProcessOfAJoinerKnowsOfReadsBeforeTheLast) {
+  adopt({.term = 2,
+         .chain = {in_sync(2), joining(0, 2)},
+         .fallback = {.margin = 1, .old_copies = {{1, 1}, {3, 1}}}},
+        1);
+  hear_counts({.sender = 2, .total = {1, 1}, .names = {{7, 2, true}}});
+  EXPECT_EQ(recovered().names, (wire::Readings{{7, 2, true}}));
+}
+
+TEST_F(ReadCounts, AJoinerThatIsSetAsideKeepsItsWordForTheNextChain) {
+  adopt(with_old_copy(2, {in_sync(2), joining(0, 2)}), 1);
+  hear_counts({.sender = 2, .total = {1, 1}});
+  adopt({.term = 3, .fallback = {.margin = 1, .old_copies = {{1, 1}, {0, 2}}}});
+  pass(20ms);
+  all_hear();
+  adopt(
+      {.term = 4, .chain = {in_sync(1)}, .dormant = {{in_sync(0, 2)}}, .fallback = {.merging = 2}});
+  pass(20ms);
+  EXPECT_EQ(all_hear(), (Heard{{1, {1, 1}}}));
 }
 
 TEST_F(ReadCounts, AReadThatIsKnownOnlyByItsNameIsStoredAndCountsOnce) {

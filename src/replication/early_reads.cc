@@ -10,9 +10,10 @@ namespace {
 constexpr size_t kMostEarly = 32768;  // For each shard.
 constexpr wire::Reading kLastRead{0, 1, true};
 
-// A joiner is otherwise filled by a copy that knows.
+// A joiner is otherwise filled by a copy that knows. One that is set aside may yet become a layer.
 bool may_be_restored(const Role& role) {
-  return role.incomplete() || (role.joining() && role.records_misses);
+  return role.incomplete() ||
+         (role.since != 0 && role.holding < Holding::kWholeCopy && role.records_misses);
 }
 
 void tell_early_reads(const Locked& at, Version version, EarlyReads& early,

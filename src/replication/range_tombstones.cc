@@ -24,7 +24,9 @@ std::optional<RangeTombstone> range_in(const Locked& at, std::string_view key, V
 // The version of a remove that stands for that entry, or 0 if the range does not cover it.
 Version remove_for(const RangeTombstone& range, const Key& key, Version version, bool if_absent) {
   const uint32_t position = position_of(key.hash);
-  if (position < range.from || position >= range.to || is_page_key(key.text)) return 0;
+  if (position < range.from || position >= range.to || is_page_key(key.text) ||
+      is_note_key(key.text))
+    return 0;
   if (const std::optional<PrefixMark>& mark = range.mark)
     return version <= mark->version() && mark->matches(key.text) ? mark->version() : 0;
   const std::optional<CheckpointPage> page = CheckpointPage::in(range.key);

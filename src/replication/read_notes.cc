@@ -13,18 +13,24 @@ struct ReadNote {
   Version version = 0;
   wire::Reading name;
   std::string_view key;
-  LH_FIELDS(m.hash, m.version, m.name, m.key)
+  std::string_view padding;
+  LH_FIELDS(m.hash, m.version, m.name, m.key, m.padding)
 };
+
+// It may be longer than any client's key, but must not be taken for a page.
+std::string key_of(ReadNote note) {
+  std::string text = std::string(kNoteTag) + wire::encode(note);
+  if (!is_page_key(text)) return text;
+  note.padding = " ";
+  return std::string(kNoteTag) + wire::encode(note);
+}
 
 }  // namespace
 
 void write_read_note(const Locked& at, const Key& key, Version version, wire::Reading name) {
-  if (!at.role().incomplete() || !at.partition.ready) return;
-  const std::string text =
-      std::string(kNoteTag) + wire::encode(ReadNote{key.hash, version, name, key.text});
-  if (text.size() > kMaxKeySize || !at.replica.has_room_for_miss(at) ||
-      !at.shard.table().has_room(store::Need::kNewKey, text.size()))
-    return;
+  if (!at.partition.ready || !at.replica.has_room_for_miss(at)) return;
+  const std::string text = key_of({key.hash, version, name, key.text});
+  if (!at.shard.table().has_room(store::Need::kNewKey, text.size())) return;
   LH_PROBE("counts.read_noted");
   at.shard.remove(Key(text), kVersionOfANote, 0);
 }
