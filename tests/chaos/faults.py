@@ -331,8 +331,9 @@ class Injector:
         self.fault.crashed = [client.name for client in clients]
         end_all(clients)
         yield
+        # The run may end next, and a client that is still starting would die of that signal.
         for client in clients:
-            client.start()
+            client.start_until_ready()
 
     def client_stall(self) -> Injection:
         clients = [self.rng.choice(self.bed.clients)]
