@@ -13,7 +13,10 @@ room which the repair needed, and the survivors could not take as much back: rep
 a full node. And a new node may fill up until every repair has ended, since it may be given its copies in several lots. It had been held to 90% from the
 first map in which it had no fill left. That second part was found by reading.
 
-**Test.** `Planner.ANewNodeTakesOverRepairsThatHaveNoRoomBeforeAnythingMovesForBalance` and `Headroom.ANewNodeKeepsNoneWhileRepairsMayYetBeHandedToIt`.
+At first the moves then began in the very edit that ended the repair, so the node went on filling up for them, and refused puts. Another model
+found that. A node that came for a repair is now held to 90% once no repair is left, whatever moves to it.
+
+**Test.** `Planner.ANewNodeTakesOverRepairsThatHaveNoRoomBeforeAnythingMovesForBalance` and `Headroom.*`.
 The runs with stalls, and 6 s away, then passed.
 
 **Cost.** A node that is being filled for a repair gets the rest of its share only afterwards.

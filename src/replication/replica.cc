@@ -188,19 +188,31 @@ void Replica::wake_watchers_of_lost_partitions() {
   }
 }
 
+// A new node may be handed its repairs in several lots. Moves that follow them are only for
+// balance.
 void Replica::note_catching_up(const PartitionMap& map, uint16_t self) {
   const Member& member = map.members[self];
-  if (std::exchange(came_up_, member.changed) != member.changed) catching_up_ = true;
-  // The editor may hand a new node its copies in several lots.
-  if (!catching_up_ || !member.up || member.untried) return;
-  bool in_sync = false;
-  for (const leasehold::Partition& partition : map.partitions) {
-    for (const Copy& copy : partition.chain) {
-      if (copy.member == self && copy.state == CopyState::kJoining) return;
-      in_sync |= copy.member == self;
-    }
+  if (std::exchange(came_up_, member.changed) != member.changed) {
+    catching_up_ = true;
+    came_for_repair_ = false;
   }
-  catching_up_ = !in_sync;
+  if (!catching_up_ || !member.up) return;
+  const auto is_filled = [](const Copy& copy) { return copy.state != CopyState::kJoining; };
+  bool in_sync = false;
+  bool moving = false;
+  for (const leasehold::Partition& partition : map.partitions) {
+    const auto own = std::ranges::find(partition.chain, self, &Copy::member);
+    const bool holds = own != partition.chain.end();
+    const bool joins = holds && !is_filled(*own);
+    const bool may_join = member.untried && !std::ranges::all_of(partition.chain, is_filled);
+    if ((joins || may_join) && !are_enough(map, partition, is_filled)) {
+      came_for_repair_ = true;
+      return;
+    }
+    in_sync |= holds && !joins;
+    moving |= joins && !came_for_repair_;
+  }
+  catching_up_ = !in_sync || moving;
 }
 
 // The store does not file an object as kept while it is leased, or is being sent.

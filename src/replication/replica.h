@@ -200,7 +200,8 @@ class Replica {
   std::atomic<bool> listed_up_{false};
   std::atomic<bool> foreign_{false};
   std::atomic<bool> catching_up_{true};  // It has not had all its copies since it came up.
-  uint32_t came_up_ = 0;                 // In that epoch. Only adopt() uses this.
+  bool came_for_repair_ = false;
+  uint32_t came_up_ = 0;  // In that epoch. Only adopt() uses this.
 
   mutable Mutex mutex_;
   Peers peers_ ABSL_GUARDED_BY(mutex_);
