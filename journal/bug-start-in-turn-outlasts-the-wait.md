@@ -20,3 +20,13 @@ With no fault and no put, 13% of the objects were evicted on 60 nodes, and up to
 **Cause.** Writes for the nodes that were down filled their stand-ins. A node waited for a partition with no room unless one of that partition's own holders was down.
 
 **Fix.** It does not wait for such a partition while any member is awaited. **Test.** `Safety.ANodeDoesNotWaitForRoomWhileAMemberIsAwaited`.
+
+## With a rebooted machine
+
+**Found by** a model tester of these fixes. A node that returned empty did not start the wait again, and 9 to 19% of the objects were evicted. It now does (`Planner.ANodeThatReturnsEmptyStartsTheWaitAgainForTheRest`).
+
+**Open.** If the empty node is among the first to start, it stands in for nearly every partition. It then looks fullest, and has old copies with no claim, which rule it out for its predecessor's partitions.
+Those go to full nodes, which evict up to 12%. No fix has been tried. `cluster/start_in_turn_with_an_early_reboot_evicts` shows it.
+
+**Seen once.** Nothing bounds a partition's holders until it is whole. After four stops in turn of 60 nodes with three copies, and only 20 started between them, the map outgrew etcd's
+request limit of 1.5 MiB, and every key stayed `Unavailable`. Two repeats reached 1.4 MB before their time ran out. No fix has been tried, and it has no case.

@@ -244,6 +244,8 @@ void admit_members(Draft& draft) {
       const auto inherits = [&](const Partition& each) { return has_data(each, *predecessor); };
       if (!predecessor || std::ranges::none_of(draft.old.partitions, inherits))
         stop_awaiting_one(map, member);
+      if (predecessor && draft.old.members[*predecessor].awaited())
+        await_companions(draft, draft.old.members[*predecessor], node->rejoin_wait);
       member.rejoin_wait = node->rejoin_wait;
     } else {
       member.incarnation = member.boots = 0;

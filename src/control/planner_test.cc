@@ -340,6 +340,18 @@ TEST(Planner, AClusterThatStartsOneNodeAtATimeIsAwaitedFromEachReturn) {
   }
 }
 
+TEST(Planner, ANodeThatReturnsEmptyStartsTheWaitAgainForTheRest) {
+  IdealCluster cluster = patient_cluster(5, 2);
+  for (const NodeId id : {4, 5}) cluster.kill(id);
+  cluster.settle();
+  cluster.step(45s);
+  cluster.replace(4);
+  cluster.settle();
+  cluster.step(45s);
+  cluster.settle();
+  EXPECT_TRUE(cluster.member(5).awaited());
+}
+
 TEST(Planner, ANodeThatKeepsRestartingDoesNotKeepADeadOneAwaited) {
   IdealCluster cluster = patient_cluster(4, 2);
   cluster.kill(1);
