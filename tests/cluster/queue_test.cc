@@ -108,6 +108,7 @@ TEST_F(QueueAcrossNodes, BringsTakersAndItemsOfAnyNodeTogether) {
   const Queue taker = new_client();
   // A call that waits this long takes a node for silent. A put then leaves a standby and a receipt.
   bool met_a_stall = false;
+  size_t stalled_rounds = 0;
   const auto timed = [&](const std::function<void()>& call) {
     const Time began = boot_time();
     call();
@@ -118,6 +119,7 @@ TEST_F(QueueAcrossNodes, BringsTakersAndItemsOfAnyNodeTogether) {
     must(writer.stats());  // It follows the confirmation, which nothing else waits for.
   };
   for (const Queue& writer : writers) {
+    must(writer.stats());  // So that it is connected.
     auto taken = std::async(std::launch::async, [&] {
       Batch batch = take_exactly(taker, 1);
       return finish(batch);
@@ -130,9 +132,12 @@ TEST_F(QueueAcrossNodes, BringsTakersAndItemsOfAnyNodeTogether) {
     timed([&] { batch = must(taker.take(1)); });
     if (met_a_stall && batch->items().empty()) batch = take_exactly(taker, 1);
     EXPECT_EQ(finish(*batch).size(), 1);
+    stalled_rounds += std::exchange(met_a_stall, false) ? 1 : 0;
   }
-  EXPECT_TRUE(met_a_stall ? eventually([&] { return total("objects") == total("queue_receipts"); })
-                          : total("objects") == 0);
+  EXPECT_LE(stalled_rounds, writers.size() / (kSanitized ? 1 : 2));
+  EXPECT_TRUE(stalled_rounds > 0
+                  ? eventually([&] { return total("objects") == total("queue_receipts"); })
+                  : total("objects") == 0);
 
   for (const Queue& writer : writers) put_all(writer, numbered_texts("item", 10));
   EXPECT_EQ(drain(120).size(), 120);

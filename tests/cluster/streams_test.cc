@@ -48,18 +48,22 @@ class Streams : public ClusterTest {
 TEST_F(Streams, OnlyALargeReadOpensASecondConnectionAndNoneAThird) {
   // A read that is held up opens another kind too, to ask for the map.
   const auto for_fetches = std::make_shared<std::atomic<size_t>>(0);
-  proxies_.emplace_back().meddle = [for_fetches](std::span<char> piece, bool is_request) {
+  const auto others = std::make_shared<std::atomic<size_t>>(0);
+  proxies_.emplace_back().meddle = [for_fetches, others](std::span<char> piece, bool is_request) {
     wire::Header header;
     wire::Hello hello;
     wire::Decoder decoder(std::string_view(piece.data(), piece.size()));
     decoder(header);
     if (!is_request || header.type != wire::Type::kHello) return;
     decoder(hello);
-    if (hello.role == wire::Role::kFetch) ++*for_fetches;
+    ++*(hello.role == wire::Role::kFetch ? for_fetches : others);
   };
   start_with_shard({Host::kNear});
   client_ = connect({.transport = Transport::kTcp});
+  must(client_->contains(key_));
   const Lease held = lease();
+  const size_t others_before = *others;
+  const Time began = boot_time();
   EXPECT_EQ(*for_fetches, 0);
   EXPECT_TRUE(reads_range(held, 0, 2 * kMiB - 1));
   EXPECT_EQ(*for_fetches, 1);
@@ -72,6 +76,7 @@ TEST_F(Streams, OnlyALargeReadOpensASecondConnectionAndNoneAThird) {
   for (const auto& size : client_->read_many(batch)) EXPECT_EQ(must(size), kShard);
   for (const std::string& copy : copies) EXPECT_TRUE(copy == value_);
   EXPECT_EQ(*for_fetches, 2);
+  EXPECT_LE(*others - others_before, (boot_time() - began) / 200ms);
 }
 
 TEST_F(Streams, EachHalfHasItsOwnStampAndNoChunkComesTwice) {
