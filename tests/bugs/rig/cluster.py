@@ -28,7 +28,7 @@ class Cluster:
         for node in self.nodes:
             node.await_ready()
         self.c = self.client()
-        self.settle(180)  # Sixty nodes that join in turn take half a minute.
+        self.settle(180 if count > 20 else 60)  # Sixty that join in turn take half a minute.
 
     def add(self, **settings):
         usual = {"etcd": self.etcd.url, "host": f"h{len(self.nodes)}"}
