@@ -9,7 +9,6 @@ replacement machine does.
 --control: two copies at the same address.
 """
 
-import socket
 import sys
 import time
 
@@ -29,7 +28,9 @@ for node in list(cluster.nodes):
     left_at = time.monotonic()
     node.stop()
     successor = cluster.add(wait=False, host=node.host) if MOVES else node.start(wait=False)
-    rig.until(lambda: socket.create_connection(("127.0.0.1", successor.port)), 40, "its start")
+    rig.until(
+        lambda: successor.logged().count("joining the") == (1 if MOVES else 2), 40, "its start"
+    )
     longest_absence = max(longest_absence, time.monotonic() - left_at)
     if not successor.is_ready():
         rig.setup_failed("a node did not say ready")
