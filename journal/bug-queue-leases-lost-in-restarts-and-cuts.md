@@ -28,5 +28,8 @@ Each lease changes the item's record on every copy, at its start and its end.
 **Not chosen.** Waiting out a TTL at every failover needs none of this. But it stalls a part of each backlog for 30 s at each step of a rolling restart, and all of a queue
 that has a small `limit`. Nor can a copy tell a head that died from one that was cut off first, so it cannot wait only in that case.
 
+**A gap in this fix.** A model tester got 16 to 21 of 320 held items from a merge that took over a TTL. The head had answered the renewals of items that it still lacked, and
+took them for free when they came. Such a renewal now withholds what the merge brings for as long as it lasts. `Handovers.ALeaseHoldsThatIsRenewedBeforeASlowMergeBringsItsItem` shows it.
+
 **A wrong guess.** The first case for the cut passed on the old code. Its filter went by the sender's group, which a closed socket no longer has, so the letter got through
 once the head gave the link up. With the fix, that late letter hid the recalled items for a TTL. The taker now abandons such a claim at the copies (`--late`).

@@ -299,6 +299,10 @@ bool Registry::hold(const wire::Hold& request, Duration lease_time) {
     for (wire::Held held : request.items) {
       held.time = std::min(held.time, lease_time);
       queue->backlog.hold(held, now);
+      if (held.time <= 0s || held.item.partition >= kPartitions) continue;
+      const Heads::Head& head = heads_.of(held.item.partition);
+      if (head.self && !head.whole && queue->backlog.find(held.item) == nullptr)
+        succession_.expect(held.item.partition, now + held.time);
     }
     for (const uint64_t claim : request.abandoned) {
       queue->matcher.abandon(claim);

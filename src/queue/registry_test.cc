@@ -310,6 +310,27 @@ TEST_F(Handovers, AHeadThatWaitsLeasesOutTakesTheRenewalOfOneThatItNeverKnew) {
   EXPECT_FALSE(take(1));
 }
 
+TEST_F(Handovers, ALeaseHoldsThatIsRenewedBeforeASlowMergeBringsItsItem) {
+  nodes_[1].with("q", [](Registry::Queue& queue, Time) { queue.backlog.remove(kItem); });
+  ASSERT_TRUE(take(0));
+  map_.partitions[0].dormant = {map_.partitions[0].chain};
+  map_.members[0].up = false;
+  move_to(1, {1, 2, 3});
+  for (int renewal = 0; renewal < 5; ++renewal) {
+    run(10s, true);
+    hold(1, kLeaseTime);
+  }
+  run(1s, true);
+  store::Slot slot{};
+  nodes_[1].observe({.queue = "q"}, kItem, {0, &slot, nullptr}, true);
+  map_.partitions[0].dormant.clear();
+  move_to(1, {1, 2, 3});
+  run(28s, true);
+  EXPECT_FALSE(take(1));
+  run(2s, true);
+  EXPECT_TRUE(take(1));
+}
+
 TEST_F(Handovers, TheLetterOfAHeadThatWakesLateDoesNotUndoALaterLease) {
   set_chain({0, 1, 2}, {0, 1, 2, 3});
   run(100ms, true);

@@ -67,6 +67,11 @@ void Succession::note_unpassed(PartitionId partition, Time lease_end) {
   unsure_until_[partition] = std::max(unsure_until_[partition], lease_end);
 }
 
+void Succession::expect(PartitionId partition, Time lease_end) {
+  note_unpassed(partition, lease_end);
+  closed_.try_emplace(partition);
+}
+
 void Succession::hear(NodeId from, const wire::Resigned& word, Time now) {
   if (word.partition >= kPartitions) return;
   Term& term = words_[{word.partition, from}];

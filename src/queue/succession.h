@@ -30,6 +30,8 @@ class Succession {
   void lose(PartitionId partition);
   // This node could pass a lease on to no one, or only to a head that may lack its item.
   void note_unpassed(PartitionId partition, Time lease_end);
+  // It has renewed a lease on an item that a merge has yet to bring.
+  void expect(PartitionId partition, Time lease_end);
   // Until then, the partition may have leases that this node knows of only as such.
   Time unsure_until(PartitionId partition) const;
 
