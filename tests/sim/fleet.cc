@@ -204,7 +204,7 @@ void Fleet::follow_map() {
   if (!stored) return;
   PartitionMap next = *std::move(stored);
   if (world.tracing()) world.trace("{}", describe(next));
-  if (const Result<> lawful = control::check_step(map_, next); !lawful.ok())
+  if (const Result<> lawful = control::check_step(map_, next, etcd.farewells()); !lawful.ok())
     world.violate("map: {}", lawful.error().message);
   if (next.lost_partitions > map_.lost_partitions) {
     if (within_budget_) world.violate("P7: a partition was lost within the fault budget");

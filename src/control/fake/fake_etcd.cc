@@ -59,6 +59,8 @@ Result<Outcome> FakeEtcd::transact(const Transaction& transaction) {
   }
   for (const Entry& write : transaction.writes) {
     entries_[write.key] = {write.key, write.value, write.lease, revision_};
+    if (Presence node; write.key.ends_with("-stopped") && wire::decode(write.value, node))
+      farewells_.push_back(std::move(node));
     notify(write.key);
   }
   Outcome outcome{.applied = true, .revision = revision_, .etcd = id_};

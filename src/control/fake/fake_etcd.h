@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "control/etcd.h"
+#include "control/records.h"
 
 namespace leasehold::control {
 
@@ -47,6 +48,8 @@ class FakeEtcd {
   void set_full(bool full) { full_ = full; }
 
   Revision revision() const { return revision_; }
+  // All that were ever written.
+  const std::vector<Presence>& farewells() const { return farewells_; }
 
  private:
   struct Lease {
@@ -61,6 +64,7 @@ class FakeEtcd {
   std::map<std::string, Entry> entries_;
   std::map<LeaseId, Lease> leases_;
   std::vector<std::weak_ptr<Watch>> watches_;
+  std::vector<Presence> farewells_;
   uint64_t id_ = 1;
   Revision revision_ = 1;
   LeaseId last_lease_ = 0;

@@ -107,7 +107,7 @@ bool IdealCluster::step(Duration elapsed) {
     return order.verb != Verb::kForget || !next.find(order.node);
   });
   if (!differ(map_, next)) return false;
-  const Result<> lawful = check_step(map_, next);
+  const Result<> lawful = check_step(map_, next, nodes_);
   if (!lawful.ok()) invariant_failed(lawful.error().message.c_str(), __FILE__, __LINE__);
   count_costs(next);
   map_ = std::move(next);

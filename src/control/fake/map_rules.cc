@@ -93,12 +93,17 @@ std::map<NodeId, Term> holders_of(const PartitionMap& map, PartitionId id) {
   return holders;
 }
 
-// One that only stood in may have left word that it took nothing, which no map shows.
-bool is_a_stand_in_that_has_gone(const PartitionMap& from, const PartitionMap& to, PartitionId id,
-                                 NodeId holder) {
+// Whether it has left the cluster, only stood in, and said in its farewell that it took nothing.
+bool was_an_unused_stand_in(const PartitionMap& from, const PartitionMap& to, PartitionId id,
+                            NodeId holder, std::span<const Presence> nodes) {
   if (to.find(holder)) return false;
   const Partition& partition = from.partitions[id];
   const auto index = *from.find(holder);
+  const auto took_nothing = [&](const Presence& node) {
+    return node.stopped && node.member.incarnation == from.members[index].incarnation &&
+           std::ranges::count(node.last_versions, id, &PartitionVersion::partition) == 0;
+  };
+  if (std::ranges::none_of(nodes, took_nothing)) return false;
   const auto stands_in = [&](const Copy& copy) {
     return copy.member == index && (copy.sparse || is_joining(copy));
   };
@@ -110,7 +115,8 @@ bool is_a_stand_in_that_has_gone(const PartitionMap& from, const PartitionMap& t
 }
 
 // A holder may lose its data only to the margin, or once enough others have all that it has.
-bool erases_too_soon(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
+bool erases_too_soon(const PartitionMap& from, const PartitionMap& to, PartitionId id,
+                     std::span<const Presence> nodes) {
   const Partition& partition = to.partitions[id];
   if (!partition.fallback.covers() || is_whole(to, partition)) return false;
   const Partition& old = from.partitions[id];
@@ -127,7 +133,7 @@ bool erases_too_soon(const PartitionMap& from, const PartitionMap& to, Partition
       return same_machine(lost, from.members[index]);
     };
     const bool lost = !to.find(holder) && std::ranges::any_of(partition.fallback.lost, had_it);
-    erased += kept || left || lost || is_a_stand_in_that_has_gone(from, to, id, holder) ? 0 : 1;
+    erased += kept || left || lost || was_an_unused_stand_in(from, to, id, holder, nodes) ? 0 : 1;
   }
   return erased > std::max(0, old.fallback.margin - partition.fallback.margin);
 }
@@ -140,12 +146,14 @@ std::vector<Place> as_layers(const PartitionMap& map, PartitionId id) {
   return places;
 }
 
-const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
+const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, PartitionId id,
+                          std::span<const Presence> nodes) {
   const Partition& partition = to.partitions[id];
   const std::vector<Place> after = places_of(to, id);
   if (const char* fault = fault_in(partition, after)) return fault;
   if (from.partitions.empty()) return nullptr;
-  if (erases_too_soon(from, to, id)) return "a copy was given up before the partition was whole";
+  if (erases_too_soon(from, to, id, nodes))
+    return "a copy was given up before the partition was whole";
   const std::vector<Place> before = places_of(from, id);
   const Partition& old = from.partitions[id];
   if (old.handover && partition.term == old.term && !partition.handover) {
@@ -174,7 +182,7 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
       std::ranges::any_of(from.members, [&](const Member& member) {
         const auto had_it = [&](const Machine& lost) { return same_machine(lost, member); };
         return (!to.find(member.id) && std::ranges::any_of(old.fallback.lost, had_it)) ||
-               is_a_stand_in_that_has_gone(from, to, id, member.id);
+               was_an_unused_stand_in(from, to, id, member.id, nodes);
       });
   if (fell_back && fault_in_arrivals(as_layers(from, id), after, partition.term) == nullptr)
     return nullptr;
@@ -183,7 +191,8 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
 
 }  // namespace
 
-Result<> check_step(const PartitionMap& from, const PartitionMap& to) {
+Result<> check_step(const PartitionMap& from, const PartitionMap& to,
+                    std::span<const Presence> nodes) {
   // One that was put back lacks the last edits, or the last such map, if no node had adopted them.
   if (well_formed(to) && to.epoch > kRecoveryGap &&
       (to.epoch == from.epoch || to.epoch > from.epoch + kRecoveryGap / 2))
@@ -194,7 +203,7 @@ Result<> check_step(const PartitionMap& from, const PartitionMap& to) {
   const bool same_members = from.members == to.members;
   for (PartitionId id = 0; id < kPartitions; ++id) {
     if (same_members && from.partitions[id] == to.partitions[id]) continue;
-    if (const char* fault = fault_in_step(from, to, id)) {
+    if (const char* fault = fault_in_step(from, to, id, nodes)) {
       return fail(Errc::kInvalidArgument, "epoch {}, partition {}: {}", to.epoch, id, fault);
     }
   }

@@ -235,7 +235,7 @@ void SimCluster::follow_stored_map() {
   std::optional<PartitionMap> stored = etcd_.map_after(stored_);
   if (!stored) return;
   PartitionMap next = *std::move(stored);
-  const Result<> lawful = check_step(stored_, next);
+  const Result<> lawful = check_step(stored_, next, etcd_.farewells());
   if (!lawful.ok() && violation_.empty()) violation_ = lawful.error().message;
   for (PartitionId id = 0; id < kSample && next.lost_partitions > stored_.lost_partitions; ++id) {
     const Partition& old = stored_.partitions[id];
