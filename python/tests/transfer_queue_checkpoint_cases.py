@@ -14,7 +14,7 @@ from tensordict import NonTensorStack, TensorDict
 import leasehold
 import leasehold.transfer_queue
 import offline
-from leasehold import _checkpoints, _columns, _pause, _rows, _samples, local
+from leasehold import _checkpoints, _pause, _rows, _samples, local
 from waiting import until
 
 KEYS = ["a", "b"]
@@ -170,26 +170,29 @@ def test_a_copy_has_the_whole_of_a_put_that_was_under_way(node, tmp_path):
 def test_a_copy_never_has_half_of_an_overwrite(node, tmp_path):
     restart(node)
     tq.kv_batch_put(KEYS, "train", DATA)
-    job = tq.get_client().storage_manager._job
-    namespace = job.namespace()
-    stamp = namespace.new_stamp(["x", "odd/{name}"])
-    job.announce(stamp.put, 600)
+    half_has_landed, may_go_on, put = threading.Event(), threading.Event(), _samples.Namespace.put
 
-    def land(field, column):
-        namespace.put(zip(namespace.keys(field, [0]), _columns.split(column, stamp), strict=True))
+    def in_halves(namespace, cells):
+        first, *others = cells
+        versions = put(namespace, [first])
+        half_has_landed.set()
+        may_go_on.wait()
+        return versions + put(namespace, others)
 
-    land("x", torch.tensor([7]))
+    rows = TensorDict({"x": torch.tensor([7]), "odd/{name}": NonTensorStack("seven")}, [1])
+    writer = threading.Thread(target=tq.kv_batch_put, args=(["a"], "train", rows), daemon=True)
+    with mock.patch.object(_samples.Namespace, "put", in_halves):
+        writer.start()
+        assert half_has_landed.wait(60)
     brief = mock.patch.object(_checkpoints, "_LANDING_TIME", 0.2)
     with brief, pytest.raises(Exception, match="only some fields of sample 0"):
         tq.save_checkpoint(tmp_path / "saved")
     assert not (tmp_path / "saved").exists()
 
-    rest = threading.Timer(1, land, ["odd/{name}", ["seven"]])
-    rest.start()
+    threading.Timer(1, may_go_on.set).start()
     with mock.patch.object(_checkpoints, "_LANDING_TIME", 60):
         tq.save_checkpoint(tmp_path / "saved")
-    rest.join()
-    job.withdraw(stamp.put)
+    writer.join()
     tq.load_checkpoint(tmp_path / "saved")
     assert read(["a"]) == {"x": [7], "odd/{name}": ["seven"]}
 

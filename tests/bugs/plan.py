@@ -45,6 +45,7 @@ OPEN = {
     "queue/finished_queue_is_full_of_receipts",
     "reads/crashed_readers_lease_is_forgotten_in_a_restart",
     "reads/read_known_only_to_a_lost_machine_is_delivered_again",
+    "reads/unread_objects_wait_for_every_crashed_copy",
     "store/flipped_link_crashes_the_node",
     "store/readers_of_old_versions_stop_overwrites_in_a_full_table",
     "store/release_after_a_restart_frees_nothing",
@@ -62,5 +63,6 @@ OPEN_AND_RACING = {
     "cluster/restart_of_full_tables_evicts",
     "etcd/etcd_lost_in_a_handover_stalls_puts",
     "queue/takes_pass_over_older_items_in_a_large_cluster",
+    "reads/copy_serves_consumed_objects_after_a_very_short_pause",
     "transfer_queue/put_across_a_load_spoils_a_restored_sample",
 }

@@ -41,6 +41,7 @@ def main():
                 break
             other.remove_prefix("small/") if rig.CONTROL else other.remove(f"small/{tries}")
         tq.close()
+    rig.allow_only({load.split(":")[0]: 1, read.split(":")[0]: 1}, "ok", "Full", "Unavailable")
     return read == "ok", f"after {tries} refusals the load gave {load}, and a read {read}"
 
 

@@ -7,7 +7,7 @@ import transfer_queue as tq
 from omegaconf import OmegaConf
 from tensordict import TensorDict
 
-import leasehold.transfer_queue  # noqa: F401
+import leasehold.transfer_queue
 from bench.python import offline
 from tests.bugs import rig
 
@@ -29,7 +29,7 @@ def main():
         for _ in range(10):
             try:
                 (put("a"), put("b")) if rig.CONTROL else put("a", "b")
-            except Exception as error:
+            except leasehold.Full as error:
                 refused += 1
                 rig.say(str(error)[:150])
         tq.close()
