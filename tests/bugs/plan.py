@@ -59,10 +59,13 @@ OPEN_AND_RACING = {
     "clients/batch_of_over_8192_misses_a_brief_key",
     "clients/late_silence_runs_over_the_timeout",
     "clients/put_that_timed_out_between_copies_is_stored",
+    "cluster/listing_in_a_stop_in_turn_and_two_reboots",
     "cluster/repair_stops_a_job_whose_episodes_wait_in_a_queue",
     "cluster/restart_of_full_tables_evicts",
+    "cluster/start_in_turn_with_an_early_reboot_evicts",
     "etcd/etcd_lost_in_a_handover_stalls_puts",
     "queue/takes_pass_over_older_items_in_a_large_cluster",
     "reads/copy_serves_consumed_objects_after_a_very_short_pause",
+    "reads/stand_ins_short_of_room_forget_reads",
     "transfer_queue/put_across_a_load_spoils_a_restored_sample",
 }

@@ -156,14 +156,15 @@ void Fleet::order(std::string_view op, const Machine& about) {
       [](const Result<std::string>&) {});
 }
 
-// One of two members cannot know what the other did while it was down, and asks for this.
+// One of two members cannot know what the other did while it was down, and asks for this. The
+// newest map may have gone with etcd before any node saw it, so it does not say whom they await.
 void Fleet::forget_lost_partner() {
   if (!setting.loses_etcd || map_.members.size() != 2) return;
-  for (const Member& member : map_.members) {
+  for (const auto& [id, loss] : wiped_) {
     const Machine& via = machines[world.below(machines.size())];
-    if (!wiped_.contains(member.id) || !via.awake()) continue;
+    if (!via.awake()) continue;
     via.process->controller()->handle(
-        fmt::format(R"({{"op": "forget", "node": "{}"}})", control::id_text(member.id)),
+        fmt::format(R"({{"op": "forget", "node": "{}"}})", control::id_text(id)),
         [](const Result<std::string>&) {});
   }
 }
