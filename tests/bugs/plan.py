@@ -64,6 +64,7 @@ OPEN_AND_RACING = {
     "cluster/restart_of_full_tables_evicts",
     "cluster/start_in_turn_with_an_early_reboot_evicts",
     "etcd/etcd_lost_in_a_handover_stalls_puts",
+    "queue/items_that_await_a_merge_block_takes_of_ready_ones",
     "queue/takes_pass_over_older_items_in_a_large_cluster",
     "reads/copy_serves_consumed_objects_after_a_very_short_pause",
     "reads/stand_ins_short_of_room_forget_reads",
