@@ -145,3 +145,55 @@ Every new case has a verdict. These marks accept more than their known issue des
 
 **Repaired since, as advised, and not checked again:** the three weaker rows. Six marked cases now fail on any kind of answer but the known one.
 **Not repaired:** the marks of `key_damaged_in_several_bits_stalls_repair` and `late_silence_runs_over_the_timeout`, and a bound on evictions in `stop_in_turn_and_one_reboot_evicts`.
+
+## From b2f7cd7 to f787c9d
+
+A model that wrote none of these changes judged them by reading. It ran no test. It read the repairs too.
+
+| Test | Change | Verdict | Reason |
+|---|---|---|---|
+| `tests/cli/test_replacement.py` | It waits for the moves to end | **Weaker** | A write may rightly end in doubt then. But the new case covers only `remove_prefix` during the moves, and not puts, listings or weights. Repair: a variant that does not wait, and repeats a write on `Unavailable`. That could fail by chance |
+| The simulator's `--etcd-losses`, with two members | It sends `forget` for every wiped node, and not only those in the newest map | **Weaker**, slightly | Nodes may rightly await one that only their own map names. But the order now also goes out where none does, and the seeds' schedules change. Repair: forget only those that a running node's map names. Seeds cannot fail by chance |
+| `Restart.APrefixIsRemovedFromEveryPartition…`, two `Room.PutsThatFitGoOn…` | A timeout of 5 s for 1 s, and waits of 120 s for 30 s | **Weaker** in time only | Their bugs would still show, and neither time is promised. The old limits failed by chance, and would again |
+| Two `Handovers.AHeadThatHasSkippedAMapDoesNotWaitInVain…`, `RepairRooms.OnlyLaterObjects…` | The new head was a copy before. An hour's `ttl` is no spare room | **Weaker**, as the cost of fixes | What they had asserted is given up, and the docs say so. The assertions are as exact. There is no repair |
+| `test_a_copy_never_has_half_of_an_overwrite` | The test announced its own put | Was **Weaker** | It did not show that a real put holds off a save. Repaired, and now stricter: it holds a real put between its fields |
+| `queue/short_pause_hides_a_nodes_items` | A failover was a missed moment, and not an error | Was **Weaker** | A needless failover was retried too. Repaired: only if the pause took over 0.5 s |
+| `check_step` | A stand-in may leave at no cost to the margin | Was **Weaker** | It excused any stand-in or joiner. Repaired: its farewell must say that it took nothing |
+| `QueueAcrossNodes.BringsTakersAndItems…` | A call of 0.2 s excuses an empty take, and receipts | Was **Weaker** | A product that was always slow passed. Repaired: a take is excused only in its round, and half of the rounds at most may stall, except under sanitizers. One stall still excuses all receipts |
+| `cluster/replacement_node_is_passed_over` | `--rejoin-wait` was 75 s | Was **Weaker** | Repaired: it has the default, and begins again only if objects were lost and a node was away for over 5 s |
+| `Streams.OnlyALargeReadOpens…` | It counts connections for fetches | Was **Weaker** | Any number of others passed. Repaired: one for each 0.2 s |
+| The rig's first wait for a cluster | 180 s for 60 s | Was **Weaker** | Repaired: only above 20 nodes |
+| The control simulator | A call to a node that is killed on its way is reset | As strict | It follows a failure of `WritesResumeWithinASecondOfAKill…`, but a kernel does the same, and a later call was refused already. The limit and seed are the same |
+| `Raw::insist`; first calls under short timeouts; the set-ups of `Reads`, `HostAgent`, `SlowCopy` and `Overload` | They repeat, or wait, until their premise holds | As strict | No verdict is repeated, and a premise that never holds fails |
+| Cases that need a lease from one node, or an early signal | A missed moment, and not a failed set-up | As strict | Four misses fail, and the verdicts are the same |
+| `LargePuts.KeepTheirPlace…`, `Restart.OfOneNodeAndThenTheLoss…` | Four times the stall timeout and the wait; a quarter of the repair rate | As strict | The wait is still two timeouts, and the repair must still be under way |
+| Set-ups of other cases and Python tests; the chaos run's crashed clients | They wait for a start, an exit or a count, or have longer for a call that is not judged | As strict | The judged calls keep their limits. A client's crash now lasts until it is ready again |
+| TransferQueue's checkpoint cases | Two halves of 300 s each, at the usual priority | As strict | Every case is in one half, and keeps its own limit |
+| A mutant, the test of records, `Headroom` | They follow the code | As strict, or stricter | `Headroom` has more states |
+| Pauses; `read_known_only_to_a_lost_machine…` | Every thread has stopped; the cut has no leaks | Stricter | The fault is complete before the test goes on |
+| Two takers, in the chaos checker, the simulator, `WorkQueue.OutlivesItsNode…` and `Handovers` | No failover or restart excuses them | Stricter | The old tests asserted the bug. Order, `redelivered` and one `done` of two are still checked |
+| `Merge.WithNoChainBegins…` | It says which fills are put off, and which are not | As strict | It is exact in both directions |
+| The runner's attempts, the control of `small_replacement_waits_for_room`, and eight marks | Repaired as advised above | Stricter | They include `key_damaged_in_several_bits…` and `late_silence…`. The mark of `stop_in_turn_and_one_reboot_evicts` then came off with its fix, as did that of `put_in_a_cancelled_functions_own_loop_goes_on` |
+
+These new marks accept more than their known issue describes. The repair is `rig.allow_only`, or a bound.
+
+| Case | Also accepted |
+|---|---|
+| `put_across_a_load_spoils_a_restored_sample` | Any exception. Two other marks of TransferQueue did too, and are repaired |
+| `stand_ins_short_of_room_forget_reads` | The return of any number of objects, even those whose reads had room |
+| `repair_stops_a_job_whose_episodes_wait_in_a_queue` | Any error of the client's, and not only `Full` |
+
+The README's known issues and `tests/bugs/plan.py` name the same 37 cases. Two issues have no case: the scattered put that evicts and is `Full`,
+and the map that outgrows etcd's limit. The seeds of `--large-puts` that fail are not among the known issues.
+
+### Promises that are weaker than at b2f7cd7
+
+| Promise | Now |
+|---|---|
+| A crashed taker's items return within the TTL | After a failover or a restart, that time counts from then. In return, one taker no longer has any condition |
+| Serving without etcd | Not while most holders are down. That was so before, and is new on the page |
+| Takes | A partition's items are withheld while one of its copies is silent. They had gone on after 0.4 s |
+| Repair beside writers (`cluster.md` only) | Objects with a `ttl` of over a minute give it no share of the room |
+| TransferQueue's saves (`python.md` only) | Half of a dead writer's overwrite is saved once its announcement has lapsed. It had failed every save |
+
+The page no longer excuses a pause of under 0.1 s, or `reads` objects that wait for every crashed copy. Both are now known issues, to which it defers.
