@@ -39,8 +39,19 @@ bool leaves_out_what_others_have(const Locked& at) {
 }  // namespace
 
 void Repair::refill(Duration elapsed) {
-  allowance_ = std::min(allowance_ + rate_ * std::chrono::duration<double>(elapsed).count(),
-                        rate_ * kBurstSeconds);
+  const double earned = rate_ * std::chrono::duration<double>(elapsed).count();
+  for (double* allowance : {&allowance_, &allowance_of_merges_})
+    *allowance = std::min(*allowance + earned, rate_ * kBurstSeconds);
+}
+
+// Keys are unavailable until a merge ends, so it does not wait for what fills have sent.
+bool Repair::may_send(const Locked& at) const {
+  return (at.role().repairs == Origin::kRestore ? allowance_of_merges_ : allowance_) > 0;
+}
+
+void Repair::spend(const Locked& at, double bytes) {
+  allowance_ -= bytes;
+  if (at.role().repairs == Origin::kRestore) allowance_of_merges_ -= bytes;
 }
 
 bool Repair::step(const Locked& at) {
@@ -55,7 +66,7 @@ bool Repair::step(const Locked& at) {
   }
   for (size_t sent = 0; sent < kPage && !(job.keys.empty() && job.wanted.empty()); ++sent) {
     const uint64_t before = at.replica.repair_bytes_in_flight;
-    if (allowance_ <= 0 || static_cast<double>(before) > 2 * rate_ * kBurstSeconds) return false;
+    if (!may_send(at) || static_cast<double>(before) > 2 * rate_ * kBurstSeconds) return false;
     const bool asks = role.next_returned && job.wanted.empty();
     std::vector<std::string>& keys = job.wanted.empty() ? job.keys : job.wanted;
     Upload upload{.op = {.kind = asks ? Kind::kOffer : Kind::kPut,
@@ -66,8 +77,8 @@ bool Repair::step(const Locked& at) {
     keys.pop_back();
     upload.hash = hash_key(upload.op.key);
     const store::Object entry = at.shard.find(upload.key());
-    allowance_ -= static_cast<double>(
-        replication::repair_cost(!asks && at.shard.readable(entry) ? entry.size() : 0));
+    spend(at, static_cast<double>(
+                  replication::repair_cost(!asks && at.shard.readable(entry) ? entry.size() : 0)));
     ++job.outstanding;
     replication::submit(at, std::move(upload));
   }
@@ -81,8 +92,8 @@ bool Repair::check(const Locked& at) {
   if (job.is_done() && std::exchange(job.check_again, false)) job.cursor = 0;
   if (job.keys.empty()) return compare(at, at.role().head);
   for (size_t sent = 0; sent < kPage && !job.keys.empty(); ++sent, job.keys.pop_back()) {
-    if (job.checks.size() >= kMaxChecks || allowance_ <= 0) return false;
-    allowance_ -= kCheckCost;
+    if (job.checks.size() >= kMaxChecks || !may_send(at)) return false;
+    spend(at, kCheckCost);
     const store::Object entry = at.shard.find(Key(job.keys.back()));
     if (at.shard.readable(entry) && at.is_old(entry)) replication::check(at, entry);
   }
@@ -92,8 +103,8 @@ bool Repair::check(const Locked& at) {
 bool Repair::compare(const Locked& at, const std::shared_ptr<Peer>& peer) {
   const RepairJob& job = at.partition.repair;
   replication::pump_comparison(at, peer);
-  if (job.comparison || job.cursor == kEndPosition || allowance_ <= 0) return false;
-  allowance_ -= kComparisonCost * static_cast<double>(replication::compare_page(at, peer));
+  if (job.comparison || job.cursor == kEndPosition || !may_send(at)) return false;
+  spend(at, kComparisonCost * static_cast<double>(replication::compare_page(at, peer)));
   return true;
 }
 

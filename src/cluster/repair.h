@@ -20,11 +20,14 @@ class Repair {
   static bool finished(const Locked& at);
 
  private:
+  bool may_send(const Locked& at) const;
+  void spend(const Locked& at, double bytes);
   bool check(const Locked& at);
   bool compare(const Locked& at, const std::shared_ptr<Peer>& peer);
 
   double rate_;
   double allowance_ = 0;
+  double allowance_of_merges_ = 0;
 };
 
 }  // namespace leasehold::cluster
