@@ -16,4 +16,4 @@ A refused connection is no proof, since a firewall refuses too.
 
 **Nor can a fix keep the last few serving without etcd, and keep this one.** Let two of three nodes be down, and the third lose etcd. It cannot tell an outage from a cut behind which the two have started again.
 If it serves and they take writes at once, it gives old values. So either it stops, or they wait 5.5 minutes, which is the bug above. The first needs two faults, and ends when etcd is back.
-`src/control/outsiders_test.cc` checks which side serves.
+`src/control/outsiders_test.cc` checks which side serves, and `etcd/last_nodes_up_stop_with_etcd` shows the cost.

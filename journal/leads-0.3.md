@@ -13,7 +13,7 @@ Model testers and fixers noted these while 0.3.0 was made. None is confirmed.
 | Queues | `delivered` showed 10,900 for 1,200 real deliveries, beside cancelled takes |
 | Reads | Three consumed objects returned once after kills in turn and a restore of etcd. 28 aimed runs did not repeat it. Tagged batches of over 32,768 reads may overflow the buffers of counts |
 | Rebuilds | A client counts dead, replaced machines for 24 hours, and so may refuse a cluster that was rebuilt on purpose. Removes that a rival acknowledged count no loss |
-| Simulator | 3 of 13,000 seeds of `--large-puts` end with a `reads` object that one copy keeps after its last read. One of 8,000 of `--etcd-losses`, with three tight nodes, could not remove a key. Neither was traced, and neither gave a wrong answer |
+| Simulator | 3 of 13,000 seeds of `--large-puts` end with a `reads` object that one copy keeps after its last read. One of 8,000 of `--etcd-losses`, with three tight nodes, could not remove a key. In the one seed of the first kind that was read, a copy was down and the other was then lost, as in a known issue |
 | Queues | With the object table full of items and one node dead, `done` failed after 10 s with "no room" |
 | Joins | Two new nodes with an `--advertise` that nobody reaches took over empty partitions, and 40% of misses stayed `Unavailable` |
 | Repair | At 93% kept, a rebooted node lacked one partition for good, in 5 of 5 runs before 051fe73. Just over 90%, one that started first left 32 copies missing for 60 s, once. A second outage during a near-full repair left it stuck, once |

@@ -34,6 +34,7 @@ OPEN = {
     "cluster/new_keys_above_absent_holders_end_as_full",
     "cluster/segment_snapshot_is_believed_with_no_other_holder",
     "etcd/absent_member_keeps_etcd_unfilled_after_a_restart_of_all",
+    "etcd/last_nodes_up_stop_with_etcd",
     "etcd/new_client_of_a_rival_cluster_misses_kept_keys",
     "etcd/node_alone_on_a_backup_gives_old_answers",
     "etcd/one_death_without_etcd_stops_three_nodes",
