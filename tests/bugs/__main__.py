@@ -1,26 +1,30 @@
-"""Runs the cases side by side, each on four cores and in namespaces of its own."""
+"""Runs the cases side by side, packed by their declared cores, each in namespaces of its own."""
 
 import argparse
 import os
-import queue
 import subprocess
 import sys
+import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 from bench.python import offline
 
 from .exits import Exit
-from .plan import ALONE, FIRST, MORE_ATTEMPTS, OPEN, OPEN_AND_RACING, PYTHONS
+from .marks import all_cases
 
 ROOT = Path(__file__).resolve().parents[2]
-CASES = Path(__file__).with_name("cases")
-CORES_EACH, SECONDS_EACH = 4, 400
-# How often a case may begin again because its trigger missed its moment. No verdict is retried.
-ATTEMPTS = 4
+POOL_CORES, SECONDS_EACH = 4, 400
+# Cases whose name begins with one of these run under that interpreter.
+PYTHONS = {
+    "py310": "build/python-3.10/bin/python",
+    "py313": "build/python-3.14/bin/python",
+    "py314": "build/python-3.14/bin/python",
+}
 PREPARE = 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm && "$@"'
 
 
@@ -31,12 +35,32 @@ class Result:
     output: str
 
 
-def all_cases():
-    paths = CASES.glob("*/*.py")
-    cases = sorted(f"{path.parent.name}/{path.stem}" for path in paths)
-    if unknown := {*OPEN, *OPEN_AND_RACING, *FIRST, *ALONE} - set(cases):
-        sys.exit(f"plan.py names cases that do not exist: {sorted(unknown)}")
-    return [*FIRST, *(case for case in cases if case not in FIRST)]
+class Pools:
+    """The caller's cores, in fours. A case reserves its share of a pool, and runs on all of it."""
+
+    def __init__(self):
+        cores = sorted(os.sched_getaffinity(0))
+        firsts = range(0, max(len(cores) - POOL_CORES, 0) + 1, POOL_CORES)
+        pools = [tuple(cores[first : first + POOL_CORES]) for first in firsts]
+        self.free = {pool: len(pool) for pool in pools}
+        self.changed = threading.Condition()
+
+    @contextmanager
+    def reserve(self, cores):
+        if cores > POOL_CORES:
+            yield os.sched_getaffinity(0)
+            return
+        share = min(cores, *map(len, self.free))
+        with self.changed:
+            self.changed.wait_for(lambda: max(self.free.values()) >= share)
+            pool = max(self.free, key=self.free.get)
+            self.free[pool] -= share
+        try:
+            yield pool
+        finally:
+            with self.changed:
+                self.free[pool] += share
+                self.changed.notify_all()
 
 
 def command_for(case, flags, cores):
@@ -48,7 +72,7 @@ def command_for(case, flags, cores):
     namespaces += ["--map-root-user"] if os.geteuid() else []
     limit = ["timeout", "--signal=KILL", str(SECONDS_EACH)]
     prepared = ["sh", "-c", PREPARE, "sh", *limit, *command]
-    return ["taskset", "-c", cores, "unshare", *namespaces, *prepared]
+    return ["taskset", "-c", ",".join(map(str, cores)), "unshare", *namespaces, *prepared]
 
 
 def environment():
@@ -57,26 +81,18 @@ def environment():
 
 
 def judge(case, code, has_marks):
-    is_open, races = has_marks and case in OPEN, has_marks and case in OPEN_AND_RACING
+    is_open = has_marks and case.open
     if code == Exit.PASSED:
-        return "STALE MARK" if is_open else "passed"
+        return "STALE MARK" if is_open and not case.racing else "passed"
     if code == Exit.BUG:
-        return "open" if is_open or races else "FAILED"
+        return "open" if is_open else "FAILED"
     return "skipped" if code == Exit.NEEDS_ROOT else "ERROR"
 
 
-def lanes_of(width):
-    cores, lanes = sorted(os.sched_getaffinity(0)), queue.Queue()
-    for first in range(0, max(len(cores) - width, 0) + 1, width):
-        lanes.put(",".join(map(str, cores[first : first + width])))
-    return lanes
-
-
-def run(case, flags, lanes):
-    cores, began = lanes.get(), time.monotonic()
-    for _ in range(MORE_ATTEMPTS.get(case, ATTEMPTS)):
+def attempt(case, flags, cores):
+    for _ in range(case.attempts):
         done = subprocess.run(
-            command_for(case, flags, cores),
+            command_for(case.name, flags, cores),
             cwd=ROOT,
             env=environment(),
             stdin=subprocess.DEVNULL,
@@ -88,12 +104,18 @@ def run(case, flags, lanes):
         )
         if done.returncode != Exit.MISSED_MOMENT:
             break
-        print(f"{'missed':7} {case}: {done.stdout.strip().splitlines()[-1][:160]}", flush=True)
-    lanes.put(cores)
+        print(f"missed  {case.name}: {done.stdout.strip().splitlines()[-1][:160]}", flush=True)
+    return done
+
+
+def run(case, flags, pools):
+    with pools.reserve(case.cores) as cores:
+        began = time.monotonic()
+        done = attempt(case, flags, cores)
     outcome = judge(case, done.returncode, has_marks=not flags)
     last = (done.stdout.strip() or "it printed nothing").splitlines()[-1]
-    print(f"{outcome:7} {case} ({time.monotonic() - began:.0f} s): {last[:160]}", flush=True)
-    return Result(case, outcome, done.stdout)
+    print(f"{outcome:7} {case.name} ({time.monotonic() - began:.0f} s): {last[:160]}", flush=True)
+    return Result(case.name, outcome, done.stdout)
 
 
 def main():
@@ -103,12 +125,13 @@ def main():
     parser.add_argument("words", nargs="*", help="run only the cases whose name has one of these")
     parser.add_argument("--verbose", action="store_true", help="show the output of every case")
     options, flags = parser.parse_known_args()
-    cases = [c for c in all_cases() if not options.words or any(w in c for w in options.words)]
-    lanes, whole = lanes_of(CORES_EACH), lanes_of(os.cpu_count())
-    with ThreadPoolExecutor(lanes.qsize()) as pool:
-        shared = [case for case in cases if case not in ALONE]
-        results = list(pool.map(lambda case: run(case, flags, lanes), shared))
-    results += [run(case, flags, whole) for case in cases if case in ALONE]
+    cases = [c for c in all_cases() if any(word in c.name for word in options.words or [""])]
+    pools = Pools()
+    with ThreadPoolExecutor(sum(pools.free.values())) as threads:
+        shared = [case for case in cases if case.cores <= POOL_CORES]
+        shared.sort(key=lambda case: -case.cores)
+        results = list(threads.map(lambda case: run(case, flags, pools), shared))
+    results += [run(case, flags, pools) for case in cases if case not in shared]
 
     failed = [result for result in results if result.outcome.isupper()]
     for result in results if options.verbose else failed:

@@ -2,6 +2,8 @@
 --control gives it time.
 """
 
+# marks: open, racing, cores=2
+
 import threading
 
 import leasehold

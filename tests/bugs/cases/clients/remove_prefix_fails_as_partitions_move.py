@@ -5,6 +5,8 @@ Two nodes of five are lost, and new ones take their places. Eight threads meanwh
 that has no keys. --control loses no node.
 """
 
+# marks: cores=2
+
 import threading
 import time
 import warnings

@@ -4,6 +4,8 @@ One of three nodes is cut from the client, and so stays in the map. The others a
 --control calls remove_many on the same keys instead.
 """
 
+# marks: cores=2
+
 import os
 import threading
 import time

@@ -4,6 +4,8 @@ long as the step.
 --control: no step.
 """
 
+# marks: cores=2
+
 import threading
 import time
 

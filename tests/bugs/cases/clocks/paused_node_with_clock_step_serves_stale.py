@@ -4,6 +4,8 @@ are overwritten or removed. A get that begins after those writes were acknowledg
 values. --control: the same pause with no step.
 """
 
+# marks: cores=2
+
 import threading
 import time
 

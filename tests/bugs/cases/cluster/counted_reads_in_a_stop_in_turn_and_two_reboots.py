@@ -3,6 +3,8 @@ consumes none. The last two, which share no partition, reboot. Kept keys are era
 was written or listed. --control: the objects that it gets have no `reads`.
 """
 
+# marks: open, racing, cores=2
+
 import contextlib
 import itertools
 import threading

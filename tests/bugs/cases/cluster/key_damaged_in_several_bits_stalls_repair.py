@@ -2,6 +2,8 @@
 copy is drained. The repair of that partition never ends. --control: nothing changes.
 """
 
+# marks: open
+
 import mmap
 import os
 import subprocess

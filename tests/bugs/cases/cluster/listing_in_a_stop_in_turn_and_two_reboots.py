@@ -3,6 +3,8 @@ which share no partition, reboot. Kept keys are erased, though nothing was writt
 --control: the job only gets keys.
 """
 
+# marks: open, racing, cores=2
+
 import contextlib
 import itertools
 import threading

@@ -3,6 +3,8 @@ no chain has a copy, and from then on each of its listings is empty and partial,
 is whole. --control has it make one other call once the cluster is whole.
 """
 
+# marks: cores=2
+
 import threading
 import time
 import warnings

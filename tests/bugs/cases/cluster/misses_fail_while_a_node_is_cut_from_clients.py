@@ -3,6 +3,8 @@ a get of a missing key fails in each of its partitions, though puts go on.
 --control: there is no cut.
 """
 
+# marks: open
+
 import os
 
 from tests.bugs import rig

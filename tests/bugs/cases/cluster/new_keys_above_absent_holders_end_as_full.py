@@ -3,6 +3,8 @@ while new ones are refused as `Full`, though the nodes hold nothing.
 --control: the two nodes are forgotten.
 """
 
+# marks: open
+
 import leasehold
 from tests.bugs import rig
 

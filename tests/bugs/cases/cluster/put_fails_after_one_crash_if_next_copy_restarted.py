@@ -5,6 +5,8 @@ Of three nodes, one restarts while a client is idle, and the cluster becomes who
 puts, and the head dies with the put unanswered. --control does not restart the next copy.
 """
 
+# marks: cores=2
+
 import threading
 import time
 

@@ -4,6 +4,8 @@ third of the partitions stay on one node for as long as the job runs.
 --control: the writers stop when the node is lost.
 """
 
+# marks: cores=2
+
 import contextlib
 import itertools
 import queue

@@ -5,6 +5,8 @@ succeeds, and takes all the room. The job stops, and repair is not done either.
 --control: the episodes are `keep` objects, replaced in the same order.
 """
 
+# marks: open, racing, cores=2
+
 import collections
 import itertools
 import queue

@@ -4,6 +4,8 @@ as spare room, and fills the others. The trainer waits for room that only its ne
 --control: the same backlog is of `keep` objects that the trainer replaces, so repair stops at 90%.
 """
 
+# marks: open, racing, cores=2
+
 import collections
 import itertools
 import threading

@@ -4,6 +4,8 @@ though the same two nodes are up and empty. --control: it does not return in bet
 puts come after the --rejoin-wait.
 """
 
+# marks: open, racing
+
 import sys
 import time
 

@@ -4,6 +4,8 @@ made on the full nodes, which evict, though nothing is put and `--rejoin-wait` n
 --control: the rebooted node is started last.
 """
 
+# marks: open, racing
+
 import time
 
 from tests.bugs import rig

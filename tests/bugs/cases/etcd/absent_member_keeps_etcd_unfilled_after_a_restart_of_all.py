@@ -2,6 +2,8 @@
 segments, which hold every object, and never put the map back. --control: the third is forgotten.
 """
 
+# marks: open
+
 from tests.bugs import rig
 
 k = rig.Cluster(3, 32, **rig.LEAN)

@@ -3,6 +3,8 @@ handover is on its way. The heads cannot know that it was not stored, and take n
 --control: etcd is lost once the cluster is at rest.
 """
 
+# marks: open, racing, cores=2
+
 import threading
 import time
 

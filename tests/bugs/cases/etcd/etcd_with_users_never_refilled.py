@@ -8,6 +8,8 @@ nodes' tokens, which frees them.
 --long watches for 6 minutes.
 """
 
+# marks: cores=2
+
 import asyncio
 import contextlib
 import sys

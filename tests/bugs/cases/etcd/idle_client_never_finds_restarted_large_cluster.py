@@ -7,6 +7,8 @@ together instead (40 s in all).
 --control does the same with 7 nodes.
 """
 
+# marks: cores=16
+
 import contextlib
 import sys
 import threading

@@ -2,6 +2,8 @@
 stop. --control: etcd stays up.
 """
 
+# marks: open
+
 import time
 
 from tests.bugs import rig

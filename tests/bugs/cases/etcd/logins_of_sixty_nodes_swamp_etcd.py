@@ -6,6 +6,8 @@ gets one (--two-cores: two), and the nodes the rest.
 --control has no users.
 """
 
+# marks: cores=4
+
 import os
 import sys
 import time

@@ -3,6 +3,8 @@ comes back empty. Its nodes start a cluster, in which kept keys miss for a new c
 counted. --control: the client is one that knew the old cluster.
 """
 
+# marks: open
+
 from tests.bugs import rig
 
 k = rig.Cluster(6, 32, hosts="aabbcc", **rig.LEAN)

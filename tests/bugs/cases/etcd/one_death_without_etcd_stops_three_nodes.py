@@ -3,6 +3,8 @@ key between them.
 --control: there are four nodes.
 """
 
+# marks: open
+
 import time
 
 from tests.bugs import rig

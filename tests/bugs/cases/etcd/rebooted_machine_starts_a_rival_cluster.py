@@ -5,6 +5,8 @@ counted, and its puts make the four nodes that have every object exit. --control
 data.
 """
 
+# marks: cores=2
+
 import contextlib
 import threading
 import time

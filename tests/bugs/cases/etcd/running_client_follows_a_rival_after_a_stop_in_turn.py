@@ -5,6 +5,8 @@ The client follows their cluster: kept keys miss, and its put keeps the real mem
 --control: the nodes are stopped together.
 """
 
+# marks: cores=2
+
 import contextlib
 import threading
 import time

@@ -2,6 +2,8 @@
 version is lower than its last. --control: the old cluster has no failover.
 """
 
+# marks: open
+
 from tests.bugs import rig
 
 old = rig.Cluster(3, 32)

@@ -3,6 +3,8 @@ machines are lost together with etcd, and the first comes back empty. The nodes 
 the old values, and no loss is counted. --control: etcd keeps its data.
 """
 
+# marks: open
+
 from tests.bugs import rig
 
 k = rig.Cluster(3, 32, **rig.LEAN)

@@ -5,6 +5,8 @@ The case enters a user namespace of its own, forbids further ones inside it, and
 there. --control does not forbid them.
 """
 
+# marks: open
+
 import hmac
 import os
 import socket

@@ -4,6 +4,8 @@ moves.
 --control: etcd is restarted with its data.
 """
 
+# marks: cores=2, attempts=10
+
 import subprocess
 import threading
 import types

@@ -3,6 +3,8 @@ return normally and never count, so the values are delivered again. --control: t
 under asyncio.to_thread.
 """
 
+# marks: cores=2
+
 import asyncio
 import multiprocessing
 import time

@@ -2,6 +2,8 @@
 --control gives `secret_file`, of which only the path is pickled.
 """
 
+# marks: open
+
 import pickle
 from pathlib import Path
 

@@ -3,6 +3,8 @@ process dies. No fault in the cluster. --control: every hold is shorter than the
 dies. --default-ttl: 30 s in place of 2 s.
 """
 
+# marks: cores=2
+
 import asyncio
 import contextlib
 import sys

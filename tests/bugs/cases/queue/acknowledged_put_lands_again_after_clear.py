@@ -8,6 +8,8 @@ does the same to clear() with no proxy, in about 2 of 100 tries.)
 --control: nothing is held up.
 """
 
+# marks: cores=2
+
 import contextlib
 import socket
 import sys

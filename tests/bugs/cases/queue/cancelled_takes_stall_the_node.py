@@ -6,6 +6,8 @@ and are cancelled, as at a sampler's shutdown. Another client meanwhile puts and
 --control: no items are held.
 """
 
+# marks: cores=2
+
 import asyncio
 import os
 import threading

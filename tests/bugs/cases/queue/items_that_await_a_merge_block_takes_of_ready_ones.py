@@ -3,6 +3,8 @@ slow. Their head goes on picking the items that it cannot serve yet, so a take w
 goes round until its timeout, though newer items are ready. --control: the merge is quick.
 """
 
+# marks: open, racing
+
 import contextlib
 import time
 

@@ -3,6 +3,8 @@ for 4 s.
 --control: no pause.
 """
 
+# marks: cores=2
+
 import threading
 import time
 

@@ -6,6 +6,8 @@ hour forward, which ends its receipt, and the questions get through.
 --control: no hour passes.
 """
 
+# marks: cores=2
+
 import threading
 import time
 

@@ -2,6 +2,8 @@
 The items must not wait for that lease to end. --control: the reply arrives, and is handed back.
 """
 
+# marks: cores=2
+
 import threading
 import time
 

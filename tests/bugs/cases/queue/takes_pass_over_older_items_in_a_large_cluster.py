@@ -3,6 +3,8 @@ over an item which is more than a quarter and 1.5 s older than the oldest that t
 --control does the same with 7 nodes.
 """
 
+# marks: open, racing, cores=16
+
 import bisect
 import functools
 import multiprocessing as mp

@@ -2,6 +2,8 @@
 taker on each side gets the same items. --control: no split.
 """
 
+# marks: cores=2
+
 import multiprocessing as mp
 import os
 import time

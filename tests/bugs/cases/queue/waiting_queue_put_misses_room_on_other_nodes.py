@@ -3,6 +3,8 @@ second. With 60 nodes most of the writers still end in Full. --control does the 
 nodes.
 """
 
+# marks: cores=2
+
 import threading
 import time
 

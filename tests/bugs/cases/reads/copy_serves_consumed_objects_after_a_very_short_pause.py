@@ -3,6 +3,8 @@ other copy meanwhile. It serves them again to a client that comes before word of
 a proxy makes sure of. --control has the client come second.
 """
 
+# marks: open, racing, cores=2
+
 import threading
 import time
 

@@ -3,6 +3,8 @@ and before it has heard of those reads, it serves them to another client. A prox
 the client comes first, by 0.1 s. --control has the client come second.
 """
 
+# marks: cores=2
+
 import threading
 import time
 

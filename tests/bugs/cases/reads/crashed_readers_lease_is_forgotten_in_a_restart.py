@@ -3,6 +3,8 @@ nodes restart in turn. The objects then never become evictable.
 --control: no restart.
 """
 
+# marks: open
+
 import time
 
 from tests.bugs import rig

@@ -5,6 +5,8 @@ left.
 --control: the node pauses just the same, but the worker lives a second longer.
 """
 
+# marks: cores=2
+
 import multiprocessing
 import time
 

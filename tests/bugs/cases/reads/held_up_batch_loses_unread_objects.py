@@ -6,6 +6,8 @@ puts keep the nodes full. --control has the same crash and the same puts, but ca
 the nodes are back.
 """
 
+# marks: cores=2
+
 import threading
 import time
 

@@ -6,6 +6,8 @@ that were read. It is a race, so the script repeats for up to 70 s. --control mo
 3 turns.
 """
 
+# marks: cores=2
+
 import threading
 import time
 

@@ -3,6 +3,8 @@ do, while a node is drained and undrained. Every lease is released in time, yet 
 evictable and are lost. --control: no drain.
 """
 
+# marks: cores=2
+
 import multiprocessing as mp
 import random
 import time

@@ -4,6 +4,8 @@ read are delivered again seconds later.
 --control: the same load, but the leases are given back, and the reads made, just before it.
 """
 
+# marks: cores=2
+
 import multiprocessing as mp
 import threading
 import time

@@ -3,6 +3,8 @@
 1 MiB, which take the bulk link.
 """
 
+# marks: cores=2
+
 import multiprocessing as mp
 import time
 

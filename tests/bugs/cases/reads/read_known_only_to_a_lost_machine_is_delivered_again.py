@@ -3,6 +3,8 @@ consumer reads and releases them. Nothing outside can hear of that, so another c
 from their other copy. --control leaves out the cut.
 """
 
+# marks: open
+
 import sys
 import time
 

@@ -3,6 +3,8 @@ and its machine is lost 3 s later. A returns. The reader is alive, and never saw
 but is given the 200 again. --control: B is not restarted.
 """
 
+# marks: open, racing
+
 import time
 
 from tests.bugs import rig

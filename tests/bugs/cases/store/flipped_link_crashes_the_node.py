@@ -2,6 +2,8 @@
 link when the object is removed, and crashes. --control flips nothing.
 """
 
+# marks: open
+
 import contextlib
 
 import leasehold as lh

@@ -2,6 +2,8 @@
 overwrites are `Full`. --control: each reader releases once its key has been overwritten.
 """
 
+# marks: open
+
 from tests.bugs import rig
 
 c = rig.Node(16, max_objects="65536", **rig.LEAN).client()

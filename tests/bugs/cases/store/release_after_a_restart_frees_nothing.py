@@ -5,6 +5,8 @@ A leased object takes over half of a node, which is killed and started. The obje
 its only lease released. A put of the same size then waits 3 s for room. --control does not restart.
 """
 
+# marks: open
+
 import leasehold as lh
 from tests.bugs import rig
 from tests.bugs.rig import MiB

@@ -6,6 +6,8 @@ A put of 16 MiB needs 5.5 s at each copy, and waits for 30 s.
 --control: only one copy has a backlog.
 """
 
+# marks: cores=2
+
 import collections
 import contextlib
 import itertools

@@ -3,6 +3,8 @@ in for a restarting one waits there to the end, and raises Full, though its chai
 second later. --control: the puts begin after the restart.
 """
 
+# marks: cores=2
+
 import threading
 import time
 

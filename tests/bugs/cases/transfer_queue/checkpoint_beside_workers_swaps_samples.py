@@ -7,6 +7,8 @@ read as itself, or raise StorageKeyNotFoundError.
 --control stops the worker before each save. --default saves with storage.
 """
 
+# marks: cores=2
+
 import sys
 import time
 

@@ -5,6 +5,8 @@ read, a default checkpoint is saved and loaded, and they are read again.
 --control lets the workers take turns.
 """
 
+# marks: cores=2
+
 import sys
 import time
 from collections import Counter

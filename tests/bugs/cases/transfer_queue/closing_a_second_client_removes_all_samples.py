@@ -8,6 +8,8 @@ been called.
 --control keeps the clients. --built-in runs the same steps on TransferQueue's SimpleStorage.
 """
 
+# marks: cores=2
+
 import asyncio
 import gc
 import sys

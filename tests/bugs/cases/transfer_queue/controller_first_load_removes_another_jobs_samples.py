@@ -5,6 +5,8 @@ its client: the controller, and then the storage, an order that the backend says
 A must keep its samples. --control loads the storage first.
 """
 
+# marks: cores=2
+
 import torch
 import transfer_queue as tq
 from omegaconf import OmegaConf

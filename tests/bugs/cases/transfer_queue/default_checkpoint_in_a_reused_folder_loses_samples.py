@@ -5,6 +5,8 @@ a default checkpoint to "latest", consumes its samples, and rolls back to that c
 --control saves the default checkpoint to another folder.
 """
 
+# marks: cores=2
+
 import sys
 from collections import Counter
 

@@ -5,6 +5,8 @@ checkpoint whose controller file is cut short. Each sample must then read as its
 or as a later put that raised. --control stops the workers before each load.
 """
 
+# marks: cores=2
+
 import os
 import sys
 import time

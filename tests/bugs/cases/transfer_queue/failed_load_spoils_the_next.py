@@ -8,6 +8,8 @@ raise StorageKeyNotFoundError, and "b" should be all 2.
 --control does not try "new" first.
 """
 
+# marks: cores=2
+
 import os
 import time
 

@@ -7,6 +7,8 @@ confirmed, and goes to B's abandoned first prefix, where nobody can read it and 
 leaves it. --control has the worker make one call before C's load.
 """
 
+# marks: cores=2
+
 import sys
 import time
 

@@ -6,6 +6,8 @@ BatchMeta, which then reads 2. After another save and load, the same BatchMeta r
 first load, and the read then raises StorageKeyNotFoundError.
 """
 
+# marks: cores=2
+
 import sys
 
 import torch

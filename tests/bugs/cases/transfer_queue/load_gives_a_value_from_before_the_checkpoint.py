@@ -5,6 +5,8 @@ on to 3, and is resumed again. A read must give 2 or raise StorageKeyNotFoundErr
 --control leaves out the first resume.
 """
 
+# marks: cores=2
+
 import torch
 import transfer_queue as tq
 from omegaconf import OmegaConf

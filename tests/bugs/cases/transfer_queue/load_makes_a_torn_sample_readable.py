@@ -5,6 +5,8 @@ should. After a default checkpoint has been saved and loaded, they give one fiel
 --control leaves out the save and the load.
 """
 
+# marks: cores=2
+
 import contextlib
 
 import torch

@@ -4,6 +4,8 @@ No fault. There is room for the checkpoint's samples beside the job's own, as th
 0.5 MiB more. --control leaves 8 MiB more.
 """
 
+# marks: cores=2
+
 import torch
 import transfer_queue as tq
 from omegaconf import OmegaConf

@@ -5,6 +5,8 @@ Fields are put together as 1, and `tokens` alone as 2. An overwrite of both with
 with only `reward` stored. The read must raise. --control takes the BatchMeta after the second put.
 """
 
+# marks: cores=2
+
 import contextlib
 
 import torch

@@ -2,6 +2,8 @@
 `Full`, since its announcement is a new key. --control overwrites the fields one at a time.
 """
 
+# marks: open, cores=2
+
 import torch
 import transfer_queue as tq
 from omegaconf import OmegaConf

@@ -5,6 +5,8 @@ number, while the driver reads the key. TransferQueue's built-in backend (--buil
 gives the fields of one put. --control reads only while one worker rests between its puts.
 """
 
+# marks: cores=2
+
 import sys
 import time
 

@@ -6,6 +6,8 @@ small field has landed. The cluster is then emptied, and the job saves twice.
 --cancel leaves room too, and the put is ended by `asyncio.wait_for` as it waits for more.
 """
 
+# marks: cores=2
+
 import asyncio
 import sys
 

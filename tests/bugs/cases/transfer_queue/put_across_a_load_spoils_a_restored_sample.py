@@ -2,6 +2,8 @@
 indexes. --control stops the workers first.
 """
 
+# marks: open, racing, cores=2
+
 import collections
 import time
 

@@ -5,6 +5,8 @@ new `x`, and only then puts that sample's `score`. When both have returned, the 
 --control waits for the first put to return. --built-in uses TransferQueue's own backend.
 """
 
+# marks: cores=2
+
 import sys
 
 import ray

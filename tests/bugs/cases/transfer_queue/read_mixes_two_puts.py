@@ -5,6 +5,8 @@ then overwrites both in one put. A reader that uses the BatchMeta which its put 
 both old or both new. --control reads by a BatchMeta from the controller.
 """
 
+# marks: cores=2
+
 import sys
 
 import ray

@@ -7,6 +7,8 @@ goes on. Its samples should be intact, or at least raise.
 --control leaves the load out.
 """
 
+# marks: cores=2
+
 import torch
 import transfer_queue as tq
 from omegaconf import OmegaConf

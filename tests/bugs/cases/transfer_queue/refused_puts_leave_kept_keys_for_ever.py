@@ -4,6 +4,8 @@ No fault. A sampler retries a new sample of two fields while the node has no roo
 is ever overwritten. The job then clears all, saves and loads. --control puts only the large field.
 """
 
+# marks: cores=2
+
 import os
 import time
 

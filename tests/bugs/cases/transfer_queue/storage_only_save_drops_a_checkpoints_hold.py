@@ -7,6 +7,8 @@ first checkpoint refers to them.
 --control dumps them with a default tq.save_checkpoint instead.
 """
 
+# marks: cores=2
+
 import os
 
 import torch

@@ -8,6 +8,8 @@ StorageKeyNotFoundError, and A's put should fail.
 --control has A put "z" before it fills the node, so nothing waits.
 """
 
+# marks: cores=2
+
 import sys
 
 import torch

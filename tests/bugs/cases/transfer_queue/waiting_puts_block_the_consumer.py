@@ -7,6 +7,8 @@ MiB, and a consumer, which reads and clears each sample that has been put. `wait
 --control has 24 producers instead of 100, for the same samples.
 """
 
+# marks: cores=2
+
 import asyncio
 import sys
 import time

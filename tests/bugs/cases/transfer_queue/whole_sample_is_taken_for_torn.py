@@ -5,6 +5,8 @@ another. The worker puts b through its own, and reads through what that put retu
 --control leaves out the overwrite. --built-in uses TransferQueue's own backend.
 """
 
+# marks: cores=2
+
 import sys
 import time
 

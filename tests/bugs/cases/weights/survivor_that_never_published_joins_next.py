@@ -4,6 +4,8 @@ to its very first `publish` only after the new run has started. It joins that ru
 --control: it is killed too.
 """
 
+# marks: open
+
 from tests.bugs import restarted_trainer
 
 restarted_trainer.run(survivor=1, publishes_late=True)
