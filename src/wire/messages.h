@@ -17,7 +17,7 @@
 
 namespace leasehold::wire {
 
-inline constexpr uint32_t kProtocol = 3;
+inline constexpr uint32_t kProtocol = 4;
 inline constexpr uint32_t kMaxRequest = 128 * kKiB;
 inline constexpr uint32_t kMaxReply = 512 * kMiB;
 inline constexpr uint32_t kMaxInline = 64 * kKiB;
