@@ -95,5 +95,7 @@ void top(const Session& session, Duration interval, unsigned frames);
 // `op` is drain, undrain or forget.
 void change_member(const Session& session, const std::string& op, const std::string& node);
 void wait_until_drained(const Session& session, const std::string& node);
+// With `force`, even if kept objects end with their nodes.
+void stop_cluster(const Session& session, bool force);
 
 }  // namespace leasehold::cli

@@ -375,6 +375,14 @@ void add_forget(CLI::App& app) {
   client.on_run([&](const Session& session) { change_member(session, "forget", node); });
 }
 
+void add_stop(CLI::App& app) {
+  auto& client =
+      lasting<ClientCommand>(app, "stop", "Stop every node. Starting them resumes the cluster");
+  CLI::Option* force =
+      add_switch(client.command, "--force", "Even if nodes with no segment lose kept objects");
+  client.on_run([force](const Session& session) { stop_cluster(session, force->count() > 0); });
+}
+
 void add_wipe(CLI::App& app) {
   auto& segment = lasting<std::string>();
   CLI::App& command = *app.add_subcommand("wipe", "Free a stopped node's segment, and its objects");
@@ -387,9 +395,9 @@ int run(int argc, char** argv) {
   app.set_version_flag("--version", "leasehold " LEASEHOLD_VERSION);
   app.require_subcommand(0, 1);
   app.get_formatter()->column_width(34);
-  for (const auto add :
-       {add_serve, add_agent, add_up, add_put, add_get, add_exists, add_rm, add_ls, add_queue,
-        add_weights, add_stat, add_transports, add_top, add_drain, add_forget, add_wipe}) {
+  for (const auto add : {add_serve, add_agent, add_up, add_put, add_get, add_exists, add_rm, add_ls,
+                         add_queue, add_weights, add_stat, add_transports, add_top, add_drain,
+                         add_forget, add_stop, add_wipe}) {
     add(app);
   }
   // Declaring the workloads means parsing their files, which takes longer than a whole small get.

@@ -53,7 +53,7 @@ void serve(const Settings& settings) {
       print("ready " + node->address() + "\n");
       announced = true;
     }
-  } while (pause_unless_stopped(announced ? kHealthPoll : kReadyPoll));
+  } while (!node->stopped() && pause_unless_stopped(announced ? kHealthPoll : kReadyPoll));
   spdlog::info("stopping");
 }
 

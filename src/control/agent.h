@@ -42,6 +42,9 @@ class Agent {
 
   // An error that retrying will not cure, such as a wrong password.
   virtual Result<> health() const = 0;
+
+  // Whether an operator has stopped the whole cluster, by {"op": "stop"} to any member.
+  virtual bool stopped() const = 0;
 };
 
 }  // namespace leasehold::control

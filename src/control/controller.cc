@@ -333,7 +333,8 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
   if (op == "unreached") return done(reach_.take_complaint(request));
   if (op == "map") return done(freshness_.share_map());
   if (op == "placement") return done(describe_placement(*context_.map).dump());
-  const Result<Order> order = parse_order(request, *context_.map);
+  const Result<Order> order =
+      op == "stop" ? stop_order(context_) : parse_order(request, *context_.map);
   if (!order.ok()) return done(order.error());
   if (orders_.size() >= kMaxPendingOrders) {
     return done(fail(Errc::kUnavailable, "too many requests are waiting for etcd"));
@@ -377,6 +378,7 @@ void Controller::stop(const std::function<void()>& done) {
 Status Controller::status() const {
   const bool has_etcd = etcd_reachable_ && (!recovery_.under_way() || recovery_.cluster() == 0);
   Status status{context_.map, context_.copies, editor_.seated() && has_etcd, has_etcd, health_};
+  status.stopped = context_.listed() != nullptr && context_.listed()->stopped;
   status.caught_up = readiness_.caught_up();
   status.stalling = presence_.pace == Pace::kStalling;
   for (const auto& [peer, time] : complained_at_) status.silent.insert(peer);

@@ -113,6 +113,7 @@ inline void note_full(Member& member) {
   if (!std::exchange(member.full, true)) count_failure(member.refusals);
 }
 
+bool stop_if_ordered(Draft& draft);             // stopping.cc
 void apply_reports(Draft& draft);               // chains.cc
 void mark_departures(Draft& draft);             // members.cc
 void drop_down_copies(Draft& draft);            // chains.cc

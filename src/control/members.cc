@@ -37,7 +37,8 @@ bool is_refusing(const Draft& draft, const Member& member) {
 void update_notes(Draft& draft, Member& member) {
   obey(member, draft.situation.orders);
   if (draft.time_in_state(member) >= kShunMemory && member.up) member.shuns = 0;
-  if (member.awaited() && (member.draining || draft.time_in_state(member) >= member.rejoin_wait))
+  const bool overdue = draft.time_in_state(member) >= member.rejoin_wait;
+  if (member.awaited() && (member.draining || (overdue && !is_stopped(draft.old))))
     member.rejoin_wait = 0s;
   if (member.full && draft.timers.age(Timers::Kind::kFull, member.id, member.refusals) >=
                          back_off(kFirstFullWait, member.refusals)) {
@@ -167,6 +168,8 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
     const bool draining = member.draining;
     member = newcomer(node.member);
     member.draining = draining;
+  } else if (member.stopped) {
+    return;
   } else if (member.shunned) {
     if (!may_end_shunning(draft, index)) return;
     member.shunned = false;

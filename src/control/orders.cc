@@ -131,6 +131,11 @@ Result<Order> parse_order(const nlohmann::json& request, const PartitionMap& map
               printable(name));
 }
 
+Result<Order> stop_order(const Context& context) {
+  if (context.listed() == nullptr) return fail(Errc::kUnavailable, "this node is not a member yet");
+  return Order{context.self.incarnation, Verb::kStop};
+}
+
 void record_order(Context& context, Order order, uint64_t kept_here, Callback<> done) {
   if (order.verb == Verb::kDrain) {
     return ping_all(context, [&context, order, kept_here, done](const std::vector<Pong>& pongs) {

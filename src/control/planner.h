@@ -49,6 +49,9 @@ inline bool is_large_enough_to_leave_one_out(const PartitionMap& map) {
 // Whether fewer members are up than are down and hold data, as when most of a cluster has stopped.
 bool is_outnumbered(const PartitionMap& map);
 
+// Whether at least as many members have yet to return from an ordered stop as are up.
+bool is_stopped(const PartitionMap& map);
+
 // The successor of `map`, which must have been read before the timers' round began. It may differ
 // in its epoch alone. To start a cluster, pass a map with only `cluster` and `copies` set.
 PartitionMap plan(const PartitionMap& map, const Situation& situation, Timers& timers);

@@ -95,6 +95,18 @@ struct PartitionNotes {
   LH_FIELDS(m.per_machine, m.lost, m.layered_in, m.flags)
 };
 
+// What format 5 adds after those, for each member.
+struct MemberMarks {
+  static MemberMarks of(const Member& member) { return {member.stopped}; }
+  bool give_to(Member& member) const {
+    member.stopped = stopped;
+    return true;
+  }
+
+  bool stopped = false;
+  LH_FIELDS(m.stopped)
+};
+
 template <typename Notes, typename T>
 std::vector<Notes> notes_of(const std::vector<Changed<T>>& changed) {
   std::vector<Notes> notes;
@@ -135,9 +147,12 @@ bool decode_edit(std::string_view entry, Edit& edit) {
     if (!partition.dormant.empty() && partition.fallback.merging == 0)
       partition.fallback.layered_in = partition.term;
   }
+  if (decoder.finished()) return true;
+  if (!decode_notes<MemberNotes>(decoder, edit.members) ||
+      !decode_notes<PartitionNotes>(decoder, edit.partitions))
+    return false;
   return decoder.finished() ||
-         (decode_notes<MemberNotes>(decoder, edit.members) &&
-          decode_notes<PartitionNotes>(decoder, edit.partitions) && decoder.finished());
+         (decode_notes<MemberMarks>(decoder, edit.members) && decoder.finished());
 }
 
 bool apply(Edit& edit, PartitionMap& map) {
@@ -200,7 +215,8 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
     fallbacks.push_back(change.value.fallback);
   std::string entry;
   wire::Encoder{entry}(edit, fallbacks, more, notes_of<MemberNotes>(edit.members),
-                       notes_of<PartitionNotes>(edit.partitions));
+                       notes_of<PartitionNotes>(edit.partitions),
+                       notes_of<MemberMarks>(edit.members));
   return entry;
 }
 

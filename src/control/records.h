@@ -118,10 +118,10 @@ struct Presence {
             m.ancestry, m.progress, m.last_versions, m.vote)
 };
 
-enum class Verb : uint8_t { kDrain, kUndrain, kForget };
+enum class Verb : uint8_t { kDrain, kUndrain, kForget, kStop };
 
 struct Order {
-  NodeId node = 0;
+  NodeId node = 0;  // For kStop, the incarnation of the process that took the order.
   Verb verb = Verb::kDrain;
   LH_FIELDS(m.node, m.verb)
 };
@@ -144,8 +144,8 @@ std::vector<T> decode_all(const std::vector<Entry>& entries) {
 }
 
 // In format 2, each Edit is followed by a list with the Fallback of each of its partitions. In
-// formats 3 and 4, the fields that each has added follow that.
-inline constexpr uint32_t kRecordFormat = 4;
+// formats 3 to 5, the fields that each has added follow that.
+inline constexpr uint32_t kRecordFormat = 5;
 
 struct Head {
   uint32_t format = kRecordFormat;

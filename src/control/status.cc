@@ -50,6 +50,7 @@ void add(const Status& status, const Partition& partition, size_t per_machine, T
 
 const char* state_of(const Member& member) {
   if (member.up) return member.draining ? "draining" : "up";
+  if (member.stopped) return "stopped";
   if (is_candidate(member)) return "about to join";
   return member.shunned ? "down: it stalls, or it and its peers cannot reach each other" : "down";
 }

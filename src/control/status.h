@@ -20,6 +20,7 @@ struct Status {
   std::set<NodeId> silent;  // Peers that this node has complained of lately.
   bool caught_up = false;   // See Readiness.
   bool stalling = false;    // See Stalls.
+  bool stopped = false;     // This process has been ordered to exit.
 };
 
 // The "cluster" object of a node's statistics.

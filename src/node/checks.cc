@@ -72,6 +72,10 @@ std::string socket_dir(const NodeOptions& options) {
              : "";
 }
 
+std::string segment_path(const NodeOptions& options, const std::string& /*address*/) {
+  return options.segment == "none" ? "" : options.segment;
+}
+
 // Each thread has two descriptors, and the rest are for the segment, etcd and a few connections.
 Result<> check_open_files(unsigned threads) {
   const uint64_t needed = 2 * threads + 64;

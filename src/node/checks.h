@@ -17,7 +17,10 @@ Result<> check_open_files(unsigned threads);
 // Throws as std::thread does, unless that many more can run at once.
 void try_threads(unsigned count);
 
-// The address to give to others, if `listener` is one that the node may serve on.
+// The file that keeps the objects through restarts. Empty for one that ends with the process.
+std::string segment_path(const NodeOptions& options, const std::string& address);
+
+// The address to give to others, if the node may serve on `listener`, which must be listening.
 Result<std::string> advertised(const NodeOptions& options, const wire::Listener& listener);
 
 }  // namespace leasehold::node

@@ -19,7 +19,7 @@ struct NodeOptions {
   uint64_t max_objects = 0;  // The default is one for each 64 bytes of memory.
   Duration lease_ttl = 30s;
   Duration max_clock_skew = 1s;
-  std::string segment;  // The default is an unnamed file in /dev/shm, which ends with the node.
+  std::string segment;  // A path, "none", or empty for the default. See segment_path.
   std::string socket_dir = "/dev/shm";  // For clients in other network namespaces, or "none".
   std::string secret;
   bool allow_unauthenticated = false;  // Permits listening beyond loopback without a secret.
@@ -44,6 +44,8 @@ class Node {
   virtual bool ready() const = 0;
   // An error that the node cannot recover from, such as options that contradict its cluster's.
   virtual Result<> health() const = 0;
+  // Whether its whole cluster has been stopped. It will not serve again.
+  virtual bool stopped() const = 0;
   virtual nlohmann::json stats() const = 0;
   // Holds every control thread still for `duration`. Fetches do not depend on them.
   virtual void block_control_threads(Duration duration) = 0;

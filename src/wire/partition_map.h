@@ -71,6 +71,7 @@ struct Member {
   uint64_t kernel = 0;    // Stands for its machine's boot. 0 if it was given a host name.
   bool untried = false;   // It came with no data, and every repair since has yet to end.
   uint64_t progress = 0;  // That its process is known to have saved in its segment.
+  bool stopped = false;   // Its process was ordered to exit, with the whole cluster.
 
   bool awaited() const { return !up && rejoin_wait > Duration{0}; }
 

@@ -130,8 +130,8 @@ def service(spawn, tmp_path_factory):
 
 @pytest.fixture
 def serve(service):
-    def start(*args, memory="32MiB", **kwargs):
-        return service("serve", "--listen=127.0.0.1:0", "--memory", memory, *args, **kwargs)
+    def start(*args, memory="32MiB", listen="127.0.0.1:0", **kwargs):
+        return service("serve", f"--listen={listen}", "--memory", memory, *args, **kwargs)
 
     return start
 
