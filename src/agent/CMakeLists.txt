@@ -1,1 +1,1 @@
-leasehold_library(agent USES leasehold_wire)
+leasehold_library(agent USES leasehold_rpc)

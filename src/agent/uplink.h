@@ -8,8 +8,8 @@
 
 #include <map>
 
+#include "rpc/dialer.h"
 #include "wire/agent_messages.h"
-#include "wire/dialer.h"
 #include "wire/frame_reader.h"
 #include "wire/link_monitor.h"
 
@@ -94,7 +94,7 @@ class Uplinks {
 
   wire::Loop& loop_;
   std::map<Uplink::Name, std::shared_ptr<Uplink>> uplinks_;
-  wire::Dialer dialer_;
+  rpc::Dialer dialer_;
 };
 
 }  // namespace leasehold::agent

@@ -138,7 +138,7 @@ void Links::watch() {
 }
 
 void Links::clear() {
-  dialer_.join();
+  dialer_.cancel();
   links_.clear();
 }
 

@@ -6,7 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "cluster/engine.h"
-#include "wire/dialer.h"
+#include "rpc/dialer.h"
 
 namespace leasehold::node {
 
@@ -37,7 +37,7 @@ class Links final : public cluster::Links {
   wire::Loop& loop_;
   Time next_watch_{0};
   absl::flat_hash_map<std::pair<cluster::Peer*, Lane>, std::shared_ptr<Link>> links_;
-  wire::Dialer dialer_;
+  rpc::Dialer dialer_;
 };
 
 }  // namespace leasehold::node

@@ -17,12 +17,12 @@ constexpr Duration kNameTime = 1min;
 
 }  // namespace
 
-Result<> Dial::begin(const std::string& address, NodeId node, Time now) {
-  wanted_ = {node};
+Result<> Dial::begin(const std::string& address, wire::Identity wanted, Time now, Resolve resolve) {
+  wanted_ = wanted;
   moved_at_ = now;
   const Result<wire::Connector> numeric = wire::Connector::to(address, true);
   if (numeric.ok() || numeric.error().code != Errc::kUnavailable) return connect(numeric);
-  Result<wire::Resolution> resolution = wire::Resolution::begin(address);
+  Result<wire::Resolution> resolution = resolve(address);
   LH_TRY(resolution);
   resolution_ = *std::move(resolution);
   return {};

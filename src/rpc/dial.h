@@ -16,8 +16,10 @@ class Dial {
   Dial(wire::Role role, Transport transport, const wire::Credentials& credentials)
       : role_(role), transport_(transport), credentials_(credentials) {}
 
-  // `node` is the one that should be there, or 0 for any.
-  Result<> begin(const std::string& address, NodeId node, Time now);
+  using Resolve = absl::FunctionRef<Result<wire::Resolution>(std::string address)>;
+  // `resolve` is called if the address has a name.
+  Result<> begin(const std::string& address, wire::Identity wanted, Time now,
+                 Resolve resolve = wire::Resolution::begin);
   // Call when fd() is readable. True once `tcp` and `local` are final.
   Result<bool> advance(Time now);
 

@@ -42,7 +42,7 @@ void Endpoint::attach(Reactor& reactor, Flow& flow, Time now) {
   if (connection == nullptr) {
     if (flow.role == wire::Role::kControl) dialled_ = true;
     auto dial = std::make_unique<Dial>(flow.role, transport_, credentials_);
-    if (const Result<> begun = dial->begin(address_, id_, now); !begun.ok()) {
+    if (const Result<> begun = dial->begin(address_, {id_}, now); !begun.ok()) {
       flow.failure =
           fail(begun.error().code, "cannot connect to {}: {}", address_, begun.error().message);
       return note_failure(now);
