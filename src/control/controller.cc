@@ -66,6 +66,7 @@ void Controller::tick(Duration overslept) {
   if (now - last_read_ > kEtcdSilence) etcd_reachable_ = false;
   if (now >= editor_.wake_time() && etcd_reachable_) polling_.hurry();
   poll();
+  contact_.tick();
   freshness_.tick();
   detector_.tick();
   readiness_.update(!reach_.unreached());
@@ -204,6 +205,7 @@ Result<> Controller::follow(const Head& head, const std::vector<Entry>& log) {
 void Controller::check_peers(uint32_t record_format) {
   peers_ = PeerCheck::kUnderWay;
   ping_all(context_, [this, record_format](const std::vector<Pong>& pongs) {
+    contact_.note_answers(pongs);
     peers_ = PeerCheck::kPassed;
     for (const Pong& pong : pongs) {
       if (recovery_.note_peers_map(pong.map)) peers_checked_ = context_.now();
@@ -287,6 +289,7 @@ void Controller::watch() {
 // A node registers only once it has seen that its options suit the cluster. Keep-alives get through
 // where reads are too slow to be of use, so one that cannot serve must stop them to be replaced.
 void Controller::publish() {
+  if (!contact_.may_join()) return;
   if (!may_register_ || !active() || succession_.may_be_a_clone() ||
       context_.now() - std::max(last_read_, freshness_.serve_until()) > kLongestLapse ||
       !survives(saved_.enlist()))
@@ -328,6 +331,8 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
   if (!request.is_object()) return done(fail(Errc::kInvalidArgument, "expected a JSON object"));
   if (!active()) return done(fail(Errc::kUnavailable, "this node is stopping"));
   const nlohmann::json op = request.value("op", nlohmann::json());
+  if (op == "ping" || op == "vouch") contact_.note_call();
+  if (op == "call_back") return done(contact_.call_back(request));
   if (op == "vouch") return done(freshness_.answer(request));
   if (op == "ping") return done(pong_text(data_.report().kept_bytes, context_.map->lineage));
   if (op == "unreached") return done(reach_.take_complaint(request));
@@ -379,7 +384,7 @@ Status Controller::status() const {
   const bool has_etcd = etcd_reachable_ && (!recovery_.under_way() || recovery_.cluster() == 0);
   Status status{context_.map, context_.copies, editor_.seated() && has_etcd, has_etcd, health_};
   status.stopped = context_.listed() != nullptr && context_.listed()->stopped;
-  status.caught_up = readiness_.caught_up();
+  status.caught_up = readiness_.caught_up() && contact_.made();
   status.stalling = presence_.pace == Pace::kStalling;
   for (const auto& [peer, time] : complained_at_) status.silent.insert(peer);
   return status;

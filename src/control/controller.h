@@ -6,6 +6,7 @@
 #include <list>
 #include <string_view>
 
+#include "control/contact.h"
 #include "control/editor.h"
 #include "control/failure_detector.h"
 #include "control/freshness.h"
@@ -76,6 +77,7 @@ class Controller {
   Readiness readiness_{context_};
   Succession succession_{context_};
   Reach reach_{context_};
+  Contact contact_{context_};
   Stalls stalls_;
   Pacer polling_;
   Presence presence_;
