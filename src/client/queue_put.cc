@@ -147,6 +147,7 @@ class Run {
     const Duration wait =
         last_place ? std::clamp<Duration>(std::min(wait_left(), doubt_left()), 0s, longest_wait_)
                    : 0s;
+    last_chance_ = last_place && last_pass_;
 
     wire::Confirm confirm{task_.queue};
     Result<> stored;
@@ -162,7 +163,7 @@ class Run {
       // The holders of a limit are not avoided for being full, since the next would not be one.
       if (limit.share == 0) avoid_chain(routes, target->partition, kAvoidFull);
       if (last_place) longest_wait_ = std::min(2 * longest_wait_, wire::kMaxDuration);
-      return last_place && last_pass_ && wait_left() <= 0s ? stored : Result<>();
+      return last_chance_ && wait_left() <= 0s ? stored : Result<>();
     }
     if (stored.error().code != Errc::kUnavailable || doubt_left() <= 0s) return stored;
     call_.note(stored.error());
@@ -174,7 +175,8 @@ class Run {
                  wire::Confirm& confirm) {
     confirm.admission = call_.core().next_write_id();
     Call attempt = call_.one_attempt(wait, silence_timeout(routes, 0));
-    const Question request(wire::Admit{task_.queue, confirm.admission, bytes(), limit.share, wait});
+    const Question request(
+        wire::Admit{task_.queue, confirm.admission, bytes(), limit.share, wait, !last_chance_});
     const Question undo(confirm);
     LH_TRY(ask(attempt, *routes.endpoints[target.head], request, &undo));
     return {};
@@ -209,8 +211,9 @@ class Run {
     if (!in_doubt()) doubt_since_ = attempt.started();
     if (doubt_left() <= 0s)
       return Error{Errc::kUnavailable, "a put met a fault, and no other node has had room for it"};
-    std::vector<Attempted> attempts = put_once(
-        attempt, puts, !in_doubt(), in_doubt() ? doubt_since_ + wire::kLongestDoubt : kNever);
+    std::vector<Attempted> attempts =
+        put_once(attempt, puts, !in_doubt(),
+                 in_doubt() ? doubt_since_ + wire::kLongestDoubt : kNever, !last_chance_);
 
     Result<> trouble;
     std::vector<Entry> left;
@@ -278,7 +281,8 @@ class Run {
   std::vector<Entry> left_;
   Time doubt_since_{0};
   size_t refusals_ = 0;
-  bool last_pass_ = false;  // It sees every place as it is at the end of the wait.
+  bool last_pass_ = false;    // It sees every place as it is at the end of the wait.
+  bool last_chance_ = false;  // If this attempt finds no room, the put is refused.
   Duration longest_wait_ = kFirstWait;
   std::set<NodeId> suspects_;
 };

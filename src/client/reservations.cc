@@ -83,8 +83,9 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
   }
   std::optional<Time> met_full;
   if (members.size() > 1) {
-    const auto answers = ask_for_room(
-        call, routes_, members, {put.id, put.size, left_until(until), true, until == kOnlyTry});
+    const auto answers =
+        ask_for_room(call, routes_, members,
+                     {put.id, put.size, left_until(until), true, tentative_ || until == kOnlyTry});
     for (const Result<Room>& answer : answers) LH_TRY(answer);
     const auto worst =
         std::ranges::max_element(answers, {}, [](const auto& answer) { return *answer; });
@@ -105,7 +106,7 @@ Result<> Reservations::reserve_in_turn(Call& call, const Put& put, Time until, M
         .id = put.id,
         .size = put.size,
         .wait = may_wait ? left_until(until) : 0s,
-        .tentative = until == kOnlyTry || (!may_wait && boot_time() < until),
+        .tentative = tentative_ || until == kOnlyTry || (!may_wait && boot_time() < until),
         .held_up = met_full ? std::max<Duration>(boot_time() - *met_full, 1ns) : 0s};
     const Result<Room> room = ask_for_room(call, routes_, {&member, 1}, request)[0];
     if (!room.ok() && (may_wait || room.error().code != Errc::kFull || boot_time() >= until))

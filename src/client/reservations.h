@@ -22,7 +22,9 @@ class Reservations {
     PartitionId partition = 0;
   };
 
-  Reservations(Call& call, const Routes& routes) : call_(call), routes_(routes) {}
+  // If `tentative`, a put that finds no room will be tried again.
+  Reservations(Call& call, const Routes& routes, bool tentative)
+      : call_(call), routes_(routes), tentative_(tentative) {}
 
   bool empty() const { return held_.empty(); }
   // Call only if it is empty. It may wait until `until`.
@@ -45,6 +47,7 @@ class Reservations {
 
   Call& call_;
   const Routes& routes_;
+  bool tentative_;
   std::vector<Held> held_;
 };
 

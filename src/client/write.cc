@@ -76,10 +76,12 @@ struct State {
 class Writes final : public Conversation {
  public:
   Writes(Call& call, WriteKind kind, std::span<const PutItem> items,
-         std::span<Maybe<Version>> results, bool keys_are_new = false, Time send_by = kNever)
+         std::span<Maybe<Version>> results, bool keys_are_new = false, Time send_by = kNever,
+         bool tentative = false)
       : call_(call),
         kind_(kind),
         keys_are_new_(keys_are_new),
+        tentative_(tentative),
         send_by_(send_by),
         items_(items),
         results_(results),
@@ -147,7 +149,7 @@ class Writes final : public Conversation {
   // are being copied between nodes while others are still arriving.
   void attempt(const Routes& routes) {
     tick_ = wire::tick_of(routes.map);
-    Unsent unsent{routes, {call_, *this}, {call_, *this}, {call_, routes}};
+    Unsent unsent{routes, {call_, *this}, {call_, *this}, {call_, routes, tentative_}};
     const std::vector<size_t> unfenced = fence_abandoned(routes);
     for (size_t i = 0; i < items_.size(); ++i) {
       if (states_[i].done || std::ranges::binary_search(unfenced, i)) continue;
@@ -363,8 +365,8 @@ class Writes final : public Conversation {
     }
     if (kind_ != WriteKind::kPut) return true;
     if (!std::exchange(sending.begun, true)) {
-      const bool tentative =
-          may_be_crowded_out(i) || (item.options.wait > 0s && boot_time() < wait_ends(i));
+      const bool tentative = tentative_ || may_be_crowded_out(i) ||
+                             (item.options.wait > 0s && boot_time() < wait_ends(i));
       wire::append_request(stream.out.text(), id,
                            wire::Put{state.term, state.id, state.floor, state.first_floor, item.key,
                                      state.size, item.options.retention, item.options.if_absent,
@@ -450,6 +452,7 @@ class Writes final : public Conversation {
   Call& call_;
   WriteKind kind_;
   bool keys_are_new_;
+  bool tentative_;
   Time send_by_;
   std::span<const PutItem> items_;
   std::span<Maybe<Version>> results_;
@@ -500,9 +503,9 @@ std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<cons
 }
 
 std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items, bool keys_are_new,
-                                Time send_by) {
+                                Time send_by, bool tentative) {
   std::vector<Maybe<Version>> results(items.size());
-  Writes writes(call, WriteKind::kPut, items, results, keys_are_new, send_by);
+  Writes writes(call, WriteKind::kPut, items, results, keys_are_new, send_by, tentative);
   writes.run();
   std::vector<Attempted> attempts;
   attempts.reserve(items.size());

@@ -18,8 +18,9 @@ struct Attempted {
 };
 // Puts at most kWindow distinct keys, within the caller's call. Keys that are new are not looked
 // for first, since during a repair each miss takes a tombstone on every copy. What leaves after
-// `send_by` is refused, wherever the caller was held up.
+// `send_by` is refused, wherever the caller was held up. If `tentative`, the caller will try again
+// should there be no room.
 std::vector<Attempted> put_once(Call& call, std::span<const PutItem> items, bool keys_are_new,
-                                Time send_by = kNever);
+                                Time send_by = kNever, bool tentative = false);
 
 }  // namespace leasehold::client

@@ -28,8 +28,6 @@ const char* explain(Status status) {
              "up, or a full object table waits for a checkpoint";
     case Status::kWrongNode:
       return "the node does not head that partition now";
-    case Status::kCopyFull:
-      return "no room on another copy: its memory is leased, kept or being written";
     case Status::kUnsure:
       return "the write could not be confirmed on enough copies";
     case Status::kTooOld:
@@ -76,9 +74,12 @@ Verdict admit(const Locked& at, const Upload& upload) {
   return std::nullopt;
 }
 
-void answer(const Locked& at, const Waiter& waiter, const Operation& op, Status status) {
+void answer(const Locked& at, const Waiter& waiter, const Operation& op, Status status,
+            std::string_view why_copy_is_full) {
   waiter.reply(status, status == Status::kTooOld ? recent_writes(at).encode() : op.version,
-               status == Status::kFull ? why_full(at.replica.store(), op.size) : explain(status));
+               status == Status::kFull       ? why_full(at.replica.store(), op.size)
+               : status == Status::kCopyFull ? std::string(why_copy_is_full)
+                                             : explain(status));
 }
 
 std::string why_full(const store::Store& store, uint64_t size) {

@@ -7,7 +7,9 @@ namespace leasehold::replication {
 
 // Gives the refusal, if there is one. Nothing has been done then.
 Verdict admit(const Locked& at, const Upload& upload);
-void answer(const Locked& at, const Waiter& waiter, const Operation& op, Status status);
+// `why_copy_is_full` is what a later copy has said.
+void answer(const Locked& at, const Waiter& waiter, const Operation& op, Status status,
+            std::string_view why_copy_is_full = {});
 // Says what holds the memory.
 std::string why_full(const store::Store& store, uint64_t size);
 

@@ -34,7 +34,7 @@ Verdict apply(const Locked& at, Upload& upload, Pending& pending) {
   return std::nullopt;
 }
 
-void finish(const Locked& at, Pending& pending, Status status) {
+void finish(const Locked& at, Pending& pending, Status status, std::string_view why = {}) {
   if (pending.repair) {
     finish_fill(at, pending, status);
     return end_operation(at, pending, status);
@@ -48,7 +48,7 @@ void finish(const Locked& at, Pending& pending, Status status) {
     LH_PROBE("chain.outlasted_its_term");
     status = Status::kUnsure;
   }
-  answer(at, pending.waiter, pending.op, status);
+  answer(at, pending.waiter, pending.op, status, why);
 }
 
 void send_on(const Locked& at, Entry pending, bool in_pieces = false) {
@@ -107,7 +107,7 @@ void start_or_queue(const Locked& at, Upload upload) {
   }
 }
 
-void settle(const Locked& at, Entry entry, Status status) {
+void settle(const Locked& at, Entry entry, Status status, std::string_view why = {}) {
   at.extras.pending.remove(entry);
   Pending pending = std::move(*entry);
   at.partition.pending.erase(entry);
@@ -117,7 +117,7 @@ void settle(const Locked& at, Entry entry, Status status) {
     status = pending.result;
   if (status == Status::kNoCopy && !pending.repair && at.role().repairs)
     at.partition.repair.keys.push_back(pending.op.key);
-  finish(at, pending, status);
+  finish(at, pending, status, why);
 
   for (; !pending.behind.empty(); pending.behind.pop_front()) {
     if (Pending* started = at.pending_for(pending.key()))
@@ -178,7 +178,8 @@ bool pass_on_piece(const Locked& at, const Upload& upload, uint64_t offset,
   return true;
 }
 
-void on_reply(const Locked& at, uint32_t id, Status status, Version version) {
+void on_reply(const Locked& at, uint32_t id, Status status, Version version,
+              std::string_view message) {
   const std::optional<Entry> found = at.extras.pending.awaiting(id);
   if (!found) return on_check_reply(at, id, status, version);
   const auto pending = *found;
@@ -188,7 +189,11 @@ void on_reply(const Locked& at, uint32_t id, Status status, Version version) {
       !pending->attempt.of_pieces && !pending->op.damaged && begin_mend(at, pending))
     return;
   if (took_effect(status) || refused(status) || (status == Status::kInvalid && pending->repair)) {
-    settle(at, pending, status == Status::kFull ? Status::kCopyFull : status);
+    if (status == Status::kFull) {
+      settle(at, pending, Status::kCopyFull, "on another copy, " + std::string(message));
+    } else {
+      settle(at, pending, status, message);
+    }
     return start_follow_ups(at);
   }
   // The next copy has not seen a put whose pieces it lacks, so the whole value is no resend.

@@ -173,7 +173,8 @@ struct Admit {
   uint64_t bytes = 0;
   uint64_t share = 0;
   Duration wait{0};
-  LH_FIELDS(m.queue, m.id, m.bytes, m.share, m.wait)
+  bool tentative = false;  // As in a Put.
+  LH_FIELDS(m.queue, m.id, m.bytes, m.share, m.wait, m.tentative)
 };
 
 // The sum of this over some partitions tells which they are.
