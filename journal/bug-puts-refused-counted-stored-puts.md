@@ -11,4 +11,6 @@ one that its own batch has crowded out, and a reservation that only tries to joi
 
 **Cost.** One byte in each. A put whose wait ends while such an attempt is in flight is refused, and not counted.
 
-**Test.** The case `operator/puts_refused_counts_stored_puts`.
+**Missed at first.** A queue's put tries several nodes and waits at each in turn, so one that was stored after 3 s still counted. Its `Admit`, `Put` and `Reserve` are now all tentative but for its last attempt.
+
+**Tests.** The cases `operator/puts_refused_counts_stored_puts` and `operator/backpressure_counts_as_refused`.

@@ -15,11 +15,14 @@ are too small. A request that was told to ask again now stays in the queue to he
 **Cost.** A survey reads every slot, 262,144 at each tick, and takes 8 bytes for each piece that must stay. A value within 1/32 of the limit is refused.
 
 **On a second copy.** The question that a put first asks every copy counted only bytes. So on two real nodes, of which the second was this scattered, the first
-evicted 41,280 objects for a put that was refused. The answer now says whether the counts leave a doubt, and the client reserves at such a copy first. That run then evicts none.
-It takes over a minute, and is not among the cases.
+evicted 41,280 objects for a put that was refused. The first fix had the answer say whether the counts left a doubt, and the client reserve at such a copy first.
+That failed where both were in doubt and only the second failed its survey.
 
-**Not covered.** If the counts leave a doubt on both copies, and only the second fails its survey, the first has evicted. To survey each before either evicts would double the wait of every such put.
-That is from reading. Four layouts of 2.4 million objects on two real nodes were tried, and none showed it, so it has no case.
+Now the question itself is answered by a survey (`RoomSurveys`), and no copy is asked for room until all have answered. That had been rejected as doubling the wait, which was wrong:
+the copies survey side by side, and a reservation takes over its question's verdict. A place in the queue of waiting puts would have needed less code,
+but a question would then have claimed room from other puts.
+
+**Not covered.** Kept objects that arrive between the question and the reservation can still have a copy refuse.
 A shard may also lack room for the record of a value in very many pieces, if long keys fill its heap.
 
 **Tests.** `Dust.*` in `src/cluster`, and the case `store/large_put_evicts_scattered_objects_and_is_refused`.

@@ -15,7 +15,7 @@ constexpr Time kOnlyTry{0};  // The end of the wait of a put that will have its 
 using Members = Reservations::Members;
 
 // The last two mean that the request is still in the node's queue, and must be sent again.
-enum class Room : uint8_t { kThere, kScattered, kNotThere, kAwaited, kBeingMade };
+enum class Room : uint8_t { kThere, kNotThere, kAwaited, kBeingMade };
 
 // Asks those members side by side.
 std::vector<Result<Room>> ask_for_room(Call& call, const Routes& routes,
@@ -32,8 +32,6 @@ std::vector<Result<Room>> ask_for_room(Call& call, const Routes& routes,
       const bool decoded = wire::decode(reply.body, outcome);
       if (reply.status == wire::Status::kStale && decoded) {
         answers[item] = outcome.version != 0 ? Room::kBeingMade : Room::kAwaited;
-      } else if (reply.status == wire::Status::kOk && request.only_ask && outcome.version != 0) {
-        answers[item] = Room::kScattered;
       } else if (reply.status == wire::Status::kOk || reply.status == wire::Status::kAbsent) {
         answers[item] = reply.status == wire::Status::kOk ? Room::kThere : Room::kNotThere;
       } else {
@@ -74,7 +72,7 @@ Duration left_until(Time until) { return std::max<Duration>(until - boot_time(),
 
 }  // namespace
 
-// Taking room evicts, so none is taken while another copy is known to have none, or may not.
+// Taking room evicts, so none is taken until every copy has said whether it has some.
 Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
   Members members = members_of(routes_, put.partition);
   for (const uint16_t member : members) {
@@ -82,7 +80,7 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
       return Error{Errc::kUnavailable, "a copy of the key's partition is down"};
   }
   std::optional<Time> met_full;
-  if (members.size() > 1) {
+  for (bool asking = members.size() > 1; asking;) {
     const auto answers =
         ask_for_room(call, routes_, members,
                      {put.id, put.size, left_until(until), true, tentative_ || until == kOnlyTry});
@@ -91,6 +89,9 @@ Result<> Reservations::reserve(Call& call, const Put& put, Time until) {
         std::ranges::max_element(answers, {}, [](const auto& answer) { return *answer; });
     if (**worst == Room::kNotThere) met_full = boot_time();
     put_first(members, members[worst - answers.begin()]);
+    asking = **worst == Room::kBeingMade;
+    if (asking && until == kOnlyTry) return Error{Errc::kFull, "the room is being surveyed"};
+    if (asking) call.progressed(boot_time());
   }
   return reserve_in_turn(call, put, until, members, met_full);
 }

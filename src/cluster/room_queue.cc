@@ -19,8 +19,6 @@ constexpr uint64_t kOwnVictims = 32768;
 constexpr uint64_t kTimerVictims = 32768;
 constexpr Duration kScatteredPause = 100ms;
 constexpr int kPauseInTries = 10;
-// A client's timeout counts from the last word of progress, and may be far shorter than a hold.
-constexpr Duration kProgressInterval = 50ms;
 // A trainer frees a whole batch at once, and only the first few puts into that room have waited.
 constexpr Duration kShortestSharing = 1ms;
 constexpr Duration kLongestSharing = 1min;
@@ -89,7 +87,9 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
   // unless they take most of what it frees. It then joins the queue, which holds them back.
   const bool plenty = waiting_ == 0 && repair_wants_ == 0 &&
                       request.size < store_.usage().evictable / kPlenty && !holds(request.id);
-  store::Effort effort{.victims = kOwnVictims, .bytes = kMostEvicted * request.size};
+  const bool surveyed = surveys_.end(request.id, request.size);
+  store::Effort effort{
+      .victims = kOwnVictims, .bytes = kMostEvicted * request.size, .few_enough_pieces = surveyed};
   std::optional<store::Room> room =
       plenty ? store_.reserve(request.size, evictor, effort) : std::nullopt;
   const Lock lock(mutex_);
@@ -107,6 +107,7 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
                                                  {request.size, store_},
                                                  clock_.now(),
                                                  ++requests_});
+  last->effort.few_enough_pieces = surveyed;
   if (request.held_up > 0s)
     last->held_up_since = last->asked_at - std::min(request.held_up, kLongestSharing);
   recount();
@@ -121,17 +122,15 @@ void RoomQueue::reserve(store::Evictor& evictor, const wire::Reserve& request, W
   recount();
 }
 
-// A put that would wait has not been refused, and so is not told kFull.
 void RoomQueue::answer_question(const wire::Reserve& request, const Waiter& waiter) {
   const Lock lock(mutex_);
   if (holds_locked(request.id)) return waiter.reply(wire::Status::kOk);
-  if (request.size <= open_room(store_).back() &&
-      may_pass(queue_.end(), request.size, Obstacle::kKeep)) {
-    const bool scattered = store_.may_need_too_many_pieces(store::footprint(request.size));
-    return waiter.reply(wire::Status::kOk, scattered ? 1 : 0);
-  }
-  if (request.wait > 0s) return waiter.reply(wire::Status::kAbsent);
-  waiter.reply(wire::Status::kFull, 0, why_full(store_, request.size));
+  if (request.size > open_room(store_).back() ||
+      !may_pass(queue_.end(), request.size, Obstacle::kKeep))
+    return deny_room(store_, request, waiter);
+  if (store_.may_need_too_many_pieces(store::footprint(request.size)))
+    return surveys_.ask(request, waiter);
+  waiter.reply(wire::Status::kOk);
 }
 
 bool RoomQueue::resume(const wire::Reserve& request, Waiter& waiter) {
@@ -213,6 +212,7 @@ void RoomQueue::grant(uint64_t id, store::Room room, const std::shared_ptr<Outle
 }
 
 void RoomQueue::cancel(uint64_t id) {
+  surveys_.end(id);
   const Lock lock(mutex_);
   reserved_.erase(id);
   if (const auto found = std::ranges::find(queue_, id, &Request::id); found != queue_.end()) {
@@ -251,7 +251,8 @@ bool RoomQueue::try_to_serve(store::Evictor& evictor, std::list<Request>::iterat
   if (request->stage != Stage::kWaiting || !may_pass(request, request->size, Obstacle::kKeep))
     return false;
   request->began = clock_.now();
-  store::Effort effort{.victims = kLockedVictims};
+  store::Effort effort{.victims = kLockedVictims,
+                       .few_enough_pieces = request->effort.few_enough_pieces};
   std::optional<store::Room> room = store_.reserve(request->size, evictor, effort);
   return conclude(*request, std::move(room), std::move(effort));
 }
@@ -279,6 +280,7 @@ bool RoomQueue::conclude(Request& request, std::optional<store::Room> room, stor
 }
 
 void RoomQueue::evict_for_waiter(store::Evictor& evictor) {
+  surveys_.step(kTimerVictims);
   if (waiting_ == 0) {
     evicting_for_ = 0;
     return;

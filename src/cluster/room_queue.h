@@ -12,6 +12,7 @@
 #include "base/checksum.h"
 #include "base/prefetch.h"
 #include "cluster/room_claim.h"
+#include "cluster/room_surveys.h"
 #include "cluster/types.h"
 
 namespace leasehold::cluster {
@@ -31,7 +32,7 @@ class RoomQueue {
   // that waits is told kStale well before that, so that its client can renew what it has elsewhere.
   // It keeps its place if it is then sent again.
   RoomQueue(store::Store& store, const Clock& clock, Duration hold)
-      : store_(store), clock_(clock), hold_(hold) {}
+      : store_(store), clock_(clock), hold_(hold), surveys_(store, clock, hold) {}
 
   // The room reserved for write `id`, or else new room. A repair passes `was_set_aside`. It may use
   // what is set aside, and is told whether that covered it.
@@ -56,8 +57,8 @@ class RoomQueue {
   // Drops what is overdue, or belongs to a closed connection. The next serve() looks down the
   // whole queue.
   void expire();
-  // Takes one step for the first request that needs many victims, with no lock held. Only one
-  // thread may call it.
+  // Takes one step for the first request that needs many victims, and one of a survey, with no
+  // lock held. Only one thread may call it.
   void evict_for_waiter(store::Evictor& evictor);
   size_t waiting() const { return waiting_; }
   // Leaves out those whose room is only being evicted.
@@ -123,6 +124,7 @@ class RoomQueue {
   Mutex mutex_;
   ForwardTime clock_ ABSL_GUARDED_BY(mutex_);
   Duration hold_;
+  RoomSurveys surveys_;
   std::list<Request> queue_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<uint64_t, std::list<Request>::iterator> answered_ ABSL_GUARDED_BY(mutex_);
   // Those behind the first kClaims that are smaller than all before them. They have a say too,

@@ -376,9 +376,11 @@ class Dust : public testing::Test {
   static constexpr uint64_t kValues = 272;  // Of each kind.
   static constexpr uint64_t kValue = 64 * kKiB;
   static constexpr uint64_t kLarge = kValues * kValue;
+  static constexpr uint64_t kSolid = 4 * kMiB;  // By the counts alone, it might be dust too.
 
   void SetUp() override {
     if (kSanitized) GTEST_SKIP() << "it takes over a million holes";
+    ASSERT_TRUE(store_.put_size("solid", kSolid, {.keep = true}));
     std::vector<std::optional<store::Room>> taken;
     for (uint64_t i = 0; i < 2 * kLarge / 16; ++i) taken.push_back(store_->reserve(16, evictor_));
     for (const bool keep : {true, false}) {
@@ -389,10 +391,10 @@ class Dust : public testing::Test {
   }
 
   // As a client that does not wait, and is slow to ask again.
-  wire::Status reserve() {
+  wire::Status reserve(const wire::Reserve& request = {1, kLarge}) {
     for (int asked = 0; asked < 100; ++asked) {
       const auto answer = std::make_shared<Answer>();
-      rooms_.reserve(evictor_, {1, kLarge}, {answer});
+      rooms_.reserve(evictor_, request, {answer});
       for (int ticks = 0; ticks < 20; ++ticks) {
         clock_.advance(60ms);
         rooms_.evict_for_waiter(evictor_);
@@ -403,7 +405,7 @@ class Dust : public testing::Test {
     return wire::Status::kStale;
   }
 
-  store::TestStore store_{2 * kLarge};
+  store::TestStore store_{2 * kLarge + kSolid};
   ManualClock clock_;
   RoomQueue rooms_{*store_, clock_, 10s};
   store::Evictor evictor_;
@@ -416,13 +418,17 @@ TEST_F(Dust, APutThatWouldNeedTooManyPiecesEvictsNothing) {
   EXPECT_EQ(store_.count(store::kEvictions), evicted);
 }
 
-TEST_F(Dust, AQuestionIsToldThatTheRoomMayBeTooScattered) {
-  for (const uint64_t size : {kLarge, kValue}) {
-    const auto answer = std::make_shared<Answer>();
-    rooms_.reserve(evictor_, {.id = 1, .size = size, .only_ask = true}, {answer});
-    EXPECT_EQ(answer->status, wire::Status::kOk);
-    EXPECT_EQ(answer->version, size == kLarge ? 1 : 0);
-  }
+TEST_F(Dust, AQuestionIsAnsweredByASurveyThatEvictsNothing) {
+  const uint64_t evicted = store_.count(store::kEvictions);
+  EXPECT_EQ(reserve({.id = 1, .size = kValue, .only_ask = true}), wire::Status::kOk);
+  EXPECT_EQ(reserve({.id = 2, .size = kLarge, .only_ask = true}), wire::Status::kFull);
+  EXPECT_EQ(reserve({.id = 3, .size = kLarge, .wait = 1h, .only_ask = true}),
+            wire::Status::kAbsent);
+  for (uint64_t i = 0; i < kValues / 16; ++i) store_.remove(fmt::format("true{}", i));
+  ASSERT_TRUE(store_->may_need_too_many_pieces(kLarge));
+  EXPECT_EQ(reserve({.id = 4, .size = kLarge, .only_ask = true}), wire::Status::kOk);
+  EXPECT_EQ(store_.count(store::kEvictions), evicted);
+  EXPECT_EQ(reserve({.id = 4, .size = kLarge}), wire::Status::kOk);
 }
 
 TEST_F(Dust, APutIsServedIfEvictingWouldJoinEnoughOfThem) {

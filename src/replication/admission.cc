@@ -88,8 +88,8 @@ std::string why_full(const store::Store& store, uint64_t size) {
       store.out_of_space()
           ? "; the table of objects cannot grow, since the file system of the "
             "node's segment (usually /dev/shm) is full"
-          : "; the rest is wanted by repair or puts that wait, or objects and tombstones have "
-            "reached --max-objects";
+          : "; the rest is wanted by repair or puts that wait, is too scattered, or objects and "
+            "tombstones have reached --max-objects";
   return fmt::format("no room for {}: of {}, {} is leased, {} is kept and {} is being written{}",
                      format_size(size), format_size(store.capacity()), format_size(usage.leased),
                      format_size(usage.kept), format_size(usage.writing),

@@ -135,7 +135,6 @@ bool Store::may_need_too_many_pieces(uint64_t length) const {
          !suffice(open, std::min(queued + arena_.holes(), most_gaps));
 }
 
-// False if the value would need too many pieces whatever is evicted, or that is not yet known.
 bool Store::check_pieces(uint64_t length, Effort& effort) {
   if (effort.few_enough_pieces) return true;
   if (!effort.holes && may_need_too_many_pieces(length))

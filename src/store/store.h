@@ -64,6 +64,8 @@ class Store {
   uint64_t free_for(uint64_t size) const;
   // Whether only a survey of its holes can tell that a value of that footprint fits.
   bool may_need_too_many_pieces(uint64_t length) const;
+  // False if it would need too many whatever is evicted, or while `effort` has a survey under way.
+  bool check_pieces(uint64_t length, Effort& effort);
   // Handles the timers that are due. Call it every options().tick().
   void expire();
   void keep_room_for_pages();  // See Table.
@@ -97,7 +99,6 @@ class Store {
   Result<> recover(unsigned threads);
   const Occupancy& occupancy(uint32_t shard) const { return shards_[shard]->places_.occupancy(); }
   bool could_fit(uint64_t length, uint32_t first_shard) const;
-  bool check_pieces(uint64_t length, Effort& effort);
   bool survey(Evictor& evictor) const;
   std::optional<uint64_t> evict_one(Evictor& evictor);
 
