@@ -14,10 +14,10 @@ import torch
 import transfer_queue as tq
 
 import offline
-from leasehold import local
+from leasehold import Full, Unavailable, local
 from transfer_queue_checkpoint_cases import DATA, KEYS, read, restart
 
-ARCHIVE = Path(__file__).parents[2] / "tests" / "fixtures" / "transfer-queue-295c2d8.tar.gz"
+FIXTURES = Path(__file__).parents[2] / "tests" / "fixtures"
 
 
 @contextlib.contextmanager
@@ -30,10 +30,11 @@ def job_on(folder):
         tq.close()
 
 
-@pytest.fixture(scope="module")
-def released():
+@pytest.fixture(scope="module", params=["295c2d8", "c24f6d1"])
+def released(request):
+    archive = FIXTURES / f"transfer-queue-{request.param}.tar.gz"
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        subprocess.run(["tar", "--no-same-owner", "-xzf", ARCHIVE, "-C", folder], check=True)
+        subprocess.run(["tar", "--no-same-owner", "-xzf", archive, "-C", folder], check=True)
         with job_on(folder) as node:
             yield node, Path(folder)
 
@@ -41,19 +42,37 @@ def released():
 @pytest.mark.parametrize("name", ["copy", "versions"])
 def test_a_checkpoint_of_the_release_loads(released, name):
     node, folder = released
-    restart(node)
+    restart(node, wait=0)
     tq.load_checkpoint(folder / name)
     assert read(KEYS) == {"x": [1, 2], "odd/{name}": ["one", "two"]}
     tq.kv_put("a", "train", {"x": torch.tensor(5)})
     assert read(KEYS) == {"x": [5, 2], "odd/{name}": ["one", "two"]}
+    if "torn" in tq.kv_list("train")["train"]:
+        with pytest.raises((tq.StorageKeyNotFoundError, Unavailable)):
+            read(["torn"])
+
+
+def run_job(folder):
+    """Its rows are of two generations, and an overwrite of "torn" has failed half way."""
+    tq.kv_batch_put(KEYS, "train", DATA)
+    tq.kv_put("b", "train", {"x": torch.tensor(0)})
+    tq.save_checkpoint(f"{folder}/earlier", include_storage=False)
+    tq.load_checkpoint(f"{folder}/earlier")
+    tq.kv_put("b", "train", {"x": torch.tensor(2)})
+    tq.kv_put("torn", "train", {"x": torch.tensor(1), "y": torch.ones(1)})
+    tq.kv_put("filler", "other", {"y": torch.zeros(150_000)})
+    with pytest.raises(Full):
+        tq.kv_put("torn", "train", {"x": torch.tensor(2), "y": torch.zeros(150_000)})
+    tq.kv_clear("filler", "other")
+    assert tq.kv_batch_get("torn", "train", "x")["x"].tolist() == [2]
 
 
 if __name__ == "__main__":
     offline.restart_isolated()
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
         with job_on(folder) as node:
-            restart(node)
-            tq.kv_batch_put(KEYS, "train", DATA)
+            restart(node, wait=0)
+            run_job(folder)
             tq.save_checkpoint(f"{folder}/copy")
             tq.save_checkpoint(f"{folder}/versions", include_storage=False)
         command = ["tar", "--sparse", "--hole-detection=raw", "-czf", sys.argv[1], "-C", folder]

@@ -2,7 +2,7 @@
 
 Each release has its archives in tests/fixtures. Never write one anew. To add a release, run
 `CLI_UNDER_TEST=ITS_PROGRAM python -m tests.cli.releases ARCHIVE`, and likewise
-`loaded_release` and `job_release`.
+`loaded_release`, `job_release`, `calm_release` and `outage_release`.
 """
 
 import base64
@@ -51,7 +51,8 @@ def records_in(url: str) -> list[dict[str, str]] | None:
 
 @contextmanager
 def etcd() -> Iterator[str]:
-    url, peers = free_url(), free_url()
+    """Each has the same id, which follows from `peers`, so nodes take none for a backup."""
+    url, peers = free_url(), "http://127.0.0.1:0"
     with tempfile.TemporaryDirectory() as folder:
         command = [
             "etcd",

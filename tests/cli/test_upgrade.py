@@ -5,12 +5,15 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import leasehold
 from leasehold import weights
 
+from . import calm_release as calm
 from . import job_release as job
+from . import outage_release as outage
 from .conftest import MISS, PATIENCE, ROOT, wait_for
 from .loaded_release import value_of
 from .releases import (
@@ -25,10 +28,11 @@ from .releases import (
 )
 
 BEFORE_GROUPS = ["9552bd5", "dfb6289"]
+WITH_GROUPS = ["295c2d8", "c24f6d1"]
 GROUP = [f"new/{{tag}}/{number}" for number in range(24)]
 
 
-@pytest.fixture(params=[*BEFORE_GROUPS, "295c2d8"])
+@pytest.fixture(params=BEFORE_GROUPS + WITH_GROUPS)
 def folder(request):
     archive = ROOT / "tests" / "fixtures" / f"release-{request.param}.tar.gz"
     with tempfile.TemporaryDirectory(dir="/dev/shm") as name:
@@ -69,6 +73,17 @@ def use_old_keys(node, entries):
     node("rm", *TAGGED)
     node("get", TAGGED[0], code=MISS)
     assert not node("ls", "old/")
+
+
+def assert_has_the_items(queue):
+    with queue.take(len(job.ITEMS) + 1, at_least=len(job.ITEMS), wait=PATIENCE) as batch:
+        assert sorted(zip(batch.steps, batch.values, strict=True)) == [*job.ITEMS.items()]
+        assert all(batch.done())
+
+
+def assert_reads_left(client, counts):
+    for key, left in counts.items():
+        assert [client.get(key) for _ in range(left + 1)] == [*[key.encode()] * left, None]
 
 
 def is_grouping(node):
@@ -135,7 +150,7 @@ def test_a_cluster_that_was_killed_under_load_keeps_what_it_acknowledged(cluster
             assert value == found[key] or (value is None and "evict" in key), key
 
 
-@pytest.mark.parametrize("folder", ["295c2d8"], indirect=True)
+@pytest.mark.parametrize("folder", WITH_GROUPS, indirect=True)
 @pytest.mark.parametrize("first", [NODES, NODES[:2]])
 def test_a_cluster_with_groups_keeps_every_object(cluster, facts, first):
     with cluster(first) as nodes:
@@ -158,11 +173,39 @@ def test_a_job_finds_its_queue_its_weights_and_its_remaining_reads(cluster, fact
         assert all((new.state[name] == array).all() for name, array in job.STATE.items())
         assert weights.publish(client, job.WEIGHTS, job.STATE, step=42) > new.version
 
-        queue, count = client.queue(job.QUEUE), len(job.ITEMS)
-        with queue.take(count + 1, at_least=count, wait=PATIENCE) as batch:
-            assert sorted(zip(batch.steps, batch.values, strict=True)) == [*job.ITEMS.items()]
-            assert all(batch.done())
+        assert_has_the_items(client.queue(job.QUEUE))
+        assert_reads_left(client, {key: n - done for key, (n, done, _) in job.COUNTED.items()})
 
-        for key, (reads, done, _) in job.COUNTED.items():
-            assert [client.get(key) for _ in range(reads - done)] == [key.encode()] * (reads - done)
-            assert client.get(key) is None
+
+@pytest.mark.parametrize("folder", ["c24f6d1-after-a-job"], indirect=True)
+def test_set_aside_items_stay_so_and_sharded_weights_are_whole(cluster, facts):
+    with cluster() as nodes, leasehold.Client(nodes[0].address, timeout=PATIENCE) as client:
+        wait_until_whole(nodes[0], len(NODES))
+        for name, version in facts["versions"].items():
+            new = weights.fetch(client, name)
+            assert (new.version, new.step) == (version, 41)
+            np.testing.assert_equal(new.state, job.STATE)
+
+        queue = client.queue(job.QUEUE, max_deliveries=calm.DELIVERIES)
+        assert_has_the_items(queue)
+        wait_for(lambda: queue.stats()["set_aside"] == len(calm.SET_ASIDE))
+        taken = [wait_for(lambda: queue.take(set_aside=True)) for _ in calm.SET_ASIDE]
+        assert sorted(value for batch in taken for value in batch) == calm.SET_ASIDE
+
+        assert_reads_left(client, {key: n - done for key, (n, done) in calm.COUNTED.items()})
+
+
+@pytest.mark.parametrize("folder", ["c24f6d1-in-an-outage"], indirect=True)
+@pytest.mark.parametrize("first", [(), outage.NODES[4:]], ids=["together", "last_two_first"])
+def test_a_cluster_in_an_outage_keeps_the_writes_and_reads_of_every_layer(cluster, facts, first):
+    with cluster(first):
+        pass
+    with (
+        cluster(outage.NODES) as nodes,
+        leasehold.Client(nodes[0].address, timeout=PATIENCE) as client,
+    ):
+        wait_until_whole(nodes[0], len(outage.NODES))
+        assert nodes[0].figure("cluster")["lost_partitions"] == 0
+        for key, value in zip(outage.KEYS, client.get_many(outage.KEYS), strict=True):
+            assert (value and value.decode()) in facts["allowed"][key], key
+        assert_reads_left(client, facts["reads_left"])
