@@ -47,11 +47,12 @@ ip address add 198.18.0.254/24 dev bridge0
 etcd --data-dir /run/etcd --listen-client-urls $etcd_url --advertise-client-urls $etcd_url \
   2>/run/etcd.log &
 for host in $(seq "$HOSTS"); do add_host "$host"; done
+"$leasehold" init --etcd $etcd_url --timeout 60s >/dev/null
 # The hosts share /dev/shm, so a socket there would let clients go round the links.
 for host in $(seq "$HOSTS"); do
   nsenter --net="/run/net$host" --uts="/run/uts$host" "$leasehold" serve --memory "$memory" \
     --listen "198.18.0.$host:7400" --secret-file /run/secret --etcd $etcd_url \
-    --threads 2 --fetch-threads 2 --socket-dir none \
+    --threads 2 --fetch-threads 2 --segment none --socket-dir none \
     >"/run/node$host.out" 2>"/run/node$host.log" &
   node_pids[host]=$!
 done

@@ -52,6 +52,11 @@ start() {
   if [[ $INDEX == 0 && -z ${ETCD:-} ]] && ! running etcd; then
     launch etcd etcd --data-dir "$state/etcd" --listen-client-urls "$etcd" --advertise-client-urls "$etcd"
   fi
+  # Release 0.3.0, which may be run for comparison, needs neither step.
+  if [[ $("$bundle/bin/$store" --help) == *" init "* ]]; then
+    if [[ $INDEX == 0 && $action == start ]]; then launch init "$store" init --etcd "$etcd" --timeout 60s; fi
+    export LEASEHOLD_SEGMENT=none
+  fi
   install --mode 600 "$bundle/secret" "$state/secret"
   launch server "$store" serve --memory "${mib}MiB" --listen "$own:7400" --host "${hosts[INDEX]}" \
     --secret-file "$state/secret" --etcd "$etcd" --metrics "$own:7401" "${extra[@]}"

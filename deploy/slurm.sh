@@ -12,6 +12,8 @@ memory=${1:?the memory of each node, such as 400GiB}
 shift
 : "${1:?the command to run}"
 port=${CACHE_PORT:-7400} # The next one is etcd's.
+# For how many seconds a machine may begin after the first, as behind a slow Prolog.
+start_wait=${CACHE_START_WAIT:-300}
 
 mapfile -t machines < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 here=$SLURMD_NODENAME
@@ -25,12 +27,31 @@ stop() {
   rm -rf "$etcd_data" "$work/secret" "$work/key"
 }
 trap stop EXIT
+give_up() {
+  echo "The cluster did not start. Its logs are in $work." >&2
+  exit 1
+}
 
 # Other users share the network, so etcd admits only this job's certificate.
 openssl rand -hex 32 >"$work/secret"
-openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes -days 366 \
-  -subj /CN=leasehold -addext "subjectAltName=DNS:$here" \
-  -keyout "$work/key" -out "$work/cert" 2>"$work/etcd.log"
+# It is valid at any date, whatever a machine's clock says. Only `openssl ca` can set both dates.
+cat >"$etcd_data/ca.conf" <<END
+[job]
+database = issued
+serial = serial
+new_certs_dir = .
+policy = names
+copy_extensions = copy
+[names]
+commonName = supplied
+END
+touch "$etcd_data/issued"
+openssl req -new -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes -subj /CN=leasehold \
+  -addext "subjectAltName=DNS:$here" -addext basicConstraints=critical,CA:TRUE \
+  -keyout "$work/key" -out "$etcd_data/request" 2>"$work/etcd.log" || give_up
+env -C "$etcd_data" openssl ca -config ca.conf -name job -batch -selfsign -notext -create_serial \
+  -md sha256 -startdate 19700101000000Z -enddate 99991231235959Z \
+  -in request -keyfile "$work/key" -out "$work/cert" 2>>"$work/etcd.log" || give_up
 peer=unix://peer:0 # A socket in its folder, since it has no peers.
 url=https://$here:$((port + 1))
 env -C "$etcd_data" etcd --name job --auto-compaction-retention 1h \
@@ -39,6 +60,9 @@ env -C "$etcd_data" etcd --name job --auto-compaction-retention 1h \
   --initial-cluster "job=$peer" --cert-file "$work/cert" --key-file "$work/key" \
   --trusted-ca-file "$work/cert" --client-cert-auth 2>>"$work/etcd.log" &
 services+=($!)
+reach_etcd=(--etcd "$url" --etcd-ca-file "$work/cert" --etcd-cert-file "$work/cert"
+  --etcd-key-file "$work/key")
+leasehold init "${reach_etcd[@]}" --timeout 60s >/dev/null || give_up
 
 export LEASEHOLD_SECRET_FILE=$work/secret
 each=(srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none
@@ -53,23 +77,29 @@ node='(while kill -0 $$ && [[ ! -e $started ]]; do
   done 2>/dev/null &)
   exec leasehold serve --advertise "$SLURMD_NODENAME:$0" "$@"'
 started=$work/started "${each[@]}" bash -c "$node" "$port" \
-  --listen "0.0.0.0:$port" --memory "$memory" --socket-dir none \
-  --copies $((${#machines[@]} > 1 ? 2 : 1)) --etcd "$url" --etcd-ca-file "$work/cert" \
-  --etcd-cert-file "$work/cert" --etcd-key-file "$work/key" >"$work/nodes.log" 2>&1 &
+  --listen "0.0.0.0:$port" --memory "$memory" --segment none --socket-dir none \
+  --copies $((${#machines[@]} > 1 ? 2 : 1)) "${reach_etcd[@]}" >"$work/nodes.log" 2>&1 &
 services+=($!)
 
-# Whether a node has had no heartbeat while the others had about 20 each.
-one_has_died() {
-  local beats=$((20 * ${#machines[@]})) recent
-  recent=$(grep '^starting ' "$work/nodes.log" | tail -n "$beats")
-  (($(wc -l <<<"$recent") == beats && $(sort -u <<<"$recent" | wc -l) < ${#machines[@]}))
+# Names the machines that have died, or never begun. It tells the time by the others' heartbeats.
+silent_machines() {
+  awk -v machines="${machines[*]}" -v start_wait="$start_wait" '
+    /^starting / { if (++beats[$2] > now) now = beats[$2]; heard[$2] = now }
+    END {
+      for (n = split(machines, names); n > 0; n--) {
+        name = names[n]
+        if (name in heard) { if (now - heard[name] > 20) print name ": its node has died" }
+        else if (now > start_wait) print name ": its task has not begun; see CACHE_START_WAIT"
+      }
+    }' "$work/nodes.log"
 }
 
+# A node's last words, or those of srun for a task that has ended.
+ended='^leasehold: | Killed| Exited with exit code| Node failure'
 until (($(grep -c '^ready ' "$work/nodes.log") == ${#machines[@]})); do
-  if grep '^leasehold: ' "$work/nodes.log" >&2 || (($(jobs -pr | wc -l) < 3)) || one_has_died; then
-    echo "The cluster did not start. Its logs are in $work." >&2
-    exit 1
-  fi
+  if grep -E "$ended" "$work/nodes.log" || silent_machines | grep . || (($(jobs -pr | wc -l) < 3)); then
+    give_up
+  fi >&2
   sleep 0.2
 done
 touch "$work/started"

@@ -16,7 +16,7 @@ from typing import Any
 import leasehold
 from tests.chaos.network import Network
 from tests.chaos.partitions import partition_of
-from tests.chaos.testbed import Program, wait_until
+from tests.chaos.testbed import Program, found, wait_until
 
 _MAP_HEAD = b"/leasehold/default/map/head"
 
@@ -53,6 +53,8 @@ class Cluster:
 
     def add_nodes(self, count: int, flags: str) -> None:
         urls = ",".join(f"http://{member.host.ip}:2379" for member in self.etcd)
+        if not self.nodes:
+            found(self.program, urls, self.etcd[0].host)
         for host in [self._network.add_host() for _ in range(count)]:
             command = (
                 f"{self.program} serve --listen {host.ip}:7400 --etcd {urls} --socket-dir none "

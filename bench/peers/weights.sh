@@ -66,9 +66,10 @@ leasehold() {
 mooncake() { on "$1" build/peers/venv/bin/python bench/peers/mooncake_weights.py "$1" "$2" "$mib" "${@:3}"; }
 
 etcd --data-dir /run/etcd 2>/run/etcd.log &
+build/leasehold init --etcd http://127.0.0.1:2379 --timeout 60s >/dev/null
 for host in $(seq "$hosts"); do
   on "$host" build/leasehold serve --memory $((2 * mib))MiB --listen "127.0.1.$host:7400" \
-    --etcd http://127.0.0.1:2379 --threads 2 --fetch-threads 2 --socket-dir none &>"/run/node$host" &
+    --etcd http://127.0.0.1:2379 --threads 2 --fetch-threads 2 --segment none --socket-dir none &>"/run/node$host" &
 done
 "$(find build/peers/venv/lib -name mooncake_master)" --rpc_address=127.0.0.1 \
   --rpc_port=7100 --metrics_host=127.0.0.1 --enable_metric_reporting=false \

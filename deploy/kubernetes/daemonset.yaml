@@ -1,4 +1,37 @@
 # A node on each machine that is labelled leasehold/cache=true. See docs/deploying.md.
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: leasehold
+data:
+  LEASEHOLD_ETCD: "http://etcd-0.etcd:2379,http://etcd-1.etcd:2379,http://etcd-2.etcd:2379"
+---
+# Founds the cluster. Keep the finished Job: applying this file again would otherwise run it again.
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: leasehold-init
+spec:
+  # A refusal is final. It means that an older cluster's members are running.
+  podFailurePolicy:
+    rules:
+      - {action: FailJob, onExitCodes: {operator: In, values: [2]}}
+  template:
+    spec:
+      restartPolicy: Never
+      nodeSelector: {leasehold/cache: "true"}
+      hostNetwork: true
+      dnsPolicy: ClusterFirstWithHostNet
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext: {runAsUser: 7400, runAsGroup: 7400}
+      containers:
+        - name: init
+          image: leasehold # A Job cannot be changed, so leave this one as it is in an upgrade.
+          imagePullPolicy: IfNotPresent
+          args: [init]
+          envFrom: [{configMapRef: {name: leasehold}}]
+---
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:
@@ -34,9 +67,9 @@ spec:
           image: leasehold
           imagePullPolicy: IfNotPresent
           args: [serve]
+          envFrom: [{configMapRef: {name: leasehold}}]
           env:
             - {name: LEASEHOLD_MEMORY, value: 400GiB}
-            - {name: LEASEHOLD_ETCD, value: "http://etcd-0.etcd:2379,http://etcd-1.etcd:2379,http://etcd-2.etcd:2379"}
             # The machine, not the pod. Otherwise both copies of an object could share one.
             - name: LEASEHOLD_HOST
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}

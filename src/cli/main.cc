@@ -123,10 +123,10 @@ T& lasting(Args&&... args) {
   return *static_cast<T*>(all.emplace_back(std::make_shared<T>(std::forward<Args>(args)...)).get());
 }
 
-void add_settings(CLI::App& command, Flags& flags, bool only_shared) {
+void add_settings(CLI::App& command, Flags& flags, bool (*wanted)(const Setting&)) {
   Settings defaults;
   for (const Setting& setting : describe(defaults)) {
-    if (only_shared && setting.scope != Scope::kShared) continue;
+    if (!wanted(setting)) continue;
     const std::string flag = "--" + setting.name;
     const auto set = [&flags, name = setting.name](const std::string& text) { flags[name] = text; };
     if (setting.field.kind.empty()) {
@@ -139,14 +139,35 @@ void add_settings(CLI::App& command, Flags& flags, bool only_shared) {
   }
 }
 
-void add_serve(CLI::App& app) {
-  auto& flags = lasting<Flags>();
+const std::string& add_config(CLI::App& command) {
   auto& config = lasting<std::string>();
-  CLI::App& command = *app.add_subcommand("serve", "Run a node");
   command.add_option("-c,--config", config, "A TOML file of settings")
       ->envname("LEASEHOLD_CONFIG")
       ->type_name("PATH");
-  add_settings(command, flags, false);
+  return config;
+}
+
+void add_init(CLI::App& app) {
+  auto& flags = lasting<Flags>();
+  auto& timeout = lasting<Duration>(0s);
+  CLI::App& command =
+      *app.add_subcommand("init", "Found a cluster, before or after its nodes start");
+  const std::string& config = add_config(command);
+  add_settings(command, flags, [](const Setting& each) {
+    return each.name == "name" || each.name.starts_with("etcd");
+  });
+  add_time(command, "--timeout", timeout, "How long to wait for etcd. Default: for ever");
+  command.footer(
+      "It reads a node's variables and file too. Run it once, and never from what starts a node:\n"
+      "if etcd has lost its data while the members are down, it founds a second cluster.");
+  command.callback([&] { init(read_settings(flags, config), timeout); });
+}
+
+void add_serve(CLI::App& app) {
+  auto& flags = lasting<Flags>();
+  CLI::App& command = *app.add_subcommand("serve", "Run a node");
+  const std::string& config = add_config(command);
+  add_settings(command, flags, [](const Setting&) { return true; });
   command.footer(
       "Each setting can also be a variable (LEASEHOLD_LEASE_TTL=30s) or a line of the file\n"
       "(lease-ttl = \"30s\"). A flag overrides a variable, which overrides the file.");
@@ -179,7 +200,8 @@ void add_up(CLI::App& app) {
   add_count(command, "--port", args.port, 0, kMaxPort, "The first node's port. Default: free ones");
   add_count(command, "--metrics-port", args.metrics_port, 0, kMaxPort,
             "The first node's port for metrics. 0 picks free ones");
-  add_settings(command, args.flags, true);
+  add_settings(command, args.flags,
+               [](const Setting& each) { return each.scope == Scope::kShared; });
   command.callback([&] { up(args); });
 }
 
@@ -395,9 +417,9 @@ int run(int argc, char** argv) {
   app.set_version_flag("--version", "leasehold " LEASEHOLD_VERSION);
   app.require_subcommand(0, 1);
   app.get_formatter()->column_width(34);
-  for (const auto add : {add_serve, add_agent, add_up, add_put, add_get, add_exists, add_rm, add_ls,
-                         add_queue, add_weights, add_stat, add_transports, add_top, add_drain,
-                         add_forget, add_stop, add_wipe}) {
+  for (const auto add : {add_init, add_serve, add_agent, add_up, add_put, add_get, add_exists,
+                         add_rm, add_ls, add_queue, add_weights, add_stat, add_transports, add_top,
+                         add_drain, add_forget, add_stop, add_wipe}) {
     add(app);
   }
   // Declaring the workloads means parsing their files, which takes longer than a whole small get.

@@ -219,18 +219,23 @@ std::string variable_for(std::string_view name) {
          absl::StrReplaceAll(absl::AsciiStrToUpper(std::string(name)), {{"-", "_"}});
 }
 
-Settings load_settings(const Flags& flags, const std::string& config) {
+Settings read_settings(const Flags& flags, const std::string& config) {
   Settings settings;
   Loader loader(settings);
   if (!config.empty()) loader.read_file(config);
   loader.read_environment();
   for (const auto& [name, value] : flags) loader.set(name, value, "--" + name);
 
-  if (settings.node.memory == 0) {
-    quit(Exit::kInvalid, "memory must be set, and above zero; for example, --memory 4GiB");
-  }
   if (!settings.etcd_password_file.empty() && !settings.node.cluster.etcd_password.empty()) {
     quit(Exit::kInvalid, "etcd-password and etcd-password-file are both set; keep one");
+  }
+  return settings;
+}
+
+Settings load_settings(const Flags& flags, const std::string& config) {
+  Settings settings = read_settings(flags, config);
+  if (settings.node.memory == 0) {
+    quit(Exit::kInvalid, "memory must be set, and above zero; for example, --memory 4GiB");
   }
   return settings;
 }

@@ -44,6 +44,8 @@ std::string variable_for(std::string_view name);
 using Flags = std::map<std::string, std::string>;  // By the setting's name.
 
 // `config` is the path of a TOML file, or empty.
+Settings read_settings(const Flags& flags, const std::string& config);
+// The same, but they must be enough to run a node.
 Settings load_settings(const Flags& flags, const std::string& config);
 
 }  // namespace leasehold::cli

@@ -20,6 +20,7 @@
 #include "base/mutex.h"
 #include "control/fake/ideal_cluster.h"
 #include "control/fake/map_rules.h"
+#include "control/founding.h"
 
 namespace leasehold::control {
 namespace {
@@ -200,7 +201,17 @@ class AgentTest : public testing::Test {
     });
   }
 
+  void found() const {
+    const auto pause = [end = boot_time() + 60s](const std::string& why) {
+      std::this_thread::sleep_for(10ms);
+      return boot_time() < end ? Result<>() : Error{Errc::kUnavailable, why};
+    };
+    const Result<bool> founded = found_cluster(options_, {.pause = pause});
+    ASSERT_TRUE(founded.ok()) << founded.error().message;
+  }
+
   void start_cluster() {
+    found();
     for (const NodeId id : {1, 2, 3}) start(id);
     ASSERT_TRUE(settles_on({1, 2, 3}));
   }
@@ -258,6 +269,7 @@ TEST_F(AgentTest, NodesThatStartBeforeEtcdFormAClusterAndFollowOrders) {
   for (const NodeId id : {1, 2, 3}) start(id);
   EXPECT_EQ(agent(1).status()["etcd_reachable"], false);
   start_etcd(1);
+  found();
   ASSERT_TRUE(settles_on({1, 2, 3}));
 
   EXPECT_EQ(order("forget", "3").error().code, Errc::kInvalidArgument);

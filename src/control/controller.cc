@@ -17,7 +17,7 @@ constexpr Duration kWarningPeriod = 10s;
 constexpr Duration kEtcdSilence = 1s;  // After which it counts as out of reach.
 
 // The ranges of a poll.
-enum Read : uint8_t { kHead, kLog, kSeat, kSelf, kNodes, kOrders };
+enum Read : uint8_t { kHead, kLog, kSeat, kSelf, kNodes, kOrders, kCharter };
 
 Entry only(std::vector<Entry>& entries) {
   return entries.empty() ? Entry{} : std::move(entries[0]);
@@ -105,7 +105,8 @@ void Controller::poll() {
                                     {keys.seat()},
                                     {keys.node(context_.self)}}};
   if (editor_.seated() || recovery_.under_way()) {
-    transaction.reads.insert(transaction.reads.end(), {keys.nodes(), keys.orders()});
+    transaction.reads.insert(transaction.reads.end(),
+                             {keys.nodes(), keys.orders(), {keys.charter()}});
   }
   context_.etcd.transact(std::move(transaction),
                          [this, sent, held = context_.map](Result<Outcome> outcome) {
@@ -140,6 +141,7 @@ Result<> Controller::digest(Time sent, Outcome outcome) {
   if (reading.complete) {
     reading.nodes = std::move(outcome.reads[kNodes]);
     reading.orders = std::move(outcome.reads[kOrders]);
+    reading.charter = only(outcome.reads[kCharter]);
   }
   const std::optional<Head> head = decode_head(reading.head.value);
   if (!head) {
@@ -161,7 +163,7 @@ Result<> Controller::digest(Time sent, Outcome outcome) {
     may_register_ = true;
   } else {
     LH_TRY(recover(*head, reading));
-    if (head->epoch != 0 || !recovery_.may_start_cluster()) {
+    if (head->epoch != 0 || !recovery_.may_start_cluster(reading)) {
       editor_.stand_down();
       return {};
     }
@@ -311,7 +313,7 @@ void Controller::extend_service() {
   const Time reading = clock_.now();
   const Duration left = freshness_.serve_until() - context_.now();
   const Member* self = context_.listed();
-  const bool may_serve = active() && !recovery_.yields() && self != nullptr && self->up;
+  const bool may_serve = active() && self != nullptr && self->up;
   const Time deadline = may_serve && left > 0s ? reading + left : Time{0};
   if (std::chrono::abs(deadline - deadline_) < 1ms) return;
   deadline_ = deadline;

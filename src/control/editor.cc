@@ -150,6 +150,7 @@ void Editor::edit(const Reading& reading, const Situation& situation) {
   Transaction transaction = store_map(context_.keys, map, reading.log_bytes, next, reading.etcd);
   transaction.guards = {{.key = context_.keys.head(), .revision = reading.head.revision},
                         reading.seat};
+  if (map.epoch == 0) finished.push_back(reading.charter);
   for (const Entry& order : finished) {
     transaction.guards.push_back(order);
     transaction.erases.push_back({order.key});

@@ -24,6 +24,7 @@ struct Reading {
   bool complete = false;  // Whether the following were read too.
   std::vector<Entry> nodes;
   std::vector<Entry> orders;
+  Entry charter;
 };
 
 class Editor {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "leasehold/result.h"
 #include "leasehold/types.h"
 
 namespace leasehold::control {
@@ -26,5 +27,8 @@ struct ClusterOptions {
     return std::chrono::system_clock::now().time_since_epoch();
   };
 };
+
+// As far as that is possible without etcd.
+Result<> check_options(const ClusterOptions& options);
 
 }  // namespace leasehold::control

@@ -1,5 +1,6 @@
 // What a cluster keeps in etcd, under /leasehold/NAME/:
 //
+//   map/charter           etcd's id the order to make a first map, until that is stored
 //   map/head              Head      the lineage; every edit is a compare-and-swap on it
 //   map/log/EPOCH         Edit      a whole map, then the changes since
 //   map/seat              Member    the editor, under its lease
@@ -28,6 +29,7 @@ class Keys {
 
   KeyRange all() const { return with_prefix(root_); }
   KeyRange map() const { return with_prefix(root_ + "map/"); }
+  std::string charter() const { return root_ + "map/charter"; }
   std::string head() const { return root_ + "map/head"; }
   std::string seat() const { return root_ + "map/seat"; }
   std::string log(uint32_t epoch) const;
@@ -79,11 +81,10 @@ struct Vote {
   Lineage changed;               // The last map under which its copies changed, if they ever have.
   bool in_touch = false;         // It read its map from etcd within kVouchGrace of finding it gone.
   bool proposes = false;         // It is ready to put its map back.
-  uint64_t displaces = 0;        // A cluster that is to make way. See remnant.h.
-  bool strands_objects = false;  // One that it has told to make way had some.
-  bool yields = false;           // Its own cluster is to make way, so it does not serve.
+  uint64_t unused = 0;           // These keep the layout of the farewells that 0.3.0 left in etcd.
+  uint16_t unused_too = 0;
   LH_FIELDS(m.cast, m.lineage, m.floor, m.top_term, m.lost_partitions, m.changed, m.in_touch,
-            m.proposes, m.displaces, m.strands_objects, m.yields)
+            m.proposes, m.unused, m.unused_too)
 };
 
 struct PartitionVersion {

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/probe.h"
 #include "base/units.h"
+#include "control/charter.h"
 #include "control/pings.h"
 #include "wire/dial.h"
 
@@ -14,8 +15,6 @@ namespace {
 
 constexpr Duration kSearchPeriod = 500ms;
 constexpr Duration kComplaintPeriod = 10s;
-// For the rest of its cluster, when a starting node finds an empty cluster in the place of its own.
-constexpr Duration kDisplacementWait = 2 * kColdStartWait;
 constexpr size_t kMostNamed = 8;
 constexpr size_t kMostHeard = 64;
 
@@ -65,7 +64,11 @@ void Recovery::end(Time sent) {
   searched_.reset();
   vote_ = {};
   timers_ = {};
-  strands_objects_ = yields_ = false;
+}
+
+bool Recovery::may_start_cluster(const Reading& reading) const {
+  return vote_.cast && cluster() == 0 && heard_.empty() &&
+         is_charter_for(reading.charter, reading.etcd);
 }
 
 Result<> Recovery::act(const Head& head, const Reading& reading) {
@@ -99,25 +102,18 @@ Result<> Recovery::act(const Head& head, const Reading& reading) {
            .top_term = top_term(map),
            .lost_partitions = map.lost_partitions,
            .changed = saved_.last_change(),
-           .in_touch = last_good_ && *began_ - *last_good_ < kVouchGrace,
-           .strands_objects = strands_objects_};
-  if (cluster() == 0 || !reading.complete) return {};
+           .in_touch = last_good_ && *began_ - *last_good_ < kVouchGrace};
+  if (!reading.complete) return {};
+  if (cluster() == 0) {
+    if (verdict == Verdict::kEmpty) await_cluster(reading);
+    return {};
+  }
+  if (verdict == Verdict::kForeign) return stay_out();
+  if (reading.charter.revision != 0) send({.erases = {{reading.charter.key}}});
 
   timers_.begin_round(context_.now());
   const Situation situation{decode_all<Presence>(reading.nodes), decode_all<Order>(reading.orders)};
-  LH_TRY(make_way(verdict, situation));
-  if (yields_) return {};
   const Votes votes(map, situation);
-  const bool has_claim =
-      (objects_of_ != 0 || votes.any_has_objects()) && saved_.cluster_name() == context_.name;
-  const std::optional<Remnant> remnant = has_claim ? find_remnant(map, situation) : std::nullopt;
-  if (remnant && remnant->outvoted && !displace(*remnant, head, reading)) return {};
-  if (verdict == Verdict::kForeign) {
-    const Result<bool> displaces =
-        may_displace(head, situation, votes, remnant && remnant->cluster == head.cluster);
-    LH_TRY(displaces);
-    if (!*displaces) return {};
-  }
   if (map.epoch == 0) {
     complain("etcd has lost the cluster's map, and this node's segment has no copy of it");
     return {};
@@ -172,57 +168,34 @@ Result<> Recovery::check_segment(Verdict verdict) {
              : context_.check_copies(saved_.map());
 }
 
-// It stays registered until the other map is back, so that no member is awaited at its address.
-Result<> Recovery::make_way(Verdict verdict, const Situation& situation) {
-  const auto displaces_it = [&](const Presence& node) {
-    return !node.stopped && node.vote.displaces == cluster();
-  };
-  vote_.yields = yields_ = std::ranges::any_of(situation.nodes, displaces_it) ||
-                           (yields_ && verdict == Verdict::kForeign);
-  if (!yields_) return {};
-  if (verdict != Verdict::kForeign) {
-    complain("this node's cluster was started in the place of a larger one, which is back");
-    return {};
+void Recovery::await_cluster(const Reading& reading) {
+  if (const auto members = members_among(reading.nodes); !members.empty()) {
+    complain(fmt::format(
+        "etcd has lost the cluster's map. This node waits for the members to put it back; see the "
+        "log of the one at {}",
+        printable(members[0])));
+  } else if (!is_charter_for(reading.charter, reading.etcd)) {
+    complain(fmt::format(
+        "etcd has no cluster named \"{}\", so this node waits. For a new cluster, run `leasehold "
+        "init` with the same --etcd and --name. If etcd has lost its data, start the nodes that "
+        "have their segments",
+        context_.name));
   }
-  return fail(Errc::kInvalidArgument, "this node's cluster has made way for a larger one; {}",
-              objects_of_ == 0 ? "start it again" : "wipe its segment, and start it again");
 }
 
-// Says whether it is out of the way. Its nodes read the votes once they find its map gone.
-bool Recovery::displace(const Remnant& remnant, const Head& head, const Reading& reading) {
-  vote_.displaces = remnant.cluster;
-  vote_.strands_objects = strands_objects_ |= remnant.has_objects;
-  if (head.epoch == 0 || head.cluster != remnant.cluster) return remnant.has_yielded;
-  complain("a few nodes have started a cluster in the place of this one; it is going to make way");
-  send({.guards = {reading.head}, .erases = {context_.keys.map()}});
-  return false;
-}
-
-// New nodes cannot tell an etcd that has lost its data from a new one, and start a cluster there.
-// It makes way, unless it has stored something. A member that holds objects never gives up, nor
-// does a starting node that may yet outvote a remnant.
-Result<bool> Recovery::may_displace(const Head& head, const Situation& situation,
-                                    const Votes& votes, bool is_remnant) {
-  bool seen = false;
-  for (const Presence& node : situation.nodes) {
-    seen |= node.cluster == head.cluster;
-    if (node.report.objects_of == head.cluster) rival_in_use_ = head.cluster;
-  }
-  const bool in_use = rival_in_use_ == head.cluster;
-  if (!is_remnant && (objects_of_ == 0 || context_.map->epoch == 0) &&
-      (in_use || context_.now() - *began_ > kDisplacementWait)) {
-    if (objects_of_ == 0)
-      return fail(Errc::kInvalidArgument, "etcd now holds a different cluster under this name");
+// For an etcd in which another cluster has been founded. A running member keeps its objects.
+Result<> Recovery::stay_out() {
+  if (objects_of_ == 0)
+    return fail(Errc::kInvalidArgument, "etcd now holds a different cluster under this name");
+  if (context_.map->epoch == 0) {
     return fail(Errc::kInvalidArgument,
                 "cannot use the segment: it holds the objects of another cluster than the one in "
-                "etcd; start the node as before, or wipe it");
+                "etcd; to keep them, stop that one's nodes and empty etcd, or else wipe it");
   }
-  if (seen && !in_use && votes.any_has_objects() && saved_.cluster_name() == context_.name)
-    return timers_.age(Timers::Kind::kMembership, head.cluster) >= kReregisterTime;
-  complain(fmt::format(
-      "etcd holds a different cluster under this name; to keep this one, {}",
-      is_remnant ? "start most of its members" : "stop that one's nodes and empty etcd"));
-  return false;
+  complain(
+      "etcd holds a different cluster under this name; to keep this one, stop that one's nodes and "
+      "empty etcd");
+  return {};
 }
 
 // A member that is up may still be served by another etcd. So it is done without only if there is
@@ -257,7 +230,8 @@ void Recovery::put_back(const Votes& votes, const Reading& reading) {
   const PartitionMap map = votes.recovered_map(put_back_id(context_.new_run()));
   Transaction transaction = store_map(keys, {}, 0, map, reading.etcd);
   transaction.guards = {{.key = keys.head(), .revision = reading.head.revision}};
-  transaction.erases.insert(transaction.erases.end(), {keys.log_after(map.epoch), {keys.seat()}});
+  transaction.erases.insert(transaction.erases.end(),
+                            {keys.log_after(map.epoch), {keys.seat()}, {keys.charter()}});
   send(std::move(transaction));
 }
 

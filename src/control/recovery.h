@@ -1,5 +1,5 @@
-// Gets the cluster's map back into an etcd that is empty, has gone back to a backup, or has been
-// taken by a new cluster that holds nothing or is a remnant. The nodes have it in their segments.
+// Gets the cluster's map back into an etcd that is empty, or has gone back to a backup. The nodes
+// have it in their segments.
 //
 // 1. A node that finds an older map than its own or a peer's, or one that was written for another
 //    etcd, erases it, so that every node sees the loss.
@@ -15,7 +15,6 @@
 
 #include "control/context.h"
 #include "control/editor.h"
-#include "control/remnant.h"
 #include "control/saved_state.h"
 #include "control/votes.h"
 
@@ -44,11 +43,9 @@ class Recovery {
   void end(Time sent);
 
   bool under_way() const { return began_.has_value(); }
-  // Whether no etcd has a map, and this node knows of none.
-  bool may_start_cluster() const { return vote_.cast && cluster() == 0 && heard_.empty(); }
+  // Whether no etcd has a map, this node knows of none, and one is wanted. See charter.h.
+  bool may_start_cluster(const Reading& reading) const;
   const Vote& vote() const { return vote_; }
-  // Whether this node's cluster is making way for another.
-  bool yields() const { return yields_; }
 
  private:
   struct Heard {
@@ -60,10 +57,8 @@ class Recovery {
   void send(Transaction transaction);
   void search();
   Result<> check_segment(Verdict verdict);
-  Result<> make_way(Verdict verdict, const Situation& situation);
-  bool displace(const Remnant& remnant, const Head& head, const Reading& reading);
-  Result<bool> may_displace(const Head& head, const Situation& situation, const Votes& votes,
-                            bool is_remnant);
+  void await_cluster(const Reading& reading);
+  Result<> stay_out();
   bool may_do_without(const Turnout& turnout);
   void put_back(const Votes& votes, const Reading& reading);
   void complain(const std::string& text);
@@ -82,9 +77,6 @@ class Recovery {
   Pacer pinging_;
   Time quiet_until_{0};  // No absent member has been found running, as far as is known until then.
   Timers timers_;
-  uint64_t rival_in_use_ = 0;  // Another cluster, which has been seen to hold objects.
-  bool strands_objects_ = false;
-  bool yields_ = false;
   Time next_complaint_{0};
 };
 

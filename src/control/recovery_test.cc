@@ -263,7 +263,7 @@ TEST_F(ControllerTest, ANodeThatHasGoneOnAloneFromABackupIsOverruled) {
   EXPECT_EQ(lost(), 0);
 }
 
-TEST_F(ControllerTest, AClusterThatNewNodesHaveStartedInAnEmptiedEtcdMakesWay) {
+TEST_F(ControllerTest, NewNodesThatReachAnEmptiedEtcdFirstWaitForTheMembers) {
   SimCluster& sim = form(5);
   for (const size_t spare : {3, 4}) {
     sim.wipe(spare);
@@ -274,55 +274,68 @@ TEST_F(ControllerTest, AClusterThatNewNodesHaveStartedInAnEmptiedEtcdMakesWay) {
   for (size_t node = 0; node < 3; ++node) sim.cut_from_etcd(node, true);
   sim.etcd().wipe();
   start_all(sim, 5);
-  ASSERT_TRUE(sim.run_until([&] { return sim.serving(3) && sim.serving(4); }));
+  EXPECT_FALSE(sim.run_until([&] { return sim.serving(3) || sim.serving(4); }, 20s));
   sim.heal();
   ASSERT_TRUE(puts_map_back(sim));
-  for (const size_t spare : {3, 4}) {
-    ASSERT_TRUE(sim.run_until([&] { return !sim.status(spare).health.ok(); }, 2s));
-    sim.kill(spare);
-    sim.start(spare);
-  }
   EXPECT_TRUE(heals());
   EXPECT_EQ(lost(), 0);
 }
 
-// Every node is down, and the first two come back empty, to an empty etcd.
-void start_remnant(SimCluster& sim, size_t nodes) {
+// Every node is down, and the first two have rebooted, as has etcd.
+void lose_two_with_etcd(SimCluster& sim, size_t nodes) {
   kill_all(sim, nodes);
   sim.etcd().wipe();
   for (const size_t node : {0, 1}) sim.wipe(node);
+}
+
+bool two_serve_alone(SimCluster& sim) {
   start_all(sim, 2);
-  ASSERT_TRUE(sim.run_until([&] { return sim.serving(0) && sim.serving(1); }));
-  for (const size_t node : {0, 1}) sim.give_objects(node);
-  sim.run_for(1s);
+  return sim.run_until([&] { return sim.serving(0) || sim.serving(1); }, 20s).has_value();
 }
 
-TEST_F(ControllerTest, ARemnantThatHasStoredObjectsMakesWayOnceMostMembersAreBack) {
-  SimCluster& sim = form(5);
-  start_remnant(sim, 5);
-  start_all(sim, 4);
-  EXPECT_FALSE(sim.run_until([&] { return !sim.serving(0) || !sim.status(2).health.ok(); }, 15s));
-  sim.start(4);
-  ASSERT_TRUE(sim.run_until([&] { return !sim.serving(0) && !sim.serving(1); }, 2s));
-  EXPECT_FALSE(sim.run_until([&] { return sim.serving(0) || sim.serving(2); }, 10s));
-  // They were on two machines, so they may have had the last writes.
-  for (const size_t gone : {0, 1}) sim.order(2, "forget", gone);
-  ASSERT_TRUE(puts_map_back(sim));
-  for (const size_t node : {0, 1}) {
-    ASSERT_TRUE(sim.run_until([&] { return !sim.status(node).health.ok(); }, 2s));
-    sim.wipe(node);
-    sim.start(node);
+TEST_F(ControllerTest, NodesThatLostTheirSegmentsWithEtcdFoundNoCluster) {
+  for (const size_t nodes : {3, 4, 5}) {
+    SimCluster& sim = form(nodes);
+    lose_two_with_etcd(sim, nodes);
+    EXPECT_FALSE(two_serve_alone(sim));
+    start_all(sim, nodes);
+    // They were on two machines, so they may have had the last writes.
+    EXPECT_FALSE(puts_map_back(sim, 10s));
+    for (const size_t gone : {0, 1}) sim.order(2, "forget", gone);
+    ASSERT_TRUE(puts_map_back(sim));
+    EXPECT_TRUE(heals());
+    EXPECT_GT(lost(), 0);
+    ASSERT_EQ(sim.violation(), "");
   }
-  EXPECT_TRUE(heals());
-  EXPECT_GT(lost(), 0);
 }
 
-TEST_F(ControllerTest, AClusterThatHasStoredObjectsDoesNotMakeWayForHalfOfTheOldOne) {
+TEST_F(ControllerTest, ACharterThatAnOldMemberHasSeenFoundsNothing) {
   SimCluster& sim = form(4);
-  start_remnant(sim, 4);
-  start_all(sim, 4);
+  lose_two_with_etcd(sim, 4);
+  sim.etcd().init();
+  sim.start(2);
+  sim.run_for(1s);
+  sim.kill(2);
+  EXPECT_FALSE(two_serve_alone(sim));
+}
+
+TEST_F(ControllerTest, ACharterFromASnapshotFoundsNothing) {
+  SimCluster& sim = form(4);
+  lose_two_with_etcd(sim, 4);
+  sim.etcd().init();
+  sim.etcd().change_id();
+  EXPECT_FALSE(two_serve_alone(sim));
+}
+
+TEST_F(ControllerTest, OldMembersStayOutOfAClusterThatWasFoundedInTheirPlace) {
+  SimCluster& sim = form(5);
+  lose_two_with_etcd(sim, 5);
+  sim.etcd().init();
+  ASSERT_TRUE(two_serve_alone(sim));
+  sim.run_for(1s);
+  start_all(sim, 5);
   EXPECT_FALSE(sim.run_until([&] { return !sim.serving(0) || !sim.serving(1); }, 5s));
-  EXPECT_FALSE(sim.status(2).health.ok());
+  for (const size_t node : {2, 3, 4}) EXPECT_FALSE(sim.status(node).health.ok());
 }
 
 TEST_F(ControllerTest, ACloneOfASegmentDoesNotDisplaceItsRunningMember) {

@@ -146,14 +146,10 @@ PartitionMap Votes::recovered_map(uint64_t run) const {
     term = std::max(term, vote.top_term + kTermGap);
     map.lineage.insert(map.lineage.end(), vote.lineage.begin(), vote.lineage.end());
     map.lost_partitions = std::max(map.lost_partitions, vote.lost_partitions);
-    loses_writes |= vote.strands_objects;
     overruled += includes(map_.lineage, vote.lineage) ? 0 : 1;
     if (includes(map_.lineage, vote.changed)) continue;
     undoes_a_change = true;
     loses_writes |= !map_.find(voter->member.id);
-  }
-  for (const Presence& node : situation_.nodes) {
-    if (node.vote.yields) term = std::max(term, node.vote.top_term + kTermGap);
   }
   LH_CHECK(term <= kMaxTerm);
   map.lineage = extended(std::move(map.lineage), {run, map.epoch});

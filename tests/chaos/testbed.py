@@ -101,6 +101,12 @@ def end_all(programs: Sequence[Program], number: int = signal.SIGKILL) -> None:
         program.join(-number if number == signal.SIGKILL else 0)
 
 
+def found(program: str, etcd_urls: str, host: Host) -> None:
+    command = [*host.enter, program, "init", "--etcd", etcd_urls]
+    # A release that is run for comparison may have no such command, and need none.
+    subprocess.run(command, stdout=subprocess.DEVNULL, timeout=_PATIENCE_SECONDS, check=False)
+
+
 class Node(Program):
     def __init__(self, bed: "Testbed", number: int) -> None:
         name, self._bed = f"cache{number}", bed
@@ -116,12 +122,12 @@ class Node(Program):
 
     def _serve(self) -> list[object]:
         bed, args = self._bed, self._bed.args
-        urls = ",".join(f"http://{member.host.ip}:2379" for member in bed.etcd)
+        urls = bed.etcd_urls
         return [
             *self.wrapper,
             *(args.leasehold, "serve", "--listen", self.address, "--memory", f"{args.mib}MiB"),
             *("--lease-ttl", f"{args.lease_ttl}s", "--max-clock-skew", f"{args.skew}s"),
-            *(("--segment", self.segment) if self.has_segment else ()),
+            *("--segment", self.segment if self.has_segment else "none"),
             *("--secret-file", bed.secret),
             *("--socket-dir", "none"),  # Or other hosts would reach it by shared memory.
             *("--eviction-log", self.evictions, "--threads", 2, "--fetch-threads", 2),
@@ -163,6 +169,7 @@ class Testbed:
         self.boot_clocks: list[BootClock] = []
         self._give_clocks()
         self.etcd = self._make_etcd(3) if args.nodes > 1 else []
+        self.etcd_urls = ",".join(f"http://{member.host.ip}:2379" for member in self.etcd)
         self.outside = self.network.add_host()  # It has clients only.
         for host in self.network.hosts if args.link_mbit else ():
             host.cap(args.link_mbit)
@@ -234,6 +241,8 @@ class Testbed:
             self._markers.append(subprocess.Popen(command))
         for program in (*self.etcd, *self.nodes, *self.agents):
             program.start()
+        if self.etcd:
+            found(self.args.leasehold, self.etcd_urls, self.etcd[0].host)
         self.wait_until_whole()
         for program in (*self.clients, self.prober):
             program.start()

@@ -14,7 +14,7 @@ from leasehold import weights
 
 from .conftest import PATIENCE, wait_for
 from .job_release import ITEMS, QUEUE, STATE
-from .releases import NODES, etcd, nodes_on, pack, records_in, wait_until_whole
+from .releases import NODES, new_cluster, nodes_on, pack, records_in, wait_until_whole
 
 DELIVERIES = 2
 SET_ASIDE = [b"poison 0", b"poison 1"]
@@ -51,7 +51,7 @@ def publish(client: leasehold.Client) -> dict[str, int]:
 
 
 def make(archive: str) -> None:
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as name, etcd() as url:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as name, new_cluster() as url:
         folder = Path(name)
         with nodes_on(folder, NODES, f"--etcd={url}") as nodes:
             wait_until_whole(nodes[0], len(NODES))

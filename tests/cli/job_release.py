@@ -15,7 +15,7 @@ import leasehold
 from leasehold import weights
 
 from .conftest import wait_for
-from .releases import NODES, etcd, nodes_on, pack, records_in, wait_until_whole
+from .releases import NODES, new_cluster, nodes_on, pack, records_in, wait_until_whole
 
 QUEUE, WEIGHTS = "job/rollouts", "job/policy"
 ITEMS = {step: f"rollout {step}".encode() for step in range(1, 13)}
@@ -30,7 +30,7 @@ COUNTED = {
 
 
 def make(archive: str) -> None:
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as name, etcd() as url:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as name, new_cluster() as url:
         folder = Path(name)
         with nodes_on(folder, NODES, f"--etcd={url}") as nodes:
             wait_until_whole(nodes[0], len(NODES))

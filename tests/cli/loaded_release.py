@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .conftest import MISS, PROGRAM, environment
-from .releases import NODES, etcd, nodes_on, pack, records_in, wait_until_whole
+from .releases import NODES, new_cluster, nodes_on, pack, records_in, wait_until_whole
 
 WRITERS = 24
 RETENTIONS = {"kept": ["--keep"], "counted": ["--reads=2"], "evictable": []}
@@ -51,7 +51,7 @@ def write(address: str, writer: int, stop: threading.Event) -> dict[str, list[in
 
 def make(archive: str) -> None:
     stop = threading.Event()
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as name, etcd() as url:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as name, new_cluster() as url:
         folder, cluster = Path(name), f"--etcd={url}"
         with nodes_on(folder, NODES[:2], cluster) as nodes, ThreadPoolExecutor(WRITERS) as pool:
             with nodes_on(folder, NODES[2:], cluster) as (third,):

@@ -17,7 +17,7 @@ from pathlib import Path
 import leasehold
 
 from .conftest import Service, wait_for
-from .releases import etcd, nodes_on, pack, records_in, wait_until_whole
+from .releases import new_cluster, nodes_on, pack, records_in, wait_until_whole
 
 NODES = tuple(f"node{number}" for number in range(6))  # In the order in which they go down.
 TAG = "{3998}"  # Of partition 0.
@@ -78,7 +78,7 @@ def take_down(running: list[Service], copies: int, how: signal.Signals) -> list[
 
 
 def make(archive: str) -> None:
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as name, etcd() as url:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as name, new_cluster() as url:
         folder, down = Path(name), []
         with nodes_on(folder, tuple("abcdef"), f"--etcd={url}") as nodes:
             wait_until_whole(nodes[0], len(NODES))

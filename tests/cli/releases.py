@@ -72,6 +72,15 @@ def etcd() -> Iterator[str]:
 
 
 @contextmanager
+def new_cluster() -> Iterator[str]:
+    """An etcd in which nodes may start a cluster. Releases up to 0.3.0 have no `init`."""
+    with etcd() as url:
+        command = [PROGRAM, "init", f"--etcd={url}"]
+        subprocess.run(command, env=environment(), capture_output=True, check=False)
+        yield url
+
+
+@contextmanager
 def nodes_on(folder: Path, names: tuple[str, ...], *options: str) -> Iterator[list[Service]]:
     """Starts a node on each segment, and at the end stops them all together."""
     with ExitStack() as stack:
@@ -133,7 +142,7 @@ def pack(archive: str, folder: Path, segments: tuple[str, ...], facts: dict) -> 
 
 
 def make(archive: str) -> None:
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as name, etcd() as url:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as name, new_cluster() as url:
         folder = Path(name)
         with nodes_on(folder, ("lone",)) as (node,):
             facts = {"lone": fill(node)}

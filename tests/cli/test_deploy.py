@@ -48,21 +48,26 @@ def isolated(tmp_path):
     return run
 
 
-def manifest(name):
-    spec = yaml.safe_load((ROOT / "deploy/kubernetes" / name).read_text())["spec"]
+def resource(name, kind):
+    resources = yaml.safe_load_all((ROOT / "deploy/kubernetes" / name).read_text())
+    return next(each for each in resources if each["kind"] == kind)
+
+
+def manifest(name, kind):
+    spec = resource(name, kind)["spec"]
     return spec.get("template", {"spec": spec})["spec"]
 
 
 def container(spec, machine, network, args=None, mounts=True, **overrides):
     """The command line of a container, as the kubelet of that machine would run it."""
     fields = {"spec.nodeName": f"m{machine}", "status.hostIP": f"198.18.0.{machine}"}
-    env = {}
-    for each in spec["env"]:
+    env = resource("daemonset.yaml", "ConfigMap")["data"] if "envFrom" in spec else {}
+    for each in spec.get("env", []):
         value = each.get("value") or fields[each["valueFrom"]["fieldRef"]["fieldPath"]]
         env[each["name"]] = re.sub(r"\$\((\w+)\)", lambda match: env[match[1]], value)
     env |= {"LEASEHOLD_SECRET_FILE": "secret", **overrides}
     script = "hostname pod && mount -t tmpfs tmpfs /dev/shm"
-    for mount in spec["volumeMounts"]:
+    for mount in spec.get("volumeMounts", []):
         if mounts and mount["name"] == "shared":
             path, mode = mount["mountPath"], "ro" if mount.get("readOnly") else "rw"
             script += f" && mkdir -p {path} /run/m{machine}"
@@ -75,7 +80,9 @@ def container(spec, machine, network, args=None, mounts=True, **overrides):
 
 
 def test_a_pod_reaches_the_daemonsets_node_on_its_machine_by_shared_memory(isolated):
-    (node,), pod = manifest("daemonset.yaml")["containers"], manifest("client.yaml")
+    (node,) = manifest("daemonset.yaml", "DaemonSet")["containers"]
+    (init,) = manifest("daemonset.yaml", "Job")["containers"]
+    pod = manifest("client.yaml", "Pod")
     (job,), (agent,) = pod["containers"], pod["initContainers"]
     small = {"LEASEHOLD_MEMORY": "16MiB", "LEASEHOLD_ETCD": "http://m9:2379"}
     first, second = (container(node, n, n, **small) for n in (1, 2))
@@ -86,6 +93,7 @@ def test_a_pod_reaches_the_daemonsets_node_on_its_machine_by_shared_memory(isola
         {first} > first & first=$!
         {second} > second &
         {container(agent, 1, 3)} > agent &
+        {container(init, 2, 2, LEASEHOLD_ETCD="http://m9:2379")}
         ready first; ready second; ready agent
         {container(job, 1, 3)}
         {container(job, 1, 3, mounts=False)}
@@ -114,8 +122,11 @@ wait
 """
 
 
-def slurm_job(folder, srun):
-    for name, text in {"srun": srun, "scontrol": "#!/bin/sh\necho m1; echo m2"}.items():
+def slurm_job(folder, srun, hurried=False):
+    tools = {"srun": srun, "scontrol": "#!/bin/sh\necho m1; echo m2"}
+    if hurried:
+        tools["sleep"] = "#!/bin/sh\nexec /bin/sleep 0.05"
+    for name, text in tools.items():
         (folder / name).write_text(text)
         (folder / name).chmod(0o755)
     variables = "SLURM_JOB_ID=1 SLURM_JOB_NODELIST=m SLURMD_NODENAME=m1 SLURM_CPUS_ON_NODE=2"
@@ -123,12 +134,29 @@ def slurm_job(folder, srun):
 
 
 def test_a_slurm_job_ends_if_a_machine_never_runs_its_node(isolated, tmp_path):
-    job = slurm_job(tmp_path, SRUN.replace("m1 m2", "m1"))
-    (tmp_path / "sleep").write_text("#!/bin/sh\nexec /bin/sleep 0.05")
-    (tmp_path / "sleep").chmod(0o755)
-    assert re.search(
-        "did not start.*code 1", isolated(f"{job} 16MiB true 2>&1 || echo code $?"), re.S
-    )
+    job = slurm_job(tmp_path, SRUN.replace("m1 m2", "m1"), hurried=True)
+    output = isolated(f"{job} 16MiB true 2>&1 || echo code $?")
+    assert re.search("m2: its task has not begun.*did not start.*code 1", output, re.S)
+
+
+def test_a_slurm_job_ends_if_a_node_dies_unreported(isolated, tmp_path):
+    dies = "if [[ $name$1 == m2bash ]]; then echo starting m2; continue; fi\n  SLURMD"
+    job = slurm_job(tmp_path, SRUN.replace("SLURMD", dies, 1), hurried=True)
+    output = isolated(f"{job} 16MiB true 2>&1 || echo code $?")
+    assert re.search("m2: its node has died.*did not start.*code 1", output, re.S)
+
+
+def test_a_slurm_job_waits_for_a_machine_that_begins_late(isolated, tmp_path):
+    late = "until [[ $name$1 != m2bash ]] || (($(grep -c ^starting */nodes.log) > 60)); do sleep 1"
+    job = slurm_job(tmp_path, SRUN.replace("SLURMD", f"{late}; done\n  SLURMD", 1), hurried=True)
+    isolated(f"{job} 16MiB leasehold put key --value x")
+
+
+def test_a_slurm_jobs_certificate_suits_any_clock(isolated, tmp_path):
+    isolated(f"""
+        {slurm_job(tmp_path, SRUN)} 16MiB true
+        for time in 1 4000000000; do openssl verify -attime $time -CAfile */cert */cert; done
+    """)
 
 
 def test_a_slurm_job_gets_a_cluster_and_leaves_nothing_behind(isolated, tmp_path):

@@ -9,7 +9,7 @@ import pytest
 
 import leasehold
 
-from .conftest import PATIENCE, complaint, wait_for
+from .conftest import PATIENCE, complaint, run, wait_for
 from .test_cluster import processes
 
 
@@ -19,6 +19,7 @@ def join(service, serve, tmp_path):
     lender = service("up", "--nodes=1", "--memory=16MiB", env={"TMPDIR": str(tmp_path)})
     (url,) = re.findall(r"address (http\S+)", lender.log)
     flags = [f"--etcd={url}", "--name=members"]
+    run("init", *flags)
 
     def start(*args, **kwargs):
         return serve(*flags, *args, memory="16MiB", **kwargs)

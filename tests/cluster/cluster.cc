@@ -1,6 +1,8 @@
 #include "cluster.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/core.h>
+#include <httplib.h>
 #include <sys/ptrace.h>
 #include <sys/wait.h>
 
@@ -8,7 +10,8 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "seat.h"
+#include "control/founding.h"
+#include "control/records.h"
 #include "support/raw.h"
 #include "wire/map_changes.h"
 
@@ -22,6 +25,22 @@ std::string next_address(Host host) {
 }
 
 std::string next_url() { return "http://" + next_address(Host::kNear); }
+
+// Whether that many nodes register in time.
+bool await_nodes(const std::string& etcd_url, size_t count) {
+  const control::KeyRange nodes = control::Keys("default").nodes();
+  const nlohmann::json range{{"key", absl::Base64Escape(nodes.first)},
+                             {"range_end", absl::Base64Escape(nodes.end)}};
+  httplib::Client etcd(etcd_url);
+  etcd.set_read_timeout(kPatience);
+  for (const Time end = boot_time() + kLongestStart; boot_time() < end;) {
+    const httplib::Result reply = etcd.Post("/v3/kv/range", range.dump(), "application/json");
+    if (reply && reply->status == 200 && nlohmann::json::parse(reply->body)["kvs"].size() == count)
+      return true;
+    std::this_thread::sleep_for(50ms);  // Each look costs etcd a connection.
+  }
+  return false;
+}
 
 bool spread(const PartitionMap& map, size_t nodes) {
   std::vector<size_t> held(map.members.size());
@@ -51,13 +70,21 @@ void ClusterTest::start_empty_etcd() {
       scratch_.path("etcd.log"));
 }
 
+void ClusterTest::found(const std::string& name) const {
+  const auto pause = [end = boot_time() + kLongestStart](const std::string& why) {
+    std::this_thread::sleep_for(10ms);
+    return boot_time() < end ? Result<>() : Error{Errc::kUnavailable, why};
+  };
+  must(control::found_cluster({.etcd = {etcd_url_}, .name = name}, {.pause = pause}));
+}
+
+// The first map has all the nodes, however unevenly they start.
 void ClusterTest::start(const std::vector<Host>& hosts, const Arguments& flags) {
   etcd_url_ = next_url();
   start_empty_etcd();
-  std::optional<HeldSeat> seat(etcd_url_);
   const std::shared_ptr<std::latch> started = launch(hosts, flags);
-  EXPECT_TRUE(seat->await_nodes(hosts.size()));
-  seat.reset();
+  EXPECT_TRUE(await_nodes(etcd_url_, hosts.size()));
+  found();
   await_cluster(*started);
   client_ = connect();
 }
@@ -79,7 +106,8 @@ std::shared_ptr<std::latch> ClusterTest::launch(const std::vector<Host>& hosts,
       own.insert(own.end(), {"--advertise", proxies_[i].address()});
     }
     if (host == Host::kFar) own.insert(own.end(), {"--host", "far"});
-    if (durable_) own.insert(own.end(), {"--segment", segment_of(i)});
+    if (std::ranges::count(flags, "--segment") == 0)
+      own.insert(own.end(), {"--segment", durable_ ? segment_of(i) : "none"});
     own.insert(own.end(), flags.begin(), flags.end());
     parents_.emplace_back([this, i, own, started, entry = entry_to(host)] {
       nodes_[i] = std::make_unique<NodeProcess>(own, entry);

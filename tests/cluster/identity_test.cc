@@ -56,7 +56,9 @@ TEST_F(Identity, ACallToAPeerOutlivesTheConnectionThatWasKeptForIt) {
 TEST_F(Identity, ASeedAddressThatAnotherClusterHasTakenMovesNoClientThere) {
   start(2);
   put("key", "value");
-  const NodeProcess other({"--etcd", etcd_url_, "--name", "other", "--copies", "1"});
+  found("other");
+  const NodeProcess other(
+      {"--etcd", etcd_url_, "--name", "other", "--copies", "1", "--segment=none"});
   const std::string seeds = other.address() + "," + nodes_[0]->address();
   EXPECT_EQ(error_code(must(Client::open(seeds)).get("key")), Errc::kInvalidArgument);
 }
@@ -70,8 +72,9 @@ TEST_F(Identity, AClientTurnsToItsSeedsWhenEveryMemberItKnowsHasGone) {
   must(client.contains("key"));
   std::deque<Frozen> frozen;
   for (const auto& node : nodes_) frozen.emplace_back(*node);
-  const NodeProcess other(
-      {"--etcd", etcd_url_, "--name", "other", "--copies", "1", "--listen", spare});
+  found("other");
+  const NodeProcess other({"--etcd", etcd_url_, "--name", "other", "--copies", "1",
+                           "--segment=none", "--listen", spare});
   EXPECT_EQ(error_text(client.contains("key")), "no error");
 }
 

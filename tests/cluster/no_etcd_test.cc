@@ -47,6 +47,7 @@ TEST_F(NoEtcd, AClientFollowsANewClusterOnlyOnceMostOfTheOldMachinesAreInIt) {
   ASSERT_TRUE(hasty.contains("key").ok());
   for (const auto& node : nodes_) node->kill();
   start_empty_etcd();
+  found();
   nodes_[0]->launch();
   nodes_[1]->restart();
   const Result<bool> found = hasty.contains("key");
@@ -63,8 +64,9 @@ TEST_F(NoEtcd, ASegmentOfAnotherClusterIsRefusedAndLeftAsItWas) {
   put("key", "value");
   nodes_[0]->kill();
   start_empty_etcd();
+  found();
   {
-    const NodeProcess other({"--copies", "1", "--etcd", etcd_url_});
+    const NodeProcess other({"--copies", "1", "--etcd", etcd_url_, "--segment=none"});
     must(must(Client::open(other.address())).put("key", as_bytes("other")));
     nodes_[0]->restart();
     EXPECT_CONTAINS(nodes_[0]->log(), "holds the objects of another cluster");

@@ -252,6 +252,7 @@ TEST_F(AcrossNodes, AClientFollowsItsNodeIntoAClusterThatWasMadeAnew) {
   must(client_->remove("key"));
   nodes_[0]->kill();
   start_empty_etcd();
+  found();
   std::filesystem::remove(scratch_.path("segment"));
   nodes_[0]->restart();
   put("key", "value");

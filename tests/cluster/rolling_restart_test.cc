@@ -178,6 +178,7 @@ TEST_F(RollingRestart, VersionsGoOnRisingWhenEtcdAndEveryNodeStartAnew) {
   const Version before = put("key", "old");
   for (const auto& node : nodes_) node->kill();
   start_empty_etcd();
+  found();
   nodes_[0]->launch();
   nodes_[1]->restart();
   client_ = connect();

@@ -53,6 +53,7 @@ bool may_have_lost(const PartitionMap& from, const PartitionMap& to, PartitionId
 
 Fleet::Fleet(World& world, const Setting& setting)
     : world(world), setting(setting), network(world, setting.latency) {
+  etcd.init();
   while (machines.size() < setting.nodes) add_machine();
   expire_leases();
 }

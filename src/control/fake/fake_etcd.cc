@@ -1,6 +1,7 @@
 #include "control/fake/fake_etcd.h"
 
 #include "base/error.h"
+#include "control/charter.h"
 #include "control/options.h"
 #include "control/records.h"
 #include "control/timing.h"
@@ -79,6 +80,8 @@ void FakeEtcd::refresh_leases() {
 void FakeEtcd::revoke_leases() {
   revoke_if([](const Lease&) { return true; });
 }
+
+void FakeEtcd::init() { std::ignore = transact(grant_charter(Keys("default"), id_)); }
 
 void FakeEtcd::wipe() {
   entries_.clear();

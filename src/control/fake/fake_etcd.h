@@ -30,6 +30,8 @@ class FakeEtcd {
   // The watch lasts as long as its owner keeps it.
   void add_watch(const std::shared_ptr<Watch>& watch) { watches_.push_back(watch); }
 
+  // What `leasehold init` does once it has seen no member.
+  void init();
   // Ends the leases that are overdue. A real etcd does this twice a second.
   void expire_leases();
   // What a real etcd does when it elects a leader.

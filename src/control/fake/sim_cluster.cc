@@ -159,6 +159,7 @@ SimCluster::SimCluster(size_t nodes, uint8_t copies, uint64_t seed, Duration rej
       options_{
           .copies = copies, .rejoin_wait = rejoin_wait, .wall_clock = [] { return Duration{0}; }},
       machines_(nodes) {
+  etcd_.init();
   for (size_t node = 0; node < nodes; ++node) {
     wipe(node);
     start(node);
@@ -370,10 +371,6 @@ void SimCluster::clone(size_t node, size_t to) {
   machine.segment = original.segment;
   machine.notes = original.notes;
   start(to);
-}
-
-void SimCluster::give_objects(size_t node) {
-  machines_[node].objects_of = machines_[node].process->map().cluster;
 }
 
 void SimCluster::pause(size_t node, Duration duration) {

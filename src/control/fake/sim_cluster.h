@@ -30,7 +30,6 @@ class SimCluster {
   std::function<void()> copy_segment(size_t node);
   // Starts another node, on a copy of that one's segment.
   void clone(size_t node, size_t to);
-  void give_objects(size_t node);  // Of the cluster that it is in, which has no other clients.
   void pause(size_t node, Duration duration);
   void step_clock_back(size_t node, Duration step);
   void set_rejoin_wait(Duration wait) { options_.rejoin_wait = wait; }  // For later starts.

@@ -5,7 +5,7 @@ from .clocks import Clock, Remote
 from .cluster import FEW_THREADS, LEAN, Cluster
 from .etcd import Etcd
 from .network import Proxy, free_address, nft
-from .nodes import Agent, Node, up
+from .nodes import Agent, Node, init, up
 from .outcome import (
     CONTROL,
     allow_only,
@@ -53,6 +53,7 @@ __all__ = [
     "folder",
     "free_address",
     "hear",
+    "init",
     "keep_all",
     "missed_moment",
     "needs_root",

@@ -9,7 +9,7 @@ from unittest import mock
 import leasehold
 
 from .etcd import Etcd
-from .nodes import Node
+from .nodes import Node, init
 from .outcome import setup_failed, until
 from .programs import BINARY
 
@@ -25,6 +25,7 @@ class Cluster:
         self._mib, self._settings = mib, settings
         for i in range(count):
             self.add(wait=False, **({"host": hosts[i]} if hosts else {}), **each(i))
+        init(**self.nodes[0].settings).wait(60)
         for node in self.nodes:
             node.await_ready()
         self.c = self.client()

@@ -13,6 +13,17 @@ from .outcome import setup_failed
 from .programs import BINARY, folder, hear, ready, spawn
 
 
+def _flags(settings):
+    given = {name: each for name, each in settings.items() if each is not None}
+    return [f"--{name.replace('_', '-')}={each}" for name, each in given.items()]
+
+
+def init(**settings):
+    """Starts `leasehold init` for the cluster that a node with these settings would join."""
+    own = {name: each for name, each in settings.items() if name.startswith(("etcd", "name"))}
+    return spawn(BINARY, "init", *_flags(own), stdout=subprocess.DEVNULL)
+
+
 class _Signalled:
     @property
     def running(self):
@@ -65,9 +76,9 @@ class Node(_Signalled):
         return self.settings["segment"]
 
     def start(self, wait=True, **once):
-        settings = {name: each for name, each in (self.settings | once).items() if each is not None}
         command = [*(self.clock.wrapper if self.clock else []), BINARY, "serve"]
-        command += [f"--{name.replace('_', '-')}={each}" for name, each in settings.items()]
+        settings = self.settings | once
+        command += _flags(settings | {"segment": settings["segment"] or "none"})
         with self._log.open("a") as log:
             self.process = spawn(*command, stdout=subprocess.PIPE, stderr=log, group=self.group)
         self._said_ready = False

@@ -3,8 +3,6 @@ comes back empty. Its nodes start a cluster, in which kept keys miss for a new c
 counted. --control: the client is one that knew the old cluster.
 """
 
-# marks: open
-
 from tests.bugs import rig
 
 k = rig.Cluster(6, 32, hosts="aabbcc", **rig.LEAN)
@@ -15,6 +13,6 @@ for node in k.nodes:
     node.lose() if node.host == "a" else node.kill()
 k.etcd.empty()
 for node in [node.start(wait=False) for node in k.nodes[:2]]:
-    node.await_ready()
+    node.is_ready(5)
 reads = rig.tally(client if rig.CONTROL else k.client(), expected)
 rig.verdict(reads["missing"], f"kept keys: {dict(reads)}")

@@ -3,8 +3,10 @@ comes back empty. Its nodes start a cluster, and a new client puts a key there. 
 have every object then start, a second apart, and exit. --control: nothing is put.
 """
 
+import contextlib
 import time
 
+import leasehold
 from tests.bugs import rig
 
 k = rig.Cluster(6, 32, hosts="aabbcc", **rig.LEAN)
@@ -17,9 +19,11 @@ k.etcd.empty()
 for node in rebooted:
     node.lose()
     node.start(wait=False)
-rebooted[0].await_ready()
+rebooted[0].is_ready(5)
 if not rig.CONTROL:
-    rebooted[0].client().put("new", b"x")
+    with contextlib.suppress(leasehold.Unavailable):
+        rebooted[0].client(timeout=2).put("new", b"x")
+        expected["new"] = b"x"
 for node in rest:
     time.sleep(1)
     node.start(wait=False)
@@ -27,6 +31,6 @@ rig.until(lambda: rig.tally(k.client(timeout=2), expected)["right"] == len(expec
 reads, lost = rig.tally(k.client(timeout=2), expected), k.view()["lost_partitions"]
 rig.say([node.process.poll() for node in k.nodes], rebooted[0].tail(2), rest[0].tail(2))
 rig.verdict(
-    reads["right"] < len(expected) or lost != (0 if rig.CONTROL else 1),
+    reads["right"] < len(expected) or lost,
     f"kept keys: {dict(reads)}; lost_partitions {lost}",
 )

@@ -2,8 +2,8 @@
 deploy/slurm.sh waits until the job's time limit.
 
 srun and scontrol are stand-ins, as in tests/cli/test_deploy.py: like `srun --no-kill
---kill-on-bad-exit=0 --wait=0`, it runs until all tasks end. The three machines are 127.0.0.1 to
-.3. --control kills nothing.
+--kill-on-bad-exit=0 --wait=0`, it reports a task that is killed, and runs until all have ended. The
+three machines are 127.0.0.1 to .3. --control kills nothing.
 """
 
 import os
@@ -20,7 +20,9 @@ trap 'kill $(jobs -p); wait' TERM
 for i in 1 2 3; do
   if [[ $2 == agent ]]; then "$@" --name agent$i & continue; fi
   SLURMD_NODENAME=127.0.0.$i "${{@/#0.0.0.0:/127.0.0.$i:}}" --threads 1 &
-  if ((i == 3 && {int(not rig.CONTROL)})); then kill -KILL $!; fi
+  if ((i == 3 && {int(not rig.CONTROL)})); then
+    kill -KILL $! && echo "srun: error: 127.0.0.3: task 2: Killed" >&2
+  fi
 done
 wait
 """,

@@ -14,7 +14,10 @@ from tests.bugs import rig
 
 rig.needs_root()
 etcd, started = rig.Etcd(), {}
-for limit in [*range(1, 7), *range(14, 40, 2)]:
+limits = [*range(1, 7), *range(14, 40, 2)]
+for init in [rig.init(etcd=etcd.url, name=f"c{limit}") for limit in limits]:
+    init.wait(60)
+for limit in limits:
 
     def lower(limit=limit):
         resource.setrlimit(resource.RLIMIT_NPROC, (limit + 1000 * rig.CONTROL,) * 2)

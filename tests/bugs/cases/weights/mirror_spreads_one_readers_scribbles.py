@@ -70,7 +70,7 @@ def main():
         etcd,
         **quiet,
     )
-    time.sleep(2)
+    rig.init(etcd=etcd).wait(60)
     nodes = [
         rig.spawn(
             *prefix,

@@ -1,0 +1,90 @@
+#include "control/founding.h"
+
+#include <future>
+
+#include "base/error.h"
+#include "base/units.h"
+#include "control/charter.h"
+#include "control/etcd_client.h"
+#include "control/timing.h"
+
+namespace leasehold::control {
+namespace {
+
+// By then members that can put their map back have done so, and dead ones' leases have ended.
+constexpr Duration kRefusalWait = 2 * kLeaseTtl;
+
+template <typename T, typename Start>
+Result<T> await(Start start) {
+  const auto promise = std::make_shared<std::promise<Result<T>>>();
+  std::future<Result<T>> result = promise->get_future();
+  start([promise](Result<T> value) { promise->set_value(std::move(value)); });
+  return result.get();
+}
+
+class Founder {
+ public:
+  Founder(const ClusterOptions& cluster, Duration roll_call)
+      : keys_(cluster.name),
+        roll_call_(roll_call),
+        etcd_(make_etcd_client(cluster, 0, [](const auto& task) { task(); })) {}
+
+  // kUnavailable asks for another attempt.
+  Result<bool> attempt() {
+    enum Read : uint8_t { kHead, kCharter, kNodes };
+    const std::optional<Time> since = std::exchange(answers_since_, std::nullopt);
+    const Result<Search> search = await<Search>([&](Callback<Search> done) {
+      etcd_->search(
+          keys_.head(), [](const std::string& head, uint64_t) { return !head.empty(); },
+          std::move(done));
+    });
+    // Unlike the search, this tells wrong settings from an outage.
+    const Result<Outcome> seen =
+        transact({.reads = {{keys_.head()}, {keys_.charter()}, keys_.nodes()}});
+    LH_TRY(seen);
+    LH_TRY(search);
+    if (search->found || !seen->reads[kHead].empty()) return false;
+    answers_since_ = since.value_or(boot_time());
+    const Duration watched = boot_time() - *answers_since_;
+
+    if (const auto members = members_among(seen->reads[kNodes]); !members.empty()) {
+      return fail(watched < kRefusalWait ? Errc::kUnavailable : Errc::kInvalidArgument,
+                  "etcd has lost the map of an older cluster, whose member at {} is running. To "
+                  "keep that cluster, start its other members or `leasehold forget` them. To "
+                  "replace it, stop its nodes and wipe their segments first",
+                  printable(members[0]));
+    }
+    const std::vector<Entry>& charter = seen->reads[kCharter];
+    if (!charter.empty() && is_charter_for(charter[0], seen->etcd)) return false;
+    if (watched < roll_call_) return fail(Errc::kUnavailable, "members may yet register");
+    const Result<Outcome> granted = transact(grant_charter(keys_, seen->etcd));
+    LH_TRY(granted);
+    if (granted->etcd != seen->etcd) return fail(Errc::kUnavailable, "the URLs lead to two etcds");
+    return granted->applied;
+  }
+
+ private:
+  Result<Outcome> transact(Transaction transaction) {
+    return await<Outcome>(
+        [&](Callback<Outcome> done) { etcd_->transact(std::move(transaction), std::move(done)); });
+  }
+
+  const Keys keys_;
+  const Duration roll_call_;
+  const std::unique_ptr<Etcd> etcd_;
+  std::optional<Time> answers_since_;  // Without a break.
+};
+
+}  // namespace
+
+Result<bool> found_cluster(const ClusterOptions& cluster, const FoundingOptions& options) {
+  LH_TRY(check_options(cluster));
+  Founder founder(cluster, options.roll_call);
+  while (true) {
+    Result<bool> founded = founder.attempt();
+    if (founded.ok() || founded.error().code != Errc::kUnavailable) return founded;
+    LH_TRY(options.pause(founded.error().message));
+  }
+}
+
+}  // namespace leasehold::control

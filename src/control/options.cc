@@ -1,0 +1,26 @@
+#include "control/options.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "control/etcd_client.h"
+
+namespace leasehold::control {
+
+Result<> check_options(const ClusterOptions& options) {
+  constexpr int kMaxCopies = 8;
+  if (options.copies < 1 || options.copies > kMaxCopies) {
+    return fail(Errc::kInvalidArgument, "--copies must be from 1 to {}", kMaxCopies);
+  }
+  const auto allowed = [](char c) {
+    return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.';
+  };
+  if (options.name.empty() || !std::all_of(options.name.begin(), options.name.end(), allowed)) {
+    return fail(Errc::kInvalidArgument, "a cluster's name is letters, digits, '.', '-' and '_'");
+  }
+  return check_etcd_options(options);
+}
+
+}  // namespace leasehold::control
