@@ -5,6 +5,7 @@ It runs in namespaces of its own, so it needs root or user namespaces.
 
 import argparse
 import contextlib
+import dataclasses
 import os
 import sys
 import tempfile
@@ -24,6 +25,7 @@ def _set_up(
     stack: contextlib.ExitStack, args: argparse.Namespace, network: Network, shape: Shape
 ) -> Scene:
     """The scene's rate is the peak."""
+    shape = dataclasses.replace(shape, nodes=args.nodes or shape.nodes)
     memory = args.mib << 20
     flags = (
         f"--memory {memory} --max-objects {2 * shape.small_objects + (1 << 20)} "
@@ -36,10 +38,10 @@ def _set_up(
     return Scene(cluster, probe, peak_of(cluster), flags)
 
 
-def _measure(name: str, event: Event, peak: Scene) -> None:
+def _measure(name: str, event: Event, peak: Scene, plain: bool) -> None:
     scene = Scene(peak.cluster, peak.probe, event.load * peak.rate, peak.node_flags)
     scene.cluster.wait_until_still()
-    with relaying(scene.cluster, scene.rate, event.seconds) as relay:
+    with relaying(scene.cluster, scene.rate, event.seconds, plain) as relay:
         seen = event.act(scene)
     worst = (max(relay[f"{call}_wait_p99_us_each_second"]) / 1e6 for call in ("put", "read"))
     cells = [
@@ -60,6 +62,10 @@ def main() -> None:
     parser.add_argument("--leasehold", default="build/leasehold")
     parser.add_argument("--mib", type=int, default=2048, help="each node's memory")
     parser.add_argument("--threads", type=int, default=2, help="each node's control threads")
+    parser.add_argument("--nodes", type=int, help="in place of each event's own number")
+    parser.add_argument(
+        "--plain", action="store_true", help="put without reads=, so that evictions count as lost"
+    )
     parser.add_argument("--logs", type=Path, default=Path("build/faults"))
     args = parser.parse_args()
     if unknown := set(args.events) - set(EVENTS):
@@ -79,7 +85,7 @@ def main() -> None:
             if event.shape not in scenes:
                 stack.close()
                 scenes = {event.shape: _set_up(stack, args, network, event.shape)}
-            _measure(name, event, scenes[event.shape])
+            _measure(name, event, scenes[event.shape], args.plain)
             if event.spoils:
                 scenes.clear()
 

@@ -3,6 +3,7 @@
 import itertools
 import signal
 import statistics
+import subprocess
 import threading
 import time
 import warnings
@@ -119,6 +120,19 @@ def _restart(how: int, away: float) -> Callable[[Scene], str]:
         )
 
     return act
+
+
+def _kill_stop_and_start(cluster: Cluster) -> None:
+    """The cluster is stopped while others stand in for the node that was killed."""
+    killed = cluster.node()
+    end_all([killed])
+    time.sleep(2)
+    command = f"{cluster.program} stop --address {cluster.addresses} --secret-file {cluster.secret}"
+    subprocess.run(command.split(), check=True)
+    for node in cluster.nodes:
+        if node is not killed:
+            node.join(0)
+        node.start()
 
 
 def _lose_when_full(scene: Scene) -> str:
@@ -304,6 +318,7 @@ EVENTS = {
     "pause-etcd-leader": Event(_slowest_calls(lambda c: _pause(c.etcd_leader(), 4))),
     "kill-etcd": Event(_slowest_calls(lambda c: _crash(c.etcd, 4))),
     "fill-etcd": Event(_slowest_calls(_fill_etcd_in_handovers), 15),
+    "kill-stop-and-start": Event(_slowest_calls(_kill_stop_and_start), 15, load=0.3),
     "wait-at-rest": Event(partial(_late_wakes, ()), 12),
     "wait-while-moving": Event(partial(_late_wakes, ("drain", "undrain")), 12, spoils=True),
     "restart-when-full": Event(_restart(signal.SIGTERM, 0), 8, Shape(kept=0.85), spoils=True),

@@ -26,7 +26,6 @@ def _start_relay(cluster: Cluster, options: str) -> "subprocess.Popen[bytes]":
     command = (
         f"{cluster.program} bench relay --json --transport tcp --address {cluster.addresses} "
         f"--secret-file {cluster.secret} --writers 16 --readers 24 --warmup {_WARMUP_SECONDS}s "
-        "--reads true "  # So that no eviction can pass for a loss.
     )
     return subprocess.Popen((command + options).split(), stdout=subprocess.PIPE)
 
@@ -37,15 +36,18 @@ def _figures_of(relay: "subprocess.Popen[bytes]") -> Figures:
 
 def peak_of(cluster: Cluster) -> float:
     """Fills the nodes, and gives the closed loop's rate."""
-    return float(_figures_of(_start_relay(cluster, "--duration 3s"))["relayed_per_second"])
+    relay = _start_relay(cluster, "--reads true --duration 3s")
+    return float(_figures_of(relay)["relayed_per_second"])
 
 
 @contextlib.contextmanager
-def relaying(cluster: Cluster, rate: float, seconds: float) -> Iterator[Figures]:
+def relaying(cluster: Cluster, rate: float, seconds: float, plain: bool) -> Iterator[Figures]:
     """Enters a second into the measured time. The figures are there after the block."""
     start = time.time() + _LEAD_SECONDS
     options = f"--fill none --timeline true --rate {rate:.0f} --start-at {start}"
-    relay = _start_relay(cluster, f"{options} --duration {seconds}s")
+    relay = _start_relay(
+        cluster, f"{options} --duration {seconds}s --reads {str(not plain).lower()}"
+    )
     time.sleep(_LEAD_SECONDS + _WARMUP_SECONDS + 1)
     figures: Figures = {}
     try:
