@@ -173,7 +173,8 @@ std::vector<Setting> describe(Settings& settings) {
       {"advertise", kPerNode, text("HOST:PORT", node.advertise),
        "Where others reach this node, if not at --listen"},
       {"segment", kPerNode, text("PATH", node.segment),
-       "A file in /dev/shm that keeps the objects through restarts"},
+       "A file that keeps the objects through restarts, or none. In a cluster, the default is one "
+       "in /dev/shm"},
       {"socket-dir", kPerNode, text("PATH", node.socket_dir),
        "A folder through which other containers reach shared memory, or none"},
       {"lease-ttl", kShared, time(node.lease_ttl), "How long an unreleased lease lasts"},

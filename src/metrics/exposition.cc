@@ -48,6 +48,8 @@ constexpr Figure kGauges[] = {
     {"connections", "Open connections."},
     {"lease_ttl_seconds", "How long an unreleased lease lasts."},
     {"max_clock_skew_seconds", "The configured bound on clock skew."},
+    {"has_segment", "1 if the objects outlast the process."},
+    {"keeps_objects", "1 while some object cannot be evicted."},
     {"recovered_objects", "Objects found in the segment at start."},
     {"recovery_seconds", "Time taken to find them."},
 };

@@ -1,5 +1,6 @@
 #include "node/checks.h"
 
+#include <absl/strings/ascii.h>
 #include <sys/resource.h>
 
 #include <future>
@@ -72,8 +73,13 @@ std::string socket_dir(const NodeOptions& options) {
              : "";
 }
 
-std::string segment_path(const NodeOptions& options, const std::string& /*address*/) {
-  return options.segment == "none" ? "" : options.segment;
+std::string segment_path(const NodeOptions& options, const std::string& address) {
+  if (options.segment == "none") return "";
+  if (!options.segment.empty() || options.cluster.etcd.empty()) return options.segment;
+  std::string name = fmt::format("leasehold-{}-{}", options.cluster.name, address);
+  std::ranges::replace_if(
+      name, [](char c) { return !absl::ascii_isalnum(c) && c != '.' && c != '_'; }, '-');
+  return "/dev/shm/" + name;
 }
 
 // Each thread has two descriptors, and the rest are for the segment, etcd and a few connections.

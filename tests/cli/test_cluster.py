@@ -122,5 +122,12 @@ def test_a_drain_that_cannot_happen_is_refused(up, node):
 
 def test_a_node_that_contradicts_its_cluster_exits_with_the_reason(up):
     etcd = re.search(r"etcd: pid \d+, address (\S+)", up(1).log)[1]
-    flags = ["--listen=127.0.0.1:0", "--memory=16MiB", "--etcd", etcd, "--copies=3"]
+    flags = [
+        "--listen=127.0.0.1:0",
+        "--memory=16MiB",
+        "--etcd",
+        etcd,
+        "--copies=3",
+        "--segment=none",
+    ]
     assert "copies" in complaint("serve", *flags).splitlines()[-1]

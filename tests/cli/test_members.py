@@ -4,6 +4,7 @@ import os
 import re
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -18,19 +19,23 @@ def join(service, serve, tmp_path):
     """Starts a node of a new cluster, on an etcd that `up` provides."""
     lender = service("up", "--nodes=1", "--memory=16MiB", env={"TMPDIR": str(tmp_path)})
     (url,) = re.findall(r"address (http\S+)", lender.log)
-    flags = [f"--etcd={url}", "--name=members"]
+    name = f"members-{os.urandom(8).hex()}"
+    flags = [f"--etcd={url}", f"--name={name}"]
     run("init", *flags)
 
-    def start(*args, **kwargs):
-        return serve(*flags, *args, memory="16MiB", **kwargs)
+    def start(*args, default_segment=False, **kwargs):
+        env = {} if default_segment else {"LEASEHOLD_SEGMENT": "none"}
+        return serve(*flags, *args, memory="16MiB", env=env, **kwargs)
 
     start.flags, start.etcd_pid = flags, processes(lender)[url]
-    return start
+    yield start
+    for segment in Path("/dev/shm").glob(f"leasehold-{name}-*"):
+        segment.unlink()
 
 
 def test_a_node_with_a_running_members_address_exits_with_the_reason(join):
     member = join("--copies=1")
-    flags = ["--listen=127.0.0.1:0", "--memory=16MiB", "--copies=1", *join.flags]
+    flags = ["--listen=127.0.0.1:0", "--memory=16MiB", "--copies=1", "--segment=none", *join.flags]
     assert "--advertise" in complaint("serve", *flags, "--advertise", member.address)
 
 
@@ -82,3 +87,55 @@ def test_a_node_that_has_been_ready_stays_so_while_its_membership_lapses(join):
         assert node.http("/readyz") == (200, "ready\n")
     finally:
         os.kill(join.etcd_pid, signal.SIGCONT)
+
+
+def start_at(join, addresses, *flags):
+    nodes = [
+        join(f"--host=h{number}", *flags, listen=address, default_segment=True, wait=False)
+        for number, address in enumerate(addresses)
+    ]
+    for node in nodes:
+        node.wait_until_ready()
+
+    def is_whole():
+        views = [each["cluster"] for each in nodes[0].stats() if each["up"]]
+        return len(views) == len(nodes) and not any(
+            view["copies_missing"]
+            or view["partitions_repairing"]
+            or min(member["partitions"] for member in view["members"]) < 8192 // len(nodes) - 1
+            for view in views
+        )
+
+    wait_for(is_whole)
+    return nodes
+
+
+def test_a_stopped_cluster_resumes_with_every_object_and_copies_none(join):
+    kept = {f"key-{number}": bytes([number % 256]) * number for number in range(600)}
+    nodes = start_at(join, ["127.0.0.1:0"] * 4)
+    addresses = [node.address for node in nodes]
+    with leasehold.Client(",".join(addresses)) as client:
+        client.put_many(kept, keep=True)
+        for _ in range(2):
+            nodes[0]("stop")
+            assert [node.process.wait(PATIENCE) for node in nodes] == [0] * len(nodes)
+            nodes = start_at(join, addresses)
+            assert client.get_many(list(kept)) == list(kept.values())
+            for each in client.stats():
+                assert (each["repair_bytes"], each["cluster"]["lost_partitions"]) == (0, 0)
+
+
+def test_stop_loses_kept_objects_only_when_told_to(join):
+    nodes = start_at(join, ["127.0.0.1:0"] * 2, "--segment=none")
+    nodes[0]("put", "empty", "--keep", input=b"")
+    assert "--force" in nodes[0].complaint("stop")
+    nodes[0]("exists", "empty")
+    nodes[0]("stop", "--force")
+    assert [node.process.wait(PATIENCE) for node in nodes] == [0, 0]
+
+
+def test_stop_may_lose_objects_that_could_be_evicted(join):
+    nodes = start_at(join, ["127.0.0.1:0"] * 2, "--segment=none")
+    nodes[0]("put", "plain", "--value", "v")
+    nodes[0]("stop")
+    assert [node.process.wait(PATIENCE) for node in nodes] == [0, 0]

@@ -162,7 +162,8 @@ def test_a_long_command_shows_progress_on_a_terminal(node, spawn):
 def test_a_node_without_its_etcd_is_healthy_but_not_ready(serve):
     with socket.socket() as unanswered:
         unanswered.bind(("127.0.0.1", 0))
-        node = serve(METRICS, f"--etcd=http://127.0.0.1:{unanswered.getsockname()[1]}", wait=False)
+        etcd = f"--etcd=http://127.0.0.1:{unanswered.getsockname()[1]}"
+        node = serve(METRICS, etcd, "--segment=none", wait=False)
         wait_for(lambda: node.http("/readyz") == (503, "not a member, or catching up\n"))
         assert node.http("/healthz") == (200, "ok\n")
         assert samples(node)["leasehold_cluster_etcd_reachable"] == 0

@@ -31,7 +31,7 @@ def test_new_work_goes_on_and_only_the_old_keys_of_the_lost_partitions_wait(
         kill_node(cluster, address)
     (etcd,) = re.findall(r"address (http\S+)", cluster.log)
     for _ in range(2):
-        serve(f"--etcd={etcd}", memory="16MiB")
+        serve(f"--etcd={etcd}", "--segment=none", memory="16MiB")
     wait_for(lambda: has_settled(client, 5))
 
     new = {f"new/{number}": b"new" for number in range(200)}

@@ -6,7 +6,6 @@
 import subprocess
 
 import leasehold
-
 from tests.bugs import rig
 
 subprocess.run(["ip", "address", "add", "198.18.0.1/32", "dev", "lo"], check=True)

@@ -21,6 +21,7 @@ def outcome(node):
 
 cluster = rig.Cluster(3, 16, **rig.LEAN)
 new = rig.Etcd()
+rig.init(etcd=new.url).wait()
 nodes = [unreachable(new, "a"), unreachable(new, "b"), unreachable(cluster.etcd, "c")]
 outcomes = [outcome(node) for node in nodes]
 members = len(cluster.view()["members"])
