@@ -1,4 +1,6 @@
 // Leases and views as the program holds them.
+#include <cstdlib>
+
 #include "base/error.h"
 #include "client/read.h"
 #include "rpc/shared_segments.h"
@@ -11,7 +13,8 @@ struct client::ViewState {
   std::shared_ptr<Holding> holding;  // It keeps the segment mapped.
   Pin pin;
   rpc::Segment for_children;
-  Mapping mapping;  // Its extents side by side, or else a private copy.
+  segment::Joined joined;
+  std::unique_ptr<void, decltype(&std::free)> copy{nullptr, std::free};  // Unless it is mapped.
   MutableBytes bytes;
   bool zero_copy = false;
   const bool read_before = holding->whole_read();  // Then the lease counts whatever befalls this.
@@ -36,13 +39,26 @@ void map_in_place(client::ViewState& view) {
   if (!holding.segment || extents.empty()) return;
   const std::byte* start = holding.segment->base() + extents[0].offset;
   if (extents.size() > 1) {
-    view.mapping = holding.segment->join(extents);
-    if (!view.mapping) return;
-    start = view.mapping.get() + extents[0].offset % kPageSize;
+    view.joined = holding.segment->join(extents);
+    if (!view.joined) return;
+    start = view.joined.get() + extents[0].offset % kPageSize;
   }
   view.bytes = {const_cast<std::byte*>(start), holding.grant.size};
   view.zero_copy = true;
   view.for_children = rpc::keep_across_forks(holding.segment);
+}
+
+// From the heap, so that many small copies take few of the process's mappings.
+Result<> allocate_copy(client::ViewState& view, uint64_t size) {
+  constexpr size_t kForAnyTensor = 64;
+  const bool huge = size >= segment::kHugePage;
+  void* memory = nullptr;
+  if (posix_memalign(&memory, huge ? segment::kHugePage : kForAnyTensor, size) != 0)
+    return fail(Errc::kUnavailable, "no memory for a copy of {}", format_size(size));
+  view.copy.reset(memory);
+  if (huge) madvise(memory, size, MADV_HUGEPAGE);
+  view.bytes = {static_cast<std::byte*>(memory), size};
+  return {};
 }
 
 }  // namespace
@@ -100,13 +116,7 @@ Result<View> Lease::view() const {
     return Error{Errc::kUnavailable, "the thread that would renew a view cannot be started"};
   auto view = std::make_shared<client::ViewState>(holding_);
   map_in_place(*view);
-  if (!view->zero_copy && size() > 0) {
-    view->mapping = map_memory(size(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
-    if (!view->mapping)
-      return fail(Errc::kUnavailable, "no memory for a copy of {}", format_size(size()));
-    madvise(view->mapping.get(), size(), MADV_HUGEPAGE);
-    view->bytes = {view->mapping.get(), size()};
-  }
+  if (!view->zero_copy && size() > 0) LH_TRY(allocate_copy(*view, size()));
   LH_TRY(read_one({.holding = holding_.get(), .buffer = view->bytes, .in_place = view->zero_copy}));
   return View(std::move(view));
 }

@@ -3,6 +3,8 @@
 #include <linux/futex.h>
 #include <sys/stat.h>
 
+#include <fstream>
+
 #include "base/checksum.h"
 #include "base/error.h"
 #include "base/fence.h"
@@ -11,6 +13,26 @@ namespace leasehold::segment {
 namespace {
 
 constexpr size_t kMaxJoinedExtents = 1024;
+constexpr size_t kUsualMapCount = 65530;
+
+std::atomic<size_t> joined_extents{0};
+
+size_t most_joined_extents() {
+  static std::atomic<size_t> most{0};  // It has no guard, which a fork could leave locked.
+  if (most == 0) {
+    size_t limit = 0;
+    most = (std::ifstream("/proc/sys/vm/max_map_count") >> limit ? limit : kUsualMapCount) / 8;
+  }
+  return most;
+}
+
+Joined reserve_joined(size_t size, size_t extents) {
+  Mapping room;
+  if ((joined_extents += extents) <= most_joined_extents())
+    room = map_memory(size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE);
+  if (!room) joined_extents -= extents;
+  return {room.release(), Unjoin{size, extents}};
+}
 
 }  // namespace
 
@@ -86,7 +108,12 @@ uint32_t Reader::stamp(uint64_t offset) const {
       ->load(std::memory_order_acquire);
 }
 
-Mapping Reader::join(std::span<const Extent> extents) const {
+void Unjoin::operator()(std::byte* base) const {
+  munmap(base, size);
+  joined_extents -= extents;
+}
+
+Joined Reader::join(std::span<const Extent> extents) const {
   if (extents.empty() || extents.size() > kMaxJoinedExtents) return nullptr;
   uint64_t size = extents.front().offset % kPageSize;
   for (const Extent& extent : extents) {
@@ -94,7 +121,7 @@ Mapping Reader::join(std::span<const Extent> extents) const {
     if (!first && (extent.offset % kPageSize != 0 || size % kPageSize != 0)) return nullptr;
     size += extent.length;
   }
-  Mapping joined = map_memory(size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE);
+  Joined joined = reserve_joined(size, extents.size());
   std::byte* next = joined.get();
   for (const Extent& extent : extents) {
     const uint64_t lead = extent.offset % kPageSize;

@@ -17,6 +17,15 @@ Mapping map_segment(int fd, uint64_t size, int protection);
 Result<> read_header(int fd, Header& header);
 uint32_t header_check(const Header& header);
 
+// Extents side by side. Each takes one of the process's mappings, of which joins may have an
+// eighth.
+struct Unjoin {
+  size_t size = 0;
+  size_t extents = 0;
+  void operator()(std::byte* base) const;
+};
+using Joined = std::unique_ptr<std::byte, Unjoin>;
+
 class Reader {
  public:
   static Result<std::shared_ptr<const Reader>> open(Fd file);
@@ -28,9 +37,9 @@ class Reader {
   bool alive(uint64_t incarnation) const;
   // Reads a stamp, after all the reads that come before it in program order.
   uint32_t stamp(uint64_t offset) const;
-  // Maps extents side by side. Null unless they are few and meet at page boundaries. The value
-  // starts at the first extent's offset within its page.
-  Mapping join(std::span<const Extent> extents) const;
+  // Null unless they are few, meet at page boundaries, and fit in that share. The value starts at
+  // the first extent's offset within its page.
+  Joined join(std::span<const Extent> extents) const;
 
  private:
   Fd file_;

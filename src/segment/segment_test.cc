@@ -6,6 +6,8 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 
+#include <fstream>
+
 #include "../../tests/support/scratch.h"
 #include "segment/reader.h"
 
@@ -183,11 +185,24 @@ TEST_F(SegmentTest, ExtentsThatMeetAtPageBoundariesMapAsOne) {
   set_byte(first_byte_ + 3 * kPageSize - 1, 'w');
   const auto reader = *Reader::open(Fd(open(path_.c_str(), O_RDONLY)));
   std::vector<Extent> extents{{first_byte_ + 3 * kPageSize - 16, 16}, {first_byte_, 16}};
-  const Mapping joined = reader->join(extents);
+  const Joined joined = reader->join(extents);
   ASSERT_TRUE(joined);
   EXPECT_EQ(as_text({joined.get() + kPageSize - 1, 2}), "wx");
   extents[1].offset += 16;
   EXPECT_FALSE(reader->join(extents));
+}
+
+TEST_F(SegmentTest, JoinsLeaveTheProcessMostOfItsMappings) {
+  size_t limit = 0;
+  std::ifstream("/proc/sys/vm/max_map_count") >> limit;
+  if (limit == 0 || limit > 1U << 20) GTEST_SKIP() << "the limit is out of reach";
+  const auto reader = *Reader::open(Fd(open(path_.c_str(), O_RDONLY)));
+  const std::vector<Extent> extents(4, {first_byte_, kPageSize});
+  std::vector<Joined> held;
+  while (Joined joined = reader->join(extents)) held.push_back(std::move(joined));
+  EXPECT_EQ(held.size(), limit / 8 / extents.size());
+  held.pop_back();
+  EXPECT_TRUE(reader->join(extents));
 }
 
 TEST(Geometry, BoundsChecksDoNotWrapAtAnySize) {
