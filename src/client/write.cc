@@ -114,6 +114,18 @@ class Writes final : public Conversation {
 
   bool in_doubt(size_t i) const { return !results_[i].ok() && states_[i].first_floor != 0; }
 
+  // A write that has timed out may still land, and must not do so on one of the `later` items.
+  void give_way_to(std::span<const PutItem> later) {
+    absl::flat_hash_map<std::string_view, size_t> doubtful;
+    for (size_t i = 0; i < items_.size() && !later.empty(); ++i) {
+      if (in_doubt(i) && results_[i].error().code != Errc::kInterrupted)
+        doubtful[items_[i].key] = i;
+    }
+    for (size_t next = 0; next < later.size() && !doubtful.empty(); ++next) {
+      if (const auto same = doubtful.extract(later[next].key)) abandon(same.mapped());
+    }
+  }
+
  private:
   // The others may have had no second attempt while these were waited for, and get a moment more.
   bool give_up_unanswered(const Error& why) {
@@ -163,10 +175,13 @@ class Writes final : public Conversation {
   // The queue's writes have keys of their own, and are made by brief calls or are finishes.
   void note_abandoned() {
     for (size_t i = 0; i < items_.size() && !call_.brief() && kind_ != WriteKind::kFinish; ++i) {
-      if (!in_doubt(i) || results_[i].error().code != Errc::kInterrupted) continue;
-      call_.core().abandoned_writes.add(items_[i].key, states_[i].id,
-                                        call_.deadline() + kTakenPastDeadline, boot_time());
+      if (in_doubt(i) && results_[i].error().code == Errc::kInterrupted) abandon(i);
     }
+  }
+
+  void abandon(size_t i) {
+    call_.core().abandoned_writes.add(items_[i].key, states_[i].id,
+                                      call_.deadline() + kTakenPastDeadline, boot_time());
   }
 
   // Gives, in order, the items that may not be sent yet.
@@ -178,6 +193,8 @@ class Writes final : public Conversation {
     for (size_t i = 0; i < items_.size(); ++i) {
       const PartitionId partition = routes.map.partition_of(states_[i].hash);
       Endpoint* const head = routes.head_of(partition);
+      if (const Error* why = call_.given_up_on(head); why != nullptr && !states_[i].done)
+        settle(i, *why);
       if (states_[i].done || head == nullptr) continue;
       for (const uint64_t id : abandoned.ids_of(items_[i].key)) {
         fences.add(*head, wire::Recall{items_[i].key, routes.partition(partition).term, id},
@@ -492,7 +509,10 @@ std::vector<Maybe<Version>> write_all(Core& core, WriteKind kind, std::span<cons
     return {items.size(), Error{Errc::kInterrupted, "interrupted"}};
   for (size_t first = 0, count = 0; first < items.size(); first += count) {
     count = window_size(items.subspan(first));
-    Writes(call, kind, items.subspan(first, count), std::span(results).subspan(first, count)).run();
+    Writes window(call, kind, items.subspan(first, count),
+                  std::span(results).subspan(first, count));
+    window.run();
+    if (kind == WriteKind::kPut) window.give_way_to(items.subspan(first + count));
     if (const Maybe<Version>& last = results[first + count - 1];
         !last.ok() && last.error().code == Errc::kInterrupted) {
       std::fill(results.begin() + static_cast<ptrdiff_t>(first + count), results.end(), last);

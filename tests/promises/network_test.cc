@@ -33,6 +33,30 @@ TEST_F(Network, AGetThatTakesLongerThanTheTtlRenewsItsLease) {
   EXPECT_TRUE(stat_becomes("consumed", 1));
 }
 
+TEST_F(Network, APutThatTimedOutDoesNotLandAfterItsBatchsNextPutOfThatKey) {
+  const auto hold = std::make_shared<std::atomic<bool>>(true);
+  proxy_.meddle = [hold](std::span<char> piece, bool is_request) {
+    const std::string_view text(piece.data(), piece.size());
+    if (is_request && text.find("earlier") != std::string_view::npos) hold->wait(true);
+  };
+  start_behind_proxy();
+  put("key", "first");
+  const Client hasty =
+      must(Client::open(proxy_.address(), {.transport = Transport::kTcp, .timeout = 1s}));
+  const std::string earlier = std::string(100'000, '.') + "earlier earlier";
+  const uint64_t sent = proxy_.bytes_to_node;
+  const auto results =
+      hasty.put_many(std::vector<PutItem>{{"key", as_bytes(earlier)}, {"key", as_bytes("later")}});
+  EXPECT_EQ(error_code(results[0]), Errc::kUnavailable);
+  EXPECT_TRUE(results[1].ok() ||
+              eventually([&] { return hasty.put("key", as_bytes("later")).ok(); }));
+  *hold = false;
+  hold->notify_all();
+  EXPECT_TRUE(eventually([&] { return proxy_.bytes_to_node > sent + earlier.size(); }));
+  EXPECT_TRUE(stat_becomes("writing_bytes", 0));
+  EXPECT_TRUE(get("key") == "later");
+}
+
 TEST_F(Network, AReadThatHearsNothingForLongerThanTheTtlRenewsItsLease) {
   start_behind_proxy({"--lease-ttl", "600ms", "--max-clock-skew", "100ms"});
   put("shard", test_value(1, kMost));
