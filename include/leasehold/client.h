@@ -32,6 +32,7 @@ struct ClientOptions {
   // How long a call retries without progress before kUnavailable. A `wait` is added to it.
   Duration timeout = std::chrono::seconds(10);
   // The shared secret, or a file that holds it. With neither, $LEASEHOLD_SECRET_FILE is read.
+  // White space around it is ignored.
   std::string secret;
   std::string secret_file;
   // Names this client in a node's statistics. The default is program:pid@host.
@@ -171,6 +172,8 @@ class Client {
   std::vector<Result<bool>> remove_many(Keys keys) const;
   // `partial` is as in a listing. The keys that it would lack are removed too, but not counted.
   Result<uint64_t> remove_prefix(std::string_view prefix, bool* partial = nullptr) const;
+  // An empty prefix is refused, since it is usually a mistake. This is how to mean it.
+  Result<uint64_t> remove_all(bool* partial = nullptr) const;
 
   // A handle to the work queue of that name. It sends nothing.
   Result<Queue> queue(std::string_view name, const QueueOptions& options = {}) const;

@@ -163,7 +163,7 @@ def from_raw(spec: Spec, raw: Raw) -> Any:
         torch = _imports.load("torch")
         dtype = getattr(torch, spec.dtype)
         if spec.size == 0:
-            return torch.empty(spec.shape, dtype=dtype)
+            return torch.empty(spec.shape, dtype=dtype, device="cpu")
         return torch.from_numpy(raw).view(dtype).reshape(spec.shape)
     array = np.frombuffer(raw, _parse_dtype(spec.dtype)).reshape(spec.shape)
     return array[()] if spec.kind == "scalar" else array

@@ -13,6 +13,7 @@ import weakref
 import numpy as np
 
 from leasehold._arrays import Raw
+from leasehold._native import _MADV_FREE, _MADV_HUGEPAGE
 
 _SMALLEST = 128 << 10  # The heap keeps smaller blocks by itself.
 _SIZES_IN_A_DOUBLING = 8
@@ -50,12 +51,12 @@ def _new_block(size: int) -> mmap.mmap:
         if error.errno != errno.ENOMEM:
             raise
         raise MemoryError(f"cannot map {size} bytes for an item") from error
-    _advise(block, mmap.MADV_HUGEPAGE)
+    _advise(block, _MADV_HUGEPAGE)
     return block
 
 
 def _give_back(block: mmap.mmap) -> None:
-    _advise(block, mmap.MADV_FREE)
+    _advise(block, _MADV_FREE)
     _spare.setdefault(len(block), []).append(block)
 
 

@@ -8,14 +8,15 @@ import asyncio
 import contextlib
 import contextvars
 import functools
+import inspect
 from collections.abc import Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
-from leasehold import _pending, _room_watch, _workers
+from leasehold import _pending, _torch_state, _workers
 from leasehold._aio_queue import AsyncBatch, AsyncQueue
 from leasehold._native import Client, _CallScope
 
-__all__ = ["AsyncBatch", "AsyncClient", "AsyncQueue", "call"]
+__all__ = ["AsyncBatch", "AsyncClient", "AsyncQueue", "call", "consume"]
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
@@ -23,13 +24,35 @@ _T = TypeVar("_T")
 _POLL_SECONDS = 0.002
 
 
-async def call(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs) -> _T:
+def call(
+    function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs
+) -> Coroutine[Any, Any, _T]:
     """Awaits any function that blocks in a client, such as `lease.read` or `weights.fetch`.
 
-    It runs in a thread. Its reads count once it has been awaited, unless it goes on to look the
-    same keys up again, or to read much more and let go of them, or their memory is needed.
+    It runs in a thread, with the caller's context variables, CUDA streams and PyTorch modes. Its
+    reads count once it has been awaited, so a cancellation uses none. Once it holds 16,384 reads
+    or 128 MiB, the next raises `InvalidArgument`.
     """
-    scope = _CallScope(_room_watch.start)
+    bound = functools.partial(function, *args, **kwargs)
+    return _in_worker(bound, _torch_state.capture(), holds_reads=True)
+
+
+def consume(
+    function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs
+) -> Coroutine[Any, Any, _T]:
+    """`call`, for a function that reads without bound. Each read counts as the function gets it.
+
+    A cancellation drops what it returns, so it must pass each value on by itself.
+    """
+    bound = functools.partial(function, *args, **kwargs)
+    return _in_worker(bound, _torch_state.capture(), holds_reads=False)
+
+
+async def _in_worker(
+    function: "functools.partial[_T]", settings: list[_torch_state.Setting], *, holds_reads: bool
+) -> _T:
+    """It is given the `settings`, since a task may begin after their `with` blocks have ended."""
+    scope = _CallScope(holds_reads)
     scope.begin()
     context = contextvars.copy_context()
     loop = asyncio.get_running_loop()
@@ -41,7 +64,7 @@ async def call(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwarg
 
     def work() -> None:
         try:
-            results.append(scope.run(lambda: context.run(function, *args, **kwargs)))
+            results.append(scope.run(lambda: context.run(_run_with, settings, function)))
         except BaseException as error:
             errors.append(error)
 
@@ -51,7 +74,7 @@ async def call(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwarg
 
     job = _workers.Job(work, wake)
     try:
-        _workers.submit(job, waiting=bool(kwargs.get("wait")))
+        _workers.submit(job, waiting=bool(function.keywords.get("wait")))
         await done
     except asyncio.CancelledError:
         scope.cancel()
@@ -68,9 +91,20 @@ async def call(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwarg
         job.withdraw()
         raise
     if errors:
-        scope.count()
+        scope.fail()
         raise errors.pop()
     return scope.finish(results)
+
+
+def _run_with(settings: list[_torch_state.Setting], function: Callable[[], _T]) -> _T:
+    with contextlib.ExitStack() as entered:
+        for setting in settings:
+            entered.enter_context(setting())
+        result = function()
+    if inspect.iscoroutine(result):
+        result.close()
+        raise TypeError(f"{result.__qualname__} does not block, and has not run; await it directly")
+    return result
 
 
 def _awaitable(
@@ -112,6 +146,7 @@ class AsyncClient:
     remove = _awaitable(Client.remove)
     remove_many = _awaitable(Client.remove_many)
     remove_prefix = _awaitable(Client.remove_prefix)
+    remove_all = _awaitable(Client.remove_all)
     stats = _awaitable(Client.stats)
     transports = _awaitable(Client.transports)
     admin = _awaitable(Client.admin)

@@ -1,6 +1,7 @@
 """Runs a node or a cluster on this machine for the length of a `with` block."""
 
 import contextlib
+import numbers
 import os
 import re
 import shutil
@@ -43,9 +44,17 @@ def _command() -> str:
     return command
 
 
+def _flag(name: str, value: object) -> str:
+    if isinstance(value, bytes | os.PathLike):
+        value = os.fsdecode(value)
+    if not isinstance(value, str | numbers.Real):
+        raise TypeError(f"{name} must be a str, a number or a path, not {type(value).__name__}")
+    return f"--{name.replace('_', '-')}={value}"
+
+
 @contextlib.contextmanager
 def _run(subcommand: str, options: dict[str, object]) -> Iterator[Running]:
-    flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+    flags = [_flag(name, value) for name, value in options.items() if value is not None]
     with (
         tempfile.NamedTemporaryFile(prefix="leasehold-", suffix=".log") as log,
         subprocess.Popen(

@@ -21,6 +21,7 @@ __all__ = ["decode", "encode", "encode_parts", "get", "get_many", "put", "put_ma
 _MAGIC = b"LHT1"
 _PREFIX = struct.Struct("<4sI")
 _ALIGNMENT = 64
+_SMALL_PART = 8  # An array is small if the mean of its value's arrays is this many times its size.
 _JSON = json.JSONDecoder(parse_constant=float)  # Each NaN is its own object, and so its own key.
 _ZEROS = np.zeros(_ALIGNMENT, np.uint8)
 
@@ -51,7 +52,11 @@ def encode(value: Any) -> tuple[bytes, _arrays.Raw]:
 
 
 def decode(buffer: Any) -> Any:
-    """The value in `buffer`, whose memory its arrays share. Over a `View` they are read-only."""
+    """The value in `buffer`, whose memory its arrays share. Over a `View` they are read-only.
+
+    Small arrays are copied, so that keeping one does not keep the rest. Over a `View` or a
+    `memoryview`, none is.
+    """
     try:
         return _decode(buffer)
     except BaseException:
@@ -68,10 +73,14 @@ def _decode(buffer: Any) -> Any:
     try:
         layout = _tree.Layout.from_json(_JSON.decode(raw[_PREFIX.size : end].tobytes().decode()))
         arrays = []
+        shares_all = isinstance(buffer, View | memoryview)
         for spec in layout.specs:
             start = end + _padding(end)
             end = start + spec.size
-            arrays.append(_arrays.from_raw(spec, raw[start:end]))
+            shares = shares_all or spec.size * _SMALL_PART * len(layout.specs) > len(raw)
+            arrays.append(
+                _arrays.from_raw(spec, raw[start:end] if shares else raw[start:end].copy())
+            )
         return layout.build(arrays)
     except (AttributeError, LookupError, RuntimeError, SyntaxError, TypeError, ValueError) as error:
         raise InvalidArgument(f"the object cannot be decoded: {error}") from error
@@ -82,9 +91,14 @@ def put(client: Client, key: str | bytes, value: Any, **options: Any) -> int | N
     return client.put(key, encode_parts(value), **options)
 
 
-def put_many(client: Client, items: Mapping[Any, Any], **options: Any) -> list[Any]:
-    """`put` for each item, in one batch."""
-    return client.put_many([(key, encode_parts(value)) for key, value in items.items()], **options)
+def put_many(
+    client: Client, items: Mapping[Any, Any] | Iterable[tuple[Any, Any]], **options: Any
+) -> list[Any]:
+    """`put` for each item of a mapping, or each (key, value) tuple, in one batch."""
+    pairs = [*(items.items() if hasattr(items, "items") else items)]
+    if not all(isinstance(pair, tuple) and len(pair) == 2 for pair in pairs):
+        raise TypeError("put_many takes a mapping or (key, value) tuples")
+    return client.put_many([(key, encode_parts(value)) for key, value in pairs], **options)
 
 
 def _get_many(client: Client, keys: Iterable[str | bytes], wait: float) -> Callable[[], list[Any]]:

@@ -34,6 +34,10 @@ nb::object with_buffer_protocol(nb::handle target) {
   return call_back(arrays.attr("to_writable_raw"), target);
 }
 
+[[noreturn]] void raise_not_a_list(const char* name, nb::handle given) {
+  raise_type_error(fmt::format("{} must be a list or another sequence", name).c_str(), given);
+}
+
 }  // namespace
 
 Key::Key(nb::handle key) : owner_(nb::borrow(key)) {
@@ -118,14 +122,21 @@ Value::Value(nb::handle value) {
 }
 
 nb::tuple to_tuple(nb::handle items) {
-  if (PyUnicode_Check(items.ptr()) || PyBytes_Check(items.ptr())) {
+  if (PyUnicode_Check(items.ptr()) || PyBytes_Check(items.ptr()) ||
+      PyByteArray_Check(items.ptr())) {
     raise_type_error("a batch call takes a list or another iterable", items);
   }
   return nb::borrow<nb::tuple>(own(may_run_python([&] { return PySequence_Tuple(items.ptr()); })));
 }
 
+nb::tuple to_ordered_tuple(nb::handle items, const char* name) {
+  if (PyAnySet_Check(items.ptr())) raise_not_a_list(name, items);
+  return to_tuple(items);
+}
+
 nb::tuple to_tuple(nb::handle items, size_t count, const char* name) {
-  nb::tuple tuple = to_tuple(items);
+  if (PyDict_Check(items.ptr())) raise_not_a_list(name, items);  // It would give its keys.
+  nb::tuple tuple = to_ordered_tuple(items, name);
   if (tuple.size() != count) {
     raise(fail(Errc::kInvalidArgument, "expected {} {}, not {}", count, name, tuple.size()));
   }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "leasehold/client.h"
+#include "numbers.h"
 #include "tensor_memory.h"
 
 namespace leasehold::python {
@@ -91,6 +92,8 @@ class Value {
 
 // A snapshot of an iterable. A lone str or bytes is refused rather than split into characters.
 nb::tuple to_tuple(nb::handle items);
+// The same, for items that are paired with others by their places. A set has none.
+nb::tuple to_ordered_tuple(nb::handle items, const char* name);
 // The same, with one item for each of `count` others.
 nb::tuple to_tuple(nb::handle items, size_t count, const char* name);
 

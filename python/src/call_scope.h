@@ -1,48 +1,44 @@
-// A function that a worker thread runs for a coroutine, and the reads that it has made. They count
-// once the coroutine has the outcome, so that a cancellation uses none. The GIL guards it.
+// A function that a worker thread runs for a coroutine, and the reads that it has made. The GIL
+// guards it.
 //
-// Invariant: the function sees the effect of its own reads, and does not wait for ever for memory
-// that they hold. So some count sooner: see begin_call(), make_room() and stop_sparing().
+// Invariant: none of those counts before the coroutine has the outcome, but for the last reads of
+// an object that the function itself goes on to remove or replace. So a cancellation uses none.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/functional/function_ref.h>
-
-#include <list>
-#include <optional>
-
-#include "held_reads.h"
 #include "inner_call.h"
+#include "read_ledger.h"
 #include "rpc/thread.h"
 
 namespace leasehold::python {
 
-// The keys on whose existence a call's answer depends.
-using LookedUp = std::optional<Keys>;
-inline constexpr LookedUp kAnyKey = std::nullopt;
+// The keys that a write removes or replaces, if its outcome depends on whether they exist.
+struct Discarded {
+  Keys keys;
+  std::optional<std::string_view> prefix;
+};
 
 class CallScope {
  public:
-  // watch(scope, client) is to call stop_sparing() if the nodes need the room.
-  explicit CallScope(nanobind::object watch) : watch_(std::move(watch)) {}
+  // Unless it `holds_reads`, each counts as the function gets it.
+  explicit CallScope(bool holds_reads) : holds_reads_(holds_reads) {}
   CallScope(const CallScope&) = delete;
   CallScope& operator=(const CallScope&) = delete;
 
-  // A call that looks keys up counts their earlier reads, and the oldest of too many. It spares
-  // those whose values the function still has. The first call of each task after a cancellation
-  // raises, and later ones may clean up.
-  void begin_call(LookedUp looked_up);
-  // For a put that has been refused. Counts all, and says whether there were any.
-  bool make_room();
+  // The first call of each task after a cancellation raises, and later ones may clean up.
+  void begin_call();
   void hold(HeldReads reads);
-  HeldReads take_reads();
+  HeldReads take_reads() { return held_.take_all(); }
 
-  // Null unless it spares reads, and nobody is watching. The caller must then call it.
-  nanobind::handle begin_watch();
-  // How many calls have read. If no read is spared it gives nothing, and the watch has ended.
-  std::optional<uint64_t> progress();
-  void end_watch() { watched_ = false; }
-  void stop_sparing();
+  // Raises, for a call that cannot be made while reads are held. If the function then fails, none
+  // of its reads is to count.
+  [[noreturn]] void refuse(std::string_view why);
+  bool has_refused() const { return refused_; }
+
+  // These cover the functions that this one runs under.
+  bool has_read(std::string_view key) const;
+  // Whether the object would be gone if the reads had counted.
+  bool has_used_up(std::string_view key, Version version, uint32_t reads_left) const;
+  void count_used_up(const Client& client, const Discarded& discarded);
 
   // It runs for a function under `outer`, which holds the reads that were made before it.
   void begin_under(CallScope& outer);
@@ -60,21 +56,11 @@ class CallScope {
 
  private:
   bool is_cleaning_up() const;
-  void count_before(LookedUp looked_up);
-  CallScope& outer() const { return *nanobind::inst_ptr<CallScope>(outer_); }
-  void count_reads_of(Keys keys);
-  void count_oldest();
-  void count_if(absl::FunctionRef<bool(const HeldReads&)> is_due);
+  CallScope* outer() const { return outer_ ? nanobind::inst_ptr<CallScope>(outer_) : nullptr; }
 
-  std::list<HeldReads> held_;  // The newest are first.
-  absl::flat_hash_map<KeyHash, size_t> held_keys_;
-  uint64_t calls_ = 0;
-  uint64_t calls_at_lookup_ = 0;
-  uint64_t look_again_at_ = 0;  // In calls. A look takes as long as there are reads.
-  nanobind::object watch_;
-  bool may_spare_ = true;
-  bool spares_ = false;
-  bool watched_ = false;
+  const bool holds_reads_;
+  ReadLedger held_;
+  bool refused_ = false;
   rpc::Cancelled cancelled_{false};
   nanobind::set told_;  // The asyncio tasks that have heard of it. None stands for the thread.
   nanobind::object outer_;

@@ -10,6 +10,7 @@
 #include "errors.h"
 #include "pending_call.h"
 #include "returning.h"
+#include "used_up.h"
 
 namespace leasehold::python {
 namespace {
@@ -32,7 +33,7 @@ std::string to_secret(nb::handle secret) {
 }
 
 void construct(PyClient* self, const std::string& addresses, const std::string& transport,
-               double timeout, nb::handle secret,
+               Strict<double> timeout, nb::handle secret,
                const std::optional<std::filesystem::path>& secret_file,
                const std::optional<std::string>& name, bool release,
                const std::optional<std::string>& agent) {
@@ -81,11 +82,13 @@ nb::object admin(const PyClient& self, const nb::dict& request) {
   return call_back(json_function("loads"), answer);
 }
 
-nb::object list(const PyClient& self, nb::handle prefix, uint64_t cursor, int64_t limit) {
+nb::object list(const PyClient& self, nb::handle prefix, Strict<uint64_t> cursor,
+                Strict<int64_t> limit) {
   const Key start(prefix);
   const uint64_t most = to_unsigned(limit, "limit");
-  const ListPage page = unwrap(
-      self.run([&](const Client& c) { return c.list(start.text(), cursor, most); }, kAnyKey));
+  ListPage page =
+      unwrap(self.run([&](const Client& c) { return c.list(start.text(), cursor, most); }));
+  hide_used_up(page.objects);
   const nb::module_ listing = nb::module_::import_("leasehold._listing");
   const nb::object info = listing.attr("ObjectInfo");
   nb::list objects;

@@ -22,10 +22,9 @@ class PyClient {
 
   // Runs call(client) without the GIL, on a copy that another thread's close() leaves alone.
   template <typename Call>
-  auto run(Call call, LookedUp looked_up = Keys()) const {
-    begin_call(looked_up);
-    watch_room(*this);
+  auto run(Call call, const Discarded& discarded = {}) const {
     const Client client = open();
+    begin_call(client, discarded);
     return Unlocked::run([&] { return call(client); });
   }
 

@@ -8,6 +8,7 @@
 #include "errors.h"
 #include "operation.h"
 #include "returned_reads.h"
+#include "used_up.h"
 
 namespace leasehold::python {
 namespace {
@@ -16,28 +17,18 @@ using namespace nb::literals;
 
 constexpr size_t kSmallValue = 8192;
 
-// Only such a value can later show whether the caller still has it.
-bool is_unshared(nb::handle object) { return Py_REFCNT(object.ptr()) == 1; }
-
-bool owns_its_memory(nb::handle buffer) {
-  return PyBytes_Check(buffer.ptr()) || PyByteArray_Check(buffer.ptr()) ||
-         (std::string_view(Py_TYPE(buffer.ptr())->tp_name) == "numpy.ndarray" &&
-          buffer.attr("base").is_none());
-}
-
 // What became of each key of a get. The reads that would count are given back unless it is taken.
 class Outcomes {
  public:
   Outcomes() = default;
   Outcomes(const Outcomes&) = delete;
   Outcomes& operator=(const Outcomes&) = delete;
-  ~Outcomes() {
-    held_reads([](HeldReads& /*reads*/, size_t /*i*/) {});
-  }
+  ~Outcomes() { held_reads(); }
 
   template <typename Place>
   void get(const Client& client, Keys keys, Place place, Duration wait) {
     keys_ = keys;
+    wait_ = wait;
     leases_ = client.get_leased(keys, std::cref(place), wait, Leases::kCounted, HandOver::kLater);
     if (std::ranges::any_of(leases_, is_counted)) client_ = client;
   }
@@ -45,6 +36,7 @@ class Outcomes {
   // The value of the only key is convert(the object's size).
   template <typename Convert>
   nb::object take_one(Convert convert) {
+    hide_used_up(keys_, leases_, wait_);
     if (!leases_[0].ok()) raise(leases_[0].error());
     const std::optional<Lease>& lease = *leases_[0];
     return lease ? convert(lease->size()) : nb::none();
@@ -53,6 +45,7 @@ class Outcomes {
   // The value of each key is convert(its index, the object's size), which may give an error.
   template <typename Convert>
   nb::object take_all(bool return_exceptions, Convert convert) {
+    hide_used_up(keys_, leases_, wait_);
     BatchResults results(leases_.size());
     for (size_t i = 0; i < leases_.size(); ++i) {
       if (!leases_[i].ok()) {
@@ -70,15 +63,12 @@ class Outcomes {
     return results.list();
   }
 
-  // `note_place(reads, i)` says where the value of key i is.
-  template <typename NotePlace>
-  HeldReads held_reads(NotePlace note_place) {
+  HeldReads held_reads() {
     HeldReads held;
     if (const std::optional<Client> client = std::exchange(client_, std::nullopt)) {
       for (size_t i = 0; i < leases_.size(); ++i) {
-        if (!is_counted(leases_[i])) continue;
-        held.add(*client, keys_[i], **std::move(leases_[i]));
-        note_place(held, i);
+        if (is_counted(leases_[i]))
+          held.add(*client, std::string(keys_[i]), **std::move(leases_[i]));
       }
     }
     return held;
@@ -99,6 +89,7 @@ class Outcomes {
 
   std::optional<Client> client_;  // Set while there are reads that would count.
   Keys keys_;
+  Duration wait_{0};
   std::vector<Maybe<Lease>> leases_;
 };
 
@@ -123,16 +114,11 @@ class Get {
 
   nb::object finish() {
     return outcomes_.take_one([&](uint64_t size) -> nb::object {
-      nb::object value = size <= small_.size() ? nb::bytes(small_.data(), size) : std::move(value_);
-      value_ = is_unshared(value) ? value : nb::object();
-      return value;
+      return size <= small_.size() ? nb::bytes(small_.data(), size) : std::move(value_);
     });
   }
 
-  HeldReads held_reads() {
-    return outcomes_.held_reads([&](HeldReads& reads, size_t /*i*/) { reads.note_object(value_); });
-  }
-  Keys looked_up() const { return key_.alone(); }
+  HeldReads held_reads() { return outcomes_.held_reads(); }
 
  private:
   Key key_;
@@ -141,6 +127,18 @@ class Get {
   Outcomes outcomes_;
   std::array<std::byte, kSmallValue> small_;
 };
+
+// A batch is read whole before any of it is decoded, so one key would be given another's value.
+void check_apart(const std::vector<Destination>& values) {
+  std::vector<Bytes> buffers;
+  for (const Destination& value : values) {
+    if (!value.memory.bytes().empty()) buffers.emplace_back(value.memory.bytes());
+  }
+  std::ranges::sort(buffers, {}, [](Bytes buffer) { return buffer.data(); });
+  const auto overlap = [](Bytes low, Bytes high) { return high.data() < low.data() + low.size(); };
+  if (std::ranges::adjacent_find(buffers, overlap) != buffers.end())
+    raise({Errc::kInvalidArgument, "allocate(size) gave the same memory for two keys"});
+}
 
 class GetMany {
  public:
@@ -151,8 +149,7 @@ class GetMany {
         allocate_(nb::borrow(allocate)),
         decode_(nb::borrow(decode)),
         return_exceptions_(return_exceptions),
-        values_(keys_.size()),
-        buffers_(keys_.size()) {}
+        values_(keys_.size()) {}
 
   void run(const Client& client, WithGil with_gil) {
     const auto place = [&](std::span<BufferRequest> requests) {
@@ -166,30 +163,14 @@ class GetMany {
   }
 
   nb::object finish() {
+    if (!allocate_.is_none() && values_.size() > 1) check_apart(values_);
     return outcomes_.take_all(return_exceptions_, [&](size_t i, uint64_t /*size*/) {
-      nb::object& object = values_[i].object;
-      const Bytes memory = std::exchange(values_[i].memory, {}).bytes();
-      if (!is_unshared(object) || !owns_its_memory(object)) {
-        buffers_[i] = memory;
-        if (decode_.is_none()) return std::move(object);
-        nb::object value = decoded(std::move(object));
-        object = is_unshared(value) ? value : nb::object();  // It may be a copy.
-        return value;
-      }
-      nb::object value = decoded(object);
-      // Nothing points into it, so only what it was decoded to can be in use.
-      if (is_unshared(object)) object = is_unshared(value) ? value : nb::object();
-      return value;
+      values_[i].memory = {};
+      return decoded(std::move(values_[i].object));
     });
   }
 
-  HeldReads held_reads() {
-    return outcomes_.held_reads([&](HeldReads& reads, size_t i) {
-      reads.note_object(values_[i].object);
-      reads.note_buffer(buffers_[i]);
-    });
-  }
-  Keys looked_up() const { return keys_.keys(); }
+  HeldReads held_reads() { return outcomes_.held_reads(); }
 
  private:
   // A leasehold.Error fails one item. Any other exception ends the call.
@@ -208,7 +189,6 @@ class GetMany {
   nb::object decode_;
   bool return_exceptions_;
   std::vector<Destination> values_;
-  std::vector<Bytes> buffers_;  // Those that allocate_ gave, and may still have.
   Outcomes outcomes_;
 };
 
@@ -233,11 +213,7 @@ class GetInto {
     });
   }
 
-  HeldReads held_reads() {
-    return outcomes_.held_reads(
-        [&](HeldReads& reads, size_t /*i*/) { reads.note_buffer(target_.bytes()); });
-  }
-  Keys looked_up() const { return key_.alone(); }
+  HeldReads held_reads() { return outcomes_.held_reads(); }
 
  private:
   Key key_;
@@ -250,7 +226,7 @@ class GetInto {
 class GetManyInto {
  public:
   GetManyInto(nb::handle keys, nb::handle buffers, double wait, bool return_exceptions)
-      : keys_(keys),
+      : keys_(to_ordered_tuple(keys, "keys")),
         targets_(to_targets(buffers, keys_.size())),
         wait_(to_duration(wait, "wait")),
         return_exceptions_(return_exceptions) {}
@@ -271,11 +247,7 @@ class GetManyInto {
     });
   }
 
-  HeldReads held_reads() {
-    return outcomes_.held_reads(
-        [&](HeldReads& reads, size_t i) { reads.note_buffer(targets_[i].bytes()); });
-  }
-  Keys looked_up() const { return keys_.keys(); }
+  HeldReads held_reads() { return outcomes_.held_reads(); }
 
  private:
   KeyList keys_;

@@ -1,10 +1,8 @@
 #include "hand_over.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <nanobind/stl/optional.h>
 #include <pthread.h>
 
-#include "client.h"
 #include "errors.h"
 #include "gil.h"
 #include "returning.h"
@@ -35,6 +33,13 @@ nb::object finish_scope(CallScope& scope, const nb::list& results) {
   return result;
 }
 
+// The function has had the values, as if it had raised outside aio.call.
+void fail_scope(CallScope& scope) {
+  HeldReads reads = scope.take_reads();
+  raise_if_stopped(scope.as_inner_call());
+  if (!scope.has_refused()) count_or_hold(std::move(reads));
+}
+
 // A function in Python that only describes a get_many(), as a functools.partial. The get is made
 // from here, so that its values go straight to the function's caller.
 struct Getter {
@@ -56,24 +61,28 @@ nb::object make_getter(nb::handle function, bool alone) {
 
 }  // namespace
 
+CallScope* current_scope() { return worker_scope; }
+
 void hand_over(HeldReads reads) {
   if (reads.empty()) return;
   worker_scope != nullptr ? worker_scope->hold(std::move(reads))
                           : count_on_return(std::move(reads));
 }
 
-void begin_call(LookedUp looked_up) {
+void count_or_hold(HeldReads reads) {
+  if (!reads.empty())
+    worker_scope != nullptr ? worker_scope->hold(std::move(reads)) : reads.count();
+}
+
+void begin_call() {
   count_arrived_reads();
-  if (worker_scope != nullptr) worker_scope->begin_call(looked_up);
+  if (worker_scope != nullptr) worker_scope->begin_call();
 }
 
-void watch_room(const PyClient& client) {
-  if (worker_scope == nullptr) return;
-  if (const nb::handle watch = worker_scope->begin_watch())
-    call_back(watch, nb::find(*worker_scope), nb::find(client));
+void begin_call(const Client& client, const Discarded& discarded) {
+  begin_call();
+  if (worker_scope != nullptr) worker_scope->count_used_up(client, discarded);
 }
-
-bool make_room() { return worker_scope != nullptr && worker_scope->make_room(); }
 
 void stop_with_outer_call(InnerCall& call, std::function<void()> stop) {
   if (worker_scope != nullptr) worker_scope->adopt(call, std::move(stop));
@@ -101,21 +110,14 @@ void bind_hand_over(nb::module_& module) {
   module.def("_getter", [](nb::handle function) { return make_getter(function, true); })
       .def("_batch_getter", [](nb::handle function) { return make_getter(function, false); });
   nb::class_<CallScope>(module, "_CallScope")
-      .def(nb::init<nb::object>())
+      .def(nb::init<bool>())
       .def("begin",
            [](CallScope& self) {
              if (worker_scope != nullptr) self.begin_under(*worker_scope);
            })
       .def("run", run_in)
-      .def("progress", &CallScope::progress)
-      .def("end_watch", &CallScope::end_watch)
-      .def("stop_sparing", &CallScope::stop_sparing)
       .def("cancel", &CallScope::cancel)
-      .def("count",
-           [](CallScope& self) {
-             raise_if_stopped(self.as_inner_call());
-             self.take_reads().count();
-           })
+      .def("fail", fail_scope)
       .def("finish", finish_scope);
 }
 

@@ -5,22 +5,20 @@
 
 namespace leasehold::python {
 
-class PyClient;
+// Of the aio.call that this thread works for, or null.
+CallScope* current_scope();
 
 // The last step of a call that returns values. It raises instead if Ctrl-C or a cancellation has
 // come, and otherwise has the reads counted as soon as the values have arrived.
 void hand_over(HeldReads reads);
+// For values that have arrived already.
+void count_or_hold(HeldReads reads);
 
 // The first step of a call, so that it sees the effect of this thread's earlier reads. It raises
 // if a cancellation has come.
-void begin_call(LookedUp looked_up = Keys());
-
-// After begin_call(): has this client's nodes watched, if the thread's aio.call holds much of
-// theirs.
-void watch_room(const PyClient& client);
-
-// Counts the reads that this thread holds for aio.call, and says whether there were any.
-bool make_room();
+void begin_call();
+// The same for a write, which must find gone what this thread has used up.
+void begin_call(const Client& client, const Discarded& discarded);
 
 // For an awaited call that is beginning. If this thread works for an aio.call, its cancellation
 // runs `stop`, or raises here if it has come.

@@ -26,10 +26,10 @@ HeldReads::~HeldReads() {
   count();
 }
 
-void HeldReads::add(const Client& client, std::string_view key, Lease lease) {
+// release_many() takes the leases of any client.
+void HeldReads::add(const Client& client, std::string key, Lease lease) {
   if (!client_) client_ = client;
-  keys_.push_back(hash_of(key));
-  bytes_ += last_size_ = lease.size();
+  keys_.push_back(std::move(key));
   leases_.push_back(std::move(lease));
 }
 
@@ -37,37 +37,34 @@ void HeldReads::add_under(nb::handle lease, Extent range) {
   PyLease& holder = *nb::inst_ptr<PyLease>(lease);
   const Lease& held = holder.lease();
   if (!held.counted() || held.remaining() == Duration(0)) return;
-  keys_.push_back(holder.key());
-  bytes_ += last_size_ = std::min(range.length, held.size());
   read_under_.push_back({nb::borrow(lease), client::Pin(client::Internals::holding(held)), range});
   holder.begin_read();
 }
 
-void HeldReads::note_object(nb::handle value) {
-  if (!empty() && value) objects_.push_back(nb::borrow(value));
+void HeldReads::deal_out(absl::FunctionRef<HeldReads&(const std::string&, const Lease&)> owner) {
+  for (size_t i = 0; i < leases_.size(); ++i)
+    owner(keys_[i], leases_[i]).add(*client_, std::move(keys_[i]), std::move(leases_[i]));
+  leases_.clear();
+  keys_.clear();
+  for (Under& each : std::exchange(read_under_, {})) {
+    HeldReads& next = owner(each.holder().key(), each.holder().lease());
+    next.read_under_.push_back(std::move(each));
+  }
 }
 
-void HeldReads::note_buffer(Bytes buffer) {
-  const uint64_t size = std::min<uint64_t>(buffer.size(), std::exchange(last_size_, 0));
-  if (size > 0) buffers_.push_back(buffer.first(size));
-}
+bool HeldReads::empty() const { return leases_.empty() && read_under_.empty(); }
 
-bool HeldReads::has_object_in_use() const {
-  return std::ranges::any_of(objects_, [](nb::handle each) { return Py_REFCNT(each.ptr()) > 1; });
-}
-
-// release_many() takes the leases of any client.
-void HeldReads::take_over(HeldReads& other) {
-  if (!client_) client_ = other.client_;
-  for (Lease& lease : std::exchange(other.leases_, {})) leases_.push_back(std::move(lease));
-  for (Under& each : std::exchange(other.read_under_, {})) read_under_.push_back(std::move(each));
-  keys_.insert(keys_.end(), other.keys_.begin(), other.keys_.end());
-  bytes_ += other.bytes_;
+bool HeldReads::are_all_under(
+    absl::FunctionRef<bool(const std::string&, const Lease&)> is_known) const {
+  return leases_.empty() && std::ranges::all_of(read_under_, [&](const Under& each) {
+           return is_known(each.holder().key(), each.holder().lease());
+         });
 }
 
 void HeldReads::count() {
   if (client_ && !leases_.empty()) client_->release_many(leases_);
   leases_.clear();
+  keys_.clear();
   for (const Under& each : std::exchange(read_under_, {})) each.holder().end_read(each.range);
 }
 

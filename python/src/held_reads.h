@@ -2,18 +2,16 @@
 // then a HeldReads owns it, and whatever destroys that, such as an exception, gives it back.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <nanobind/nanobind.h>
 
-#include <functional>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "leasehold/client.h"
 
 namespace leasehold::python {
-
-using KeyHash = size_t;
-inline KeyHash hash_of(std::string_view key) { return std::hash<std::string_view>()(key); }
 
 class HeldReads {
  public:
@@ -23,19 +21,14 @@ class HeldReads {
   ~HeldReads();
 
   // The read of a get, whose lease ends either way.
-  void add(const Client& client, std::string_view key, Lease lease);
+  void add(const Client& client, std::string key, Lease lease);
   // A read that is about to be made under a leasehold.Lease. Its release waits for the outcome.
   void add_under(nanobind::handle lease, Extent range);
-  // Where the last read's value is: in an object that the call has made, or in its caller's buffer.
-  void note_object(nanobind::handle value);
-  void note_buffer(Bytes buffer);
-  void take_over(HeldReads& other);
+  // Moves each read to owner(its key, its lease).
+  void deal_out(absl::FunctionRef<HeldReads&(const std::string&, const Lease&)> owner);
 
-  bool empty() const { return keys_.empty(); }
-  const std::vector<KeyHash>& keys() const { return keys_; }
-  uint64_t bytes() const { return bytes_; }
-  std::span<const Bytes> buffers() const { return buffers_; }
-  bool has_object_in_use() const;
+  bool empty() const;
+  bool are_all_under(absl::FunctionRef<bool(const std::string&, const Lease&)> is_known) const;
   void count();
 
  private:
@@ -43,12 +36,8 @@ class HeldReads {
 
   std::optional<Client> client_;
   std::vector<Lease> leases_;
+  std::vector<std::string> keys_;  // Of those.
   std::vector<Under> read_under_;
-  std::vector<KeyHash> keys_;
-  std::vector<nanobind::object> objects_;
-  std::vector<Bytes> buffers_;  // They may have been freed.
-  uint64_t bytes_ = 0;
-  uint64_t last_size_ = 0;
 };
 
 }  // namespace leasehold::python

@@ -20,13 +20,11 @@ using namespace nb::literals;
 
 // Gives convert(what read() gave). The read is forgotten unless that reaches the caller.
 template <typename Read, typename Convert>
-nb::object read_under(PyLease& self, Extent range, Read read, Convert convert, Bytes buffer = {}) {
+nb::object read_under(PyLease& self, Extent range, Read read, Convert convert) {
   begin_call();
   HeldReads held;
   if (self.lease().counted()) held.add_under(nb::find(self), range);
   nb::object value = convert(unwrap(Unlocked::run(read)));
-  if (PyBytes_Check(value.ptr()) && nb::len(value) > 0) held.note_object(value);
-  held.note_buffer(buffer);
   hand_over(std::move(held));
   return value;
 }
@@ -39,13 +37,13 @@ nb::object read(PyLease& self) {
       [&](uint64_t) { return bytes; });
 }
 
-nb::object read_into(PyLease& self, nb::handle buffer, int64_t offset) {
+nb::object read_into(PyLease& self, nb::handle buffer, Strict<int64_t> offset) {
   const Buffer target = Buffer::to_write(buffer);
   const uint64_t start = to_unsigned(offset, "offset");
   return read_under(
       self, {start, target.bytes().size()},
       [&] { return self.lease().read_into(target.bytes(), start); },
-      [](uint64_t size) { return nb::cast(size); }, target.bytes());
+      [](uint64_t size) { return nb::cast(size); });
 }
 
 void renew(PyLease& self) {

@@ -4,20 +4,20 @@
 #include <nanobind/nanobind.h>
 
 #include <optional>
+#include <string>
 #include <vector>
 
-#include "held_reads.h"
 #include "leasehold/lease.h"
 
 namespace leasehold::python {
 
 class PyLease {
  public:
-  PyLease(Lease lease, std::string_view key) : lease_(std::move(lease)), key_(hash_of(key)) {}
+  PyLease(Lease lease, std::string_view key) : lease_(std::move(lease)), key_(key) {}
   PyLease(PyLease&&) = default;
 
   Lease& lease() { return lease_; }
-  KeyHash key() const { return key_; }
+  const std::string& key() const { return key_; }
   // Reads may overlap in time. Once the last has ended, the lease counts only what reached a
   // caller.
   void begin_read();
@@ -29,7 +29,7 @@ class PyLease {
 
  private:
   Lease lease_;
-  KeyHash key_;
+  std::string key_;
   size_t open_reads_ = 0;
   std::vector<Extent> delivered_;  // While any read is open.
   bool any_dropped_ = false;

@@ -1,5 +1,6 @@
 // leasehold._native, the compiled part of the package. Its stubs are in leasehold/_native.pyi.
 #include <nanobind/nanobind.h>
+#include <sys/mman.h>
 
 #include "client.h"
 #include "hand_over.h"
@@ -14,6 +15,9 @@ NB_MODULE(_native, module) {
   // A daemon thread or a forked child may well hold a client at exit.
   nanobind::set_leak_warnings(false);
   module.attr("__version__") = LEASEHOLD_PYTHON_VERSION;
+  // The mmap module lacks these if Python was built against an old C library, as conda's is.
+  module.attr("_MADV_FREE") = MADV_FREE;
+  module.attr("_MADV_HUGEPAGE") = MADV_HUGEPAGE;
   bind_hand_over(module);
   bind_returned_reads(module);
   bind_pending_call(module);

@@ -70,12 +70,6 @@ class QueuePut {
                         [](std::monostate /*stored*/) { return nb::none(); });
   }
 
-  bool was_refused() const { return std::ranges::any_of(results_, kIsRefused); }
-  void put_again(const Client& client) {
-    options_.wait = kWaitForOwnRoom;
-    put_refused(items_, results_, [&](const auto& refused) { return put(client, refused); });
-  }
-
  private:
   std::vector<Result<>> put(const Client& client, std::span<const QueueItem> items) const {
     const Result<Queue> queue = queue_.open(client);
@@ -202,10 +196,10 @@ class OnQueue {
   std::invoke_result_t<decltype(kMethod), Queue> result_;
 };
 
-nb::object queue(nb::handle self, nb::handle name, std::optional<int64_t> limit,
-                 int64_t max_deliveries) {
-  if (limit == 0) raise({Errc::kInvalidArgument, "limit must be above 0, or None"});
-  const nb::tuple described = nb::make_tuple(name, limit.value_or(0), max_deliveries);
+nb::object queue(nb::handle self, nb::handle name, std::optional<Strict<int64_t>> limit,
+                 Strict<int64_t> max_deliveries) {
+  if (limit && *limit == 0) raise({Errc::kInvalidArgument, "limit must be above 0, or None"});
+  const nb::tuple described = nb::make_tuple(name, limit ? *limit : int64_t{0}, max_deliveries);
   unwrap(QueueName(described).open(nb::cast<const PyClient&>(self).open()));
   return call_back(nb::module_::import_("leasehold._queue").attr("Queue"), self, described);
 }

@@ -6,6 +6,7 @@
 #include "errors.h"
 #include "lease.h"
 #include "operation.h"
+#include "used_up.h"
 
 namespace leasehold::python {
 namespace {
@@ -31,6 +32,48 @@ Lease& to_lease(nb::handle lease) {
   return nb::cast<PyLease&>(lease).lease();
 }
 
+class Presence {
+ public:
+  void look_up(const Client& client, Keys keys) {
+    client_ = client;
+    found_ = client.contains_many(keys);
+  }
+  std::vector<Result<bool>> take(Keys keys) {
+    hide_used_up(*client_, keys, found_);
+    return std::move(found_);
+  }
+
+ private:
+  std::optional<Client> client_;
+  std::vector<Result<bool>> found_;
+};
+
+class Contains {
+ public:
+  explicit Contains(nb::handle key) : key_(key) {}
+  void run(const Client& client, WithGil /*with_gil*/) { presence_.look_up(client, key_.alone()); }
+  nb::object finish() { return nb::cast(unwrap(presence_.take(key_.alone())[0])); }
+
+ private:
+  Key key_;
+  Presence presence_;
+};
+
+class ContainsMany {
+ public:
+  ContainsMany(nb::handle keys, bool return_exceptions)
+      : keys_(keys), return_exceptions_(return_exceptions) {}
+  void run(const Client& client, WithGil /*with_gil*/) { presence_.look_up(client, keys_.keys()); }
+  nb::object finish() {
+    return unwrap_batch(presence_.take(keys_.keys()), return_exceptions_, kCast);
+  }
+
+ private:
+  KeyList keys_;
+  bool return_exceptions_;
+  Presence presence_;
+};
+
 class TakeLease {
  public:
   TakeLease(nb::handle key, double wait) : key_(key), wait_(to_duration(wait, "wait")) {}
@@ -38,10 +81,10 @@ class TakeLease {
     lease_ = std::move(client.lease_many(key_.alone(), wait_, HandOver::kLater)[0]);
   }
   nb::object finish() {
+    hide_used_up(key_.alone(), {&lease_, 1}, wait_);
     hand_over_leases({&lease_, 1});
     return wrap_lease(unwrap(std::move(lease_)), key_.text());
   }
-  Keys looked_up() const { return key_.alone(); }
 
  private:
   Key key_;
@@ -57,6 +100,7 @@ class LeaseMany {
     leases_ = client.lease_many(keys_.keys(), wait_, HandOver::kLater);
   }
   nb::object finish() {
+    hide_used_up(keys_.keys(), leases_, wait_);
     hand_over_leases(leases_);
     std::vector<Result<nb::object>> wrapped;
     wrapped.reserve(leases_.size());
@@ -66,7 +110,6 @@ class LeaseMany {
     }
     return unwrap_batch(std::move(wrapped), return_exceptions_, kCast);
   }
-  Keys looked_up() const { return keys_.keys(); }
 
  private:
   KeyList keys_;
@@ -78,7 +121,7 @@ class LeaseMany {
 class ReadMany {
  public:
   ReadMany(nb::handle leases, nb::handle buffers, nb::handle offsets, bool return_exceptions)
-      : leases_(to_tuple(leases)),
+      : leases_(to_ordered_tuple(leases, "leases")),
         targets_(to_targets(buffers, leases_.size())),
         return_exceptions_(return_exceptions) {
     items_.reserve(leases_.size());
@@ -88,7 +131,6 @@ class ReadMany {
     if (!offsets.is_none()) set_offsets(to_tuple(offsets, items_.size(), "offsets"));
     for (size_t i = 0; i < items_.size(); ++i) {
       reads_.add_under(leases_[i], {items_[i].offset, items_[i].buffer.size()});
-      reads_.note_buffer(items_[i].buffer);
     }
   }
 
@@ -100,7 +142,7 @@ class ReadMany {
  private:
   void set_offsets(const nb::tuple& starts) {
     for (size_t i = 0; i < items_.size(); ++i) {
-      int64_t offset = 0;
+      Strict<int64_t> offset;
       if (!nb::try_cast(starts[i], offset)) raise_type_error("an offset must be int", starts[i]);
       items_[i].offset = to_unsigned(offset, "offset");
     }
@@ -141,11 +183,10 @@ void release(const PyClient& self, nb::handle token) {
 
 void bind_reads(ClientClass& client) {
   using nb::handle;
-  define<OnKey<&Client::contains>, handle>(client, "contains", "key"_a.none(),
-                                           "Whether the key exists. Takes no lease.");
-  define<OnKeys<&Client::contains_many>, handle, bool>(client, "contains_many", "keys"_a,
-                                                       nb::kw_only(), "return_exceptions"_a = false,
-                                                       "contains() for each key.");
+  define<Contains, handle>(client, "contains", "key"_a.none(),
+                           "Whether the key exists. Takes no lease.");
+  define<ContainsMany, handle, bool>(client, "contains_many", "keys"_a, nb::kw_only(),
+                                     "return_exceptions"_a = false, "contains() for each key.");
   define<TakeLease, handle, double>(client, "lease", "key"_a.none(), nb::kw_only(), "wait"_a = 0.0,
                                     "A Lease, or None on a miss.");
   define<LeaseMany, handle, double, bool>(client, "lease_many", "keys"_a, nb::kw_only(),

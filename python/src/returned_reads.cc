@@ -6,6 +6,7 @@
 #include "errors.h"
 #include "gil.h"
 #include "hand_over.h"
+#include "used_up.h"
 
 namespace leasehold::python {
 namespace {
@@ -52,20 +53,21 @@ void ReturnedReads::count(const nb::list& results) {
   std::vector<std::string_view> keys;
   keys.reserve(reads.size());
   for (const Read& read : reads) keys.push_back(read.key);
-  begin_call(keys);
+  begin_call();
   ReadAgain again;
   Unlocked::run([&] { return again.get(*client_, keys); });
+  hide_used_up(keys, again.leases);
   HeldReads held;
   for (size_t i = 0; i < reads.size(); ++i) {
     Maybe<Lease>& lease = again.leases[i];
     if (lease.ok() && *lease && (*lease)->version() == reads[i].version) {
-      held.add(*client_, keys[i], **std::move(lease));
+      held.add(*client_, reads[i].key, **std::move(lease));
     } else {
       results[reads[i].place] = lease.ok() ? nb::none() : make_exception(lease.error());
     }
   }
+  count_or_hold(std::move(held));
   std::move(keep_for_next_time).Cancel();
-  held.count();
   client_.reset();
 }
 

@@ -152,6 +152,10 @@ class StoragePin {
     pins.erase(storage_.ptr());
   }
 
+  void stay_fixed_if_over(uint64_t address) {
+    if (address - extent_.offset < extent_.length) resizable_ = nullptr;
+  }
+
   void leave_locks() {
     if (locks_ && nb::isinstance<BeforeSharing>(locks_.attr("get")(id_))) nb::del(locks_[id_]);
   }
@@ -171,7 +175,7 @@ class StoragePin {
   nb::object storage_;
   Extent extent_;
   nb::object id_;
-  uint8_t* resizable_;  // Null if it was not resizable.
+  uint8_t* resizable_;  // Null unless it is to be resizable again.
   nb::object locks_;
   nb::object owner_;
 };
@@ -188,6 +192,43 @@ void BeforeSharing::enter() const {
   call_back(storage.attr("share_memory_"));
 }
 
+namespace {
+
+PyCFunctionWithKeywords torch_numpy = nullptr;
+
+PyObject* numpy_and_tell_pins(PyObject* tensor, PyObject* args, PyObject* keywords) {
+  PyObject* const made = torch_numpy(tensor, args, keywords);
+  if (made == nullptr || pins.empty()) return made;
+  nb::object array = nb::steal(made);
+  try {
+    const nb::object interface = nb::getattr(array, "__array_interface__", nb::none());
+    uint64_t address = 0;
+    if (!interface.is_none() && nb::try_cast(interface["data"][0], address)) {
+      for (const auto& [storage, weak] : pins) {
+        if (const std::shared_ptr<StoragePin> pin = weak.lock()) pin->stay_fixed_if_over(address);
+      }
+    }
+    return array.release().ptr();
+  } catch (nb::python_error& error) {
+    error.restore();
+    return nullptr;
+  }
+}
+
+// Tensor.numpy() clears the same flag as a pin, and leaves no other trace. Its method object stays
+// the same, since PyTorch's compiler and its subclasses know it by its identity.
+void follow_numpy_calls() {
+  if (torch_numpy != nullptr) return;
+  const nb::object method = imported("torch._C").attr("TensorBase").attr("numpy");
+  if (!Py_IS_TYPE(method.ptr(), &PyMethodDescr_Type)) return;
+  PyMethodDef& definition = *reinterpret_cast<PyMethodDescrObject*>(method.ptr())->d_method;
+  if (definition.ml_flags != (METH_VARARGS | METH_KEYWORDS)) return;
+  torch_numpy = std::bit_cast<PyCFunctionWithKeywords>(
+      std::exchange(definition.ml_meth, std::bit_cast<PyCFunction>(&numpy_and_tell_pins)));
+}
+
+}  // namespace
+
 std::shared_ptr<StoragePin> pin_storage_under(nb::handle buffer) {
   if (PyBytes_CheckExact(buffer.ptr())) return nullptr;
   const nb::object owner = owner_of(buffer);
@@ -196,6 +237,7 @@ std::shared_ptr<StoragePin> pin_storage_under(nb::handle buffer) {
   if (!lies_at(memory.storage, memory.whole)) raise_resized();
   if (const auto found = pins.find(memory.storage.ptr()); found != pins.end())
     return found->second.lock();
+  follow_numpy_calls();
   auto pin = std::make_shared<StoragePin>(memory.storage, memory.whole);
   pins[memory.storage.ptr()] = pin;
   return pin;

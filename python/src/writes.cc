@@ -46,12 +46,7 @@ class Put {
   }
   nb::object finish() { return nb::cast(unwrap(std::move(version_))); }
 
-  Keys looked_up() const { return item_.options.if_absent ? entry_.key.alone() : Keys(); }
-  bool was_refused() const { return kIsRefused(version_); }
-  void put_again(const Client& client) {
-    item_.options.wait = kWaitForOwnRoom;
-    run(client, Unlocked::call_python);
-  }
+  Discarded discarded() const { return {item_.options.if_absent ? entry_.key.alone() : Keys()}; }
 
  private:
   Entry entry_;
@@ -67,18 +62,13 @@ class PutMany {
         entries_(to_entries(items)),
         return_exceptions_(return_exceptions) {
     if (!if_absent) return;
-    for (const Entry& entry : entries_) looked_up_.push_back(entry.key.text());
+    for (const Entry& entry : entries_) conditional_.push_back(entry.key.text());
   }
 
   void run(const Client& client, WithGil /*with_gil*/) { versions_ = client.put_many(items()); }
   nb::object finish() { return unwrap_batch(std::move(versions_), return_exceptions_, kCast); }
 
-  Keys looked_up() const { return looked_up_; }
-  bool was_refused() const { return std::ranges::any_of(versions_, kIsRefused); }
-  void put_again(const Client& client) {
-    options_.wait = kWaitForOwnRoom;
-    put_refused(items(), versions_, [&](const auto& refused) { return client.put_many(refused); });
-  }
+  Discarded discarded() const { return {conditional_}; }
 
  private:
   std::vector<PutItem> items() const {
@@ -90,26 +80,59 @@ class PutMany {
 
   PutOptions options_;
   std::vector<Entry> entries_;
-  std::vector<std::string_view> looked_up_;
+  std::vector<std::string_view> conditional_;
   bool return_exceptions_;
   std::vector<Maybe<Version>> versions_;
 };
 
+class Remove {
+ public:
+  explicit Remove(nb::handle key) : key_(key) {}
+  void run(const Client& client, WithGil /*with_gil*/) { existed_ = client.remove(key_.text()); }
+  nb::object finish() { return nb::cast(unwrap(std::move(existed_))); }
+  Discarded discarded() const { return {key_.alone()}; }
+
+ private:
+  Key key_;
+  Result<bool> existed_;
+};
+
+class RemoveMany {
+ public:
+  RemoveMany(nb::handle keys, bool return_exceptions)
+      : keys_(keys), return_exceptions_(return_exceptions) {}
+  void run(const Client& client, WithGil /*with_gil*/) {
+    existed_ = client.remove_many(keys_.keys());
+  }
+  nb::object finish() { return unwrap_batch(std::move(existed_), return_exceptions_, kCast); }
+  Discarded discarded() const { return {keys_.keys()}; }
+
+ private:
+  KeyList keys_;
+  bool return_exceptions_;
+  std::vector<Result<bool>> existed_;
+};
+
 class RemovePrefix {
  public:
-  explicit RemovePrefix(nb::handle prefix) : prefix_(prefix) {}
+  RemovePrefix() : prefix_(nb::str("")) {}  // Of every key.
+  explicit RemovePrefix(nb::handle prefix) : prefix_(prefix), is_given_(true) {}
   void run(const Client& client, WithGil /*with_gil*/) {
-    removed_ = client.remove_prefix(prefix_.text(), &partial_);
+    removed_ =
+        is_given_ ? client.remove_prefix(prefix_.text(), &partial_) : client.remove_all(&partial_);
   }
   nb::object finish() {
     nb::object removed = nb::cast(unwrap(std::move(removed_)));
     if (partial_) call_back(nb::module_::import_("leasehold._listing").attr("warn_of_uncounted"));
     return removed;
   }
-  static LookedUp looked_up() { return kAnyKey; }
+  Discarded discarded() const {
+    return is_given_ && prefix_.text().empty() ? Discarded() : Discarded{.prefix = prefix_.text()};
+  }
 
  private:
   Key prefix_;
+  bool is_given_ = false;
   Result<uint64_t> removed_;
   bool partial_ = false;
 };
@@ -127,15 +150,16 @@ void bind_writes(ClientClass& client) {
       client, "put_many", "items"_a, nb::kw_only(), "wait"_a = 0.0, "keep"_a = false,
       "reads"_a = nb::none(), "ttl"_a = nb::none(), "if_absent"_a = false,
       "return_exceptions"_a = false, "put() for each item of a mapping, or each pair.");
-  define<OnKey<&Client::remove>, handle>(
+  define<Remove, handle>(
       client, "remove", "key"_a.none(),
       "Hides the key at once, frees it at the last release, and says whether it existed.");
-  define<OnKeys<&Client::remove_many>, handle, bool>(client, "remove_many", "keys"_a, nb::kw_only(),
-                                                     "return_exceptions"_a = false,
-                                                     "remove() for each key.");
+  define<RemoveMany, handle, bool>(client, "remove_many", "keys"_a, nb::kw_only(),
+                                   "return_exceptions"_a = false, "remove() for each key.");
   define<RemovePrefix, handle>(
       client, "remove_prefix", "prefix"_a.none(),
       "Removes every key that starts with `prefix`, and gives their number.");
+  define<RemovePrefix>(client, "remove_all",
+                       "Removes every key of every job, and gives their number.");
 }
 
 }  // namespace leasehold::python

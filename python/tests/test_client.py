@@ -187,6 +187,10 @@ def test_the_secret_comes_from_an_argument_or_a_file(tmp_path):
     with local.node("16MiB", secret_file=file) as node:
         leasehold.Client(node.addresses, secret_file=file).put("key", b"x")
         assert leasehold.Client(node.addresses, secret=file.read_text().strip()).get("key") == b"x"
+        assert leasehold.Client(node.addresses, secret=file.read_text()).get("key") == b"x"
+        assert leasehold.Client(node.addresses, secret=file.read_bytes()).get("key") == b"x"
+        with pytest.raises(leasehold.InvalidArgument, match="white space"):
+            leasehold.Client(node.addresses, secret=" " * 20)
         with pytest.raises(leasehold.Unauthorized):
             leasehold.Client(node.addresses, secret="a wrong secret, long enough").get("key")
 

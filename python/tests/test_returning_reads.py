@@ -316,12 +316,24 @@ WRITES = {
 
 
 @pytest.mark.parametrize("name", WRITES)
-def test_a_function_is_not_refused_the_room_that_its_own_read_holds(client, name):
+def test_a_consumer_is_not_refused_the_room_of_its_own_read(client, name):
     client.put("key", bytes(12 << 20), reads=1)
     client.put("filler", bytes(total(client, "free_bytes") - (4 << 20)), keep=True)
-    stored = asyncio.run(aio.call(lambda: WRITES[name](client, client.get("key"))))
+    stored = asyncio.run(aio.consume(lambda: WRITES[name](client, client.get("key"))))
     assert stored if name != "put_many" else all(stored)
     assert not client.contains("key")
+
+
+@pytest.mark.parametrize("name", WRITES)
+def test_a_function_that_is_cancelled_after_a_refused_put_uses_no_read(client, name):
+    def stage():
+        with pytest.raises(leasehold.Full):
+            WRITES[name](client, client.get("key"))
+
+    client.put("key", bytes(12 << 20), reads=1)
+    client.put("filler", bytes(total(client, "free_bytes") - (4 << 20)), keep=True)
+    cancel_as_it_waits(client, stage)
+    assert reads_left(client)["key"] == 1
 
 
 LOOKS = {
@@ -329,7 +341,14 @@ LOOKS = {
     "remove": lambda c: c.remove("key"),
     "remove_many": lambda c: c.remove_many(["key"])[0],
     "remove_prefix": lambda c: c.remove_prefix("k"),
+    "remove_all": lambda c: c.remove_all(),
     "list": lambda c: c.list().objects,
+    "contains": lambda c: c.contains("key"),
+    "contains_many": lambda c: c.contains_many(["key"])[0],
+    "get": lambda c: c.get("key"),
+    "get_into": lambda c: c.get_into("key", bytearray(1)),
+    "get_many": lambda c: c.get_many(["key"])[0],
+    "lease": lambda c: c.lease("key"),
 }
 
 
@@ -337,6 +356,46 @@ LOOKS = {
 def test_a_function_does_not_find_what_it_has_consumed(client, name):
     client.put("key", b"x", reads=1)
     assert not asyncio.run(aio.call(lambda: client.get("key") and LOOKS[name](client)))
+
+
+@pytest.mark.parametrize("name", LOOKS)
+def test_looking_again_uses_no_read_but_of_what_it_removes_or_replaces(client, name):
+    client.put_many({"key": b"x", "other": b"x"}, reads=1)
+    cancel_as_it_waits(client, lambda: (client.get_many(["key", "other"]), LOOKS[name](client)))
+    left = reads_left(client)
+    assert ("other" in left) == (name != "remove_all")
+    assert left.get("key") == (None if "remove" in name else 0 if name == "if_absent" else 1)
+
+
+def test_a_function_gets_each_version_as_often_as_it_has_reads(client):
+    def read():
+        first = [client.get("key") for _ in range(3)]
+        client.put("key", b"y", reads=1)
+        return *first, client.contains("key"), client.get("key", wait=5), client.get("key")
+
+    client.put("key", b"x", reads=2)
+    assert asyncio.run(aio.call(read)) == (b"x", b"x", None, True, b"y", None)
+    assert reads_left(client) == {}
+
+
+def test_a_function_may_not_wait_for_a_key_that_it_has_used_up(client):
+    client.put("key", b"x", reads=1)
+    with pytest.raises(leasehold.InvalidArgument, match=r"aio\.consume"):
+        asyncio.run(aio.call(lambda: [client.get("key", wait=5) for _ in range(2)]))
+    assert reads_left(client) == {"key": 1}
+
+
+def test_a_cancelled_function_uses_no_read_of_an_errors_results_or_a_failed_inner_call(client):
+    def read():
+        with pytest.raises(leasehold.InvalidArgument) as raised:
+            client.get_many(["a", TOO_LONG])
+        assert raised.value.results[0] == b"x"
+        with pytest.raises(ZeroDivisionError):
+            asyncio.run(aio.call(lambda: len(client.get("b")) / 0))
+
+    client.put_many({"a": b"x", "b": b"x"}, reads=1)
+    cancel_as_it_waits(client, read)
+    assert reads_left(client) == {"a": 1, "b": 1}
 
 
 def read_into_one_buffer(client, keys):
@@ -388,7 +447,7 @@ def test_a_cancelled_function_uses_no_read_of_a_value_that_it_still_has(client, 
 
 
 @pytest.mark.parametrize("name", ["get", "get_into", "tensors.get", "lease"])
-def test_a_function_that_lets_go_of_its_values_holds_few_reads(client, name):
+def test_a_cancelled_function_uses_no_read_of_a_value_that_it_has_dropped(client, name):
     def consume():
         for key in keys:
             client.get_into(key, buffer) if name == "get_into" else FIRST_READS[name](client, key)
@@ -396,14 +455,51 @@ def test_a_function_that_lets_go_of_its_values_holds_few_reads(client, name):
     keys, buffer = [str(i) for i in range(3000)], bytearray(1000)
     tensors.put_many(client, dict.fromkeys(keys, b"value"), reads=1)
     cancel_as_it_waits(client, consume)
-    assert reads_left(client) == dict.fromkeys(keys[-1024:], 1)
+    assert reads_left(client) == dict.fromkeys(keys, 1)
 
 
-def test_a_function_that_goes_on_reading_frees_what_it_has_read(client):
+@pytest.mark.parametrize(("bound", "size"), [(16384, 1), (32, 1 << 20)])
+@pytest.mark.parametrize("name", ["get", "lease"])
+def test_a_function_that_reads_past_its_bound_raises_and_uses_no_read(client, name, bound, size):
+    keys = [str(i) for i in range(bound + 1)]
+    client.put_many(dict.fromkeys(keys, bytes(size)), reads=1)
+    with pytest.raises(leasehold.InvalidArgument, match=r"aio\.consume"):
+        asyncio.run(aio.call(GATHERS[name], client, keys))
+    assert reads_left(client) == dict.fromkeys(keys, 1)
+    assert all(asyncio.run(aio.call(GATHERS[name], client, keys[:-1])))
+    assert reads_left(client) == {keys[-1]: 1}
+
+
+def test_one_batch_or_one_lease_may_pass_the_bound(client):
+    def read_in_parts():
+        with client.lease("large") as lease:
+            return sum(lease.read_into(bytearray(1 << 20), i << 20) for i in range(40))
+
+    keys = [str(i) for i in range(17000)]
+    client.put_many({"large": bytes(40 << 20), **dict.fromkeys(keys, b"x")}, reads=1)
+    assert all(asyncio.run(aio.call(client.get_many, keys)))
+    assert asyncio.run(aio.call(read_in_parts)) == 40 << 20
+    assert reads_left(client) == {}
+
+
+@pytest.mark.parametrize("way", ["call", "consume"])
+def test_a_functions_batch_keeps_the_later_value_of_a_key(client, way):
+    def step():
+        client.get("rollout")
+        items = [("state", bytes(100_000)), ("state", b"later")]
+        client.put_many(items, keep=True, return_exceptions=True)
+
+    client.put("rollout", bytes(200_000), reads=1)
+    client.put("filler", bytes(total(client, "free_bytes") - 50_000), keep=True)
+    asyncio.run(getattr(aio, way)(step))
+    assert client.get("state") == b"later"
+
+
+def test_a_consumer_that_goes_on_reading_frees_what_it_has_read(client):
     keys, value = [str(i) for i in range(200)], bytes(1 << 20)
 
     async def main():
-        consumer = asyncio.create_task(aio.call(lambda: [client.get(k, wait=20) for k in keys]))
+        consumer = asyncio.create_task(aio.consume(lambda: [client.get(k, wait=20) for k in keys]))
         for key in keys:
             await aio.call(client.put, key, value, reads=1, wait=20)
         return await consumer
@@ -454,7 +550,11 @@ def test_ctrl_c_after_any_call_in_aio_call_uses_no_read(client):
         calls = itertools.count()
 
         def profile(frame, event, _):
-            if frame.f_code is aio.call.__code__ and event == "c_return" and next(calls) == number:
+            if (
+                frame.f_code is aio._in_worker.__code__
+                and event == "c_return"
+                and next(calls) == number
+            ):
                 raise KeyboardInterrupt
 
         return profile

@@ -1,12 +1,14 @@
 import concurrent.futures
 import contextlib
+import mmap
+import weakref
 
 import numpy as np
 import pytest
 import torch
 
 import leasehold
-from leasehold import tensors
+from leasehold import _buffers, tensors
 from waiting import until_total
 
 GRID = np.arange(24.0).reshape(2, 3, 4)
@@ -194,3 +196,43 @@ def test_a_put_leaves_its_tensor_the_owner_of_its_memory(client):
             client.remove("filler")
         running.result()
     assert torch.equal(tensors.get(client, "key"), clone)
+
+
+SHARERS = {
+    "numpy": (torch.Tensor.numpy, False),
+    "asarray of a part": (lambda tensor: np.asarray(tensor[2:]), False),
+    "view": (lambda tensor: tensor[2:], True),
+    "numpy of a copy": (lambda tensor: tensor.clone().numpy(), True),
+}
+
+
+@pytest.mark.parametrize("name", SHARERS)
+def test_a_call_leaves_a_storage_fixed_only_if_numpy_fixed_it_meanwhile(client, name):
+    tensor, (share, resizable) = torch.ones(4), SHARERS[name]
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        running = pool.submit(client.get_into, "key", tensor, wait=50)
+        until_total(client, "key_waiters", 1)
+        shared = share(tensor)
+        client.put("key", b"x")
+    assert running.result() == shared[-1] == 1
+    assert tensor.untyped_storage().resizable() == resizable
+
+
+@pytest.mark.parametrize("library", [np, torch])
+def test_a_small_array_does_not_keep_the_large_ones_beside_it(library):
+    value = {"pixels": library.ones(1 << 20), "log_probs": library.ones(4096), "r": library.ones(1)}
+    buffer = np.frombuffer(b"".join(tensors.encode_parts(value)), np.uint8).copy()
+    assert np.shares_memory(tensors.decode(memoryview(buffer))["r"], buffer)
+    decoded, whole = tensors.decode(buffer), weakref.ref(buffer)
+    assert np.shares_memory(decoded.pop("pixels"), buffer)
+    del buffer
+    assert whole() is None
+    assert decoded["log_probs"].sum() + decoded["r"] == 4097
+
+
+def test_items_memory_is_used_again_though_the_mmap_module_names_no_advice(monkeypatch):
+    monkeypatch.delattr(mmap, "MADV_FREE", raising=False)
+    monkeypatch.delattr(mmap, "MADV_HUGEPAGE", raising=False)
+    monkeypatch.setattr(_buffers, "_spare", {})
+    _buffers.allocate(1 << 20)
+    assert len(_buffers._spare[1 << 20]) == 1

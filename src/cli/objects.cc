@@ -94,7 +94,8 @@ void remove_prefix(const Session& session, const std::string& prefix) {
   bool partial = false;
   const uint64_t removed = [&] {
     const Progress progress(session.quiet, "removing");
-    return must(session.client.remove_prefix(prefix, &partial));
+    return must(prefix.empty() ? session.client.remove_all(&partial)
+                               : session.client.remove_prefix(prefix, &partial));
   }();
   print(fmt::format("removed {}{}\n", partial ? "at least " : "", removed));
 }

@@ -28,6 +28,10 @@ Result<Client> Client::open(std::string_view addresses, ClientOptions options) {
     Result<std::string> secret = wire::read_secret_file(options.secret_file);
     LH_TRY(secret);
     options.secret = std::move(*secret);
+  } else if (!options.secret.empty()) {
+    absl::StripAsciiWhitespace(&options.secret);
+    if (options.secret.empty())
+      return Error{Errc::kInvalidArgument, "the secret is only white space"};
   }
   LH_TRY(wire::check_secret(options.secret));
   return Client(std::make_shared<client::PerProcess>(std::move(seeds), std::move(options)));

@@ -127,15 +127,24 @@ class Removal {
   bool partial_ = false;
 };
 
-}  // namespace
-
-Result<uint64_t> Client::remove_prefix(std::string_view prefix, bool* partial) const {
-  if (prefix.size() > kMaxKeySize)
-    return Error{Errc::kInvalidArgument, "a prefix is at most 1024 bytes"};
-  Removal removal(*this, *cores_->core(), prefix);
+Result<uint64_t> run_to_end(Removal removal, bool* partial) {
   Result<uint64_t> removed = removal.run();
   if (partial != nullptr) *partial = removal.partial();
   return removed;
+}
+
+}  // namespace
+
+Result<uint64_t> Client::remove_prefix(std::string_view prefix, bool* partial) const {
+  if (prefix.empty())
+    return Error{Errc::kInvalidArgument, "the prefix is empty; remove_all() removes every key"};
+  if (prefix.size() > kMaxKeySize)
+    return Error{Errc::kInvalidArgument, "a prefix is at most 1024 bytes"};
+  return run_to_end({*this, *cores_->core(), prefix}, partial);
+}
+
+Result<uint64_t> Client::remove_all(bool* partial) const {
+  return run_to_end({*this, *cores_->core(), ""}, partial);
 }
 
 }  // namespace leasehold

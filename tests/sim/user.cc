@@ -77,7 +77,8 @@ void User::remove_prefix(const std::string& prefix) {
   }
   const std::vector<Call*> misses = begin_gets(keys);
   witness_.begin_prefix(prefix);
-  const Result<uint64_t> removed = program_.client().remove_prefix(prefix);
+  const Result<uint64_t> removed =
+      prefix.empty() ? program_.client().remove_all() : program_.client().remove_prefix(prefix);
   const Clearing clearing = witness_.end_prefix();
   if (!removed.ok()) program_.answer_for(removed.error());
   for (size_t i = 0; i < keys.size(); ++i) {

@@ -35,7 +35,7 @@ cluster.settle()
 keys = [f"job/{i}" if rig.CONTROL else f"job/{{{i}}}/state" for i in range(1000)]
 client = cluster.client()
 before = [client.put(key, b"v") for key in keys]
-client.remove_prefix("")
+client.remove_all()
 time.sleep(1)
 if not (restart_all()):
     rig.setup_failed("groups did not come on")

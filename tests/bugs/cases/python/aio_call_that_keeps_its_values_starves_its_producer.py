@@ -1,5 +1,5 @@
-"""A function under `aio.call` collects `reads=1` values in a list. Its uncounted reads fill the
-free room of near-full nodes, and the producer's put of the key that it waits for ends in `Full`.
+"""A function under `aio.consume` collects `reads=1` values in a list. Its uncounted reads fill
+the free room of near-full nodes, and the producer's put of the key that it waits for is `Full`.
 
 No fault. It takes any other small put now and then, here a status key. --control has none.
 """
@@ -45,7 +45,7 @@ def main():
         rig.role("beat", cluster.addresses)
     producer = rig.role("produce", cluster.addresses)
     c = cluster.client(transport="tcp")
-    got = asyncio.run(aio.call(collect, c))
+    got = asyncio.run(aio.consume(collect, c))
     return got == COUNT, f"the function got {got} of {COUNT}; {rig.hear(producer, 5)}"
 
 

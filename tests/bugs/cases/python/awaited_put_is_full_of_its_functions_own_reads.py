@@ -1,4 +1,4 @@
-"""A function under aio.call puts and consumes batches in a loop of its own. Its awaited put is
+"""A function under aio.consume puts and consumes batches in a loop of its own. Its awaited put is
 `Full` of the values that it has already read.
 --control makes the puts by the blocking client, in the same loop.
 """
@@ -26,5 +26,5 @@ async def steps():
     return None
 
 
-step = asyncio.run(aio.call(lambda: asyncio.run(steps())))
+step = asyncio.run(aio.consume(lambda: asyncio.run(steps())))
 rig.verdict(step is not None, f"the step whose put was Full: {step}")

@@ -2,8 +2,6 @@
 and is cancelled as it waits for one more. They are gone. --control makes them smaller.
 """
 
-# marks: open
-
 from tests.bugs import cancelled_reader
 
 cancelled_reader.run(keep=bytes.decode)

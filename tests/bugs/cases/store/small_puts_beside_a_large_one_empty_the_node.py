@@ -21,7 +21,7 @@ MEMORY, LARGE = 512, 64
 cluster = rig.Cluster(2, MEMORY, **rig.FEW_THREADS)
 c, losses = cluster.client(), []
 for small in range(37_000, 49_000, 1000):  # So that they run out between two steps.
-    c.remove_prefix("")
+    c.remove_all()
     rig.fill(c, (f"old/{i}" for i in range(small)), bytes(1000))
     time.sleep(1)
     room = min(each["free_bytes"] for each in cluster.stats())
