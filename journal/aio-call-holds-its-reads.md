@@ -32,3 +32,6 @@ wait for room leaves neither value.
 **Two more early counts** turned up on the way: an error's `results`, and an inner `aio.call` that raised. Both now pass to the outer call.
 
 **A function that raises** still counts its reads, as it would on any thread: it can catch its own exception, but not the loss of its result.
+
+**Cost.** Each counted read now keeps its key, in place of a hash. A one-byte `reads=1` get took 6.7 to 9.3 µs, against 4.9 to 8.6 µs before,
+in five runs each. The machine was too busy to tell them apart.

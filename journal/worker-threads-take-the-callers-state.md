@@ -16,3 +16,5 @@ for the caller's kernels.
 - Function and dispatch modes other than the default device are not carried. They are objects with state, written for one thread.
 
 **Checked** on that model, and on a fake of three GPUs in `python/tests/test_torch_state.py`. No GPU could be had, so the test there that needs one has never run.
+
+**Cost.** With PyTorch imported, an empty `aio.call` took 110 to 127 µs, against 90 to 127 µs before, in three runs each on a busy machine.
