@@ -1,14 +1,14 @@
 # Each goal first installs the Debian packages that it lacks. `make help` lists the goals.
 
 JOBS ?= $(shell nproc)
-# How many goals `make test` runs at once. Each needs 8 cores and 24 GB to itself.
-LANES ?= $(shell awk '/^MemTotal/ { n = $$2 / 24e6; if (n > $(JOBS) / 8) n = $(JOBS) / 8; \
-                                    print (n < 1 ? 1 : int(n)) }' /proc/meminfo)
+# The jobs that `make test` runs: regular expressions for their names, or `failed`.
+ONLY :=
 PREFIX ?= /usr/local
 SEEDS ?= 100000
 # With these, the builds made by pip and in other folders find the same entries in ccache.
 export CXX
 export CCACHE_BASEDIR := $(CURDIR)
+export CCACHE_NOHASHDIR := 1
 export CMAKE_BUILD_PARALLEL_LEVEL := $(JOBS)
 export CMAKE_CXX_COMPILER_LAUNCHER := ccache
 export CMAKE_GENERATOR := Ninja
@@ -19,23 +19,20 @@ sources = $(shell find $(folders) -name '*.cc' -o -name '*.h')
 compile_packages := packages.txt $(wildcard src/*/packages.txt bench/packages.txt)
 package_files := pyproject.toml CMakeLists.txt $(wildcard cmake/* python/*/*.py* python/*/*/*.py) \
                  $(filter-out tests/% %_test.cc,$(sources))
-ctest := ctest --output-on-failure --no-tests=error --timeout 600 --test-dir
+test_tools = $(shell sed -n '/^test = \[/,/^]/s/^ *\(".*"\),$$/\1/p' pyproject.toml)
 
-pytest := .venv/bin/pytest --quiet -p no:cacheprovider
 chaos := .venv/bin/python -m tests.chaos run --leasehold build/leasehold
-side_by_side := $(MAKE) --no-print-directory --jobs $(LANES) --output-sync=target SIDE_BY_SIDE=1
-# The oldest Python that the package supports, and the newest. micromamba installs them.
-other_pythons := 3.10 3.14 3.15
-python_tests := test-python-package test-transfer-queue test-commands test-other-pythons
-short_chaos := chaos-one-node chaos-cluster chaos-batches
+schedule := python3 -m tests.ci --cores $(JOBS)
+# Isolated, each build would find nanobind at a new path, and so compile the whole binding again.
+install_for_tests := install --quiet --no-build-isolation
+scheduled := test check test-cpp test-python test-bugs asan tsan chaos-short
 
-ifndef SIDE_BY_SIDE
 .NOTPARALLEL:
-endif
-.PHONY: all cli demo python install wheel test test-builds test-suites test-each-build test-faults test-bugs \
-        test-packages test-setup build-tests test-cpp test-python $(python_tests) test-packaging \
-        build-other-pythons build-asan build-tsan asan tsan chaos chaos-short $(short_chaos) fuzz fuzz-short lint \
-        lint-format lint-python lint-shell lint-cpp sim mutants format clean help
+.PRECIOUS: build/python-%/created
+.PHONY: all cli demo python install wheel $(scheduled) test-times test-packages test-tools test-setup \
+        configure-tests configure-tidy build-tests build-other-pythons build-asan build-tsan \
+        test-packaging chaos fuzz fuzz-short lint lint-format lint-python lint-shell lint-cpp sim \
+        mutants format clean help
 
 all: cli python ## Build build/leasehold, and .venv with the Python package
 
@@ -50,11 +47,14 @@ demo: cli ## Relay rollouts through a full node, with release on and off
 # pip compiles with the same commands as `cli`, so ccache has all but the binding already.
 python: cli .venv/installed
 
-.venv/installed .venv/installed-for-tests: $(package_files) | cli
+.venv/bin/pip:
+	@scripts/install-packages python/packages.txt
+	python3 -m venv .venv
+
+.venv/installed: $(package_files) | cli .venv/bin/pip
 	@scripts/install-packages $(compile_packages) deploy/packages.txt python/packages.txt
-	@test -x .venv/bin/pip || python3 -m venv .venv
-	.venv/bin/pip install --quiet '.$(if $(findstring tests,$@),[test])'
-	@touch .venv/installed $@
+	.venv/bin/pip install --quiet .
+	@touch $@
 
 install: cli ## Install the command and the C++ library under PREFIX
 	cmake --build build --target leasehold_shared
@@ -63,80 +63,68 @@ install: cli ## Install the command and the C++ library under PREFIX
 wheel: test-setup ## Build a self-contained wheel in dist/
 	tests/packaging/build-wheel.sh dist
 
-test: test-builds test-suites test-faults test-bugs ## Run every check
+test: ## Run every check, or the jobs whose names match ONLY
+check: ## Run the quick checks, with clang-tidy only on what differs from the commit BASE
+check: ONLY := ^quick/ ^lint/text ^cpp/(?!across_nodes|simulation|control_simulation|bench_workloads|promises_huge) \
+               ^pytest/python/(?!.*transfer_queue) ^pytest/tests/cli/test_tutorial
+test-cpp: ## Run the C++ tests, optimised
+test-cpp: ONLY := ^cpp/
+test-python: ## Run the tests of the Python package and the command line
+test-python: ONLY := ^pytest/
+test-bugs: ## Run the program that shows each bug that was found
+test-bugs: ONLY := ^bugs/ ^controls/
+asan tsan: ## Run the C++ tests under the sanitizers
+asan: ONLY := ^asan/
+tsan: ONLY := ^tsan/
+chaos-short: ONLY := ^chaos/
+$(scheduled): configure-tests
+	@$(schedule) $(foreach pattern,$(value ONLY),'$(pattern)')
 
-# No test that waits for a cluster runs beside a compiler, and faults are injected on a calm machine.
-# In each stage, the longest goals come first.
-test-builds: test-packages
-	+@$(side_by_side) lint-cpp test-packaging fuzz-short build-asan build-tsan build-tests \
-	  build-other-pythons lint
+test-times: configure-tests ## Keep the last run's times, by which later runs are scheduled
+	$(schedule) --keep-times
 
-test-suites: test-setup
-	+@$(side_by_side) test-each-build $(python_tests)
-
-# Each of these takes every core. ThreadSanitizer's nodes need them most, so they come last, when
-# Python's tests are over.
-test-each-build: build-tests
-	+@$(MAKE) SIDE_BY_SIDE= --old-file=build-tests test-cpp asan tsan
-
-test-faults: test-setup
-	+@$(side_by_side) chaos-short
-
-test-bugs: test-setup build-tests build-other-pythons ## Run the program that shows each bug that was found
-	.venv/bin/python -m tests.bugs
+configure-tests: test-packages
+	@cmake -S . -B build --log-level=WARNING >/dev/null
+	@scripts/build-sanitized asan --configure-only
+	@scripts/build-sanitized tsan --configure-only
 
 test-packages:
 	@scripts/install-packages packages.txt $(shell find $(folders) deploy scripts -name packages.txt)
 
+test-tools: test-packages .venv/tools
+
+.venv/tools: pyproject.toml | .venv/bin/pip
+	.venv/bin/pip install --quiet $(test_tools)
+	@touch $@
+
 test-setup: test-packages cli .venv/installed-for-tests
+
+.venv/installed-for-tests: $(package_files) .venv/tools | cli
+	.venv/bin/pip $(install_for_tests) .
+	@touch .venv/installed $@
 
 build-tests: test-packages cli
 	cmake --build build
 
-test-cpp: build-tests ## Run the C++ tests, optimised
-	$(ctest) build --parallel $(JOBS)
+# Those that bug cases use. tests/ci/jobs.py lists all that are tested.
+build-other-pythons: build/python-3.10/installed build/python-3.14/installed
 
-test-python: $(python_tests) ## Run the tests of the Python package and the command line
-
-test-python-package: test-setup
-	$(pytest) python/tests --ignore python/tests/test_transfer_queue.py
-
-test-transfer-queue: test-setup
-	$(pytest) python/tests/test_transfer_queue.py
-
-# One of them installs from the build folder.
-test-commands: test-setup build-tests
-	$(pytest) examples tests
-
-build-other-pythons: $(other_pythons:%=build/python-%/installed)
-
-build/python-%/installed: $(package_files) | test-setup
+build/python-%/created: pyproject.toml
 	@test -x $(@D)/bin/pip || micromamba create --quiet --yes --prefix $(CURDIR)/$(@D) \
 	  --override-channels --channel conda-forge python=$* pip
-	$(@D)/bin/pip install --quiet --config-settings build-dir=build-wheel-$* . pytest pytest-timeout
+	$(@D)/bin/pip install --quiet numpy pytest pytest-timeout \
+	  $(filter "nanobind% "scikit-build-core%,$(test_tools))
 	@touch $@
 
-test-other-pythons: build-other-pythons ## Test when reads count on the oldest and the newest Pythons
-	set -e; for version in $(other_pythons); do \
-	  build/python-$$version/bin/pytest --quiet -p no:cacheprovider \
-	    python/tests/test_aio.py python/tests/test_*_reads.py; \
-	done
+build/python-%/installed: $(package_files) build/python-%/created | cli
+	$(@D)/bin/pip $(install_for_tests) --config-settings build-dir=build-wheel-$* .
+	@touch $@
 
 test-packaging: test-setup ## Install a wheel and a git URL outside the checkout, and use them
 	tests/packaging/check.sh
 
-build-asan: sanitizers := address,undefined
-build-tsan: sanitizers := thread
-build-asan build-tsan: test-packages
-	scripts/build-sanitized build/$(@:build-%=%) $(sanitizers)
-
-asan: skipped := release-only
-asan: at_once := $(JOBS)
-tsan: skipped := release-only|no-threads
-# One cluster keeps four cores busy in this build, and nodes that get none take each other for dead.
-tsan: at_once := $(shell echo $$((($(JOBS) + 3) / 4)))
-asan tsan: %: build-% ## Run the C++ tests under the sanitizers
-	$(ctest) build/$@ --parallel $(at_once) --label-exclude '$(skipped)'
+build-asan build-tsan: build-%: test-packages
+	scripts/build-sanitized $*
 
 chaos: all ## Check the promises on a cluster under faults, for about a quarter of an hour
 	@scripts/install-packages tests/chaos/packages.txt
@@ -183,11 +171,11 @@ fuzz fuzz-short: test-packages
 
 lint: lint-format lint-python lint-shell lint-cpp ## Run the linters
 
-lint-format: test-setup
+lint-format: test-tools
 	@clang-format --dry-run --Werror $(sources)
 	.venv/bin/ruff format --check .
 
-lint-python: test-setup
+lint-python: test-tools
 	.venv/bin/ruff check .
 	.venv/bin/mypy
 
@@ -195,12 +183,14 @@ lint-shell: test-packages
 	shellcheck .ci/run scripts/build-sanitized scripts/install-packages deploy/slurm.sh \
 	  $(shell find $(folders) -name '*.sh')
 
-lint-cpp: test-setup
+configure-tidy: test-tools
 	@cmake -S . -B build/tidy --log-level=WARNING -DLEASEHOLD_PYTHON=ON \
 	  -DPython_EXECUTABLE=$(CURDIR)/.venv/bin/python
+
+lint-cpp: configure-tidy
 	.venv/bin/python scripts/tidy.py --jobs $(JOBS) build/tidy
 
-format: test-setup ## Format the sources
+format: test-tools ## Format the sources
 	@clang-format -i $(sources)
 	.venv/bin/ruff format .
 

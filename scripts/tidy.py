@@ -1,12 +1,15 @@
 """Runs clang-tidy on every source file of a configured build.
 
 Nearly all of clang-tidy's time goes into library headers, so the files of one target are checked
-together, as one unit. Any that draw a complaint there, perhaps only because two of them use the
-same private name, are checked again on their own, and only that verdict counts.
+together, in a few units. Any that draw a complaint there, perhaps only because two of them use the
+same private name, are checked again on their own, and only that verdict counts. Files that are
+known to clash are listed in apart.txt.
 """
 
 import argparse
 import json
+import math
+import os
 import re
 import shlex
 import subprocess
@@ -17,9 +20,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
+FILES_IN_A_UNIT = 16
+Unit = tuple[list[str], tuple[str, ...]]
 
 
-def units(build: Path) -> dict[tuple[str, ...], list[str]]:
+def targets(build: Path) -> dict[tuple[str, ...], list[str]]:
     """The project's source files, grouped by their folder and compiler flags."""
     groups = defaultdict(list)
     for entry in json.loads((build / "compile_commands.json").read_text()):
@@ -30,6 +35,26 @@ def units(build: Path) -> dict[tuple[str, ...], list[str]]:
             flags = words[1 : words.index("-o")]
             groups[(f"-iquote{source.parent}", *flags)].append(str(source))
     return groups
+
+
+def units(build: Path, only: set[str] | None) -> list[Unit]:
+    """The largest come first."""
+    apart = {str(ROOT / line) for line in (ROOT / "scripts/apart.txt").read_text().splitlines()}
+    found: list[Unit] = []
+    for flags, sources in targets(build).items():
+        wanted = set(sources) if only is None else only.intersection(sources)
+        for files in (sorted(wanted - apart), sorted(wanted & apart)):
+            count = math.ceil(len(files) / FILES_IN_A_UNIT)
+            found += [(files[first::count], flags) for first in range(count)]
+    return sorted(found, key=lambda unit: (-sum(map(os.path.getsize, unit[0])), unit))
+
+
+def changed_since(commit: str) -> set[str]:
+    """A header is checked through the source file of its name."""
+    commands = (["diff", "--name-only", commit], ["ls-files", "--others", "--exclude-standard"])
+    lists = (subprocess.check_output(["git", *each], cwd=ROOT, text=True) for each in commands)
+    paths = [ROOT / name for names in lists for name in names.splitlines()]
+    return {str(path.with_suffix(".cc")) for path in paths if path.suffix in (".cc", ".h")}
 
 
 def complaints(source: str, flags: tuple[str, ...]) -> str:
@@ -58,12 +83,15 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("build", type=Path)
     parser.add_argument("--jobs", type=int, default=2)
+    parser.add_argument("--part", type=int, nargs=2, default=(0, 1), metavar=("I", "OF"))
+    parser.add_argument("--changed-since", type=changed_since, metavar="COMMIT")
     arguments = parser.parse_args()
-    groups = sorted(units(arguments.build).items(), key=lambda group: -len(group[1]))
+    part, parts = arguments.part
+    chosen = units(arguments.build, arguments.changed_since)[part::parts]
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        reports = list(pool.map(lambda group: check_together(group[1], group[0]), groups))
+        reports = list(pool.map(lambda unit: check_together(*unit), chosen))
     sys.stdout.writelines(reports)
-    print(f"clang-tidy checked {sum(len(sources) for _, sources in groups)} files")
+    print(f"clang-tidy checked {sum(len(sources) for sources, _ in chosen)} files")
     return 1 if any(reports) else 0
 
 

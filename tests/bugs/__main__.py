@@ -4,6 +4,7 @@ import argparse
 import os
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from collections import Counter
@@ -14,18 +15,19 @@ from pathlib import Path
 
 from bench.python import offline
 
+from ..ci.pools import POOL_CORES, pools_of
 from .exits import Exit
 from .marks import all_cases
 
 ROOT = Path(__file__).resolve().parents[2]
-POOL_CORES, SECONDS_EACH = 4, 400
-# Cases whose name begins with one of these run under that interpreter.
-PYTHONS = {
-    "py310": "build/python-3.10/bin/python",
-    "py313": "build/python-3.14/bin/python",
-    "py314": "build/python-3.14/bin/python",
-}
-PREPARE = 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm && "$@"'
+SECONDS_EACH = 400
+# The namespace's first process. At the end it lists, in the file $0, those that will end with it.
+INIT = """
+ip link set lo up && mount -t tmpfs tmpfs /dev/shm && "$@"
+code=$?
+cat /proc/[0-9]*/stat 2>/dev/null >>"$0"
+exit $code
+"""
 
 
 @dataclass
@@ -33,16 +35,14 @@ class Result:
     case: str
     outcome: str
     output: str
+    cpu_seconds: float
 
 
 class Pools:
-    """The caller's cores, in fours. A case reserves its share of a pool, and runs on all of it."""
+    """How many cores of each pool no case has reserved."""
 
     def __init__(self):
-        cores = sorted(os.sched_getaffinity(0))
-        firsts = range(0, max(len(cores) - POOL_CORES, 0) + 1, POOL_CORES)
-        pools = [tuple(cores[first : first + POOL_CORES]) for first in firsts]
-        self.free = {pool: len(pool) for pool in pools}
+        self.free = {pool: len(pool) for pool in pools_of()}
         self.changed = threading.Condition()
 
     @contextmanager
@@ -63,15 +63,15 @@ class Pools:
                 self.changed.notify_all()
 
 
-def command_for(case, flags, cores):
-    python = PYTHONS.get(case.split("/")[1].split("_")[0], sys.executable)
-    command = [python, "-m", f"tests.bugs.cases.{case.replace('/', '.')}", *flags]
-    if case.startswith("transfer_queue/"):
+def command_for(case, flags, cores, listing):
+    python = f"build/python-{case.python}/bin/python" if case.python else sys.executable
+    command = [python, "-m", f"tests.bugs.cases.{case.name.replace('/', '.')}", *flags]
+    if case.name.startswith("transfer_queue/"):
         command = offline.isolated(command)
     namespaces = ["--net", "--pid", "--mount-proc", "--kill-child"]
     namespaces += ["--map-root-user"] if os.geteuid() else []
     limit = ["timeout", "--signal=KILL", str(SECONDS_EACH)]
-    prepared = ["sh", "-c", PREPARE, "sh", *limit, *command]
+    prepared = ["sh", "-c", INIT, listing, *limit, *command]
     return ["taskset", "-c", ",".join(map(str, cores)), "unshare", *namespaces, *prepared]
 
 
@@ -89,10 +89,16 @@ def judge(case, code, has_marks):
     return "skipped" if code == Exit.NEEDS_ROOT else "ERROR"
 
 
-def attempt(case, flags, cores):
+def cpu_seconds(listing):
+    """Of the processes listed, and of the children that they had waited for."""
+    ticks = (line.rpartition(b")")[2].split()[11:15] for line in listing)
+    return sum(int(each) for row in ticks for each in row) / os.sysconf("SC_CLK_TCK")
+
+
+def attempt(case, flags, cores, listing):
     for _ in range(case.attempts):
         done = subprocess.run(
-            command_for(case.name, flags, cores),
+            command_for(case, flags, cores, listing),
             cwd=ROOT,
             env=environment(),
             stdin=subprocess.DEVNULL,
@@ -109,13 +115,15 @@ def attempt(case, flags, cores):
 
 
 def run(case, flags, pools):
-    with pools.reserve(case.cores) as cores:
+    with pools.reserve(case.cores) as cores, tempfile.NamedTemporaryFile() as listing:
         began = time.monotonic()
-        done = attempt(case, flags, cores)
+        done = attempt(case, flags, cores, listing.name)
+        seconds, cpu = time.monotonic() - began, cpu_seconds(listing)
     outcome = judge(case, done.returncode, has_marks=not flags)
     last = (done.stdout.strip() or "it printed nothing").splitlines()[-1]
-    print(f"{outcome:7} {case.name} ({time.monotonic() - began:.0f} s): {last[:160]}", flush=True)
-    return Result(case.name, outcome, done.stdout)
+    cost = f"{seconds:.0f} s, {cpu / seconds:.1f} cores"
+    print(f"{outcome:7} {case.name} ({cost}): {last[:160]}", flush=True)
+    return Result(case.name, outcome, done.stdout, cpu)
 
 
 def main():
@@ -124,8 +132,11 @@ def main():
     )
     parser.add_argument("words", nargs="*", help="run only the cases whose name has one of these")
     parser.add_argument("--verbose", action="store_true", help="show the output of every case")
+    parser.add_argument("--exactly", action="store_true", help="the words are whole names")
     options, flags = parser.parse_known_args()
     cases = [c for c in all_cases() if any(word in c.name for word in options.words or [""])]
+    if options.exactly:
+        cases = [case for case in cases if case.name in options.words]
     pools = Pools()
     with ThreadPoolExecutor(sum(pools.free.values())) as threads:
         shared = [case for case in cases if case.cores <= POOL_CORES]
@@ -135,8 +146,10 @@ def main():
 
     failed = [result for result in results if result.outcome.isupper()]
     for result in results if options.verbose else failed:
-        print(f"\n== {result.outcome}: {result.case}", *result.output.splitlines()[-25:], sep="\n")
+        lines = result.output.splitlines()[0 if options.verbose else -25 :]
+        print(f"\n== {result.outcome}: {result.case}", *lines, sep="\n")
     counts = Counter(result.outcome for result in results)
+    print(f"The cases used {sum(result.cpu_seconds for result in results):.1f} s of CPU")
     print(f"{counts['open']} cases showed an open bug, as expected")
     print(f"{counts['passed']} passed, {len(failed)} failed, {counts['skipped']} skipped")
     return 1 if failed or not results else 0

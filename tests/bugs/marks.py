@@ -3,10 +3,13 @@
 import re
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 CASES = Path(__file__).with_name("cases")
 LINE = re.compile(r"^# marks:(.*)$", re.MULTILINE)
 MARK = re.compile(r"(open|racing)|(cores|attempts)=([1-9]\d*)")
+# Cases whose name begins with one of these run under that interpreter.
+PYTHONS = {"py310": "3.10", "py313": "3.14", "py314": "3.14"}
 
 
 @dataclass(frozen=True)
@@ -21,9 +24,13 @@ class Case:
     # How often it may begin, if its trigger misses its moment. No verdict is retried.
     attempts: int = 4
 
+    @property
+    def python(self) -> str | None:
+        return PYTHONS.get(self.name.split("/")[1].split("_")[0])
+
 
 def read_case(path: Path) -> Case:
-    marks = {}
+    marks: dict[str, Any] = {}
     for line in LINE.findall(path.read_text()):
         for text in line.split(","):
             if not (mark := MARK.fullmatch(text.strip())):

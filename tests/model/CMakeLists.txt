@@ -7,7 +7,7 @@ function(model_test name outcome)
   add_test(NAME ${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh
                                 ${CMAKE_CURRENT_SOURCE_DIR}/claim.pml ${ARGN})
   set_tests_properties(${name} PROPERTIES PASS_REGULAR_EXPRESSION ${outcome}
-                       FAIL_REGULAR_EXPRESSION "depth too small;out of memory")
+                       FAIL_REGULAR_EXPRESSION "depth too small;out of memory" PROCESSORS 4)
 endfunction()
 
 if(NOT LEASEHOLD_SANITIZE)

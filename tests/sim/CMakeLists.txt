@@ -27,18 +27,18 @@ set_property(SOURCE system_calls.cc PROPERTY COMPILE_DEFINITIONS LEASEHOLD_BOOT_
 target_link_options(simulate PRIVATE ${wrappers} LINKER:--wrap=${boot_time})
 
 if(NOT LEASEHOLD_SANITIZE)
-  # Their time is simulated, so they leave the cores to the tests whose time is real.
-  set(simulate nice -n 19 $<TARGET_FILE:simulate>)
-  add_test(NAME simulation COMMAND ${simulate} --seeds 1500 --require-probes)
+  add_test(NAME simulation COMMAND simulate --seeds 1500 --require-probes)
   add_test(NAME simulation_of_large_puts
-           COMMAND ${simulate} --seeds 1500 --large-puts --require-probes)
-  add_test(NAME simulation_of_merges COMMAND ${simulate} --seeds 500 --merges --require-probes)
-  add_test(NAME simulation_of_hosts COMMAND ${simulate} --seeds 500 --hosts --require-probes)
+           COMMAND simulate --seeds 1500 --large-puts --require-probes)
+  add_test(NAME simulation_of_merges COMMAND simulate --seeds 500 --merges --require-probes)
+  add_test(NAME simulation_of_hosts COMMAND simulate --seeds 500 --hosts --require-probes)
   add_test(NAME simulation_of_etcd_losses
-           COMMAND ${simulate} --seeds 500 --etcd-losses --require-probes)
-  add_test(NAME simulation_of_queues COMMAND ${simulate} --seeds 500 --queues --require-probes)
-  add_test(NAME simulation_of_time_limits COMMAND ${simulate} --seeds 800 --time-limits)
-  add_test(NAME simulation_of_queue_times COMMAND ${simulate} --seeds 200 --queues --time-limits)
-  add_test(NAME a_seed_replays COMMAND nice -n 19 ${CMAKE_CURRENT_SOURCE_DIR}/check_replay.sh
+           COMMAND simulate --seeds 500 --etcd-losses --require-probes)
+  add_test(NAME simulation_of_queues COMMAND simulate --seeds 500 --queues --require-probes)
+  add_test(NAME simulation_of_time_limits COMMAND simulate --seeds 800 --time-limits)
+  add_test(NAME simulation_of_queue_times COMMAND simulate --seeds 200 --queues --time-limits)
+  add_test(NAME a_seed_replays COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_replay.sh
                                        $<TARGET_FILE:simulate>)
+  get_directory_property(simulations TESTS)
+  set_tests_properties(${simulations} PROPERTIES PROCESSORS 4)
 endif()

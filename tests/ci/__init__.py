@@ -1,0 +1,1 @@
+"""Every build and check, as jobs that CTest schedules. See tests/README.md."""
