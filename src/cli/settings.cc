@@ -204,6 +204,8 @@ std::vector<Setting> describe(Settings& settings) {
       {"repair-rate", kShared, size(node.repair_rate), "Bytes a second that repair may send"},
       {"rejoin-wait", kShared, time(cluster.rejoin_wait),
        "How long repair waits for this node to return. Default: 75s, or 5s with no segment"},
+      {"suspect-after", kShared, time(cluster.suspect_after),
+       "How long another node may be silent. Default and minimum: 200ms"},
       {"etcd-ca-file", kPerNode, text("PATH", cluster.etcd_ca_file), "Verifies etcd's certificate"},
       {"etcd-cert-file", kPerNode, text("PATH", cluster.etcd_cert_file), "A client certificate"},
       {"etcd-key-file", kPerNode, text("PATH", cluster.etcd_key_file), "That certificate's key"},

@@ -36,7 +36,7 @@ void FailureDetector::tend(const std::shared_ptr<Watch>& watch) {
     if (!watch->asked_at) watch->asked_at = now;
     ping(context_, watch->member, [this, watch](const Pong& pong) { take(watch, pong); });
   }
-  const Duration limit = std::max(kPingTimeout, kSlowAnswers * watch->slowest);
+  const Duration limit = std::max(context_.suspect_after, kSlowAnswers * watch->slowest);
   const bool overdue = watch->asked_at && now - *watch->asked_at >= limit;
   if (watch->state == State::kTrusted && (overdue || watch->is_refusing()))
     watch->state = State::kSuspected;

@@ -18,6 +18,8 @@ struct ClusterOptions {
   std::string host;  // The failure domain. The default is the machine's host name.
   // How long the others wait for this node to come back before they make its copies anew.
   std::optional<Duration> rejoin_wait;
+  // The least silence after which this node suspects another. It is never under kPingTimeout.
+  std::optional<Duration> suspect_after;
   std::string etcd_ca_file;
   std::string etcd_cert_file;
   std::string etcd_key_file;

@@ -5,6 +5,8 @@ endif()
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(across_nodes_test ${sources})
 target_link_libraries(across_nodes_test test_support leasehold_cli)
+target_compile_definitions(across_nodes_test PRIVATE
+                           LEASEHOLD_CALM_TESTS="${CMAKE_CURRENT_SOURCE_DIR}/calm.txt")
 add_dependencies(across_nodes_test leasehold)
 
 # Most of the time goes in waiting for clusters to form, so the parts can run side by side.

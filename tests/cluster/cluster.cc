@@ -42,6 +42,15 @@ bool await_nodes(const std::string& etcd_url, size_t count) {
   return false;
 }
 
+bool test_is_calm() {
+  const testing::TestInfo& test = *testing::UnitTest::GetInstance()->current_test_info();
+  std::ifstream list(LEASEHOLD_CALM_TESTS);
+  for (std::string line; std::getline(list, line);) {
+    if (line == fmt::format("{}.{}", test.test_suite_name(), test.name())) return true;
+  }
+  return false;
+}
+
 bool spread(const PartitionMap& map, size_t nodes) {
   std::vector<size_t> held(map.members.size());
   for (const Partition& partition : map.partitions) {
@@ -106,6 +115,7 @@ std::shared_ptr<std::latch> ClusterTest::launch(const std::vector<Host>& hosts,
       own.insert(own.end(), {"--advertise", proxies_[i].address()});
     }
     if (host == Host::kFar) own.insert(own.end(), {"--host", "far"});
+    if (test_is_calm()) own.insert(own.end(), {"--suspect-after", "1m"});
     if (std::ranges::count(flags, "--segment") == 0)
       own.insert(own.end(), {"--segment", durable_ ? segment_of(i) : "none"});
     own.insert(own.end(), flags.begin(), flags.end());
@@ -131,6 +141,8 @@ void ClusterTest::await_cluster(const std::latch& started) {
 
 // They stop together, so that none repairs the loss of another.
 void ClusterTest::TearDown() {
+  const bool had_faults = take_faults() > 0 || !proxies_.empty();
+  EXPECT_FALSE(had_faults && test_is_calm()) << "take this test out of tests/cluster/calm.txt";
   client_.reset();
   ended_.count_down();
   parents_.clear();
@@ -215,6 +227,7 @@ Frozen::Frozen(const NodeProcess& node) : pid_(node.pid()) { node.pause(); }
 Frozen::~Frozen() { kill(pid_, SIGCONT); }
 
 Swamped::Swamped(const NodeProcess& node) {
+  count_fault();
   for (const auto& task :
        std::filesystem::directory_iterator(fmt::format("/proc/{}/task", node.pid()))) {
     std::string name;

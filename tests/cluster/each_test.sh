@@ -7,8 +7,13 @@ listing=$("$program" --gtest_list_tests --gtest_filter="$filter")
 mapfile -t tests < <(awk '/^[^ ]/ { suite = $1 } /^  / { print suite $1 }' <<<"$listing")
 ((${#tests[@]})) || { echo "No test matches $filter" && exit 1; }
 
-failed=()
+# Failures are printed again at the end, which is the part of a log that is shown.
+failures=()
+output=$(mktemp)
+trap 'rm "$output"' EXIT
 for ((i = part - 1; i < ${#tests[@]}; i += parts)); do
-  "$program" --gtest_filter="${tests[i]}" || failed+=("${tests[i]}")
+  "$program" --gtest_filter="${tests[i]}" &>"$output" ||
+    failures+=("$(<"$output")" "FAILED: ${tests[i]}")
+  cat "$output"
 done
-((${#failed[@]} == 0)) || { printf 'FAILED: %s\n' "${failed[@]}" && exit 1; }
+((${#failures[@]} == 0)) || { printf '%s\n' "${failures[@]}" && exit 1; }

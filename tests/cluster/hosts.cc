@@ -51,6 +51,7 @@ Arguments entry_to(Host host) {
 }
 
 SlowLink::SlowLink(std::string_view rate) {
+  count_fault();
   run_on(Host::kFar,
          fmt::format("tc qdisc add dev eth0 root tbf rate {} burst 128kb latency 50ms", rate));
 }
@@ -58,6 +59,7 @@ SlowLink::SlowLink(std::string_view rate) {
 SlowLink::~SlowLink() { run_on(Host::kFar, "tc qdisc delete dev eth0 root"); }
 
 Blackhole::Blackhole(uint16_t port, Way way) {
+  count_fault();
   run_on(Host::kFar, fmt::format("ip rule add priority 1 ipproto tcp {} {} blackhole",
                                  way == kFrom ? "sport" : "dport", port));
 }

@@ -9,12 +9,15 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <csignal>
 
 #include "base/fd.h"
 
 namespace leasehold::support {
 namespace {
+
+std::atomic<int> faults_counted = 0;
 
 pid_t spawn(Arguments command, const Fd& output, const std::string& log) {
   std::vector<char*> words;
@@ -48,7 +51,12 @@ std::string own_host() {
   return fmt::format("127.{}.{}.{}", 64 + (pid >> 16), pid >> 8 & 255, pid & 255);
 }
 
+void count_fault() { ++faults_counted; }
+
+int take_faults() { return faults_counted.exchange(0); }
+
 void pause_child(pid_t child) {
+  count_fault();
   kill(child, SIGSTOP);
   waitpid(child, nullptr, WUNTRACED);
 }
@@ -95,11 +103,13 @@ void NodeProcess::restart() {
 }
 
 void NodeProcess::kill() {
+  count_fault();
   end(SIGKILL);
   EXPECT_EQ(exit_code_, 128 + SIGKILL) << "it had died already:\n" << log();
 }
 
 void NodeProcess::stop() {
+  count_fault();
   end(SIGTERM);
   EXPECT_EQ(exit_code_, 0) << log();
 }

@@ -18,6 +18,10 @@ inline constexpr Duration kLongestStart = 120s;
 // A loopback host that is this process's alone, so that no other program takes a dead node's port.
 std::string own_host();
 
+// Whatever stops, stalls or cuts off a process counts here, and `take_faults` begins a new count.
+void count_fault();
+int take_faults();
+
 // Returns once every thread has stopped, which SIGSTOP alone does not.
 void pause_child(pid_t child);
 
