@@ -17,6 +17,17 @@ class Continuity : public OneNode {
   void evict() {
     ASSERT_TRUE(store::Guard(*store_).lock(store::shard_of(id())).evict(store::Place::kUnread));
   }
+  void take_checkpoint() {
+    hear(What::kCrowded, 0, 0);
+    next_copy_answers(Status::kOk);
+  }
+  void mark(std::string_view prefix) {
+    const std::string text = wire::PrefixMark::of(prefix, 2).keys_in({id()})[id()];
+    const Key usual = std::exchange(key_, Key(text));
+    remove_as_head();
+    next_copy_answers(Status::kOk);
+    key_ = usual;
+  }
 
   void evict_what_the_other_copy_has() {
     adopt({1, {in_sync(0), in_sync(1)}});
@@ -92,22 +103,53 @@ TEST_F(Continuity, NotIfARemoveEndedWithNoNextCopy) {
   EXPECT_FALSE(vouches());
 }
 
-TEST_F(Continuity, NotAfterACheckpoint) {
+TEST_F(Continuity, AfterACheckpointTooUntilTheKeyMisses) {
   evict_what_the_other_copy_has();
   other_copy_leaves();
-  hear(What::kCrowded, 0, 0);
-  next_copy_answers(Status::kOk);
+  take_checkpoint();
+  EXPECT_TRUE(vouches());
+  EXPECT_FALSE(store_->state().is_unbroken(id()));
+  EXPECT_EQ(contains(), Status::kAbsent);
   EXPECT_FALSE(vouches());
 }
 
-TEST_F(Continuity, NotAfterAPrefixWasRemoved) {
+TEST_F(Continuity, NotForOneWhoseTombstoneACheckpointHasReplaced) {
   evict_what_the_other_copy_has();
   other_copy_leaves();
-  const std::string mark = wire::PrefixMark::of("k", 2).keys_in({id()})[id()];
-  const Key usual = std::exchange(key_, Key(mark));
   remove_as_head();
   next_copy_answers(Status::kOk);
-  key_ = usual;
+  take_checkpoint();
+  ASSERT_FALSE(entry());
+  EXPECT_FALSE(vouches());
+}
+
+TEST_F(Continuity, NotAfterMoreMissesThanItCanNote) {
+  evict_what_the_other_copy_has();
+  other_copy_leaves();
+  take_checkpoint();
+  misses_until_refused(replication::KeyNotes::kMostKeys / 2);
+  EXPECT_TRUE(vouches());
+  misses_until_refused(replication::KeyNotes::kMostKeys / 2 + 1);
+  EXPECT_FALSE(vouches());
+}
+
+TEST_F(Continuity, NotForAKeyThatAListingLeftOut) {
+  evict_what_the_other_copy_has();
+  other_copy_leaves();
+  survey(true, Status::kBusy, "other");
+  next_copy_answers(Status::kOk);
+  survey(true, Status::kOk, "other");
+  EXPECT_TRUE(vouches());
+  survey(true, Status::kOk, "k");
+  EXPECT_FALSE(vouches());
+}
+
+TEST_F(Continuity, NotAfterItsPrefixWasRemoved) {
+  evict_what_the_other_copy_has();
+  other_copy_leaves();
+  mark("other");
+  EXPECT_TRUE(vouches());
+  mark("k");
   EXPECT_FALSE(vouches());
 }
 
@@ -171,6 +213,23 @@ TEST_F(Continuity, AnOldCopyKeepsAPlainValueOnTheHeadsWord) {
 }
 TEST_F(Continuity, AndNotWithoutIt) { EXPECT_FALSE(keeps({}, Status::kOk)); }
 TEST_F(Continuity, NorOneWithReads) { EXPECT_FALSE(keeps({.reads = 1}, Status::kAbsent)); }
+
+TEST_F(Continuity, AnOldCopyLeavesToItsCheckAPlainValueThatAPageLacks) {
+  adopt({1, {in_sync(1), in_sync(0)}});
+  write({.origin = Origin::kChain, .version = kOld});
+  rejoin();
+  const std::string page =
+      wire::encode(replication::CheckpointPage{.hash = key_.hash | uint64_t{UINT32_MAX} << 32,
+                                               .version = first_version(2),
+                                               .exhaustive = 1});
+  const Key usual = std::exchange(key_, Key(page));
+  EXPECT_EQ(
+      write({.kind = Kind::kRecordMiss, .origin = Origin::kChain, .version = first_version(2) + 1})
+          ->status,
+      Status::kOk);
+  key_ = usual;
+  EXPECT_EQ(entry().state(), store::State::kLive);
+}
 
 TEST_F(Continuity, AFullNodeIsNotSentWhatItHasEvicted) {
   adopt({1, {in_sync(1), in_sync(0)}});

@@ -129,12 +129,14 @@ class OneNode : public testing::Test, public Links {
     return engine_.reads.concede(here, {key_.text, term_, up_to});
   }
 
-  wire::Survey survey(bool lasting = false, Status expected = Status::kOk) {
+  wire::Survey survey(bool lasting = false, Status expected = Status::kOk,
+                      std::string_view prefix = {}) {
     Context here = context();
     wire::Survey found;
-    EXPECT_EQ(cluster::list(engine_.replica, here,
-                            {.partition = key_.partition(), .lasting = lasting}, found),
-              expected);
+    EXPECT_EQ(
+        cluster::list(engine_.replica, here,
+                      {.partition = key_.partition(), .prefix = prefix, .lasting = lasting}, found),
+        expected);
     return found;
   }
 

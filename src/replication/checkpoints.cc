@@ -37,7 +37,7 @@ bool may_send(const Locked& at) {
 }
 
 void send_page(const Locked& at, std::string text) {
-  break_continuity(at);
+  note_page(at);
   const uint64_t hash = hash_key(text);
   at.follow_up({.op = {.kind = Kind::kRecordMiss,
                        .origin = Origin::kRestore,
@@ -123,9 +123,11 @@ std::vector<Object> entries_under(const Locked& at, const CheckpointPage& page, 
   return entries;
 }
 
-// A merge does not hold its head's own pages against that head's values.
+// A merge does not hold its head's own pages against that head's values. One that the head may only
+// have evicted is left to its check.
 void drop_old_values(const Locked& at, const CheckpointPage& page) {
   for (const Object entry : entries_under(at, page, true)) {
+    if (may_outlast_the_heads(at, entry) && !page.version_of(entry.key())) continue;
     if (!at.is_old(entry) ||
         page.remove_for(entry.key(), entry.version(), entry.has(store::kIfAbsent)) == 0)
       continue;
@@ -153,6 +155,7 @@ void drop_tombstones(const Locked& at, const CheckpointPage& page, std::string_v
       marks.emplace_back(entry.key());
     } else if (replaces(at, page, entry)) {
       LH_PROBE("checkpoint.tombstone_dropped");
+      note_erasure(at, entry);
       at.shard.erase(entry);
     }
   }

@@ -18,18 +18,22 @@ bool may_continue(const Role& role) {
   return is_whole && !is_restored && (role.may_fall_back || !role.has_past_holders);
 }
 
-// Other copies' tombstones stand for the misses that they have been asked about. See misses.h.
+// Other copies' tombstones stand for the misses that they have been asked about. See misses.h. A
+// page may list the value, and a miss would then wrongly rest on that page.
 Version needs_no_tombstone_below(const Partition& partition) {
   const Continuity& continuity = partition.continuity;
   const Role& role = partition.role;
-  return continuity.unbroken && continuity.was_intact && role.is_head() && !role.incomplete()
+  return continuity.unbroken && continuity.was_intact && !continuity.sent_a_page &&
+                 role.is_head() && !role.incomplete()
              ? continuity.missed_from
              : 0;
 }
 
 void save(store::Shard& shard, store::NodeState& state, PartitionId id,
           const Partition& partition) {
-  state.set_unbroken(id, partition.continuity.unbroken && partition.pending.empty());
+  const Continuity& continuity = partition.continuity;
+  state.set_unbroken(id, continuity.unbroken && !continuity.sent_a_page &&
+                             continuity.notes.empty() && partition.pending.empty());
   shard.evict_without_trace(id, needs_no_tombstone_below(partition));
 }
 
@@ -42,9 +46,22 @@ bool may_have_written(const Operation& op, Status status) {
                                   : took_effect(status) || status == Status::kUnsure;
 }
 
-bool has_left_an_entry(const Locked& at, const Key& key) {
-  return at.role().missed_writes() && at.shard.find(key) && !is_page_key(key.text) &&
-         !wire::PrefixMark::in(key.text);
+void note(const Locked& at, const auto& key_or_prefix) {
+  Continuity& continuity = at.partition.continuity;
+  if (is_intact(at.role()) || !continuity.unbroken) return;
+  continuity.notes.add(key_or_prefix) ? save(at) : break_continuity(at);
+}
+
+void account_for(const Locked& at, const Pending& write) {
+  const Key key = write.key();
+  if (is_page_key(key.text)) {
+    const bool is_own = write.op.kind == Kind::kRecordMiss && write.origin != Origin::kChain;
+    is_own ? note_page(at) : break_continuity(at);
+  } else if (const auto mark = wire::PrefixMark::in(key.text)) {
+    note(at, *mark);
+  } else if (!at.role().missed_writes() || !at.shard.find(key)) {
+    note(at, key);
+  }
 }
 
 }  // namespace
@@ -56,6 +73,7 @@ void review_continuity(store::Shard& shard, store::NodeState& state, PartitionId
     continuity = {.unbroken = true, .was_intact = true};
   } else if (!may_continue(partition.role) && std::exchange(continuity.unbroken, false)) {
     continuity.had_up_to = state.partitions[id].last_version;
+    continuity.notes = {};
   }
   if (partition.role.since == 0) continuity = {};
   save(shard, state, id, partition);
@@ -64,6 +82,25 @@ void review_continuity(store::Shard& shard, store::NodeState& state, PartitionId
 void break_continuity(const Locked& at) {
   if (is_intact(at.role())) return;
   at.partition.continuity.unbroken = false;
+  at.partition.continuity.notes = {};
+  save(at);
+}
+
+void note_absent(const Locked& at, const Key& key) { note(at, key); }
+
+void note_absent_under(const Locked& at, std::string_view prefix) {
+  note(at, wire::PrefixMark::of(prefix, at.role().term));
+}
+
+// A page or a mark was accounted for when it came.
+void note_erasure(const Locked& at, Object tombstone) {
+  const std::string_view key = tombstone.key();
+  if (!is_page_key(key) && !wire::PrefixMark::in(key)) note(at, Key(key));
+}
+
+void note_page(const Locked& at) {
+  if (is_intact(at.role())) return;
+  at.partition.continuity.sent_a_page = true;
   save(at);
 }
 
@@ -76,13 +113,14 @@ void end_operation(const Locked& at, const Pending& operation, Status status) {
   if (!is_intact(at.role()) && !operation.repair && may_have_written(operation.op, status)) {
     if (operation.op.kind == Kind::kPut)
       continuity.missed_from = std::min(continuity.missed_from, operation.op.version);
-    if (!has_left_an_entry(at, operation.key())) return break_continuity(at);
+    account_for(at, operation);
   }
   if (continuity.unbroken) save(at);
 }
 
 bool was_only_evicted(const Locked& at, const Key& key) {
-  return at.partition.continuity.unbroken && !at.shard.find(key);
+  const Continuity& continuity = at.partition.continuity;
+  return continuity.unbroken && !at.shard.find(key) && !continuity.notes.covers(key);
 }
 
 bool may_outlast_the_heads(const Locked& at, Object value) {

@@ -3,8 +3,13 @@
 // be missing. A copy can tell for as long as its record is unbroken.
 //
 // Invariant: a copy whose record is unbroken has been whole since a time when there was no old copy
-// and no layer. It has an entry for each key that has been written or has missed since. So where it
-// has none, any value that an old copy knows to be confirmed is still the key's.
+// and no layer. It has an entry or a note for each key that has since been written, or has been
+// said to be absent. So where it has neither, any value that an old copy knows to be confirmed is
+// still the key's.
+//
+// Notes are in memory, so a record that needs one ends with its process. After a page of a
+// checkpoint, only the head knows what is said to be absent, so the other copies' records end
+// there.
 #pragma once
 
 #include "replication/replica.h"
@@ -14,8 +19,14 @@ namespace leasehold::replication {
 // Call whenever the node is given a role by a map that lists it.
 void review_continuity(store::Shard& shard, store::NodeState& state, PartitionId id,
                        Partition& partition);
-// For whatever leaves a key's past without an entry of its own.
 void break_continuity(const Locked& at);
+
+// For keys that are said to be absent, and may get no entry for it.
+void note_absent(const Locked& at, const Key& key);
+void note_absent_under(const Locked& at, std::string_view prefix);
+// Call these before a tombstone is erased, and before the head sends a page.
+void note_erasure(const Locked& at, store::Object tombstone);
+void note_page(const Locked& at);
 
 // Call the first before an operation changes anything, and the second once it has finished. An
 // operation that a crash cuts short may have reached no other copy, and have left no entry here.

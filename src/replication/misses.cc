@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "replication/checkpoints.h"
 #include "replication/checks.h"
+#include "replication/continuity.h"
 #include "replication/crowding.h"
 
 namespace leasehold::replication {
@@ -30,7 +31,10 @@ bool may_miss(const Locked& at, const Key& key) {
   if (const Pending* pending = at.pending_for(key); pending && pending->op.kind == Kind::kRemove)
     return pending->miss_was_recorded && pending->began == role.term;
   const Object entry = at.shard.find(key);
-  if (entry ? records_miss(at, entry) : is_checkpointed(at, key)) return true;
+  if (entry ? records_miss(at, entry) : is_checkpointed(at, key)) {
+    if (!entry) note_absent(at, key);
+    return true;
+  }
   confirm(at, key);
   return false;
 }

@@ -11,6 +11,7 @@
 
 #include "replication/checkpoint_page.h"
 #include "replication/fence.h"
+#include "replication/key_notes.h"
 #include "replication/operation.h"
 #include "replication/role.h"
 #include "wire/prefix_mark.h"
@@ -82,6 +83,8 @@ struct Continuity {
   bool was_intact = false;           // In this process, so that the next field is exact.
   Version missed_from = UINT64_MAX;  // The first put that an old copy may lack.
   Version had_up_to = 0;  // When this copy became an old one, if it was whole until then.
+  bool sent_a_page = false;
+  KeyNotes notes;
 };
 
 struct Partition {

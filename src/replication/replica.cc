@@ -306,7 +306,7 @@ size_t Replica::sweep(const Locked& at) {
   for (const store::Object entry : entries) {
     if (partition.erasing || entry.state() != store::State::kLive || at.is_void(entry)) {
       report_reads(at, entry);
-      break_continuity(at);
+      partition.erasing || at.is_void(entry) ? break_continuity(at) : note_erasure(at, entry);
       at.shard.erase(entry);
     } else if (!partition.role.guarded() && partition.role.enough_copies) {
       entry.confirm();
