@@ -123,11 +123,17 @@ Result<> Call::pause() {
   return {};
 }
 
-const Error* Call::given_up_on(const Endpoint* node) const {
-  const bool failing =
-      gave_up_ && (node == nullptr ||
-                   (node->suspect(boot_time()) && node->failed_at() > gave_up_at_ - kLastTry));
-  return failing ? &*gave_up_ : nullptr;
+// One that failed long ago has only been waiting for the others.
+void Call::give_up_on(const Path& path) {
+  if (gave_up_ && !has_given_up_on(path) && path[0]->failed_at() > gave_up_at_ - kLastTry)
+    silent_.push_back(path);
+}
+
+bool Call::has_given_up_on(const Path& path) const {
+  const auto is_needed = [&](const Endpoint* node) { return std::ranges::count(path, node) > 0; };
+  return path.empty() || std::ranges::any_of(silent_, [&](const Path& silent) {
+           return std::ranges::all_of(silent, is_needed) && silent[0]->suspect(boot_time());
+         });
 }
 
 }  // namespace leasehold::client

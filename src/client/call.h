@@ -1,9 +1,15 @@
 // One call of the API: its deadline, its pauses between attempts, and why it would fail.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "client/core.h"
 
 namespace leasehold::client {
+
+// The nodes that a request's answer waits for. It is sent to the first. None means that one is
+// down.
+using Path = absl::InlinedVector<const Endpoint*, 3>;
 
 class Call {
  public:
@@ -41,9 +47,13 @@ class Call {
   Duration nap(Time now, Time since, Duration silence_timeout) const;
   // Waits a little before the next attempt, and checks the map. Fails once there is to be none.
   Result<> pause();
-  // Why pause() has failed, if it has and `node` was failing then. Null is a node that is down. The
-  // rest of a batch is not sent there, or each of its windows would wait for that node again.
-  const Error* given_up_on(const Endpoint* node) const;
+  // Why pause() has run out of time, if it has.
+  const std::optional<Error>& gave_up() const { return gave_up_; }
+  // For each request that then had no answer. Any of its nodes may be the cause.
+  void give_up_on(const Path& path);
+  // Whether `path` has all the nodes of such a request. The rest of a batch is not sent that way,
+  // or each of its windows would wait again.
+  bool has_given_up_on(const Path& path) const;
 
  private:
   Core* core_;
@@ -66,6 +76,7 @@ class Call {
   std::string why_;
   std::optional<Error> gave_up_;
   Time gave_up_at_{0};
+  std::vector<Path> silent_;
 };
 
 }  // namespace leasehold::client

@@ -100,6 +100,10 @@ void Placement::avoid(NodeId one, NodeId other, Duration time) {
   avoids_until_ = std::max(avoids_until_.load(), now + time);
 }
 
+void Placement::avoid_if_silent(NodeId node, const Error& failure) {
+  if (failure.code == Errc::kUnavailable) avoid(node, node, kAvoidSilent);
+}
+
 std::vector<Placement::Avoided> Placement::avoided() const {
   const Time now = boot_time();
   if (now >= avoids_until_.load()) return {};

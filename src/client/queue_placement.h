@@ -9,6 +9,8 @@
 
 namespace leasehold::client {
 
+inline constexpr Duration kAvoidSilent = 4s;
+
 inline bool may_hold_a_share(const Member& member) { return member.up && !member.draining; }
 
 class Placement {
@@ -28,6 +30,8 @@ class Placement {
 
   // Avoids the chains that have both nodes, which may be the same one.
   void avoid(NodeId one, NodeId other, Duration time);
+  // For a request that has failed. One that was interrupted or refused says nothing of its node.
+  void avoid_if_silent(NodeId node, const Error& failure);
   bool avoids(NodeId node) const;
   bool avoids_any() const { return boot_time() < avoids_until_.load(); }
 

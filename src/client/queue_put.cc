@@ -19,7 +19,6 @@ constexpr size_t kFullChains = 6;  // That are tried before the cluster counts a
 // leaves, so each wait is twice the last, or a large item would never gather its room.
 constexpr Duration kFirstWait = 500ms;
 constexpr Duration kPingTime = 50ms;
-constexpr Duration kAvoidSilent = 4s;
 constexpr Duration kAvoidBusy = 1s;
 constexpr Duration kAvoidFull = 200ms;
 
@@ -266,12 +265,12 @@ class Run {
     for (const Copy& copy : chain) pings.add(*routes.endpoints[copy.member], wire::Ping{}, kNever);
     const std::vector<Result<std::string>> answers = pings.ask();
     const bool all_answer = std::ranges::all_of(answers, &Result<std::string>::ok);
-    const Duration time = in_doubt() || !all_answer ? kAvoidSilent : kAvoidBusy;
+    const Duration time = in_doubt() ? kAvoidSilent : kAvoidBusy;
     if (all_answer) avoid_chain(routes, partition, time);
     for (size_t i = 0; i < chain.size(); ++i) {
       const NodeId node = routes.map.members[chain[i].member].id;
-      if (all_answer ? !suspects_.insert(node).second : !answers[i].ok())
-        placement_.avoid(node, node, time);
+      if (!answers[i].ok()) placement_.avoid_if_silent(node, answers[i].error());
+      if (all_answer && !suspects_.insert(node).second) placement_.avoid(node, node, time);
     }
   }
 

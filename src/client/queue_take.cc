@@ -11,7 +11,6 @@ using Via = wire::Take::Via;
 
 constexpr Duration kTimeout = 1s;
 constexpr Duration kSweepTimeout = 250ms;
-constexpr Duration kAvoidSilent = 4s;
 // After a wait this long, every node has had time to offer what it has.
 constexpr Duration kLongWait = 100ms;
 constexpr uint64_t kAlignment = 64;
@@ -138,7 +137,7 @@ void Taking::sweep(const Routes& routes) {
   const auto id_of = [&](const Census::Node& node) { return routes.map.members[node.member].id; };
   std::erase_if(census.nodes, [&](const Census::Node& node) {
     if (answered(node)) return false;
-    core_.placement.avoid(id_of(node), id_of(node), kAvoidSilent);
+    core_.placement.avoid_if_silent(id_of(node), node.stats.error());
     if (node.stats.error().code != Errc::kUnavailable) heard_.failure = node.stats.error();
     call_.note(node.stats.error());
     return true;
@@ -237,7 +236,7 @@ void Taking::enter(wire::Delivered& delivered, const Request& request, Duration 
 void Taking::on_failure(size_t item, const Error& error, bool sent) {
   const Request& request = requests_[item];
   if (sent) core_.renewer.abandon(*request.node, take_.queue, request.take.claim);
-  if (error.code == Errc::kUnavailable) core_.placement.avoid(request.id, request.id, kAvoidSilent);
+  core_.placement.avoid_if_silent(request.id, error);
   if (!heard_.failure || heard_.failure->code == Errc::kUnavailable) heard_.failure = error;
 }
 

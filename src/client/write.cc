@@ -104,7 +104,8 @@ class Writes final : public Conversation {
       going = !routes.ok()          ? Result<>(routes.error())
               : stuck_ && left_ > 0 ? call_.pause()
                                     : Result<>();
-      if (!going.ok() && give_up_unanswered(going.error())) going = {};
+      if (!going.ok() && give_up_unanswered(routes.ok() ? routes->get() : nullptr, going.error()))
+        going = {};
     }
     for (size_t i = 0; i < items_.size() && left_ > 0; ++i) {
       if (!states_[i].done) settle(i, going.error());
@@ -128,13 +129,25 @@ class Writes final : public Conversation {
 
  private:
   // The others may have had no second attempt while these were waited for, and get a moment more.
-  bool give_up_unanswered(const Error& why) {
+  bool give_up_unanswered(const Routes* routes, const Error& why) {
     const size_t before = left_;
     for (size_t i = 0; i < items_.size() && why.code == Errc::kUnavailable; ++i) {
-      if (!states_[i].done && states_[i].unanswered) settle(i, why);
+      if (states_[i].done || !states_[i].unanswered) continue;
+      if (routes != nullptr) call_.give_up_on(path_of(*routes, i));
+      settle(i, why);
     }
     if (left_ < before) call_.progressed(boot_time());
     return left_ < before;
+  }
+
+  // A head is silent too while it waits for a later copy.
+  Path path_of(const Routes& routes, size_t i) const {
+    const PartitionId partition = routes.map.partition_of(states_[i].hash);
+    Path path;
+    if (routes.head_of(partition) == nullptr) return path;
+    for (const Copy& copy : routes.partition(partition).chain)
+      path.push_back(routes.endpoints[copy.member]);
+    return path;
   }
 
   Time wait_ends(size_t i) const { return call_.started() + items_[i].options.wait; }
@@ -331,7 +344,8 @@ class Writes final : public Conversation {
     State& state = states_[i];
     const PartitionId partition = routes.map.partition_of(state.hash);
     Endpoint* head = routes.head_of(partition);
-    if (const Error* why = call_.given_up_on(head)) return settle(i, *why);
+    if (call_.gave_up() && call_.has_given_up_on(path_of(routes, i)))
+      return settle(i, *call_.gave_up());
     if (head == nullptr) {
       return on_failure(i, {Errc::kUnavailable, "the node that heads the key's partition is down"},
                         false);
