@@ -1,6 +1,6 @@
 // A work queue: writers put items, and takers get them without knowing their keys. Each item is
-// leased to one taker at a time, unless its node fails, and stays until one of them says that it is
-// done.
+// leased to one taker at a time, through failovers and restarts too, and stays until one of them
+// says that it is done.
 #pragma once
 
 #include <functional>
@@ -81,9 +81,12 @@ class Batch {
   // done already, or has been dropped or has expired. After an error, it may be done or not.
   std::vector<Result<bool>> done();
   std::vector<Result<bool>> done(std::span<const size_t> indices);
-  // Lets other takers have at once what is not done. Repeating it is harmless.
+  // Lets other takers have at once what is not done. Repeating it is harmless. It counts towards
+  // `max_deliveries`, unless the take ended short of `at_least`, done() has not been called, and no
+  // exception is in flight.
   void hand_back();
-  void hand_back_unread();  // The same, but it does not count as a delivery.
+  void hand_back_failed();  // The same, but it always counts.
+  void hand_back_unread();  // The same, as if the items had not been delivered.
   void abandon();           // Forgets the leases, as a crashed taker would.
 
  private:

@@ -24,17 +24,18 @@ class AsyncBatch(_queue.BatchItems):
             return await self._client._in_thread(self._leases.done, chosen, return_exceptions)
         return await self._client._queue_done(self._leases, chosen, return_exceptions)
 
-    async def hand_back(self) -> None:
+    async def hand_back(self, *, failed: bool = False) -> None:
+        failed = failed or self._is_failing()
         if self._client.client._is_closed():
-            self._leases.hand_back()
+            self._leases.hand_back(failed)
         elif self._leases.holds_any():
-            await self._client._queue_hand_back(self._leases)
+            await self._client._queue_hand_back(self._leases, failed)
 
     async def __aenter__(self) -> "AsyncBatch":
         return self
 
     async def __aexit__(self, *raised: object) -> None:
-        await self.hand_back()
+        await self.hand_back(failed=raised[0] is not None)
 
 
 class AsyncQueue:

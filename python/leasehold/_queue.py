@@ -1,8 +1,13 @@
 """Work queues: writers put items, and takers get them without knowing their keys."""
 
-from collections.abc import Iterable, Iterator
+import array
+import mmap
+import operator
+import sys
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
+from leasehold._errors import InvalidArgument
 from leasehold._imports import load
 from leasehold._native import Client, _Batch
 
@@ -19,8 +24,18 @@ def encode(value: Any) -> tuple[Any, int]:
     return load("leasehold.tensors").encode_parts(value), _TENSORS
 
 
+def _is_one_value(given: object) -> bool:
+    """Whether iterating over it would give its characters, bytes, keys or fields."""
+    return (
+        isinstance(given, str | bytes | bytearray | memoryview | mmap.mmap)
+        or hasattr(given, "_fields")
+        or (hasattr(given, "keys") and getattr(given, "ndim", None) != 1)  # Not a pandas Series.
+        or isinstance(given, Mapping)
+    )
+
+
 def encode_all(values: Iterable[Any]) -> list[tuple[Any, int]]:
-    if isinstance(values, str | bytes | bytearray | memoryview | dict):
+    if _is_one_value(values) or isinstance(values, array.array):
         raise TypeError(f"put_many takes a list of items, not one {type(values).__name__}")
     return [encode(value) for value in values]
 
@@ -42,11 +57,13 @@ class BatchItems:
         self._leases, self._items = taken
         self._leases.mark_seen()
         self._values: list[Any] | None = None
+        self._handled_at_take = sys.exc_info()[1]
 
     @property  # Before 3.12, cached_property has a lock that a forked child may inherit held.
     def values(self) -> list[Any]:
         """What was put. Arrays are in writable memory on the CPU, and outlive the batch."""
         if self._values is None:
+            self._leases.mark_read()
             self._values = [_decode(buffer, kind) for buffer, kind, _, _ in self._items]
         return self._values
 
@@ -75,7 +92,21 @@ class BatchItems:
 
     def _chosen(self, indices: Iterable[int] | None) -> list[int]:
         every = range(len(self))
-        return [*every] if indices is None else [every[i] for i in indices]
+        if indices is None:
+            return [*every]
+        if _is_one_value(indices):
+            raise TypeError(f"done takes a list of indices, not a {type(indices).__name__}")
+        given = [i.item() if hasattr(i, "item") else i for i in indices]
+        if any(isinstance(i, bool) for i in given):
+            raise TypeError("done takes indices, not a mask: [i for i, x in enumerate(mask) if x]")
+        chosen = [every[operator.index(i)] for i in given]
+        if len({*chosen}) < len(chosen):
+            raise InvalidArgument("done was given an index twice, as by a mask of 0 and 1")
+        return chosen
+
+    def _is_failing(self) -> bool:
+        handled = sys.exc_info()[1]
+        return handled is not None and handled is not self._handled_at_take
 
 
 class Batch(BatchItems):
@@ -87,15 +118,19 @@ class Batch(BatchItems):
         """Frees the items, or those at `indices`. For each item, only one call ever gives True."""
         return self._leases.done(self._chosen(indices), return_exceptions)
 
-    def hand_back(self) -> None:
-        """Lets other takers have the items that are not done."""
-        self._leases.hand_back()
+    def hand_back(self, *, failed: bool = False) -> None:
+        """Lets other takers have the items that are not done.
+
+        That counts towards `max_deliveries`. For a batch that is short of `at_least` it does so
+        only after `done`, in an exception, or with `failed`.
+        """
+        self._leases.hand_back(failed or self._is_failing())
 
     def __enter__(self) -> "Batch":
         return self
 
     def __exit__(self, *raised: object) -> None:
-        self.hand_back()
+        self.hand_back(failed=raised[0] is not None)
 
 
 class Queue:

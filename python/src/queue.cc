@@ -36,11 +36,15 @@ struct PyBatch {
   PyBatch(PyBatch&&) = default;
   PyBatch& operator=(PyBatch&&) = delete;
   ~PyBatch() {
-    if (!seen) batch.hand_back_unread();
+    // It cannot tell whether an exception has dropped it.
+    seen ? hand_back(read) : batch.hand_back_unread();
   }
+
+  void hand_back(bool failed) { failed ? batch.hand_back_failed() : batch.hand_back(); }
 
   Batch batch;
   bool seen = false;
+  bool read = false;  // Its caller has asked for the values.
 };
 
 class QueuePut {
@@ -161,14 +165,15 @@ class QueueDone {
 
 class QueueHandBack {
  public:
-  explicit QueueHandBack(nb::handle batch)
-      : owner_(nb::borrow(batch)), batch_(nb::cast<PyBatch&>(batch).batch) {}
-  void run(const Client& /*client*/, WithGil /*with_gil*/) { batch_.hand_back(); }
+  QueueHandBack(nb::handle batch, bool failed)
+      : owner_(nb::borrow(batch)), batch_(nb::cast<PyBatch&>(batch)), failed_(failed) {}
+  void run(const Client& /*client*/, WithGil /*with_gil*/) { batch_.hand_back(failed_); }
   static nb::object finish() { return nb::none(); }
 
  private:
   nb::object owner_;
-  Batch& batch_;
+  PyBatch& batch_;
+  bool failed_;
 };
 
 nb::object to_python(std::monostate /*cleared*/) { return nb::none(); }
@@ -211,6 +216,7 @@ void bind_queue(nb::module_& module, ClientClass& client) {
   using std::optional;
   nb::class_<PyBatch>(module, "_Batch")
       .def("mark_seen", [](PyBatch& self) { self.seen = true; })
+      .def("mark_read", [](PyBatch& self) { self.read = true; })
       .def("holds_any", [](PyBatch& self) { return self.batch.holds_any(); })
       .def("key",
            [](PyBatch& self, size_t i) {
@@ -223,9 +229,9 @@ void bind_queue(nb::module_& module, ClientClass& client) {
              return unwrap_batch(Unlocked::run([&] { return self.batch.done(indices); }),
                                  return_exceptions, kCast);
            })
-      .def("hand_back", [](PyBatch& self) {
+      .def("hand_back", [](PyBatch& self, bool failed) {
         Unlocked::run([&] {
-          self.batch.hand_back();
+          self.hand_back(failed);
           return true;
         });
       });
@@ -240,7 +246,7 @@ void bind_queue(nb::module_& module, ClientClass& client) {
       "set_aside"_a, "allocate"_a);
   define<QueueDone, handle, std::vector<size_t>, bool>(client, "_queue_done", "batch"_a,
                                                        "indices"_a, "return_exceptions"_a);
-  define<QueueHandBack, handle>(client, "_queue_hand_back", "batch"_a);
+  define<QueueHandBack, handle, bool>(client, "_queue_hand_back", "batch"_a, "failed"_a);
   define<OnQueue<&Queue::stats>, handle>(client, "_queue_stats", "queue"_a);
   define<OnQueue<&Queue::clear>, handle>(client, "_queue_clear", "queue"_a);
 }

@@ -1,6 +1,7 @@
 """Work queues from Python. Their promises under faults are tested in C++, and by the chaos test."""
 
 import asyncio
+import collections
 import pickle
 import signal
 
@@ -96,6 +97,63 @@ def test_bad_arguments_are_refused(client):
         with pytest.raises(TypeError):
             call()
     assert queue.stats()["ready"] == 0
+
+
+@pytest.mark.parametrize("kind", [list, np.array, torch.tensor])
+def test_done_takes_indices_and_refuses_masks(client, kind):
+    queue = client.queue("q")
+    queue.put_many([b"a", b"b", b"c", b"d"])
+    with queue.take(4) as batch:
+        with pytest.raises(TypeError, match="mask"):
+            batch.done(kind([False, False, True, True]))
+        with pytest.raises(leasehold.InvalidArgument, match="mask"):
+            batch.done(kind([0, 0, 1, 1]))
+        assert batch.done(kind([2, 3])) == [True, True]
+    assert queue.take(4).values == [b"a", b"b"]
+
+
+@pytest.mark.parametrize(
+    "one", [b"\0", collections.UserDict({0: False}), collections.namedtuple("Rollout", "step")(0)]
+)
+def test_one_value_is_not_taken_for_a_list(client, one):
+    queue = client.queue("q")
+    queue.put(b"item")
+    with queue.take() as batch:
+        for call in (queue.put_many, batch.done):
+            with pytest.raises(TypeError):
+                call(one)
+    assert queue.take(2).values == [b"item"]
+
+
+def test_short_batches_that_are_handed_back_set_nothing_aside(client):
+    queue = client.queue("q", max_deliveries=1)
+    queue.put(b"early")
+    with queue.take(2, at_least=2) as batch:
+        assert batch.values == [b"early"]
+    queue.take(2, at_least=2).hand_back()
+    assert queue.take(2, at_least=2).redelivered == [True]
+    queue.put(b"later")
+    assert queue.take(2, at_least=2).done() == [True, True]
+
+
+def test_a_short_batch_that_was_tried_counts(client):
+    def raises(batch):
+        with pytest.raises(ZeroDivisionError), batch:
+            raise ZeroDivisionError
+
+    def catches(batch):
+        try:
+            raise ZeroDivisionError
+        except ZeroDivisionError:
+            batch.hand_back()
+
+    queue = client.queue("q", max_deliveries=1)
+    ways = [raises, catches, lambda batch: batch.hand_back(failed=True)]
+    ways += [lambda batch: batch.done([]), lambda batch: batch.values]
+    for count, way in enumerate(ways, 1):
+        queue.put(b"item")
+        way(queue.take(2, at_least=2))
+        assert queue.stats()["set_aside"] == count
 
 
 def test_an_interrupted_take_hands_its_items_back_unread(client):

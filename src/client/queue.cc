@@ -1,4 +1,5 @@
 // The calls of Queue and Batch.
+#include <exception>
 #include <numeric>
 
 #include "base/error.h"
@@ -11,6 +12,7 @@
 namespace leasehold {
 
 using client::Claims;
+using wire::Return;
 
 Result<Queue> Client::queue(std::string_view name, const QueueOptions& options) const {
   LH_TRY(wire::check_queue_name(name));
@@ -65,11 +67,18 @@ void Batch::let_go(void (*mark)(Claims&)) {
 }
 
 void Batch::hand_back() {
-  let_go([](Claims& claims) { claims.mark_returning(false); });
+  if (std::uncaught_exceptions() > 0 || std::current_exception()) return hand_back_failed();
+  let_go([](Claims& claims) {
+    claims.mark_returning(claims.untried ? Return::kDeclined : Return::kFailed);
+  });
+}
+
+void Batch::hand_back_failed() {
+  let_go([](Claims& claims) { claims.mark_returning(Return::kFailed); });
 }
 
 void Batch::hand_back_unread() {
-  let_go([](Claims& claims) { claims.mark_returning(true); });
+  let_go([](Claims& claims) { claims.mark_returning(Return::kUnread); });
 }
 
 void Batch::abandon() {
@@ -83,6 +92,7 @@ std::vector<Result<bool>> Batch::done() {
 }
 
 std::vector<Result<bool>> Batch::done(std::span<const size_t> indices) {
+  if (claims_) claims_->untried = false;
   std::vector<Result<bool>> results(indices.size());
   std::vector<PutItem> keys;
   std::vector<size_t> asked;

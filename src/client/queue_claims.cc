@@ -88,22 +88,22 @@ void Claims::mark_done(size_t number) {
   claims_[number].state = State::kDone;
 }
 
-void Claims::mark_returning(Claim& claim, bool unread) {
+void Claims::mark_returning(Claim& claim, wire::Return why) {
   if (claim.state != State::kHeld) return;
   claim.state = State::kReturning;
   claim.lease.time = 0s;
-  claim.lease.unread = unread;
+  claim.lease.why = why;
   claim.due = Time(0);
 }
 
-void Claims::mark_returning(size_t number, bool unread) {
+void Claims::mark_returning(size_t number, wire::Return why) {
   const Lock lock(mutex_);
-  mark_returning(claims_[number], unread);
+  mark_returning(claims_[number], why);
 }
 
-void Claims::mark_returning(bool unread) {
+void Claims::mark_returning(wire::Return why) {
   const Lock lock(mutex_);
-  for (Claim& claim : claims_) mark_returning(claim, unread);
+  for (Claim& claim : claims_) mark_returning(claim, why);
 }
 
 void Claims::forget_held() {

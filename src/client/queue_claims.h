@@ -40,10 +40,13 @@ class Claims : public std::enable_shared_from_this<Claims> {
   void replace(size_t number, const wire::Held& lease, Duration ttl, Time since);
   State state(size_t number) const;
   void mark_done(size_t number);
-  void mark_returning(size_t number, bool unread);
-  void mark_returning(bool unread);  // Every item that is still held.
-  void forget_held();                // Leaves them to expire.
+  void mark_returning(size_t number, wire::Return why);
+  void mark_returning(wire::Return why);  // Every item that is still held.
+  void forget_held();                     // Leaves them to expire.
   bool holds_any() const;
+
+  // The take ended short of `at_least`, and done() has not been called.
+  std::atomic<bool> untried{false};
 
   // Adds the hand-backs to `words`.
   void collect_returns(const Routes& routes, Words& words);
@@ -65,7 +68,7 @@ class Claims : public std::enable_shared_from_this<Claims> {
     Time failing_since = kNever;  // To hand it back.
   };
 
-  static void mark_returning(Claim& claim, bool unread);
+  static void mark_returning(Claim& claim, wire::Return why);
   void collect(size_t number, Endpoint* head, Words& words) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const std::string queue_;

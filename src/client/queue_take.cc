@@ -7,6 +7,7 @@
 namespace leasehold::client {
 namespace {
 
+using wire::Return;
 using Via = wire::Take::Via;
 
 constexpr Duration kTimeout = 1s;
@@ -68,7 +69,11 @@ Result<> Taking::step(const Routes& routes) {
   const bool whole_request = heard_.items.size() >= wire::kMaxTake;
   const bool alone = isolate_suspect();
   LH_TRY(read_items());
-  if (batch_.claims_) core_.renewer.hand_back(batch_.claims_);
+  if (batch_.claims_) {
+    // One that comes alone always counts, or it would cut every take short for ever.
+    batch_.claims_->untried = !alone && batch_.items_.size() < options_.at_least;
+    core_.renewer.hand_back(batch_.claims_);
+  }
   if (heard_.failure && heard_.failure->code != Errc::kUnavailable) return *heard_.failure;
   const bool failed = heard_.failure || (!heard_.answered && next_ != Next::kLeads);
   next_ = alone && !batch_.items_.empty() ? Next::kEnd : decide(whole_request);
@@ -249,9 +254,9 @@ bool Taking::isolate_suspect() {
   if (suspect == items.end()) return false;
   std::iter_swap(items.begin(), suspect);
   for (; items.size() > 1; items.pop_back())
-    batch_.claims_->mark_returning(items.back().item.number, true);
+    batch_.claims_->mark_returning(items.back().item.number, Return::kUnread);
   for (const TakenItem& item : std::exchange(batch_.items_, {}))
-    batch_.claims_->mark_returning(item.number, true);
+    batch_.claims_->mark_returning(item.number, Return::kUnread);
   batch_.memory_.clear();
   return true;
 }
@@ -278,7 +283,7 @@ Result<> Taking::read_items() {
   for (Leased& each : leased) items.push_back(std::move(each.item));
   give_buffers(items);
   if (const auto item = std::ranges::find_if(items, &TakenItem::too_large); item != items.end()) {
-    batch_.claims_->mark_returning(item->number, false);
+    batch_.claims_->mark_returning(item->number, Return::kFailed);
     return fail(Errc::kInvalidArgument, "there is no memory for an item of {}",
                 format_size(item->size));
   }
@@ -302,7 +307,8 @@ Result<> Taking::read_items() {
       batch_.items_.push_back(std::move(items[i]));
       continue;
     }
-    batch_.claims_->mark_returning(items[i].number, !reads[i].damaged);
+    batch_.claims_->mark_returning(items[i].number,
+                                   reads[i].damaged ? Return::kFailed : Return::kUnread);
     unreadable_.insert(leased[i].from);
     heard_.unread = true;
     if (const Error& error = reads[i].result.error(); error.code == Errc::kInterrupted) {

@@ -6,6 +6,7 @@
 namespace leasehold::queue {
 namespace {
 
+using wire::Return;
 using Lease = Item::Lease;
 using State = Item::State;
 
@@ -51,10 +52,11 @@ void Backlog::set_lease(ItemId id, Item& item, uint64_t claim, Item::Lease lease
   item.marked |= item.claimed();
 }
 
-// Its delivery is in the count for certain only if it raises that.
+// Its delivery is the last in the count if it raises that, or if no other claim accounts for it.
 void Backlog::take_up(ItemId id, Item& item, const wire::Held& held) {
+  item.counted = held.deliveries > item.deliveries ||
+                 (item.claim == 0 && held.deliveries == item.deliveries && held.deliveries > 0);
   set_lease(id, item, held.claim, Lease::kLapsed);
-  item.counted = held.deliveries > item.deliveries;
   item.deliveries = std::max(item.deliveries, held.deliveries);
 }
 
@@ -68,26 +70,31 @@ void Backlog::extend(ItemId id, Item& item, Time until) {
   move(id, item, item.led ? State::kHeld : State::kIdle, until);
 }
 
-void Backlog::end_lease(ItemId id, Item& item, bool unread) {
+void Backlog::end_lease(ItemId id, Item& item, Return why) {
   const bool told = item.lease != Lease::kUnsent;
   set_lease(id, item, item.claim, Lease::kReturned);
-  if (std::exchange(item.counted, false) && unread) --item.deliveries;
+  if (std::exchange(item.counted, false) && why != Return::kFailed) --item.deliveries;
+  item.declined |= why == Return::kDeclined;
   if (told) tell(id, item);
   release(id, item);
 }
 
 void Backlog::save(ItemId id, Item& item) {
   const bool recounted =
-      std::exchange(item.saved, item.ended_deliveries()) != item.ended_deliveries();
+      std::exchange(item.saved, item.deliveries_to_save()) != item.deliveries_to_save();
   const bool freed = !item.claimed() && std::exchange(item.marked, false);
   if (recounted || freed) unsaved_.push_back(id);
 }
 
-// Until an item is open, a copy may know better.
+// Until an item is open, a copy may know better who holds it. But this node may not last so long.
 void Backlog::tell(ItemId id, const Item& item) {
-  if (!item.led || item.closed || item.lease == Lease::kUnsent ||
-      (item.claim == 0 && item.deliveries == 0))
+  if (!item.led || item.lease == Lease::kUnsent || (item.claim == 0 && item.deliveries == 0))
     return;
+  if (item.closed) {
+    return news_.push_back({.lease = {.item = id, .deliveries = item.deliveries},
+                            .max_deliveries = item.max_deliveries,
+                            .unsure = true});
+  }
   const Time until = item.claimed() ? item.held_until : Time(0);
   news_.push_back({{id, item.claim, until, item.deliveries},
                    item.max_deliveries,
@@ -107,7 +114,6 @@ std::vector<wire::Passed> Backlog::take_news(Time now) {
 void Backlog::release(ItemId id, Item& item) {
   if (item.claimed()) set_lease(id, item, item.claim, Lease::kLapsed);
   save(id, item);
-  item.fate = Item::Fate::kExpired;
   if (!item.led || item.standby) return move(id, item, State::kIdle);
   if (item.closed || item.stalled) return move(id, item, State::kHeld, kNever);
   move(id, item, item.deliveries >= item.max_deliveries ? State::kAside : State::kReady);
@@ -149,16 +155,17 @@ void Backlog::admit_arrivals(Time by) {
   }
 }
 
-void Backlog::remove(ItemId id) {
+void Backlog::remove(ItemId id, bool ttl_ended) {
   const auto entry = items_.find(id);
   if (entry == items_.end()) return;
   Item& item = entry->second;
   move(id, item, State::kIdle);
   set_lease(id, item, 0, Lease::kNone);
   if (item.led && !item.standby) {
-    ++(item.fate == Item::Fate::kDone      ? counts_.done
-       : item.fate == Item::Fate::kDropped ? counts_.dropped
-                                           : counts_.expired);
+    const Item::Fate fate = ttl_ended ? Item::Fate::kExpired : item.fate;
+    counts_.done += fate == Item::Fate::kDone ? 1 : 0;
+    counts_.dropped += fate == Item::Fate::kDropped ? 1 : 0;
+    counts_.expired += fate == Item::Fate::kExpired ? 1 : 0;
   }
   set_led(item, false);
   items_.erase(entry);
@@ -206,7 +213,7 @@ bool Backlog::commit(ItemId id, uint64_t claim, bool again) {
 void Backlog::withhold(ItemId id, uint64_t claim, Time until) {
   Item* item = find(id);
   if (item == nullptr || item->claim != claim || item->lease != Lease::kUnsent) return;
-  end_lease(id, *item, true);
+  end_lease(id, *item, Return::kUnread);
   move(id, *item, State::kHeld, until);
 }
 
@@ -220,7 +227,7 @@ void Backlog::hold(const wire::Held& held, Time now) {
     take_up(held.item, *item, held);
   }
   if (item->lease == Lease::kReturned) return;
-  if (held.time <= 0s) return end_lease(held.item, *item, held.unread);
+  if (held.time <= 0s) return end_lease(held.item, *item, held.why);
   extend(held.item, *item, now + held.time);
   tell(held.item, *item);
 }
@@ -231,7 +238,7 @@ bool Backlog::abandon(uint64_t claim) {
     if (first == claimed_.end() || first->first != claim) return led;
     const ItemId id = first->second;
     led &= items_.at(id).led;
-    end_lease(id, items_.at(id), true);
+    end_lease(id, items_.at(id), Return::kUnread);
   }
 }
 
@@ -291,7 +298,7 @@ void Backlog::set_stalled(PartitionId partition, bool stalled) {
 std::vector<wire::Passed> Backlog::resign(PartitionId partition, Time now, Term term) {
   std::vector<wire::Passed> passed;
   each_in(partition, [&](ItemId id, Item& item) {
-    if (item.lease == Lease::kUnsent) end_lease(id, item, true);
+    if (item.lease == Lease::kUnsent) end_lease(id, item, Return::kUnread);
     wire::Held lease{.item = id, .deliveries = item.deliveries};
     if (item.claimed() && (item.held_until > now || item.closed)) {
       lease.claim = item.claim;
@@ -312,8 +319,10 @@ std::vector<wire::Passed> Backlog::resign(PartitionId partition, Time now, Term 
 void Backlog::inherit(const wire::Passed& passed, Time now) {
   const wire::Held& held = passed.lease;
   Item* item = find(held.item);
-  if (item == nullptr) return;
-  item->max_deliveries = passed.max_deliveries;
+  if (item == nullptr ||
+      (passed.unsure && item->claim != 0 && held.deliveries <= item->deliveries + 1))
+    return;
+  if (passed.max_deliveries != UINT16_MAX) item->max_deliveries = passed.max_deliveries;
   if (held.claim == 0) {
     item->deliveries = std::max(item->deliveries, held.deliveries);
     if (item->state == State::kReady) release(held.item, *item);
@@ -325,12 +334,14 @@ void Backlog::inherit(const wire::Passed& passed, Time now) {
       (is_new && item->lease != Lease::kNone && item->led && !item->closed))
     return;
   item->term = passed.term;
-  if (is_new) take_up(held.item, *item, held);
+  // The count that comes with a return may leave out that claim's own delivery.
+  const auto at_most = static_cast<uint16_t>(held.deliveries + (passed.returned ? 1 : 0));
+  if (is_new) take_up(held.item, *item, {.claim = held.claim, .deliveries = at_most});
   if (item->lease == Lease::kReturned) return;
   if (passed.returned) {
     item->deliveries =
         std::max<uint16_t>(item->deliveries - (item->counted ? 1 : 0), held.deliveries);
-    return end_lease(held.item, *item, false);
+    return end_lease(held.item, *item, Return::kFailed);
   }
   if (passed.lapsed && !item->led) return release(held.item, *item);
   extend(held.item, *item, now + held.time);

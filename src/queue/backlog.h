@@ -30,7 +30,8 @@ struct Item {
     kLapsed,    // Its taker may take it up again.
     kReturned,  // For good.
   };
-  enum class Fate : uint8_t { kExpired, kDone, kDropped };  // What its removal would count as.
+  // What its removal counts as. Another node counts one that it has begun.
+  enum class Fate : uint8_t { kUncounted, kDone, kDropped, kExpired };
 
   uint32_t slot = 0;  // With the stamp, this finds its object.
   uint32_t stamp = 0;
@@ -43,8 +44,9 @@ struct Item {
   bool stalled = false;    // A copy would not hear of its lease. See Copies.
   bool standby = false;    // And undecided. See Standbys.
   bool confirmed = false;  // See wire::Confirm.
+  bool declined = false;   // It has had a delivery that did not count.
   State state = State::kIdle;
-  Fate fate = Fate::kExpired;
+  Fate fate = Fate::kUncounted;  // As the last write that set out to remove it has said.
   uint16_t deliveries = 0;
   uint16_t max_deliveries = UINT16_MAX;
   uint64_t claim = 0;  // The last that is known.
@@ -56,8 +58,8 @@ struct Item {
   Time held_until{0};    // On a copy, an item with a lease is idle, and still has this.
 
   bool claimed() const { return lease == Lease::kUnsent || lease == Lease::kLive; }
-  // A delivery that is under way may yet be taken back.
-  uint16_t ended_deliveries() const { return deliveries - (claimed() && counted ? 1 : 0); }
+  // A claim in the store stands for one more. See item_record.h.
+  uint16_t deliveries_to_save() const { return deliveries - (claimed() && deliveries > 0 ? 1 : 0); }
   bool awaits_confirmation(Time now) const {
     return !confirmed && !inherited && now - arrived < kConfirmTime;
   }
@@ -75,7 +77,7 @@ class Backlog {
   };
 
   void add(ItemId id, const Item& item);
-  void remove(ItemId id);
+  void remove(ItemId id, bool ttl_ended = false);
   Item* find(ItemId id);
   void confirm(ItemId id);
   // Makes ready the items that came by then, and are still to be confirmed.
@@ -136,7 +138,7 @@ class Backlog {
   void set_lease(ItemId id, Item& item, uint64_t claim, Item::Lease lease);
   void take_up(ItemId id, Item& item, const wire::Held& held);
   void extend(ItemId id, Item& item, Time until);
-  void end_lease(ItemId id, Item& item, bool unread);
+  void end_lease(ItemId id, Item& item, wire::Return why);
   void tell(ItemId id, const Item& item);
   void save(ItemId id, Item& item);
   void release(ItemId id, Item& item);

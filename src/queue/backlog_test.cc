@@ -5,6 +5,8 @@
 namespace leasehold::queue {
 namespace {
 
+using wire::Return;
+
 class OneItem : public testing::Test {
  protected:
   static constexpr ItemId kId{3, 1};
@@ -23,8 +25,8 @@ class OneItem : public testing::Test {
   void renew(uint64_t claim, uint16_t deliveries, Time now) {
     backlog_.hold({kId, claim, 30s, deliveries}, now);
   }
-  void hand_back(uint64_t claim, uint16_t deliveries, Time now, bool unread = false) {
-    backlog_.hold({kId, claim, 0s, deliveries, unread}, now);
+  void hand_back(uint64_t claim, uint16_t deliveries, Time now, Return why = Return::kFailed) {
+    backlog_.hold({kId, claim, 0s, deliveries, why}, now);
   }
   void lead_again() {
     backlog_.lead(kId.partition);
@@ -72,15 +74,15 @@ TEST_F(OneItem, ATakerThatWakesLateCannotHideAnothersDelivery) {
   ASSERT_EQ(take(8, 41s), 2);
   hand_back(8, 2, 42s);
   renew(7, 1, 43s);
-  hand_back(7, 1, 44s, true);
+  hand_back(7, 1, 44s, Return::kUnread);
   EXPECT_EQ(take(9, 45s), 3);
 }
 
 TEST_F(OneItem, ARenewalThatItsHandBackOvertookDoesNothing) {
   take(7, 1s);
-  hand_back(7, 1, 2s, true);
+  hand_back(7, 1, 2s, Return::kUnread);
   renew(7, 1, 3s);
-  hand_back(7, 1, 3s, true);
+  hand_back(7, 1, 3s, Return::kUnread);
   EXPECT_EQ(take(8, 4s), 1);
   EXPECT_FALSE(backlog_.find(kId)->inherited);
 }
@@ -117,6 +119,42 @@ TEST_F(OneItem, ALeaseThatIsPassedOnIsNotShortenedByARenewal) {
   renew(7, 1, 2s);
   EXPECT_EQ(take(8, 100s), 0);
   EXPECT_EQ(take(8, 101s), 2);
+}
+
+TEST_F(OneItem, ADeliveryCanBeDeclinedAtAHeadThatKnowsOnlyTheCount) {
+  backlog_.find(kId)->deliveries = 1;
+  hand_back(7, 1, 1s, Return::kDeclined);
+  EXPECT_EQ(take(8, 2s), 1);
+}
+
+TEST_F(OneItem, CountsAsDoneThoughItsLeaseEndsWhileThatIsUnderWay) {
+  take(7, 1s);
+  backlog_.find(kId)->fate = Item::Fate::kDone;
+  backlog_.expire(40s);
+  backlog_.remove(kId);
+  EXPECT_EQ(backlog_.stats(40s).done, 1U);
+  EXPECT_EQ(backlog_.stats(40s).expired, 0U);
+}
+
+TEST_F(OneItem, HasNotExpiredIfAnEarlierHeadsWriteRemovesIt) {
+  backlog_.remove(kId);
+  EXPECT_EQ(backlog_.stats(1s).expired, 0U);
+}
+
+TEST_F(OneItem, AHeadThatWithholdsItTellsItsCountOnlyToACopyThatKnowsNoBetter) {
+  take(7, 1s, 1);
+  backlog_.take_news(1s);
+  backlog_.lead(kId.partition);
+  backlog_.retell(kId.partition);
+  const std::vector<wire::Passed> news = backlog_.take_news(2s);
+  ASSERT_EQ(news.size(), 1U);
+  for (const bool knows_better : {false, true}) {
+    Backlog copy;
+    copy.add(kId, {});
+    if (knows_better) copy.hold({kId, 7, 0s, 1, Return::kUnread}, 2s);
+    copy.inherit(news[0], 2s);
+    EXPECT_EQ(copy.find(kId)->deliveries, knows_better ? 0 : 1);
+  }
 }
 
 TEST_F(OneItem, StaysAsideUnderItsNextHead) {

@@ -1,6 +1,9 @@
 // What the segment keeps of an item beside its value. An item has no reads to count, so its terms
 // hold its deliveries, their limit and the claim that it is under. One that was stored by 0.2.0 may
 // have no terms.
+//
+// Invariant: loading a record gives the count of deliveries that the item had when it was saved. A
+// claim stands for one of them.
 #pragma once
 
 #include "queue/backlog.h"
@@ -28,7 +31,7 @@ inline void load_record(store::Object object, Item& item) {
 inline void save_record(store::Object object, const Item& item) {
   if (!has_record(object)) return;
   object.change_terms([&](store::Terms& terms) {
-    terms.verified = item.saved;
+    terms.verified = item.deliveries_to_save();
     terms.ended = item.max_deliveries;
     terms.set_claim(item.claimed() ? item.claim : 0);
   });

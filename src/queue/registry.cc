@@ -49,13 +49,16 @@ void Registry::attach(Briefings::Flags flags, Duration longest_lease, bool upgra
   }
 }
 
-void Registry::observe(const wire::ItemKey& key, ItemId id, store::Object object, bool live) {
+void Registry::remove(std::string_view name, ItemId id, bool ttl_ended) {
+  const Lock lock(mutex_);
+  Queue& queue = *open(name, true);
+  queue.backlog.remove(id, ttl_ended);
+  queue.quota.serve(queue.backlog.bytes(), queue.used_at);
+}
+
+void Registry::add(const wire::ItemKey& key, ItemId id, store::Object object) {
   const Lock lock(mutex_);
   Queue& queue = *open(key.queue, true);
-  if (!live) {
-    queue.backlog.remove(id);
-    return queue.quota.serve(queue.backlog.bytes(), queue.used_at);
-  }
   const Heads::Head& head = heads_.of(id.partition);
   const Time now = queue.used_at = clock_.now();
   const bool inherited = id.version < first_version(head.since);
@@ -69,8 +72,8 @@ void Registry::observe(const wire::ItemKey& key, ItemId id, store::Object object
             .closed = inherited && succession_.closed(id.partition),
             .stalled = copies_.stalled(id.partition),
             .standby = key.standby};
-  if (!briefings_)
-    has_record(object) ? load_record(object, item) : void(unrecorded_.set(id.partition));
+  load_record(object, item);
+  if (!briefings_ && !has_record(object)) unrecorded_.set(id.partition);
   queue.backlog.add(id, item);
 }
 

@@ -39,7 +39,8 @@ class Registry {
   // Where it was of an earlier release, their takers can no longer be heard.
   void attach(Briefings::Flags flags, Duration longest_lease, bool upgraded);
   // An item has come into the store, or is leaving it.
-  void observe(const wire::ItemKey& key, ItemId id, store::Object object, bool live);
+  void add(const wire::ItemKey& key, ItemId id, store::Object object);
+  void remove(std::string_view name, ItemId id, bool ttl_ended);
   // Writes the item's count of deliveries, and its claim, to the store.
   void save(std::string_view queue, ItemId id, const store::Shard& shard);
   // Gives the heads by that map.

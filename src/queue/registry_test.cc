@@ -63,8 +63,8 @@ class Handovers : public testing::Test {
     set_chain(chain, told);
     run(100ms, true);
   }
-  void hold(size_t node, Duration time, bool unread = false) {
-    ASSERT_TRUE(nodes_[node].hold({"q", {{kItem, claim_, time, 1, unread}}}, kLeaseTime));
+  void hold(size_t node, Duration time, wire::Return why = wire::Return::kFailed) {
+    ASSERT_TRUE(nodes_[node].hold({"q", {{kItem, claim_, time, 1, why}}}, kLeaseTime));
   }
   void adopt(size_t node) { nodes_[node].adopt(map_, map_.members[node], kLeaseTime); }
 
@@ -322,7 +322,7 @@ TEST_F(Handovers, ALeaseHoldsThatIsRenewedBeforeASlowMergeBringsItsItem) {
   }
   run(1s, true);
   store::Slot slot{};
-  nodes_[1].observe({.queue = "q"}, kItem, {0, &slot, nullptr}, true);
+  nodes_[1].add({.queue = "q"}, kItem, {0, &slot, nullptr});
   map_.partitions[0].dormant.clear();
   move_to(1, {1, 2, 3});
   run(28s, true);
@@ -386,7 +386,7 @@ TEST_F(Handovers, AHeadThatHasBecomeTheCopyHearsHowItsLeaseEnded) {
   ASSERT_TRUE(take(0));
   set_chain({1, 0}, {0, 1, 2, 3});
   run(100ms, true);
-  hold(1, 0s, true);
+  hold(1, 0s, wire::Return::kUnread);
   fail_over(1, {0});
   ASSERT_TRUE(take(0));
   nodes_[0].with("q", [](Registry::Queue& queue, Time) {
@@ -399,7 +399,7 @@ TEST_F(Handovers, AnItemThatWasHandedBackUnreadIsFreeAndUncountedAfterAFailover)
   ASSERT_TRUE(take(0));
   run(40ms, true);
   EXPECT_EQ(nodes_[1].stats().at("q").taken, 0U);
-  hold(0, 0s, true);
+  hold(0, 0s, wire::Return::kUnread);
   fail_over(0, {1});
   ASSERT_TRUE(take(1));
   nodes_[1].with("q", [](Registry::Queue& queue, Time) {

@@ -22,7 +22,8 @@ void Service::observe(store::Options& options) {
     const ItemId id{shard.partition_of(hash_key(object.key())), object.version()};
     if (cluster::is_receipt(object)) receipts_.observe(id, object, live);
     if (!is_item(object)) return;
-    registry_.observe(*key, id, object, live);
+    live ? registry_.add(*key, id, object)
+         : registry_.remove(key->queue, id, !shard.readable(object));
     if (key->standby) standbys_.observe(id, object, live);
   };
 }
@@ -62,7 +63,7 @@ bool Service::screen(const Locked& at, cluster::Upload& write) {
   if (op.origin != cluster::Origin::kClient || !wire::ItemKey::parse(op.key) ||
       !at.partition.ready || !at.role().is_head() || op.term != at.role().term)
     return true;
-  if (op.kind == cluster::Kind::kRemove) return spare_receipt(at, write);
+  if (op.kind == cluster::Kind::kRemove) return screen_remove(at, write);
   const Version first = first_version(op.term);
   const std::optional<uint64_t> height =
       fence_.refuses(op.key, op.floor - std::min(op.floor, first));
@@ -70,6 +71,17 @@ bool Service::screen(const Locked& at, cluster::Upload& write) {
   at.state().raise_last_version(first + *height);
   write.waiter.reply(Status::kStale, first + *height);
   return false;
+}
+
+bool Service::screen_remove(const Locked& at, cluster::Upload& write) {
+  if (!spare_receipt(at, write)) return false;
+  const store::Object entry = at.find(write.key());
+  if (!at.shard.readable(entry) || !is_item(entry)) return true;
+  registry_.with(wire::ItemKey::parse(write.op.key)->queue, [&](Queue& queue, Time /*now*/) {
+    if (Item* item = queue.backlog.find({at.id, entry.version()}))
+      item->fate = Item::Fate::kExpired;
+  });
+  return true;
 }
 
 void Service::save(Context& context, std::string_view queue, ItemId id) {
@@ -216,9 +228,9 @@ void Service::deliver(Context& context, const wire::Take& request, const Backlog
       continue;
     }
     save_record(object, picked.item);
-    wire::Delivered& item = delivery.items.emplace_back(
-        wire::Delivered{std::string(object.key()), at.id, picked.item.deliveries,
-                        picked.item.deliveries > 1 || picked.item.inherited});
+    wire::Delivered& item = delivery.items.emplace_back(wire::Delivered{
+        std::string(object.key()), at.id, picked.item.deliveries,
+        picked.item.deliveries > 1 || picked.item.declined || picked.item.inherited});
     cluster::describe_for_reader(at.shard, object, item.grant);
   }
   for (const Backlog::Picked& stale : picks.stale) {

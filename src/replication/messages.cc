@@ -34,6 +34,10 @@ void describe_value(Operation& put, Object value, Time now) {
   if (!value.has(store::kHasTerms)) return;
   const store::Terms terms = value.terms();
   put.retention.reads = terms.reads;
+  if (!value.counted()) {  // See queue/item_record.h.
+    put.deliveries = {static_cast<uint16_t>(terms.verified + (terms.claim() != 0 ? 1 : 0)),
+                      static_cast<uint16_t>(terms.ended)};
+  }
   if (terms.deadline != 0)
     put.retention.ttl = std::max<Duration>(Time(int64_t{terms.deadline}) - now, 1ns);
 }
@@ -106,6 +110,7 @@ Operation operation_of(const wire::CopyValue& message) {
   put.was_if_absent = message.was_if_absent;
   put.idle = std::clamp(message.idle, Duration(0), wire::kMaxDuration);
   put.damaged = message.damaged;
+  put.deliveries = message.deliveries;
   return put;
 }
 
@@ -165,9 +170,9 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
     attempt.id = 0;
     return;
   }
-  const wire::CopyValue copy{envelope,     op.id,      op.ttl_ends, op.size, op.retention,
-                             op.if_absent, op.exposed, op.tally,    op.heat, op.was_if_absent,
-                             op.idle,      op.damaged};
+  const wire::CopyValue copy{envelope,     op.id,      op.ttl_ends,  op.size, op.retention,
+                             op.if_absent, op.exposed, op.tally,     op.heat, op.was_if_absent,
+                             op.idle,      op.damaged, op.deliveries};
   const uint32_t digest = op.damaged ? present_digest(at, value) : digest_of(value.checksums());
   if (in_pieces) return links.send(peer, Traffic::kBulk, frame(wire::CopyPieces{copy, digest}));
   const bool bulk =

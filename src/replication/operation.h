@@ -42,6 +42,7 @@ struct Operation {
   bool damaged = false;
   bool room_was_set_aside = false;  // For repair, on this node. It is not sent.
   bool may_be_declined = false;
+  wire::Deliveries deliveries;
 };
 
 // An operation whose bytes, if it has any, have arrived.

@@ -26,6 +26,10 @@ store::Terms terms_of(const Operation& put, Time now, const lease::Timing& timin
       .deadline = put.retention.ttl > 0s ? (now + put.retention.ttl).count() : 0,
       .unadded = std::min(tally.known_reads() - tally.verified, store::kMostUnadded)};
   if (tally.ended > tally.verified) terms.set_hold_until(now + timing.span());
+  if (put.retention.reads == 0) {
+    terms.verified = put.deliveries.count;
+    terms.ended = put.deliveries.limit;
+  }
   return terms;
 }
 

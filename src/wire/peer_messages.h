@@ -26,6 +26,13 @@ struct Envelope {
   LH_FIELDS(m.origin, m.term, m.link, m.key, m.version, m.resent)
 };
 
+// Of a queue's item.
+struct Deliveries {
+  uint16_t count = 0;
+  uint16_t limit = 0;
+  LH_FIELDS(m.count, m.limit)
+};
+
 // The frame is followed by `size` bytes and their 4-byte digest.
 struct CopyValue {
   static constexpr Type kType = Type::kCopyValue;
@@ -41,9 +48,10 @@ struct CopyValue {
   bool was_if_absent = false;  // As it was first put. It is no condition on the receiver.
   Duration idle{0};            // Since it was last put or read, if it is evictable.
   bool damaged = false;        // No holder has it intact. The digest is of the bytes as they are.
+  Deliveries deliveries;
   LH_FIELDS(m.envelope, m.id, m.ttl_ends, m.size, m.retention.keep, m.retention.reads,
             m.retention.ttl, m.if_absent, m.exposed, m.tally, m.heat, m.was_if_absent, m.idle,
-            m.damaged)
+            m.damaged, m.deliveries)
 };
 
 // Part of a value that is still arriving at the sender, for the room that write `id` has reserved.

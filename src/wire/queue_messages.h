@@ -77,13 +77,20 @@ struct Delivery {
   LH_FIELDS(m.ttl, m.items, m.leads, m.again, m.cold, m.offered, m.dropped, m.misinformed)
 };
 
+// Why an item is handed back. Only a failure counts towards `max_deliveries`.
+enum class Return : uint8_t {
+  kFailed,
+  kDeclined,  // A caller has had it, and did not try it.
+  kUnread,    // No caller has had it.
+};
+
 struct Held {
   ItemId item;
   uint64_t claim = 0;
   Duration time{0};         // Cut to the node's lease TTL. Zero hands the item back.
   uint16_t deliveries = 0;  // As it was delivered, for a head that does not know of the claim.
-  bool unread = false;      // It is handed back, and no caller has seen it.
-  LH_FIELDS(m.item, m.claim, m.time, m.deliveries, m.unread)
+  Return why = Return::kFailed;
+  LH_FIELDS(m.item, m.claim, m.time, m.deliveries, m.why)
 };
 
 // Renews leases on items that the node heads, or ends them on any copy. It does nothing to an item
@@ -103,7 +110,8 @@ struct Passed {
   bool returned = false;  // That claim has been handed back, and `deliveries` is what came of it.
   bool lapsed = false;    // It was not renewed. One whose time has only run out on the way may be.
   Term term = 0;          // In which the sender headed the partition.
-  LH_FIELDS(m.lease, m.max_deliveries, m.returned, m.lapsed, m.term)
+  bool unsure = false;    // It is only a count, whose last a copy may know to be taken back.
+  LH_FIELDS(m.lease, m.max_deliveries, m.returned, m.lapsed, m.term, m.unsure)
 };
 
 struct PassedItems {

@@ -153,6 +153,31 @@ TEST_P(WorkQueue, CountsDeliveriesThroughRestarts) {
   EXPECT_EQ(stats().set_aside, 1);
 }
 
+TEST_P(WorkQueue, AShortBatchCountsOnlyIfItWasTried) {
+  start();
+  const Queue strict = queue({.max_deliveries = 1});
+  const auto poll = [&] { return must(strict.take(2, {.at_least = 2})); };
+  put_all(strict, {"a"});
+  EXPECT_FALSE(poll().items()[0].redelivered);
+  ASSERT_EQ(stats().set_aside, 0);
+  EXPECT_TRUE(poll().items()[0].redelivered);
+  const auto train = [&] {
+    const Batch batch = poll();
+    throw std::bad_alloc();
+  };
+  EXPECT_THROW(train(), std::bad_alloc);
+  EXPECT_EQ(stats().set_aside, 1);
+}
+
+TEST_P(WorkQueue, CountsAsExpiredWhatATtlOrARemoveTakes) {
+  start();
+  must(queue().put({}, {.ttl = 50ms}));
+  EXPECT_TRUE(eventually([&] { return stats().expired == 1; }));
+  put_all(queue(), {"a"});
+  must(queue().clear());
+  EXPECT_EQ(stats().expired, 2);
+}
+
 TEST_P(WorkQueue, AnItemThatItsTakerHasNoMemoryForIsSetAside) {
   start();
   const Queue strict = queue({.max_deliveries = 1});

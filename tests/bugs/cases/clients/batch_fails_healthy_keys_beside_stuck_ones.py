@@ -13,7 +13,7 @@ a, head, silent = 0, 1, 3
 tag = cluster.tags()
 written = [] if rig.CONTROL else [f"written/{tag(head, silent)}"]
 stuck = [f"stuck/{tag(other, silent)}" for other in (0, 1, 2, 4)]
-misses = [f"miss/{tag(a, head)}/{i}" for i in range(40)]
+misses = [f"miss/{tag(other, head)}" for other in (0, 2, 4)]
 puts = [f"put/{tag(head, a)}/{i}" for i in range(2000)]
 clients = [cluster.client(transport="tcp", timeout=3) for _ in range(8)]
 for client in clients:
@@ -36,7 +36,8 @@ def get(client):
     failed["gets"] += errors(results[: len(misses)])
 
 
-if errors(put(clients[0], stuck)) < len(stuck):  # By its end, the others serve without etcd.
+# By the end of this put, the others serve without etcd.
+if not errors(put(clients.pop(), [f"first/{tag(head, silent)}"])):
     rig.setup_failed("a put needed no silent copy")
 # Each client has its own order of asking the copies. The put must end just before the batch.
 threads = [threading.Thread(target=put, args=(client, written)) for client in clients]

@@ -1,0 +1,39 @@
+# What counts as a delivery
+
+Model testers found three ways in which the count that sets an item aside was wrong.
+
+## A short batch
+
+A trainer that needs 8 items handed back short batches while its samplers warmed up. 6 of 16 sound rollouts were set aside.
+
+| Design | Why not |
+|---|---|
+| An option for a hand-back that does not count | The default would still lose rollouts |
+| A take that ends short gives nothing | The last items of a job would never be taken |
+| No short batch counts | A failing item comes alone, which is short. It would never be set aside, and would cut every take short |
+| It counts once its values are read | `len(batch.values) < 8` is as natural as `len(batch) < 8`. In C++ the size and the values are one call |
+| **It counts if there is a sign that it was tried** | Chosen. The signs are a `done`, an exception, a lapsed lease, and having come alone |
+
+A caller that swallows its failure and then hands back a short batch looks like one that declined it. That item is delivered again until it is in a whole batch, which is the safe
+side. `failed=True` says otherwise. Python cannot tell whether an exception has dropped a batch, so there it goes by whether the values were read.
+
+## A claim that was counted twice
+
+A record holds the ended deliveries and the present claim, and loading adds one for the claim. A head that dropped a claim saved it as ended. The taker's renewal then saved the
+claim beside that count. After three stops of the cluster, 25 of 60 items were set aside at their first delivery of two.
+
+The record is now computed from the item whenever it is saved, so that loading gives the same count.
+
+## Counts that did not travel
+
+Only the head's messages told a new copy the counts, and it sent none for items that it withheld. Both copies crashed, and were replaced within a TTL: 4 of 60 items that had been
+set aside became ready.
+
+The first plan was only to send those messages. But by reading, a merge into a node that never held the item has no head that knows the count. So a repair now copies the count with
+the item, in four more bytes of `CopyValue`. The messages are sent too, for a copy that returns with the item and an old count. One that knows of a claim ignores a difference of one,
+since it may have heard that this delivery was taken back.
+
+## `expired`
+
+It counted each removal that was not marked as done or dropped, and any end of a lease erased that mark. Each write that removes an item now names its cause, and nothing else
+changes that. A removal that another head began is not counted here.
