@@ -150,6 +150,11 @@ class Writes final : public Conversation {
     return path;
   }
 
+  void settle_if_given_up(const Routes& routes, size_t i) {
+    const std::optional<Error>& why = call_.gave_up();
+    if (why && call_.has_given_up_on(path_of(routes, i))) settle(i, *why);
+  }
+
   Time wait_ends(size_t i) const { return call_.started() + items_[i].options.wait; }
 
   bool may_be_crowded_out(size_t i) const {
@@ -206,8 +211,7 @@ class Writes final : public Conversation {
     for (size_t i = 0; i < items_.size(); ++i) {
       const PartitionId partition = routes.map.partition_of(states_[i].hash);
       Endpoint* const head = routes.head_of(partition);
-      if (const Error* why = call_.given_up_on(head); why != nullptr && !states_[i].done)
-        settle(i, *why);
+      if (!states_[i].done) settle_if_given_up(routes, i);
       if (states_[i].done || head == nullptr) continue;
       for (const uint64_t id : abandoned.ids_of(items_[i].key)) {
         fences.add(*head, wire::Recall{items_[i].key, routes.partition(partition).term, id},
@@ -344,8 +348,8 @@ class Writes final : public Conversation {
     State& state = states_[i];
     const PartitionId partition = routes.map.partition_of(state.hash);
     Endpoint* head = routes.head_of(partition);
-    if (call_.gave_up() && call_.has_given_up_on(path_of(routes, i)))
-      return settle(i, *call_.gave_up());
+    settle_if_given_up(routes, i);
+    if (state.done) return;
     if (head == nullptr) {
       return on_failure(i, {Errc::kUnavailable, "the node that heads the key's partition is down"},
                         false);
