@@ -6,6 +6,7 @@ only the cluster. After each fetch, the samplers check their logits against the 
 """
 
 import tempfile
+import uuid
 
 import torch
 import torch.distributed as dist
@@ -57,6 +58,8 @@ def train(client: leasehold.Client, mesh: dist.DeviceMesh) -> None:
     for module in [*model.blocks, model]:
         fully_shard(module, mesh=mesh)
     optimizer = torch.optim.AdamW(model.parameters(), lr=0.01)
+    run = [uuid.uuid4().hex]
+    dist.broadcast_object_list(run)
     for step in range(1, STEPS + 1):
         tokens = (torch.randint(VOCABULARY, (8, 1)) + torch.arange(13)) % VOCABULARY
         loss = nn.functional.cross_entropy(model(tokens[:, :-1]).transpose(1, 2), tokens[:, 1:])
@@ -65,7 +68,8 @@ def train(client: leasehold.Client, mesh: dist.DeviceMesh) -> None:
         optimizer.zero_grad()
         with torch.no_grad():
             tensors.put(client, f"logits/{step}", model(PROMPT), keep=True)
-        weights.publish(client, "policy", model.state_dict(), step=step, metadata=loss.item())
+        state = model.state_dict()
+        weights.publish(client, "policy", state, step=step, run=run[0], metadata=loss.item())
 
 
 def sample(client: leasehold.Client, mesh: dist.DeviceMesh) -> None:
@@ -76,7 +80,7 @@ def sample(client: leasehold.Client, mesh: dist.DeviceMesh) -> None:
         parallelize_module(block, mesh, plan)
     version, step = 0, None
     while step != STEPS:
-        new = weights.fetch(client, "policy", into=model.state_dict(), newer_than=version, wait=120)
+        new = weights.fetch(client, "policy", into=model, newer_than=version, wait=120)
         assert new is not None, "the trainer has stopped"
         version, step = new.version, new.step
         with torch.no_grad():
@@ -87,7 +91,7 @@ def sample(client: leasehold.Client, mesh: dist.DeviceMesh) -> None:
             print(f"step {step}: loss {new.metadata:.2f}, and the logits match", flush=True)
 
 
-def run(number: int, addresses: str, folder: str) -> None:
+def work(number: int, addresses: str, folder: str) -> None:
     job = train if number < RANKS else sample
     torch.set_num_threads(1)
     rendezvous = f"file://{folder}/{job.__name__}"
@@ -100,7 +104,7 @@ def run(number: int, addresses: str, folder: str) -> None:
 
 def main() -> None:
     with local.cluster(3, "64MiB") as cluster, tempfile.TemporaryDirectory() as folder:
-        torch.multiprocessing.spawn(run, (cluster.addresses, folder), 2 * RANKS)
+        torch.multiprocessing.spawn(work, (cluster.addresses, folder), 2 * RANKS)
 
 
 if __name__ == "__main__":

@@ -106,8 +106,8 @@ class Snapshot {
 
   Version version() const;
   const Contents& contents() const;
-  // Fills each buffer with a range's runs, end to end, beginning with range number `first`. After
-  // kLeaseInvalid, hold the set again.
+  // Fills each buffer with a range's runs, end to end, beginning with range number `first`. No two
+  // buffers may overlap. After kLeaseInvalid, hold the set again.
   Result<> read(std::span<const MutableBytes> buffers, size_t first = 0) const;
 
  private:

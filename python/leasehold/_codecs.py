@@ -23,6 +23,10 @@ _JSON_INT_BITS = 2048  # Python refuses to print or parse very long decimals.
 _SURROGATE = re.compile("[\ud800-\udfff]")  # JSON would join two into one character.
 _FACTORIES = {cls.__name__: cls for cls in (bool, dict, float, int, list, set, str, tuple)}
 
+SETS = ("builtins.set", "builtins.frozenset")
+JAGGED = "torch.nested._internal.nested_tensor.NestedTensor"
+ARRAYS = ("numpy.ndarray", "torch.Tensor", JAGGED)  # Each is one array, stored as several items.
+
 
 class Codec(NamedTuple):
     reduce: Callable[[Any], tuple[Any, Any]]
@@ -177,7 +181,7 @@ _BY_CLASS = {
         lambda value: (None, str(value).removeprefix("torch.")),
         lambda _, __, name: getattr(sys.modules["torch"], name),
     ),
-    "torch.nested._internal.nested_tensor.NestedTensor": Codec(_reduce_jagged, _restore_jagged),
+    JAGGED: Codec(_reduce_jagged, _restore_jagged),
     "torch.nn.Parameter": Codec(
         lambda value: (value.detach(), value.requires_grad),
         lambda cls, tensor, requires_grad: cls(tensor, requires_grad),
@@ -271,6 +275,12 @@ def reduce(value: Any) -> tuple[str, Any, Any] | None:
         raise TypeError(f"a reader could not find {cls.__qualname__} by name in {cls.__module__}")
     content, extra = _BY_FAMILY[family].reduce(value)
     return family, content, [cls.__module__, cls.__qualname__, extra]
+
+
+def arrangement(name: str, extra: Any) -> Any:
+    """The part of an extra's outline that says what each item of the content stands for."""
+    position = {"namedtuple": 2, "numpy.ndarray": 1, JAGGED: 0}.get(name)
+    return None if position is None else extra["list"][position]
 
 
 def restore(name: str, content: Any, extra: Any) -> Any:

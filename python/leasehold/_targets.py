@@ -2,30 +2,55 @@
 
 import sys
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from leasehold import _arrays, _shards
-from leasehold._arrays import Spec, is_tensor
+from leasehold._arrays import Raw, Spec, is_tensor
 from leasehold._errors import InvalidArgument
+from leasehold._overlaps import Footprint
+from leasehold._pairing import is_extra_state
 from leasehold._shards import Local
-from leasehold._tree import Path
+from leasehold._tree import Layout, Path
 from leasehold._weight_index import name
 
 
-def split(into: Any) -> dict[Path, Local]:
-    """Raises unless each element of each array has writable memory of its own."""
-    targets = _shards.split(into, exact=False)[1]
-    for path, (_, data, spec, box) in targets.items():
-        if spec.kind not in ("numpy", "torch") or box.elements == 0:
-            continue
-        if spec.kind == "numpy" and not data.flags.writeable:
-            raise InvalidArgument(f"{[*path]} is read-only")
-        steps = zip(box.shape, data.stride() if is_tensor(data) else data.strides, strict=True)
-        if any(size > 1 and step == 0 for size, step in steps):
-            raise InvalidArgument(f"{[*path]} is expanded, so its elements share their memory")
-    return targets
+class Targets(NamedTuple):
+    layout: Layout
+    arrays: dict[Path, Local]
+    loaded: frozenset[str]  # The keys of a module's state that are read anew, for it to load.
+
+    @classmethod
+    def of(cls, state: Any, *, is_of_module: bool) -> "Targets":
+        """Raises unless each element of each array has writable memory of its own."""
+        loaded: frozenset[str] = frozenset()
+        if is_of_module:
+            loaded = frozenset(k for k in state if is_extra_state(k) or not is_tensor(state[k]))
+            state = {key: value for key, value in state.items() if key not in loaded}
+        layout, arrays = _shards.split(state, exact=False)
+        for path, (_, data, spec, box) in arrays.items():
+            if spec.kind not in ("numpy", "torch") or box.elements == 0:
+                continue
+            if spec.kind == "numpy" and not data.flags.writeable:
+                raise InvalidArgument(f"{[*path]} is read-only")
+            if not _arrays.is_raw_shared(data) and Footprint.of(data).overlaps_itself():
+                raise InvalidArgument(f"the elements of {[*path]} share memory, as if expanded")
+        return cls(layout, arrays, loaded)
+
+
+def is_module(value: object) -> bool:
+    torch = sys.modules.get("torch")
+    return torch is not None and isinstance(value, torch.nn.Module)
+
+
+def bytes_once_assigned(target: Any, source: Any) -> Raw:
+    """What the memory of `target` would hold, in C order."""
+    if not is_tensor(target):
+        return _arrays.to_raw(source.astype(target.dtype, copy=False))
+    cast = source.to(target.dtype)
+    cast = cast.conj() if target.is_conj() else cast
+    return _arrays.to_raw(-cast if target.is_neg() else cast)
 
 
 def check_match(target: Spec, published: Spec, path: Path) -> None:

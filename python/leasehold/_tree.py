@@ -9,7 +9,7 @@ scalar, or one of these:
     {CODEC: [CONTENT, EXTRA]}         see `_codecs`; the content has the same path as the value
 """
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -161,9 +161,13 @@ def paths(layout: Layout) -> list[Path]:
     return [first[number] for number in range(len(first))]
 
 
-def numbers(layout: Layout) -> dict[Path, int]:
-    """The array that each path leads to. Several may lead to one."""
-    return {path: number for number, path in _walk(layout.outline, ())}
+def holds_array(outline: Any) -> bool:
+    return any(_walk(outline, ()))
+
+
+def numbers_under(layout: Layout, keys: Collection[Any]) -> set[int]:
+    """The arrays in those items of a dict."""
+    return {number for number, path in _walk(layout.outline, ()) if path[0] in keys}
 
 
 def _walk(outline: Any, path: Path) -> Iterator[tuple[int, Path]]:

@@ -8,8 +8,7 @@ from typing import Any
 from leasehold import _errors
 from leasehold._errors import Error, InvalidArgument, LeaseInvalid, Unavailable
 from leasehold._native import Client, Snapshot
-from leasehold._shards import Local
-from leasehold._tree import Path
+from leasehold._targets import Targets
 from leasehold._weight_index import Index
 from leasehold._weight_reader import Reading, Runs
 
@@ -31,7 +30,7 @@ def errors_shared(all_gather: AllGather) -> Iterator[None]:
 
 class Fetch:
     def __init__(
-        self, client: Client, name: str, targets: dict[Path, Local] | None, all_gather: AllGather
+        self, client: Client, name: str, targets: Targets | None, all_gather: AllGather
     ) -> None:
         self._client = client
         self._name = name

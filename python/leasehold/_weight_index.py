@@ -11,7 +11,7 @@ import zlib
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-from leasehold import _arrays, _shards, _tree
+from leasehold import _arrays, _pairing, _shards, _tree
 from leasehold._errors import InvalidArgument
 from leasehold._shards import Box, Local
 from leasehold._tree import Layout, Path
@@ -125,6 +125,7 @@ class Placement(NamedTuple):
 
 def place(offers: Sequence[Offer], step: int | None, metadata: Any) -> Placement:
     """Raises InvalidArgument, naming the array, unless the ranks have all of each between them."""
+    _pairing.check_positions([offer.layout for offer in offers])
     layout = _tree.merge([offer.layout for offer in offers])
     numbers = [{path: i for i, path in enumerate(_tree.paths(offer.layout))} for offer in offers]
     streams: list[list[int]] = [[] for _ in offers]

@@ -27,7 +27,6 @@ from leasehold import _errors
 from leasehold._errors import Error, InvalidArgument, Unavailable
 from leasehold._native import Client, Heartbeat, Writer
 from leasehold._weight_index import Offer, Orders, Written
-from leasehold._weight_runs import Ages, Process, Run
 
 # A rank that is silent for this long is taken for dead. It is longer than a failover takes.
 SILENCE_SECONDS = 20.0
@@ -38,7 +37,7 @@ class Seat(NamedTuple):
     """One rank's place in one publish."""
 
     name: str
-    run: Run
+    run: str
     step: int | None
     rank: int
     world_size: int
@@ -49,16 +48,13 @@ class Seat(NamedTuple):
 class _Call(NamedTuple):
     id: str
     step: int
-    process: Process | None
 
 
 class _Join(NamedTuple):
     id: str
     step: int
-    process: Process | None
     world_size: int
     offer: Any  # Or a str that says why the rank has none.
-    ages: Ages
 
 
 class _Rank:
@@ -66,12 +62,12 @@ class _Rank:
         self._client = client
         self._seat = seat
         self._id = secrets.token_hex(8)
-        self._call = f"{seat.name}/.call/{seat.run.id}"
+        self._call = f"{seat.name}/.call/{seat.run}"
         self._sent: dict[str, Any] = {}
         self._sent_at = 0.0
         self._began = time.monotonic()
         self._deadline = self._began + seat.timeout
-        self._own_call = _Call(self._id, seat.step or 0, seat.run.process)
+        self._own_call = _Call(self._id, seat.step or 0)
         self._pid = os.getpid()
 
     def _is_inherited(self) -> bool:
@@ -79,7 +75,7 @@ class _Rank:
         return os.getpid() != self._pid
 
     def _came_key(self, rank: int) -> str:
-        return f"{self._seat.name}/.came/{self._seat.run.id}/{rank}"
+        return f"{self._seat.name}/.came/{self._seat.run}/{rank}"
 
     def _key(self, rank_id: str, topic: object) -> str:
         return f"{self._seat.name}/.ranks/{rank_id}/{topic}"
@@ -131,8 +127,7 @@ class _Rank:
 
     def _current_call(self, wait: float = 0.0) -> _Call | None:
         stored = self._client.get(self._call, wait=wait)
-        call = None if stored is None else _Call(*json.loads(stored))
-        return call if call and self._seat.run.admits(call.process) else None
+        return None if stored is None else _Call(*json.loads(stored))
 
     def _is_alive(self, rank_id: str) -> bool:
         return self._client.contains(self._key(rank_id, "alive"))
@@ -144,8 +139,7 @@ class _Rank:
         stored = self._client.get_many([self._came_key(rank) for rank in absent])
         came = {r: _Call(*json.loads(each)) for r, each in zip(absent, stored, strict=True) if each}
         for rank, call in came.items():
-            is_awaited = call.step == self._own_call.step and self._seat.run.has_met(call.process)
-            if is_awaited and not self._is_alive(call.id):
+            if call.step == self._own_call.step and not self._is_alive(call.id):
                 raise self._missed(f"rank {rank} has gone")
 
     def _missed(self, why: str) -> Unavailable:
@@ -222,21 +216,9 @@ class Leader(_Rank):
                     if (call := self._current_call()) and call.id == self._id:
                         self._client.remove(self._call)
                     self._client.remove_many(joins.values())
-        for join in self._joined.values():
-            seat.run.note(join.process)
-
-    def _is_of_this_run(self, join: _Join) -> bool:
-        run = self._seat.run
-        return run.has_met(join.process) or (
-            run.admits(join.process) and run.overlaps(Ages(*join.ages))
-        )
 
     def _admit(self, joins: dict[int, _Join]) -> None:
         seat, step = self._seat, self._seat.step or 0
-        for rank in [rank for rank, join in joins.items() if not self._is_of_this_run(join)]:
-            self._turn_away(
-                rank, joins.pop(rank), "it is of another run, or else all ranks need run="
-            )
         self._joined |= {rank: join for rank, join in joins.items() if join.step == step}
         for rank, join in joins.items():
             if join.step > step:
@@ -298,7 +280,7 @@ class Follower(_Rank):
         seat, key = self._seat, self._key(self._id, "orders")
         answered: _Call | None = None
         while True:
-            # Its answer may have been replaced by that of a stranger, who was then turned away.
+            # Its answer may have been replaced by one for an earlier step, which was turned away.
             stands = answered and self._client.contains(self._key(answered.id, seat.rank))
             call = self._current_call(0 if answered else _POLL_SECONDS)
             alive = answered is not None and self._is_alive(answered.id)
@@ -308,7 +290,7 @@ class Follower(_Rank):
                 break
             if new:
                 answered, self._led_by = new, new.id
-                join = _Join(*self._own_call, seat.world_size, offer, seat.run.ages())
+                join = _Join(*self._own_call, seat.world_size, offer)
                 self._put({self._key(new.id, seat.rank): join})
             elif answered and answered.step == self._own_call.step and not alive:
                 raise self._missed("rank 0 has gone")
@@ -319,7 +301,6 @@ class Follower(_Rank):
                 answered, self._led_by = None, ""
                 self._check_for_dead([0])
                 time.sleep(_POLL_SECONDS if call else 0)
-        seat.run.note(answered and answered.process)
         self._writer = Writer.open(self._client, seat.name, message["ticket"], seat.rank, seat.wait)
         return self._writer, Orders(*message["orders"])
 

@@ -5,6 +5,7 @@ however differently the two are sharded.
 """
 
 import contextlib
+import hashlib
 import json
 import operator
 import sys
@@ -15,10 +16,10 @@ from leasehold import _shards, _targets, _tree
 from leasehold._errors import Error, InvalidArgument
 from leasehold._native import Client, Draft, Writer, remove_weights, this_host
 from leasehold._shards import Shard
+from leasehold._targets import Targets
 from leasehold._weight_fetch import AllGather, Fetch, errors_shared
 from leasehold._weight_index import Offer, Orders, Written, place
 from leasehold._weight_ranks import Follower, Leader, Seat
-from leasehold._weight_runs import identify
 from leasehold._weight_writer import checksum, write_stream
 
 __all__ = ["Shard", "Weights", "fetch", "publish", "remove"]
@@ -58,10 +59,11 @@ def publish(
     `state` is a state dict or any other value that `leasehold.tensors` takes, and may hold DTensors
     and `Shard`s. The cluster needs room for two sets, and each put waits `wait` seconds for it.
 
-    Each of `world_size` ranks calls this with the same `step`, and waits up to `timeout` seconds
-    for the others to. With DTensors, the ranks are by default those of their meshes. Ranks with no
-    PyTorch process group of their own all give one `run`, which is new each time they start.
+    Each of `world_size` ranks calls this with the same `step` and the same `run`, a string that is
+    new each time they start, and waits up to `timeout` seconds for the others to. With DTensors,
+    the ranks are by default those of their meshes.
     """
+    _refuse_true(step=step, ttl=ttl, wait=wait, rank=rank, world_size=world_size, timeout=timeout)
     step = None if step is None else operator.index(step)
     if not timeout > 0:
         raise InvalidArgument("timeout must be more than 0 seconds")
@@ -109,28 +111,36 @@ def fetch(
 ) -> Weights | None:
     """The newest set, or None if that is still version `newer_than` after `wait` seconds.
 
-    With `into`, such as `model.state_dict()`, only the arrays that it has are read, in place, and
-    the others come back as None. If that raises, `into` holds no usable weights.
+    With `into`, only the arrays that it has are read, in place, and the others come back as None.
+    Its other values must be as published. A PyTorch module is filled so too, and then loads the
+    rest of its state. After `Unavailable`, `into` holds no usable weights.
 
     All ranks of `group` call this together, and get the same version. It is a process group of
     PyTorch, or a function that takes a value and gives a list of every rank's. With DTensors, the
     ranks are by default those of their meshes.
     """
 
+    is_module = _targets.is_module(into)
+    own = into.state_dict() if is_module else into
+
     def share_refusal(vote: Any) -> list[Any]:
-        return _all_gather(group, _shards.meshes_of_refused(into))(vote)
+        return _all_gather(group, _shards.meshes_of_refused(own))(vote)
 
     with errors_shared(share_refusal):
+        _refuse_true(newer_than=newer_than, wait=wait)
         if not wait >= 0:
             raise InvalidArgument(f"wait must be 0 or more seconds, not {wait}")
         deadline = time.monotonic() + wait
         newer_than = max(operator.index(newer_than or 0), 0)
-        targets = None if into is None else _targets.split(into)
-    all_gather = _all_gather(group, _shards.meshes(targets or {}))
+        targets = None if into is None else Targets.of(own, is_of_module=is_module)
+    all_gather = _all_gather(group, _shards.meshes(targets.arrays if targets else {}))
     found = Fetch(client, name, targets, all_gather).run(newer_than, deadline)
     if found is None:
         return None
     version, state, index = found
+    if is_module:
+        own.update({key: state[key] for key in own})
+        into.load_state_dict(own)
     weights = Weights(version, state)
     weights.step, weights.metadata = index.step, _tree.Layout(index.metadata, []).build([])
     return weights
@@ -141,8 +151,14 @@ def remove(client: Client, name: str) -> None:
     remove_weights(client, name)
 
 
+def _refuse_true(**numbers: Any) -> None:
+    for argument, value in numbers.items():
+        if value is True:
+            raise TypeError(f"{argument} must be a number, not True")
+
+
 def _seat(
-    name: str,
+    name: str | bytes,
     run: str | None,
     step: int | None,
     rank: int | None,
@@ -155,7 +171,22 @@ def _seat(
     rank, world_size = _rank_and_size(rank, world_size, mesh_ranks)
     if world_size > 1 and step is None:
         raise InvalidArgument("ranks that publish together need a step, so that no two are mixed")
-    return Seat(name, identify(run, world_size, mesh_ranks), step, rank, world_size, timeout, wait)
+    name = name.decode(errors="surrogateescape") if isinstance(name, bytes) else name
+    return Seat(name, _id_of(run, world_size, mesh_ranks), step, rank, world_size, timeout, wait)
+
+
+def _id_of(run: str | None, world_size: int, mesh_ranks: list[int]) -> str:
+    """Only the caller can tell its run from the last, whose process group may have had the same
+    store. Replicas that are on meshes of their own publish apart."""
+    if run is None and world_size > 1:
+        raise InvalidArgument(
+            "ranks that publish together need run=, a string that all of them give and that is new "
+            "each time the trainer starts: have rank 0 make a uuid.uuid4().hex, and broadcast it"
+        )
+    if run is not None and not (isinstance(run, str) and run):
+        raise InvalidArgument(f"run must be a string that is not empty, not {run!r}")
+    replica = mesh_ranks if len(mesh_ranks) == world_size else []
+    return hashlib.sha256(ascii([run, replica]).encode()).hexdigest()[:16]
 
 
 def _write(writer: Writer, orders: Orders, arrays: list[Any]) -> Written:

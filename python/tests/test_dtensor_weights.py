@@ -1,3 +1,4 @@
+import functools
 import itertools
 
 import pytest
@@ -20,13 +21,15 @@ PLACEMENTS = [
     [Replicate(), Replicate()],
 ]
 
+publish = functools.partial(weights.publish, run="only")
+
 
 def every_placement_to_every_other(client, mesh, steps):
     for source, target in itertools.product(PLACEMENTS, repeat=2):
         whole = [torch.randn(shape) for shape in SHAPES]
         state = [distribute_tensor(each, mesh, source) for each in whole]
         into = [distribute_tensor(torch.zeros_like(w).bfloat16(), mesh, target) for w in whole]
-        version = weights.publish(client, "policy", state, step=next(steps))
+        version = publish(client, "policy", state, step=next(steps))
         assert weights.fetch(client, "policy", into=into).version == version
         for got, expected in zip(into, whole, strict=True):
             assert torch.equal(got.full_tensor(), expected.bfloat16())
@@ -40,15 +43,16 @@ def fsdp_over_tensor_parallelism(client, mesh, steps):
     expected = {name: each.clone() for name, each in model.state_dict().items()}
     parallelize_module(model, mesh["tp"], {"0": ColwiseParallel(), "1": RowwiseParallel()})
     fully_shard(model, mesh=mesh["dp"])
-    weights.publish(client, "policy", model.state_dict(), step=next(steps))
+    publish(client, "policy", model.state_dict(), step=next(steps))
     torch.testing.assert_close(dict(weights.fetch(client, "policy").state), expected)
 
-    sampler = fully_shard(make(), mesh=mesh["dp"])
-    weights.fetch(client, "policy", into=sampler.state_dict())
-    for name, each in sampler.state_dict().items():
-        assert torch.equal(each.full_tensor(), expected[name])
-    sampler(torch.ones(1, 8)).sum().backward()
-    sampler.reshard()
+    for as_module in (False, True):
+        sampler = fully_shard(make(), mesh=mesh["dp"])
+        weights.fetch(client, "policy", into=sampler if as_module else sampler.state_dict())
+        for name, each in sampler.state_dict().items():
+            assert torch.equal(each.full_tensor(), expected[name])
+        sampler(torch.ones(1, 8)).sum().backward()
+        sampler.reshard()
 
 
 def uneven_rows_of_fsdp_over_tensor_parallelism(client, mesh, steps):
@@ -58,7 +62,7 @@ def uneven_rows_of_fsdp_over_tensor_parallelism(client, mesh, steps):
         parallelize_module(layer, mesh["tp"], ColwiseParallel())
         state = fully_shard(layer, mesh=mesh["dp"]).state_dict()
         own = {name: each.to_local().clone() for name, each in state.items()}
-        weights.publish(client, "policy", state, step=next(steps))
+        publish(client, "policy", state, step=next(steps))
         torch.testing.assert_close(dict(weights.fetch(client, "policy").state), expected)
         for each in state.values():
             each.to_local().fill_(-1)
@@ -71,12 +75,10 @@ def replicas_publish_side_by_side(client, mesh, steps):
         own = torch.full([2], float(mesh["dp"].get_local_rank()))
         dist.barrier()
         state = [DTensor.from_local(own, mesh["tp"], [Shard(0)])]
-        weights.publish(
-            client, "policy", state, step=step, run="named" if step % 2 else None, timeout=20
-        )
+        publish(client, "policy", state, step=step, timeout=20)
         assert len(weights.fetch(client, "policy").state[0].unique()) == 1
     with pytest.raises(leasehold.InvalidArgument, match="run="):
-        weights.publish(client, "policy", {}, step=0, rank=dist.get_rank() % 2, world_size=2)
+        weights.publish(client, "policy", state, step=0)
     dist.barrier()
 
 
@@ -85,19 +87,19 @@ def only_a_norms_statistics_may_differ(client, mesh, steps):
     weight = distribute_tensor(torch.ones(4, 4), mesh, PLACEMENTS[1])
     own = torch.full([3], float(rank))
     with pytest.raises(leasehold.InvalidArgument, match=r"expert.*differs between ranks"):
-        weights.publish(client, "policy", {"w": weight, "expert": own}, step=next(steps))
-    weights.publish(client, "policy", {"w": weight, "norm.running_mean": own}, step=next(steps))
+        publish(client, "policy", {"w": weight, "expert": own}, step=next(steps))
+    publish(client, "policy", {"w": weight, "norm.running_mean": own}, step=next(steps))
     assert not weights.fetch(client, "policy").state["norm.running_mean"].any()
     with pytest.raises(leasehold.InvalidArgument if rank else TypeError, match="odd"):
-        weights.publish(client, "policy", {"odd": rank or object(), "w": weight}, step=next(steps))
-    weights.publish(client, "policy", {rank: own}, step=next(steps), rank=rank, world_size=4)
+        publish(client, "policy", {"odd": rank or object(), "w": weight}, step=next(steps))
+    publish(client, "policy", {rank: own}, step=next(steps), rank=rank, world_size=4)
     assert len(weights.fetch(client, "policy").state) == 4
 
 
 def a_fetch_spoils_a_backward(client, mesh, steps):
     weight = distribute_tensor(torch.ones(4, 4), mesh, PLACEMENTS[1]).requires_grad_()
     loss = (weight * weight).sum()
-    weights.publish(client, "policy", [weight], step=next(steps))
+    publish(client, "policy", [weight], step=next(steps))
     weights.fetch(client, "policy", into=[weight.detach()])
     with pytest.raises(RuntimeError, match="modified by an inplace operation"):
         loss.backward()
@@ -106,7 +108,7 @@ def a_fetch_spoils_a_backward(client, mesh, steps):
 def partial_sums_are_refused(client, mesh, steps):
     partial = DTensor.from_local(torch.ones(2), mesh, [Partial(), Replicate()])
     with pytest.raises(TypeError, match=r"\['sum'\].*partial sum"):
-        weights.publish(client, "policy", {"sum": partial}, step=next(steps))
+        publish(client, "policy", {"sum": partial}, step=next(steps))
 
 
 def run(rank, replicas, cases, addresses, rendezvous):

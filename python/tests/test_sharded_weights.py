@@ -11,7 +11,7 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 import leasehold
-from leasehold import _weight_ranks, _weight_runs, weights
+from leasehold import _weight_ranks, weights
 from leasehold.weights import Shard
 from waiting import total, until, until_total
 
@@ -168,29 +168,9 @@ def test_two_runs_publish_one_step_side_by_side(client):
 
 
 @pytest.mark.parametrize("run", [None, "", 7])
-def test_ranks_with_no_process_group_must_name_their_run(client, run):
+def test_ranks_must_name_their_run(client, run):
     with pytest.raises(leasehold.InvalidArgument, match="run"):
         publisher(client, half(1, 0), 0, run=run)()
-
-
-@pytest.mark.parametrize("survivor", [0, 1])
-def test_a_survivor_stays_out_of_a_run_that_was_given_the_same_store(client, monkeypatch, survivor):
-    runs = {
-        f"{start}{rank}": _weight_runs.Run("store", _weight_runs.Process(rank, start), {})
-        for start in ("old", "new")
-        for rank in (0, 1)
-    }
-    monkeypatch.setattr(weights, "identify", lambda run, *_: runs[run])
-    version, _ = together(*(publisher(client, half(1, i), i, run=f"old{i}") for i in (0, 1)))
-    starts = ["old", "new"] if survivor == 0 else ["new", "old"]
-    errors = together(
-        *(
-            publisher(client, half(2, i), i, step=2, run=f"{starts[i]}{i}", timeout=1)
-            for i in (0, 1)
-        )
-    )
-    assert [type(error) for error in errors] == [leasehold.Unavailable] * 2
-    assert weights.fetch(client, "policy").version == version
 
 
 @pytest.mark.parametrize("dead", [0, 1])
@@ -415,13 +395,6 @@ def test_tied_and_replicated_tensors_are_stored_and_sent_once(node, client):
     assert torch.equal(into["in"], tied) and torch.equal(into["out"], tied)
     state = weights.fetch(client, "policy").state
     assert state["in"].data_ptr() == state["out"].data_ptr()
-
-
-def test_a_tied_target_gets_the_last_of_its_names(client):
-    weights.publish(client, "policy", {"a": torch.ones(4), "b": torch.full([4], 2.0)})
-    tied = torch.zeros(4)
-    weights.fetch(client, "policy", into={"a": tied, "b": tied})
-    assert tied.tolist() == [2] * 4
 
 
 def test_offsets_that_are_stored_once_fill_each_of_their_names(client):

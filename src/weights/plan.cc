@@ -1,5 +1,6 @@
 #include "weights/plan.h"
 
+#include <algorithm>
 #include <map>
 
 #include "base/error.h"
@@ -10,6 +11,15 @@ namespace {
 
 uint64_t end_of(const Runs& runs) {
   return runs.offset + (runs.count - 1) * runs.stride + runs.length;
+}
+
+bool any_overlap(std::span<const MutableBytes> buffers) {
+  std::vector sorted(buffers.begin(), buffers.end());
+  std::erase_if(sorted, [](MutableBytes buffer) { return buffer.empty(); });
+  std::ranges::sort(sorted, {}, &MutableBytes::data);
+  return std::ranges::adjacent_find(sorted, [](MutableBytes low, MutableBytes high) {
+           return std::less()(high.data(), low.data() + low.size());
+         }) != sorted.end();
 }
 
 }  // namespace
@@ -64,6 +74,7 @@ Result<std::vector<std::vector<Slice>>> Plan::slices(std::span<const MutableByte
                   runs.length * runs.count, buffers[i].size());
     }
   }
+  if (any_overlap(buffers)) return Error{Errc::kInvalidArgument, "two of the buffers overlap"};
   const auto asked = [&](size_t range) { return range >= first && range - first < buffers.size(); };
   std::vector<std::vector<Slice>> slices(shards_.size());
   for (size_t shard = 0; shard < shards_.size(); ++shard) {

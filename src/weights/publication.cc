@@ -104,6 +104,8 @@ Result<> Publication::keep_alive(const std::string& key, const std::string& valu
 
 Result<Version> Publication::commit(std::span<const std::string> receipts) {
   if (state_ != State::kWriting) return Error{Errc::kInvalidArgument, "a draft is committed once"};
+  if (receipts.size() >= set_.sizes.size())
+    return Error{Errc::kInvalidArgument, "there are more receipts than the draft has streams"};
   Manifest manifest{.set = set_};
   for (size_t stream = 0; stream + 1 < set_.sizes.size(); ++stream) {
     if (stream >= receipts.size() ||

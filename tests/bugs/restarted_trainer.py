@@ -20,7 +20,12 @@ if not sys.stdin.readline():
 part = weights.Shard(numpy.full(1000, run), global_shape=(2000,), offset=(1000 * rank,))
 try:
     c = leasehold.Client(address)
-    print(weights.publish(c, "policy", [part], step=7, rank=rank, world_size=2), flush=True)
+    seat = {"step": 7, "rank": rank, "world_size": 2}
+    try:
+        version = weights.publish(c, "policy", [part], **seat)
+    except leasehold.InvalidArgument:  # It names its run only if it is made to.
+        version = weights.publish(c, "policy", [part], run=str(run), **seat)
+    print(version, flush=True)
 except leasehold.Unavailable as error:
     print(error, flush=True)
 """

@@ -180,6 +180,26 @@ TEST_F(Weights, BadRangesBuffersAndTicketsAreRefused) {
     EXPECT_FALSE(weights::Writer::open(*client_, kName, ticket.substr(0, cut), 0).ok());
 }
 
+TEST_F(Weights, TwoRangesAreNotReadIntoOneMemory) {
+  publish(1);
+  const auto choose = [](const weights::Contents&) {
+    return std::vector<weights::Range>{{0, {0, 4}}, {0, {4, 4}}};
+  };
+  const Snapshot held = must(Snapshot::hold(*client_, kName, {.choose = choose})).value();
+  std::array<std::byte, 8> memory{};
+  const MutableBytes bytes(memory);
+  EXPECT_EQ(error_code(held.read({{bytes.subspan(3, 4), bytes.first(4)}})), Errc::kInvalidArgument);
+  must(held.read({{bytes.last(4), bytes.first(4)}}));
+}
+
+TEST_F(Weights, AReceiptForNoStreamIsRefused) {
+  auto draft = must(weights::Draft::begin(*client_, kName, {{{0}}}));
+  const std::string receipt =
+      must(must(weights::Writer::open(*client_, kName, draft.ticket(), 0)).receipt());
+  EXPECT_EQ(error_code(draft.commit({{receipt, receipt}})), Errc::kInvalidArgument);
+  must(draft.commit({{receipt}}));
+}
+
 TEST_F(Weights, AReaderThatIsOvertakenAtAnyStepGetsOneWholeSet) {
   int calls = 0;
   for (int overtaken_at = 1; calls >= overtaken_at - 1; ++overtaken_at) {

@@ -1,5 +1,5 @@
 """No fault. Four ranks train two data-parallel replicas of a model with tensor parallelism, and
-every rank calls `weights.publish(c, "policy", model.state_dict(), step=step)` as docs/weights.md
+every rank calls `weights.publish(c, "policy", model.state_dict(), ...)` as docs/weights.md
 says. By default the ranks are those of the DTensors' mesh, so there are two ranks 0, which
 overwrite each other's call and take each other's ranks. Ranks then hang for `timeout` (2 s here,
 120 s by default) and raise. --control: each passes its global rank and world_size.
@@ -27,7 +27,7 @@ ranks = {"rank": rank, "world_size": 4} if control else {}
 for step in range(steps):
     dist.barrier()
     try:
-        weights.publish(c, "policy", model.state_dict(), step=step, timeout=2, **ranks)
+        weights.publish(c, "policy", model.state_dict(), step=step, run="1", timeout=2, **ranks)
     except leasehold.Unavailable as error:
         print(step, f"rank {rank}: {error}", flush=True)
 dist.destroy_process_group()

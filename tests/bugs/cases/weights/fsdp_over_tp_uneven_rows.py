@@ -50,7 +50,7 @@ def rank_main(addresses, folder, rank):
             weights.publish(c, "whole", {"weight": whole})
         dist.barrier()
         try:
-            weights.publish(c, "policy", head.state_dict(), step=step, timeout=4)
+            weights.publish(c, "policy", head.state_dict(), step=step, run="1", timeout=4)
             outcome = (
                 "ok" if torch.equal(weights.fetch(c, "policy").state["weight"], whole) else "WRONG"
             )

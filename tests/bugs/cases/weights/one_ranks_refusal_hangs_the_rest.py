@@ -29,7 +29,9 @@ def rank_main(addresses, folder, rank):
     state = {"w": weights.Shard(torch.ones(5), (10,), (rank * (4 if rig.CONTROL else 6),))}
     into = {"typo": state["w"]} if rig.CONTROL and rank else state
     for call in (
-        lambda: weights.publish(c, "policy", state, step=1, rank=rank, world_size=2, timeout=8),
+        lambda: weights.publish(
+            c, "policy", state, step=1, rank=rank, world_size=2, run="1", timeout=8
+        ),
         lambda: weights.fetch(c, "whole", into=into, group=group),
     ):
         dist.barrier()

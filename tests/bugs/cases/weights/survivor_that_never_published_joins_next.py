@@ -1,10 +1,8 @@
 """A launcher restarts a trainer on the same store. One rank of the old run has survived, and comes
-to its very first `publish` only after the new run has started. It joins that run's set.
+to its very first `publish` only after the new run has started. It must not join that run's set.
 
 --control: it is killed too.
 """
-
-# marks: open
 
 from tests.bugs import restarted_trainer
 

@@ -1,0 +1,32 @@
+# What `fetch(into=)` promises
+
+**Problem.** Model testers found three ways in which a fetch returned a version while the model was not that version.
+
+| Input | Result in 0.3.0 |
+|---|---|
+| A module keeps a scale by `get_extra_state` | The sampler had 1.0, and the trainer 8.0 |
+| `list(model.named_parameters())` in another order | `q` got the trainer's `k` |
+| Two published tensors, and one tied target | The last name won. A test even required that |
+
+All have one cause: a fetch looked only at each array by itself, and ignored the rest of `into`. Reading the code with that in mind gave more: any
+number, bytes or NumPy scalar stayed stale; named tuples with other fields were swapped; views that overlap in part spoiled each other; a jagged tensor got
+new offsets under its cached lengths; ranks that *published* pairs in different orders made tensors of both names; and C++ read two ranges into one buffer.
+
+**Rule.** When a fetch returns, all of `into` is as published. What it cannot fill, it compares, before it writes anything.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Extra state | Fill it if it is a tensor | No. The tensor is usually made for that state dict, so this looks right and changes nothing |
+| | Always refuse it | No. Many modules have constant extra state |
+| | **Compare it, and take a module as `into`** | The module's own `load_state_dict` then sets it |
+| Pairs | Match them by name | Needs a guess at which item is the name, and misses parallel lists |
+| | **Compare every value that is not an array** | No special case. A caller who left a stale `step` in `into` must take it out |
+| Tied targets | Refuse unless the source is tied | No. `{k: v.bfloat16()}` and pipeline stages both publish equal, untied embeddings |
+| | Write, then verify | Leaves a spoiled model behind the error |
+| | Read twice, to bound the memory | Moves a tied embedding three times |
+| | **Try the writes in scratch memory** | One rule for ties, partial overlaps and casts. Overlap is exact, so the column slices of a fused matrix are still read in place |
+
+**Not solvable from a dict.** A state dict whose tensors are copies, as from FSDP1 or a hook, looks the same as a staging buffer. Counting the users of each storage
+would be a guess, and would refuse `copy.deepcopy(model.state_dict())`. `into=model` handles these, so the manual now leads with it.
+
+**Tests.** `python/tests/test_fetch_into.py`, which includes random views checked against plain assignment, and `Weights.TwoRangesAreNotReadIntoOneMemory`.

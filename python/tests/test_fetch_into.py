@@ -1,0 +1,195 @@
+"""A fetch that returns leaves all of `into` as published. One that cannot, writes nothing."""
+
+import collections
+
+import numpy as np
+import pytest
+import torch
+from hypothesis import HealthCheck, given, settings
+from hypothesis import strategies as st
+
+from leasehold import InvalidArgument, weights
+from leasehold.weights import Shard
+from test_sharded_weights import MATRIX, publish_all, rows, together
+
+QueryFirst = collections.namedtuple("QueryFirst", "q k")
+KeyFirst = collections.namedtuple("KeyFirst", "k q")
+
+# How a module may wrap a number as its extra state, and unwrap it.
+WRAPPINGS = {
+    "number": (float, float),
+    "dict": (lambda scale: {"scale": scale}, lambda state: state["scale"]),
+    "tensor": (torch.tensor, float),
+    "bytes": (lambda scale: b"%d" % scale, float),
+    "growing": (lambda scale: torch.zeros(int(scale)), len),
+    "none_at_first": (lambda scale: None if scale == 1 else torch.tensor(scale), float),
+    "empty_at_first": (lambda scale: {} if scale == 1 else {0: scale}, lambda state: state[0]),
+}
+
+
+class Scaled(torch.nn.Linear):
+    def __init__(self, scale, wrapping):
+        super().__init__(4, 4)
+        self.scale, (self.wrap, self.unwrap) = scale, WRAPPINGS[wrapping]
+
+    def get_extra_state(self):
+        return self.wrap(self.scale)
+
+    def set_extra_state(self, state):
+        self.scale = self.unwrap(state)
+
+
+@pytest.mark.parametrize("wrapping", WRAPPINGS)
+def test_extra_state_reaches_a_module_and_is_refused_in_its_state_dict(client, wrapping):
+    trainer, sampler = (torch.nn.Sequential(Scaled(scale, wrapping)) for scale in (8.0, 1.0))
+    weights.publish(client, "policy", trainer.state_dict())
+    with pytest.raises(InvalidArgument, match=r"0\._extra_state.*into=model"):
+        weights.fetch(client, "policy", into=sampler.state_dict())
+    assert not torch.equal(sampler[0].weight, trainer[0].weight)
+    weights.fetch(client, "policy", into=sampler)
+    assert sampler[0].scale == 8 and torch.equal(sampler[0].weight, trainer[0].weight)
+    assert weights.fetch(client, "policy", into=sampler.state_dict())
+
+
+def test_a_module_whose_state_dict_is_a_copy_loads_it(client):
+    def halve(_, state, *rest):
+        state["weight"] = state["weight"].half()
+
+    trainer, sampler = torch.nn.Linear(4, 4), torch.nn.Linear(4, 4)
+    sampler.register_state_dict_post_hook(halve)
+    weights.publish(client, "policy", trainer.state_dict() | {"value_head": torch.ones(4)})
+    weights.fetch(client, "policy", into=sampler)
+    assert torch.equal(sampler.weight, trainer.weight.half().float())
+
+
+def jagged(*lengths):
+    return torch.nested.as_nested_tensor([torch.ones(n) for n in lengths], layout=torch.jagged)
+
+
+def nested(count):
+    return torch.nested.nested_tensor([torch.ones(2)] * count)
+
+
+def two():
+    return torch.ones(2), torch.zeros(2)
+
+
+@pytest.mark.parametrize(
+    ("published", "own"),
+    [
+        ([*zip("qk", two(), strict=True)], [*zip("kq", two(), strict=True)]),
+        ({"names": ["q", "k"], "tensors": two()}, {"names": ["k", "q"], "tensors": two()}),
+        (QueryFirst(*two()), KeyFirst(*two())),
+        ({"lr": 0.1}, {"lr": 0.2}),
+        ({}, {"lr": 0.2}),
+        ([1, 2, 3], [1, 2]),
+        (8.0, None),
+        (torch.ones(()), 1.0),
+        ({1, 2}, {1}),
+        (torch.float16, torch.float32),
+        (b"new", b"old"),
+        (bytearray(b"new"), bytearray(b"old")),
+        (np.float32(8), np.float32(1)),
+        (jagged(1, 3), jagged(2, 2)),
+        (nested(3), nested(2)),
+    ],
+)
+def test_what_cannot_be_filled_must_be_as_published(client, published, own):
+    weights.publish(client, "policy", {"w": torch.ones(2), "odd": published})
+    into = {"w": torch.zeros(2), "odd": own}
+    with pytest.raises(InvalidArgument, match="odd"):
+        weights.fetch(client, "policy", into=into)
+    assert not into["w"].any()
+    weights.fetch(client, "policy", into=into | {"odd": published})
+    assert into["w"].all()
+
+
+def test_the_state_that_a_fetch_gives_can_be_filled_again(client):
+    rest = {"other": torch.ones(2), "nan": float("nan"), "set": {*"abc"}, "raw": b"x"}
+    weights.publish(client, "policy", {"w": torch.ones(2), **rest})
+    states = [weights.fetch(client, "policy", into=i).state for i in (None, {"w": torch.zeros(2)})]
+    weights.publish(client, "policy", {"w": torch.zeros(2), **rest})
+    for state in states:
+        weights.fetch(client, "policy", into=state)
+        assert not state["w"].any()
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_a_tied_target_takes_two_tensors_only_if_they_are_equal(client, dtype):
+    tied, value = torch.zeros(4, dtype=dtype), torch.tensor([1, 2, 3, torch.nan])
+    into = {"first": torch.zeros(4), "a": tied, "b": tied}
+    weights.publish(client, "policy", {"first": torch.ones(4), "a": value, "b": value + 1})
+    with pytest.raises(InvalidArgument, match=r"\['a'\] and \['b'\] share memory"):
+        weights.fetch(client, "policy", into=into)
+    assert not tied.any() and not into["first"].any()
+    weights.publish(client, "policy", {"first": value, "a": value, "b": value.clone()})
+    weights.fetch(client, "policy", into=into)
+    assert tied[:3].tolist() == into["first"][:3].tolist() == [1, 2, 3]
+
+
+def test_one_buffer_cannot_be_two_shards_or_two_offsets(client):
+    offsets = [{"offsets": torch.arange(3)}, {"offsets": torch.arange(3) * 2}]
+    weights.publish(client, "policy", {"a": MATRIX, "b": MATRIX, "c": offsets})
+    buffer = np.zeros((3, 8))
+    for into in [
+        {"a": Shard(buffer, (6, 8), (0, 0)), "b": Shard(buffer, (6, 8), (3, 0))},
+        {"c": [{"offsets": torch.arange(3)}] * 2},
+        {"a": np.lib.stride_tricks.as_strided(buffer, (6, 8), (8, 8))},
+    ]:
+        with pytest.raises(InvalidArgument, match="share memory"):
+            weights.fetch(client, "policy", into=into)
+
+
+views = st.lists(st.tuples(st.slices(6), st.slices(8), st.booleans()), min_size=2, max_size=4)
+
+
+@settings(max_examples=200, deadline=None, suppress_health_check=[*HealthCheck])
+@given(views, st.lists(st.booleans(), min_size=4, max_size=4))
+def test_views_of_one_array_are_filled_exactly_if_they_can_be(client, views, are_changed):
+    def views_of(array):
+        return [
+            array[down, across].T if turn else array[down, across] for down, across, turn in views
+        ]
+
+    published = [view + more for view, more in zip(views_of(MATRIX + 1), are_changed, strict=False)]
+    expected, memory = np.zeros((2, 6, 8), np.float32)
+    for view, value in zip(views_of(expected), published, strict=True):
+        view[...] = value
+    weights.publish(client, "policy", published)
+    if all(map(np.array_equal, views_of(expected), published)):
+        weights.fetch(client, "policy", into=views_of(memory))
+        assert np.array_equal(memory, expected)
+    else:
+        with pytest.raises(InvalidArgument, match="share memory"):
+            weights.fetch(client, "policy", into=views_of(memory))
+        assert not memory.any()
+
+
+def test_ranks_with_pairs_in_different_orders_are_refused(client):
+    whole = {"q": MATRIX, "k": -MATRIX}
+
+    def pairs(*orders):
+        return [[(name, rows(whole[name], i, 2)) for name in each] for i, each in enumerate(orders)]
+
+    for error in publish_all(client, pairs("qk", "kq")):
+        assert isinstance(error, InvalidArgument) and "by position" in str(error)
+    publish_all(client, pairs("kq", "kq"))
+    np.testing.assert_equal(dict(weights.fetch(client, "policy").state), whole)
+
+
+def test_true_is_not_taken_for_one(client):
+    for argument in ["step", "ttl", "wait", "timeout"]:
+        with pytest.raises(TypeError, match=argument):
+            weights.publish(client, "policy", {}, **{argument: True})
+    for argument in ["newer_than", "wait"]:
+        with pytest.raises(TypeError, match=argument):
+            weights.fetch(client, "policy", **{argument: True})
+
+
+def test_a_name_in_bytes_is_the_same_name(client):
+    def rank(number, name):
+        where = {"rank": number, "world_size": 2, "run": "first", "timeout": 5}
+        return lambda: weights.publish(client, name, {}, step=1, **where)
+
+    versions = together(rank(0, "policy"), rank(1, b"policy"))
+    assert versions == [weights.fetch(client, "policy").version] * 2
