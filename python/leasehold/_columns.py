@@ -1,7 +1,7 @@
 """Turns a column of a TensorDict into one object for each row, and rows back into a column.
 
-A row is a fixed-size header and then its bytes. The header has the stamp of its put, and a tensor's
-dtype and shape. Any other value has no dtype, and is in TransferQueue's own encoding.
+A row is a fixed-size header and then its bytes. The header has a tensor's dtype and shape. Any
+other value has no dtype, and is in TransferQueue's own encoding.
 """
 
 import functools
@@ -9,7 +9,7 @@ import itertools
 import math
 import pickle
 import struct
-from collections.abc import Sequence, Sized
+from collections.abc import Mapping, Sequence, Sized
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -19,15 +19,14 @@ from tensordict import NonTensorData, NonTensorStack, TensorDict, maybe_dense_st
 from transfer_queue.storage.managers.simple_storage_manager import AsyncSimpleStorageManager
 from transfer_queue.utils import serial_utils
 
-from leasehold import _arrays, _stamps
+from leasehold import _arrays
 from leasehold._errors import InvalidArgument
 from leasehold._leased import Leased
-from leasehold._stamps import Stamp
 
 _CHUNK = 64 << 10  # The bytes under one checksum. Only speed depends on it.
 _MAX_DIMENSIONS = 12
 _MAX_NAME = 16
-_HEADER = struct.Struct(f"<{_MAX_NAME}s{_stamps.SIZE}sB{_MAX_DIMENSIONS}q")
+_HEADER = struct.Struct(f"<{_MAX_NAME}s15xB{_MAX_DIMENSIONS}q")
 
 
 class _Row(NamedTuple):
@@ -40,16 +39,16 @@ def _name_of(dtype: torch.dtype) -> str:
 
 
 @functools.lru_cache(maxsize=1 << 12)
-def _pack(stamp: Stamp, dtype: torch.dtype | None = None, shape: tuple[int, ...] = ()) -> bytes:
+def _pack(dtype: torch.dtype | None = None, shape: tuple[int, ...] = ()) -> bytes:
     name, padding = _name_of(dtype).encode() if dtype else b"", _MAX_DIMENSIONS - len(shape)
-    return _HEADER.pack(name, stamp.pack(), len(shape), *shape, *[0] * padding)
+    return _HEADER.pack(name, len(shape), *shape, *[0] * padding)
 
 
 @functools.lru_cache(maxsize=1 << 12)
-def _unpack(header: bytes) -> tuple[_Row | None, Stamp]:
-    name, stamp, dimensions, *shape = _HEADER.unpack(header)
+def _unpack(header: bytes) -> _Row | None:
+    name, dimensions, *shape = _HEADER.unpack(header)
     dtype = name.rstrip(b"\0").decode()
-    return _Row(dtype, tuple(shape[:dimensions])) if dtype else None, Stamp.unpack(stamp)
+    return _Row(dtype, tuple(shape[:dimensions])) if dtype else None
 
 
 def row_shapes(column: torch.Tensor) -> list[tuple[int, ...]]:
@@ -87,26 +86,26 @@ def column_of(data: TensorDict, field: str) -> Any:
     raise InvalidArgument(f"{field!r} holds a {type(value).__name__}, which has no rows")
 
 
-def split(column: Any, stamp: Stamp) -> list[tuple[bytes, Any]]:
+def split(column: Any) -> list[tuple[bytes, Any]]:
     """Each row as a (header, data) pair. A tensor's rows point into its memory."""
     if not isinstance(column, torch.Tensor) or not (column.is_nested or _is_plain(column)):
-        return [_encode(value, stamp) for value in column]
+        return [_encode(value) for value in column]
     if not column.is_nested:
         elements = column
     elif _is_packed(column) and _fits_header(column):
         elements = column.values()[int(column.offsets()[0]) :]
     else:
-        return [_encode(row, stamp) for row in column.unbind()]
+        return [_encode(row) for row in column.unbind()]
     shapes, dtype = row_shapes(column), column.dtype
     sizes = [math.prod(shape) * dtype.itemsize for shape in shapes]
     rows = _cut(_arrays.to_raw(elements), sizes)
-    return [(_pack(stamp, dtype, shape), row) for shape, row in zip(shapes, rows, strict=True)]
+    return [(_pack(dtype, shape), row) for shape, row in zip(shapes, rows, strict=True)]
 
 
-def _encode(value: Any, stamp: Stamp) -> tuple[bytes, Any]:
+def _encode(value: Any) -> tuple[bytes, Any]:
     if isinstance(value, torch.Tensor) and _is_plain(value):
-        return _pack(stamp, value.dtype, tuple(value.shape)), _arrays.to_raw(value)
-    return _pack(stamp), _serialize(value)
+        return _pack(value.dtype, tuple(value.shape)), _arrays.to_raw(value)
+    return _pack(), _serialize(value)
 
 
 class _Encoder(serial_utils.MsgpackEncoder):  # type: ignore[misc]
@@ -163,10 +162,8 @@ def _cut(raw: _arrays.Raw, sizes: Sequence[int]) -> list[memoryview]:
     return [memory[start:end] for start, end in itertools.pairwise(bounds)]
 
 
-def read(
-    leased: Leased, keys: dict[str, list[str]]
-) -> tuple[dict[str, Any], dict[str, list[Stamp]]]:
-    """Each field's rows, as the built-in backend would give them, and their stamps."""
+def read(leased: Leased, keys: Mapping[str, Sequence[str]]) -> dict[str, Any]:
+    """Each field's rows, as the built-in backend would give them."""
     raws, places = {}, {}
     for field, column in keys.items():
         sizes = [leased.leases[key].size - _HEADER.size for key in column]
@@ -174,22 +171,10 @@ def read(
         places[field] = _cut(raws[field], sizes)
     flatten = itertools.chain.from_iterable
     headers = iter(_read_rows(leased, [*flatten(keys.values())], [*flatten(places.values())]))
-    columns, stamps = {}, {}
-    for field, rows in places.items():
-        own = [*itertools.islice(headers, len(rows))]
-        columns[field] = _assemble(raws[field], [row for row, _ in own], rows)
-        stamps[field] = [stamp for _, stamp in own]
-    return columns, stamps
-
-
-def read_stamps(leased: Leased, keys: Sequence[str]) -> list[Stamp]:
-    headers = [bytearray(_HEADER.size) for _ in keys]
-    leased.read(keys, headers)
-    return [*map(stamp_of, headers)]
-
-
-def stamp_of(row: bytes | bytearray) -> Stamp:
-    return _unpack(bytes(row[: _HEADER.size]))[1]
+    return {
+        field: _assemble(raws[field], [*itertools.islice(headers, len(rows))], rows)
+        for field, rows in places.items()
+    }
 
 
 def _assemble(raw: _arrays.Raw, rows: list[_Row | None], places: list[memoryview]) -> Any:
@@ -204,9 +189,7 @@ def _assemble(raw: _arrays.Raw, rows: list[_Row | None], places: list[memoryview
     return AsyncSimpleStorageManager._pack_field_values(values)
 
 
-def _read_rows(
-    leased: Leased, keys: Sequence[str], places: list[memoryview]
-) -> list[tuple[_Row | None, Stamp]]:
+def _read_rows(leased: Leased, keys: Sequence[str], places: list[memoryview]) -> list[_Row | None]:
     """Fills `places` with the rows' bytes, and gives their headers.
 
     Any read fetches whole checksum chunks. So each row's first chunk, which has the header, is read

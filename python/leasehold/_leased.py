@@ -1,21 +1,27 @@
 """Holds many objects in place while they are read in several steps."""
 
+import math
 import time
 from collections.abc import Iterable, Sequence
 from typing import Any
 
 from leasehold._errors import LeaseInvalid, Unavailable
-from leasehold._native import Client
+from leasehold._native import Client, Lease
 
 
 class Leased:
     """Leases on a set of keys, which stay readable even if they are removed or overwritten."""
 
-    def __init__(self, client: Client, keys: Sequence[str]) -> None:
+    def __init__(self, client: Client) -> None:
         self._client = client
-        found = zip(keys, client.lease_many(keys), strict=True)
-        self.leases = {key: lease for key, lease in found if lease is not None}
-        self.missing = [key for key in keys if key not in self.leases]
+        self.leases: dict[str, Lease] = {}
+        self._renew_at = math.inf
+
+    def add(self, keys: Iterable[str]) -> None:
+        """Leases those that are stored."""
+        new = [key for key in dict.fromkeys(keys) if key not in self.leases]
+        found = zip(new, self._client.lease_many(new), strict=True)
+        self.leases |= {key: lease for key, lease in found if lease is not None}
         self._renew_at = self._half_time()
 
     def read(self, keys: Iterable[str], buffers: Sequence[Any], offset: int = 0) -> None:
@@ -38,8 +44,6 @@ class Leased:
         shortest = min((lease.remaining for lease in self.leases.values()), default=0.0)
         return time.monotonic() + shortest / 2
 
-    def __enter__(self) -> "Leased":
-        return self
-
-    def __exit__(self, *raised: object) -> None:
-        self._client.release_many(self.leases.values())
+    def release(self) -> None:
+        leases, self.leases = self.leases, {}
+        self._client.release_many(leases.values())

@@ -1,6 +1,6 @@
-"""Holds off a TransferQueue job's puts and clears while a checkpoint is saved.
+"""Holds off the removal of a TransferQueue job's rows while a checkpoint is saved.
 
-They wait while one key exists. It has a ttl, so a saver that dies holds them up only briefly.
+Removals wait while one key exists. It has a ttl, so a saver that dies holds them up only briefly.
 """
 
 import contextlib

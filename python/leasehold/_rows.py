@@ -1,148 +1,161 @@
-"""Writes and reads the rows of a TransferQueue job, so that a sample shows each put whole."""
+"""Puts, reads and clears the samples of a TransferQueue job.
 
+A put stores its rows, and then has the ledger record them. A row is removed only once the ledger
+has let go of it, and no save is under way, which may have recorded it earlier.
+"""
+
+import asyncio
 import contextlib
-import itertools
-import random
 import time
-from collections.abc import Iterator
 from typing import Any
 
 from transfer_queue.storage.simple_storage import StorageKeyNotFoundError
 
-from leasehold import _columns
-from leasehold._errors import Error, InvalidArgument, LeaseInvalid, Unavailable
+from leasehold import _columns, aio
+from leasehold._errors import Error, Full, InvalidArgument, LeaseInvalid, Unavailable
 from leasehold._leased import Leased
-from leasehold._samples import Job, Namespace
-from leasehold._stamps import is_behind, is_torn
+from leasehold._ledger import Named
+from leasehold._ledger_link import LedgerLink
+from leasehold._samples import Cell, Job, Namespace, Rows, cells
 
 _READ_ATTEMPTS = 8
-_FIRST_PAUSE, _LONGEST_PAUSE = 0.001, 0.2
-
-# For each sample, the put that the controller has recorded for each field.
-Records = list[dict[str, int]]
+_READ_TIME = 10.0  # For finding rows that puts keep replacing, beyond their wait for room.
+_POLL_SECONDS = 0.1
 
 
-def write(
-    job: Job, columns: dict[str, Any], indexes: list[int], wait: float, put: int | None = None
-) -> int:
-    """Gives the put's id, for the controller to record. `wait` bounds a contest of puts."""
-    namespace = job.namespace()
-    stamp = namespace.new_stamp(columns, put)
-    samples: dict[int, dict[str, Any]] = {index: {} for index in indexes}
-    for field, column in columns.items():
-        if len(rows := _columns.split(column, stamp)) != len(indexes):
-            raise InvalidArgument(f"{field!r} has {len(rows)} rows for {len(indexes)} samples")
-        for index, key, row in zip(indexes, namespace.keys(field, indexes), rows, strict=True):
-            samples[index][key] = row
-    _put_whole(namespace, [*samples.values()], stamp.put, wait)
-    now, is_ours = job.look_up()
-    if not is_ours or now.place != namespace.place:
-        # A load that is under way may fail yet, and these may have replaced the job's own rows.
-        if not now.place.is_loading:
-            with contextlib.suppress(Error):
-                namespace.client.remove_many(itertools.chain(*samples.values()))
-        raise InvalidArgument(f"a checkpoint was loaded during a put to {namespace.prefix}")
-    return stamp.put
+class Samples:
+    def __init__(self, job: Job, ledger: LedgerLink, wait: float) -> None:
+        self._job = job
+        self._ledger = ledger
+        self._wait = wait
 
-
-def _put_whole(namespace: Namespace, samples: list[dict[str, Any]], put: int, wait: float) -> None:
-    """Two puts of one sample may each win some fields. The last to write then writes the rest."""
-    deadline = time.monotonic() + wait
-    cells = {key: row for sample in samples for key, row in sample.items()}
-    versions = dict(zip(cells, namespace.put(cells.items()), strict=True))
-    if len(cells) == len(samples):
-        return
-    for pause in _pauses():
-        with contextlib.suppress(LeaseInvalid):
-            if not (lost := _lost_rows(namespace, samples, put, versions)):
-                return
-            versions.update(zip(lost, namespace.put(lost.items()), strict=True))
-            samples = [each for each in samples if any(key in lost for key in each)]
-        if time.monotonic() > deadline:
-            raise Unavailable(f"other puts keep replacing some fields beside {min(samples[0])}")
-        time.sleep(pause)
-
-
-def _lost_rows(
-    namespace: Namespace, samples: list[dict[str, Any]], put: int, versions: dict[str, int]
-) -> dict[str, Any]:
-    """This put's rows for the keys that are behind another of its rows."""
-    with Leased(namespace.client, [*itertools.chain(*samples)]) as leased:
-        is_own = {key: lease.version == versions[key] for key, lease in leased.leases.items()}
-        shared = [each for each in samples if {*map(is_own.get, each)} == {True, False}]
-        keys = [*itertools.chain(*shared)]
-        stamps = _columns.read_stamps(leased, keys)
-    rows = {
-        key: namespace.row(key, stamp, leased.leases[key].version)
-        for key, stamp in zip(keys, stamps, strict=True)
-    }
-    return {
-        key: sample[key]
-        for sample in shared
-        for key in sample
-        if any(is_behind(rows[key], rows[own]) for own in sample if rows[own].put == put)
-    }
-
-
-def read(
-    job: Job, fields: list[str], indexes: list[int], records: Records, wait: float
-) -> dict[str, Any]:
-    """Waits up to `wait` for a put that has replaced only some fields of a sample."""
-    deadline, failures, pauses = time.monotonic() + wait, 0, _pauses()
-    while failures < _READ_ATTEMPTS:
-        namespace = job.namespace()
+    async def put(self, samples: list[Named], schema: Any, columns: dict[str, Any]) -> None:
+        prefix, put = await self._ledger.call("begin", samples, [*columns])
+        namespace, indexes = self._job.at(prefix), [index for index, _, _ in samples]
+        is_written = False
         try:
-            columns, torn = _read_once(namespace, fields, indexes, records)
-        except LeaseInvalid:
-            failures += 1
-            continue
-        if torn is None:
-            return columns
-        if time.monotonic() > deadline:
-            raise Unavailable(f"a put has replaced only some fields of sample {torn}; put it again")
-        time.sleep(next(pauses))
-    raise Unavailable(f"the samples could not be read in {_READ_ATTEMPTS} attempts")
+            await self._write(namespace, put, indexes, columns)
+            is_written = True
+            removals = await self._ledger.call("commit", put, samples, schema)
+        except (Exception, asyncio.CancelledError) as error:
+            # Unless it was refused, a commit or a row may yet arrive. The ledger sees to those.
+            was_refused = isinstance(error, Full | InvalidArgument)
+            if was_refused or not is_written:
+                unused = [Cell(index, put, field) for index in indexes for field in columns]
+                with contextlib.suppress(Error):
+                    await aio.call(namespace.remove, unused)
+                    self._ledger.settle([put] if was_refused else [])
+            raise
+        await self._remove(namespace, removals)
+
+    async def _write(
+        self, namespace: Namespace, put: str, indexes: list[int], columns: dict[str, Any]
+    ) -> None:
+        def attempt(wait: float) -> None:
+            namespace.put(_keyed(namespace, put, indexes, columns).items())
+            self._job.check_owns(namespace)
+
+        while True:
+            try:
+                # A call with a `wait` takes none of the threads that clears need to make room.
+                return await aio.call(attempt, wait=self._wait)
+            except Full:
+                if not await self._await_save(namespace):  # Otherwise the clears were held off.
+                    raise
+
+    async def clear(self, how: str, what: Any) -> None:
+        prefix, removals = await self._ledger.call(how, what)
+        await self._remove(self._job.at(prefix), removals)
+
+    async def _remove(self, namespace: Namespace, removals: dict[str, Rows]) -> None:
+        """What is out of reach is left to a later clear."""
+
+        def attempt() -> bool:
+            if namespace.client.contains(self._job.saving_key):
+                return False
+            self._job.check_owns(namespace)
+            namespace.remove(cell for rows in removals.values() for cell in cells(rows))
+            return True
+
+        with contextlib.suppress(Unavailable):
+            while removals and not await aio.call(attempt):
+                await asyncio.sleep(_POLL_SECONDS)
+            self._ledger.settle([*removals])
+
+    async def _await_save(self, namespace: Namespace) -> bool:
+        """Waits while any process saves a checkpoint, and says whether one did."""
+        has_waited = False
+        while await aio.call(namespace.client.contains, self._job.saving_key):
+            has_waited = True
+            await asyncio.sleep(_POLL_SECONDS)
+        return has_waited
+
+    async def get(self, samples: list[Named], fields: list[str]) -> dict[str, Any]:
+        for _ in range(_READ_ATTEMPTS):
+            read = _Read(self._job, samples, fields)
+            try:
+                with contextlib.suppress(LeaseInvalid):
+                    return await self._finish(read)
+            finally:
+                read.release()
+        raise Unavailable(f"the samples could not be read in {_READ_ATTEMPTS} attempts")
+
+    async def _finish(self, read: "_Read") -> dict[str, Any]:
+        deadline = time.monotonic() + self._wait + _READ_TIME
+        while time.monotonic() < deadline:
+            prefix, puts = await self._ledger.call("look_up", read.wanted, read.fields)
+            if (columns := await aio.call(read.advance, self._job.at(prefix), puts)) is not None:
+                return columns
+        raise Unavailable(f"puts keep replacing sample {read.wanted[0][0]}")
 
 
-def _read_once(
-    namespace: Namespace, fields: list[str], indexes: list[int], records: Records
-) -> tuple[dict[str, Any], int | None]:
-    """Gives the columns, and the index of a sample that is torn."""
-    generations = namespace.place.generations
-    wanted = {
-        field: [[namespace.key(index, each, field) for each in generations] for index in indexes]
-        for field in fields
+class _Read:
+    """Holds each sample's rows as of one moment. A put may remove them before they are leased."""
+
+    def __init__(self, job: Job, samples: list[Named], fields: list[str]) -> None:
+        self.wanted = samples
+        self.fields = fields
+        self._job = job
+        self._indexes = [index for index, _, _ in samples]
+        self._keys: dict[int, list[str]] = {}
+        self._leased = Leased(job.at(None).client)
+
+    def advance(self, namespace: Namespace, puts: list[list[str]]) -> dict[str, Any] | None:
+        """Takes the ledger's answer for the wanted samples. Gives the columns once it has all."""
+        keys = {
+            index: [namespace.key(index, *each) for each in zip(own, self.fields, strict=True)]
+            for (index, _, _), own in zip(self.wanted, puts, strict=True)
+        }
+        self._leased.add(key for own in keys.values() for key in own)
+        self._job.check_owns(namespace)
+        held = self._leased.leases
+        missing = {index: key for index, own in keys.items() for key in own if key not in held}
+        for index, key in missing.items():
+            if self._keys.get(index) == keys[index]:
+                raise StorageKeyNotFoundError(f"{key} is not stored")
+        self._keys |= keys
+        self.wanted = [sample for sample in self.wanted if sample[0] in missing]
+        if self.wanted:
+            return None
+        columns = zip(*(self._keys[index] for index in self._indexes), strict=True)
+        try:
+            return _columns.read(self._leased, dict(zip(self.fields, columns, strict=True)))
+        finally:
+            self.release()
+
+    def release(self) -> None:
+        self._leased.release()
+
+
+def _keyed(
+    namespace: Namespace, put: str, indexes: list[int], columns: dict[str, Any]
+) -> dict[str, Any]:
+    split = {field: _columns.split(column) for field, column in columns.items()}
+    for field, rows in split.items():
+        if len(rows) != len(indexes):
+            raise InvalidArgument(f"{field!r} has {len(rows)} rows for {len(indexes)} samples")
+    return {
+        namespace.key(index, put, field): rows[at]
+        for at, index in enumerate(indexes)
+        for field, rows in split.items()
     }
-    everything = [key for column in wanted.values() for keys in column for key in keys]
-    with Leased(namespace.client, everything) as leased:
-        keys = {field: [_newest(leased, each) for each in wanted[field]] for field in fields}
-        columns, stamps = _columns.read(leased, keys)
-
-    for at, (index, record) in enumerate(zip(indexes, records, strict=True)):
-        rows = {field: (stamps[field][at], record.get(field)) for field in fields}
-        if all(recorded == stamp.put for stamp, recorded in rows.values()):
-            continue
-        for field, (stamp, recorded) in rows.items():
-            key = keys[field][at]
-            if recorded not in (None, stamp.put) and not namespace.trusts(
-                key, leased.leases[key].version
-            ):
-                raise StorageKeyNotFoundError(f"{key} is not the row of the checkpoint")
-        found = [(keys[field][at], stamps[field][at]) for field in fields]
-        if is_torn([namespace.row(key, s, leased.leases[key].version) for key, s in found]):
-            return columns, index
-    return columns, None
-
-
-def _newest(leased: Leased, keys: list[str]) -> str:
-    for key in keys:
-        if key in leased.leases:
-            return key
-    raise StorageKeyNotFoundError(f"{keys[0]} is not stored")
-
-
-def _pauses() -> Iterator[float]:
-    longest = _FIRST_PAUSE
-    while True:
-        yield random.uniform(0, longest)
-        longest = min(2 * longest, _LONGEST_PAUSE)

@@ -1,7 +1,10 @@
 """Run by test_transfer_queue.py."""
 
 import asyncio
+import contextlib
+import functools
 import itertools
+import pickle
 import types
 from unittest import mock
 
@@ -22,7 +25,7 @@ import leasehold
 import leasehold.transfer_queue
 import offline
 import values
-from leasehold import _columns, _rows, _samples, _stamps, local
+from leasehold import _samples, local
 from values import form_of
 
 KEYS = ["a", "b", "c"]
@@ -215,7 +218,8 @@ def test_a_put_leaves_every_tensor_resizable(cache):
 def test_neighbouring_samples_share_a_group_whatever_the_prefix(node):
     client = leasehold.Client(node.addresses)
     job = leasehold._samples.Job(client, "team/{a}", "job", {})
-    keys = [*itertools.chain(*(job.namespace().keys(field, range(64)) for field in ["x", "{y}"]))]
+    cells = itertools.product(range(64), ["@1", "@2"], ["x", "{y}"])
+    keys = [job.at(None).key(*cell) for cell in cells]
     assert len({key[key.index("{") : key.index("}")] for key in keys}) == 8
 
 
@@ -285,82 +289,154 @@ def test_closing_a_second_client_removes_nothing(cache, node):
     tq.kv_clear("a", "second")
 
 
-def pair(number):
-    return {"x": torch.tensor([number]), "y": torch.tensor([number])}
+def row(**fields):
+    return TensorDict({field: torch.tensor([number]) for field, number in fields.items()}, [1])
 
 
-def test_a_read_does_not_mix_the_fields_of_two_puts(cache):
-    job, put = _samples.Job(cache, "torn", "job", {}), _samples.Namespace.put
-    known = [dict.fromkeys("xy", _rows.write(job, pair(1), [0], 1))]
-
-    def half(namespace, cells):
-        put(namespace, [*cells][:1])
-        raise leasehold.Full("no room for the second")
-
-    with mock.patch.object(_samples.Namespace, "put", half), pytest.raises(leasehold.Full):
-        _rows.write(job, pair(2), [0], 1)
-    for records in known, [{}]:
-        with pytest.raises(leasehold.Unavailable, match="only some fields"):
-            _rows.read(job, ["x", "y"], [0], records, 0.05)
-    _rows.write(job, pair(3), [0], 1)
-    _rows.write(job, {"y": torch.tensor([4])}, [0], 1)
-    for records in known, [{}]:
-        assert _rows.read(job, ["x", "y"], [0], records, 0) == {"x": 3, "y": 4}
-    job.end()
+def numbers(data):
+    return {field: column.item() for field, column in data.items()}
 
 
-def test_two_puts_that_cross_leave_one_of_them_whole(cache):
-    job, put = _samples.Job(cache, "crossed", "job", {}), _samples.Namespace.put
+@contextlib.contextmanager
+def next_call(cls, name, instead):
+    """`instead` is given the real method, and then the call's arguments."""
 
-    def crossed(namespace, cells):
+    def once(self, *arguments):
+        patch.stop()
+        return instead(getattr(self, name), *arguments)
+
+    patch = mock.patch.object(cls, name, once)
+    patch.start()
+    try:
+        yield
+    finally:
+        patch.stop()
+
+
+@pytest.fixture
+def queue(cache):
+    """A client whose partition "p" must leave no row behind."""
+    yield tq.get_client()
+    tq.get_client().clear_partition("p")
+    assert samples_in(cache) == []
+
+
+@pytest.mark.parametrize("error", [leasehold.Full, leasehold.Unavailable])
+def test_an_overwrite_that_fails_half_way_changes_nothing(cache, queue, error):
+    def half(put, cells):
+        put([*cells][:1])
+        raise error("not the second")
+
+    meta = queue.put(row(x=1, y=1), partition_id="p")
+    with next_call(_samples.Namespace, "put", half), pytest.raises(error):
+        queue.put(row(x=2, y=2), meta)
+    assert (numbers(queue.get_data(meta)), len(samples_in(cache))) == ({"x": 1, "y": 1}, 2)
+    queue.put(row(x=3, y=3), meta.copy())
+    queue.put(row(y=4), meta.copy())
+    assert (numbers(queue.get_data(meta)), len(samples_in(cache))) == ({"x": 3, "y": 4}, 2)
+
+
+def test_two_puts_that_cross_leave_one_of_them_whole(queue):
+    def crossed(put, cells):
         first, second = cells
-        with mock.patch.object(_samples.Namespace, "put", put):
-            versions = put(namespace, [first])
-            _rows.write(job, pair(2), [0], 1)
-        patch.stop()
-        return versions + put(namespace, [second])
+        put([first])
+        tq.kv_batch_put(["k"], "p", row(x=2, y=2))
+        put([second])
 
-    patch = mock.patch.object(_samples.Namespace, "put", crossed)
-    patch.start()
-    _rows.write(job, pair(1), [0], 10)
-    assert _rows.read(job, ["x", "y"], [0], [{}], 0) == {"x": 1, "y": 1}
-    job.end()
+    with next_call(_samples.Namespace, "put", crossed):
+        tq.kv_batch_put(["k"], "p", row(x=1, y=1))
+    assert numbers(tq.kv_batch_get("k", "p")) == {"x": 1, "y": 1}
 
 
-@pytest.mark.parametrize("later", ["y", "xy"])
-def test_a_put_does_not_write_again_over_one_that_began_after_it_had_landed(cache, later):
-    job, put = _samples.Job(cache, "overtaken", "job", {}), _samples.Namespace.put
+def test_a_put_is_unseen_until_it_takes_effect_once(queue):
+    def overtaken(put, cells):
+        put(cells)
+        assert numbers(tq.kv_batch_get("k", "p")) == {"x": 0, "y": 0}
+        tq.kv_batch_put(["k"], "p", row(y=2))
+        assert numbers(tq.kv_batch_get("k", "p")) == {"x": 0, "y": 2}
 
-    def overtaken(namespace, cells):
-        patch.stop()
-        versions = put(namespace, cells)
-        stamp = namespace.new_stamp(later)
-        [key], [row] = namespace.keys("y", [0]), _columns.split(torch.tensor([2]), stamp)
-        put(namespace, [(key, row)])
-        return versions
-
-    patch = mock.patch.object(_samples.Namespace, "put", overtaken)
-    patch.start()
-    _rows.write(job, pair(1), [0], 10)
-    assert _rows.read(job, ["y"], [0], [{}], 0) == {"y": 2}
-    job.end()
+    tq.kv_batch_put(["k"], "p", row(x=0, y=0))
+    with next_call(_samples.Namespace, "put", overtaken):
+        tq.kv_batch_put(["k"], "p", row(x=1, y=1))
+    assert numbers(tq.kv_batch_get("k", "p")) == {"x": 1, "y": 1}
 
 
-@pytest.mark.parametrize("groups", [True, False])
-def test_versions_order_a_samples_rows_only_if_groups_are_on(groups):
-    client = types.SimpleNamespace(stats=lambda: [{"up": False}, {"cluster": {"groups": groups}}])
-    assert _samples.Namespace(client, _samples.Place("job/"), {}).orders_rows() == groups
-    first = _stamps.Row("x", 1, frozenset("xy"), None)
-    assert not _stamps.is_torn([first, _stamps.Row("y", 2, frozenset("y"), None)])
-    assert _stamps.is_torn([first, _stamps.Row("y", 2, frozenset("xy"), None)])
+def test_a_read_whose_rows_are_replaced_before_it_holds_them_gets_the_new_ones(queue):
+    def overtaken(lease_many, keys):
+        tq.kv_batch_put(["b"], "p", row(x=3))
+        return lease_many(keys)
+
+    tq.kv_batch_put(["a", "b"], "p", torch.cat([row(x=1), row(x=2)]))
+    with next_call(leasehold.Client, "lease_many", overtaken):
+        assert tq.kv_batch_get(["a", "b", "a"], "p")["x"].tolist() == [1, 3, 1]
 
 
-def test_a_sample_is_whole_however_many_fields_its_job_has(cache):
-    job, fields = _samples.Job(cache, "wide", "job", {}), [f"f{i}" for i in range(130)]
+def test_a_row_that_lands_after_its_put_has_failed_replaces_nothing(queue):
+    held = []
+
+    def hold(put, cells):
+        held.append(functools.partial(put, [*cells]))
+        raise leasehold.Unavailable("a proxy holds it")
+
+    meta = queue.put(row(x=1), partition_id="p")
+    with next_call(_samples.Namespace, "put", hold), pytest.raises(leasehold.Unavailable):
+        queue.put(row(x=2), meta)
+    queue.put(row(x=3), meta)
+    held[0]()
+    assert numbers(queue.get_data(meta)) == {"x": 3}
+
+
+def reuse_index(queue, meta):
+    queue.clear_samples(meta)
+    metas = iter(lambda: queue.put(row(x=2), partition_id="p"), None)
+    return next(each for each in metas if each.global_indexes == meta.global_indexes)
+
+
+def test_the_metadata_of_a_cleared_sample_does_not_reach_the_next_with_its_index(queue):
+    given = queue.put(row(x=1), partition_id="p")
+    old = pickle.loads(pickle.dumps(given.concat(given.select_fields(["x"]).chunk(1))))
+    new = reuse_index(queue, old)
+    with pytest.raises(tq.StorageKeyNotFoundError):
+        queue.get_data(old)
+    with pytest.raises(tq.StorageKeyNotFoundError):
+        queue.put(row(x=3), old)
+    queue.clear_samples(old)
+    assert numbers(queue.get_data(new)) == {"x": 2}
+
+
+def test_a_put_whose_sample_is_cleared_meanwhile_goes_with_it(queue):
+    def late(put, cells):
+        metas.append(reuse_index(queue, metas[0]))
+        return put(cells)
+
+    metas = [queue.put(row(x=1), partition_id="p")]
+    with next_call(_samples.Namespace, "put", late):
+        queue.put(row(x=3), metas[0])
+    assert numbers(queue.get_data(metas[1])) == {"x": 2}
+
+
+def test_rows_that_could_not_be_removed_go_with_a_later_clear(cache, queue):
+    def allow(seconds):
+        def change(_):
+            leasehold._ledger._REMOVAL_SECONDS = seconds
+
+        controller = ray.get_actor("TransferQueueController", namespace="transfer_queue")
+        ray.get(controller.__ray_call__.remote(change))
+
+    meta = queue.put(row(x=1), partition_id="p")
+    allow(0)
+    with mock.patch.object(_samples.Namespace, "remove", side_effect=leasehold.Unavailable):
+        queue.put(row(x=2), meta)
+        queue.clear_samples(meta)
+    allow(30)
+    assert len(samples_in(cache)) == 2
+
+
+def test_a_sample_is_whole_however_many_fields_its_job_has(queue):
+    fields = [f"f{i}" for i in range(130)]
     for field in fields:
-        _rows.write(job, {field: torch.tensor([1])}, [0], 10)
-    assert _rows.read(job, fields, [0], [{}], 0) == dict.fromkeys(fields, 1)
-    job.end()
+        tq.kv_batch_put(["k"], "p", row(**{field: 1}))
+    assert numbers(tq.kv_batch_get("k", "p")) == dict.fromkeys(fields, 1)
 
 
 def test_puts_that_wait_for_room_do_not_hold_up_the_clears_that_make_it(cache):

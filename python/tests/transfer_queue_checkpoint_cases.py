@@ -1,7 +1,11 @@
 """Run by test_transfer_queue.py. Each start of a job takes seconds, so a case tries much."""
 
+import contextlib
+import functools
+import itertools
 import os
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pytest
@@ -14,11 +18,12 @@ from tensordict import NonTensorStack, TensorDict
 import leasehold
 import leasehold.transfer_queue
 import offline
-from leasehold import _checkpoints, _pause, _rows, _samples, local
+from leasehold import _checkpoints, _pause, _samples, local
 from waiting import until
 
 KEYS = ["a", "b"]
 DATA = TensorDict({"x": torch.tensor([1, 2]), "odd/{name}": NonTensorStack("one", "two")}, [2])
+SEVEN = {"x": torch.tensor(7), "odd/{name}": "seven"}
 
 
 @pytest.fixture(scope="module")
@@ -95,7 +100,7 @@ def test_a_job_restarts_from_a_checkpoint_without_storage(node, tmp_path):
     with pytest.raises(tq.StorageKeyNotFoundError):
         read(["b"])
     with pytest.raises(leasehold.InvalidArgument, match="has taken"):
-        old_job.namespace()
+        old_job.check_owns(old_job.at(None))
     tq.kv_put("d", "train", {"x": torch.tensor(4)})
     assert ray.get(worker.read.remote(["d"])) == [4]
 
@@ -107,15 +112,14 @@ def test_a_job_restarts_from_a_checkpoint_without_storage(node, tmp_path):
 
 def save_while(action, folder, include_storage):
     """The action comes just after the controller has saved, and has a second to take effect."""
-    rows, begun = _samples.Namespace.rows, []
+    write_note, begun = _checkpoints._Save.write_note, []
 
-    def late(namespace):
-        if not begun and (folder.parent / f"{folder.name}.tmp" / "controller_state.pkl").exists():
-            begun.append(action())
-            ray.wait(begun, timeout=1)
-        return rows(namespace)
+    def late(*arguments):
+        begun.append(action())
+        ray.wait(begun, timeout=1)
+        write_note(*arguments)
 
-    with mock.patch.object(_samples.Namespace, "rows", late):
+    with mock.patch.object(_checkpoints._Save, "write_note", late):
         tq.save_checkpoint(folder, include_storage=include_storage)
     ray.get(begun[0], timeout=2)
 
@@ -149,52 +153,80 @@ def test_a_save_that_stalls_for_longer_than_writes_wait_fails(node, tmp_path):
     assert ray.get(worker.read.remote(["z"])) == [9]
 
 
-def test_a_copy_has_the_whole_of_a_put_that_was_under_way(node, tmp_path):
-    restart(node)
-    tq.kv_batch_put(KEYS, "train", DATA)
-    job, write = tq.get_client().storage_manager._job, _checkpoints._write_archive
-
-    def beside_a_put(*arguments):
-        stamps = write(*arguments)
-        patch.stop()
-        _rows.write(job, {"x": torch.tensor([7]), "odd/{name}": ["seven"]}, [0], 1)
-        return stamps
-
-    patch = mock.patch.object(_checkpoints, "_write_archive", beside_a_put)
-    patch.start()
-    tq.save_checkpoint(tmp_path / "saved")
-    tq.load_checkpoint(tmp_path / "saved")
-    assert read(["a"]) == {"x": [7], "odd/{name}": ["seven"]}
-
-
-def test_a_copy_never_has_half_of_an_overwrite(node, tmp_path):
-    restart(node)
-    tq.kv_batch_put(KEYS, "train", DATA)
+@contextlib.contextmanager
+def put_in_halves(key, fields):
+    """Its first row lands before the body, and the others after. Gives its future."""
     half_has_landed, may_go_on, put = threading.Event(), threading.Event(), _samples.Namespace.put
 
     def in_halves(namespace, cells):
         first, *others = cells
-        versions = put(namespace, [first])
+        put(namespace, [first])
         half_has_landed.set()
         may_go_on.wait()
-        return versions + put(namespace, others)
+        put(namespace, others)
 
-    rows = TensorDict({"x": torch.tensor([7]), "odd/{name}": NonTensorStack("seven")}, [1])
-    writer = threading.Thread(target=tq.kv_batch_put, args=(["a"], "train", rows), daemon=True)
-    with mock.patch.object(_samples.Namespace, "put", in_halves):
-        writer.start()
-        assert half_has_landed.wait(60)
-    brief = mock.patch.object(_checkpoints, "_LANDING_TIME", 0.2)
-    with brief, pytest.raises(Exception, match="only some fields of sample 0"):
-        tq.save_checkpoint(tmp_path / "saved")
-    assert not (tmp_path / "saved").exists()
+    with ThreadPoolExecutor() as pool:
+        with mock.patch.object(_samples.Namespace, "put", in_halves):
+            writer = pool.submit(tq.kv_put, key, "train", fields)
+            assert half_has_landed.wait(60)
+        try:
+            yield writer
+        finally:
+            may_go_on.set()
 
-    threading.Timer(1, may_go_on.set).start()
-    with mock.patch.object(_checkpoints, "_LANDING_TIME", 60):
+
+def test_a_copy_has_the_rows_that_a_put_replaces_during_the_save(node, tmp_path):
+    restart(node)
+    tq.kv_batch_put(KEYS, "train", DATA)
+    write_copy = _checkpoints._Save.write_copy
+
+    def beside_a_put(save):
+        pool.submit(tq.kv_put, "a", "train", SEVEN)
+        until(lambda: read(["a"])["x"] == [7])
+        write_copy(save)
+
+    beside = mock.patch.object(_checkpoints._Save, "write_copy", beside_a_put)
+    with ThreadPoolExecutor() as pool, beside:
         tq.save_checkpoint(tmp_path / "saved")
-    writer.join()
     tq.load_checkpoint(tmp_path / "saved")
-    assert read(["a"]) == {"x": [7], "odd/{name}": ["seven"]}
+    assert read(["a"]) == {"x": [1], "odd/{name}": ["one"]}
+
+
+@pytest.mark.parametrize("second", ["odd/{name}", "added"])
+def test_a_copy_never_has_half_of_an_overwrite(node, tmp_path, second):
+    restart(node)
+    tq.kv_batch_put(KEYS, "train", DATA)
+    before = read(["a"])
+    with put_in_halves("a", {"x": torch.tensor(7), second: "seven"}):
+        tq.save_checkpoint(tmp_path / "during")
+    tq.save_checkpoint(tmp_path / "after")
+    tq.load_checkpoint(tmp_path / "during")
+    assert read(["a"]) == before
+    tq.load_checkpoint(tmp_path / "after")
+    assert read(["a"]) == before | {"x": [7], second: ["seven"]}
+
+
+@pytest.mark.parametrize("include_storage", [True, False])
+def test_no_call_that_began_before_a_load_changes_what_it_restores(
+    node, client, tmp_path, include_storage
+):
+    restart(node, prefix=tmp_path.name)
+    queue = tq.get_client()
+    tq.kv_batch_put(KEYS, "train", DATA, tags=[{"tag": 1}] * 2)
+    tq.save_checkpoint(tmp_path / "saved", include_storage=include_storage)
+    if include_storage:
+        tq.kv_clear("a", "train")
+    old = queue.kv_retrieve_meta(["z"], "train", create=True), queue.kv_retrieve_meta("b", "train")
+    with put_in_halves("b", SEVEN) as writer:
+        tq.load_checkpoint(tmp_path / "saved")
+    assert isinstance(writer.exception(), leasehold.InvalidArgument)
+    put = functools.partial(queue.put, TensorDict({"x": torch.tensor([9])}, [1]))
+    for meta, call in itertools.product(old, [put, queue.set_custom_meta, queue.clear_samples]):
+        with pytest.raises((leasehold.InvalidArgument, RuntimeError), match="was loaded"):
+            call(meta)
+    assert read(KEYS) == {"x": [1, 2], "odd/{name}": ["one", "two"]}
+    assert tq.kv_list("train") == {"train": {key: {"tag": 1} for key in KEYS}}
+    assert sum("{" in info.key for info in client.scan(tmp_path.name)) == 4
 
 
 def test_a_load_that_fails_leaves_the_job_as_it_was(node, client, tmp_path):
@@ -223,30 +255,26 @@ def test_a_load_that_fails_leaves_the_job_as_it_was(node, client, tmp_path):
         read(["a"])
 
 
+def take_over(client, folder):
+    """As another job's load does."""
+    note = folder / "controller_state.pkl.leasehold.json"
+    _checkpoints._take_over(_samples.Job(client, "third", "job", {}), note, {}, False)
+    client.remove_prefix("third/")
+
+
 def test_a_put_that_lands_after_a_take_over_fails_and_replaces_nothing(node, client, tmp_path):
+    def rows():
+        return {info.key: info.version for info in client.scan() if "{" in info.key}
+
     restart(node)
     tq.kv_batch_put(KEYS, "train", DATA)
     tq.save_checkpoint(tmp_path / "saved", include_storage=False)
-    old_job = tq.get_client().storage_manager._job
-    restart(node)
-    put = _samples.Namespace.put
-
-    def after_the_take_over(*arguments):
-        with mock.patch.object(_samples.Namespace, "put", put):
-            tq.load_checkpoint(tmp_path / "saved")
-            tq.kv_put("b", "train", {"x": torch.tensor(5)})
-        versions = put(*arguments)
-        assert read(["b"])["x"] == [5]
-        with pytest.raises(tq.StorageKeyNotFoundError):
-            read(["a"])
-        return versions
-
-    with (
-        mock.patch.object(_samples.Namespace, "put", after_the_take_over),
-        pytest.raises(leasehold.InvalidArgument, match="checkpoint was loaded"),
-    ):
-        _rows.write(old_job, {"x": torch.tensor([7, 7])}, [0, 1], 1)
-    assert read(["b"])["x"] == [5]
+    before = rows()
+    with put_in_halves("a", SEVEN) as writer:
+        take_over(client, tmp_path / "saved")
+    with pytest.raises(leasehold.InvalidArgument, match="has taken"):
+        writer.result()
+    assert rows() == before
 
 
 def test_a_second_take_over_fails_a_process_that_missed_the_first(node, client, tmp_path):
@@ -254,15 +282,12 @@ def test_a_second_take_over_fails_a_process_that_missed_the_first(node, client, 
     tq.kv_batch_put(KEYS, "train", DATA)
     tq.save_checkpoint(tmp_path / "saved", include_storage=False)
     restart(node)
-    controller = tq.get_client().storage_manager.controller_info.id
-    idle = _samples.Job(client, "transfer-queue", controller, {})
+    idle = Worker.remote()
+    ray.get(idle.__ray_ready__.remote())
     tq.load_checkpoint(tmp_path / "saved")
-    versions = tmp_path / "saved" / "controller_state.pkl.leasehold.json"
-    third = _checkpoints.Load(_samples.Job(client, "third", "job", {}), versions, tmp_path / "none")
-    third.begin()
-    third.finish()
-    with pytest.raises(leasehold.InvalidArgument, match="has taken"):
-        idle.namespace()
+    take_over(client, tmp_path / "saved")
+    with pytest.raises(ray.exceptions.RayTaskError, match="has taken"):
+        ray.get(idle.read.remote(["a"]))
     tq.close()
 
 
@@ -286,16 +311,14 @@ def test_the_two_halves_of_a_checkpoint_may_be_saved_apart_and_loaded_in_either_
 
 
 @pytest.mark.parametrize("include_storage", [True, False])
-def test_a_row_of_a_put_that_the_controller_heard_of_first_is_restored(
-    node, tmp_path, include_storage
-):
+def test_the_winner_of_two_puts_that_crossed_is_restored(node, tmp_path, include_storage):
     restart(node)
-    tq.kv_batch_put(KEYS, "train", DATA)
-    _rows.write(tq.get_client().storage_manager._job, {"x": torch.tensor([7, 8])}, [0, 1], 1)
+    with put_in_halves("a", SEVEN):
+        tq.kv_batch_put(KEYS, "train", DATA)
     for name in "first", "second":
         tq.save_checkpoint(tmp_path / name, include_storage=include_storage)
         tq.load_checkpoint(tmp_path / name)
-        assert tq.kv_batch_get(KEYS, "train", select_fields="x")["x"].tolist() == [7, 8]
+        assert read(KEYS) == {"x": [7, 2], "odd/{name}": ["seven", "two"]}
     tq.close()
 
 

@@ -14,7 +14,7 @@ import torch
 import transfer_queue as tq
 
 import offline
-from leasehold import Full, Unavailable, local
+from leasehold import Full, local
 from transfer_queue_checkpoint_cases import DATA, KEYS, read, restart
 
 FIXTURES = Path(__file__).parents[2] / "tests" / "fixtures"
@@ -42,13 +42,13 @@ def released(request):
 @pytest.mark.parametrize("name", ["copy", "versions"])
 def test_a_checkpoint_of_the_release_loads(released, name):
     node, folder = released
-    restart(node, wait=0)
+    restart(node)
     tq.load_checkpoint(folder / name)
     assert read(KEYS) == {"x": [1, 2], "odd/{name}": ["one", "two"]}
     tq.kv_put("a", "train", {"x": torch.tensor(5)})
     assert read(KEYS) == {"x": [5, 2], "odd/{name}": ["one", "two"]}
     if "torn" in tq.kv_list("train")["train"]:
-        with pytest.raises((tq.StorageKeyNotFoundError, Unavailable)):
+        with pytest.raises(tq.StorageKeyNotFoundError):
             read(["torn"])
 
 

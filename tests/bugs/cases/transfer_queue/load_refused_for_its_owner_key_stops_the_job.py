@@ -3,7 +3,7 @@ has room for the copy but not for the last small record. It raises Full, and the
 --control frees all the room after the first refusal.
 """
 
-# marks: open, cores=2
+# marks: cores=2
 
 import torch
 import transfer_queue as tq

@@ -1,5 +1,5 @@
 """Kept objects fill --max-objects, with memory to spare. An overwrite of two fields of a sample is
-`Full`, since its announcement is a new key. --control overwrites the fields one at a time.
+`Full`, since its rows are new keys. --control frees the table again first.
 """
 
 # marks: open, cores=2
@@ -28,9 +28,11 @@ def main():
         put("a"), put("b"), put("a", "b")
         if not rig.fill(node.client(), (f"other/{i}" for i in range(60000)), b"x", keep=True):
             rig.setup_failed("the table is not full")
+        if rig.CONTROL:
+            node.client().remove_prefix("other/")
         for _ in range(10):
             try:
-                (put("a"), put("b")) if rig.CONTROL else put("a", "b")
+                put("a", "b")
             except leasehold.Full as error:
                 refused += 1
                 rig.say(str(error)[:150])

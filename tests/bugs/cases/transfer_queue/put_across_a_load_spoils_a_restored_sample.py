@@ -2,7 +2,7 @@
 indexes. --control stops the workers first.
 """
 
-# marks: open, racing, cores=2
+# marks: cores=2
 
 import collections
 import time

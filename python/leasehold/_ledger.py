@@ -1,0 +1,240 @@
+"""Says which rows are each sample's. It runs in TransferQueue's controller, and calls no node.
+
+A row never changes, and its key names the put that wrote it. It counts from the moment that it is
+recorded here. The controller serves one request at a time, so a put, a clear, a save and a load
+each take effect whole, and a row that lands late replaces nothing.
+
+The controller gives an index to one sample after another. So each sample in a `BatchMeta` carries a
+stamp, which names the sample itself and the generation. Each load of a checkpoint begins a new one.
+"""
+
+import copy
+import functools
+import itertools
+import pickle
+import secrets
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any
+
+from transfer_queue.storage.simple_storage import StorageKeyNotFoundError
+from transfer_queue.utils.zmq_utils import ZMQRequestType
+
+from leasehold._errors import InvalidArgument
+from leasehold._samples import Rows
+
+# The controller has no use of its own for these.
+REQUEST, ANSWER = ZMQRequestType.PUT_DATA, ZMQRequestType.PUT_DATA_RESPONSE
+REFUSALS = {each.__name__: each for each in (InvalidArgument, StorageKeyNotFoundError)}
+
+STAMP = "_leasehold"  # Each way of cutting and joining a BatchMeta keeps such a name.
+_SAMPLE = None  # The key of a sample's id in its record, beside the fields.
+_REMOVAL_SECONDS = 30.0  # After this, a caller that was to remove rows may have died.
+
+# A sample's index, partition and stamp. One with no stamp is whichever has that index now.
+Named = tuple[int, str, str | None]
+Record = dict[Any, str]
+
+
+def attach(controller: Any) -> None:
+    """Runs in the controller's actor, before it has any client."""
+    if hasattr(controller, "leasehold_ledger"):
+        return
+    controller.leasehold_ledger = ledger = Ledger(controller)
+    controller._handle_request = functools.partial(ledger.handle, controller._handle_request)
+    controller.generate_batch_meta = functools.partial(ledger.stamp, controller.generate_batch_meta)
+
+
+class Ledger:
+    def __init__(self, controller: Any) -> None:
+        self._controller = controller
+        self._begin_generation(None)
+
+    def _begin_generation(self, namespace: str | None) -> None:
+        self._namespace = namespace  # None for the one that the job started in.
+        self._generation = f"@{secrets.token_hex(6)}"
+        self._ids = (f"{self._generation}{number:x}" for number in itertools.count())
+        # Rows that may be stored, and are no sample's: by the id of their put or their removal.
+        self._writing: dict[str, Rows] = {}
+        self._removing: dict[str, tuple[float, Rows]] = {}
+
+    def handle(self, handle_other: Callable[..., Any], request: Any, *rest: Any) -> Any:
+        if request.request_type != REQUEST:
+            return handle_other(request, *rest)
+        for settled in request.body["settled"]:
+            self._writing.pop(settled, None)
+            self._removing.pop(settled, None)
+        try:
+            body = {"result": getattr(self, request.body["call"])(*request.body["arguments"])}
+        except (InvalidArgument, StorageKeyNotFoundError) as error:
+            body = {"refusal": [type(error).__name__, error.args[0]]}
+        return self._controller._make_response(request, ANSWER, body)
+
+    def stamp(self, generate: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
+        meta = generate(*arguments, **options)
+        for index, partition, own in zip(
+            meta.global_indexes, meta.partition_ids, meta._custom_backend_meta, strict=True
+        ):
+            own.clear()
+            own[STAMP] = self._generation + self._record(index, partition)[_SAMPLE]
+        return meta
+
+    def _record(self, index: int, partition: str) -> Record:
+        """The controller saves it in each checkpoint, and drops it when the sample is cleared."""
+        records: dict[int, Record] = self._controller.partitions[
+            partition
+        ].field_custom_backend_meta
+        if index not in records:
+            records[index] = {_SAMPLE: next(self._ids)}
+        return records[index]
+
+    def _find(self, index: int, partition: str, stamp: str | None) -> Record | None:
+        if index not in self._controller.index_manager.partition_to_indexes.get(partition, ()):
+            return None
+        record = self._record(index, partition)
+        return record if stamp is None or stamp.endswith(record[_SAMPLE]) else None
+
+    def _need(self, sample: Named) -> Record:
+        if (record := self._find(*sample)) is None:
+            raise StorageKeyNotFoundError(f"the sample that had index {sample[0]} is gone")
+        return record
+
+    def _check_generation(self, ids: Iterable[str | None]) -> None:
+        if not all(each is None or each.startswith(self._generation) for each in ids):
+            raise InvalidArgument("a checkpoint was loaded after this call or its BatchMeta began")
+
+    def place(self) -> tuple[str | None, str]:
+        return self._namespace, self._generation
+
+    def look_up(self, samples: list[Named], fields: list[str]) -> tuple[str | None, list[Any]]:
+        """The namespace, and for each sample the put of each field."""
+        records = [self._need(sample) for sample in samples]
+        try:
+            return self._namespace, [[record[field] for field in fields] for record in records]
+        except KeyError as field:
+            raise StorageKeyNotFoundError(f"some sample has no field {field}") from None
+
+    def begin(self, samples: list[Named], fields: list[str]) -> tuple[str | None, str]:
+        """The namespace, and the id of a new put."""
+        self._check_generation(stamp for _, _, stamp in samples)
+        for sample in samples:
+            self._need(sample)
+        put = next(self._ids)
+        rows = dict.fromkeys(fields, put)
+        self._writing[put] = {index: rows for index, _, _ in samples}
+        return self._namespace, put
+
+    def commit(self, put: str, samples: list[Named], schema: dict[str, Any]) -> dict[str, Rows]:
+        """Gives rows to remove. The put counts as earlier than any clear that it overlapped."""
+        self._check_generation([put])
+        awaited, rows = self._writing.pop(put, {}), dict.fromkeys(schema, put)
+        unused: Rows = {}
+        positions: dict[str, dict[int, int]] = {}
+        for index, at in {sample[0]: at for at, sample in enumerate(samples)}.items():
+            if index not in awaited or (record := self._find(*samples[at])) is None:
+                unused[index] = rows
+                continue
+            if replaced := {field: record[field] for field in schema if field in record}:
+                unused[index] = replaced
+            record.update(rows)
+            positions.setdefault(samples[at][1], {})[index] = at
+        for partition, own in positions.items():
+            fields = {field: _of_samples(each, own) for field, each in schema.items()}
+            self._controller.update_production_status(partition, [*own], fields)
+        self._count("NOTIFY_DATA_UPDATE", len(samples))
+        return self._hand_over(unused)
+
+    def tag(self, samples: list[Named], tags: list[dict[str, Any]]) -> None:
+        self._check_generation(stamp for _, _, stamp in samples)
+        for (index, partition, stamp), tag in zip(samples, tags, strict=True):
+            if self._find(index, partition, stamp):
+                self._controller.set_custom_meta({partition: {index: tag}})
+
+    def clear(self, samples: list[Named]) -> tuple[str | None, dict[str, Rows]]:
+        """The namespace, and rows to remove."""
+        self._check_generation(stamp for _, _, stamp in samples)
+        found = {sample[0]: sample[1] for sample in samples if self._find(*sample)}
+        removals = self._release({index: self._record(index, found[index]) for index in found})
+        self._controller.clear_meta([*found], [*found.values()])
+        self._count("CLEAR_META", len(samples))
+        return self._namespace, removals
+
+    def clear_partition(self, name: str) -> tuple[str | None, dict[str, Rows]]:
+        partition = self._controller.partitions.get(name)
+        removals = self._release(partition.field_custom_backend_meta if partition else {})
+        self._controller.clear_partition(name)
+        return self._namespace, removals
+
+    def _release(self, records: dict[int, Record]) -> dict[str, Rows]:
+        """Their rows, those of their unfinished puts, and any that others have failed to remove."""
+        removals = self._hand_over({index: _rows_in(record) for index, record in records.items()})
+        for rows in self._writing.values():
+            removals |= self._hand_over({i: rows.pop(i) for i in rows.keys() & records.keys()})
+        self._writing = {put: rows for put, rows in self._writing.items() if rows}
+        now = time.monotonic()
+        for overdue in [each for each, (due, _) in self._removing.items() if due <= now]:
+            removals |= self._hand_over(self._removing.pop(overdue)[1])
+        return removals
+
+    def _hand_over(self, rows: Rows) -> dict[str, Rows]:
+        if not rows:
+            return {}
+        removal = next(self._ids)
+        self._removing[removal] = time.monotonic() + _REMOVAL_SECONDS, rows
+        return {removal: rows}
+
+    def _count(self, operation: str, samples: int) -> None:
+        if self._controller._metrics is not None:
+            self._controller._metrics.record_samples(operation, samples)
+
+    def rows(self) -> tuple[tuple[str | None, str], Rows]:
+        return self.place(), _all_rows(self._controller.partitions)
+
+    def save(self, path: str, generation: str) -> Rows:
+        self._check_generation([generation])
+        self._controller.save_checkpoint(path)
+        return _all_rows(self._controller.partitions)
+
+    def inspect(self, path: str) -> tuple[Rows, bool]:
+        """What a controller's file records, and whether a release up to 0.3.0 made it."""
+        partitions = pickle.loads(Path(path).read_bytes())["partitions"]
+        records = (
+            r for each in partitions.values() for r in each.field_custom_backend_meta.values()
+        )
+        return _all_rows(partitions), not any(_SAMPLE in record for record in records)
+
+    def load(self, path: str, namespace: str, converted: Rows | None) -> str:
+        """Gives the new generation. `converted` takes the place of an earlier release's records."""
+        before = self._controller.partitions, copy.copy(self._controller.index_manager)
+        try:
+            self._controller.load_checkpoint(path)
+        except Exception:  # Its sampler may refuse, after the rest has been loaded.
+            self._controller.partitions, self._controller.index_manager = before
+            raise
+        self._begin_generation(namespace)
+        if converted is not None:
+            for name, partition in self._controller.partitions.items():
+                partition.field_custom_backend_meta.clear()
+                for index in partition.global_indexes:
+                    self._record(index, name).update(converted.get(index, {}))
+        return self._generation
+
+
+def _rows_in(record: Record) -> dict[str, str]:
+    return {field: put for field, put in record.items() if field is not _SAMPLE}
+
+
+def _all_rows(partitions: dict[str, Any]) -> Rows:
+    return {
+        index: _rows_in(partition.field_custom_backend_meta.get(index, {}))
+        for partition in partitions.values()
+        for index in partition.global_indexes
+    }
+
+
+def _of_samples(field: dict[str, Any], positions: dict[int, int]) -> dict[str, Any]:
+    """A field's schema as the controller takes it."""
+    if (shapes := field.get("per_sample_shapes")) is None:
+        return field
+    return field | {"per_sample_shapes": {index: shapes[at] for index, at in positions.items()}}
