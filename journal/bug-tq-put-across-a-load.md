@@ -1,6 +1,6 @@
 # A TransferQueue put that spans a load replaces another sample
 
-**Found by** a model tester of the connectors. **It is open, and no fix was tried.**
+**Found by** a model tester of the connectors. It was fixed later, by [a ledger in the controller](transfer-queue-ledger.md).
 
 **How it showed.** Three workers put keys of their own while the job loaded a checkpoint of three samples. After 33 of 150 loads, a restored key read a worker's value.
 TransferQueue's built-in backend did so after 1 of 50.

@@ -18,9 +18,7 @@ Model testers and fixers noted these while 0.3.0 was made. None is confirmed.
 | Joins | Two new nodes with an `--advertise` that nobody reaches took over empty partitions, and 40% of misses stayed `Unavailable` |
 | Repair | At 93% kept, a rebooted node lacked one partition for good, in 5 of 5 runs before 051fe73. Just over 90%, one that started first left 32 copies missing for 60 s, once. A second outage during a near-full repair left it stuck, once |
 | Upgrade | Two upgrades of 60 nodes on four starved cores left keys `Unavailable`, one of them for over 40 s. On eight cores none did |
-| TransferQueue | A put that raised `Unavailable` might land on a reused index, if a proxy holds it |
 | The map's size | Seen once: after four stops in turn of 60 nodes with three copies, with only 20 started between, the map passed etcd's limit of 1.5 MiB on a request, and every key was `Unavailable`. Nothing bounds a partition's holders until it is whole. Two repeats ran out of time at 1.4 MB |
 | Waits | By reading, a new editor starts an extended `--rejoin-wait` again in full |
 | Drains | The repeated order could override a quick `--undo` |
-| TransferQueue | A save may hold half of an overwrite that also adds a field |
 | Repair | Among nodes that are over 90% full of kept objects, a second node that is out for seconds during a repair left 287 partitions with no room. Seen once, on starved cores |

@@ -56,8 +56,12 @@ def run(survivor: int, publishes_late: bool) -> None:
         old.kill()
     publish(new[1 - survivor])
     if not rig.CONTROL:
-        rig.say("the survivor:", (new[1] if survivor == 0 else old).stdout.readline().strip())
-    if (got := weights.fetch(client, "policy")) is None and survivor == 1:
+        both_came = rig.until(
+            lambda: len([*client.scan("policy/.came/")]) == 2 or client.contains("policy"), 60
+        )
+        if not both_came:
+            rig.setup_failed("the two runs were not in publish together")
+    if (got := weights.fetch(client, "policy", wait=3)) is None and survivor == 1:
         publish(new[1])
         got = weights.fetch(client, "policy", wait=30)
         if got is None:
