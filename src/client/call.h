@@ -30,6 +30,9 @@ class Call {
   // The call that follows the map while this one waits, if any does.
   Call* map_follower() { return !brief_ ? this : waits_ ? parent_ : nullptr; }
   bool brief() const { return brief_; }
+  bool background() const { return background_; }
+  // Gives the first cluster that it was bound to.
+  uint64_t bind_to_cluster(uint64_t id) { return cluster_ != 0 ? cluster_ : cluster_ = id; }
   Duration remaining() const { return deadline_ - boot_time(); }
   Time deadline() const { return deadline_; }
   Time started() const { return started_; }
@@ -66,6 +69,7 @@ class Call {
   Time moved_at_{0};
   Time polled_at_;
   uint64_t random_;
+  uint64_t cluster_ = 0;
   int pauses_ = 0;
   bool brief_ = false;
   bool background_ = false;

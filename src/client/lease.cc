@@ -203,7 +203,8 @@ void Client::release(std::string_view token) const {
   release = core.release_of(release.token);
   client::Call call(core);
   for (int attempt = 0; attempt < 2; ++attempt) {
-    const Result<std::shared_ptr<const client::Routes>> routes = core.router.routes(call);
+    const Result<std::shared_ptr<const client::Routes>> routes =
+        core.router.routes_of_any_cluster(call);
     if (!routes.ok()) return;
     const PartitionMap& map = (*routes)->map;
     for (size_t i = 0; i < map.members.size(); ++i) {

@@ -2,8 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <set>
-
 #include "base/error.h"
 #include "base/host.h"
 #include "client/core.h"
@@ -37,29 +35,6 @@ void add_some(std::vector<Endpoint*>& to, const std::vector<Endpoint*>& of, uint
     to.push_back(of[(first + i) % of.size()]);
 }
 
-bool has_a_place_in(const PartitionMap& map, const Member& member) {
-  return std::ranges::any_of(map.members, [&](const Member& other) {
-    return other.host == member.host || other.address == member.address;
-  });
-}
-
-// Nodes that have lost their segments together with etcd start a cluster of their own, if the rest
-// are down. Every key would miss there, and it makes way when the rest return.
-// A member that is down counts though it holds nothing: it may only have been the first to stop.
-bool is_remnant(const PartitionMap& found, const PartitionMap& known) {
-  if (found.cluster == 0 || known.cluster == 0 ||
-      !std::ranges::all_of(found.members, std::bind_front(has_a_place_in, std::cref(known))))
-    return false;
-  std::set<std::string_view> machines;
-  std::set<std::string_view> back;
-  for (const Member& member : known.members) {
-    if (member.draining && !member.up) continue;
-    machines.insert(member.host);
-    if (has_a_place_in(found, member)) back.insert(member.host);
-  }
-  return back.size() < machines.size() && 2 * back.size() <= machines.size();
-}
-
 void note_heads(const Routes& routes) {
   std::vector<bool> heads(routes.endpoints.size());
   for (PartitionId id = 0; id < kPartitions; ++id) {
@@ -91,6 +66,7 @@ Router::Router(const std::vector<std::string>& seeds, wire::Credentials credenti
     : credentials_(std::move(credentials)),
       transport_(transport),
       cluster_(cluster),
+      announced_(cluster),
       agent_(agent.empty() || transport == Transport::kShm
                  ? nullptr
                  : std::make_unique<rpc::AgentLink>(agent, credentials_)) {
@@ -122,6 +98,24 @@ void Router::note_epoch(Endpoint& from, uint32_t epoch) {
 }
 
 Result<std::shared_ptr<const Routes>> Router::routes(Call& call) {
+  Result<std::shared_ptr<const Routes>> routes = routes_of_any_cluster(call);
+  if (routes.ok()) LH_TRY(check_cluster(call));
+  return routes;
+}
+
+Result<> Router::check_cluster(Call& call) {
+  if (call.background()) return {};
+  uint64_t announced = announced_;
+  const uint64_t now = cluster_;
+  const uint64_t expected = call.bind_to_cluster(announced == 0 ? now : announced);
+  if (announced != now) announced_.compare_exchange_strong(announced, now);
+  if (expected == now) return {};
+  return fail(Errc::kUnavailable,
+              "a new cluster has taken the place of the one that this client knew. It has none of "
+              "the old objects, and its versions may be lower. Later calls use it");
+}
+
+Result<std::shared_ptr<const Routes>> Router::routes_of_any_cluster(Call& call) {
   while (epoch_ == 0) {
     // One of many calls that begin together fetches it for all.
     const bool first = !fetching_.exchange(true);
@@ -195,10 +189,6 @@ Result<> Router::fetch(Call& call, Endpoint& from, bool seed) {
   if (!seed) return fetch_first(call);
   const Result<Endpoint*> source = confirm(call, reply->map, from);
   LH_TRY(source);
-  if (old && *source == &from && is_remnant(reply->map, old->map)) {
-    met_a_remnant_ = true;
-    return fail(Errc::kUnavailable, "{} has started a new cluster", from.address());
-  }
   if (old || *source != &from) {
     const uint64_t cluster = *source == &from ? reply->map.cluster : cluster_.load();
     Call brief = call.briefly(kSeedTime);
@@ -314,7 +304,6 @@ bool Router::refresh(Call& call, const Endpoint* avoid) {
     answered_at_ = began;
     failed_refreshes_ = failures_ = 0;
     failed_last_ = nullptr;
-    met_a_remnant_ = false;
     return true;
   }
   ++failures_;
@@ -325,7 +314,7 @@ bool Router::refresh(Call& call, const Endpoint* avoid) {
 
 Result<> Router::bring_up_to_date(Call& call) {
   while (answered_at_.load() < call.started() && !refresh(call)) LH_TRY(call.pause());
-  return {};
+  return check_cluster(call);
 }
 
 }  // namespace leasehold::client

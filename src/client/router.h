@@ -1,5 +1,8 @@
 // The client's copy of the partition map, and an endpoint for each member. A stale map costs a
 // retry, never a wrong answer: each node checks its own part.
+//
+// No call spans two clusters, and the program is told when it has moved to another: the calls that
+// are under way fail, or else the next one does.
 #pragma once
 
 #include <map>
@@ -40,6 +43,8 @@ class Router {
   // The current routes, fetched first if there are none, or if a node has shown a newer epoch and
   // they have not taken much of this client's time of late.
   Result<std::shared_ptr<const Routes>> routes(Call& call);
+  // For a caller that would not pass the news of another cluster on.
+  Result<std::shared_ptr<const Routes>> routes_of_any_cluster(Call& call);
   // Asks some node other than `avoid` whether the map has changed. True if it answered.
   bool refresh(Call& call, const Endpoint* avoid = nullptr);
   // Waits until some node has confirmed the map, or sent a newer one, since the call began.
@@ -48,12 +53,11 @@ class Router {
 
   uint64_t cluster() const { return cluster_; }  // It takes no lock, so a forked child may ask.
   size_t nodes() const { return nodes_; }        // In the current routes.
-  // Whether the only cluster that answers is a new one, on a few of this one's machines.
-  bool met_a_remnant() const { return met_a_remnant_; }
   std::vector<Endpoint*> endpoints() const;
   rpc::AgentLink* agent() const { return agent_.get(); }  // Null if none is wanted.
 
  private:
+  Result<> check_cluster(Call& call);
   Result<> fetch_first(Call& call);
   // Gives the node whose map to take.
   Result<Endpoint*> confirm(Call& call, const PartitionMap& map, Endpoint& found);
@@ -69,11 +73,11 @@ class Router {
   const Transport transport_;
   std::vector<Endpoint*> seeds_;
   std::atomic<uint64_t> cluster_;
+  std::atomic<uint64_t> announced_;  // The cluster that the program believes it is using.
   std::atomic<uint32_t> epoch_{0};
   std::atomic<size_t> nodes_{0};
   std::atomic<Endpoint*> has_newer_{nullptr};
   std::atomic<bool> fetching_{false};
-  std::atomic<bool> met_a_remnant_{false};
   std::atomic<int64_t> refreshed_at_{0};
   std::atomic<Time> answered_at_{Time(0)};  // When the last that was answered began,
   std::atomic<Duration> refresh_took_{0s};  // and how long it took.

@@ -149,7 +149,7 @@ class Prefetch {
     for (bool watched = false; boot_time() < until_ && !call.interrupted(boot_time());
          watched = true) {
       // The brief calls never fetch the map, and would go on asking a node that has gone.
-      std::ignore = call.core().router.routes(call);
+      std::ignore = call.core().router.routes_of_any_cluster(call);
       const bool last_chance = finished_;
       const int usual = agenda_.passed(task.item) ? kUsualSpares : 0;
       const Found found = lease(call, task, task.late || last_chance ? kSpareKeys : usual);

@@ -75,6 +75,7 @@ TEST_F(Identity, AClientTurnsToItsSeedsWhenEveryMemberItKnowsHasGone) {
   found("other");
   const NodeProcess other({"--etcd", etcd_url_, "--name", "other", "--copies", "1",
                            "--segment=none", "--listen", spare});
+  EXPECT_CONTAINS(error_text(client.contains("key")), "a new cluster");
   EXPECT_EQ(error_text(client.contains("key")), "no error");
 }
 

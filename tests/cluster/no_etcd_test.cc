@@ -40,22 +40,25 @@ TEST_F(NoEtcd, ObjectsOutlastTheLossOfItsDataAndARestartOfEveryNode) {
   EXPECT_GT(put("key", "new"), before);
 }
 
-TEST_F(NoEtcd, AClientFollowsANewClusterOnlyOnceMostOfTheOldMachinesAreInIt) {
-  start({Host::kNear, Host::kNear, Host::kFar, Host::kFar});
-  const Client hasty = connect({.timeout = 2s});
-  put("key", "value");
-  ASSERT_TRUE(hasty.contains("key").ok());
+TEST_F(NoEtcd, AClientIsToldOnceOfANewClusterWhateverItCalls) {
+  start(2);
+  const std::vector<std::function<std::string(const Client&)>> calls{
+      [](const Client& client) { return error_text(client.get("key")); },
+      [](const Client& client) { return error_text(client.contains("key")); },
+      [](const Client& client) { return error_text(client.put("key", as_bytes("value"))); },
+      [](const Client& client) { return error_text(client.remove_prefix("k")); },
+      [](const Client& client) { return error_text(client.stats()); }};
+  std::vector<Client> clients;
+  for (const auto& call : calls) ASSERT_EQ(call(clients.emplace_back(connect())), "no error");
   for (const auto& node : nodes_) node->kill();
   start_empty_etcd();
   found();
   nodes_[0]->launch();
   nodes_[1]->restart();
-  const Result<bool> found = hasty.contains("key");
-  ASSERT_FALSE(found.ok());
-  EXPECT_EQ(found.error().code, Errc::kUnavailable);
-  EXPECT_CONTAINS(found.error().message, "make a new client");
-  nodes_[2]->restart();
-  EXPECT_FALSE(must(client_->contains("key")));
+  for (size_t i = 0; i < calls.size(); ++i) {
+    EXPECT_CONTAINS(calls[i](clients[i]), "a new cluster has taken the place");
+    EXPECT_EQ(calls[i](clients[i]), "no error");
+  }
 }
 
 TEST_F(NoEtcd, ASegmentOfAnotherClusterIsRefusedAndLeftAsItWas) {

@@ -255,6 +255,7 @@ TEST_F(AcrossNodes, AClientFollowsItsNodeIntoAClusterThatWasMadeAnew) {
   found();
   std::filesystem::remove(scratch_.path("segment"));
   nodes_[0]->restart();
+  EXPECT_CONTAINS(error_text(client_->get("key")), "a new cluster");
   put("key", "value");
   EXPECT_EQ(get("key"), "value");
 }

@@ -1,20 +1,29 @@
-"""A cluster has a few failovers, and is then built anew with empty etcd and segments. A key's next
-version is lower than its last. --control: the old cluster has no failover.
+"""A cluster has a few failovers, and is then founded anew at the same addresses. A client that ran
+throughout gets lower versions, and is told nothing. --control: the old cluster starts again.
 """
 
-# marks: open
-
+import leasehold
 from tests.bugs import rig
 
-old = rig.Cluster(3, 32)
-for node in [] if rig.CONTROL else old.nodes:
+k = rig.Cluster(3, 32, **rig.LEAN)
+for node in k.nodes:
     node.kill()
     node.start()
-keys = [f"k{i}" for i in range(200)]
-before = old.c.put_many(dict.fromkeys(keys, b"old"))
-for node in old.nodes:
-    node.lose()
-old.etcd.process.kill()
-after = rig.Cluster(3, 32).c.put_many(dict.fromkeys(keys, b"new"))
-fell = sum(new <= last for new, last in zip(after, before, strict=False))
-rig.verdict(fell > 0, f"{fell} of {len(keys)} keys got a version no higher than their last")
+items = dict.fromkeys((f"k{i}" for i in range(200)), b"x")
+before = k.c.put_many(items)
+for node in k.nodes:
+    node.kill() if rig.CONTROL else node.lose()
+k.etcd.empty()
+rig.init(etcd=k.etcd.url).wait(60)
+for node in [node.start(wait=False) for node in k.nodes]:
+    node.await_ready()
+told = False
+try:
+    after = k.c.put_many(items)
+except leasehold.Unavailable as error:
+    told, after = "a new cluster has taken" in str(error), k.c.put_many(items)
+fell = sum(new <= last for new, last in zip(after, before, strict=True))
+rig.verdict(
+    (fell or told) if rig.CONTROL else not told,
+    f"{fell} of {len(items)} versions did not rise; the client was told of a new cluster: {told}",
+)
