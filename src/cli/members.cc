@@ -1,4 +1,5 @@
 // The commands that watch nodes, and that take them out of a cluster.
+#include <absl/strings/match.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -11,6 +12,7 @@
 #include "cli/progress.h"
 #include "cli/signals.h"
 #include "cli/status.h"
+#include "control/orders.h"
 
 namespace leasehold::cli {
 namespace {
@@ -40,9 +42,14 @@ json find_member(const json& cluster, const std::string& node) {
   return found;
 }
 
-Result<std::string> send_order(const Session& session, const std::string& op,
-                               const std::string& node) {
-  return session.client.admin(json{{"op", op}, {"node", printable(node)}}.dump());
+// etcd may have lost the order before the map had it.
+void repeat_drain(const Session& session, const std::string& id) {
+  const Result<std::string> sent =
+      session.client.admin(json{{"op", "drain"}, {"node", id}, {"repeats", true}}.dump());
+  if (sent.ok() || sent.error().code == Errc::kUnavailable) return;
+  if (absl::StrContains(sent.error().message, control::kDrainUndone))
+    quit(Exit::kInterrupted, "{}", control::kDrainUndone);
+  quit(sent.error());
 }
 
 }  // namespace
@@ -83,7 +90,7 @@ void top(const Session& session, Duration interval, unsigned frames) {
 }
 
 void change_member(const Session& session, const std::string& op, const std::string& node) {
-  must(send_order(session, op, node));
+  must(session.client.admin(json{{"op", op}, {"node", printable(node)}}.dump()));
 }
 
 void wait_until_drained(const Session& session, const std::string& node) {
@@ -99,13 +106,9 @@ void wait_until_drained(const Session& session, const std::string& node) {
       quit(Exit::kUnavailable, "{} left the cluster before it was drained", printable(node));
     name = member.at("id");
     const bool draining = member.at("draining").get<bool>();
-    if (seen_draining && !draining) quit(Exit::kInterrupted, "the drain was undone");
+    if (seen_draining && !draining) quit(Exit::kInterrupted, "{}", control::kDrainUndone);
     seen_draining = draining;
-    // etcd may have lost the order before the map had it.
-    if (!draining && ++polls % kPollsForAnOrder == 0) {
-      const Result<std::string> sent = send_order(session, "drain", name);
-      if (!sent.ok() && sent.error().code != Errc::kUnavailable) quit(sent.error());
-    }
+    if (!draining && ++polls % kPollsForAnOrder == 0) repeat_drain(session, name);
     const auto left = member.at("partitions").get<uint64_t>();
     if (draining && left == 0) return;
     const auto no_room = cluster.at("partitions_no_room").get<uint64_t>();

@@ -79,6 +79,7 @@ Result<> check_room(PartitionMap map, const std::vector<Order>& orders, uint64_t
               format_size(room), format_size(kept_bytes));
 }
 
+// Or its undoing.
 void record_drain(Context& context, Order order, uint64_t kept_bytes, Callback<> done) {
   enum Read : uint8_t { kLog, kOrders, kLastDrain };
   const Keys& keys = context.keys;
@@ -87,15 +88,23 @@ void record_drain(Context& context, Order order, uint64_t kept_bytes, Callback<>
     if (!outcome.ok()) return done(outcome.error());
     Result<PartitionMap> map = replay(*held, outcome->reads[kLog]);
     if (!map.ok()) return done(map.error());
-    std::vector<Order> orders = decode_all<Order>(outcome->reads[kOrders]);
-    orders.push_back(order);
-    if (const Result<> room = check_room(*std::move(map), orders, kept_bytes); !room.ok())
-      return done(room);
-    const std::vector<Entry>& last = outcome->reads[kLastDrain];
-    const std::string key = context.keys.last_drain();
+    const std::vector<Entry>& found = outcome->reads[kLastDrain];
+    const Entry last = found.empty() ? Entry{context.keys.last_drain()} : found[0];
+    std::vector<NodeId> undone;
+    if (!wire::decode(last.value, undone)) undone.clear();
+    if (std::erase(undone, order.node) > 0 && order.repeats)
+      return done(Error{Errc::kInvalidArgument, kDrainUndone});
+    std::erase_if(undone, [&](NodeId id) { return !map->find(id); });
+    if (order.verb == Verb::kUndrain) {
+      undone.push_back(order.node);
+    } else {
+      std::vector<Order> orders = decode_all<Order>(outcome->reads[kOrders]);
+      orders.push_back(order);
+      if (const Result<> room = check_room(*std::move(map), orders, kept_bytes); !room.ok())
+        return done(room);
+    }
     write_order(context, order, done,
-                {.guards = {{.key = key, .revision = last.empty() ? 0 : last[0].revision}},
-                 .writes = {{key, wire::encode(order)}}});
+                {.guards = {last}, .writes = {{last.key, wire::encode(undone)}}});
   };
   context.etcd.transact(
       {.reads = {keys.log_after(context.map->epoch), keys.orders(), {keys.last_drain()}}},
@@ -123,7 +132,8 @@ Result<Order> parse_order(const nlohmann::json& request, const PartitionMap& map
   for (const Member& member : map.members) {
     if (member.address == name || id_text(member.id) == name) matches.push_back(member.id);
   }
-  if (matches.size() == 1) return Order{matches[0], verb->second};
+  const bool repeats = request.value("repeats", nlohmann::json()) == true;
+  if (matches.size() == 1) return Order{matches[0], verb->second, repeats};
   if (matches.empty()) {
     return fail(Errc::kInvalidArgument, "no member has the address or id {}", printable(name));
   }
@@ -148,7 +158,7 @@ void record_order(Context& context, Order order, uint64_t kept_here, Callback<> 
       record_drain(context, order, kept, done);
     });
   }
-  if (order.verb == Verb::kUndrain) return write_order(context, order, std::move(done));
+  if (order.verb == Verb::kUndrain) return record_drain(context, order, 0, std::move(done));
   auto checked = [&context, order, done = std::move(done)](const Result<Outcome>& outcome) {
     if (!outcome.ok()) return done(outcome.error());
     if (std::any_of(outcome->reads[0].begin(), outcome->reads[0].end(), is_running)) {

@@ -7,6 +7,9 @@
 
 namespace leasehold::control {
 
+// Why a drain that has "repeats": true may be refused.
+inline constexpr const char* kDrainUndone = "the drain was undone";
+
 // The order that a request such as {"op": "drain", "node": ADDRESS_OR_ID} stands for.
 Result<Order> parse_order(const nlohmann::json& request, const PartitionMap& map);
 

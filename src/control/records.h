@@ -7,7 +7,7 @@
 //   nodes/ID-INCARNATION  Presence  a running node, under its lease
 //     ...-stopped         Presence  its farewell, until it is down and in no chain
 //   orders/ID             Order     an operator's request, until it is carried out
-//   last-drain            Order     every drain is a compare-and-swap on it
+//   last-drain            ids       whose drains were undone; each drain or undo swaps it
 #pragma once
 
 #include <optional>
@@ -124,6 +124,7 @@ enum class Verb : uint8_t { kDrain, kUndrain, kForget, kStop };
 struct Order {
   NodeId node = 0;  // For kStop, the incarnation of the process that took the order.
   Verb verb = Verb::kDrain;
+  bool repeats = false;  // A drain that was accepted before, which etcd may have lost. Not stored.
   LH_FIELDS(m.node, m.verb)
 };
 
