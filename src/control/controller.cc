@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "control/draft.h"
 #include "control/orders.h"
+#include "control/witnesses.h"
 
 namespace leasehold::control {
 namespace {
@@ -226,6 +227,12 @@ void Controller::adopt(PartitionMap map) {
   auto next = std::make_shared<const PartitionMap>(std::move(map));
   if (!survives(saved_.keep(next))) return;
   log_changes(*context_.map, *next);
+  if (lacks_witnesses(*next, context_.self.id) &&
+      !lacks_witnesses(*context_.map, context_.self.id)) {
+    spdlog::warn(
+        "this node waits to join: too few members are up to remember it. Start those that are "
+        "down, or `leasehold forget` each that is gone");
+  }
   context_.map = std::move(next);
   context_.handover_began = is_handing_over(*context_.map) ? context_.now() : kNever;
   data_.adopt(context_.map);

@@ -104,6 +104,7 @@ TEST_F(Safety, ACrashInAMoveWithinAMachineLeavesCopiesApart) {
 TEST_F(Safety, CopiesOnOneMachineAreMissingAndHoldUpReadinessOnceThereIsAnother) {
   form("XX");
   add("Y");
+  cluster_.step();  // It is a candidate first.
   cluster_.step();
   EXPECT_EQ(figure("copies_missing"), kPartitions);
   EXPECT_FALSE(is_ready(3));

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "control/draft.h"
+#include "control/witnesses.h"
 
 namespace leasehold::control {
 namespace {
@@ -133,17 +134,6 @@ bool has_been_replaced(const Draft& draft) {
   return spare > 0;
 }
 
-// All the members but one may be serving by an older map, on each other's word. Two that have seen
-// the candidate listed rule that out.
-bool may_admit_candidate(const Draft& draft, const Member& candidate) {
-  const std::vector<Member>& members = draft.map.members;
-  const auto witnesses = std::count_if(members.begin(), members.end(), [&](const Member& member) {
-    return member.up && draft.has_adopted(member, candidate.changed);
-  });
-  return witnesses >= 2 || !is_large_enough_to_leave_one_out(draft.map) ||
-         draft.time_in_state(candidate) >= kOutsiderWait;
-}
-
 std::optional<MemberIndex> predecessor_of(const Draft& draft, const Member& node) {
   const std::vector<Member>& members = draft.old.members;
   const auto found = std::ranges::find(members, node.address, &Member::address);
@@ -155,10 +145,7 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
   Member& member = draft.map.members[index];
   if (node.member.incarnation != member.incarnation) {
     if (in_chain) return;
-    if (is_candidate(member)) {
-      if (!may_admit_candidate(draft, member)) return;
-      stop_awaiting_one(draft.map, member);
-    }
+    if (is_candidate(member)) stop_awaiting_one(draft.map, member);
     if (!node.ancestry.continues(member)) {
       if (!outlived(node, member)) return;
       LH_PROBE("control.old_snapshot_returned");
@@ -228,21 +215,24 @@ void admit_members(Draft& draft) {
   PartitionMap& map = draft.map;
   const std::vector<Holdings> holdings = holdings_of(map);
   if (awaits_slower_nodes(draft, holdings)) return;
+  const std::set<NodeId> witnessed = witnessed_candidates(draft);
+  const bool has_no_members = std::ranges::all_of(map.members, is_candidate);
   std::set<NodeId> ids;
   std::set<std::string> addresses;
   for (size_t i = 0; i < holdings.size(); ++i) {
     const Presence* node = draft.running(map.members[i].id);
-    if (node != nullptr && !map.members[i].up) readmit(draft, i, *node, holdings[i].in_chain);
+    const bool is_known = !is_candidate(map.members[i]) || witnessed.contains(map.members[i].id);
+    if (node != nullptr && !map.members[i].up && is_known)
+      readmit(draft, i, *node, holdings[i].in_chain);
     ids.insert(map.members[i].id);
     addresses.insert(map.members[i].address);
   }
-  const bool witnessed =
-      is_large_enough_to_leave_one_out(map) && !draft.situation.vouching_has_ended;
   for (const auto& [id, node] : draft.newest) {
     if (ids.contains(id) || !addresses.insert(node->member.address).second) continue;
     Member member = newcomer(node->member);
     const std::optional<MemberIndex> predecessor = predecessor_of(draft, member);
-    const bool at_once = !witnessed || predecessor;
+    const bool at_once =
+        has_no_members || (predecessor && is_known_through(draft.old, *predecessor, member));
     if (at_once) {
       const auto inherits = [&](const Partition& each) { return has_data(each, *predecessor); };
       if (!predecessor || std::ranges::none_of(draft.old.partitions, inherits))

@@ -21,7 +21,7 @@ class Merge : public testing::Test {
 
   // Four new nodes start a chain, and all but its head die.
   NodeId leave_a_fresh_head() {
-    for (int i = 0; i < 4; ++i) cluster_.add();
+    for (int i = 0; i < 4; ++i) cluster_.add_spare();
     cluster_.settle();
     const std::vector<Copy> chain = partition().chain;
     kill({id_of(chain.at(1)), id_of(chain.at(2)), id_of(chain.at(3))});

@@ -30,13 +30,12 @@ struct Situation {
 
   std::vector<Presence> nodes;
   std::vector<Order> orders;
-  Duration registered_for{0};       // How long the editor has held its present lease.
-  bool handovers_waived = false;    // Their heads may have gone on writing since they were quiet.
-  bool vouching_has_ended = false;  // The editor is an outsider, and has waited for that.
-  Duration unix_time{0};            // It only numbers the versions of a new cluster.
+  Duration registered_for{0};     // How long the editor has held its present lease.
+  bool handovers_waived = false;  // Their heads may have gone on writing since they were quiet.
+  Duration unix_time{0};          // It only numbers the versions of a new cluster.
 };
 
-// A new node is first listed as down, with no incarnation, until the members have heard of it.
+// A new node is first listed as down, with no incarnation, as witnesses.h explains.
 inline bool is_candidate(const Member& member) { return member.incarnation == 0; }
 
 // Whether all but one of its members might vouch for a map. See freshness.h.

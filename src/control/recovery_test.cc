@@ -177,6 +177,8 @@ TEST_F(ControllerTest, ANodeThatHasLongBeenDeadDoesNotPutItsMapBackAlone) {
   sim.run_for(2s);
   sim.kill(0);
   sim.start(2);
+  EXPECT_FALSE(heals(10s));
+  sim.order(1, "forget", 0);
   ASSERT_TRUE(heals());
   kill_all(sim, 3);
   sim.etcd().wipe();

@@ -66,7 +66,8 @@ bool Votes::could_take_writes(const std::vector<Member>& members) const {
 
 // Each node that acknowledges a write has saved the map of its time. So only the members that do
 // not vote can have gone on to take writes, and only while every voter was down or out of touch.
-// One of them is enough, since it can take in new nodes. Being down in the map proves nothing, nor
+// Any other node that took part is listed in some voter's map, if only as a candidate, unless those
+// members were enough to take writes by themselves. Being down in the map proves nothing, nor
 // does being a minority. So a member that may still have its map is waited for, unless a voter has
 // been running all along and such members are too few to take writes by themselves.
 //
@@ -76,14 +77,12 @@ bool Votes::could_take_writes(const std::vector<Member>& members) const {
 Turnout Votes::turnout() const {
   Turnout turnout;
   std::vector<Member> unknown;
-  std::vector<Member> in_use;  // Of those that did not vote, the forgotten included.
+  std::vector<Member> silent;  // Those that did not vote, the forgotten included.
   size_t voted = 0;
   bool one_ran_on = false;
   bool one_kept_in_touch = false;
   bool all_up_voted = true;
-  for (size_t index = 0; index < map_.members.size(); ++index) {
-    const Member& member = map_.members[index];
-    if (is_candidate(member)) continue;
+  for (const Member& member : map_.members) {
     bool has_voted = false;
     bool remembers_all = false;
     for (const Presence* voter : voters_) {
@@ -95,9 +94,11 @@ Turnout Votes::turnout() const {
       one_kept_in_touch |= ran_on && voter->vote.in_touch;
     }
     all_up_voted &= remembers_all || !member.up;
-    voted += has_voted ? 1 : 0;
-    if (has_voted) continue;
-    if (is_in_use(map_, index)) in_use.push_back(member);
+    voted += has_voted && !is_candidate(member) ? 1 : 0;
+    if (!has_voted) silent.push_back(member);
+  }
+  if (std::ranges::all_of(silent, is_candidate) && !could_take_writes(silent)) silent.clear();
+  for (const Member& member : silent) {
     if (situation_.forgets(member.id)) {
       turnout.forgotten.push_back(member);
       continue;
@@ -114,7 +115,7 @@ Turnout Votes::turnout() const {
   const bool none_went_on = all_up_voted && one_kept_in_touch && !is_outnumbered(map_);
   turnout.suffices = unknown.empty() || none_went_on || (one_ran_on && too_few) ||
                      (none_can_tell && (one_ran_on || too_few));
-  turnout.may_hide_writes = !none_went_on && could_take_writes(in_use);
+  turnout.may_hide_writes = !none_went_on && could_take_writes(silent);
   return turnout;
 }
 

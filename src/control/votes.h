@@ -10,7 +10,7 @@ namespace leasehold::control {
 // may have from a node that did not vote.
 inline constexpr uint32_t kRecoveryGap = 1024;
 
-// How a map's members have voted. Candidates do not count.
+// How a map's members have voted. A candidate counts, unless it can have had nobody to write with.
 struct Turnout {
   bool suffices = false;         // For the map to be put back.
   bool may_hide_writes = false;  // Those that did not vote were enough to take some by themselves.

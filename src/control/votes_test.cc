@@ -7,7 +7,7 @@ namespace {
 
 // A letter for each member's host, and one for its part: it Ran on, ran on in Touch with etcd,
 // Started again, did so on an Old copy of its segment, came back Empty, is Absent, or is Forgotten.
-// All are listed as up, but for one that is absent and Down.
+// All are listed as up, but for one that is absent and Down, or an absent Candidate.
 Turnout turnout(std::string_view hosts, std::string_view parts, uint8_t per_machine = 1) {
   PartitionMap map{.cluster = 1,
                    .epoch = 1,
@@ -16,15 +16,16 @@ Turnout turnout(std::string_view hosts, std::string_view parts, uint8_t per_mach
                    .lineage = {{1, 1}}};
   Situation situation;
   for (uint64_t i = 0; i < hosts.size(); ++i) {
-    Presence node{.member = map.members.emplace_back(Member{.id = i + 1,
-                                                            .incarnation = i + 1,
-                                                            .address = std::to_string(i),
-                                                            .host = std::string(1, hosts[i]),
-                                                            .up = parts[i] != 'D'}),
-                  .vote = {.cast = true, .in_touch = parts[i] == 'T'}};
+    Presence node{
+        .member = map.members.emplace_back(Member{.id = i + 1,
+                                                  .incarnation = parts[i] == 'C' ? 0 : i + 1,
+                                                  .address = std::to_string(i),
+                                                  .host = std::string(1, hosts[i]),
+                                                  .up = parts[i] != 'D' && parts[i] != 'C'}),
+        .vote = {.cast = true, .in_touch = parts[i] == 'T'}};
     if (parts[i] == 'O') map.members.back().progress = 1;
     if (parts[i] == 'F') situation.orders.push_back({i + 1, Verb::kForget});
-    if (parts[i] == 'A' || parts[i] == 'F' || parts[i] == 'D') continue;
+    if (parts[i] == 'A' || parts[i] == 'F' || !node.member.up) continue;
     if (parts[i] != 'R' && parts[i] != 'T') node.member.incarnation += 100;
     if (parts[i] == 'E') {
       node.member.id += 100;
@@ -76,6 +77,17 @@ TEST(Votes, AMachineWhoseNodesCouldTakeWritesByThemselvesIsNotDoneWithoutInSilen
   EXPECT_FALSE(turnout("aabb", "EERR", 2).suffices);
   EXPECT_TRUE(turnout("aabb", "FFRR", 2).may_hide_writes);
   EXPECT_FALSE(turnout("aabb", "FFRR", 1).may_hide_writes);
+}
+
+TEST(Votes, ACandidateMayHaveWrittenWithAnyOtherNodeThatDoesNotVote) {
+  EXPECT_TRUE(suffices("abcd", "SSSC"));
+  EXPECT_FALSE(suffices("abcd", "ESSC"));
+  EXPECT_FALSE(suffices("abcde", "SSSCC"));
+  EXPECT_TRUE(turnout("abcd", "FSSC").may_hide_writes);
+}
+
+TEST(Votes, AMemberThatHeldNothingMayHaveReturnedAndTakenWrites) {
+  EXPECT_TRUE(turnout("abcd", "FSSD").may_hide_writes);
 }
 
 TEST(Votes, AMapUnderWhichCopiesChangedOutweighsMoreVotesForOneUnderWhichNoneDid) {

@@ -96,8 +96,6 @@ bool IdealCluster::step(Duration elapsed) {
   Situation situation{
       .orders = orders_, .registered_for = 1h, .handovers_waived = handovers_waived};
   for (const NodeId id : running_) situation.nodes.push_back(obey(node(id)));
-  situation.vouching_has_ended =
-      std::count_if(map_.members.begin(), map_.members.end(), std::mem_fn(&Member::up)) < 2;
   timers_.begin_round(now_);
   now_ += elapsed;
   const Time began = boot_time();

@@ -26,6 +26,8 @@ class IdealCluster {
 
   // Ids count from 1. By default each node has a host of its own.
   NodeId add(uint64_t memory = 1, std::string host = "");
+  // One that has been listed all along, as down and holding nothing. It needs no witnesses.
+  void add_spare() { map_.members.push_back(node(add()).member); }
   void kill(NodeId id) { running_.erase(id); }
   void restart(NodeId id);
   // A new node, at that one's address.

@@ -13,6 +13,7 @@ keys = [f"k{i}" for i in range(500)]
 k.c.put_many(dict.fromkeys(keys, b"old"), keep=True)
 a, b = k.nodes
 a.kill()
+rig.until(lambda: k.cli("forget", a.address).returncode == 0, 20, "forget")
 c = k.add(wait=False)
 k.settle(90)
 expected = dict.fromkeys(keys + [f"n{i}" for i in range(500)], b"new")
@@ -23,10 +24,14 @@ k.etcd.empty()
 first, second = (c, a) if rig.CONTROL else (a, c)
 first.start(wait=False)
 time.sleep(9)
-rig.say("the first alone:", rig.tally(first.client(timeout=2), expected))
+alone = rig.tally(first.client(timeout=2), expected)
 second.start(wait=False)
 time.sleep(3)
+c.client().admin({"op": "forget", "node": b.address})  # It was half of what C knows.
 b.start(wait=False)
 k.settles(45)
 after = rig.tally(k.client(timeout=2), expected)
-rig.verdict(after["right"] < len(expected), f"with all back: {dict(after)}; {k.brief()}")
+rig.verdict(
+    alone["wrong"] or alone["missing"] or after["right"] < len(expected),
+    f"the first alone: {dict(alone)}; with all back: {dict(after)}; {k.brief()}",
+)
