@@ -29,4 +29,6 @@ new offsets under its cached lengths; ranks that *published* pairs in different 
 **Not solvable from a dict.** A state dict whose tensors are copies, as from FSDP1 or a hook, looks the same as a staging buffer. Counting the users of each storage
 would be a guess, and would refuse `copy.deepcopy(model.state_dict())`. `into=model` handles these, so the manual now leads with it.
 
+**Cost.** A fetch into 18,432 small tensors took 2.9 and 3.2 s, against 2.2 and 2.6 s in 0.3.0 (medians of five, on a busy machine).
+
 **Tests.** `python/tests/test_fetch_into.py`, which includes random views checked against plain assignment, and `Weights.TwoRangesAreNotReadIntoOneMemory`.

@@ -27,15 +27,20 @@ class Footprint(NamedTuple):
 
     @classmethod
     def of(cls, array: Any) -> "Footprint":
+        item = array.itemsize
         if is_tensor(array):
-            device, first = str(array.device), array.data_ptr()
-            strides = [stride * array.itemsize for stride in array.stride()]
+            device, first = "cpu" if array.is_cpu else str(array.device), array.data_ptr()
+            strides = (*[stride * item for stride in array.stride()], 1)
         else:
-            device, first, strides = "cpu", array.__array_interface__["data"][0], array.strides
-        reaches = [(size - 1) * stride for size, stride in zip(array.shape, strides, strict=True)]
-        start = first + sum(reach for reach in reaches if reach < 0)
-        end = start + sum(map(abs, reaches)) + array.itemsize
-        return cls(device, start, end, first, (*array.shape, array.itemsize), (*strides, 1))
+            device, first = "cpu", array.__array_interface__["data"][0]
+            strides = (*array.strides, 1)
+        shape, start, end = (*array.shape, item), first, first + 1
+        for size, stride in zip(shape, strides, strict=True):
+            if stride < 0:
+                start += (size - 1) * stride
+            else:
+                end += (size - 1) * stride
+        return cls(device, start, end, first, shape, strides)
 
     def overlaps_itself(self) -> bool:
         """Any slice, transpose or reshape steps over all that its smaller steps reach."""
