@@ -11,6 +11,35 @@
 #include "wire/socket.h"
 
 namespace leasehold {
+namespace {
+
+// The outcome of a remove, or of an if-absent put, depends on the client's own reads of its key. It
+// fails if those cannot be counted first.
+template <typename Write>
+std::vector<Maybe<Version>> after_own_reads(client::Core& core, std::span<const PutItem> items,
+                                            bool removes, Write write) {
+  if (core.counts.empty()) return write(items);
+  std::vector<uint64_t> hashes;
+  for (const PutItem& item : items) {
+    if (removes || item.options.if_absent) hashes.push_back(hash_key(item.key));
+  }
+  client::Call call(core);
+  const Result<> settled = client::settle_own_reads(call, hashes);
+  if (settled.ok()) return write(items);
+  std::vector<Maybe<Version>> results(items.size(), settled.error());
+  std::vector<PutItem> others;
+  std::vector<size_t> places;
+  for (size_t i = 0; i < items.size() && settled.error().code != Errc::kInterrupted; ++i) {
+    if (core.counts.has_any_for(hash_key(items[i].key))) continue;
+    others.push_back(items[i]);
+    places.push_back(i);
+  }
+  std::vector<Maybe<Version>> written = write(others);
+  for (size_t i = 0; i < places.size(); ++i) results[places[i]] = std::move(written[i]);
+  return results;
+}
+
+}  // namespace
 
 Result<Client> Client::open(std::string_view addresses, ClientOptions options) {
   std::vector<std::string> seeds = absl::StrSplit(std::string(addresses), ',');
@@ -38,12 +67,10 @@ Result<Client> Client::open(std::string_view addresses, ClientOptions options) {
 }
 
 std::vector<Maybe<Version>> Client::put_many(std::span<const PutItem> items) const {
-  std::vector<std::string_view> conditional;
-  for (const PutItem& item : items) {
-    if (item.options.if_absent) conditional.push_back(item.key);
-  }
-  if (!conditional.empty()) client::settle_own_reads(*cores_->core(), conditional);
-  return client::put_groups(*cores_->core(), items);
+  client::Core& core = *cores_->core();
+  return after_own_reads(core, items, false, [&](std::span<const PutItem> some) {
+    return client::put_groups(core, some);
+  });
 }
 
 Maybe<Version> Client::put(std::string_view key, Bytes data, const PutOptions& options) const {
@@ -52,12 +79,14 @@ Maybe<Version> Client::put(std::string_view key, Bytes data, const PutOptions& o
 }
 
 std::vector<Result<bool>> Client::remove_many(Keys keys) const {
-  client::settle_own_reads(*cores_->core(), keys);
+  client::Core& core = *cores_->core();
+  const auto remove = [&](std::span<const PutItem> some) {
+    return client::write_all(core, client::WriteKind::kRemove, some);
+  };
   std::vector<PutItem> items;
   for (const std::string_view key : keys) items.push_back({key});
   std::vector<Result<bool>> results;
-  for (const Maybe<Version>& removed :
-       client::write_all(*cores_->core(), client::WriteKind::kRemove, items)) {
+  for (const Maybe<Version>& removed : after_own_reads(core, items, true, remove)) {
     results.push_back(removed.ok() ? Result(removed->has_value()) : Result<bool>(removed.error()));
   }
   return results;

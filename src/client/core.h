@@ -5,12 +5,13 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "client/abandoned_writes.h"
+#include "client/counted_keys.h"
+#include "client/counts.h"
 #include "client/damaged_copies.h"
 #include "client/hedging.h"
 #include "client/janitor.h"
 #include "client/queue_placement.h"
 #include "client/queue_renewer.h"
-#include "client/read_log.h"
 #include "client/router.h"
 #include "client/task_writes.h"
 
@@ -23,27 +24,24 @@ class Core {
 
   bool inherited() const;
   uint64_t next_write_id();
-  // These never wait. Those that are for one agent leave together.
+  // These never wait, and take the unsent counts along. Those that are for one agent leave
+  // together.
   void release(Endpoint& endpoint, std::span<const wire::Release> releases);
-  void send_releases(std::span<Endpoint* const> granters);
-  // Names a read to the copies that did not serve it, in case the one that did cannot tell them.
-  // That leaves with the next releases.
-  void tell_other_copies(const ReadLog::Object& object, Version version, wire::Reading read,
-                         const Endpoint& granter);
-  // Whether the cluster keeps other copies, and has none of that key's up, nor a stand-in.
-  bool is_alone(const Endpoint& granter, uint64_t hash) const;
+  void send_releases(std::span<Endpoint* const> endpoints);
 
   // Leases of `reads=` objects that have been read in full. Releasing one by its token is a read.
   void note_verified(Holding& holding, bool verified);
-  wire::Release release_of(const wire::TokenBytes& token);
+  // Says whether it has added a count, which then stands for the release.
+  bool count_by(const wire::TokenBytes& token);
 
   const ClientOptions options;
   const uint64_t salt;  // Spreads clients over the copies of a hot object.
+  Counts counts;        // It outlives the router's connections.
   Router router;
   Hedging hedging;
   AbandonedWrites abandoned_writes;
   TaskWrites task_writes;
-  ReadLog read_log;
+  CountedKeys counted_keys;
   DamagedCopies damaged_copies;
   Placement placement{salt};
 
@@ -52,9 +50,6 @@ class Core {
   std::atomic<uint64_t> write_ids_;
   Mutex mutex_;
   absl::flat_hash_set<Holding*> verified_ ABSL_GUARDED_BY(mutex_);
-  Mutex told_mutex_;
-  std::vector<Endpoint*> told_ ABSL_GUARDED_BY(told_mutex_);  // Of reports that have yet to leave.
-  std::atomic<bool> has_told_{false};
 
  public:
   // Last, so that they stop first.

@@ -17,11 +17,8 @@ void tell_each_node(Core& core, std::span<Holding* const> holdings,
   };
   for (Holding* holding : holdings) {
     const std::optional<wire::Release> release = (holding->*step)();
-    if (!release) continue;
-    if (&holding->core != &core) {
-      holding->core.release(holding->endpoint, {&*release, 1});
-      continue;
-    }
+    if (&holding->core != &core) holding->send(release);
+    if (&holding->core != &core || !release) continue;
     if (nodes.empty() || nodes.back() != &holding->endpoint) {
       end_run();
       nodes.push_back(&holding->endpoint);
@@ -31,7 +28,7 @@ void tell_each_node(Core& core, std::span<Holding* const> holdings,
   end_run();
   std::ranges::sort(nodes, {}, &Endpoint::id);
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
-  if (!nodes.empty()) core.send_releases(nodes);
+  if (!nodes.empty() || core.counts.has_unsent()) core.send_releases(nodes);
 }
 
 }  // namespace
@@ -103,16 +100,13 @@ void Holding::replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh
   if (taken) {
     deadline_ = (asked_at + grant.ttl).count();
     token_ = fresh;
-    if (claimed_) due.push_back(release_of(fresh, false, Claim::kOpen));
+    if (claim_ == Claim::kOpen) due.push_back({fresh, Claim::kOpen});
   }
   if (core.options.release) due.push_back({taken ? old : fresh});
 }
 
-void Holding::count_under(std::string_view looked_up, Time now) {
-  {
-    const Lock lock(mutex_);
-    logged_ = core.read_log.note_granted(looked_up, key_hash, endpoint.id(), grant.version, now);
-  }
+void Holding::count_under(std::string_view looked_up) {
+  key = looked_up;
   pin();
   on_its_way_ = true;
 }
@@ -125,29 +119,37 @@ std::optional<wire::Release> Holding::hand_over() {
   if (!grant.counted || core.inherited()) return std::nullopt;
   if (const std::optional<wire::Release> release = arrive()) return release;
   const Lock lock(mutex_);
-  if (ended_ || !check(boot_time()).ok() || std::exchange(claimed_, true)) return std::nullopt;
-  return take_spent().value_or(release_of(token_, false, Claim::kOpen));
+  if (ended_ || !check(boot_time()).ok() || std::exchange(handed_over_, true) || spend_if_due() ||
+      read_told_)
+    return std::nullopt;
+  return wire::Release{token_, claim_ = Claim::kOpen};
 }
 
 // A client that never releases need not wait for the lease's end, which its node may not live to
 // see.
-std::optional<wire::Release> Holding::take_spent() {
-  const bool due = !core.options.release && claimed_ && whole_read_ && pins_ == 0 && !gone_;
-  return due && !std::exchange(spent_, true) ? last_claim() : std::nullopt;
+bool Holding::spend_if_due() {
+  return !core.options.release && handed_over_ && whole_read_ && pins_ == 0 && !gone_ &&
+         add_count(false);
 }
 
-wire::Release Holding::release_of(const wire::TokenBytes& token, bool verified, Claim claim) const {
-  wire::Release release{.token = token, .verified = verified, .claim = claim};
-  if (grant.counted) {
-    release.id = static_cast<uint32_t>(hash_bytes({grant.token.data(), grant.token.size()}));
-    release.reads_left = grant.reads_left;
-  }
-  return release;
+// A lease is spent once and read once, in that order. Says whether it has added a count.
+bool Holding::add_count(bool verified) {
+  if (key.empty() || read_told_ || (!verified && claim_ == Claim::kSpent)) return false;
+  read_told_ = verified;
+  return core.counts.add(endpoint, key_hash,
+                         {.token = token_,
+                          .key = key,
+                          .version = grant.version,
+                          .reads_left = grant.reads_left,
+                          .floor = grant.floor,
+                          .id = core.next_write_id(),
+                          .verified = verified,
+                          .claim = std::exchange(claim_, Claim::kSpent)},
+                         boot_time());
 }
 
 void Holding::note_read(uint64_t offset, uint64_t size) {
   if (!grant.counted) return;
-  std::optional<wire::Release> claim;
   {
     const Lock lock(mutex_);
     if (offset <= verified_to_) {
@@ -159,10 +161,10 @@ void Holding::note_read(uint64_t offset, uint64_t size) {
          next = read_ahead_.erase(next))
       verified_to_ = std::max(verified_to_, next->second);
     if (verified_to_ < grant.size || std::exchange(whole_read_, true)) return;
-    claim = take_spent();
+    spend_if_due();
   }
   if (owner) core.note_verified(*this, true);
-  send(claim);
+  send(std::nullopt);
 }
 
 uint64_t Holding::read_up_to() const {
@@ -207,56 +209,37 @@ std::optional<wire::Release> Holding::drop_pin() {
   {
     const Lock lock(mutex_);
     if (--pins_ > 0) return std::nullopt;
-    release = ended_ ? take_release() : take_spent();
+    release = take_release();
+    spend_if_due();
   }
   core.janitor.stop_renewing(*this);
   return release;
 }
 
 void Holding::send(const std::optional<wire::Release>& release) {
-  if (release) core.release(endpoint, {&*release, 1});
+  if (release) return core.release(endpoint, {&*release, 1});
+  if (grant.counted && !core.inherited() && core.counts.has_unsent()) core.send_releases({});
 }
 
 std::optional<wire::Release> Holding::take_release() {
   if (!ended_ || pins_ > 0 || std::exchange(gone_, true)) return std::nullopt;
   const Time deadline(deadline_.exchange(0));
   if (grant.released) return std::nullopt;
-  const std::optional<wire::Release> release =
-      core.options.release ? log_read(release_of(token_, whole_read_)) : last_claim();
-  // Only a lease holds the object on its node, which may since have handed it on.
-  if (logged_ && whole_read_ && boot_time() >= deadline) core.read_log.put_back({&logged_, 1});
-  return release;
+  if (!core.options.release) return last_claim();
+  if (whole_read_ && add_count(true)) return std::nullopt;
+  return wire::Release{token_};
 }
 
 // For a lease that ends with no release.
 std::optional<wire::Release> Holding::last_claim() {
-  if (whole_read_) return log_read(release_of(token_, false, Claim::kSpent));
-  if (claimed_ && forgotten_) return release_of(token_, false, Claim::kWithdrawn);
+  if (whole_read_) add_count(false);
+  if (claim_ == Claim::kOpen && forgotten_) return wire::Release{token_, Claim::kWithdrawn};
   return std::nullopt;
 }
 
-std::optional<wire::Release> Holding::release_by(const wire::TokenBytes& token) {
+bool Holding::count_by(const wire::TokenBytes& token) {
   const Lock lock(mutex_);
-  if (token != token_) return std::nullopt;
-  read_told_ |= whole_read_;
-  return log_read(release_of(token_, whole_read_));
-}
-
-wire::Release Holding::log_read(const wire::Release& release) {
-  if (!logged_ || !whole_read_) return release;
-  if (release.verified && !std::exchange(logged_verified_, true)) {
-    if (grant.reads_left > wire::kMaxNamedReads)
-      core.read_log.note_early_read(logged_, grant.reads_left);
-    core.tell_other_copies(*logged_, grant.version, release.reading(), endpoint);
-  }
-  // In this order, so that a later process's word is not taken for the granter's.
-  const Time confirmed_to = endpoint.releases.confirmed_to();
-  const bool is_same = endpoint.incarnation() == incarnation;
-  core.read_log.note_read(logged_,
-                          {endpoint.id(), incarnation, is_same ? confirmed_to : Time(0),
-                           core.is_alone(endpoint, logged_->hash)},
-                          release.reading(), boot_time());
-  return release;
+  return token == token_ && whole_read_ && add_count(true);
 }
 
 std::optional<wire::Release> Holding::end() {

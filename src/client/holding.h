@@ -6,6 +6,8 @@
 // is handed to a caller, and only then is it claimed.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include "client/call.h"
 
 namespace leasehold::client {
@@ -27,9 +29,8 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void replace(const wire::TokenBytes& old, const wire::TokenBytes& fresh, Time asked_at,
                rpc::Releases::List& due);
 
-  // For a `reads` object, as its grant comes. The client's later lookups of this key will know of
-  // its read.
-  void count_under(std::string_view looked_up, Time now);
+  // For a `reads` object, as its grant comes.
+  void count_under(std::string_view looked_up);
   // Gives the claim to send, if there is one.
   std::optional<wire::Release> hand_over();
   // Ranges that cover the value, in any order, add up to one whole read.
@@ -41,10 +42,12 @@ class Holding : public std::enable_shared_from_this<Holding> {
   // While pinned, the lease is renewed, and its release waits.
   void pin();
   void unpin();
-  // Gives the release to send, if it is due now.
+  // Gives the release to send, if it is due now. A whole read adds a count instead.
   std::optional<wire::Release> end();
-  // The release of a lease that has been read whole, if that is its token. It does not end it.
-  std::optional<wire::Release> release_by(const wire::TokenBytes& token);
+  // Adds the count of a lease that has been read whole, if that is its token. It does not end it.
+  bool count_by(const wire::TokenBytes& token);
+  // Sends what one of the above has given or added.
+  void send(const std::optional<wire::Release>& release);
   void release();
   void abandon();
 
@@ -58,18 +61,15 @@ class Holding : public std::enable_shared_from_this<Holding> {
   std::shared_ptr<Core> owner;
   std::atomic<bool> renewal_asked{false};  // By the janitor, which then knows it until its end.
   uint64_t key_hash = 0;                   // Set if it came from a lookup.
-  std::string key;                         // Set if the object is large enough to mirror.
+  std::string key;                         // Set if the object has `reads`, or is worth mirroring.
 
  private:
-  wire::Release release_of(const wire::TokenBytes& token, bool verified,
-                           Claim claim = Claim::kNone) const;
-  wire::Release log_read(const wire::Release& release) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool add_count(bool verified) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<wire::Release> take_release() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<wire::Release> last_claim() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  std::optional<wire::Release> take_spent() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool spend_if_due() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<wire::Release> drop_pin();
   std::optional<wire::Release> arrive();
-  void send(const std::optional<wire::Release>& release);
 
   mutable Mutex mutex_;
   wire::TokenBytes token_ ABSL_GUARDED_BY(mutex_);
@@ -77,13 +77,11 @@ class Holding : public std::enable_shared_from_this<Holding> {
   uint64_t verified_to_ ABSL_GUARDED_BY(mutex_) = 0;
   absl::btree_map<uint64_t, uint64_t> read_ahead_ ABSL_GUARDED_BY(mutex_);  // From and to.
   bool read_told_ ABSL_GUARDED_BY(mutex_) = false;  // Under this token, which then stays its last.
-  ReadLog::Entry logged_ ABSL_GUARDED_BY(mutex_);
-  bool logged_verified_ ABSL_GUARDED_BY(mutex_) = false;
   int pins_ ABSL_GUARDED_BY(mutex_) = 0;
   bool whole_read_ ABSL_GUARDED_BY(mutex_) = false;
   bool forgotten_ ABSL_GUARDED_BY(mutex_) = false;
-  bool claimed_ ABSL_GUARDED_BY(mutex_) = false;
-  bool spent_ ABSL_GUARDED_BY(mutex_) = false;
+  bool handed_over_ ABSL_GUARDED_BY(mutex_) = false;
+  Claim claim_ ABSL_GUARDED_BY(mutex_) = Claim::kNone;  // The highest that its node has been told.
   std::atomic<bool> on_its_way_{false};  // To a caller. One of the pins is then for that.
   bool ended_ ABSL_GUARDED_BY(mutex_) = false;
   bool gone_ ABSL_GUARDED_BY(mutex_) = false;  // Released, or abandoned.

@@ -3,7 +3,7 @@
 #include <system_error>
 
 #include "client/holding.h"
-#include "client/report.h"
+#include "client/own_reads.h"
 #include "client/round.h"
 #include "client/unreached.h"
 
@@ -19,11 +19,6 @@ constexpr Duration kShortestChore = 500ms;
 // Giving up on a node costs the connection, and a busy node can least afford to greet all its
 // clients again.
 constexpr Duration kLongestChore = 8s;
-// By then, the map shows whether a node was lost just after a client's last lease.
-constexpr Duration kCheckMapWhenIdleFor = 10s;
-constexpr Duration kReportAgainAfter = 2s;
-// Of a client that closes. It outlasts the failover after a kill.
-constexpr Duration kLastReport = 2s;
 
 // Rounded down, so that many leases go in one batch.
 Time renewal_time(const Holding& holding) {
@@ -32,22 +27,6 @@ Time renewal_time(const Holding& holding) {
 
 Duration retry_gap(const Holding& holding) {
   return std::clamp<Duration>(holding.grant.ttl / 32, 5ms, kLookEvery);
-}
-
-// The log's last reads from the nodes that are down, have restarted, or `is_silent`.
-std::vector<ReadLog::Entry> leases_of_lost_nodes(Core& core,
-                                                 absl::FunctionRef<bool(Endpoint&)> is_silent) {
-  const std::shared_ptr<const Routes> routes = core.router.current();
-  if (!routes || !core.read_log.last_noted()) return {};
-  absl::flat_hash_set<uint64_t> sound;
-  for (size_t i = 0; i < routes->endpoints.size(); ++i) {
-    Endpoint& node = *routes->endpoints[i];
-    const Member& member = routes->map.members[i];
-    if (member.up && !is_silent(node) &&
-        (routes->map.cluster == 0 || member.incarnation == node.incarnation()))
-      sound.insert(node.incarnation());
-  }
-  return core.read_log.take_last_of([&](uint64_t process) { return !sound.contains(process); });
 }
 
 // Any request takes a node's releases along, and its reply confirms them.
@@ -126,17 +105,13 @@ Janitor::~Janitor() {
     stopping_ = true;
   }
   executor_.stop();
+  deliver_last_counts(core_);
   std::vector<Endpoint*> nodes = core_.router.endpoints();
   // A node that was passed over as slow may owe grants, which are released as they come.
   std::erase_if(nodes, [now = boot_time()](Endpoint* node) {
     return (node->releases.empty() && !node->slow(now)) || node->suspect(now);
   });
   confirm(nodes, kShortestChore);
-  if (!core_.read_log.last_noted()) return;
-  Call call = Call::following_the_map(core_, std::min(kLastReport, core_.options.timeout));
-  report_leases(call, leases_of_lost_nodes(core_, [](Endpoint& node) {
-                  return !node.releases.empty() || node.suspect(boot_time());
-                }));
 }
 
 void Janitor::wake() {
@@ -183,9 +158,9 @@ void Janitor::run() {
     watching_ = quiet_looks == 0;
     mutex_.unlock();
     renew_due();
-    watch_for_lost_nodes();
     watch_for_cuts();
     const Duration later = tidy();
+    resend_counts();
     quiet_looks = later != kNever ? 0 : std::min(quiet_looks + 1, 2);
     const Duration usual = quiet_looks < 2 ? kLookEvery : kIdleLookEvery;
     mutex_.lock();
@@ -252,34 +227,17 @@ Duration Janitor::tidy() {
       if (node->releases.has_unsent()) wake();
     });
   }
-  return later;
+  return core_.counts.empty() ? later : std::min(later, kLookEvery);
 }
 
-void Janitor::watch_for_lost_nodes() {
-  auto objects = leases_of_lost_nodes(core_, [now = boot_time()](Endpoint& node) {
-    return node.suspect(now) && !node.releases.empty();
-  });
-  if (!objects.empty()) {
-    executor_.start([this, objects = std::move(objects)] {
+void Janitor::resend_counts() {
+  for (Counts::Tickets& overdue : core_.counts.take_overdue(boot_time())) {
+    executor_.start([this, tickets = std::move(overdue)] {
       Call call = Call::following_the_map(core_, kLongestChore);
-      const std::vector<ReadLog::Entry> untold = report_leases(call, objects);
-      if (untold.empty()) return;
-      if (!rpc::Task::current()->interrupted()) rpc::sleep(kReportAgainAfter);
-      core_.read_log.put_back(untold);
-      wake();
+      if (!deliver_counts(call, tickets).ok()) core_.counts.put_back(tickets);
+      look_later();
     });
   }
-  // A client that makes no more calls would never see a new map.
-  const std::optional<Time> last = core_.read_log.last_noted();
-  if (!last || boot_time() - *last < kCheckMapWhenIdleFor ||
-      std::exchange(map_checked_for_, *last) == *last)
-    return;
-  executor_.start([this] {
-    Call call = Call::following_the_map(core_, kLongestChore);
-    while (!core_.router.refresh(call) && call.pause().ok()) {
-    }
-    wake();
-  });
 }
 
 // With one copy, no other node can take a member's place.

@@ -1,5 +1,5 @@
 // A client's work in the background. It renews the leases of open views and long reads, sends the
-// releases that could not leave at once, reports the last leases of nodes that go down, complains
+// releases that could not leave at once, and the counts that have no answer, complains
 // of those that it alone cannot reach, trims idle rings, and lets go of dead nodes' segments.
 //
 // Invariant: it touches a Holding only under its own mutex, and never waits while it holds that.
@@ -22,7 +22,7 @@ class Holding;
 class Janitor {
  public:
   explicit Janitor(Core& core) : core_(core) {}
-  // Makes a last, brief attempt to deliver the releases.
+  // Waits for the counts, and makes a last, brief attempt to deliver the releases.
   ~Janitor();
 
   // There may be chores soon. This is cheap when it knows already.
@@ -45,7 +45,7 @@ class Janitor {
   void renew_due();
   // Gives how long it may be until the next look.
   Duration tidy();
-  void watch_for_lost_nodes();
+  void resend_counts();
   void watch_for_cuts();
   // Also sends again those from before `cutoff` that its reply did not confirm.
   void confirm_releases(rpc::Endpoint& node, Time cutoff);
@@ -65,7 +65,6 @@ class Janitor {
   absl::flat_hash_set<rpc::Endpoint*> renewing_;
   absl::flat_hash_set<rpc::Endpoint*> releasing_;
   absl::flat_hash_set<rpc::Endpoint*> watched_;
-  Time map_checked_for_{0};  // That lease of the read log.
   rpc::Executor executor_;
 };
 

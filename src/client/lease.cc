@@ -200,7 +200,7 @@ void Client::release(std::string_view token) const {
   uint64_t incarnation = 0;
   if (!wire::decode(token, release.token)) return;
   wire::Decoder{token}(incarnation);
-  release = core.release_of(release.token);
+  if (core.count_by(release.token)) return core.send_releases({});
   client::Call call(core);
   for (int attempt = 0; attempt < 2; ++attempt) {
     const Result<std::shared_ptr<const client::Routes>> routes =

@@ -1,6 +1,6 @@
 // Finds keys. Any in-sync copy may answer, but each evicts on its own, so a key is a miss only when
-// every one of them lacks it. A client sees its own reads at once: it begins with the copy that has
-// counted them, and names them to each copy that it asks.
+// every one of them lacks it. Only the head grants a `reads` object, and it may ask the lookup to
+// wait for the counts of other readers.
 #pragma once
 
 #include "client/holding.h"
@@ -23,8 +23,8 @@ struct Found {
   uint32_t lacking = 0;    // A bit for each copy that has said so, in that term.
   Version up_to = 0;       // See wire::Concede.
   Version waited_for = 0;  // See wire::Search.
-  uint8_t busy = 0;        // How often a copy has said so.
-  std::optional<Counted> counted;
+  bool at_head = false;    // A copy has said that the object has `reads`.
+  bool head_is_damaged = false;
   bool conceding = false;
   uint8_t asked = 0;
   uint8_t turn = 0;         // Each one starts with another copy.

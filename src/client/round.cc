@@ -85,7 +85,7 @@ std::optional<bool> Round::Exchange::advance(Time now) {
   if (!sending()) return false;
   connection.await_output(*this);
   if (!connection.has_room() || !connection.take_turn(*this)) return false;
-  if (emitted_ == 0 && id_ == 0) releases = stream->add_releases(true);
+  if (emitted_ == 0 && id_ == 0) releases = stream->add_releases();
   round_->company_ = items.size();
   round_->now_ = now;
   // Half a request could be given up only by closing the connection under other calls.

@@ -1,5 +1,7 @@
 #include "client/survey.h"
 
+#include <bitset>
+
 #include "base/error.h"
 #include "client/own_reads.h"
 #include "client/vacancy.h"
@@ -31,20 +33,25 @@ void merge(wire::Listing& listing) {
   }
 }
 
-void drop_consumed(Core& core, std::span<Page> pages) {
-  std::vector<std::string_view> counted;
-  for (const Page& page : pages) {
-    for (const Listed& object : page.survey.listing.objects) {
-      if (object.reads_left > 0) counted.push_back(object.key);
-    }
-  }
-  const std::vector<bool> consumed = settle_own_reads(core, counted);
-  auto next = consumed.begin();
+// A page that may list what this client has consumed fails.
+void await_own_counts(Call& call, const PartitionMap& map, std::string_view prefix,
+                      std::span<Page> pages) {
+  Core& core = call.core();
+  std::bitset<kPartitions> asked;
+  for (const Page& page : pages) asked.set(page.partition);
+  std::bitset<kPartitions> owed;
+  const auto is_owed = [&](std::string_view key, uint64_t hash) {
+    const PartitionId id = map.partition_of(hash);
+    if (!asked[id] || !key.starts_with(prefix)) return false;
+    owed.set(id);
+    return true;
+  };
+  Call brief = Call::following_the_map(core, std::min<Duration>(call.remaining() / 4, 1s));
+  if (deliver_counts(brief, core.counts.find(is_owed)).ok()) return;
+  owed.reset();
+  core.counts.find(is_owed);
   for (Page& page : pages) {
-    std::vector<Listed>& objects = page.survey.listing.objects;
-    for (Listed& object : std::exchange(objects, {})) {
-      if (object.reads_left == 0 || !*next++) objects.push_back(std::move(object));
-    }
+    if (owed[page.partition]) page.error = {Errc::kUnavailable, "a read cannot be counted yet"};
   }
 }
 
@@ -76,13 +83,13 @@ Result<> Surveyor::fetch(std::span<Page> pages) {
         page.error = {Errc::kUnavailable, "a copy of some keys is down"};
     }
   }
+  if (!call_.core().counts.empty()) await_own_counts(call_, routes_->map, prefix_, pages);
   for (bool asked = true; std::exchange(asked, false);) {
     Round round(call_, *this);
     for (size_t i = 0; i < pages.size(); ++i) asked |= ask(round, i);
     round.run();
   }
   for (Page& page : pages) merge(page.survey.listing);
-  drop_consumed(call_.core(), pages);
   return {};
 }
 

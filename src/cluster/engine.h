@@ -78,7 +78,6 @@ class Engine final : public control::DataPlane {
 
   double checkpoint_at_;
   Repair repair_;
-  Audit audit_;
   ForwardTime tick_clock_;
   Time last_tick_;
   std::atomic<uint64_t> objects_of_{0};

@@ -16,6 +16,7 @@ class LeaseHandler {
   bool serve_lookups(Context& context, const wire::Frame& frame, Bytes& rest);
   bool serve_releases(Context& context, const wire::Frame& frame, Bytes& rest);
 
+  bool count(Context& context, const wire::Frame& frame);
   bool renew(Context& context, const wire::Frame& frame);
 
   // How many objects have lost their last holder since the last call.

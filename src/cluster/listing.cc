@@ -5,6 +5,7 @@
 #include "replication/checkpoints.h"
 #include "replication/continuity.h"
 #include "replication/misses.h"
+#include "replication/read_counts.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -29,10 +30,10 @@ void add_stored(const Locked& at, const wire::List& request, wire::Survey& surve
       survey.unsettled.emplace_back(entry.key());
       continue;
     }
-    survey.listing.objects.push_back(
-        {std::string(entry.key()), entry.size(), entry.version(), entry.has(store::kKeep),
-         entry.counted() ? entry.terms().reads - entry.terms().verified : 0,
-         entry.slot().lease.held(at.shard.now())});
+    survey.listing.objects.push_back({std::string(entry.key()), entry.size(), entry.version(),
+                                      entry.has(store::kKeep),
+                                      entry.counted() ? replication::reads_left(entry) : 0,
+                                      entry.slot().lease.held(at.shard.now())});
   }
 }
 

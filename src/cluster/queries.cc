@@ -4,7 +4,7 @@
 #include "replication/chain.h"
 #include "replication/checkpoints.h"
 #include "replication/messages.h"
-#include "replication/read_counts.h"
+#include "replication/owed_counts.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -13,8 +13,6 @@ using store::Object;
 using wire::Notice;
 using What = Notice::What;
 
-constexpr size_t kAuditPerTick = 128;  // Entries, and a few for each partition.
-constexpr size_t kPartitionCost = 4;
 constexpr size_t kShedPage = 128;
 
 // A term fixes who the holders are. Until the layers have gone, the key is then unknown.
@@ -48,34 +46,6 @@ void restore_now(const Locked& at, const Key& key) {
 
 }  // namespace
 
-void Audit::step(Context& context) {
-  const Time now = replica_.clock().now();
-  if (partition_ == kPartitions) {
-    if (std::chrono::abs(now - round_began_) < replica_.store().options().timing.span()) return;
-    partition_ = 0;
-    round_began_ = now;
-  }
-  for (size_t cost = 0; cost < kAuditPerTick && partition_ < kPartitions; cost += kPartitionCost) {
-    cost += audit_page(replica_.lock(context, partition_));
-    if (cursor_ != kEndPosition) continue;
-    cursor_ = 0;
-    ++partition_;
-  }
-}
-
-size_t Audit::audit_page(const Locked& at) {
-  if (cursor_ == 0) old_up_to_ = std::exchange(at.partition.audited, at.state().last_version);
-  std::vector<Object> entries;
-  const bool shared = !at.role().others.empty();
-  cursor_ = shared ? at.shard.scan(at.id, cursor_, kAuditPerTick, entries) : kEndPosition;
-  for (const Object entry : entries) {
-    if (entry.version() <= old_up_to_ && entry.place() == store::Place::kKept &&
-        at.shard.readable(entry) && entry.counted() && at.is_settled(Key(entry.key())))
-      ask_if_still_kept(at, entry);
-  }
-  return entries.size();
-}
-
 void ask_for_restore(const Locked& at, const Key& key) {
   const Role& role = at.role();
   if (role.layers.restorer) tell(at, role.layers.restorer, Notice{What::kWanted, key.text});
@@ -96,9 +66,8 @@ size_t shed_tombstones(const Locked& at) {
 
 void take_notice(const Locked& at, const Key& key, const Notice& notice) {
   switch (notice.what) {
-    case What::kStillKept:
-    case What::kKept:
-    case What::kGone:
+    case What::kLeasesEnded:
+    case What::kReadsLeft:
       return take_count_notice(at, key, notice);
     case What::kWanted:
       return restore_now(at, key);

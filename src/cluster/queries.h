@@ -6,24 +6,6 @@
 
 namespace leasehold::cluster {
 
-// A copy that was never told of a read would keep a `reads` object for ever. So it walks its
-// objects slowly, and asks about those that it has kept for a whole round.
-class Audit {
- public:
-  explicit Audit(Replica& replica) : replica_(replica) {}
-
-  void step(Context& context);
-
- private:
-  size_t audit_page(const Locked& at);
-
-  Replica& replica_;
-  PartitionId partition_ = 0;
-  uint64_t cursor_ = 0;
-  Version old_up_to_ = 0;
-  Time round_began_{0};
-};
-
 // Asks the holder of the newest layer to restore this key next.
 void ask_for_restore(const Locked& at, const Key& key);
 // A restore needs slots, and the tombstones that wait for its end may have taken them all. So this

@@ -36,12 +36,12 @@ class Reads {
   std::optional<lease::Token> open(const wire::TokenBytes& bytes);
   // Releases tokens of one slot, generation and holder, and says whether they were its last
   // holders.
-  bool release(Context& context, std::span<const lease::Token> tokens,
-               std::span<const wire::Reading> leases);
+  bool release(Context& context, std::span<const lease::Token> tokens);
+  // It says the same.
+  bool count(Context& context, const wire::Count& request, Waiter waiter);
   void claim(Context& context, const lease::Token& token, const wire::Release& request);
   Status renew(Context& context, wire::TokenBytes& token, uint16_t account);
   Answer contains(Context& context, const wire::Contains& request);
-  Status report(Context& context, const wire::Report& request);
   Status concede(Context& context, const wire::Concede& request);
   void watch(Context& context, const wire::Watch& request, Waiter waiter);
 

@@ -3,7 +3,6 @@
 #include "replication/chain.h"
 #include "replication/checks.h"
 #include "replication/comparisons.h"
-#include "replication/early_reads.h"
 #include "replication/fills.h"
 
 namespace leasehold::cluster {
@@ -119,7 +118,6 @@ bool Repair::finished(const Locked& at) {
   if (!partition.ready || !job.is_done()) return false;
   if (partition.role.checks()) return !job.check_again;
   if (leaves_out_what_others_have(at)) return false;
-  if (partition.role.repairs == Origin::kRestore && replication::has_untold_reads(at)) return false;
   if (!job.newest_when_done) {
     job.newest_when_done = 0;
     for (const Pending& each : partition.pending)

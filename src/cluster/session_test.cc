@@ -55,10 +55,10 @@ class Runs : public testing::Test, public Links {
     return replies;
   }
 
-  std::vector<wire::Release> lease(std::string_view key, size_t count, bool verified = false) {
+  std::vector<wire::Release> lease(std::string_view key, size_t count) {
     std::vector<wire::Release> releases;
     for (const auto& [id, reply] : look_up(std::vector<wire::Lookup>(count, {key})))
-      releases.push_back({reply.grant.token, verified});
+      releases.push_back({reply.grant.token});
     return releases;
   }
 
@@ -219,11 +219,16 @@ TEST_F(Runs, EachLookupGetsItsOwnAnswerHoweverTheStreamIsCut) {
   }
 }
 
-TEST_F(Runs, OnlyDistinctVerifiedReleasesUseUpAnObjectsReads) {
+TEST_F(Runs, OnlyDistinctCountsUseUpAnObjectsReads) {
   ASSERT_TRUE(store_.put("key", "value", {.reads = 3}));
-  std::vector<wire::Release> all = lease("key", 5, true);
-  all[1].verified = false;
-  feed(std::vector{all[0], all[0], all[1], all[2], all[0]});
+  std::vector<wire::Count> all;
+  for (const auto& [id, reply] : look_up(std::vector<wire::Lookup>(5, {"key"}))) {
+    const wire::Grant& grant = reply.grant;
+    all.push_back(
+        {grant.token, "key", grant.version, grant.reads_left, grant.floor, all.size() + 1});
+  }
+  feed(std::vector{wire::Release{all[1].token}});
+  feed(std::vector{all[0], all[0], all[2], all[0]});
   EXPECT_TRUE(store_.find("key"));
   feed(std::vector{all[3], all[3]});
   EXPECT_FALSE(store_.find("key"));

@@ -51,8 +51,7 @@ class OneNode : public testing::Test, public Links {
       noticed_ = decode(wire::Notice{}).what;
       notice_number_ = decode(wire::Notice{}).number;
     }
-    if (header.type == kCounts) told_.emplace_back(peer->member.id, decode(wire::Counts{}));
-    if (header.type == kCountsHeard) acknowledged_ = decode(wire::CountsHeard{}).number;
+    if (header.type == kCopyCount) sent_ = operation_of(decode(wire::CopyCount{}));
     if (header.type == kCopyValue) sent_ = operation_of(decode(wire::CopyValue{}));
     if (header.type == kCopyRemove) sent_ = operation_of(decode(wire::CopyRemove{}));
     if (header.type == kRecordMiss) sent_ = operation_of(decode(wire::RecordMiss{}));
@@ -118,10 +117,9 @@ class OneNode : public testing::Test, public Links {
   }
   Status contains() { return look_for({}).status; }
 
-  void hear(What what, Version version, Term term, uint64_t number = 0) {
+  void hear(What what, Version version, Term term, uint32_t number = 0) {
     Context here = context();
-    take_notice(engine_.replica.lock(here, key_), key_,
-                {what, key_.text, version, term, 1, number});
+    take_notice(engine_.replica.lock(here, key_), key_, {what, key_.text, version, term, number});
   }
 
   Status concede(Version up_to) {
@@ -209,8 +207,6 @@ class OneNode : public testing::Test, public Links {
   Operation sent_;
   std::optional<What> noticed_;
   uint64_t notice_number_ = 0;
-  std::vector<std::pair<NodeId, wire::Counts>> told_;  // Their keys are not kept.
-  uint64_t acknowledged_ = 0;
   uint64_t keys_ = 0;
 };
 

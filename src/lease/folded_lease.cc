@@ -91,6 +91,15 @@ bool LeaseBook::live(FoldedLease& lease, uint64_t token, Time now) {
   return token > lease.watermark && spent_.remembers(token) && !spent_.spent(token);
 }
 
+uint64_t LeaseBook::holders(const FoldedLease& lease) {
+  uint64_t count = lease.count;
+  for (uint32_t id = lease.sealed; id != 0;) {
+    count += window(id).count;
+    id = window(id).older == lease.sealed ? 0 : window(id).older;
+  }
+  return count;
+}
+
 void LeaseBook::expire(FoldedLease& lease, Time now) {
   while (lease.sealed != 0) {
     const uint32_t oldest = window(lease.sealed).newer;

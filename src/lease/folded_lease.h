@@ -76,6 +76,8 @@ class LeaseBook {
   Released release(FoldedLease& lease, uint64_t token, Time now);
   // Whether `token` is unreleased and unexpired. A renewal is a grant against a live token.
   bool live(FoldedLease& lease, uint64_t token, Time now);
+  // How many holders have neither released nor been found to have expired.
+  uint64_t holders(const FoldedLease& lease);
   // These two need a live token.
   Claim claim(uint64_t token) { return spent_.claim(token); }
   void set_claim(uint64_t token, Claim claim) { spent_.set_claim(token, claim); }

@@ -17,7 +17,6 @@ constexpr Duration kStuckLink = 10s;   // For one that the peer's kernel still h
 constexpr uint64_t kMaxHintBacklog = 4 * kMiB;
 constexpr uint64_t kBacklogToPass = kMiB;    // About a millisecond of a link.
 constexpr uint64_t kFullPacket = 16 * kKiB;  // Hints wait for no more company than this.
-constexpr Duration kReleaseWait = 2ms;  // Of the 5 ms in which the peer's memory must be reusable.
 constexpr Duration kLongestIdleWait = 100ms;
 constexpr uint64_t kIdleBytesPerMs = 16 * kMiB;
 
@@ -55,8 +54,8 @@ class Links::Link final : public wire::Connection {
   void flush_for(cluster::Traffic traffic) {
     using enum cluster::Traffic;
     in_use_ = true;
-    if (traffic < kReleaseHint || out_.size() >= kFullPacket) return flush_soon();
-    flush_within(traffic == kReleaseHint ? kReleaseWait : idle_wait(peer_->member.memory));
+    if (traffic != kIdleHint || out_.size() >= kFullPacket) return flush_soon();
+    flush_within(idle_wait(peer_->member.memory));
   }
 
   // True if the link is cut. TCP backs off for ever longer then, so a new one will be through
@@ -144,8 +143,7 @@ void Links::clear() {
 
 Links::Lane Links::lane_for(cluster::Peer& peer, cluster::Traffic traffic) const {
   if (traffic == cluster::Traffic::kBulk) return Lane::kBulk;
-  if (traffic != cluster::Traffic::kReleaseHint && traffic != cluster::Traffic::kUrgent)
-    return Lane::kLive;
+  if (traffic != cluster::Traffic::kUrgent) return Lane::kLive;
   const auto live = links_.find({&peer, Lane::kLive});
   return live != links_.end() && live->second->is_backed_up() ? Lane::kCounts : Lane::kLive;
 }

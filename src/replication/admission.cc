@@ -44,7 +44,8 @@ const char* explain(Status status) {
 Verdict admit(const Locked& at, const Upload& upload) {
   const Operation& op = upload.op;
   const Role& role = at.role();
-  if (!at.partition.ready || op.term != role.term) return Status::kWrongNode;
+  const bool has_term = op.kind != Kind::kCount || op.origin != Origin::kClient;
+  if (!at.partition.ready || (has_term && op.term != role.term)) return Status::kWrongNode;
   if (upload.repair) return role.repairs == op.origin ? Verdict() : Status::kWrongNode;
   if (needs_end_of_ttl(at, op)) {
     LH_PROBE("chain.ttl_came_late");

@@ -9,6 +9,7 @@
 #include "replication/mending.h"
 #include "replication/messages.h"
 #include "replication/misses.h"
+#include "replication/read_counts.h"
 #include "replication/writes.h"
 
 namespace leasehold::replication {
@@ -23,6 +24,7 @@ Verdict apply(const Locked& at, Upload& upload, Pending& pending) {
   switch (pending.op.kind) {
     case Kind::kPut:
     case Kind::kRemove:
+    case Kind::kCount:
       return apply_write(at, upload, pending);
     case Kind::kOffer:
       return answer_offer(at, pending.op, pending.key());
@@ -90,9 +92,13 @@ void start_or_queue(const Locked& at, Upload upload) {
   Pending* earlier = at.pending_for(upload.key());
   Verdict refusal = admit(at, upload);
   const size_t queued = earlier != nullptr ? earlier->behind.size() : at.partition.pending.size();
-  if (!refusal && queued >= kMaxPending && !upload.repair) refusal = Status::kBusy;
+  // A batch of reads may be of any size, and its reader may exit at once. Its objects bound it.
+  const bool is_bounded = upload.repair || (upload.op.counting.is_first && earlier == nullptr);
+  if (!refusal && queued >= kMaxPending && !is_bounded) refusal = Status::kBusy;
   if (refusal) {
     if (upload.repair) --at.partition.repair.outstanding;
+    if (upload.op.kind == Kind::kCount)
+      expect_counts(at.partition, upload.op.counting.of, at.shard.now());
     upload.op.version = 0;
     return answer(at, upload.waiter, upload.op, *refusal);
   }
@@ -188,6 +194,9 @@ void on_reply(const Locked& at, uint32_t id, Status status, Version version,
   if (status == Status::kInvalid && pending->hold != Hold::kNothing &&
       !pending->attempt.of_pieces && !pending->op.damaged && begin_mend(at, pending))
     return;
+  if (status == Status::kNoCopy && pending->op.kind == Kind::kCount &&
+      bring_value_along(at, *pending))
+    return send_on(at, pending);
   if (took_effect(status) || refused(status) || (status == Status::kInvalid && pending->repair)) {
     if (status == Status::kFull) {
       settle(at, pending, Status::kCopyFull, "on another copy, " + std::string(message));

@@ -4,7 +4,6 @@
 #include "replication/continuity.h"
 #include "replication/messages.h"
 #include "replication/misses.h"
-#include "replication/read_counts.h"
 
 namespace leasehold::replication {
 
@@ -12,7 +11,6 @@ using store::Object;
 
 // It is no pending operation, since the head may answer by sending its own value down the chain.
 void check(const Locked& at, Object value) {
-  report_reads(at, value);
   HeadRequest& check =
       at.partition.repair.checks.emplace_back(HeadRequest{{.kind = Kind::kCheck,
                                                            .origin = Origin::kRestore,

@@ -1,6 +1,9 @@
 #include "replication/claims.h"
 
 #include "base/probe.h"
+#include "replication/chain.h"
+#include "replication/messages.h"
+#include "replication/owed_counts.h"
 #include "replication/read_counts.h"
 
 namespace leasehold::replication {
@@ -17,9 +20,9 @@ constexpr int kLapsesPerTick = 1024;
 // Every reader's own deadline has passed by then, and the other copies hear before the lease ends.
 Duration lead_of_a_lapse(const Locked& at) { return at.replica.store().options().timing.skew / 4; }
 
-void set_lapse(const Locked& at, OpenClaims& claims, Time expiry) {
+void set_lapse(const Locked& at, Version version, OpenClaims& claims, Time expiry) {
   auto& lapses = at.extras.counts.lapses;
-  const CountedId id(at.id, claims.object.version);
+  const CountedId id(at.id, version);
   lapses.erase({claims.lapse_at, id});
   claims.lapse_at = expiry - lead_of_a_lapse(at);
   if (claims.count > 0) {
@@ -31,10 +34,10 @@ void set_lapse(const Locked& at, OpenClaims& claims, Time expiry) {
 
 void open_claim(const Locked& at, Object object, uint64_t token) {
   OpenClaims& claims = at.extras.counts.claims[{at.id, object.version()}];
-  if (claims.count == 0) claims = {describe_counted(object), 0, token, at.shard.now()};
+  if (claims.count == 0) claims = {std::string(object.key()), 0, token, at.shard.now()};
   ++claims.count;
   claims.first_token = std::min(claims.first_token, token);
-  set_lapse(at, claims,
+  set_lapse(at, object.version(), claims,
             std::max(object.slot().lease.expiry(), claims.lapse_at + lead_of_a_lapse(at)));
 }
 
@@ -44,7 +47,7 @@ bool close_claim(const Locked& at, Version version, uint64_t token, Time expiry)
   if (entry == at.extras.counts.claims.end() || token < entry->second.first_token) return false;
   OpenClaims& claims = entry->second;
   --claims.count;
-  set_lapse(at, claims, std::min(expiry, claims.lapse_at + lead_of_a_lapse(at)));
+  set_lapse(at, version, claims, std::min(expiry, claims.lapse_at + lead_of_a_lapse(at)));
   return true;
 }
 
@@ -68,39 +71,82 @@ bool is_in_doubt(const OpenClaims& claims, const Attendance& node) {
          (claims.since < node.stalled_until && claims.lapse_at < node.stalled_until + kStall);
 }
 
-}  // namespace
-
-void take_claim(Replica& replica, Context& context, Object object, uint64_t token, Claim claim,
-                wire::Reading name) {
-  const CountedObject counted = describe_counted(object);
-  const Key key(counted.key);
-  const Locked at = replica.lock(context, key);
-  const Time expiry = object.slot().lease.expiry();
-  name.verified = false;
-  const std::optional<Claim> was = at.shard.claim_of(object, token);
-  if (!was && claim == Claim::kSpent) return take_readings(at, key, counted.version, {name});
-  if (!was || *was >= claim) return;
-  const bool lapsed = end_claim(at, counted.version, token, *was, expiry);
-  at.shard.set_claim(token, lapsed ? Claim::kSpent : claim);
-  if (claim == Claim::kOpen) open_claim(at, object, token);
-  if (claim == Claim::kSpent) count_reads(at, counted, {.ended = lapsed ? 0U : 1U}, name, expiry);
+// As any node takes it. A lease that it did not grant may have a whole TTL to run.
+Counting counting_of(const Locked& at, const wire::Count& count) {
+  Counting counting{.of = count.version, .ended = count.claim == Claim::kNone ? 1U : 0U};
+  if (count.verified) {
+    counting.verified = 1;
+    if (count.reads_left > 0) counting.most_left = count.reads_left - 1;
+  } else {
+    counting.was_last_caller = count.reads_left == 1;
+    counting.hold = at.replica.store().options().timing.span();
+  }
+  return counting;
 }
 
-// A read whose release comes late, or again, can no longer be added, but its name still tells.
-bool release_counted(Replica& replica, Context& context, Object object, uint64_t token,
-                     wire::Reading name) {
-  const CountedObject counted = describe_counted(object);
-  const Key key(counted.key);
-  const Locked at = replica.lock(context, key);
+}  // namespace
+
+void take_claim(const Locked& at, Object object, uint64_t token, Claim claim) {
   const std::optional<Claim> was = at.shard.claim_of(object, token);
-  if (at.shard.release(object, token) != lease::Released::kCounted) {
-    if (name.verified) take_readings(at, key, counted.version, {name});
-    return false;
-  }
+  if (!was || *was >= claim) return;
   const Time expiry = object.slot().lease.expiry();
-  const bool in_tally = end_claim(at, counted.version, token, was.value_or(Claim::kNone), expiry);
-  if (name.verified) count_reads(at, counted, {.ended = in_tally ? 0U : 1U, .verified = 1}, name);
+  if (end_claim(at, object.version(), token, *was, expiry))
+    return at.shard.set_claim(token, Claim::kSpent);
+  at.shard.set_claim(token, claim);
+  if (claim == Claim::kOpen) open_claim(at, object, token);
+  if (claim == Claim::kSpent) owe_ended_leases(at, object.key(), object.version(), 1, expiry);
+}
+
+bool release_counted(const Locked& at, Object object, uint64_t token) {
+  const Version version = object.version();
+  const std::optional<Claim> was = at.shard.claim_of(object, token);
+  if (at.shard.release(object, token) != lease::Released::kCounted) return false;
+  const Time expiry = object.slot().lease.expiry();
+  end_claim(at, version, token, was.value_or(Claim::kNone), expiry);
   return at.shard.now() >= expiry;
+}
+
+// The first attempt to come here spends the lease, and no other node has been the head since its
+// grant. So the usual count needs no search of the log.
+bool take_count(const Locked& at, const Key& key, Object object, uint64_t token,
+                const wire::Count& count, Waiter waiter) {
+  Counting counting = counting_of(at, count);
+  const std::optional<Claim> was = object ? at.shard.claim_of(object, token) : std::nullopt;
+  if (object && count.verified) at.shard.release(object, token);
+  bool was_last = false;
+  if (was) {
+    const Time now = at.shard.now();
+    const Time expiry = object.slot().lease.expiry();
+    was_last = now >= expiry;
+    counting.is_first =
+        *was != Claim::kSpent && count.floor >= first_version(at.partition.head_since);
+    if (!count.verified) {
+      at.shard.set_claim(token, Claim::kSpent);
+      counting.hold = expiry - now;
+    }
+    const bool ends =
+        !end_claim(at, count.version, token, *was, expiry) && count.claim == Claim::kOpen;
+    if (ends && counting.is_first && takes_counts(at)) {
+      counting.ended = 1;
+    } else if (ends) {
+      owe_ended_leases(at, key.text, count.version, 1, now + counting.hold);
+    }
+  }
+  // Its reader has an old map, and takes a while to find that out.
+  if (const auto& head = at.role().head; head && count.verified) {
+    tell(at, head,
+         wire::Notice{wire::Notice::What::kReadsLeft, key.text, count.version, at.role().term,
+                      counting.most_left});
+  }
+  submit(at, {.op = {.kind = Kind::kCount,
+                     .id = count.id,
+                     .floor = count.floor,
+                     .key = std::string(key.text),
+                     .resent = count.resent,
+                     .counting = counting},
+              .hash = key.hash,
+              .waiter = std::move(waiter)});
+  return was_last;
 }
 
 std::optional<uint64_t> renew_counted(const Locked& at, Object object, uint64_t token) {
@@ -126,8 +172,8 @@ void lapse_claims(const Locked& any) {
       continue;
     }
     LH_PROBE("counts.claim_lapsed");
-    count_reads(any.replica.lock(any.context, id.first), claims.object, {.ended = claims.count}, {},
-                claims.lapse_at + lead_of_a_lapse(any));
+    owe_ended_leases(any, claims.key, id.second, claims.count,
+                     claims.lapse_at + lead_of_a_lapse(any));
   }
 }
 

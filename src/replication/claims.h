@@ -1,9 +1,10 @@
 // Decides which leases on a `reads` object count, on the node that granted them. A grant counts
-// nothing, since it may never reach a caller. Its holder's word does: a verified release, or a
+// nothing, since it may never reach a caller. Its holder's word does: a wire::Count, or a
 // claim (see base/claim.h).
 //
 // Invariant: a lease counts at most once, through all its renewals. An open claim counts only if it
-// lapses while the node could have heard it given back.
+// lapses while the node could have heard it given back. Only the granter can tell whether it has,
+// so no other node counts a claimed lease as ended.
 #pragma once
 
 #include "base/claim.h"
@@ -11,12 +12,13 @@
 
 namespace leasehold::replication {
 
-// In these three, `token` is the sequence number of a lease on `object`.
-void take_claim(Replica& replica, Context& context, store::Object object, uint64_t token,
-                Claim claim, wire::Reading name);
-// Says whether it was the object's last lease. The object may be gone afterwards.
-bool release_counted(Replica& replica, Context& context, store::Object object, uint64_t token,
-                     wire::Reading name);
+// In all of these, `token` is the sequence number of a lease on `object`.
+void take_claim(const Locked& at, store::Object object, uint64_t token, Claim claim);
+// These two say whether they ended the object's last lease. The object may be gone afterwards.
+bool release_counted(const Locked& at, store::Object object, uint64_t token);
+// It submits the count. `object` is null unless the lease is of this process.
+bool take_count(const Locked& at, const Key& key, store::Object object, uint64_t token,
+                const wire::Count& count, Waiter waiter);
 // Gives the new token, which its holder claims once it has it, or nothing if the lease is over.
 std::optional<uint64_t> renew_counted(const Locked& at, store::Object object, uint64_t token);
 

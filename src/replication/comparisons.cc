@@ -4,7 +4,6 @@
 
 #include "base/probe.h"
 #include "replication/messages.h"
-#include "replication/read_counts.h"
 
 namespace leasehold::replication {
 namespace {
@@ -20,7 +19,7 @@ bool is_comparable(const Locked& at, Object entry) {
   return at.shard.readable(entry) && entry.confirmed() && !at.is_void(entry);
 }
 
-// Copies that have counted different reads of a value must tell each other, so they do not match.
+// Copies that have counted different reads of a value do not match.
 uint64_t fingerprint(Object value) {
   if (!value.counted()) return value.version();
   return hash_bytes(wire::encode(value.version()) + wire::encode(tally_of(value)));
@@ -65,7 +64,6 @@ bool on_comparison_reply(const Locked& at, uint32_t id, Status status, std::stri
     const bool is_there = value.state() == store::State::kLive && value.version() == version;
     if (matches[i] == '1') {
       LH_PROBE("repair.value_matched");
-      if (is_there && value.counted()) send_missed_reads(at, value, tally_of(value));
     } else if (is_there) {
       job.keys.emplace_back(value.key());
     }

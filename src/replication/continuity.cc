@@ -41,7 +41,7 @@ void save(const Locked& at) { save(at.shard, at.replica.store().state(), at.id, 
 
 // A remove shows at once, whatever the next copy then says.
 bool may_have_written(const Operation& op, Status status) {
-  if (op.kind == Kind::kCheck || op.kind == Kind::kOffer) return false;
+  if (op.kind == Kind::kCheck || op.kind == Kind::kOffer || op.kind == Kind::kCount) return false;
   return op.kind == Kind::kRemove ? status != Status::kStale
                                   : took_effect(status) || status == Status::kUnsure;
 }

@@ -34,9 +34,8 @@ enum class Traffic : uint8_t {
   kBulk,    // Must not hold up live traffic.
   kUrgent,  // Need not keep its order with live traffic, and must not wait behind it.
   // The rest have no reply, and may be dropped.
-  kHint,         // A reader may be waiting for it.
-  kReleaseHint,  // It frees memory, so it may wait only briefly to share a packet.
-  kIdleHint,     // It only orders eviction, and may wait a while.
+  kHint,      // A reader may be waiting for it.
+  kIdleHint,  // It only orders eviction, and may wait a while.
 };
 
 constexpr bool is_answered(Traffic traffic) { return traffic < Traffic::kHint; }

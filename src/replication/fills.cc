@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "replication/continuity.h"
 #include "replication/messages.h"
+#include "replication/owed_counts.h"
 #include "replication/range_tombstones.h"
 #include "replication/read_counts.h"
 
@@ -64,8 +65,6 @@ void finish_fill(const Locked& at, Pending& pending, Status status) {
   RepairJob& job = at.partition.repair;
   LH_CHECK(job.outstanding-- > 0);
   if (pending.object) {
-    if (took_effect(status) && op.origin == Origin::kFill)
-      send_missed_reads(at, pending.object, op.tally);
     at.unpin(pending);
     if (op.damaged && is_evictable(op.retention)) {
       at.shard.report_eviction(op.key, op.version);
@@ -73,11 +72,6 @@ void finish_fill(const Locked& at, Pending& pending, Status status) {
     }
   }
   if (op.term != at.role().term) return;
-  if (op.kind == Kind::kOffer && status == Status::kOk) {
-    const Object offered = at.shard.find(pending.key());
-    if (at.shard.readable(offered) && offered.version() == op.version)
-      send_missed_reads(at, offered, op.tally);
-  }
   if (!took_effect(status)) {
     job.keys.push_back(op.key);
     if (!refused(status)) return;
@@ -99,13 +93,14 @@ Status answer_offer(const Locked& at, const Operation& offer, const Key& key) {
     at.shard.report_eviction(key.text, offer.version);
     return Status::kOk;
   }
-  if (!holds_already(at, offer, key))
-    return offer.retention.reads > 0 && retell_last_read(at, key, offer.version) ? Status::kOk
-                                                                                 : Status::kAbsent;
+  if (!holds_already(at, offer, key)) {
+    if (offer.retention.reads > 0) recover_last_read(at, key.text, offer.version);
+    return Status::kAbsent;
+  }
   const Object entry = at.shard.find(key);
   LH_PROBE("chain.old_value_kept");
   if (!offer.resent) entry.confirm();
-  if (entry.counted()) raise_tally(at, key, entry, offer.tally);
+  if (entry.counted()) adopt_tally(at, entry, offer.tally);
   return Status::kOk;
 }
 
@@ -119,8 +114,7 @@ Verdict screen_fill(const Locked& at, Pending& pending) {
   }
   if (is_superseded(at, op, at.shard.find(pending.key()))) {
     LH_PROBE("chain.repair_superseded");
-    take_tally(at, pending.key(), op.version, op.tally);
-    return Status::kOk;
+    return merge_tally(at, pending) ? Verdict() : Status::kOk;
   }
   if (needs_no_tombstone(at, pending) && op.kind == Kind::kRemove) return Status::kOk;
   if (op.origin == Origin::kFill && op.kind == Kind::kPut && !is_evictable(op.retention) &&

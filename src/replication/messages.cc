@@ -117,7 +117,17 @@ Operation operation_of(const wire::CopyValue& message) {
 Operation operation_of(const wire::CopyRemove& message) {
   Operation remove = opened(Kind::kRemove, message.envelope);
   remove.id = message.id;
+  remove.consumes = message.consumes;
   return remove;
+}
+
+Operation operation_of(const wire::CopyCount& message) {
+  Operation count = opened(Kind::kCount, message.envelope);
+  count.id = message.id;
+  count.tally = message.tally;
+  count.counting = {.of = message.of,
+                    .hold = std::clamp(message.hold, Duration(0), wire::kMaxDuration)};
+  return count;
 }
 
 Operation operation_of(const wire::RecordMiss& message) {
@@ -152,7 +162,12 @@ void send(const Locked& at, const std::shared_ptr<Peer>& peer, Operation& op, At
   const wire::Envelope envelope{op.origin, op.term, op.link, op.key, op.version, op.resent};
   switch (op.kind) {
     case Kind::kRemove:
-      return links.send(peer, Traffic::kLive, frame(wire::CopyRemove{envelope, op.id}));
+      return links.send(peer, op.consumes ? Traffic::kUrgent : Traffic::kLive,
+                        frame(wire::CopyRemove{envelope, op.id, op.consumes}));
+    case Kind::kCount:
+      return links.send(
+          peer, Traffic::kUrgent,
+          frame(wire::CopyCount{envelope, op.id, op.counting.of, op.tally, op.counting.hold}));
     case Kind::kRecordMiss:
       return links.send(peer, Traffic::kLive, frame(wire::RecordMiss{envelope}));
     case Kind::kOffer:

@@ -9,6 +9,7 @@ Operation operation_of(const wire::Put& message);
 Operation operation_of(const wire::Remove& message);
 Operation operation_of(const wire::CopyValue& message);
 Operation operation_of(const wire::CopyRemove& message);
+Operation operation_of(const wire::CopyCount& message);
 Operation operation_of(const wire::RecordMiss& message);
 Operation operation_of(const wire::OfferValue& message);
 Operation operation_of(const wire::CheckValue& message);
@@ -50,7 +51,7 @@ absl::InlinedVector<Bytes, 4> bytes_of(const Locked& at, store::Object object, u
 inline wire::Tally tally_of(store::Object object) {
   if (!object.counted()) return {};
   const store::Terms& terms = object.terms();
-  return {terms.ended, terms.verified, terms.unadded == 0 ? 0U : terms.verified + terms.unadded};
+  return {terms.ended, terms.verified, terms.verified + static_cast<uint32_t>(terms.unadded)};
 }
 
 }  // namespace leasehold::replication

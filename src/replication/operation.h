@@ -15,7 +15,18 @@ using wire::Status;
 
 // Each has a message of its own. One may turn into another on a node, as a put that finds no room
 // turns into a remove.
-enum class Kind : uint8_t { kPut, kRemove, kRecordMiss, kOffer, kCheck };
+enum class Kind : uint8_t { kPut, kRemove, kCount, kRecordMiss, kOffer, kCheck };
+
+// What a count does to its object's tally.
+struct Counting {
+  Version of = 0;
+  uint32_t ended = 0;  // These two are added, unless they have been before.
+  uint32_t verified = 0;
+  uint32_t most_left = UINT32_MAX;  // Of its reads.
+  bool was_last_caller = false;     // All the others had read it before this one's lease.
+  bool is_first = false;            // No other attempt can have been taken.
+  Duration hold{0};                 // No copy evicts it within so long.
+};
 
 // wire/messages.h and wire/peer_messages.h explain the fields.
 struct Operation {
@@ -37,6 +48,8 @@ struct Operation {
   bool resent = false;
   bool exposed = false;
   wire::Tally tally;
+  Counting counting;
+  bool consumes = false;
   uint8_t heat = 0;
   Duration idle{0};
   bool damaged = false;

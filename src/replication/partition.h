@@ -87,6 +87,12 @@ struct Continuity {
   KeyNotes notes;
 };
 
+// See expect_counts().
+struct AwaitedCounts {
+  Version up_to = 0;
+  Time until{0};
+};
+
 struct Partition {
   Role role;
   bool ready = false;  // It has a part, and holds nothing that is void or pending from before it.
@@ -96,9 +102,7 @@ struct Partition {
   Term head_since = 0;  // This process has been the head in that term and in each one since.
   // From then on, no head has admitted a write in a term before this copy's `since`.
   Time followed_from = kNever;
-  Version inherited = 0;     // The newest that was here when the node was last down.
-  bool vouched_for = false;  // It has since joined a chain, or has been in a whole one
-  Time catches_up_by{0};     // until then, when it had heard of the reads that it missed.
+  AwaitedCounts awaited_counts;
   std::optional<std::vector<Version>> last_reads;  // From the write log, while it is an old copy.
   Continuity continuity;
   Fence fence;

@@ -1,198 +1,202 @@
 #include "replication/read_counts.h"
 
 #include "base/probe.h"
-#include "replication/absence.h"
-#include "replication/count_news.h"
-#include "replication/early_reads.h"
+#include "replication/checks.h"
 #include "replication/messages.h"
+#include "replication/owed_counts.h"
 
 namespace leasehold::replication {
 namespace {
 
 using store::Object;
 using wire::Tally;
-using What = wire::Notice::What;
 
-void notify_others(const Locked& at, What what, std::string_view key, Version version) {
-  for (const auto& peer : at.role().others)
-    tell(at, peer, wire::Notice{what, key, version, at.role().term});
+constexpr Duration kTimeToResend = 500ms;  // A reader tries several times in so long.
+
+Object counted_version(const Locked& at, Object entry, Version version) {
+  return at.shard.readable(entry) && entry.version() == version && entry.counted() ? entry
+                                                                                   : Object{};
 }
 
-Object counted_version(const Locked& at, const Key& key, Version version) {
-  const Object object = at.find_version(key, version);
-  return object && object.counted() ? object : Object{};
-}
-
-// One read is all of an object with `reads=1`, so nothing about it needs remembering.
-Evidence& evidence_on(const Locked& at, Version version, uint32_t reads, Evidence& scratch) {
-  return reads > 1 ? at.extras.counts.evidence.update({at.id, version}) : scratch;
-}
-
-// Gives the tally if it has risen. The object may be gone then. One that is staged goes when it is
-// published.
-std::optional<Tally> raise_to(const Locked& at, const Key& key, Object object, Tally total,
-                              Time hold_until) {
+void store_tally(const Locked& at, Object object, Tally tally, Duration hold) {
   const uint32_t reads = object.terms().reads;
-  total = wire::higher(total, tally_of(object));
-  if (total.known_reads() >= reads) total = {reads, reads};
-  total.ended = std::clamp(total.ended, total.verified, reads);
-  if (total.named != 0) total.named = std::min(total.named, total.verified + store::kMostUnadded);
-  if (total == tally_of(object)) return std::nullopt;
-  const Version version = object.version();
-  const bool staged = object.state() == store::State::kStaged;
-  at.shard.set_tally(object, total.ended, total.verified, total.known_reads(), hold_until);
-  if (total.verified == reads) {
-    ++at.shard.counters()[store::kConsumed];
-    at.extras.counts.evidence.erase({at.id, version});
-    if (!staged) at.shard.remove(key, version, /*id=*/version);
-  }
-  return total;
+  const uint32_t verified = std::min(tally.verified, reads);
+  at.shard.set_tally(
+      object, std::min(tally.ended, reads), verified,
+      std::clamp(tally.known, verified, std::min(verified + store::kMostUnadded, reads)),
+      at.shard.now() + hold);
 }
 
-void spread_tally(const Locked& at, Object object) {
-  spread(at, object.key(), object.version(), tally_of(object), object.terms().hold_until());
+void pass_on_tally(const Locked& at, Operation& count, Object object) {
+  count.version = at.replica.next_version(at);
+  count.tally = tally_of(object);
+  count.counting.hold = object.terms().hold_until() - at.shard.now();
 }
 
-void answer_still_kept(const Locked& at, const Key& key, const wire::Notice& question) {
-  const Object object = counted_version(at, key, question.version);
-  if (object) {
-    report_reads(at, object);
-  } else if (at.role().holding >= Holding::kWholeCopy) {
-    if (question.term == at.role().term && at.is_settled(key) &&
-        !at.shard.readable(at.shard.find(key)))
-      notify_others(at, What::kGone, key.text, question.version);
-    return;
-  } else if (retell_last_read(at, key, question.version)) {
-    return;
-  }
-  // It follows the tally.
-  if (const auto asker = question.number != 0 ? peer_of(at, question.sender) : nullptr) {
-    tell(at, asker,
-         wire::Notice{What::kKept, key.text, question.version, at.role().term, at.replica.self().id,
-                      question.number},
-         Traffic::kReleaseHint);
-  }
+// A holder that has said that it will never release has no read to tell of.
+bool may_have_had_its_reads(const Locked& at, const Key& key, Object object) {
+  const store::Terms& terms = object.terms();
+  const bool all_spent =
+      terms.ended >= terms.reads && object.slot().lease.expiry() <= terms.hold_until() + 1ms;
+  const Pending* pending = at.pending_for(key);
+  const uint64_t queued = pending != nullptr ? pending->behind.size() : 0;
+  return (all_spent ? 0 : at.shard.holders(object)) + queued >= reads_left(object);
 }
 
-// Gives the tally if it has risen.
-std::optional<Tally> take_evidence(const Locked& at, const Key& key, Object object,
-                                   const wire::Counts& counts, Time hold_until) {
+// The object has gone from the head, and must not come back from an old copy.
+Verdict count_on_nothing(const Locked& at, Pending& pending, Object entry) {
+  Operation& op = pending.op;
+  if (!entry && at.role().incomplete()) {
+    expect_counts(at.partition, op.counting.of, at.shard.now());
+    return Status::kUnknown;
+  }
+  if (!at.role().may_fall_back || op.id == 0) return Status::kOk;
+  if (!at.shard.readable(entry)) {
+    LH_PROBE("counts.absence_passed_on");
+    op = {.kind = Kind::kRemove, .key = std::move(op.key), .version = at.replica.next_version(at)};
+    return std::nullopt;
+  }
+  if (!at.in_doubt(entry)) return Status::kOk;
+  confirm(at, pending.key());
+  return Status::kBusy;
+}
+
+// Whether no attempt at it has been added to the tally, if that can be told.
+std::optional<bool> is_unadded(const Locked& at, const Operation& count) {
+  if (count.counting.is_first) return true;
+  if (at.replica.logged(at, count.id) != 0) {
+    LH_PROBE("counts.found_in_the_log");
+    return false;
+  }
+  if (count.floor >= at.state().horizon) return true;
+  LH_PROBE("counts.older_than_the_log");
+  return std::nullopt;
+}
+
+Verdict count_at_head(const Locked& at, Pending& pending) {
+  Operation& op = pending.op;
+  const Counting& counting = op.counting;
+  const bool resent = std::exchange(op.resent, false);
+  const Object entry = at.find(pending.key());
+  const Object object = counted_version(at, entry, counting.of);
+  if (!object) return count_on_nothing(at, pending, entry);
+
   const uint32_t reads = object.terms().reads;
-  Evidence scratch;
-  Evidence& evidence = evidence_on(at, object.version(), reads, scratch);
-  for (const wire::Share& share : counts.shares) wire::add_share(evidence.shares, share);
-  for (const wire::Reading& name : counts.names) evidence.add_name(name);
-  return raise_to(at, key, object, wire::higher(counts.total, evidence.proves(reads)), hold_until);
+  Tally tally = tally_of(object);
+  tally.known = std::max(tally.known, reads - std::min(reads, counting.most_left));
+  const std::optional<bool> adds = tally.known < reads ? is_unadded(at, op) : false;
+  if (!adds.has_value() && !resent) {
+    expect_counts(at.partition, counting.of, at.shard.now());
+    op.version = floor_for_counts(at);
+    return Status::kStale;
+  }
+  if (adds.value_or(false)) {
+    tally.ended += counting.ended;
+    tally.verified += counting.verified;
+    tally.known = std::max(tally.known, tally.verified);
+  }
+  if (counting.was_last_caller) tally.ended = reads;
+  if (tally.known >= reads) {
+    op.kind = Kind::kRemove;
+    op.consumes = true;
+    op.id = 0;  // It needs no log, since it cannot happen twice.
+    op.version = at.replica.next_version(at);
+    return std::nullopt;
+  }
+  if (op.id == 0 && tally == tally_of(object)) return Status::kOk;
+  // The log comes first, so that a kill in between leaves the tally too low.
+  if (adds.value_or(false)) at.shard.log().add(at.id, op.id, at.replica.next_version(at));
+  store_tally(at, object, tally, counting.hold);
+  pass_on_tally(at, op, object);
+  return std::nullopt;
+}
+
+// Were the copies before it lost, a joiner's lack of the value would leave an old copy's tally.
+void count_at_follower(const Locked& at, Pending& pending) {
+  const Operation& op = pending.op;
+  at.shard.log().add(at.id, op.id, op.version);
+  if (const Object object = counted_version(at, at.shard.find(pending.key()), op.counting.of)) {
+    adopt_tally(at, object, op.tally, op.counting.hold);
+  } else if (at.role().joining() && at.role().may_fall_back) {
+    pending.result = Status::kNoCopy;
+  }
 }
 
 }  // namespace
 
-CountedObject describe_counted(Object object) {
-  return {std::string(object.key()), object.version(), object.terms().reads, tally_of(object)};
-}
-
-// It counts even if the object has left this node since, as in a move.
-void count_reads(const Locked& at, const CountedObject& object, Tally change, wire::Reading name,
-                 Time hold_until) {
-  const Key key(object.key);
-  const Object held = counted_version(at, key, object.version);
-  const Tally before = wire::higher(object.tally, held ? tally_of(held) : Tally{});
-  Evidence scratch;
-  Evidence& evidence = evidence_on(at, object.version, object.reads, scratch);
-  const uint64_t self = at.replica.self().incarnation;
-  if (wire::Share* own = wire::find_share(evidence.shares, self, evidence.own_share)) {
-    own->counted = own->counted + change;
-  } else {
-    evidence.own_share = ++at.extras.counts.numbers;
-    wire::add_share(evidence.shares, {self, evidence.own_share, before, change});
+Verdict withhold(const Locked& at, const Key& key, Object object, const wire::Search& search) {
+  const Role& role = at.role();
+  if (!role.is_head() && !search.head_is_damaged) return Status::kAskHead;
+  const AwaitedCounts& awaited = at.partition.awaited_counts;
+  if (!role.enough_copies) return Status::kBusy;
+  if (reads_left(object) == 0) {  // An earlier release was killed with it staged.
+    owe_reads(at, key.text, object.version(), 0);
+    return Status::kBusy;
   }
-  evidence.add_name(name);
-  const Tally total = wire::higher(before + change, evidence.proves(object.reads));
-  const std::optional<Tally> raised = held ? raise_to(at, key, held, total, hold_until) : total;
-  if (raised) spread(at, object.key, object.version, *raised, hold_until);
+  const bool is_awaited = object.version() <= awaited.up_to && at.shard.now() < awaited.until;
+  if (search.has_waited || !(is_awaited || may_have_had_its_reads(at, key, object)))
+    return std::nullopt;
+  LH_PROBE("counts.lookup_waited");
+  return Status::kBeingRead;
 }
 
-void take_counts(const Locked& at, const Key& key, const wire::Counts& counts) {
-  acknowledge(at, counts);
-  const Time hold_until =
-      at.shard.now() + std::clamp<Duration>(counts.hold, 0s, wire::kMaxDuration);
-  std::optional<Tally> raised;
-  if (const Object object = counted_version(at, key, counts.version)) {
-    raised = take_evidence(at, key, object, counts, hold_until);
-  } else {
-    keep_early_reads(at, key, counts.version, counts.total, counts.names, hold_until, &counts);
-  }
-  if (raised || (counts.pass_on && at.role().in_chain()))
-    spread(at, key.text, counts.version, raised.value_or(counts.total), hold_until, &counts);
+Version floor_for_counts(const Locked& at) {
+  return std::max({at.state().last_version, at.state().horizon, first_version(at.role().term)});
 }
 
-void take_count_notice(const Locked& at, const Key& key, const wire::Notice& notice) {
-  if (notice.what == What::kStillKept) return answer_still_kept(at, key, notice);
-  if (notice.what == What::kKept) return take_kept(at, notice);
-  take_tally(at, key, notice.version, wire::kAllReads);
+bool takes_counts(const Locked& at) {
+  return at.partition.ready && at.role().duty == Duty::kHead && at.role().enough_copies &&
+         at.fresh() && !at.replica.stopping;
 }
 
-void count_early_reads(const Locked& at, const Key& key, Version version) {
-  const std::optional<EarlyReads> early = take_early_reads(at, version);
-  const Object object = early ? counted_version(at, key, version) : Object{};
-  if (!object) return;
-  const wire::Counts counts{.total = early->total, .names = early->names};
-  if (const auto raised = take_evidence(at, key, object, counts, early->hold_until))
-    spread(at, key.text, version, *raised, early->hold_until);
+void expect_counts(Partition& partition, Version up_to, Time now) {
+  AwaitedCounts& awaited = partition.awaited_counts;
+  awaited = {now < awaited.until ? std::max(awaited.up_to, up_to) : up_to, now + kTimeToResend};
 }
 
-void take_tally(const Locked& at, const Key& key, Version version, Tally total) {
-  const Object object = counted_version(at, key, version);
-  if (!object) return;
-  if (const auto raised = raise_to(at, key, object, total, Time(0)))
-    spread(at, key.text, version, *raised, Time(0));
+Verdict apply_count(const Locked& at, Pending& pending) {
+  if (pending.origin == Origin::kClient) return count_at_head(at, pending);
+  count_at_follower(at, pending);
+  return std::nullopt;
 }
 
-// A lease that is known only by its name may have a whole TTL to run.
-void take_readings(const Locked& at, const Key& key, Version version,
-                   const wire::Readings& leases) {
-  const Time hold_until = wire::verified_among(leases).size() < leases.size()
-                              ? at.shard.now() + at.replica.store().options().timing.span()
-                              : Time(0);
-  const Object object = counted_version(at, key, version);
-  if (!object) return keep_early_reads(at, key, version, {}, leases, hold_until);
-  const uint32_t reads = object.terms().reads;
-  Evidence scratch;
-  Evidence& evidence = evidence_on(at, version, reads, scratch);
-  const wire::Readings known = evidence.names();
-  for (const wire::Reading& name : leases) evidence.add_name(name);
-  if (evidence.names() == known) return;
-  const Tally before = tally_of(object);
-  const auto raised = raise_to(at, key, object, evidence.proves(reads), hold_until);
-  if (raised && raised->verified == reads) LH_PROBE("counts.told_by_the_reader");
-  spread(at, key.text, version, raised.value_or(before), hold_until);
-}
-
-void ask_if_still_kept(const Locked& at, Object object) {
-  notify_others(at, What::kStillKept, object.key(), object.version());
-}
-
-void send_missed_reads(const Locked& at, Object filled, Tally sent) {
-  if (tally_of(filled) != sent || at.extras.counts.evidence.find({at.id, filled.version()}))
-    spread_tally(at, filled);
-}
-
-void raise_tally(const Locked& at, const Key& key, Object object, Tally total) {
-  raise_to(at, key, object, total, Time(0));
-}
-
-bool retell_last_read(const Locked& at, const Key& key, Version version) {
-  if (version > at.partition.inherited) return false;
-  auto& last_reads = at.partition.last_reads;
-  if (!last_reads) last_reads = at.shard.log().own_ids(at.id);
-  if (!std::ranges::binary_search(*last_reads, version)) return false;
-  LH_PROBE("counts.last_read_found_in_the_log");
-  spread(at, key.text, version, wire::kAllReads, Time(0));
+bool bring_value_along(const Locked& at, Pending& pending) {
+  Operation& op = pending.op;
+  const Object object = counted_version(at, at.find(pending.key()), op.counting.of);
+  if (!object || pending.origin != Origin::kClient || !at.role().next) return false;
+  LH_PROBE("counts.value_brought_along");
+  op.kind = Kind::kPut;
+  op.id = 0;
+  op.version = object.version();
+  op.resent = true;
+  at.pin(pending, object);
   return true;
 }
 
-void report_reads(const Locked& at, Object value) {
-  if (at.shard.readable(value) && tally_of(value) != Tally{}) spread_tally(at, value);
+// What was added here alone is in no other log, and would be added again.
+void adopt_tally(const Locked& at, Object object, Tally tally, Duration hold) {
+  const uint32_t known = tally_of(object).known;
+  if (known > tally.known) owe_reads(at, object.key(), object.version(), reads_left(object));
+  tally.known = std::max(tally.known, known);
+  store_tally(at, object, tally, hold);
+}
+
+// A restore raises the horizon, so nothing that the layer has added is added again.
+bool merge_tally(const Locked& at, Pending& pending) {
+  Operation& op = pending.op;
+  const Object object = counted_version(at, at.shard.find(pending.key()), op.version);
+  if (!object || op.kind != Kind::kPut) return false;
+  const Tally own = tally_of(object);
+  const Tally higher{std::max(own.ended, op.tally.ended), std::max(own.verified, op.tally.verified),
+                     std::max(own.known, op.tally.known)};
+  if (higher == own) return false;
+  LH_PROBE("counts.merged");
+  store_tally(at, object, higher, at.replica.store().options().timing.span());
+  op.kind = Kind::kCount;
+  op.counting.of = object.version();
+  op.id = op.size = 0;
+  pass_on_tally(at, op, object);
+  return true;
 }
 
 }  // namespace leasehold::replication

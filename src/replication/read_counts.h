@@ -1,53 +1,40 @@
-// Counts the reads of a `reads` object over all its copies, and frees it at the last. A copy counts
-// what it serves itself, and then tells the others, so no read waits for another node. Reads also
-// have names (see wire/readings.h), which their readers tell to any copy that they ask. So a reader
-// sees its own reads at once, and outlives the copy that it read from as their witness. Names never
-// add to a count. They only prove how few reads are left.
+// Counts the reads of a `reads` object, and frees it at the last. A count is a write: the head adds
+// it to the tally, which goes down the chain, and the last one is a remove. Its reader sends it
+// until it is acknowledged.
 //
-// Invariant: a tally only rises, and is never too high (see wire/tally.h). So it is final that an
-// object is evictable, or has had its last read. Each copy in sync has had any value that one of
-// them has published, and gives up a `reads` object for no other reason.
-//
-// Freeing is local, as eviction is, so the rules for a miss make it last.
+// Invariant: a read is on `copies` machines, or its reader is still sending it. A tally is never
+// too high: the write log has each count that was added, and one that the log cannot speak for only
+// says how few reads are left.
 #pragma once
 
 #include "replication/replica.h"
 
 namespace leasehold::replication {
 
-CountedObject describe_counted(store::Object object);
-// Counts what has just ended on this node. No copy evicts the object before `hold_until`.
-void count_reads(const Locked& at, const CountedObject& object, wire::Tally change,
-                 wire::Reading name, Time hold_until = Time(0));
+// Gives the refusal, if this copy may not grant a lease on that `reads` object now.
+Verdict withhold(const Locked& at, const Key& key, store::Object object,
+                 const wire::Search& search);
+// Any count that is taken from now on has a higher version.
+Version floor_for_counts(const Locked& at);
+bool takes_counts(const Locked& at);
+// Counts of objects up to that version may have been turned away, here or by an earlier head. They
+// get a moment to come again before those objects are granted.
+void expect_counts(Partition& partition, Version up_to, Time now);
 
-void take_counts(const Locked& at, const Key& key, const wire::Counts& counts);
-// For kStillKept, kKept and kGone.
-void take_count_notice(const Locked& at, const Key& key, const wire::Notice& notice);
-// The reader's own word, which may come before that of the copy that it read from.
-void take_readings(const Locked& at, const Key& key, Version version, const wire::Readings& leases);
-// Asks whether the other copies still keep this `reads` object.
-void ask_if_still_kept(const Locked& at, store::Object object);
+// It may turn the operation into a remove, which is then still to be applied.
+Verdict apply_count(const Locked& at, Pending& pending);
+// For a count that a joiner has no value for. Says whether it has turned it into a put of that.
+bool bring_value_along(const Locked& at, Pending& pending);
 
-// Repair's part. What a joiner was told before a fill found no object.
-void send_missed_reads(const Locked& at, store::Object filled, wire::Tally sent);
-void raise_tally(const Locked& at, const Key& key, store::Object object, wire::Tally total);
-// For a value that has just been published here.
-void count_early_reads(const Locked& at, const Key& key, Version version);
-// For a restored value that the chain has already, and that was read where it comes from.
-void take_tally(const Locked& at, const Key& key, Version version, wire::Tally total);
-// For a version that an old copy lacks. The write log has each last read, under its version as the
-// id, since the process that counted it may have died before any copy heard.
-bool retell_last_read(const Locked& at, const Key& key, Version version);
-// For a value of an old copy, which may be the only one to know.
-void report_reads(const Locked& at, store::Object value);
+// For a value that is here already, and that the copy before has sent word of.
+void adopt_tally(const Locked& at, store::Object object, wire::Tally tally, Duration hold = {});
+// The same for one that a layer restores. Says whether it has turned that put into a count, which
+// the rest of the chain needs.
+bool merge_tally(const Locked& at, Pending& pending);
 
 inline uint32_t reads_left(store::Object object) {
   const store::Terms& terms = object.terms();
   return terms.reads - std::min<uint32_t>(terms.verified + terms.unadded, terms.reads);
-}
-
-inline bool has_had_its_reads(store::Object object) {
-  return object.counted() && object.terms().verified >= object.terms().reads;
 }
 
 }  // namespace leasehold::replication

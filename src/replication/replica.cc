@@ -2,9 +2,8 @@
 
 #include "base/probe.h"
 #include "control/timing.h"
-#include "replication/absence.h"
 #include "replication/continuity.h"
-#include "replication/early_reads.h"
+#include "replication/owed_counts.h"
 #include "replication/read_counts.h"
 
 namespace leasehold::replication {
@@ -71,11 +70,9 @@ Replica::Replica(store::Store& store, const Clock& clock, Member self,
   if (!alone_) {
     store.keep_room_for_pages();
     for (uint32_t number = 0; number < store::kShards; ++number)
-      recover_early_reads(store::Guard(store).lock(number), extras_[number].counts);
-    // Earlier releases logged no last reads, so no old copy could tell of one.
+      recover_read_notes(store::Guard(store).lock(number), extras_[number].counts);
     if (store.follows_an_upgrade()) return;
     for (PartitionId id = 0; id < kPartitions; ++id) {
-      partitions_[id].inherited = store.state().partitions[id].last_version;
       partitions_[id].continuity.unbroken = store.state().is_unbroken(id);
     }
     return;
@@ -244,7 +241,8 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
   const Role& now = partition.role;
   if (now.term != was.term && (was.duty != Duty::kHead || now.term != was.term + 1))
     partition.head_since = now.term;
-  note_time_down(partition, was, store_.state().partitions[id].last_version, shard.now());
+  if (now.is_head() && !was.is_head())
+    expect_counts(partition, store_.state().partitions[id].last_version, shard.now());
   if (now.reads() || now.since == 0) partition.last_reads.reset();
   partition.followed_from = followed_from(was, now, partition.followed_from, shard.now());
   store::PartitionState& state = store_.state().partitions[id];
@@ -305,7 +303,6 @@ size_t Replica::sweep(const Locked& at) {
   partition.sweep_cursor = at.shard.scan(at.id, partition.sweep_cursor, kSweepPage, entries);
   for (const store::Object entry : entries) {
     if (partition.erasing || entry.state() != store::State::kLive || at.is_void(entry)) {
-      report_reads(at, entry);
       partition.erasing || at.is_void(entry) ? break_continuity(at) : note_erasure(at, entry);
       at.shard.erase(entry);
     } else if (!partition.role.guarded() && partition.role.enough_copies) {

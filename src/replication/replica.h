@@ -61,10 +61,6 @@ struct Locked {
 
   bool fresh() const { return shard.now() < extras.serve_until; }
   bool answers_reads() const { return partition.ready && partition.role.reads() && fresh(); }
-  // Whether this copy has the last word on the key, but for what it has evicted.
-  bool is_settled(const Key& key) const {
-    return answers_reads() && !role().incomplete() && pending_for(key) == nullptr;
-  }
   // An entry of an old copy says nothing of what the chain has done.
   bool is_old(store::Object entry) const {
     return role().returned() && entry.version() < first_version(role().since);

@@ -108,9 +108,7 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers
             .may_fall_back = fallback.covers() && has_past_holders,
             .records_misses = fallback.covers() && (!all_up || holders_outside),
             .merging = fallback.merging,
-            .void_before = fallback.void_before,
-            .layered_in = fallback.layered_in};
-  if (map.members[self].up) role.up_since = map.members[self].changed;
+            .void_before = fallback.void_before};
   if (!chain.empty() && chain[0].member != self) role.head = peers[chain[0].member];
   if (!partition.dormant.empty()) add_layers(role, map, partition, self, peers);
   for (size_t place = 0; place < chain.size(); ++place) {
@@ -123,11 +121,6 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers
     role.base = old->since;
     role.since = std::max(role.since, role.base);
     role.holding = old->checked ? Holding::kPartialCopy : Holding::kUncheckedCopy;
-  }
-  for (const OldCopy& old : fallback.old_copies) {
-    const Member& holder = map.members[old.member];
-    if (role.reads() && !old.stand_in && (holder.up || holder.awaited()))
-      role.past_servers.push_back(peers[old.member]);
   }
   if (role.next) add_holders(role, partition, self, peers);
   return role;

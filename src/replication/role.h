@@ -50,7 +50,6 @@ struct Role {
   Term term = 0;
   Term since = 0;  // 0 if it holds nothing.
   Term base = 0;   // It keeps data from this term on. Below `since` only if it has `returned`.
-  std::optional<uint32_t> up_since;  // The epoch in which the node came up, unless it is down.
   Holding holding = Holding::kNothing;
   Duty duty = Duty::kNone;
   OldCopies old_copies = OldCopies::kNone;
@@ -60,9 +59,8 @@ struct Role {
   // A holder that no miss can ask may have to stand in for this chain. See misses.h.
   bool records_misses = false;
   Layers layers;
-  Term merging = 0;  // For these three, see Fallback.
+  Term merging = 0;  // For these two, see Fallback.
   Term void_before = 0;
-  Term layered_in = 0;
 
   std::shared_ptr<Peer> head;
   std::shared_ptr<Peer> next;
@@ -73,8 +71,6 @@ struct Role {
   size_t filled_others = 0;                   // How many of those come before the joiners.
   // Every other node that has some of the partition: in the chain, in a layer or in an old copy.
   std::vector<std::shared_ptr<Peer>> holders;
-  // The holders of old copies that may have served reads, and that are up or awaited.
-  std::vector<std::shared_ptr<Peer>> past_servers;
 
   bool in_chain() const { return duty >= Duty::kFollower; }
   bool is_head() const { return duty >= Duty::kHead; }

@@ -1,7 +1,6 @@
 #include "replication/writes.h"
 
 #include "base/probe.h"
-#include "replication/absence.h"
 #include "replication/checkpoints.h"
 #include "replication/checks.h"
 #include "replication/crowding.h"
@@ -19,12 +18,12 @@ using store::Object;
 
 store::Terms terms_of(const Operation& put, Time now, const lease::Timing& timing) {
   const wire::Tally& tally = put.tally;
-  store::Terms terms{
-      .reads = put.retention.reads,
-      .verified = tally.verified,
-      .ended = tally.ended,
-      .deadline = put.retention.ttl > 0s ? (now + put.retention.ttl).count() : 0,
-      .unadded = std::min(tally.known_reads() - tally.verified, store::kMostUnadded)};
+  store::Terms terms{.reads = put.retention.reads,
+                     .verified = tally.verified,
+                     .ended = tally.ended,
+                     .deadline = put.retention.ttl > 0s ? (now + put.retention.ttl).count() : 0,
+                     .unadded = std::min(tally.known - std::min(tally.known, tally.verified),
+                                         store::kMostUnadded)};
   if (tally.ended > tally.verified) terms.set_hold_until(now + timing.span());
   if (put.retention.reads == 0) {
     terms.verified = put.deliveries.count;
@@ -99,7 +98,7 @@ Verdict check_absence(const Locked& at, const Key& key) {
   if (!entry && role.incomplete() && role.is_head()) return Status::kUnknown;
   if (!at.shard.readable(entry)) return std::nullopt;
   if (!role.is_head()) return Status::kExists;
-  if (!at.in_doubt(entry)) return doubt_about(at, entry).value_or(Status::kExists);
+  if (!at.in_doubt(entry)) return Status::kExists;
   confirm(at, key);
   return Status::kBusy;
 }
@@ -113,8 +112,7 @@ Verdict apply_put(const Locked& at, Upload& upload, Pending& pending) {
       LH_PROBE("chain.put_held_already");
       at.pin(pending, entry);
       // An earlier fill may have landed, though its sender gave up on it, and missed some reads.
-      if (pending.origin == Origin::kFill && entry.counted())
-        raise_tally(at, pending.key(), entry, op.tally);
+      if (pending.origin == Origin::kFill && entry.counted()) adopt_tally(at, entry, op.tally);
       return std::nullopt;
     }
     if (pending.origin == Origin::kChain) {
@@ -171,7 +169,7 @@ Verdict apply_remove(const Locked& at, Pending& pending) {
     ask_for_slots(at);
     return Status::kBusy;
   }
-  if (existed) ++at.shard.counters()[store::kRemoves];
+  if (existed) ++at.shard.counters()[op.consumes ? store::kConsumed : store::kRemoves];
   return std::nullopt;
 }
 
@@ -187,15 +185,12 @@ void publish(const Locked& at, const Pending& pending) {
   const Key key = pending.key();
   ++at.shard.counters()[store::kPuts];
   at.shard.counters()[store::kPutBytes] += pending.op.size;
-  // The last copy serves a value before the others have published it.
-  const bool consumed = has_had_its_reads(pending.object);
   const bool is_void = at.is_void(pending.object);
   if (pending.origin == Origin::kFill) at.replica.store().newcomers().note_copy(pending.object);
   at.shard.publish(key, pending.object);
   at.shard.backdate(pending.object, pending.op.idle);
   at.extras.watchers.wake(pending.hash);
-  if (consumed || is_void) at.shard.remove(key, pending.op.version, 0);
-  count_early_reads(at, key, pending.op.version);
+  if (is_void) at.shard.remove(key, pending.op.version, 0);
 }
 
 bool cannot_lapse(Object value) {
@@ -236,12 +231,15 @@ Status answer_for_client(const Locked& at, const Pending& pending, Status status
 }  // namespace
 
 Verdict apply_write(const Locked& at, Upload& upload, Pending& pending) {
-  if (pending.origin == Origin::kClient) {
+  if (pending.op.kind == Kind::kCount) {
+    if (const Verdict verdict = apply_count(at, pending)) return verdict;
+  } else if (pending.origin == Origin::kClient) {
     const Verdict verdict = give_version(at, pending);
     if (verdict || pending.op.resent) return verdict;
   } else if (pending.origin != Origin::kChain) {
     if (const Verdict verdict = screen_fill(at, pending)) return verdict;
   }
+  if (pending.op.kind == Kind::kCount) return std::nullopt;
   if (pending.op.kind == Kind::kPut) return apply_put(at, upload, pending);
   return admit_mark(at, pending) ? apply_remove(at, pending) : Status::kFull;
 }

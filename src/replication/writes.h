@@ -1,4 +1,4 @@
-// What a put or a remove does on one node, when nothing else is pending on its key.
+// What a put, a remove or a count does on one node, when nothing else is pending on its key.
 //
 // Invariant: a put is taken back only when a later copy refuses it and no reader can have seen it.
 #pragma once

@@ -131,14 +131,25 @@ bool Connection::has_room() {
   return out_.size() < (has_rings() && !is_shared() ? kRingWindow : kWindow);
 }
 
+uint32_t Connection::add_request(const Request& request) {
+  do {
+    ++last_id_;
+  } while (last_id_ == 0 || !requests_.try_emplace(last_id_, request).second);
+  return last_id_;
+}
+
+uint32_t Connection::begin_unawaited(Stream& stream, Listener& listener, uint32_t number) {
+  const uint32_t id = requests_.size() < kMostRequests / 2
+                          ? add_request({nullptr, &stream, number, Effect::kNone, false, &listener})
+                          : 0;
+  begin_frames(stream, id);
+  return id;
+}
+
 uint32_t Connection::begin_request(Flow& flow, uint32_t number) {
   Stream& stream = *flow.stream;
   const bool prompt = !flow.parked && !flow.queues;
-  do {
-    ++last_id_;
-  } while (last_id_ == 0 ||
-           !requests_.try_emplace(last_id_, Request{&flow, &stream, number, flow.effect, prompt})
-                .second);
+  add_request({&flow, &stream, number, flow.effect, prompt});
   ++flow.unanswered;
   if (flow.effect == Effect::kLease) ++stream.grants_due;
   if (prompt && stream.replies_due++ == 0) stream.silent_since = flow.moved_at;
@@ -204,14 +215,16 @@ bool Connection::dispatch(const wire::Frame& frame, Time now) {
     flow->moved_at = now;
     // The agent may say Busy in the node's stead.
     if (flow->releases != 0 && frame.header.status != wire::Status::kBusy)
-      stream.endpoint->releases.confirm(stream.id, std::exchange(flow->releases, 0), now);
+      stream.endpoint->releases.confirm(stream.id, std::exchange(flow->releases, 0));
     flow->on_reply(request.number, frame, now);
     if (flow->finished()) flow->wake();
+  } else if (request.listener != nullptr) {
+    request.listener->on_reply(request.number, frame.header.status, frame.body);
   } else if (request.effect == Effect::kLease && frame.header.status == wire::Status::kOk) {
     wire::Release release;
     wire::Decoder{frame.body}(release.token);
     stream.endpoint->releases.add({&release, 1}, now);
-    if (turn_ == nullptr) stream.add_releases(false);
+    if (turn_ == nullptr) stream.add_releases();
   }
   return true;
 }

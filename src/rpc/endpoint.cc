@@ -9,7 +9,6 @@ namespace leasehold::rpc {
 namespace {
 
 constexpr Duration kGiveUpReleases = 60s;  // After their leases have expired.
-constexpr Duration kGiveUpReports = 2s;
 // A node that restarts would otherwise greet all its clients within a second or two, at a cost of
 // several seconds of its work. A client that calls it often is soon back on its own connection.
 constexpr uint32_t kDetoursForARedial = 32;
@@ -77,7 +76,6 @@ void Endpoint::note_why_tcp(std::string why) {
 
 Duration Endpoint::tidy(Time now) {
   releases.forget(now - Duration(longest_ttl_.load()) - kGiveUpReleases);
-  releases.forget_reports(now - kGiveUpReports);
   return std::min({control_.tidy(now), fetch_.tidy(now), uploads_.tidy(now), waits_.tidy(now)});
 }
 

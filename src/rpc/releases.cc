@@ -7,9 +7,7 @@ constexpr size_t kMostRemembered = 1 << 20;  // Of each kind. Expiry ends the le
 
 }  // namespace
 
-void Releases::recount() {
-  size_.store(unsent_.size() + sent_.size() + reports_.size(), std::memory_order_relaxed);
-}
+void Releases::recount() { size_.store(unsent_.size() + sent_.size(), std::memory_order_relaxed); }
 
 void Releases::add(std::span<const wire::Release> releases, Time now) {
   const Lock lock(mutex_);
@@ -18,16 +16,10 @@ void Releases::add(std::span<const wire::Release> releases, Time now) {
   recount();
 }
 
-uint64_t Releases::send_on(uint64_t stream, bool before_request, List& due) {
+uint64_t Releases::send_on(uint64_t stream, List& due) {
   if (empty()) return 0;
   const Lock lock(mutex_);
   const uint64_t mark = ++marks_;
-  for (size_t i = 0; before_request && i < sent_.size(); ++i) {
-    if (!sent_[i].release.verified || sent_[i].stream == stream) continue;
-    due.push_back(sent_[i].release);
-    sent_[i].stream = stream;
-    sent_[i].mark = mark;
-  }
   for (const Entry& entry : unsent_) {
     due.push_back(entry.release);
     if (sent_.size() < kMostRemembered)
@@ -38,36 +30,10 @@ uint64_t Releases::send_on(uint64_t stream, bool before_request, List& due) {
   return mark;
 }
 
-void Releases::add_report(std::string frame, Time now) {
-  const Lock lock(mutex_);
-  if (reports_.empty()) first_report_at_ = now;
-  if (reports_.size() < kMostRemembered) reports_.push_back(std::move(frame));
-  recount();
-}
-
-std::vector<std::string> Releases::take_reports() {
-  if (empty()) return {};
-  const Lock lock(mutex_);
-  std::vector<std::string> reports = std::exchange(reports_, {});
-  recount();
-  return reports;
-}
-
-void Releases::forget_reports(Time cutoff) {
-  if (empty()) return;
-  const Lock lock(mutex_);
-  if (first_report_at_ < cutoff) reports_.clear();
-  recount();
-}
-
-void Releases::confirm(uint64_t stream, uint64_t mark, Time now) {
+void Releases::confirm(uint64_t stream, uint64_t mark) {
   const Lock lock(mutex_);
   std::erase_if(sent_,
                 [&](const Entry& each) { return each.stream == stream && each.mark <= mark; });
-  for (const auto* left : {&unsent_, &sent_}) {
-    for (const Entry& each : *left) now = std::min(now, each.added_at);
-  }
-  confirmed_to_ = now;
   recount();
 }
 
@@ -104,7 +70,7 @@ void Releases::forget(Time cutoff) {
 bool Releases::has_unsent() const {
   if (empty()) return false;
   const Lock lock(mutex_);
-  return !unsent_.empty() || !reports_.empty();
+  return !unsent_.empty();
 }
 
 }  // namespace leasehold::rpc

@@ -9,13 +9,13 @@ namespace {
 
 class ReleasesTest : public testing::Test {
  protected:
-  void add(char name, bool verified = false, Time now = 0s) {
-    const wire::Release release{{name}, verified};
+  void add(char name, Time now = 0s) {
+    const wire::Release release{{name}};
     releases_.add({&release, 1}, now);
   }
-  std::string send_on(uint64_t stream, bool before_request = true) {
+  std::string send_on(uint64_t stream) {
     Releases::List due;
-    mark_ = releases_.send_on(stream, before_request, due);
+    mark_ = releases_.send_on(stream, due);
     std::string names;
     for (const wire::Release& release : due) names += release.token[0];
     return names;
@@ -30,32 +30,21 @@ TEST_F(ReleasesTest, AreSentAgainUnlessALaterReplyHasConfirmedThem) {
   EXPECT_EQ(send_on(1), "a");
   const uint64_t request = mark_;
   add('b');
-  EXPECT_EQ(send_on(1, false), "b");
-  releases_.confirm(1, request, Time(0));
-  releases_.confirm(2, UINT64_MAX, Time(0));
+  EXPECT_EQ(send_on(1), "b");
+  releases_.confirm(1, request);
+  releases_.confirm(2, UINT64_MAX);
   EXPECT_FALSE(releases_.has_unsent());
   releases_.send_again(1);
   EXPECT_EQ(send_on(2), "b");
-  releases_.confirm(2, mark_, Time(0));
+  releases_.confirm(2, mark_);
   EXPECT_TRUE(releases_.empty());
 }
 
-TEST_F(ReleasesTest, ARequestOnAnotherStreamDoesNotOvertakeACountedRead) {
-  add('a');
-  add('v', true);
-  EXPECT_EQ(send_on(1, false), "av");
-  EXPECT_EQ(send_on(1), "");
-  EXPECT_EQ(send_on(2, false), "");
-  EXPECT_EQ(send_on(2), "v");
-  releases_.confirm(2, mark_, Time(0));
-  EXPECT_EQ(send_on(3), "");
-}
-
 TEST_F(ReleasesTest, AreForgottenWhenOld) {
-  add('a', false, 1s);
+  add('a', 1s);
   send_on(1);
-  add('b', false, 2s);
-  add('c', false, 3s);
+  add('b', 2s);
+  add('c', 3s);
   releases_.forget(3s);
   releases_.send_again(1);
   EXPECT_EQ(send_on(2), "c");

@@ -36,17 +36,13 @@ void Stream::add_value(Bytes bytes) {
   sending.bytes += bytes.size();
 }
 
-uint64_t Stream::add_releases(bool before_request) {
+uint64_t Stream::add_releases() {
   Releases::List due;
-  const uint64_t mark = endpoint->releases.send_on(id, before_request, due);
-  const std::vector<std::string> reports = endpoint->releases.take_reports();
-  const size_t frames = due.size() + reports.size();
-  for (size_t first = 0; first < frames; first += kReleasesInARun) {
+  const uint64_t mark = endpoint->releases.send_on(id, due);
+  for (size_t first = 0; first < due.size(); first += kReleasesInARun) {
     connection.begin_frames(*this);
-    for (size_t i = first; i < std::min(frames, first + kReleasesInARun); ++i) {
-      i < due.size() ? wire::append_request(out.text(), 0, due[i])
-                     : void(out.text().append(reports[i - due.size()]));
-    }
+    for (size_t i = first; i < std::min(due.size(), first + kReleasesInARun); ++i)
+      wire::append_request(out.text(), 0, due[i]);
     connection.end_frames();
   }
   return mark;

@@ -22,7 +22,7 @@ struct Stream {
   // Queues or sends the front of the value that is being sent, and checksums it.
   void add_value(Bytes bytes);
   // Queues the endpoint's releases that are due. See Releases::send_on().
-  uint64_t add_releases(bool before_request);
+  uint64_t add_releases();
 
   void note_ticks(uint64_t heard, Time now);
   // The node's sequence clock as of a moment ago, judged from when it was last heard.

@@ -89,7 +89,7 @@ struct [[gnu::packed, gnu::aligned(4)]] Terms {
   uint32_t verified = 0;
   uint32_t ended = 0;         // For these two, see wire::Tally.
   int64_t deadline = 0;       // When the ttl ends, or 0.
-  uint64_t unadded : 16 = 0;  // Verified reads that are known of, beyond `verified`.
+  uint64_t unadded : 16 = 0;  // Its `known`, less `verified`.
   uint64_t hold : 48 = 0;
 
   // When the leases in `ended` that were never released will have expired.

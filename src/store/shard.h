@@ -125,6 +125,9 @@ class Shard {
   // Nothing unless the lease is unreleased and unexpired, as it must be for set_claim().
   std::optional<Claim> claim_of(Object object, uint64_t sequence);
   void set_claim(uint64_t sequence, Claim claim) { leases_.set_claim(sequence, claim); }
+  uint64_t holders(Object object) {
+    return object.slot().lease.held(now_) ? leases_.holders(object.slot().lease) : 0;
+  }
   // Notes that another copy granted a lease. See wire::Hint.
   void note_remote_lease(Object object);
   // For an object with `reads`. See Terms.

@@ -13,7 +13,6 @@
 #include "wire/codec.h"
 #include "wire/local_socket.h"
 #include "wire/partition_map.h"
-#include "wire/readings.h"
 
 namespace leasehold::wire {
 
@@ -53,7 +52,7 @@ enum class Type : uint8_t {
   kRemove = 17,
   kConcede = 18,
   kLateFetch = 19,
-  kReport = 20,
+  kCount = 20,
   kRecall = 21,
   kFindVacant = 22,  // See vacancy.h.
   // Only between nodes. See peer_messages.h.
@@ -66,8 +65,7 @@ enum class Type : uint8_t {
   kOfferValue = 29,
   kCheckValue = 30,
   kHint = 31,
-  kCounts = 32,
-  kCountsHeard = 33,
+  kCopyCount = 32,
   kNotice = 34,
   kReadChunk = 35,
   // Only between a client and its host's agent. See agent_messages.h.
@@ -97,8 +95,10 @@ enum class Status : uint8_t {
   kLeaseInvalid = 11,
   kInvalid = 12,
   kUnauthorized = 13,
-  kNoCopy = 14,   // Between nodes: the old value is gone, and there was no room for the new.
-  kCrowded = 15,  // Between nodes: no slot until a checkpoint has dropped some tombstones.
+  kNoCopy = 14,     // Between nodes: the old value is gone, and there was no room for the new.
+  kCrowded = 15,    // Between nodes: no slot until a checkpoint has dropped some tombstones.
+  kAskHead = 16,    // The object has `reads`, so only the head grants it.
+  kBeingRead = 17,  // Reads that are still to be counted may have used the object up.
 };
 
 struct Header {
@@ -187,14 +187,12 @@ struct Search {
   // The first Outcome::version, in this term, with which a copy said kBusy. Later writes of the key
   // do not hold the read up.
   Version waited_for = 0;
-  // Another copy has said kAbsent. A `reads` object may have had its last read there, so this copy
-  // says kBusy until it has found out. The read then starts again.
-  bool missed_elsewhere = false;
-  // The reads of one version that this client has lately finished. If they and those that the copy
-  // knows of leave none, it frees that version first.
-  Version version = 0;
-  Readings reads;
-  LH_FIELDS(m.waited_for, m.missed_elsewhere, m.version, m.reads)
+  // The Outcome::version with which the head has said kAbsent in this term, or 0. A `reads` object
+  // up to there has gone from the only copy that grants it, so this copy drops it too.
+  Version gone_up_to = 0;
+  bool has_waited = false;       // For as long as it will after a kBeingRead.
+  bool head_is_damaged = false;  // Its bytes have failed their checksum, so any copy may grant.
+  LH_FIELDS(m.waited_for, m.gone_up_to, m.has_waited, m.head_is_damaged)
 
   bool operator==(const Search&) const = default;
 };
@@ -227,34 +225,36 @@ struct Grant {
   uint32_t stamp = 0;
   bool counted = false;     // It was put with `reads`.
   bool released = false;    // The node has released the lease already.
-  uint32_t reads_left = 0;  // If `counted`: its `reads`, less those that this copy has heard of.
+  uint32_t reads_left = 0;  // If `counted`: its `reads`, less those that have been counted.
+  Version floor = 0;        // If `counted`: see Count.
   absl::InlinedVector<Extent, 2> extents;
   absl::InlinedVector<uint32_t, 4> checksums;
   std::string_view value;  // Empty unless the value came inline.
   LH_FIELDS(m.token, m.version, m.size, m.ttl, m.stamp_offset, m.stamp, m.counted, m.released,
-            m.reads_left, m.extents, m.checksums, m.value)
+            m.reads_left, m.floor, m.extents, m.checksums, m.value)
 };
 
 struct Release {  // It has no reply.
   static constexpr Type kType = Type::kRelease;
   TokenBytes token{};
-  bool verified = false;  // The whole value was read under this lease, and passed its check.
-  uint32_t id = 0;        // For these two, see Reading.
-  uint32_t reads_left = 0;
   Claim claim = Claim::kNone;  // With any other, the lease stays in force.
-  LH_FIELDS(m.token, m.verified, m.id, m.reads_left, m.claim)
-
-  Reading reading() const { return {id, reads_left, verified}; }
+  LH_FIELDS(m.token, m.claim)
 };
 
-// To any copy in sync, of reads that their own node may never tell it of. With a Header::id of 0,
-// it has no reply.
-struct Report {
-  static constexpr Type kType = Type::kReport;
+// Says that a caller has had the whole of a `reads` object. It goes to the head until that answers
+// kOk or kAbsent. With a Header::id of 0, it has no reply.
+struct Count {
+  static constexpr Type kType = Type::kCount;
+  TokenBytes token{};
   std::string_view key;
-  Version version = 0;
-  Readings leases;
-  LH_FIELDS(m.key, m.version, m.leases)
+  Version version = 0;  // These three are from the grant.
+  uint32_t reads_left = 0;
+  Version floor = 0;     // Any attempt that was taken has a higher version. kStale gives a new one.
+  uint64_t id = 0;       // The same in each attempt.
+  bool resent = false;   // An earlier attempt may have been taken, or may yet be.
+  bool verified = true;  // It is a read, and releases the lease. Otherwise the lease is spent.
+  Claim claim = Claim::kNone;  // The highest that was made of the lease before.
+  LH_FIELDS(m.token, m.key, m.version, m.reads_left, m.floor, m.id, m.resent, m.verified, m.claim)
 };
 
 struct Renew {  // The reply is the new TokenBytes.

@@ -3,7 +3,6 @@
 
 #include "base/clock.h"
 #include "wire/messages.h"
-#include "wire/tally.h"
 
 namespace leasehold::wire {
 
@@ -31,6 +30,17 @@ struct Deliveries {
   uint16_t count = 0;
   uint16_t limit = 0;
   LH_FIELDS(m.count, m.limit)
+};
+
+// How often a `reads` object has been read. None of these is ever too high.
+struct Tally {
+  uint32_t ended = 0;     // The leases that a caller had, and read or never released.
+  uint32_t verified = 0;  // The reads that have been added, each once.
+  // The reads that there must have been. Nothing is added to it, since their counts may yet come.
+  uint32_t known = 0;
+  LH_FIELDS(m.ended, m.verified, m.known)
+
+  bool operator==(const Tally&) const = default;
 };
 
 // The frame is followed by `size` bytes and their 4-byte digest.
@@ -78,7 +88,20 @@ struct CopyRemove {
   static constexpr Type kType = Type::kCopyRemove;
   Envelope envelope;
   uint64_t id = 0;
-  LH_FIELDS(m.envelope, m.id)
+  bool consumes = false;  // It is for an object's last read.
+  LH_FIELDS(m.envelope, m.id, m.consumes)
+};
+
+// The head's tally of the key's value `of`, after a client's Count `id`. A joiner that lacks the
+// value answers kNoCopy, and is sent it.
+struct CopyCount {
+  static constexpr Type kType = Type::kCopyCount;
+  Envelope envelope;
+  uint64_t id = 0;
+  Version of = 0;
+  Tally tally;
+  Duration hold{0};  // Until the last lease in the tally ends.
+  LH_FIELDS(m.envelope, m.id, m.of, m.tally, m.hold)
 };
 
 // The head has no value for the key, and the version is for its tombstones. The key may be a page
@@ -136,53 +159,24 @@ struct Hint {
   LH_FIELDS(m.key, m.version)
 };
 
-// All that the sender knows of a value's reads. It may be late, lost or repeated.
-struct Counts {
-  static constexpr Type kType = Type::kCounts;
-  std::string_view key;
-  Version version = 0;
-  Term term = 0;
-  NodeId sender = 0;
-  uint64_t number = 0;   // Unless it is 0, a copy in that term sends it back in a CountsHeard.
-  bool pass_on = false;  // From a node that has left the chain, to the head.
-  bool gone = false;     // The sender is in sync, and no longer has the value.
-  Tally total;
-  Duration hold{0};  // Until the last of those leases ends.
-  Shares shares;
-  Readings names;
-  LH_FIELDS(m.key, m.version, m.term, m.sender, m.number, m.pass_on, m.gone, m.total, m.hold,
-            m.shares, m.names)
-};
-
-// It is no reply, so that it can wait to share a packet.
-struct CountsHeard {
-  static constexpr Type kType = Type::kCountsHeard;
-  PartitionId partition = 0;
-  Version version = 0;
-  NodeId sender = 0;
-  uint64_t number = 0;
-  LH_FIELDS(m.partition, m.version, m.sender, m.number)
-};
-
-// A fact or a question about one key. It has no reply, and may be late, lost or repeated.
+// A fact or a question about one key. It has no reply, and may be late or lost.
 struct Notice {
   static constexpr Type kType = Type::kNotice;
   enum class What : uint8_t {
-    kStillKept,  // The sender still keeps this version for reads that are to come.
-    kGone,       // It has had its last read, or a copy has evicted it.
-    kWanted,     // To a layer's holder: a reader waits for this key.
-    kForget,     // To each holder of a layer in turn.
-    kForgotten,  // From the last of them to the chain.
-    kCrowded,    // To the head: the sender needs a checkpoint of this key's partition.
-    kKept,       // To the sender of a kStillKept with this number: it is kept here too.
+    kWanted,       // To a layer's holder: a reader waits for this key.
+    kForget,       // To each holder of a layer in turn.
+    kForgotten,    // From the last of them to the chain.
+    kCrowded,      // To the head: the sender needs a checkpoint of this key's partition.
+    kLeasesEnded,  // To the head: `number` claimed leases on this version, within `hold`.
+    kReadsLeft,    // To the head: this version has at most `number`.
   };
   What what{};
   std::string_view key;
   Version version = 0;
   Term term = 0;
-  NodeId sender = 0;
-  uint64_t number = 0;  // For a question that wants an answer either way.
-  LH_FIELDS(m.what, m.key, m.version, m.term, m.sender, m.number)
+  uint32_t number = 0;
+  Duration hold{0};
+  LH_FIELDS(m.what, m.key, m.version, m.term, m.number, m.hold)
 };
 
 }  // namespace leasehold::wire

@@ -18,7 +18,7 @@ from .setting import Setting
 _LOOKUPS = ("get", "range", "contains", "lease")
 _PRESENCE = (("contains", "ok"), ("remove", "ok"), ("put", "exists"))
 _UNDER_LEASE = ("read", "view", "renew")
-# How long a release may take to free a reads=k object, on a machine with too few cores.
+# How long a lookup waits for the count of another client's read.
 _CONSUME_SECONDS = 1.0
 _LINES_SHOWN = 40
 
@@ -222,9 +222,14 @@ class KeyCheck:
             self._fail("ttl", "a value outlived its ttl", last)
         gets = sorted(op.end for op in sightings if op.kind == "get")
         if put.reads and len(gets) >= put.reads:
-            due = gets[put.reads - 1] + _CONSUME_SECONDS + self.blur
-            if last.start > due and self.setting.calm(put.start, due):
-                self._fail("reads", "a value outlived its last read", last)
+            read_at = gets[put.reads - 1] + self.blur
+            due = read_at + _CONSUME_SECONDS
+            for op in sightings:
+                may_have_waited = op.end >= op.start + _CONSUME_SECONDS
+                is_late = op.start > (due if may_have_waited else read_at)
+                if is_late and self.setting.calm(put.start, due):
+                    self._fail("reads", "a value outlived its last read", op)
+                    return
 
     def _check_leak(self, put: Op, sightings: list[Op]) -> None:
         """No fault of nodes, links or agents may lose a read for good."""

@@ -23,7 +23,7 @@ class AcrossNodes : public ClusterTest {
   // Leases the key from that copy alone, and releases it as a whole read.
   void read_from(size_t node, std::string_view key) const {
     const Raw copy = raw(node);
-    copy.send(Raw::frame(wire::Release{copy.lookup(key).token, true}));
+    copy.consume(key);
     copy.call(wire::Ping{});
   }
 };
@@ -86,15 +86,14 @@ TEST_F(AcrossNodes, ASmallBatchComesWithItsGrantsAndALargeOneIsFetched) {
   }
 }
 
-TEST_F(AcrossNodes, ReadsOnAnyCopyAddUpAndTheLastFreesEveryCopy) {
+TEST_F(AcrossNodes, ReadsAddUpAndTheLastFreesEveryCopy) {
   start(2);
   put("rollout", test_value(1, kFiller), {{.reads = 3}});
   const auto reads_left = [&] {
     const ListPage page = must(client_->list("rollout"));
     return page.objects.empty() ? 0 : page.objects[0].reads_left;
   };
-  read_from(0, "rollout");
-  read_from(1, "rollout");
+  for (int i = 0; i < 2; ++i) ASSERT_TRUE(must(connect().get("rollout")));
   EXPECT_TRUE(eventually([&] { return reads_left() == 1; }));
   must(client_->lease("rollout"))->release();  // Unread, so it does not count.
   flood();

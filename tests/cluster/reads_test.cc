@@ -50,24 +50,11 @@ class Reads : public ClusterTest {
     return key;
   }
 
-  static bool avoids_a_node(const Client& client) {
-    return std::ranges::any_of(
-        client::Internals::core(client)->router.endpoints(),
-        [now = boot_time()](const auto* node) { return node->slow(now) || node->suspect(now); });
-  }
-
-  // A new `reads` object, on nodes 0 and 1, that `client` reads from node 1.
-  std::string put_to_be_read_from_1(const Client& client, uint32_t reads) {
-    for (size_t turn = reads;; ++turn) {
-      std::string key = turn % 2 == 0 ? key_on({0, 1}) : key_on({1, 0});
-      put(key, "value");
-      EXPECT_TRUE(eventually([&] { return !avoids_a_node(client); }));
-      if (must(client.lease(key))->node() == nodes_[1]->address() && !avoids_a_node(client)) {
-        put(key, "value", {{.reads = reads}});
-        return key;
-      }
-      must(client_->remove(key));
-    }
+  // A new `reads` object, whose head is node 1.
+  std::string put_to_be_read_from_1(uint32_t reads) {
+    std::string key = key_on({1, 0});
+    put(key, "value", {{.reads = reads}});
+    return key;
   }
 
   void expect_no_leak_through_restarts(void (NodeProcess::*end)());
@@ -137,7 +124,7 @@ TEST_F(Reads, AClientSeesItsOwnLastReadThoughOthersEndedDuringIt) {
   for (uint32_t i = 0; i < 12; ++i) {
     const uint32_t before = i % 2;
     const uint32_t during = 1 + i / 2 % 2;
-    const std::string& key = keys.emplace_back(put_to_be_read_from_1(reader, before + during + 1));
+    const std::string& key = keys.emplace_back(put_to_be_read_from_1(before + during + 1));
     if (before > 0) ASSERT_TRUE(get(key));
     must(last.emplace_back(*must(reader.lease(key))).read());
     for (uint32_t read = 0; read < during; ++read) {
@@ -152,11 +139,11 @@ TEST_F(Reads, AClientSeesItsOwnLastReadThoughOthersEndedDuringIt) {
   for (const auto& value : reader.get_many(again)) EXPECT_FALSE(must(value));
 }
 
-TEST_F(Reads, AClientSeesItsOwnReadsThoughMoreOverlapThanHaveNames) {
+TEST_F(Reads, AClientSeesItsOwnReadsThoughAHundredOverlap) {
   start(3);
   const Client reader = connect({.transport = Transport::kTcp});
-  const std::string consumed = put_to_be_read_from_1(reader, 100);
-  const std::string one_left = put_to_be_read_from_1(reader, 101);
+  const std::string consumed = put_to_be_read_from_1(100);
+  const std::string one_left = put_to_be_read_from_1(101);
   std::vector<Lease> leases;
   for (int i = 0; i < 200; ++i)
     must(leases.emplace_back(*must(reader.lease(i % 2 == 0 ? consumed : one_left))).read());
@@ -170,7 +157,7 @@ TEST_F(Reads, AClientSeesItsOwnReadsThoughMoreOverlapThanHaveNames) {
 TEST_F(Reads, ALeaseAfterAFailedChecksumComesFromAnotherCopy) {
   durable_ = true;
   start(3);
-  const std::string key = put_to_be_read_from_1(*client_, 1);
+  const std::string key = put_to_be_read_from_1(1);
   {
     const Lease damaged = *must(client_->lease(key));
     std::fstream segment(segment_of(damaged.node() == nodes_[1]->address() ? 1 : 0),
@@ -181,7 +168,6 @@ TEST_F(Reads, ALeaseAfterAFailedChecksumComesFromAnotherCopy) {
   EXPECT_EQ(must(must(client_->lease(key))->read()), "value");
 }
 
-// Word that is held up is told again after 300 ms, by another thread and its link.
 TEST_F(Reads, WordOfALastReadDoesNotQueueBehindWrites) {
   proxies_.resize(2);
   start(2, {"--threads", "1", "--memory", "128MiB"});
@@ -198,7 +184,7 @@ TEST_F(Reads, WordOfALastReadDoesNotQueueBehindWrites) {
   Duration quickest = kPatience;
   for (size_t i = 0; i < rollouts.size(); ++i) {
     const Time sent = boot_time();
-    reader.send(Raw::frame(wire::Release{reader.lookup(rollouts[i]).token, true}));
+    reader.consume(rollouts[i]);
     ASSERT_TRUE(eventually([&] { return stat(1, "consumed") > i; }));
     quickest = std::min(quickest, boot_time() - sent);
   }
@@ -207,48 +193,34 @@ TEST_F(Reads, WordOfALastReadDoesNotQueueBehindWrites) {
 }
 
 TEST_F(Reads, AMachineThatIsLostBeforeItHasToldOfItsLeasesLeavesOnlyUnreadObjectsKept) {
-  start({Host::kNear, Host::kFar}, {"--lease-ttl", "2s"});
+  start(3, {"--lease-ttl", "2s"});
   const Client idle = connect({.transport = Transport::kTcp});
   const Client careless = connect({.transport = Transport::kTcp, .release = false});
   std::optional leaving = connect({.transport = Transport::kTcp});
   std::vector<Lease> held;
-  std::vector<Lease> released_late;
   const std::vector<std::pair<const Client*, std::function<void(Lease)>>> readers{
-      {&idle, [](Lease lease) { must(lease.read()); }},
-      {&idle, [](Lease lease) { must(lease.read()), lease.abandon(); }},
-      {&idle, [&](Lease lease) { held.push_back(std::move(lease)); }},
-      {&careless, [](Lease lease) { must(lease.read()); }},
-      {&*leaving, [&](Lease lease) { must(released_late.emplace_back(std::move(lease)).read()); }}};
+      {&idle, [](Lease lease) { lease.release(); }},
+      {&idle, [](Lease lease) { lease.abandon(); }},
+      {&idle, [&](Lease lease) { held.emplace_back(std::move(lease)).forget_read(); }},
+      {&careless, [](Lease lease) { lease.release(); }},
+      {&*leaving, [](Lease lease) { lease.release(); }}};
   std::vector<std::string> keys(2 * readers.size());
-  std::string given_back;
-  std::string half_read;
-  std::optional<Blackhole> cut;
-  // After a stall, node 0 grants some of the leases, and so knows of them.
-  const auto only_node_1_has_granted = [&] {
-    cut.reset();
-    held.clear();
-    released_late.clear();
-    must(client_->remove_prefix("key"));
-    for (size_t i = 0; i < keys.size(); ++i)
-      keys[i] = put_to_be_read_from_1(*readers[i / 2].first, 1 + i % 2);
-    given_back = put_to_be_read_from_1(idle, 1);
-    half_read = put_to_be_read_from_1(idle, 2);
-
-    cut.emplace(must(wire::HostPort::parse(nodes_[0]->address())).port, Blackhole::kTo);
-    for (size_t i = 0; i < keys.size(); ++i) {
-      const auto& [client, use] = readers[i / 2];
-      for (size_t read = 0; read < 1 + i % 2; ++read) {
-        Lease lease = *must(client->lease(keys[i]));
-        if (lease.node() != nodes_[1]->address()) return false;
-        use(std::move(lease));
-      }
-    }
-    return true;
-  };
-  ASSERT_TRUE(eventually(only_node_1_has_granted));
+  for (size_t i = 0; i < keys.size(); ++i) keys[i] = put_to_be_read_from_1(1 + i % 2);
+  const std::string given_back = put_to_be_read_from_1(1);
+  const std::string half_read = put_to_be_read_from_1(2);
   ASSERT_TRUE(must(idle.lease(given_back)) && must(idle.get(half_read)));
+  std::array<std::byte, 5> bytes{};
+  const BufferSource buffer = [&](std::span<BufferRequest> all) { all[0].data = bytes.data(); };
+  std::vector<std::pair<size_t, Lease>> read;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    for (size_t turn = 0; turn < 1 + i % 2; ++turn) {
+      auto got =
+          readers[i / 2].first->get_leased({{keys[i]}}, buffer, 0s, Leases::kAll, HandOver::kLater);
+      read.emplace_back(i / 2, *must(std::move(got[0])));
+    }
+  }
   nodes_[1]->kill();
-  released_late.clear();
+  for (auto& [reader, lease] : read) readers[reader].second(std::move(lease));
   leaving.reset();
 
   const auto only_these_stay = [&](uint64_t kept, uint64_t objects) {
@@ -335,7 +307,7 @@ TEST_F(Reads, ALeaseThatIsReleasedUnreadAfterItsCopyHasMovedLeavesItsObjectKept)
 TEST_F(Reads, ALeaseThatIsGivenBackWhileTheOtherCopyRestartsLeavesItsObjectKept) {
   durable_ = true;
   start(3, {"--lease-ttl", "3s", "--max-clock-skew", "200ms"});
-  const std::string key = put_to_be_read_from_1(*client_, 1);
+  const std::string key = put_to_be_read_from_1(1);
   std::optional<Lease> held = must(client_->lease(key));
   std::optional view = must(held->view());
   std::this_thread::sleep_for(300ms);  // For the other copy to hear whatever it is told.

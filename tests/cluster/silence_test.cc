@@ -94,18 +94,19 @@ TEST_P(GivenUpWrite, IsSentNoFurther) {
 // TCP would wait ever longer between tries, and hold up what is sent after the cut has healed.
 TEST_F(SilentNode, IsGivenUpOnByALinkThatCarriesOnlyHints) {
   start({Host::kNear, Host::kFar});
-  put("rollout", "value", {{.reads = 2}});
+  const std::string key = key_on({0, 1});
+  put(key, "value", {{.reads = 2}});
   const std::string& far = nodes_[1]->address();
   const Raw reader(nodes_[0]->address(), wire::Role::kControl);
   // The count shows that the link which this reader's hints take is open.
-  reader.send(Raw::frame(wire::Release{reader.lookup("rollout").token, true}));
+  reader.consume(key);
   ASSERT_TRUE(eventually([&] {
-    return must(client_->list("rollout")).objects.at(0).reads_left == 1 && !sends_unheard_to(far);
+    return must(client_->list(key)).objects.at(0).reads_left == 1 && !sends_unheard_to(far);
   }));
   client_.reset();
 
   const Blackhole cut(must(wire::HostPort::parse(far)).port);
-  reader.lookup("rollout");
+  reader.lookup(key);
   ASSERT_TRUE(eventually([&] { return sends_unheard_to(far); }));
   EXPECT_TRUE(eventually([&] { return !sends_unheard_to(far); }));
 }

@@ -47,9 +47,9 @@ void fuzz(std::string_view input) {
   input.remove_prefix(1);
   round_trip_one<Challenge, Hello, Welcome, Outcome, Admin, Lookup, Grant, Release, Renew, Contains,
                  Watch, List, Listing, Put, Remove, CopyValue, Piece, CopyPieces, CopyRemove,
-                 RecordMiss, OfferValue, CheckValue, Notice, Reserve, Cancel, Fetch, Hint, Counts,
-                 CountsHeard, Concede, Recall, Report, PartitionMap, FindMirror, AwaitMirror,
-                 FillMirror, AskFeeder, EndFeed, Gather, Gathered>(choice, input);
+                 RecordMiss, OfferValue, CheckValue, Notice, Reserve, Cancel, Fetch, Hint, Count,
+                 CopyCount, Concede, Recall, PartitionMap, FindMirror, AwaitMirror, FillMirror,
+                 AskFeeder, EndFeed, Gather, Gathered>(choice, input);
   LH_CHECK(frames_of(as_bytes(input), 1 + choice) == frames_of(as_bytes(input), input.size()));
 }
 

@@ -63,7 +63,10 @@ class Run {
   uint64_t size() { return below(256) << below(11); }
   Duration time() { return below(4) * 7s; }
   std::string key() { return {static_cast<char>('a' + below(6))}; }
-  wire::Tally tally() { return {static_cast<uint32_t>(below(4)), static_cast<uint32_t>(below(3))}; }
+  wire::Tally tally() {
+    return {static_cast<uint32_t>(below(4)), static_cast<uint32_t>(below(3)),
+            static_cast<uint32_t>(below(4))};
+  }
   wire::TokenBytes token() { return tokens_.at(below(tokens_.size())); }
   Context context() { return {store::Guard(*store_), evictor_, links_}; }
 
@@ -86,13 +89,12 @@ class Run {
       case 2:
       case 3:
         return frame(wire::Lookup{key(), static_cast<uint32_t>(size()), below(2) == 1}, kLookupId);
-      case 4: {
-        const wire::Reading name{static_cast<uint32_t>(below(4)), static_cast<uint8_t>(below(256)),
-                                 below(2) == 1};
-        return below(4) == 0 ? frame(wire::Report{key(), version_, {name}})
-                             : frame(wire::Release{token(), name.verified, name.id, name.reads_left,
-                                                   static_cast<Claim>(below(5))});
-      }
+      case 4:
+        return below(2) == 0
+                   ? frame(wire::Release{token(), static_cast<Claim>(below(5))})
+                   : frame(wire::Count{token(), key(), version_, static_cast<uint32_t>(below(4)),
+                                       below(2) * version_, 1 + below(4), below(2) == 1,
+                                       below(2) == 1, static_cast<Claim>(below(5))});
       case 5:
         return frame(wire::Renew{token()});
       case 6:
@@ -103,18 +105,8 @@ class Run {
         return frame(wire::Cancel{below(4)}) + frame(wire::List{Key(key()).partition()});
       case 9:
         return frame(wire::Hint{key(), version_}) +
-               frame(wire::Counts{key(),
-                                  version_,
-                                  1,
-                                  0,
-                                  below(4),
-                                  below(2) == 1,
-                                  below(2) == 1,
-                                  tally(),
-                                  time(),
-                                  {{below(2), below(2), tally(), tally()}}}) +
-               frame(wire::CountsHeard{Key(key()).partition(), version_, 0, below(4)}) +
-               frame(wire::Notice{static_cast<wire::Notice::What>(below(7)), key(), version_, 1}) +
+               frame(wire::Notice{static_cast<wire::Notice::What>(below(7)), key(), version_, 1,
+                                  static_cast<uint32_t>(below(4)), time()}) +
                frame(wire::Concede{key(), 0, version_}) +
                frame(wire::Recall{key(), 0, below(4), version_});
       default:
@@ -174,7 +166,8 @@ class Run {
       case 4:
         return frame(wire::RecordMiss{envelope});
       case 5:
-        return frame(wire::OfferValue{envelope, tally()});
+        return frame(wire::OfferValue{envelope, tally()}) +
+               frame(wire::CopyCount{envelope, below(4), version_, tally(), time()});
       default:
         return frame(wire::CheckValue{envelope});
     }

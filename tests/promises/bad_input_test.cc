@@ -103,7 +103,7 @@ TEST_F(BadFrames, TheNodeChecksWhatTheClientLibraryWouldHave) {
   EXPECT_EQ(open().call(wire::List{.partition = kPartitions}).header.status, Status::kInvalid);
   expect_refusal(open(), Raw::frame(wire::Reserve{.id = 1, .size = UINT64_MAX}));
   expect_refusal(open(), Raw::frame(wire::CopyValue{{.key = "bystander"}}) + Raw::payload(""));
-  expect_refusal(open(), Raw::frame(wire::Notice{wire::Notice::What::kGone, "bystander"}));
+  expect_refusal(open(), Raw::frame(wire::Notice{wire::Notice::What::kReadsLeft, "bystander"}));
   for (const wire::Put& write :
        {wire::Put{.key = too_long}, {.key = ""}, {.key = "bystander", .retention = {.ttl = -1s}}}) {
     expect_refusal(open(), Raw::frame(write) + Raw::payload(""));

@@ -51,11 +51,11 @@ class PageConnection {
       : socket_(address), secret_(std::move(secret)) {
     Fields challenge = receive(1);
     const std::string before = '\0' + challenge.rest;  // The medium is TCP.
-    EXPECT_EQ(challenge.number(32), 3U);
+    EXPECT_EQ(challenge.number(32), 4U);
     const std::string zeros(32, '\0');
     const std::string route = route_to(address);
     const auto hello_with = [&](const std::string& proof) {
-      return pack(uint32_t{3}, role) + std::string(32, 'n') + proof + str("page") + str(route);
+      return pack(uint32_t{4}, role) + std::string(32, 'n') + proof + str("page") + str(route);
     };
     const std::string hello = hello_with(hmac('\0' + before + hello_with(zeros)));
     Fields welcome = call(2, hello);
@@ -165,8 +165,8 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   EXPECT_TRUE(get("key") == value);
   ASSERT_TRUE(stat_becomes("leased_bytes", 0));
 
-  Fields grant =
-      control.call(5, str("key") + pack(0, false, uint64_t{0}, uint64_t{0}, false, uint64_t{0}, 0));
+  Fields grant = control.call(
+      5, str("key") + pack(0, false, uint64_t{0}, uint64_t{0}, uint64_t{0}, false, false));
   const std::string token = grant.bytes(32);
   EXPECT_EQ(token.substr(0, 8), control.incarnation);
   EXPECT_EQ(grant.number(64), version);
@@ -175,6 +175,7 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   const std::string stamp_extent = grant.bytes(8) + pack(uint64_t{4});
   const std::string stamp = grant.bytes(4);
   EXPECT_EQ(grant.bytes(6), pack(true, false, 1));  // One of its two reads is left.
+  const std::string count_floor = grant.bytes(8);
   const std::string extents = grant.list(16) + stamp_extent;
   EXPECT_EQ(grant.list(4), chunk_checksums(value));
 
@@ -182,7 +183,8 @@ TEST_F(ProtocolPage, IsEnoughToPutLeaseFetchAndRelease) {
   EXPECT_EQ(fetch.incarnation, control.incarnation);
   fetch.call(16, pack<uint32_t>(extents.size() / 16) + extents + pack(false));
   EXPECT_TRUE(fetch.bytes(value.size() + 4) == value + stamp);
-  control.send(6, token + pack(true, 0, 0, uint8_t{0}));
+  control.call(20, token + str("key") + pack(version, 1) + count_floor +
+                       pack(uint64_t{7}, false, true, uint8_t{0}));
   EXPECT_TRUE(stat_becomes("consumed", 1));
 }
 

@@ -31,36 +31,11 @@ uint64_t value_of(std::string_view bytes) {
   return value;
 }
 
-template <typename Request>
-void Grants::on_searches(std::string_view requests) {
-  wire::FrameReader frames(wire::kMaxReply);
-  for (Bytes rest = as_bytes(requests); const auto frame = frames.next(rest);) {
-    const auto request = read<Request>(frame->body);
-    if constexpr (Request::kType == Type::kReport) {
-      on_named(request.key, request.version, request.leases);
-    } else {
-      on_named(request.key, request.search.version, request.search.reads);
-    }
-  }
-}
-
-// A read counts from when any node first hears of it, by its name or by its release.
-void Grants::on_named(std::string_view key, Version version, const wire::Readings& leases) {
-  for (const wire::Reading& read : wire::verified_among(leases)) {
-    KeyHistory& history = history_.keys.find(key)->second;
-    if (!counted_.emplace(&history, version, read.id).second) continue;
-    history.named_reads.emplace(version, world_.now());
-    history.verified_reads.emplace(version, world_.now());
-  }
-}
-
 void Grants::overhear(const Server& server, std::string_view requests, std::string_view replies) {
   wire::Header first;
   wire::Decoder{requests}(first);
-  if (first.type == Type::kLookup) on_searches<wire::Lookup>(requests);
-  if (first.type == Type::kContains) on_searches<wire::Contains>(requests);
-  if (first.type == Type::kReport) on_searches<wire::Report>(requests);
-  if (first.type != Type::kLookup && first.type != Type::kRenew && first.type != Type::kRelease)
+  if (first.type != Type::kLookup && first.type != Type::kRenew && first.type != Type::kRelease &&
+      first.type != Type::kCount)
     return;
   wire::FrameReader frames(wire::kMaxReply);
   std::map<uint32_t, std::string_view> granted;
@@ -69,8 +44,9 @@ void Grants::overhear(const Server& server, std::string_view requests, std::stri
   }
   for (Bytes rest = as_bytes(requests); const auto request = frames.next(rest);) {
     if (first.type == Type::kRelease) on_release(server, read<wire::Release>(request->body));
+    if (first.type == Type::kCount) on_count(server, read<wire::Count>(request->body));
     const auto reply = granted.find(request->header.id);
-    if (reply == granted.end()) continue;
+    if (reply == granted.end() || first.type == Type::kCount) continue;
     if (first.type == Type::kLookup) {
       on_grant(server, read<wire::Lookup>(request->body).key, read<wire::Grant>(reply->second));
       continue;
@@ -81,7 +57,7 @@ void Grants::overhear(const Server& server, std::string_view requests, std::stri
     if (const auto was = entries_.find(old); was != entries_.end())
       add(fresh, {server, was->second.grant, was->second.key, was->second.value});
   }
-  if (first.type == Type::kRelease) server.leases->check(false);
+  if (first.type == Type::kRelease || first.type == Type::kCount) server.leases->check(false);
 }
 
 void Grants::on_grant(const Server& server, std::string_view key, wire::Grant grant) {
@@ -107,11 +83,16 @@ void Grants::on_release(const Server& server, const wire::Release& release) {
   entry.released = true;
   if (entry.unread && world_.now() + history_.clock_jumps < entry.at + kTiming.ttl)
     entry.key->had.erase(*std::exchange(entry.unread, std::nullopt));
-  if (!release.verified || std::exchange(entry.counted, true)) return;
+}
+
+// A read may count from when any node first hears of it.
+void Grants::on_count(const Server& server, const wire::Count& count) {
+  if (!count.verified) return;
+  on_release(server, {count.token});
+  Entry& entry = entries_.at(count.token);
+  if (std::exchange(entry.counted, true)) return;
   if (!entry.may_count) world_.violate("reads: a client counted a read that it had not made");
-  if (release.reads_left == 0 ||
-      counted_.emplace(entry.key, entry.grant.version, release.id).second)
-    entry.key->verified_reads.emplace(entry.grant.version, world_.now());
+  entry.key->verified_reads.emplace(count.version, world_.now());
 }
 
 }  // namespace leasehold::sim

@@ -2,8 +2,6 @@
 // feeds the history and each segment's oracle.
 #pragma once
 
-#include <set>
-
 #include "history.h"
 #include "lease_oracle.h"
 
@@ -44,18 +42,15 @@ class Grants {
   void note_unread(const wire::TokenBytes& token, Had had) { entries_.at(token).unread = had; }
 
  private:
-  template <typename Request>
-  void on_searches(std::string_view requests);
-  void on_named(std::string_view key, Version version, const wire::Readings& leases);
   void on_grant(const Server& server, std::string_view key, wire::Grant grant);
   void on_release(const Server& server, const wire::Release& release);
+  void on_count(const Server& server, const wire::Count& count);
   void add(const wire::TokenBytes& token, Entry entry);
 
   World& world_;
   History& history_;
   std::map<wire::TokenBytes, Entry> entries_;
   std::map<uint64_t, Version> versions_;
-  std::set<std::tuple<const KeyHistory*, Version, uint32_t>> counted_;  // With each read's id.
 };
 
 // The bytes that `value` names. They begin with it.

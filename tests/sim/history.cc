@@ -169,6 +169,7 @@ class KeyCheck {
     for (Step& step : steps_) {
       if (step.kind == Kind::kPut) find_excuses(step);
       if (step.kind == Kind::kPut && step.retention.ttl > 0s) check_ttl(step);
+      if (step.kind == Kind::kPut && step.retention.reads > 0) check_consumed(step);
     }
     std::erase_if(steps_, [](const Step& step) {
       return step.answer == Answer::kRefused ||
@@ -217,6 +218,21 @@ class KeyCheck {
                      put.text());
   }
 
+  // No get that begins after the last read was acknowledged may have the value.
+  void check_consumed(const Step& put) {
+    if (std::ranges::lower_bound(key_.losses, put.began) != key_.losses.end()) return;
+    for (const Step& get : steps_) {
+      if (get.kind != Kind::kGet || get.answer != Answer::kYes || get.value != put.value) continue;
+      uint32_t added = 0;
+      for (const auto& [id, read] : key_.acknowledged_reads) {
+        if (read.version != put.version || read.at >= get.began) continue;
+        added += read.reads_left == 1 ? put.retention.reads : 1;
+      }
+      if (added >= put.retention.reads)
+        return world_.violate("reads: {} outlived its last read: {}", name_, get.text());
+    }
+  }
+
   void find_excuses(Step& put) {
     const Retention& retention = put.retention;
     const Time evicted = nth(key_.evictions, put.version, 1);
@@ -240,9 +256,9 @@ class KeyCheck {
     if (retention.reads > 0)
       put.gone_from =
           std::min(put.gone_from, nth(key_.verified_reads, put.version, retention.reads));
-    for (uint32_t n = 1; nth(key_.named_reads, put.version, n) != kNever; ++n) {
-      if (noted_by(key_.whole_reads, put.version, nth(key_.named_reads, put.version, n)) < n)
-        world_.violate("reads: a read of {} was named before it was made: {}", name_, put.text());
+    for (uint32_t n = 1; nth(key_.verified_reads, put.version, n) != kNever; ++n) {
+      if (noted_by(key_.whole_reads, put.version, nth(key_.verified_reads, put.version, n)) < n)
+        world_.violate("reads: a read of {} was counted before it was made: {}", name_, put.text());
     }
     const auto loss = std::lower_bound(key_.losses.begin(), key_.losses.end(), put.began);
     if (loss != key_.losses.end()) put.gone_from = std::min(put.gone_from, *loss);

@@ -37,18 +37,25 @@ struct Call {
   std::string text() const;
 };
 
+struct AcknowledgedRead {
+  Version version = 0;
+  uint32_t reads_left = 0;  // At its grant.
+  bool was_resent = false;
+  Time at{0};
+};
+
 struct KeyHistory {
   std::deque<Call> calls;
   std::multimap<Version, Time> evictions;  // On any copy.
   // When each call began that gave a program the value or a lease, unless its node heard in time
   // that the lease was given back.
   std::multimap<Version, Time> had;
-  std::multimap<Version, Time> verified_reads;  // When each lease's release first left.
+  std::multimap<Version, Time> verified_reads;  // When each lease's count first came to a node.
   // As programs saw them: when each get that hit began, or a lease that was read whole was
   // released.
   std::multimap<Version, Time> whole_reads;
-  std::multimap<Version, Time> named_reads;  // When a client first told a node of each, by name.
-  std::vector<Time> losses;                  // Counted ones, of the key's partition.
+  std::map<uint64_t, AcknowledgedRead> acknowledged_reads;  // By the id of the count.
+  std::vector<Time> losses;                                 // Counted ones, of the key's partition.
 };
 
 struct History {

@@ -141,6 +141,13 @@ void Witness::heard(const Request& request, const wire::Frame& reply) {
   } else if (type == Type::kRemove && status == Status::kAbsent) {
     LH_PROBE("sim.prefix_marked");
   }
+  if (type == Type::kCount && (status == Status::kOk || status == Status::kAbsent)) {
+    if (const auto count = request.as<wire::Count>(); count.verified) {
+      fleet_.history.keys.find(count.key)->second.acknowledged_reads.try_emplace(
+          count.id,
+          AcknowledgedRead{count.version, count.reads_left, count.resent, fleet_.world.now()});
+    }
+  }
   if (status != Status::kOk) return;
   if (wire::Survey survey; type == Type::kList && removal_ && wire::decode(reply.body, survey)) {
     if (survey.partial) removal_->partial.insert(request.as<wire::List>().partition);

@@ -51,6 +51,7 @@ Reply Raw::insist_on(const std::string& frame) const {
     send(frame);
     last = reply().value();
     return last.header.status != wire::Status::kBusy &&
+           last.header.status != wire::Status::kBeingRead &&
            last.header.status != wire::Status::kWrongNode;
   });
   return last;
@@ -63,6 +64,17 @@ wire::Grant Raw::lookup(std::string_view key) const {
       << key << " got status " << static_cast<int>(reply.header.status);
   grant.value = {};
   return grant;
+}
+
+void Raw::consume(std::string_view key) const {
+  const wire::Grant grant = lookup(key);
+  std::string bytes;
+  grant.counted
+      ? wire::append_request(bytes, 0,
+                             wire::Count{grant.token, key, grant.version, grant.reads_left,
+                                         grant.floor, hash_bytes(wire::encode(grant.token))})
+      : wire::append_request(bytes, 0, wire::Release{grant.token});
+  send(bytes);
 }
 
 std::string Raw::fetch(const wire::Grant& grant) const {

@@ -30,14 +30,14 @@ class Raw {
     send(frame(request).append(trailer));
     return reply().value();
   }
-  // Asks again, as a client would, while the node says that it has done nothing. A member says so
-  // after any stall: of `reads` objects until it has heard from its peers, and of all without a
-  // map.
+  // Asks again, as a client would, while the node says that it has done nothing.
   template <typename Request>
   Reply insist(const Request& request) const {
     return insist_on(frame(request));
   }
   wire::Grant lookup(std::string_view key) const;
+  // Leases the key, and counts that as a read if it has `reads`. It waits for no answer.
+  void consume(std::string_view key) const;
   // Reads a granted object's bytes, on a fetch connection.
   std::string fetch(const wire::Grant& grant) const;
 

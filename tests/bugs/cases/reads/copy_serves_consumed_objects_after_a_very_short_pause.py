@@ -3,14 +3,14 @@ other copy meanwhile. It serves them again to a client that comes before word of
 a proxy makes sure of. --control has the client come second.
 """
 
-# marks: open, racing, cores=2
+# marks: cores=2
 
 import threading
 import time
 
 from tests.bugs import rig
 
-WORD_OF_READS = 6, 20, 32  # A Release, a Report, or Counts.
+WORD_OF_READS = 6, 20, 27, 32  # A Release, a Count, a CopyRemove or a CopyCount.
 
 
 def hold_up(data):
@@ -40,5 +40,4 @@ for turn in range(4):
     heard.set()
     if again:
         break
-    time.sleep(1.5)  # A longer pause was noticed, and the node asks its peer for this long.
 rig.verdict(again, f"{again} of {once} consumed objects were delivered again")

@@ -10,7 +10,7 @@ import time
 
 from tests.bugs import rig
 
-WORD_OF_READS = 20, 32  # A Report, or Counts.
+WORD_OF_READS = 20, 27, 32  # A Count, a CopyRemove or a CopyCount.
 
 
 def behind_proxy(number):

@@ -4,8 +4,6 @@ returns. Each object is then delivered twice more. --control: nobody lists. --jo
 listing, 2,000 `reads=1` objects pass through the partition.
 """
 
-# marks: open, racing
-
 import sys
 import time
 

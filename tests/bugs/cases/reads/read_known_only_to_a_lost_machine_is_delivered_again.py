@@ -1,9 +1,7 @@
-"""A consumer leases reads=1 objects from the node on its machine, which then loses its network. The
-consumer reads and releases them. Nothing outside can hear of that, so another consumer gets them
-from their other copy. --control leaves out the cut.
+"""A consumer leases reads=1 objects from the node on its machine, which then loses its network.
+Nothing outside can tell whether it has read them, so another consumer must get them all from their
+other copy. To withhold one could lose it. --control leaves out the cut, and none may come again.
 """
-
-# marks: open
 
 import sys
 import time
@@ -58,7 +56,9 @@ def main():
     once = int(rig.hear(first, 20) or rig.setup_failed("the first consumer did not read"))
     time.sleep(1)
     again = sum(each is not None for each in second.get_many(keys_of(tag)))
-    return not again, f"{again} of {once} consumed objects were delivered again"
+    return again == (
+        0 if rig.CONTROL else once
+    ), f"{again} of {once} consumed objects were delivered again"
 
 
 rig.run(main, {"consumer": consumer})

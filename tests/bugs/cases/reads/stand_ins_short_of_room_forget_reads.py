@@ -3,8 +3,6 @@ stopped. The small stand-ins have room to note only 1,024 of those reads, and ar
 all are back, the rest are delivered again. --control: there are 200 objects.
 """
 
-# marks: open, racing
-
 import time
 
 from tests.bugs import rig

@@ -1,6 +1,6 @@
-"""With three copies, two crash, a consumer gets reads=1 objects from the third and closes, and that
-crashes before the failover. The first two return on their segments. The one that is revived waits
-for the third, but the one that it has refilled does not. --control: only the first returns.
+"""With three copies, two crash, a consumer releases reads=1 objects that it has read, and the third
+crashes before the failover. The first two return on their segments, and serve the objects again.
+--control: only the first returns.
 """
 
 import time
@@ -12,12 +12,13 @@ nodes = cluster.nodes
 rollouts = {f"rollout/{i}": rig.padded(f"r{i}", 200) for i in range(200)}
 cluster.c.put_many(rollouts, reads=1)
 
-with cluster.client_on(2, transport="tcp") as consumer:
-    consumer.contains_many([*rollouts])
-    nodes[0].kill()
-    nodes[1].kill()
-    if consumer.get_many([*rollouts]) != [*rollouts.values()]:
-        rig.setup_failed("the first reads failed")
+consumer = cluster.client_on(2, transport="tcp")
+leases = consumer.lease_many([*rollouts])
+if [lease.read() for lease in leases] != [*rollouts.values()]:
+    rig.setup_failed("the first reads failed")
+nodes[0].kill()
+nodes[1].kill()
+consumer.release_many(leases)
 nodes[2].kill()
 time.sleep(2)
 for node in nodes[: 1 if rig.CONTROL else 2]:

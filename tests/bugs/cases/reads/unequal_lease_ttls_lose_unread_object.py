@@ -17,7 +17,8 @@ nodes = cluster.nodes
 
 
 first = cluster.client_on(0)
-keys = [f"rollout/{i}" for i in range(100)]
+tag = cluster.tags()(0, 1)
+keys = [f"rollout/{tag}/{i}" for i in range(100)]
 first.put_many(dict.fromkeys(keys, bytes(10000)), reads=1)
 leases = first.lease_many(keys)
 if any(lease.node != nodes[0].address for lease in leases):

@@ -2,8 +2,6 @@
 are Unavailable, since the other may have served them. --control: both come back.
 """
 
-# marks: open
-
 import leasehold as lh
 from tests.bugs import rig
 

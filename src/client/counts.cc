@@ -1,0 +1,135 @@
+#include "client/counts.h"
+
+#include <map>
+
+#include "rpc/endpoint.h"
+
+namespace leasehold::client {
+namespace {
+
+using wire::Status;
+
+// A head grants nothing while it takes no counts, so only a hoard of leases can come near this.
+constexpr size_t kMostCounts = 1 << 22;
+constexpr size_t kUsualCapacity = 1 << 14;
+constexpr Duration kAnswerTime = 150ms;
+
+}  // namespace
+
+bool Counts::add(rpc::Endpoint& granter, uint64_t hash, const wire::Count& count, Time now) {
+  Entry entry{count, std::string(count.key), hash, &granter, now + kAnswerTime};
+  entry.count.key = {};
+  const Lock lock(mutex_);
+  if (entries_.size() >= kMostCounts) return false;
+  while (entries_.contains(++last_ticket_)) {
+  }
+  entries_.emplace(last_ticket_, std::move(entry));
+  ++per_hash_[hash];
+  unsent_.push_back({last_ticket_, hash, &granter});
+  size_.store(entries_.size(), std::memory_order_relaxed);
+  has_unsent_.store(true, std::memory_order_relaxed);
+  return true;
+}
+
+void Counts::forget(Ticket ticket, uint64_t hash) {
+  entries_.erase(ticket);
+  if (const auto same = per_hash_.find(hash); --same->second == 0) per_hash_.erase(same);
+  size_.store(entries_.size(), std::memory_order_relaxed);
+  if (!entries_.empty() || entries_.capacity() <= kUsualCapacity) return;
+  entries_.rehash(0);
+  per_hash_.rehash(0);
+}
+
+bool Counts::has_any_for(uint64_t hash) const {
+  if (empty()) return false;
+  const Lock lock(mutex_);
+  return per_hash_.contains(hash);
+}
+
+std::optional<uint64_t> Counts::hash_of(Ticket ticket) const {
+  const Lock lock(mutex_);
+  const auto found = entries_.find(ticket);
+  return found != entries_.end() ? std::optional(found->second.hash) : std::nullopt;
+}
+
+// Tickets are always sorted, so that a simulation replays.
+Counts::Tickets Counts::find(absl::FunctionRef<bool(std::string_view, uint64_t)> chosen) const {
+  Tickets tickets;
+  const Lock lock(mutex_);
+  for (const auto& [ticket, entry] : entries_) {
+    if (chosen(entry.key, entry.hash)) tickets.push_back(ticket);
+  }
+  std::ranges::sort(tickets);
+  return tickets;
+}
+
+Counts::UnsentList Counts::take_unsent() {
+  if (!has_unsent()) return {};
+  const Lock lock(mutex_);
+  has_unsent_.store(false, std::memory_order_relaxed);
+  return std::exchange(unsent_, {});
+}
+
+void Counts::hurry(Ticket ticket) {
+  const Lock lock(mutex_);
+  if (const auto found = entries_.find(ticket); found != entries_.end())
+    found->second.due_at = Time(0);
+}
+
+std::vector<Counts::Tickets> Counts::take_overdue(Time now) {
+  if (empty()) return {};
+  std::map<std::string_view, Tickets> by_granter;
+  {
+    const Lock lock(mutex_);
+    for (auto& [ticket, entry] : entries_) {
+      const bool clock_went_back = entry.due_at > now + 2 * kAnswerTime;
+      if (entry.due_at == kNever || (now < entry.due_at && !clock_went_back)) continue;
+      entry.due_at = kNever;
+      by_granter[entry.granter->address()].push_back(ticket);
+    }
+  }
+  std::vector<Tickets> overdue;
+  for (auto& [granter, tickets] : by_granter)
+    std::ranges::sort(overdue.emplace_back(std::move(tickets)));
+  return overdue;
+}
+
+void Counts::put_back(const Tickets& tickets) {
+  for (const Ticket ticket : tickets) hurry(ticket);
+}
+
+void Counts::emit(Ticket ticket, const rpc::Endpoint& node, uint32_t id, std::string& out) {
+  const Lock lock(mutex_);
+  const auto found = entries_.find(ticket);
+  if (found == entries_.end()) {
+    id != 0 ? wire::append_request(out, id, wire::Ping{})
+            : wire::append_request(out, 0, wire::NameClient{});
+    return;
+  }
+  Entry& entry = found->second;
+  wire::Count count = entry.count;
+  count.key = entry.key;
+  count.resent = entry.unrefused++ > 0;
+  wire::append_request(out, id, count);
+  if (&node == entry.granter || std::exchange(entry.granter_was_told, true)) return;
+  rpc::Releases::List told;
+  if (count.claim == Claim::kOpen) told.push_back({count.token, Claim::kSpent});
+  if (count.verified) told.push_back({count.token});
+  entry.granter->releases.add(told, boot_time());
+}
+
+void Counts::on_reply(Ticket ticket, Status status, std::string_view body) {
+  const Lock lock(mutex_);
+  const auto found = entries_.find(ticket);
+  if (found == entries_.end()) return;
+  Entry& entry = found->second;
+  if (status == Status::kOk || status == Status::kAbsent) return forget(ticket, entry.hash);
+  if (status != Status::kBusy && status != Status::kWrongNode && status != Status::kUnknown &&
+      status != Status::kStale)
+    return;
+  wire::Outcome outcome;
+  if (--entry.unrefused == 0 && status == Status::kStale && wire::decode(body, outcome))
+    entry.count.floor = outcome.version;
+}
+
+}  // namespace leasehold::client

@@ -1,0 +1,69 @@
+#include "client/counts.h"
+
+#include <gtest/gtest.h>
+
+#include "rpc/endpoint.h"
+
+namespace leasehold::client {
+namespace {
+
+using wire::Status;
+
+class CountsTest : public testing::Test {
+ protected:
+  CountsTest() {
+    counts_.add(granter_, 7, {.key = "key", .floor = 1, .id = 9}, Time(1s));
+    ticket_ = counts_.take_unsent().at(0).ticket;
+  }
+
+  wire::Count attempt(const rpc::Endpoint& node) {
+    frame_.clear();
+    counts_.emit(ticket_, node, 1, frame_);
+    wire::Count count;
+    EXPECT_TRUE(wire::decode(std::string_view(frame_).substr(sizeof(wire::Header)), count));
+    return count;
+  }
+  void answer(Status status, Version version = 0) {
+    counts_.on_reply(ticket_, status, wire::encode(wire::Outcome{version}));
+  }
+
+  const wire::Credentials credentials_;
+  rpc::Endpoint granter_{"127.0.0.1:1", 1, credentials_, Transport::kTcp};
+  rpc::Endpoint successor_{"127.0.0.1:2", 2, credentials_, Transport::kTcp};
+  Counts counts_;
+  Counts::Ticket ticket_;
+  std::string frame_;
+};
+
+TEST_F(CountsTest, OneStaysUntilItIsAcknowledged) {
+  EXPECT_TRUE(counts_.take_overdue(Time(1s)).empty());
+  for (const Status status : {Status::kBusy, Status::kUnsure, Status::kUnknown}) {
+    attempt(granter_);
+    answer(status);
+    EXPECT_EQ(counts_.take_overdue(Time(1h)).size(), 1U);
+    EXPECT_TRUE(counts_.take_overdue(Time(1h)).empty());
+    counts_.put_back({ticket_});
+  }
+  EXPECT_TRUE(counts_.has_any_for(7));
+  answer(Status::kOk);
+  EXPECT_TRUE(counts_.empty());
+}
+
+TEST_F(CountsTest, ItsFloorRisesOnlyIfNoAttemptCanHaveBeenTaken) {
+  attempt(granter_);
+  answer(Status::kStale, 2);
+  EXPECT_FALSE(attempt(granter_).resent);
+  EXPECT_TRUE(attempt(granter_).resent);
+  answer(Status::kStale, 3);
+  EXPECT_EQ(attempt(granter_).floor, 2U);
+}
+
+TEST_F(CountsTest, AGranterThatIsPassedOverGetsARelease) {
+  attempt(granter_);
+  EXPECT_TRUE(granter_.releases.empty());
+  attempt(successor_);
+  EXPECT_TRUE(granter_.releases.has_unsent());
+}
+
+}  // namespace
+}  // namespace leasehold::client
