@@ -31,7 +31,7 @@ set aside became ready.
 
 The first plan was only to send those messages. But by reading, a merge into a node that never held the item has no head that knows the count. So a repair now copies the count with
 the item, in four more bytes of `CopyValue`. The messages are sent too, for a copy that returns with the item and an old count. One that knows of a claim ignores a difference of one,
-since it may have heard that this delivery was taken back.
+since it may have heard that this delivery was taken back. A trial of such a merge lost no count on the old code either, so only a unit test shows the copying.
 
 ## `expired`
 

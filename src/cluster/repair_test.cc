@@ -1,5 +1,6 @@
 // What repair does to the order of eviction and to the object table, on one scripted node.
 #include "cluster/test_node.h"
+#include "wire/item_key.h"
 
 namespace leasehold::cluster {
 namespace {
@@ -79,6 +80,22 @@ TEST_F(Repairs, AFillOfAFullTableWaitsForACheckpointAndEvictsLittle) {
   EXPECT_LT(store::Guard(*store_).lock(store::shard_of(key_.partition())).tombstones(), slots / 64);
   pass(20ms);
   EXPECT_EQ(noticed_, What::kCrowded);
+}
+
+using QueueItems = OneNode;
+
+TEST_F(QueueItems, AreCopiedWithTheirDeliveries) {
+  const std::string text = wire::ItemKey{.queue = "q"}.in(key_.partition(), Hashing::kByGroup);
+  key_ = Key(text);
+  adopt({1, {in_sync(1), in_sync(0), in_sync(2)}});
+  write({.origin = Origin::kChain,
+         .retention = {.keep = true},
+         .version = first_version(1) + 10,
+         .deliveries = {3, 4}});
+  next_copy_answers(Status::kOk);
+  EXPECT_EQ(terms().verified, 3);
+  EXPECT_EQ(sent_.deliveries.count, 3);
+  EXPECT_EQ(sent_.deliveries.limit, 4);
 }
 
 }  // namespace
