@@ -5,7 +5,7 @@ import os
 import socket
 import struct
 
-PROTOCOL = 3
+PROTOCOL = 4
 CONTROL_ROLE, FETCH_ROLE = 0, 1
 PING, LOOKUP, ADMIN, FETCH, LATE_FETCH = 3, 5, 15, 16, 19
 

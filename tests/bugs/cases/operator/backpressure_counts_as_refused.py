@@ -26,6 +26,9 @@ for name, limit, size in (
     with contextlib.suppress(lh.Full):
         for _ in range(100):
             queue.put(bytes(size))
+    if (counted := refused() - before) not in (1, 2):  # A large one asks both copies.
+        rig.verdict(True, f"{name}: one put was refused, and puts_refused rose by {counted}")
+    before += counted
     # It has to outlast the put's first wait in one place, which is 0.5 s.
     taker = threading.Timer(1.2, lambda queue=queue: queue.take(1, wait=5).done())
     taker.start()
@@ -33,7 +36,7 @@ for name, limit, size in (
         taker.join()
     queue.put(bytes(size), wait=60)
     taker.join()
-    if (counted := refused() - before) != 1:
-        rig.verdict(True, f"{name}: one put was refused, and puts_refused rose by {counted}")
+    if (counted := refused() - before) != 0:
+        rig.verdict(True, f"{name}: the put was stored, and puts_refused rose by {counted}")
     queue.clear()
-rig.verdict(False, "each refused put counted once, and no other did")
+rig.verdict(False, "only the refused puts counted")
