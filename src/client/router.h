@@ -45,6 +45,8 @@ class Router {
   Result<std::shared_ptr<const Routes>> routes(Call& call);
   // For a caller that would not pass the news of another cluster on.
   Result<std::shared_ptr<const Routes>> routes_of_any_cluster(Call& call);
+  // Fails if the cluster is not the one that this call, or else the program, has known.
+  Result<> check_cluster(Call& call);
   // Asks some node other than `avoid` whether the map has changed. True if it answered.
   bool refresh(Call& call, const Endpoint* avoid = nullptr);
   // Waits until some node has confirmed the map, or sent a newer one, since the call began.
@@ -57,7 +59,6 @@ class Router {
   rpc::AgentLink* agent() const { return agent_.get(); }  // Null if none is wanted.
 
  private:
-  Result<> check_cluster(Call& call);
   Result<> fetch_first(Call& call);
   // Gives the node whose map to take.
   Result<Endpoint*> confirm(Call& call, const PartitionMap& map, Endpoint& found);

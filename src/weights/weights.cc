@@ -2,12 +2,39 @@
 
 #include "base/error.h"
 #include "base/host.h"
+#include "client/internals.h"
 #include "client/lookup.h"
 #include "weights/holder.h"
 #include "weights/publication.h"
 #include "weights/stream_writer.h"
 
 namespace leasehold::weights {
+namespace {
+
+// `work` carries on after calls that are kUnavailable, and one may have told of a new cluster.
+template <typename Work>
+auto in_one_cluster(const Client& client, Work work) -> decltype(work()) {
+  client::Call call(*client::Internals::core(client));
+  LH_TRY(call.core().router.check_cluster(call));
+  auto result = work();
+  if (!failed_with(result, Errc::kInterrupted)) LH_TRY(call.core().router.check_cluster(call));
+  return result;
+}
+
+Result<bool> remove_all_of(const Client& client, std::string_view name) {
+  Records records(client);
+  Catalog catalog(records, std::string(name));
+  Maybe<Manifest> last = catalog.last_manifest();  // It refuses a key that holds something else.
+  LH_TRY(last);
+  const Maybe<Manifest> current = catalog.current(*std::move(last));
+  if (!failed_with(current, Errc::kUnavailable)) LH_TRY(current);
+  const Result<bool> removed = catalog.remove_name();
+  LH_TRY(removed);
+  LH_TRY(free_leftovers(records, std::string(name)));
+  return *removed && (!current.ok() || *current);
+}
+
+}  // namespace
 
 Result<Version> publish(const Client& client, std::string_view name, std::span<const Bytes> parts,
                         const PublishOptions& options) {
@@ -24,16 +51,7 @@ Result<Version> publish(const Client& client, std::string_view name, std::span<c
 }
 
 Result<bool> remove(const Client& client, std::string_view name) {
-  Records records(client);
-  Catalog catalog(records, std::string(name));
-  Maybe<Manifest> last = catalog.last_manifest();  // It refuses a key that holds something else.
-  LH_TRY(last);
-  const Maybe<Manifest> current = catalog.current(*std::move(last));
-  if (!failed_with(current, Errc::kUnavailable)) LH_TRY(current);
-  const Result<bool> removed = catalog.remove_name();
-  LH_TRY(removed);
-  LH_TRY(free_leftovers(records, std::string(name)));
-  return *removed && (!current.ok() || *current);
+  return in_one_cluster(client, [&] { return remove_all_of(client, name); });
 }
 
 std::string this_host() { return host_name(); }
@@ -41,7 +59,8 @@ std::string this_host() { return host_name(); }
 Result<Draft> Draft::begin(const Client& client, std::string_view name,
                            std::span<const Stream> streams, const PublishOptions& options) {
   auto publication = std::make_unique<Publication>(std::make_shared<Records>(client), name);
-  LH_TRY(publication->begin(streams, options));
+  const auto begin = [&] { return publication->begin(streams, options); };
+  LH_TRY(in_one_cluster(client, begin));
   return Draft(std::move(publication));
 }
 
@@ -75,7 +94,7 @@ Result<> Writer::withdraw() { return writer_->withdraw(); }
 Maybe<Snapshot> Snapshot::hold(const Client& client, std::string_view name,
                                const HoldOptions& options) {
   auto holder = std::make_unique<Holder>(std::make_shared<Records>(client), name);
-  const Result<bool> held = holder->hold(options);
+  const Result<bool> held = in_one_cluster(client, [&] { return holder->hold(options); });
   LH_TRY(held);
   return *held ? std::optional(Snapshot(std::move(holder))) : std::nullopt;
 }

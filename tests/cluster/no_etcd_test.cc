@@ -1,5 +1,6 @@
 // etcd is down, or has lost its data.
 #include "cluster.h"
+#include "leasehold/weights.h"
 
 namespace leasehold::support {
 namespace {
@@ -47,6 +48,12 @@ TEST_F(NoEtcd, AClientIsToldOnceOfANewClusterWhateverItCalls) {
       [](const Client& client) { return error_text(client.contains("key")); },
       [](const Client& client) { return error_text(client.put("key", as_bytes("value"))); },
       [](const Client& client) { return error_text(client.remove_prefix("k")); },
+      [](const Client& client) {
+        return error_text(weights::publish(client, "w", std::array{as_bytes("value")}));
+      },
+      [](const Client& client) {
+        return error_text(weights::Snapshot::hold(client, "w", {.wait = 5s}));
+      },
       [](const Client& client) { return error_text(client.stats()); }};
   std::vector<Client> clients;
   for (const auto& call : calls) ASSERT_EQ(call(clients.emplace_back(connect())), "no error");
