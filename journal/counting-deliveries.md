@@ -17,6 +17,9 @@ A trainer that needs 8 items handed back short batches while its samplers warmed
 A caller that swallows its failure and then hands back a short batch looks like one that declined it. That item is delivered again until it is in a whole batch, which is the safe
 side. `failed=True` says otherwise. Python cannot tell whether an exception has dropped a batch, so there it goes by whether the values were read.
 
+At first a bare `hand_back()` did not count either. But programs that read each value, give up on it and hand it back rely on that count, and so does the independent recorder.
+So in Python that call goes by whether the values were read too, and `failed=False` declines a batch that has been looked at.
+
 ## A claim that was counted twice
 
 A record holds the ended deliveries and the present claim, and loading adds one for the claim. A head that dropped a claim saved it as ended. The taker's renewal then saved the

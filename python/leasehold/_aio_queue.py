@@ -24,8 +24,8 @@ class AsyncBatch(_queue.BatchItems):
             return await self._client._in_thread(self._leases.done, chosen, return_exceptions)
         return await self._client._queue_done(self._leases, chosen, return_exceptions)
 
-    async def hand_back(self, *, failed: bool = False) -> None:
-        failed = failed or self._is_failing()
+    async def hand_back(self, *, failed: bool | None = None) -> None:
+        failed = self._has_failed(failed)
         if self._client.client._is_closed():
             self._leases.hand_back(failed)
         elif self._leases.holds_any():

@@ -104,9 +104,12 @@ class BatchItems:
             raise InvalidArgument("done was given an index twice, as by a mask of 0 and 1")
         return chosen
 
-    def _is_failing(self) -> bool:
+    def _has_failed(self, said: bool | None) -> bool:
+        if said is not None:
+            return said
         handled = sys.exc_info()[1]
-        return handled is not None and handled is not self._handled_at_take
+        raising = handled is not None and handled is not self._handled_at_take
+        return raising or self._values is not None
 
 
 class Batch(BatchItems):
@@ -118,13 +121,13 @@ class Batch(BatchItems):
         """Frees the items, or those at `indices`. For each item, only one call ever gives True."""
         return self._leases.done(self._chosen(indices), return_exceptions)
 
-    def hand_back(self, *, failed: bool = False) -> None:
+    def hand_back(self, *, failed: bool | None = None) -> None:
         """Lets other takers have the items that are not done.
 
         That counts towards `max_deliveries`. For a batch that is short of `at_least` it does so
-        only after `done`, in an exception, or with `failed`.
+        only after `done`, or if it `failed`: by default, in an exception or once `values` was read.
         """
-        self._leases.hand_back(failed or self._is_failing())
+        self._leases.hand_back(self._has_failed(failed))
 
     def __enter__(self) -> "Batch":
         return self

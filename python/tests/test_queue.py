@@ -131,6 +131,9 @@ def test_short_batches_that_are_handed_back_set_nothing_aside(client):
     with queue.take(2, at_least=2) as batch:
         assert batch.values == [b"early"]
     queue.take(2, at_least=2).hand_back()
+    batch = queue.take(2, at_least=2)
+    assert batch.values == [b"early"]
+    batch.hand_back(failed=False)
     assert queue.take(2, at_least=2).redelivered == [True]
     queue.put(b"later")
     assert queue.take(2, at_least=2).done() == [True, True]
@@ -150,6 +153,7 @@ def test_a_short_batch_that_was_tried_counts(client):
     queue = client.queue("q", max_deliveries=1)
     ways = [raises, catches, lambda batch: batch.hand_back(failed=True)]
     ways += [lambda batch: batch.done([]), lambda batch: batch.values]
+    ways += [lambda batch: batch.values and batch.hand_back()]
     for count, way in enumerate(ways, 1):
         queue.put(b"item")
         way(queue.take(2, at_least=2))
