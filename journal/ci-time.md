@@ -1,5 +1,63 @@
 # The time that `make test` takes
 
+## The problem
+
+At 0.3.0 a run took 34 minutes on 32 cores, and two of the last four failed in cluster tests that had met a stall. Its four stages waited for each other.
+Each of the 357 bug cases reserved four cores, though 36 sampled ones used 0.56 on average, for 20 s.
+
+## One schedule
+
+| Option | Why not |
+|---|---|
+| More goals at once in each stage | The barriers stay, and make knows nothing of cores |
+| A scheduler of our own | It could hold cores back for a wide job. But CTest already has needs, costs, resources, time limits and reports |
+| CTest's `PROCESSOR_AFFINITY` | A case that declares one core would have all its nodes on one, and they would suspect each other |
+| Fixed cores for compilers, and the rest for tests | Each set is idle for much of the run |
+| A job for each C++ test | CTest reads its list before the programs are built, so that needs a barrier |
+| **CTest, with pools of four cores as its resources** | Chosen. A job reserves a share of a pool and runs on all of it. Compilers reserve whole pools |
+
+CTest starts whatever fits, so narrow jobs can starve wide ones. Builds of several pools therefore start first, or inherit their pools from the build that they need, and jobs of a whole pool
+come before the rest. A trial with all 602 jobs replaced by sleeps, on eight pools, showed the builds and linters in that order. The two cases of 60 nodes came last, when the pools had emptied.
+In that trial a failed build, a failed test and a hang were each reported, and the job that needed the build counted as failed.
+
+These were measured on four cores, while the machine's other 28 were in use.
+
+| Job | Seconds | Cores used |
+|---|--:|--:|
+| AddressSanitizer's build, with nothing cached | 531 | 3.8 |
+| ThreadSanitizer's | 241 | 3.9 |
+| The binding, for each other Python | 49 to 58 | 2.7 |
+| Packaging | 95 | 2.0 |
+| A sixteenth of the cluster tests, optimised | 35 | 0.8 |
+| One under AddressSanitizer | 55 | 1.5 |
+| Each of four under ThreadSanitizer | 56 to 133 | 1.7 to 2.5 |
+| Chaos on four nodes | 47 and 51 | 1.3 and 1.9 |
+
+Guessing a case's cores from its source is unreliable: `py310_ctrl_c_in_aio_call_hangs_run` looked idle, and used 3.3. So the table of times can raise a job's share.
+The kernel credits no parent with the CPU time of processes that end with their namespace, which is how a case's nodes end. The case's first process lists them before it exits.
+
+## The builds
+
+| Change | Gain |
+|---|---|
+| pip builds the binding for tests without isolation, so nanobind's path stays the same | After a change that leaves the binding alone, 16 s. A whole binding takes 50 s. The install from a git URL is still isolated, as a user's is |
+| A file that shares a private name is compiled apart. Before, its whole target was, after a failed attempt | 17 files are listed, and both sanitized builds passed at their first attempt |
+| Units name their files by relative paths, and ccache ignores the folder | A fresh clone finds the sanitized objects in the cache, but for tests that have a path compiled in |
+| clang-tidy's units have at most 16 files, and those 17 are kept out of them | Not measured by itself. The largest unit took 3.4 minutes |
+
+## Stalls that no test planned
+
+| Option | Outcome |
+|---|---|
+| Scale every period of the control plane in tests | No. Safety rests on two of them, and a test build would differ from the product |
+| Long detection for all tests, unless one opts out | No. A new fault test would lose the real times unnoticed |
+| **`--suspect-after`, for a list of tests** | Chosen, for 58. The fixture fails a listed test that uses a fault. That caught two which I had listed wrongly, since their suite's set-up adds proxies |
+| **etcd skips `fsync` in tests and in `leasehold up`** | Builds now write to the disk while clusters run. No test loses power |
+
+The 2 s lease and the 600 ms for which a map is fresh are unchanged, so a longer stall is still a fault. How much rarer this makes failures was not measured.
+
+## Earlier: three stages
+
 A run on a fresh machine of 32 cores took 28 minutes beside other work, and used 169 minutes of CPU: a fifth of the cores. Its goals ran one after
 another, and most of them wait for something.
 
@@ -20,7 +78,7 @@ another, and most of them wait for something.
 The three builds' tests still run one after another, since each takes every core, with Python's beside them. The slow suites have eight shards, not four.
 No test was dropped, and TransferQueue's own were added.
 
-## A cluster that never formed
+### A cluster that never formed
 
 Under ThreadSanitizer, a cluster of six failed to form in two of three runs. I blamed the Python suites beside it, and gave it a stage of its own. It failed there too.
 Each time, the first map had only two or three nodes. Moving 2,700 copies to the rest ranks every partition for every move, which took 9 s in that build, on the thread that
