@@ -17,6 +17,7 @@ import leasehold
 from tests.chaos.network import Network
 from tests.chaos.partitions import partition_of
 from tests.chaos.testbed import Program, found, wait_until
+from tests.rig.etcd import etcd_command
 
 _MAP_HEAD = b"/leasehold/default/map/head"
 
@@ -32,18 +33,11 @@ class Cluster:
         self.nodes: list[Program] = []
         self._started: list[Program] = []
         hosts = [network.add_host() for _ in range(3)]
-        peers = ",".join(f"{host.ip}=http://{host.ip}:2380" for host in hosts)
-        self.etcd = [
-            self._make(
-                f"etcd --name {host.ip} --data-dir {scratch}/{host.ip} --initial-cluster {peers} "
-                f"--listen-peer-urls http://{host.ip}:2380 "
-                f"--initial-advertise-peer-urls http://{host.ip}:2380 "
-                "--listen-client-urls http://0.0.0.0:2379 "
-                f"--advertise-client-urls http://{host.ip}:2379",
-                host,
-            )
-            for host in hosts
-        ]
+        peers = {host.ip: f"http://{host.ip}:2380" for host in hosts}
+        self.etcd: list[Program] = []
+        for host in hosts:
+            command = etcd_command(f"http://{host.ip}:2379", f"{scratch}/{host.ip}", peers, host.ip)
+            self.etcd.append(self._make(" ".join(command), host))
 
     def _make(self, command: str, host: Any) -> Program:
         program = Program(host.ip, host, self._logs, command.split)

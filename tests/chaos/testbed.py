@@ -17,6 +17,7 @@ from typing import Any
 import leasehold
 
 from ..processes import pause
+from ..rig.etcd import etcd_command
 from .clocks import BootClock, WallClock, wrapper_of
 from .network import Host, Network
 
@@ -205,15 +206,10 @@ class Testbed:
 
     def _make_etcd(self, count: int) -> list[Program]:
         hosts = {f"etcd{number}": self.network.add_host() for number in range(count)}
-        peers = ",".join(f"{name}=http://{host.ip}:2380" for name, host in hosts.items())
+        peers = {name: f"http://{host.ip}:2380" for name, host in hosts.items()}
 
         def member(name: str, host: Host) -> Program:
-            command = ["etcd", "--name", name, "--data-dir", str(self.scratch / name)]
-            command += ["--initial-cluster", peers]
-            for flag in ("--listen-peer-urls", "--initial-advertise-peer-urls"):
-                command += [flag, f"http://{host.ip}:2380"]
-            for flag in ("--listen-client-urls", "--advertise-client-urls"):
-                command += [flag, f"http://{host.ip}:2379"]
+            command = etcd_command(f"http://{host.ip}:2379", self.scratch / name, peers, name)
             return Program(name, host, self.records, lambda: command)
 
         return [member(name, host) for name, host in hosts.items()]

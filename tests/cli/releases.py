@@ -17,6 +17,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from ..ports import unassigned_port
+from ..rig.etcd import etcd_command
 from .conftest import PROGRAM, Service, environment, wait_for
 
 NODES = ("node0", "node1", "node2")
@@ -54,15 +55,7 @@ def etcd() -> Iterator[str]:
     """Each has the same id, which follows from `peers`, so nodes take none for a backup."""
     url, peers = free_url(), "http://127.0.0.1:0"
     with tempfile.TemporaryDirectory() as folder:
-        command = [
-            "etcd",
-            f"--data-dir={folder}",
-            f"--listen-client-urls={url}",
-            f"--advertise-client-urls={url}",
-            f"--listen-peer-urls={peers}",
-            f"--initial-advertise-peer-urls={peers}",
-            f"--initial-cluster=default={peers}",
-        ]
+        command = etcd_command(url, folder, {"default": peers})
         with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
             try:
                 wait_for(lambda: records_in(url) is not None)

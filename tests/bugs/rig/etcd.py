@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 
+from ...rig.etcd import etcd_command, etcd_identity
 from .network import free_address
 from .outcome import until
 from .programs import folder, spawn
@@ -10,20 +11,14 @@ from .programs import folder, spawn
 
 class Etcd:
     def __init__(self, *, start=True):
-        self.url, self._peer = f"http://{free_address()}", f"http://{free_address()}"
+        self.url, self._peers = f"http://{free_address()}", {"default": f"http://{free_address()}"}
         self.folder = folder()
         if start:
             self.start()
 
     def start(self):
         self.process = spawn(
-            "etcd",
-            f"--data-dir={self.folder}",
-            f"--listen-client-urls={self.url}",
-            f"--advertise-client-urls={self.url}",
-            f"--listen-peer-urls={self._peer}",
-            f"--initial-advertise-peer-urls={self._peer}",
-            f"--initial-cluster=default={self._peer}",
+            *etcd_command(self.url, self.folder, self._peers),
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
         )
@@ -70,9 +65,7 @@ class Etcd:
             shutil.rmtree(self.folder)
             self.ctl(
                 *("snapshot", "restore", backup),
-                f"--data-dir={self.folder}",
-                f"--initial-cluster=default={self._peer}",
-                f"--initial-advertise-peer-urls={self._peer}",
+                *etcd_identity(self.folder, self._peers),
             ).check_returncode()
             self.start()
 

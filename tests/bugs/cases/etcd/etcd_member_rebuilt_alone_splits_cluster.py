@@ -10,27 +10,14 @@ import types
 
 import leasehold as lh
 from tests.bugs import rig
+from tests.rig.etcd import etcd_command
 
 urls, peers = ([f"http://{rig.free_address()}" for _ in range(3)] for _ in range(2))
 
 
 def member(i, cluster):
     return rig.spawn(
-        "etcd",
-        "--name",
-        f"e{i}",
-        "--data-dir",
-        rig.folder(),
-        "--listen-client-urls",
-        urls[i],
-        "--advertise-client-urls",
-        urls[i],
-        "--listen-peer-urls",
-        peers[i],
-        "--initial-advertise-peer-urls",
-        peers[i],
-        "--initial-cluster",
-        ",".join(f"e{j}={peers[j]}" for j in cluster),
+        *etcd_command(urls[i], rig.folder(), {f"e{j}": peers[j] for j in cluster}, f"e{i}"),
         stdout=subprocess.DEVNULL,
         stderr=subprocess.DEVNULL,
     )

@@ -10,20 +10,18 @@ import types
 
 import leasehold as lh
 from tests.bugs import rig
+from tests.rig.etcd import etcd_command, etcd_identity
 
 urls, peers = ([f"http://{rig.free_address()}" for _ in range(3)] for _ in range(2))
 
 
-def identity(i, cluster, folder):
-    members = ",".join(f"e{j}={peers[j]}" for j in cluster)
-    flags = [f"--name=e{i}", f"--data-dir={folder}/data", f"--initial-cluster={members}"]
-    return [*flags, f"--initial-advertise-peer-urls={peers[i]}"]
+def place(i, cluster, folder):
+    return f"{folder}/data", {f"e{j}": peers[j] for j in cluster}, f"e{i}"
 
 
 def member(i, cluster, folder):
-    flags = [f"--listen-client-urls={urls[i]}", f"--advertise-client-urls={urls[i]}"]
-    flags += [f"--listen-peer-urls={peers[i]}", *identity(i, cluster, folder)]
-    return rig.spawn("etcd", *flags, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    command = etcd_command(urls[i], *place(i, cluster, folder))
+    return rig.spawn(*command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
 
 def etcdctl(url, *words):
@@ -53,7 +51,12 @@ members[lost].kill()
 members[lost].wait()
 time.sleep(1)
 if not rig.CONTROL:
-    restore = ["snapshot", "restore", f"{folder}/backup", *identity(lost, [lost], folder)]
+    restore = [
+        "snapshot",
+        "restore",
+        f"{folder}/backup",
+        *etcd_identity(*place(lost, [lost], folder)),
+    ]
     etcdctl(urls[lost], *restore).check_returncode()
 member(lost, [lost], folder)
 rig.until(lambda: etcdctl(urls[lost], "get", "x").returncode == 0, 20, "the member's start")

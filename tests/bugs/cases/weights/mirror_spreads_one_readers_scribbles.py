@@ -19,6 +19,7 @@ import numpy as np
 import leasehold
 from leasehold import weights
 from tests.bugs import rig
+from tests.rig.etcd import etcd_command
 
 SHAPE, ROUNDS = (4096, 2048), 50
 
@@ -60,16 +61,7 @@ def main():
         check=True,
     )
     etcd, quiet = "http://10.9.0.1:2379", {"stderr": subprocess.DEVNULL}
-    rig.spawn(
-        "etcd",
-        "--data-dir",
-        rig.folder() + "/etcd",
-        "--listen-client-urls",
-        etcd,
-        "--advertise-client-urls",
-        etcd,
-        **quiet,
-    )
+    rig.spawn(*etcd_command(etcd, rig.folder(), {"default": "http://127.0.0.1:2380"}), **quiet)
     rig.init(etcd=etcd).wait(60)
     nodes = [
         rig.spawn(

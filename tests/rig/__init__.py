@@ -1,0 +1,1 @@
+"""What every Python suite and benchmark needs to start a cluster."""
