@@ -77,8 +77,8 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Some keys are only on nodes that are down."
-          description: "Bring those nodes back, or run `leasehold forget` to give the keys up."
+          summary: "Some keys wait for nodes that are down, or for an operator."
+          description: "`leasehold stat` names the nodes to start or `forget`, or asks for `recover`."
       - alert: LeaseholdDataLost
         # Against the last count from over 15 minutes ago, however long every node has been down.
         expr: >

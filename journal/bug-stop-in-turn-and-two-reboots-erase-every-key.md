@@ -17,4 +17,4 @@ The same holds for [a stop of 0.2.0](bug-upgrade-and-a-reboot-lose-every-key.md)
 `check_step` lets a stand-in leave the cluster at no cost to the margin only if its farewell lacks that partition.
 
 **Open.** A model tester of this fix found that a listing makes a stand-in count as used, since it takes a checkpoint. Beside a job that only listed, 25 to 62% of the keys were lost, and counted.
-No fix has been tried. `cluster/listing_in_a_stop_in_turn_and_two_reboots` shows it.
+`cluster/listing_in_a_stop_in_turn_and_two_reboots` showed it. Such partitions now [keep their older copies](reopening.md).

@@ -100,4 +100,7 @@ void wait_until_drained(const Session& session, const std::string& node);
 // With `force`, even if kept objects end with their nodes.
 void stop_cluster(const Session& session, bool force);
 
+// Opens the partitions that have only older copies: on those, or `empty`.
+void recover(const Session& session, bool empty);
+
 }  // namespace leasehold::cli

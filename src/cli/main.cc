@@ -405,6 +405,13 @@ void add_stop(CLI::App& app) {
   client.on_run([force](const Session& session) { stop_cluster(session, force->count() > 0); });
 }
 
+void add_recover(CLI::App& app) {
+  auto& client = lasting<ClientCommand>(
+      app, "recover", "Open partitions that have lost their newest copies, on their older ones");
+  CLI::Option* empty = add_switch(client.command, "--empty", "Erase the older copies instead");
+  client.on_run([empty](const Session& session) { recover(session, static_cast<bool>(*empty)); });
+}
+
 void add_wipe(CLI::App& app) {
   auto& segment = lasting<std::string>();
   CLI::App& command = *app.add_subcommand("wipe", "Free a stopped node's segment, and its objects");
@@ -419,7 +426,7 @@ int run(int argc, char** argv) {
   app.get_formatter()->column_width(34);
   for (const auto add : {add_init, add_serve, add_agent, add_up, add_put, add_get, add_exists,
                          add_rm, add_ls, add_queue, add_weights, add_stat, add_transports, add_top,
-                         add_drain, add_forget, add_stop, add_wipe}) {
+                         add_drain, add_forget, add_recover, add_stop, add_wipe}) {
     add(app);
   }
   // Declaring the workloads means parsing their files, which takes longer than a whole small get.

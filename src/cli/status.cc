@@ -265,7 +265,8 @@ std::string cluster_summary(const json& shown, const json& cluster, const json& 
              cluster.value("etcd_reachable", false) ? "reachable" : "UNREACHABLE",
              number(cluster, "copies_missing"), number(cluster, "partitions_repairing"),
              number(cluster, "partitions_no_room"), number(cluster, "partitions_unavailable"),
-             number(cluster, "lost_partitions"));
+             number(cluster, "lost_partitions")) +
+         describe_closed(cluster);
 }
 
 }  // namespace
@@ -286,6 +287,31 @@ json newest_cluster(const json& nodes) {
     if (newest.is_null() || rank(node["cluster"]) > rank(newest)) newest = node["cluster"];
   }
   return newest;
+}
+
+std::string describe_closed(const json& cluster) {
+  constexpr size_t kMostNamed = 8;
+  std::string absent;
+  size_t count = 0;
+  for (const json& member : cluster.at("members")) {
+    if (number(member, "partitions_waiting") > 0 && ++count <= kMostNamed)
+      absent += (absent.empty() ? "" : ", ") + address(member);
+  }
+  if (count > kMostNamed) absent += fmt::format(" and {} more", count - kMostNamed);
+  std::string text;
+  if (count > 0) {
+    text = fmt::format(
+        "Older keys wait for {}. Start each, or `leasehold forget` one that is gone for good.\n",
+        absent);
+  }
+  if (const uint64_t lost = number(cluster, "partitions_to_recover")) {
+    text += fmt::format(
+        "{} partitions have lost their newest copies, and are closed. `leasehold recover` opens "
+        "them on their\nolder copies, where keys may go back in time. `leasehold recover --empty` "
+        "erases those.\n",
+        lost);
+  }
+  return text;
 }
 
 std::string describe_stats(const json& nodes, const json& before, size_t max_nodes) {

@@ -8,9 +8,6 @@ namespace leasehold::cluster {
 
 // Asks the holder of the newest layer to restore this key next.
 void ask_for_restore(const Locked& at, const Key& key);
-// A restore needs slots, and the tombstones that wait for its end may have taken them all. So this
-// has the layers forget some of those keys, and then drops them. Gives how many entries it saw.
-size_t shed_tombstones(const Locked& at);
 void take_notice(const Locked& at, const Key& key, const wire::Notice& notice);
 
 }  // namespace leasehold::cluster

@@ -7,8 +7,8 @@ if(LEASEHOLD_TESTS)
   add_subdirectory(fake)
   # The simulations have one thread and take long under a sanitizer.
   set_tests_properties(control PROPERTIES
-                       ENVIRONMENT "GTEST_FILTER=-ControllerTest.*:*Random*:Planner.*:Merge.*:Safety.*")
-  add_test(NAME control_planner COMMAND control_test --gtest_filter=Planner.*:Merge.*:Safety.*-*Random*)
+                       ENVIRONMENT "GTEST_FILTER=-ControllerTest.*:*Random*:Planner.*:Merge.*:Reopening.*:Safety.*")
+  add_test(NAME control_planner COMMAND control_test --gtest_filter=Planner.*:Merge.*:Reopening.*:Safety.*-*Random*)
   set_tests_properties(control_planner PROPERTIES LABELS no-threads)
   add_test(NAME control_simulation COMMAND control_test --gtest_filter=ControllerTest.*:*Random*)
   set_tests_properties(control_simulation PROPERTIES LABELS release-only)

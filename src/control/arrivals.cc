@@ -32,7 +32,33 @@ void note_arrival(Draft& draft, MemberIndex index) {
     note_new_neighbours(draft, index, before);
 }
 
+// Whether the partition's older data is on that member, or is meant to be.
+bool has_place(const PartitionMap& map, const Partition& partition, MemberIndex member) {
+  const auto is_own = [&](const Copy& copy) {
+    return copy.member == member && !copy.sparse && !copy.replaced &&
+           !(is_joining(copy) && (partition.chain[0].sparse || fill_is_put_off(map, partition)));
+  };
+  const auto has_own = [&](const Layer& copies) { return std::ranges::any_of(copies, is_own); };
+  const OldCopy* old = partition.fallback.find(member);
+  return (old != nullptr && old->has_claim()) || has_own(partition.chain) ||
+         std::ranges::any_of(partition.dormant, has_own) ||
+         std::ranges::count(partition.fallback.heirs, member) > 0;
+}
+
 }  // namespace
+
+// One with less memory inherits in proportion.
+void inherit(Draft& draft, MemberIndex heir, MemberIndex predecessor) {
+  const uint64_t had = draft.old.members[predecessor].memory;
+  uint64_t credit = 0;
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (!has_place(draft.old, draft.old.partitions[id], predecessor)) continue;
+    credit += std::min(draft.map.members[heir].memory, had);
+    if (credit < had) continue;
+    credit -= had;
+    draft.map.partitions[id].fallback.heirs.push_back(heir);
+  }
+}
 
 void note_arrivals(Draft& draft) {
   std::optional<bool> repaired;  // It is the same for all who wait for every repair.

@@ -19,7 +19,7 @@ Copy* filled_by(Partition& partition, MemberIndex member) {
 }
 
 bool restores(const Partition& partition, MemberIndex member) {
-  return !partition.chain.empty() && !partition.dormant.empty() &&
+  return !partition.chain.empty() && !partition.dormant.empty() && !has_lost_layer(partition) &&
          partition.dormant.front().front().member == member;
 }
 
@@ -95,33 +95,45 @@ bool may_drop(const Draft& draft, const std::vector<Copy>& chain, const std::vec
   return survivor == chain.end() || draft.has_adopted(draft.map.members[survivor->member], marked);
 }
 
-void drop_from(Draft& draft, PartitionId id) {
+// The in-sync copies become a layer. The joiners that are up may go on above it, as fresh copies.
+void stop_chain(Draft& draft, PartitionId id, bool may_go_on) {
+  LH_PROBE("control.layer_made");
   Partition& partition = draft.map.partitions[id];
-  std::vector<Copy>& chain = partition.chain;
-  const bool goes_on = std::any_of(chain.begin(), chain.end(), [&](const Copy& copy) {
-    return draft.is_up(copy) && !is_joining(copy);
-  });
+  Fallback& fallback = partition.fallback;
   const bool put_off = fill_is_put_off(draft.map, partition);
+  const Term term = draft.new_term(id);
   Layer stopped;
-  std::erase_if(chain, [&](const Copy& copy) {
-    if (draft.is_up(copy)) return false;
-    if (goes_on || is_joining(copy)) {
-      set_aside(partition, copy, is_joining(copy) && put_off);
-    } else {
-      stopped.push_back(at_rest(copy));
+  for (const Copy& copy : std::exchange(partition.chain, {})) {
+    if (!is_joining(copy)) {
+      stopped.emplace_back(at_rest(copy)).stopped_in = term;
+      continue;
     }
-    return true;
-  });
-  if (!goes_on) {
-    LH_PROBE("control.layer_made");
-    if (partition.dormant.empty()) partition.fallback.layered_in = draft.new_term(id);
-    partition.dormant.insert(partition.dormant.begin(), std::move(stopped));
-    set_aside_returned(partition);  // What they hold may be out of date, so none can be the head.
-    if (!chain.empty()) {
-      chain.front().state = CopyState::kInSync;
-      chain.front().sparse = true;
+    const std::optional<Version> version = draft.last_version(copy.member, id);
+    if (version) note_joiners_version(stopped, copy.since, *version);
+    // What one that has returned holds may be out of date, so it cannot be the head.
+    const bool is_fresh = fallback.find(copy.member) == nullptr;
+    if (version && is_fresh && may_go_on && !fallback.had_fresh_copies) {
+      partition.chain.push_back(copy);
+    } else if (OldCopy& old = set_aside(partition, copy, put_off); !version) {
+      old.joined_in = copy.since;
+      old.stopped_in = term;
     }
   }
+  if (partition.dormant.empty()) fallback.layered_in = term;
+  partition.dormant.insert(partition.dormant.begin(), std::move(stopped));
+  if (partition.chain.empty()) return;
+  partition.chain.front().state = CopyState::kInSync;
+  partition.chain.front().sparse = true;
+  announce_fresh_copies(draft, id);
+}
+
+void drop_from(Draft& draft, PartitionId id) {
+  Partition& partition = draft.map.partitions[id];
+  const bool put_off = fill_is_put_off(draft.map, partition);
+  std::erase_if(partition.chain, [&](const Copy& copy) {
+    if (!draft.is_up(copy)) set_aside(partition, copy, is_joining(copy) && put_off);
+    return !draft.is_up(copy);
+  });
   draft.new_term(id);
 }
 
@@ -141,8 +153,12 @@ void drop_down_copies(Draft& draft) {
   for (const Member& member : draft.map.members) {
     fenced.push_back(!member.up && is_fenced(draft, member));
   }
+  const bool fresh_copies = allows_fresh_copies(draft.map);
+  const auto serves = [&](const Copy& copy) { return draft.is_up(copy) && !is_joining(copy); };
   for (PartitionId id = 0; id < kPartitions; ++id) {
-    if (may_drop(draft, draft.map.partitions[id].chain, fenced)) drop_from(draft, id);
+    const std::vector<Copy>& chain = draft.map.partitions[id].chain;
+    if (!may_drop(draft, chain, fenced)) continue;
+    std::ranges::any_of(chain, serves) ? drop_from(draft, id) : stop_chain(draft, id, fresh_copies);
   }
 }
 

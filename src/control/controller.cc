@@ -243,15 +243,18 @@ void Controller::adopt(PartitionMap map) {
   presence_.leaving.clear();
   repairing_ = false;
   if (self == nullptr) return;
+  presence_.adopted = std::max(presence_.adopted, adopted.cold_since);
+  if (!presence_.last_versions.empty())
+    presence_.adopted = std::max(presence_.adopted, self->changed);
   for (const Member& member : adopted.members) {
     if (is_candidate(member)) presence_.adopted = std::max(presence_.adopted, member.changed);
   }
   const auto index = static_cast<MemberIndex>(self - adopted.members.data());
   for (PartitionId id = 0; id < kPartitions; ++id) {
     const Partition& partition = adopted.partitions[id];
+    presence_.adopted = std::max(presence_.adopted, partition.fallback.announced_in);
     if (!holds(partition, index)) continue;
     repairing_ |= !partition.dormant.empty() || partition.handover;
-    if (partition.chain.empty()) presence_.adopted = std::max(presence_.adopted, self->changed);
     for (const Copy& copy : partition.chain) {
       const Member& member = adopted.members[copy.member];
       repairing_ |= is_joining(copy);
@@ -263,16 +266,20 @@ void Controller::adopt(PartitionMap map) {
   }
 }
 
-// See snapshots.cc.
+// See last_chains.cc and lost_layers.cc.
 void Controller::note_last_versions() {
   presence_.last_versions.clear();
   const PartitionMap& map = *context_.map;
   const auto index = map.find(context_.self.id);
   if (!index) return;
-  const bool serves = context_.listed() != nullptr && map.members[*index].up;
+  const bool is_up = context_.listed() != nullptr && map.members[*index].up;
+  const auto serves = [&](const Copy& copy) {
+    return !is_joining(copy) && map.members[copy.member].up;
+  };
   for (PartitionId id = 0; id < kPartitions; ++id) {
     const Partition& partition = map.partitions[id];
-    if (holds(partition, *index) && !(serves && holds(partition.chain, *index)))
+    if (holds(partition.chain, *index) ? !is_up || std::ranges::none_of(partition.chain, serves)
+                                       : !partition.dormant.empty() && has_data(partition, *index))
       presence_.last_versions.push_back({id, data_.last_version(id)});
   }
 }

@@ -387,7 +387,8 @@ TEST_F(ControllerTest, AMemberThatIsLeftOutTakesNoWritesWhileTheRestServe) {
     }
     sim.start(helper < 2 ? other : spare);
     sim.run_for(8s);
-    EXPECT_EQ(sim.writable(), helper < 2);
+    // Two members are too few for fresh copies, so they write only where one of them has a copy.
+    EXPECT_TRUE(helper < 2 ? sim.partly_writable() : !sim.writable());
     ASSERT_EQ(sim.violation(), "") << helper;
   }
 }
@@ -550,6 +551,7 @@ TEST_F(ControllerTest, AnOutsiderTakesOverOnceTheMembersAreForgotten) {
   sim.run_for(20s);
   EXPECT_FALSE(sim.serving(1));
   sim.order(1, "forget", 0);
+  sim.recover_empty(1);
   EXPECT_TRUE(heals());
   EXPECT_GT(lost(), 0);
 }
@@ -663,7 +665,11 @@ TEST_F(ControllerTest, RandomFaultsGiveNoStaleReadAndTheClusterHeals) {
     for (size_t node = 0; node < nodes_; ++node) sim.start(node);
     sim.run_for(10s);
     for (size_t node = 0; node < nodes_; ++node) sim.order(node, "undrain", node);
-    ASSERT_TRUE(heals(3min));
+    const auto is_healed = [&] {
+      if (may_lose_data && to_recover() > 0) sim.recover_empty(0);
+      return sim.healthy();
+    };
+    ASSERT_TRUE(sim.run_until(is_healed, 3min));
     ASSERT_EQ(sim.violation(), "");
     ASSERT_TRUE(may_lose_data || lost() == 0);
   }

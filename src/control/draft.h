@@ -47,6 +47,16 @@ struct Draft {
   // Moving while nodes come and go would move the same data twice.
   bool membership_has_settled() const;
   bool is_up(const Copy& copy) const { return map.members[copy.member].up; }
+  // Whether some holder can give the whole layer.
+  bool is_back(const Layer& layer) const {
+    return std::ranges::any_of(layer, std::bind_front(speaks_for_layer, std::cref(map)));
+  }
+  bool layers_are_back(const Partition& partition) const {
+    return !partition.dormant.empty() &&
+           std::ranges::all_of(partition.dormant, std::bind_front(&Draft::is_back, this));
+  }
+  // The highest version that a member's copy has taken, if it has said so since it came up.
+  std::optional<Version> last_version(MemberIndex index, PartitionId id) const;
 
   const PartitionMap& old;
   const Situation& situation;
@@ -113,19 +123,21 @@ inline void note_full(Member& member) {
   if (!std::exchange(member.full, true)) count_failure(member.refusals);
 }
 
-bool stop_if_ordered(Draft& draft);             // stopping.cc
-void apply_reports(Draft& draft);               // chains.cc
-void mark_departures(Draft& draft);             // members.cc
-void drop_down_copies(Draft& draft);            // chains.cc
-void remove_members(Draft& draft);              // members.cc
-void admit_members(Draft& draft);               // members.cc
-void set_aside_outdated_holders(Draft& draft);  // snapshots.cc
-void note_arrivals(Draft& draft);               // arrivals.cc
-void retire_stand_in_chains(Draft& draft);      // stand_ins.cc
-void release_old_copies(Draft& draft);          // old_copies.cc
-void place_copies(Draft& draft);                // placement.cc
-void retire_replaced(Draft& draft);             // chains.cc
-void balance_heads(Draft& draft);               // heads.cc
+bool stop_if_ordered(Draft& draft);         // stopping.cc
+void apply_reports(Draft& draft);           // chains.cc
+void mark_departures(Draft& draft);         // members.cc
+void drop_down_copies(Draft& draft);        // chains.cc
+void remove_members(Draft& draft);          // members.cc
+void admit_members(Draft& draft);           // members.cc
+void count_quorums(Draft& draft);           // quorums.cc
+void compare_last_chains(Draft& draft);     // last_chains.cc
+void settle_lost_layers(Draft& draft);      // lost_layers.cc
+void note_arrivals(Draft& draft);           // arrivals.cc
+void retire_stand_in_chains(Draft& draft);  // stand_ins.cc
+void release_old_copies(Draft& draft);      // old_copies.cc
+void place_copies(Draft& draft);            // placement.cc
+void retire_replaced(Draft& draft);         // chains.cc
+void balance_heads(Draft& draft);           // heads.cc
 
 void place_first_copies(Draft& draft);  // first_map.cc
 
@@ -137,6 +149,27 @@ size_t most_outcasts(const PartitionMap& map);  // outcasts.cc
 void shun_worst(Draft& draft);                  // outcasts.cc
 // For a shunned member whose process is registered.
 bool may_end_shunning(const Draft& draft, MemberIndex index);  // outcasts.cc
+
+// Notes the last version of a joiner of the chain that the layer was.
+void note_joiners_version(Layer& layer, Term joined_in, Version version);  // last_chains.cc
+// For a member that has restarted: what it holds in layers is to be compared again.
+void doubt_layers_of(Draft& draft, MemberIndex member);  // last_chains.cc
+// The members that are down, and without which some layer cannot be used.
+std::vector<MemberIndex> absent_from_last_chains(const PartitionMap& map,
+                                                 const Partition& partition);  // last_chains.cc
+
+// Whether its older keys wait for such a member, or for an operator.
+inline bool is_closed(const PartitionMap& map, const Partition& partition) {
+  return has_lost_layer(partition) || !absent_from_last_chains(map, partition).empty();
+}
+
+// Gives an empty member the places that `predecessor` had in the old map.
+void inherit(Draft& draft, MemberIndex heir, MemberIndex predecessor);  // arrivals.cc
+
+// Whether the cluster is running, so that chains may be started or kept up above layers.
+bool allows_fresh_copies(const PartitionMap& map);  // quorums.cc
+// For a partition whose chain has just been started above its layers.
+void announce_fresh_copies(Draft& draft, PartitionId id);  // quorums.cc
 
 // Whether a member that is in no chain only stood in, and its farewell shows that it took nothing.
 bool stood_in_unused(const PartitionMap& map, PartitionId id, MemberIndex member,
@@ -152,12 +185,16 @@ void turn_merges_round(Draft& draft, const std::vector<PartitionId>& stuck);  //
 // The rest are in old_copies.cc.
 
 // Notes that a copy which leaves the chain or a layer keeps its data.
-void set_aside(Partition& partition, const Copy& copy, bool stand_in = false);
+OldCopy& set_aside(Partition& partition, const Copy& copy, bool stand_in = false);
 // Takes out of the chain each joiner that came back with an old copy. Says whether there was one.
 bool set_aside_returned(Partition& partition);
 // Takes out the newest layer, whose data the chain now has. Holders outside it are set aside.
 void retire_layer(Partition& partition);
+// Every old copy becomes a layer. Their order no longer matters, and all must be restored.
+void fall_back(Partition& partition);
 // Gives up all that a member holds. It must be in no chain.
 void write_off(Draft& draft, MemberIndex member);
+// The same for one partition. If it `keeps_data`, what is left of its copy stays as an old one.
+void write_off(Draft& draft, PartitionId id, MemberIndex member, bool keeps_data);
 
 }  // namespace leasehold::control

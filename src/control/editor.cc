@@ -16,7 +16,13 @@ constexpr Duration kEditGapPerMember = 2ms;
 
 bool is_carried_out(const Entry& entry, const PartitionMap& map, const Situation& situation) {
   Order order;
-  if (!wire::decode(entry.value, order) || order.verb != Verb::kForget) return true;
+  if (!wire::decode(entry.value, order)) return true;
+  // It is also meant for what is lost with the members that are being forgotten.
+  if (recovers(order.verb)) {
+    return std::ranges::none_of(map.members,
+                                [&](const Member& member) { return situation.forgets(member.id); });
+  }
+  if (order.verb != Verb::kForget) return true;
   return !map.find(order.node) ||
          std::any_of(situation.nodes.begin(), situation.nodes.end(), [&](const Presence& node) {
            return node.member.id == order.node && !node.stopped;
@@ -97,8 +103,9 @@ void Editor::act(const Reading& reading, LeaseId lease, Duration registered_for)
   std::erase_if(nodes, [&](const Presence& node) {
     return map.epoch != 0 && node.cluster != 0 && node.cluster != map.cluster;
   });
-  const Situation situation{std::move(nodes), decode_all<Order>(reading.orders), registered_for,
-                            !wrote_it || context_.waived == map.epoch, context_.wall_clock()};
+  const Situation situation{std::move(nodes),      decode_all<Order>(reading.orders),
+                            registered_for,        !wrote_it || context_.waived == map.epoch,
+                            context_.wall_clock(), standing_of(context_.self) != Standing::kMember};
   if (may_edit(situation)) edit(reading, situation);
 }
 

@@ -97,14 +97,25 @@ bool Ledger::fits(PartitionId id, MemberIndex member, Fit fit,
 std::optional<MemberIndex> Ledger::pick_old(PartitionId id, Fit fit,
                                             std::optional<MemberIndex> donor) const {
   const Partition& partition = draft_.map.partitions[id];
-  if (!partition.dormant.empty() && draft_.is_up(partition.dormant[0][0])) return std::nullopt;
+  if (restorer_of(draft_.map, partition)) return std::nullopt;
   const auto rank = [](const OldCopy& old) { return std::pair(!old.has_claim(), old.since); };
   const OldCopy* oldest = nullptr;
   for (const OldCopy& old : partition.fallback.old_copies) {
+    if (old.stopped_in != 0) continue;  // It has yet to say what it had.
     if ((oldest == nullptr || rank(old) < rank(*oldest)) && suits(id, old.member, fit, donor))
       oldest = &old;
   }
   return oldest == nullptr ? std::nullopt : std::optional(oldest->member);
+}
+
+std::optional<MemberIndex> Ledger::pick_heir(PartitionId id,
+                                             std::optional<MemberIndex> donor) const {
+  const Partition& partition = draft_.map.partitions[id];
+  if (!partition.dormant.empty()) return std::nullopt;
+  for (const MemberIndex heir : partition.fallback.heirs) {
+    if (suits(id, heir, Fit::kGood, donor)) return heir;
+  }
+  return std::nullopt;
 }
 
 std::optional<MemberIndex> Ledger::pick(PartitionId id, Fit fit, std::optional<MemberIndex> donor) {

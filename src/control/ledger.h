@@ -33,6 +33,9 @@ class Ledger {
   std::optional<MemberIndex> pick_old(PartitionId id, Fit fit,
                                       std::optional<MemberIndex> donor = {}) const;
 
+  // A member that is to inherit a copy, and could join now. None does before the layers have gone.
+  std::optional<MemberIndex> pick_heir(PartitionId id, std::optional<MemberIndex> donor = {}) const;
+
   void change(PartitionId id, absl::FunctionRef<void(std::vector<Copy>& chain)> edit);
   void append(PartitionId id, MemberIndex member, CopyState state);
 

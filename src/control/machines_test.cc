@@ -71,6 +71,9 @@ TEST_F(Safety, ASecondMachineIsASecondLoss) {
   kill({1});
   kill({2, 3});
   forget({1, 3});
+  EXPECT_GT(figure("partitions_to_recover"), 0);
+  cluster_.order(0, Verb::kRecover);
+  cluster_.step();
   EXPECT_GT(cluster_.map().lost_partitions, 0);
 }
 
@@ -153,11 +156,11 @@ TEST_F(Safety, ANodeDoesNotWaitForRoomWhileAMemberIsAwaited) {
   EXPECT_EQ(partitions_to_wait_for(map, *map.find(1), false), 0);
 }
 
-TEST_F(Safety, ALayerWhoseHolderIsUpIsNotUnavailable) {
+TEST_F(Safety, ALayerWhoseHoldersAreUpIsNotUnavailable) {
   form("WXYZ");
   kill({1, 2});
   ASSERT_GT(figure("partitions_unavailable"), 0);
-  cluster_.restart(1);
+  for (const NodeId id : {1, 2}) cluster_.restart(id);
   cluster_.step();
   EXPECT_EQ(figure("partitions_unavailable"), 0);
   EXPECT_EQ(describe({.copies = 2}).at("partitions_unavailable"), 0);

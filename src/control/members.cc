@@ -77,6 +77,7 @@ void erase_member(Draft& draft, MemberIndex index) {
     renumber(map.partitions[id].chain);
     renumber(map.partitions[id].fallback.old_copies);
     for (Layer& layer : map.partitions[id].dormant) renumber(layer);
+    std::ranges::replace(map.partitions[id].fallback.heirs, last, index);
   }
 }
 
@@ -150,7 +151,9 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
       if (!outlived(node, member)) return;
       LH_PROBE("control.old_snapshot_returned");
       write_off(draft, index);
+      inherit(draft, index, draft.old.find(member.id).value());
     }
+    doubt_layers_of(draft, index);
     if (member.awaited()) await_companions(draft, member, node.rejoin_wait);
     const bool draining = member.draining;
     member = newcomer(node.member);
@@ -244,6 +247,7 @@ void admit_members(Draft& draft) {
       member.incarnation = member.boots = 0;
     }
     draft.set_up(map.members.emplace_back(std::move(member)), at_once);
+    if (predecessor) inherit(draft, map.members.size() - 1, *predecessor);
   }
 }
 

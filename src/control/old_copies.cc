@@ -31,37 +31,6 @@ std::vector<Layer> split_unlike(const std::vector<Layer>& layers) {
   return split;
 }
 
-// Every old copy becomes a layer. Their order no longer matters, and all must be restored.
-void fall_back(Partition& partition) {
-  LH_PROBE("control.fell_back");
-  set_aside_returned(partition);
-  for (const OldCopy& old : std::exchange(partition.fallback.old_copies, {})) {
-    partition.dormant.push_back(
-        {{.member = old.member, .since = old.since, .sparse = !old.has_claim()}});
-  }
-  partition.dormant = split_unlike(partition.dormant);
-  Term& merging = partition.fallback.merging;
-  // A merge that took the newest layer first may now bring a key's versions in any order.
-  const bool has_only_own_writes =
-      !partition.chain.empty() &&
-      (merging != partition.fallback.layered_in || partition.chain[0].since >= merging);
-  merging = has_only_own_writes ? std::max(merging, partition.chain[0].since) : partition.term;
-  if (partition.dormant.empty()) merging = 0;
-}
-
-// Older layers go too: they may hold versions that the lost one had replaced or removed. So may
-// what a merge has brought so far, and the chain keeps only its own writes.
-void lose(Partition& partition, std::vector<Layer>::iterator layer) {
-  LH_PROBE("control.layer_lost");
-  partition.dormant.erase(layer, partition.dormant.end());
-  partition.fallback.layered_in = 0;
-  if (partition.fallback.merging == 0) return;
-  LH_PROBE("control.merge_lost");
-  partition.dormant.clear();
-  Fallback& fallback = partition.fallback;
-  fallback.void_before = std::max(fallback.void_before, std::exchange(fallback.merging, 0));
-}
-
 bool is_paid_for(const Fallback& fallback, const Member& member) {
   return std::ranges::count_if(fallback.lost, [&](const Machine& machine) {
            return same_machine(machine, member);
@@ -85,12 +54,20 @@ bool spend_margin(const PartitionMap& map, Fallback& fallback, const Member& gon
   return true;
 }
 
+void clear_notes_on_layers(Partition& partition) {
+  for (Copy& copy : partition.chain) copy.sparse = false;
+  for (OldCopy& old : partition.fallback.old_copies) old.joined_in = old.stopped_in = 0;
+  partition.fallback.had_fresh_copies = false;
+  partition.fallback.announced_in = 0;
+}
+
 // All of a whole partition is on the copies that stay, so from now on it is as safe as they are.
 void begin_anew(const PartitionMap& map, Partition& partition, size_t limit) {
   Fallback& fallback = partition.fallback;
   fallback.margin = map.copies - 1;
   fallback.lost.clear();
   fallback.layered_in = 0;
+  fallback.heirs.clear();
   const auto stays = [](const Copy& copy) { return !is_joining(copy) && !copy.replaced; };
   fallback.per_machine = std::min(fallback.per_machine, map.copies);
   while (fallback.per_machine > limit &&
@@ -100,14 +77,31 @@ void begin_anew(const PartitionMap& map, Partition& partition, size_t limit) {
 
 }  // namespace
 
-void set_aside(Partition& partition, const Copy& copy, bool stand_in) {
+void fall_back(Partition& partition) {
+  LH_PROBE("control.fell_back");
+  set_aside_returned(partition);
+  for (const OldCopy& old : std::exchange(partition.fallback.old_copies, {})) {
+    partition.dormant.push_back(
+        {{.member = old.member, .since = old.since, .sparse = !old.has_claim()}});
+  }
+  partition.dormant = split_unlike(partition.dormant);
+  Term& merging = partition.fallback.merging;
+  // A merge that took the newest layer first may now bring a key's versions in any order.
+  const bool has_only_own_writes =
+      !partition.chain.empty() &&
+      (merging != partition.fallback.layered_in || partition.chain[0].since >= merging);
+  merging = has_only_own_writes ? std::max(merging, partition.chain[0].since) : partition.term;
+  if (partition.dormant.empty()) merging = 0;
+}
+
+OldCopy& set_aside(Partition& partition, const Copy& copy, bool stand_in) {
   for (OldCopy& old : partition.fallback.old_copies) {
     if (old.member != copy.member) continue;
     old.checked = false;
-    return;
+    return old;
   }
-  partition.fallback.old_copies.push_back(
-      {.member = copy.member, .since = copy.since, .stand_in = stand_in, .sparse = copy.sparse});
+  return partition.fallback.old_copies.emplace_back(OldCopy{
+      .member = copy.member, .since = copy.since, .stand_in = stand_in, .sparse = copy.sparse});
 }
 
 bool set_aside_returned(Partition& partition) {
@@ -126,37 +120,37 @@ void retire_layer(Partition& partition) {
   if (partition.dormant.empty()) partition.fallback.merging = 0;
 }
 
-void write_off(Draft& draft, MemberIndex member) {
-  const auto is_member = [member](const auto& copy) { return copy.member == member; };
+void write_off(Draft& draft, PartitionId id, MemberIndex member, bool keeps_data) {
+  Partition& partition = draft.map.partitions[id];
+  if (!has_data(partition, member)) return;
   const Member& gone = draft.map.members[member];
   const Presence* farewell = draft.running(gone.id) == nullptr ? draft.presence(gone) : nullptr;
+  const bool unused = farewell != nullptr && stood_in_unused(draft.map, id, member, *farewell);
+  const bool covered = unused || spend_margin(draft.map, partition.fallback, gone);
+  const auto is_member = [member](const auto& copy) { return copy.member == member; };
+  if (!keeps_data) std::erase_if(partition.fallback.old_copies, is_member);
+  const auto layer = std::ranges::find_if(
+      partition.dormant, [member](const Layer& each) { return holds(each, member); });
+  if (layer == partition.dormant.end()) return;
+  draft.new_term(id);
+  if (keeps_data) set_aside(partition, *std::ranges::find_if(*layer, is_member));
+  std::erase_if(*layer, is_member);
+  if (!layer->empty() || !covered) return;  // See lost_layers.cc.
+  partition.dormant.erase(layer);
+  if (!unused || partition.fallback.covers()) fall_back(partition);
+  if (partition.dormant.empty()) partition.fallback.merging = 0;
+}
+
+void write_off(Draft& draft, MemberIndex member) {
   for (PartitionId id = 0; id < kPartitions; ++id) {
-    Partition& partition = draft.map.partitions[id];
-    const bool unused = farewell != nullptr && stood_in_unused(draft.map, id, member, *farewell);
-    const auto layer = std::find_if(partition.dormant.begin(), partition.dormant.end(),
-                                    [member](const Layer& each) { return holds(each, member); });
-    const bool in_layer = layer != partition.dormant.end();
-    if (!in_layer && std::erase_if(partition.fallback.old_copies, is_member) == 0) continue;
-    const bool covered = unused || spend_margin(draft.map, partition.fallback, gone);
-    if (!in_layer) continue;
-    draft.new_term(id);
-    std::erase_if(*layer, is_member);
-    if (!layer->empty()) continue;
-    if (unused && !partition.fallback.covers()) {
-      partition.dormant.erase(layer);
-      if (partition.dormant.empty()) partition.fallback.merging = 0;
-    } else if (covered) {
-      partition.dormant.erase(layer);
-      fall_back(partition);
-    } else {
-      lose(partition, layer);
-      ++draft.map.lost_partitions;
-    }
+    std::erase(draft.map.partitions[id].fallback.heirs, member);
+    write_off(draft, id, member, /*keeps_data=*/false);
   }
 }
 
-// With no margin left, old copies could not make up for a loss. But one whose node is awaited, is
-// just back, or only waits for the layers to go, still saves a fill.
+// With no margin left, old copies could not make up for a loss. But one that was complete still
+// saves a fill, and is what an operator could go back to. So only stand-ins are released then, and
+// only while the chain has all of the partition.
 void release_old_copies(Draft& draft) {
   const size_t limit = Machines(draft.map).limit();
   // Copies come together only once the other machines have left the cluster for good.
@@ -164,17 +158,16 @@ void release_old_copies(Draft& draft) {
   for (PartitionId id = 0; id < kPartitions; ++id) {
     Partition& partition = draft.map.partitions[id];
     std::vector<Copy>& chain = partition.chain;
-    for (Copy& copy : chain) copy.sparse &= !partition.dormant.empty();
+    if (partition.dormant.empty()) clear_notes_on_layers(partition);
     partition.fallback.per_machine = std::max<size_t>(partition.fallback.per_machine, least);
     const bool whole = is_whole(draft.map, partition);
     if (whole) begin_anew(draft.map, partition, limit);
     if (!whole && partition.fallback.covers()) continue;
-    const bool layered = !partition.dormant.empty() || !draft.old.partitions[id].dormant.empty();
     std::erase_if(partition.fallback.old_copies, [&](const OldCopy& old) {
       const Member& member = draft.map.members[old.member];
-      const bool can_rejoin = member.changed == draft.map.epoch || (layered && old.has_claim());
-      const bool expected = member.awaited() || (member.up && can_rejoin);
-      return !holds(chain, old.member) && (whole || !expected);
+      const bool expected = member.awaited() || (member.up && member.changed == draft.map.epoch);
+      const bool is_of_use = expected || old.has_claim() || !partition.dormant.empty();
+      return !holds(chain, old.member) && (whole || !is_of_use);
     });
   }
 }

@@ -8,10 +8,8 @@
 namespace leasehold::control {
 namespace {
 
-// Follows partition 0, of four copies.
 class Merge : public testing::Test {
  protected:
-  const Partition& partition() const { return cluster_.map().partitions[0]; }
   NodeId id_of(const Copy& copy) const { return cluster_.map().members[copy.member].id; }
 
   void kill(const std::vector<NodeId>& ids) {
@@ -19,36 +17,9 @@ class Merge : public testing::Test {
     cluster_.settle();
   }
 
-  // Four new nodes start a chain, and all but its head die.
-  NodeId leave_a_fresh_head() {
-    for (int i = 0; i < 4; ++i) cluster_.add_spare();
-    cluster_.settle();
-    const std::vector<Copy> chain = partition().chain;
-    kill({id_of(chain.at(1)), id_of(chain.at(2)), id_of(chain.at(3))});
-    return id_of(chain[0]);
-  }
-
   void forget(const std::vector<NodeId>& ids) {
     for (const NodeId id : ids) cluster_.order(id, Verb::kForget);
     cluster_.settle();
-  }
-
-  // Restarts `head` and then the rest, and gives the holders that are merged into it.
-  std::set<NodeId> merge_into(NodeId head) {
-    cluster_.restart(head);
-    cluster_.settle();
-    EXPECT_EQ(id_of(partition().chain.at(0)), head);
-    for (const Member& member : cluster_.map().members) {
-      if (!member.up) cluster_.restart(member.id);
-    }
-    std::set<NodeId> merged;
-    for (int i = 0; i < 200 && partition().fallback.merging != 0; ++i) {
-      if (!partition().dormant.empty()) merged.insert(id_of(partition().dormant[0][0]));
-      cluster_.step();
-    }
-    EXPECT_TRUE(partition().dormant.empty());
-    EXPECT_EQ(cluster_.map().lost_partitions, 0);
-    return merged;
   }
 
   // Stops the nodes in turn, and loses the last two. Their farewells list `written`.
@@ -86,8 +57,7 @@ class Merge : public testing::Test {
         };
         const Partition& now = map.partitions[id];
         if (now.chain.empty() || is_giving_way(now)) continue;
-        const bool restores = !now.dormant.empty() && had_it(now.dormant[0][0]) &&
-                              map.members[now.dormant[0][0].member].up;
+        const bool restores = restorer_of(map, now) && had_it(now.dormant[0][0]);
         if (restores && !had_it(now.chain[0])) strays.emplace(id, id_of(now.chain[0]));
         if (had_it(now.chain[0]) && !had_it(now.chain.back()) && !fill_is_put_off(map, now))
           strays.emplace(id, id_of(now.chain.back()));
@@ -97,26 +67,16 @@ class Merge : public testing::Test {
   }
 
   PartitionMap before_;
-  IdealCluster cluster_ = cluster_of(4, 4);
+  IdealCluster cluster_{2};
 };
 
-// Node 1 misses a remove that 2 to 5 take. A restore gives the new head no tombstone for it.
+// Member 1 misses a remove that 2 takes. A restore gives 5 no tombstone for it.
 TEST_F(Merge, TakesEachHolderOfALayerIfOneOfThemCameAfterAnOldCopy) {
-  cluster_.full = {cluster_.add()};
-  kill({1});
-  kill({2, 3, 4, 5});
-  const NodeId head = leave_a_fresh_head();
-  cluster_.forget_when_layers_were_made();
-  for (const NodeId id : {2, 3}) cluster_.restart(id);
-  cluster_.settle();
-  kill({head, 2, 3});
-  ASSERT_EQ(partition().dormant.at(0).size(), 3);
-  const NodeId lost = leave_a_fresh_head();
-  kill({lost});
-  forget({4, 5, lost});
-  const std::set<NodeId> merged = merge_into(head);
-  ASSERT_TRUE(merged.contains(1));
-  EXPECT_TRUE(merged.contains(2) && merged.contains(3));
+  Partition partition{.term = 9,
+                      .dormant = {{{.member = 2, .since = 1}, {.member = 5, .since = 3}}},
+                      .fallback = {.old_copies = {{.member = 1, .since = 1}}}};
+  fall_back(partition);
+  EXPECT_EQ(partition.dormant.size(), 3);
 }
 
 // The others may hold next to nothing, and so have no room for all of it.
@@ -180,7 +140,8 @@ TEST_F(Merge, ServesNothingThatItBringsOnceTheNewestLayerIsLost) {
   for (NodeId id = 1; id <= 7; ++id) cluster_.restart(id);
   cluster_.overfull = {1, 2, 3, 4, 5, 6};
   const auto merges_into_oldest = [](const Partition& each) {
-    return each.fallback.merging != 0 && each.fallback.old_copies.size() > 1;
+    return each.fallback.merging != 0 && each.fallback.old_copies.size() > 1 &&
+           each.dormant[0].size() == 1 && each.dormant[0][0].member == 6;
   };
   for (int steps = 0; std::ranges::none_of(cluster_.map().partitions, merges_into_oldest);
        ++steps) {
@@ -204,23 +165,29 @@ TEST_F(Merge, TheLossOfStandInsCostsOnlyThePartitionsThatTheyTookAWriteFor) {
   std::vector<PartitionVersion> written;
   for (PartitionId id = 0; id < kPartitions; id += 2) written.push_back({id, 1});
   lose_the_last_two(written);
-  size_t lost = written.size();
-  for (PartitionId id = 1; id < kPartitions; id += 2) {
+  size_t lost = 0;
+  size_t closed = 0;
+  for (PartitionId id = 0; id < kPartitions; ++id) {
     const std::vector<Copy>& chain = before_.partitions[id].chain;
     lost += holds(chain, *before_.find(4)) && holds(chain, *before_.find(5)) ? 1 : 0;
+    if (!has_lost_layer(cluster_.map().partitions[id])) continue;
+    ASSERT_EQ(id % 2, 0);
+    ++closed;
   }
   EXPECT_EQ(cluster_.map().lost_partitions, lost);
+  EXPECT_GT(closed, 0);
+  cluster_.order(0, Verb::kRecover);
+  cluster_.settle();
+  EXPECT_EQ(cluster_.map().lost_partitions, lost + closed);
   EXPECT_TRUE(is_whole(cluster_.map()));
 }
 
 TEST_F(Merge, NeedsOnlyOneHolderOfALayerThatCameBeforeAllTheRest) {
-  kill({1, 2, 3, 4});
-  const NodeId lost = leave_a_fresh_head();
-  kill({lost});
-  forget({lost});
-  const std::set<NodeId> merged = merge_into(1);
-  EXPECT_EQ(merged.size(), 3);
-  EXPECT_GT(*merged.begin(), 4);
+  Partition partition{.term = 9,
+                      .dormant = {{{.member = 1, .since = 1}, {.member = 2, .since = 2}}},
+                      .fallback = {.old_copies = {{.member = 5, .since = 3}}}};
+  fall_back(partition);
+  EXPECT_EQ(partition.dormant.size(), 2);
 }
 
 }  // namespace

@@ -15,7 +15,9 @@ namespace {
 
 // `transaction` has whatever else must hold or be written.
 void write_order(Context& context, Order order, Callback<> done, Transaction transaction = {}) {
-  transaction.writes.push_back({context.keys.order(order.node), wire::encode(order)});
+  const Keys& keys = context.keys;
+  transaction.writes.push_back(
+      {recovers(order.verb) ? keys.recover_order() : keys.order(order.node), wire::encode(order)});
   context.etcd.transact(std::move(transaction), [done = std::move(done)](
                                                     const Result<Outcome>& outcome) {
     if (!outcome.ok()) return done(outcome.error());
@@ -111,6 +113,12 @@ void record_drain(Context& context, Order order, uint64_t kept_bytes, Callback<>
       std::move(checked));
 }
 
+Result<Order> parse_recover(const nlohmann::json& request) {
+  const nlohmann::json empty = request.value("empty", nlohmann::json(false));
+  if (!empty.is_boolean()) return fail(Errc::kInvalidArgument, "empty must be true or false");
+  return Order{.verb = empty.get<bool>() ? Verb::kRecoverEmpty : Verb::kRecover};
+}
+
 bool is_running(const Entry& entry) {
   Presence presence;
   return wire::decode(entry.value, presence) && !presence.stopped;
@@ -119,6 +127,7 @@ bool is_running(const Entry& entry) {
 }  // namespace
 
 Result<Order> parse_order(const nlohmann::json& request, const PartitionMap& map) {
+  if (request.value("op", nlohmann::json()) == "recover") return parse_recover(request);
   static const std::map<nlohmann::json, Verb> verbs = {
       {"drain", Verb::kDrain}, {"undrain", Verb::kUndrain}, {"forget", Verb::kForget}};
   const auto verb = verbs.find(request.value("op", nlohmann::json()));

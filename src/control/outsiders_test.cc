@@ -81,16 +81,23 @@ TEST_F(ControllerTest, TheLastTwoToStopTakeOnlyWhatTheyHeldWithThem) {
   stop_the_first(sim, 5);
   for (const size_t node : {3, 4}) sim.wipe(node);
   for (size_t node = 0; node < 5; ++node) sim.start(node);
-  EXPECT_TRUE(heals());
-  // The simulation writes to the first partitions only.
-  constexpr PartitionId kWritten = 24;
+  sim.run_for(20s);
   const auto on_last_two = [&](const Copy& copy) {
     return before.members[copy.member].address >= "3";
   };
-  const auto only_there = std::count_if(
-      before.partitions.begin() + kWritten, before.partitions.end(),
-      [&](const Partition& each) { return std::ranges::all_of(each.chain, on_last_two); });
-  EXPECT_EQ(lost(), kWritten + only_there);
+  const auto only_there = std::ranges::count_if(before.partitions, [&](const Partition& each) {
+    return std::ranges::all_of(each.chain, on_last_two);
+  });
+  EXPECT_EQ(lost(), only_there);
+  // The simulation writes to the first partitions only.
+  constexpr PartitionId kWritten = 24;
+  const std::vector<Partition>& partitions = sim.stored_map().partitions;
+  EXPECT_TRUE(std::none_of(partitions.begin() + kWritten, partitions.end(), has_lost_layer));
+  const size_t closed = to_recover();
+  EXPECT_GT(closed, 0);
+  sim.recover_empty(0);
+  EXPECT_TRUE(heals());
+  EXPECT_EQ(lost(), only_there + closed);
 }
 
 }  // namespace

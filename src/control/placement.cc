@@ -35,7 +35,7 @@ void begin_merge_on_first_holder(Draft& draft, PartitionId id) {
   const auto up_since = [&](const Layer& layer) {
     Term since = kMaxTerm;
     for (const Copy& holder : layer) {
-      if (draft.is_up(holder)) since = std::min(since, holder.since);
+      if (speaks_for_layer(draft.map, holder)) since = std::min(since, holder.since);
     }
     return since;
   };
@@ -48,7 +48,7 @@ void begin_merge_on_first_holder(Draft& draft, PartitionId id) {
   partition.fallback.merging = draft.new_term(id);
 }
 
-// Gives a layer to a holder that is up: as the chain if there is none, else to restore.
+// Gives a layer to a holder that speaks for it: as the chain if there is none, else to restore.
 // Holders may differ in the writes that were in flight, so only one is revived: the last in their
 // chain, since it has no write that the others lack.
 void wake_layer(Draft& draft, Ledger& ledger, PartitionId id) {
@@ -56,14 +56,14 @@ void wake_layer(Draft& draft, Ledger& ledger, PartitionId id) {
   if (partition.chain.empty() && can_revive_oldest_layer(draft, partition))
     put_oldest_layer_first(partition);
   // One that has just been turned round begins where it must.
-  if (partition.chain.empty() && partition.fallback.merging != 0 &&
+  if (partition.chain.empty() && partition.fallback.merging != 0 && !has_lost_layer(partition) &&
       (draft.old.partitions[id].chain.empty() || partition.dormant[0][0].sparse))
     begin_merge_on_first_holder(draft, id);
   while (!partition.dormant.empty()) {
     Layer& layer = partition.dormant.front();
-    const auto holder = std::find_if(layer.rbegin(), layer.rend(),
-                                     [&](const Copy& copy) { return draft.is_up(copy); });
-    if (holder == layer.rend() || (!partition.chain.empty() && draft.is_up(layer.front()))) return;
+    const auto speaks = std::bind_front(speaks_for_layer, std::cref(draft.map));
+    const auto holder = std::find_if(layer.rbegin(), layer.rend(), speaks);
+    if (holder == layer.rend() || (!partition.chain.empty() && speaks(layer.front()))) return;
     draft.new_term(id);
     if (!partition.chain.empty()) return std::iter_swap(layer.begin(), holder);
     LH_PROBE("control.layer_revived");
@@ -74,16 +74,25 @@ void wake_layer(Draft& draft, Ledger& ledger, PartitionId id) {
   }
 }
 
-// A fresh chain is worth starting if it can take writes, and no holder is about to be readmitted.
+// Whether the newest layer waits for no member but those that are being readmitted, or are due
+// back from an ordered stop.
+bool is_about_to_reopen(const Draft& draft, Partition partition) {
+  partition.dormant.resize(1);
+  return !has_lost_layer(partition) &&
+         std::ranges::all_of(absent_from_last_chains(draft.map, partition), [&](MemberIndex index) {
+           const Member& member = draft.map.members[index];
+           return (draft.running(member.id) != nullptr && !member.shunned) ||
+                  (member.stopped && member.awaited());
+         });
+}
+
+// A fresh chain is worth starting if it can take writes. Above layers, only one ever is.
 bool may_start_chain(const Draft& draft, const Ledger& ledger, PartitionId id) {
   const PartitionMap& map = draft.map;
-  const std::vector<Layer>& dormant = map.partitions[id].dormant;
-  if (!dormant.empty() && std::any_of(dormant[0].begin(), dormant[0].end(), [&](const Copy& copy) {
-        const Member& holder = map.members[copy.member];
-        return draft.running(holder.id) != nullptr && !holder.shunned;
-      })) {
+  const Partition& partition = map.partitions[id];
+  if (!partition.dormant.empty() &&
+      (partition.fallback.had_fresh_copies || is_about_to_reopen(draft, partition)))
     return false;
-  }
   size_t free = 0;
   for (size_t i = 0; i < map.members.size() && free < map.copies; ++i) {
     free += ledger.fits(id, i, Fit::kEvenIfDraining, {}) ? 1 : 0;
@@ -99,16 +108,19 @@ bool may_start_chain(const Draft& draft, const Ledger& ledger, PartitionId id) {
 std::optional<MemberIndex> next_recruit(const Draft& draft, Ledger& ledger, PartitionId id,
                                         Fit fit) {
   const Partition& partition = draft.map.partitions[id];
-  if (partition.chain.empty()) return ledger.pick(id, fit);
+  const auto heir = ledger.pick_heir(id);
+  if (partition.chain.empty()) return heir ? heir : ledger.pick(id, fit);
   const auto old = ledger.pick_old(id, std::max(fit, Fit::kEvenIfFull));
   if (old && partition.dormant.empty() && partition.fallback.find(*old)->has_claim()) return old;
-  const auto member = ledger.pick(id, fit);
+  const auto member = heir ? heir : ledger.pick(id, fit);
   return member ? member : old;
 }
 
-void recruit(Draft& draft, Ledger& ledger, PartitionId id) {
+void recruit(Draft& draft, Ledger& ledger, PartitionId id, bool fresh_copies) {
   if (enough_stay(draft, id)) return;
-  bool fresh = draft.map.partitions[id].chain.empty();
+  Partition& partition = draft.map.partitions[id];
+  bool fresh = partition.chain.empty();
+  if (!fresh_copies && !partition.dormant.empty() && (fresh || partition.chain[0].sparse)) return;
   if (fresh && !may_start_chain(draft, ledger, id)) return;
   // A copy that was on its way out already has the data, but may be beside its successor.
   ledger.change(id, [&](auto& each) {
@@ -119,7 +131,8 @@ void recruit(Draft& draft, Ledger& ledger, PartitionId id) {
     while (!enough_stay(draft, id)) {
       const auto member = next_recruit(draft, ledger, id, fit);
       if (!member) break;
-      fresh &= draft.map.partitions[id].fallback.find(*member) == nullptr;
+      fresh &= partition.fallback.find(*member) == nullptr;
+      if (fresh && !partition.dormant.empty()) announce_fresh_copies(draft, id);
       ledger.append(id, *member, fresh ? CopyState::kInSync : CopyState::kJoining);
     }
   }
@@ -133,8 +146,9 @@ void drop_joiner(Draft& draft, Ledger& ledger, PartitionId id, Copy joiner) {
   draft.new_term(id);
 }
 
-// Joiners that stood in for a member make way once it is back, since it lacks less than they do. If
-// it is waited for no longer, they make way for a member that is much emptier.
+// Joiners that stood in for a member make way once it is back, since it lacks less than they do, or
+// once its heir has come, which has the room. If it is waited for no longer, they make way for a
+// member that is much emptier.
 void relieve_stand_ins(Draft& draft, Ledger& ledger, PartitionId id) {
   const Partition& partition = draft.map.partitions[id];
   const std::vector<Copy>& chain = partition.chain;
@@ -151,10 +165,13 @@ void relieve_stand_ins(Draft& draft, Ledger& ledger, PartitionId id) {
         partition.dormant.empty() ? ledger.pick_old(id, Fit::kGood, joiner.member) : std::nullopt;
     const OldCopy* back = picked ? claim_of(*picked) : nullptr;
     const OldCopy* own = claim_of(joiner.member);
-    if (back != nullptr && back->since < (own != nullptr ? own->since : joiner.since)) {
+    const bool inherits = std::ranges::count(partition.fallback.heirs, joiner.member) > 0;
+    const bool is_stranger = own == nullptr && !inherits;
+    if ((back != nullptr && back->since < (own != nullptr ? own->since : joiner.since)) ||
+        (is_stranger && ledger.pick_heir(id, joiner.member))) {
       LH_PROBE("control.stand_in_relieved");
       drop_joiner(draft, ledger, id, joiner);
-    } else if (wait_is_over && back == nullptr && own == nullptr) {
+    } else if (wait_is_over && back == nullptr && is_stranger) {
       const auto other = ledger.pick(id, Fit::kGood, joiner.member);
       if (!other || ledger.lasting_excess(joiner.member) - ledger.lasting_excess(*other) < 2)
         continue;
@@ -187,6 +204,7 @@ void reroute(Draft& draft, Ledger& ledger, PartitionId id) {
       return;
   }
   LH_PROBE("control.full_joiner_dropped");
+  ledger.change(id, [&](auto& /*chain*/) { std::erase(partition.fallback.heirs, joiner); });
   drop_joiner(draft, ledger, id, full);
   if (other) ledger.append(id, *other, CopyState::kJoining);
 }
@@ -212,6 +230,15 @@ bool relieve_full_head(Draft& draft, Ledger& ledger, PartitionId id) {
   return true;
 }
 
+// Whether members outside the chain are soon to take their copies back. They look emptier than they
+// are until then, and full nodes would evict for the moves that evened that out.
+bool awaits_holders(const Draft& draft, const Partition& partition) {
+  const auto is_awaited = [&](MemberIndex member) { return draft.map.members[member].awaited(); };
+  return fill_is_put_off(draft.map, partition) ||
+         (!partition.dormant.empty() && !partition.no_room &&
+          std::ranges::all_of(absent_from_last_chains(draft.map, partition), is_awaited));
+}
+
 }  // namespace
 
 void place_copies(Draft& draft) {
@@ -221,13 +248,14 @@ void place_copies(Draft& draft) {
   for (PartitionId id = 0; id < kPartitions; ++id) {
     if (may_revive || !draft.map.partitions[id].chain.empty()) wake_layer(draft, ledger, id);
   }
+  const bool fresh_copies = allows_fresh_copies(draft.map);
   bool awaiting = false;
   std::vector<PartitionId> stuck_merges;
   for (PartitionId id = 0; id < kPartitions; ++id) {
     relieve_stand_ins(draft, ledger, id);
-    recruit(draft, ledger, id);
+    recruit(draft, ledger, id, fresh_copies);
     if (!relieve_full_head(draft, ledger, id)) stuck_merges.push_back(id);
-    awaiting |= fill_is_put_off(draft.map, draft.map.partitions[id]);
+    awaiting |= awaits_holders(draft, draft.map.partitions[id]);
   }
   turn_merges_round(draft, stuck_merges);
   if (draft.membership_has_settled() && !awaiting) start_moves(draft, ledger);

@@ -33,6 +33,7 @@ struct Situation {
   Duration registered_for{0};     // How long the editor has held its present lease.
   bool handovers_waived = false;  // Their heads may have gone on writing since they were quiet.
   Duration unix_time{0};          // It only numbers the versions of a new cluster.
+  bool editor_is_new = false;     // The map does not list its process as up.
 };
 
 // A new node is first listed as down, with no incarnation, as witnesses.h explains.
@@ -45,7 +46,9 @@ inline bool is_large_enough_to_leave_one_out(const PartitionMap& map) {
   return map.copies > 1 && static_cast<size_t>(admitted) >= kFewestToLeaveOneOut;
 }
 
-// Whether fewer members are up than are down and hold data, as when most of a cluster has stopped.
+// How many members are down and hold data.
+size_t count_away_with_data(const PartitionMap& map);
+// Whether fewer members than that are up, as when most of a cluster has stopped.
 bool is_outnumbered(const PartitionMap& map);
 
 // Whether at least as many members have yet to return from an ordered stop as are up.

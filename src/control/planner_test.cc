@@ -248,20 +248,12 @@ TEST(Planner, ALayerIsNotRevivedOnAHolderThatRegisteredAndThenDied) {
   cluster.restart(2);
   cluster.deaf = {2};
   cluster.settle();
+  EXPECT_EQ(cluster.load(2), 0);
   cluster.kill(2);
+  cluster.order(2, Verb::kForget);
   cluster.settle();
   EXPECT_EQ(dormant(cluster), 0);
   EXPECT_EQ(cluster.load(1), kPartitions);
-}
-
-TEST(Planner, OneHolderIsEnoughToRestoreALayer) {
-  for (const NodeId holder : {1, 2}) {
-    IdealCluster cluster = after_double_failure();
-    cluster.restart(holder);
-    cluster.settle();
-    EXPECT_TRUE(is_whole(cluster.map()));
-    EXPECT_EQ(cluster.map().lost_partitions, 0);
-  }
 }
 
 TEST(Planner, ALayerIsLostOnlyWhenItsLastHolderIsWrittenOff) {

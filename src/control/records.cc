@@ -79,7 +79,7 @@ struct PartitionNotes {
     Fallback& fallback = partition.fallback;
     fallback.per_machine = per_machine;
     fallback.lost = lost;
-    fallback.layered_in = layered_in;
+    if (layered_in != 0) fallback.layered_in = layered_in;  // Format 4 forgot it at a loss.
     size_t count = 0;
     for_each_flag(partition, [&](bool& flag) {
       flag = count < flags.size() && flags[count] != 0;
@@ -106,6 +106,17 @@ struct MemberMarks {
   bool stopped = false;
   LH_FIELDS(m.stopped)
 };
+
+// What format 5 adds after those, for each partition of the edit.
+void code_reopening(auto& coder, auto& partition) {
+  coder(partition.fallback.heirs);
+  if (partition.dormant.empty()) return;
+  coder(partition.fallback.had_fresh_copies, partition.fallback.announced_in);
+  for (auto& layer : partition.dormant) {
+    for (auto& holder : layer) coder(holder.stopped_in, holder.reached);
+  }
+  for (auto& old : partition.fallback.old_copies) coder(old.joined_in, old.stopped_in);
+}
 
 template <typename Notes, typename T>
 std::vector<Notes> notes_of(const std::vector<Changed<T>>& changed) {
@@ -151,8 +162,11 @@ bool decode_edit(std::string_view entry, Edit& edit) {
   if (!decode_notes<MemberNotes>(decoder, edit.members) ||
       !decode_notes<PartitionNotes>(decoder, edit.partitions))
     return false;
-  return decoder.finished() ||
-         (decode_notes<MemberMarks>(decoder, edit.members) && decoder.finished());
+  if (decoder.finished()) return true;
+  if (!decode_notes<MemberMarks>(decoder, edit.members)) return false;
+  decoder(edit.scalars.cold_since);
+  for (Changed<Partition>& change : edit.partitions) code_reopening(decoder, change.value);
+  return decoder.finished();
 }
 
 bool apply(Edit& edit, PartitionMap& map) {
@@ -194,7 +208,8 @@ std::optional<Head> decode_head(std::string_view value) {
 }
 
 bool differ(const PartitionMap& a, const PartitionMap& b) {
-  return a.members != b.members || a.partitions != b.partitions || a.hashing != b.hashing;
+  return a.members != b.members || a.partitions != b.partitions || a.hashing != b.hashing ||
+         a.cold_since != b.cold_since;
 }
 
 std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
@@ -214,9 +229,11 @@ std::string encode_edit(const PartitionMap& from, const PartitionMap& to) {
   for (const Changed<Partition>& change : edit.partitions)
     fallbacks.push_back(change.value.fallback);
   std::string entry;
-  wire::Encoder{entry}(edit, fallbacks, more, notes_of<MemberNotes>(edit.members),
-                       notes_of<PartitionNotes>(edit.partitions),
-                       notes_of<MemberMarks>(edit.members));
+  wire::Encoder encoder{entry};
+  encoder(edit, fallbacks, more, notes_of<MemberNotes>(edit.members),
+          notes_of<PartitionNotes>(edit.partitions), notes_of<MemberMarks>(edit.members),
+          to.cold_since);
+  for (const Changed<Partition>& change : edit.partitions) code_reopening(encoder, change.value);
   return entry;
 }
 

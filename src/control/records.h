@@ -7,6 +7,7 @@
 //   nodes/ID-INCARNATION  Presence  a running node, under its lease
 //     ...-stopped         Presence  its farewell, until it is down and in no chain
 //   orders/ID             Order     an operator's request, until it is carried out
+//   orders/recover        Order     likewise, for the partitions that have lost a layer
 //   last-drain            ids       whose drains were undone; each drain or undo swaps it
 #pragma once
 
@@ -41,6 +42,7 @@ class Keys {
   std::string farewell(const Member& member) const { return node(member) + "-stopped"; }
   KeyRange orders() const { return with_prefix(root_ + "orders/"); }
   std::string order(NodeId id) const { return root_ + "orders/" + id_text(id); }
+  std::string recover_order() const { return root_ + "orders/recover"; }
   std::string last_drain() const { return root_ + "last-drain"; }
 
  private:
@@ -110,7 +112,8 @@ struct Presence {
   bool unreached = false;  // By some client. See reach.h.
   Ancestry ancestry;
   uint64_t progress = 0;  // See SavedState. Raised only along with another change.
-  // Of each copy that it holds in a layer, or that may become one, in the order of the partitions.
+  // Of each copy that it holds of a chain that has stopped, or may have, in the order of the
+  // partitions.
   std::vector<PartitionVersion> last_versions;
   Vote vote;
 
@@ -119,7 +122,10 @@ struct Presence {
             m.ancestry, m.progress, m.last_versions, m.vote)
 };
 
-enum class Verb : uint8_t { kDrain, kUndrain, kForget, kStop };
+enum class Verb : uint8_t { kDrain, kUndrain, kForget, kStop, kRecover, kRecoverEmpty };
+
+// Such an order names no node.
+inline bool recovers(Verb verb) { return verb == Verb::kRecover || verb == Verb::kRecoverEmpty; }
 
 struct Order {
   NodeId node = 0;  // For kStop, the incarnation of the process that took the order.

@@ -12,18 +12,9 @@
 namespace leasehold::control {
 namespace {
 
-bool is_back(const Draft& draft, const Layer& layer) {
-  return std::ranges::any_of(layer, [&](const Copy& copy) { return draft.is_up(copy); });
-}
-
-bool layers_are_back(const Draft& draft, const Partition& partition) {
-  return !partition.dormant.empty() &&
-         std::ranges::all_of(partition.dormant,
-                             [&](const Layer& layer) { return is_back(draft, layer); });
-}
-
 bool merges_into_a_stand_in(const Partition& partition) {
   return partition.fallback.merging != 0 && !partition.chain.empty() && partition.chain[0].sparse &&
+         !has_lost_layer(partition) &&
          std::ranges::any_of(partition.dormant,
                              [](const Layer& layer) { return !layer[0].sparse; });
 }
@@ -34,7 +25,7 @@ void put_absent_layer_first(Draft& draft, PartitionId id) {
   Partition& partition = draft.map.partitions[id];
   std::vector<Layer>& dormant = partition.dormant;
   const auto absent =
-      std::ranges::find_if(dormant, [&](const Layer& layer) { return !is_back(draft, layer); });
+      std::ranges::find_if(dormant, [&](const Layer& layer) { return !draft.is_back(layer); });
   if (absent == dormant.begin() || dormant[0][0].sparse) return;
   std::rotate(dormant.begin(), absent, absent + 1);
   partition.fallback.merging = std::max(partition.fallback.merging, partition.chain[0].since);
@@ -54,8 +45,11 @@ void make_chain_a_layer(Draft& draft, PartitionId id) {
   Partition& partition = draft.map.partitions[id];
   Layer layer;
   for (const Copy& copy : std::exchange(partition.chain, {})) {
-    is_joining(copy) ? set_aside(partition, copy, /*stand_in=*/true)
-                     : layer.push_back(at_rest(copy));
+    if (is_joining(copy)) {
+      set_aside(partition, copy, /*stand_in=*/true);
+    } else {
+      layer.push_back(at_rest(copy));
+    }
   }
   const Term term = draft.new_term(id);
   std::vector<Layer>& dormant = partition.dormant;
@@ -99,14 +93,14 @@ bool stood_in_unused(const PartitionMap& map, PartitionId id, MemberIndex member
 
 bool can_revive_oldest_layer(const Draft& draft, const Partition& partition) {
   return partition.fallback.merging == 0 && partition.fallback.layered_in != 0 &&
-         layers_are_back(draft, partition);
+         draft.layers_are_back(partition);
 }
 
 bool must_give_way(const Draft& draft, const Partition& partition) {
   return can_revive_oldest_layer(draft, partition) ||
          (partition.fallback.merging != 0 &&
           (is_giving_way(partition) || merges_into_a_stand_in(partition)) &&
-          layers_are_back(draft, partition));
+          draft.layers_are_back(partition));
 }
 
 // Only the newer layers have versions from `layered_in` on, and they are restored newest first. So
@@ -145,7 +139,7 @@ void turn_merges_round(Draft& draft, const std::vector<PartitionId>& stuck) {
     Partition& partition = map.partitions[id];
     const auto has_room = [&](const Copy& copy) { return !map.members[copy.member].full; };
     const MemberIndex head = partition.chain[0].member;
-    if (turning[head] >= limit || !layers_are_back(draft, partition) ||
+    if (turning[head] >= limit || !draft.layers_are_back(partition) ||
         !std::ranges::all_of(partition.dormant[0], has_room))
       continue;
     ++turning[head];

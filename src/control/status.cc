@@ -19,19 +19,47 @@ struct Totals {
   std::vector<uint64_t> held;
 };
 
+// For each member, how many partitions cannot reopen without it.
+std::vector<uint64_t> count_waiting(const PartitionMap& map) {
+  std::vector<uint64_t> counts(map.members.size());
+  for (const Partition& partition : map.partitions) {
+    for (const MemberIndex member : absent_from_last_chains(map, partition)) ++counts[member];
+  }
+  return counts;
+}
+
+void log_closed_partitions(const PartitionMap& from, const PartitionMap& to) {
+  const std::vector<uint64_t> before = count_waiting(from);
+  const std::vector<uint64_t> now = count_waiting(to);
+  for (size_t i = 0; i < now.size(); ++i) {
+    const auto was = from.find(to.members[i].id);
+    if (now[i] == 0 || (was && before[*was] > 0)) continue;
+    spdlog::warn(
+        "epoch {}: the older keys of {} partitions wait for the node at {}; start it, or run "
+        "`leasehold forget {}` if it is gone for good",
+        to.epoch, now[i], printable(to.members[i].address), id_text(to.members[i].id));
+  }
+  const auto lost = std::ranges::count_if(to.partitions, has_lost_layer);
+  if (lost == 0 || lost == std::ranges::count_if(from.partitions, has_lost_layer)) return;
+  spdlog::error(
+      "epoch {}: {} partitions have lost their newest copies, and stay closed; `leasehold recover` "
+      "opens them on their older copies, and `leasehold recover --empty` without those",
+      to.epoch, lost);
+}
+
 void add(const Status& status, const Partition& partition, size_t per_machine, Totals& totals) {
   const PartitionMap& map = *status.map;
   const auto is_up = [&](const Copy& copy) { return map.members[copy.member].up; };
   const auto is_complete = [&](const Copy& copy) { return is_up(copy) && !is_joining(copy); };
-  bool changing = !partition.dormant.empty() && map.members[partition.dormant[0][0].member].up;
+  bool changing = restorer_of(map, partition).has_value();
   for (const Copy& copy : partition.chain) {
     ++totals.held[copy.member];
     changing |= copy.state != CopyState::kInSync;
   }
-  bool all_there = std::ranges::any_of(partition.chain, is_complete) ||
-                   (partition.chain.empty() && !partition.dormant.empty());
+  const bool all_there =
+      !is_closed(map, partition) && (std::ranges::any_of(partition.chain, is_complete) ||
+                                     (partition.chain.empty() && !partition.dormant.empty()));
   for (const Layer& layer : partition.dormant) {
-    all_there &= std::ranges::any_of(layer, is_up);
     for (const Copy& copy : layer) ++totals.held[copy.member];
   }
   for (const OldCopy& old : partition.fallback.old_copies) {
@@ -63,6 +91,7 @@ nlohmann::json describe(const Status& status) {
   const size_t per_machine = Machines(map).limit();
   for (const Partition& partition : map.partitions) add(status, partition, per_machine, totals);
   if (map.partitions.empty()) totals.missing = uint64_t{kPartitions} * status.copies;
+  const std::vector<uint64_t> waiting = count_waiting(map);
   nlohmann::json members = nlohmann::json::array();
   for (size_t i = 0; i < map.members.size(); ++i) {
     const Member& member = map.members[i];
@@ -73,7 +102,8 @@ nlohmann::json describe(const Status& status) {
                        {"draining", member.draining},
                        {"awaited", member.awaited()},
                        {"memory_bytes", member.memory},
-                       {"partitions", totals.held[i]}});
+                       {"partitions", totals.held[i]},
+                       {"partitions_waiting", waiting[i]}});
   }
   return {{"epoch", map.epoch},
           {"copies", status.copies},
@@ -87,6 +117,7 @@ nlohmann::json describe(const Status& status) {
           {"partitions_repairing", totals.repairing},
           {"partitions_no_room", totals.no_room},
           {"partitions_unavailable", totals.unavailable},
+          {"partitions_to_recover", std::ranges::count_if(map.partitions, has_lost_layer)},
           {"lost_partitions", map.lost_partitions}};
 }
 
@@ -122,6 +153,7 @@ void log_changes(const PartitionMap& from, const PartitionMap& to) {
         "key stored",
         to.epoch);
   }
+  log_closed_partitions(from, to);
   if (from.epoch == 0) {
     return spdlog::info("epoch {}: the cluster has {} members", to.epoch, to.members.size());
   }
@@ -158,7 +190,8 @@ void log_changes(const PartitionMap& from, const PartitionMap& to) {
   }
   if (to.lost_partitions > from.lost_partitions) {
     spdlog::error(
-        "epoch {}: DATA LOST: every copy of {} partitions is gone; their old keys now miss",
+        "epoch {}: DATA LOST: the newest copies of {} partitions are gone; their keys now miss, or "
+        "have older values if `leasehold recover` chose those",
         to.epoch, to.lost_partitions - from.lost_partitions);
   }
 }

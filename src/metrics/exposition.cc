@@ -94,7 +94,8 @@ constexpr Figure kClusterGauges[] = {
     {"copies_missing", "Copies of partitions that are wanted and not in sync."},
     {"partitions_repairing", "Partitions being copied to a node."},
     {"partitions_no_room", "Partitions whose repair has no room."},
-    {"partitions_unavailable", "Partitions with old keys on no node that is up."},
+    {"partitions_unavailable", "Partitions whose older keys wait for a node, or for recover."},
+    {"partitions_to_recover", "Partitions that have only older copies, and wait for recover."},
 };
 
 constexpr Figure kClusterCounters[] = {

@@ -111,7 +111,6 @@ struct Partition {
   std::list<Pending> pending;
   RepairJob repair;
   Checkpoint checkpoint;
-  uint64_t shed_cursor = 0;
   Version audited = 0;  // The newest when the audit last came by.
 };
 

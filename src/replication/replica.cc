@@ -332,11 +332,6 @@ bool Replica::crowded(const Locked& at) const {
                             heap_in_use(at) > kCrowdedHeap);
 }
 
-bool Replica::cramped(const Locked& at) const {
-  return crowded(at) ||
-         (at.shard.tombstones() > 0 && heap_share(at, at.shard.table().heap_used()) > kCrowdedHeap);
-}
-
 bool Replica::has_room_for_miss(const Locked& at) const {
   return at.shard.tombstones() < tombstone_limit(at) / 2 + at.extras.marks &&
          heap_in_use(at) < kHeapForRecords;

@@ -112,8 +112,6 @@ class Replica {
   // Whether tombstones take too much memory, or are close to costing the shard's values their
   // slots.
   bool crowded(const Locked& at) const;
-  // The same, but free records count as used, since they may be too scattered to use.
-  bool cramped(const Locked& at) const;
   // The shard's tombstones, as a share of its objects or, if that is less, of their room.
   double tombstone_load(const Locked& at) const;
   // None of these makes the shard crowded, however many are asked for.

@@ -26,25 +26,17 @@ OldCopies old_copies_of(const PartitionMap& map, const Partition& partition) {
 
 void add_layers(Role& role, const PartitionMap& map, const Partition& partition, uint16_t self,
                 Peers peers) {
-  const uint16_t restorer = partition.dormant[0][0].member;
-  Layers& layers = role.layers = {.count = static_cast<uint32_t>(partition.dormant.size()),
-                                  .restorer = peers[restorer],
-                                  .sheds = !role.guarded() && role.merging == 0};
+  const std::optional<uint16_t> restorer = restorer_of(map, partition);
+  role.layers = {.count = static_cast<uint32_t>(partition.dormant.size()),
+                 .restorer = restorer ? peers[*restorer] : nullptr};
   for (const Layer& layer : partition.dormant) {
     for (const Copy& copy : layer) {
-      layers.sheds &= map.members[copy.member].up;
-      if (role.holding == Holding::kLayer && layers.onward.empty())
-        layers.onward = {peers[copy.member]};
       if (copy.member != self) continue;
       role.holding = Holding::kLayer;
       role.base = role.since = copy.since;
     }
   }
-  layers.last_holder = role.holding == Holding::kLayer && layers.onward.empty();
-  for (const Copy& copy : partition.chain) {
-    if (layers.last_holder) layers.onward.push_back(peers[copy.member]);
-  }
-  if (restorer == self && map.members[self].up && role.head && !is_giving_way(partition)) {
+  if (restorer == self && role.head && !is_giving_way(partition)) {
     role.repairs = wire::Origin::kRestore;
     role.next = role.head;
   }
@@ -103,7 +95,8 @@ Role role_in(const PartitionMap& map, PartitionId id, uint16_t self, Peers peers
   // A copy that is down may have left already, in a map that a client has and this node has not.
   Role role{.term = partition.term,
             .old_copies = old_copies_of(map, partition),
-            .enough_copies = all_up && are_enough(map, partition, [](const Copy&) { return true; }),
+            .enough_copies = all_up && fallback.announced_in == 0 &&
+                             are_enough(map, partition, [](const Copy&) { return true; }),
             .has_past_holders = has_past_holders,
             .may_fall_back = fallback.covers() && has_past_holders,
             .records_misses = fallback.covers() && (!all_up || holders_outside),

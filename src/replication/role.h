@@ -39,11 +39,7 @@ enum class OldCopies : uint8_t {
 // Above dormant layers, no entry does not mean no value.
 struct Layers {
   uint32_t count = 0;
-  std::shared_ptr<Peer> restorer;  // Of the newest.
-  bool sheds = false;  // Every holder is up, and nothing else needs the chain's tombstones.
-  // For a holder: the next of any layer or, for the last, the whole chain.
-  std::vector<std::shared_ptr<Peer>> onward;
-  bool last_holder = false;
+  std::shared_ptr<Peer> restorer;  // Of the newest. Null if none can restore it.
 };
 
 struct Role {
@@ -83,8 +79,8 @@ struct Role {
   bool guarded() const { return old_copies != OldCopies::kNone; }
   bool missed_writes() const { return old_copies == OldCopies::kBehind; }
   bool incomplete() const { return layers.count > 0; }
-  // Whether its oldest keys are on nodes that are down, so that no restore can run.
-  bool stranded() const { return incomplete() && layers.restorer->retired; }
+  // Whether its oldest keys wait for a node or an operator, so that no restore can run.
+  bool stranded() const { return incomplete() && (!layers.restorer || layers.restorer->retired); }
   bool voids(Version version) const { return version < first_version(void_before); }
 };
 

@@ -41,14 +41,25 @@ std::vector<uint16_t> expected_back(const PartitionMap& map, const Partition& pa
       if (!holder.sparse) note(holder.member);
     }
   }
+  for (const uint16_t heir : partition.fallback.heirs) {
+    const auto is_heir = [heir](const Copy& copy) { return copy.member == heir && !copy.sparse; };
+    if (std::ranges::none_of(partition.chain, is_heir) && std::ranges::count(expected, heir) == 0)
+      note(heir);
+  }
   return expected;
+}
+
+std::optional<uint16_t> restorer_of(const PartitionMap& map, const Partition& partition) {
+  if (partition.dormant.empty() || has_lost_layer(partition)) return std::nullopt;
+  const Copy& first = partition.dormant[0][0];
+  return speaks_for_layer(map, first) ? std::optional(first.member) : std::nullopt;
 }
 
 bool fill_is_put_off(const PartitionMap& map, const Partition& partition) {
   const std::vector<Copy>& chain = partition.chain;
   const size_t in_sync =
       chain.size() - std::ranges::count(chain, CopyState::kJoining, &Copy::state);
-  if (in_sync >= map.copies) return false;
+  if (in_sync >= map.copies || has_lost_layer(partition)) return false;
   if (!partition.dormant.empty()) {
     const Member& restorer = map.members[partition.dormant[0][0].member];
     if (partition.fallback.merging == 0 || !(restorer.up || restorer.awaited()) ||

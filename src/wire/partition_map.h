@@ -6,11 +6,13 @@
 // order (but see `handover`), new copies are added at the end, and every change to a partition
 // starts a new term, except marking a copy as leaving and the editor's notes.
 //
-// When a chain loses its last in-sync copy, those copies become the newest of the `dormant` layers
-// and the rest of the chain, or a fresh one, carries on above them. Such a chain knows only the
-// keys written since; the others are unavailable until the layers are restored or declared lost.
+// When a chain loses its last in-sync copy, those copies become the newest of the `dormant` layers.
+// A layer is used again only once all of that chain, joiners included, is back or written off.
 //
-// Once every layer has a holder back, such a chain gives way, and is merged into the oldest.
+// Meanwhile one chain of fresh copies may carry on above it. That chain knows only the keys written
+// since. Once every layer is back, it gives way, and is merged into the oldest.
+//
+// A layer with no holder is lost. Nothing older is used until an operator has chosen.
 //
 // Until a partition is whole again, nothing that leaves its chain or its layers is erased. So every
 // acknowledged write stays on `copies` of its holders, less those that have been written off.
@@ -94,12 +96,17 @@ struct Copy {
   // It is in sync above a layer, or was, and lacks the older data. This bears only on where data
   // goes. Stored in etcd, and not sent to clients.
   bool sparse = false;
+  // Likewise, and only in a layer. Until its data has been compared with that of the rest of its
+  // chain, the term in which that chain stopped. Otherwise 0. See control/last_chains.cc.
+  Term stopped_in = 0;
+  Version reached = 0;  // A joiner of that chain had this version, so this copy must have too.
 
   bool operator==(const Copy&) const = default;
   LH_FIELDS(m.member, m.state, m.since, m.replaced)
 };
 
-// Copies that were in sync when they stopped. Any one of them holds the whole layer.
+// Copies that were in sync when they stopped. Any one of them holds the whole layer, unless it has
+// come back on a snapshot of its segment.
 using Layer = std::vector<Copy>;
 
 // What a member held when it last left the chain or a layer. It may be out of date, and answers no
@@ -110,6 +117,10 @@ struct OldCopy {
   bool checked = false;   // It is a joiner, and has dropped each old value that the head lacks.
   bool stand_in = false;  // It only took writes in another's place, and answered no reads.
   bool sparse = false;    // See Copy.
+  // If it was a joiner when its chain stopped, and has yet to say what it had: the terms in which
+  // it joined, and in which the chain stopped. Otherwise 0.
+  Term joined_in = 0;
+  Term stopped_in = 0;
 
   // Whether it is a better place for the partition than an empty node.
   bool has_claim() const { return !stand_in && !sparse; }
@@ -147,6 +158,12 @@ struct Fallback {
   std::vector<Machine> lost;  // One for each loss that the margin has paid for.
   // The oldest layer has no version of this term or a later one. 0 if that is not known.
   Term layered_in = 0;
+  bool had_fresh_copies = false;  // A chain has been started above the layers, and no other may be.
+  // The epoch in which it was, until half of the members have saved that map. It takes no writes
+  // before then. See control/quorums.cc.
+  uint32_t announced_in = 0;
+  // Members that came empty in the place of a holder. They get its copy.
+  std::vector<uint16_t> heirs;
 
   // Whether the other holders would make up for the loss of some holder.
   bool covers() const { return margin > 0 || !lost.empty(); }
@@ -167,7 +184,7 @@ struct Partition {
   Term term = 0;
   std::vector<Copy> chain;
   // Newest first. While there is a chain, the first holder of the newest layer restores that layer
-  // into it, if that holder is up. No member is in more than one of the chain and the layers.
+  // into it: see restorer_of(). No member is in more than one of the chain and the layers.
   std::vector<Layer> dormant;
   bool no_room = false;  // Its repair is stuck on a full node. For statistics only.
   // Set within a term, and cleared only by a new one. The head admits no more writes, and says when
@@ -202,6 +219,8 @@ struct PartitionMap {
   // How far into its kTermPeriod the cluster was made. Stored in etcd, and not sent to clients.
   Duration sequence_origin{0};
   std::vector<EditRun> lineage;  // Likewise.
+  // Likewise. The first epoch after a stop of every node, until enough are back. Otherwise 0.
+  uint32_t cold_since = 0;
 
   PartitionId partition_of(uint64_t hash) const { return leasehold::partition_of(hash, hashing); }
 
@@ -226,8 +245,20 @@ size_t count_apart(const PartitionMap& map, const std::vector<Copy>& chain, size
 bool are_enough(const PartitionMap& map, const Partition& partition,
                 absl::FunctionRef<bool(const Copy&)> test);
 
-// The members outside the chain that have a partition's older data, and are awaited, or can rejoin
-// once a merge has ended.
+// Whether a layer's holder is up, and is known to have all of the layer.
+inline bool speaks_for_layer(const PartitionMap& map, const Copy& holder) {
+  return map.members[holder.member].up && holder.stopped_in == 0;
+}
+
+// The member that restores the newest layer into the chain, if one can.
+std::optional<uint16_t> restorer_of(const PartitionMap& map, const Partition& partition);
+
+inline bool has_lost_layer(const Partition& partition) {
+  return std::ranges::any_of(partition.dormant, [](const Layer& layer) { return layer.empty(); });
+}
+
+// The members outside the chain that have a partition's older data or are to inherit it, and are
+// awaited, or can join once a merge has ended.
 std::vector<uint16_t> expected_back(const PartitionMap& map, const Partition& partition);
 
 // Whether a partition's joiners only stand in for those. They then take new writes, and are not

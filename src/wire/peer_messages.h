@@ -164,8 +164,6 @@ struct Notice {
   static constexpr Type kType = Type::kNotice;
   enum class What : uint8_t {
     kWanted,       // To a layer's holder: a reader waits for this key.
-    kForget,       // To each holder of a layer in turn.
-    kForgotten,    // From the last of them to the chain.
     kCrowded,      // To the head: the sender needs a checkpoint of this key's partition.
     kLeasesEnded,  // To the head: `number` claimed leases on this version, within `hold`.
     kReadsLeft,    // To the head: this version has at most `number`.

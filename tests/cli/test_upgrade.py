@@ -86,6 +86,18 @@ def assert_reads_left(client, counts):
         assert [client.get(key) for _ in range(left + 1)] == [*[key.encode()] * left, None]
 
 
+def forget_the_rest(nodes):
+    """A partition waits for its whole last chain."""
+
+    def members(up):
+        view = next(each["cluster"] for each in nodes[0].stats() if "cluster" in each)
+        return [each["id"] for each in view["members"] if each["up"] == up]
+
+    wait_for(lambda: len(members(up=True)) == len(nodes))
+    for absent in members(up=False):
+        nodes[0]("forget", absent)
+
+
 def is_grouping(node):
     return node.figure("cluster")["groups"]
 
@@ -124,6 +136,7 @@ def test_a_cluster_keeps_every_object_and_groups_keys_once_none_would_move(clust
 @pytest.mark.parametrize("folder", BEFORE_GROUPS, indirect=True)
 def test_a_cluster_keeps_tagged_keys_when_a_node_is_missing_at_the_upgrade(cluster):
     with cluster(NODES[:2]) as nodes:
+        forget_the_rest(nodes)
         for key in PLAIN + TAGGED:
             assert nodes[0]("get", key).decode() == key
         assert not is_grouping(nodes[0])
@@ -141,6 +154,7 @@ def test_a_cluster_that_was_killed_under_load_keeps_what_it_acknowledged(cluster
         return dict(zip(facts["allowed"], values, strict=True))
 
     with cluster(first) as nodes:
+        forget_the_rest(nodes)
         found = found_on(nodes[0])
     for key, numbers in facts["allowed"].items():
         assert found[key] in [None if n is None else value_of(key, n) for n in numbers], key
@@ -154,6 +168,7 @@ def test_a_cluster_that_was_killed_under_load_keeps_what_it_acknowledged(cluster
 @pytest.mark.parametrize("first", [NODES, NODES[:2]])
 def test_a_cluster_with_groups_keeps_every_object(cluster, facts, first):
     with cluster(first) as nodes:
+        forget_the_rest(nodes)
         for key in PLAIN + TAGGED:
             assert nodes[0]("get", key).decode() == key
     with cluster() as nodes:

@@ -42,6 +42,7 @@ void Faults::run(Duration duration) {
 
 Task<> Faults::strike(Duration duration) {
   for (const Time end = world_.now() + duration; world_.now() < end;) {
+    fleet_.recover();
     running_.spawn((this->*menu_[world_.below(menu_.size())])());
     co_await Sleep(world_, world_.up_to(world_.percent(20) ? 50ms : 2 * fleet_.setting.fault_gap));
   }

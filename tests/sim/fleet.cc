@@ -34,7 +34,8 @@ std::string describe(const PartitionMap& map) {
 }
 
 // The map counts losses without naming them. A partition can have lost a layer only if a holder of
-// that layer, or a copy that was about to become one, is no longer among its holders.
+// that layer, or a copy that was about to become one, is no longer among its holders. One that has
+// waited for an operator is counted as it opens.
 bool may_have_lost(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
   const auto holders = [id](const PartitionMap& map) {
     std::set<NodeId> ids;
@@ -46,7 +47,9 @@ bool may_have_lost(const PartitionMap& from, const PartitionMap& to, PartitionId
   };
   const std::set<NodeId> before = holders(from);
   const std::set<NodeId> after = holders(to);
-  return !std::includes(after.begin(), after.end(), before.begin(), before.end());
+  return has_lost_layer(from.partitions[id])
+             ? !has_lost_layer(to.partitions[id])
+             : !std::includes(after.begin(), after.end(), before.begin(), before.end());
 }
 
 }  // namespace
@@ -170,10 +173,22 @@ void Fleet::forget_lost_partner() {
   }
 }
 
-void Fleet::undrain_all() {
+void Fleet::operate() {
   for (const Member& member : map_.members) {
     if (member.draining) order("undrain", machines[std::stoul(member.address)]);
   }
+  recover();
+}
+
+void Fleet::recover() {
+  if (std::ranges::none_of(map_.partitions, has_lost_layer)) return;
+  const Machine& via = machines[world.below(machines.size())];
+  if (!via.awake()) return;
+  world.trace("recover{}", goes_back() ? "" : " --empty");
+  recover_was_ordered_ = true;
+  via.process->controller()->handle(
+      fmt::format(R"({{"op": "recover", "empty": {}}})", !goes_back()),
+      [](const Result<std::string>&) {});
 }
 
 bool Fleet::whole() const {
@@ -212,6 +227,9 @@ void Fleet::follow_map() {
     if (within_budget_) world.violate("P7: a partition was lost within the fault budget");
     note_loss([&](PartitionId id) { return !keys_are_safe_ && may_have_lost(map_, next, id); });
   }
+  if (within_budget_ && std::ranges::any_of(next.partitions, has_lost_layer))
+    world.violate("P7: a partition needs an operator within the fault budget");
+  note_reversions(next);
   map_ = std::move(next);
   for (PartitionId id = 0; id < kPartitions; ++id) {
     std::vector<uint64_t>& chain = chains_[{id, map_.partitions[id].term}] = {};
@@ -229,6 +247,15 @@ void Fleet::follow_map() {
 void Fleet::note_loss(const std::function<bool(PartitionId)>& lost) {
   for (auto& [name, key] : history.keys) {
     if (lost(partition_of(hash_key(name)))) key.losses.push_back(world.now());
+  }
+}
+
+// Only an operator takes keys back in time, and only with a counted loss.
+void Fleet::note_reversions(const PartitionMap& next) {
+  if (!recover_was_ordered_ || !goes_back() || next.lost_partitions == map_.lost_partitions) return;
+  for (auto& [name, key] : history.keys) {
+    if (!key.losses.empty() && key.losses.back() == world.now())
+      key.reversions.push_back(world.now());
   }
 }
 

@@ -61,8 +61,10 @@ class Fleet {
     return chains_.at({id, term});
   }
   bool whole() const;
-  // An order to end a drain may have been lost.
-  void undrain_all();
+  // Ends the drains, since an order to do so may have been lost, and opens what has lost a layer.
+  void operate();
+  // Half of the clusters go back to their older copies, and half erase them.
+  void recover();
   void forget_lost_partner();
 
   // For Process.
@@ -89,6 +91,8 @@ class Fleet {
   bool lost_too_many() const;
   void follow_map();
   void note_loss(const std::function<bool(PartitionId)>& lost);
+  void note_reversions(const PartitionMap& next);
+  bool goes_back() const { return (map_.cluster & 2) != 0; }
   void expire_leases();
 
   PartitionMap map_;
@@ -96,6 +100,7 @@ class Fleet {
   std::map<NodeId, std::pair<size_t, Time>> wiped_;  // On which host, and when.
   std::set<NodeId> lost_since_whole_;
   bool enough_hosts_ = false;  // The cluster has had `copies` of them since it was whole.
+  bool recover_was_ordered_ = false;
   bool lost_during_repair_ = false;
   bool within_budget_ = true;  // No partition may be counted lost.
   bool keys_are_safe_ = true;  // No key may be lost.

@@ -4,7 +4,7 @@
 // A key is linearizable if its calls have an order, within their times, in which a single register
 // would give the same answers. A call with no answer takes effect once, at any later time, or
 // never. A value may read as missing only with an excuse from before the answer, and must then stay
-// missing.
+// missing, unless an operator goes back to older copies. One earlier value may then return.
 #pragma once
 
 #include <deque>
@@ -56,6 +56,7 @@ struct KeyHistory {
   std::multimap<Version, Time> whole_reads;
   std::map<uint64_t, AcknowledgedRead> acknowledged_reads;  // By the id of the count.
   std::vector<Time> losses;                                 // Counted ones, of the key's partition.
+  std::vector<Time> reversions;  // Those at which an operator chose the older copies.
 };
 
 struct History {

@@ -68,7 +68,7 @@ class QueueRun {
   void drain() {
     const Time began = world_.now();
     for (Time busy_at = began; world_.now() < busy_at + kQuietTime;) {
-      fleet_.undrain_all();
+      fleet_.operate();
       auditor_.take(300ms, true);
       sleep(1ms + (world_.now() - began) / 500);
       if (!fleet_.whole() || holds_bytes()) busy_at = world_.now();
@@ -89,7 +89,7 @@ class QueueRun {
     for (const Time began = world_.now(); !fleet_.whole() || holds_bytes(); sleep(5s)) {
       if (world_.now() - began > kDrainLimit)
         return world_.violate("service: a stalled queue did not recover once it was emptied");
-      fleet_.undrain_all();
+      fleet_.operate();
       auditor_.program().client().remove_many(keys);
     }
   }

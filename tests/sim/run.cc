@@ -115,7 +115,7 @@ class Run {
 
   // Polls up to a limit, ever more slowly.
   void patience(Time began, const char* goal) {
-    fleet_.undrain_all();
+    fleet_.operate();
     fleet_.forget_lost_partner();
     if (world_.now() - began > (setting_.roomy ? kRoomySettleLimit : kSettleLimit))
       world_.violate("service: {} once the faults had stopped", goal);

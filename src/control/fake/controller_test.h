@@ -26,6 +26,9 @@ class ControllerTest : public testing::Test {
   bool heals(Duration limit = 60s) {
     return sim_->run_until([&] { return sim_->healthy(); }, limit).has_value();
   }
+  size_t to_recover() const {
+    return std::ranges::count_if(sim_->stored_map().partitions, has_lost_layer);
+  }
   Duration time_to_writes() {
     return sim_->run_until([&] { return sim_->writable(); }).value_or(kNever);
   }

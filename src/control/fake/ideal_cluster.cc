@@ -29,8 +29,7 @@ Report finished_work(const PartitionMap& map, NodeId id) {
       report.filled.push_back({p, partition.term});
     }
     if (partition.handover && chain[0].member == self) report.quiet.push_back({p, partition.term});
-    if (!partition.dormant.empty() && partition.dormant[0][0].member == self &&
-        !is_giving_way(partition)) {
+    if (restorer_of(map, partition) == self && !is_giving_way(partition)) {
       report.restored.push_back({p, partition.term});
     }
   }
@@ -83,7 +82,11 @@ Presence IdealCluster::obey(Presence node) const {
     if (!running_.contains(receiver) || deaf.contains(receiver)) continue;
     (full.contains(receiver) ? node.report.no_room : node.report.filled).push_back(fill);
   }
+  const auto version = versions.find(node.member.id);
+  node.last_versions.clear();
   for (PartitionId p = 0; p < kPartitions; ++p) {
+    if (has_data(map_.partitions[p], *self))
+      node.last_versions.push_back({p, version == versions.end() ? 1 : version->second});
     for (const Copy& copy : map_.partitions[p].chain) {
       if (copy.member != self || copy.state == CopyState::kInSync) continue;
       node.leaving.push_back({p, map_.partitions[p].term});
@@ -96,6 +99,10 @@ bool IdealCluster::step(Duration elapsed) {
   Situation situation{
       .orders = orders_, .registered_for = 1h, .handovers_waived = handovers_waived};
   for (const NodeId id : running_) situation.nodes.push_back(obey(node(id)));
+  situation.editor_is_new = std::ranges::none_of(map_.members, [&](const Member& member) {
+    return member.up && running_.contains(member.id) &&
+           node(member.id).member.incarnation == member.incarnation;
+  });
   timers_.begin_round(now_);
   now_ += elapsed;
   const Time began = boot_time();

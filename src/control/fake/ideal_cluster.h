@@ -2,6 +2,7 @@
 // Every step is held against the rules in map_rules.h.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "control/planner.h"
@@ -26,17 +27,11 @@ class IdealCluster {
 
   // Ids count from 1. By default each node has a host of its own.
   NodeId add(uint64_t memory = 1, std::string host = "");
-  // One that has been listed all along, as down and holding nothing. It needs no witnesses.
-  void add_spare() { map_.members.push_back(node(add()).member); }
   void kill(NodeId id) { running_.erase(id); }
   void restart(NodeId id);
   // A new node, at that one's address.
   NodeId replace(NodeId id);
   void order(NodeId id, Verb verb) { orders_.push_back({id, verb}); }
-  // As when an older layer has been lost. Such layers are restored into the chain above them.
-  void forget_when_layers_were_made() {
-    for (Partition& partition : map_.partitions) partition.fallback.layered_in = 0;
-  }
   Presence& node(NodeId id) { return nodes_.at(id - 1); }
 
   // Plans once and then lets `elapsed` pass. True if the map changed.
@@ -52,10 +47,11 @@ class IdealCluster {
   // For each member, how many others it forwards writes to.
   std::vector<int> next_copies() const;
 
-  std::set<NodeId> full;      // These have no room for a fill.
-  std::set<NodeId> overfull;  // These have none for a restore.
-  std::set<NodeId> deaf;      // These stay registered, but do nothing.
-  Duration rejoin_wait{0};    // Of the nodes that are added from now on.
+  std::set<NodeId> full;               // These have no room for a fill.
+  std::set<NodeId> overfull;           // These have none for a restore.
+  std::set<NodeId> deaf;               // These stay registered, but do nothing.
+  Duration rejoin_wait{0};             // Of the nodes that are added from now on.
+  std::map<NodeId, Version> versions;  // The last of each of a node's copies, where that is not 1.
   bool handovers_waived = false;
 
  private:

@@ -1,5 +1,6 @@
 #include "control/fake/map_rules.h"
 
+#include <ranges>
 #include <set>
 
 #include "base/error.h"
@@ -51,10 +52,8 @@ const char* fault_in(const Partition& partition, const std::vector<Place>& place
     if (!joins && (old.checked || holds(partition, old.member)))
       return "an old copy is in sync, or was checked outside the chain";
   }
-  const auto empty = [](const Layer& layer) { return layer.empty(); };
-  if (std::any_of(partition.dormant.begin(), partition.dormant.end(), empty)) {
-    return "a layer has no holder";
-  }
+  if (has_lost_layer(partition) && partition.fallback.covers())
+    return "a layer is lost, though other holders would make up for it";
   return nullptr;
 }
 
@@ -138,6 +137,50 @@ bool erases_too_soon(const PartitionMap& from, const PartitionMap& to, Partition
   return erased > std::max(0, old.fallback.margin - partition.fallback.margin);
 }
 
+// Whether a copy that was once complete is given up though its node is there with its data, the
+// partition is not whole, and no loss is counted.
+bool erases_an_intact_copy(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
+  if (to.lost_partitions > from.lost_partitions || is_whole(to, to.partitions[id])) return false;
+  const std::map<NodeId, Term> after = holders_of(to, id);
+  const auto is_erased = [&](const auto& copy) {
+    const Member& member = from.members[copy.member];
+    const auto index = to.find(member.id);
+    return index && to.members[*index].incarnation == member.incarnation &&
+           !after.contains(member.id);
+  };
+  const Partition& old = from.partitions[id];
+  for (const Copy& holder : std::views::join(old.dormant)) {
+    if (!holder.sparse && is_erased(holder)) return true;
+  }
+  return std::ranges::any_of(old.fallback.old_copies, [&](const OldCopy& copy) {
+    return copy.has_claim() && is_erased(copy);
+  });
+}
+
+// For a partition that had no chain, and now has one.
+const char* fault_in_reopening(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
+  const Partition& old = from.partitions[id];
+  const Partition& partition = to.partitions[id];
+  if (!old.chain.empty() || partition.chain.empty()) return nullptr;
+  const Copy& head = partition.chain[0];
+  if (head.since == partition.term && !partition.dormant.empty()) {
+    if (old.fallback.had_fresh_copies) return "a second chain of fresh copies was started";
+    return is_outnumbered(to) ? "fresh copies were started with most members down" : nullptr;
+  }
+  const auto is_absent = [&](const auto& copy) {
+    const auto index = to.find(from.members[copy.member].id);
+    return index && !to.members[*index].up && copy.stopped_in != 0;
+  };
+  const auto awaits = [&](const auto& copies) { return std::ranges::any_of(copies, is_absent); };
+  const auto is_uncompared = [](const Layer& layer) {
+    return std::ranges::count(layer, 0U, &Copy::stopped_in) == 0;
+  };
+  if (partition.dormant.empty() && head.since != partition.term && old.dormant.size() == 1 &&
+      is_uncompared(old.dormant[0]) && (awaits(old.dormant[0]) || awaits(old.fallback.old_copies)))
+    return "it reopened without a member of its last chain";
+  return nullptr;
+}
+
 // What a fallback may revive: any holder, as it was.
 std::vector<Place> as_layers(const PartitionMap& map, PartitionId id) {
   std::vector<Place> places;
@@ -152,7 +195,8 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
   const std::vector<Place> after = places_of(to, id);
   if (const char* fault = fault_in(partition, after)) return fault;
   if (from.partitions.empty()) return nullptr;
-  if (erases_too_soon(from, to, id, nodes))
+  if (const char* fault = fault_in_reopening(from, to, id)) return fault;
+  if (erases_too_soon(from, to, id, nodes) || erases_an_intact_copy(from, to, id))
     return "a copy was given up before the partition was whole";
   const std::vector<Place> before = places_of(from, id);
   const Partition& old = from.partitions[id];
@@ -176,9 +220,10 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
       return "a copy that was answering reads left the chain";
     }
   }
-  // A fallback may revive any holder, if no copy is left in the chain.
+  // A fallback or an operator may revive any holder, if no copy is left in the chain.
   const bool fell_back =
       partition.fallback.margin < old.fallback.margin ||
+      to.lost_partitions > from.lost_partitions ||
       std::ranges::any_of(from.members, [&](const Member& member) {
         const auto had_it = [&](const Machine& lost) { return same_machine(lost, member); };
         return (!to.find(member.id) && std::ranges::any_of(old.fallback.lost, had_it)) ||

@@ -266,6 +266,7 @@ void SimCluster::write_sample() {
     for (PartitionId id = 0; id < kSample; ++id) {
       const std::vector<Copy>& chain = map.partitions[id].chain;
       if (chain.size() < map.copies || place_of(map.members[chain[0].member]) != head) continue;
+      if (map.partitions[id].fallback.announced_in != 0) continue;
       const auto ready = [&](const Copy& copy) { return partner(head, map, id, copy) != nullptr; };
       if (!std::all_of(chain.begin(), chain.end(), ready)) continue;
       for (const Copy& copy : chain) {
@@ -277,7 +278,7 @@ void SimCluster::write_sample() {
       written.set(id);
     }
   }
-  writable_ = written.all();
+  written_ = written;
 }
 
 void SimCluster::check_reads() {
@@ -405,6 +406,12 @@ void SimCluster::order(size_t via, const std::string& op, size_t about,
   machines_[via].process->controller().handle(request.dump(), std::move(done));
 }
 
+void SimCluster::recover_empty(size_t via) {
+  if (!connected(via, via)) return;
+  machines_[via].process->controller().handle(R"({"op": "recover", "empty": true})",
+                                              [](const auto&) {});
+}
+
 void SimCluster::complain(size_t via, size_t about) {
   const nlohmann::json request{{"op", "unreached"},
                                {"process", machines_[about].member.incarnation}};
@@ -450,7 +457,7 @@ bool SimCluster::healthy() const {
   for (size_t node = 0; node < machines_.size(); ++node) {
     if (running(node) != listed_up(node) || running(node) != serving(node)) return false;
   }
-  return writable_ && is_whole(stored_);
+  return writable() && is_whole(stored_);
 }
 
 }  // namespace leasehold::control

@@ -47,6 +47,7 @@ class SimCluster {
   void order(
       size_t via, const std::string& op, size_t about,
       Callback<std::string> done = [](const auto&) {});
+  void recover_empty(size_t via);
   void complain(size_t via, size_t about);  // As a client that cannot reach it.
 
   // Runs `task` at the instant of the next edit, before anyone hears of it.
@@ -72,7 +73,8 @@ class SimCluster {
   // Whether any head admits no writes, for a handover.
   bool holding_writes() const;
   // Whether the last round of writes was acknowledged in every sampled partition.
-  bool writable() const { return writable_; }
+  bool writable() const { return written_.all(); }
+  bool partly_writable() const { return written_.any(); }
   // Whether all running nodes serve, all others are down, and no repair is left.
   bool healthy() const;
   size_t draw(size_t bound) { return random_() % bound; }
@@ -125,7 +127,7 @@ class SimCluster {
   std::function<void()> on_next_edit_;
   std::function<void()> on_edit_;
   std::array<Writes, kSample> acknowledged_;
-  bool writable_ = false;
+  std::bitset<kSample> written_;
   std::string violation_;
 };
 

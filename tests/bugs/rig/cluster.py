@@ -54,6 +54,12 @@ class Cluster:
         command = [BINARY, *words, "--address", self.addresses]
         return subprocess.run(command, capture_output=True, text=True, timeout=80, check=False)
 
+    def recover(self, *words):
+        """Runs `leasehold recover`, once no partition waits for a node."""
+        self.until(lambda view: all(member["up"] for member in view["members"]))
+        done = self.cli("recover", *words)
+        return done.stdout if done.returncode == 0 else setup_failed(done.stdout + done.stderr)
+
     def _observer(self):
         running = ",".join(node.address for node in self.nodes if node.running)
         return leasehold.Client(running or self.addresses, timeout=2, transport="tcp")

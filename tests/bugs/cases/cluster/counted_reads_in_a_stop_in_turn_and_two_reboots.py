@@ -3,7 +3,7 @@ consumes none. The last two, which share no partition, reboot. Kept keys are era
 was written or listed. --control: the objects that it gets have no `reads`.
 """
 
-# marks: open, racing, cores=2
+# marks: cores=2
 
 import contextlib
 import itertools
@@ -39,6 +39,7 @@ for node in last:
     node.lose()
 for node in cluster.nodes:
     node.start(wait=False)
+cluster.recover()
 lost = cluster.settle()["lost_partitions"]
 counts = rig.tally(cluster.client(), stored)
 rig.allow_only(counts, "right", "missing")

@@ -3,7 +3,7 @@ which share no partition, reboot. Kept keys are erased, though nothing was writt
 --control: the job only gets keys.
 """
 
-# marks: open, racing, cores=2
+# marks: cores=2
 
 import contextlib
 import itertools
@@ -37,6 +37,7 @@ for node in last:
     node.lose()
 for node in cluster.nodes:
     node.start(wait=False)
+cluster.recover()
 lost = cluster.settle()["lost_partitions"]
 counts = rig.tally(cluster.client(), stored)
 rig.allow_only(counts, "right", "missing")

@@ -3,8 +3,6 @@ started again two seconds later, with no call in between. Objects are gone all t
 --control: the tables are 90% full.
 """
 
-# marks: open, racing
-
 import time
 
 from tests.bugs import rig

@@ -3,8 +3,6 @@ and that one starts alone on the copy. It serves the old values. --control: it s
 segment.
 """
 
-# marks: open
-
 import os
 import subprocess
 

@@ -4,8 +4,6 @@ made on the full nodes, which evict, though nothing is put and `--rejoin-wait` n
 --control: the rebooted node is started last.
 """
 
-# marks: open, racing
-
 import time
 
 from tests.bugs import rig

@@ -20,11 +20,16 @@ if not added:
 for node in first:
     node.kill()
 time.sleep(3)
-k.add(wait=False) if added else k.nodes[4].start(wait=False)
+k.add(wait=False) if added else k.nodes[4].start()
 last = k.nodes[len(first) :]
-time.sleep(1)
-expected = dict.fromkeys(keys, b"new")
-k.client(timeout=60).put_many(expected, keep=True)  # It waits for that start.
+# They are too few for fresh copies, so they take only the keys of chains that have not stopped.
+done = k.client(timeout=5).put_many(dict.fromkeys(keys, b"new"), keep=True, return_exceptions=True)
+expected = {
+    key: b"old" if isinstance(each, Exception) else b"new"
+    for key, each in zip(keys, done, strict=True)
+}
+if not added and rig.tally_results(done)["ok"] < len(keys) // 4:
+    rig.setup_failed("the two took too few writes")
 for node in last:
     node.stop()
 k.etcd.empty()

@@ -3,8 +3,6 @@ too. Etcd is restored, and the first node starts alone. It serves the old values
 keeps its data.
 """
 
-# marks: open
-
 from tests.bugs import rig
 
 k = rig.Cluster(3, 32, **rig.LEAN)

@@ -1,0 +1,65 @@
+# When a stopped partition reopens
+
+## The problem
+
+Release 0.3.0 guessed three times after every copy of a partition had stopped, and each guess had a known loss. Model testers found them all.
+
+| Guess | What it cost |
+|---|---|
+| The first holder that returns is right | On a snapshot of its segment it served 300 of 300 overwritten keys as they had been. On a backup of etcd, 207 of 300 |
+| Once the newest holders are lost, older ones are worthless | In a stop in turn, chains of fresh copies followed one another until the last two nodes held every partition. When those two rebooted, 1,187 of 2,000 keys were erased from intact segments, though the job had only listed |
+| The emptiest node is the best place for a copy | A rebooted node that started early saw its copies go to full nodes, which evicted 989 objects |
+
+Earlier fixes had gone case by case: [farewells of unused stand-ins](bug-stop-in-turn-and-two-reboots-erase-every-key.md), and [comparing whichever holders are back](bug-segment-snapshot-is-believed.md).
+
+## The options
+
+The figures for the second are from a throwaway prototype on two busy cores, mostly one run each.
+
+| Option | For | Against |
+|---|---|---|
+| More special cases | Small | Each had left a further case |
+| Close every stopped partition, with an optional timer that gives up on it | 0 stale keys, 0 evicted, and 0 lost on choosing the older copies. It would delete about 400 lines | When two of 60 machines die, 7% of pairs share partitions. That is 0.8% of keys, but 41% of batches of 64 keys, which fail until an operator comes. The timer destroys data that is only late |
+| Close it, but allow one chain of fresh copies while half of the members are up (**chosen**) | A job's puts go on with no operator | The merge of fresh copies stays, and it needs the quorums below |
+
+## The rules
+
+1. A layer is used only after its whole last chain, joiners included, has been compared (`control/last_chains.cc`). A joiner's last version is written into the map, since it may go on as a fresh copy and take newer ones.
+2. A layer whose holders are all lost stays in the map, empty. Everything that treats a partition with layers as incomplete is then safe unchanged. `leasehold recover` takes it out (`control/lost_layers.cc`).
+   It goes by itself if every other holder reports that it has never taken a version, or only belonged to a newer chain.
+3. Fresh copies come once, and take writes only after half of the members have saved that map. After a stop of all, more than half must be back (`control/quorums.cc`).
+4. An empty successor is its predecessor's heir. Nothing moves for balance while holders are on their way back.
+
+## The model
+
+`reopening_model.py` searches every history of one partition on four nodes, with four edits in a lineage. An earlier model, without fresh copies, had shown that waiting for the
+complete holders alone is not enough. Each cell is for a partition that starts whole, and one that starts in repair.
+
+MODEL
+
+**The third rule was first only "half of the members are up", and the model broke it.** Nodes 0 and 1 stop, 2 and 3 take writes as fresh copies and crash, and etcd is restored. Nodes 0 and 1 are then
+a whole chain, and neither has heard of the writes. Closing every partition has no such hole. The two quorums mend it, because they share a member, and that one erases an older map.
+The price is one more edit before the first put to fresh copies, and no reads from a cluster that is half started. A member that has run all along ends the second wait, so it costs a running cluster nothing.
+
+The model has no old copies, operator or changes of membership. The simulator has those: it fails a seed that needs an operator within the fault budget, and lets a value return only after a `recover`.
+
+## What cannot be done
+
+| Case | Why not | Default |
+|---|---|---|
+| Telling whether lost copies had taken writes, as after a stop in turn of [0.2.0](bug-upgrade-and-a-reboot-lose-every-key.md) | Every surviving byte is the same either way. Serving the older copies is wrong in one history, and erasing them in the other | Keep them, refuse, and let the operator choose. The loss is counted |
+| A segment restored from a snapshot, when the rest of its chain is lost or forgotten, or there is one copy | What runs is the same as after a crash at the time of the snapshot. To refuse would need an operator after each lost machine | It is closed until then. Restores stay outside the guarantees |
+| A backup of etcd, together with a lost machine, or with a node that has been paused since the backup while the rest are down | That is an ordinary failover, as far as any running node can see | The same |
+
+The quorums count members that are up or hold data, in the map at hand. So they need not meet if most members have changed since a backup. That was reasoned, and not run.
+
+## Wrong guesses
+
+- A holder's own last version looked as good to record as a joiner's. But a head may have a write that never left it, and its sound successor would then pass for a snapshot.
+- The prototype listed an heir as an empty old copy. That would spend the margin if the heir were lost, and merges would wait for it. Heirs have a list of their own.
+- Why copies moved in a [restart of full tables](bug-restart-of-full-tables-evicts.md) was never traced. By reading, balancing could start while fresh chains gave way, and counted those as load. That case now makes no fresh chain at the stop, and balancing waits.
+
+## What went
+
+Chains of fresh copies above one another, the erasure of older layers at a loss, and the shedding of tombstones, which only a restore into fresh copies needed.
+The farewells of unused stand-ins stay: they are proof, and spare the operator a `recover` after an idle cluster is stopped in turn. Maps of 0.3.0 with several layers open by the same merge.

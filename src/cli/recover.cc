@@ -1,0 +1,58 @@
+// The command that opens the partitions whose newest copies are lost.
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/failure.h"
+#include "cli/output.h"
+#include "cli/progress.h"
+#include "cli/signals.h"
+#include "cli/status.h"
+
+namespace leasehold::cli {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kPoll = 100ms;
+// A `forget` returns once it is recorded, so the loss that it makes may not be in the map yet.
+constexpr Duration kWaitForLoss = 2s;
+constexpr Duration kWaitForEditor = 30s;
+
+uint64_t to_recover(const json& cluster) { return cluster.at("partitions_to_recover"); }
+
+// The cluster's statistics, once they pass the test or the time is up.
+json await(const Session& session, Duration limit, const std::function<bool(const json&)>& test) {
+  const Progress progress(session.quiet, "waiting for the cluster's map");
+  for (const Time end = boot_time() + limit;;) {
+    json cluster = newest_cluster(fetch_stats(session.client));
+    if (cluster.is_null()) quit(Exit::kInvalid, "this node is not in a cluster");
+    if (test(cluster) || boot_time() >= end) return cluster;
+    if (!pause_unless_stopped(kPoll)) quit(Exit::kInterrupted, "no longer waiting");
+  }
+}
+
+}  // namespace
+
+void recover(const Session& session, bool empty) {
+  json cluster = await(session, kWaitForLoss, [](const json& each) {
+    return to_recover(each) > 0 || each.at("partitions_unavailable") == 0;
+  });
+  if (cluster.at("epoch") == 0) quit(Exit::kUnavailable, "the cluster has no map yet");
+  if (const uint64_t closed = to_recover(cluster); closed == 0) {
+    print("No partition has lost its newest copies.\n");
+  } else {
+    must(session.client.admin(json{{"op", "recover"}, {"empty", empty}}.dump()));
+    cluster =
+        await(session, kWaitForEditor, [](const json& each) { return to_recover(each) == 0; });
+    if (to_recover(cluster) > 0)
+      quit(Exit::kUnavailable, "the order is recorded, but has not been carried out yet");
+    print(fmt::format("Opened {} partitions {}, and counted them as lost.\n", closed,
+                      empty ? "without their older copies" : "on their older copies"));
+  }
+  if (const std::string closed = describe_closed(cluster); !closed.empty()) {
+    print(closed);
+    quit(Exit::kUnavailable, "some partitions wait for nodes that are down");
+  }
+}
+
+}  // namespace leasehold::cli
