@@ -11,7 +11,7 @@ copy that was revived from its segment asks the old copies before it serves a `r
 
 **Tests.** `ReadCounts.TheNextProcessTellsOfALastReadThatNoCopyHadHeardOf` and `reads/two_crashes_revive_consumed_objects`.
 
-**Cost.** Those objects are `Unavailable` while such an old copy is down, for up to its `--rejoin-wait`. `reads/unread_objects_wait_for_every_crashed_copy` shows it, and is expected to fail.
+**Cost.** Those objects are `Unavailable` while such an old copy is down, for up to its `--rejoin-wait`. Every key of a stopped chain [now waits](reopening.md) for all of it.
 While a copy serves reads without first telling the others, the one that is back cannot tell an unread object from one that was consumed at the other. So it must wait, or risk a second delivery.
 A consumed object takes two entries of the write log, where it took one.
 

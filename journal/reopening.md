@@ -35,7 +35,15 @@ The figures for the second are from a throwaway prototype on two busy cores, mos
 `reopening_model.py` searches every history of one partition on four nodes, with four edits in a lineage. An earlier model, without fresh copies, had shown that waiting for the
 complete holders alone is not enough. Each cell is for a partition that starts whole, and one that starts in repair.
 
-MODEL
+| A layer waits for | A snapshot of a segment | A backup of etcd |
+|---|---|---|
+| Any holder | Stale, stale | Stale, stale |
+| Every holder | Stale, stale | Stale, stale |
+| Its whole chain, with no fresh copies | Safe in 1.7 and 2.3 million states | Safe in 1.1 and 1.5 million |
+| Its whole chain | Not run | Stale, stale |
+| Its whole chain and the quorums, as built | Safe in 3.0 million; the second did not finish | Safe in 1.9 and 4.0 million |
+
+As built, it still finds a stale read after a snapshot and a lost machine, and after a backup and a pause. Five edits took 4.8 million states for the smallest safe case, and were given up.
 
 **The third rule was first only "half of the members are up", and the model broke it.** Nodes 0 and 1 stop, 2 and 3 take writes as fresh copies and crash, and etcd is restored. Nodes 0 and 1 are then
 a whole chain, and neither has heard of the writes. Closing every partition has no such hole. The two quorums mend it, because they share a member, and that one erases an older map.
