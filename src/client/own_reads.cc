@@ -70,8 +70,11 @@ bool make_first_attempts(Core& core, rpc::Reactor& reactor, Time now) {
   bool made_all = true;
   const std::shared_ptr<const Routes> routes = core.router.current();
   for (Counts::Unsent& each : unsent) {
-    if (Endpoint* const head = routes->head_of(routes->map.partition_of(each.hash)))
-      made_all &= std::exchange(each.node, head) == head;
+    Endpoint* const head = routes->head_of(routes->map.partition_of(each.hash));
+    if (head == nullptr || head == each.node) continue;
+    made_all = false;
+    // The map may be older than the grant.
+    head->open_stream(reactor, now) != nullptr ? void(each.node = head) : counts.hurry(each.ticket);
   }
   std::ranges::sort(unsent, {}, [](const Counts::Unsent& each) {
     return std::pair(each.node->id(), each.ticket);
