@@ -51,7 +51,7 @@ The kernel credits no parent with the CPU time of processes that end with their 
 |---|---|
 | Scale every period of the control plane in tests | No. Safety rests on two of them, and a test build would differ from the product |
 | Long detection for all tests, unless one opts out | No. A new fault test would lose the real times unnoticed |
-| **`--suspect-after`, for a list of tests** | Chosen, for 59. The fixture fails a listed test that uses a fault. That caught two which I had listed wrongly, since their suite's set-up adds proxies |
+| **`--suspect-after`, for a list of tests** | Chosen, for 58. The fixture fails a listed test that uses a fault. That caught two which I had listed wrongly, since their suite's set-up adds proxies |
 | **etcd skips `fsync` in tests and in `leasehold up`** | Builds now write to the disk while clusters run. No test loses power |
 
 The 2 s lease and the 600 ms for which a map is fresh are unchanged, so a longer stall is still a fault. How much rarer this makes failures was not measured.
