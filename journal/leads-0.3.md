@@ -11,14 +11,10 @@ Model testers and fixers noted these while 0.3.0 was made. None is confirmed.
 | Merges | With 40 to 120 long keys, 7 of 1,118 simulated seeds could not remove a key. The one that was traced had a merge that never ended |
 | Queues | The simulator still excuses a queue that stalls behind a repair with no room (`sim.queue_stalled`). About 3,000 seeds did not reach that |
 | Queues | `delivered` showed 10,900 for 1,200 real deliveries, beside cancelled takes |
-| Reads | Three consumed objects returned once after kills in turn and a restore of etcd. 28 aimed runs did not repeat it. Tagged batches of over 32,768 reads may overflow the buffers of counts |
-| Rebuilds | A client counts dead, replaced machines for 24 hours, and so may refuse a cluster that was rebuilt on purpose. Removes that a rival acknowledged count no loss |
 | Simulator | 3 of 13,000 seeds of `--large-puts` end with a `reads` object that one copy keeps after its last read. One of 8,000 of `--etcd-losses`, with three tight nodes, could not remove a key. In the one seed of the first kind that was read, a copy was down and the other was then lost, as in a known issue |
 | Queues | With the object table full of items and one node dead, `done` failed after 10 s with "no room" |
-| Joins | Two new nodes with an `--advertise` that nobody reaches took over empty partitions, and 40% of misses stayed `Unavailable` |
 | Repair | At 93% kept, a rebooted node lacked one partition for good, in 5 of 5 runs before 051fe73. Just over 90%, one that started first left 32 copies missing for 60 s, once. A second outage during a near-full repair left it stuck, once |
 | Upgrade | Two upgrades of 60 nodes on four starved cores left keys `Unavailable`, one of them for over 40 s. On eight cores none did |
 | The map's size | Seen once: after four stops in turn of 60 nodes with three copies, with only 20 started between, the map passed etcd's limit of 1.5 MiB on a request, and every key was `Unavailable`. Nothing bounds a partition's holders until it is whole. Two repeats ran out of time at 1.4 MB |
 | Waits | By reading, a new editor starts an extended `--rejoin-wait` again in full |
-| Drains | The repeated order could override a quick `--undo` |
 | Repair | Among nodes that are over 90% full of kept objects, a second node that is out for seconds during a repair left 287 partitions with no room. Seen once, on starved cores |
