@@ -23,9 +23,7 @@ the record: that cannot mend extents, or a lone copy.
 
 **Tests.** `Mending.*` in `src/store`, `Repairs.ARecordBeyondMending...`, and the case `cluster/repair_loses_key_whose_record_is_damaged`.
 
-**Open.** Wider damage holds its partition's repair for ever, as `cluster/key_damaged_in_several_bits_stalls_repair` shows. No fix has been tried. A whole one would have the node
-report that copy as lost, so that the editor fills the partition from the other holders, and have the shard give up the entry's slot and bytes without freeing them.
-The entry may be given up only once the map has that copy as a joiner, or a crash in between would lose the key unseen.
+**Since.** Wider damage held its partition's repair for ever. It [now ends the node](damage.md), whose restart no longer refuses the segment.
 
 **Tried, and left out: mending at a restart.** One flipped bit still makes a starting node refuse its segment. Calling `Mender` from `Table::recover` mended most such bits, and the store's tests of damage passed.
 But there is no index yet, so a bit of a key that stands for a bit of the terms stayed refused. And by arithmetic about one wider damage in 20,000 would be taken for a single flip and accepted, where a start now refuses it.

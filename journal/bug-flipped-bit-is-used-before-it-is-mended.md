@@ -12,4 +12,4 @@
 
 **Cost.** A CRC of the record for each lookup and release, and about four for each put. It was not measured apart.
 
-**Not covered.** The seal leaves out a slot's lease, its links in a queue and its stamp, which change at every use. `store/flipped_link_crashes_the_node` shows the crash. A restart refuses a damaged slot, and does not mend it.
+**Not covered.** The seal leaves out a slot's lease, its links in a queue and its stamp, which change at every use. [Other checks](damage.md) have since covered the first two.

@@ -31,9 +31,18 @@ json await(const Session& session, Duration limit, const std::function<bool(cons
   }
 }
 
+void recover_alone(const Session& session) {
+  const json answer = json::parse(must(session.client.admin(R"({"op": "recover"})")));
+  const uint64_t opened = answer.at("opened");
+  print(opened == 0 ? "No partition is damaged.\n"
+                    : fmt::format("Opened {} partitions without their damaged keys.\n", opened));
+}
+
 }  // namespace
 
 void recover(const Session& session, bool empty) {
+  if (!empty && newest_cluster(fetch_stats(session.client)).is_null())
+    return recover_alone(session);
   json cluster = await(session, kWaitForLoss, [](const json& each) {
     return to_recover(each) > 0 || each.at("partitions_unavailable") == 0;
   });

@@ -43,7 +43,10 @@ class Engine final : public control::DataPlane {
   void serve_until(Time deadline) override { replica.serve_until(deadline); }
   control::Report report() override;
   Version last_version(PartitionId partition) override;
+  control::Damage damage() override;
 
+  // For a node on its own. It serves what is left of its damaged partitions, and counts them.
+  size_t accept_damage();
   // Call every store::Options::tick().
   void tick(Context& context);
   // False if the frame is not a reply to a write.

@@ -26,15 +26,6 @@ void scan_page(const Locked& at) {
   }
 }
 
-// The key of an entry that is damaged beyond mending may not have been sent. The end of the repair
-// would let the other holders drop it.
-bool leaves_out_what_others_have(const Locked& at) {
-  const Role& role = at.role();
-  return at.shard.has_damage(at.id) && std::ranges::any_of(role.holders, [&](const auto& holder) {
-           return holder != role.next && !holder->retired;
-         });
-}
-
 }  // namespace
 
 void Repair::refill(Duration elapsed) {
@@ -117,7 +108,6 @@ bool Repair::finished(const Locked& at) {
   RepairJob& job = partition.repair;
   if (!partition.ready || !job.is_done()) return false;
   if (partition.role.checks()) return !job.check_again;
-  if (leaves_out_what_others_have(at)) return false;
   if (!job.newest_when_done) {
     job.newest_when_done = 0;
     for (const Pending& each : partition.pending)

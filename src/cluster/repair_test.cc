@@ -47,16 +47,13 @@ TEST_F(Repairs, ASenderKeepsItsOrderAndTellsEachValuesAge) {
   expect_evictions({0, 1, 2, 3, 4, 5, 6, 7});
 }
 
-TEST_F(Repairs, ARecordBeyondMendingHoldsUpTheEndWhileAnotherHolderIsUp) {
+TEST_F(Repairs, ARecordBeyondMendingEndsTheNodeBeforeTheFill) {
   adopt({1, {in_sync(1), in_sync(0)}});
   ASSERT_EQ(write({.origin = Origin::kChain, .version = first_version(1) + 1})->status,
             Status::kOk);
   entry().record()[1] ^= std::byte{0xff};
   const leasehold::Partition moving{2, {in_sync(1), in_sync(0), joining(2, 2)}};
-  adopt(moving);
-  EXPECT_TRUE(engine_.report().filled.empty());
-  adopt(with_old_copy(3, {in_sync(0), joining(2, 2)}), 1);
-  EXPECT_EQ(engine_.report().filled.size(), 1U);
+  EXPECT_EXIT(adopt(moving), testing::ExitedWithCode(store::kDamageExitCode), "MEMORY DAMAGED");
 }
 
 TEST_F(Repairs, AFillLeavesSlotsForNewKeys) {

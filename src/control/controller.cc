@@ -51,6 +51,7 @@ Controller::Controller(const ClusterOptions& options, const Member& self, const 
                 .rejoin_wait = options.rejoin_wait.value_or(0s)} {
   survives(saved_.open());
   presence_.ancestry = saved_.ancestry();
+  presence_.damage = data.damage();
 }
 
 bool Controller::survives(Result<> result) {

@@ -35,6 +35,21 @@ struct Report {
             m.objects_of)
 };
 
+// The partitions of which a node's segment may have lost an entry.
+struct Damage {
+  std::vector<PartitionId> partitions;
+
+  // It ends a record, and the farewells of earlier releases lack it.
+  using IsMessage = void;
+  template <typename Self, typename Coder>
+  static void fields(Self& m, Coder& coder) {
+    if constexpr (requires { coder.finished(); }) {
+      if (coder.finished()) return;
+    }
+    coder(m.partitions);
+  }
+};
+
 class DataPlane {
  public:
   virtual ~DataPlane() = default;
@@ -51,6 +66,9 @@ class DataPlane {
 
   // The highest version that this node's copy of the partition has taken.
   virtual Version last_version(PartitionId partition) = 0;
+
+  // What its start found. It is forgotten once a map lists the node's present incarnation.
+  virtual Damage damage() { return {}; }
 };
 
 }  // namespace leasehold::control

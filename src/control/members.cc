@@ -142,6 +142,15 @@ std::optional<MemberIndex> predecessor_of(const Draft& draft, const Member& node
   return found - members.begin();
 }
 
+// A damaged copy may lack any key, so it counts as a lost one. What it has is right, and saves a
+// fill.
+void write_off_damage(Draft& draft, MemberIndex member, const Damage& damage) {
+  for (const PartitionId id : damage.partitions) {
+    LH_PROBE("control.damaged_copy_returned");
+    if (id < kPartitions) write_off(draft, id, member, /*keeps_data=*/true);
+  }
+}
+
 void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chain) {
   Member& member = draft.map.members[index];
   if (node.member.incarnation != member.incarnation) {
@@ -153,6 +162,7 @@ void readmit(Draft& draft, MemberIndex index, const Presence& node, bool in_chai
       write_off(draft, index);
       inherit(draft, index, draft.old.find(member.id).value());
     }
+    write_off_damage(draft, index, node.damage);
     doubt_layers_of(draft, index);
     if (member.awaited()) await_companions(draft, member, node.rejoin_wait);
     const bool draining = member.draining;

@@ -116,10 +116,11 @@ struct Presence {
   // partitions.
   std::vector<PartitionVersion> last_versions;
   Vote vote;
+  Damage damage;
 
   LH_FIELDS(m.member, m.member.kernel, m.copies, m.cluster, m.stopped, m.adopted, m.reconnected,
             m.leaving, m.report, m.rejoin_wait, m.refusing, m.suspects, m.pace, m.unreached,
-            m.ancestry, m.progress, m.last_versions, m.vote)
+            m.ancestry, m.progress, m.last_versions, m.vote, m.damage)
 };
 
 enum class Verb : uint8_t { kDrain, kUndrain, kForget, kStop, kRecover, kRecoverEmpty };

@@ -76,6 +76,37 @@ TEST_F(Reopening, ALayerWaitsForEachOfItsHolders) {
   }
 }
 
+TEST_F(Reopening, ADamagedHolderKeepsItsDataAndRejoinsBehindAnIntactOne) {
+  for (const int damaged : {0, 1}) {
+    const Ids holders = form(4);
+    kill(holders);
+    cluster_.node(holders[damaged]).damage = {{0}};
+    for (const NodeId id : holders) cluster_.restart(id);
+    for (int i = 0; i < 100 && !is_open(); ++i) cluster_.step();
+    EXPECT_EQ(chain().at(0), holders[1 - damaged]);
+    EXPECT_TRUE(partition().fallback.unchecked(*cluster_.map().find(holders[damaged])));
+    cluster_.settle();
+    EXPECT_TRUE(is_whole(cluster_.map()));
+    EXPECT_TRUE(std::ranges::is_permutation(chain(), holders));
+    EXPECT_EQ(cluster_.map().lost_partitions, 0);
+  }
+}
+
+TEST_F(Reopening, ADamagedCopyMakesUpForNoLossUntilAnOperatorSaysSo) {
+  for (const bool both_damaged : {false, true}) {
+    const Ids holders = form(4);
+    kill(holders);
+    cluster_.node(holders[0]).damage = cluster_.node(holders[1]).damage = {{0}};
+    restart({holders[0]});
+    both_damaged ? restart({holders[1]}) : reboot({holders[1]});
+    EXPECT_FALSE(is_open());
+    EXPECT_EQ(status()["partitions_to_recover"], 1);
+    order(Verb::kRecover);
+    EXPECT_TRUE(is_whole(cluster_.map()));
+    EXPECT_EQ(cluster_.map().lost_partitions, 1);
+  }
+}
+
 TEST_F(Reopening, ALayerWaitsForTheJoinersOfItsChain) {
   kill({form(6)[0]});
   const Ids last = chain();

@@ -38,6 +38,7 @@ void LeaseBook::reset(FoldedLease& lease) const {
   lease.watermark = spent_.last_issued();
   lease.count = 0;
   lease.sealed = 0;
+  lease.sum = lease.fold();
 }
 
 void LeaseBook::inherit(FoldedLease& lease, Time now, Time latest) {
@@ -48,6 +49,7 @@ void LeaseBook::inherit(FoldedLease& lease, Time now, Time latest) {
   lease.count = 1;  // No token names this holder.
   lease.sealed = 0;
   set_expiry(lease, expiry);
+  lease.sum = lease.fold();
 }
 
 uint64_t LeaseBook::grant(FoldedLease& lease, Time now, uint32_t count) {
@@ -65,6 +67,7 @@ uint64_t LeaseBook::grant(FoldedLease& lease, Time now, uint32_t count) {
   // An inherited expiry lies further out if the TTL was longer before the restart.
   if (lease.count == 0) set_expiry(lease, std::max(expiry, lease.expiry()));
   count_up(lease.count, count);
+  lease.sum = lease.fold();
   return spent_.issue(lease.expiry(), count);
 }
 
@@ -101,6 +104,7 @@ uint64_t LeaseBook::holders(const FoldedLease& lease) {
 }
 
 void LeaseBook::expire(FoldedLease& lease, Time now) {
+  if (lease.sealed == 0 && (lease.count == 0 || lease.held(now))) return;
   while (lease.sealed != 0) {
     const uint32_t oldest = window(lease.sealed).newer;
     if (now < window(oldest).expiry) break;
@@ -141,12 +145,9 @@ void LeaseBook::discard(FoldedLease& lease, uint32_t id) {
 }
 
 void LeaseBook::settle(FoldedLease& lease) {
-  if (lease.count > 0) return;
-  if (lease.sealed == 0) {
-    reset(lease);
-  } else {
-    set_expiry(lease, window(lease.sealed).expiry);
-  }
+  if (lease.count == 0 && lease.sealed == 0) return reset(lease);
+  if (lease.count == 0) set_expiry(lease, window(lease.sealed).expiry);
+  lease.sum = lease.fold();
 }
 
 }  // namespace leasehold::lease

@@ -31,18 +31,28 @@ struct Timing {
   Duration span() const { return ttl + skew / 2 + window(); }
 };
 
-//  0         8                      16      20       24
-//  | expiry  | watermark:55 check:9 | count | sealed |
+//  0         8                      16      20                24
+//  | expiry  | watermark:55 check:9 | count | sealed:24 sum:8 |
 struct FoldedLease {
   std::atomic<int64_t> expiry_ns{0};
   uint64_t watermark : 55 = 0;
-  uint64_t check : 9 = 0;  // Of the expiry. It is 0 during a change, and in earlier releases.
-  uint32_t count = 0;      // Unreleased holders in the open window.
-  uint32_t sealed = 0;     // The newest sealed window, or 0.
+  uint64_t check : 9 = 0;    // Of the expiry. It is 0 during a change, and in earlier releases.
+  uint32_t count = 0;        // Unreleased holders in the open window.
+  uint32_t sealed : 24 = 0;  // The newest sealed window, or 0.
+  uint32_t sum : 8 = 0;      // Of the rest. Only the process that wrote it reads it.
 
   // Safe without the lock, as a filter. Only under the lock is the answer final.
   Time expiry() const { return Time(expiry_ns.load(std::memory_order_relaxed)); }
   bool held(Time now) const { return now < expiry(); }
+
+  // False if anything but a LeaseBook has changed it.
+  bool intact() const { return sum == fold(); }
+  uint8_t fold() const {
+    uint64_t bits = expiry().count() ^ watermark ^ (uint64_t{sealed} << 32 | count);
+    bits ^= bits >> 32;
+    bits ^= bits >> 16;
+    return static_cast<uint8_t>(bits ^ bits >> 8);
+  }
 };
 static_assert(sizeof(FoldedLease) == 24);
 
@@ -56,7 +66,7 @@ enum class Released : uint8_t {
 class LeaseBook {
  public:
   struct Limits {
-    uint32_t sealed_windows = 1U << 22;
+    uint32_t sealed_windows = 1U << 22;              // Below 2^24.
     uint64_t remembered_tokens = uint64_t{1} << 29;  // 17 million grants a second for 30 s.
   };
 

@@ -78,7 +78,7 @@ constexpr Figure kCounters[] = {
     {"fetched_bytes", "Bytes read over TCP."},
     {"requests_shed", "Requests that were not served, since they could not meet their deadline."},
     {"protocol_errors", "Connections closed for a malformed message."},
-    {"damaged_values", "Values that repair found damaged, and that no other node had intact."},
+    {"damaged_values", "Values that no node had intact, and shards found damaged at the start."},
     {"repair_objects", "Objects copied by repair."},
     {"repair_bytes", "Bytes copied by repair."},
 };

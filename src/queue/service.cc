@@ -34,7 +34,12 @@ void Service::attach(cluster::Engine& engine) {
   store::Store& store = engine.replica.store();
   registry_.attach(store.state().unbriefed, Duration(store.state().longest_span),
                    store.follows_an_upgrade());
-  if (engine.replica.alone()) adopt(lone_map(engine.replica.self()));
+  if (!engine.replica.alone()) return;
+  PartitionMap map = lone_map(engine.replica.self());
+  for (PartitionId id = 0; id < kPartitions; ++id) {
+    if (store.state().is_damaged(store::shard_of(id))) map.partitions[id].chain.clear();
+  }
+  adopt(map);
 }
 
 void Service::adopt(const PartitionMap& map) {

@@ -231,6 +231,15 @@ bool Replica::has_room_for_fill(const Locked& at, const Operation& fill) {
 
 // What is in flight is not touched here. The chain's pump() sends it again or settles it.
 void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed) {
+  // The edit that first listed this process took note of its damage. A node on its own has none.
+  if (listed && store_.state().is_damaged(shard.number())) {
+    if (alone_) {
+      role.duty = Duty::kSuspended;
+    } else {
+      store_.state().set_damaged(shard.number(), false);
+    }
+  }
+  store_.state().partitions[id].verify();
   Partition& partition = partitions_[id];
   if (role.term != partition.role.term || role.repairs != partition.role.repairs)
     partition.repair = {.outstanding = partition.repair.outstanding};
@@ -261,7 +270,8 @@ void Replica::assume(store::Shard& shard, PartitionId id, Role role, bool listed
 
   // A joiner needs none for the copies before it. Should they become a layer, that has
   // every write that the joiner has.
-  const bool tombstones = !listed || !now.in_chain() || now.incomplete() || now.missed_writes();
+  const bool tombstones =
+      !alone_ && (!listed || !now.in_chain() || now.incomplete() || now.missed_writes());
   const bool tidies = (shard.keeps_tombstones(id) && !tombstones) ||
                       (was.guarded() && !now.guarded()) || was.void_before != now.void_before;
   if (tidies && !partition.erasing) partition.sweep_cursor = 0;

@@ -33,7 +33,7 @@ uint64_t HoleSurvey::read_slots(Store& store) {
   uint64_t steps = 0;
   for (; slot_ < table.slots_used() && steps < kSlotsUnderALock; ++slot_, ++steps) {
     const Object object = table.at(slot_);
-    if (!object.holds_bytes() || is_queue(object.place())) continue;
+    if (!object.holds_bytes() || is_queue(object.place()) || !table.within_bounds(object)) continue;
     for (const PackedExtent& packed : object.extents()) {
       stripes_[packed.unpack(0).offset / kStripe % stripes_.size()].push_back(packed);
       ++steps;

@@ -26,11 +26,13 @@ std::array<std::span<std::byte>, 4> sealed_parts(Object entry, uint64_t record_s
 
 }  // namespace
 
-std::string_view Mender::take_damaged(Object entry, std::optional<size_t> index) {
-  if (!beyond_mending_.contains(entry.id()) && mend(entry)) return entry.key();
-  std::optional<size_t>& known = beyond_mending_[entry.id()];
-  if (index) known = index;
-  return table_.apparent_record_size(entry) > 0 ? entry.key() : std::string_view();
+void Mender::mend_or_exit(Object entry) {
+  const uint64_t offset = table_.stamp_offset(entry.id());
+  if (!table_.intact(entry) && !mend(entry)) {
+    table_.note_damage();  // The slot may have come to look free.
+    exit_for_damage("the key or metadata of the object at offset", offset);
+  }
+  if (!entry.slot().lease.intact()) exit_for_damage("the lease of the object at offset", offset);
 }
 
 bool Mender::mend(Object entry) {
@@ -54,18 +56,11 @@ bool Mender::mend(Object entry) {
       return !agrees;
     });
   }
-  if (cures.size() == 1) {
-    cures[0].flip();
-    spdlog::warn("a bit of the record of '{}' had flipped in memory, and is mended",
-                 printable(entry.key()));
-    return true;
-  }
-  ++counters_[kDamagedValues];
-  spdlog::error(
-      "the record of the object at offset {} is damaged beyond mending. It is LOST unless another "
-      "node has it, and repair does not end while one may: stop this node, and wipe its segment",
-      table_.stamp_offset(entry.id()));
-  return false;
+  if (cures.size() != 1) return false;
+  cures[0].flip();
+  spdlog::warn("a bit of the record of '{}' had flipped in memory, and is mended",
+               printable(entry.key()));
+  return true;
 }
 
 bool Mender::matches_bytes(Object entry) const {
@@ -79,15 +74,6 @@ bool Mender::matches_bytes(Object entry) const {
     left -= part.size();
   }
   return std::ranges::equal(chunker.checksums(), entry.checksums());
-}
-
-bool Mender::has_damage(size_t index) {
-  absl::erase_if(beyond_mending_, [&](const auto& each) {
-    const Object entry = table_.at(each.first);
-    return entry.state() == State::kFree || table_.intact(entry);
-  });
-  return std::ranges::any_of(beyond_mending_,
-                             [&](const auto& each) { return each.second == index; });
 }
 
 }  // namespace leasehold::store

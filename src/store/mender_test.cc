@@ -22,7 +22,6 @@ class Mending : public testing::Test {
     Guard(*store_).lock(shard_).scan(key_.partition(), 0, 8, entries);
     ASSERT_EQ(entries.size(), 1U);
   }
-  bool has_damage() { return Guard(*store_).lock(shard_).has_damage(key_.partition()); }
 
   TestStore store_{256 * kKiB};
   const Key key_{"rollout/170/observations"};
@@ -43,7 +42,6 @@ TEST_F(Mending, AScanPutsRightAnyOneBitThatTheSealCovers) {
       ASSERT_EQ(std::string(part.begin(), part.end()), good) << bit << " of " << part.size();
     }
   }
-  EXPECT_EQ(store_.count(kDamagedValues), 0U);
 }
 
 TEST_F(Mending, ALookupAReleaseAndAPrefixActOnNoFlippedBit) {
@@ -82,18 +80,6 @@ TEST_F(Mending, ARemoveFreesTheBytesThatTheValueHadBeforeABitFlipped) {
   const std::optional<Room> all = store_->reserve(store_->capacity(), evictor);
   ASSERT_TRUE(all);
   EXPECT_EQ(all->extents().size(), 1U);
-}
-
-TEST_F(Mending, WiderDamageIsCountedOnceAndLastsUntilTheObjectGoes) {
-  entry_.checksums()[1] ^= 0x00ff00;
-  const std::string damaged(record_.begin(), record_.end());
-  scan();
-  scan();
-  EXPECT_EQ(std::string(record_.begin(), record_.end()), damaged);
-  EXPECT_EQ(store_.count(kDamagedValues), 1U);
-  EXPECT_TRUE(has_damage());
-  store_.remove(key_.text);
-  EXPECT_FALSE(has_damage());
 }
 
 }  // namespace

@@ -6,7 +6,7 @@ namespace leasehold::store {
 namespace {
 
 constexpr uint32_t kHasChecks = Check::sum(1);
-constexpr uint8_t kUnbroken = 0xa5;  // No flipped bit makes it of 0.
+constexpr uint8_t kSet = 0xa5;  // No flipped bit makes it of 0.
 
 uint32_t keys_sum(const NodeState& state) {
   return Check::sum(state.cluster, static_cast<uint64_t>(state.hashing.load()));
@@ -25,8 +25,15 @@ Result<> NodeState::verify() {
   if (!holds(keys_check, keys_sum(*this)) || !holds(clock_check, Check::sum(clock_offset)))
     return fail(Errc::kInvalidArgument, "its cluster, hashing or clock offset fails its check");
   for (PartitionId id = 0; id < kPartitions; ++id) {
-    if (!holds(partitions[id].check, partitions[id].sum()))
+    PartitionState& partition = partitions[id];
+    if (holds(partition.check, partition.sum())) continue;
+    // Only a new term can make up for these numbers, and a node on its own has none.
+    if (cluster == 0)
       return fail(Errc::kInvalidArgument, "the state of partition {} fails its check", id);
+    set_damaged(shard_of(id), true);
+    partition.since = 0;
+    partition.last_version = partition.horizon = 0;
+    partition.check.set(partition.sum());
   }
   if (checked) return {};
   for (ShardState& shard : shards) shard.log_check.suspend();
@@ -47,14 +54,19 @@ void NodeState::set_clock_offset(int64_t offset) {
 }
 
 bool NodeState::is_unbroken(PartitionId id) const {
-  return unbroken[shard_of(id)][id / kShards] == kUnbroken;
+  return unbroken[shard_of(id)][id / kShards] == kSet;
 }
 
 // A kill falls between instructions, so only the compiler has to be kept in order.
 void NodeState::set_unbroken(PartitionId id, bool is) {
   std::atomic_signal_fence(std::memory_order_seq_cst);
-  unbroken[shard_of(id)][id / kShards].store(is ? kUnbroken : 0, std::memory_order_relaxed);
+  unbroken[shard_of(id)][id / kShards].store(is ? kSet : 0, std::memory_order_relaxed);
   std::atomic_signal_fence(std::memory_order_seq_cst);
+}
+
+void NodeState::set_damaged(uint32_t shard, bool is) {
+  for (uint32_t id = shard; is && id < kPartitions; id += kShards) set_unbroken(id, false);
+  damaged[shard] = is ? kSet : 0;
 }
 
 }  // namespace leasehold::store

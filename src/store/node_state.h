@@ -7,6 +7,7 @@
 #include "base/key.h"
 #include "leasehold/result.h"
 #include "store/check.h"
+#include "store/damage.h"
 #include "store/object.h"
 
 namespace leasehold::store {
@@ -34,6 +35,7 @@ struct PartitionState {
   // Every change goes through this.
   template <typename Change>
   void change(Change make) {
+    verify();
     check.during([&] {
       make();
       return sum();
@@ -47,6 +49,10 @@ struct PartitionState {
   }
   void set_since(uint32_t term) {
     change([&] { since.store(term, std::memory_order_relaxed); });
+  }
+  void verify() const {
+    if (!check.accepts(sum()))
+      exit_for_damage("the state of a partition, last at version", last_version);
   }
   uint32_t sum() const {
     return Check::sum(last_version, horizon, since.load(std::memory_order_relaxed));
@@ -66,6 +72,9 @@ struct NodeState {
   void set_clock_offset(int64_t offset);
   bool is_unbroken(PartitionId id) const;
   void set_unbroken(PartitionId id, bool is);
+  // It may have lost an entry, and neither the map nor an operator has taken note of that.
+  bool is_damaged(uint32_t shard) const { return damaged[shard] != 0; }
+  void set_damaged(uint32_t shard, bool is);
 
   uint64_t cluster;      // The cluster that the objects belong to, or 0.
   int64_t longest_span;  // The longest that any process has let a lease run, in nanoseconds.
@@ -79,6 +88,7 @@ struct NodeState {
   // By shard, and then by partition. See replication/continuity.h.
   alignas(64) std::array<std::array<std::atomic<uint8_t>, kPartitions / kShards>, kShards> unbroken;
   std::array<std::atomic<uint8_t>, kPartitions> unbriefed;  // See queue/briefings.h.
+  std::array<std::atomic<uint8_t>, kShards> damaged;
 };
 static_assert(sizeof(NodeState) <= segment::kStateSize);
 

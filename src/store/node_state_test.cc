@@ -36,7 +36,8 @@ class DamagedState : public testing::Test {
   PartitionState& partition_ = state_.partitions[0];
 };
 
-TEST_F(DamagedState, AFlippedBitInTheClusterTheClockOrAPartitionIsRefused) {
+TEST_F(DamagedState, AFlippedBitInTheClusterTheClockOrALoneNodesPartitionIsRefused) {
+  state_.set_keys_of(0, Hashing::kByGroup);
   const std::vector<std::pair<void*, size_t>> fields{{&state_.cluster, 8},
                                                      {&state_.hashing, 1},
                                                      {&state_.clock_offset, 8},
@@ -48,6 +49,19 @@ TEST_F(DamagedState, AFlippedBitInTheClusterTheClockOrAPartitionIsRefused) {
       flip(field, bit);
     }
     ASSERT_TRUE(store_.restart().ok());
+  }
+}
+
+TEST_F(DamagedState, AFlippedBitInAMembersPartitionEndsTheNodeAndVoidsThatCopy) {
+  for (size_t bit = 0; bit < 8 * sizeof partition_; ++bit) {
+    flip(&partition_, bit);
+    if (bit % 32 == 0) {
+      ASSERT_EXIT(partition_.set_since(4), testing::ExitedWithCode(kDamageExitCode), "partition");
+    }
+    ASSERT_TRUE(store_.restart().ok());
+    ASSERT_TRUE(state_.is_damaged(0) && partition_.since == 0) << bit;
+    state_.set_damaged(0, false);
+    partition_.set_since(3);
   }
 }
 

@@ -11,6 +11,14 @@ void add(std::atomic<T>& counter, int64_t delta) {
   counter.store(counter.load(std::memory_order_relaxed) + delta, std::memory_order_relaxed);
 }
 
+// It is 0 for a new object.
+uint16_t sum_of(Object object) {
+  const Slot& slot = object.slot();
+  const uint32_t timer = object.place() == Place::kLeased ? slot.queued : 0;
+  const uint32_t folded = timer ^ timer >> 12 ^ timer >> 24;
+  return folded << 4 | slot.pinned << 3 | (slot.place ^ static_cast<uint8_t>(Place::kNowhere));
+}
+
 }  // namespace
 
 Places::Places(const Table& table, Duration tick, Newcomers* newcomers)
@@ -21,6 +29,30 @@ Places::Places(const Table& table, Duration tick, Newcomers* newcomers)
 
 Links& Places::links(uint32_t link) {
   return link >= kHead ? head(link - kHead).links : table_.at(link - 1).slot().links;
+}
+
+bool Places::leads_somewhere(uint32_t link) const {
+  return link >= kHead ? link - kHead < kQueues + timer_heads_.size() : link - 1 < notes_.size();
+}
+
+void Places::exit_for_links(Object object) const {
+  exit_for_damage("the links at or beside the object at offset", table_.stamp_offset(object.id()));
+}
+
+Places::Note& Places::note_of(Object object) {
+  if (object.id() >= notes_.size()) notes_.resize(std::max(table_.slots_used(), object.id() + 1));
+  return notes_[object.id()];
+}
+
+void Places::check(Object object) const {
+  if (sum_of(object) != (object.id() < notes_.size() ? notes_[object.id()].sum : 0))
+    exit_for_damage("the place of the object at offset", table_.stamp_offset(object.id()));
+}
+
+void Places::pin(Object object, bool pinned) {
+  check(object);
+  object.slot().pinned = pinned ? 1 : 0;
+  note_of(object).sum = sum_of(object);
 }
 
 uint32_t Places::new_head() {
@@ -62,8 +94,7 @@ void Places::drop_timer_if_empty(uint32_t list) {
 }
 
 void Places::set_queued_at(Object object, QueueTime time) {
-  if (object.id() >= wraps_.size()) wraps_.resize(table_.slots_used());
-  wraps_[object.id()] = static_cast<int16_t>(time >> 32);
+  note_of(object).wraps = static_cast<int16_t>(time >> 32);
   object.slot().queued = static_cast<uint32_t>(time);
 }
 
@@ -89,17 +120,25 @@ void Places::note_front(Place queue) {
 void Places::unlink(Object object, uint32_t next_list) {
   const Links own = std::exchange(object.slot().links, {});
   if (own.next != 0) {
-    links(own.previous).next = own.next;
-    links(own.next).previous = own.previous;
+    if (!leads_somewhere(own.previous) || !leads_somewhere(own.next)) exit_for_links(object);
+    uint32_t& from_previous = links(own.previous).next;
+    uint32_t& from_next = links(own.next).previous;
+    if (from_previous != object.id() + 1 || from_next != object.id() + 1) exit_for_links(object);
+    from_previous = own.next;
+    from_next = own.previous;
     if (own.next >= kHead + kQueues && own.next != kHead + next_list)
       drop_timer_if_empty(own.next - kHead);
+  } else if (own.previous != 0) {
+    exit_for_links(object);
   }
   if (!is_queue(object.place())) return;
-  if (own.next == 0) backdated_[object.slot().place].erase({queued_at(object), object.id()});
+  if (own.next == 0 && backdated_[object.slot().place].erase({queued_at(object), object.id()}) == 0)
+    exit_for_links(object);
   if (own.next == 0 || own.previous >= kHead) note_front(object.place());
 }
 
 void Places::move(Object object, Place place, Time wake, Time now) {
+  check(object);
   Slot& slot = object.slot();
   const bool listed = is_queue(place) || wake != kNever;
   const uint32_t list = !listed           ? 0
@@ -118,6 +157,7 @@ void Places::move(Object object, Place place, Time wake, Time now) {
     head(list).links.previous = object.id() + 1;
   }
   if (is_queue(place) && slot.links.previous >= kHead) note_front(place);
+  note_of(object).sum = sum_of(object);
   account(object, 1);
   if (newcomers_ != nullptr) newcomers_->note_moved(object);
 }
@@ -144,7 +184,10 @@ Object Places::front(Place queue) const {
 Object Places::due(Time now) {
   while (!timers_.empty() && timers_.begin()->first <= now) {
     const uint32_t list = timers_.begin()->second;
-    if (const uint32_t first = head(list).links.next; first < kHead) return table_.at(first - 1);
+    if (const uint32_t first = head(list).links.next; first < kHead) {
+      if (links(first).previous != kHead + list) exit_for_links(table_.at(first - 1));
+      return table_.at(first - 1);
+    }
     make_newest(0, Time(0));  // No other timer is ever empty.
     drop_timer_if_empty(list);
   }

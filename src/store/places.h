@@ -2,6 +2,8 @@
 //
 // Invariant: an object is on at most one list, and only an object that can be evicted right now is
 // in a queue. So the evictor never meets a leased or kept object, and never scans.
+//
+// No seal covers a slot's place or links, so each is checked before it is acted on.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -41,11 +43,16 @@ class Places {
   // Moves an object to the back of a queue, or to another place with a timer unless kNever.
   void move(Object object, Place place, Time wake, Time now);
 
+  void pin(Object object, bool pinned);
+  // Exits unless its place, its pin and the timer of its lease are as they were left.
+  void check(Object object) const;
+
   // Makes the object at the back of a queue older.
   void backdate(Object object, QueueTime age);
 
   // Starts fetching the slots that moving it will write.
   void prefetch_neighbours(Object object) const {
+    if (object.id() < notes_.size()) prefetch_to_write(&notes_[object.id()]);
     for (const uint32_t link : {object.slot().links.previous, object.slot().links.next}) {
       if (link - 1 < kHead - 1) prefetch_to_write(&table_.at(link - 1).slot());
     }
@@ -53,7 +60,7 @@ class Places {
 
   Object front(Place queue) const;
   QueueTime queued_at(Object object) const {
-    return QueueTime{wraps_[object.id()]} << 32 | object.slot().queued;
+    return QueueTime{notes_[object.id()].wraps} << 32 | object.slot().queued;
   }
   Object due(Time now);  // An object whose timer has rung. The caller must move it.
   uint64_t leased_bytes_waking_before(Time time) const;
@@ -71,12 +78,20 @@ class Places {
     Time rings{0};
   };
 
+  struct Note {
+    int16_t wraps = 0;  // In a queue, the rest of its QueueTime.
+    uint16_t sum = 0;
+  };
+
   Head& head(uint32_t index) {
     return index < kQueues    ? queues_[index]
            : index == newest_ ? queues_[kQueues]
                               : timer_heads_[index - kQueues];
   }
   Links& links(uint32_t link);
+  bool leads_somewhere(uint32_t link) const;
+  [[noreturn]] void exit_for_links(Object object) const;
+  Note& note_of(Object object);
   uint32_t new_head();
   void make_newest(uint32_t list, Time rings);
   uint32_t timer_for(Time wake);
@@ -93,7 +108,7 @@ class Places {
   Newcomers* newcomers_;
   uint32_t newest_ = 0;  // That timer's list, or 0.
   Time newest_rings_{0};
-  std::vector<int16_t> wraps_;  // For each slot in a queue, the rest of its QueueTime.
+  std::vector<Note> notes_;  // For each slot.
   // The rest of each queue: objects that joined it out of order, by their times.
   std::array<absl::btree_set<std::pair<QueueTime, uint32_t>>, kQueues> backdated_;
   std::vector<Head> timer_heads_;

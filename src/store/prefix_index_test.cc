@@ -90,8 +90,7 @@ TEST(PrefixIndex, StaysUnder24BytesAnObjectWhileKeysComeAndGo) {
   for (const bool in_order : {true, false}) {
     segment::PrivateMemory memory(segment::Geometry::for_memory(kGiB, 0));
     Table table(memory, 0);
-    Counters counters{};
-    Mender mender(table, counters, {});
+    Mender mender(table, {});
     PrefixIndex index(table, mender);
     std::mt19937_64 random(1);
     std::vector<Object> live;

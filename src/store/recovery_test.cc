@@ -14,22 +14,6 @@ namespace {
 constexpr segment::Geometry kSmallGeometry{
     .memory = 64 * kKiB, .slots = 512, .heap_bytes = 32 * kKiB, .log_entries = 8};
 
-// Memory that a forked child shares with its parent.
-class SharedMemory final : public segment::Memory {
- public:
-  explicit SharedMemory(segment::Geometry geometry = segment::Geometry::for_memory(kMiB, 1))
-      : geometry_(geometry) {}
-
-  std::byte* base() const override { return mapping_.get(); }
-  const segment::Geometry& geometry() const override { return geometry_; }
-  bool reserve(uint64_t /*offset*/, uint64_t /*length*/) override { return true; }
-
- private:
-  segment::Geometry geometry_;
-  Mapping mapping_ = map_memory(geometry_.total(), PROT_READ | PROT_WRITE,
-                                MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE);
-};
-
 // Write number n goes to key n % kKeys, and every seventh is a removal.
 constexpr uint64_t kKeys = 16;
 std::string key_of(uint64_t write) { return std::to_string(write % kKeys); }
@@ -115,7 +99,7 @@ TEST(Recovery, TheOldestObjectsAreStillEvictedFirst) {
 }
 
 // Flips each bit of one object's slot and record in turn.
-TEST(Recovery, ADamagedSlotOrRecordIsRefusedOrDoesNoHarm) {
+TEST(Recovery, ADamagedSlotOrRecordIsNoticedOrDoesNoHarm) {
   TestStore store(64 * kKiB);
   ASSERT_TRUE(store.put("key", "value", {.keep = true}));
   const TestLease found = *store.find("key");
@@ -123,24 +107,26 @@ TEST(Recovery, ADamagedSlotOrRecordIsRefusedOrDoesNoHarm) {
   char* record = store.memory().at<char>(store.memory().geometry().heap_offset(found.shard));
   const std::string good_slot(slot, sizeof(Slot));
   const std::string good_record(record, 16);
-  int refused = 0;
+  int noticed = 0;
   for (uint64_t bit = 0; bit < 8 * (good_slot.size() + good_record.size()); ++bit) {
     const uint64_t at = bit / 8;
     good_slot.copy(slot, good_slot.size());
     good_record.copy(record, good_record.size());
     (at < sizeof(Slot) ? slot[at] : record[at - sizeof(Slot)]) ^= static_cast<char>(1 << bit % 8);
-    if (!store.restart().ok()) {
-      ++refused;
+    store->state().set_damaged(found.shard, false);
+    ASSERT_TRUE(store.restart().ok()) << "bit " << bit;
+    if (store->state().is_damaged(found.shard)) {
+      ++noticed;
       continue;
     }
     ASSERT_EQ(store.read(store.find("key")), "value") << "bit " << bit;
     store.pass(1min);
     ASSERT_EQ(store->usage().kept, kGranule) << "bit " << bit;
   }
-  EXPECT_GT(refused, 200);
+  EXPECT_GT(noticed, 200);
 }
 
-// All that a restart must bring back of a key, or refuse to start.
+// All that a restart must bring back of a key, unless it notices damage.
 std::string describe(TestStore& store, std::string_view name) {
   const Key key(name);
   const std::optional<std::string> value = store.read(store.find(name));
@@ -203,11 +189,13 @@ class Damage : public testing::TestWithParam<State> {
       good_.emplace_back(part, std::string(part.begin(), part.end()));
   }
 
-  // Undoes the last damage, does this one, and restarts. True if that was refused.
-  bool refused_after(const std::function<void()>& damage) {
+  // Undoes the last damage, does this one, and restarts. True if that was refused, or marked the
+  // shard.
+  bool noticed_after(const std::function<void()>& damage) {
     for (const auto& [part, bytes] : good_) bytes.copy(part.data(), part.size());
+    state_.set_damaged(shard_, false);
     damage();
-    if (!store_.restart().ok()) return true;
+    if (!store_.restart().ok() || state_.is_damaged(shard_)) return true;
     EXPECT_EQ(describe(store_, "key"), expected_);
     store_.pass(0s);
     EXPECT_EQ(store_->usage().writing, 0U);
@@ -215,6 +203,7 @@ class Damage : public testing::TestWithParam<State> {
   }
 
   TestStore store_{std::make_unique<segment::PrivateMemory>(kSmallGeometry), {}};
+  NodeState& state_ = store_->state();
   uint32_t shard_ = shard_of(Key("key").partition());
   std::span<char> slot_{store_.memory().at<char>(kSmallGeometry.slots_offset(shard_)),
                         sizeof(Slot)};
@@ -229,12 +218,12 @@ INSTANTIATE_TEST_SUITE_P(InEachState, Damage,
                          testing::Values(State::kFree, State::kLive, State::kHidden, State::kBuried,
                                          State::kTombstone));
 
-TEST_P(Damage, ToAnyByteOfASlotOrRecordIsRefusedOrChangesNothing) {
-  ASSERT_FALSE(refused_after([] {}));
+TEST_P(Damage, ToAnyByteOfASlotOrRecordIsNoticedOrChangesNothing) {
+  ASSERT_FALSE(noticed_after([] {}));
   for (const std::span<char> part : {slot_, record_, marks_}) {
     for (size_t at = 0; at < part.size(); ++at) {
       for (const int bits : {1, 2, 3, 4, 8, 16, 32, 64, 128, 255, int{part[at]}}) {
-        refused_after([&] { part[at] = static_cast<char>(part[at] ^ bits); });
+        noticed_after([&] { part[at] = static_cast<char>(part[at] ^ bits); });
         ASSERT_FALSE(HasFailure()) << "byte " << at << " of " << part.size() << ", bits " << bits;
       }
     }
@@ -255,12 +244,12 @@ TEST(Recovery, AnEarlierReleasesMarkOfAnUnconfirmedWriteIsKept) {
   EXPECT_TRUE(entry().confirmed());
 }
 
-TEST_P(Damage, ThatClearsASlotIsRefused) {
-  EXPECT_TRUE(refused_after([&] { std::fill(slot_.begin(), slot_.end(), 0); }));
+TEST_P(Damage, ThatClearsASlotIsNoticed) {
+  EXPECT_TRUE(noticed_after([&] { std::fill(slot_.begin(), slot_.end(), 0); }));
 }
 
-TEST_P(Damage, ThatClearsTheMarksOfATableInUseIsRefused) {
-  EXPECT_EQ(refused_after([&] { std::fill(marks_.begin(), marks_.end(), 0); }),
+TEST_P(Damage, ThatClearsTheMarksOfATableInUseIsNoticed) {
+  EXPECT_EQ(noticed_after([&] { std::fill(marks_.begin(), marks_.end(), 0); }),
             GetParam() != State::kFree);
 }
 

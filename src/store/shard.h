@@ -76,8 +76,6 @@ class Shard {
   PrefixIndex::Partitions partitions_with(std::string_view prefix) const {
     return by_prefix_.partitions_with(prefix);
   }
-  // Whether a scan has met an entry that is damaged beyond mending, and is still there.
-  bool has_damage(PartitionId partition) { return mender_.has_damage(partition / kShards); }
   bool empty(PartitionId partition) const { return indexes_[partition / kShards].size() == 0; }
   // The pages of checkpoints are stored as tombstones, but counted apart.
   uint64_t tombstones() const { return all_tombstones_; }
@@ -172,7 +170,7 @@ class Shard {
   uint32_t number_;
   Arena& arena_;
   const Options& options_;
-  const std::atomic<Hashing>& hashing_;
+  std::atomic<Hashing> hashing_;
   std::atomic<uint32_t>& terms_format_;
   std::atomic<bool> had_grouped_key_{false};  // One that the other Hashing would put elsewhere.
   Table table_;
@@ -182,7 +180,7 @@ class Shard {
   Time now_{0};
   Counters counters_{};
   std::atomic<uint64_t> until_removed_{0};
-  mutable Mender mender_{table_, counters_, [this](Object entry) { return is_indexed(entry); }};
+  mutable Mender mender_{table_, [this](Object entry) { return is_indexed(entry); }};
   lease::LeaseBook leases_;
   Places places_;
   absl::btree_set<std::pair<Time, uint32_t>> deadlines_;       // Of the live objects with a ttl.

@@ -69,6 +69,7 @@ bool Shard::evict_neighbours(uint64_t record) {
     const Object object = table_.at(id);
     if (object.is_vacant() || start(object) < from || start(object) >= to) continue;
     mender_.check(object);
+    places_.check(object);
     if (start(object) >= from && start(object) < to) near.push_back(object);
   }
   std::ranges::sort(near, {}, start);

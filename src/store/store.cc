@@ -84,6 +84,7 @@ Result<> Store::recover(unsigned threads) {
       shard.keep_tombstones(partition, state_.cluster != 0);
     }
     shard.file_recovered();
+    if (state_.is_damaged(number)) ++shard.counters()[kDamagedValues];
   });
   return {};
 }
@@ -117,9 +118,11 @@ bool Store::had_grouped_keys() const {
 }
 
 bool Store::hash_by(Hashing hashing) {
-  if (hashing == state_.hashing) return true;
+  if (hashing == hashing_) return true;
   if (had_grouped_keys()) return false;
   state_.set_keys_of(state_.cluster, hashing);
+  hashing_ = hashing;
+  for (const auto& shard : shards_) shard->hashing_ = hashing;
   return true;
 }
 

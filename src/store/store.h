@@ -70,9 +70,7 @@ class Store {
   void expire();
   void keep_room_for_pages();  // See Table.
 
-  PartitionId partition_of(uint64_t hash) const {
-    return leasehold::partition_of(hash, state_.hashing);
-  }
+  PartitionId partition_of(uint64_t hash) const { return leasehold::partition_of(hash, hashing_); }
   // Whether it has held a key, since it was opened, whose partition depends on the Hashing.
   bool had_grouped_keys() const;
   // Whether the last process on this segment was of an earlier release.
@@ -106,6 +104,8 @@ class Store {
   std::byte* base_;
   Options options_;
   NodeState& state_;
+  std::atomic<Hashing> hashing_{
+      state_.hashing.load()};  // The segment's is checked only at a start.
   SegmentClock clock_;
   Extent bounds_;
   Arena arena_;

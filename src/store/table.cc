@@ -1,5 +1,7 @@
 #include "store/table.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -29,6 +31,7 @@ uint64_t heap_for_pages(const segment::Geometry& geometry) {
 
 Table::Table(segment::Memory& memory, uint32_t shard)
     : memory_(memory),
+      shard_(shard),
       state_(memory.at<NodeState>(segment::kStateOffset)->shards[shard]),
       slots_offset_(memory.geometry().slots_offset(shard)),
       heap_offset_(memory.geometry().heap_offset(shard)),
@@ -61,6 +64,8 @@ double Table::share_of(uint64_t entries) const {
 Object Table::create(const Description& description, uint64_t size, std::span<const Extent> extents,
                      Need need) {
   if (first_free_ == 0 && !grow_slots()) return {};
+  if (first_free_ > slots_used() || !at(first_free_ - 1).is_vacant())
+    exit_for_damage("the list of free slots of shard", shard_);
   const Object object = at(first_free_ - 1);
   Slot& slot = object.slot();
   slot.version = description.version;
@@ -102,6 +107,7 @@ void Table::destroy(Object object) {
 
 bool Table::grow_slots() {
   const uint32_t used = slots_used();
+  if (used != slots_made_) exit_for_damage("the count of slots of shard", shard_);
   if (used + kSlotStep > memory_.geometry().slots ||
       !memory_.reserve(stamp_offset(used), kSlotStep * sizeof(Slot))) {
     return false;
@@ -110,7 +116,7 @@ bool Table::grow_slots() {
     at(id).set_state(State::kFree);
     slots_[id].links.next = std::exchange(first_free_, id + 1);
   }
-  state_.slots_used = used + kSlotStep;
+  state_.slots_used = slots_made_ = used + kSlotStep;
   return true;
 }
 
@@ -142,6 +148,18 @@ uint64_t Table::apparent_record_size(Object object) const {
   return end - start;
 }
 
+void Table::note_damage() const {
+  memory_.at<NodeState>(segment::kStateOffset)->set_damaged(shard_, true);
+}
+
+// The verdict comes first, or a kill in between would hide the loss.
+void Table::drop_damaged(Object object) const {
+  note_damage();
+  spdlog::debug("the slot at offset {} is damaged, and is dropped", stamp_offset(object.id()));
+  object.slot().stamp.fetch_add(1);
+  object.set_state(State::kFree);
+}
+
 Error Table::invalid_slot(uint32_t id) const {
   return fail(Errc::kInvalidArgument, "the slot at offset {} is not valid", stamp_offset(id));
 }
@@ -171,13 +189,12 @@ Result<> Table::recover() {
   std::vector<std::pair<uint32_t, uint32_t>> records;  // (start, length), in units of 4 bytes.
   for (uint32_t id = slots_used(); id-- > 0;) {
     const Object object = at(id);
-    if (object.seal() == seal_of(State::kFree)) {
-      object.slot().links.next = std::exchange(first_free_, id + 1);
-    } else if (object.state() != State::kFree && within_bounds(object) && object.check_seal()) {
+    if (object.state() != State::kFree && within_bounds(object) && object.check_seal()) {
       records.emplace_back(object.slot().record, object.record_size() / 4);
       if (is_page_key(object.key())) ++pages_;
     } else {
-      return invalid_slot(id);
+      if (!object.is_vacant()) drop_damaged(object);
+      object.slot().links.next = std::exchange(first_free_, id + 1);
     }
   }
   slots_taken_ = static_cast<uint32_t>(records.size());

@@ -40,7 +40,7 @@ class Table {
  public:
   Table(segment::Memory& memory, uint32_t shard);
 
-  // Migrates an older table, checks every slot and record, and rebuilds the free lists.
+  // Migrates an older table, frees each slot that fails its seal, and rebuilds the free lists.
   Result<> recover();
 
   Object at(uint32_t id) const { return {id, slots_ + id, heap_}; }
@@ -51,9 +51,11 @@ class Table {
   const segment::Geometry& geometry() const { return memory_.geometry(); }
   uint64_t bytes() const { return slots_used() * sizeof(Slot) + state_.heap_used; }
 
-  // These two trust nothing in a slot that is in use, or in its record.
+  // These three trust nothing in a slot that is in use, or in its record.
+  bool within_bounds(Object object) const;
   bool intact(Object object) const { return within_bounds(object) && object.matches_seal(); }
   uint64_t apparent_record_size(Object object) const;
+  void note_damage() const;  // See NodeState::is_damaged().
 
   uint64_t free_slots() const { return geometry().slots - slots_taken_; }
   uint64_t heap_used() const { return state_.heap_used; }
@@ -76,13 +78,14 @@ class Table {
 
  private:
   bool grow_slots();
-  bool within_bounds(Object object) const;
+  void drop_damaged(Object object) const;
   Result<> check_marks();
   Result<> migrate();
   bool migrate_slot(uint32_t id);
   Error invalid_slot(uint32_t id) const;
 
   segment::Memory& memory_;
+  uint32_t shard_;
   ShardState& state_;
   uint64_t slots_offset_;
   uint64_t heap_offset_;
@@ -92,6 +95,8 @@ class Table {
   // One more than its id. Free slots are chained through `links.next`.
   uint32_t first_free_ = 0;
   uint32_t slots_taken_ = 0;
+  uint32_t slots_made_ =
+      slots_used();  // Were the segment's count to fall, growth would erase objects.
   uint64_t pages_ = 0;
   bool keeps_room_for_pages_ = false;
   RecordHeap records_;

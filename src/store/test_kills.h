@@ -22,6 +22,7 @@ class Remains {
     const uint64_t marks =
         segment::kStateOffset + offsetof(NodeState, shards) + shard * sizeof(ShardState);
     for (const Extent part : {Extent{marks, sizeof(ShardState)},
+                              {segment::kStateOffset + offsetof(NodeState, damaged) + shard, 1},
                               {geometry.arena_offset(), std::min(geometry.memory, 64 * kKiB)},
                               {geometry.slots_offset(shard), 256 * sizeof(Slot)},
                               {geometry.heap_offset(shard), 16 * kKiB}}) {

@@ -20,6 +20,22 @@ struct TestLease {
   Extents extents;
 };
 
+// Memory that a forked child shares with its parent.
+class SharedMemory final : public segment::Memory {
+ public:
+  explicit SharedMemory(segment::Geometry geometry = segment::Geometry::for_memory(kMiB, 1))
+      : geometry_(geometry) {}
+
+  std::byte* base() const override { return mapping_.get(); }
+  const segment::Geometry& geometry() const override { return geometry_; }
+  bool reserve(uint64_t /*offset*/, uint64_t /*length*/) override { return true; }
+
+ private:
+  segment::Geometry geometry_;
+  Mapping mapping_ = map_memory(geometry_.total(), PROT_READ | PROT_WRITE,
+                                MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE);
+};
+
 class TestStore {
  public:
   TestStore(std::unique_ptr<segment::Memory> memory, Options options)

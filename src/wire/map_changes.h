@@ -15,6 +15,7 @@ class PublishedMap {
   PublishedMap(std::shared_ptr<const PartitionMap> map, const PublishedMap* previous);
   // The body of a reply to a client that has the map of that epoch, or 0 for none.
   std::string since(uint32_t epoch) const;
+  const std::shared_ptr<const PartitionMap>& map() const { return map_; }
   size_t members() const { return map_->members.size(); }
 
  private:

@@ -150,9 +150,10 @@ TEST_F(SegmentFile, ASecondNodeIsRefusedAndTheFirstCarriesOn) {
   EXPECT_EQ(get("key"), "value");
 }
 
-TEST_F(SegmentFile, DamageIsRefusedWithTheCauseAndNothingIsWiped) {
+TEST_F(SegmentFile, DamageIsNamedIsNeverAMissAndWipesNothingElse) {
   start_durable();
   put("the key to damage", "value");
+  put("another", "intact");
   node_->kill();
   const std::string path = scratch_.path("segment");
   const size_t size = std::filesystem::file_size(path);
@@ -161,13 +162,21 @@ TEST_F(SegmentFile, DamageIsRefusedWithTheCauseAndNothingIsWiped) {
   const uint32_t shard = Key("the key to damage").partition() % segment::kShards;
   std::byte& letter = file.get()[segment::Geometry::for_memory(kMemory, 0).heap_offset(shard)];
   ASSERT_EQ(letter, std::byte{'t'});
-  letter ^= std::byte{1};
+  std::byte& cluster = file.get()[segment::kStateOffset];
+  cluster ^= std::byte{1};
   node_->restart();
   EXPECT_FALSE(node_->ready());
   EXPECT_CONTAINS(node_->log(), "damaged");
-  letter ^= std::byte{1};
+  cluster ^= std::byte{1};
   node_->restart();
   EXPECT_EQ(get("the key to damage"), "value");
+
+  node_->kill();
+  letter ^= std::byte{1};
+  node_->restart();
+  EXPECT_CONTAINS(node_->log(), "closed until `leasehold recover`");
+  EXPECT_FALSE(connect({.timeout = 500ms}).get("the key to damage").ok());
+  EXPECT_EQ(get("another"), "intact");
 }
 
 // Owns its keys, and reads each one before it writes it again, so no loss can hide.

@@ -27,12 +27,13 @@ Faults::Faults(Fleet& fleet) : fleet_(fleet), world_(fleet.world), menu_{&Faults
   if (fleet.setting.nodes_per_host > 1)
     menu_.insert(menu_.end(), {&Faults::stop_in_turn, &Faults::drain, &Faults::lose_survivors});
   if (fleet.setting.loses_survivors) menu_.resize(2 * menu_.size(), &Faults::lose_survivors);
-  if (!fleet.setting.loses_etcd) return;
+  if (!fleet.setting.loses_etcd && !fleet.setting.damages_slots) return;
   // New nodes could start a cluster of their own, and no history is kept of a second one.
   for (const Fault loss : {&Faults::join, &Faults::wipe, &Faults::forget, &Faults::crash_then_wipe,
                            &Faults::lose_survivors})
     std::erase(menu_, loss);
-  menu_.resize(menu_.size() * 3 / 2 + 1, &Faults::empty_etcd);
+  menu_.resize(menu_.size() * 3 / 2 + 1,
+               fleet.setting.loses_etcd ? &Faults::empty_etcd : &Faults::damage_slots);
 }
 
 void Faults::run(Duration duration) {
@@ -96,6 +97,21 @@ Task<> Faults::crash() {
   return restart_later(machine);
 }
 
+// Only in a whole cluster, and no machine is lost in such a run. So it excuses nothing.
+Task<> Faults::damage_slots() {
+  const bool whole = fleet_.whole();
+  Machine& machine = any();
+  fleet_.kill(machine);
+  const store::Table table(*machine.segment, world_.below(store::kShards));
+  for (uint32_t id = 0; whole && id < table.slots_used(); ++id) {
+    if (table.at(id).is_vacant() || table.at(id).slot().lease.expiry() != Time(0) ||
+        world_.percent(50))
+      continue;
+    world_.trace("node {} has its slot at {} damaged", machine.host, table.stamp_offset(id));
+    table.at(id).slot().version ^= 0xfff;
+  }
+  return restart_later(machine);
+}
 Task<> Faults::crash_all() {
   Tasks restarts;
   for (Machine& machine : fleet_.machines) {

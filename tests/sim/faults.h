@@ -46,6 +46,7 @@ class Faults {
   Task<> stop_etcd();
   Task<> stop_etcd_at_an_edit();
   Task<> empty_etcd();
+  Task<> damage_slots();
   Task<> revoke_leases();
   Task<> break_links();
   Task<> stall_messages();

@@ -86,6 +86,7 @@ constexpr std::array kMergeProbes{"chain.range_came_after_its_value",
                                   "checkpoint.page_for_one_key"};
 constexpr std::array kHostProbes{"control.stand_ins_merged", "sim.host_lost_within_budget"};
 constexpr std::array kEtcdProbes{"control.map_put_back"};
+constexpr std::array kDamageProbes{"control.damaged_copy_returned"};
 constexpr std::array kLargePutProbes{"session.pieces_missing", "session.put_of_pieces"};
 constexpr std::array kQueueProbes{
     "queue.item_withheld",      "queue.lease_expired",   "queue.leases_passed_on",
@@ -112,6 +113,7 @@ struct Options {
   bool merges = false;
   bool hosts = false;
   bool etcd_losses = false;
+  bool damage = false;
   bool queues = false;
   bool time_limits = false;
   bool trace = false;
@@ -124,6 +126,7 @@ Verdict run(const Options& options, uint64_t seed) {
   if (options.time_limits) return run_timed_seed(seed, options.trace);
   if (options.hosts) return run_hosts_seed(seed, options.trace);
   if (options.etcd_losses) return run_etcd_seed(seed, options.trace);
+  if (options.damage) return run_damage_seed(seed, options.trace);
   if (options.merges) return run_merge_seed(seed, options.trace);
   return run_seed(seed, options.large_puts, options.trace);
 }
@@ -163,6 +166,7 @@ int simulate(const Options& options) {
                           : options.merges      ? Names(kMergeProbes)
                           : options.hosts       ? Names(kHostProbes)
                           : options.etcd_losses ? Names(kEtcdProbes)
+                          : options.damage      ? Names(kDamageProbes)
                           : options.large_puts  ? Names(kLargePutProbes)
                                                 : Names(kRequiredProbes)) {
     if (!options.require_probes || probes.contains(name)) continue;
@@ -188,6 +192,7 @@ int main(int argc, char** argv) {
   app.add_flag("--merges", options.merges, "Have repairs last, and most of them lose a machine");
   app.add_flag("--hosts", options.hosts, "Run several nodes on each host, and lose them together");
   app.add_flag("--etcd-losses", options.etcd_losses, "Have etcd lose its data again and again");
+  app.add_flag("--damage", options.damage, "Have nodes restart with damaged slots");
   app.add_flag("--queues", options.queues, "Run a work queue, in place of calls on keys");
   app.add_flag("--time-limits", options.time_limits,
                "Time the calls through one fault or, with --queues, the deliveries");

@@ -314,6 +314,13 @@ Verdict run_etcd_seed(uint64_t seed, bool tracing) {
   return Run(world, setting).judge();
 }
 
+Verdict run_damage_seed(uint64_t seed, bool tracing) {
+  World world(seed, tracing);
+  Setting setting(world, false);
+  setting.damages_slots = setting.copies > 1;
+  return Run(world, setting).judge();
+}
+
 // Few writes leave many values that only an old copy has.
 Verdict run_merge_seed(uint64_t seed, bool tracing) {
   World world(seed, tracing);

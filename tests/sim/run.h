@@ -20,6 +20,8 @@ Verdict run_merge_seed(uint64_t seed, bool tracing);
 Verdict run_hosts_seed(uint64_t seed, bool tracing);
 // The same, but etcd loses its data again and again.
 Verdict run_etcd_seed(uint64_t seed, bool tracing);
+// Nodes restart on segments that have damaged slots.
+Verdict run_damage_seed(uint64_t seed, bool tracing);
 // The same cluster and faults, under a work queue.
 Verdict run_queue_seed(uint64_t seed, bool tracing);
 // One node of a calm cluster fails and returns, and calls must keep to their time limits.

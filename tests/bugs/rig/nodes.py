@@ -1,5 +1,6 @@
 """The product's own processes."""
 
+import mmap
 import os
 import signal
 import subprocess
@@ -102,6 +103,19 @@ class Node(_Signalled):
 
     def tail(self, lines=4):
         return "\n".join(self.logged().splitlines()[-lines:])
+
+    def damage(self, key):
+        """Changes three bytes of a key in the segment, which is more than can be mended."""
+        with open(self.segment, "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+            at, end = -1, 0
+            while at < 0:  # Only the parts that have pages.
+                start = os.lseek(file.fileno(), end, os.SEEK_DATA)
+                end = os.lseek(file.fileno(), start, os.SEEK_HOLE)
+                at = memory.find(key.encode(), start, end)
+            memory[at + len(key) - 3 : at + len(key)] = b"???"
+
+    def exited_for_damage(self):
+        return self.process.poll() == 8 and "MEMORY DAMAGED" in self.logged()
 
     def lose(self):
         """The machine is lost or rebooted, and its segment goes with it."""
