@@ -165,9 +165,14 @@ void Fleet::order(std::string_view op, const Machine& about) {
 void Fleet::forget_lost_partner() {
   if (!setting.loses_etcd || map_.members.size() != 2) return;
   for (const auto& [id, loss] : wiped_) {
-    const Machine& via = machines[world.below(machines.size())];
-    if (!via.awake()) continue;
-    via.process->controller()->handle(
+    // The command goes on to other nodes if the first has no map.
+    const auto has_a_map = [](const Machine& each) {
+      return each.awake() && each.process->engine().replica.epoch() != 0;
+    };
+    auto via = machines.begin() + static_cast<ptrdiff_t>(world.below(machines.size()));
+    if (!has_a_map(*via)) via = std::ranges::find_if(machines, has_a_map);
+    if (via == machines.end()) continue;
+    via->process->controller()->handle(
         fmt::format(R"({{"op": "forget", "node": "{}"}})", control::id_text(id)),
         [](const Result<std::string>&) {});
   }
