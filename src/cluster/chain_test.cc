@@ -476,6 +476,21 @@ TEST_F(OneNode, AMergeLetsATombstoneBeatTheValueThatLeftIt) {
   EXPECT_EQ(contains(), Status::kAbsent);
 }
 
+TEST_F(OneNode, AMergeIsToldThatTheHeadIsFullOfTombstones) {
+  adopt({.term = 4,
+         .chain = {in_sync(0)},
+         .dormant = {{in_sync(2)}, {in_sync(3)}},
+         .fallback = {.merging = 4}});
+  std::optional<Status> status = Status::kAbsent;
+  for (uint64_t i = 0; i <= memory_.geometry().slots && status == Status::kAbsent; ++i) {
+    const std::string text = next_key();
+    key_ = Key(text);
+    status = write({.kind = Kind::kRemove, .origin = Origin::kRestore, .version = first_version(1)})
+                 ->status;
+  }
+  EXPECT_EQ(status, Status::kFull);
+}
+
 TEST_F(OneNode, AMergeServesNoOldValueAndKeepsTheNewest) {
   adopt({1, {in_sync(1), in_sync(0)}});
   write({.origin = Origin::kChain, .version = first_version(1) + 5});

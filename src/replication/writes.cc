@@ -166,8 +166,8 @@ Verdict apply_remove(const Locked& at, Pending& pending) {
     }
   }
   if (!at.shard.remove(pending.key(), op.version, op.id)) {
-    ask_for_slots(at);
-    return Status::kBusy;
+    // A merge moves to another node only if its restorer hears that this one is full.
+    return ask_for_slots(at) || pending.origin != Origin::kRestore ? Status::kBusy : Status::kFull;
   }
   if (existed) ++at.shard.counters()[op.consumes ? store::kConsumed : store::kRemoves];
   return std::nullopt;
