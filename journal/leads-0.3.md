@@ -11,7 +11,7 @@ Model testers and fixers noted these while 0.3.0 was made. None is confirmed.
 | Merges | With 40 to 120 long keys, 7 of 1,118 simulated seeds could not remove a key. The one that was traced had a merge that never ended |
 | Queues | The simulator still excuses a queue that stalls behind a repair with no room (`sim.queue_stalled`). About 3,000 seeds did not reach that |
 | Queues | `delivered` showed 10,900 for 1,200 real deliveries, beside cancelled takes |
-| Simulator | 3 of 13,000 seeds of `--large-puts` end with a `reads` object that one copy keeps after its last read. One of 8,000 of `--etcd-losses`, with three tight nodes, could not remove a key. In the one seed of the first kind that was read, a copy was down and the other was then lost, as in a known issue |
+| Simulator | One of 8,000 seeds of `--etcd-losses`, with three tight nodes, could not remove a key. [Those that were traced](bug-seeds-that-could-not-remove-a-key.md) had two |
 | Queues | With the object table full of items and one node dead, `done` failed after 10 s with "no room" |
 | Repair | At 93% kept, a rebooted node lacked one partition for good, in 5 of 5 runs before 051fe73. Just over 90%, one that started first left 32 copies missing for 60 s, once. A second outage during a near-full repair left it stuck, once |
 | Upgrade | Two upgrades of 60 nodes on four starved cores left keys `Unavailable`, one of them for over 40 s. On eight cores none did |

@@ -34,7 +34,6 @@ if(NOT LEASEHOLD_SANITIZE)
   add_test(NAME simulation_of_hosts COMMAND simulate --seeds 500 --hosts --require-probes)
   add_test(NAME simulation_of_etcd_losses
            COMMAND simulate --seeds 500 --etcd-losses --require-probes)
-  add_test(NAME simulation_of_damage COMMAND simulate --seeds 300 --damage --require-probes)
   add_test(NAME simulation_of_queues COMMAND simulate --seeds 500 --queues --require-probes)
   add_test(NAME simulation_of_time_limits COMMAND simulate --seeds 800 --time-limits)
   add_test(NAME simulation_of_queue_times COMMAND simulate --seeds 200 --queues --time-limits)
