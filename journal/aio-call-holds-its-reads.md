@@ -26,8 +26,9 @@ have nearly filled can still stop a producer first. Its put then waits or is `Fu
 | **Hide a version once the function holds as many reads as it has left** | Chosen |
 
 No node can wait for a newer version while the old one is there, so that wait raises. A remove, or a put with `if_absent`, needs the node to agree that
-the object has gone. It counts that one key's reads first, since the function has asked for its end. So a cancellation during such a put's
-wait for room leaves neither value.
+the object has gone. A remove counts that one key's reads first, since the function has asked for its end. At first so did the put, and a cancellation
+during its wait for room left neither value. Through a second client, it found the old value there and stored nothing. It is now refused, whichever client makes it. A plain put in its place could overwrite another writer's value, and the protocol has no put
+that depends on a version.
 
 **Two more early counts** turned up on the way: an error's `results`, and an inner `aio.call` that raised. Both now pass to the outer call.
 

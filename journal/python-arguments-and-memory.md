@@ -10,3 +10,7 @@
 | 800 bytes of rewards kept 411 MiB of rollouts | Arrays of an eighth of the mean size or less are copied, which adds at most an eighth of a copy | A fixed 4 KiB would leave 8 KiB of log-probabilities holding 2 MiB of pixels. Copying all doubles the cost |
 | 16,384 views of scattered objects took all 65,530 mappings | Joins get an eighth of `vm.max_map_count`, and copies come from the heap | A mapping for each copy: they merge only until every second one is freed |
 | conda's Python has no `mmap.MADV_FREE` | The binding gives the number | Skipping the advice, so that the kernel could never take spare blocks back |
+
+A second model looked for something plainer than wrapping `numpy`, by reasoning alone, and kept it. Leaving the flag cleared breaks FSDP.
+Copying first costs every put a copy, and cannot serve `get_into`. Leaving the flag set, and swapping the bytes into a storage of our own,
+races with PyTorch's threads, which read a storage without the GIL.

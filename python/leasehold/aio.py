@@ -30,8 +30,8 @@ def call(
     """Awaits any function that blocks in a client, such as `lease.read` or `weights.fetch`.
 
     It runs in a thread, with the caller's context variables, CUDA streams and PyTorch modes. Its
-    reads count once it has been awaited, so a cancellation uses none. Once it holds 16,384 reads
-    or 128 MiB, the next raises `InvalidArgument`.
+    reads count once it has been awaited, so a cancellation uses none. Once it holds 16,384 reads,
+    1 GiB, or half of the smallest node, the next raises `InvalidArgument`.
     """
     bound = functools.partial(function, *args, **kwargs)
     return _in_worker(bound, _torch_state.capture(), holds_reads=True)

@@ -2,7 +2,7 @@
 // guards it.
 //
 // Invariant: none of those counts before the coroutine has the outcome, but for the last reads of
-// an object that the function itself goes on to remove or replace. So a cancellation uses none.
+// an object that the function itself goes on to remove. So a cancellation uses none.
 #pragma once
 
 #include "inner_call.h"
@@ -15,6 +15,7 @@ namespace leasehold::python {
 struct Discarded {
   Keys keys;
   std::optional<std::string_view> prefix;
+  bool replaced = false;
 };
 
 class CallScope {

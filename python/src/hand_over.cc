@@ -6,6 +6,7 @@
 #include "errors.h"
 #include "gil.h"
 #include "returning.h"
+#include "used_up.h"
 
 namespace leasehold::python {
 namespace {
@@ -81,6 +82,7 @@ void begin_call() {
 
 void begin_call(const Client& client, const Discarded& discarded) {
   begin_call();
+  if (discarded.replaced) return refuse_if_used_up(client, discarded.keys);
   if (worker_scope != nullptr) worker_scope->count_used_up(client, discarded);
 }
 

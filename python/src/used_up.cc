@@ -48,4 +48,23 @@ void hide_used_up(std::vector<ObjectInfo>& listed) {
   });
 }
 
+void refuse_if_used_up(const Client& client, Keys keys) {
+  CallScope* const scope = current_scope();
+  if (scope == nullptr) return;
+  std::vector<std::string_view> read(keys.begin(), keys.end());
+  std::erase_if(read, [&](std::string_view key) { return !scope->has_read(key); });
+  if (read.empty()) return;
+  const std::vector<Maybe<Lease>> leases =
+      Unlocked::run([&] { return client.lease_many(read, {}, HandOver::kLater); });
+  for (size_t i = 0; i < read.size(); ++i) {
+    if (!leases[i].ok() || !*leases[i]) continue;
+    const wire::Grant& grant = client::Internals::holding(**leases[i]).grant;
+    if (scope->has_used_up(read[i], grant.version, grant.reads_left)) {
+      scope->refuse(
+          fmt::format("a function under aio.call cannot put {} with if_absent after its last read",
+                      printable(read[i])));
+    }
+  }
+}
+
 }  // namespace leasehold::python

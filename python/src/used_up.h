@@ -12,5 +12,7 @@ void hide_used_up(Keys keys, std::span<Maybe<Lease>> leases, Duration wait = {})
 // For the results of contains_many(). It asks for the versions of the keys that have been read.
 void hide_used_up(const Client& client, Keys keys, std::span<Result<bool>> found);
 void hide_used_up(std::vector<ObjectInfo>& listed);
+// For a put with if_absent. Were the read counted first, a cancellation could leave neither value.
+void refuse_if_used_up(const Client& client, Keys keys);
 
 }  // namespace leasehold::python

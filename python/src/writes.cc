@@ -46,7 +46,9 @@ class Put {
   }
   nb::object finish() { return nb::cast(unwrap(std::move(version_))); }
 
-  Discarded discarded() const { return {item_.options.if_absent ? entry_.key.alone() : Keys()}; }
+  Discarded discarded() const {
+    return {.keys = item_.options.if_absent ? entry_.key.alone() : Keys(), .replaced = true};
+  }
 
  private:
   Entry entry_;
@@ -68,7 +70,7 @@ class PutMany {
   void run(const Client& client, WithGil /*with_gil*/) { versions_ = client.put_many(items()); }
   nb::object finish() { return unwrap_batch(std::move(versions_), return_exceptions_, kCast); }
 
-  Discarded discarded() const { return {conditional_}; }
+  Discarded discarded() const { return {.keys = conditional_, .replaced = true}; }
 
  private:
   std::vector<PutItem> items() const {

@@ -337,7 +337,6 @@ def test_a_function_that_is_cancelled_after_a_refused_put_uses_no_read(client, n
 
 
 LOOKS = {
-    "if_absent": lambda c: c.put("key", b"y", if_absent=True) is None,
     "remove": lambda c: c.remove("key"),
     "remove_many": lambda c: c.remove_many(["key"])[0],
     "remove_prefix": lambda c: c.remove_prefix("k"),
@@ -359,12 +358,44 @@ def test_a_function_does_not_find_what_it_has_consumed(client, name):
 
 
 @pytest.mark.parametrize("name", LOOKS)
-def test_looking_again_uses_no_read_but_of_what_it_removes_or_replaces(client, name):
+def test_looking_again_uses_no_read_but_of_what_it_removes(client, name):
     client.put_many({"key": b"x", "other": b"x"}, reads=1)
     cancel_as_it_waits(client, lambda: (client.get_many(["key", "other"]), LOOKS[name](client)))
     left = reads_left(client)
     assert ("other" in left) == (name != "remove_all")
-    assert left.get("key") == (None if "remove" in name else 0 if name == "if_absent" else 1)
+    assert left.get("key") == (None if "remove" in name else 1)
+
+
+PUTS_IF_ABSENT = {
+    "put": lambda c: c.put("key", b"y", if_absent=True),
+    "put_many": lambda c: c.put_many({"new": b"y", "key": b"y"}, if_absent=True)[1],
+    "another client": lambda c: PUTS_IF_ABSENT["put"](leasehold.Client(c.stats()[0]["address"])),
+}
+
+
+@pytest.mark.parametrize("name", PUTS_IF_ABSENT)
+def test_only_a_consumer_may_put_if_absent_what_it_has_used_up(client, name):
+    def replace():
+        return client.get("key") and PUTS_IF_ABSENT[name](client)
+
+    client.put("key", b"x", reads=1)
+    with pytest.raises(leasehold.InvalidArgument, match=r"aio\.consume"):
+        asyncio.run(aio.call(replace))
+    assert reads_left(client) == {"key": 1}
+    assert asyncio.run(aio.consume(replace))
+    assert client.get("key") == b"y"
+
+
+def test_a_function_that_is_cancelled_after_a_failed_put_if_absent_leaves_the_old_value(client):
+    def replace():
+        client.get("key")
+        with pytest.raises(leasehold.Error):
+            client.put("key", bytes(8 << 20), if_absent=True)
+
+    client.put("key", b"x", reads=1)
+    client.put("filler", bytes(total(client, "free_bytes") - (4 << 20)), keep=True)
+    cancel_as_it_waits(client, replace)
+    assert client.get("key") == b"x"
 
 
 def test_a_function_gets_each_version_as_often_as_it_has_reads(client):
