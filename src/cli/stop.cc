@@ -27,26 +27,54 @@ bool has_gone(const std::string& address) {
   return !spoke && boot_time() < deadline;
 }
 
-}  // namespace
-
-void stop_cluster(const Session& session, bool force) {
-  std::vector<std::string> running;
+void refuse_to_lose_objects(const nlohmann::json& nodes, const nlohmann::json& cluster) {
   std::vector<std::string> would_lose;
-  for (const nlohmann::json& node : fetch_stats(session.client)) {
-    if (!node.value("up", false)) continue;
-    running.push_back(node.at("address"));
-    if (node.at("has_segment") == false && node.at("keeps_objects") == true)
-      would_lose.push_back(running.back());
+  std::vector<std::string> silent;
+  for (const nlohmann::json& member : cluster.at("members")) {
+    if (member.at("partitions") > 0) silent.push_back(member.at("address"));
   }
-  if (!would_lose.empty() && !force) {
+  for (const nlohmann::json& node : nodes) {
+    if (!node.value("up", false)) continue;
+    std::erase(silent, node.at("address").get<std::string>());
+    if (node.at("has_segment") == false && node.at("keeps_objects") == true)
+      would_lose.push_back(node.at("address"));
+  }
+  if (!would_lose.empty()) {
     quit(Exit::kInvalid,
          "kept objects would be lost, since these nodes have no segment: {}. Restart them in turn "
          "with one, or give --force",
          absl::StrJoin(would_lose, ", "));
   }
+  if (silent.size() < cluster.at("copies") && cluster.at("partitions_unavailable") == 0) return;
+  std::erase_if(silent, has_gone);
+  if (!silent.empty()) {
+    quit(
+        Exit::kInvalid,
+        "these nodes may hold the only copies of kept objects, and have not said whether they have "
+        "a segment: {}. Wait for them, or give --force",
+        absl::StrJoin(silent, ", "));
+  }
+}
+
+}  // namespace
+
+void stop_cluster(const Session& session, bool force) {
+  const nlohmann::json nodes = fetch_stats(session.client);
+  const nlohmann::json cluster = newest_cluster(nodes);
+  if (cluster.is_null()) quit(Exit::kInvalid, "the node is not in a cluster; send it SIGTERM");
+  if (!force) refuse_to_lose_objects(nodes, cluster);
+  std::vector<std::string> running;
+  for (const nlohmann::json& node : nodes) {
+    if (node.value("up", false)) running.push_back(node.at("address"));
+  }
   // The node that takes the order may be gone before it has answered.
   const Result<std::string> ordered = session.client.admin(R"({"op": "stop"})");
-  if (!ordered.ok() && !std::ranges::all_of(running, has_gone)) quit(ordered.error());
+  if (!ordered.ok() && !std::ranges::all_of(running, has_gone)) {
+    if (ordered.error().code != Errc::kUnavailable) quit(ordered.error());
+    quit(Exit::kUnavailable,
+         "{}. The order needs etcd, and may still take effect once that answers",
+         ordered.error().message);
+  }
 
   const Progress progress(session.quiet, "waiting for the nodes to stop");
   const Time deadline = boot_time() + kStopLimit;

@@ -76,6 +76,9 @@ std::string socket_dir(const NodeOptions& options) {
 std::string segment_path(const NodeOptions& options, const std::string& address) {
   if (options.segment == "none") return "";
   if (!options.segment.empty() || options.cluster.etcd.empty()) return options.segment;
+  // Each start on port 0 would leave a segment that no later one finds.
+  const Result<wire::HostPort> listen = wire::HostPort::parse(options.listen);
+  if (options.advertise.empty() && listen.ok() && listen->port == 0) return "";
   std::string name = fmt::format("leasehold-{}-{}", options.cluster.name, address);
   std::ranges::replace_if(
       name, [](char c) { return !absl::ascii_isalnum(c) && c != '.' && c != '_'; }, '-');

@@ -1,8 +1,10 @@
 """Operators' slips and changes of plan, on nodes that are started one by one."""
 
+import contextlib
 import os
 import re
 import signal
+import socket
 import subprocess
 from pathlib import Path
 
@@ -112,8 +114,10 @@ def start_at(join, addresses, *flags):
 
 def test_a_stopped_cluster_resumes_with_every_object_and_copies_none(join):
     kept = {f"key-{number}": bytes([number % 256]) * number for number in range(600)}
-    nodes = start_at(join, ["127.0.0.1:0"] * 4)
-    addresses = [node.address for node in nodes]
+    with contextlib.ExitStack() as held:
+        free = [held.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(4)]
+        addresses = [f"127.0.0.1:{each.getsockname()[1]}" for each in free]
+    nodes = start_at(join, addresses)
     with leasehold.Client(",".join(addresses)) as client:
         client.put_many(kept, keep=True)
         for _ in range(2):
@@ -139,3 +143,13 @@ def test_stop_may_lose_objects_that_could_be_evicted(join):
     nodes[0]("put", "plain", "--value", "v")
     nodes[0]("stop")
     assert [node.process.wait(PATIENCE) for node in nodes] == [0, 0]
+
+
+def test_a_member_on_any_free_port_leaves_no_segment_behind(join):
+    (stats,) = join("--copies=1", default_segment=True).stats()
+    assert not stats["has_segment"]
+
+
+def test_stop_says_how_to_stop_a_node_on_its_own(node):
+    node("put", "kept", "--keep", "--value", "v")
+    assert "SIGTERM" in node.complaint("stop")
