@@ -30,3 +30,6 @@ One that joined a sound cluster held up puts for seconds, and left over 1,100 co
 
 If no member answers at all, the node registers anyway: it may be the replacement for all of them. It is still not ready
 while any other is listed as up.
+
+A restarted node pings itself to prove that it has its address. That counted as a peer's call, so any unreachable node was
+ready on its second start. Its own ping now lets it join, as before, but not say `ready`.

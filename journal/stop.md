@@ -24,7 +24,7 @@ start. So it names the process that took it, and is void once the map no longer 
 While at least as many members are still stopped as are up, nobody's `--rejoin-wait` ends. Otherwise a slow start would
 copy the whole cluster onto its first few nodes.
 
-On four nodes with 600 kept objects, two rounds of stop and start copy 0 bytes (`tests/cli/test_stop.py`).
+On four nodes with 600 kept objects, two rounds of stop and start copy 0 bytes (`tests/cli/test_members.py`).
 
 ## Options for the default segment's name
 
@@ -37,8 +37,23 @@ On four nodes with 600 kept objects, two rounds of stop and start copy 0 bytes (
 
 A node on its own keeps the old default. It is mostly started for trials, where memory that outlives the process surprises.
 The cost for members is the same surprise, so each logs the `wipe` command at its start. A member on port 0 gets a new
-address, and so a new segment, at each start.
+address at each start, so it has no default segment. At first it had, and even a refused start left one behind.
 
 `stop` asks every node whether it has a segment and anything unevictable. It refuses if one would lose such an object, even
 where another copy is on a segment: counting by partition would be exact, but the cluster would then rest on one copy.
 A first draft compared kept bytes with zero, which misses empty values and leased ones.
+
+## What a second model found
+
+It ran 17 scripts on up to ten real nodes, most with 3,000 kept objects. Nothing was lost or wrong beside running puts, removes and
+counted reads; with a paused, cut-off or draining node; with etcd emptied or restored afterwards; under a supervisor; or with one copy.
+
+| Find | Now |
+|---|---|
+| A paused node with no segment was never asked. It woke, exited, and took 1,024 kept objects along | Refused while silent nodes may hold every copy of something |
+| A joining or just-restarted process was not in the map, so it stayed as the whole cluster | It stops when the member that last answered it is marked stopped. "Nobody is up, and someone is stopped" would also end a node whose only peer crashed in a partial start. A first fix missed restarted nodes in 7 runs of 7: they hold their first map back for 660 ms, and so asked nobody |
+| The editor went on editing until it exited, and listed a newcomer 80 ms after the stop | A stopped process does not edit |
+| With etcd paused the command failed, and the cluster stopped when etcd woke | The error says that this may happen |
+
+Two things stay. A process that has spoken to no member cannot be told from the first of the next start. And nodes that start over 5 s
+ahead of the rest make fresh chains to take writes: the first two of five had a part in all 4,096 partitions.

@@ -19,7 +19,7 @@ constexpr Duration kWarningPeriod = 10s;
 void Contact::tick() {
   if (made_) return;
   std::vector<const Member*> others;
-  for (const Member& member : context_.map->members) {
+  for (const Member& member : context_.map->epoch == 0 ? offered_ : context_.map->members) {
     if (member.up && member.id != context_.self.id) others.push_back(&member);
   }
   if (others.empty()) {
@@ -46,11 +46,14 @@ void Contact::ask(const Member& member, size_t members) {
                      {"id", self.id},
                      {"incarnation", self.incarnation},
                      {"address", self.address}};
-  context_.peers.call(member, request.dump(), [this, members](const Result<std::string>& reply) {
-    const bool answered = reply_field(reply, "calling") == true;
-    untried_ = answered ? members : std::max<size_t>(std::min(untried_, members), 1) - 1;
-    asking_.finish(context_.now() + (answered ? kPingPeriod : 0s));
-  });
+  context_.peers.call(
+      member, request.dump(),
+      [this, members, incarnation = member.incarnation](const Result<std::string>& reply) {
+        const bool answered = reply_field(reply, "calling") == true;
+        if (answered) met_ = incarnation;
+        untried_ = answered ? members : std::max<size_t>(std::min(untried_, members), 1) - 1;
+        asking_.finish(context_.now() + (answered ? kPingPeriod : 0s));
+      });
 }
 
 void Contact::note_answers(const std::vector<Pong>& pongs) {

@@ -176,7 +176,8 @@ Result<> Controller::digest(Time sent, Outcome outcome) {
   extend_service();
   watch();
   publish();
-  if (const auto age = registration_.age()) editor_.act(reading, registration_.lease(), *age);
+  if (const auto age = registration_.age(); age && !is_ordered_to_stop())
+    editor_.act(reading, registration_.lease(), *age);
   return {};
 }
 
@@ -201,6 +202,7 @@ Result<> Controller::follow(const Head& head, const std::vector<Entry>& log) {
   LH_TRY(context_.check_copies(*map));
   map->lineage = head.lineage;
   if (head.format != kRecordFormat && peers_ == PeerCheck::kPassed) peers_ = PeerCheck::kDue;
+  contact_.note_offer(*map);
   freshness_.offer(*std::move(map));
   return {};
 }
@@ -349,7 +351,7 @@ void Controller::handle(std::string_view json, Callback<std::string> done) {
   if (!request.is_object()) return done(fail(Errc::kInvalidArgument, "expected a JSON object"));
   if (!active()) return done(fail(Errc::kUnavailable, "this node is stopping"));
   const nlohmann::json op = request.value("op", nlohmann::json());
-  if (op == "ping" || op == "vouch") contact_.note_call();
+  if (op == "ping" || op == "vouch") contact_.note_call(request.contains("own"));
   if (op == "call_back") return done(contact_.call_back(request));
   if (op == "vouch") return done(freshness_.answer(request));
   if (op == "ping") return done(pong_text(data_.report().kept_bytes, context_.map->lineage));
@@ -401,7 +403,7 @@ void Controller::stop(const std::function<void()>& done) {
 Status Controller::status() const {
   const bool has_etcd = etcd_reachable_ && (!recovery_.under_way() || recovery_.cluster() == 0);
   Status status{context_.map, context_.copies, editor_.seated() && has_etcd, has_etcd, health_};
-  status.stopped = context_.listed() != nullptr && context_.listed()->stopped;
+  status.stopped = is_ordered_to_stop();
   status.caught_up = readiness_.caught_up() && contact_.made();
   status.stalling = presence_.pace == Pace::kStalling;
   for (const auto& [peer, time] : complained_at_) status.silent.insert(peer);

@@ -47,6 +47,13 @@ class Controller {
   };
 
   bool active() const { return !stopped_ && health_.ok(); }
+  // A process that has yet to be admitted stops with the member that it has found running.
+  bool is_ordered_to_stop() const {
+    return std::ranges::any_of(context_.map->members, [this](const Member& member) {
+      return member.stopped &&
+             (member.incarnation == context_.self.incarnation || contact_.has_met(member));
+    });
+  }
   void note_pace(Duration overslept);
   void poll();
   void poll_soon();

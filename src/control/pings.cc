@@ -25,7 +25,10 @@ void ping(Context& context, const Member& member, std::function<void(const Pong&
         kept.is_number_unsigned() && epoch.is_number_unsigned() && run.is_number_unsigned();
     done(running ? Pong{kRunning, kept, std::nullopt, {run, epoch}} : Pong{kSilent});
   };
-  context.peers.call(member, R"({"op": "ping"})", std::move(answered));
+  // That a node reaches itself does not show that others can.
+  const bool own = member.incarnation == context.self.incarnation;
+  context.peers.call(member, own ? R"({"op": "ping", "own": true})" : R"({"op": "ping"})",
+                     std::move(answered));
 }
 
 void ping_each(Context& context, const std::vector<Member>& members, const Pongs& done) {
