@@ -48,6 +48,9 @@ Reading the prototype for other ways to hide a write found four that it left ope
 | On one machine a single witness was enough, though its nodes count apart in a vote | Witnesses and votes count places alike |
 | A successor on a new machine took the address of a member that shared its own, so one machine's addresses covered two | Such a successor is a stranger |
 
+With no rival to fear, a trial let nodes join under the simulator's `--etcd-losses`. 2 of 1,500 seeds then counted a loss that had not happened: a listed node that had
+never seen a map was taken for an emptied one, and a successor for a stranger. Both are now told apart.
+
 The cost: a cluster with fewer than `copies` machines up needs `forget` before it takes a node at a new address.
 
 What is left cannot be known. Suppose that an operator forgets every member but one, that one takes writes with a stranger, both are lost with etcd, and

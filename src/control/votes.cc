@@ -9,6 +9,14 @@ namespace {
 
 constexpr Term kTermGap = 8;  // For edits that no voter has seen.
 
+// Such a node has taken no write, though a map lists it.
+bool has_seen_no_map(const Member& member, const Situation& situation) {
+  return std::ranges::any_of(situation.nodes, [&](const Presence& node) {
+    return node.member.id == member.id && node.vote.cast && node.cluster == 0 &&
+           (is_candidate(member) || node.member.incarnation == member.incarnation);
+  });
+}
+
 }  // namespace
 
 std::vector<Member> those_up(std::vector<Member> members) {
@@ -93,6 +101,7 @@ Turnout Votes::turnout() const {
       one_ran_on |= ran_on;
       one_kept_in_touch |= ran_on && voter->vote.in_touch;
     }
+    if (!has_voted && has_seen_no_map(member, situation_)) continue;
     all_up_voted &= remembers_all || !member.up;
     voted += has_voted && !is_candidate(member) ? 1 : 0;
     if (!has_voted) silent.push_back(member);
@@ -112,7 +121,9 @@ Turnout Votes::turnout() const {
   }
   const bool too_few = !could_take_writes(unknown);
   const bool none_can_tell = turnout.absent.empty() && voted > unknown.size();
-  const bool none_went_on = all_up_voted && one_kept_in_touch && !is_outnumbered(map_);
+  // A candidate may have been admitted by an edit that no voter heard of.
+  const bool none_went_on = all_up_voted && one_kept_in_touch && !is_outnumbered(map_) &&
+                            std::ranges::none_of(silent, is_candidate);
   turnout.suffices = unknown.empty() || none_went_on || (one_ran_on && too_few) ||
                      (none_can_tell && (one_ran_on || too_few));
   turnout.may_hide_writes = !none_went_on && could_take_writes(silent);
@@ -150,7 +161,8 @@ PartitionMap Votes::recovered_map(uint64_t run) const {
     overruled += includes(map_.lineage, vote.lineage) ? 0 : 1;
     if (includes(map_.lineage, vote.changed)) continue;
     undoes_a_change = true;
-    loses_writes |= !map_.find(voter->member.id);
+    loses_writes |= !map_.find(voter->member.id) &&
+                    std::ranges::count(map_.members, voter->member.address, &Member::address) == 0;
   }
   LH_CHECK(term <= kMaxTerm);
   map.lineage = extended(std::move(map.lineage), {run, map.epoch});

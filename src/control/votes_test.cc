@@ -83,6 +83,7 @@ TEST(Votes, ACandidateMayHaveWrittenWithAnyOtherNodeThatDoesNotVote) {
   EXPECT_TRUE(suffices("abcd", "SSSC"));
   EXPECT_FALSE(suffices("abcd", "ESSC"));
   EXPECT_FALSE(suffices("abcde", "SSSCC"));
+  EXPECT_FALSE(suffices("abcde", "TTTCC"));
   EXPECT_TRUE(turnout("abcd", "FSSC").may_hide_writes);
 }
 
