@@ -28,9 +28,9 @@ Faults::Faults(Fleet& fleet) : fleet_(fleet), world_(fleet.world), menu_{&Faults
     menu_.insert(menu_.end(), {&Faults::stop_in_turn, &Faults::drain, &Faults::lose_survivors});
   if (fleet.setting.loses_survivors) menu_.resize(2 * menu_.size(), &Faults::lose_survivors);
   if (!fleet.setting.loses_etcd && !fleet.setting.damages_slots) return;
-  // New nodes could start a cluster of their own, and no history is kept of a second one.
-  for (const Fault loss : {&Faults::join, &Faults::wipe, &Faults::forget, &Faults::crash_then_wipe,
-                           &Faults::lose_survivors})
+  // Machines go only with etcd, one at a time. After more, the rest would wait for an operator.
+  for (const Fault loss :
+       {&Faults::wipe, &Faults::forget, &Faults::crash_then_wipe, &Faults::lose_survivors})
     std::erase(menu_, loss);
   menu_.resize(menu_.size() * 3 / 2 + 1,
                fleet.setting.loses_etcd ? &Faults::empty_etcd : &Faults::damage_slots);
