@@ -14,7 +14,7 @@ was publishing before the other had started. A rank answers again if a stranger'
 **Cost.** A group whose ranks can start after another has reached `publish`, which takes a backend that connects lazily and no earlier
 collective, must pass `run`. If the survivor is rank 0, the new rank that answers it raises.
 
-**No fix exists** short of requiring `run`, which [was done later](weights-ranks-name-their-run.md). A survivor that first reaches `publish` after the new run has started is still admitted:
+**No fix exists** short of requiring `run`, which [was done later for stores that can be reused](weights-ranks-name-their-run.md). A survivor that first reaches `publish` after the new run has started is still admitted:
 `weights/survivor_that_never_published_joins_next`. Take two histories. In one, rank 1 survives, and a new rank 1 starts but is slow to reach `publish`.
 In the other, rank 1 was merely started early, and is the only one. The new rank 1 has run nothing of Leasehold that knows of its group, so rank 0 and
 the old rank 1 see the same in both, in the store and in the cluster. The first must be refused and the second admitted.

@@ -5,7 +5,6 @@ however differently the two are sharded.
 """
 
 import contextlib
-import hashlib
 import json
 import operator
 import sys
@@ -20,6 +19,7 @@ from leasehold._targets import Targets
 from leasehold._weight_fetch import AllGather, Fetch, errors_shared
 from leasehold._weight_index import Offer, Orders, Written, place
 from leasehold._weight_ranks import Follower, Leader, Seat
+from leasehold._weight_runs import identify
 from leasehold._weight_writer import checksum, write_stream
 
 __all__ = ["Shard", "Weights", "fetch", "publish", "remove"]
@@ -59,9 +59,9 @@ def publish(
     `state` is a state dict or any other value that `leasehold.tensors` takes, and may hold DTensors
     and `Shard`s. The cluster needs room for two sets, and each put waits `wait` seconds for it.
 
-    Each of `world_size` ranks calls this with the same `step` and the same `run`, a string that is
-    new each time they start, and waits up to `timeout` seconds for the others to. With DTensors,
-    the ranks are by default those of their meshes.
+    Each of `world_size` ranks calls this with the same `step`, and waits up to `timeout` seconds
+    for the others to. With DTensors, the ranks are by default those of their meshes. Unless rank 0
+    hosts their process group's store, they all give one `run`, which is new each time they start.
     """
     _refuse_true(step=step, ttl=ttl, wait=wait, rank=rank, world_size=world_size, timeout=timeout)
     step = None if step is None else operator.index(step)
@@ -172,21 +172,8 @@ def _seat(
     if world_size > 1 and step is None:
         raise InvalidArgument("ranks that publish together need a step, so that no two are mixed")
     name = name.decode(errors="surrogateescape") if isinstance(name, bytes) else name
-    return Seat(name, _id_of(run, world_size, mesh_ranks), step, rank, world_size, timeout, wait)
-
-
-def _id_of(run: str | None, world_size: int, mesh_ranks: list[int]) -> str:
-    """Only the caller can tell its run from the last, whose process group may have had the same
-    store. Replicas that are on meshes of their own publish apart."""
-    if run is None and world_size > 1:
-        raise InvalidArgument(
-            "ranks that publish together need run=, a string that all of them give and that is new "
-            "each time the trainer starts: have rank 0 make a uuid.uuid4().hex, and broadcast it"
-        )
-    if run is not None and not (isinstance(run, str) and run):
-        raise InvalidArgument(f"run must be a string that is not empty, not {run!r}")
-    replica = mesh_ranks if len(mesh_ranks) == world_size else []
-    return hashlib.sha256(ascii([run, replica]).encode()).hexdigest()[:16]
+    run = identify(run, world_size, mesh_ranks, timeout)
+    return Seat(name, run, step, rank, world_size, timeout, wait)
 
 
 def _write(writer: Writer, orders: Orders, arrays: list[Any]) -> Written:
