@@ -1,7 +1,7 @@
 """Says which rows are each sample's. It runs in TransferQueue's controller, and calls no node.
 
 A row never changes, and its key names the put that wrote it. It counts from the moment that it is
-recorded here. The controller serves one request at a time, so a put, a clear, a save and a load
+recorded here. It serves one call at a time, so a put, a clear, a save and a load
 each take effect whole, and a row that lands late replaces nothing.
 
 The controller gives an index to one sample after another. So each sample in a `BatchMeta` carries a
@@ -9,12 +9,11 @@ stamp, which names the sample itself and the generation. Each load of a checkpoi
 """
 
 import copy
-import functools
 import itertools
 import pickle
 import secrets
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -37,15 +36,6 @@ Named = tuple[int, str, str | None]
 Record = dict[Any, str]
 
 
-def attach(controller: Any) -> None:
-    """Runs in the controller's actor, before it has any client."""
-    if hasattr(controller, "leasehold_ledger"):
-        return
-    controller.leasehold_ledger = ledger = Ledger(controller)
-    controller._handle_request = functools.partial(ledger.handle, controller._handle_request)
-    controller.generate_batch_meta = functools.partial(ledger.stamp, controller.generate_batch_meta)
-
-
 class Ledger:
     def __init__(self, controller: Any) -> None:
         self._controller = controller
@@ -59,9 +49,7 @@ class Ledger:
         self._writing: dict[str, Rows] = {}
         self._removing: dict[str, tuple[float, Rows]] = {}
 
-    def handle(self, handle_other: Callable[..., Any], request: Any, *rest: Any) -> Any:
-        if request.request_type != REQUEST:
-            return handle_other(request, *rest)
+    def handle(self, request: Any) -> Any:
         for settled in request.body["settled"]:
             self._writing.pop(settled, None)
             self._removing.pop(settled, None)
@@ -71,8 +59,7 @@ class Ledger:
             body = {"refusal": [type(error).__name__, error.args[0]]}
         return self._controller._make_response(request, ANSWER, body)
 
-    def stamp(self, generate: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
-        meta = generate(*arguments, **options)
+    def stamp(self, meta: Any) -> Any:
         for index, partition, own in zip(
             meta.global_indexes, meta.partition_ids, meta._custom_backend_meta, strict=True
         ):
@@ -115,15 +102,14 @@ class Ledger:
         except KeyError as field:
             raise StorageKeyNotFoundError(f"some sample has no field {field}") from None
 
-    def begin(self, samples: list[Named], fields: list[str]) -> tuple[str | None, str]:
-        """The namespace, and the id of a new put."""
+    def begin(self, samples: list[Named], fields: list[str]) -> tuple[str | None, str, bool]:
+        """The namespace, the id of a new put, and whether it would replace any row."""
         self._check_generation(stamp for _, _, stamp in samples)
-        for sample in samples:
-            self._need(sample)
+        records = [self._need(sample) for sample in samples]
         put = next(self._ids)
         rows = dict.fromkeys(fields, put)
         self._writing[put] = {index: rows for index, _, _ in samples}
-        return self._namespace, put
+        return self._namespace, put, any(not rows.keys().isdisjoint(each) for each in records)
 
     def commit(self, put: str, samples: list[Named], schema: dict[str, Any]) -> dict[str, Rows]:
         """Gives rows to remove. The put counts as earlier than any clear that it overlapped."""

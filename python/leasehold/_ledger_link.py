@@ -1,4 +1,4 @@
-"""Calls the ledger of a TransferQueue job, over the controller's own socket."""
+"""Calls the ledger of a TransferQueue job, which is in its controller."""
 
 from typing import Any
 
@@ -6,6 +6,7 @@ from transfer_queue.metadata import BatchMeta
 from transfer_queue.utils.zmq_utils import ZMQMessage, ZMQSocketPool
 
 from leasehold._ledger import ANSWER, REFUSALS, REQUEST, STAMP, Named
+from leasehold._ledger_service import SIDE_CALLS, SIDE_SOCKET
 
 
 class Refused(RuntimeError):
@@ -18,11 +19,17 @@ def samples_of(meta: BatchMeta) -> list[Named]:
 
 
 class LedgerLink:
-    def __init__(self, sockets: ZMQSocketPool, controller: Any, sender: str) -> None:
-        self._sockets = sockets
+    def __init__(self, context: Any, controller: Any, sender: str) -> None:
+        self._main = self._side = ZMQSocketPool(context, sender, "request_handle_socket")
+        if SIDE_SOCKET in controller.ports:  # Unless they were fetched before `attach`.
+            self._side = ZMQSocketPool(context, sender, SIDE_SOCKET)
         self._controller = controller
         self._sender = sender
         self._settled: list[str] = []
+
+    def close(self) -> None:
+        self._main.close()
+        self._side.close()
 
     def settle(self, ids: list[str]) -> None:
         """The rows of these puts or removals are gone. The next call says so."""
@@ -31,7 +38,8 @@ class LedgerLink:
     async def call(self, method: str, *arguments: Any) -> Any:
         settled, self._settled = self._settled, []
         body = {"call": method, "arguments": arguments, "settled": settled}
-        async with self._sockets.alease(self._controller) as socket:
+        sockets = self._side if method in SIDE_CALLS else self._main
+        async with sockets.alease(self._controller) as socket:
             await socket.send_multipart(ZMQMessage.create(REQUEST, self._sender, body).serialize())
             answer = ZMQMessage.deserialize(await socket.recv_multipart(copy=False))
         if answer.request_type != ANSWER:

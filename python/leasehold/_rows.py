@@ -7,7 +7,7 @@ has let go of it, and no save is under way, which may have recorded it earlier.
 import asyncio
 import contextlib
 import time
-from typing import Any
+from typing import Any, NamedTuple
 
 from transfer_queue.storage.simple_storage import StorageKeyNotFoundError
 
@@ -21,6 +21,35 @@ from leasehold._samples import Cell, Job, Namespace, Rows, cells
 _READ_ATTEMPTS = 8
 _READ_TIME = 10.0  # For finding rows that puts keep replacing, beyond their wait for room.
 _POLL_SECONDS = 0.1
+_SHAPES = "per_sample_shapes"
+
+
+class _Batch(NamedTuple):
+    samples: list[Named]
+    schema: dict[str, Any]
+    rows: dict[str, list[Any]]  # By field.
+
+    @classmethod
+    def of(cls, samples: list[Named], schema: Any, columns: dict[str, Any]) -> "_Batch":
+        split = {field: _columns.split(column) for field, column in columns.items()}
+        for field, rows in split.items():
+            if len(rows) != len(samples):
+                raise InvalidArgument(f"{field!r} has {len(rows)} rows for {len(samples)} samples")
+        return cls(samples, schema, split)
+
+    def part(self, cut: slice) -> "_Batch":
+        schema = {
+            field: own | {_SHAPES: own[_SHAPES][cut]} if own.get(_SHAPES) else own
+            for field, own in self.schema.items()
+        }
+        return _Batch(self.samples[cut], schema, {f: rows[cut] for f, rows in self.rows.items()})
+
+    def keyed(self, namespace: Namespace, put: str) -> dict[str, Any]:
+        return {
+            namespace.key(index, put, field): rows[at]
+            for at, (index, _, _) in enumerate(self.samples)
+            for field, rows in self.rows.items()
+        }
 
 
 class Samples:
@@ -30,29 +59,42 @@ class Samples:
         self._wait = wait
 
     async def put(self, samples: list[Named], schema: Any, columns: dict[str, Any]) -> None:
-        prefix, put = await self._ledger.call("begin", samples, [*columns])
-        namespace, indexes = self._job.at(prefix), [index for index, _, _ in samples]
+        """An overwrite that has no room for both versions makes room, some samples at a time."""
+        whole = await aio.call(_Batch.of, samples, schema, columns)
+        done, size, deadline = 0, len(samples), time.monotonic() + self._wait
+        while done < len(samples):
+            batch = whole.part(slice(done, done + size))
+            prefix, put, replaces = await self._ledger.call("begin", batch.samples, [*columns])
+            may_split = replaces and len(batch.samples) > 1
+            wait = 0.0 if may_split else max(deadline - time.monotonic(), 0.0)
+            try:
+                await self._put(self._job.at(prefix, wait=wait), put, batch)
+                done, size = done + size, size + size // 8 + 1  # There may be more room by now.
+            except Full:
+                if not may_split:
+                    raise
+                size = len(batch.samples) // 2
+
+    async def _put(self, namespace: Namespace, put: str, batch: _Batch) -> None:
         is_written = False
         try:
-            await self._write(namespace, put, indexes, columns)
+            await self._write(namespace, put, batch)
             is_written = True
-            removals = await self._ledger.call("commit", put, samples, schema)
+            removals = await self._ledger.call("commit", put, batch.samples, batch.schema)
         except (Exception, asyncio.CancelledError) as error:
             # Unless it was refused, a commit or a row may yet arrive. The ledger sees to those.
             was_refused = isinstance(error, Full | InvalidArgument)
             if was_refused or not is_written:
-                unused = [Cell(index, put, field) for index in indexes for field in columns]
+                unused = [Cell(i, put, field) for i, _, _ in batch.samples for field in batch.rows]
                 with contextlib.suppress(Error):
                     await aio.call(namespace.remove, unused)
                     self._ledger.settle([put] if was_refused else [])
             raise
         await self._remove(namespace, removals)
 
-    async def _write(
-        self, namespace: Namespace, put: str, indexes: list[int], columns: dict[str, Any]
-    ) -> None:
+    async def _write(self, namespace: Namespace, put: str, batch: _Batch) -> None:
         def attempt(wait: float) -> None:
-            namespace.put(_keyed(namespace, put, indexes, columns).items())
+            namespace.put(batch.keyed(namespace, put).items())
             self._job.check_owns(namespace)
 
         while True:
@@ -145,17 +187,3 @@ class _Read:
 
     def release(self) -> None:
         self._leased.release()
-
-
-def _keyed(
-    namespace: Namespace, put: str, indexes: list[int], columns: dict[str, Any]
-) -> dict[str, Any]:
-    split = {field: _columns.split(column) for field, column in columns.items()}
-    for field, rows in split.items():
-        if len(rows) != len(indexes):
-            raise InvalidArgument(f"{field!r} has {len(rows)} rows for {len(indexes)} samples")
-    return {
-        namespace.key(index, put, field): rows[at]
-        for at, index in enumerate(indexes)
-        for field, rows in split.items()
-    }

@@ -97,8 +97,8 @@ class Job:
         self._entered = f"{self._prefix}.entered/"
         self.saving_key = f"{self._prefix}.saving"
 
-    def at(self, prefix: str | None) -> Namespace:
-        return Namespace(self._client, prefix or f"{self._prefix}/", self._options)
+    def at(self, prefix: str | None, **options: Any) -> Namespace:
+        return Namespace(self._client, prefix or f"{self._prefix}/", self._options | options)
 
     def enter(self, prefix: str | None = None) -> Namespace:
         """That namespace or a new one, which the job's end will then see to."""

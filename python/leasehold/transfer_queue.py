@@ -18,7 +18,7 @@ from transfer_queue.metadata import BatchMeta, extract_field_schema
 from transfer_queue.storage.bootstrap import StorageBootstrapProvider
 from transfer_queue.storage.managers.base import StorageManager, StorageManagerFactory
 
-from leasehold import _checkpoints, _columns, _ledger, aio
+from leasehold import _checkpoints, _columns, _ledger_service, aio
 from leasehold._errors import Error, InvalidArgument
 from leasehold._ledger_link import LedgerLink, samples_of
 from leasehold._native import Client
@@ -50,14 +50,18 @@ def _check(settings: Any) -> None:
         raise InvalidArgument(f"backend.{_BACKEND}.addresses must be HOST:PORT[,HOST:PORT...]")
 
 
-def attach(controller: Any) -> None:
-    """Prepares the actor of a controller for this backend. `tq.init()` does so for its own."""
-    ray.get(controller.__ray_call__.remote(_ledger.attach))
+def attach(controller: Any) -> Any:
+    """Prepares the actor of a controller for this backend, as `tq.init()` does for its own.
+
+    Gives the `ZMQServerInfo` for its clients, which now has one more port.
+    """
+    return ray.get(controller.__ray_call__.remote(_ledger_service.attach))
 
 
 def _start_job(conf: Any) -> _Importer:
     _check(conf.backend.get(_BACKEND) or {})
-    attach(ray.get_actor("TransferQueueController", namespace="transfer_queue"))
+    controller = ray.get_actor("TransferQueueController", namespace="transfer_queue")
+    conf.controller.zmq_info = attach(controller)
     conf.backend[_BACKEND]["importer"] = importer = _Importer()
     _started.add((conf.controller.zmq_info.id, os.getpid()))
     return importer
@@ -75,7 +79,7 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
         options = {"keep": True, "wait": wait, "ttl": config.get("ttl")}
         self._job = Job(client, config.get("prefix", "transfer-queue"), controller_info.id, options)
         super().__init__(controller_info, config)
-        self._ledger = LedgerLink(self.notify_pool, controller_info, self.storage_manager_id)
+        self._ledger = LedgerLink(self.zmq_context, controller_info, self.storage_manager_id)
         self._samples = Samples(self._job, self._ledger, wait)
         self._saver = _checkpoints.Saver(self._job, self._ledger, wait)
         if (started := (controller_info.id, os.getpid())) in _started:
@@ -108,9 +112,10 @@ class LeaseholdStorageManager(StorageManager):  # type: ignore[misc]
 
     def close(self) -> None:
         """For the client of the `tq.init()` that started the job, this removes its samples."""
-        super().close()
         if hasattr(self, "_saver"):
+            self._ledger.close()
             self._saver.end_pause()
+        super().close()
         if self._ends_job_in == os.getpid():
             self._ends_job_in = None
             self._job.end()

@@ -5,7 +5,9 @@ import contextlib
 import functools
 import itertools
 import pickle
+import threading
 import types
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import numpy as np
@@ -384,6 +386,55 @@ def test_a_row_that_lands_after_its_put_has_failed_replaces_nothing(queue):
     queue.put(row(x=3), meta)
     held[0]()
     assert numbers(queue.get_data(meta)) == {"x": 3}
+
+
+def test_a_read_does_not_wait_behind_a_get_meta_that_waits_for_samples(queue):
+    def hold_next_scan(controller):
+        controller.has_begun, controller.may_end = threading.Event(), threading.Event()
+
+        def scan(*_):
+            del controller.scan_data_status
+            controller.has_begun.set()
+            raise TimeoutError("let go" if controller.may_end.wait(20) else "ran out")
+
+        controller.scan_data_status = scan
+
+    def in_controller(call):
+        controller = ray.get_actor("TransferQueueController", namespace="transfer_queue")
+        return ray.get(controller.__ray_call__.remote(call))
+
+    meta = queue.put(row(x=1), partition_id="p")
+    in_controller(hold_next_scan)
+    with ThreadPoolExecutor() as pool:
+        waiter = pool.submit(queue.get_meta, ["x"], 2, "p", task_name="train")
+        assert in_controller(lambda controller: controller.has_begun.wait(60))
+        assert numbers(queue.get_data(meta)) == {"x": 1}
+        in_controller(lambda controller: controller.may_end.set())
+    assert "let go" in str(waiter.exception())
+
+
+def test_calls_may_each_come_from_a_new_event_loop(queue):
+    """As verl's do."""
+
+    def overwrite_and_read(number):
+        meta = asyncio.run(queue.async_put(row(x=0), partition_id="p"))
+        asyncio.run(queue.async_put(row(x=number), meta))
+        data = asyncio.run(queue.async_get_data(meta))
+        asyncio.run(queue.async_clear_samples(meta))
+        return numbers(data)["x"]
+
+    with ThreadPoolExecutor(4) as pool:
+        assert [*pool.map(overwrite_and_read, range(100))] == [*range(100)]
+
+
+def test_a_batch_that_fills_most_of_the_cluster_can_be_overwritten(cache, queue):
+    keys = [str(i) for i in range(50)]
+    for turn in range(3):
+        rows = [torch.full([(1 << 17) + i * turn], i + turn) for i in range(50)]
+        tq.kv_batch_put(keys, "p", TensorDict({"x": jagged(rows), "y": torch.arange(50)}, [50]))
+        got = tq.kv_batch_get(keys, "p")
+        assert all(map(torch.equal, got["x"].unbind(), rows))
+        assert (got["y"].tolist(), len(samples_in(cache))) == ([*range(50)], 100)
 
 
 def reuse_index(queue, meta):
