@@ -25,7 +25,7 @@ The ledger is attached to the actor through Ray's `__ray_call__`, and wraps two 
 It replaces the stamps in rows, the waits for torn samples, the rewriting of lost rows, the announcements of puts, the numbering of fields, the lists of trusted rows,
 the keys for each generation and the "loading" state. What judged old rows now runs once, when an earlier release's checkpoint is loaded.
 
-**Cost.** An overwrite needs room, and slots, for both versions of the whole put. A read waits for the controller. Milliseconds for put, get and the whole step by shared memory,
+**Cost.** An overwrite needs room, and slots, for both versions of a sample. A read asks the controller. Milliseconds for put, get and the whole step by shared memory,
 from `bench/python/queue_backends.py --runs 2` on four cores of a busy machine, once each:
 
 | Batch | 0.3.0 | Ledger | Built-in backend's step, in the two runs |
@@ -36,6 +36,16 @@ from `bench/python/queue_backends.py --runs 2` on four cores of a busy machine, 
 | 128 samples of 4 × 1 MiB | 86, 115, 229 | 104, 124, 235 | 1,128, 1,062 |
 
 A small get takes 3 ms more, and a clear makes one call of the controller in place of two. The other differences are within this machine's noise.
+
+**Two regressions**, which a model that had not written the ledger found. Each figure is one run.
+
+| | 0.3.0 | First ledger | Now | Fix |
+|---|---|---|---|---|
+| `get_data` while other threads wait in `get_meta`, which sleeps 5 s in the controller | 14 ms | 4.7 s | 22 ms | Look-ups and the start of a put have their own socket and thread |
+| Overwriting a batch of 50 MiB on a node of 64 MiB | 61 ms | `Full` | 86 ms | With no room, it halves the number of samples that it commits at once |
+
+So such an overwrite is whole only for each sample, as in 0.3.0. Waiting for room first would have cost a minute each time.
+With no free slot at all, even the overwrite of one field is still `Full`, which it was not in 0.3.0.
 
 **Left.** A row that lands after its writer has given up *and* its sample has been cleared is never read, but stays until the job ends or its `ttl` does.
 A `BatchMeta` that is built by hand has no stamp, and means whichever samples have those indexes.

@@ -77,6 +77,8 @@ def pairs(own: Layout, published: Layout) -> list[Pair]:
         ):
             raise unfillable(path, "was published with other items")
         for key, item in one.items.items():
+            if item is None and may_be_part and one.is_ordered:
+                continue  # No other way leaves an item out of a sequence.
             if key in other.items:
                 is_shape = one.codec == _codecs.JAGGED and key != "values"
                 fixes = is_fixed or is_shape or is_extra_state(key)

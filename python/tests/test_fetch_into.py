@@ -104,6 +104,13 @@ def test_what_cannot_be_filled_must_be_as_published(client, published, own):
     assert into["w"].all()
 
 
+def test_none_leaves_a_plain_value_out_of_a_sequence(client):
+    weights.publish(client, "policy", (41, torch.ones(2)))
+    into = (None, torch.zeros(2))
+    assert weights.fetch(client, "policy", into=into).state[0] == 41
+    assert into[1].all()
+
+
 def test_the_state_that_a_fetch_gives_can_be_filled_again(client):
     rest = {"other": torch.ones(2), "nan": float("nan"), "set": {*"abc"}, "raw": b"x"}
     weights.publish(client, "policy", {"w": torch.ones(2), **rest})

@@ -27,7 +27,7 @@ import leasehold
 import leasehold.transfer_queue
 import offline
 import values
-from leasehold import _samples, local
+from leasehold import _old_checkpoints, _samples, local
 from values import form_of
 
 KEYS = ["a", "b", "c"]
@@ -435,6 +435,18 @@ def test_a_batch_that_fills_most_of_the_cluster_can_be_overwritten(cache, queue)
         got = tq.kv_batch_get(keys, "p")
         assert all(map(torch.equal, got["x"].unbind(), rows))
         assert (got["y"].tolist(), len(samples_in(cache))) == ([*range(50)], 100)
+
+
+def test_an_old_checkpoint_with_no_order_of_rows_still_loses_a_torn_sample():
+    def kept(wrote):
+        puts = [("x", 1, ["x", "y"]), ("y", 2, wrote)]
+        rows = [
+            _old_checkpoints._Row(_samples.Cell(0, "", field), put, fields, None, True)
+            for field, put, fields in puts
+        ]
+        return [*_old_checkpoints._sound(rows, {0: {}})[0]]
+
+    assert (kept(["y"]), kept(["x", "y"])) == (["x", "y"], [])
 
 
 def reuse_index(queue, meta):
