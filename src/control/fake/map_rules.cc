@@ -1,6 +1,5 @@
 #include "control/fake/map_rules.h"
 
-#include <ranges>
 #include <set>
 
 #include "base/error.h"
@@ -149,8 +148,10 @@ bool erases_an_intact_copy(const PartitionMap& from, const PartitionMap& to, Par
            !after.contains(member.id);
   };
   const Partition& old = from.partitions[id];
-  for (const Copy& holder : std::views::join(old.dormant)) {
-    if (!holder.sparse && is_erased(holder)) return true;
+  for (const Layer& layer : old.dormant) {
+    for (const Copy& holder : layer) {
+      if (!holder.sparse && is_erased(holder)) return true;
+    }
   }
   return std::ranges::any_of(old.fallback.old_copies, [&](const OldCopy& copy) {
     return copy.has_claim() && is_erased(copy);
