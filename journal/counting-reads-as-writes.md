@@ -47,7 +47,11 @@ The counts of one object go down the chain one at a time, so a hot one takes one
 A count that is not an object's last, and that may have been taken already, is not added if the head's log does not reach back to its grant. It only proves
 that one read fewer is left than its grant found. So reads that overlapped it can leave one read too many. The guess was that this needs a million writes
 in between. But a restart or a rejoin also cuts the log short: when this design landed, 9 of 7,500 simulated seeds gave an extra read, under a new check that no get
-hits after the k-th acknowledged count. Storing the ids with the object would end it.
+hits after the k-th acknowledged count.
+
+So an object with under 256 reads now keeps a filter of 48 bits in spare bits of its tally, with three set for each added count. A count that the filter lacks is added, whatever the log has.
+The plain load then passed 1,500 seeds, of which three had failed so. By arithmetic, the filter mistakes a count for an added one once in 4,096 after one read, once in 560 after two and once in 15 after eight.
+Only whole ids would end that, and they need a larger record.
 
 ## Mistakes on the way
 

@@ -101,7 +101,8 @@ class ReadCounts : public OneNode {
     }
   }
 
-  Tally tally() { return replication::tally_of(entry()); }
+  static Tally unmarked(Tally tally) { return {tally.ended, tally.verified, tally.known}; }
+  Tally tally() { return unmarked(replication::tally_of(entry())); }
   bool evictable() { return store::is_queue(entry().place()); }
 
   wire::Grant grant_;
@@ -284,18 +285,28 @@ TEST_F(ReadCounts, ASuccessorAddsOnlyTheCountsThatItsLogLacks) {
 }
 
 TEST_F(ReadCounts, ACountThatIsOlderThanTheLogIsAddedOnlyIfNoAttemptCanHaveBeenTaken) {
-  store_as_head({.reads = 3});
+  store_as_head({.reads = 300});
   store_->state().partitions[key_.partition()].raise_horizon(first_version(2));
-  wire::Count count = earlier_count(8, 3);
+  wire::Count count = earlier_count(8, 300);
   for (int i = 0; i < 2; ++i) EXPECT_EQ(complete(count), Status::kOk);
   EXPECT_EQ(tally(), (Tally{0, 0, 1}));
-  count = earlier_count(9, 2);
+  count = earlier_count(9, 299);
   count.resent = false;
   const auto stale = begin(count);
   ASSERT_EQ(stale->status, Status::kStale);
   count.floor = stale->version;
   EXPECT_EQ(complete(count), Status::kOk);
   EXPECT_EQ(tally(), (Tally{1, 1, 2}));
+}
+
+TEST_F(ReadCounts, AnObjectWithFewReadsTellsWhichCountsItLacksWithoutTheLog) {
+  store_as_head({.reads = 3});
+  store_->state().partitions[key_.partition()].raise_horizon(first_version(2));
+  for (const uint64_t id : {8, 9, 8, 9}) {
+    EXPECT_EQ(complete(earlier_count(id, 3)), Status::kOk);
+    store::Guard(*store_).lock(store::shard_of(key_.partition())).log().clear();
+  }
+  EXPECT_EQ(tally(), (Tally{2, 2, 2}));
 }
 
 TEST_F(ReadCounts, ALastReadFreesThatVersionAndNoOther) {
@@ -321,7 +332,7 @@ TEST_F(ReadCounts, ACountIsNotAcknowledgedUntilTheStandInHasTheValue) {
     const auto answer = begin(count);
     next_copy_answers(Status::kNoCopy);
     EXPECT_EQ(sent_.kind, Kind::kPut);
-    EXPECT_EQ(sent_.tally, (Tally{1, 1, 1}));
+    EXPECT_EQ(unmarked(sent_.tally), (Tally{1, 1, 1}));
     next_copy_answers(status);
     EXPECT_EQ(answer->status, status == Status::kOk ? status : Status::kUnsure);
   }

@@ -51,7 +51,8 @@ absl::InlinedVector<Bytes, 4> bytes_of(const Locked& at, store::Object object, u
 inline wire::Tally tally_of(store::Object object) {
   if (!object.counted()) return {};
   const store::Terms& terms = object.terms();
-  return {terms.ended, terms.verified, terms.verified + static_cast<uint32_t>(terms.unadded)};
+  return {terms.ended_leases(), terms.verified_reads(),
+          terms.verified_reads() + static_cast<uint32_t>(terms.unadded), terms.marks()};
 }
 
 }  // namespace leasehold::replication

@@ -24,7 +24,7 @@ void store_tally(const Locked& at, Object object, Tally tally, Duration hold) {
   at.shard.set_tally(
       object, std::min(tally.ended, reads), verified,
       std::clamp(tally.known, verified, std::min(verified + store::kMostUnadded, reads)),
-      at.shard.now() + hold);
+      at.shard.now() + hold, tally.marks);
 }
 
 void pass_on_tally(const Locked& at, Operation& count, Object object) {
@@ -36,8 +36,8 @@ void pass_on_tally(const Locked& at, Operation& count, Object object) {
 // A holder that has said that it will never release has no read to tell of.
 bool may_have_had_its_reads(const Locked& at, const Key& key, Object object) {
   const store::Terms& terms = object.terms();
-  const bool all_spent =
-      terms.ended >= terms.reads && object.slot().lease.expiry() <= terms.hold_until() + 1ms;
+  const bool all_spent = terms.ended_leases() >= terms.reads &&
+                         object.slot().lease.expiry() <= terms.hold_until() + 1ms;
   const Pending* pending = at.pending_for(key);
   const uint64_t queued = pending != nullptr ? pending->behind.size() : 0;
   return (all_spent ? 0 : at.shard.holders(object)) + queued >= reads_left(object);
@@ -61,14 +61,26 @@ Verdict count_on_nothing(const Locked& at, Pending& pending, Object entry) {
   return Status::kBusy;
 }
 
+uint64_t marks_of(uint64_t id) {
+  const uint64_t hash = hash_bytes(wire::encode(id));
+  uint64_t marks = 0;
+  for (const int part : {0, 16, 32}) marks |= uint64_t{1} << (part + (hash >> part) % 16);
+  return marks;
+}
+
 // Whether no attempt at it has been added to the tally, if that can be told.
-std::optional<bool> is_unadded(const Locked& at, const Operation& count) {
+std::optional<bool> is_unadded(const Locked& at, const Operation& count,
+                               const store::Terms& terms) {
   if (count.counting.is_first) return true;
   if (at.replica.logged(at, count.id) != 0) {
     LH_PROBE("counts.found_in_the_log");
     return false;
   }
   if (count.floor >= at.state().horizon) return true;
+  // The marks stay with the tally through restarts and repair, which the log does not.
+  if (count.counting.verified > 0 && terms.has_marks() &&
+      (marks_of(count.id) & ~terms.marks()) != 0)
+    return true;
   LH_PROBE("counts.older_than_the_log");
   return std::nullopt;
 }
@@ -84,7 +96,7 @@ Verdict count_at_head(const Locked& at, Pending& pending) {
   const uint32_t reads = object.terms().reads;
   Tally tally = tally_of(object);
   tally.known = std::max(tally.known, reads - std::min(reads, counting.most_left));
-  const std::optional<bool> adds = tally.known < reads ? is_unadded(at, op) : false;
+  const std::optional<bool> adds = tally.known < reads ? is_unadded(at, op, object.terms()) : false;
   if (!adds.has_value() && !resent) {
     expect_counts(at.partition, counting.of, at.shard.now());
     op.version = floor_for_counts(at);
@@ -93,6 +105,7 @@ Verdict count_at_head(const Locked& at, Pending& pending) {
   if (adds.value_or(false)) {
     tally.ended += counting.ended;
     tally.verified += counting.verified;
+    if (counting.verified > 0) tally.marks |= marks_of(op.id);
     tally.known = std::max(tally.known, tally.verified);
   }
   if (counting.was_last_caller) tally.ended = reads;
@@ -188,7 +201,7 @@ bool merge_tally(const Locked& at, Pending& pending) {
   if (!object || op.kind != Kind::kPut) return false;
   const Tally own = tally_of(object);
   const Tally higher{std::max(own.ended, op.tally.ended), std::max(own.verified, op.tally.verified),
-                     std::max(own.known, op.tally.known)};
+                     std::max(own.known, op.tally.known), own.marks | op.tally.marks};
   if (higher == own) return false;
   LH_PROBE("counts.merged");
   store_tally(at, object, higher, at.replica.store().options().timing.span());

@@ -34,7 +34,7 @@ bool merge_tally(const Locked& at, Pending& pending);
 
 inline uint32_t reads_left(store::Object object) {
   const store::Terms& terms = object.terms();
-  return terms.reads - std::min<uint32_t>(terms.verified + terms.unadded, terms.reads);
+  return terms.reads - std::min<uint32_t>(terms.verified_reads() + terms.unadded, terms.reads);
 }
 
 }  // namespace leasehold::replication

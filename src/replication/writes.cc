@@ -24,6 +24,7 @@ store::Terms terms_of(const Operation& put, Time now, const lease::Timing& timin
                      .deadline = put.retention.ttl > 0s ? (now + put.retention.ttl).count() : 0,
                      .unadded = std::min(tally.known - std::min(tally.known, tally.verified),
                                          store::kMostUnadded)};
+  terms.set_marks(tally.marks);
   if (tally.ended > tally.verified) terms.set_hold_until(now + timing.span());
   if (put.retention.reads == 0) {
     terms.verified = put.deliveries.count;

@@ -92,6 +92,16 @@ struct [[gnu::packed, gnu::aligned(4)]] Terms {
   uint64_t unadded : 16 = 0;  // Its `known`, less `verified`.
   uint64_t hold : 48 = 0;
 
+  // With under 256 reads, the upper 24 bits of `verified` and `ended` hold wire::Tally::marks.
+  bool has_marks() const { return reads > 0 && reads <= UINT8_MAX; }
+  uint32_t verified_reads() const { return has_marks() ? verified & UINT8_MAX : verified; }
+  uint32_t ended_leases() const { return has_marks() ? ended & UINT8_MAX : ended; }
+  uint64_t marks() const { return has_marks() ? uint64_t{verified >> 8} << 24 | ended >> 8 : 0; }
+  void set_marks(uint64_t marks) {
+    if (!has_marks()) return;
+    verified = verified_reads() | static_cast<uint32_t>(marks >> 24) << 8;
+    ended = ended_leases() | static_cast<uint32_t>(marks) << 8;
+  }
   // When the leases in `ended` that were never released will have expired.
   Time hold_until() const { return Time(uint64_t{hold} << 16); }
   void set_hold_until(Time time) { hold = std::max(time, Time(0)).count() >> 16; }

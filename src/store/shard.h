@@ -129,7 +129,8 @@ class Shard {
   // Notes that another copy granted a lease. See wire::Hint.
   void note_remote_lease(Object object);
   // For an object with `reads`. See Terms.
-  void set_tally(Object object, uint32_t ended, uint32_t verified, uint32_t known, Time hold_until);
+  void set_tally(Object object, uint32_t ended, uint32_t verified, uint32_t known, Time hold_until,
+                 uint64_t marks = 0);
 
   // Evicts the front of a queue, unless it was queued after `newest`.
   std::optional<Victim> evict(Place queue, QueueTime newest = INT64_MAX);

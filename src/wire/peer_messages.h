@@ -38,7 +38,8 @@ struct Tally {
   uint32_t verified = 0;  // The reads that have been added, each once.
   // The reads that there must have been. Nothing is added to it, since their counts may yet come.
   uint32_t known = 0;
-  LH_FIELDS(m.ended, m.verified, m.known)
+  uint64_t marks = 0;  // A filter of 48 bits, with three set for the id of each added read.
+  LH_FIELDS(m.ended, m.verified, m.known, m.marks)
 
   bool operator==(const Tally&) const = default;
 };
