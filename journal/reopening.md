@@ -41,9 +41,9 @@ complete holders alone is not enough. Each cell is for a partition that starts w
 | Every holder | Stale, stale | Stale, stale |
 | Its whole chain, with no fresh copies | Safe in 1.7 and 2.3 million states | Safe in 1.1 and 1.5 million |
 | Its whole chain | Not run | Stale, stale |
-| Its whole chain and the quorums, as built | Safe in 3.0 million; the second did not finish | Safe in 1.9 and 4.0 million |
+| Its whole chain and the quorums, as built | Safe in 3.0 and 6.0 million | Safe in 1.9 and 4.0 million |
 
-As built, it still finds a stale read after a snapshot and a lost machine, and after a backup and a pause. Five edits took 4.8 million states for the smallest safe case, and were given up.
+As built, it still finds a stale read after either restore and a lost machine, and after a backup and a pause. Five edits took 4.8 million states for the smallest safe case, and were given up.
 
 **The third rule was first only "half of the members are up", and the model broke it.** Nodes 0 and 1 stop, 2 and 3 take writes as fresh copies and crash, and etcd is restored. Nodes 0 and 1 are then
 a whole chain, and neither has heard of the writes. Closing every partition has no such hole. The two quorums mend it, because they share a member, and that one erases an older map.

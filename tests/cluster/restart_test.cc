@@ -352,7 +352,8 @@ TEST_F(Restart, APrefixIsRemovedFromEveryPartitionThatAnswers) {
   const std::string stranded = key_on({2, 3});
   kill_holders_of(stranded);
   for (const std::string& key : keys_beside(stranded, 16)) put(key, "value");
-  restart(2);  // A partition does not answer while what was put meanwhile is being merged.
+  for (const size_t node : {2, 3}) restart(node);
+  // A partition does not answer while what was put meanwhile is being merged.
   EXPECT_EQ(error_code(connect({.timeout = 5s}).remove_prefix("key")), Errc::kUnavailable);
   for (const std::string& key : keys) EXPECT_EQ(get(key), std::nullopt);
 }
@@ -366,13 +367,13 @@ TEST_F(Restart, SendsOnlyWhatTheNodeHasMissed) {
   for (const auto& [key, value] : expected_) EXPECT_EQ(holds(1, key), value.has_value()) << key;
 }
 
-TEST_F(Restart, OfTheOnlyHolderServesAKeyThatIsAskedForBeforeItsTurn) {
+TEST_F(Restart, OfBothHoldersServesAKeyThatIsAskedForBeforeItsTurn) {
   durable_ = true;
   start(4, {"--rejoin-wait=0s", "--repair-rate", "1KiB"});  // A key takes 4 s.
   std::vector<std::string> keys;
   for (int i = 0; i < 50; ++i) put(keys.emplace_back(key_on({2, 3})), "value");
   kill_holders_of(key_on({2, 3}));
-  restart(2);
+  for (const size_t node : {2, 3}) restart(node);
   for (const std::string& key : keys) ASSERT_EQ(get(key), "value");
 }
 
