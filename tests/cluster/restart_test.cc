@@ -353,7 +353,14 @@ TEST_F(Restart, APrefixIsRemovedFromEveryPartitionThatAnswers) {
   kill_holders_of(stranded);
   for (const std::string& key : keys_beside(stranded, 16)) put(key, "value");
   for (const size_t node : {2, 3}) restart(node);
-  // A partition does not answer while what was put meanwhile is being merged.
+  // A partition does not answer while what was put meanwhile is being merged into a holder.
+  ASSERT_TRUE(eventually([&] {
+    const auto placement = nlohmann::json::parse(must(client_->admin(R"({"op": "placement"})")));
+    const auto& chain = placement.at("chains").at(Key(stranded).partition());
+    if (chain.empty()) return false;
+    const std::string head = placement.at("members").at(chain[0].get<size_t>());
+    return head == nodes_[2]->address() || head == nodes_[3]->address();
+  }));
   EXPECT_EQ(error_code(connect({.timeout = 5s}).remove_prefix("key")), Errc::kUnavailable);
   for (const std::string& key : keys) EXPECT_EQ(get(key), std::nullopt);
 }
