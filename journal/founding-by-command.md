@@ -61,7 +61,8 @@ the forgotten nodes are started on their segments. They see exactly what they wo
 With neither etcd nor a segment, a new cluster's inputs equal those of a first start, so no rule can keep its versions above the old ones. Only running clients
 remember. Each fails the calls that are under way, or else the next one, and then goes on. Failing for ever would break jobs that can recompute. The error is `Unavailable`,
 so existing retry loops work, and only its text sets it apart. A first version missed that a publish, and a fetch that waits, carry on after `Unavailable`: 2 of 13 kinds of call
-swallowed the news. They now check for it as they end. A heartbeat that runs during a publish can still be the one call that is told.
+swallowed the news. A publish now checks for it as it ends. So did a fetch for a while, which broke the promise that a sampler follows a rebuilt cluster. A fetch never
+relies on the order of versions, so one that waits goes on. A heartbeat that runs during a publish can still be the one call that is told.
 
 ## A drain that overrode its undo
 

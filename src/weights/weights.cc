@@ -94,7 +94,7 @@ Result<> Writer::withdraw() { return writer_->withdraw(); }
 Maybe<Snapshot> Snapshot::hold(const Client& client, std::string_view name,
                                const HoldOptions& options) {
   auto holder = std::make_unique<Holder>(std::make_shared<Records>(client), name);
-  const Result<bool> held = in_one_cluster(client, [&] { return holder->hold(options); });
+  const Result<bool> held = holder->hold(options);
   LH_TRY(held);
   return *held ? std::optional(Snapshot(std::move(holder))) : std::nullopt;
 }

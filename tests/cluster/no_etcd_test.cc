@@ -51,9 +51,6 @@ TEST_F(NoEtcd, AClientIsToldOnceOfANewClusterWhateverItCalls) {
       [](const Client& client) {
         return error_text(weights::publish(client, "w", std::array{as_bytes("value")}));
       },
-      [](const Client& client) {
-        return error_text(weights::Snapshot::hold(client, "w", {.wait = 5s}));
-      },
       [](const Client& client) { return error_text(client.stats()); }};
   std::vector<Client> clients;
   for (const auto& call : calls) ASSERT_EQ(call(clients.emplace_back(connect())), "no error");
