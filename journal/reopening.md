@@ -64,6 +64,8 @@ The quorums count members that are up or hold data, in the map at hand. So they 
 ## Wrong guesses
 
 - A holder's own last version looked as good to record as a joiner's. But a head may have a write that never left it, and its sound successor would then pass for a snapshot.
+- An outage first lasted until its merge had ended. A model tester crashed two of six nodes again during that merge, and 150 of 150 puts failed. Now it ends as the merge begins. The next fresh copies lack the
+  writes of the last, so they begin the merge anew. Otherwise the last would pass for a part of them, and be erased with no operator at a loss.
 - The prototype listed an heir as an empty old copy. That would spend the margin if the heir were lost, and merges would wait for it. Heirs have a list of their own.
 - Why copies moved in a [restart of full tables](bug-restart-of-full-tables-evicts.md) was never traced. By reading, balancing could start while fresh chains gave way, and counted those as load. That case now makes no fresh chain at the stop, and balancing waits.
 

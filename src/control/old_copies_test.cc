@@ -31,6 +31,7 @@ class Merge : public testing::Test {
       cluster_.deaf.insert(id);
       cluster_.settle();
     }
+    stopped_ = cluster_.map();
     for (const NodeId id : {1, 2, 3}) cluster_.restart(id);
     forget({4, 5});
   }
@@ -67,6 +68,7 @@ class Merge : public testing::Test {
   }
 
   PartitionMap before_;
+  PartitionMap stopped_;
   IdealCluster cluster_{2};
 };
 
@@ -167,12 +169,16 @@ TEST_F(Merge, TheLossOfStandInsCostsOnlyThePartitionsThatTheyTookAWriteFor) {
   lose_the_last_two(written);
   size_t lost = 0;
   size_t closed = 0;
+  const auto is_lost = [&](const Copy& copy) { return stopped_.members[copy.member].id >= 4; };
   for (PartitionId id = 0; id < kPartitions; ++id) {
+    const Partition& last = stopped_.partitions[id];
     const std::vector<Copy>& chain = before_.partitions[id].chain;
     lost += holds(chain, *before_.find(4)) && holds(chain, *before_.find(5)) ? 1 : 0;
-    if (!has_lost_layer(cluster_.map().partitions[id])) continue;
-    ASSERT_EQ(id % 2, 0);
-    ++closed;
+    const bool must_close =
+        id % 2 == 0 && !std::ranges::all_of(chain, is_lost) && has_data(last, *stopped_.find(4)) &&
+        has_data(last, *stopped_.find(5)) && std::ranges::all_of(last.dormant.at(0), is_lost);
+    ASSERT_EQ(has_lost_layer(cluster_.map().partitions[id]), must_close) << id;
+    closed += must_close ? 1 : 0;
   }
   EXPECT_EQ(cluster_.map().lost_partitions, lost);
   EXPECT_GT(closed, 0);

@@ -53,6 +53,9 @@ void begin_merge_on_first_holder(Draft& draft, PartitionId id) {
 // chain, since it has no write that the others lack.
 void wake_layer(Draft& draft, Ledger& ledger, PartitionId id) {
   Partition& partition = draft.map.partitions[id];
+  // The outage ends here, though its merge may take long.
+  if (partition.chain.empty() && draft.layers_are_back(partition))
+    partition.fallback.had_fresh_copies = false;
   if (partition.chain.empty() && can_revive_oldest_layer(draft, partition))
     put_oldest_layer_first(partition);
   // One that has just been turned round begins where it must.

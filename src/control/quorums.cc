@@ -43,6 +43,8 @@ void announce_fresh_copies(Draft& draft, PartitionId id) {
   Fallback& fallback = draft.map.partitions[id].fallback;
   fallback.had_fresh_copies = true;
   fallback.announced_in = draft.map.epoch;
+  // They lack the writes of any earlier chain of that merge.
+  if (fallback.merging != 0) fallback.merging = draft.new_term(id);
 }
 
 void count_quorums(Draft& draft) {

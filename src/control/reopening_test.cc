@@ -54,6 +54,16 @@ class Reopening : public testing::Test {
     cluster_.order(id, verb);
     cluster_.settle();
   }
+  // Ends an outage of the holders, up to the edit that begins the merge. Gives the fresh copies.
+  Ids begin_merge(const Ids& holders) {
+    kill(holders);
+    Ids fresh = chain();
+    cluster_.overfull = {holders.begin(), holders.end()};
+    for (const NodeId id : holders) cluster_.restart(id);
+    for (int i = 0; i < 20 && partition().fallback.merging == 0; ++i) cluster_.step();
+    EXPECT_NE(partition().fallback.merging, 0);
+    return fresh;
+  }
 
   IdealCluster cluster_{2};
 };
@@ -146,6 +156,32 @@ TEST_F(Reopening, FreshCopiesComeOnceForEachOutage) {
       EXPECT_TRUE(is_whole(cluster_.map()));
     }
   }
+}
+
+// The first outage ended when its holders came back.
+TEST_F(Reopening, AChainThatStopsInAMergeGetsFreshCopies) {
+  for (const uint8_t copies : {1, 2, 3}) {
+    const Ids holders = form(12, copies);
+    begin_merge(holders);
+    kill({chain().at(0)});
+    EXPECT_EQ(chain().size(), copies);
+    EXPECT_EQ(partition().fallback.announced_in, 0);
+    cluster_.overfull = {};
+    restart(holders);
+    EXPECT_TRUE(is_whole(cluster_.map()));
+    EXPECT_EQ(cluster_.map().lost_partitions, 0);
+  }
+}
+
+TEST_F(Reopening, FreshCopiesThatWereNeverMergedOutlastTheLossOfTheOldest) {
+  const Ids holders = form(12);
+  const Ids fresh = begin_merge(holders);
+  const NodeId head = chain().at(0);
+  kill(holders);
+  reboot({holders[holders[0] == head ? 1 : 0]});
+  reboot({head});
+  EXPECT_TRUE(has_lost_layer(partition()));
+  for (const NodeId id : fresh) EXPECT_TRUE(has_data(partition(), *cluster_.map().find(id)));
 }
 
 TEST_F(Reopening, NoFreshCopiesComeWhileMostMembersAreDown) {

@@ -142,6 +142,14 @@ def test_a_cluster_keeps_tagged_keys_when_a_node_is_missing_at_the_upgrade(clust
         assert not is_grouping(nodes[0])
 
 
+def test_a_node_that_missed_the_upgrade_rejoins_with_its_data(cluster, facts):
+    with cluster(NODES[:2]):
+        pass
+    with cluster() as nodes:
+        wait_until_whole(nodes[0], len(NODES))
+        assert_holds(nodes[0], facts["cluster"])
+
+
 @pytest.mark.parametrize("folder", ["dfb6289-under-load", "295c2d8-under-load"], indirect=True)
 @pytest.mark.parametrize("first", [NODES, NODES[::2]])
 def test_a_cluster_that_was_killed_under_load_keeps_what_it_acknowledged(cluster, facts, first):

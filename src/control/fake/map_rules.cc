@@ -136,10 +136,15 @@ bool erases_too_soon(const PartitionMap& from, const PartitionMap& to, Partition
   return erased > std::max(0, old.fallback.margin - partition.fallback.margin);
 }
 
+// The map does not name its losses, but none is of a partition that has margin left.
+bool may_be_counted_lost(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
+  return to.lost_partitions > from.lost_partitions && !to.partitions[id].fallback.covers();
+}
+
 // Whether a copy that was once complete is given up though its node is there with its data, the
 // partition is not whole, and no loss is counted.
 bool erases_an_intact_copy(const PartitionMap& from, const PartitionMap& to, PartitionId id) {
-  if (to.lost_partitions > from.lost_partitions || is_whole(to, to.partitions[id])) return false;
+  if (may_be_counted_lost(from, to, id) || is_whole(to, to.partitions[id])) return false;
   const std::map<NodeId, Term> after = holders_of(to, id);
   const auto is_erased = [&](const auto& copy) {
     const Member& member = from.members[copy.member];
@@ -223,8 +228,7 @@ const char* fault_in_step(const PartitionMap& from, const PartitionMap& to, Part
   }
   // A fallback or an operator may revive any holder, if no copy is left in the chain.
   const bool fell_back =
-      partition.fallback.margin < old.fallback.margin ||
-      to.lost_partitions > from.lost_partitions ||
+      partition.fallback.margin < old.fallback.margin || may_be_counted_lost(from, to, id) ||
       std::ranges::any_of(from.members, [&](const Member& member) {
         const auto had_it = [&](const Machine& lost) { return same_machine(lost, member); };
         return (!to.find(member.id) && std::ranges::any_of(old.fallback.lost, had_it)) ||
