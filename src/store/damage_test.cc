@@ -62,6 +62,23 @@ TEST_F(Unmendable, TheTimerOfALeaseIsCheckedBeforeItIsUsed) {
   }
 }
 
+TEST_F(Unmendable, ASlotThatIsOverwrittenWithAnotherIsNeverAMiss) {
+  const Table& table = Guard(*store_).lock(shard_).table();
+  std::vector<Object> entries;
+  const std::vector<std::function<void()>> looks{
+      [&] { store_.find(keys_[1]); },
+      [&] { Guard(*store_).lock(shard_).scan(Key("{a}").partition(), 0, 64, entries); }};
+  for (const uint32_t live_or_free : {0U, table.slots_used() - 1}) {
+    std::copy_n(reinterpret_cast<std::byte*>(&table.at(live_or_free).slot()), sizeof(Slot),
+                reinterpret_cast<std::byte*>(&middle_.slot()));
+    for (const auto& look : looks) {
+      store_->state().set_damaged(shard_, false);
+      ASSERT_EXIT(look(), testing::ExitedWithCode(kDamageExitCode), "MEMORY DAMAGED");
+      EXPECT_TRUE(store_->state().is_damaged(shard_));
+    }
+  }
+}
+
 TEST_F(Unmendable, ALinkOfAFreeSlotNeverLeadsAPutIntoAnObject) {
   for (const uint32_t link : {middle_.id() + 1, 1U << 30}) {
     const Table& table = Guard(*store_).lock(shard_).table();
