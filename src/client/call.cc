@@ -102,6 +102,11 @@ Result<> Call::pause() {
   // A long transfer that broke has used its time well, and gets another go.
   if (pauses_ == 0 && !brief_) deadline_ = std::max(deadline_, moved_at_ + allowance_);
   if (interrupted(boot_time())) return Error{Errc::kInterrupted, "interrupted"};
+  if (core_->router.met_a_borrower()) {
+    why_ =
+        "another cluster runs on half of this one's machines or fewer; start the rest, or make a "
+        "new client";
+  }
   if (silence_timeout_) return Error{Errc::kUnavailable, why_.empty() ? "no answer" : why_};
   const Duration left = remaining();
   if (left <= 0s) {

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <set>
+
 #include "base/error.h"
 #include "base/host.h"
 #include "client/core.h"
@@ -33,6 +35,29 @@ Result<wire::MapReply> ask_for_map(Call& call, Endpoint& from, uint32_t since) {
 void add_some(std::vector<Endpoint*>& to, const std::vector<Endpoint*>& of, uint64_t first) {
   for (size_t i = 0; i < std::min(of.size(), kMostWitnesses); ++i)
     to.push_back(of[(first + i) % of.size()]);
+}
+
+bool has_a_place_in(const PartitionMap& map, const Member& member) {
+  return std::ranges::any_of(map.members, [&](const Member& other) {
+    return other.host == member.host || other.address == member.address;
+  });
+}
+
+// Another cluster may borrow a few machines of one that is down. Every key would miss there, and a
+// client that had followed it would never see its own return on the rest.
+// A member that is down counts though it holds nothing: it may only have been the first to stop.
+bool is_borrower(const PartitionMap& found, const PartitionMap& known) {
+  if (found.cluster == 0 || known.cluster == 0 ||
+      !std::ranges::all_of(found.members, std::bind_front(has_a_place_in, std::cref(known))))
+    return false;
+  std::set<std::string_view> machines;
+  std::set<std::string_view> taken;
+  for (const Member& member : known.members) {
+    if (member.draining && !member.up) continue;
+    machines.insert(member.host);
+    if (has_a_place_in(found, member)) taken.insert(member.host);
+  }
+  return taken.size() < machines.size() && 2 * taken.size() <= machines.size();
 }
 
 void note_heads(const Routes& routes) {
@@ -189,6 +214,10 @@ Result<> Router::fetch(Call& call, Endpoint& from, bool seed) {
   if (!seed) return fetch_first(call);
   const Result<Endpoint*> source = confirm(call, reply->map, from);
   LH_TRY(source);
+  if (old && *source == &from && is_borrower(reply->map, old->map)) {
+    met_a_borrower_ = true;
+    return fail(Errc::kUnavailable, "{} is in another cluster", from.address());
+  }
   if (old || *source != &from) {
     const uint64_t cluster = *source == &from ? reply->map.cluster : cluster_.load();
     Call brief = call.briefly(kSeedTime);
@@ -304,6 +333,7 @@ bool Router::refresh(Call& call, const Endpoint* avoid) {
     answered_at_ = began;
     failed_refreshes_ = failures_ = 0;
     failed_last_ = nullptr;
+    met_a_borrower_ = false;
     return true;
   }
   ++failures_;

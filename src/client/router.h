@@ -55,6 +55,8 @@ class Router {
 
   uint64_t cluster() const { return cluster_; }  // It takes no lock, so a forked child may ask.
   size_t nodes() const { return nodes_; }        // In the current routes.
+  // Whether the only cluster that answers is another one, on a few of this one's machines.
+  bool met_a_borrower() const { return met_a_borrower_; }
   std::vector<Endpoint*> endpoints() const;
   rpc::AgentLink* agent() const { return agent_.get(); }  // Null if none is wanted.
 
@@ -79,6 +81,7 @@ class Router {
   std::atomic<size_t> nodes_{0};
   std::atomic<Endpoint*> has_newer_{nullptr};
   std::atomic<bool> fetching_{false};
+  std::atomic<bool> met_a_borrower_{false};
   std::atomic<int64_t> refreshed_at_{0};
   std::atomic<Time> answered_at_{Time(0)};  // When the last that was answered began,
   std::atomic<Duration> refresh_took_{0s};  // and how long it took.
