@@ -20,7 +20,8 @@ Three known wrong answers of 0.3.0 had one root: nodes guessed what they could n
 | `init` writes the first map | It would have to wait for the nodes, and know how many are coming |
 | **`init` writes a charter, which the first map's edit uses up** | Chosen. It works before or after the nodes start, and an existing map needs none |
 
-The charter names its etcd, so a snapshot restored under another id founds nothing. A node that remembers a cluster erases any charter that it finds,
+The charter names its etcd, so a snapshot restored under another id founds nothing. One that is restored with the same names and URLs keeps its id, and
+founds again if it predates the first map: `backup_from_before_the_first_map_founds_again` is open. Only an `init` that waits for its nodes, and names them, could end that. A node that remembers a cluster erases any charter that it finds,
 so `init` is undone whether the old members come before it or just after.
 
 An etcd that has just been emptied shows no members, though they run. They redial every 0.1 s, so `init` watches for 1 s first. `up` owns its etcd, and skips that.
@@ -63,6 +64,9 @@ remember. Each fails the calls that are under way, or else the next one, and the
 so existing retry loops work, and only its text sets it apart. A first version missed that a publish, and a fetch that waits, carry on after `Unavailable`: 2 of 13 kinds of call
 swallowed the news. A publish now checks for it as it ends. So did a fetch for a while, which broke the promise that a sampler follows a rebuilt cluster. A fetch never
 relies on the order of versions, so one that waits goes on. A heartbeat that runs during a publish can still be the one call that is told.
+
+The rule that a client follows no cluster on half of its machines or fewer was deleted with the rivals, and had to come back. Another cluster took one address of four
+from a stopped one. The running client was told once, and then missed 200 of 200 kept keys, even after its own cluster had returned.
 
 ## A drain that overrode its undo
 

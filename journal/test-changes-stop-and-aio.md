@@ -10,7 +10,7 @@ A model that wrote neither judged them.
 | The Ctrl-C test profiles `_in_worker` | As strict: what stays in `call` runs before any read |
 | `remove_all()` for `remove_prefix("")` | The same call |
 
-That model changed two itself, which nobody else has judged.
+That model changed two itself. Another model read both, and found them as strict as before.
 
 | Change | Reason |
 |---|---|

@@ -34,7 +34,8 @@ void Contact::tick() {
     next_warning_ = now + kWarningPeriod;
     spdlog::warn(
         "not ready: no other member has reached this node at {}. Check --listen, --advertise and "
-        "firewalls, and that the address is not loopback here, as a machine's own name often is",
+        "firewalls, and that the address is not loopback here, as a machine's own name often is. "
+        "If the other members are gone, `leasehold forget` each",
         printable(context_.self.address));
   }
   if (asking_.start(now)) ask(*others[(context_.self.id + turn_++) % others.size()], others.size());

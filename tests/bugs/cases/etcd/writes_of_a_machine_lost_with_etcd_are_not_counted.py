@@ -26,7 +26,9 @@ for node in first:
     node.start(wait=False)
 rig.until(lambda: all(node.is_ready(0) for node in first), 20, "the restart")
 reads, lost = rig.tally(k.client(timeout=2), expected), k.view()["lost_partitions"]
+# A key whose overwrite was refused may have either value, but must have one.
+reads["missing"] = k.client(timeout=2).get_many(keys, return_exceptions=True).count(None)
 rig.verdict(
-    reads["wrong"] and not lost,
+    (reads["wrong"] or reads["missing"]) and not lost,
     f"{len(expected)} overwrites were acknowledged: {dict(reads)}; lost_partitions {lost}",
 )
