@@ -7,6 +7,8 @@
 
 #include "arguments.h"
 #include "base/error.h"
+#include "client/internals.h"
+#include "client/own_reads.h"
 #include "errors.h"
 #include "pending_call.h"
 #include "returning.h"
@@ -103,7 +105,24 @@ nb::object scan(nb::handle self, nb::handle prefix) {
   return nb::module_::import_("leasehold._listing").attr("scan")(self, prefix);
 }
 
+// The GIL guards it. It is never destroyed, since it must outlive the interpreter.
+absl::flat_hash_set<const PyClient*>& clients = *new absl::flat_hash_set<const PyClient*>;
+
+// The interpreter has ended. It never drops a client that a daemon thread refers to.
+void deliver_counts_of_open_clients() {
+  for (const PyClient* each : clients) {
+    if (!each->is_closed()) client::deliver_last_counts(*client::Internals::core(each->open()));
+  }
+}
+
 }  // namespace
+
+PyClient::PyClient(Client client, nb::tuple arguments)
+    : client_(std::move(client)), arguments_(std::move(arguments)) {
+  clients.insert(this);
+}
+
+PyClient::~PyClient() { clients.erase(this); }
 
 const Client& PyClient::open() const {
   if (!client_) raise({Errc::kInvalidArgument, "the client is closed"});
@@ -128,6 +147,7 @@ void PyClient::close() {
 }
 
 ClientClass bind_client(nb::module_& module) {
+  Py_AtExit(deliver_counts_of_open_clients);
   return ClientClass(module, "Client", nb::is_weak_referenceable(),
                      "A client of a node or a cluster. It is safe across threads and fork.")
       .def("__init__", construct, "addresses"_a, "transport"_a = "auto", "timeout"_a = 10.0,

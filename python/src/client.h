@@ -17,8 +17,10 @@ struct Engine;
 
 class PyClient {
  public:
-  PyClient(Client client, nanobind::tuple arguments)
-      : client_(std::move(client)), arguments_(std::move(arguments)) {}
+  PyClient(Client client, nanobind::tuple arguments);
+  PyClient(const PyClient&) = delete;
+  PyClient& operator=(const PyClient&) = delete;
+  ~PyClient();
 
   // Runs call(client) without the GIL, on a copy that another thread's close() leaves alone.
   template <typename Call>

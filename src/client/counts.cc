@@ -13,6 +13,9 @@ using wire::Status;
 constexpr size_t kMostCounts = 1 << 22;
 constexpr size_t kUsualCapacity = 1 << 14;
 constexpr Duration kAnswerTime = 150ms;
+// A head that cannot tell whether a count was added does not add it, once told that it may have
+// been. An attempt that is unanswered has usually just been refused too.
+constexpr Duration kWaitForRefusals = 300ms;
 
 }  // namespace
 
@@ -109,7 +112,8 @@ void Counts::emit(Ticket ticket, const rpc::Endpoint& node, uint32_t id, std::st
   Entry& entry = found->second;
   wire::Count count = entry.count;
   count.key = entry.key;
-  count.resent = entry.unrefused++ > 0;
+  count.resent = entry.unrefused++ > 0 && entry.stale_since != kNever &&
+                 std::chrono::abs(boot_time() - entry.stale_since) >= kWaitForRefusals;
   wire::append_request(out, id, count);
   if (&node == entry.granter || std::exchange(entry.granter_was_told, true)) return;
   rpc::Releases::List told;
@@ -127,9 +131,11 @@ void Counts::on_reply(Ticket ticket, Status status, std::string_view body) {
   if (status != Status::kBusy && status != Status::kWrongNode && status != Status::kUnknown &&
       status != Status::kStale)
     return;
+  --entry.unrefused;
   wire::Outcome outcome;
-  if (--entry.unrefused == 0 && status == Status::kStale && wire::decode(body, outcome))
-    entry.count.floor = outcome.version;
+  if (status != Status::kStale || !wire::decode(body, outcome)) return;
+  if (entry.unrefused == 0) entry.count.floor = outcome.version;
+  entry.stale_since = entry.unrefused == 0 ? kNever : std::min(entry.stale_since, boot_time());
 }
 
 }  // namespace leasehold::client

@@ -1,8 +1,8 @@
 // A client's reads of `reads` objects that no head has acknowledged yet. It does no I/O, and any
 // thread may use it.
 //
-// Invariant: a count stays until it is acknowledged. An attempt says that it is the only one only
-// if every earlier attempt has been refused.
+// Invariant: a count stays until it is acknowledged. Its floor rises only if every attempt has been
+// refused.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -56,6 +56,7 @@ class Counts final : public rpc::Listener {
     rpc::Endpoint* granter = nullptr;
     Time due_at{0};
     uint32_t unrefused = 0;  // Attempts.
+    Time stale_since = kNever;
     bool granter_was_told = false;
   };
 

@@ -52,10 +52,30 @@ TEST_F(CountsTest, OneStaysUntilItIsAcknowledged) {
 TEST_F(CountsTest, ItsFloorRisesOnlyIfNoAttemptCanHaveBeenTaken) {
   attempt(granter_);
   answer(Status::kStale, 2);
-  EXPECT_FALSE(attempt(granter_).resent);
-  EXPECT_TRUE(attempt(granter_).resent);
+  attempt(granter_);
+  attempt(granter_);
   answer(Status::kStale, 3);
   EXPECT_EQ(attempt(granter_).floor, 2U);
+}
+
+TEST_F(CountsTest, AttemptsThatOverlapWaitForEachOthersRefusals) {
+  attempt(granter_);
+  EXPECT_FALSE(attempt(successor_).resent);
+  answer(Status::kWrongNode);
+  answer(Status::kStale, 2);
+  const wire::Count next = attempt(successor_);
+  EXPECT_FALSE(next.resent);
+  EXPECT_EQ(next.floor, 2U);
+}
+
+TEST_F(CountsTest, AnAttemptThatIsNeverAnsweredIsOwnedUpTo) {
+  attempt(granter_);
+  const Time deadline = boot_time() + 30s;
+  while (!attempt(successor_).resent) {
+    ASSERT_LT(boot_time(), deadline);
+    answer(Status::kStale, 2);
+  }
+  EXPECT_EQ(attempt(successor_).floor, 1U);
 }
 
 TEST_F(CountsTest, AGranterThatIsPassedOverGetsARelease) {

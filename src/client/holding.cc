@@ -50,6 +50,7 @@ Holding::~Holding() {
   if (core.inherited()) return;
   release();
   if (renewal_asked) core.janitor.forget(*this);
+  if (noted_as_own_) core.note_handed_over(*this, false);
   if (owner && grant.counted) core.note_verified(*this, false);
 }
 
@@ -118,6 +119,7 @@ std::optional<wire::Release> Holding::arrive() {
 std::optional<wire::Release> Holding::hand_over() {
   if (!grant.counted || core.inherited()) return std::nullopt;
   if (const std::optional<wire::Release> release = arrive()) return release;
+  if (!noted_as_own_.exchange(true)) core.note_handed_over(*this, true);
   const Lock lock(mutex_);
   if (ended_ || !check(boot_time()).ok() || std::exchange(handed_over_, true) || spend_if_due() ||
       read_told_)

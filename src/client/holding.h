@@ -83,6 +83,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   bool handed_over_ ABSL_GUARDED_BY(mutex_) = false;
   Claim claim_ ABSL_GUARDED_BY(mutex_) = Claim::kNone;  // The highest that its node has been told.
   std::atomic<bool> on_its_way_{false};  // To a caller. One of the pins is then for that.
+  std::atomic<bool> noted_as_own_{false};
   bool ended_ ABSL_GUARDED_BY(mutex_) = false;
   bool gone_ ABSL_GUARDED_BY(mutex_) = false;  // Released, or abandoned.
   std::mutex pinning_;                         // Keeps the janitor's set in step with pins_.

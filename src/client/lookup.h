@@ -22,8 +22,9 @@ struct Found {
   Term term = 0;
   uint32_t lacking = 0;    // A bit for each copy that has said so, in that term.
   Version up_to = 0;       // See wire::Concede.
-  Version waited_for = 0;  // See wire::Search.
-  bool at_head = false;    // A copy has said that the object has `reads`.
+  Version waited_for = 0;  // For these two, see wire::Search.
+  uint32_t own_leases = 0;
+  bool at_head = false;  // A copy has said that the object has `reads`.
   bool head_is_damaged = false;
   bool conceding = false;
   uint8_t asked = 0;

@@ -309,6 +309,52 @@ TEST_F(ReadCounts, AnObjectWithFewReadsTellsWhichCountsItLacksWithoutTheLog) {
   EXPECT_EQ(tally(), (Tally{2, 2, 2}));
 }
 
+TEST_F(ReadCounts, OverlappingReadsThatAreOlderThanTheLogCountOnceEach) {
+  store_as_head({.reads = 300});
+  store_->state().partitions[key_.partition()].raise_horizon(first_version(2));
+  for (const uint64_t id : {7, 8, 7, 8}) EXPECT_EQ(complete(earlier_count(id, 300)), Status::kOk);
+  EXPECT_EQ(tally(), (Tally{0, 0, 2}));
+  for (uint64_t id = 9; id < 307; ++id) complete(earlier_count(id, 300));
+  EXPECT_FALSE(entry());
+}
+
+TEST_F(ReadCounts, ALongRunOfOverlappingReadsIsCountedExactly) {
+  store_as_head({.reads = 1000});
+  wire::Count earlier = count_of(lease());
+  for (uint32_t reads = 1; reads < 1000; ++reads) {
+    const wire::Count count = std::exchange(earlier, count_of(lease()));
+    complete(count);
+    complete(count);
+    ASSERT_EQ(tally(), (Tally{reads, reads, reads}));
+  }
+  complete(earlier);
+  EXPECT_FALSE(entry());
+}
+
+TEST_F(ReadCounts, ARefusedCountTakesEffectThoughItsReaderNeverSendsItAgain) {
+  store_as_last_copy({.reads = 1});
+  EXPECT_EQ(begin(earlier_count(8, 1))->status, Status::kWrongNode);
+  take_over();
+  run_for(200ms);
+  EXPECT_FALSE(entry());
+}
+
+TEST_F(ReadCounts, ARefusedCountThatIsSentAgainCountsOnce) {
+  store_as_last_copy({.reads = 2});
+  begin(earlier_count(8, 2));
+  take_over();
+  complete(earlier_count(8, 2));
+  run_for(200ms);
+  EXPECT_EQ(tally(), (Tally{1, 1, 1}));
+}
+
+TEST_F(ReadCounts, ALookupWaitsOnlyForTheLeasesOfOthers) {
+  store_as_head({.reads = 1});
+  lease();
+  EXPECT_EQ(look_up({.own_leases = 1}), Status::kOk);
+  EXPECT_EQ(look_up({.own_leases = 1}), Status::kBeingRead);
+}
+
 TEST_F(ReadCounts, ALastReadFreesThatVersionAndNoOther) {
   store_as_head({.reads = 1});
   const wire::Count count = count_of(lease());

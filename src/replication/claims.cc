@@ -84,6 +84,19 @@ Counting counting_of(const Locked& at, const wire::Count& count) {
   return counting;
 }
 
+// The reader of a count that is refused takes a while to find the next head, or exits first.
+void pass_word_on(const Locked& at, const Key& key, const Counting& read) {
+  const Role& role = at.role();
+  const bool is_news = keep_for_head(at, key, read.of, read.most_left);
+  const wire::Notice notice{wire::Notice::What::kReadsLeft, key.text, read.of, role.term,
+                            read.most_left};
+  if (role.head) {
+    tell(at, role.head, notice);
+  } else if (role.next && is_news) {
+    tell(at, role.next, notice);
+  }
+}
+
 }  // namespace
 
 void take_claim(const Locked& at, Object object, uint64_t token, Claim claim) {
@@ -131,13 +144,11 @@ bool take_count(const Locked& at, const Key& key, Object object, uint64_t token,
     } else if (ends) {
       owe_ended_leases(at, key.text, count.version, 1, now + counting.hold);
     }
+  } else if (!count.verified && count.claim == Claim::kOpen && count.reads_left > 1) {
+    counting.was_last_caller =
+        at.extras.counts.spent_claims.add({at.id, count.version}, count.id, count.reads_left) == 0;
   }
-  // Its reader has an old map, and takes a while to find that out.
-  if (const auto& head = at.role().head; head && count.verified) {
-    tell(at, head,
-         wire::Notice{wire::Notice::What::kReadsLeft, key.text, count.version, at.role().term,
-                      counting.most_left});
-  }
+  if (count.verified && !takes_counts(at)) pass_word_on(at, key, counting);
   submit(at, {.op = {.kind = Kind::kCount,
                      .id = count.id,
                      .floor = count.floor,

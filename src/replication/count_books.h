@@ -1,16 +1,15 @@
-// What one shard keeps in memory to count reads. Its lock covers all of it. Each entry is for one
-// object, however many readers that has, and losing any of them can only leave a count too low.
+// What one shard keeps in memory to count reads. Its lock covers all of it. Losing any entry can
+// only leave a count too low.
 #pragma once
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "base/clock.h"
+#include "replication/roll.h"
 #include "wire/peer_messages.h"
 
 namespace leasehold::replication {
-
-using CountedId = std::pair<PartitionId, Version>;
 
 // The leases on one object whose Claim is kOpen.
 struct OpenClaims {
@@ -43,6 +42,8 @@ struct CountBooks {
   absl::flat_hash_map<CountedId, OpenClaims> claims;
   absl::btree_set<std::pair<Time, CountedId>> lapses;
   Attendance attendance;
+  Roll old_reads;     // Of objects that have had a count which is older than the write log.
+  Roll spent_claims;  // Of leases that this process cannot speak for.
 
   std::vector<OwedCount> owed;
   Time told_at{0};

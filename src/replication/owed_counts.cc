@@ -45,16 +45,6 @@ struct ReadNote {
   LH_FIELDS(m.hash, m.version, m.lease, m.reads_left, m.verified, m.key, m.padding)
 };
 
-// None of n leases had been counted when the first was granted. So if each found at most m reads
-// left, they leave at most m - n.
-uint32_t most_left_after(std::vector<uint32_t> found_left) {
-  std::ranges::sort(found_left);
-  uint32_t most = UINT32_MAX;
-  uint32_t leases = 0;
-  for (const uint32_t left : found_left) most = std::min(most, left - std::min(left, ++leases));
-  return most;
-}
-
 }  // namespace
 
 void owe_ended_leases(const Locked& at, std::string_view key, Version version, uint32_t leases,
@@ -81,6 +71,7 @@ void send_owed_counts(const Locked& any) {
 void take_count_notice(const Locked& at, const Key& key, const wire::Notice& notice) {
   Counting counting{.of = notice.version, .is_first = true};
   if (notice.what == What::kReadsLeft) {
+    if (!takes_counts(at)) keep_for_head(at, key, notice.version, notice.number);
     counting.most_left = notice.number;
   } else {
     counting.ended = std::min(notice.number, wire::kMaxReads);

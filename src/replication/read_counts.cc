@@ -34,13 +34,14 @@ void pass_on_tally(const Locked& at, Operation& count, Object object) {
 }
 
 // A holder that has said that it will never release has no read to tell of.
-bool may_have_had_its_reads(const Locked& at, const Key& key, Object object) {
+bool may_have_had_its_reads(const Locked& at, const Key& key, Object object, uint32_t own_leases) {
   const store::Terms& terms = object.terms();
   const bool all_spent = terms.ended_leases() >= terms.reads &&
                          object.slot().lease.expiry() <= terms.hold_until() + 1ms;
   const Pending* pending = at.pending_for(key);
   const uint64_t queued = pending != nullptr ? pending->behind.size() : 0;
-  return (all_spent ? 0 : at.shard.holders(object)) + queued >= reads_left(object);
+  return (all_spent ? 0 : at.shard.holders(object)) + queued >=
+         uint64_t{reads_left(object)} + own_leases;
 }
 
 // The object has gone from the head, and must not come back from an old copy.
@@ -85,6 +86,15 @@ std::optional<bool> is_unadded(const Locked& at, const Operation& count,
   return std::nullopt;
 }
 
+uint32_t most_left_by_roll(const Locked& at, const Operation& count, bool is_older_than_log) {
+  Roll& roll = at.extras.counts.old_reads;
+  const Counting& read = count.counting;
+  const CountedId object(at.id, read.of);
+  const bool is_read = read.verified > 0 && read.most_left != UINT32_MAX;
+  if (!is_read || !(is_older_than_log || roll.has(object))) return read.most_left;
+  return roll.add(object, count.id, read.most_left + 1);
+}
+
 Verdict count_at_head(const Locked& at, Pending& pending) {
   Operation& op = pending.op;
   const Counting& counting = op.counting;
@@ -97,7 +107,9 @@ Verdict count_at_head(const Locked& at, Pending& pending) {
   Tally tally = tally_of(object);
   tally.known = std::max(tally.known, reads - std::min(reads, counting.most_left));
   const std::optional<bool> adds = tally.known < reads ? is_unadded(at, op, object.terms()) : false;
-  if (!adds.has_value() && !resent) {
+  const uint32_t most_left = most_left_by_roll(at, op, !adds.has_value());
+  tally.known = std::max(tally.known, reads - std::min(reads, most_left));
+  if (!adds.has_value() && !resent && tally.known < reads) {
     expect_counts(at.partition, counting.of, at.shard.now());
     op.version = floor_for_counts(at);
     return Status::kStale;
@@ -110,6 +122,7 @@ Verdict count_at_head(const Locked& at, Pending& pending) {
   }
   if (counting.was_last_caller) tally.ended = reads;
   if (tally.known >= reads) {
+    at.extras.counts.old_reads.forget({at.id, counting.of});
     op.kind = Kind::kRemove;
     op.consumes = true;
     op.id = 0;  // It needs no log, since it cannot happen twice.
@@ -141,13 +154,14 @@ Verdict withhold(const Locked& at, const Key& key, Object object, const wire::Se
   const Role& role = at.role();
   if (!role.is_head() && !search.head_is_damaged) return Status::kAskHead;
   const AwaitedCounts& awaited = at.partition.awaited_counts;
-  if (!role.enough_copies) return Status::kBusy;
-  if (reads_left(object) == 0) {  // An earlier release was killed with it staged.
+  if (role.is_head() ? !takes_counts(at) : !role.enough_copies) return Status::kBusy;
+  if (reads_left(object) == 0) {  // It heard of the last read while it took no counts.
     owe_reads(at, key.text, object.version(), 0);
     return Status::kBusy;
   }
   const bool is_awaited = object.version() <= awaited.up_to && at.shard.now() < awaited.until;
-  if (search.has_waited || !(is_awaited || may_have_had_its_reads(at, key, object)))
+  if (search.has_waited ||
+      !(is_awaited || may_have_had_its_reads(at, key, object, search.own_leases)))
     return std::nullopt;
   LH_PROBE("counts.lookup_waited");
   return Status::kBeingRead;
@@ -192,6 +206,17 @@ void adopt_tally(const Locked& at, Object object, Tally tally, Duration hold) {
   if (known > tally.known) owe_reads(at, object.key(), object.version(), reads_left(object));
   tally.known = std::max(tally.known, known);
   store_tally(at, object, tally, hold);
+}
+
+bool keep_for_head(const Locked& at, const Key& key, Version version, uint32_t most_left) {
+  const Object object = counted_version(at, at.shard.find(key), version);
+  if (!object || most_left >= reads_left(object)) return false;
+  Tally tally = tally_of(object);
+  tally.known = object.terms().reads - most_left;
+  store_tally(at, object, tally, {});
+  if (reads_left(object) != most_left) return false;  // It would be news each time.
+  owe_reads(at, key.text, version, most_left);
+  return true;
 }
 
 // A restore raises the horizon, so nothing that the layer has added is added again.

@@ -32,6 +32,10 @@ void adopt_tally(const Locked& at, store::Object object, wire::Tally tally, Dura
 // the rest of the chain needs.
 bool merge_tally(const Locked& at, Pending& pending);
 
+// For a node that takes no counts now: the reader may exit before any does. It stores what it has
+// heard, and tells the head when it can. Says whether that was news.
+bool keep_for_head(const Locked& at, const Key& key, Version version, uint32_t most_left);
+
 inline uint32_t reads_left(store::Object object) {
   const store::Terms& terms = object.terms();
   return terms.reads - std::min<uint32_t>(terms.verified_reads() + terms.unadded, terms.reads);

@@ -192,7 +192,9 @@ struct Search {
   Version gone_up_to = 0;
   bool has_waited = false;       // For as long as it will after a kBeingRead.
   bool head_is_damaged = false;  // Its bytes have failed their checksum, so any copy may grant.
-  LH_FIELDS(m.waited_for, m.gone_up_to, m.has_waited, m.head_is_damaged)
+  // The program's own on the version of a kBeingRead. They have not ended, and are not waited for.
+  uint32_t own_leases = 0;
+  LH_FIELDS(m.waited_for, m.gone_up_to, m.has_waited, m.head_is_damaged, m.own_leases)
 
   bool operator==(const Search&) const = default;
 };
@@ -251,7 +253,7 @@ struct Count {
   uint32_t reads_left = 0;
   Version floor = 0;     // Any attempt that was taken has a higher version. kStale gives a new one.
   uint64_t id = 0;       // The same in each attempt.
-  bool resent = false;   // An earlier attempt may have been taken, or may yet be.
+  bool resent = false;   // After kStale: an earlier attempt has never been refused.
   bool verified = true;  // It is a read, and releases the lease. Otherwise the lease is spent.
   Claim claim = Claim::kNone;  // The highest that was made of the lease before.
   LH_FIELDS(m.token, m.key, m.version, m.reads_left, m.floor, m.id, m.resent, m.verified, m.claim)

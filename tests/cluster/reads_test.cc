@@ -58,6 +58,7 @@ class Reads : public ClusterTest {
   }
 
   void expect_no_leak_through_restarts(void (NodeProcess::*end)());
+  void expect_only_unread_objects_kept_after_a_loss(HandOver when);
 };
 
 size_t hits_of_one_read(const Client& client, Keys keys, uint32_t way) {
@@ -192,7 +193,7 @@ TEST_F(Reads, WordOfALastReadDoesNotQueueBehindWrites) {
   proxies_[1].pause = 0s;
 }
 
-TEST_F(Reads, AMachineThatIsLostBeforeItHasToldOfItsLeasesLeavesOnlyUnreadObjectsKept) {
+void Reads::expect_only_unread_objects_kept_after_a_loss(HandOver when) {
   start(3, {"--lease-ttl", "2s"});
   const Client idle = connect({.transport = Transport::kTcp});
   const Client careless = connect({.transport = Transport::kTcp, .release = false});
@@ -214,8 +215,7 @@ TEST_F(Reads, AMachineThatIsLostBeforeItHasToldOfItsLeasesLeavesOnlyUnreadObject
   std::vector<std::pair<size_t, Lease>> read;
   for (size_t i = 0; i < keys.size(); ++i) {
     for (size_t turn = 0; turn < 1 + i % 2; ++turn) {
-      auto got =
-          readers[i / 2].first->get_leased({{keys[i]}}, buffer, 0s, Leases::kAll, HandOver::kLater);
+      auto got = readers[i / 2].first->get_leased({{keys[i]}}, buffer, 0s, Leases::kAll, when);
       read.emplace_back(i / 2, *must(std::move(got[0])));
     }
   }
@@ -232,6 +232,14 @@ TEST_F(Reads, AMachineThatIsLostBeforeItHasToldOfItsLeasesLeavesOnlyUnreadObject
   // The leases that are still held were lost before they could be read.
   ASSERT_TRUE(get(given_back) && get(half_read) && get(keys[4]) && get(keys[5]) && get(keys[5]));
   EXPECT_TRUE(only_these_stay(0, 4));
+}
+
+TEST_F(Reads, AMachineThatIsLostBeforeItHasToldOfItsLeasesLeavesOnlyUnreadObjectsKept) {
+  expect_only_unread_objects_kept_after_a_loss(HandOver::kLater);
+}
+
+TEST_F(Reads, AMachineThatIsLostWithTheClaimsOfItsLeasesLeavesOnlyUnreadObjectsKept) {
+  expect_only_unread_objects_kept_after_a_loss(HandOver::kOnReturn);
 }
 
 TEST_F(Reads, AReadThatIsReleasedByItsTokenAndAgainCountsOnce) {

@@ -45,13 +45,11 @@ class Connection:
 
     def lookup(self, key):
         """Gives the grant's stamp_offset and extents."""
-        status, grant = self.call(
-            LOOKUP, text(key) + struct.pack("<I?QQ?QI", 0, False, 0, 0, False, 0, 0)
-        )
+        status, grant = self.call(LOOKUP, text(key) + bytes(struct.calcsize("<I?QQQ??I")))
         if status:
             raise OSError(f"the lookup got status {status}")
-        stamp_offset, _, _, _, _, count = struct.unpack_from("<QI??II", grant, 56)
-        return stamp_offset, [struct.unpack_from("<QQ", grant, 78 + 16 * i) for i in range(count)]
+        stamp_offset, *_, count = struct.unpack_from("<QI??IQI", grant, 56)
+        return stamp_offset, [struct.unpack_from("<QQ", grant, 86 + 16 * i) for i in range(count)]
 
     def fetch(self, extents, kind=FETCH):
         body = (
