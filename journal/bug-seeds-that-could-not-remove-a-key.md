@@ -27,3 +27,5 @@ each 80 s round of removes, and ignored the answer. The replacement has no map a
 **Wrong guess.** That the system should take the order on a node with no map. The client's retry makes that needless.
 
 **Fix.** The simulator's operator turns to a node that has a map. Its limit, its draws and its checks are the same.
+
+**Again.** `--etcd-losses --seed 143` failed in the same way on a build from before that fix. Its 3,079 epochs were taken for a planner that flaps, but each map that is put back skips 1,024.

@@ -259,8 +259,9 @@ void Fleet::note_loss(const std::function<bool(PartitionId)>& lost) {
 void Fleet::note_reversions(const PartitionMap& next) {
   if (!recover_was_ordered_ || !goes_back() || next.lost_partitions == map_.lost_partitions) return;
   for (auto& [name, key] : history.keys) {
+    const Term term = next.partitions[partition_of(hash_key(name))].term;
     if (!key.losses.empty() && key.losses.back() == world.now())
-      key.reversions.push_back(world.now());
+      key.reversions.push_back({world.now(), first_version(term)});
   }
 }
 

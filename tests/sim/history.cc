@@ -171,9 +171,9 @@ class KeyCheck {
       if (step.kind == Kind::kPut && step.retention.ttl > 0s) check_ttl(step);
       if (step.kind == Kind::kPut && step.retention.reads > 0) check_consumed(step);
     }
-    const std::vector<Time>& times = key_.reversions;
-    for (size_t i = 0; i < times.size(); ++i)
-      allow_reversion(times[i], i + 1 < times.size() ? times[i + 1] : kNever);
+    const std::vector<Reversion>& reversions = key_.reversions;
+    for (size_t i = 0; i < reversions.size(); ++i)
+      allow_reversion(reversions[i], i + 1 < reversions.size() ? reversions[i + 1].at : kNever);
     std::erase_if(steps_, [](const Step& step) {
       return step.answer == Answer::kRefused ||
              (step.kind == Kind::kGet && step.answer == Answer::kNone);
@@ -208,17 +208,18 @@ class KeyCheck {
   }
 
   // It counts as a put of whichever earlier value is read last before the `next` one. It must not
-  // undo a write that began after it.
-  void allow_reversion(Time time, Time next) {
+  // undo a write that began after it, or that was waiting for it.
+  void allow_reversion(const Reversion& reversion, Time next) {
+    const Time time = reversion.at;
     Step again{{.kind = Kind::kPut, .began = time, .value = UINT64_MAX - steps_.size()}, time};
     std::set<uint64_t> earlier;
     std::optional<uint64_t> returned;
     for (const Step& step : steps_) {
-      if (step.kind == Kind::kPut && step.began < time) earlier.insert(step.value);
+      const bool is_later = step.began > time || step.version >= reversion.first_after;
+      if (step.kind == Kind::kPut && step.began < time && !is_later) earlier.insert(step.value);
       if (step.answer != Answer::kYes || step.ended < time || step.ended >= next) continue;
       if (step.kind == Kind::kGet && earlier.contains(step.value)) returned = step.value;
-      if (step.kind != Kind::kGet && step.began > time)
-        again.ended = std::min(again.ended, step.ended);
+      if (step.kind != Kind::kGet && is_later) again.ended = std::min(again.ended, step.ended);
     }
     for (Step& get : steps_) {
       if (get.kind == Kind::kGet && get.ended >= time && get.ended < next && get.value == returned)

@@ -44,6 +44,12 @@ struct AcknowledgedRead {
   Time at{0};
 };
 
+// An operator's choice of older copies.
+struct Reversion {
+  Time at;
+  Version first_after;  // A put with this version, or a higher one, was stored since.
+};
+
 struct KeyHistory {
   std::deque<Call> calls;
   std::multimap<Version, Time> evictions;  // On any copy.
@@ -56,7 +62,7 @@ struct KeyHistory {
   std::multimap<Version, Time> whole_reads;
   std::map<uint64_t, AcknowledgedRead> acknowledged_reads;  // By the id of the count.
   std::vector<Time> losses;                                 // Counted ones, of the key's partition.
-  std::vector<Time> reversions;  // Those at which an operator chose the older copies.
+  std::vector<Reversion> reversions;  // Those at which an operator chose the older copies.
 };
 
 struct History {
