@@ -36,6 +36,8 @@ These were measured on four cores, while the machine's other 28 were in use.
 Guessing a case's cores from its source is unreliable: `py310_ctrl_c_in_aio_call_hangs_run` looked idle, and used 3.3. So the table of times can raise a job's share.
 The kernel credits no parent with the CPU time of processes that end with their namespace, which is how a case's nodes end. The case's first process lists them before it exits.
 
+The first whole run took 25 minutes, and 316 of CPU, with few jobs timed and other work on the same cores. The table of times is from that run.
+
 ## The builds
 
 | Change | Gain |
