@@ -46,7 +46,7 @@ So a read costs about 40 ns more, where a relayed operation takes a node over 10
 ## Tests
 
 `simulate --damage` restarts nodes with damaged slots among the other faults, and excuses no miss. 1,000 seeds passed. With an editor that ignores the report, 5 of 200 failed P6.
-That was before reads were counted at the head. Since then seed 240 of the first 300 fails, before any damage: both copies restart with two counts unacknowledged, and one is older than the log. So that load is not in CI yet.
+That was before reads were counted at the head. Then seed 240 of the first 300 failed, before any damage: both copies restart with two counts unacknowledged, and one is older than the log. The filter of counts ended that.
 
 ## Not covered
 
