@@ -38,6 +38,9 @@ The kernel credits no parent with the CPU time of processes that end with their 
 
 The first whole run took 25 minutes, and 316 of CPU, with few jobs timed and other work on the same cores. The table of times is from that run.
 
+In the second, six nodes under ThreadSanitizer took over their 30 s to share out their copies. They want 5.5 cores, and the schedule had pinned them to four, where before they
+could use any. The optimised test takes 3.0 s at 0.3.0 and 3.1 s now. That test now has two pools, and the same limit.
+
 ## The builds
 
 | Change | Gain |

@@ -88,7 +88,7 @@ def _cpp_tests() -> Iterator[Job]:
             marks = {each["name"]: each["value"] for each in test["properties"]}
             if not set(skipped) & set(marks.get("LABELS", ())):
                 command = f"{ctest} --verbose --no-tests=error --timeout 600 -R '^{test['name']}$'"
-                cores = min(marks.get("PROCESSORS", 1) * factor, POOL_CORES)
+                cores = marks.get("PROCESSORS", 1) * factor
                 yield Job(f"{build}/{test['name']}", command, (f"build/{build}",), cores)
 
 

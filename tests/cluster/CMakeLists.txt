@@ -25,4 +25,7 @@ set(restarts "Restart.Of*:LongRepair.*:Reads.LeasesThatAreNeverReleased*")
 cluster_tests(across_nodes_long ${long} 2 PROCESSORS 2 LABELS release-only)
 cluster_tests(across_nodes_restarts ${restarts} 2 PROCESSORS 4 LABELS release-only)
 cluster_tests(across_nodes_overload ${overload} 1 PROCESSORS 4 LABELS release-only)
-cluster_tests(across_nodes -${long}:${restarts}:${overload} 16 PROCESSORS 2)
+# Under ThreadSanitizer, its six nodes keep over five cores busy.
+set(crowded "Moves.FourNodesThatMissTheFirstMap*")
+cluster_tests(across_nodes_crowded ${crowded} 1 PROCESSORS 4)
+cluster_tests(across_nodes -${long}:${restarts}:${overload}:${crowded} 16 PROCESSORS 2)
