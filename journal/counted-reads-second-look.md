@@ -20,6 +20,9 @@ at most m left leave at most m - n. That is only a bound, so it cannot free an o
 The first guess was that counts were written into sockets of dead nodes. Connections are checked for that already.
 Adding a count whenever the tally is no higher than its grant found was rejected: a grant's figure includes bounds, so two changes of head could count a read twice.
 
+When the two were put together, only counts that the filter could not tell went on the roll. A count with the same marks as the one before was then alone there, and 1 of 3,000 objects
+stayed. Every count that is older than the log now goes on it.
+
 ## What is left
 
 - If one of several overlapping reads is acknowledged, and another is unanswered when every copy restarts or moves, the object may be delivered once more, unless its filter can tell. The few repeats above were not traced.

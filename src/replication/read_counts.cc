@@ -86,11 +86,13 @@ std::optional<bool> is_unadded(const Locked& at, const Operation& count,
   return std::nullopt;
 }
 
-uint32_t most_left_by_roll(const Locked& at, const Operation& count, bool is_older_than_log) {
+// A count that the marks could tell is on the roll too, since the next may have the same marks.
+uint32_t most_left_by_roll(const Locked& at, const Operation& count) {
   Roll& roll = at.extras.counts.old_reads;
   const Counting& read = count.counting;
   const CountedId object(at.id, read.of);
   const bool is_read = read.verified > 0 && read.most_left != UINT32_MAX;
+  const bool is_older_than_log = !read.is_first && count.floor < at.state().horizon;
   if (!is_read || !(is_older_than_log || roll.has(object))) return read.most_left;
   return roll.add(object, count.id, read.most_left + 1);
 }
@@ -107,7 +109,7 @@ Verdict count_at_head(const Locked& at, Pending& pending) {
   Tally tally = tally_of(object);
   tally.known = std::max(tally.known, reads - std::min(reads, counting.most_left));
   const std::optional<bool> adds = tally.known < reads ? is_unadded(at, op, object.terms()) : false;
-  const uint32_t most_left = most_left_by_roll(at, op, !adds.has_value());
+  const uint32_t most_left = most_left_by_roll(at, op);
   tally.known = std::max(tally.known, reads - std::min(reads, most_left));
   if (!adds.has_value() && !resent && tally.known < reads) {
     expect_counts(at.partition, counting.of, at.shard.now());
