@@ -41,6 +41,9 @@ The first whole run took 25 minutes, and 316 of CPU, with few jobs timed and oth
 In the second, six nodes under ThreadSanitizer took over their 30 s to share out their copies. They want 5.5 cores, and the schedule had pinned them to four, where before they
 could use any. The optimised test takes 3.0 s at 0.3.0 and 3.1 s now. That test now has two pools, and the same limit.
 
+That run also hung in a forked child under AddressSanitizer. It happened again within about 40 repeats, and both of the child's threads were waiting for a lock of the sanitizer's own allocator.
+In that build alone, tests now fork once the other threads sleep.
+
 ## The builds
 
 | Change | Gain |

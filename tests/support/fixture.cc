@@ -2,10 +2,25 @@
 
 #include <sys/wait.h>
 
+#include <filesystem>
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <thread>
 
 namespace leasehold::support {
+namespace {
+
+[[maybe_unused]] bool other_threads_sleep() {
+  size_t awake = 0;
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string stat;
+    std::getline(std::ifstream(task.path() / "stat"), stat);
+    awake += stat.find(") S ") == std::string::npos ? 1 : 0;
+  }
+  return awake == 1;
+}
+
+}  // namespace
 
 bool eventually(const std::function<bool()>& condition) {
   for (const Time deadline = boot_time() + kPatience; !condition();) {
@@ -16,6 +31,11 @@ bool eventually(const std::function<bool()>& condition) {
 }
 
 bool in_child_process(const std::function<bool()>& work) {
+#ifdef __SANITIZE_ADDRESS__
+  // Its allocator's locks stay held in a child, and a thread that has just started takes them
+  // often.
+  EXPECT_TRUE(eventually(other_threads_sleep));
+#endif
   const pid_t child = fork();
   if (child == 0) {
     alarm(2 * kPatience / 1s);
