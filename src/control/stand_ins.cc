@@ -69,7 +69,8 @@ std::vector<size_t> count_turning(const PartitionMap& map) {
     if (partition.fallback.merging == 0 || partition.dormant.empty()) continue;
     if (is_giving_way(partition)) {
       ++counts[partition.chain[0].member];
-    } else if (partition.fallback.merging != partition.fallback.layered_in) {
+    } else if (partition.fallback.merging != partition.fallback.layered_in &&
+               !partition.dormant.back().empty()) {
       ++counts[partition.dormant.back()[0].member];
     }
   }
