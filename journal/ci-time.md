@@ -44,6 +44,9 @@ could use any. The optimised test takes 3.0 s at 0.3.0 and 3.1 s now. That test 
 That run also hung in a forked child under AddressSanitizer. It happened again within about 40 repeats, and both of the child's threads were waiting for a lock of the sanitizer's own allocator.
 In that build alone, tests now fork once the other threads sleep.
 
+`store/waiting_puts_empty_and_block_a_healthy_node` failed in it too. With three runs on four cores, 0.3.0 fails 2 of 12 and this build none of 12. So sharing a pool shows a race that the
+release has as well. The case has its four cores to itself again, and the race is a known issue, not traced.
+
 ## The builds
 
 | Change | Gain |

@@ -73,3 +73,13 @@ The quorums count members that are up or hold data, in the map at hand. So they 
 
 Chains of fresh copies above one another, the erasure of older layers at a loss, and the shedding of tombstones, which only a restore into fresh copies needed.
 The farewells of unused stand-ins stay: they are proof, and spare the operator a `recover` after an idle cluster is stopped in turn. Maps of 0.3.0 with several layers open by the same merge.
+
+## A stand-in that was relieved too soon
+
+`cluster/segment_snapshot_is_believed_beside_its_joiner` failed in 7 of 48 runs on shared cores. In the four that were read, the absent holder was admitted while the crashed one was still listed as up.
+The stand-in was down, made way for it, and so was no longer in the last chain. One that is down now stays until its head is known to have outlived it, and 60 of 60 runs pass.
+
+By reading, the same can happen if the stand-in is still listed as up too, so the case stays marked. The head should first adopt the map with that return. That needs the stand-in's fill
+to stay put off for one more edit, and has not been built.
+
+The change led seed 379 of the simulator to a crash of the editor: counting the merges that are being turned round read the first holder of a layer that had lost them all.

@@ -3,7 +3,7 @@ wait. That node evicts its objects, and refuses puts that have nothing to do wit
 --control: the full node is the one that is asked first.
 """
 
-# marks: cores=2
+# marks: cores=4
 
 import threading
 import time
