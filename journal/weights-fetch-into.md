@@ -26,8 +26,17 @@ new offsets under its cached lengths; ranks that *published* pairs in different 
 | | Read twice, to bound the memory | Moves a tied embedding three times |
 | | **Try the writes in scratch memory** | One rule for ties, partial overlaps and casts. Overlap is exact, so the column slices of a fused matrix are still read in place |
 
-**Not solvable from a dict.** A state dict whose tensors are copies, as from FSDP1 or a hook, looks the same as a staging buffer. Counting the users of each storage
-would be a guess, and would refuse `copy.deepcopy(model.state_dict())`. `into=model` handles these, so the manual now leads with it.
+**State dicts that are copies.** The manual of 0.3.0 led with `into=model.state_dict()`. With FSDP1, or a hook that casts, that filled a copy and left the model as it was.
+We first judged this unsolvable, since such a dict looks like a staging buffer. That was wrong: a module's dict has `_metadata`, and nothing else refers to a copy's memory.
+
+| Option | Verdict |
+|---|---|
+| Find the module, and load it | A dict does not name its module. It would take a patched `Module.state_dict`, or a search of the heap and a guess between the policy and its reference |
+| Refuse a dict that only the call refers to | Misses a dict that is made once and filled at each step |
+| Refuse only tensors with FSDP1's `_has_been_cloned` | Misses its sharded dicts, and hooks. It is kept as well, since it survives filtering |
+| **Refuse a module's dict with a tensor that nothing else shares** | `copy.deepcopy` and `torch.load` set their tensors in place, so their version counters exempt them. A hook that changes its copy in place is missed for the same reason |
+
+Testing with real FSDP1 showed that `into=model` had a fault of its own: each rank chose a version alone, though loading is a collective call. Its process group is now the default group.
 
 **Cost.** A fetch into 18,432 small tensors took 2.9 and 3.2 s, against 2.2 and 2.6 s in 0.3.0 (medians of five, on a busy machine).
 

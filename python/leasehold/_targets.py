@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from leasehold import _arrays, _shards
+from leasehold import _arrays, _copies, _shards
 from leasehold._arrays import Raw, Spec, is_tensor
 from leasehold._errors import InvalidArgument
 from leasehold._overlaps import Footprint
@@ -28,7 +28,9 @@ class Targets(NamedTuple):
         if is_of_module:
             loaded = frozenset(k for k in state if is_extra_state(k) or not is_tensor(state[k]))
             state = {key: value for key, value in state.items() if key not in loaded}
-        layout, arrays = _shards.split(state, exact=False)
+            layout, arrays = _shards.split(state, exact=False)
+        else:
+            layout, arrays = _shards.split(state, exact=False, check=_copies.refuse)
         for path, (_, data, spec, box) in arrays.items():
             if spec.kind not in ("numpy", "torch") or box.elements == 0:
                 continue
@@ -42,6 +44,15 @@ class Targets(NamedTuple):
 def is_module(value: object) -> bool:
     torch = sys.modules.get("torch")
     return torch is not None and isinstance(value, torch.nn.Module)
+
+
+def sharding_groups(value: Any) -> list[Any]:
+    """The process groups over which FSDP1 shards a module. Its state dict does not show them."""
+    fsdp = sys.modules.get("torch.distributed.fsdp")
+    if fsdp is None or not is_module(value):
+        return []
+    wrapped = (each for each in value.modules() if isinstance(each, fsdp.FullyShardedDataParallel))
+    return [each.process_group for each in wrapped]
 
 
 def bytes_once_assigned(target: Any, source: Any) -> Raw:

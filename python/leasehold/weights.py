@@ -124,7 +124,7 @@ def fetch(
     own = into.state_dict() if is_module else into
 
     def share_refusal(vote: Any) -> list[Any]:
-        return _all_gather(group, _shards.meshes_of_refused(own))(vote)
+        return _all_gather(group, into, _shards.meshes_of_refused(own))(vote)
 
     with errors_shared(share_refusal):
         _refuse_true(newer_than=newer_than, wait=wait)
@@ -133,7 +133,7 @@ def fetch(
         deadline = time.monotonic() + wait
         newer_than = max(operator.index(newer_than or 0), 0)
         targets = None if into is None else Targets.of(own, is_of_module=is_module)
-    all_gather = _all_gather(group, _shards.meshes(targets.arrays if targets else {}))
+    all_gather = _all_gather(group, into, _shards.meshes(targets.arrays if targets else {}))
     found = Fetch(client, name, targets, all_gather).run(newer_than, deadline)
     if found is None:
         return None
@@ -213,10 +213,12 @@ def _outline_of(metadata: Any) -> Any:
     return layout.outline
 
 
-def _all_gather(group: Any, meshes: list[Any]) -> AllGather:
+def _all_gather(group: Any, into: Any, meshes: list[Any]) -> AllGather:
     if callable(group):
         return lambda value: [*group(value)]
-    groups = [group] if group is not None else [g for m in meshes for g in m.get_all_groups()]
+    groups = [group]
+    if group is None:
+        groups = [g for m in meshes for g in m.get_all_groups()] + _targets.sharding_groups(into)
 
     def gather(value: Any) -> list[Any]:
         values = [value]

@@ -5,7 +5,7 @@ import pytest
 import torch
 import torch.distributed as dist
 from torch.distributed.device_mesh import init_device_mesh
-from torch.distributed.fsdp import fully_shard
+from torch.distributed.fsdp import FullyShardedDataParallel, StateDictType, fully_shard
 from torch.distributed.tensor import DTensor, Partial, Replicate, Shard, distribute_tensor
 from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
 
@@ -53,6 +53,22 @@ def fsdp_over_tensor_parallelism(client, mesh, steps):
             assert torch.equal(each.full_tensor(), expected[name])
         sampler(torch.ones(1, 8)).sum().backward()
         sampler.reshard()
+
+
+def fsdp1_is_loaded_as_a_module_and_its_copies_are_refused(client, mesh, steps):
+    for kind in [StateDictType.FULL_STATE_DICT, StateDictType.SHARDED_STATE_DICT]:
+        trainer, cpu = torch.nn.Linear(8, 12), torch.device("cpu")
+        sampler = FullyShardedDataParallel(
+            torch.nn.Linear(8, 12), device_id=cpu, device_mesh=init_device_mesh("cpu", (4,))
+        )
+        FullyShardedDataParallel.set_state_dict_type(sampler, kind)
+        ranks = {"rank": dist.get_rank(), "world_size": 4}
+        version = publish(client, "policy", trainer.state_dict(), step=next(steps), **ranks)
+        with pytest.raises(leasehold.InvalidArgument, match="into=model"):
+            weights.fetch(client, "policy", into=sampler.state_dict())
+        # Loading is a collective call, so all must read the set though it is new to one.
+        assert weights.fetch(client, "policy", into=sampler, newer_than=ranks["rank"] and version)
+        assert torch.equal(sampler(torch.ones(1, 8)), trainer(torch.ones(1, 8)))
 
 
 def uneven_rows_of_fsdp_over_tensor_parallelism(client, mesh, steps):
@@ -135,6 +151,7 @@ def test_dtensors_are_published_and_fetched_as_they_are(node, tmp_path):
         2,
         every_placement_to_every_other,
         fsdp_over_tensor_parallelism,
+        fsdp1_is_loaded_as_a_module_and_its_copies_are_refused,
         replicas_publish_side_by_side,
         only_a_norms_statistics_may_differ,
         a_fetch_spoils_a_backward,

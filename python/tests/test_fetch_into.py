@@ -1,6 +1,8 @@
 """A fetch that returns leaves all of `into` as published. One that cannot, writes nothing."""
 
 import collections
+import contextlib
+import copy
 
 import numpy as np
 import pytest
@@ -60,6 +62,54 @@ def test_a_module_whose_state_dict_is_a_copy_loads_it(client):
     weights.publish(client, "policy", trainer.state_dict() | {"value_head": torch.ones(4)})
     weights.fetch(client, "policy", into=sampler)
     assert torch.equal(sampler.weight, trainer.weight.half().float())
+
+
+def saving_its_weight_as(entry):
+    layer = torch.nn.Linear(4, 4, bias=False)
+    layer.weight = torch.nn.Parameter(torch.empty(4, 4).fill_(7).clone(), requires_grad=False)
+    layer.register_state_dict_post_hook(
+        lambda own, state, *_: state.update(weight=entry(own.weight))
+    )
+    return layer
+
+
+MODES = [contextlib.nullcontext, torch.inference_mode]
+
+
+@pytest.mark.parametrize("mode", MODES)
+def test_a_state_dict_that_is_a_copy_is_refused(client, mode):
+    published = {"weight": torch.ones(4, 4)}
+    weights.publish(client, "policy", published | {"inner": published})
+    for entry in [torch.clone, torch.Tensor.half, lambda weight: weight.clone().t()]:
+        sampler = saving_its_weight_as(entry)
+        with mode():
+            state = sampler.state_dict()
+            for into in [state, {"inner": state}]:
+                with pytest.raises(InvalidArgument, match=r"'weight'.* is a copy.*into=model"):
+                    weights.fetch(client, "policy", into=into)
+            weights.fetch(client, "policy", into={k: v.detach() for k, v in state.items()})
+        assert state["weight"].eq(1).all()
+
+
+@pytest.mark.parametrize("mode", MODES)
+def test_a_state_dict_that_shares_the_models_memory_is_filled(client, mode):
+    weights.publish(client, "policy", {"weight": torch.ones(4, 4)})
+    for entry in [torch.detach, torch.t, lambda weight: weight, lambda weight: weight.data]:
+        sampler = saving_its_weight_as(entry)
+        with mode():
+            weights.fetch(client, "policy", into=sampler.state_dict())
+        assert sampler.weight.eq(1).all()
+
+
+def test_a_copy_that_the_caller_made_is_filled(client, tmp_path):
+    trainer, sampler = torch.nn.BatchNorm1d(4), torch.nn.BatchNorm1d(4)
+    trainer(torch.rand(8, 4))
+    weights.publish(client, "policy", trainer.state_dict())
+    torch.save(sampler.state_dict(), tmp_path / "saved")
+    copies = [copy.deepcopy(sampler.state_dict()), torch.load(tmp_path / "saved")]
+    for into in [*copies, sampler.state_dict(keep_vars=True)]:
+        weights.fetch(client, "policy", into=into)
+        assert torch.equal(into["running_mean"], trainer.running_mean)
 
 
 def jagged(*lengths):
