@@ -77,9 +77,17 @@ The farewells of unused stand-ins stay: they are proof, and spare the operator a
 ## A stand-in that was relieved too soon
 
 `cluster/segment_snapshot_is_believed_beside_its_joiner` failed in 7 of 48 runs on shared cores. In the four that were read, the absent holder was admitted while the crashed one was still listed as up.
-The stand-in was down, made way for it, and so was no longer in the last chain. One that is down now stays until its head is known to have outlived it, and 60 of 60 runs pass.
+The stand-in made way for it, and so was no longer in the last chain. The first fix kept a stand-in that was down, and 60 of 60 runs passed. But a planner test shows the same with a stand-in that is listed as up.
 
-By reading, the same can happen if the stand-in is still listed as up too, so the case stays marked. The head should first adopt the map with that return. That needs the stand-in's fill
-to stay put off for one more edit, and has not been built.
+The fault is that the map's last chain need not be the last that the head wrote to. A joiner leaves in five ways: for the holder, for an heir, for an emptier member, for lack of room, and during a restore.
 
-The change led seed 379 of the simulator to a crash of the editor: counting the merges that are being turned round read the first holder of a layer that had lost them all.
+| Option | For | Against |
+|---|---|---|
+| Relieve a stand-in only once the head has adopted the holder's return | No new field | Covers one way of five. The head may still crash between that map and the next, having written to the stand-in |
+| Ask every old copy before reopening | No new field | A node that died long ago closes the partition at its partner's next restart |
+| A joiner that has left counts until the head has adopted that map (**chosen**) | One rule for every way out, which replaces the first fix. Nothing waits unless the head crashes just then | Four bytes for each old copy, and sometimes one more edit |
+
+The edit that ends the wait also notes the head's progress, so from then on a snapshot counts as empty. A node saved a map before its writes followed it, which left an instant whose snapshot had the progress and lacked writes.
+It now saves again before it confirms. That instant was found by reading, and has no test. `Reopening.AJoinerThatLeftUnknownToItsHeadExposesASnapshot` fails without the rule.
+
+The first fix led seed 379 of the simulator to a crash of the editor: counting the merges that are being turned round read the first holder of a layer that had lost them all.

@@ -114,10 +114,13 @@ void stop_chain(Draft& draft, PartitionId id, bool may_go_on) {
     const bool is_fresh = fallback.find(copy.member) == nullptr;
     if (version && is_fresh && may_go_on && !fallback.had_fresh_copies) {
       partition.chain.push_back(copy);
-    } else if (OldCopy& old = set_aside(partition, copy, put_off); !version) {
+    } else if (OldCopy& old = set_aside(partition, copy, put_off); !version && old.left_in == 0) {
       old.joined_in = copy.since;
       old.stopped_in = term;
     }
+  }
+  for (OldCopy& old : fallback.old_copies) {
+    if (std::exchange(old.left_in, 0) != 0) old.stopped_in = term;
   }
   if (partition.dormant.empty()) fallback.layered_in = term;
   partition.dormant.insert(partition.dormant.begin(), std::move(stopped));

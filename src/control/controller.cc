@@ -253,11 +253,14 @@ void Controller::adopt(PartitionMap map) {
     if (is_candidate(member)) presence_.adopted = std::max(presence_.adopted, member.changed);
   }
   const auto index = static_cast<MemberIndex>(self - adopted.members.data());
+  const uint32_t confirmed = presence_.adopted;
   for (PartitionId id = 0; id < kPartitions; ++id) {
     const Partition& partition = adopted.partitions[id];
     presence_.adopted = std::max(presence_.adopted, partition.fallback.announced_in);
     if (!holds(partition, index)) continue;
     repairing_ |= !partition.dormant.empty() || partition.handover;
+    for (const OldCopy& old : partition.fallback.old_copies)
+      presence_.adopted = std::max(presence_.adopted, old.left_in);
     for (const Copy& copy : partition.chain) {
       const Member& member = adopted.members[copy.member];
       repairing_ |= is_joining(copy);
@@ -267,6 +270,8 @@ void Controller::adopt(PartitionMap map) {
       }
     }
   }
+  // Writes followed the last map until after this one was saved. A snapshot from then lacks them.
+  if (presence_.adopted != confirmed) survives(saved_.save());
 }
 
 // See last_chains.cc and lost_layers.cc.

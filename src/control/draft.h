@@ -152,6 +152,8 @@ bool may_end_shunning(const Draft& draft, MemberIndex index);  // outcasts.cc
 
 // Notes the last version of a joiner of the chain that the layer was.
 void note_joiners_version(Layer& layer, Term joined_in, Version version);  // last_chains.cc
+// Keeps a joiner that has left in the last chain, until the head is known to have seen it leave.
+void track_former_joiners(Draft& draft, PartitionId id);  // last_chains.cc
 // For a member that has restarted: what it holds in layers is to be compared again.
 void doubt_layers_of(Draft& draft, MemberIndex member);  // last_chains.cc
 // The members that are down, and without which some layer cannot be used.

@@ -7,6 +7,11 @@
 //
 // The holders were in sync, so the one with the highest version has all that was acknowledged. The
 // joiners came after them, and so had no write that they lacked.
+//
+// The last chain is the last that the head wrote to, which may be older than the map's: the editor
+// goes on changing the joiners of a head whose crash it has yet to notice. So a joiner that leaves
+// still counts until the head says that it has adopted that map. The same edit notes the head's
+// progress, which exposes any snapshot from before then.
 #include <numeric>
 
 #include "base/probe.h"
@@ -17,6 +22,16 @@ namespace {
 
 bool was_joiner_of(const OldCopy& old, const Layer& layer) {
   return old.stopped_in != 0 && std::ranges::count(layer, old.stopped_in, &Copy::stopped_in) > 0;
+}
+
+// Whether the head was in sync in the old map's chain, so that this is no new chain.
+bool is_continued(const Draft& draft, PartitionId id) {
+  const std::vector<Copy>& chain = draft.map.partitions[id].chain;
+  return !chain.empty() &&
+         std::ranges::any_of(draft.old.partitions[id].chain, [&](const Copy& was) {
+           return !is_joining(was) && draft.old.members[was.member].incarnation ==
+                                          draft.map.members[chain[0].member].incarnation;
+         });
 }
 
 void hear_joiners(Draft& draft, PartitionId id) {
@@ -71,6 +86,27 @@ void compare_holders(Draft& draft, PartitionId id, Layer& layer) {
 void note_joiners_version(Layer& layer, Term joined_in, Version version) {
   if (version < first_version(joined_in)) return;
   for (Copy& holder : layer) holder.reached = std::max(holder.reached, version);
+}
+
+void track_former_joiners(Draft& draft, PartitionId id) {
+  Partition& partition = draft.map.partitions[id];
+  const std::vector<Copy>& chain = partition.chain;
+  for (OldCopy& old : partition.fallback.old_copies) {
+    const Member& member = draft.map.members[old.member];
+    for (const Copy& was : draft.old.partitions[id].chain) {
+      const auto is_same = [&](const Copy& copy) {
+        return copy.member == old.member && copy.since == was.since;
+      };
+      if (draft.old.members[was.member].id != member.id || !is_joining(was) ||
+          old.stopped_in != 0 || std::ranges::any_of(chain, is_same) || !is_continued(draft, id))
+        continue;
+      if (old.left_in == 0) old.joined_in = was.since;
+      old.left_in = member.up ? draft.map.epoch : member.changed;
+    }
+    if (old.left_in != 0 &&
+        (chain.empty() || draft.has_adopted(draft.map.members[chain[0].member], old.left_in)))
+      old.joined_in = old.left_in = 0;
+  }
 }
 
 void doubt_layers_of(Draft& draft, MemberIndex member) {

@@ -56,7 +56,9 @@ bool spend_margin(const PartitionMap& map, Fallback& fallback, const Member& gon
 
 void clear_notes_on_layers(Partition& partition) {
   for (Copy& copy : partition.chain) copy.sparse = false;
-  for (OldCopy& old : partition.fallback.old_copies) old.joined_in = old.stopped_in = 0;
+  for (OldCopy& old : partition.fallback.old_copies) {
+    if (old.left_in == 0) old.joined_in = old.stopped_in = 0;
+  }
   partition.fallback.had_fresh_copies = false;
   partition.fallback.announced_in = 0;
 }
@@ -159,6 +161,7 @@ void release_old_copies(Draft& draft) {
     Partition& partition = draft.map.partitions[id];
     std::vector<Copy>& chain = partition.chain;
     if (partition.dormant.empty()) clear_notes_on_layers(partition);
+    track_former_joiners(draft, id);
     partition.fallback.per_machine = std::max<size_t>(partition.fallback.per_machine, least);
     const bool whole = is_whole(draft.map, partition);
     if (whole) begin_anew(draft.map, partition, limit);
@@ -166,7 +169,8 @@ void release_old_copies(Draft& draft) {
     std::erase_if(partition.fallback.old_copies, [&](const OldCopy& old) {
       const Member& member = draft.map.members[old.member];
       const bool expected = member.awaited() || (member.up && member.changed == draft.map.epoch);
-      const bool is_of_use = expected || old.has_claim() || !partition.dormant.empty();
+      const bool is_of_use =
+          expected || old.has_claim() || old.left_in != 0 || !partition.dormant.empty();
       return !holds(chain, old.member) && (whole || !is_of_use);
     });
   }

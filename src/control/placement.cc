@@ -164,7 +164,6 @@ void relieve_stand_ins(Draft& draft, Ledger& ledger, PartitionId id) {
   const bool wait_is_over = fill_is_put_off(draft.old, draft.old.partitions[id]) &&
                             !fill_is_put_off(draft.map, partition);
   for (const Copy& joiner : std::vector(chain.begin() + in_sync, chain.end())) {
-    if (!draft.is_up(joiner)) continue;  // It leaves once the head is known to have outlived it.
     const auto picked =
         partition.dormant.empty() ? ledger.pick_old(id, Fit::kGood, joiner.member) : std::nullopt;
     const OldCopy* back = picked ? claim_of(*picked) : nullptr;

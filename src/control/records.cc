@@ -110,12 +110,12 @@ struct MemberMarks {
 // What format 5 adds after those, for each partition of the edit.
 void code_reopening(auto& coder, auto& partition) {
   coder(partition.fallback.heirs);
+  for (auto& old : partition.fallback.old_copies) coder(old.joined_in, old.stopped_in, old.left_in);
   if (partition.dormant.empty()) return;
   coder(partition.fallback.had_fresh_copies, partition.fallback.announced_in);
   for (auto& layer : partition.dormant) {
     for (auto& holder : layer) coder(holder.stopped_in, holder.reached);
   }
-  for (auto& old : partition.fallback.old_copies) coder(old.joined_in, old.stopped_in);
 }
 
 template <typename Notes, typename T>

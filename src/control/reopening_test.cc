@@ -141,6 +141,42 @@ TEST_F(Reopening, AJoinerExposesASnapshotOfTheOnlyHolder) {
   }
 }
 
+// The editor has yet to notice that the head has crashed, and gives it another joiner.
+TEST_F(Reopening, AJoinerThatLeftUnknownToItsHeadExposesASnapshot) {
+  for (const bool comes_empty : {false, true}) {
+    for (const bool joiner_stops_first : {false, true}) {
+      const NodeId away = form(6)[0];
+      kill({away});
+      const Ids last = chain();
+      cluster_.versions[last[1]] = first_version(partition().term);
+      cluster_.deaf = {last[0]};
+      if (joiner_stops_first) kill({last[1]});
+      comes_empty ? reboot({away}) : restart({away});
+      ASSERT_TRUE(unpack_map(pack_map(cluster_.map()))->partitions == cluster_.map().partitions);
+      kill(last);
+      cluster_.deaf = {};
+      restart({last[0]});
+      EXPECT_FALSE(is_open());
+      restart({last[1]});
+      EXPECT_TRUE(has_lost_layer(partition())) << comes_empty << joiner_stops_first;
+    }
+  }
+}
+
+TEST_F(Reopening, AJoinerThatItsHeadSawLeaveIsNotWaitedFor) {
+  const NodeId away = form(6)[0];
+  kill({away});
+  const Ids last = chain();
+  cluster_.restart(away);
+  while (chain() == last) cluster_.step();
+  cluster_.deaf = {away};  // So that the partition is not whole again.
+  cluster_.settle();
+  cluster_.deaf = {};
+  kill(last);
+  restart({last[0]});
+  EXPECT_TRUE(is_open());
+}
+
 TEST_F(Reopening, FreshCopiesComeOnceForEachOutage) {
   for (const uint8_t copies : {1, 2}) {
     const Ids holders = form(10, copies);

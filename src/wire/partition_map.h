@@ -121,6 +121,9 @@ struct OldCopy {
   // it joined, and in which the chain stopped. Otherwise 0.
   Term joined_in = 0;
   Term stopped_in = 0;
+  // It was a joiner since `joined_in`, and maps from this epoch on send it no writes. 0 once the
+  // head is known to have adopted one. Until then it counts as a joiner if the chain stops.
+  uint32_t left_in = 0;
 
   // Whether it is a better place for the partition than an empty node.
   bool has_claim() const { return !stand_in && !sparse; }

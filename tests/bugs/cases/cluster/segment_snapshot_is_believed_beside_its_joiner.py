@@ -3,8 +3,6 @@ crash, and that node starts on the copy. It is their only complete holder, and s
 with no loss counted. --control: it starts on its real segment.
 """
 
-# marks: open, racing
-
 import os
 import subprocess
 
